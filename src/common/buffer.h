@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/check.h"
+
+namespace dodeca {
+
+// A reference-counted range of bytes. Copies and slices share the allocation.
+class Buffer {
+ public:
+  Buffer() = default;
+  explicit Buffer(std::string bytes);
+  // Returns `size` uninitialized bytes.
+  static Buffer allocate(std::size_t size);
+  static Buffer copy_from(std::string_view bytes);
+
+  const char* data() const { return data_.get(); }
+  std::size_t size() const { return data_ ? size_ : 0; }
+  bool empty() const { return size() == 0; }
+  std::string_view get_view() const { return {data(), size()}; }
+  // Requires: no other holder reads the bytes that the caller modifies.
+  char* get_mutable_data() { return data_.get(); }
+
+  Buffer get_slice(std::size_t offset, std::size_t length) const {
+    DODECA_CHECK(offset <= size() && length <= size() - offset);
+    return Buffer({data_, data_.get() + offset}, length);
+  }
+  Buffer get_suffix(std::size_t offset) const { return get_slice(offset, size() - offset); }
+
+  bool operator==(const Buffer& other) const { return get_view() == other.get_view(); }
+
+ private:
+  Buffer(std::shared_ptr<char> data, std::size_t size) : data_(std::move(data)), size_(size) {}
+
+  std::shared_ptr<char> data_;
+  std::size_t size_ = 0;
+};
+
+// A byte sequence that consists of several buffers.
+using BufferChain = std::vector<Buffer>;
+
+std::size_t get_total_size(std::span<const Buffer> buffers);
+// Returns the concatenation. Copies only if there are several buffers.
+Buffer join_buffers(std::span<const Buffer> buffers);
+
+}  // namespace dodeca

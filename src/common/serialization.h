@@ -1,0 +1,279 @@
+#pragma once
+
+// The binary encoding of RPC messages and on-disk structures; docs/formats.md specifies it.
+//
+// Any aggregate without base classes is encoded as a length and its fields in declaration order. A
+// decoder keeps the defaults of missing trailing fields and skips unknown ones. A struct therefore
+// stays compatible if fields are only appended, and a variant if alternatives are only appended.
+
+#include <algorithm>
+#include <array>
+#include <boost/pfr/core.hpp>
+#include <cstring>
+#include <map>
+#include <optional>
+#include <set>
+#include <utility>
+#include <variant>
+
+#include "common/buffer.h"
+#include "common/result.h"
+#include "common/time.h"
+
+namespace dodeca {
+namespace serialization {
+
+static_assert(std::endian::native == std::endian::little);
+
+template <class T, template <class...> class Template>
+inline constexpr bool kIsInstance = false;
+template <template <class...> class Template, class... Args>
+inline constexpr bool kIsInstance<Template<Args...>, Template> = true;
+
+template <class T>
+concept Array = std::same_as<T, std::array<typename T::value_type, std::tuple_size<T>::value>>;
+template <class T>
+concept IntegerArray = Array<T> && std::unsigned_integral<typename T::value_type>;
+template <class T>
+concept Collection =
+    kIsInstance<T, std::vector> || kIsInstance<T, std::set> || kIsInstance<T, std::map>;
+
+// A Buffer of at least this size is referenced by the output of serialize_to_chain, not copied.
+inline constexpr std::size_t kMinReferencedSize = 4096;
+
+struct SizeCounter {
+  void put_varint(std::uint64_t value) { size += (std::bit_width(value | 1) + 6) / 7; }
+  void put_bytes(const void* /*data*/, std::size_t length) { size += length; }
+  void put_buffer(const Buffer& buffer) {
+    size += buffer.size();
+    if (buffer.size() >= kMinReferencedSize) referenced_size += buffer.size();
+  }
+
+  std::size_t size = 0;
+  std::size_t referenced_size = 0;  // Part of `size`.
+};
+
+struct Writer {
+  void put_varint(std::uint64_t value) {
+    for (; value >= 0x80; value >>= 7) *output++ = static_cast<char>(value | 0x80);
+    *output++ = static_cast<char>(value);
+  }
+  void put_bytes(const void* data, std::size_t length) {
+    output = std::copy_n(static_cast<const char*>(data), length, output);
+  }
+  void put_buffer(const Buffer& buffer) {
+    if (chain == nullptr || buffer.size() < kMinReferencedSize) {
+      put_bytes(buffer.data(), buffer.size());
+      return;
+    }
+    flush_to_chain();
+    chain->push_back(buffer);
+  }
+  void flush_to_chain() {
+    const std::size_t length = output - unflushed.data();
+    if (length > 0) chain->push_back(unflushed.get_slice(0, length));
+    unflushed = unflushed.get_suffix(length);
+  }
+
+  char* output = nullptr;
+  BufferChain* chain = nullptr;  // Null if all bytes are copied to `output`.
+  Buffer unflushed;              // Contains `output` if `chain` is set.
+};
+
+template <class Sink, class T>
+void write_value(Sink& sink, const T& value) {
+  if constexpr (std::is_enum_v<T> || std::unsigned_integral<T>) {
+    sink.put_varint(static_cast<std::uint64_t>(value));
+  } else if constexpr (std::signed_integral<T>) {
+    const std::int64_t wide = value;
+    sink.put_varint(static_cast<std::uint64_t>(wide) << 1 ^ static_cast<std::uint64_t>(wide >> 63));
+  } else if constexpr (std::same_as<T, Duration>) {
+    write_value(sink, value.count());
+  } else if constexpr (std::same_as<T, WallTime>) {
+    write_value(sink, value.time_since_epoch());
+  } else if constexpr (std::same_as<T, std::string>) {
+    sink.put_varint(value.size());
+    sink.put_bytes(value.data(), value.size());
+  } else if constexpr (std::same_as<T, Buffer>) {
+    sink.put_varint(value.size());
+    sink.put_buffer(value);
+  } else if constexpr (IntegerArray<T>) {
+    sink.put_bytes(value.data(), sizeof(value));
+  } else if constexpr (Array<T> || Collection<T>) {
+    if constexpr (Collection<T>) sink.put_varint(value.size());
+    for (const auto& element : value) write_value(sink, element);
+  } else if constexpr (kIsInstance<T, std::pair>) {
+    write_value(sink, value.first);
+    write_value(sink, value.second);
+  } else if constexpr (kIsInstance<T, std::optional>) {
+    sink.put_varint(value.has_value());
+    if (value) write_value(sink, *value);
+  } else if constexpr (kIsInstance<T, std::variant>) {
+    sink.put_varint(value.index());
+    std::visit([&](const auto& alternative) { write_value(sink, alternative); }, value);
+  } else {
+    SizeCounter counter;
+    boost::pfr::for_each_field(value, [&](const auto& field) { write_value(counter, field); });
+    sink.put_varint(counter.size);
+    if constexpr (std::same_as<Sink, SizeCounter>) {
+      sink.size += counter.size;
+      sink.referenced_size += counter.referenced_size;
+    } else {
+      boost::pfr::for_each_field(value, [&](const auto& field) { write_value(sink, field); });
+    }
+  }
+}
+
+// After the first failure, every read returns zero or an empty range.
+struct Reader {
+  void mark_invalid() {
+    is_valid = false;
+    input = {};
+  }
+  std::uint64_t read_varint(std::uint64_t maximum = UINT64_MAX) {
+    std::uint64_t value = 0;
+    for (int shift = 0; shift < 64 && !input.empty(); shift += 7) {
+      const auto byte = static_cast<std::uint8_t>(input.front());
+      input.remove_prefix(1);
+      value |= std::uint64_t{byte & 0x7fU} << shift;
+      if (byte >= 0x80) continue;
+      if (value <= maximum) return value;
+      break;
+    }
+    mark_invalid();
+    return 0;
+  }
+  std::string_view read_bytes(std::size_t length) {
+    if (length > input.size()) mark_invalid();
+    const std::string_view bytes = input.substr(0, length);
+    input.remove_prefix(bytes.size());
+    return bytes;
+  }
+
+  std::string_view input;
+  const Buffer* owner = nullptr;  // Contains `input`. If null, Buffer fields are copied.
+  bool is_valid = true;
+};
+
+template <class T>
+void read_value(Reader& reader, T& value);
+
+template <class T>
+void read_collection(Reader& reader, T& value) {
+  value.clear();
+  for (auto count = reader.read_varint(reader.input.size()); count > 0 && reader.is_valid;
+       --count) {
+    if constexpr (kIsInstance<T, std::vector>) {
+      read_value(reader, value.emplace_back());
+    } else {
+      typename T::key_type key{};
+      read_value(reader, key);
+      if constexpr (kIsInstance<T, std::map>) {
+        read_value(reader, value[std::move(key)]);
+      } else {
+        value.insert(std::move(key));
+      }
+    }
+  }
+}
+
+template <class T, std::size_t... kIndexes>
+void read_variant(Reader& reader, T& value, std::index_sequence<kIndexes...> /*indexes*/) {
+  const std::uint64_t index = reader.read_varint(sizeof...(kIndexes) - 1);
+  ((index == kIndexes ? read_value(reader, value.template emplace<kIndexes>()) : void()), ...);
+}
+
+template <class T>
+void read_value(Reader& reader, T& value) {
+  if constexpr (std::is_enum_v<T>) {
+    value = T(reader.read_varint(std::numeric_limits<std::underlying_type_t<T>>::max()));
+  } else if constexpr (std::unsigned_integral<T>) {
+    value = static_cast<T>(reader.read_varint(std::numeric_limits<T>::max()));
+  } else if constexpr (std::signed_integral<T>) {
+    const std::uint64_t zigzag =
+        reader.read_varint(std::numeric_limits<std::make_unsigned_t<T>>::max());
+    value = static_cast<T>(zigzag >> 1 ^ -(zigzag & 1));
+  } else if constexpr (std::same_as<T, Duration> || std::same_as<T, WallTime>) {
+    Duration::rep count = 0;
+    read_value(reader, count);
+    value = T(Duration(count));
+  } else if constexpr (std::same_as<T, std::string>) {
+    value = reader.read_bytes(reader.read_varint());
+  } else if constexpr (std::same_as<T, Buffer>) {
+    const std::string_view bytes = reader.read_bytes(reader.read_varint());
+    value = bytes.empty() ? Buffer()
+            : reader.owner != nullptr
+                ? reader.owner->get_slice(bytes.data() - reader.owner->data(), bytes.size())
+                : Buffer::copy_from(bytes);
+  } else if constexpr (IntegerArray<T>) {
+    const std::string_view bytes = reader.read_bytes(sizeof(value));
+    if (reader.is_valid) std::memcpy(value.data(), bytes.data(), sizeof(value));
+  } else if constexpr (Array<T>) {
+    for (auto& element : value) read_value(reader, element);
+  } else if constexpr (Collection<T>) {
+    read_collection(reader, value);
+  } else if constexpr (kIsInstance<T, std::pair>) {
+    read_value(reader, value.first);
+    read_value(reader, value.second);
+  } else if constexpr (kIsInstance<T, std::optional>) {
+    value.reset();
+    if (reader.read_varint(1) == 1) read_value(reader, value.emplace());
+  } else if constexpr (kIsInstance<T, std::variant>) {
+    read_variant(reader, value, std::make_index_sequence<std::variant_size_v<T>>());
+  } else {
+    Reader field_reader{reader.read_bytes(reader.read_varint()), reader.owner};
+    boost::pfr::for_each_field(value, [&](auto& field) {
+      if (!field_reader.input.empty()) read_value(field_reader, field);
+    });
+    if (!field_reader.is_valid) reader.mark_invalid();
+  }
+}
+
+template <class T>
+Result<T> read_message(Reader reader) {
+  const std::size_t size = reader.input.size();
+  Result<T> result{T{}};
+  read_value(reader, *result);
+  if (!reader.is_valid || !reader.input.empty()) {
+    result = make_error(ErrorCode::kCorruption, "malformed message of size={}", size);
+  }
+  return result;
+}
+
+}  // namespace serialization
+
+template <class T>
+std::string serialize(const T& value) {
+  serialization::SizeCounter counter;
+  serialization::write_value(counter, value);
+  std::string bytes(counter.size, '\0');
+  serialization::Writer writer{bytes.data()};
+  serialization::write_value(writer, value);
+  return bytes;
+}
+
+// Appends the same bytes as serialize to `chain`, without copying large Buffer fields.
+template <class T>
+void serialize_to_chain(const T& value, BufferChain& chain) {
+  serialization::SizeCounter counter;
+  serialization::write_value(counter, value);
+  serialization::Writer writer{
+      .chain = &chain, .unflushed = Buffer::allocate(counter.size - counter.referenced_size)};
+  writer.output = writer.unflushed.get_mutable_data();
+  serialization::write_value(writer, value);
+  writer.flush_to_chain();
+}
+
+// Returns kCorruption for malformed input. Enumerations and indexes are not range-checked.
+template <class T>
+Result<T> deserialize(std::string_view bytes) {
+  return serialization::read_message<T>({bytes});
+}
+
+// Buffer fields of the result are slices of `bytes`.
+template <class T>
+Result<T> deserialize(const Buffer& bytes) {
+  return serialization::read_message<T>({bytes.get_view(), &bytes});
+}
+
+}  // namespace dodeca

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "rpc/rpc.h"
+#include "runtime/disk.h"
+
+namespace dodeca {
+
+struct RaftMember {
+  MonitorId id{};
+  std::string name;
+  std::string rack;
+  Address address;
+  bool is_voter = true;  // False for a member that was added and has not caught up.
+
+  bool operator==(const RaftMember&) const = default;
+};
+
+// The replicated state. Every method must be deterministic.
+class RaftStateMachine {
+ public:
+  virtual ~RaftStateMachine() = default;
+
+  // Applies a committed command, and returns the result for its proposer.
+  virtual Buffer apply_command(const Buffer& command) = 0;
+  // Applies a committed membership. The first log entry holds the initial membership.
+  virtual void apply_membership(const std::vector<RaftMember>& members) = 0;
+  virtual Buffer save_snapshot() = 0;
+  virtual Status load_snapshot(const Buffer& snapshot) = 0;
+};
+
+struct RaftOptions {
+  MonitorId id{};
+  // The founding members, identical on all of them. Used only while the log is empty. A member that
+  // is not in this list waits until a leader contacts it.
+  std::vector<RaftMember> initial_members;
+  std::uint64_t entries_per_snapshot = 2048;
+};
+
+struct RaftStatus {
+  std::uint64_t term = 0;
+  std::optional<MonitorId> leader;
+  // This member leads, and has applied every entry of earlier terms.
+  bool is_leader = false;
+  // The log holds the start entry of this process as committed.
+  bool is_recovered = false;
+  // On the leader: the recovered members that replied within an election timeout, itself included.
+  std::vector<MonitorId> active_members;
+};
+
+// One member of a Raft group: runs the I/O-free core on a Runtime, a Directory and RPC.
+class RaftNode {
+ public:
+  // Loads the snapshot and the log, whose file names start with "raft", and joins the group. All
+  // references must outlive the node.
+  static Task<Result<std::unique_ptr<RaftNode>>> start(Runtime& runtime, Directory& directory,
+                                                       RpcClient& client, RpcServer& server,
+                                                       RaftStateMachine& state_machine,
+                                                       RaftOptions options);
+  virtual ~RaftNode() = default;
+
+  // Appends `command` before the first suspension, and returns the result of apply_command.
+  // Returns kNotLeader if this member is not the leader or stops being it; in the second case the
+  // command may still commit.
+  virtual Task<Result<Buffer>> propose_command(Buffer command) = 0;
+  // Succeeds when the state machine contains every command that was committed before the call.
+  // Returns kNotLeader otherwise.
+  virtual Task<Status> confirm_leadership() = 0;
+  // One membership change at a time. Each completes when the final membership is committed.
+  virtual Task<Status> add_member(RaftMember member) = 0;
+  virtual Task<Status> remove_member(MonitorId id) = 0;
+
+  virtual RaftStatus get_status() const = 0;
+  // Completes when a disk error has stopped this member.
+  virtual Task<Error> wait_for_failure() = 0;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,24 @@
+#include "runtime/disk.h"
+
+namespace dodeca {
+
+Task<Result<Buffer>> read_whole_file(Directory& directory, std::string name) {
+  const auto file = co_await directory.open_file(std::move(name), OpenMode::kExisting);
+  DODECA_CO_RETURN_IF_ERROR(file);
+  const Result<std::uint64_t> size = co_await (*file)->get_size();
+  DODECA_CO_RETURN_IF_ERROR(size);
+  co_return co_await (*file)->read(0, *size);
+}
+
+Task<Status> replace_file(Directory& directory, std::string name, BufferChain content) {
+  const std::string temporary_name = name + ".tmp";
+  const Status removal = co_await directory.remove_file(temporary_name);
+  if (!removal && !has_error_code(removal, ErrorCode::kNotFound)) co_return removal;
+  const auto file = co_await directory.open_file(temporary_name, OpenMode::kCreateNew);
+  DODECA_CO_RETURN_IF_ERROR(file);
+  DODECA_CO_RETURN_IF_ERROR(co_await (*file)->write(0, std::move(content), Durability::kSynced));
+  DODECA_CO_RETURN_IF_ERROR(co_await directory.rename_file(temporary_name, std::move(name)));
+  co_return co_await directory.sync();
+}
+
+}  // namespace dodeca

@@ -1,0 +1,97 @@
+#pragma once
+
+// Errors are kNotFound, kAlreadyExists, kNoSpace, kCorruption or kIoError. After a power loss, any
+// subset of the 4 KiB pages and of the directory changes that were not synced may be missing.
+// Concurrent operations complete in any order, and a cancelled operation may still take effect.
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/buffer.h"
+#include "common/result.h"
+#include "runtime/task.h"
+
+namespace dodeca {
+
+enum class Durability { kBuffered, kSynced };
+
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Returns fewer than `size` bytes only at the end of the file.
+  virtual Task<Result<Buffer>> read(std::uint64_t offset, std::size_t size) = 0;
+  // kSynced is a write followed by sync.
+  virtual Task<Status> write(std::uint64_t offset, BufferChain data, Durability durability) = 0;
+  // Makes the completed writes and the size durable. A failed sync must not be retried.
+  virtual Task<Status> sync() = 0;
+  virtual Task<Status> truncate(std::uint64_t size) = 0;
+  virtual Task<Result<std::uint64_t>> get_size() = 0;
+};
+
+// A forward cursor over an Index. It must not be kept across a suspension or an Index::apply.
+class IndexCursor {
+ public:
+  virtual ~IndexCursor() = default;
+
+  // Moves to the first key that is at least `key`.
+  virtual void seek(std::string_view key) = 0;
+  virtual void advance() = 0;
+  // False at the end and after an error; get_status distinguishes them.
+  virtual bool is_valid() const = 0;
+  virtual Status get_status() const = 0;
+  virtual std::string_view get_key() const = 0;
+  virtual std::string_view get_value() const = 0;
+};
+
+struct IndexUpdate {
+  std::string key;
+  std::optional<std::string> value;  // Empty to remove the key.
+};
+
+// An ordered key-value table without a write-ahead log. After a crash it contains a prefix of the
+// applied batches that includes every batch applied before the start of the last completed flush.
+class Index {
+ public:
+  virtual ~Index() = default;
+
+  virtual Result<std::optional<std::string>> get(std::string_view key) = 0;
+  // Applies the updates atomically and in order.
+  virtual Status apply(const std::vector<IndexUpdate>& batch) = 0;
+  // The cursor returns only keys below `end_key`. It is invalid until the first seek.
+  virtual std::unique_ptr<IndexCursor> create_cursor(std::string end_key) = 0;
+  virtual Task<Status> flush() = 0;
+  virtual std::uint64_t get_disk_bytes() = 0;
+};
+
+enum class OpenMode { kExisting, kCreateNew };
+
+// A flat directory, locked exclusively by this process. It must outlive its files and indexes.
+class Directory {
+ public:
+  virtual ~Directory() = default;
+
+  // A new file is accessible to its owner only. Its name is durable after Directory::sync.
+  virtual Task<Result<std::shared_ptr<File>>> open_file(std::string name, OpenMode mode) = 0;
+  // Returns the names of the files and indexes in ascending order.
+  virtual Task<Result<std::vector<std::string>>> list_names() = 0;
+  // Open File objects stay readable.
+  virtual Task<Status> remove_file(std::string name) = 0;
+  // Replaces `new_name` atomically.
+  virtual Task<Status> rename_file(std::string old_name, std::string new_name) = 0;
+  virtual Task<Status> sync() = 0;
+  virtual Task<Result<std::uint64_t>> get_free_bytes() = 0;
+
+  // Creates the index if it does not exist.
+  virtual Task<Result<std::unique_ptr<Index>>> open_index(std::string name) = 0;
+  virtual Task<Status> remove_index(std::string name) = 0;
+};
+
+Task<Result<Buffer>> read_whole_file(Directory& directory, std::string name);
+// Replaces the content of `name` atomically and durably, by way of the file "`name`.tmp".
+Task<Status> replace_file(Directory& directory, std::string name, BufferChain content);
+
+}  // namespace dodeca

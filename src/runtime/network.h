@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "common/address.h"
+#include "common/buffer.h"
+#include "common/result.h"
+#include "common/time.h"
+#include "runtime/task.h"
+
+namespace dodeca {
+
+// A reliable byte stream. At most one read and one write may be pending, and the stream must
+// outlive them. Destroying the stream closes it; bytes of completed writes are still delivered.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // Returns the next bytes that arrive, or an empty buffer at the end of the stream. After
+  // kTimeout the stream remains usable.
+  virtual Task<Result<Buffer>> read(TimePoint deadline) = 0;
+  // Completes when the transport has accepted all of `data`. After an error or a cancellation the
+  // stream is unusable.
+  virtual Task<Status> write(BufferChain data, TimePoint deadline) = 0;
+  // Signals the end of the stream to the peer. Reads continue to work.
+  virtual void close_output() = 0;
+  virtual Address get_remote_address() const = 0;
+};
+
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  // Never waits for a TLS handshake: that completes within the first read or write.
+  virtual Task<Result<std::unique_ptr<Stream>>> accept() = 0;
+  virtual Address get_address() const = 0;
+};
+
+struct StreamOptions {
+  // If not empty, the stream uses TLS 1.3 with this pre-shared key unless both ends are on
+  // loopback.
+  std::string preshared_key;
+};
+
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  // Port 0 selects a free port.
+  virtual Result<std::unique_ptr<Listener>> listen(Address address, StreamOptions options) = 0;
+  // Connects from `source_host`, or from any address if that is 0.
+  virtual Task<Result<std::unique_ptr<Stream>>> connect(Address address, std::uint32_t source_host,
+                                                        StreamOptions options,
+                                                        TimePoint deadline) = 0;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <boost/intrusive/set.hpp>
+#include <cstdint>
+#include <functional>
+#include <span>
+
+#include "common/time.h"
+#include "runtime/task.h"
+
+namespace dodeca {
+
+class Network;
+
+// A callback with a deadline. Destroying the timer cancels it.
+class Timer : public boost::intrusive::set_base_hook<
+                  boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ public:
+  void cancel() { unlink(); }
+  bool is_pending() const { return is_linked(); }
+  bool operator<(const Timer& other) const { return deadline_ < other.deadline_; }
+
+ private:
+  friend class Runtime;
+  TimePoint deadline_;
+  std::function<void()> callback_;
+};
+
+// The event loop of one thread, and its only source of time, randomness and network access. It
+// has a Linux and a simulated implementation. No object that uses a Runtime is thread-safe.
+//
+// Code that the simulator hosts must be deterministic: no threads, no system clock, no global
+// mutable state, and no iteration whose order depends on pointer values.
+class Runtime {
+ public:
+  virtual ~Runtime() = default;
+
+  virtual TimePoint get_time() const = 0;
+  virtual WallTime get_wall_time() const = 0;
+  // Fast, and unique across processes with overwhelming probability. Not for secrets.
+  virtual std::uint64_t draw_random() = 0;
+  // Cryptographically secure, except in the simulator.
+  virtual void fill_secure_random(std::span<char> output) = 0;
+  virtual Network& get_network() = 0;
+
+  // Starts or restarts `timer`. Timers with equal deadlines run in the order of their start.
+  void start_timer(Timer& timer, TimePoint deadline, std::function<void()> callback);
+
+  Task<> sleep_until(TimePoint deadline);
+  Task<> sleep_for(Duration duration) { return sleep_until(get_time() + duration); }
+  // Lets pending I/O and timers run. A long computation calls this between its steps.
+  Task<> yield_to_event_loop() { return sleep_for(1ns); }
+
+ protected:
+  // Returns kNoDeadline if no timer is pending.
+  TimePoint get_next_deadline() const;
+  // Runs the callbacks of the timers whose deadline is at most `now`.
+  void run_expired_timers(TimePoint now);
+
+ private:
+  boost::intrusive::multiset<Timer, boost::intrusive::constant_time_size<false>> timers_;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,30 @@
+find_package(GTest REQUIRED)
+include(GoogleTest)
+
+# The simulated runtime and the fixtures that the unit tests and the simulations share.
+file(GLOB support_sources CONFIGURE_DEPENDS support/*.cc)
+add_library(dodeca_test_support INTERFACE)
+target_include_directories(dodeca_test_support INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(dodeca_test_support INTERFACE dodeca_runtime GTest::gmock)
+if(support_sources)
+  add_library(dodeca_simulated_runtime STATIC ${support_sources})
+  target_include_directories(dodeca_simulated_runtime PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+  target_link_libraries(dodeca_simulated_runtime PUBLIC dodeca_runtime)
+  target_link_libraries(dodeca_test_support INTERFACE dodeca_simulated_runtime)
+endif()
+
+# Builds the sources in `directory` as the GoogleTest executable `name`.
+function(add_test_directory name directory)
+  file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cc)
+  if(sources)
+    add_executable(${name} ${sources})
+    target_link_libraries(${name} PRIVATE ${ARGN} dodeca_test_support GTest::gtest_main)
+    gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 900)
+  endif()
+endfunction()
+
+foreach(module common runtime rpc codec map raft store client node monitor s3 cli)
+  add_test_directory(${module}_test unit/${module} dodeca_${module})
+endforeach()
+add_test_directory(raft_simulation simulation/raft dodeca_raft)
+add_test_directory(cluster_simulation simulation/cluster dodeca_monitor dodeca_node)
