@@ -1,0 +1,50 @@
+#pragma once
+
+#include "client/map_history.h"
+#include "client/monitor_protocol.h"
+
+namespace dodeca {
+
+struct ConnectionOptions {
+  ClusterCredentials credentials;
+  // Where to look for monitors until a map names the present ones.
+  std::vector<Address> monitor_addresses;
+  std::uint32_t source_host = 0;
+};
+
+// One thread's access to a cluster: RPC, the subscription to the map, and the monitor leader.
+class ClusterConnection {
+ public:
+  // Subscribes to the map in the background. `runtime` must outlive the connection.
+  ClusterConnection(Runtime& runtime, ConnectionOptions options);
+  ~ClusterConnection();
+
+  Runtime& get_runtime() { return runtime_; }
+  RpcClient& get_rpc_client() { return rpc_client_; }
+  MapHistory& get_map_history() { return map_history_; }
+  MapPointer get_map() const { return map_history_.get_map(); }
+
+  // Waits for a map of at least `epoch`, which is known to be committed. If the subscription does
+  // not deliver it within a few milliseconds, asks `peer` and the other monitors. Concurrent calls
+  // share their requests.
+  Task<Status> fetch_epoch(Epoch epoch, TimePoint deadline, std::optional<Address> peer = {});
+  // Waits for a map that includes every change committed before the call.
+  Task<Status> refresh_map(TimePoint deadline);
+
+  // Succeeds when a quorum of the monitors has answered a probe that was sent after the call.
+  // Concurrent calls share a probe. Returns kNoMajority at `deadline`.
+  Task<Status> probe_majority(TimePoint deadline);
+
+  // Sends `request` to the leader, and repeats it after kNotLeader or a lost connection, so it must
+  // be idempotent. Abandons a leader that has been replaced, also while a call is pending. Returns
+  // kNoMajority if no leader was found before `deadline`, and kPermissionDenied at once.
+  template <class Request>
+  Task<Result<typename Request::Response>> call_leader(Request request, TimePoint deadline);
+
+ private:
+  Runtime& runtime_;
+  RpcClient rpc_client_;
+  MapHistory map_history_;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "client/object_client.h"
+
+namespace dodeca {
+
+struct ListQuery {
+  BucketId bucket{};
+  std::string prefix;
+  std::string delimiter;  // Empty for none.
+  // Only entries whose name (a key or a common prefix) is greater than this are returned.
+  std::string start_after;
+  std::size_t max_entry_count = 1000;
+};
+
+struct ListEntry {
+  std::string name;
+  bool is_common_prefix = false;
+  // The remaining fields are set for a key only.
+  std::uint64_t size = 0;
+  std::string etag;
+  WallTime modification_time;
+
+  bool operator==(const ListEntry&) const = default;
+};
+
+struct ListPage {
+  std::vector<ListEntry> entries;  // By ascending name.
+  bool is_truncated = false;       // If set, continue after the name of the last entry.
+};
+
+// Merges the indexes of all nodes. The result is linearizable for each key.
+Task<Result<ListPage>> list_objects(ClusterConnection& connection, ObjectClient& client,
+                                    ListQuery query);
+
+}  // namespace dodeca

@@ -1,0 +1,84 @@
+#include "client/map_history.h"
+
+#include "map/map_delta.h"
+
+namespace dodeca {
+namespace {
+
+constexpr std::size_t kMaxDeltaCount = 1024;
+constexpr std::size_t kMaxDeltaBytes = 1 << 20;
+constexpr Duration kMaxWait = 60s;
+
+}  // namespace
+
+void MapHistory::publish_map(ClusterMap map) {
+  if (map.epoch <= map_->epoch) return;
+  if (map.epoch == map_->epoch + 1) {
+    append_delta(Buffer(serialize(compute_map_delta(*map_, map))));
+  } else {
+    deltas_.clear();
+    delta_bytes_ = 0;
+  }
+  map_ = std::make_shared<ClusterMap>(std::move(map));
+  notify_change();
+}
+
+Status MapHistory::apply_update(const MapUpdate& update) {
+  if (!update.snapshot.empty()) {
+    Result<ClusterMap> map = deserialize<ClusterMap>(update.snapshot);
+    DODECA_RETURN_IF_ERROR(map);
+    DODECA_RETURN_IF_ERROR(validate_map(*map));
+    publish_map(std::move(*map));
+  }
+  const Epoch initial_epoch = map_->epoch;
+  Status status;
+  for (const Buffer& bytes : update.deltas) {
+    status = deserialize<MapDelta>(bytes).and_then([&](MapDelta delta) -> Status {
+      if (delta.epoch <= map_->epoch) return {};
+      if (map_.use_count() > 1) map_ = std::make_shared<ClusterMap>(*map_);
+      DODECA_RETURN_IF_ERROR(apply_map_delta(*map_, std::move(delta)));
+      // A slice would keep the whole receive buffer allocated.
+      append_delta(Buffer::copy_from(bytes.get_view()));
+      return {};
+    });
+    if (!status) break;
+  }
+  if (map_->epoch != initial_epoch) notify_change();
+  return status;
+}
+
+Task<bool> MapHistory::wait_for_epoch(Epoch epoch, TimePoint deadline) {
+  while (map_->epoch < epoch && runtime_.get_time() < deadline) {
+    co_await changed_.wait_until(runtime_, deadline);
+  }
+  co_return map_->epoch >= epoch;
+}
+
+Task<Result<MapUpdate>> MapHistory::serve_request(GetMapRequest request) {
+  co_await wait_for_epoch(request.known_epoch + 1,
+                          runtime_.get_time() + std::clamp(request.max_wait, 0ns, kMaxWait));
+  if (map_->epoch <= request.known_epoch) co_return MapUpdate{};
+  const Epoch missing_count = map_->epoch - request.known_epoch;
+  if (request.known_epoch > 0 && missing_count <= deltas_.size()) {
+    co_return MapUpdate{.deltas = {deltas_.end() - missing_count, deltas_.end()}};
+  }
+  if (snapshot_.empty()) snapshot_ = Buffer(serialize(*map_));
+  co_return MapUpdate{.snapshot = snapshot_};
+}
+
+void MapHistory::append_delta(Buffer delta) {
+  delta_bytes_ += delta.size();
+  deltas_.push_back(std::move(delta));
+  while (deltas_.size() > kMaxDeltaCount || delta_bytes_ > kMaxDeltaBytes) {
+    delta_bytes_ -= deltas_.front().size();
+    deltas_.pop_front();
+  }
+}
+
+void MapHistory::notify_change() {
+  snapshot_ = {};
+  if (observer_) observer_();
+  changed_.notify_all();
+}
+
+}  // namespace dodeca

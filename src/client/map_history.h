@@ -1,0 +1,43 @@
+#pragma once
+
+#include <deque>
+
+#include "client/monitor_protocol.h"
+
+namespace dodeca {
+
+// The latest committed map that a process knows, and the recent deltas that it can pass on.
+class MapHistory {
+ public:
+  explicit MapHistory(Runtime& runtime) : runtime_(runtime) {}
+
+  // Never null. A map does not change while a pointer to it is held, which costs a copy at the next
+  // update; a node therefore should not hold one across a suspension.
+  MapPointer get_map() const { return map_; }
+
+  // Replaces the map, if `map` is newer. Monitors use it for each epoch and for snapshots.
+  void publish_map(ClusterMap map);
+  // Applies the part of `update` that is newer than the map.
+  Status apply_update(const MapUpdate& update);
+  // `observer` runs synchronously after each change, before any other code sees the new map. One
+  // change can span several epochs.
+  void set_observer(std::function<void()> observer) { observer_ = std::move(observer); }
+
+  // Returns false if the epoch is still below `epoch` at `deadline`.
+  Task<bool> wait_for_epoch(Epoch epoch, TimePoint deadline);
+  Task<Result<MapUpdate>> serve_request(GetMapRequest request);
+
+ private:
+  void append_delta(Buffer delta);
+  void notify_change();
+
+  Runtime& runtime_;
+  std::shared_ptr<ClusterMap> map_ = std::make_shared<ClusterMap>();
+  std::deque<Buffer> deltas_;  // The last one leads to map_.
+  std::size_t delta_bytes_ = 0;
+  Buffer snapshot_;  // map_, serialized on demand.
+  std::function<void()> observer_;
+  Notifier changed_;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,160 @@
+#pragma once
+
+// The requests that storage nodes serve.
+
+#include "codec/erasure_code.h"
+#include "common/summary_tree.h"
+#include "common/write_record.h"
+#include "rpc/rpc.h"
+
+namespace dodeca {
+
+// The largest number of blocks in one request or response.
+inline constexpr RowIndex kMaxBlocksPerMessage = 16;
+
+// The epoch fence. A node whose changed_epoch for the group is lower first fetches the map. A node
+// whose changed_epoch is higher, before or after it executes the request, returns kStaleEpoch. So
+// all successful replies to one header were produced under the same changed_epoch.
+struct ShardHeader {
+  ShardId shard;
+  Epoch changed_epoch = 0;
+};
+
+// Stores blocks of a blob that is still being uploaded. Counts toward no quorum, and is fenced only
+// if the node does not own the slot. Returns when the blocks are durable.
+struct PutBlocksRequest {
+  static constexpr MethodId kMethod = 80;
+  using Response = EmptyResponse;
+
+  ShardHeader header;
+  BlobId blob;
+  Epoch begin_epoch = 0;
+  std::vector<Block> blocks;
+};
+
+struct PutWriteResponse {
+  bool is_synced = false;
+  // Every block of the write's blobs is durable, or a saved higher version supersedes the write.
+  bool has_pieces = false;
+  std::optional<Tag> highest_tag;   // Of the key, after the request.
+  bool has_other_versions = false;  // The key has a version besides this write's.
+};
+
+// Merges `record` into the owner's durable state. By the state of the record this is a stage, a
+// commit or write-back, or a "saved" notice. It is idempotent. An owner that lacks pieces of the
+// record repairs them in the background.
+struct PutWriteRequest {
+  static constexpr MethodId kMethod = 81;
+  using Response = PutWriteResponse;
+
+  ShardHeader header;
+  WriteRecord record;
+  std::vector<Block> blocks;  // Of the blob whose id is record.id.
+  // The writer waits for this owner: it tries to repair missing pieces before it replies.
+  bool should_repair = false;
+};
+
+struct GetTagResponse {
+  bool is_synced = false;
+  std::optional<Tag> highest_tag;
+};
+
+// The stage step of a write without blobs.
+struct GetTagRequest {
+  static constexpr MethodId kMethod = 82;
+  using Response = GetTagResponse;
+
+  ShardHeader header;
+  ObjectKey key;
+};
+
+// A byte range of an object whose size the requester may not know.
+struct ByteRange {
+  // If `offset` is empty, the range is the last `length` bytes. Both are clipped to the object.
+  std::optional<std::uint64_t> offset = 0;
+  std::uint64_t length = UINT64_MAX;
+};
+
+struct ByteInterval {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+};
+
+// The result is empty if `range` selects no byte.
+constexpr ByteInterval resolve_range(const ByteRange& range, std::uint64_t object_size) {
+  const std::uint64_t begin = range.offset ? std::min(*range.offset, object_size)
+                                           : object_size - std::min(range.length, object_size);
+  return {begin, begin + std::min(range.length, object_size - begin)};
+}
+
+struct ReadResponse {
+  bool is_synced = false;
+  std::optional<WriteRecord> record;  // The highest version of the key.
+  bool has_pieces = false;            // The owner holds every block of the record's blobs.
+  // Intact blocks, by ascending row, of the blob that contains the first byte of the range.
+  std::vector<Block> blocks;
+};
+
+// Step 1 of a read. Returns the blocks of up to `max_row_count` rows from the start of `range`.
+struct ReadRequest {
+  static constexpr MethodId kMethod = 83;
+  using Response = ReadResponse;
+
+  ShardHeader header;
+  ObjectKey key;
+  ByteRange range;
+  RowIndex max_row_count = 0;
+};
+
+struct GetBlocksResponse {
+  std::vector<Block> blocks;  // The requested blocks that are present and intact, by ascending row.
+};
+
+// Served by the owner and the previous holder of the slot. Blocks are immutable and verified, so
+// header.changed_epoch is only a lower bound unless `is_fenced` is set. Any request, also one with
+// no rows, keeps a superseded blob readable for another kBlobRetention.
+struct GetBlocksRequest {
+  static constexpr MethodId kMethod = 84;
+  using Response = GetBlocksResponse;
+
+  ShardHeader header;
+  BlobId blob;
+  RowIndex first_row = 0;
+  RowIndex row_count = 0;
+  bool is_fenced = false;  // Set when the absence of a block is used as evidence.
+};
+
+inline constexpr Duration kBlobRetention = 30s;
+
+struct LocateResponse {
+  bool is_synced = false;
+  std::optional<WriteRecord> record;  // The highest version of the key.
+  bool has_verified_pieces = false;   // Every block of the record was read and is intact.
+};
+
+struct LocateRequest {
+  static constexpr MethodId kMethod = 85;
+  using Response = LocateResponse;
+
+  ShardHeader header;
+  ObjectKey key;
+};
+
+struct AuditResponse {
+  std::uint64_t record_count = 0;
+  std::uint64_t verified_bytes = 0;
+  std::vector<ObjectKey> damaged_keys;  // A block was missing or corrupt.
+  std::optional<WriteId> next_cursor;   // Empty after the last page.
+};
+
+// Reads and verifies one page of the version records of an owner's shard. For the first page, the
+// owner first pulls the records of all 11 other owners, and fails if one does not reply.
+struct AuditRequest {
+  static constexpr MethodId kMethod = 86;
+  using Response = AuditResponse;
+
+  ShardHeader header;
+  std::optional<WriteId> cursor;
+};
+
+}  // namespace dodeca

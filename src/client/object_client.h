@@ -1,0 +1,55 @@
+#pragma once
+
+// Linearizable reads and writes of objects, directly on the owners of their placement groups.
+//
+// Besides the errors named below, every operation can return kUnavailable (no quorum of owners),
+// kNoMajority, kOverloaded or kNoSpace. Epoch rejections are retried and never returned.
+
+#include <memory>
+
+#include "client/cluster_connection.h"
+#include "client/node_protocol.h"
+
+namespace dodeca {
+
+// One upload. Destroying it before commit leaves the key unchanged.
+class ObjectWriter {
+ public:
+  virtual ~ObjectWriter() = default;
+
+  // Appends bytes to the object. Suspends while too many bytes are in flight.
+  virtual Task<Status> append(Buffer data) = 0;
+  // Saves the object. After an error, the write may still take effect, whole.
+  virtual Task<Status> commit(ObjectAttributes attributes) = 0;
+};
+
+// One version of an object, and a cursor over a range of its bytes.
+class ObjectReader {
+ public:
+  virtual ~ObjectReader() = default;
+
+  virtual const WriteRecord& get_record() const = 0;
+  // The requested range, clipped to the object.
+  virtual ByteInterval get_interval() const = 0;
+  // Returns the next verified bytes of the interval, or an empty chain at its end.
+  virtual Task<Result<BufferChain>> read_next() = 0;
+};
+
+// Thread-confined. It must outlive its readers and writers.
+class ObjectClient {
+ public:
+  static std::unique_ptr<ObjectClient> create(ClusterConnection& connection);
+  virtual ~ObjectClient() = default;
+
+  virtual std::unique_ptr<ObjectWriter> begin_write(ObjectKey key) = 0;
+  virtual Task<Status> delete_object(ObjectKey key) = 0;
+
+  // Returns the latest version, or kNotFound if the key is absent or deleted.
+  virtual Task<Result<WriteRecord>> get_record(ObjectKey key) = 0;
+  // Like get_record. On success the first bytes of the range are already decoded and verified, so a
+  // small object cannot fail after its response header was sent.
+  virtual Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectKey key,
+                                                                  ByteRange range) = 0;
+};
+
+}  // namespace dodeca

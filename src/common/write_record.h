@@ -1,0 +1,93 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/time.h"
+
+namespace dodeca {
+
+struct ObjectKey {
+  BucketId bucket{};
+  std::string name;  // Arbitrary bytes, ordered as unsigned bytes.
+
+  auto operator<=>(const ObjectKey&) const = default;
+};
+
+enum class BlobCodec : std::uint8_t { kReedSolomon8Plus4 };
+
+// The immutable bytes of one upload.
+struct BlobReference {
+  BlobId id;
+  std::uint64_t size = 0;  // Positive.
+  BlobCodec codec = BlobCodec::kReedSolomon8Plus4;
+
+  bool operator==(const BlobReference&) const = default;
+};
+
+// Orders the versions of one key.
+struct Tag {
+  Epoch epoch = 0;
+  std::uint64_t counter = 0;
+  WriteId write_id;
+
+  auto operator<=>(const Tag&) const = default;
+};
+
+// Chosen by the S3 layer, and opaque to the layers below it.
+struct ObjectAttributes {
+  std::string etag;
+  WallTime modification_time;
+  std::map<std::string, std::string> metadata;
+
+  bool operator==(const ObjectAttributes&) const = default;
+};
+
+struct Version {
+  Tag tag;
+  bool is_tombstone = false;
+  ObjectAttributes attributes;
+
+  bool operator==(const Version&) const = default;
+};
+
+// What is known about a write only advances through these states.
+enum class WriteState : std::uint8_t {
+  kStaged,     // Links its blobs, and is invisible to reads.
+  kCommitted,  // Has a version: this is a version record.
+  kSaved,      // Known to be durable on a write quorum, so lower versions of the key are garbage.
+};
+
+// One write of one key. The object is the concatenation of `blobs`.
+struct WriteRecord {
+  WriteId id;
+  Epoch begin_epoch = 0;
+  ObjectKey key;
+  std::vector<BlobReference> blobs;
+  std::optional<Version> version;
+  bool is_saved = false;  // Requires `version`.
+
+  WriteState get_state() const {
+    if (!version) return WriteState::kStaged;
+    return is_saved ? WriteState::kSaved : WriteState::kCommitted;
+  }
+  std::uint64_t get_object_size() const {
+    std::uint64_t size = 0;
+    for (const BlobReference& blob : blobs) size += blob.size;
+    return size;
+  }
+  bool operator==(const WriteRecord&) const = default;
+};
+
+// One slot of one placement group: the unit that a node stores.
+struct ShardId {
+  GroupId group{};
+  SlotIndex slot = 0;
+
+  auto operator<=>(const ShardId&) const = default;
+};
+
+}  // namespace dodeca

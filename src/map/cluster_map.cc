@@ -1,0 +1,35 @@
+#include "map/cluster_map.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace dodeca {
+
+std::optional<NodeId> find_node_by_name(const ClusterMap& map, std::string_view name) {
+  const auto node = std::ranges::find_if(map.nodes, [&](const NodeInfo& candidate) {
+    return candidate.name == name && candidate.membership != NodeMembership::kRemoved;
+  });
+  if (node == map.nodes.end()) return std::nullopt;
+  return NodeId(node - map.nodes.begin());
+}
+
+GroupId get_group_of_key(const ClusterMap& map, const ObjectKey& key) {
+  const std::uint64_t hash =
+      XXH3_64bits_withSeed(key.name.data(), key.name.size(), to_integer(key.bucket));
+  return GroupId((hash >> 32) * map.groups.size() >> 32);
+}
+
+Epoch get_changed_epoch(const ClusterMap& map, GroupId group) {
+  const PlacementGroup& placement = map.get_group(group);
+  Epoch epoch = placement.min_changed_epoch;
+  for (const SlotAssignment& slot : placement.slots) {
+    for (const NodeId holder : {slot.owner, slot.previous_holder}) {
+      if (holder != kNoNode) epoch = std::max(epoch, map.get_node(holder).fence_epoch);
+    }
+  }
+  return epoch;
+}
+
+}  // namespace dodeca

@@ -1,0 +1,174 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/address.h"
+#include "common/ids.h"
+#include "common/time.h"
+#include "common/write_record.h"
+
+namespace dodeca {
+
+enum class LeaseState : std::uint8_t { kPending, kGranted };
+
+struct Lease {
+  LeaseState state = LeaseState::kPending;
+  Epoch epoch = 0;  // Of the request, the grant or the last extension.
+  Duration duration{};
+  WallTime expiry_time;  // For display only. The leader times the lease on its monotonic clock.
+  std::string reason;
+  bool covers_rack = false;  // The whole rack was requested, including its monitors.
+
+  bool operator==(const Lease&) const = default;
+};
+
+enum class NodeMembership : std::uint8_t {
+  kIn,
+  kDraining,  // Serves its slots, which are being moved away.
+  kOut,       // Its slots are being rebuilt elsewhere.
+  kRemoved,   // Holds nothing. The entry remains so that its id is not reused.
+};
+
+struct NodeInfo {
+  std::string name;
+  std::string rack;
+  Address address;
+  std::uint64_t capacity_bytes = 0;
+  DiskId disk_id{};
+  BootId boot_id{};
+  bool is_up = false;
+  NodeMembership membership = NodeMembership::kIn;
+  Epoch start_epoch = 0;  // Registered boot_id.
+  // The last epoch that registered a start, or that began or ended a lease or a barrier for it.
+  Epoch fence_epoch = 0;
+  // The last epoch that registered a start or marked the node up. The node must reconcile and
+  // repair each of its shards at this epoch or a later one.
+  Epoch catch_up_epoch = 0;
+  // False until the node reports under catch_up_epoch; all of its slots are unavailable meanwhile.
+  bool has_reported = false;
+  // Sorted. The groups in which the node owns a slot that is unsynced or has a backlog.
+  std::vector<GroupId> incomplete_groups;
+  std::optional<Lease> lease;
+
+  bool operator==(const NodeInfo&) const = default;
+};
+
+// The nodes in all fields of all slots of one group are distinct.
+struct SlotAssignment {
+  NodeId owner = kNoNode;
+  // Set from a switch until the owner has verified its pieces. It serves piece reads only.
+  NodeId previous_holder = kNoNode;
+  // The destination of a planned move. It copies in the background and never counts.
+  NodeId destination = kNoNode;
+  // Set with previous_holder if the switch replaced a lost node.
+  bool is_rebuild = false;
+  Epoch tenure_epoch = 0;  // Gave the slot to `owner`.
+
+  bool operator==(const SlotAssignment&) const = default;
+};
+
+struct PlacementGroup {
+  std::array<SlotAssignment, kSlotCount> slots;
+  // A lower bound of get_changed_epoch. An epoch that changes an owner sets it to that epoch. An
+  // epoch that drops a previous holder sets it to the former value of get_changed_epoch.
+  Epoch min_changed_epoch = 0;
+
+  bool operator==(const PlacementGroup&) const = default;
+};
+
+// The evidence that the pending leases wait for. At most one barrier exists at a time.
+struct Barrier {
+  Epoch epoch = 0;
+  // The barrier owners of each group, by group id. Empty for a group that is not affected.
+  std::vector<SlotSet> slots_by_group;
+
+  bool operator==(const Barrier&) const = default;
+};
+
+enum class PlacementState : std::uint8_t {
+  kNone,          // Nodes register; `groups` is empty.
+  kInitializing,  // No write has been accepted, so an owner is synced without a source.
+  kActive,
+};
+
+enum class RebalanceState : std::uint8_t { kIdle, kRunning, kPaused };
+
+struct MonitorInfo {
+  MonitorId id{};
+  std::string name;
+  std::string rack;
+  Address address;
+  bool is_voter = true;
+
+  bool operator==(const MonitorInfo&) const = default;
+};
+
+// The small fields of the map. A delta carries all of them if one has changed.
+struct MapHeader {
+  PlacementState placement_state = PlacementState::kNone;
+  std::vector<MonitorInfo> monitors;
+  RebalanceState rebalance_state = RebalanceState::kIdle;
+  // The settings that differ from their defaults, by name.
+  std::map<std::string, std::string> settings;
+
+  bool operator==(const MapHeader&) const = default;
+};
+
+struct Bucket {
+  BucketId id{};
+  WallTime creation_time;
+
+  bool operator==(const Bucket&) const = default;
+};
+
+struct AccessKey {
+  std::string secret;
+  std::string description;
+  WallTime creation_time;
+
+  bool operator==(const AccessKey&) const = default;
+};
+
+// One committed version of the cluster map.
+struct ClusterMap {
+  Epoch epoch = 0;  // 0 for the empty map of a process that has not received one.
+  MapHeader header;
+  std::vector<NodeInfo> nodes;
+  std::vector<PlacementGroup> groups;  // The count is a power of two.
+  std::optional<Barrier> barrier;
+  std::map<std::string, Bucket> buckets;         // By name.
+  std::map<std::string, AccessKey> access_keys;  // By access key id.
+
+  // Requires: `id` exists in this map.
+  const NodeInfo& get_node(NodeId id) const { return nodes.at(to_integer(id)); }
+  NodeInfo& get_node(NodeId id) { return nodes.at(to_integer(id)); }
+  const PlacementGroup& get_group(GroupId id) const { return groups.at(to_integer(id)); }
+  PlacementGroup& get_group(GroupId id) { return groups.at(to_integer(id)); }
+  const SlotAssignment& get_slot(ShardId id) const { return get_group(id.group).slots.at(id.slot); }
+  SlotAssignment& get_slot(ShardId id) { return get_group(id.group).slots.at(id.slot); }
+
+  bool contains_shard(ShardId id) const {
+    return to_integer(id.group) < groups.size() && id.slot < kSlotCount;
+  }
+  bool operator==(const ClusterMap&) const = default;
+};
+
+using MapPointer = std::shared_ptr<const ClusterMap>;
+
+// Ignores removed nodes.
+std::optional<NodeId> find_node_by_name(const ClusterMap& map, std::string_view name);
+
+// Requires: the map has groups. Uses the high bits of the hash, so that a group can be split.
+GroupId get_group_of_key(const ClusterMap& map, const ObjectKey& key);
+
+// Returns the last epoch that changed the owners of `group`, changed which of them are counted, or
+// registered the start of a holder. It never decreases. Deriving it from the nodes keeps the delta
+// of a restart or a lease proportional to the nodes involved, not to their groups.
+Epoch get_changed_epoch(const ClusterMap& map, GroupId group);
+
+}  // namespace dodeca

@@ -1,0 +1,119 @@
+#include "map/map_delta.h"
+
+#include <algorithm>
+
+namespace dodeca {
+namespace {
+
+template <class Id, class T>
+std::map<Id, T> find_changed_elements(const std::vector<T>& previous, const std::vector<T>& next) {
+  std::map<Id, T> changes;
+  for (std::size_t index = 0; index < next.size(); ++index) {
+    if (index >= previous.size() || previous[index] != next[index])
+      changes[Id(index)] = next[index];
+  }
+  return changes;
+}
+
+template <class T>
+std::map<std::string, std::optional<T>> find_changed_entries(
+    const std::map<std::string, T>& previous, const std::map<std::string, T>& next) {
+  std::map<std::string, std::optional<T>> changes;
+  for (const auto& [name, value] : previous) {
+    if (!next.contains(name)) changes[name] = std::nullopt;
+  }
+  for (const auto& [name, value] : next) {
+    const auto entry = previous.find(name);
+    if (entry == previous.end() || entry->second != value) changes[name] = value;
+  }
+  return changes;
+}
+
+// Returns the size of the vector after the changes, or nothing if they would leave a gap.
+template <class Id, class T>
+std::optional<std::size_t> get_new_size(std::size_t size, const std::map<Id, T>& changes) {
+  for (const auto& [id, value] : changes) {
+    if (to_integer(id) > size) return std::nullopt;
+    if (to_integer(id) == size) ++size;
+  }
+  return size;
+}
+
+template <class Id, class T>
+void apply_elements(std::vector<T>& elements, std::size_t new_size, std::map<Id, T>& changes) {
+  elements.resize(new_size);
+  for (auto& [id, value] : changes) elements[to_integer(id)] = std::move(value);
+}
+
+template <class T>
+void apply_entries(std::map<std::string, T>& entries,
+                   std::map<std::string, std::optional<T>>& changes) {
+  for (auto& [name, value] : changes) {
+    if (value) {
+      entries[name] = std::move(*value);
+    } else {
+      entries.erase(name);
+    }
+  }
+}
+
+bool is_valid_group(const PlacementGroup& group, std::size_t node_count) {
+  const auto is_valid = [&](NodeId node) {
+    return node == kNoNode || to_integer(node) < node_count;
+  };
+  return std::ranges::all_of(group.slots, [&](const SlotAssignment& slot) {
+    return slot.owner != kNoNode && is_valid(slot.owner) && is_valid(slot.previous_holder) &&
+           is_valid(slot.destination);
+  });
+}
+
+bool is_valid_barrier(const std::optional<Barrier>& barrier, std::size_t group_count) {
+  return !barrier || barrier->slots_by_group.size() == group_count;
+}
+
+}  // namespace
+
+MapDelta compute_map_delta(const ClusterMap& previous, const ClusterMap& next) {
+  MapDelta delta{.epoch = next.epoch,
+                 .nodes = find_changed_elements<NodeId>(previous.nodes, next.nodes),
+                 .groups = find_changed_elements<GroupId>(previous.groups, next.groups),
+                 .buckets = find_changed_entries(previous.buckets, next.buckets),
+                 .access_keys = find_changed_entries(previous.access_keys, next.access_keys)};
+  if (previous.header != next.header) delta.header = next.header;
+  if (previous.barrier != next.barrier) delta.barrier.emplace(next.barrier);
+  return delta;
+}
+
+Status apply_map_delta(ClusterMap& map, MapDelta delta) {
+  const auto node_count = get_new_size(map.nodes.size(), delta.nodes);
+  const auto group_count = get_new_size(map.groups.size(), delta.groups);
+  if (delta.epoch != map.epoch + 1 || !node_count || !group_count ||
+      !is_valid_barrier(delta.barrier ? *delta.barrier : map.barrier, *group_count) ||
+      !std::ranges::all_of(delta.groups, [&](const auto& entry) {
+        return is_valid_group(entry.second, *node_count);
+      })) {
+    return make_error(ErrorCode::kCorruption, "the delta of epoch={} does not apply to epoch={}",
+                      delta.epoch, map.epoch);
+  }
+  map.epoch = delta.epoch;
+  if (delta.header) map.header = std::move(*delta.header);
+  if (delta.barrier) map.barrier = std::move(*delta.barrier);
+  apply_elements(map.nodes, *node_count, delta.nodes);
+  apply_elements(map.groups, *group_count, delta.groups);
+  apply_entries(map.buckets, delta.buckets);
+  apply_entries(map.access_keys, delta.access_keys);
+  return {};
+}
+
+Status validate_map(const ClusterMap& map) {
+  if (is_valid_barrier(map.barrier, map.groups.size()) &&
+      std::ranges::all_of(map.groups, [&](const PlacementGroup& group) {
+        return is_valid_group(group, map.nodes.size());
+      })) {
+    return {};
+  }
+  return make_error(ErrorCode::kCorruption, "the map of epoch={} has an id out of range",
+                    map.epoch);
+}
+
+}  // namespace dodeca

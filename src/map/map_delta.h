@@ -1,0 +1,29 @@
+#pragma once
+
+#include "common/result.h"
+#include "map/cluster_map.h"
+
+namespace dodeca {
+
+// The difference between the maps of epoch - 1 and `epoch`.
+struct MapDelta {
+  Epoch epoch = 0;
+  std::optional<MapHeader> header;
+  std::map<NodeId, NodeInfo> nodes;
+  std::map<GroupId, PlacementGroup> groups;
+  std::optional<std::optional<Barrier>> barrier;
+  // An empty value removes the entry.
+  std::map<std::string, std::optional<Bucket>> buckets;
+  std::map<std::string, std::optional<AccessKey>> access_keys;
+};
+
+// Requires: `next` has the following epoch, and at least the nodes and groups of `previous`.
+MapDelta compute_map_delta(const ClusterMap& previous, const ClusterMap& next);
+
+// Returns kCorruption, and leaves `map` unchanged, if `delta` is not a valid successor of it.
+Status apply_map_delta(ClusterMap& map, MapDelta delta);
+
+// Checks that every id in a received map is in range.
+Status validate_map(const ClusterMap& map);
+
+}  // namespace dodeca

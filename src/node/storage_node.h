@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+
+#include "client/cluster_connection.h"
+#include "runtime/disk.h"
+
+namespace dodeca {
+
+struct NodeOptions {
+  std::string name;
+  std::string rack;
+  Address listen_address;
+  std::uint64_t capacity_bytes = 0;
+  ClusterCredentials credentials;
+  std::vector<Address> monitor_addresses;
+};
+
+// The storage node process. Destroying it without stop is a crash.
+class StorageNode {
+ public:
+  // Opens the formatted `directory` and listens. The node registers with the monitors in the
+  // background. The references must outlive it.
+  static Task<Result<std::unique_ptr<StorageNode>>> start(Runtime& runtime, Directory& directory,
+                                                          NodeOptions options);
+  virtual ~StorageNode() = default;
+
+  // Completes when the node cannot continue: its disk failed, or the monitors refused or replaced
+  // its registration.
+  virtual Task<Error> wait_for_failure() = 0;
+  // Tells the leader, if one answers promptly, and closes the store.
+  virtual Task<Status> stop() = 0;
+};
+
+}  // namespace dodeca

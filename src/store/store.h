@@ -1,0 +1,157 @@
+#pragma once
+
+// The contents of one disk: shards, each with its write records and blocks. The store knows nothing
+// of the cluster map.
+//
+// Mutations are appended to the log before their first suspension, take effect in that order, and
+// become visible only when they are durable. A cancelled mutation still takes effect.
+//
+// A disk holds at most one shard of a group. The first mutation creates the shard, and an absent
+// shard reads as empty. An operation on another slot of the same group, or on a shard that is being
+// removed, returns kFailedPrecondition.
+
+#include <functional>
+#include <memory>
+
+#include "codec/erasure_code.h"
+#include "common/summary_tree.h"
+#include "common/write_record.h"
+#include "runtime/disk.h"
+#include "runtime/runtime.h"
+
+namespace dodeca {
+
+struct DiskIdentity {
+  ClusterId cluster_id{};
+  DiskId disk_id{};
+};
+
+struct StoreOptions {
+  ClusterId cluster_id{};
+  std::uint64_t capacity_bytes = 0;  // A quota for all files, not a preallocation.
+  // How long the blocks of a removed write stay readable after its removal or their last read.
+  Duration blob_retention = 30s;
+};
+
+// Client data is refused with kNoSpace before the disk is full. Records without blocks and repairs
+// may use the reserve, so that a full node can still delete and repair.
+enum class WritePriority { kClient, kBackground };
+
+// Durable facts about a shard that the node records.
+struct ShardMarks {
+  Epoch synced_tenure_epoch = 0;  // The tenure during which it has completed a sync.
+  Epoch filled_tenure_epoch = 0;  // The tenure during which it has held every piece.
+
+  bool operator==(const ShardMarks&) const = default;
+};
+
+struct ShardStatus {
+  ShardId id;
+  ShardMarks marks;
+  std::uint64_t root_hash = 0;  // See common/summary_tree.h.
+  std::uint64_t write_count = 0;
+  std::uint64_t incomplete_write_count = 0;  // Writes that lack a block of one of their blobs.
+  std::uint64_t piece_bytes = 0;
+  bool is_being_removed = false;
+};
+
+struct StoredWrite {
+  WriteRecord record;
+  bool has_pieces = false;  // Every block of every blob is present.
+};
+
+struct PutWriteResult {
+  bool has_pieces = false;     // Every block of every blob is present.
+  bool is_superseded = false;  // A saved higher version exists, so the write is not kept.
+  std::optional<Tag> highest_tag;
+  bool has_other_versions = false;
+};
+
+struct PutBlocksOptions {
+  WritePriority priority = WritePriority::kClient;
+  Epoch begin_epoch = 0;       // Of the upload, for collecting a blob that no write links.
+  bool requires_link = false;  // Ignore the blocks unless a write links the blob.
+};
+
+struct StoreUsage {
+  std::uint64_t used_bytes = 0;
+  // How long the oldest unfinished log write has been pending. Zero if there is none.
+  Duration stall_duration{};
+};
+
+// Writes the identity file. Fails, and changes nothing, unless `directory` is empty.
+Task<Status> format_store(Directory& directory, DiskIdentity identity);
+
+class Store {
+ public:
+  // Replays the tail of the log. Fails without writing if the directory is not formatted, belongs
+  // to another cluster or has an unknown format version. The references must outlive the store.
+  static Task<Result<std::unique_ptr<Store>>> open(Runtime& runtime, Directory& directory,
+                                                   StoreOptions options);
+  // Destruction without close is a crash.
+  virtual ~Store() = default;
+  // Finishes pending mutations and flushes the index, so that the next start replays nothing.
+  virtual Task<Status> close() = 0;
+  // Completes when a failed write or sync has stopped the store. Later mutations fail.
+  virtual Task<Error> wait_for_failure() = 0;
+
+  virtual DiskIdentity get_identity() const = 0;
+  virtual StoreUsage get_usage() const = 0;
+
+  // Served from memory. The pointer is null for an absent shard, and valid until a suspension.
+  virtual const ShardStatus* find_shard(GroupId group) const = 0;
+  virtual std::vector<ShardId> list_shards() const = 0;
+  // `observer` runs after a mutation has changed the root hash of a shard, or has made a write
+  // incomplete. It must not call the store's mutations.
+  virtual void set_observer(std::function<void(GroupId)> observer) = 0;
+  virtual Task<Status> set_marks(ShardId shard, ShardMarks marks) = 0;
+  // Removes the shard in bounded steps, also across a restart.
+  virtual Task<Status> remove_shard(ShardId shard) = 0;
+
+  // Stores `blocks` for the blob record.id, links the record's blobs, and advances the stored state
+  // of the write to that of `record` if that is higher. A saved version removes the lower versions
+  // of its key, and a write whose version is lower than a saved one is removed instead of stored. A
+  // blob is freed with its last link. Requires: the blocks passed verify_block.
+  virtual Task<Result<PutWriteResult>> put_write(ShardId shard, WriteRecord record,
+                                                 std::vector<Block> blocks,
+                                                 WritePriority priority) = 0;
+  // Stores blocks, in any order and before or after the write that links them. Returns the bytes of
+  // those that were not present. Requires: the blocks passed verify_block.
+  virtual Task<Result<std::uint64_t>> put_blocks(ShardId shard, BlobId blob,
+                                                 std::vector<Block> blocks,
+                                                 PutBlocksOptions options) = 0;
+
+  // Returns the requested blocks that are present and pass verify_block, by ascending row. A block
+  // that is corrupt or unreadable is discarded, which makes its writes incomplete. Renews the
+  // retention of a freed blob before the first suspension, even if row_count is 0.
+  virtual Task<Result<std::vector<Block>>> read_blocks(ShardId shard, BlobId blob,
+                                                       RowIndex first_row, RowIndex row_count) = 0;
+  // Returns the rows of `blob` that are absent, in ascending order.
+  virtual Result<std::vector<RowIndex>> find_missing_rows(ShardId shard,
+                                                          const BlobReference& blob) = 0;
+
+  virtual Result<std::optional<StoredWrite>> find_highest_version(ShardId shard,
+                                                                  const ObjectKey& key) = 0;
+  virtual Result<std::optional<StoredWrite>> find_write(ShardId shard, const WriteId& id) = 0;
+
+  // Each returns up to `max_count` writes by ascending id, from `first_id` inclusive.
+  virtual Result<std::vector<WriteSummary>> list_writes(ShardId shard, const WriteId& first_id,
+                                                        std::size_t max_count) = 0;
+  virtual Result<std::vector<WriteId>> list_incomplete_writes(ShardId shard,
+                                                              const WriteId& first_id,
+                                                              std::size_t max_count) = 0;
+  // Like list_writes, but only those in the leaf range that contains `first_id`.
+  virtual Result<std::vector<WriteSummary>> list_leaf_writes(ShardId shard, const WriteId& first_id,
+                                                             std::size_t max_count) = 0;
+  // Returns the non-empty children of `parent` by ascending prefix, at a cost that follows their
+  // number. Requires: parent.level < kLeafLevel.
+  virtual Result<std::vector<RangeSummary>> list_child_summaries(ShardId shard,
+                                                                 SummaryRange parent) = 0;
+
+  // Calls `visitor` with the highest version of each key of `bucket`, tombstones included, over all
+  // shards by ascending name from `first_name` inclusive, until it returns false.
+  virtual Status scan_versions(BucketId bucket, std::string_view first_name,
+                               const std::function<bool(GroupId, const StoredWrite&)>& visitor) = 0;
+};
+
+}  // namespace dodeca
