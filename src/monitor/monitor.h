@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "raft/raft_node.h"
+#include "runtime/disk.h"
+
+namespace dodeca {
+
+struct MonitorOptions {
+  MonitorId id{};
+  Address listen_address;
+  ClusterCredentials credentials;
+  // The founding members, identical on all of them. A monitor that is not in this list waits until
+  // an AddMonitorRequest adds it.
+  std::vector<RaftMember> initial_members;
+};
+
+// The monitor process. It serves client/monitor_protocol.h and monitor/admin_protocol.h.
+// Destroying it without stop is a crash.
+class Monitor {
+ public:
+  // Loads its state from `directory`, which is empty at the first start, and listens. The
+  // references must outlive the monitor.
+  static Task<Result<std::unique_ptr<Monitor>>> start(Runtime& runtime, Directory& directory,
+                                                      MonitorOptions options);
+  virtual ~Monitor() = default;
+
+  // Completes when the monitor cannot continue because its disk failed.
+  virtual Task<Error> wait_for_failure() = 0;
+  // Stops serving requests. Everything that it has acknowledged is already durable.
+  virtual Task<Status> stop() = 0;
+};
+
+}  // namespace dodeca
