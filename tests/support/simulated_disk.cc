@@ -1,0 +1,313 @@
+#include "support/simulated_disk.h"
+
+#include <algorithm>
+
+namespace dodeca {
+namespace {
+
+constexpr Duration kStallPollInterval = 20ms;
+
+double draw_loss_probability(Random& random) {
+  static constexpr std::array kProbabilities = {0.0, 0.1, 0.5, 0.5, 1.0};
+  return random.draw_element(kProbabilities);
+}
+
+Failure make_not_found_error(const std::string& name) {
+  return make_error(ErrorCode::kNotFound, "name={} does not exist", name);
+}
+
+}  // namespace
+
+template <class Effect>
+Task<std::invoke_result_t<Effect>> SimulatedDisk::run_operation(Runtime& runtime, Effect effect) {
+  const Duration latency = options_.latency.draw_latency(simulator_.get_random());
+  const Duration effect_delay = simulator_.get_random().draw_duration(0s, latency);
+  co_await runtime.sleep_for(effect_delay);
+  while (options_.is_stalled) co_await runtime.sleep_for(kStallPollInterval);
+  auto result = effect();
+  co_await runtime.sleep_for(latency - effect_delay);
+  co_return result;
+}
+
+// Each operation shares ownership of the content, so it may outlive this object.
+class SimulatedDisk::SimulatedFile final : public File {
+ public:
+  SimulatedFile(SimulatedDisk& disk, Runtime& runtime,
+                std::shared_ptr<SimulatedFileContent> content)
+      : disk_(disk), runtime_(runtime), content_(std::move(content)) {}
+
+  Task<Result<Buffer>> read(std::uint64_t offset, std::size_t size) override {
+    return disk_.run_operation(
+        runtime_, [file = *this, offset, size] { return file.apply_read(offset, size); });
+  }
+  Task<Status> write(std::uint64_t offset, BufferChain data, Durability durability) override {
+    return run_write(*this, offset, join_buffers(data), durability);
+  }
+  Task<Status> sync() override { return run_sync(*this); }
+  Task<Status> truncate(std::uint64_t size) override {
+    return disk_.run_operation(runtime_, [file = *this, size] {
+      return file.check_growth(size).map([&] { file.content_->resize_content(size); });
+    });
+  }
+  Task<Result<std::uint64_t>> get_size() override {
+    return disk_.run_operation(
+        runtime_, [content = content_] { return Result<std::uint64_t>(content->get_size()); });
+  }
+
+ private:
+  static Task<Status> run_write(SimulatedFile file, std::uint64_t offset, Buffer data,
+                                Durability durability) {
+    const Status status = co_await file.disk_.run_operation(
+        file.runtime_, [&] { return file.apply_write(offset, data.get_view()); });
+    if (!status || durability == Durability::kBuffered) co_return status;
+    co_return co_await run_sync(file);
+  }
+  static Task<Status> run_sync(SimulatedFile file) {
+    const std::uint64_t version = file.content_->get_version();
+    co_return co_await file.disk_.run_operation(file.runtime_,
+                                                [&] { return file.apply_sync(version); });
+  }
+
+  Result<Buffer> apply_read(std::uint64_t offset, std::size_t size) const {
+    DODECA_RETURN_IF_ERROR(disk_.inject_failure(disk_.options_.read_failure_probability, "read"));
+    Buffer data = content_->read_bytes(offset, size);
+    ++disk_.counters_.read_count;
+    disk_.counters_.read_bytes += data.size();
+    return data;
+  }
+  Status apply_write(std::uint64_t offset, std::string_view bytes) const {
+    DODECA_RETURN_IF_ERROR(check_growth(offset + bytes.size()));
+    Status status = disk_.inject_failure(disk_.options_.write_failure_probability, "write");
+    if (!status)
+      bytes = bytes.substr(0, disk_.simulator_.get_random().draw_below(bytes.size() + 1));
+    content_->write_bytes(offset, bytes);
+    disk_.simulator_.add_to_trace(bytes);
+    ++disk_.counters_.write_count;
+    disk_.counters_.written_bytes += bytes.size();
+    return status;
+  }
+  Status apply_sync(std::uint64_t version) const {
+    ++disk_.counters_.sync_count;
+    Status status = disk_.inject_failure(disk_.options_.sync_failure_probability, "sync");
+    status ? content_->complete_sync(version) : content_->fail_sync(version);
+    return status;
+  }
+  Status check_growth(std::uint64_t size) const {
+    if (size <= content_->get_size()) return {};
+    return disk_.check_free_space(size - content_->get_size());
+  }
+
+  SimulatedDisk& disk_;
+  Runtime& runtime_;
+  std::shared_ptr<SimulatedFileContent> content_;
+};
+
+class SimulatedDisk::SimulatedIndex final : public Index {
+ public:
+  SimulatedIndex(SimulatedDisk& disk, Runtime& runtime,
+                 std::shared_ptr<SimulatedIndexContent> content)
+      : disk_(disk), runtime_(runtime), content_(std::move(content)) {}
+
+  Result<std::optional<std::string>> get(std::string_view key) override {
+    DODECA_RETURN_IF_ERROR(disk_.inject_failure(disk_.options_.read_failure_probability, "get"));
+    return content_->find_value(key);
+  }
+  Status apply(const std::vector<IndexUpdate>& batch) override {
+    content_->apply_batch(batch);
+    return {};
+  }
+  std::unique_ptr<IndexCursor> create_cursor(std::string end_key) override {
+    return content_->create_cursor(std::move(end_key));
+  }
+  Task<Status> flush() override {
+    const std::uint64_t version = content_->get_version();
+    co_return co_await disk_.run_operation(runtime_, [&]() -> Status {
+      ++disk_.counters_.index_flush_count;
+      DODECA_RETURN_IF_ERROR(disk_.check_free_space(0));
+      return disk_.inject_failure(disk_.options_.sync_failure_probability, "flush").map([&] {
+        content_->complete_flush(version);
+      });
+    });
+  }
+  std::uint64_t get_disk_bytes() override { return content_->get_size_bytes(); }
+
+ private:
+  SimulatedDisk& disk_;
+  Runtime& runtime_;
+  std::shared_ptr<SimulatedIndexContent> content_;
+};
+
+class SimulatedDisk::SimulatedDirectory final : public Directory {
+ public:
+  SimulatedDirectory(SimulatedDisk& disk, Runtime& runtime) : disk_(disk), runtime_(runtime) {}
+
+  Task<Result<std::shared_ptr<File>>> open_file(std::string name, OpenMode mode) override {
+    return disk_.run_operation(runtime_, [=, this]() -> Result<std::shared_ptr<File>> {
+      if (mode == OpenMode::kCreateNew) {
+        if (disk_.files_.contains(name) || disk_.indexes_.contains(name)) {
+          return make_error(ErrorCode::kAlreadyExists, "name={} exists", name);
+        }
+        disk_.change_directory({"", name, std::make_shared<SimulatedFileContent>()});
+      }
+      if (!disk_.files_.contains(name)) return make_not_found_error(name);
+      return std::make_shared<SimulatedFile>(disk_, runtime_, disk_.files_.at(name));
+    });
+  }
+  Task<Result<std::vector<std::string>>> list_names() override {
+    return disk_.run_operation(runtime_, [this]() -> Result<std::vector<std::string>> {
+      std::vector<std::string> names = disk_.list_file_names();
+      for (const auto& [name, index] : disk_.indexes_) names.push_back(name);
+      std::ranges::sort(names);
+      return names;
+    });
+  }
+  Task<Status> remove_file(std::string name) override { return rename_file(std::move(name), ""); }
+  Task<Status> rename_file(std::string old_name, std::string new_name) override {
+    return disk_.run_operation(runtime_, [=, this]() -> Status {
+      if (!disk_.files_.contains(old_name)) return make_not_found_error(old_name);
+      disk_.change_directory({old_name, new_name, disk_.files_.at(old_name)});
+      return {};
+    });
+  }
+  Task<Status> sync() override {
+    const std::uint64_t version = disk_.directory_version_;
+    co_return co_await disk_.run_operation(runtime_, [&]() -> Status {
+      ++disk_.counters_.directory_sync_count;
+      DODECA_RETURN_IF_ERROR(disk_.inject_failure(disk_.options_.sync_failure_probability, "sync"));
+      for (auto& changes = disk_.unsynced_changes_;
+           !changes.empty() && changes.front().version <= version; changes.pop_front()) {
+        changes.front().apply_to(disk_.durable_files_);
+      }
+      return {};
+    });
+  }
+  Task<Result<std::uint64_t>> get_free_bytes() override {
+    return disk_.run_operation(runtime_, [this]() -> Result<std::uint64_t> {
+      const std::uint64_t capacity_bytes = disk_.options_.capacity_bytes;
+      return capacity_bytes - std::min(capacity_bytes, disk_.get_used_bytes());
+    });
+  }
+  Task<Result<std::unique_ptr<Index>>> open_index(std::string name) override {
+    return disk_.run_operation(runtime_, [=, this]() -> Result<std::unique_ptr<Index>> {
+      std::shared_ptr<SimulatedIndexContent>& content = disk_.indexes_[name];
+      if (!content) content = std::make_shared<SimulatedIndexContent>();
+      Random& random = disk_.simulator_.get_random();
+      content->lose_unflushed_batches(random, draw_loss_probability(random));
+      return std::make_unique<SimulatedIndex>(disk_, runtime_, content);
+    });
+  }
+  Task<Status> remove_index(std::string name) override {
+    return disk_.run_operation(runtime_, [=, this]() -> Status {
+      if (disk_.indexes_.erase(name) == 0) return make_not_found_error(name);
+      return {};
+    });
+  }
+
+ private:
+  SimulatedDisk& disk_;
+  Runtime& runtime_;
+};
+
+std::unique_ptr<Directory> SimulatedDisk::open_directory(Runtime& runtime) {
+  return std::make_unique<SimulatedDirectory>(*this, runtime);
+}
+
+std::uint64_t SimulatedDisk::get_used_bytes() const {
+  std::uint64_t used_bytes = 0;
+  for (const auto& [name, file] : files_) used_bytes += file->get_size();
+  for (const auto& [name, index] : indexes_) used_bytes += index->get_size_bytes();
+  return used_bytes;
+}
+
+void SimulatedDisk::lose_power(std::optional<double> loss_probability) {
+  Random& random = simulator_.get_random();
+  const auto draw_probability = [&] {
+    return loss_probability.value_or(draw_loss_probability(random));
+  };
+  const double change_loss_probability = draw_probability();
+  for (const DirectoryChange& change : std::exchange(unsynced_changes_, {})) {
+    if (!random.draw_bool(change_loss_probability)) change.apply_to(durable_files_);
+  }
+  for (auto& [name, file] : durable_files_) {
+    // A partly lost chain of renames leaves one file under two names, which must not be aliases.
+    file = std::make_shared<SimulatedFileContent>(*file);
+    file->lose_unsynced_changes(random, draw_probability());
+  }
+  files_ = durable_files_;
+  for (auto& [name, index] : indexes_) index->lose_unflushed_batches(random, draw_probability());
+}
+
+SimulatedDisk::Snapshot SimulatedDisk::take_snapshot() const {
+  Snapshot snapshot;
+  for (const auto& [name, file] : files_) snapshot.files.emplace(name, *file);
+  for (const auto& [name, index] : indexes_) snapshot.indexes.emplace(name, *index);
+  return snapshot;
+}
+
+void SimulatedDisk::restore_snapshot(const Snapshot& snapshot) {
+  files_.clear();
+  indexes_.clear();
+  unsynced_changes_.clear();
+  for (const auto& [name, file] : snapshot.files) {
+    files_[name] = std::make_shared<SimulatedFileContent>(file);
+    files_[name]->lose_unsynced_changes(simulator_.get_random(), 0);
+  }
+  for (const auto& [name, index] : snapshot.indexes) {
+    indexes_[name] = std::make_shared<SimulatedIndexContent>(index);
+  }
+  durable_files_ = files_;
+}
+
+std::vector<std::string> SimulatedDisk::list_file_names() const {
+  std::vector<std::string> names;
+  names.reserve(files_.size());
+  for (const auto& [name, file] : files_) names.push_back(name);
+  return names;
+}
+
+Buffer SimulatedDisk::read_file(const std::string& name) const {
+  return files_.at(name)->read_bytes(0, SIZE_MAX);
+}
+
+void SimulatedDisk::flip_bit(const std::string& name, std::uint64_t offset, int bit_index) {
+  files_.at(name)->flip_bit(offset, bit_index);
+}
+
+std::optional<std::string> SimulatedDisk::flip_random_bit(std::string_view name_prefix) {
+  std::vector<std::string> names = list_file_names();
+  std::erase_if(names, [&](const std::string& name) {
+    return !name.starts_with(name_prefix) || files_.at(name)->get_size() == 0;
+  });
+  if (names.empty()) return std::nullopt;
+  Random& random = simulator_.get_random();
+  const std::string& name = random.draw_element(names);
+  const std::uint64_t position = random.draw_below(files_.at(name)->get_size() * 8);
+  flip_bit(name, position / 8, static_cast<int>(position % 8));
+  return name;
+}
+
+void SimulatedDisk::DirectoryChange::apply_to(FileTable& files) const {
+  files.erase(removed_name);
+  if (!added_name.empty()) files[added_name] = file;
+}
+
+Status SimulatedDisk::inject_failure(double probability, std::string_view operation_name) {
+  if (!simulator_.get_random().draw_bool(probability)) return {};
+  ++counters_.injected_failure_count;
+  return make_error(ErrorCode::kIoError, "injected failure of operation={}", operation_name);
+}
+
+Status SimulatedDisk::check_free_space(std::uint64_t additional_bytes) const {
+  const std::uint64_t required_bytes = get_used_bytes() + additional_bytes;
+  if (required_bytes <= options_.capacity_bytes) return {};
+  return make_error(ErrorCode::kNoSpace, "required_bytes={} exceeds capacity_bytes={}",
+                    required_bytes, options_.capacity_bytes);
+}
+
+void SimulatedDisk::change_directory(DirectoryChange change) {
+  change.version = ++directory_version_;
+  change.apply_to(files_);
+  unsynced_changes_.push_back(std::move(change));
+}
+
+}  // namespace dodeca

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "common/buffer.h"
+#include "support/random.h"
+
+namespace dodeca {
+
+// The bytes of a simulated file, with the earlier states that a power loss can bring back. Pages
+// are copied on write, so a copy of the object is a cheap snapshot.
+class SimulatedFileContent {
+ public:
+  static constexpr std::size_t kPageSize = 4096;
+
+  std::uint64_t get_size() const { return size_; }
+  Buffer read_bytes(std::uint64_t offset, std::size_t size) const;
+  void write_bytes(std::uint64_t offset, std::string_view bytes);
+  void resize_content(std::uint64_t size);
+  // Changes the durable state too. Requires: `offset` is below the size.
+  void flip_bit(std::uint64_t offset, int bit_index);
+
+  // Identifies the changes so far. A sync covers only the changes that preceded its start.
+  std::uint64_t get_version() const { return version_; }
+  void complete_sync(std::uint64_t version);
+  // As on Linux, the pages stay readable, but no later sync writes them unless they change again.
+  void fail_sync(std::uint64_t version);
+  // Reverts each unsynced page, and the size, to an earlier state with `loss_probability`.
+  void lose_unsynced_changes(Random& random, double loss_probability);
+
+ private:
+  using Page = std::array<char, kPageSize>;
+  using PagePointer = std::shared_ptr<const Page>;  // Null for a page of zeros.
+
+  template <class T>
+  struct Undo {
+    std::uint64_t version = 0;  // Of the change that replaced `old_value`.
+    T old_value{};
+    bool is_dirty = true;  // False after a failed sync.
+  };
+
+  static std::shared_ptr<Page> copy_page(const PagePointer& page);
+  void replace_page(std::size_t page_index, PagePointer page);
+  void set_size(std::uint64_t size);
+
+  std::uint64_t size_ = 0;
+  std::uint64_t version_ = 0;
+  std::vector<PagePointer> pages_;  // The bytes from size_ on are zero.
+  std::map<std::size_t, std::vector<Undo<PagePointer>>> page_undo_logs_;
+  std::vector<Undo<std::uint64_t>> size_undo_log_;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,85 @@
+#include "support/simulated_index_content.h"
+
+namespace dodeca {
+
+class SimulatedIndexContent::Cursor final : public IndexCursor {
+ public:
+  Cursor(const SimulatedIndexContent& content, std::string end_key)
+      : content_(content), end_key_(std::move(end_key)) {}
+
+  void seek(std::string_view key) override { position_ = content_.rows_.lower_bound(key); }
+  void advance() override {
+    DODECA_CHECK(is_valid());
+    ++position_;
+  }
+  bool is_valid() const override {
+    DODECA_CHECK(version_ == content_.version_ && "IndexCursor used after Index::apply");
+    return position_ != content_.rows_.end() && position_->first < end_key_;
+  }
+  Status get_status() const override { return {}; }
+  std::string_view get_key() const override {
+    DODECA_CHECK(is_valid());
+    return position_->first;
+  }
+  std::string_view get_value() const override {
+    DODECA_CHECK(is_valid());
+    return position_->second;
+  }
+
+ private:
+  const SimulatedIndexContent& content_;
+  std::string end_key_;
+  std::uint64_t version_ = content_.version_;
+  decltype(rows_)::const_iterator position_ = content_.rows_.end();
+};
+
+std::optional<std::string> SimulatedIndexContent::find_value(std::string_view key) const {
+  const auto row = rows_.find(key);
+  return row == rows_.end() ? std::nullopt : std::optional(row->second);
+}
+
+std::unique_ptr<IndexCursor> SimulatedIndexContent::create_cursor(std::string end_key) const {
+  return std::make_unique<Cursor>(*this, std::move(end_key));
+}
+
+void SimulatedIndexContent::apply_batch(const std::vector<IndexUpdate>& batch) {
+  ++version_;
+  for (const IndexUpdate& update : batch) {
+    undo_log_.push_back({version_, {update.key, apply_update(update)}});
+  }
+}
+
+void SimulatedIndexContent::complete_flush(std::uint64_t version) {
+  while (!undo_log_.empty() && undo_log_.front().version <= version) undo_log_.pop_front();
+}
+
+void SimulatedIndexContent::lose_unflushed_batches(Random& random, double loss_probability) {
+  if (!undo_log_.empty() && random.draw_bool(loss_probability)) {
+    const std::uint64_t first_lost_version =
+        random.draw_bool(loss_probability) ? 0 : random.draw_element(undo_log_).version;
+    for (; !undo_log_.empty() && undo_log_.back().version >= first_lost_version;
+         undo_log_.pop_back()) {
+      apply_update(undo_log_.back().inverse_update);
+    }
+  }
+  undo_log_.clear();
+  ++version_;
+}
+
+std::optional<std::string> SimulatedIndexContent::apply_update(const IndexUpdate& update) {
+  std::optional<std::string> old_value;
+  const auto [row, is_new] = rows_.try_emplace(update.key);
+  if (!is_new) {
+    size_bytes_ -= update.key.size() + row->second.size();
+    old_value = std::move(row->second);
+  }
+  if (update.value) {
+    size_bytes_ += update.key.size() + update.value->size();
+    row->second = *update.value;
+  } else {
+    rows_.erase(row);
+  }
+  return old_value;
+}
+
+}  // namespace dodeca
