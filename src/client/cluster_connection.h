@@ -1,7 +1,7 @@
 #pragma once
 
-#include "client/map_history.h"
-#include "client/monitor_protocol.h"
+#include "client/leader_client.h"
+#include "client/majority_probe.h"
 
 namespace dodeca {
 
@@ -17,7 +17,6 @@ class ClusterConnection {
  public:
   // Subscribes to the map in the background. `runtime` must outlive the connection.
   ClusterConnection(Runtime& runtime, ConnectionOptions options);
-  ~ClusterConnection();
 
   Runtime& get_runtime() { return runtime_; }
   RpcClient& get_rpc_client() { return rpc_client_; }
@@ -37,14 +36,42 @@ class ClusterConnection {
 
   // Sends `request` to the leader, and repeats it after kNotLeader or a lost connection, so it must
   // be idempotent. Abandons a leader that has been replaced, also while a call is pending. Returns
-  // kNoMajority if no leader was found before `deadline`, and kPermissionDenied at once.
+  // kNoMajority if no leader was found before `deadline`, and kPermissionDenied at once. Returns
+  // kTimeout if the leader answers probes but not the request. A handler's kUnavailable is returned
+  // after one repetition.
   template <class Request>
-  Task<Result<typename Request::Response>> call_leader(Request request, TimePoint deadline);
+  Task<Result<typename Request::Response>> call_leader(Request request, TimePoint deadline) {
+    using Response = typename Request::Response;
+    const auto response = std::make_shared<Response>();
+    const Status status = co_await leader_client_.call_leader(
+        [&](Address leader, Duration timeout, std::function<void(Status)> callback) {
+          rpc_client_.call(leader, request, timeout)
+              .set_callback([response, callback = std::move(callback)](Result<Response> reply) {
+                callback(reply.map([&](Response& value) { *response = std::move(value); }));
+              });
+        },
+        deadline);
+    DODECA_CO_RETURN_IF_ERROR(status);
+    co_return std::move(*response);
+  }
 
  private:
+  struct RefreshRound {
+    TimePoint deadline;
+    std::optional<Status> status;
+    Notifier finished;
+  };
+
+  Task<> run_refresh_rounds();
+
   Runtime& runtime_;
   RpcClient rpc_client_;
   MapHistory map_history_;
+  MapSubscription subscription_;
+  MajorityProbe majority_probe_;
+  LeaderClient leader_client_;
+  std::shared_ptr<RefreshRound> next_refresh_;  // Has callers, and has not started.
+  TaskScope refresh_scope_;
 };
 
 }  // namespace dodeca

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "client/map_subscription.h"
+
+namespace dodeca {
+
+// Proves that a quorum of the monitors was reachable after a call began. Each call takes the next
+// sequence number, and a probe answers for the numbers taken before it was sent. Each voter has at
+// most one probe pending, so a call waits for at most two round trips to the fastest quorum, and a
+// frozen monitor accumulates no requests.
+class MajorityProbe {
+ public:
+  // `rpc_client` must be destroyed together with the probe.
+  MajorityProbe(Runtime& runtime, RpcClient& rpc_client, MapHistory& history,
+                MapSubscription& subscription)
+      : runtime_(runtime),
+        rpc_client_(rpc_client),
+        history_(history),
+        subscription_(subscription) {}
+
+  Task<Status> wait_for_majority(TimePoint deadline);
+
+ private:
+  struct VoterState {
+    std::uint64_t answered_sequence_number = 0;
+    bool is_recovered = false;
+    bool is_busy = false;  // A probe or `retry_timer` is pending.
+    Timer retry_timer;
+  };
+
+  void send_probes();
+  void handle_reply(MonitorId id, std::uint64_t sequence_number,
+                    const Result<ProbeResponse>& reply);
+  bool has_quorum(std::uint64_t sequence_number);
+
+  Runtime& runtime_;
+  RpcClient& rpc_client_;
+  MapHistory& history_;
+  MapSubscription& subscription_;
+  std::map<MonitorId, VoterState> voters_;
+  std::uint64_t last_sequence_number_ = 0;
+  std::uint64_t confirmed_sequence_number_ = 0;
+  TimePoint last_deadline_;
+  Notifier confirmed_;
+};
+
+}  // namespace dodeca
