@@ -1,6 +1,6 @@
 #pragma once
 
-// The binary encoding of RPC messages and on-disk structures; docs/formats.md specifies it.
+// The binary encoding of RPC messages and on-disk structures; docs/wire-protocol.md specifies it.
 //
 // Any aggregate without base classes is encoded as a length and its fields in declaration order. A
 // decoder keeps the defaults of missing trailing fields and skips unknown ones. A struct therefore

@@ -34,7 +34,7 @@ class RpcClient {
  public:
   // Connections originate from `source_host`, or from any address if that is 0.
   RpcClient(Runtime& runtime, ClusterCredentials credentials, std::uint32_t source_host);
-  // Pending calls never complete.
+  // Pending calls never complete. A completion callback must not destroy the client.
   ~RpcClient();
 
   // Starts the call at once; it completes later, never inside this function. Requests to one peer
@@ -58,7 +58,8 @@ class RpcClient {
   }
 
   // Returns how long `address` has sent nothing although a call was pending or had failed, or zero
-  // if it is responsive. Callers use it to route around a stalled or unreachable peer.
+  // if it is responsive. Callers use it to route around a stalled or unreachable peer. A query
+  // for an unresponsive peer also probes it, so the result recovers without further calls.
   Duration get_unresponsive_duration(Address address) const;
 
  private:
@@ -76,7 +77,8 @@ class RpcServer {
   virtual ~RpcServer() = default;
 
   // Runs `handler`, a callable of type Task<Result<Response>>(Request), in `scope` for each request
-  // in order of arrival. A method without a handler returns kUnavailable. The server must outlive
+  // in order of arrival. A method without a handler returns kUnavailable, and one with too many
+  // requests of one connection in progress returns kOverloaded. The server must outlive
   // `scope`, and the event loop must not run between their destructions.
   template <class Request, class Handler>
   void register_handler(TaskScope& scope, Handler handler) {

@@ -4,6 +4,7 @@ namespace dodeca {
 namespace {
 
 thread_local UnlinkingList<Waiter> ready_queue;
+thread_local UnlinkingList<Waiter> deferred_queue;
 
 }  // namespace
 
@@ -13,12 +14,14 @@ void schedule_waiter(Waiter& waiter) {
 }
 
 void run_ready_tasks() {
-  while (!ready_queue.empty()) {
-    const std::coroutine_handle<> handle = ready_queue.front().handle;
-    ready_queue.pop_front();
-    handle.resume();
+  while (!ready_queue.empty() || !deferred_queue.empty()) {
+    Waiter& waiter = ready_queue.empty() ? deferred_queue.front() : ready_queue.front();
+    waiter.unlink();
+    waiter.handle.resume();
   }
 }
+
+WaitListAwaiter wait_for_ready_tasks() { return WaitListAwaiter(deferred_queue); }
 
 TaskScope::RootTask TaskScope::run_root_task(TaskScope& /*scope*/, Task<> task) { co_await task; }
 

@@ -97,6 +97,10 @@ struct WaitListAwaiter : std::suspend_always {
   Waiter waiter;
 };
 
+// Resumes the caller in the same event-loop iteration, once the ready queue is empty. A coroutine
+// uses it to collect the work of all other ready tasks into one batch.
+WaitListAwaiter wait_for_ready_tasks();
+
 // Owns concurrent tasks and cancels the unfinished ones when it is destroyed. Declare it after
 // everything that the tasks use. A task must not destroy or cancel its own scope.
 class TaskScope {

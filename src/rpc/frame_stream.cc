@@ -1,0 +1,86 @@
+#include "rpc/frame_stream.h"
+
+#include "common/serialization.h"
+
+namespace dodeca {
+namespace {
+
+template <class Sink>
+void put_frames(Sink& sink, std::span<const OutgoingFrame> frames) {
+  for (const OutgoingFrame& frame : frames) {
+    sink.put_bytes(&frame.header, sizeof(frame.header));
+    for (const Buffer& buffer : frame.payload) sink.put_buffer(buffer);
+  }
+}
+
+}  // namespace
+
+OutgoingFrame OutgoingFrame::create(FrameType type, std::uint64_t call_id, BufferChain payload) {
+  const auto payload_size = static_cast<std::uint32_t>(get_total_size(payload));
+  return {{.payload_size = payload_size, .type = type, .call_id = call_id}, std::move(payload)};
+}
+
+Task<Result<IncomingFrame>> FrameStream::read_frame(std::size_t max_payload_size,
+                                                    TimePoint deadline) {
+  if (input_.empty()) {
+    DODECA_CO_RETURN_IF_ERROR(co_await refill_input(deadline));
+  }
+  FrameHeader header;
+  Result<Buffer> bytes = input_.size() >= sizeof(header)
+                             ? take_input(sizeof(header))
+                             : co_await assemble_bytes(sizeof(header), deadline);
+  DODECA_CO_RETURN_IF_ERROR(bytes);
+  std::memcpy(&header, bytes->data(), sizeof(header));
+  if (header.payload_size > max_payload_size) {
+    co_return make_error(ErrorCode::kCorruption, "frame payload_size={} exceeds the maximum of {}",
+                         header.payload_size, max_payload_size);
+  }
+  bytes = input_.size() >= header.payload_size
+              ? take_input(header.payload_size)
+              : co_await assemble_bytes(header.payload_size, deadline);
+  DODECA_CO_RETURN_IF_ERROR(bytes);
+  co_return IncomingFrame{header, std::move(*bytes)};
+}
+
+Task<Status> FrameStream::write_frames(std::vector<OutgoingFrame> frames, TimePoint deadline) {
+  serialization::SizeCounter counter;
+  put_frames(counter, frames);
+  BufferChain chain;
+  serialization::Writer writer{
+      .chain = &chain, .unflushed = Buffer::allocate(counter.size - counter.referenced_size)};
+  writer.output = writer.unflushed.get_mutable_data();
+  put_frames(writer, frames);
+  writer.flush_to_chain();
+  return stream_->write(std::move(chain), deadline);
+}
+
+Task<Result<Buffer>> FrameStream::assemble_bytes(std::size_t size, TimePoint deadline) {
+  Buffer bytes = Buffer::allocate(size);
+  for (std::size_t offset = 0; offset < size;) {
+    if (input_.empty()) {
+      DODECA_CO_RETURN_IF_ERROR(co_await refill_input(deadline));
+    }
+    const Buffer part = take_input(std::min(input_.size(), size - offset));
+    std::memcpy(bytes.get_mutable_data() + offset, part.data(), part.size());
+    offset += part.size();
+  }
+  co_return bytes;
+}
+
+Task<Status> FrameStream::refill_input(TimePoint deadline) {
+  Result<Buffer> bytes = co_await stream_->read(deadline);
+  DODECA_CO_RETURN_IF_ERROR(bytes);
+  if (bytes->empty()) co_return make_error(ErrorCode::kUnavailable, "closed by the peer");
+  input_ = std::move(*bytes);
+  received_bytes_ += input_.size();
+  co_return {};
+}
+
+Buffer FrameStream::take_input(std::size_t size) {
+  if (size == input_.size()) return std::exchange(input_, {});
+  Buffer prefix = input_.get_slice(0, size);
+  input_ = input_.get_suffix(size);
+  return prefix;
+}
+
+}  // namespace dodeca

@@ -1,0 +1,60 @@
+#pragma once
+
+// The framing of an RPC connection; docs/wire-protocol.md specifies it.
+
+#include "runtime/network.h"
+
+namespace dodeca {
+
+// The values are part of the wire format: append only.
+enum class FrameType : std::uint16_t { kHandshake, kRequest, kResponse, kError, kPing, kPong };
+
+struct FrameHeader {
+  std::uint32_t payload_size = 0;
+  FrameType type = FrameType::kHandshake;
+  std::uint16_t method = 0;
+  std::uint64_t call_id = 0;
+};
+static_assert(sizeof(FrameHeader) == 16);
+
+struct IncomingFrame {
+  FrameHeader header;
+  Buffer payload;
+};
+
+struct OutgoingFrame {
+  // Requires: the size of `payload` fits in FrameHeader::payload_size.
+  static OutgoingFrame create(FrameType type, std::uint64_t call_id = 0, BufferChain payload = {});
+
+  // Returns the memory that the frame occupies in a queue, including an estimated overhead.
+  std::size_t get_queued_size() const { return header.payload_size + 256; }
+
+  FrameHeader header;
+  BufferChain payload;
+};
+
+// At most one read and one write may be pending. After an error the object is unusable.
+class FrameStream {
+ public:
+  explicit FrameStream(std::unique_ptr<Stream> stream) : stream_(std::move(stream)) {}
+
+  // Returns kUnavailable at the end of the stream, and kCorruption for an oversized frame.
+  Task<Result<IncomingFrame>> read_frame(std::size_t max_payload_size, TimePoint deadline);
+  // Sends `frames` with one write to the stream. Large payload buffers are not copied.
+  Task<Status> write_frames(std::vector<OutgoingFrame> frames, TimePoint deadline);
+
+  // Includes the bytes of an incomplete frame.
+  std::uint64_t get_received_bytes() const { return received_bytes_; }
+
+ private:
+  Task<Result<Buffer>> assemble_bytes(std::size_t size, TimePoint deadline);
+  Task<Status> refill_input(TimePoint deadline);
+  // Requires: `input_` has at least `size` bytes.
+  Buffer take_input(std::size_t size);
+
+  std::unique_ptr<Stream> stream_;
+  Buffer input_;  // Received and not yet parsed. Holds no allocation when it is empty.
+  std::uint64_t received_bytes_ = 0;
+};
+
+}  // namespace dodeca

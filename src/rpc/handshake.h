@@ -1,0 +1,35 @@
+#pragma once
+
+// Mutual authentication at the start of a connection; docs/wire-protocol.md specifies it.
+
+#include <array>
+
+#include "rpc/frame_stream.h"
+#include "rpc/rpc.h"
+
+namespace dodeca {
+
+inline constexpr std::uint32_t kWireVersion = 1;
+// Limits what an unauthenticated peer can make the receiver allocate.
+inline constexpr std::size_t kMaxHandshakeSize = 1024;
+inline constexpr Duration kHandshakeTimeout = 5s;
+
+struct HandshakeMessage {
+  using Bytes = std::array<std::uint8_t, 32>;
+
+  std::uint32_t wire_version = 0;
+  ClusterId cluster_id{};
+  Bytes nonce{};
+  Bytes proof{};  // Zero in the first message and in a rejection.
+};
+
+// Derives the TLS key from the secret.
+StreamOptions make_stream_options(const ClusterCredentials& credentials);
+
+// Both return kPermissionDenied if the peer has another wire version, cluster id or secret.
+Task<Status> run_client_handshake(Runtime& runtime, const ClusterCredentials& credentials,
+                                  FrameStream& stream);
+Task<Status> run_server_handshake(Runtime& runtime, const ClusterCredentials& credentials,
+                                  FrameStream& stream);
+
+}  // namespace dodeca

@@ -1,0 +1,216 @@
+#include "rpc/peer_connection.h"
+
+#include "rpc/handshake.h"
+
+namespace dodeca {
+namespace {
+
+constexpr Duration kConnectTimeout = 3s;
+constexpr Duration kMinBackoff = 50ms;
+constexpr Duration kMaxBackoff = 500ms;
+// A shorter silence is ordinary latency and not worth a ping.
+constexpr Duration kMinProbedSilence = 200ms;
+constexpr Duration kPingTimeout = 5s;
+// Keeps the computation of a deadline from overflowing.
+constexpr Duration kMaxCallTimeout = 24h * 365;
+// A request can be dropped on timeout only until it joins a batch.
+constexpr std::size_t kMaxBatchBytes = 1 << 20;
+
+}  // namespace
+
+Status PeerConnection::check_admission() const {
+  if (!is_active_ && get_time() < reconnect_time_) return Failure(*failure_);
+  const std::size_t queued_bytes = unsent_bytes_ + writing_bytes_;
+  if (queued_bytes < kMaxQueuedBytes) return {};
+  return make_error(ErrorCode::kOverloaded, "queued_bytes={} for address={} reach the limit of {}",
+                    queued_bytes, format_address(address_), kMaxQueuedBytes);
+}
+
+void PeerConnection::start_call(OutgoingFrame request, Duration timeout, ReplyCallback callback) {
+  const std::uint64_t call_id = next_call_id_++;
+  request.header.call_id = call_id;
+  unsent_bytes_ += request.get_queued_size();
+  Call& call = calls_.try_emplace(calls_.end(), call_id)->second;
+  call.request = std::move(request);
+  call.callback = std::move(callback);
+  call.timeout = std::min(timeout, kMaxCallTimeout);
+  context_.runtime.start_timer(call.timer, get_time() + call.timeout,
+                               [this, call_id] { expire_call(call_id); });
+  mark_silence_start();
+  output_queued_.notify_all();
+  ensure_connection();
+}
+
+Duration PeerConnection::probe_responsiveness() {
+  if (!is_silent()) return {};
+  const TimePoint now = get_time();
+  const Duration silence = now - *silence_start_;
+  if (silence >= kMinProbedSilence) send_ping();
+  if (now >= reconnect_time_) ensure_connection();
+  return silence;
+}
+
+bool PeerConnection::is_silent() const {
+  return silence_start_ && (!stream_ || stream_->get_received_bytes() == bytes_before_silence_);
+}
+
+void PeerConnection::mark_silence_start() {
+  if (is_silent()) return;
+  clear_silence();
+  silence_start_ = get_time();
+  if (stream_) bytes_before_silence_ = stream_->get_received_bytes();
+}
+
+void PeerConnection::clear_silence() {
+  silence_start_.reset();
+  has_timed_out_in_silence_ = false;
+  ping_timer_.cancel();
+}
+
+void PeerConnection::complete_call(CallMap::iterator call, Result<Buffer> reply) {
+  if (call->first >= first_unsent_call_id_) unsent_bytes_ -= call->second.request.get_queued_size();
+  const ReplyCallback callback = std::move(call->second.callback);
+  calls_.erase(call);
+  callback(std::move(reply));
+}
+
+void PeerConnection::expire_call(std::uint64_t call_id) {
+  mark_silence_start();
+  has_timed_out_in_silence_ = true;
+  send_ping();
+  const auto call = calls_.find(call_id);
+  complete_call(call, make_error(ErrorCode::kTimeout,
+                                 "no reply to method={} from address={} within timeout={}ms",
+                                 call->second.request.header.method, format_address(address_),
+                                 call->second.timeout / 1ms));
+}
+
+// The server answers a ping without a handler, which tells a slow call from a dead connection.
+void PeerConnection::send_ping() {
+  if (!stream_ || ping_timer_.is_pending()) return;
+  is_ping_queued_ = true;
+  output_queued_.notify_all();
+  context_.runtime.start_timer(ping_timer_, get_time() + kPingTimeout, [this] {
+    // Calls that are all within their timeouts may still survive a pause of the peer.
+    if (is_silent() && (has_timed_out_in_silence_ || calls_.empty())) {
+      report_failure({ErrorCode::kTimeout,
+                      fmt::format("no reply to a ping within timeout={}s", kPingTimeout / 1s)});
+    }
+  });
+}
+
+void PeerConnection::ensure_connection() {
+  if (is_active_) return;
+  is_active_ = true;
+  failure_.reset();
+  scope_.spawn(run_connection());
+}
+
+Task<> PeerConnection::run_connection() {
+  // A connection can fail without suspending, and no call may complete inside start_call.
+  co_await wait_for_ready_tasks();
+  if (Status opened = co_await open_connection(); opened) {
+    TaskScope transfers;
+    transfers.spawn(write_requests());
+    transfers.spawn(read_replies());
+    while (!failure_) co_await failure_reported_.wait();
+  } else {
+    report_failure(std::move(opened.error()));
+  }
+  close_connection();
+}
+
+Task<Status> PeerConnection::open_connection() {
+  Runtime& runtime = context_.runtime;
+  auto transport = co_await runtime.get_network().connect(
+      address_, context_.source_host, context_.stream_options, get_time() + kConnectTimeout);
+  DODECA_CO_RETURN_IF_ERROR(transport);
+  auto stream = std::make_unique<FrameStream>(std::move(*transport));
+  DODECA_CO_RETURN_IF_ERROR(co_await run_client_handshake(runtime, context_.credentials, *stream));
+  stream_ = std::move(stream);
+  backoff_ = {};
+  clear_silence();
+  if (!calls_.empty()) mark_silence_start();
+  co_return {};
+}
+
+void PeerConnection::report_failure(Error cause) {
+  if (failure_) return;
+  failure_ = {
+      cause.code == ErrorCode::kPermissionDenied ? cause.code : ErrorCode::kUnavailable,
+      fmt::format("connection to address={} failed: {}", format_address(address_), cause.message)};
+  failure_reported_.notify_all();
+}
+
+void PeerConnection::close_connection() {
+  if (!calls_.empty()) mark_silence_start();
+  if (is_silent()) {
+    backoff_ = std::clamp(2 * backoff_, kMinBackoff, kMaxBackoff);
+    reconnect_time_ = get_time() + backoff_;
+  } else {
+    clear_silence();  // The peer closed an idle connection, so the next call reconnects at once.
+  }
+  stream_.reset();
+  ping_timer_.cancel();
+  is_ping_queued_ = false;
+  writing_bytes_ = 0;
+  is_active_ = false;
+  // A callback may start a new call and a new connection.
+  const Failure failure(*failure_);
+  const std::uint64_t end_call_id = next_call_id_;
+  while (!calls_.empty() && calls_.begin()->first < end_call_id) {
+    complete_call(calls_.begin(), failure);
+  }
+}
+
+Task<> PeerConnection::write_requests() {
+  while (true) {
+    while (unsent_bytes_ == 0 && !is_ping_queued_) co_await output_queued_.wait();
+    co_await wait_for_ready_tasks();
+    Status written = co_await stream_->write_frames(take_batch(), kNoDeadline);
+    writing_bytes_ = 0;
+    if (!written) co_return report_failure(std::move(written.error()));
+  }
+}
+
+std::vector<OutgoingFrame> PeerConnection::take_batch() {
+  std::vector<OutgoingFrame> batch;
+  if (std::exchange(is_ping_queued_, false))
+    batch.push_back(OutgoingFrame::create(FrameType::kPing));
+  for (auto call = calls_.lower_bound(first_unsent_call_id_);
+       call != calls_.end() && writing_bytes_ < kMaxBatchBytes; ++call) {
+    writing_bytes_ += call->second.request.get_queued_size();
+    batch.push_back({call->second.request.header, std::move(call->second.request.payload)});
+    first_unsent_call_id_ = call->first + 1;
+  }
+  unsent_bytes_ -= writing_bytes_;
+  return batch;
+}
+
+Task<> PeerConnection::read_replies() {
+  while (true) {
+    Result<IncomingFrame> frame = co_await stream_->read_frame(kMaxMessageSize, kNoDeadline);
+    Status handled = frame ? handle_reply(std::move(*frame)) : Failure(std::move(frame.error()));
+    if (!handled) co_return report_failure(std::move(handled.error()));
+  }
+}
+
+Status PeerConnection::handle_reply(IncomingFrame frame) {
+  clear_silence();
+  Result<Buffer> reply = std::move(frame.payload);
+  if (frame.header.type == FrameType::kPong) return {};
+  if (frame.header.type == FrameType::kError) {
+    Result<Error> error = deserialize<Error>(*reply);
+    DODECA_RETURN_IF_ERROR(error);
+    reply = Failure(std::move(*error));
+  } else if (frame.header.type != FrameType::kResponse) {
+    return make_error(ErrorCode::kCorruption, "unexpected frame type={} from a server",
+                      to_integer(frame.header.type));
+  }
+  // The call is gone if it has timed out.
+  const auto call = calls_.find(frame.header.call_id);
+  if (call != calls_.end()) complete_call(call, std::move(reply));
+  return {};
+}
+
+}  // namespace dodeca

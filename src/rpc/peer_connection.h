@@ -1,0 +1,91 @@
+#pragma once
+
+#include <map>
+
+#include "rpc/frame_stream.h"
+#include "rpc/rpc.h"
+
+namespace dodeca {
+
+// The calls of an RpcClient to one address, and the connection that carries them.
+class PeerConnection {
+ public:
+  using ReplyCallback = std::function<void(Result<Buffer>)>;
+
+  // A call is refused while this many bytes of requests wait for the transport.
+  static constexpr std::size_t kMaxQueuedBytes = 32 << 20;
+
+  // The settings that all peers of a client share.
+  struct Context {
+    Runtime& runtime;
+    ClusterCredentials credentials;
+    StreamOptions stream_options;
+    std::uint32_t source_host = 0;
+  };
+
+  PeerConnection(const Context& context, Address address) : context_(context), address_(address) {}
+
+  // Returns an error during the reconnect backoff and while the queue is full.
+  Status check_admission() const;
+  // Requires: check_admission succeeds. Never runs a callback inline.
+  void start_call(OutgoingFrame request, Duration timeout, ReplyCallback callback);
+  // See RpcClient::get_unresponsive_duration.
+  Duration probe_responsiveness();
+
+ private:
+  struct Call {
+    OutgoingFrame request;  // Its payload is moved out when it is sent.
+    ReplyCallback callback;
+    Duration timeout{};
+    Timer timer;
+  };
+  using CallMap = std::map<std::uint64_t, Call>;
+
+  TimePoint get_time() const { return context_.runtime.get_time(); }
+  bool is_silent() const;
+  void mark_silence_start();
+  void clear_silence();
+
+  void complete_call(CallMap::iterator call, Result<Buffer> reply);
+  void expire_call(std::uint64_t call_id);
+  void send_ping();
+
+  void ensure_connection();
+  Task<> run_connection();
+  Task<Status> open_connection();
+  void close_connection();
+  void report_failure(Error cause);
+
+  Task<> write_requests();
+  std::vector<OutgoingFrame> take_batch();
+  Task<> read_replies();
+  Status handle_reply(IncomingFrame frame);
+
+  const Context& context_;
+  Address address_;
+
+  CallMap calls_;  // By call id, which is also the order of transmission.
+  std::uint64_t next_call_id_ = 1;
+  std::uint64_t first_unsent_call_id_ = 1;
+  std::size_t unsent_bytes_ = 0;
+  std::size_t writing_bytes_ = 0;
+  bool is_ping_queued_ = false;
+  Notifier output_queued_;
+
+  // When a call first waited for the peer after its last bytes. Obsolete once more bytes arrive.
+  std::optional<TimePoint> silence_start_;
+  std::uint64_t bytes_before_silence_ = 0;
+  bool has_timed_out_in_silence_ = false;
+  Timer ping_timer_;
+
+  bool is_active_ = false;        // Connecting or connected.
+  std::optional<Error> failure_;  // Of the present connection, or of the last one if not active.
+  Notifier failure_reported_;
+  Duration backoff_{};
+  TimePoint reconnect_time_ = TimePoint::min();
+
+  std::unique_ptr<FrameStream> stream_;  // Set once the peer is authenticated.
+  TaskScope scope_;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,201 @@
+#include <boost/container/flat_map.hpp>
+
+#include "common/log.h"
+#include "rpc/handshake.h"
+#include "rpc/rpc.h"
+
+namespace dodeca {
+namespace {
+
+// The limit applies to each method of a connection, so long polls cannot block other methods. The
+// overhead stands for the state of a handler, and limits small requests to 16,384.
+constexpr std::size_t kMaxInProgressBytes = 64 << 20;
+constexpr std::size_t kRequestOverheadBytes = 4096;
+// With this many unsent reply bytes, a connection starts no further request.
+constexpr std::size_t kReplyBackpressureBytes = 32 << 20;
+// With this many, the handlers that are still running get their responses replaced by an error.
+constexpr std::size_t kMaxReplyBytes = 128 << 20;
+
+constexpr Duration kAcceptRetryDelay = 100ms;
+
+// The part of a connection that its handlers share. They can outlive the socket.
+class Session {
+ public:
+  // Charges a request to its method for the lifetime of this object.
+  class RequestCharge {
+   public:
+    RequestCharge(Session& session, const FrameHeader& request)
+        : session_(session),
+          method_(request.method),
+          size_(request.payload_size + kRequestOverheadBytes) {
+      session_.in_progress_bytes_[method_] += size_;
+    }
+    RequestCharge(const RequestCharge&) = delete;
+    ~RequestCharge() { session_.in_progress_bytes_[method_] -= size_; }
+
+   private:
+    Session& session_;
+    MethodId method_;
+    std::size_t size_;
+  };
+
+  Status check_admission(MethodId method) {
+    if (in_progress_bytes_[method] < kMaxInProgressBytes) return {};
+    return make_error(ErrorCode::kOverloaded,
+                      "in_progress_bytes={} of method={} reach the server's limit of {}",
+                      in_progress_bytes_[method], method, kMaxInProgressBytes);
+  }
+
+  void send_reply(std::uint64_t call_id, Result<BufferChain> reply) {
+    if (reply && get_total_size(*reply) > kMaxMessageSize) {
+      reply = make_error(ErrorCode::kInternal, "response size={} exceeds the maximum of {}",
+                         get_total_size(*reply), kMaxMessageSize);
+    } else if (reply && unsent_bytes_ >= kMaxReplyBytes) {
+      reply = make_error(ErrorCode::kOverloaded, "unsent reply bytes={} reach the limit of {}",
+                         unsent_bytes_, kMaxReplyBytes);
+    }
+    send_frame(reply ? OutgoingFrame::create(FrameType::kResponse, call_id, std::move(*reply))
+                     : OutgoingFrame::create(FrameType::kError, call_id,
+                                             {Buffer(serialize(reply.error()))}));
+  }
+
+  void send_frame(OutgoingFrame frame) {
+    if (is_closed_) return;
+    unsent_bytes_ += frame.get_queued_size();
+    queue_.push_back(std::move(frame));
+    frame_queued_.notify_all();
+  }
+
+  Task<> write_replies(FrameStream& stream) {
+    while (!is_closed_) {
+      while (queue_.empty()) co_await frame_queued_.wait();
+      co_await wait_for_ready_tasks();
+      const std::size_t batch_bytes = unsent_bytes_;
+      if (!co_await stream.write_frames(std::exchange(queue_, {}), kNoDeadline)) close();
+      unsent_bytes_ -= batch_bytes;
+      batch_written_.notify_all();
+    }
+  }
+
+  bool is_congested() const { return !is_closed_ && unsent_bytes_ >= kReplyBackpressureBytes; }
+  WaitListAwaiter wait_for_write() { return batch_written_.wait(); }
+
+  bool is_closed() const { return is_closed_; }
+  void close() {
+    is_closed_ = true;
+    queue_.clear();
+  }
+
+ private:
+  boost::container::flat_map<MethodId, std::size_t> in_progress_bytes_;
+  std::vector<OutgoingFrame> queue_;
+  std::size_t unsent_bytes_ = 0;  // Of `queue_` and of the write in progress.
+  bool is_closed_ = false;
+  Notifier frame_queued_;
+  Notifier batch_written_;
+};
+
+class ListeningRpcServer final : public RpcServer {
+ public:
+  ListeningRpcServer(Runtime& runtime, ClusterCredentials credentials,
+                     std::unique_ptr<Listener> listener)
+      : runtime_(runtime), credentials_(std::move(credentials)), listener_(std::move(listener)) {
+    connections_.spawn(accept_connections());
+  }
+
+  Address get_address() const override { return listener_->get_address(); }
+
+ private:
+  struct Method {
+    TaskScope& scope;
+    MethodHandler handler;
+  };
+
+  void register_method(MethodId method, TaskScope& scope, MethodHandler handler) override {
+    methods_[method] = std::make_shared<Method>(scope, std::move(handler));
+  }
+
+  Task<> accept_connections() {
+    co_await wait_for_ready_tasks();  // Lets the creator register its handlers.
+    while (true) {
+      Result<std::unique_ptr<Stream>> stream = co_await listener_->accept();
+      if (stream) {
+        connections_.spawn(serve_connection(std::move(*stream)));
+      } else {
+        log_warning("cannot accept an RPC connection: {}", stream.error().message);
+        co_await runtime_.sleep_for(kAcceptRetryDelay);
+      }
+    }
+  }
+
+  Task<> serve_connection(std::unique_ptr<Stream> transport) {
+    const Address address = transport->get_remote_address();
+    FrameStream stream(std::move(transport));
+    Status status = co_await run_server_handshake(runtime_, credentials_, stream);
+    if (status) {
+      const auto session = std::make_shared<Session>();
+      TaskScope writer;
+      writer.spawn(session->write_replies(stream));
+      status = co_await read_requests(stream, session);
+      session->close();
+    }
+    if (status) co_return;
+    log_debug("closed the RPC connection from address={}: {}", format_address(address),
+              status.error().message);
+  }
+
+  Task<Status> read_requests(FrameStream& stream, const std::shared_ptr<Session>& session) {
+    while (!session->is_closed()) {
+      Result<IncomingFrame> frame = co_await stream.read_frame(kMaxMessageSize, kNoDeadline);
+      DODECA_CO_RETURN_IF_ERROR(frame);
+      while (session->is_congested()) co_await session->wait_for_write();
+      if (frame->header.type == FrameType::kRequest) {
+        dispatch_request(session, std::move(*frame));
+      } else if (frame->header.type == FrameType::kPing) {
+        session->send_frame(OutgoingFrame::create(FrameType::kPong));
+      } else {
+        co_return make_error(ErrorCode::kCorruption, "unexpected frame type={} from a client",
+                             to_integer(frame->header.type));
+      }
+    }
+    co_return {};
+  }
+
+  void dispatch_request(const std::shared_ptr<Session>& session, IncomingFrame request) {
+    const auto method = methods_.find(request.header.method);
+    const Status admission =
+        method != methods_.end()
+            ? session->check_admission(request.header.method)
+            : make_error(ErrorCode::kUnavailable, "address={} has no handler for method={}",
+                         format_address(get_address()), request.header.method);
+    if (!admission) return session->send_reply(request.header.call_id, Failure(admission.error()));
+    method->second->scope.spawn(execute_request(session, method->second, std::move(request)));
+  }
+
+  static Task<> execute_request(std::shared_ptr<Session> session, std::shared_ptr<Method> method,
+                                IncomingFrame request) {
+    const Session::RequestCharge charge(*session, request.header);
+    session->send_reply(request.header.call_id,
+                        co_await method->handler(std::move(request.payload)));
+  }
+
+  Runtime& runtime_;
+  ClusterCredentials credentials_;
+  std::unique_ptr<Listener> listener_;
+  // A running request shares its entry, so that the handler can be replaced meanwhile.
+  boost::container::flat_map<MethodId, std::shared_ptr<Method>> methods_;
+  TaskScope connections_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<RpcServer>> RpcServer::create(Runtime& runtime,
+                                                     ClusterCredentials credentials,
+                                                     Address address) {
+  auto listener = runtime.get_network().listen(address, make_stream_options(credentials));
+  DODECA_RETURN_IF_ERROR(listener);
+  return std::make_unique<ListeningRpcServer>(runtime, std::move(credentials),
+                                              std::move(*listener));
+}
+
+}  // namespace dodeca
