@@ -10,10 +10,18 @@
 
 namespace dodeca {
 
-// The production Runtime. Create, use and destroy it on one thread.
+struct LinuxRuntimeOptions {
+  // Uses TLS also between loopback addresses. Off because loopback traffic never leaves the
+  // machine; tests turn it on to cover the encrypted path (journal/runtime-and-rpc.md).
+  bool encrypts_loopback = false;
+};
+
+// The production Runtime. Create, use and destroy it on one thread. It must outlive its streams,
+// listeners and directories. Timers have a resolution of 1 ms while the event loop is idle.
 class LinuxRuntime : public Runtime {
  public:
-  static std::unique_ptr<LinuxRuntime> create();
+  // Also raises the soft limit of open files of the process to its hard limit.
+  static std::unique_ptr<LinuxRuntime> create(LinuxRuntimeOptions options = {});
 
   // Runs the event loop until `task` completes, and returns its result.
   template <class T>

@@ -1,0 +1,261 @@
+#include "runtime/linux/linux_directory.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include "runtime/linux/gather_list.h"
+#include "runtime/linux/rocksdb_index.h"
+#include "runtime/linux/worker_pool.h"
+
+namespace dodeca {
+namespace {
+
+constexpr std::size_t kMaxReadThreadCount = 2;
+constexpr std::size_t kMaxWriteThreadCount = 3;
+// Cached reads do not suspend, so the event loop gets to run after this many bytes of them.
+constexpr std::size_t kMaxInlineReadBytes = 4 << 20;
+constexpr std::size_t kReadOverheadBytes = 16 << 10;
+
+ErrorCode classify_error(int error_number) {
+  switch (error_number) {
+    case ENOENT:
+      return ErrorCode::kNotFound;
+    case EEXIST:
+      return ErrorCode::kAlreadyExists;
+    case ENOSPC:
+    case EDQUOT:
+      return ErrorCode::kNoSpace;
+    default:
+      return ErrorCode::kIoError;
+  }
+}
+
+Failure make_disk_error(std::string_view operation, const std::filesystem::path& path,
+                        int error_number) {
+  return make_error(classify_error(error_number), "{} path={}: {}", operation, path.string(),
+                    std::system_category().message(error_number));
+}
+
+// An open file or directory, with blocking operations that any thread may call.
+struct OpenFile {
+  // Converts the result of a system call.
+  Status check_result(long result, std::string_view operation) const {
+    if (result >= 0) return {};
+    return make_disk_error(operation, path, errno);
+  }
+  Status check_result(long result, std::string_view operation, const std::string& name) const {
+    const int error_number = errno;
+    if (result >= 0) return {};
+    return make_disk_error(operation, path / name, error_number);
+  }
+
+  // Fills `buffer`, whose first `filled_size` bytes are read already.
+  Result<Buffer> read_remainder(std::uint64_t offset, Buffer buffer,
+                                std::size_t filled_size) const {
+    while (filled_size < buffer.size()) {
+      const ssize_t size = pread(descriptor.get(), buffer.get_mutable_data() + filled_size,
+                                 buffer.size() - filled_size, offset + filled_size);
+      DODECA_RETURN_IF_ERROR(check_result(size, "read"));
+      if (size == 0) break;
+      filled_size += size;
+    }
+    return buffer.get_slice(0, filled_size);
+  }
+
+  Status write_chain(std::uint64_t offset, const BufferChain& data) const {
+    for (GatherList unwritten(data); !unwritten.empty();) {
+      const std::span<iovec> vectors = unwritten.get_vectors();
+      const ssize_t size = pwritev(descriptor.get(), vectors.data(), vectors.size(), offset);
+      DODECA_RETURN_IF_ERROR(check_result(size, "write"));
+      unwritten.consume_bytes(size);
+      offset += size;
+    }
+    return {};
+  }
+
+  // Never returns kNoSpace: a failed sync may have lost data, which freeing space does not repair.
+  Status sync_data() const {
+    Status status = check_result(fdatasync(descriptor.get()), "sync");
+    if (!status) status.error().code = ErrorCode::kIoError;
+    return status;
+  }
+
+  Result<std::vector<std::string>> list_names() const {
+    dirent** entries = nullptr;
+    const int entry_count = scandirat(descriptor.get(), ".", &entries, nullptr, nullptr);
+    DODECA_RETURN_IF_ERROR(check_result(entry_count, "list"));
+    std::vector<std::string> names;
+    for (dirent* entry : std::span(entries, entry_count)) {
+      const std::string_view name = entry->d_name;
+      if (name != "." && name != "..") names.emplace_back(name);
+      std::free(entry);
+    }
+    std::free(static_cast<void*>(entries));
+    std::ranges::sort(names);
+    return names;
+  }
+
+  FileDescriptor descriptor;
+  std::filesystem::path path;
+};
+
+// The threads of one disk. Reads have their own, so that a slow sync does not delay them.
+struct DiskWorkers {
+  DiskWorkers(Runtime& runtime, Poller& poller, FileDescriptor event_descriptor)
+      : runtime(runtime), completions(poller, std::move(event_descriptor)) {}
+
+  Runtime& runtime;
+  CallbackQueue completions;
+  WorkerPool readers{completions, kMaxReadThreadCount};
+  WorkerPool writers{completions, kMaxWriteThreadCount};
+  std::size_t inline_read_bytes = 0;
+};
+
+class LinuxFile final : public File {
+ public:
+  LinuxFile(DiskWorkers& workers, OpenFile file)
+      : workers_(workers), file_(std::make_shared<OpenFile>(std::move(file))) {}
+
+  Task<Result<Buffer>> read(std::uint64_t offset, std::size_t size) override {
+    return read_range(workers_, file_, offset, size);
+  }
+  Task<Status> write(std::uint64_t offset, BufferChain data, Durability durability) override {
+    return workers_.writers.run_function(
+        [file = file_, offset, data = std::move(data), durability]() -> Status {
+          DODECA_RETURN_IF_ERROR(file->write_chain(offset, data));
+          return durability == Durability::kSynced ? file->sync_data() : Status{};
+        });
+  }
+  Task<Status> sync() override {
+    return workers_.writers.run_function([file = file_] { return file->sync_data(); });
+  }
+  Task<Status> truncate(std::uint64_t size) override {
+    return workers_.writers.run_function([file = file_, size] {
+      return file->check_result(ftruncate(file->descriptor.get(), size), "truncate");
+    });
+  }
+  Task<Result<std::uint64_t>> get_size() override {
+    struct stat attributes{};
+    DODECA_CO_RETURN_IF_ERROR(
+        file_->check_result(fstat(file_->descriptor.get(), &attributes), "stat"));
+    co_return attributes.st_size;
+  }
+
+ private:
+  static Task<Result<Buffer>> read_range(DiskWorkers& workers, std::shared_ptr<const OpenFile> file,
+                                         std::uint64_t offset, std::size_t size) {
+    Buffer buffer = Buffer::allocate(size);
+    std::size_t cached_size = 0;
+    if (size <= kMaxInlineReadBytes) {
+      workers.inline_read_bytes += size + kReadOverheadBytes;
+      if (workers.inline_read_bytes > kMaxInlineReadBytes) {
+        workers.inline_read_bytes = 0;
+        co_await workers.runtime.yield_to_event_loop();
+      }
+      // The blocking read repeats and reports any failure of this one.
+      const iovec vector{buffer.get_mutable_data(), size};
+      cached_size =
+          std::max<ssize_t>(preadv2(file->descriptor.get(), &vector, 1, offset, RWF_NOWAIT), 0);
+      if (cached_size == size) co_return buffer;
+    }
+    co_return co_await workers.readers.run_function([file, offset, buffer, cached_size] {
+      return file->read_remainder(offset, buffer, cached_size);
+    });
+  }
+
+  DiskWorkers& workers_;
+  std::shared_ptr<const OpenFile> file_;  // Shared with the operations in progress.
+};
+
+class LinuxDirectory final : public Directory {
+ public:
+  LinuxDirectory(Runtime& runtime, Poller& poller, OpenFile directory,
+                 FileDescriptor event_descriptor)
+      : directory_(std::move(directory)), workers_(runtime, poller, std::move(event_descriptor)) {}
+
+  Task<Result<std::shared_ptr<File>>> open_file(std::string name, OpenMode mode) override {
+    const bool creates = mode == OpenMode::kCreateNew;
+    return (creates ? workers_.writers : workers_.readers)
+        .run_function([this, name, creates]() -> Result<std::shared_ptr<File>> {
+          const int flags = O_RDWR | O_CLOEXEC | (creates ? O_CREAT | O_EXCL : 0);
+          FileDescriptor file(openat(get_descriptor(), name.c_str(), flags, 0600));
+          DODECA_RETURN_IF_ERROR(directory_.check_result(file.get(), "open", name));
+          return std::make_shared<LinuxFile>(workers_,
+                                             OpenFile{std::move(file), directory_.path / name});
+        });
+  }
+  Task<Result<std::vector<std::string>>> list_names() override {
+    return workers_.readers.run_function([this] { return directory_.list_names(); });
+  }
+  Task<Status> remove_file(std::string name) override {
+    return workers_.writers.run_function([this, name] {
+      return directory_.check_result(unlinkat(get_descriptor(), name.c_str(), 0), "remove", name);
+    });
+  }
+  Task<Status> rename_file(std::string old_name, std::string new_name) override {
+    return workers_.writers.run_function([this, old_name, new_name] {
+      return directory_.check_result(
+          renameat(get_descriptor(), old_name.c_str(), get_descriptor(), new_name.c_str()),
+          "rename", old_name);
+    });
+  }
+  Task<Status> sync() override {
+    return workers_.writers.run_function([this] { return directory_.sync_data(); });
+  }
+  Task<Result<std::uint64_t>> get_free_bytes() override {
+    struct statvfs attributes{};
+    DODECA_CO_RETURN_IF_ERROR(
+        directory_.check_result(fstatvfs(get_descriptor(), &attributes), "statvfs"));
+    co_return attributes.f_bavail* attributes.f_frsize;
+  }
+
+  Task<Result<std::unique_ptr<Index>>> open_index(std::string name) override {
+    return workers_.writers.run_function([this, name]() -> Result<std::unique_ptr<Index>> {
+      // RocksDB creates world-readable files, so the subdirectory restricts the access.
+      const Status creation =
+          directory_.check_result(mkdirat(get_descriptor(), name.c_str(), 0700), "create", name);
+      if (!has_error_code(creation, ErrorCode::kAlreadyExists)) {
+        DODECA_RETURN_IF_ERROR(creation);
+      }
+      DODECA_RETURN_IF_ERROR(directory_.sync_data());
+      return open_rocksdb_index(directory_.path / name, workers_.completions);
+    });
+  }
+  Task<Status> remove_index(std::string name) override {
+    return workers_.writers.run_function([path = directory_.path / name]() -> Status {
+      std::error_code error;
+      const std::uintmax_t removed_count = std::filesystem::remove_all(path, error);
+      if (error) return make_disk_error("remove", path, error.value());
+      if (removed_count == 0) return make_disk_error("remove", path, ENOENT);
+      return {};
+    });
+  }
+
+ private:
+  int get_descriptor() const { return directory_.descriptor.get(); }
+
+  const OpenFile directory_;
+  DiskWorkers workers_;  // Destroyed first, because its jobs use `directory_`.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Directory>> open_linux_directory(Runtime& runtime, Poller& poller,
+                                                        const std::filesystem::path& path) {
+  FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor.is_valid()) return make_disk_error("open", path, errno);
+  if (flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return make_disk_error("lock", path, errno);
+    return make_error(ErrorCode::kFailedPrecondition, "path={} is locked by another process",
+                      path.string());
+  }
+  FileDescriptor event_descriptor = create_event_descriptor();
+  if (!event_descriptor.is_valid()) return make_disk_error("open", path, errno);
+  return std::make_unique<LinuxDirectory>(runtime, poller, OpenFile{std::move(descriptor), path},
+                                          std::move(event_descriptor));
+}
+
+}  // namespace dodeca

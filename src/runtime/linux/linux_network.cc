@@ -1,0 +1,252 @@
+#include "runtime/linux/linux_network.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <system_error>
+
+#include "common/log.h"
+#include "runtime/linux/gather_list.h"
+#include "runtime/linux/tls_stream.h"
+
+namespace dodeca {
+namespace {
+
+using Context = LinuxNetwork::Context;
+
+constexpr Duration kAcceptRetryDelay = 50ms;
+
+Failure make_socket_error(std::string_view operation, Address address, int error_number) {
+  return make_error(ErrorCode::kUnavailable, "{} address={}: {}", operation,
+                    format_address(address), std::system_category().message(error_number));
+}
+
+Failure make_timeout_error(std::string_view operation, Address address) {
+  return make_error(ErrorCode::kTimeout, "{} address={}: deadline exceeded", operation,
+                    format_address(address));
+}
+
+// The argument of the socket calls that take or return an address.
+struct SocketAddress {
+  explicit SocketAddress(Address address = {})
+      : value{.sin_family = AF_INET,
+              .sin_port = htons(address.port),
+              .sin_addr = {htonl(address.host)}} {}
+
+  sockaddr* get_pointer() { return reinterpret_cast<sockaddr*>(&value); }
+  Address get_address() const { return {ntohl(value.sin_addr.s_addr), ntohs(value.sin_port)}; }
+
+  sockaddr_in value;
+  socklen_t size = sizeof(value);
+};
+
+Address get_local_address(int socket) {
+  SocketAddress address;
+  getsockname(socket, address.get_pointer(), &address.size);
+  return address.get_address();
+}
+
+bool enable_option(const FileDescriptor& socket, int level, int option) {
+  const int value = 1;
+  return setsockopt(socket.get(), level, option, &value, sizeof(value)) == 0;
+}
+
+bool bind_socket(const FileDescriptor& socket, Address address) {
+  SocketAddress argument(address);
+  return bind(socket.get(), argument.get_pointer(), argument.size) == 0;
+}
+
+// Accepted sockets inherit these options. Keepalive frees the connections of a lost machine.
+FileDescriptor create_socket() {
+  FileDescriptor result(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (result.is_valid()) {
+    enable_option(result, IPPROTO_TCP, TCP_NODELAY);
+    enable_option(result, SOL_SOCKET, SO_KEEPALIVE);
+  }
+  return result;
+}
+
+Result<FileDescriptor> open_listening_socket(Address address, bool joins_shared_port) {
+  FileDescriptor socket = create_socket();
+  if (!socket.is_valid() || !enable_option(socket, SOL_SOCKET, SO_REUSEADDR) ||
+      (joins_shared_port && !enable_option(socket, SOL_SOCKET, SO_REUSEPORT)) ||
+      !bind_socket(socket, address) || listen(socket.get(), SOMAXCONN) != 0) {
+    return make_socket_error("listen on", address, errno);
+  }
+  return socket;
+}
+
+class TcpStream final : public Stream {
+ public:
+  TcpStream(Context& context, FileDescriptor socket, Address remote_address)
+      : context_(context),
+        socket_(context.poller, std::move(socket)),
+        remote_address_(remote_address) {}
+
+  Task<Status> wait_until_connected(TimePoint deadline) {
+    if (!co_await wait_until_ready(socket_.output, deadline)) {
+      co_return make_timeout_error("connect to", remote_address_);
+    }
+    int error_number = 0;
+    socklen_t size = sizeof(error_number);
+    getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+    if (error_number != 0) co_return make_socket_error("connect to", remote_address_, error_number);
+    co_return {};
+  }
+
+  Task<Result<Buffer>> read(TimePoint deadline) override {
+    // A fast sender must not starve the other streams and the timers.
+    if (std::exchange(was_last_read_full_, false)) co_await context_.runtime.yield_to_event_loop();
+    while (co_await wait_until_ready(socket_.input, deadline)) {
+      const std::span<char> space = context_.receive_buffer.get_free_space();
+      const ssize_t size = recv(socket_.get(), space.data(), space.size(), 0);
+      if (size < 0 && errno != EAGAIN) {
+        co_return make_socket_error("read from", remote_address_, errno);
+      }
+      // A short read has drained the socket, which saves the read that would return EAGAIN.
+      was_last_read_full_ = size == std::ssize(space);
+      socket_.input.is_ready =
+          was_last_read_full_ || (size >= 0 && socket_.has_hung_up) || size == 0;
+      if (size >= 0) co_return context_.receive_buffer.take_bytes(size);
+    }
+    co_return make_timeout_error("read from", remote_address_);
+  }
+
+  Task<Status> write(BufferChain data, TimePoint deadline) override {
+    for (GatherList unwritten(data); !unwritten.empty();) {
+      const std::span<iovec> vectors = unwritten.get_vectors();
+      const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+      const ssize_t size = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+      if (size >= 0) {
+        unwritten.consume_bytes(size);
+        continue;
+      }
+      if (errno != EAGAIN) co_return make_socket_error("write to", remote_address_, errno);
+      socket_.output.is_ready = false;
+      if (!co_await wait_until_ready(socket_.output, deadline)) {
+        co_return make_timeout_error("write to", remote_address_);
+      }
+    }
+    co_return {};
+  }
+
+  void close_output() override { shutdown(socket_.get(), SHUT_WR); }
+  Address get_remote_address() const override { return remote_address_; }
+
+ private:
+  // Readiness takes precedence over an expired deadline.
+  Task<bool> wait_until_ready(PolledDescriptor::Readiness& readiness, TimePoint deadline) {
+    if (!readiness.is_ready) co_await readiness.became_ready.wait_until(context_.runtime, deadline);
+    co_return readiness.is_ready;
+  }
+
+  Context& context_;
+  PolledDescriptor socket_;
+  Address remote_address_;
+  bool was_last_read_full_ = false;
+};
+
+// Both ends see the same pair of addresses, so they take the same decision.
+std::unique_ptr<Stream> apply_options(Context& context, std::unique_ptr<Stream> stream, int socket,
+                                      const StreamOptions& options, TlsRole role) {
+  if (options.preshared_key.empty()) return stream;
+  if (!context.encrypts_loopback && stream->get_remote_address().is_loopback() &&
+      get_local_address(socket).is_loopback()) {
+    return stream;
+  }
+  return create_tls_stream(context.runtime, context.receive_buffer, std::move(stream), role,
+                           options.preshared_key);
+}
+
+class TcpListener final : public Listener {
+ public:
+  TcpListener(Context& context, FileDescriptor socket, StreamOptions options)
+      : context_(context),
+        socket_(context.poller, std::move(socket)),
+        options_(std::move(options)) {}
+
+  Task<Result<std::unique_ptr<Stream>>> accept() override {
+    bool has_logged_error = false;
+    while (true) {
+      SocketAddress remote;
+      const int socket =
+          accept4(socket_.get(), remote.get_pointer(), &remote.size, SOCK_NONBLOCK | SOCK_CLOEXEC);
+      if (socket >= 0) {
+        co_return apply_options(
+            context_,
+            std::make_unique<TcpStream>(context_, FileDescriptor(socket), remote.get_address()),
+            socket, options_, TlsRole::kServer);
+      }
+      const int error_number = errno;
+      if (error_number == EAGAIN) {
+        co_await socket_.input.became_ready.wait();
+      } else if (error_number != ECONNABORTED) {
+        // Typically EMFILE. The connection stays in the backlog until a descriptor is free.
+        if (!std::exchange(has_logged_error, true)) {
+          log_warning("{}",
+                      make_socket_error("accept on", get_address(), error_number).value().message);
+        }
+        co_await context_.runtime.sleep_for(kAcceptRetryDelay);
+      }
+    }
+  }
+
+  Address get_address() const override { return get_local_address(socket_.get()); }
+
+ private:
+  Context& context_;
+  PolledDescriptor socket_;
+  StreamOptions options_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Listener>> LinuxNetwork::listen(Address address, StreamOptions options) {
+  Result<FileDescriptor> socket = open_listening_socket(address, /*joins_shared_port=*/false);
+  DODECA_RETURN_IF_ERROR(socket);
+  return adopt_listener(std::move(*socket), std::move(options));
+}
+
+Task<Result<std::unique_ptr<Stream>>> LinuxNetwork::connect(Address address,
+                                                            std::uint32_t source_host,
+                                                            StreamOptions options,
+                                                            TimePoint deadline) {
+  FileDescriptor socket = create_socket();
+  if (!socket.is_valid()) co_return make_socket_error("connect to", address, errno);
+  // Without IP_BIND_ADDRESS_NO_PORT, bind would reserve a source port for all destinations.
+  if (source_host != 0 && !(enable_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT) &&
+                            bind_socket(socket, {source_host}))) {
+    co_return make_socket_error("connect from", {source_host}, errno);
+  }
+  const int descriptor = socket.get();
+  SocketAddress remote(address);
+  if (::connect(descriptor, remote.get_pointer(), remote.size) != 0 && errno != EINPROGRESS) {
+    co_return make_socket_error("connect to", address, errno);
+  }
+  auto stream = std::make_unique<TcpStream>(context_, std::move(socket), address);
+  DODECA_CO_RETURN_IF_ERROR(co_await stream->wait_until_connected(deadline));
+  co_return apply_options(context_, std::move(stream), descriptor, options, TlsRole::kClient);
+}
+
+Result<std::vector<int>> LinuxNetwork::open_shared_sockets(Address address, int count) {
+  std::vector<FileDescriptor> sockets;
+  for (int index = 0; index < count; ++index) {
+    // The first socket binds exclusively, so it cannot join the sockets of another process.
+    Result<FileDescriptor> socket = open_listening_socket(address, /*joins_shared_port=*/index > 0);
+    DODECA_RETURN_IF_ERROR(socket);
+    enable_option(*socket, SOL_SOCKET, SO_REUSEPORT);
+    address = get_local_address(socket->get());
+    sockets.push_back(std::move(*socket));
+  }
+  std::vector<int> descriptors(sockets.size());
+  std::ranges::transform(sockets, descriptors.begin(), &FileDescriptor::release);
+  return descriptors;
+}
+
+std::unique_ptr<Listener> LinuxNetwork::adopt_listener(FileDescriptor socket,
+                                                       StreamOptions options) {
+  return std::make_unique<TcpListener>(context_, std::move(socket), std::move(options));
+}
+
+}  // namespace dodeca

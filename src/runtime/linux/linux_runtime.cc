@@ -1,0 +1,118 @@
+#include "runtime/linux/linux_runtime.h"
+
+#include <openssl/rand.h>
+#include <sys/eventfd.h>
+#include <sys/resource.h>
+
+#include <atomic>
+#include <csignal>
+#include <random>
+
+#include "runtime/linux/callback_queue.h"
+#include "runtime/linux/linux_directory.h"
+#include "runtime/linux/linux_network.h"
+
+namespace dodeca {
+namespace {
+
+FileDescriptor create_required_event_descriptor() {
+  FileDescriptor descriptor = create_event_descriptor();
+  DODECA_CHECK(descriptor.is_valid());
+  return descriptor;
+}
+
+// A handler works on any thread; signalfd would require every thread to block the signals.
+class TerminationSignal {
+ public:
+  explicit TerminationSignal(Poller& poller) : event_(poller, create_required_event_descriptor()) {
+    signaled_descriptor_ = event_.get();
+    std::signal(SIGTERM, handle_signal);
+    std::signal(SIGINT, handle_signal);
+  }
+  ~TerminationSignal() { signaled_descriptor_ = -1; }
+
+  Task<> wait_for_signal() {
+    while (!event_.input.is_ready) co_await event_.input.became_ready.wait();
+  }
+
+ private:
+  static void handle_signal(int /*signal_number*/) {
+    const int saved_errno = errno;
+    eventfd_write(signaled_descriptor_, 1);  // NOLINT(bugprone-signal-handler): only calls write.
+    errno = saved_errno;
+  }
+
+  static inline std::atomic<int> signaled_descriptor_ = -1;
+  PolledDescriptor event_;
+};
+
+class EpollRuntime final : public LinuxRuntime {
+ public:
+  explicit EpollRuntime(LinuxRuntimeOptions options)
+      : network_(*this, poller_, options.encrypts_loopback),
+        callbacks_(poller_, create_required_event_descriptor()) {
+    std::array<std::uint32_t, 8> entropy;
+    fill_secure_random({reinterpret_cast<char*>(entropy.data()), sizeof(entropy)});
+    std::seed_seq seed(entropy.begin(), entropy.end());
+    random_.seed(seed);
+  }
+
+  TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
+  WallTime get_wall_time() const override { return std::chrono::system_clock::now(); }
+  std::uint64_t draw_random() override { return random_(); }
+  void fill_secure_random(std::span<char> output) override {
+    DODECA_CHECK(RAND_bytes(reinterpret_cast<std::uint8_t*>(output.data()), output.size()) == 1);
+  }
+  Network& get_network() override { return network_; }
+
+  Result<std::unique_ptr<Directory>> open_directory(const std::filesystem::path& path) override {
+    return open_linux_directory(*this, poller_, path);
+  }
+  Task<> wait_for_termination_signal() override {
+    if (!termination_signal_) termination_signal_.emplace(poller_);
+    return termination_signal_->wait_for_signal();
+  }
+  void post_callback(std::function<void()> callback) override {
+    callbacks_.post_callback(std::move(callback));
+  }
+  Result<std::vector<int>> open_shared_sockets(Address address, int count) override {
+    return LinuxNetwork::open_shared_sockets(address, count);
+  }
+  std::unique_ptr<Listener> adopt_listener(int socket_descriptor) override {
+    return network_.adopt_listener(FileDescriptor(socket_descriptor), {});
+  }
+
+ private:
+  void run_until_complete(Task<> task) override {
+    TaskScope scope;
+    scope.spawn(std::move(task));
+    run_ready_tasks();
+    while (!scope.empty()) {
+      const TimePoint poll_time = get_time();
+      poller_.poll_events(std::max(get_next_deadline(), poll_time) - poll_time);
+      const TimePoint now = get_time();
+      // Input goes before timers, so that a reply that arrived in time beats its timeout.
+      run_ready_tasks();
+      run_expired_timers(now);
+      run_ready_tasks();
+    }
+  }
+
+  Poller poller_;
+  LinuxNetwork network_;
+  CallbackQueue callbacks_;
+  std::optional<TerminationSignal> termination_signal_;
+  std::mt19937_64 random_;
+};
+
+}  // namespace
+
+std::unique_ptr<LinuxRuntime> LinuxRuntime::create(LinuxRuntimeOptions options) {
+  if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+  return std::make_unique<EpollRuntime>(options);
+}
+
+}  // namespace dodeca

@@ -1,0 +1,52 @@
+#include "runtime/linux/poller.h"
+
+#include <sys/epoll.h>
+
+#include <algorithm>
+#include <array>
+
+#include "common/check.h"
+
+namespace dodeca {
+namespace {
+
+void mark_ready(PolledDescriptor::Readiness& readiness) {
+  readiness.is_ready = true;
+  readiness.became_ready.notify_all();
+}
+
+}  // namespace
+
+Poller::Poller() : epoll_(epoll_create1(EPOLL_CLOEXEC)) { DODECA_CHECK(epoll_.is_valid()); }
+
+void Poller::poll_events(Duration timeout) {
+  const auto timeout_ms =
+      std::chrono::ceil<std::chrono::milliseconds>(std::clamp<Duration>(timeout, 0s, 24h));
+  std::array<epoll_event, 1024> events;
+  const int event_count =
+      epoll_wait(epoll_.get(), events.data(), events.size(), static_cast<int>(timeout_ms.count()));
+  if (event_count < 0) {
+    DODECA_CHECK(errno == EINTR);
+    // After SIGSTOP and SIGCONT, the input that arrived meanwhile goes before the expired timers.
+    return poll_events(0s);
+  }
+  for (const epoll_event& event : std::span(events).first(event_count)) {
+    auto& descriptor = *static_cast<PolledDescriptor*>(event.data.ptr);
+    if (event.events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) descriptor.has_hung_up = true;
+    if (event.events & EPOLLIN || descriptor.has_hung_up) mark_ready(descriptor.input);
+    if (event.events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) mark_ready(descriptor.output);
+  }
+}
+
+PolledDescriptor::PolledDescriptor(Poller& poller, FileDescriptor descriptor)
+    : poller_(poller), descriptor_(std::move(descriptor)) {
+  epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, .data = {.ptr = this}};
+  DODECA_CHECK(epoll_ctl(poller_.epoll_.get(), EPOLL_CTL_ADD, get(), &event) == 0);
+}
+
+// Closing is not enough: a child process keeps the registration alive between fork and exec.
+PolledDescriptor::~PolledDescriptor() {
+  epoll_ctl(poller_.epoll_.get(), EPOLL_CTL_DEL, get(), nullptr);
+}
+
+}  // namespace dodeca

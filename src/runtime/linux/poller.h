@@ -1,0 +1,48 @@
+#pragma once
+
+#include "common/time.h"
+#include "runtime/linux/file_descriptor.h"
+#include "runtime/synchronization.h"
+
+namespace dodeca {
+
+// An epoll instance.
+class Poller {
+ public:
+  Poller();
+
+  // Blocks for at most `timeout`, rounded up to 1 ms, and updates the descriptors that have events.
+  // Their waiters become ready but do not run.
+  void poll_events(Duration timeout);
+
+ private:
+  friend class PolledDescriptor;
+  FileDescriptor epoll_;
+};
+
+// A non-blocking descriptor that is registered once, edge-triggered. Its user clears a readiness
+// flag when a system call shows that the descriptor is exhausted; the next event sets it again.
+class PolledDescriptor {
+ public:
+  struct Readiness {
+    bool is_ready = false;
+    Notifier became_ready;
+  };
+
+  PolledDescriptor(Poller& poller, FileDescriptor descriptor);
+  PolledDescriptor(const PolledDescriptor&) = delete;
+  ~PolledDescriptor();
+
+  int get() const { return descriptor_.get(); }
+
+  Readiness input;
+  Readiness output;
+  // The peer has closed its output or the connection has failed. No further event will say so.
+  bool has_hung_up = false;
+
+ private:
+  Poller& poller_;
+  FileDescriptor descriptor_;
+};
+
+}  // namespace dodeca
