@@ -5,20 +5,11 @@
 #include <string>
 #include <vector>
 
+#include "raft/raft_member.h"
 #include "rpc/rpc.h"
 #include "runtime/disk.h"
 
 namespace dodeca {
-
-struct RaftMember {
-  MonitorId id{};
-  std::string name;
-  std::string rack;
-  Address address;
-  bool is_voter = true;  // False for a member that was added and has not caught up.
-
-  bool operator==(const RaftMember&) const = default;
-};
 
 // The replicated state. Every method must be deterministic.
 class RaftStateMachine {
@@ -48,7 +39,7 @@ struct RaftStatus {
   bool is_leader = false;
   // The log holds the start entry of this process as committed.
   bool is_recovered = false;
-  // On the leader: the recovered members that replied within an election timeout, itself included.
+  // On the leader: the recovered voters that replied within an election timeout, itself included.
   std::vector<MonitorId> active_members;
 };
 
@@ -65,12 +56,14 @@ class RaftNode {
 
   // Appends `command` before the first suspension, and returns the result of apply_command.
   // Returns kNotLeader if this member is not the leader or stops being it; in the second case the
-  // command may still commit.
+  // command may still commit. Returns kOverloaded if too many entries are uncommitted.
   virtual Task<Result<Buffer>> propose_command(Buffer command) = 0;
   // Succeeds when the state machine contains every command that was committed before the call.
   // Returns kNotLeader otherwise.
   virtual Task<Status> confirm_leadership() = 0;
-  // One membership change at a time. Each completes when the final membership is committed.
+  // One membership change at a time. Each completes when the final membership is committed, and
+  // is idempotent. A new member is a learner until it has caught up; it stays one after kTimeout. A
+  // removal returns kUnsafe if the remaining active voters would not be a quorum.
   virtual Task<Status> add_member(RaftMember member) = 0;
   virtual Task<Status> remove_member(MonitorId id) = 0;
 

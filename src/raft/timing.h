@@ -1,0 +1,14 @@
+#pragma once
+
+#include "common/time.h"
+
+namespace dodeca::raft {
+
+inline constexpr Duration kTickInterval = 50ms;
+inline constexpr int kHeartbeatTicks = 2;
+inline constexpr int kMinElectionTicks = 12;
+// Also how long a leader goes without a quorum before it steps down.
+inline constexpr int kMaxElectionTicks = 24;
+inline constexpr int kSnapshotRetryTicks = 20;
+
+}  // namespace dodeca::raft
