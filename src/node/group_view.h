@@ -1,0 +1,27 @@
+#pragma once
+
+#include "client/node_protocol.h"
+#include "map/cluster_map.h"
+
+namespace dodeca {
+
+struct PeerView {
+  Address address;
+  bool is_up = false;
+};
+
+// What one map says about the holders of a group. A copy, so it may be kept across suspensions.
+struct GroupView {
+  ShardHeader make_header(SlotIndex slot) const { return {{group, slot}, changed_epoch}; }
+
+  GroupId group{};
+  Epoch changed_epoch = 0;
+  std::array<PeerView, kSlotCount> owners;
+  std::array<std::optional<PeerView>, kSlotCount> previous_holders;
+  SlotSet up_slots;
+  SlotSet available_slots;
+};
+
+GroupView make_group_view(const ClusterMap& map, GroupId group);
+
+}  // namespace dodeca

@@ -1,0 +1,139 @@
+#include "node/monitor_session.h"
+
+#include "common/log.h"
+
+namespace dodeca {
+namespace {
+
+constexpr Duration kRegistrationTimeout = 5s;
+constexpr Duration kRegistrationRetryDelay = 200ms;
+constexpr Duration kHeartbeatTimeout = 1s;
+constexpr Duration kMinHeartbeatInterval = 50ms;
+constexpr Duration kDiskStallThreshold = 5s;
+
+bool is_refusal(const Status& status) {
+  return has_error_code(status, ErrorCode::kInvalidArgument) ||
+         has_error_code(status, ErrorCode::kAlreadyExists) ||
+         has_error_code(status, ErrorCode::kFailedPrecondition) ||
+         has_error_code(status, ErrorCode::kPermissionDenied);
+}
+
+bool has_stored_writes(const Store& store) {
+  return std::ranges::any_of(store.list_shards(), [&](ShardId shard) {
+    return store.find_shard(shard.group)->write_count > 0;
+  });
+}
+
+}  // namespace
+
+MonitorSession::MonitorSession(ClusterConnection& connection, Store& store, ShardTable& table,
+                               Reconciler& reconciler, PieceRepairer& repairer,
+                               const NodeOptions& options,
+                               std::function<void(Error)> report_failure)
+    : connection_(connection),
+      runtime_(connection.get_runtime()),
+      store_(store),
+      table_(table),
+      reconciler_(reconciler),
+      repairer_(repairer),
+      report_failure_(std::move(report_failure)),
+      registration_{.name = options.name,
+                    .rack = options.rack,
+                    .address = options.listen_address,
+                    .capacity_bytes = options.capacity_bytes,
+                    .disk_id = store.get_identity().disk_id,
+                    .boot_id = BootId(runtime_.draw_random())} {
+  connection_.get_map_history().set_observer([this] { handle_map_change(); });
+  reconciler_.set_observer([this] {
+    has_progress_ = true;
+    progress_made_.notify_all();
+  });
+  tasks_.spawn(run_session());
+}
+
+Task<> MonitorSession::announce_stop() {
+  tasks_.cancel_all();
+  if (is_registered_) co_await send_heartbeat(/*is_stopping=*/true);
+}
+
+void MonitorSession::handle_map_change() {
+  const MapPointer map = connection_.get_map();
+  const std::optional<NodeId> id = find_node_by_name(*map, registration_.name);
+  if (!id || map->get_node(*id).boot_id != registration_.boot_id) {
+    if (!is_registered_) return;
+    table_.close_table();
+    report_failure_({ErrorCode::kFailedPrecondition,
+                     fmt::format("at epoch={}, node {} was removed or another process replaced it",
+                                 map->epoch, registration_.name)});
+    return;
+  }
+  if (!is_registered_) {
+    if (map->header.placement_state != PlacementState::kActive && has_stored_writes(store_)) {
+      report_failure_({ErrorCode::kFailedPrecondition,
+                       "the disk holds objects, but the monitors have no active placement; "
+                       "restore the monitors' data before starting this node"});
+      return;
+    }
+    log_info("registered as node_id={} at epoch={}", to_integer(*id), map->epoch);
+    is_registered_ = true;
+  }
+  reconciler_.handle_map_change(table_.update_roles(*id));
+}
+
+Task<> MonitorSession::run_session() {
+  for (std::string last_message; !is_registered_;) {
+    const Status status = co_await register_start();
+    if (is_refusal(status)) {
+      report_failure_(status.error());
+      co_return;
+    }
+    if (!status && std::exchange(last_message, status.error().message) != status.error().message) {
+      log_warning("cannot register yet: {}", last_message);
+    }
+    if (!is_registered_) co_await runtime_.sleep_for(kRegistrationRetryDelay);
+  }
+  while (true) {
+    const TimePoint start_time = runtime_.get_time();
+    has_progress_ = false;
+    co_await send_heartbeat(/*is_stopping=*/false);
+    if (!has_progress_)
+      co_await progress_made_.wait_until(runtime_, start_time + kHeartbeatInterval);
+    co_await runtime_.sleep_until(start_time + kMinHeartbeatInterval);
+  }
+}
+
+Task<Status> MonitorSession::register_start() {
+  const TimePoint deadline = runtime_.get_time() + kRegistrationTimeout;
+  DODECA_CO_RETURN_IF_ERROR(co_await connection_.refresh_map(deadline));
+  const std::optional<NodeId> id = find_node_by_name(*connection_.get_map(), registration_.name);
+  registration_.previous_start_epoch = id ? connection_.get_map()->get_node(*id).start_epoch : 0;
+  const Result<EpochResponse> response = co_await connection_.call_leader(registration_, deadline);
+  DODECA_CO_RETURN_IF_ERROR(response);
+  co_return co_await connection_.fetch_epoch(response->epoch, deadline);
+}
+
+Task<> MonitorSession::send_heartbeat(bool is_stopping) {
+  const StoreUsage usage = store_.get_usage();
+  HeartbeatRequest request{.node = table_.get_node_id(),
+                           .boot_id = registration_.boot_id,
+                           .sequence_number = ++sequence_number_,
+                           .map_epoch = connection_.get_map()->epoch,
+                           .is_serving = !is_stopping && usage.stall_duration < kDiskStallThreshold,
+                           .used_bytes = usage.used_bytes,
+                           .traffic = repairer_.get_traffic()};
+  reconciler_.fill_report(request);
+  const Result<HeartbeatResponse> response =
+      co_await connection_.call_leader(std::move(request), runtime_.get_time() + kHeartbeatTimeout);
+  if (!response) co_return;
+  repairer_.set_budgets(*response);
+  if (response->epoch > connection_.get_map()->epoch && map_fetches_.empty()) {
+    map_fetches_.spawn(fetch_leader_epoch(response->epoch));
+  }
+}
+
+// Bounds the lag of a node whose subscription is on a monitor that has fallen behind.
+Task<> MonitorSession::fetch_leader_epoch(Epoch epoch) {
+  std::ignore = co_await connection_.fetch_epoch(epoch, runtime_.get_time() + kHeartbeatTimeout);
+}
+
+}  // namespace dodeca

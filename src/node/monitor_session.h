@@ -1,0 +1,42 @@
+#pragma once
+
+#include "node/reconciler.h"
+#include "node/storage_node.h"
+
+namespace dodeca {
+
+// Registers this process with the monitors, passes each map on to the shards, and sends heartbeats.
+class MonitorSession {
+ public:
+  // `report_failure` is called if the node must exit.
+  MonitorSession(ClusterConnection& connection, Store& store, ShardTable& table,
+                 Reconciler& reconciler, PieceRepairer& repairer, const NodeOptions& options,
+                 std::function<void(Error)> report_failure);
+
+  // Ends the heartbeats, and asks the leader to mark the node down.
+  Task<> announce_stop();
+
+ private:
+  void handle_map_change();
+  Task<> run_session();
+  Task<Status> register_start();
+  Task<> send_heartbeat(bool is_stopping);
+  Task<> fetch_leader_epoch(Epoch epoch);
+
+  ClusterConnection& connection_;
+  Runtime& runtime_;
+  Store& store_;
+  ShardTable& table_;
+  Reconciler& reconciler_;
+  PieceRepairer& repairer_;
+  std::function<void(Error)> report_failure_;
+  RegisterNodeRequest registration_;
+  bool is_registered_ = false;
+  std::uint64_t sequence_number_ = 0;
+  bool has_progress_ = false;
+  Notifier progress_made_;
+  TaskScope map_fetches_;
+  TaskScope tasks_;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,171 @@
+#include "node/piece_service.h"
+
+#include "node/piece_verification.h"
+#include "node/request_validation.h"
+
+namespace dodeca {
+namespace {
+
+constexpr Duration kAuditArrivalTimeout = 1s;
+
+// Returns the rows that hold the start of `range`, within one blob of `record`.
+std::optional<BlockRange> find_first_rows(const WriteRecord& record, const ReadRequest& request) {
+  ByteInterval interval = resolve_range(request.range, record.get_object_size());
+  if (interval.begin == interval.end || request.max_row_count == 0) return std::nullopt;
+  for (const BlobReference& blob : record.blobs) {
+    if (interval.begin < blob.size) {
+      const RowIndex first_row = interval.begin / kRowSize;
+      const RowIndex end_row = get_row_count(std::min(interval.end, blob.size));
+      return BlockRange{
+          request.header.shard, blob, first_row,
+          std::min({end_row - first_row, request.max_row_count, kMaxBlocksPerMessage})};
+    }
+    interval = {interval.begin - blob.size, interval.end - blob.size};
+  }
+  return std::nullopt;
+}
+
+Status validate_write_request(const ClusterMap& map, const PutWriteRequest& request) {
+  const WriteRecord& record = request.record;
+  DODECA_RETURN_IF_ERROR(validate_record(map, request.header.shard.group, record));
+  const auto blob = std::ranges::find(record.blobs, record.id, &BlobReference::id);
+  for (const Block& block : request.blocks) {
+    if (blob == record.blobs.end() || !has_expected_size(*blob, block)) {
+      return make_error(ErrorCode::kInvalidArgument, "the write has no block with row={} size={}",
+                        block.row, block.data.size());
+    }
+  }
+  return validate_blocks(record.id, request.header.shard.slot, request.blocks);
+}
+
+}  // namespace
+
+PieceService::PieceService(RpcServer& server, ClusterConnection& connection, Store& store,
+                           ShardTable& table, RecordPuller& puller, PieceRepairer& repairer)
+    : connection_(connection), store_(store), table_(table), puller_(puller), repairer_(repairer) {
+  register_handlers<PutBlocksRequest, PutWriteRequest, GetTagRequest, ReadRequest, GetBlocksRequest,
+                    LocateRequest, AuditRequest>(server);
+}
+
+Status PieceService::check_holder(const ShardHeader& header, bool is_fenced) {
+  const ShardState* shard = table_.find_state(header.shard.group);
+  if (shard != nullptr && shard->id == header.shard && shard->role != ShardRole::kDestination &&
+      (!is_fenced || shard->changed_epoch == header.changed_epoch)) {
+    return {};
+  }
+  return Failure(table_.check_fence(header).error());
+}
+
+Task<Result<EmptyResponse>> PieceService::handle_request(PutBlocksRequest request) {
+  const ShardId id = request.header.shard;
+  const Result<ShardState*> admitted = co_await table_.admit_request(request.header);
+  const ShardState* shard = table_.find_state(id.group);
+  if (!admitted && (shard == nullptr || shard->id != id || shard->role != ShardRole::kOwner)) {
+    co_return Failure(admitted.error());
+  }
+  DODECA_CO_RETURN_IF_ERROR(validate_blocks(request.blob, id.slot, request.blocks));
+  DODECA_CO_RETURN_IF_ERROR(co_await store_.put_blocks(id, request.blob, std::move(request.blocks),
+                                                       {.begin_epoch = request.begin_epoch}));
+  co_return EmptyResponse{};
+}
+
+Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest request) {
+  const ShardId id = request.header.shard;
+  const Result<ShardState*> shard = co_await table_.admit_request(request.header);
+  DODECA_CO_RETURN_IF_ERROR(shard);
+  DODECA_CO_RETURN_IF_ERROR(validate_write_request(*connection_.get_map(), request));
+  // Sampled first: a sync that completes meanwhile may not be reflected in highest_tag.
+  const bool is_synced = (*shard)->is_synced;
+  const Result<PutWriteResult> result = co_await store_.put_write(
+      id, request.should_repair ? request.record : std::move(request.record),
+      std::move(request.blocks), WritePriority::kClient);
+  DODECA_CO_RETURN_IF_ERROR(result);
+  bool has_pieces = result->has_pieces || result->is_superseded;
+  if (!has_pieces && request.should_repair) {
+    has_pieces =
+        (co_await repairer_.repair_write_now(id, std::move(request.record))).value_or(false);
+  }
+  // A pull under a newer map may have run before this write became visible, and missed it.
+  DODECA_CO_RETURN_IF_ERROR(table_.check_fence(request.header));
+  co_return PutWriteResponse{is_synced, has_pieces, result->highest_tag,
+                             result->has_other_versions};
+}
+
+Task<Result<GetTagResponse>> PieceService::handle_request(GetTagRequest request) {
+  const Result<ShardState*> shard = co_await table_.admit_request(request.header);
+  DODECA_CO_RETURN_IF_ERROR(shard);
+  const auto write = store_.find_highest_version(request.header.shard, request.key);
+  DODECA_CO_RETURN_IF_ERROR(write);
+  GetTagResponse response{.is_synced = (*shard)->is_synced};
+  if (*write) response.highest_tag = (*write)->record.version->tag;
+  co_return response;
+}
+
+Task<Result<ReadResponse>> PieceService::handle_request(ReadRequest request) {
+  const Result<ShardState*> shard = co_await table_.admit_request(request.header);
+  DODECA_CO_RETURN_IF_ERROR(shard);
+  auto write = store_.find_highest_version(request.header.shard, request.key);
+  DODECA_CO_RETURN_IF_ERROR(write);
+  ReadResponse response{.is_synced = (*shard)->is_synced};
+  if (!*write) co_return response;
+  response.has_pieces = (*write)->has_pieces;
+  response.record = std::move((*write)->record);
+  if (const std::optional<BlockRange> rows = find_first_rows(*response.record, request)) {
+    auto blocks =
+        co_await store_.read_blocks(rows->shard, rows->blob.id, rows->first_row, rows->row_count);
+    if (blocks) response.blocks = std::move(*blocks);
+    if (response.blocks.size() < rows->row_count) response.has_pieces = false;
+  }
+  co_return response;
+}
+
+Task<Result<GetBlocksResponse>> PieceService::handle_request(GetBlocksRequest request) {
+  if (request.row_count > kMaxBlocksPerMessage) {
+    co_return make_error(ErrorCode::kInvalidArgument, "row_count={} exceeds {}", request.row_count,
+                         kMaxBlocksPerMessage);
+  }
+  DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
+  DODECA_CO_RETURN_IF_ERROR(check_holder(request.header, request.is_fenced));
+  auto blocks = co_await store_.read_blocks(request.header.shard, request.blob, request.first_row,
+                                            request.row_count);
+  DODECA_CO_RETURN_IF_ERROR(blocks);
+  if (request.is_fenced) DODECA_CO_RETURN_IF_ERROR(check_holder(request.header, true));
+  co_return GetBlocksResponse{std::move(*blocks)};
+}
+
+Task<Result<LocateResponse>> PieceService::handle_request(LocateRequest request) {
+  const Result<ShardState*> shard = co_await table_.admit_request(request.header);
+  DODECA_CO_RETURN_IF_ERROR(shard);
+  auto write = store_.find_highest_version(request.header.shard, request.key);
+  DODECA_CO_RETURN_IF_ERROR(write);
+  LocateResponse response{.is_synced = (*shard)->is_synced};
+  if (!*write) co_return response;
+  response.record = std::move((*write)->record);
+  const Result<bool> is_intact =
+      co_await verify_pieces(store_, request.header.shard, *response.record);
+  DODECA_CO_RETURN_IF_ERROR(is_intact);
+  response.has_verified_pieces = *is_intact;
+  co_return response;
+}
+
+Task<Result<AuditResponse>> PieceService::handle_request(AuditRequest request) {
+  const ShardId id = request.header.shard;
+  const Result<ShardState*> shard = co_await table_.admit_request(request.header);
+  DODECA_CO_RETURN_IF_ERROR(shard);
+  if (!(*shard)->is_synced) {
+    co_return make_error(ErrorCode::kUnavailable, "group={} slot={} is syncing",
+                         to_integer(id.group), id.slot);
+  }
+  if (!request.cursor) {
+    SlotSet other_slots = SlotSet::make_full();
+    other_slots.erase(id.slot);
+    DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_from_all(id, other_slots));
+  }
+  Result<AuditResponse> response =
+      co_await verify_shard_page(connection_.get_runtime(), store_, id,
+                                 request.cursor.value_or(WriteId{}), kAuditArrivalTimeout);
+  DODECA_CO_RETURN_IF_ERROR(table_.check_fence(request.header));
+  co_return response;
+}
+
+}  // namespace dodeca

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "node/piece_repairer.h"
+#include "node/record_puller.h"
+
+namespace dodeca {
+
+// Serves the requests of client/node_protocol.h.
+class PieceService {
+ public:
+  PieceService(RpcServer& server, ClusterConnection& connection, Store& store, ShardTable& table,
+               RecordPuller& puller, PieceRepairer& repairer);
+
+ private:
+  // Requires: the node has a map of at least header.changed_epoch.
+  Status check_holder(const ShardHeader& header, bool is_fenced);
+
+  Task<Result<EmptyResponse>> handle_request(PutBlocksRequest request);
+  Task<Result<PutWriteResponse>> handle_request(PutWriteRequest request);
+  Task<Result<GetTagResponse>> handle_request(GetTagRequest request);
+  Task<Result<ReadResponse>> handle_request(ReadRequest request);
+  Task<Result<GetBlocksResponse>> handle_request(GetBlocksRequest request);
+  Task<Result<LocateResponse>> handle_request(LocateRequest request);
+  Task<Result<AuditResponse>> handle_request(AuditRequest request);
+
+  template <class... Requests>
+  void register_handlers(RpcServer& server) {
+    (server.register_handler<Requests>(
+         tasks_, [this](Requests request) { return handle_request(std::move(request)); }),
+     ...);
+  }
+
+  ClusterConnection& connection_;
+  Store& store_;
+  ShardTable& table_;
+  RecordPuller& puller_;
+  PieceRepairer& repairer_;
+  TaskScope tasks_;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "runtime/synchronization.h"
+
+namespace dodeca {
+
+// A token bucket of bytes. A request larger than the balance leaves a debt for the next one.
+class RateLimiter {
+ public:
+  // The initial rate is zero.
+  explicit RateLimiter(Runtime& runtime) : runtime_(runtime), refill_time_(runtime.get_time()) {}
+
+  // An empty rate is unlimited.
+  void set_rate(std::optional<std::uint64_t> bytes_per_second);
+  // Waits, in order of arrival, until the rate is positive and there is no debt.
+  Task<> acquire_bytes(std::uint64_t byte_count);
+  // Counts bytes that must not wait.
+  void charge_bytes(std::uint64_t byte_count);
+
+ private:
+  void refill_balance();
+
+  Runtime& runtime_;
+  std::optional<std::uint64_t> bytes_per_second_ = 0;
+  double balance_bytes_ = 0;
+  TimePoint refill_time_;
+  Notifier rate_changed_;
+  Semaphore queue_{1};
+};
+
+}  // namespace dodeca

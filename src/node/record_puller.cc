@@ -1,0 +1,168 @@
+#include "node/record_puller.h"
+
+#include <algorithm>
+
+#include "node/reply_queue.h"
+#include "node/request_validation.h"
+
+namespace dodeca {
+namespace {
+
+constexpr Duration kPullTimeout = 2s;
+
+// Requires: both are sorted by id.
+std::vector<WriteId> find_newer_writes(const std::vector<WriteSummary>& remote_writes,
+                                       const std::vector<WriteSummary>& local_writes) {
+  std::vector<WriteId> ids;
+  for (const WriteSummary& remote : remote_writes) {
+    const auto local = std::ranges::lower_bound(local_writes, remote.id, {}, &WriteSummary::id);
+    if (local == local_writes.end() || local->id != remote.id || local->state < remote.state) {
+      ids.push_back(remote.id);
+    }
+  }
+  return ids;
+}
+
+}  // namespace
+
+bool is_sync_quorum(const PulledSources& sources) {
+  return sources.slots.size() >=
+         (sources.synced_slots.size() > kParitySlotCount ? kReadQuorum - 1 : kReadQuorum);
+}
+
+Task<Status> RecordPuller::pull_records(ShardId shard, SlotSet slots,
+                                        std::function<bool(const PulledSources&)> is_sufficient) {
+  DODECA_CO_RETURN_IF_ERROR(table_.get_stored_status(shard));
+  const GroupView view = make_group_view(*connection_.get_map(), shard.group);
+  ReplyQueue<SlotIndex, Result<ShardSummary>> replies;
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+    if (!slots.contains(slot)) continue;
+    const GetSummaryRequest request{view.make_header(slot)};
+    replies.add_call(
+        slot, connection_.get_rpc_client().call(view.owners[slot].address, request, kPullTimeout));
+  }
+
+  PulledSources pulled;
+  std::vector<Source> sources;  // One for each distinct root hash.
+  while (!is_sufficient(pulled)) {
+    const auto reply = co_await replies.receive_reply(connection_.get_runtime());
+    if (!reply) {
+      co_return make_error(ErrorCode::kUnavailable, "group={} has too few sources: count={}",
+                           to_integer(shard.group), pulled.slots.size());
+    }
+    const auto& [slot, summary] = *reply;
+    if (has_error_code(summary, ErrorCode::kStaleEpoch)) co_return Failure(summary.error());
+    if (!summary || !summary->is_tenured) continue;
+    pulled.slots.insert(slot);
+    if (summary->is_synced) pulled.synced_slots.insert(slot);
+    if (std::ranges::find(sources, summary->root_hash, &Source::root_hash) == sources.end()) {
+      sources.push_back({view.owners[slot].address, view.make_header(slot), summary->root_hash});
+    }
+  }
+  for (const Source& source : sources) {
+    DODECA_CO_RETURN_IF_ERROR(co_await pull_differences(shard, source));
+  }
+  co_return {};
+}
+
+Task<Status> RecordPuller::pull_from_all(ShardId shard, SlotSet slots) {
+  return pull_records(
+      shard, slots, [slots](const PulledSources& pulled) { return pulled.synced_slots == slots; });
+}
+
+Task<Result<bool>> RecordPuller::offer_summary(ShardId shard, SlotIndex slot) {
+  const Result<ShardStatus> status = table_.get_stored_status(shard);
+  DODECA_CO_RETURN_IF_ERROR(status);
+  const GroupView view = make_group_view(*connection_.get_map(), shard.group);
+  const GetSummaryRequest request{view.make_header(slot), {{shard.slot, status->root_hash}}};
+  const Result<ShardSummary> summary =
+      co_await connection_.get_rpc_client().call(view.owners[slot].address, request, kPullTimeout);
+  DODECA_CO_RETURN_IF_ERROR(summary);
+  if (!summary->is_synced)
+    co_return make_error(ErrorCode::kUnavailable, "slot={} is syncing", slot);
+  if (summary->root_hash == status->root_hash) co_return true;
+  const Source source{view.owners[slot].address, request.header, summary->root_hash};
+  DODECA_CO_RETURN_IF_ERROR(co_await pull_differences(shard, source));
+  co_return false;
+}
+
+Task<Status> RecordPuller::pull_differences(ShardId shard, const Source& source) {
+  const Result<ShardStatus> status = table_.get_stored_status(shard);
+  DODECA_CO_RETURN_IF_ERROR(status);
+  if (status->root_hash == source.root_hash) co_return {};
+  const Semaphore::Permit permit = co_await concurrent_pulls_.acquire();
+  co_return co_await pull_range(shard, source, {});
+}
+
+Task<Status> RecordPuller::pull_range(ShardId shard, const Source& source, SummaryRange range) {
+  if (range.level == kLeafLevel) co_return co_await pull_leaf(shard, source, range);
+  auto children = co_await connection_.get_rpc_client().call(
+      source.address, ListChildrenRequest{source.header, range}, kPullTimeout);
+  DODECA_CO_RETURN_IF_ERROR(children);
+  // Newest first: a missed overwrite removes its predecessor, whose range is then equal.
+  while (true) {
+    const auto local_children = store_.list_child_summaries(shard, range);
+    DODECA_CO_RETURN_IF_ERROR(local_children);
+    std::erase_if(*children, [&](const RangeSummary& child) {
+      const auto local =
+          std::ranges::lower_bound(*local_children, child.range, {}, &RangeSummary::range);
+      return local != local_children->end() && *local == child;
+    });
+    if (children->empty()) co_return {};
+    const SummaryRange child = children->back().range;
+    children->pop_back();
+    if (child.level != range.level + 1) {
+      co_return make_error(ErrorCode::kCorruption, "level={} is no child of level={}", child.level,
+                           range.level);
+    }
+    DODECA_CO_RETURN_IF_ERROR(co_await pull_range(shard, source, child));
+  }
+}
+
+Task<Status> RecordPuller::pull_leaf(ShardId shard, const Source& source, SummaryRange leaf) {
+  // Each page starts at the last write of the previous one.
+  for (WriteId first_id{leaf.prefix << kSummaryShifts.back(), 0};;) {
+    const auto remote_writes = co_await connection_.get_rpc_client().call(
+        source.address, ListLeafRequest{source.header, first_id}, kPullTimeout);
+    DODECA_CO_RETURN_IF_ERROR(remote_writes);
+    // A write past the end of the local page is fetched needlessly, which is harmless.
+    const auto local_writes = store_.list_leaf_writes(shard, first_id, 2 * kLeafPageSize);
+    DODECA_CO_RETURN_IF_ERROR(local_writes);
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await pull_writes(shard, source, find_newer_writes(*remote_writes, *local_writes)));
+    if (remote_writes->size() < kLeafPageSize) co_return {};
+    first_id = remote_writes->back().id;
+  }
+}
+
+Task<Status> RecordPuller::pull_writes(ShardId shard, const Source& source,
+                                       std::vector<WriteId> ids) {
+  while (!ids.empty()) {
+    Result<GetWritesResponse> response = co_await connection_.get_rpc_client().call(
+        source.address, GetWritesRequest{source.header, ids}, kPullTimeout);
+    DODECA_CO_RETURN_IF_ERROR(response);
+    if (response->processed_count == 0 || response->processed_count > ids.size()) {
+      co_return make_error(ErrorCode::kCorruption, "processed_count={} is not in [1, {}]",
+                           response->processed_count, ids.size());
+    }
+    ids.erase(ids.begin(), ids.begin() + response->processed_count);
+
+    Status status;
+    TaskScope writes;
+    for (WriteRecord& record : response->records) {
+      DODECA_CO_RETURN_IF_ERROR(validate_record(*connection_.get_map(), shard.group, record));
+      writes.spawn(store_write(shard, std::move(record), status));
+    }
+    co_await writes.join_all();
+    DODECA_CO_RETURN_IF_ERROR(status);
+  }
+  co_return {};
+}
+
+Task<> RecordPuller::store_write(ShardId shard, WriteRecord record, Status& status) {
+  const auto result =
+      co_await store_.put_write(shard, std::move(record), {}, WritePriority::kBackground);
+  if (!result) status = Failure(result.error());
+}
+
+}  // namespace dodeca

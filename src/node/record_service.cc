@@ -1,0 +1,77 @@
+#include "node/record_service.h"
+
+namespace dodeca {
+namespace {
+
+// Records of multipart objects can be large, so a response is bounded by their blobs too.
+constexpr std::size_t kMaxRecordsPerResponse = 256;
+constexpr std::size_t kMaxBlobsPerResponse = 32768;
+
+}  // namespace
+
+template <class Request>
+Task<Result<typename Request::Response>> RecordService::handle_request(Request request) {
+  const Result<ShardState*> shard = co_await table_.admit_request(request.header);
+  DODECA_CO_RETURN_IF_ERROR(shard);
+  co_return execute_request(**shard, request);
+}
+
+template <class... Requests>
+void RecordService::register_handlers(RpcServer& server) {
+  (server.register_handler<Requests>(
+       tasks_, [this](Requests request) { return handle_request(std::move(request)); }),
+   ...);
+}
+
+RecordService::RecordService(RpcServer& server, Store& store, ShardTable& table)
+    : store_(store), table_(table) {
+  register_handlers<GetSummaryRequest, ListChildrenRequest, ListLeafRequest, GetWritesRequest>(
+      server);
+}
+
+Result<ShardSummary> RecordService::execute_request(ShardState& shard,
+                                                    const GetSummaryRequest& request) {
+  const Result<ShardStatus> status = table_.get_stored_status(shard.id);
+  DODECA_RETURN_IF_ERROR(status);
+  if (request.offer && request.offer->slot < kSlotCount &&
+      request.offer->root_hash != status->root_hash) {
+    shard.offering_slots.insert(request.offer->slot);
+    shard.contents_changed.notify_all();
+  }
+  return ShardSummary{shard.is_synced, status->marks.synced_tenure_epoch == shard.tenure_epoch,
+                      status->root_hash};
+}
+
+Result<std::vector<RangeSummary>> RecordService::execute_request(
+    ShardState& shard, const ListChildrenRequest& request) {
+  if (request.parent.level >= kLeafLevel) {
+    return make_error(ErrorCode::kInvalidArgument, "level={} has no children",
+                      request.parent.level);
+  }
+  return store_.list_child_summaries(shard.id, request.parent);
+}
+
+Result<std::vector<WriteSummary>> RecordService::execute_request(ShardState& shard,
+                                                                 const ListLeafRequest& request) {
+  return store_.list_leaf_writes(shard.id, request.first_id, kLeafPageSize);
+}
+
+Result<GetWritesResponse> RecordService::execute_request(ShardState& shard,
+                                                         const GetWritesRequest& request) {
+  GetWritesResponse response;
+  std::size_t blob_count = 0;
+  for (const WriteId& id : request.ids) {
+    if (response.processed_count == kMaxRecordsPerResponse || blob_count >= kMaxBlobsPerResponse) {
+      break;
+    }
+    auto write = store_.find_write(shard.id, id);
+    DODECA_RETURN_IF_ERROR(write);
+    ++response.processed_count;
+    if (!*write) continue;
+    blob_count += (*write)->record.blobs.size();
+    response.records.push_back(std::move((*write)->record));
+  }
+  return response;
+}
+
+}  // namespace dodeca

@@ -1,0 +1,49 @@
+#include "node/request_validation.h"
+
+namespace dodeca {
+namespace {
+
+constexpr std::uint64_t kMaxBlobSize = std::uint64_t{1} << 40;
+
+}  // namespace
+
+Status validate_record(const ClusterMap& map, GroupId group, const WriteRecord& record) {
+  if (get_group_of_key(map, record.key) != group) {
+    return make_error(ErrorCode::kInvalidArgument, "the key does not belong to group={}",
+                      to_integer(group));
+  }
+  if (record.version ? record.version->tag.write_id != record.id : record.is_saved) {
+    return make_error(ErrorCode::kInvalidArgument, "the version does not match the write");
+  }
+  for (const BlobReference& blob : record.blobs) {
+    if (blob.size == 0 || blob.size > kMaxBlobSize || blob.codec != BlobCodec::kReedSolomon8Plus4) {
+      return make_error(ErrorCode::kInvalidArgument, "invalid blob with size={} codec={}",
+                        blob.size, to_integer(blob.codec));
+    }
+  }
+  return {};
+}
+
+Status validate_blocks(const BlobId& blob, SlotIndex slot, const std::vector<Block>& blocks) {
+  if (blocks.size() > kMaxBlocksPerMessage) {
+    return make_error(ErrorCode::kInvalidArgument, "block_count={} exceeds {}", blocks.size(),
+                      kMaxBlocksPerMessage);
+  }
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    if (index > 0 && blocks[index].row <= blocks[index - 1].row) {
+      return make_error(ErrorCode::kInvalidArgument, "row={} is out of order", blocks[index].row);
+    }
+    if (!verify_block(blob, slot, blocks[index])) {
+      return make_error(ErrorCode::kCorruption, "the block of slot={} row={} fails its checksum",
+                        slot, blocks[index].row);
+    }
+  }
+  return {};
+}
+
+bool has_expected_size(const BlobReference& blob, const Block& block) {
+  return block.row < get_row_count(blob.size) &&
+         block.data.size() == get_block_size(get_row_size(blob.size, block.row));
+}
+
+}  // namespace dodeca

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <map>
+
+#include "client/cluster_connection.h"
+#include "client/node_protocol.h"
+#include "store/store.h"
+
+namespace dodeca {
+
+enum class ShardRole { kOwner, kPreviousHolder, kDestination };
+
+// A write whose pieces were proven to be undecodable, which exempts it from repair for a while.
+struct SkippedWrite {
+  WriteState state = WriteState::kStaged;
+  TimePoint proof_time;
+};
+
+// The volatile state of one role of this node. A change of role or tenure replaces it.
+struct ShardState {
+  ShardId id;
+  ShardRole role = ShardRole::kOwner;
+  Epoch tenure_epoch = 0;
+  Epoch changed_epoch = 0;  // Of the group, under the present map.
+
+  bool is_synced = false;
+  // The map epoch at the start of the last pass that pulled the records and repaired every piece.
+  // For a destination, it is positive once the background copy is complete.
+  Epoch complete_epoch = 0;
+  Epoch completed_barrier_epoch = 0;
+  Notifier map_changed;
+
+  bool has_unshared_changes = true;  // No other owner is known to have the same records.
+  SlotSet offering_slots;            // Owners that reported a different root hash.
+  std::optional<TimePoint> backlog_start_time;
+  std::map<WriteId, SkippedWrite> skipped_writes;
+  Notifier contents_changed;
+
+  TaskScope tasks;
+};
+
+// The roles that the map gives to this node, and the epoch fence.
+//
+// The table is empty, and the node serves nothing, until a map registers this process. That map is
+// newer than any that an earlier process saw, so the fence needs no durable state.
+class ShardTable {
+ public:
+  ShardTable(ClusterConnection& connection, Store& store);
+
+  // Adopts the present map, and returns the states that it created. Runs in the map observer.
+  std::vector<ShardState*> update_roles(NodeId self);
+
+  // Gives up every role for good, without removing any data. Later requests are refused.
+  void close_table();
+  // Must not be called from a task of a shard.
+  void cancel_tasks();
+
+  // Pointers to states are valid until a suspension, and within the state's own tasks.
+  ShardState* find_state(GroupId group);
+  const std::map<GroupId, std::unique_ptr<ShardState>>& get_states() const { return states_; }
+  // Requires: update_roles was called.
+  NodeId get_node_id() const { return self_; }
+
+  // Waits, if necessary, for the map that a sender has seen.
+  Task<Status> fetch_sender_epoch(Epoch epoch);
+  // Returns the state if this node owns the slot under exactly header.changed_epoch.
+  Result<ShardState*> check_fence(const ShardHeader& header);
+  Task<Result<ShardState*>> admit_request(const ShardHeader& header);
+
+  // Returns the stored status, or an empty one for a shard without data. Fails while the disk still
+  // holds a shard of the group that has to be removed.
+  Result<ShardStatus> get_stored_status(ShardId shard) const;
+
+ private:
+  void retire_states(std::map<GroupId, std::unique_ptr<ShardState>> states);
+  void handle_store_change(GroupId group);
+  Task<> remove_released_shards();
+
+  ClusterConnection& connection_;
+  Store& store_;
+  NodeId self_ = kNoNode;
+  bool is_closed_ = false;
+  std::map<GroupId, std::unique_ptr<ShardState>> states_;
+  // The map observer can run inside a task of a replaced state, so it must not destroy that state.
+  std::vector<std::unique_ptr<ShardState>> retired_states_;
+  std::optional<GroupId> group_being_removed_;
+  bool is_removal_due_ = false;
+  Notifier removal_due_;
+  Timer retirement_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace dodeca

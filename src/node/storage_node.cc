@@ -1,0 +1,84 @@
+#include "node/storage_node.h"
+
+#include "node/monitor_session.h"
+#include "node/piece_service.h"
+#include "node/record_service.h"
+
+namespace dodeca {
+namespace {
+
+class StorageNodeImplementation : public StorageNode {
+ public:
+  StorageNodeImplementation(Runtime& runtime, std::unique_ptr<Store> store,
+                            std::unique_ptr<RpcServer> server, const NodeOptions& options)
+      : store_(std::move(store)),
+        server_(std::move(server)),
+        connection_(runtime,
+                    {options.credentials, options.monitor_addresses, options.listen_address.host}),
+        table_(connection_, *store_),
+        puller_(connection_, *store_, table_),
+        repairer_(connection_, *store_, table_),
+        reconciler_(connection_, *store_, table_, puller_, repairer_),
+        piece_service_(*server_, connection_, *store_, table_, puller_, repairer_),
+        record_service_(*server_, *store_, table_),
+        session_(connection_, *store_, table_, reconciler_, repairer_, options,
+                 [this](Error error) { report_failure(std::move(error)); }) {
+    server_->register_handler<GetMapRequest>(tasks_, [this](GetMapRequest request) {
+      return connection_.get_map_history().serve_request(request);
+    });
+    tasks_.spawn(watch_store());
+  }
+
+  // The tasks of the shards hold permits of members that are declared after the table.
+  ~StorageNodeImplementation() override { table_.cancel_tasks(); }
+
+  Task<Error> wait_for_failure() override {
+    while (!failure_) co_await failed_.wait();
+    co_return *failure_;
+  }
+
+  Task<Status> stop() override {
+    co_await session_.announce_stop();
+    table_.close_table();
+    table_.cancel_tasks();
+    co_return co_await store_->close();
+  }
+
+ private:
+  Task<> watch_store() { report_failure(co_await store_->wait_for_failure()); }
+
+  void report_failure(Error error) {
+    if (!failure_) failure_ = std::move(error);
+    failed_.notify_all();
+  }
+
+  std::optional<Error> failure_;
+  Notifier failed_;
+  std::unique_ptr<Store> store_;
+  std::unique_ptr<RpcServer> server_;
+  ClusterConnection connection_;
+  ShardTable table_;
+  RecordPuller puller_;
+  PieceRepairer repairer_;
+  Reconciler reconciler_;
+  PieceService piece_service_;
+  RecordService record_service_;
+  MonitorSession session_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<StorageNode>>> StorageNode::start(Runtime& runtime,
+                                                              Directory& directory,
+                                                              NodeOptions options) {
+  auto store = co_await Store::open(
+      runtime, directory, {options.credentials.cluster_id, options.capacity_bytes, kBlobRetention});
+  DODECA_CO_RETURN_IF_ERROR(store);
+  auto server = RpcServer::create(runtime, options.credentials, options.listen_address);
+  DODECA_CO_RETURN_IF_ERROR(server);
+  co_return std::make_unique<StorageNodeImplementation>(runtime, std::move(*store),
+                                                        std::move(*server), options);
+}
+
+}  // namespace dodeca
