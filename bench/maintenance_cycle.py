@@ -1,0 +1,170 @@
+"""Runs the maintenance cycle on a fresh local cluster, and prints its figures."""
+
+import argparse
+import json
+import os
+import signal
+import sys
+import tempfile
+from collections.abc import Callable
+from dataclasses import asdict
+from pathlib import Path
+
+from harness.cluster import REPOSITORY_ROOT, CommandError, start_cluster
+from harness.cycle import FULL_CYCLE_S, CycleOptions, CycleResult, MaintenanceCycle
+from harness.load import WORKLOAD_DIRECTORY, LoadOptions, count_failed_requests
+
+P99_LIMIT_MS = 50
+MIN_MOVED_RATIO = 0.9
+
+
+def make_integer_parser(minimum: int) -> Callable[[str], int]:
+    def parse_integer(text: str) -> int:
+        if not text.isdecimal() or int(text) < minimum:
+            raise argparse.ArgumentTypeError(f"{text!r} is not an integer of at least {minimum}")
+        return int(text)
+
+    return parse_integer
+
+
+def parse_workload_path(text: str) -> Path:
+    for path in (WORKLOAD_DIRECTORY / f"{text}.json", Path(text)):
+        if path.is_file():
+            return path
+    names = ", ".join(sorted(path.stem for path in WORKLOAD_DIRECTORY.iterdir()))
+    raise argparse.ArgumentTypeError(f"{text!r} is neither a file nor one of: {names}")
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        prog="./dev bench maintenance-cycle",
+        description=__doc__,
+        epilog="Example: ./dev bench maintenance-cycle --nodes-per-rack 20 --rate 500 --seed 3",
+        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+    )
+    add = parser.add_argument
+    add("--racks", type=make_integer_parser(12), default=12, help="racks before one is added")
+    add("--nodes-per-rack", type=make_integer_parser(1), default=3, help="nodes in each rack")
+    add("--node-capacity", default="1GiB", help="disk quota of each node")
+    add("--gateways", type=make_integer_parser(1), default=1, help="gateway processes")
+    add("--workload", type=parse_workload_path, default="documents", help="name or JSON file")
+    add("--rate", type=make_integer_parser(0), default=2000, help="requests/s; 0 is a closed loop")
+    add("--duration", type=make_integer_parser(10), default=FULL_CYCLE_S, help="seconds of load")
+    add("--seed", type=make_integer_parser(0), default=1,
+        help="seed of the load; a multiple of 3 services the rack of the monitor leader")
+    add("--parent-directory", type=Path, default=REPOSITORY_ROOT / "build",
+        help="where the cluster's temporary directory is created")
+    add("--keep", action="store_true", help="keep the cluster's data and logs")
+    add("--output", type=Path, help="also write all results to this JSON file")
+    add("--demo", action="store_true", help="use the defaults of a short run sized to the machine")
+    if parser.parse_args().demo:
+        core_count = len(os.sched_getaffinity(0))
+        parser.set_defaults(
+            nodes_per_rack=3 if core_count >= 16 else 1,
+            workload="demo",
+            rate=min(2000, 100 * core_count),
+            duration=30,
+        )
+    return parser.parse_args()
+
+
+def print_figures(result: CycleResult) -> None:
+    report = result.load_report
+    total = report["total"]
+    print("\nWINDOW   READ P99  WRITE P99  FIRST BYTE P99  LONGEST WAIT  ERRORS")
+    for window in report["windows"]:
+        reads, writes = window["reads"], window["writes"]
+        print(
+            f"{window['start_s']:4.0f} s {reads['p99_ms']:7.1f} ms {writes['p99_ms']:7.1f} ms"
+            f" {window['first_byte']['p99_ms']:12.1f} ms"
+            f" {max(reads['max_ms'], writes['max_ms']):10.1f} ms"
+            f" {reads['error_count'] + writes['error_count']:7}"
+        )
+    grants = " and ".join(f"{duration_s:.2f} s" for duration_s in result.grant_durations_s)
+    rows = {
+        "Requests": f"{total['count']:,} at {total['ops_per_s']:,.0f}/s,"
+        f" {total['mb_per_s']:,.1f} MB/s",
+        "Worst window p99": f"{get_worst_p99_ms(result):.1f} ms",
+        "Longest wait": f"{total['max_ms']:.1f} ms",
+        "Errors": f"{count_failed_requests(report)} ({report['wrong']} wrong,"
+        f" {report['stale']} stale) {total['errors'] or ''}",
+        "Bytes rebuilt": f"{result.traffic['rebuilt_bytes']:,}",
+        "Bytes caught up": f"{result.traffic['catch_up_bytes']:,}",
+        "Bytes moved": f"{result.moved_bytes:,} of {result.planned_bytes:,} planned"
+        f" ({result.moved_bytes / max(1, result.planned_bytes):.0%})",
+        "Leases granted in": grants,
+        "Back to 12 pieces": f"{result.recovery_duration_s:.2f} s after the rack's return",
+        "Audit": "passed" if result.has_audit_passed else "FAILED",
+    }
+    print()
+    for label, value in rows.items():
+        print(f"{label:19}{value}".rstrip())
+
+
+def get_worst_p99_ms(result: CycleResult) -> float:
+    windows = result.load_report["windows"]
+    return float(max(window[kind]["p99_ms"] for window in windows for kind in ("reads", "writes")))
+
+
+def list_violated_conditions(result: CycleResult, options: CycleOptions) -> list[str]:
+    violations = {
+        "a request failed or returned wrong data": count_failed_requests(result.load_report) > 0,
+        "pieces were rebuilt": result.traffic["rebuilt_bytes"] > 0,
+        f"the rebalance moved less than {MIN_MOVED_RATIO:.0%} of its plan":
+            result.moved_bytes < MIN_MOVED_RATIO * result.planned_bytes,
+        "the maintenance did not finish under the load": result.steps_end_s > options.duration_s,
+        "the audit failed": not result.has_audit_passed,
+    }
+    return [description for description, is_violated in violations.items() if is_violated]
+
+
+def run_benchmark(arguments: argparse.Namespace) -> int:
+    options = CycleOptions(
+        load=LoadOptions(arguments.workload, seed=arguments.seed),
+        rate=arguments.rate,
+        duration_s=arguments.duration,
+        takes_leader_rack=arguments.seed % 3 == 0,
+    )
+    directory = Path(tempfile.mkdtemp(prefix="cycle-", dir=arguments.parent_directory))
+    up_arguments = [
+        f"--racks={arguments.racks}",
+        f"--nodes-per-rack={arguments.nodes_per_rack}",
+        f"--node-capacity={arguments.node_capacity}",
+        f"--gateways={arguments.gateways}",
+    ]
+    print(
+        f"Starting {arguments.racks * arguments.nodes_per_rack} storage nodes in {arguments.racks}"
+        f" racks, with their monitors and S3 gateway, in {directory}.\n"
+        "Each object is stored as 8 data and 4 parity pieces, one per rack.",
+        flush=True,
+    )
+    with start_cluster(directory, up_arguments, arguments.keep) as cluster:
+        result = MaintenanceCycle(cluster, options, lambda step: print(step, flush=True)).run_cycle()
+    if arguments.output:
+        arguments.output.write_text(json.dumps(asdict(result)))
+
+    print_figures(result)
+    if violations := list_violated_conditions(result, options):
+        print(f"\nThe run does not count: {'; '.join(violations)}.")
+        return 1
+    is_within_limit = get_worst_p99_ms(result) <= P99_LIMIT_MS
+    print(
+        f"\nThe run counts, and p99 {'stayed within' if is_within_limit else 'EXCEEDED'}"
+        f" {P99_LIMIT_MS} ms in {'every' if is_within_limit else 'a'} window."
+    )
+    return 0
+
+
+def main() -> int:
+    # Unwinds the stack, so that the cluster is stopped and removed.
+    for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        signal.signal(signal_number, lambda number, _frame: sys.exit(128 + number))
+    try:
+        return run_benchmark(parse_arguments())
+    except (CommandError, OSError, RuntimeError) as error:
+        print(f"The run does not count: {error}", file=sys.stderr)
+        return 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,1 @@
+"""Drives local Dodeca clusters through the command line, for the benchmarks and the tests."""
