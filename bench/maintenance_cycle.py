@@ -139,7 +139,8 @@ def run_benchmark(arguments: argparse.Namespace) -> int:
         flush=True,
     )
     with start_cluster(directory, up_arguments, arguments.keep) as cluster:
-        result = MaintenanceCycle(cluster, options, lambda step: print(step, flush=True)).run_cycle()
+        cycle = MaintenanceCycle(cluster, options, lambda step: print(step, flush=True))
+        result = cycle.run_cycle()
     if arguments.output:
         arguments.output.write_text(json.dumps(asdict(result)))
 

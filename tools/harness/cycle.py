@@ -79,7 +79,7 @@ class MaintenanceCycle:
 
         self._report_step("Waiting for the rebalance to finish, then auditing every piece.")
         wait_until(
-            lambda: cluster.get_status()["rebalance"]["state"] == "idle",
+            lambda: bool(cluster.get_status()["rebalance"]["state"] == "idle"),
             "the rebalance has finished",
             timeout_s=10 * options.duration_s,
         )
