@@ -51,10 +51,10 @@ bool has_error_code(const Result<T>& result, ErrorCode code) {
 
 }  // namespace dodeca
 
-// Returns the error of `expression`, a Result, from the enclosing function or coroutine.
+// Returns the error of `expression`, a tl::expected, from the enclosing function or coroutine.
 #define DODECA_RETURN_IF_ERROR(expression)                   \
   if (auto&& checked_result = (expression); !checked_result) \
-  return ::dodeca::Failure(checked_result.error())
+  return ::tl::make_unexpected(checked_result.error())
 #define DODECA_CO_RETURN_IF_ERROR(expression)                \
   if (auto&& checked_result = (expression); !checked_result) \
-  co_return ::dodeca::Failure(checked_result.error())
+  co_return ::tl::make_unexpected(checked_result.error())
