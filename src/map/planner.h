@@ -25,18 +25,22 @@ struct PlannerLimits {
   double full_ratio = 0.9;
 };
 
-// Returns the first table, with only the owners set. Fails with fewer than 12 eligible nodes.
+// Returns the first table, with only the owners set. Fails with fewer than 12 eligible nodes, and
+// if `group_count` is not a power of two.
 Result<std::vector<PlacementGroup>> plan_initial_placement(const std::vector<NodeInfo>& nodes,
                                                            std::size_t group_count);
 
 // Returns the fewest moves, ordered by shard, that spread each group evenly over the racks, balance
 // the slots and empty the draining nodes. Existing destinations are ignored. A destination is no
-// owner or previous holder in its group, so the moves can run in any order.
+// owner or previous holder in its group, so the moves can run in any order. Afterwards each node
+// has its share rounded down or up, if `limits` allows. The slots of lost nodes are left to
+// plan_rebuild. Returns no moves with fewer than 12 eligible nodes.
 std::vector<PlannedMove> plan_rebalance(const ClusterMap& map, const PlannerLimits& limits);
 
 // Returns a new owner for as many of `shards` as possible, whose owners are lost. Each destination
 // is up, has no lease and has no role in the group. A group gets more pieces in one rack than an
-// even spread requires only if `may_share_rack` is set.
+// even spread requires only if `may_share_rack` is set; a rack counts until its nodes are removed.
+// Earlier shards take precedence. Repeated shards and those outside the map are skipped.
 std::vector<PlannedMove> plan_rebuild(const ClusterMap& map, const std::vector<ShardId>& shards,
                                       const PlannerLimits& limits, bool may_share_rack);
 

@@ -1,0 +1,122 @@
+#include <algorithm>
+#include <tuple>
+
+#include "map/placement_topology.h"
+#include "map/planner.h"
+
+namespace dodeca {
+namespace {
+
+class RebuildPlanner {
+ public:
+  RebuildPlanner(const ClusterMap& map, const PlannerLimits& limits, bool may_share_rack)
+      : map_(map),
+        // Lost nodes are included, so that the loss of a rack does not relax the spread.
+        topology_(build_topology(
+            map.nodes,
+            [](const NodeInfo& node) { return node.membership != NodeMembership::kRemoved; })),
+        may_share_rack_(may_share_rack),
+        free_slot_counts_(compute_free_slot_counts(map, limits)),
+        slot_counts_(map.nodes.size()),
+        parity_surpluses_(map.nodes.size()) {
+    for (const PlacementGroup& group : map.groups) {
+      for (int slot = 0; slot < kSlotCount; ++slot) {
+        const SlotAssignment& assignment = group.slots[slot];
+        count_slot(to_integer(get_final_owner(assignment)), slot);
+        if (assignment.destination != kNoNode) {
+          --free_slot_counts_.at(to_integer(assignment.destination));
+        }
+      }
+    }
+  }
+
+  // Returns kNoNode if no node qualifies.
+  NodeId assign_destination(ShardId shard) {
+    PlacementGroup& group =
+        changed_groups_.try_emplace(shard.group, map_.get_group(shard.group)).first->second;
+    SlotAssignment& assignment = group.slots[shard.slot];
+    if (assignment.owner != map_.get_slot(shard).owner) return kNoNode;
+    const NodeId destination = find_best_destination(group, shard);
+    if (destination == kNoNode) return kNoNode;
+    assignment.owner = destination;
+    count_slot(to_integer(destination), shard.slot);
+    --free_slot_counts_[to_integer(destination)];
+    return destination;
+  }
+
+ private:
+  static NodeId get_final_owner(const SlotAssignment& slot) {
+    return slot.destination != kNoNode ? slot.destination : slot.owner;
+  }
+
+  static bool has_role(const PlacementGroup& group, NodeId node) {
+    return std::ranges::any_of(group.slots, [&](const SlotAssignment& slot) {
+      return slot.owner == node || slot.previous_holder == node || slot.destination == node;
+    });
+  }
+
+  void count_slot(int node, int slot) {
+    ++slot_counts_.at(node);
+    parity_surpluses_[node] += get_parity_weight(slot);
+  }
+
+  // A slot that is being moved counts in the racks of both its owner and its destination.
+  std::vector<int> count_other_pieces_by_rack(const PlacementGroup& group, int lost_slot) const {
+    std::vector<int> piece_counts(topology_.racks.size());
+    for (int slot = 0; slot < kSlotCount; ++slot) {
+      if (slot == lost_slot) continue;
+      const int rack = topology_.rack_by_node[to_integer(group.slots[slot].owner)];
+      const int final_rack = topology_.rack_by_node[to_integer(get_final_owner(group.slots[slot]))];
+      ++piece_counts[rack];
+      if (final_rack != rack) ++piece_counts[final_rack];
+    }
+    return piece_counts;
+  }
+
+  // Prefers the rack with the fewest pieces, then the lowest utilization, then the parity ratio.
+  NodeId find_best_destination(const PlacementGroup& group, ShardId shard) const {
+    const int slot = shard.slot;
+    const std::vector<int> piece_counts = count_other_pieces_by_rack(group, slot);
+    std::tuple<int, double, int, NodeId> best{INT32_MAX, 0, 0, kNoNode};
+    for (int node = 0; node < std::ssize(map_.nodes); ++node) {
+      const auto id = static_cast<NodeId>(node);
+      const NodeInfo& info = map_.nodes[node];
+      const int rack = topology_.rack_by_node[node];
+      if (!is_eligible_node(info) || !info.is_up || info.lease || free_slot_counts_[node] <= 0 ||
+          (!may_share_rack_ && piece_counts[rack] >= topology_.racks[rack].max_piece_count)) {
+        continue;
+      }
+      const std::tuple candidate{piece_counts[rack],
+                                 (slot_counts_[node] + 1.0) / (info.capacity_bytes + 1.0),
+                                 parity_surpluses_[node] * get_parity_weight(slot), id};
+      if (candidate < best && !has_role(group, id) && !has_role(map_.get_group(shard.group), id)) {
+        best = candidate;
+      }
+    }
+    return std::get<NodeId>(best);
+  }
+
+  const ClusterMap& map_;
+  PlacementTopology topology_;
+  bool may_share_rack_;
+  std::vector<std::int64_t> free_slot_counts_;
+  std::vector<int> slot_counts_;  // After the planned moves.
+  std::vector<int> parity_surpluses_;
+  std::map<GroupId, PlacementGroup> changed_groups_;
+};
+
+}  // namespace
+
+std::vector<PlannedMove> plan_rebuild(const ClusterMap& map, const std::vector<ShardId>& shards,
+                                      const PlannerLimits& limits, bool may_share_rack) {
+  RebuildPlanner planner(map, limits, may_share_rack);
+  std::vector<PlannedMove> moves;
+  for (const ShardId shard : shards) {
+    if (!map.contains_shard(shard)) continue;
+    const NodeId destination = planner.assign_destination(shard);
+    if (destination != kNoNode) moves.push_back({shard, map.get_slot(shard).owner, destination});
+  }
+  return moves;
+}
+
+}  // namespace dodeca
