@@ -22,13 +22,10 @@ OutgoingFrame OutgoingFrame::create(FrameType type, std::uint64_t call_id, Buffe
 
 Task<Result<IncomingFrame>> FrameStream::read_frame(std::size_t max_payload_size,
                                                     TimePoint deadline) {
-  if (input_.empty()) {
-    DODECA_CO_RETURN_IF_ERROR(co_await refill_input(deadline));
-  }
   FrameHeader header;
   Result<Buffer> bytes = input_.size() >= sizeof(header)
                              ? take_input(sizeof(header))
-                             : co_await assemble_bytes(sizeof(header), deadline);
+                             : co_await receive_bytes(sizeof(header), deadline);
   DODECA_CO_RETURN_IF_ERROR(bytes);
   std::memcpy(&header, bytes->data(), sizeof(header));
   if (header.payload_size > max_payload_size) {
@@ -37,7 +34,7 @@ Task<Result<IncomingFrame>> FrameStream::read_frame(std::size_t max_payload_size
   }
   bytes = input_.size() >= header.payload_size
               ? take_input(header.payload_size)
-              : co_await assemble_bytes(header.payload_size, deadline);
+              : co_await receive_bytes(header.payload_size, deadline);
   DODECA_CO_RETURN_IF_ERROR(bytes);
   co_return IncomingFrame{header, std::move(*bytes)};
 }
@@ -54,7 +51,11 @@ Task<Status> FrameStream::write_frames(std::vector<OutgoingFrame> frames, TimePo
   return stream_->write(std::move(chain), deadline);
 }
 
-Task<Result<Buffer>> FrameStream::assemble_bytes(std::size_t size, TimePoint deadline) {
+Task<Result<Buffer>> FrameStream::receive_bytes(std::size_t size, TimePoint deadline) {
+  if (input_.empty()) {
+    DODECA_CO_RETURN_IF_ERROR(co_await refill_input(deadline));
+  }
+  if (input_.size() >= size) co_return take_input(size);
   Buffer bytes = Buffer::allocate(size);
   for (std::size_t offset = 0; offset < size;) {
     if (input_.empty()) {

@@ -47,7 +47,8 @@ class FrameStream {
   std::uint64_t get_received_bytes() const { return received_bytes_; }
 
  private:
-  Task<Result<Buffer>> assemble_bytes(std::size_t size, TimePoint deadline);
+  // Copies only if the bytes span several reads. Requires: `size` is positive.
+  Task<Result<Buffer>> receive_bytes(std::size_t size, TimePoint deadline);
   Task<Status> refill_input(TimePoint deadline);
   // Requires: `input_` has at least `size` bytes.
   Buffer take_input(std::size_t size);

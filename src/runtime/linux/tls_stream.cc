@@ -70,8 +70,6 @@ SSL_CTX* create_ssl_context() {
   SSL_CTX_set_psk_client_callback(context, get_client_key);
   SSL_CTX_set_psk_server_callback(context, get_server_key);
   SSL_CTX_clear_options(context, SSL_OP_ALLOW_NO_DHE_KEX);  // Requires forward secrecy.
-  // No certificate is trusted, so a server that presents one instead of the key is rejected.
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
@@ -99,7 +97,13 @@ class TlsStream final : public Stream {
     BIO_set_data(bio, &state_);
     BIO_set_init(bio, 1);
     SSL_set_bio(ssl_.get(), bio, bio);
-    role == TlsRole::kClient ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
+    if (role == TlsRole::kClient) {
+      SSL_set_connect_state(ssl_.get());
+      // No certificate is trusted, so a server that presents one instead of the key is rejected.
+      SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
+    } else {
+      SSL_set_accept_state(ssl_.get());
+    }
   }
 
   Task<Result<Buffer>> read(TimePoint deadline) override {

@@ -1,0 +1,176 @@
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include <latch>
+
+#include "runtime/linux/linux_runtime.h"
+#include "runtime/linux/worker_pool.h"
+#include "support/random.h"
+
+namespace dodeca {
+namespace {
+
+using std::filesystem::perms;
+using testing::ElementsAre;
+
+class LinuxDiskTest : public testing::Test {
+ protected:
+  LinuxDiskTest() {
+    std::filesystem::create_directory(path_);
+    reopen_directory();
+  }
+  ~LinuxDiskTest() override {
+    directory_.reset();
+    std::filesystem::remove_all(path_);
+  }
+
+  template <class T>
+  T run_task(Task<T> task) {
+    return runtime_->run_task(std::move(task));
+  }
+  template <class T>
+  static void start_and_cancel(Task<T> task) {
+    TaskScope().spawn([](Task<T> started) -> Task<> { (void)co_await started; }(std::move(task)));
+  }
+  void reopen_directory() {
+    directory_.reset();
+    directory_ = runtime_->open_directory(path_).value();
+  }
+  std::shared_ptr<File> create_file(const std::string& name) {
+    return run_task(directory_->open_file(name, OpenMode::kCreateNew)).value();
+  }
+  std::unique_ptr<Index> open_index() { return run_task(directory_->open_index("index")).value(); }
+  void evict_from_page_cache(const std::string& name, off_t offset) {
+    const FileDescriptor file(open((path_ / name).c_str(), O_RDONLY));
+    ASSERT_EQ(posix_fadvise(file.get(), offset, 0, POSIX_FADV_DONTNEED), 0);
+  }
+
+  std::unique_ptr<LinuxRuntime> runtime_ = LinuxRuntime::create();
+  std::filesystem::path path_ = std::filesystem::temp_directory_path() /
+                                fmt::format("dodeca-disk-{:x}", runtime_->draw_random());
+  std::unique_ptr<Directory> directory_;
+};
+
+TEST_F(LinuxDiskTest, DirectoryMustExistAndIsLockedExclusively) {
+  EXPECT_TRUE(has_error_code(runtime_->open_directory(path_ / "missing"), ErrorCode::kNotFound));
+  EXPECT_TRUE(has_error_code(runtime_->open_directory(path_), ErrorCode::kFailedPrecondition));
+}
+
+TEST_F(LinuxDiskTest, ReadsCachedAndUncachedRanges) {
+  Random random(1);
+  BufferChain data;
+  for (int index = 0; index < 3000; ++index) {
+    data.emplace_back(random.draw_bytes(random.draw_below(4000)));
+  }
+  const Buffer content = join_buffers(data);
+  const auto file = create_file("file");
+  ASSERT_TRUE(run_task(file->write(0, data, Durability::kSynced)));
+  EXPECT_EQ(run_task(file->get_size()).value(), content.size());
+  EXPECT_TRUE(run_task(read_whole_file(*directory_, "file")).value() == content);
+  for (int index = 0; index < 100; ++index) {
+    const std::size_t offset = random.draw_below(content.size());
+    const std::size_t size = random.draw_below(1 << 20);
+    if (index % 2 == 0) evict_from_page_cache("file", offset + size / 2);
+    EXPECT_TRUE(run_task(file->read(offset, size)).value().get_view() ==
+                content.get_view().substr(offset, size));
+  }
+  ASSERT_TRUE(run_task(file->truncate(10)));
+  EXPECT_EQ(run_task(file->read(5, 100)).value().size(), 5);
+  EXPECT_TRUE(run_task(file->read(20, 100)).value().empty());
+}
+
+TEST_F(LinuxDiskTest, CreatesRenamesAndRemovesPrivateFiles) {
+  const auto file = create_file("b");
+  ASSERT_TRUE(run_task(file->write(0, {Buffer("old")}, Durability::kBuffered)));
+  ASSERT_TRUE(run_task(file->sync()));
+  EXPECT_EQ(std::filesystem::status(path_ / "b").permissions(),
+            perms::owner_read | perms::owner_write);
+  EXPECT_TRUE(has_error_code(run_task(directory_->open_file("b", OpenMode::kCreateNew)),
+                             ErrorCode::kAlreadyExists));
+  ASSERT_TRUE(run_task(replace_file(*directory_, "b", {Buffer("new")})));
+  create_file("a");
+  EXPECT_THAT(run_task(directory_->list_names()).value(), ElementsAre("a", "b"));
+  EXPECT_EQ(run_task(read_whole_file(*directory_, "b")).value().get_view(), "new");
+  ASSERT_TRUE(run_task(directory_->remove_file("b")));
+  EXPECT_THAT(run_task(directory_->list_names()).value(), ElementsAre("a"));
+  EXPECT_EQ(run_task(file->read(0, 3)).value().get_view(), "old");
+  EXPECT_TRUE(has_error_code(run_task(read_whole_file(*directory_, "b")), ErrorCode::kNotFound));
+  EXPECT_GT(run_task(directory_->get_free_bytes()).value(), 0);
+}
+
+TEST_F(LinuxDiskTest, CancelledOperationsFinishBeforeTheLockIsReleased) {
+  auto file = create_file("file");
+  auto index = open_index();
+  ASSERT_TRUE(index->apply({{"key", "value"}}));
+  start_and_cancel(index->flush());
+  start_and_cancel(file->write(0, {Buffer("data")}, Durability::kSynced));
+  start_and_cancel(file->read(0, 100));
+  start_and_cancel(file->sync());
+  start_and_cancel(directory_->open_file("other", OpenMode::kCreateNew));
+  start_and_cancel(directory_->list_names());
+  file.reset();
+  index.reset();
+  start_and_cancel(directory_->open_index("index"));
+  reopen_directory();
+  EXPECT_EQ(run_task(read_whole_file(*directory_, "file")).value().get_view(), "data");
+  EXPECT_EQ(open_index()->get("key").value(), "value");
+}
+
+TEST_F(LinuxDiskTest, IndexAppliesBatchesInOrderAndBoundsItsCursor) {
+  const auto index = open_index();
+  ASSERT_TRUE(index->apply({{"a", "1"}, {"b", "2"}, {"c", "3"}, {"d", ""}, {"e", "5"}}));
+  ASSERT_TRUE(run_task(index->flush()));
+  ASSERT_TRUE(index->apply({{"b", "x"}, {"b", "y"}, {"c", std::nullopt}}));
+  EXPECT_EQ(index->get("c").value(), std::nullopt);
+  EXPECT_EQ(index->get("d").value(), "");
+  EXPECT_GT(index->get_disk_bytes(), 0);
+  std::vector<std::string> rows;
+  const auto cursor = index->create_cursor("e");
+  EXPECT_FALSE(cursor->is_valid());
+  for (cursor->seek("aa"); cursor->is_valid(); cursor->advance()) {
+    rows.push_back(fmt::format("{}={}", cursor->get_key(), cursor->get_value()));
+  }
+  EXPECT_TRUE(cursor->get_status());
+  EXPECT_THAT(rows, ElementsAre("b=y", "d="));
+}
+
+TEST_F(LinuxDiskTest, FlushedIndexIsCompleteWithoutACleanClose) {
+  const auto index = open_index();
+  ASSERT_TRUE(index->apply({{"key", "value"}}));
+  ASSERT_TRUE(run_task(index->flush()));
+  std::filesystem::copy(path_ / "index", path_ / "copy");
+  EXPECT_EQ(run_task(directory_->open_index("copy")).value()->get("key").value(), "value");
+}
+
+TEST_F(LinuxDiskTest, CorruptIndexIsReportedAndRemovable) {
+  ASSERT_TRUE(open_index()->apply({{"key", "value"}}));
+  EXPECT_EQ(std::filesystem::status(path_ / "index").permissions(), perms::owner_all);
+  std::filesystem::resize_file(path_ / "index/CURRENT", 3);
+  EXPECT_TRUE(has_error_code(run_task(directory_->open_index("index")), ErrorCode::kCorruption));
+  ASSERT_TRUE(run_task(directory_->remove_index("index")));
+  EXPECT_TRUE(has_error_code(run_task(directory_->remove_index("index")), ErrorCode::kNotFound));
+  EXPECT_EQ(open_index()->get("key").value(), std::nullopt);
+}
+
+Task<> meet_on_worker(WorkerPool& pool, std::latch& latch) {
+  EXPECT_TRUE(co_await pool.run_function([&latch] {
+    latch.arrive_and_wait();
+    return true;
+  }));
+}
+
+TEST(WorkerPoolTest, StartsAnotherThreadWhileOneIsBlocked) {
+  std::latch latch(2);
+  Poller poller;
+  CallbackQueue completions(poller, create_event_descriptor());
+  WorkerPool pool(completions, 2);
+  TaskScope scope;
+  for (int index = 0; index < 2; ++index) scope.spawn(meet_on_worker(pool, latch));
+  while (!scope.empty()) {
+    poller.poll_events(1s);
+    run_ready_tasks();
+  }
+}
+
+}  // namespace
+}  // namespace dodeca

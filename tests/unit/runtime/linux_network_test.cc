@@ -1,0 +1,217 @@
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include "runtime/linux/linux_runtime.h"
+#include "runtime/synchronization.h"
+#include "support/random.h"
+
+namespace dodeca {
+namespace {
+
+constexpr Address kLoopback{0x7f000001, 0};
+constexpr Duration kTimeout = 60s;
+
+template <class T>
+Task<> discard_result(Task<T> task) {
+  static_cast<void>(co_await task);
+}
+
+Task<> send_and_close(Stream& stream, BufferChain data) {
+  EXPECT_TRUE(co_await stream.write(std::move(data), kNoDeadline));
+  stream.close_output();
+}
+
+Task<Result<std::string>> receive_all(Stream& stream) {
+  for (std::string bytes;;) {
+    const Result<Buffer> part = co_await stream.read(kNoDeadline);
+    DODECA_CO_RETURN_IF_ERROR(part);
+    if (part->empty()) co_return bytes;
+    bytes += part->get_view();
+  }
+}
+
+Task<> expect_content(Stream& stream, std::string expected) {
+  const Result<std::string> received = co_await receive_all(stream);
+  EXPECT_TRUE(received && *received == expected);
+}
+
+Task<> read_and_destroy(std::unique_ptr<Stream> stream, Result<Buffer>& result) {
+  result = co_await stream->read(kNoDeadline);
+}
+
+Task<> count_connections(std::unique_ptr<Listener> listener, int& count) {
+  while (co_await listener->accept()) ++count;
+}
+
+class LinuxNetworkTest : public testing::Test {
+ protected:
+  void open_streams(const std::string& client_key, const std::string& server_key) {
+    listener_ = runtime_->get_network().listen(kLoopback, {server_key}).value();
+    client_ = connect_to(listener_->get_address(), client_key).value();
+    server_ = runtime_->run_task(listener_->accept()).value();
+  }
+  Result<std::unique_ptr<Stream>> connect_to(Address address, const std::string& key = "",
+                                             std::uint32_t source_host = 0) {
+    return runtime_->run_task(
+        runtime_->get_network().connect(address, source_host, {key}, get_deadline()));
+  }
+  Status write_text(Stream& stream, const std::string& text) {
+    return runtime_->run_task(stream.write({Buffer(text)}, get_deadline()));
+  }
+  TimePoint get_deadline(Duration timeout = kTimeout) { return runtime_->get_time() + timeout; }
+
+  std::unique_ptr<LinuxRuntime> runtime_ = LinuxRuntime::create({.encrypts_loopback = true});
+  std::unique_ptr<Listener> listener_;
+  std::unique_ptr<Stream> client_;
+  std::unique_ptr<Stream> server_;
+  TaskScope scope_;
+};
+
+// The parameter is the pre-shared key, which is empty for plain TCP.
+class LinuxStreamTest : public LinuxNetworkTest, public testing::WithParamInterface<std::string> {
+ protected:
+  void SetUp() override { open_streams(GetParam(), GetParam()); }
+
+  void complete_handshake() {
+    scope_.spawn(discard_result(server_->read(get_deadline())));
+    ASSERT_TRUE(write_text(*client_, "hello"));
+    runtime_->run_task(scope_.join_all());
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Transports, LinuxStreamTest, testing::Values("", "key"));
+
+TEST_P(LinuxStreamTest, TransfersLargeChainsInBothDirectionsAtOnce) {
+  Random random(1);
+  for (const auto& [sender, receiver] : {std::pair{&client_, &server_}, {&server_, &client_}}) {
+    BufferChain data;
+    for (int index = 0; index < 3000; ++index) {
+      data.emplace_back(random.draw_bytes(random.draw_below(index % 100 == 0 ? 1 << 20 : 50)));
+    }
+    scope_.spawn(expect_content(**receiver, std::string(join_buffers(data).get_view())));
+    scope_.spawn(send_and_close(**sender, data));
+  }
+  runtime_->run_task(scope_.join_all());
+}
+
+TEST_P(LinuxStreamTest, DeliversDataThatArrivesTogetherWithTheClose) {
+  complete_handshake();
+  ASSERT_TRUE(write_text(*client_, "last"));
+  client_.reset();
+  EXPECT_EQ(runtime_->run_task(receive_all(*server_)).value(), "last");
+  EXPECT_EQ(runtime_->run_task(receive_all(*server_)).value(), "");
+}
+
+TEST_P(LinuxStreamTest, RemainsUsableAfterReadTimeoutAndCancellation) {
+  EXPECT_TRUE(
+      has_error_code(runtime_->run_task(server_->read(get_deadline(5ms))), ErrorCode::kTimeout));
+  TaskScope().spawn(discard_result(server_->read(get_deadline())));
+  scope_.spawn(send_and_close(*client_, {Buffer("data")}));
+  EXPECT_EQ(runtime_->run_task(receive_all(*server_)).value(), "data");
+}
+
+TEST_P(LinuxStreamTest, WriteToStalledPeerTimesOutOrIsCancelled) {
+  complete_handshake();
+  const BufferChain data(256, Buffer(std::string(1 << 20, 'x')));
+  scope_.spawn(discard_result(server_->write(data, kNoDeadline)));
+  EXPECT_TRUE(has_error_code(runtime_->run_task(client_->write(data, get_deadline(20ms))),
+                             ErrorCode::kTimeout));
+  EXPECT_FALSE(scope_.empty());
+}
+
+TEST_P(LinuxStreamTest, WriteToClosedPeerFailsWithoutSignal) {
+  complete_handshake();
+  server_.reset();
+  Status status;
+  while (status) status = write_text(*client_, "data");
+  EXPECT_TRUE(has_error_code(status, ErrorCode::kUnavailable));
+  EXPECT_FALSE(write_text(*client_, "data"));
+}
+
+TEST_F(LinuxNetworkTest, TlsRejectsWrongKey) {
+  open_streams("key", "other key");
+  Result<Buffer> received;
+  scope_.spawn(read_and_destroy(std::move(server_), received));
+  EXPECT_TRUE(has_error_code(write_text(*client_, "data"), ErrorCode::kPermissionDenied));
+  EXPECT_TRUE(has_error_code(received, ErrorCode::kPermissionDenied));
+}
+
+TEST_F(LinuxNetworkTest, TlsRejectsPlaintextClient) {
+  open_streams("", "key");
+  ASSERT_TRUE(write_text(*client_, "this is not a TLS record"));
+  EXPECT_TRUE(has_error_code(runtime_->run_task(server_->read(get_deadline())),
+                             ErrorCode::kPermissionDenied));
+}
+
+TEST_F(LinuxNetworkTest, TlsClientSendsNoDataBeforeTheHandshake) {
+  open_streams("key", "");
+  scope_.spawn(discard_result(client_->write({Buffer("confidential")}, kNoDeadline)));
+  const std::string wire_bytes(runtime_->run_task(server_->read(get_deadline()))->get_view());
+  EXPECT_THAT(wire_bytes, testing::StartsWith("\x16\x03"));  // A handshake record.
+  EXPECT_THAT(wire_bytes, testing::Not(testing::HasSubstr("confidential")));
+}
+
+TEST_F(LinuxNetworkTest, LoopbackIsPlaintextByDefault) {
+  runtime_ = LinuxRuntime::create();
+  open_streams("key", "");
+  scope_.spawn(send_and_close(*client_, {Buffer("data")}));
+  EXPECT_EQ(runtime_->run_task(receive_all(*server_)).value(), "data");
+}
+
+TEST_F(LinuxNetworkTest, ConnectsFromTheSourceHost) {
+  open_streams("", "");
+  const auto stream = connect_to(listener_->get_address(), "", kLoopback.host + 5);
+  ASSERT_TRUE(stream);
+  EXPECT_EQ(runtime_->run_task(listener_->accept()).value()->get_remote_address().host,
+            kLoopback.host + 5);
+}
+
+TEST_F(LinuxNetworkTest, ReportsRefusalAndAllowsImmediateRebind) {
+  open_streams("", "");  // The accepted stream keeps the port reserved.
+  const Address address = listener_->get_address();
+  EXPECT_FALSE(runtime_->get_network().listen(address, {}));
+  listener_.reset();
+  EXPECT_TRUE(has_error_code(connect_to(address), ErrorCode::kUnavailable));
+  EXPECT_TRUE(runtime_->get_network().listen(address, {}));
+}
+
+TEST_F(LinuxNetworkTest, ToleratesCancelledAcceptAndConnect) {
+  open_streams("", "");
+  const Address address = listener_->get_address();
+  TaskScope().spawn(discard_result(listener_->accept()));
+  TaskScope().spawn(discard_result(runtime_->get_network().connect(address, 0, {}, kNoDeadline)));
+  EXPECT_TRUE(connect_to(address));
+  EXPECT_TRUE(runtime_->run_task(listener_->accept()));
+}
+
+TEST_F(LinuxNetworkTest, AcceptSurvivesDescriptorExhaustion) {
+  open_streams("", "");
+  const auto stream = connect_to(listener_->get_address());
+  int accepted_count = 0;
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit exhausted_limit{0, limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &exhausted_limit), 0);
+  scope_.spawn(count_connections(std::move(listener_), accepted_count));
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  EXPECT_EQ(accepted_count, 0);
+  while (accepted_count == 0 && !scope_.empty()) runtime_->run_task(runtime_->sleep_for(1ms));
+  EXPECT_EQ(accepted_count, 1);
+}
+
+TEST_F(LinuxNetworkTest, SharedSocketsDivideTheConnectionsAndExcludeOthers) {
+  std::array<int, 2> counts{};
+  const std::vector<int> sockets = runtime_->open_shared_sockets(kLoopback, 2).value();
+  Address address;
+  for (int index = 0; index < 2; ++index) {
+    std::unique_ptr<Listener> listener = runtime_->adopt_listener(sockets[index]);
+    address = listener->get_address();
+    scope_.spawn(count_connections(std::move(listener), counts[index]));
+  }
+  EXPECT_FALSE(runtime_->open_shared_sockets(address, 2));
+  for (int index = 0; index < 64; ++index) ASSERT_TRUE(connect_to(address));
+  while (counts[0] + counts[1] < 64) runtime_->run_task(runtime_->sleep_for(1ms));
+  EXPECT_THAT(counts, testing::Each(testing::Gt(0)));
+}
+
+}  // namespace
+}  // namespace dodeca
