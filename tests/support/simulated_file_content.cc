@@ -40,7 +40,7 @@ void SimulatedFileContent::write_bytes(std::uint64_t offset, std::string_view by
   while (!bytes.empty()) {
     const std::size_t length = std::min(kPageSize - offset % kPageSize, bytes.size());
     std::shared_ptr<Page> page = copy_page(pages_[offset / kPageSize]);
-    std::copy_n(bytes.data(), length, page->data() + offset % kPageSize);
+    bytes.copy(page->data() + offset % kPageSize, length);
     replace_page(offset / kPageSize, std::move(page));
     bytes.remove_prefix(length);
     offset += length;
