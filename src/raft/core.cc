@@ -46,6 +46,7 @@ Status Core::handle_message(Message message) {
   }
   if (message.term > get_term()) {
     log_.set_hard_state({.term = message.term});
+    held_messages_.clear();  // A new leader may overwrite the entries that these acknowledge.
     become_follower();
   }
   if (auto* append_request = std::get_if<AppendRequest>(&message.body)) {

@@ -36,8 +36,16 @@ void FollowerProgress::handle_reply(const AppendReply& reply, bool is_recovering
   if (next_index < next_index_) start_probing(next_index);
 }
 
-bool FollowerProgress::claim_start_entry(BootId boot_id) {
-  return std::exchange(started_boot_id_, boot_id) != boot_id;
+bool FollowerProgress::claim_start_entry(BootId boot_id, const AppendReply& reply,
+                                         LogIndex entry_index) {
+  // A reply that does not cover the previous start entry may be from an earlier process. Answering
+  // each such reply with an entry would cause more replies, without bound.
+  if (started_boot_id_ == boot_id || !reply.is_accepted || reply.index < start_entry_index_) {
+    return false;
+  }
+  started_boot_id_ = boot_id;
+  start_entry_index_ = entry_index;
+  return true;
 }
 
 std::optional<Message::Body> FollowerProgress::take_request(const Log& log, LogIndex commit_index,

@@ -16,8 +16,9 @@ class FollowerProgress {
 
   void handle_tick();
   void handle_reply(const AppendReply& reply, bool is_recovering, const Log& log);
-  // Returns whether the leader must append a start entry for the recovering process `boot_id`.
-  bool claim_start_entry(BootId boot_id);
+  // Returns whether the leader must append, at `entry_index`, a start entry for the recovering
+  // process `boot_id` that sent `reply`.
+  bool claim_start_entry(BootId boot_id, const AppendReply& reply, LogIndex entry_index);
   // Returns the next message to send, if any. Call it until it returns nothing.
   std::optional<Message::Body> take_request(const Log& log, LogIndex commit_index,
                                             std::uint64_t round);
@@ -38,6 +39,7 @@ class FollowerProgress {
   LogIndex sent_commit_index_ = 0;
   std::uint64_t sent_round_ = 0;
   std::optional<BootId> started_boot_id_;
+  LogIndex start_entry_index_ = 0;
   int silent_ticks_ = 0;
   int snapshot_retry_ticks_ = 0;
   bool is_recovering_ = true;

@@ -40,7 +40,8 @@ Status Core::handle_append_reply(const Message& message, const AppendReply& repl
                       reply.round, log_.get_last_index(), round_);
   }
   follower->second.handle_reply(reply, message.is_recovering, log_);
-  if (message.is_recovering && follower->second.claim_start_entry(message.boot_id)) {
+  if (message.is_recovering &&
+      follower->second.claim_start_entry(message.boot_id, reply, log_.get_last_index() + 1)) {
     log_.append_entry({get_term(), StartEntry{message.boot_id}});
   }
   advance_commit_index();
