@@ -1,0 +1,44 @@
+#include "client/object_client.h"
+
+#include "client/quorum_write.h"
+#include "client/streaming_reader.h"
+
+namespace dodeca {
+namespace {
+
+class QuorumClient final : public ObjectClient {
+ public:
+  explicit QuorumClient(ClusterConnection& connection) : context_{connection} {}
+
+  std::unique_ptr<ObjectWriter> begin_write(ObjectKey key) override {
+    return std::make_unique<QuorumWrite>(context_.connection, std::move(key));
+  }
+
+  Task<Status> delete_object(ObjectKey key) override {
+    QuorumWrite write(context_.connection, std::move(key));
+    co_return co_await write.commit_tombstone();
+  }
+
+  Task<Result<WriteRecord>> get_record(ObjectKey key) override {
+    Result<ReadResult> result = co_await read_latest_version(context_, key, kEmptyRange);
+    DODECA_CO_RETURN_IF_ERROR(result);
+    co_return std::move(result->record);
+  }
+
+  Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectKey key, ByteRange range) override {
+    Result<ReadResult> result = co_await read_latest_version(context_, key, range);
+    DODECA_CO_RETURN_IF_ERROR(result);
+    co_return std::make_unique<StreamingReader>(context_, std::move(*result));
+  }
+
+ private:
+  ReadContext context_;
+};
+
+}  // namespace
+
+std::unique_ptr<ObjectClient> ObjectClient::create(ClusterConnection& connection) {
+  return std::make_unique<QuorumClient>(connection);
+}
+
+}  // namespace dodeca

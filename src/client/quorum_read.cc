@@ -1,0 +1,198 @@
+#include "client/quorum_read.h"
+
+#include "client/owner_round.h"
+
+namespace dodeca {
+namespace {
+
+// An object of up to 1 MiB takes one round trip.
+constexpr RowIndex kFirstRowCount = 2;
+constexpr std::uint64_t kMaxBlobSize = 1ULL << 42;
+
+RowIndex get_first_row_count(const ByteRange& range) {
+  if (range.length == 0) return 0;
+  const bool is_in_one_row = range.offset && range.length <= kRowSize - *range.offset % kRowSize;
+  return is_in_one_row ? 1 : kFirstRowCount;
+}
+
+bool is_valid_version(const WriteRecord& record, const ObjectKey& key) {
+  return record.version && record.key == key &&
+         std::ranges::all_of(record.blobs, [](const BlobReference& blob) {
+           return blob.size > 0 && blob.size <= kMaxBlobSize &&
+                  blob.codec == BlobCodec::kReedSolomon8Plus4;
+         });
+}
+
+// One pass through the steps of a read, under one changed_epoch.
+class ReadAttempt {
+ public:
+  ReadAttempt(ReadContext& context, const GroupRoute& route, const ObjectKey& key, ByteRange range,
+              TimePoint deadline)
+      : context_(context), route_(route), key_(key), range_(range), deadline_(deadline) {}
+
+  Task<Result<ReadResult>> run();
+  // Set if the attempt failed because the chosen version could not be decoded.
+  std::optional<Tag> get_undecodable_tag() const { return undecodable_tag_; }
+
+ private:
+  Task<Status> collect_records();
+  void choose_record();
+  Task<Result<BufferChain>> fetch_first_bytes(ByteInterval interval, bool requires_full_stripe);
+  Task<Status> write_back();
+
+  ReadContext& context_;
+  const GroupRoute& route_;
+  const ObjectKey& key_;
+  ByteRange range_;
+  TimePoint deadline_;
+
+  std::array<ReadResponse, kSlotCount> responses_;
+  WriteRecord* record_ = nullptr;  // The highest one in a synced response.
+  SlotSet record_slots_;           // The synced owners that hold `record_`.
+  SlotSet piece_slots_;            // The owners that hold `record_` and its pieces.
+  bool is_saved_ = false;
+  std::optional<Tag> undecodable_tag_;
+};
+
+Task<Result<ReadResult>> ReadAttempt::run() {
+  DODECA_CO_RETURN_IF_ERROR(co_await collect_records());
+  choose_record();
+  ReadResult result;
+  if (record_ != nullptr) {
+    // A saved record is known to be on a write quorum, whatever these responses show.
+    const bool needs_write_back = !is_saved_ && record_slots_.size() < kReadQuorum;
+    const bool needs_piece_check =
+        needs_write_back && !record_->blobs.empty() && piece_slots_.size() < kDataSlotCount;
+    result.interval = resolve_range(range_, record_->get_object_size());
+    const bool has_bytes = result.interval.begin < result.interval.end;
+    if (has_bytes || needs_piece_check) {
+      Result<BufferChain> bytes = co_await fetch_first_bytes(
+          has_bytes ? result.interval : ByteInterval{0, 1}, needs_piece_check);
+      if (!bytes) undecodable_tag_ = record_->version->tag;
+      DODECA_CO_RETURN_IF_ERROR(bytes);
+      if (has_bytes) result.first_bytes = std::move(*bytes);
+    }
+    if (needs_write_back) {
+      DODECA_CO_RETURN_IF_ERROR(co_await write_back());
+    }
+  }
+  if (record_ == nullptr || record_->version->is_tombstone) {
+    co_return make_error(ErrorCode::kNotFound, "the key has no live version in bucket_id={}",
+                         to_integer(key_.bucket));
+  }
+  result.record = std::move(*record_);
+  co_return result;
+}
+
+Task<Status> ReadAttempt::collect_records() {
+  auto send = [this, request = ReadRequest{.key = key_,
+                                           .range = range_,
+                                           .max_row_count = get_first_row_count(range_)}](
+                  HolderIndex slot) mutable {
+    request.header = route_.make_header(slot);
+    return context_.connection.get_rpc_client().call(route_.holders[slot].address, request,
+                                                     kReadRequestTimeout);
+  };
+  const auto handle = [this](HolderIndex slot, ReadResponse& response) {
+    if (response.record && !is_valid_version(*response.record, key_)) return Verdict::kExhausted;
+    responses_[slot] = std::move(response);
+    return responses_[slot].is_synced ? Verdict::kAccepted : Verdict::kRetry;
+  };
+  return run_owner_round(
+      context_.connection, route_,
+      {.hedge_policy = &context_.first_round_policy, .retry_deadline = deadline_}, std::move(send),
+      handle);
+}
+
+void ReadAttempt::choose_record() {
+  for (ReadResponse& response : responses_) {
+    if (!response.is_synced || !response.record) continue;
+    if (record_ == nullptr || response.record->version->tag > record_->version->tag) {
+      record_ = &*response.record;
+    }
+  }
+  for (int slot = 0; slot < kSlotCount && record_ != nullptr; ++slot) {
+    ReadResponse& response = responses_[slot];
+    if (!response.record || response.record->version->tag != record_->version->tag) {
+      response.blocks.clear();
+      continue;
+    }
+    if (response.has_pieces) piece_slots_.insert(slot);
+    if (!response.is_synced) continue;
+    record_slots_.insert(slot);
+    is_saved_ |= response.record->is_saved;
+  }
+}
+
+Task<Result<BufferChain>> ReadAttempt::fetch_first_bytes(ByteInterval interval,
+                                                         bool requires_full_stripe) {
+  const RowIndex row_count = std::max<RowIndex>(get_first_row_count(range_), 1);
+  RowFetch fetch(context_, find_first_extent(*record_, interval, row_count), requires_full_stripe);
+  for (int slot = 0; slot < kSlotCount; ++slot) fetch.add_blocks(slot, responses_[slot].blocks);
+  if (!fetch.is_complete()) {
+    DODECA_CO_RETURN_IF_ERROR(co_await fetch.fetch_missing_blocks(key_, true));
+  }
+  co_return fetch.decode_extent();
+}
+
+// The 8 blocks of one row prove 8 pieces only for an object of one row. For a larger one, the
+// owners that count here must also report their whole pieces.
+Task<Status> ReadAttempt::write_back() {
+  ClusterConnection& connection = context_.connection;
+  const bool has_confirmed_pieces =
+      piece_slots_.size() >= kDataSlotCount ||
+      (record_->blobs.size() <= 1 && record_->get_object_size() <= kRowSize);
+  const SlotSet accepted_slots =
+      has_confirmed_pieces ? record_slots_ : record_slots_ & piece_slots_;
+  PutWriteRequest request{.record = *record_};
+  SlotSet incomplete_slots;
+  const auto send = [&](HolderIndex slot) {
+    request.header = route_.make_header(slot);
+    request.should_repair = incomplete_slots.contains(slot);
+    return connection.get_rpc_client().call(route_.holders[slot].address, request,
+                                            kReadRequestTimeout);
+  };
+  const auto handle = [&](HolderIndex slot, const PutWriteResponse& response) {
+    const bool has_pieces = has_confirmed_pieces || response.has_pieces;
+    if (!has_pieces) incomplete_slots.insert(slot);
+    return response.is_synced && has_pieces ? Verdict::kAccepted : Verdict::kRetry;
+  };
+  co_return co_await run_owner_round(
+      connection, route_,
+      {.accepted_slots = accepted_slots,
+       .initial_slots = get_responsive_slots(connection, route_, kStalledSilence) - accepted_slots,
+       .retry_deadline = deadline_},
+      send, handle);
+}
+
+// A version that cannot be decoded may have been superseded and freed, or its pieces may be moving,
+// so the read starts again. It fails when the same version is undecodable twice.
+Task<Result<ReadResult>> read_under_route(ReadContext& context, const GroupRoute& route,
+                                          const ObjectKey& key, ByteRange range,
+                                          TimePoint deadline) {
+  std::optional<Tag> previous_tag;
+  while (true) {
+    ReadAttempt attempt(context, route, key, range, deadline);
+    Result<ReadResult> result = co_await attempt.run();
+    const std::optional<Tag> tag = attempt.get_undecodable_tag();
+    if (!tag) co_return result;
+    if (tag == previous_tag || context.connection.get_runtime().get_time() >= deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "cannot decode the latest version: {}",
+                           result.error().message);
+    }
+    previous_tag = tag;
+  }
+}
+
+}  // namespace
+
+Task<Result<ReadResult>> read_latest_version(ReadContext& context, const ObjectKey& key,
+                                             ByteRange range) {
+  const TimePoint deadline = context.connection.get_runtime().get_time() + kRetryTimeout;
+  return retry_while_fenced(context.connection, key, deadline,
+                            [&context, &key, range, deadline](const GroupRoute& route) {
+                              return read_under_route(context, route, key, range, deadline);
+                            });
+}
+
+}  // namespace dodeca

@@ -1,0 +1,159 @@
+#include "client/quorum_write.h"
+
+namespace dodeca {
+namespace {
+
+constexpr Duration kProbeTimeout = 3s;
+// An owner may have to decode most of a large piece.
+constexpr Duration kRepairRequestTimeout = 120s;
+
+WriteId draw_write_id(Runtime& runtime) {
+  const auto timestamp_us = runtime.get_wall_time().time_since_epoch() / 1us;
+  return {static_cast<std::uint64_t>(std::max<std::int64_t>(timestamp_us, 0)),
+          runtime.draw_random()};
+}
+
+}  // namespace
+
+QuorumWrite::QuorumWrite(ClusterConnection& connection, ObjectKey key)
+    : connection_(connection),
+      record_{.id = draw_write_id(connection.get_runtime()), .key = std::move(key)} {
+  last_batch_receivers_.fill(kNoNode);
+}
+
+Task<Status> QuorumWrite::append(Buffer data) {
+  if (record_.begin_epoch == 0) {
+    DODECA_CO_RETURN_IF_ERROR(co_await begin_under_active_placement());
+  }
+  co_return co_await upload_.append(std::move(data));
+}
+
+Task<Status> QuorumWrite::commit(ObjectAttributes attributes) {
+  return save_version({.attributes = std::move(attributes)});
+}
+
+Task<Status> QuorumWrite::commit_tombstone() {
+  return save_version(
+      {.is_tombstone = true,
+       .attributes = {.modification_time = connection_.get_runtime().get_wall_time()}});
+}
+
+Task<Status> QuorumWrite::begin_under_active_placement() {
+  const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
+  DODECA_CO_RETURN_IF_ERROR(co_await wait_for_placement(connection_, deadline));
+  record_.begin_epoch = connection_.get_map()->epoch;
+  co_return Status{};
+}
+
+Task<Status> QuorumWrite::save_version(Version version) {
+  DODECA_CHECK(retry_deadline_ == TimePoint{});  // A write is committed at most once.
+  if (record_.begin_epoch == 0) {
+    DODECA_CO_RETURN_IF_ERROR(co_await begin_under_active_placement());
+  }
+  DODECA_CO_RETURN_IF_ERROR(upload_.get_status());
+  version_ = std::move(version);
+  last_batch_ = upload_.take_last_batch();
+  if (upload_.get_size() > 0) record_.blobs = {{record_.id, upload_.get_size()}};
+  retry_deadline_ = connection_.get_runtime().get_time() + kRetryTimeout;
+  scope_.spawn(run_probe());
+  const Status status =
+      co_await retry_while_fenced(connection_, record_.key, retry_deadline_,
+                                  [this](const GroupRoute& route) { return run_attempt(route); });
+  // A failed batch explains why the owners lack pieces.
+  co_return status || upload_.get_status() ? status : upload_.get_status();
+}
+
+Task<> QuorumWrite::run_probe() {
+  const TimePoint deadline = connection_.get_runtime().get_time() + kProbeTimeout;
+  probe_result_.set_value(co_await connection_.probe_majority(deadline));
+}
+
+// The stage and the commit of one attempt have the same changed_epoch.
+Task<Status> QuorumWrite::run_attempt(const GroupRoute& route) {
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await (record_.blobs.empty() ? collect_tags(route) : put_record(route, record_)));
+  if (!has_tag_) {
+    DODECA_CO_RETURN_IF_ERROR(co_await probe_result_);
+    version_.tag = {std::max(connection_.get_map()->epoch, highest_tag_.epoch),
+                    highest_tag_.counter + 1, record_.id};
+    has_tag_ = true;
+  }
+  WriteRecord committed_record = record_;
+  committed_record.version = version_;
+  DODECA_CO_RETURN_IF_ERROR(co_await put_record(route, committed_record));
+  if (has_other_versions_) send_saved_notice(route, std::move(committed_record));
+  co_return Status{};
+}
+
+Task<Status> QuorumWrite::collect_tags(const GroupRoute& route) {
+  const auto send = [this, &route](HolderIndex slot) {
+    return connection_.get_rpc_client().call(route.holders[slot].address,
+                                             GetTagRequest{route.make_header(slot), record_.key},
+                                             kWriteRequestTimeout);
+  };
+  const auto handle = [this](HolderIndex, const GetTagResponse& response) {
+    highest_tag_ = std::max(highest_tag_, response.highest_tag.value_or(Tag{}));
+    return response.is_synced ? Verdict::kAccepted : Verdict::kRetry;
+  };
+  return run_owner_round(connection_, route, make_round_options(route), send, handle);
+}
+
+Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord& record) {
+  PutWriteRequest request{.record = record};
+  SlotSet asked_slots;
+  const auto send = [&](HolderIndex slot) {
+    const Holder& owner = route.holders[slot];
+    // Requests to one owner are ordered, so blocks that are still in flight are not sent again.
+    const bool is_retry = asked_slots.contains(slot);
+    asked_slots.insert(slot);
+    request.header = route.make_header(slot);
+    request.blocks.clear();
+    if (std::exchange(last_batch_receivers_[slot], owner.node) != owner.node || is_retry) {
+      request.blocks = last_batch_[slot];
+    }
+    request.should_repair =
+        is_retry && incomplete_slots_.contains(slot) && upload_.has_streamed_batches();
+    return connection_.get_rpc_client().call(
+        owner.address, request,
+        request.should_repair ? kRepairRequestTimeout : kWriteRequestTimeout);
+  };
+  const auto handle = [&](HolderIndex slot, const PutWriteResponse& response) {
+    highest_tag_ = std::max(highest_tag_, response.highest_tag.value_or(Tag{}));
+    has_other_versions_ |= response.has_other_versions;
+    if (response.has_pieces) {
+      incomplete_slots_.erase(slot);
+    } else {
+      incomplete_slots_.insert(slot);
+      last_batch_receivers_[slot] = kNoNode;
+    }
+    return response.is_synced && response.has_pieces ? Verdict::kAccepted : Verdict::kRetry;
+  };
+  const Status status =
+      co_await run_owner_round(connection_, route, make_round_options(route), send, handle);
+  // The fenced owners have discarded their blocks.
+  if (!status && !record.version) last_batch_receivers_.fill(kNoNode);
+  co_return status;
+}
+
+RoundOptions QuorumWrite::make_round_options(const GroupRoute& route) const {
+  return {.quorum_size = kWriteQuorum,
+          .eligible_slots = route.counted_slots,
+          .initial_slots = get_responsive_slots(connection_, route, kUnreachableSilence),
+          .retry_deadline = std::max(retry_deadline_, connection_.get_runtime().get_time() + 1s)};
+}
+
+// Best effort, and never repeated under a newer map: an owner that misses the notice only keeps the
+// lower versions for longer.
+void QuorumWrite::send_saved_notice(const GroupRoute& route, WriteRecord record) {
+  PutWriteRequest request{.record = std::move(record)};
+  request.record.is_saved = true;
+  const SlotSet slots = get_responsive_slots(connection_, route, kUnreachableSilence);
+  for (int slot = 0; slot < kSlotCount; ++slot) {
+    if (!slots.contains(slot)) continue;
+    request.header = route.make_header(slot);
+    std::ignore = connection_.get_rpc_client().call(route.holders[slot].address, request,
+                                                    kWriteRequestTimeout);
+  }
+}
+
+}  // namespace dodeca
