@@ -207,7 +207,7 @@ void read_value(Reader& reader, T& value) {
                 : Buffer::copy_from(bytes);
   } else if constexpr (IntegerArray<T>) {
     const std::string_view bytes = reader.read_bytes(sizeof(value));
-    if (reader.is_valid) std::memcpy(value.data(), bytes.data(), sizeof(value));
+    if (reader.is_valid) std::memcpy(value.data(), bytes.data(), bytes.size());
   } else if constexpr (Array<T>) {
     for (auto& element : value) read_value(reader, element);
   } else if constexpr (Collection<T>) {
