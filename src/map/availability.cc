@@ -16,13 +16,23 @@ SlotSet select_slots(const ClusterMap& map, GroupId group, Predicate predicate) 
   return selected;
 }
 
+bool is_synced(GroupId group, const SlotAssignment& slot, const NodeInfo& owner) {
+  return owner.is_up && owner.membership != NodeMembership::kOut && owner.has_reported &&
+         !std::ranges::binary_search(owner.incomplete_groups, group) &&
+         slot.previous_holder == kNoNode;
+}
+
 }  // namespace
 
 SlotSet get_available_slots(const ClusterMap& map, GroupId group) {
   return select_slots(map, group, [&](const SlotAssignment& slot, const NodeInfo& owner) {
-    return owner.is_up && owner.membership != NodeMembership::kOut && !owner.lease &&
-           owner.has_reported && !std::ranges::binary_search(owner.incomplete_groups, group) &&
-           slot.previous_holder == kNoNode;
+    return !owner.lease && is_synced(group, slot, owner);
+  });
+}
+
+SlotSet get_synced_slots(const ClusterMap& map, GroupId group) {
+  return select_slots(map, group, [&](const SlotAssignment& slot, const NodeInfo& owner) {
+    return is_synced(group, slot, owner);
   });
 }
 

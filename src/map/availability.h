@@ -9,6 +9,9 @@ namespace dodeca {
 // unsynced, catching up or leased, or if the slot is in the middle of a switch.
 SlotSet get_available_slots(const ClusterMap& map, GroupId group);
 
+// Returns the slots that would be available if no node had a lease: the sources of a rebuild.
+SlotSet get_synced_slots(const ClusterMap& map, GroupId group);
+
 // Returns the slots whose owners count toward a write quorum once they are synced. It changes only
 // together with get_changed_epoch, and does not depend on failure detection.
 SlotSet get_counted_slots(const ClusterMap& map, GroupId group);

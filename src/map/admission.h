@@ -1,0 +1,80 @@
+#pragma once
+
+// The decisions that admit leases and switches. The leader uses them to choose what to propose, and
+// the replicated state machine evaluates them again when it applies the proposal.
+
+#include <map>
+#include <set>
+
+#include "map/cluster_map.h"
+
+namespace dodeca {
+
+using NodeSet = std::set<NodeId>;
+
+// In ascending order of severity.
+enum class MaintenanceVerdict : std::uint8_t {
+  kSafe,
+  kAwaitsSwitches,  // Safe once the running switches of a rebalance have finished.
+  kAwaitsReports,   // Depends on the first report of a node that has just been marked up.
+  kUnsafe,
+};
+
+struct MaintenanceDecision {
+  MaintenanceVerdict verdict = MaintenanceVerdict::kSafe;
+  std::uint32_t affected_group_count = 0;
+  int min_available_count = kSlotCount;
+  bool has_running_switch = false;  // In an affected group.
+  // The slots that stay available, by group id. Empty for a group that is not affected.
+  std::vector<SlotSet> slots_by_group;
+  std::vector<GroupId> unsafe_groups;
+  // The other nodes that are unavailable in an unsafe group, and the number of these groups.
+  std::map<NodeId, std::uint32_t> group_count_by_blocking_node;
+  NodeSet unsafe_nodes;  // The requested nodes that hold a slot of an unsafe group.
+};
+
+// Decides whether every group in which one of `requested_nodes` is an owner or a previous holder
+// keeps kWriteQuorum available slots without them. Requires: the nodes exist.
+MaintenanceDecision evaluate_maintenance(const ClusterMap& map, const NodeSet& requested_nodes);
+
+struct MonitorDecision {
+  bool is_safe = true;
+  int voter_count = 0;
+  int available_count = 0;
+  // Down or in a leased rack, and not in a requested rack.
+  std::vector<MonitorInfo> blocking_monitors;
+};
+
+std::set<std::string> get_leased_racks(const ClusterMap& map);
+
+// Decides whether a majority of `monitors` remains without those in `down_monitors`, in
+// `leased_racks` and in `requested_racks`.
+MonitorDecision evaluate_monitor_majority(const std::vector<MonitorInfo>& monitors,
+                                          const std::set<MonitorId>& down_monitors,
+                                          const std::set<std::string>& leased_racks,
+                                          const std::set<std::string>& requested_racks);
+// The same for a lease on `requested_racks`, which is safe if they contain no monitor.
+MonitorDecision evaluate_rack_maintenance(const ClusterMap& map,
+                                          const std::set<MonitorId>& down_monitors,
+                                          const std::set<std::string>& requested_racks);
+
+// Returns whether `node` is an owner or a previous holder in `group`.
+bool is_holder(const PlacementGroup& group, NodeId node);
+// Returns whether `node` is a holder or a destination in `group`.
+bool has_role(const PlacementGroup& group, NodeId node);
+// Returns whether `slot` has a destination, and both it and the owner are up and have no lease.
+bool is_move_runnable(const ClusterMap& map, const SlotAssignment& slot);
+
+// The following functions require that `shard` exists.
+
+// Returns whether the destination of `shard` may become its owner now.
+bool can_switch_to_destination(const ClusterMap& map, ShardId shard);
+// Returns whether the owner of `shard` is down and the previous holder may replace it now.
+bool can_switch_back(const ClusterMap& map, ShardId shard);
+// Returns whether `shard` may be rebuilt elsewhere now, once the timers of its owner have expired:
+// the owner is out, or it is down and the group has fewer than kWriteQuorum available slots.
+bool can_rebuild_shard(const ClusterMap& map, ShardId shard);
+// Returns whether `destination`, which must exist, may become the owner of `shard` in a rebuild.
+bool can_receive_rebuild(const ClusterMap& map, ShardId shard, NodeId destination);
+
+}  // namespace dodeca

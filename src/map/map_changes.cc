@@ -1,0 +1,51 @@
+#include "map/map_changes.h"
+
+#include "map/availability.h"
+#include "map/id_ranges.h"
+
+namespace dodeca {
+namespace {
+
+void fence_barrier_groups(ClusterMap& map) {
+  if (!map.barrier) return;
+  for (const GroupId group : get_group_ids(map)) {
+    // A group has no requested node left if its previous holder was dropped during the barrier.
+    if (!get_barrier_slots(map, group).empty() && get_changed_epoch(map, group) < map.epoch) {
+      map.get_group(group).min_changed_epoch = map.epoch;
+    }
+  }
+}
+
+}  // namespace
+
+void switch_slot(ClusterMap& map, ShardId shard, NodeId owner, NodeId previous_holder,
+                 bool is_rebuild) {
+  SlotAssignment& slot = map.get_slot(shard);
+  std::erase(map.get_node(slot.owner).incomplete_groups, shard.group);
+  slot = {.owner = owner,
+          .previous_holder = previous_holder,
+          .destination = slot.destination == owner ? kNoNode : slot.destination,
+          .is_rebuild = is_rebuild,
+          .tenure_epoch = map.epoch};
+  map.get_group(shard.group).min_changed_epoch = map.epoch;
+}
+
+void drop_previous_holder(ClusterMap& map, ShardId shard) {
+  map.get_group(shard.group).min_changed_epoch = get_changed_epoch(map, shard.group);
+  SlotAssignment& slot = map.get_slot(shard);
+  slot.previous_holder = kNoNode;
+  slot.is_rebuild = false;
+}
+
+void set_lease(ClusterMap& map, NodeId node, std::optional<Lease> lease) {
+  map.get_node(node).lease = std::move(lease);
+  map.get_node(node).fence_epoch = map.epoch;
+}
+
+void set_barrier(ClusterMap& map, std::optional<Barrier> barrier) {
+  fence_barrier_groups(map);
+  map.barrier = std::move(barrier);
+  fence_barrier_groups(map);
+}
+
+}  // namespace dodeca

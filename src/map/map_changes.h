@@ -1,0 +1,21 @@
+#pragma once
+
+// The changes of a map that concern get_changed_epoch. They keep it from decreasing, and advance it
+// whenever the owners or the counted slots of a group change. `map.epoch` is the epoch being built.
+
+#include "map/cluster_map.h"
+
+namespace dodeca {
+
+// Gives `shard` a new tenure under `owner`. A destination equal to `owner` is cleared.
+void switch_slot(ClusterMap& map, ShardId shard, NodeId owner, NodeId previous_holder,
+                 bool is_rebuild);
+void drop_previous_holder(ClusterMap& map, ShardId shard);
+
+// Sets, changes or removes the lease of `node`.
+void set_lease(ClusterMap& map, NodeId node, std::optional<Lease> lease);
+// Sets, replaces or removes the barrier. Call it after set_lease, so that the delta holds only the
+// groups that no fence_epoch covers.
+void set_barrier(ClusterMap& map, std::optional<Barrier> barrier);
+
+}  // namespace dodeca

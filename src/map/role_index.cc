@@ -1,0 +1,31 @@
+#include "map/role_index.h"
+
+#include "map/admission.h"
+#include "map/id_ranges.h"
+
+namespace dodeca {
+
+RoleIndex build_role_index(const ClusterMap& map) {
+  RoleIndex index{.roles_by_node = std::vector<NodeRoles>(map.nodes.size())};
+  for (const ShardId shard : get_shard_ids(map)) {
+    const SlotAssignment& slot = map.get_slot(shard);
+    NodeRoles& owner = index.roles_by_node[to_integer(slot.owner)];
+    ++owner.slot_count;
+    const bool is_switching = slot.previous_holder != kNoNode;
+    if (is_switching) {
+      ++owner.switching_slot_count;
+      owner.rebuilding_slot_count += slot.is_rebuild;
+      ++index.roles_by_node[to_integer(slot.previous_holder)].previous_slot_count;
+      index.switching_shards.push_back(shard);
+    }
+    if (slot.destination != kNoNode || (is_switching && !slot.is_rebuild)) {
+      index.moving_shards.push_back(shard);
+    }
+    if (slot.destination != kNoNode && is_move_runnable(map, slot)) {
+      ++index.roles_by_node[to_integer(slot.destination)].runnable_move_count;
+    }
+  }
+  return index;
+}
+
+}  // namespace dodeca

@@ -1,0 +1,82 @@
+#include "monitor/commands.h"
+
+#include "map/settings.h"
+#include "monitor/command_handlers.h"
+
+namespace dodeca {
+namespace {
+
+// Every process holds the whole map in memory.
+constexpr std::size_t kMaxBucketCount = 10'000;
+constexpr std::size_t kMaxKeyCount = 10'000;
+constexpr std::size_t kMaxTextSize = 255;
+
+Status check_size(std::string_view parameter, std::size_t size, std::size_t min_size) {
+  if (size >= min_size && size <= kMaxTextSize) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{} has size={}, which must be in [{}, {}]",
+                    parameter, size, min_size, kMaxTextSize);
+}
+
+Status execute_command(CommandContext context, const command::CreateBucket& command) {
+  DODECA_RETURN_IF_ERROR(check_size("the bucket name", command.name.size(), 1));
+  for (const auto& [name, bucket] : context.map.buckets) {
+    if (name == command.name && bucket.id == command.id) return {};
+    if (name == command.name || bucket.id == command.id) {
+      return make_error(ErrorCode::kAlreadyExists, "bucket={} exists with id={}", name,
+                        to_integer(bucket.id));
+    }
+  }
+  if (context.map.buckets.size() >= kMaxBucketCount) {
+    return make_error(ErrorCode::kFailedPrecondition, "the cluster has max_bucket_count={} buckets",
+                      kMaxBucketCount);
+  }
+  context.map.buckets[command.name] = {command.id, context.time};
+  return {};
+}
+
+Status execute_command(CommandContext context, const command::CreateKey& command) {
+  DODECA_RETURN_IF_ERROR(check_size("the key description", command.description.size(), 0));
+  if (context.map.access_keys.contains(command.access_key)) return {};
+  if (context.map.access_keys.size() >= kMaxKeyCount) {
+    return make_error(ErrorCode::kFailedPrecondition, "the cluster has max_key_count={} keys",
+                      kMaxKeyCount);
+  }
+  context.map.access_keys[command.access_key] = {command.secret, command.description, context.time};
+  return {};
+}
+
+Status execute_command(CommandContext context, const command::RevokeKey& command) {
+  context.map.access_keys.erase(command.access_key);
+  return {};
+}
+
+Status execute_command(CommandContext context, const command::SetSetting& command) {
+  DODECA_RETURN_IF_ERROR(check_size("the setting value", command.value.size(), 0));
+  DODECA_RETURN_IF_ERROR(validate_setting(command.name, command.value));
+  if (command.value == find_setting_definition(command.name)->default_value) {
+    context.map.header.settings.erase(command.name);
+  } else {
+    context.map.header.settings[command.name] = command.value;
+  }
+  return {};
+}
+
+}  // namespace
+
+BatchResult apply_batch(MonitorState& state, const CommandBatch& batch) {
+  // Comparing with a copy costs under a millisecond, and no handler can forget to advance the
+  // epoch.
+  ++state.map.epoch;
+  const ClusterMap unchanged_map = state.map;
+  const CommandContext context{state, state.map, batch.time};
+  Status status;
+  for (const Command& command : batch.commands) {
+    status =
+        std::visit([&](const auto& value) { return execute_command(context, value); }, command);
+  }
+  advance_placement(state);
+  if (state.map == unchanged_map) --state.map.epoch;
+  return {state.map.epoch, status ? std::nullopt : std::optional(status.error())};
+}
+
+}  // namespace dodeca

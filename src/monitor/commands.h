@@ -1,0 +1,158 @@
+#pragma once
+
+// The entries of the monitors' log. A command carries what the leader observed or drew, and is
+// checked again against the state to which it is applied. Only append fields and alternatives.
+
+#include <variant>
+
+#include "map/admission.h"
+#include "map/planner.h"
+#include "monitor/admin_protocol.h"
+#include "monitor/monitor_state.h"
+
+namespace dodeca {
+
+// One process of a node. A command about a process that has been replaced fails.
+struct NodeProcess {
+  NodeId node{};
+  BootId boot_id{};
+};
+
+// Any start and any change of the lease invalidates the timer that led to a command.
+struct NodeVersion {
+  NodeId node{};
+  Epoch fence_epoch = 0;
+};
+
+namespace command {
+
+struct RegisterNode {
+  RegisterNodeRequest request;
+};
+struct SetLiveness {
+  NodeProcess process;
+  bool is_up = false;
+};
+struct ReportGroups {
+  NodeProcess process;
+  Epoch map_epoch = 0;
+  std::vector<GroupId> incomplete_groups;
+};
+struct ReportUsage {
+  NodeProcess process;
+  NodeUsage usage;
+};
+// The timers of a down node have expired. Ends its lease.
+struct MarkOut {
+  NodeVersion version;
+};
+struct ChangeNode {
+  NodeId node{};
+  NodeAction action = NodeAction::kDrain;
+  bool may_share_rack = false;
+};
+
+struct BeginLease {
+  NodeSet nodes;
+  std::set<std::string> racks;  // Requested as a whole. `nodes` includes their nodes.
+  Duration duration{};
+  std::string reason;
+  std::set<MonitorId> down_monitors;
+};
+enum class BarrierOutcome : std::uint8_t {
+  kGrant,  // Every barrier owner has reported completion.
+  kRetry,  // With the owners that are available now.
+  kWithdraw,
+};
+struct FinishBarrier {
+  Epoch barrier_epoch = 0;
+  BarrierOutcome outcome = BarrierOutcome::kWithdraw;
+};
+struct ExtendLeases {
+  NodeSet nodes;
+  Duration duration{};
+};
+struct ReleaseLeases {
+  NodeSet nodes;
+};
+// The node is up or out at the expiry of its lease.
+struct ExpireLease {
+  NodeVersion version;
+};
+
+struct InitializePlacement {
+  std::vector<std::array<NodeId, kSlotCount>> owners_by_group;
+};
+// Replaces the destinations. Moves that are no longer valid are skipped.
+struct PlanMoves {
+  std::vector<PlannedMove> moves;
+  std::uint64_t total_bytes = 0;
+};
+struct SetRebalanceState {
+  RebalanceState state = RebalanceState::kIdle;
+};
+struct SetThrottle {
+  std::uint64_t bytes_per_second = 0;
+};
+struct SwitchSlot {
+  NodeProcess destination;
+  ShardTenure tenure;
+};
+struct SwitchBack {
+  ShardTenure tenure;
+};
+struct RebuildSlot {
+  ShardTenure tenure;
+  NodeVersion owner;
+  NodeId destination{};
+};
+struct ReleaseSlot {
+  NodeProcess owner;
+  Epoch map_epoch = 0;  // Of the report.
+  ShardTenure tenure;
+};
+
+struct CreateBucket {
+  std::string name;
+  BucketId id{};
+};
+struct CreateKey {
+  std::string access_key;
+  std::string secret;
+  std::string description;
+};
+struct RevokeKey {
+  std::string access_key;
+};
+struct SetSetting {
+  std::string name;
+  std::string value;
+};
+
+}  // namespace command
+
+using Command =
+    std::variant<command::RegisterNode, command::SetLiveness, command::ReportGroups,
+                 command::ReportUsage, command::MarkOut, command::ChangeNode, command::BeginLease,
+                 command::FinishBarrier, command::ExtendLeases, command::ReleaseLeases,
+                 command::ExpireLease, command::InitializePlacement, command::PlanMoves,
+                 command::SetRebalanceState, command::SetThrottle, command::SwitchSlot,
+                 command::SwitchBack, command::RebuildSlot, command::ReleaseSlot,
+                 command::CreateBucket, command::CreateKey, command::RevokeKey,
+                 command::SetSetting>;
+
+// One log entry. Its commands succeed or fail independently, and produce at most one epoch.
+struct CommandBatch {
+  WallTime time;  // For display only.
+  std::vector<Command> commands;
+};
+
+struct BatchResult {
+  Epoch epoch = 0;
+  std::optional<Error> error;  // Of the last command.
+};
+
+// Deterministic. The epoch advances if and only if the map changes.
+BatchResult apply_batch(MonitorState& state, const CommandBatch& batch);
+
+}  // namespace dodeca

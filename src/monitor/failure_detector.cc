@@ -1,0 +1,122 @@
+#include "monitor/failure_detector.h"
+
+#include "common/log.h"
+#include "map/id_ranges.h"
+#include "monitor/command_handlers.h"
+
+namespace dodeca {
+namespace {
+
+constexpr Duration kRecentHeartbeatAge = 2 * kHeartbeatInterval + 250ms;
+
+}  // namespace
+
+bool FailureDetector::is_grace_period_over() const {
+  return context_.get_time() >= grace_start_time_ + context_.get_settings().heartbeat_timeout;
+}
+
+bool FailureDetector::record_heartbeat(HeartbeatRequest heartbeat) {
+  const NodeId id = heartbeat.node;
+  if (!check_process(context_.map, {id, heartbeat.boot_id})) return false;
+  const HeartbeatRequest* previous = find_heartbeat(id);
+  if (previous != nullptr && previous->sequence_number >= heartbeat.sequence_number) return false;
+  const bool has_progress =
+      previous == nullptr ||
+      previous->completed_barrier_epoch != heartbeat.completed_barrier_epoch ||
+      previous->copied_shards != heartbeat.copied_shards ||
+      previous->verified_shards != heartbeat.verified_shards;
+  observations_[id] = {std::move(heartbeat), context_.get_time()};
+  return has_progress || is_alive(id) != context_.map.get_node(id).is_up || make_group_report(id);
+}
+
+const FailureDetector::Observation* FailureDetector::find_observation(NodeId node) const {
+  const auto entry = observations_.find(node);
+  if (entry == observations_.end() || !contains_node(context_.map, node) ||
+      entry->second.heartbeat.boot_id != context_.map.get_node(node).boot_id) {
+    return nullptr;
+  }
+  return &entry->second;
+}
+
+const HeartbeatRequest* FailureDetector::find_heartbeat(NodeId node) const {
+  const Observation* observation = find_observation(node);
+  return observation == nullptr ? nullptr : &observation->heartbeat;
+}
+
+const HeartbeatRequest* FailureDetector::find_recent_heartbeat(NodeId node) const {
+  const Observation* observation = find_observation(node);
+  const bool is_recent = observation != nullptr && observation->heartbeat.is_serving &&
+                         context_.map.get_node(node).is_up &&
+                         context_.get_time() - observation->time <= kRecentHeartbeatAge;
+  return is_recent ? &observation->heartbeat : nullptr;
+}
+
+NodeUsage FailureDetector::get_usage(NodeId node) const {
+  NodeUsage usage = context_.state.get_record(node).usage;
+  if (const HeartbeatRequest* heartbeat = find_heartbeat(node)) {
+    usage.used_bytes = heartbeat->used_bytes;
+    usage.piece_bytes = heartbeat->piece_bytes;
+    add_traffic_increase(usage.traffic, TrafficCounters(usage.traffic), heartbeat->traffic);
+  }
+  return usage;
+}
+
+TrafficCounters FailureDetector::get_uncommitted_traffic() const {
+  TrafficCounters traffic;
+  for (const NodeId id : get_node_ids(context_.map)) {
+    add_traffic_increase(traffic, context_.state.get_record(id).usage.traffic,
+                         get_usage(id).traffic);
+  }
+  return traffic;
+}
+
+bool FailureDetector::is_alive(NodeId node) const {
+  const TimePoint min_time = context_.get_time() - context_.get_settings().heartbeat_timeout;
+  const Observation* observation = find_observation(node);
+  if (observation != nullptr && !observation->heartbeat.is_serving) return false;
+  const TimePoint liveness_time = context_.timers.get_liveness_time(node);
+  const bool has_heartbeat = observation != nullptr && observation->time > min_time;
+  if (!context_.map.get_node(node).is_up) return has_heartbeat;
+  return has_heartbeat || std::max(liveness_time, grace_start_time_) > min_time;
+}
+
+std::optional<command::ReportGroups> FailureDetector::make_group_report(NodeId id) const {
+  const NodeInfo& node = context_.map.get_node(id);
+  const HeartbeatRequest* heartbeat = find_heartbeat(id);
+  if (heartbeat == nullptr || !node.is_up || heartbeat->map_epoch < node.catch_up_epoch) {
+    return std::nullopt;
+  }
+  std::vector<GroupId> groups = select_owned_groups(context_.map, id, heartbeat->incomplete_groups);
+  const Epoch lease_end_epoch = context_.state.get_record(id).lease_end_epoch;
+  const bool ends_lease_grace = lease_end_epoch != 0 && heartbeat->map_epoch >= lease_end_epoch;
+  if (node.has_reported && groups == node.incomplete_groups && !ends_lease_grace) {
+    return std::nullopt;
+  }
+  return command::ReportGroups{{id, node.boot_id}, heartbeat->map_epoch, std::move(groups)};
+}
+
+void FailureDetector::append_liveness_commands(std::vector<Command>& commands) const {
+  for (const NodeId id : get_node_ids(context_.map)) {
+    const NodeInfo& node = context_.map.get_node(id);
+    if (is_alive(id) != node.is_up) {
+      log_info("marking node={} {}", node.name, node.is_up ? "down" : "up");
+      commands.emplace_back(command::SetLiveness{{id, node.boot_id}, !node.is_up});
+    } else if (auto report = make_group_report(id)) {
+      commands.emplace_back(std::move(*report));
+    }
+  }
+}
+
+std::vector<Command> FailureDetector::make_usage_commands(bool includes_sizes) const {
+  std::vector<Command> commands;
+  for (const NodeId id : get_node_ids(context_.map)) {
+    const NodeUsage& committed = context_.state.get_record(id).usage;
+    const NodeUsage usage = get_usage(id);
+    if (includes_sizes ? usage != committed : usage.traffic != committed.traffic) {
+      commands.emplace_back(command::ReportUsage{{id, context_.map.get_node(id).boot_id}, usage});
+    }
+  }
+  return commands;
+}
+
+}  // namespace dodeca

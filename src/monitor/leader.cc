@@ -1,0 +1,113 @@
+#include "monitor/leader.h"
+
+#include "common/log.h"
+#include "monitor/barrier_driver.h"
+#include "monitor/cluster_status.h"
+#include "monitor/command_handlers.h"
+
+namespace dodeca {
+namespace {
+
+// Every epoch wakes every process of the cluster, so decisions are batched.
+constexpr Duration kMinSchedulingInterval = 50ms;
+// The resolution of the timers.
+constexpr Duration kMaxSchedulingInterval = 250ms;
+constexpr Duration kUsageInterval = 2s;
+// A longer gap in the execution of this process may have kept heartbeats from being received.
+constexpr Duration kMaxExecutionGap = 3 * kMaxSchedulingInterval;
+
+}  // namespace
+
+bool Leader::update_leadership() {
+  const TimePoint now = context_.get_time();
+  const RaftStatus previous = std::exchange(last_status_, context_.raft.get_status());
+  const bool was_paused = now - std::exchange(last_update_time_, now) > kMaxExecutionGap;
+  const bool has_changed =
+      previous.term != last_status_.term || previous.is_leader != last_status_.is_leader;
+  if (has_changed) {
+    detector_.clear_heartbeats();
+    context_.election_time = now;
+  }
+  if (has_changed || was_paused) detector_.restart_grace_period();
+  if (has_changed || previous.leader != last_status_.leader) context_.changed.notify_all();
+  return last_status_.is_leader;
+}
+
+std::vector<Command> Leader::collect_commands() {
+  std::vector<Command> commands;
+  detector_.append_liveness_commands(commands);
+  if (const auto command = decide_barrier(context_, detector_)) commands.emplace_back(*command);
+  rebuild_scheduler_.append_commands(commands);
+  move_scheduler_.append_commands(maintenance_service_.get_held_nodes(), commands);
+  move_scheduler_.sample_progress();
+
+  const bool is_usage_due = context_.get_time() >= next_usage_time_;
+  if (is_usage_due) next_usage_time_ = context_.get_time() + kUsageInterval;
+  if (is_usage_due || !commands.empty()) {
+    std::ranges::move(detector_.make_usage_commands(is_usage_due), std::back_inserter(commands));
+  }
+  return commands;
+}
+
+Task<> Leader::run_schedulers() {
+  while (true) {
+    const TimePoint start_time = context_.get_time();
+    if (update_leadership()) {
+      if (std::vector<Command> commands = collect_commands(); !commands.empty()) {
+        // A rejected command was based on an outdated map; the next iteration decides again.
+        const Result<Epoch> epoch = co_await context_.commit_commands(std::move(commands));
+        if (!epoch) log_debug("scheduled command rejected: {}", epoch.error().message);
+        co_await context_.runtime.sleep_until(start_time + kMinSchedulingInterval);
+        continue;
+      }
+    }
+    co_await scheduling_requested_.wait_until(context_.runtime,
+                                              start_time + kMaxSchedulingInterval);
+    co_await context_.runtime.sleep_until(start_time + kMinSchedulingInterval);
+  }
+}
+
+void Leader::request_scheduling() {
+  if (last_status_.is_leader) scheduling_requested_.notify_all();
+}
+
+Task<Status> Leader::confirm_leadership() {
+  const Status status = co_await context_.raft.confirm_leadership();
+  update_leadership();
+  co_return status;
+}
+
+Task<Result<HeartbeatResponse>> Leader::handle_heartbeat(HeartbeatRequest request) {
+  if (!update_leadership()) co_return Failure(context_.check_leadership().error());
+  if (request.map_epoch > context_.map.epoch) {
+    co_return make_error(ErrorCode::kNotLeader, "map_epoch={} is above this monitor's epoch={}",
+                         request.map_epoch, context_.map.epoch);
+  }
+  const NodeProcess process{request.node, request.boot_id};
+  if (detector_.record_heartbeat(std::move(request))) request_scheduling();
+  // A process that has been replaced or removed learns that from the map of this epoch.
+  if (!check_process(context_.map, process)) co_return HeartbeatResponse{context_.map.epoch, 1, 1};
+  co_return HeartbeatResponse{context_.map.epoch, move_scheduler_.get_move_rate(process.node),
+                              rebuild_scheduler_.get_rebuild_rate(process.node)};
+}
+
+Task<Result<EpochResponse>> Leader::handle_request(GetEpochRequest /*request*/) {
+  co_return EpochResponse{context_.map.epoch};
+}
+
+Task<Result<EpochResponse>> Leader::handle_request(RegisterNodeRequest request) {
+  const std::string name = request.name;
+  // The registration resets the traffic of the node's previous process.
+  std::vector<Command> commands = detector_.make_usage_commands(false);
+  commands.emplace_back(command::RegisterNode{std::move(request)});
+  const Result<Epoch> epoch = co_await context_.commit_commands(std::move(commands));
+  DODECA_CO_RETURN_IF_ERROR(epoch);
+  log_info("registered node={} at epoch={}", name, *epoch);
+  co_return EpochResponse{*epoch};
+}
+
+Task<Result<ClusterStatus>> Leader::handle_request(GetStatusRequest /*request*/) {
+  co_return make_cluster_status(context_, detector_, move_scheduler_, rebuild_scheduler_);
+}
+
+}  // namespace dodeca

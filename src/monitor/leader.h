@@ -1,0 +1,47 @@
+#pragma once
+
+#include "monitor/maintenance_service.h"
+#include "monitor/rebuild_scheduler.h"
+
+namespace dodeca {
+
+// Runs the schedulers while this monitor is the Raft leader, and commits their decisions in
+// batches. Nothing that it holds in memory needs to survive a change of the leader.
+class Leader {
+ public:
+  explicit Leader(LeaderContext& context) : context_(context) {}
+
+  // Never completes.
+  Task<> run_schedulers();
+  // Makes the schedulers run as soon as the minimum interval allows.
+  void request_scheduling();
+  // Succeeds if this monitor was the leader at some time after the call.
+  Task<Status> confirm_leadership();
+
+  Task<Result<HeartbeatResponse>> handle_heartbeat(HeartbeatRequest request);
+  // The caller has confirmed the leadership.
+  Task<Result<EpochResponse>> handle_request(GetEpochRequest request);
+  Task<Result<EpochResponse>> handle_request(RegisterNodeRequest request);
+  Task<Result<ClusterStatus>> handle_request(GetStatusRequest request);
+
+  const FailureDetector& get_detector() const { return detector_; }
+  const MoveScheduler& get_move_scheduler() const { return move_scheduler_; }
+  MaintenanceService& get_maintenance_service() { return maintenance_service_; }
+
+ private:
+  // Notices a new term or a pause of this process. Returns whether this monitor leads.
+  bool update_leadership();
+  std::vector<Command> collect_commands();
+
+  LeaderContext& context_;
+  FailureDetector detector_{context_};
+  MoveScheduler move_scheduler_{context_, detector_};
+  RebuildScheduler rebuild_scheduler_{context_, detector_, move_scheduler_};
+  MaintenanceService maintenance_service_{context_, detector_};
+  RaftStatus last_status_;
+  TimePoint last_update_time_;
+  TimePoint next_usage_time_;
+  Notifier scheduling_requested_;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,47 @@
+#include "monitor/leader_context.h"
+
+namespace dodeca {
+
+LeaderContext::LeaderContext(Runtime& runtime, MonitorStateMachine& state_machine, RaftNode& raft)
+    : runtime(runtime),
+      raft(raft),
+      state(state_machine.get_state()),
+      map(state.map),
+      timers(state_machine.get_timers()),
+      role_index(state_machine.get_role_index()) {}
+
+Status LeaderContext::check_leadership() const {
+  const RaftStatus status = raft.get_status();
+  if (status.is_leader) return {};
+  return make_error(ErrorCode::kNotLeader, "this monitor is not the leader of term={}",
+                    status.term);
+}
+
+std::set<MonitorId> LeaderContext::get_down_monitors() const {
+  std::set<MonitorId> monitors;
+  for (const MonitorInfo& monitor : map.header.monitors) monitors.insert(monitor.id);
+  for (const MonitorId id : raft.get_status().active_members) monitors.erase(id);
+  return monitors;
+}
+
+Result<NodeId> LeaderContext::find_node(const std::string& name) const {
+  if (const std::optional<NodeId> id = find_node_by_name(map, name)) return *id;
+  return make_error(ErrorCode::kNotFound, "unknown node=\"{}\"; dodeca status lists the nodes",
+                    name);
+}
+
+Task<Result<Epoch>> LeaderContext::commit_commands(std::vector<Command> commands) {
+  const Result<Buffer> reply = co_await raft.propose_command(
+      Buffer(serialize(CommandBatch{runtime.get_wall_time(), std::move(commands)})));
+  DODECA_CO_RETURN_IF_ERROR(reply);
+  const Result<BatchResult> result = deserialize<BatchResult>(*reply);
+  DODECA_CO_RETURN_IF_ERROR(result);
+  if (result->error) co_return Failure(*result->error);
+  co_return result->epoch;
+}
+
+Task<Result<Epoch>> LeaderContext::commit_command(Command command) {
+  return commit_commands({std::move(command)});
+}
+
+}  // namespace dodeca

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "monitor/state_machine.h"
+
+namespace dodeca {
+
+// What the leader's schedulers and request handlers share. The contents of the references change
+// during any suspension.
+class LeaderContext {
+ public:
+  LeaderContext(Runtime& runtime, MonitorStateMachine& state_machine, RaftNode& raft);
+
+  TimePoint get_time() const { return runtime.get_time(); }
+  // Converts a monotonic time for display.
+  WallTime get_wall_time(TimePoint time) const {
+    return runtime.get_wall_time() + (time - get_time());
+  }
+  const Settings& get_settings() const { return timers.get_settings(); }
+
+  // Returns kNotLeader unless this monitor believes that it leads.
+  Status check_leadership() const;
+  // Returns the monitors that are not in the leader's quorum.
+  std::set<MonitorId> get_down_monitors() const;
+  // Returns kNotFound for an unknown name.
+  Result<NodeId> find_node(const std::string& name) const;
+
+  // Returns the epoch after the commands, or the error of the last one.
+  Task<Result<Epoch>> commit_commands(std::vector<Command> commands);
+  Task<Result<Epoch>> commit_command(Command command);
+
+  Runtime& runtime;
+  RaftNode& raft;
+  const MonitorState& state;
+  const ClusterMap& map;
+  const MapTimers& timers;
+  const RoleIndex& role_index;
+  // Notified after each change of the map or of the leader.
+  Notifier changed;
+  TimePoint election_time;  // When this monitor became the leader.
+  // Raft changes the membership outside of the state machine, so no lease begins meanwhile.
+  int monitor_change_count = 0;
+};
+
+}  // namespace dodeca

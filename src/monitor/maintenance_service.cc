@@ -1,0 +1,336 @@
+#include "monitor/maintenance_service.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "common/units.h"
+#include "map/id_ranges.h"
+#include "monitor/barrier_driver.h"
+#include "monitor/command_handlers.h"
+#include "monitor/node_status.h"
+
+namespace dodeca {
+namespace {
+
+constexpr std::size_t kMaxQueueSize = 256;
+constexpr std::size_t kMaxReasonSize = 255;
+constexpr Duration kMaxRequestTimeout = 24h;
+// A barrier that begins during a switch has one owner less, and so less slack for writes. A safe
+// request therefore lets running switches finish, but not for longer than this.
+constexpr Duration kSwitchDrainTimeout = 500ms;
+// How long a request waits for switches or first reports without which it is unsafe.
+constexpr Duration kTransientTimeout = 10s;
+// A new leader learns within this time which monitors are running.
+constexpr Duration kMonitorDiscoveryTimeout = 1s;
+// The queue position and the monitors' liveness change without a new map.
+constexpr Duration kRecheckInterval = 50ms;
+
+}  // namespace
+
+Result<MaintenanceService::Selection> MaintenanceService::resolve_selector(
+    const NodeSelector& selector) const {
+  Selection selection{.racks = {selector.racks.begin(), selector.racks.end()}};
+  for (const std::string& name : selector.nodes) {
+    const Result<NodeId> id = context_.find_node(name);
+    DODECA_RETURN_IF_ERROR(id);
+    selection.nodes.insert(*id);
+  }
+  std::set<std::string> unknown_racks = selection.racks;
+  for (const NodeId id : get_node_ids(context_.map)) {
+    const std::string& rack = context_.map.get_node(id).rack;
+    if (!contains_node(context_.map, id) || !selection.racks.contains(rack)) continue;
+    selection.nodes.insert(id);
+    unknown_racks.erase(rack);
+  }
+  if (!unknown_racks.empty()) {
+    return make_error(ErrorCode::kNotFound, "rack=\"{}\" has no node", *unknown_racks.begin());
+  }
+  if (selection.nodes.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "the selector names no node and no rack");
+  }
+  return selection;
+}
+
+MaintenanceService::Evaluation MaintenanceService::evaluate_selection(
+    const Selection& selection) const {
+  const ClusterMap& map = context_.map;
+  Evaluation evaluation{.new_nodes = select_unleased_nodes(map, selection.nodes)};
+  evaluation.is_pending = std::ranges::any_of(
+      get_pending_nodes(map), [&](NodeId node) { return selection.nodes.contains(node); });
+  evaluation.is_granted = evaluation.new_nodes.empty() && !evaluation.is_pending &&
+                          std::ranges::includes(get_leased_racks(map), selection.racks);
+  if (evaluation.is_granted) return evaluation;
+  evaluation.pieces = evaluate_maintenance(map, evaluation.new_nodes);
+  evaluation.monitors =
+      evaluate_rack_maintenance(map, context_.get_down_monitors(), selection.racks);
+  return evaluation;
+}
+
+bool MaintenanceService::is_ready(const QueueEntry& entry, const Evaluation& evaluation) const {
+  const TimePoint now = context_.get_time();
+  if (!evaluation.monitors.is_safe &&
+      (now >= context_.election_time + kMonitorDiscoveryTimeout ||
+       !evaluate_rack_maintenance(context_.map, {}, entry.selection.racks).is_safe)) {
+    return false;
+  }
+  const MaintenanceVerdict verdict = evaluation.pieces.verdict;
+  return verdict == MaintenanceVerdict::kSafe ||
+         (verdict != MaintenanceVerdict::kUnsafe &&
+          now < entry.ready_time.value_or(now) + kTransientTimeout);
+}
+
+bool MaintenanceService::can_begin_lease(const QueueEntry& entry,
+                                         const Evaluation& evaluation) const {
+  if (!entry.ready_time || evaluation.pieces.verdict != MaintenanceVerdict::kSafe ||
+      !evaluation.monitors.is_safe || context_.map.barrier || context_.monitor_change_count > 0) {
+    return false;
+  }
+  if (evaluation.pieces.has_running_switch &&
+      context_.get_time() < *entry.ready_time + kSwitchDrainTimeout) {
+    return false;
+  }
+  return std::none_of(queue_.begin(), queue_.iterator_to(entry), [&](const QueueEntry& earlier) {
+    return earlier.ready_time || earlier.evaluated_epoch != context_.map.epoch;
+  });
+}
+
+NodeSet MaintenanceService::get_held_nodes() const {
+  NodeSet nodes;
+  for (const QueueEntry& entry : queue_) {
+    if (entry.ready_time) nodes.insert(entry.selection.nodes.begin(), entry.selection.nodes.end());
+  }
+  return nodes;
+}
+
+MaintenanceResponse MaintenanceService::make_response(const Selection& selection) const {
+  const MaintenanceDecision decision = evaluate_maintenance(context_.map, selection.nodes);
+  MaintenanceResponse response{
+      .epoch = context_.map.epoch,
+      .nodes = get_node_names(context_.map, selection.nodes),
+      .affected_group_count = decision.affected_group_count,
+      .min_available_pieces = static_cast<std::uint32_t>(decision.min_available_count),
+      .leases = make_lease_statuses(context_, selection.nodes)};
+  const auto count = std::ranges::count(decision.slots_by_group, kWriteQuorum, &SlotSet::size);
+  if (count > 0) {
+    response.warnings.push_back(fmt::format(
+        "{} placement groups have exactly {} available pieces under this lease, so writes have no "
+        "slack: one more stalled or failed node stops them.",
+        count, kWriteQuorum));
+  }
+  return response;
+}
+
+// `default_refusal` is used if the evaluation shows no cause.
+MaintenanceResponse MaintenanceService::make_refusal(const Selection& selection,
+                                                     const Evaluation& evaluation,
+                                                     Refusal default_refusal) const {
+  Refusal refusal;
+  if (evaluation.pieces.verdict != MaintenanceVerdict::kSafe) {
+    add_piece_refusal(context_, detector_, evaluation.pieces, refusal);
+  }
+  if (!evaluation.monitors.is_safe) add_monitor_refusal(context_, evaluation.monitors, refusal);
+  if (refusal.code.empty()) {
+    refusal = std::move(default_refusal);
+  } else {
+    NodeSet safe_nodes = selection.nodes;
+    for (const NodeId node : evaluation.pieces.unsafe_nodes) safe_nodes.erase(node);
+    refusal.safe_nodes = get_node_names(context_.map, safe_nodes);
+    refusal.unsafe_nodes = get_node_names(context_.map, evaluation.pieces.unsafe_nodes);
+  }
+  MaintenanceResponse response = make_response(selection);
+  response.warnings.clear();
+  response.refusal = std::move(refusal);
+  return response;
+}
+
+Task<Result<MaintenanceResponse>> MaintenanceService::handle_request(
+    CheckMaintenanceRequest request) {
+  DODECA_CO_RETURN_IF_ERROR(validate_lease_duration(context_.map, request.duration));
+  const Result<Selection> selection = resolve_selector(request.selector);
+  DODECA_CO_RETURN_IF_ERROR(selection);
+  const Evaluation evaluation = evaluate_selection(*selection);
+  if (evaluation.pieces.verdict > MaintenanceVerdict::kAwaitsSwitches ||
+      !evaluation.monitors.is_safe) {
+    co_return make_refusal(*selection, evaluation, {});
+  }
+  MaintenanceResponse response = make_response(*selection);
+  response.was_already_granted = evaluation.is_granted;
+  if (evaluation.pieces.verdict == MaintenanceVerdict::kAwaitsSwitches) {
+    response.min_available_pieces = kWriteQuorum;
+    response.warnings.emplace_back("A request would wait for running switches of the rebalance.");
+  }
+  co_return response;
+}
+
+Task<Result<MaintenanceResponse>> MaintenanceService::handle_request(
+    RequestMaintenanceRequest request) {
+  DODECA_CO_RETURN_IF_ERROR(validate_lease_duration(context_.map, request.duration));
+  if (request.reason.size() > kMaxReasonSize) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "reason has size={}, which must be at most {}", request.reason.size(),
+                         kMaxReasonSize);
+  }
+  if (queue_.size() >= kMaxQueueSize) {
+    co_return make_error(ErrorCode::kOverloaded, "max_queue_size={} lease requests are waiting",
+                         kMaxQueueSize);
+  }
+  QueueEntry entry;
+  entry.start_time = context_.get_time();
+  entry.deadline = entry.start_time + std::clamp(request.timeout, 0ns, kMaxRequestTimeout);
+  entry.request = std::move(request);
+  queue_.push_back(entry);
+  Result<MaintenanceResponse> response = co_await acquire_leases(entry);
+  if (response) {
+    log_info("lease request for nodes {}: {}", format_names(response->nodes),
+             response->refusal ? response->refusal->message : "granted");
+  }
+  co_return response;
+}
+
+Task<Result<MaintenanceResponse>> MaintenanceService::acquire_leases(QueueEntry& entry) {
+  const RequestMaintenanceRequest& request = entry.request;
+  bool has_new_lease = false;
+  std::optional<Refusal> withdrawal;
+  while (true) {
+    DODECA_CO_RETURN_IF_ERROR(context_.check_leadership());
+    Result<Selection> selection = resolve_selector(request.selector);
+    DODECA_CO_RETURN_IF_ERROR(selection);
+    entry.selection = std::move(*selection);
+    const Evaluation evaluation = evaluate_selection(entry.selection);
+    if (evaluation.is_granted) co_return co_await complete_request(entry, has_new_lease);
+
+    const TimePoint now = context_.get_time();
+    entry.evaluated_epoch = context_.map.epoch;
+    entry.ready_time =
+        is_ready(entry, evaluation) ? entry.ready_time.value_or(now) : std::optional<TimePoint>();
+    if (evaluation.is_pending && evaluation.new_nodes.empty()) {
+      has_new_lease = true;
+      const Result<std::optional<Refusal>> outcome = co_await wait_for_barrier(entry);
+      DODECA_CO_RETURN_IF_ERROR(outcome);
+      withdrawal = *outcome;
+      continue;
+    }
+    // A release by an operator also ends a queued request.
+    const bool is_final = !request.should_wait ||
+                          (withdrawal && withdrawal->code == "LEASE_WITHDRAWN" && entry.ready_time);
+    if (now >= entry.deadline || (is_final && (withdrawal || !entry.ready_time))) {
+      co_return make_refusal(
+          entry.selection, evaluation,
+          withdrawal.value_or(
+              Refusal{"WAIT_TIMEOUT",
+                      fmt::format("Earlier requests were still in progress after timeout={}.",
+                                  format_duration(request.timeout))}));
+    }
+    withdrawal.reset();
+    if (can_begin_lease(entry, evaluation)) {
+      const Result<Epoch> epoch = co_await context_.commit_command(
+          command::BeginLease{entry.selection.nodes, entry.selection.racks, request.duration,
+                              request.reason, context_.get_down_monitors()});
+      if (!epoch && epoch.error().code != ErrorCode::kUnsafe) co_return Failure(epoch.error());
+      has_new_lease |= epoch.has_value();
+    } else {
+      co_await context_.changed.wait_until(
+          context_.runtime,
+          std::min(entry.deadline, now + (entry.ready_time ? kRecheckInterval : 1s)));
+    }
+  }
+}
+
+Task<Result<std::optional<Refusal>>> MaintenanceService::wait_for_barrier(const QueueEntry& entry) {
+  const ClusterMap& map = context_.map;
+  const NodeId node = *std::ranges::find_if(entry.selection.nodes, [&](NodeId id) {
+    return map.get_node(id).lease->state == LeaseState::kPending;
+  });
+  const Lease pending_lease = *map.get_node(node).lease;
+  const TimePoint start_time = context_.timers.get_lease_time(node);
+  NodeSet incomplete_owners;
+  while (map.get_node(node).lease == pending_lease) {
+    DODECA_CO_RETURN_IF_ERROR(context_.check_leadership());
+    incomplete_owners = find_incomplete_barrier_owners(map, detector_);
+    if (context_.get_time() < entry.deadline) {
+      co_await context_.changed.wait_until(context_.runtime,
+                                           std::min(entry.deadline, context_.get_time() + 250ms));
+      continue;
+    }
+    const Result<Epoch> epoch = co_await context_.commit_command(
+        command::FinishBarrier{map.barrier->epoch, command::BarrierOutcome::kWithdraw});
+    if (!epoch && epoch.error().code != ErrorCode::kStaleEpoch) co_return Failure(epoch.error());
+  }
+  if (map.get_node(node).lease) co_return std::nullopt;
+  const TimePoint now = context_.get_time();
+  if (now < std::min(entry.deadline, start_time + context_.get_settings().barrier_timeout)) {
+    co_return Refusal{"LEASE_WITHDRAWN",
+                      "The pending lease was released, or a node failed before it was granted."};
+  }
+  Refusal refusal{
+      "BARRIER_TIMEOUT",
+      fmt::format("{} nodes did not confirm within {} that they hold every piece.",
+                  incomplete_owners.size(),
+                  format_duration(std::chrono::round<std::chrono::seconds>(now - start_time)))};
+  for (const NodeId owner : incomplete_owners) {
+    refusal.blockers.push_back({map.get_node(owner).name,
+                                std::string(get_node_state_name(NodeState::kCatchingUp)),
+                                context_.role_index.get_roles(owner).slot_count,
+                                "check the node's log and disk, then repeat the request"});
+  }
+  co_return refusal;
+}
+
+// A repeated request reports the existing leases. Any other request must not succeed with a lease
+// that ends before the requested duration.
+Task<Result<MaintenanceResponse>> MaintenanceService::complete_request(const QueueEntry& entry,
+                                                                       bool has_new_lease) {
+  const Duration duration = entry.request.duration;
+  NodeSet short_nodes = entry.selection.nodes;
+  std::erase_if(short_nodes, [&](NodeId id) {
+    const TimePoint expiry = *context_.timers.get_deadlines(context_.state, id).lease_expiry;
+    if (has_new_lease) return expiry >= entry.start_time + duration;
+    return context_.map.get_node(id).lease->duration >= duration && expiry > context_.get_time();
+  });
+  DODECA_CO_RETURN_IF_ERROR(co_await extend_leases(std::move(short_nodes), duration));
+  MaintenanceResponse response = make_response(entry.selection);
+  response.was_already_granted = !has_new_lease;
+  co_return response;
+}
+
+Task<Status> MaintenanceService::extend_leases(NodeSet nodes, Duration duration) {
+  std::erase_if(nodes, [&](NodeId id) {
+    return context_.timers.get_deadlines(context_.state, id).lease_expiry >=
+           context_.get_time() + duration;
+  });
+  if (nodes.empty()) co_return Status{};
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await context_.commit_command(command::ExtendLeases{std::move(nodes), duration}));
+  co_return Status{};
+}
+
+Task<Result<LeaseListResponse>> MaintenanceService::handle_request(
+    ExtendMaintenanceRequest request) {
+  DODECA_CO_RETURN_IF_ERROR(validate_lease_duration(context_.map, request.duration));
+  const Result<Selection> selection = resolve_selector(request.selector);
+  DODECA_CO_RETURN_IF_ERROR(selection);
+  DODECA_CO_RETURN_IF_ERROR(co_await extend_leases(selection->nodes, request.duration));
+  co_return LeaseListResponse{context_.map.epoch, make_lease_statuses(context_, selection->nodes)};
+}
+
+Task<Result<LeaseListResponse>> MaintenanceService::handle_request(
+    ReleaseMaintenanceRequest request) {
+  const Result<Selection> selection = resolve_selector(request.selector);
+  DODECA_CO_RETURN_IF_ERROR(selection);
+  std::vector<LeaseStatus> leases = make_lease_statuses(context_, selection->nodes);
+  const Result<Epoch> epoch =
+      co_await context_.commit_command(command::ReleaseLeases{selection->nodes});
+  DODECA_CO_RETURN_IF_ERROR(epoch);
+  log_info("released the leases of nodes {}",
+           format_names(get_node_names(context_.map, selection->nodes)));
+  co_return LeaseListResponse{*epoch, std::move(leases)};
+}
+
+Task<Result<LeaseListResponse>> MaintenanceService::handle_request(
+    ListMaintenanceRequest /*request*/) {
+  const auto ids = get_node_ids(context_.map);
+  co_return LeaseListResponse{context_.map.epoch,
+                              make_lease_statuses(context_, {ids.begin(), ids.end()})};
+}
+
+}  // namespace dodeca

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "monitor/failure_detector.h"
+
+namespace dodeca {
+
+// The leader's handlers of the maintenance requests. The caller has confirmed the leadership.
+class MaintenanceService {
+ public:
+  MaintenanceService(LeaderContext& context, const FailureDetector& detector)
+      : context_(context), detector_(detector) {}
+
+  Task<Result<MaintenanceResponse>> handle_request(CheckMaintenanceRequest request);
+  Task<Result<MaintenanceResponse>> handle_request(RequestMaintenanceRequest request);
+  Task<Result<LeaseListResponse>> handle_request(ExtendMaintenanceRequest request);
+  Task<Result<LeaseListResponse>> handle_request(ReleaseMaintenanceRequest request);
+  Task<Result<LeaseListResponse>> handle_request(ListMaintenanceRequest request);
+
+  // Returns the nodes that are about to get a lease. Their groups must start no switch.
+  NodeSet get_held_nodes() const;
+
+ private:
+  struct Selection {
+    NodeSet nodes;
+    std::set<std::string> racks;
+  };
+  struct Evaluation {
+    NodeSet new_nodes;  // The selected nodes that have no lease.
+    MaintenanceDecision pieces;
+    MonitorDecision monitors;
+    bool is_pending = false;  // A selected node has a pending lease.
+    bool is_granted = false;  // Leases cover the whole selection.
+  };
+  // A lease request in progress.
+  struct QueueEntry : UnlinkingListHook {
+    RequestMaintenanceRequest request;
+    TimePoint start_time;
+    TimePoint deadline;
+    Selection selection;
+    Epoch evaluated_epoch = 0;
+    // Since when nothing but its turn or a transient state delays the request.
+    std::optional<TimePoint> ready_time;
+  };
+
+  Result<Selection> resolve_selector(const NodeSelector& selector) const;
+  Evaluation evaluate_selection(const Selection& selection) const;
+  bool is_ready(const QueueEntry& entry, const Evaluation& evaluation) const;
+  bool can_begin_lease(const QueueEntry& entry, const Evaluation& evaluation) const;
+  MaintenanceResponse make_response(const Selection& selection) const;
+  MaintenanceResponse make_refusal(const Selection& selection, const Evaluation& evaluation,
+                                   Refusal default_refusal) const;
+
+  Task<Result<MaintenanceResponse>> acquire_leases(QueueEntry& entry);
+  // Returns the reason if the pending lease ends without a grant.
+  Task<Result<std::optional<Refusal>>> wait_for_barrier(const QueueEntry& entry);
+  Task<Result<MaintenanceResponse>> complete_request(const QueueEntry& entry, bool has_new_lease);
+  Task<Status> extend_leases(NodeSet nodes, Duration duration);
+
+  LeaderContext& context_;
+  const FailureDetector& detector_;
+  UnlinkingList<QueueEntry> queue_;  // In order of arrival.
+};
+
+}  // namespace dodeca

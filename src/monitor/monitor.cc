@@ -1,0 +1,165 @@
+#include "monitor/monitor.h"
+
+#include <algorithm>
+
+#include "monitor/catalog_service.h"
+#include "monitor/leader.h"
+#include "monitor/topology_service.h"
+
+namespace dodeca {
+namespace {
+
+constexpr Duration kMaxMapWait = 60s;
+
+// Connects the requests of a running Raft member to their handlers.
+class MonitorServer {
+ public:
+  MonitorServer(Runtime& runtime, MonitorStateMachine& state_machine, RaftNode& raft,
+                RpcServer& server, const MonitorOptions& options)
+      : options_(options),
+        server_(server),
+        map_history_(state_machine.get_map_history()),
+        context_(runtime, state_machine, raft) {
+    map_history_.set_observer([this] {
+      context_.changed.notify_all();
+      leader_.request_scheduling();
+    });
+    register_handlers();
+    scope_.spawn(leader_.run_schedulers());
+  }
+  ~MonitorServer() { map_history_.set_observer(nullptr); }
+
+ private:
+  void register_handlers() {
+    server_.register_handler<GetMapRequest>(
+        scope_, [this](GetMapRequest request) { return serve_map(request); });
+    server_.register_handler<ProbeRequest>(scope_, [this](ProbeRequest) { return serve_probe(); });
+    server_.register_handler<HeartbeatRequest>(scope_, [this](HeartbeatRequest request) {
+      return leader_.handle_heartbeat(std::move(request));
+    });
+    register_leader_handlers<GetEpochRequest, RegisterNodeRequest, GetStatusRequest>(leader_);
+    register_leader_handlers<CheckMaintenanceRequest, RequestMaintenanceRequest,
+                             ExtendMaintenanceRequest, ReleaseMaintenanceRequest,
+                             ListMaintenanceRequest>(leader_.get_maintenance_service());
+    register_leader_handlers<InitializePlacementRequest, PlanRebalanceRequest,
+                             ControlRebalanceRequest, ThrottleRebalanceRequest,
+                             GetRebalanceStatusRequest, ChangeNodeRequest, AddMonitorRequest,
+                             RemoveMonitorRequest>(topology_service_);
+    register_leader_handlers<CreateBucketRequest, CreateKeyRequest, ListKeysRequest,
+                             RevokeKeyRequest, GetSettingsRequest, SetSettingRequest>(
+        catalog_service_);
+  }
+
+  template <class... Requests, class Service>
+  void register_leader_handlers(Service& service) {
+    (server_.register_handler<Requests>(scope_,
+                                        [this, &service](Requests request) {
+                                          return serve_as_leader(service, std::move(request));
+                                        }),
+     ...);
+  }
+
+  template <class Service, class Request>
+  Task<Result<typename Request::Response>> serve_as_leader(Service& service, Request request) {
+    DODECA_CO_RETURN_IF_ERROR(co_await leader_.confirm_leadership());
+    co_return co_await service.handle_request(std::move(request));
+  }
+
+  Task<Result<MapUpdate>> serve_map(GetMapRequest request) {
+    const TimePoint deadline = context_.get_time() + std::clamp(request.max_wait, 0ns, kMaxMapWait);
+    while (context_.map.epoch <= request.known_epoch) {
+      if (!context_.raft.get_status().leader) {
+        co_return make_error(ErrorCode::kNoMajority, "monitor_id={} knows no leader at epoch={}",
+                             to_integer(options_.id), context_.map.epoch);
+      }
+      if (!co_await context_.changed.wait_until(context_.runtime, deadline)) break;
+    }
+    co_return co_await map_history_.serve_request({request.known_epoch, 0ns});
+  }
+
+  Task<Result<ProbeResponse>> serve_probe() {
+    const RaftStatus status = context_.raft.get_status();
+    ProbeResponse response{options_.id, status.is_recovered, context_.map.epoch};
+    const auto find_leader = [&](const auto& members) {
+      for (const auto& member : members) {
+        if (member.id == status.leader) response.leader = member.address;
+      }
+    };
+    find_leader(options_.initial_members);
+    find_leader(context_.map.header.monitors);
+    co_return response;
+  }
+
+  const MonitorOptions& options_;
+  RpcServer& server_;
+  MapHistory& map_history_;
+  LeaderContext context_;
+  Leader leader_{context_};
+  TopologyService topology_service_{context_, leader_.get_detector(), leader_.get_move_scheduler()};
+  CatalogService catalog_service_{context_};
+  TaskScope scope_;
+};
+
+class MonitorProcess final : public Monitor {
+ public:
+  MonitorProcess(Runtime& runtime, MonitorOptions options)
+      : runtime_(runtime),
+        options_(std::move(options)),
+        state_machine_(runtime),
+        rpc_client_(runtime, options_.credentials, options_.listen_address.host) {}
+
+  Task<Status> start_services(Directory& directory) {
+    auto rpc_server = RpcServer::create(runtime_, options_.credentials, options_.listen_address);
+    DODECA_CO_RETURN_IF_ERROR(rpc_server);
+    rpc_server_ = std::move(*rpc_server);
+    auto raft =
+        co_await RaftNode::start(runtime_, directory, rpc_client_, *rpc_server_, state_machine_,
+                                 {.id = options_.id, .initial_members = options_.initial_members});
+    DODECA_CO_RETURN_IF_ERROR(raft);
+    raft_ = std::move(*raft);
+    server_.emplace(runtime_, state_machine_, *raft_, *rpc_server_, options_);
+    scope_.spawn(record_failure());
+    co_return Status{};
+  }
+
+  Task<Error> wait_for_failure() override {
+    while (!failure_) co_await failed_.wait();
+    co_return *failure_;
+  }
+
+  Task<Status> stop() override {
+    scope_.cancel_all();
+    server_.reset();
+    raft_.reset();
+    rpc_server_.reset();
+    co_return Status{};
+  }
+
+ private:
+  Task<> record_failure() {
+    failure_ = co_await raft_->wait_for_failure();
+    failed_.notify_all();
+  }
+
+  Runtime& runtime_;
+  const MonitorOptions options_;
+  MonitorStateMachine state_machine_;
+  RpcClient rpc_client_;
+  std::unique_ptr<RpcServer> rpc_server_;
+  std::unique_ptr<RaftNode> raft_;
+  std::optional<MonitorServer> server_;
+  std::optional<Error> failure_;
+  Notifier failed_;
+  TaskScope scope_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Monitor>>> Monitor::start(Runtime& runtime, Directory& directory,
+                                                      MonitorOptions options) {
+  auto monitor = std::make_unique<MonitorProcess>(runtime, std::move(options));
+  DODECA_CO_RETURN_IF_ERROR(co_await monitor->start_services(directory));
+  co_return std::move(monitor);
+}
+
+}  // namespace dodeca

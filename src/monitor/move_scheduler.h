@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+
+#include "monitor/failure_detector.h"
+
+namespace dodeca {
+
+struct MovePlan {
+  command::PlanMoves command;
+  RebalancePlan summary;
+};
+
+// The leader's part of a rebalance: the plan, the division of the throttle, and the switches.
+class MoveScheduler {
+ public:
+  MoveScheduler(const LeaderContext& context, const FailureDetector& detector)
+      : context_(context), detector_(detector) {}
+
+  // Plans a rebalance of `map`, which is the present map or a copy with other memberships.
+  Result<MovePlan> plan_moves(const ClusterMap& map) const;
+  PlannerLimits get_planner_limits() const;
+
+  // Appends the releases, switches and switches back that are due, also those of rebuilds. No new
+  // switch starts in a group that involves one of `held_nodes`.
+  void append_commands(const NodeSet& held_nodes, std::vector<Command>& commands) const;
+  // Returns the share of `node` in the throttle, or nothing if that is unlimited.
+  std::optional<std::uint64_t> get_move_rate(NodeId node) const;
+
+  // Call periodically, for RebalanceStatus::measured_bytes_per_second.
+  void sample_progress();
+  RebalanceStatus get_status() const;
+
+ private:
+  struct Sample {
+    TimePoint time;
+    std::uint64_t moved_bytes = 0;
+  };
+
+  bool is_switch_held(ShardId shard, const NodeSet& held_nodes) const;
+  std::uint64_t get_runnable_copy_count(NodeId node) const;
+  std::uint64_t get_moved_bytes() const;
+
+  const LeaderContext& context_;
+  const FailureDetector& detector_;
+  std::deque<Sample> samples_;
+};
+
+// Returns the part `weight` / `total_weight` of `rate`, and at least 1. A node with no weight gets
+// an equal share among `node_count`, which bounds what it writes before its next heartbeat.
+std::uint64_t divide_rate(std::uint64_t rate, std::uint64_t weight, std::uint64_t total_weight,
+                          std::size_t node_count);
+
+}  // namespace dodeca

@@ -1,0 +1,28 @@
+#pragma once
+
+// How nodes, leases and refusals are presented to the operator.
+
+#include "monitor/failure_detector.h"
+
+namespace dodeca {
+
+// Returns the first few names, separated by commas, and the number of the others.
+std::string format_names(const std::vector<std::string>& names);
+// Returns the names in ascending order.
+std::vector<std::string> get_node_names(const ClusterMap& map, const NodeSet& nodes);
+
+NodeStatus make_node_status(const LeaderContext& context, const FailureDetector& detector,
+                            NodeId node);
+// Returns the leases that `nodes` have, by node name.
+std::vector<LeaseStatus> make_lease_statuses(const LeaderContext& context, const NodeSet& nodes);
+
+// Describes why `node` is unavailable in `group_count` groups.
+Blocker make_node_blocker(const LeaderContext& context, const FailureDetector& detector,
+                          NodeId node, std::uint32_t group_count);
+// Add a cause and its blockers to `refusal`. Require: the decision is not safe.
+void add_piece_refusal(const LeaderContext& context, const FailureDetector& detector,
+                       const MaintenanceDecision& decision, Refusal& refusal);
+void add_monitor_refusal(const LeaderContext& context, const MonitorDecision& decision,
+                         Refusal& refusal);
+
+}  // namespace dodeca

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "monitor/move_scheduler.h"
+
+namespace dodeca {
+
+// The leader's decisions that follow from timers: the expiry of leases, marking nodes out, and the
+// start of rebuilds, fewest available pieces first.
+class RebuildScheduler {
+ public:
+  RebuildScheduler(const LeaderContext& context, const FailureDetector& detector,
+                   const MoveScheduler& move_scheduler)
+      : context_(context), detector_(detector), move_scheduler_(move_scheduler) {}
+
+  void append_commands(std::vector<Command>& commands);
+  // Returns the share of `node` in rebuild_bytes_per_second.
+  std::uint64_t get_rebuild_rate(NodeId node) const;
+  // Returns the number of slots that are due for a rebuild and had no eligible destination.
+  std::size_t get_blocked_slot_count() const { return blocked_slot_count_; }
+
+ private:
+  // Returns the nodes whose slots are due for a rebuild.
+  NodeSet append_timer_commands(std::vector<Command>& commands) const;
+  std::vector<PlannedMove> plan_rebuilds(const NodeSet& lost_nodes);
+  std::uint64_t get_rebuild_weight(NodeId node) const;
+
+  const LeaderContext& context_;
+  const FailureDetector& detector_;
+  const MoveScheduler& move_scheduler_;
+  TimePoint next_plan_time_;
+  std::size_t blocked_slot_count_ = 0;
+};
+
+}  // namespace dodeca

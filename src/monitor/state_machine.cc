@@ -1,0 +1,50 @@
+#include "monitor/state_machine.h"
+
+#include "map/map_delta.h"
+
+namespace dodeca {
+
+Buffer MonitorStateMachine::apply_command(const Buffer& command) {
+  const Result<CommandBatch> batch = deserialize<CommandBatch>(command);
+  if (!batch) return Buffer(serialize(BatchResult{state_.map.epoch, batch.error()}));
+  const BatchResult result = apply_batch(state_, *batch);
+  publish_state();
+  return Buffer(serialize(result));
+}
+
+void MonitorStateMachine::apply_membership(const std::vector<RaftMember>& members) {
+  std::vector<MonitorInfo> monitors;
+  for (const RaftMember& member : members) {
+    monitors.push_back({member.id, member.name, member.rack, member.address, member.is_voter});
+    // The addition of a member that has never voted can be repeated.
+    if (member.is_voter) state_.used_monitor_ids.insert(member.id);
+  }
+  if (monitors == state_.map.header.monitors) return;
+  state_.map.header.monitors = std::move(monitors);
+  ++state_.map.epoch;
+  publish_state();
+}
+
+Buffer MonitorStateMachine::save_snapshot() { return Buffer(serialize(state_)); }
+
+Status MonitorStateMachine::load_snapshot(const Buffer& snapshot) {
+  Result<MonitorState> state = deserialize<MonitorState>(snapshot);
+  DODECA_RETURN_IF_ERROR(state);
+  DODECA_RETURN_IF_ERROR(validate_map(state->map));
+  if (state->node_records.size() != state->map.nodes.size()) {
+    return make_error(ErrorCode::kCorruption, "the snapshot has record_count={} for node_count={}",
+                      state->node_records.size(), state->map.nodes.size());
+  }
+  state_ = std::move(*state);
+  publish_state();
+  return {};
+}
+
+void MonitorStateMachine::publish_state() {
+  timers_.observe_state(state_, runtime_.get_time());
+  if (state_.map.epoch == map_history_.get_map()->epoch) return;
+  role_index_ = build_role_index(state_.map);
+  map_history_.publish_map(state_.map);
+}
+
+}  // namespace dodeca

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "client/map_history.h"
+#include "map/role_index.h"
+#include "monitor/commands.h"
+#include "monitor/map_timers.h"
+#include "raft/raft_node.h"
+
+namespace dodeca {
+
+// Applies the Raft log to a MonitorState, and keeps what this monitor derives from it.
+class MonitorStateMachine final : public RaftStateMachine {
+ public:
+  explicit MonitorStateMachine(Runtime& runtime) : runtime_(runtime), map_history_(runtime) {}
+
+  // `command` is a serialized CommandBatch. Returns a serialized BatchResult.
+  Buffer apply_command(const Buffer& command) override;
+  void apply_membership(const std::vector<RaftMember>& members) override;
+  Buffer save_snapshot() override;
+  Status load_snapshot(const Buffer& snapshot) override;
+
+  // These references stay valid, but their contents change during any suspension.
+  const MonitorState& get_state() const { return state_; }
+  const MapTimers& get_timers() const { return timers_; }
+  const RoleIndex& get_role_index() const { return role_index_; }
+  MapHistory& get_map_history() { return map_history_; }
+
+ private:
+  void publish_state();
+
+  Runtime& runtime_;
+  MonitorState state_;
+  MapTimers timers_;
+  RoleIndex role_index_;
+  MapHistory map_history_;
+};
+
+}  // namespace dodeca
