@@ -1,5 +1,6 @@
 #include "node/piece_service.h"
 
+#include "node/list_service.h"
 #include "node/piece_verification.h"
 #include "node/request_validation.h"
 
@@ -44,7 +45,7 @@ PieceService::PieceService(RpcServer& server, ClusterConnection& connection, Sto
                            ShardTable& table, RecordPuller& puller, PieceRepairer& repairer)
     : connection_(connection), store_(store), table_(table), puller_(puller), repairer_(repairer) {
   register_handlers<PutBlocksRequest, PutWriteRequest, GetTagRequest, ReadRequest, GetBlocksRequest,
-                    LocateRequest, AuditRequest>(server);
+                    LocateRequest, AuditRequest, ListRequest>(server);
 }
 
 Status PieceService::check_holder(const ShardHeader& header, bool is_fenced) {
@@ -166,6 +167,15 @@ Task<Result<AuditResponse>> PieceService::handle_request(AuditRequest request) {
                                  request.cursor.value_or(WriteId{}), kAuditArrivalTimeout);
   DODECA_CO_RETURN_IF_ERROR(table_.check_fence(request.header));
   co_return response;
+}
+
+Task<Result<ListResponse>> PieceService::handle_request(ListRequest request) {
+  DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.epoch));
+  std::vector<GroupId> synced_groups;
+  for (const auto& [group, shard] : table_.get_states()) {
+    if (shard->role == ShardRole::kOwner && shard->is_synced) synced_groups.push_back(group);
+  }
+  co_return list_local_versions(store_, *connection_.get_map(), synced_groups, request);
 }
 
 }  // namespace dodeca

@@ -1,11 +1,12 @@
 #pragma once
 
+#include "client/list_protocol.h"
 #include "node/piece_repairer.h"
 #include "node/record_puller.h"
 
 namespace dodeca {
 
-// Serves the requests of client/node_protocol.h.
+// Serves the requests of client/node_protocol.h and client/list_protocol.h.
 class PieceService {
  public:
   PieceService(RpcServer& server, ClusterConnection& connection, Store& store, ShardTable& table,
@@ -22,6 +23,7 @@ class PieceService {
   Task<Result<GetBlocksResponse>> handle_request(GetBlocksRequest request);
   Task<Result<LocateResponse>> handle_request(LocateRequest request);
   Task<Result<AuditResponse>> handle_request(AuditRequest request);
+  Task<Result<ListResponse>> handle_request(ListRequest request);
 
   template <class... Requests>
   void register_handlers(RpcServer& server) {
