@@ -7,7 +7,6 @@
 namespace dodeca {
 namespace {
 
-constexpr std::size_t kMaxListedNames = 8;
 constexpr std::size_t kMaxListedGroups = 32;
 
 NodeState get_node_state(const NodeInfo& node, bool is_catching_up) {
@@ -58,13 +57,6 @@ void add_cause(Refusal& refusal, std::string_view code, const std::string& messa
 }
 
 }  // namespace
-
-std::string format_names(const std::vector<std::string>& names) {
-  const std::size_t count = std::min(names.size(), kMaxListedNames);
-  std::string text = fmt::format("{}", fmt::join(names.begin(), names.begin() + count, ", "));
-  if (count < names.size()) text += fmt::format(" and {} more", names.size() - count);
-  return text;
-}
 
 std::vector<std::string> get_node_names(const ClusterMap& map, const NodeSet& nodes) {
   std::vector<std::string> names;

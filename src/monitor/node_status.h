@@ -2,12 +2,11 @@
 
 // How nodes, leases and refusals are presented to the operator.
 
+#include "common/name_list.h"
 #include "monitor/failure_detector.h"
 
 namespace dodeca {
 
-// Returns the first few names, separated by commas, and the number of the others.
-std::string format_names(const std::vector<std::string>& names);
 // Returns the names in ascending order.
 std::vector<std::string> get_node_names(const ClusterMap& map, const NodeSet& nodes);
 
