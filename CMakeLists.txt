@@ -57,10 +57,16 @@ add_module(node dodeca_client dodeca_store)
 add_module(monitor dodeca_raft dodeca_client)
 add_module(s3 dodeca_client pugixml)
 add_module(cli dodeca_monitor dodeca_node dodeca_s3)
+set_source_files_properties(src/cli/command_line.cc PROPERTIES
+                            COMPILE_DEFINITIONS DODECA_VERSION="${PROJECT_VERSION}")
 
 if(EXISTS ${CMAKE_SOURCE_DIR}/src/cli/main.cc)
   add_executable(dodeca src/cli/main.cc)
   target_link_libraries(dodeca PRIVATE dodeca_cli)
+  target_link_options(dodeca PRIVATE LINKER:--as-needed)
+  if(NOT DODECA_SANITIZERS)  # A sanitizer replaces the allocator itself.
+    target_link_libraries(dodeca PRIVATE jemalloc)
+  endif()
 endif()
 
 enable_testing()

@@ -1,0 +1,72 @@
+#include "cli/admin_client.h"
+
+#include "cli/cluster_file.h"
+#include "common/log.h"
+#include "common/units.h"
+
+namespace dodeca {
+namespace {
+
+Result<Report> connect_and_run(const AdminHandler& handler, const Arguments& arguments) {
+  std::string config_path = arguments.get_text("config");
+  if (const char* variable = std::getenv("DODECA_CONFIG"); config_path.empty() && variable) {
+    config_path = variable;
+  }
+  if (config_path.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--config or DODECA_CONFIG must name the cluster's {}", kAdminFileName);
+  }
+  Result<ClusterFile> cluster = load_admin_file(config_path);
+  DODECA_RETURN_IF_ERROR(cluster);
+  AdminClient client(std::move(cluster->connection), arguments.get_duration("timeout"));
+  return handler(client, arguments);
+}
+
+}  // namespace
+
+AdminClient::AdminClient(ConnectionOptions options, Duration timeout)
+    : connection_(*runtime_, std::move(options)),
+      timeout_(timeout),
+      deadline_(runtime_->get_time() + timeout) {
+  set_log_level(LogLevel::kError);
+}
+
+Result<MapPointer> AdminClient::fetch_map() {
+  DODECA_RETURN_IF_ERROR(run_task(connection_.refresh_map(deadline_)));
+  return connection_.get_map();
+}
+
+Status AdminClient::wait_for_map(const MapCondition& condition) {
+  while (true) {
+    const Result<std::string> missing = condition(*connection_.get_map());
+    DODECA_RETURN_IF_ERROR(missing);
+    if (missing->empty()) return {};
+    if (get_remaining_duration() <= 0s) {
+      return make_error(ErrorCode::kTimeout, "timeout={} expired: {}", format_duration(timeout_),
+                        *missing);
+    }
+    const Epoch next_epoch = connection_.get_map()->epoch + 1;
+    run_task(
+        connection_.get_map_history().wait_for_epoch(next_epoch, runtime_->get_time() + 100ms));
+  }
+}
+
+Command make_admin_command(std::string path, std::string summary, std::string example,
+                           std::vector<Parameter> parameters, AdminHandler handler) {
+  parameters.push_back({"config", ValueType::kPath, "The admin.toml (default $DODECA_CONFIG)"});
+  parameters.push_back(
+      {"timeout", ValueType::kDuration, "Fail after this time", Occurrence::kOptional, "30s"});
+  return {std::move(path), std::move(summary), std::move(example), std::move(parameters),
+          std::bind_front(connect_and_run, std::move(handler))};
+}
+
+Parameter make_positional_parameter(std::string name, ValueType type, std::string description,
+                                    Occurrence occurrence) {
+  return {.name = std::move(name),
+          .type = type,
+          .description = std::move(description),
+          .occurrence = occurrence,
+          .is_positional = true};
+}
+
+}  // namespace dodeca

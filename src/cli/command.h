@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+
+#include "cli/parameters.h"
+#include "cli/report.h"
+
+namespace dodeca {
+
+struct Command {
+  std::string path;  // The words after "dodeca", such as "maintenance request".
+  std::string summary;
+  std::string example;  // The arguments after `path`.
+  std::vector<Parameter> parameters;
+  std::function<Result<Report>(const Arguments&)> run;
+  // --config names a TOML file whose keys are `parameters`. Flags override it.
+  bool has_config_file = false;
+};
+
+using Commands = std::vector<Command>;
+
+Commands make_status_commands();
+Commands make_maintenance_commands();
+Commands make_rebalance_commands();
+Commands make_membership_commands();
+Commands make_setting_commands();
+Commands make_key_commands();
+Commands make_inspection_commands();
+Commands make_cluster_commands();
+Commands make_daemon_commands();
+Commands make_local_commands();
+
+Commands make_all_commands();
+
+}  // namespace dodeca

@@ -1,0 +1,270 @@
+#include <csignal>
+#include <future>
+#include <list>
+#include <thread>
+
+#include "cli/cluster_file.h"
+#include "cli/cluster_setup.h"
+#include "common/log.h"
+#include "monitor/monitor.h"
+#include "node/storage_node.h"
+#include "s3/gateway.h"
+
+namespace dodeca {
+namespace {
+
+constexpr std::array<std::string_view, 4> kLogLevelNames = {"debug", "info", "warning", "error"};
+
+Status validate_log_level(const std::string& name) {
+  if (std::ranges::find(kLogLevelNames, name) != kLogLevelNames.end()) return {};
+  return make_error(ErrorCode::kInvalidArgument, "\"{}\" must be one of {}", name,
+                    fmt::join(kLogLevelNames, ", "));
+}
+
+Result<ClusterFile> prepare_daemon(const Arguments& arguments) {
+  std::signal(SIGPIPE, SIG_IGN);  // A closed log pipe must not end a daemon.
+  set_log_level(static_cast<LogLevel>(
+      std::ranges::find(kLogLevelNames, arguments.get_text("log-level")) - kLogLevelNames.begin()));
+  return load_cluster_file(arguments.get_path("cluster-file"));
+}
+
+// Whatever its cause, a daemon's failure has exit status 1.
+Result<Report> report_exit(const std::string& label, const Status& status) {
+  if (!status) {
+    return make_error(ErrorCode::kFailedPrecondition, "{}: {}", label, status.error().message);
+  }
+  log_info("{} stopped", label);
+  return Report{.json = {{"stopped", true}}};
+}
+
+Task<> forward_signal(Task<> signal, Future<Status> outcome) {
+  co_await signal;
+  if (!outcome.is_ready()) outcome.set_value({});
+}
+
+Task<> forward_failure(Task<Error> failure, Future<Status> outcome) {
+  Error error = co_await failure;
+  outcome.set_value(Failure(std::move(error)));
+}
+
+// `Service` is Monitor or StorageNode.
+template <class Service, class Options>
+Task<Status> serve_until_signal(LinuxRuntime& runtime, std::filesystem::path data_directory,
+                                Options options, std::string label) {
+  // Installs the handler, so that a signal during the start also leads to a clean stop.
+  Task<> signal = runtime.wait_for_termination_signal();
+  const Result<std::unique_ptr<Directory>> directory = runtime.open_directory(data_directory);
+  DODECA_CO_RETURN_IF_ERROR(directory);
+  const auto service = co_await Service::start(runtime, **directory, options);
+  if (!service) {
+    co_return make_error(service.error().code, "cannot start on data_directory={}: {}",
+                         data_directory.native(), service.error().message);
+  }
+  log_info("{} listens on {}", label, format_address(options.listen_address));
+
+  const Future<Status> outcome;
+  TaskScope scope;
+  scope.spawn(forward_failure((*service)->wait_for_failure(), outcome));
+  scope.spawn(forward_signal(std::move(signal), outcome));
+  DODECA_CO_RETURN_IF_ERROR(Status(co_await outcome));
+  scope.cancel_all();
+  co_return co_await (*service)->stop();
+}
+
+template <class Service, class Options>
+Result<Report> run_service(const Arguments& arguments, std::string_view role, Options options) {
+  const std::string label = fmt::format("{} {}", role, arguments.get_text("name"));
+  const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create();
+  return report_exit(
+      label, runtime->run_task(serve_until_signal<Service>(
+                 *runtime, arguments.get_path("data-directory"), std::move(options), label)));
+}
+
+Result<Report> run_monitor(const Arguments& arguments) {
+  const Result<ClusterFile> cluster = prepare_daemon(arguments);
+  DODECA_RETURN_IF_ERROR(cluster);
+  const std::vector<RaftMember>& founders = cluster->founding_monitors;
+  MonitorOptions options{.credentials = cluster->connection.credentials,
+                         .initial_members = founders};
+  const std::string name = arguments.get_text("name");
+  const auto founder = std::ranges::find(founders, name, &RaftMember::name);
+  if (arguments.is_specified("id")) {
+    if (arguments.get_count("id") <= founders.size() || !arguments.is_specified("listen")) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "an added monitor needs listen, and an id above {}; a founding one, no id",
+                        founders.size());
+    }
+    options.id = MonitorId{arguments.get_count("id")};
+    options.listen_address = arguments.get_address("listen");
+  } else if (founder == founders.end()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "name \"{}\" is not a founding monitor in {}; an added monitor needs an id",
+                      name, arguments.get_text("cluster-file"));
+  } else if (arguments.is_specified("listen") &&
+             arguments.get_address("listen") != founder->address) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "listen={} differs from {}, the address of {} in {}",
+                      arguments.get_text("listen"), format_address(founder->address), name,
+                      arguments.get_text("cluster-file"));
+  } else {
+    options.id = founder->id;
+    options.listen_address = founder->address;
+  }
+  return run_service<Monitor>(arguments, "monitor", std::move(options));
+}
+
+Result<Report> run_node(const Arguments& arguments) {
+  const Result<ClusterFile> cluster = prepare_daemon(arguments);
+  DODECA_RETURN_IF_ERROR(cluster);
+  return run_service<StorageNode>(
+      arguments, "node",
+      NodeOptions{.name = arguments.get_text("name"),
+                  .rack = arguments.get_text("rack"),
+                  .listen_address = arguments.get_address("listen"),
+                  .capacity_bytes = arguments.get_size("capacity"),
+                  .credentials = cluster->connection.credentials,
+                  .monitor_addresses = cluster->connection.monitor_addresses});
+}
+
+Result<Report> run_format(const Arguments& arguments) {
+  const Result<ClusterFile> cluster = load_cluster_file(arguments.get_path("cluster-file"));
+  DODECA_RETURN_IF_ERROR(cluster);
+  const ClusterId cluster_id = cluster->connection.credentials.cluster_id;
+  const std::filesystem::path path = arguments.get_path("data-directory").lexically_normal();
+  DODECA_RETURN_IF_ERROR(format_node_directory(path, cluster_id));
+  Report report{
+      .json = {{"data_directory", path.native()}, {"cluster_id", format_cluster_id(cluster_id)}}};
+  report.add_line("Formatted {} for cluster {}.", path.native(), format_cluster_id(cluster_id));
+  return report;
+}
+
+// Runs a Gateway until it is destroyed.
+class GatewayThread {
+ public:
+  GatewayThread(int socket_descriptor, GatewayOptions options) {
+    std::promise<LinuxRuntime*> promise;
+    std::future<LinuxRuntime*> future = promise.get_future();
+    thread_ = std::jthread(&GatewayThread::run_gateway, this, socket_descriptor, std::move(options),
+                           std::move(promise));
+    runtime_ = future.get();
+  }
+
+  // Must be called once before the destructor, which waits for the running requests.
+  void request_stop() {
+    // The mutex keeps the runtime alive until post_callback has returned.
+    const std::lock_guard lock(runtime_mutex_);
+    runtime_->post_callback([this] { stop_requested_.notify_all(); });
+  }
+
+ private:
+  void run_gateway(int socket_descriptor, GatewayOptions options,
+                   std::promise<LinuxRuntime*> promise) {
+    const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create();
+    Gateway gateway(*runtime, runtime->adopt_listener(socket_descriptor), std::move(options));
+    promise.set_value(runtime.get());
+    runtime->run_task(stop_on_request(gateway));
+    const std::lock_guard lock(runtime_mutex_);
+  }
+
+  Task<> stop_on_request(Gateway& gateway) {
+    co_await stop_requested_.wait();
+    co_await gateway.stop();
+  }
+
+  std::mutex runtime_mutex_;
+  LinuxRuntime* runtime_ = nullptr;
+  Notifier stop_requested_;
+  std::jthread thread_;
+};
+
+Status serve_gateway(Address address, int thread_count, const GatewayOptions& options) {
+  const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create();
+  Task<> signal = runtime->wait_for_termination_signal();
+  const Result<std::vector<int>> sockets = runtime->open_shared_sockets(address, thread_count);
+  DODECA_RETURN_IF_ERROR(sockets);
+  std::list<GatewayThread> threads;
+  for (const int socket_descriptor : *sockets) threads.emplace_back(socket_descriptor, options);
+  log_info("gateway listens on {} with {}", format_address(address),
+           format_count(thread_count, "thread"));
+  runtime->run_task(std::move(signal));
+  for (GatewayThread& thread : threads) thread.request_stop();
+  return {};
+}
+
+std::uint32_t get_default_thread_count() {
+  cpu_set_t cores;
+  const int core_count = sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
+  return std::clamp(core_count / 4, 1, 8);
+}
+
+Result<Report> run_gateway(const Arguments& arguments) {
+  const Result<ClusterFile> cluster = prepare_daemon(arguments);
+  DODECA_RETURN_IF_ERROR(cluster);
+  const Address address = arguments.get_address("listen");
+  GatewayOptions options{.connection = cluster->connection, .region = arguments.get_text("region")};
+  options.connection.source_host = address.host;
+  return report_exit("gateway", serve_gateway(address, arguments.get_count("threads"), options));
+}
+
+Command make_daemon_command(std::string path, std::string summary, std::string example,
+                            std::vector<Parameter> parameters,
+                            Result<Report> (*run)(const Arguments&)) {
+  parameters.insert(parameters.begin(),
+                    {"cluster-file", ValueType::kPath, "The cluster.toml of `cluster init`",
+                     Occurrence::kRequired});
+  parameters.push_back({.name = "log-level",
+                        .description = "debug, info, warning or error",
+                        .default_value = "info",
+                        .validate = validate_log_level});
+  return {
+      std::move(path),         std::move(summary), std::move(example), std::move(parameters), run,
+      /*has_config_file=*/true};
+}
+
+Parameter make_listen_parameter(std::string description, Occurrence occurrence) {
+  return {.name = "listen",
+          .type = ValueType::kAddress,
+          .description = std::move(description),
+          .occurrence = occurrence,
+          .validate = validate_peer_address};
+}
+
+// `node format` accepts the config file of `node run`, and needs only its paths.
+std::vector<Parameter> make_node_parameters(Occurrence occurrence) {
+  return {{"data-directory", ValueType::kPath, "The node's disk", Occurrence::kRequired},
+          {"name", ValueType::kName, "The node's name, unique in the cluster", occurrence},
+          {"rack", ValueType::kName, "The node's failure domain", occurrence},
+          make_listen_parameter("The address that peers connect to", occurrence),
+          {"capacity", ValueType::kSize, "The quota of the data directory", occurrence}};
+}
+
+}  // namespace
+
+Commands make_daemon_commands() {
+  return {
+      make_daemon_command(
+          "monitor run", "Run a monitor in the foreground", "--config /etc/dodeca/monitor.toml",
+          {{"data-directory", ValueType::kPath, "An existing directory, empty at the first start",
+            Occurrence::kRequired},
+           {"name", ValueType::kName, "The monitor's name", Occurrence::kRequired},
+           {"id", ValueType::kCount, "For an added monitor: a number that no monitor has had"},
+           make_listen_parameter("For an added monitor: its address", Occurrence::kOptional)},
+          run_monitor),
+      make_daemon_command("node format", "Prepare an empty directory as a node's disk",
+                          "--config /etc/dodeca/node.toml",
+                          make_node_parameters(Occurrence::kOptional), run_format),
+      make_daemon_command("node run", "Run a storage node in the foreground",
+                          "--config /etc/dodeca/node.toml",
+                          make_node_parameters(Occurrence::kRequired), run_node),
+      make_daemon_command(
+          "gateway run", "Run an S3 gateway in the foreground",
+          "--cluster-file /etc/dodeca/cluster.toml --listen 10.0.0.5:9000",
+          {{"listen", ValueType::kAddress, "The address of the S3 endpoint", Occurrence::kRequired},
+           {"threads", ValueType::kCount, "Event loops", Occurrence::kOptional,
+            std::to_string(get_default_thread_count()), 256},
+           {"region", ValueType::kName, "The S3 region", Occurrence::kOptional, "us-east-1"}},
+          run_gateway),
+  };
+}
+
+}  // namespace dodeca

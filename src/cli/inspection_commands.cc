@@ -1,0 +1,187 @@
+#include "cli/admin_client.h"
+#include "client/inspection.h"
+#include "common/units.h"
+
+namespace dodeca {
+namespace {
+
+constexpr std::size_t kMaxTableRows = 20;
+
+std::string describe_piece(const PieceLocation& piece, const ObjectLocation& location) {
+  if (piece.error) return "unreachable";
+  if (piece.has_verified_piece) return "verified";
+  if (!location.record || !piece.highest_tag) return "missing";
+  return *piece.highest_tag < location.record->version->tag ? "outdated" : "damaged";
+}
+
+void add_pieces(Report& report, const ObjectLocation& location) {
+  TableRows rows;
+  for (int slot = 0; slot < kSlotCount; ++slot) {
+    const PieceLocation& piece = location.pieces.at(slot);
+    const NodeInfo& owner = location.map->get_node(piece.owner);
+    const std::string state = describe_piece(piece, location);
+    report.json["pieces"].push_back({{"slot", slot},
+                                     {"node", owner.name},
+                                     {"rack", owner.rack},
+                                     {"verified", piece.has_verified_piece},
+                                     {"state", state},
+                                     {"synced", piece.is_synced},
+                                     {"error", piece.error ? Json(piece.error->message) : Json()}});
+    const std::string note = piece.is_synced ? "" : "not synced";
+    rows.push_back({std::to_string(slot), slot < kDataSlotCount ? "data" : "parity", owner.name,
+                    owner.rack, state, piece.error ? piece.error->message : note});
+  }
+  report.add_table({"SLOT", "KIND", "NODE", "RACK", "PIECE", "NOTE"}, std::move(rows));
+}
+
+Result<Report> run_locate(AdminClient& client, const Arguments& arguments) {
+  const Result<MapPointer> map = client.fetch_map();
+  DODECA_RETURN_IF_ERROR(map);
+  const std::string bucket = arguments.get_text("bucket");
+  const std::string key = arguments.get_text("key");
+  if (!(*map)->buckets.contains(bucket)) {
+    return make_error(ErrorCode::kNotFound, "bucket \"{}\" does not exist", bucket);
+  }
+  // A paused owner delays the answer until this deadline.
+  const TimePoint deadline =
+      arguments.is_specified("timeout")
+          ? client.get_deadline()
+          : std::min(client.get_deadline(), client.get_runtime().get_time() + 10s);
+  const Result<ObjectLocation> location = client.run_task(
+      locate_object(client.get_connection(), {(*map)->buckets.at(bucket).id, key}, deadline));
+  DODECA_RETURN_IF_ERROR(location);
+
+  const std::optional<WriteRecord>& record = location->record;
+  const bool exists = record && !record->version->is_tombstone;
+  const auto verified_count =
+      std::ranges::count(location->pieces, true, &PieceLocation::has_verified_piece);
+  Report report{.json = {{"epoch", location->map->epoch},
+                         {"bucket", bucket},
+                         {"key", key},
+                         {"placement_group", location->group},
+                         {"exists", exists},
+                         {"size_bytes", exists ? Json(record->get_object_size()) : Json()},
+                         {"etag", exists ? Json(record->version->attributes.etag) : Json()},
+                         {"verified_piece_count", verified_count}}};
+  report.add_line("{}/{} is in placement group {} at map version {}.", bucket, key,
+                  to_integer(location->group), location->map->epoch);
+  if (exists) {
+    report.add_line("Latest version: {}, ETag {}, modified {}; {} of 12 pieces verified.",
+                    format_size(record->get_object_size()), record->version->attributes.etag,
+                    format_timestamp(record->version->attributes.modification_time),
+                    verified_count);
+  } else {
+    report.add_text_line(record ? "The latest version is a deletion."
+                                : "No owner that answered has a version of it.");
+  }
+  add_pieces(report, *location);
+  return report;
+}
+
+std::string find_bucket_name(const ClusterMap& map, BucketId id) {
+  for (const auto& [name, bucket] : map.buckets) {
+    if (bucket.id == id) return name;
+  }
+  return fmt::format("#{}", to_integer(id));
+}
+
+void add_audit_findings(Report& report, const AuditReport& audit) {
+  TableRows rows;
+  const auto add_finding = [&](const char* list, ShardId shard, NodeId owner, Json finding,
+                               std::string description) {
+    const std::string& node = audit.map->get_node(owner).name;
+    finding.update({{"node", node}, {"placement_group", shard.group}, {"slot", shard.slot}});
+    report.json[list].push_back(std::move(finding));
+    if (rows.size() == kMaxTableRows) return;
+    rows.push_back({node, std::to_string(to_integer(shard.group)), std::to_string(shard.slot),
+                    std::move(description)});
+  };
+  for (const DamagedPiece& piece : audit.damaged_pieces) {
+    const std::string bucket = find_bucket_name(*audit.map, piece.key.bucket);
+    add_finding("damaged_pieces", piece.shard, piece.owner,
+                {{"bucket", bucket}, {"key", piece.key.name}},
+                fmt::format("missing or corrupt piece of {}/{}", bucket, piece.key.name));
+  }
+  for (const FailedShard& shard : audit.failed_shards) {
+    add_finding("failed_shards", shard.shard, shard.owner, {{"error", shard.error.message}},
+                shard.error.message);
+  }
+  const bool is_truncated = audit.damaged_piece_count + audit.failed_shard_count > rows.size();
+  report.add_table({"NODE", "GROUP", "SLOT", "FINDING"}, std::move(rows));
+  if (is_truncated) report.add_line("--json lists more findings.");
+}
+
+Report make_audit_report(const AuditReport& audit) {
+  std::vector<std::string> unreachable_nodes;
+  unreachable_nodes.reserve(audit.unreachable_owners.size());
+  for (const NodeId id : audit.unreachable_owners) {
+    unreachable_nodes.push_back(audit.map->get_node(id).name);
+  }
+  Report report{.json = {{"passed", audit.is_clean()},
+                         {"epoch", audit.map->epoch},
+                         {"shard_count", audit.shard_count},
+                         {"record_count", audit.record_count},
+                         {"verified_bytes", audit.verified_bytes},
+                         {"damaged_piece_count", audit.damaged_piece_count},
+                         {"failed_shard_count", audit.failed_shard_count},
+                         {"unreachable_nodes", unreachable_nodes},
+                         {"damaged_pieces", Json::array()},
+                         {"failed_shards", Json::array()}}};
+  if (audit.is_clean()) {
+    report.add_line("Passed: every saved stripe has 12 verified pieces.");
+  } else {
+    report.exit_status = ExitStatus::kFailure;
+    report.add_line("Failed: {} missing or corrupt, {} not audited.",
+                    format_count(audit.damaged_piece_count, "piece"),
+                    format_count(audit.failed_shard_count, "slot"));
+  }
+  report.add_line("Read {} in {} of {}.", format_size(audit.verified_bytes),
+                  format_count(audit.record_count, "record"),
+                  format_count(audit.shard_count, "slot"));
+  if (!unreachable_nodes.empty()) {
+    report.add_line("Unreachable: {}.", format_names(unreachable_nodes));
+  }
+  add_audit_findings(report, audit);
+  return report;
+}
+
+Task<> store_audit(ClusterConnection& connection, std::optional<Result<AuditReport>>& result,
+                   Notifier& finished) {
+  result = co_await audit_cluster(connection);
+  finished.notify_all();
+}
+
+Task<Result<AuditReport>> audit_until(ClusterConnection& connection, TimePoint deadline) {
+  std::optional<Result<AuditReport>> result;
+  Notifier finished;
+  TaskScope scope;
+  scope.spawn(store_audit(connection, result, finished));
+  if (!result) co_await finished.wait_until(connection.get_runtime(), deadline);
+  if (result) co_return std::move(*result);
+  co_return make_error(ErrorCode::kTimeout, "the audit did not finish within --timeout");
+}
+
+Result<Report> run_audit(AdminClient& client, const Arguments& arguments) {
+  DODECA_RETURN_IF_ERROR(client.fetch_map());
+  // An audit reads all data, so the default timeout limits only the search for the monitors.
+  const TimePoint deadline =
+      arguments.is_specified("timeout") ? client.get_deadline() : kNoDeadline;
+  return client.run_task(audit_until(client.get_connection(), deadline)).map(make_audit_report);
+}
+
+}  // namespace
+
+Commands make_inspection_commands() {
+  return {
+      make_admin_command("object locate", "Show an object's 12 owners, and verify their pieces",
+                         "videos 2027/intro.mp4",
+                         {make_positional_parameter("bucket", ValueType::kText, "The bucket"),
+                          make_positional_parameter("key", ValueType::kText, "The object's key")},
+                         run_locate),
+      make_admin_command("audit",
+                         "Verify all 12 pieces of every stripe; runs to its end without --timeout",
+                         "--config cluster/admin.toml", {}, run_audit),
+  };
+}
+
+}  // namespace dodeca

@@ -1,0 +1,60 @@
+#include "cli/admin_client.h"
+#include "cli/admin_reports.h"
+#include "cli/cluster_file.h"
+
+namespace dodeca {
+namespace {
+
+Json convert_key(const KeyStatus& key) {
+  return {{"access_key", key.access_key},
+          {"description", key.description},
+          {"creation_time", format_timestamp(key.creation_time)}};
+}
+
+Result<Report> run_create(AdminClient& client, const Arguments& arguments) {
+  const auto key = client.call_leader(
+      CreateKeyRequest{draw_secure_integer(), arguments.get_text("description")});
+  DODECA_RETURN_IF_ERROR(key);
+  Report report{.json = {{"epoch", key->epoch},
+                         {"access_key", key->access_key},
+                         {"secret_key", key->secret_key}}};
+  report.add_line("Access key  {}", key->access_key);
+  report.add_line("Secret key  {}", key->secret_key);
+  report.add_line("No command shows the secret key again.");
+  return report;
+}
+
+Result<Report> run_list(AdminClient& client, const Arguments& /*arguments*/) {
+  const auto response = client.call_leader(ListKeysRequest{});
+  DODECA_RETURN_IF_ERROR(response);
+  Report report{.json = {{"keys", convert_list_to_json(response->keys, convert_key)}}};
+  TableRows rows;
+  for (const KeyStatus& key : response->keys) {
+    rows.push_back({key.access_key, format_timestamp(key.creation_time), key.description});
+  }
+  if (rows.empty()) report.add_line("There is no access key.");
+  report.add_table({"ACCESS KEY", "CREATED", "DESCRIPTION"}, std::move(rows));
+  return report;
+}
+
+Result<Report> run_revoke(AdminClient& client, const Arguments& arguments) {
+  return make_change_report(client.call_leader(RevokeKeyRequest{arguments.get_text("access_key")}));
+}
+
+}  // namespace
+
+Commands make_key_commands() {
+  return {
+      make_admin_command("key create", "Create an S3 access key and print its secret",
+                         "--description 'video ingest'",
+                         {{"description", ValueType::kText, "Shown by `key list`"}}, run_create),
+      make_admin_command("key list", "List the access keys, without their secrets", "", {},
+                         run_list),
+      make_admin_command(
+          "key revoke", "Revoke an access key", "ACCESS_KEY",
+          {make_positional_parameter("access_key", ValueType::kText, "As shown by `key list`")},
+          run_revoke),
+  };
+}
+
+}  // namespace dodeca

@@ -1,0 +1,59 @@
+#pragma once
+
+// DIR/cluster.json: the description of a local cluster, for the `local` commands and for scripts.
+
+#include <filesystem>
+#include <map>
+#include <vector>
+
+#include "cli/local/process_table.h"
+#include "cli/report.h"
+#include "runtime/linux/file_descriptor.h"
+
+namespace dodeca {
+
+inline constexpr std::string_view kManifestFileName = "cluster.json";
+
+enum class Role { kMonitor, kNode, kGateway };
+std::string get_role_name(Role role);
+
+struct LocalProcess {
+  std::string name;
+  Role role = Role::kNode;
+  std::string rack;  // Empty for a gateway.
+  Address address;
+  std::optional<ProcessIdentity> identity;  // Empty if it is stopped.
+};
+
+// The flags of the `local up` that created the cluster, by name. An absent flag has the value 0.
+using ClusterShape = std::map<std::string, std::uint64_t>;
+
+struct Manifest {
+  std::filesystem::path directory;
+  std::uint32_t address_block = 0;
+  ClusterShape shape;
+  std::string access_key;  // Empty until the monitors have created it.
+  std::string secret_key;
+  std::vector<LocalProcess> processes;
+  std::optional<ProcessIdentity> launcher;
+};
+
+std::filesystem::path get_config_path(const std::filesystem::path& directory,
+                                      const LocalProcess& process);
+std::filesystem::path get_log_path(const std::filesystem::path& directory,
+                                   const LocalProcess& process);
+
+// Omits the secret key.
+Json convert_to_json(const Manifest& manifest);
+// Returns kNotFound if there is no such file. The processes may have exited since it was written.
+Result<Manifest> load_manifest(const std::filesystem::path& directory);
+// Forgets the processes that have exited.
+void refresh_manifest(Manifest& manifest);
+// Refreshes the manifest, and replaces the file atomically. Requires: the directory is locked.
+Status save_manifest(Manifest& manifest);
+
+// Locks the directory, applies `update` to the refreshed manifest and saves it. Returns the result.
+Result<Manifest> update_manifest(const std::filesystem::path& directory,
+                                 const std::function<Status(Manifest&)>& update = {});
+
+}  // namespace dodeca

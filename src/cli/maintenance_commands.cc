@@ -1,0 +1,211 @@
+#include "cli/admin_client.h"
+#include "cli/admin_reports.h"
+#include "common/units.h"
+
+namespace dodeca {
+namespace {
+
+constexpr Duration kCheckInterval = 250ms;
+
+Result<NodeSelector> get_selector(const Arguments& arguments) {
+  NodeSelector selector{arguments.get_list("node"), arguments.get_list("rack")};
+  if (!selector.nodes.empty() || !selector.racks.empty()) return selector;
+  return make_error(ErrorCode::kInvalidArgument, "--node or --rack is required");
+}
+
+std::string format_selector(const NodeSelector& selector) {
+  std::string flags;
+  for (const std::string& rack : selector.racks) flags += " --rack " + rack;
+  for (const std::string& node : selector.nodes) flags += " --node " + node;
+  return flags.substr(1);
+}
+
+std::string get_lease_state_name(const LeaseStatus& lease) {
+  return lease.state == LeaseState::kGranted ? "granted" : "pending";
+}
+
+Json convert_lease(const LeaseStatus& lease) {
+  const bool is_granted = lease.state == LeaseState::kGranted;
+  return {{"node", lease.node},
+          {"rack", lease.rack},
+          {"state", get_lease_state_name(lease)},
+          {"reason", lease.reason},
+          {"covers_rack", lease.covers_rack},
+          {"up", lease.is_up},
+          {"overrun", lease.is_overrun},
+          {"duration_seconds", convert_to_seconds(lease.duration)},
+          {"expiry_time", is_granted ? Json(format_timestamp(lease.expiry_time)) : Json()},
+          {"rebuild_time", is_granted ? Json(format_timestamp(lease.rebuild_time)) : Json()}};
+}
+
+void add_lease_table(Report& report, const std::vector<LeaseStatus>& leases) {
+  const WallTime now = std::chrono::system_clock::now();
+  TableRows rows;
+  for (const LeaseStatus& lease : leases) {
+    const bool is_granted = lease.state == LeaseState::kGranted;
+    rows.push_back({lease.node, lease.is_overrun ? "overrun" : get_lease_state_name(lease),
+                    lease.is_up ? "up" : "down",
+                    is_granted ? format_time_of_day(lease.expiry_time, now) : "-",
+                    is_granted ? format_time_of_day(lease.rebuild_time, now) : "-", lease.reason});
+  }
+  report.add_table({"NODE", "LEASE", "STATE", "EXPIRES (UTC)", "NO REBUILD BEFORE", "REASON"},
+                   std::move(rows));
+}
+
+// `verdict_key` is "safe" or "granted". The caller adds the text of a success.
+Report make_decision_report(const MaintenanceResponse& response, const char* verdict_key,
+                            const NodeSelector& selector, Duration duration) {
+  Report report{.json = {{verdict_key, !response.refusal},
+                         {"epoch", response.epoch},
+                         {"nodes", response.nodes},
+                         {"affected_group_count", response.affected_group_count},
+                         {"min_available_pieces", response.min_available_pieces},
+                         {"already_granted", response.was_already_granted},
+                         {"warnings", response.warnings},
+                         {"leases", convert_list_to_json(response.leases, convert_lease)},
+                         {"refusal", nullptr}}};
+  if (!response.refusal) return report;
+  add_refusal(report, *response.refusal, response.epoch);
+  report.add_line("");
+  report.add_line("To evaluate it again, run: dodeca maintenance check {} --duration {}",
+                  format_selector(selector), format_duration(duration));
+  if (const auto& safe_nodes = response.refusal->safe_nodes; !safe_nodes.empty()) {
+    report.add_line("{} of the {} selected nodes can get a lease now with --node: {}.",
+                    safe_nodes.size(), response.nodes.size(), fmt::join(safe_nodes, ", "));
+  }
+  return report;
+}
+
+void add_verdict(Report& report, std::string_view verdict, const MaintenanceResponse& response) {
+  report.add_line("{} at map version {}: {}, {} affected, at least {} of 12 pieces stay available.",
+                  verdict, response.epoch, format_count(response.nodes.size(), "node"),
+                  format_count(response.affected_group_count, "placement group"),
+                  response.min_available_pieces);
+  for (const std::string& warning : response.warnings) report.add_line("Warning: {}", warning);
+}
+
+// Leaves time for the leader's decision to arrive before the deadline of the call.
+Duration get_decision_timeout(const AdminClient& client) {
+  const Duration remaining = client.get_remaining_duration();
+  return remaining - std::min<Duration>(remaining / 4, 2s);
+}
+
+Result<Report> run_check(AdminClient& client, const Arguments& arguments) {
+  const Result<NodeSelector> selector = get_selector(arguments);
+  DODECA_RETURN_IF_ERROR(selector);
+  const CheckMaintenanceRequest request{*selector, arguments.get_duration("duration")};
+  const TimePoint retry_deadline = client.get_runtime().get_time() + get_decision_timeout(client);
+  Result<MaintenanceResponse> response = client.call_leader(request);
+  while (response && response->refusal && arguments.is_specified("wait") &&
+         client.get_runtime().get_time() + kCheckInterval < retry_deadline) {
+    client.run_task(client.get_runtime().sleep_for(kCheckInterval));
+    response = client.call_leader(request);
+  }
+  DODECA_RETURN_IF_ERROR(response);
+  Report report = make_decision_report(*response, "safe", *selector, request.duration);
+  if (response->refusal) return report;
+  add_verdict(report, "Safe", *response);
+  report.add_line(
+      "No lease was taken. To take it, run: dodeca maintenance request {} --duration {}",
+      format_selector(*selector), format_duration(request.duration));
+  return report;
+}
+
+Result<Report> run_request(AdminClient& client, const Arguments& arguments) {
+  const Result<NodeSelector> selector = get_selector(arguments);
+  DODECA_RETURN_IF_ERROR(selector);
+  // Finds the leader first, so that the search does not count as the leader's time to decide.
+  DODECA_RETURN_IF_ERROR(client.call_leader(GetEpochRequest{}));
+  const RequestMaintenanceRequest request{.selector = *selector,
+                                          .duration = arguments.get_duration("duration"),
+                                          .reason = arguments.get_text("reason"),
+                                          .should_wait = arguments.is_specified("wait"),
+                                          .timeout = get_decision_timeout(client)};
+  const Result<MaintenanceResponse> response = client.call_leader(request);
+  if (!response && (response.error().code == ErrorCode::kTimeout ||
+                    response.error().code == ErrorCode::kNoMajority)) {
+    return make_error(response.error().code,
+                      "{}\nThe outcome is unknown. Stop no node until a repeated request succeeds.",
+                      response.error().message);
+  }
+  DODECA_RETURN_IF_ERROR(response);
+  Report report = make_decision_report(*response, "granted", *selector, request.duration);
+  if (response->refusal) return report;
+  add_verdict(report, response->was_already_granted ? "Already granted" : "Granted", *response);
+  report.add_line("When the work is done, run: dodeca maintenance release {}",
+                  format_selector(*selector));
+  add_lease_table(report, response->leases);
+  return report;
+}
+
+Report make_lease_list_report(const LeaseListResponse& response) {
+  return {.json = {{"epoch", response.epoch},
+                   {"leases", convert_list_to_json(response.leases, convert_lease)}}};
+}
+
+Result<Report> run_extend(AdminClient& client, const Arguments& arguments) {
+  const Result<NodeSelector> selector = get_selector(arguments);
+  DODECA_RETURN_IF_ERROR(selector);
+  const auto response =
+      client.call_leader(ExtendMaintenanceRequest{*selector, arguments.get_duration("duration")});
+  DODECA_RETURN_IF_ERROR(response);
+  Report report = make_lease_list_report(*response);
+  report.add_line("Extended {}.", format_count(response->leases.size(), "lease"));
+  add_lease_table(report, response->leases);
+  return report;
+}
+
+Result<Report> run_release(AdminClient& client, const Arguments& arguments) {
+  const Result<NodeSelector> selector = get_selector(arguments);
+  DODECA_RETURN_IF_ERROR(selector);
+  const auto response = client.call_leader(ReleaseMaintenanceRequest{*selector});
+  DODECA_RETURN_IF_ERROR(response);
+  Report report = make_lease_list_report(*response);
+  report.add_line("Released {}.", format_count(response->leases.size(), "lease"));
+  std::vector<std::string> down_nodes;
+  for (const LeaseStatus& lease : response->leases) {
+    if (!lease.is_up) down_nodes.push_back(lease.node);
+  }
+  if (!down_nodes.empty()) {
+    report.add_line("Warning: still down, and now without a lease: {}.", format_names(down_nodes));
+  }
+  return report;
+}
+
+Result<Report> run_list(AdminClient& client, const Arguments& /*arguments*/) {
+  const auto response = client.call_leader(ListMaintenanceRequest{});
+  DODECA_RETURN_IF_ERROR(response);
+  Report report = make_lease_list_report(*response);
+  if (response->leases.empty()) report.add_line("No node has a lease.");
+  add_lease_table(report, response->leases);
+  return report;
+}
+
+}  // namespace
+
+Commands make_maintenance_commands() {
+  const Parameter node{"node", ValueType::kName, "A storage node", Occurrence::kRepeated};
+  const Parameter rack{"rack", ValueType::kName, "A rack's storage nodes and monitors",
+                       Occurrence::kRepeated};
+  const Parameter duration{"duration", ValueType::kDuration, "Length of the lease, from now",
+                           Occurrence::kRequired};
+  const Parameter optional_duration{duration.name, duration.type, duration.description,
+                                    Occurrence::kOptional, "1h"};
+  const Parameter reason{"reason", ValueType::kText, "Shown to other operators"};
+  const Parameter wait{"wait", ValueType::kFlag, "Wait until it is safe, for at most --timeout"};
+  return {
+      make_admin_command("maintenance check", "Evaluate a lease without taking it",
+                         "--rack r03 --duration 2h", {node, rack, optional_duration, reason, wait},
+                         run_check),
+      make_admin_command("maintenance request", "Take a lease; exit status 0 permits the stop",
+                         "--rack r03 --duration 2h --reason 'kernel update'",
+                         {node, rack, duration, reason, wait}, run_request),
+      make_admin_command("maintenance extend", "Extend leases", "--rack r03 --duration 1h",
+                         {node, rack, duration}, run_extend),
+      make_admin_command("maintenance release", "End leases", "--rack r03", {node, rack},
+                         run_release),
+      make_admin_command("maintenance list", "List the leases", "", {}, run_list),
+  };
+}
+
+}  // namespace dodeca

@@ -1,0 +1,55 @@
+#include "cli/admin_client.h"
+#include "cli/admin_reports.h"
+
+namespace dodeca {
+namespace {
+
+Result<Report> run_node_action(NodeAction action, AdminClient& client, const Arguments& arguments) {
+  return make_change_report(client.call_leader(
+      ChangeNodeRequest{action, arguments.get_text("name"), arguments.is_specified("share-rack")}));
+}
+
+Result<Report> run_add_monitor(AdminClient& client, const Arguments& arguments) {
+  return make_change_report(client.call_leader(
+      AddMonitorRequest{MonitorId{arguments.get_count("id")}, arguments.get_text("name"),
+                        arguments.get_text("rack"), arguments.get_address("address")}));
+}
+
+Result<Report> run_remove_monitor(AdminClient& client, const Arguments& arguments) {
+  return make_change_report(client.call_leader(RemoveMonitorRequest{arguments.get_text("name")}));
+}
+
+}  // namespace
+
+Commands make_membership_commands() {
+  const Parameter node = make_positional_parameter("name", ValueType::kName, "The node");
+  const Parameter monitor = make_positional_parameter("name", ValueType::kName, "The monitor");
+  return {
+      make_admin_command("node drain", "Copy a node's pieces to other nodes", "r03n07", {node},
+                         std::bind_front(run_node_action, NodeAction::kDrain)),
+      make_admin_command("node undrain", "Let a draining node keep its remaining pieces", "r03n07",
+                         {node}, std::bind_front(run_node_action, NodeAction::kUndrain)),
+      make_admin_command("node remove", "Remove a node that holds no pieces", "r03n07", {node},
+                         std::bind_front(run_node_action, NodeAction::kRemove)),
+      make_admin_command(
+          "node declare-lost", "Rebuild the pieces of a down node now", "r03n07",
+          {node, {"share-rack", ValueType::kFlag, "Rebuild even if a rack gets a further piece"}},
+          std::bind_front(run_node_action, NodeAction::kDeclareLost)),
+      make_admin_command(
+          "monitor add", "Add a running monitor to the group",
+          "mon6 --id 6 --rack r06 --address 10.0.6.2:7000",
+          {monitor,
+           {"id", ValueType::kCount, "The id that it runs with", Occurrence::kRequired},
+           {"rack", ValueType::kName, "Its rack", Occurrence::kRequired},
+           {.name = "address",
+            .type = ValueType::kAddress,
+            .description = "The address that it listens on",
+            .occurrence = Occurrence::kRequired,
+            .validate = validate_peer_address}},
+          run_add_monitor),
+      make_admin_command("monitor remove", "Remove a monitor from the group", "mon2", {monitor},
+                         run_remove_monitor),
+  };
+}
+
+}  // namespace dodeca

@@ -1,0 +1,77 @@
+#pragma once
+
+// One declaration of a parameter serves the flag, the key of the config file and the help text.
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/address.h"
+#include "common/result.h"
+#include "common/time.h"
+
+namespace dodeca {
+
+enum class ValueType {
+  kFlag,  // Takes no value.
+  kText,
+  kName,  // Of a node, a rack or a monitor.
+  kPath,
+  kCount,
+  kSize,
+  kDuration,
+  kAddress,
+};
+
+enum class Occurrence { kOptional, kRequired, kRepeated };
+
+struct Parameter {
+  std::string name;  // "data-directory" is the flag --data-directory and the key data_directory.
+  ValueType type = ValueType::kText;
+  std::string description;
+  Occurrence occurrence = Occurrence::kOptional;
+  std::string default_value;            // Empty for none.
+  std::uint32_t max_count = 1'000'000;  // A kCount is in [1, max_count].
+  bool is_positional = false;
+  Status (*validate)(const std::string& value) = nullptr;  // A check besides that of the type.
+};
+
+// Returns "--name", or "NAME" for a positional parameter.
+std::string get_flag_name(const Parameter& parameter);
+std::string get_config_key(const Parameter& parameter);
+
+// The error describes the value. The caller adds where the value came from.
+Status validate_value(const Parameter& parameter, const std::string& value);
+Status validate_name(const std::string& name);
+// Accepts an address to which other processes can connect, which excludes 0.0.0.0.
+Status validate_peer_address(const std::string& text);
+
+// Values that have passed validate_value, by parameter name.
+class Arguments {
+ public:
+  void set_values(const std::string& name, std::vector<std::string> values);
+  // Adds the values of the parameters that have none yet.
+  void merge_missing(Arguments other) { values_.merge(other.values_); }
+  void set_defaults(const std::vector<Parameter>& parameters);
+
+  // Returns whether the user gave a value. A default does not count.
+  bool is_specified(const std::string& name) const { return values_.contains(name); }
+  std::vector<std::string> get_list(const std::string& name) const;
+  // Returns the empty string if there is neither a value nor a default.
+  std::string get_text(const std::string& name) const;
+
+  // Requires: the parameter has that type, and a value or a default.
+  std::filesystem::path get_path(const std::string& name) const;  // Absolute.
+  std::uint32_t get_count(const std::string& name) const;
+  std::uint64_t get_size(const std::string& name) const;
+  Duration get_duration(const std::string& name) const;
+  Address get_address(const std::string& name) const;
+
+ private:
+  std::map<std::string, std::vector<std::string>> values_;
+  std::map<std::string, std::string> defaults_;
+};
+
+}  // namespace dodeca

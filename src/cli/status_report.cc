@@ -1,0 +1,184 @@
+#include "cli/status_report.h"
+
+#include <boost/algorithm/string/case_conv.hpp>
+
+#include "cli/admin_client.h"
+#include "cli/admin_reports.h"
+#include "common/units.h"
+
+namespace dodeca {
+namespace {
+
+std::string get_health_name(Health health) {
+  if (health == Health::kOk) return "ok";
+  return health == Health::kWarning ? "warning" : "critical";
+}
+
+std::string_view get_placement_state_name(PlacementState state) {
+  if (state == PlacementState::kNone) return "none";
+  return state == PlacementState::kActive ? "active" : "initializing";
+}
+
+std::uint64_t get_usable_bytes(std::uint64_t raw_bytes) {
+  return raw_bytes / kSlotCount * kDataSlotCount;
+}
+
+std::string get_leader_name(const ClusterStatus& status) {
+  const auto leader = std::ranges::find(status.monitors, true, &MonitorStatus::is_leader);
+  return leader == status.monitors.end() ? "" : leader->name;
+}
+
+std::ptrdiff_t count_monitors_in_quorum(const ClusterStatus& status) {
+  return std::ranges::count(status.monitors, true, &MonitorStatus::is_in_quorum);
+}
+
+Json convert_health_check(const HealthCheck& check) {
+  return {{"code", check.code},
+          {"severity", get_health_name(check.severity)},
+          {"message", check.message},
+          {"remedy", check.remedy}};
+}
+
+Json convert_monitor(const MonitorStatus& monitor) {
+  return {{"name", monitor.name},        {"id", monitor.id},
+          {"rack", monitor.rack},        {"address", format_address(monitor.address)},
+          {"leader", monitor.is_leader}, {"in_quorum", monitor.is_in_quorum},
+          {"voter", monitor.is_voter}};
+}
+
+Json convert_node(const NodeStatus& node) {
+  return {{"name", node.name},
+          {"rack", node.rack},
+          {"address", format_address(node.address)},
+          {"state", get_node_state_name(node.state)},
+          {"up", node.is_up},
+          {"in", node.is_in},
+          {"leased", node.is_leased},
+          {"catching_up", node.is_catching_up},
+          {"used_bytes", node.used_bytes},
+          {"capacity_bytes", node.capacity_bytes},
+          {"slot_count", node.slot_count},
+          {"backlog_pieces", node.backlog_pieces},
+          {"since", node.state_time ? Json(format_timestamp(*node.state_time)) : Json()},
+          {"transitions", convert_list_to_json<Transition>(node.transitions, convert_to_json)}};
+}
+
+Json convert_status(const ClusterStatus& status) {
+  Json group_counts = Json::object();
+  for (const auto& [piece_count, group_count] : status.group_count_by_available_pieces) {
+    group_counts[std::to_string(piece_count)] = group_count;
+  }
+  return {{"epoch", status.epoch},
+          {"time", format_timestamp(status.time)},
+          {"health", get_health_name(status.health)},
+          {"summary", status.summary},
+          {"health_checks", convert_list_to_json(status.health_checks, convert_health_check)},
+          {"monitors",
+           {{"leader", get_leader_name(status)},
+            {"in_quorum", count_monitors_in_quorum(status)},
+            {"total", status.monitors.size()},
+            {"members", convert_list_to_json(status.monitors, convert_monitor)}}},
+          {"nodes", convert_list_to_json(status.nodes, convert_node)},
+          {"capacity",
+           {{"raw_used_bytes", status.raw_used_bytes},
+            {"raw_capacity_bytes", status.raw_capacity_bytes},
+            {"usable_used_bytes", get_usable_bytes(status.raw_used_bytes)},
+            {"usable_capacity_bytes", get_usable_bytes(status.raw_capacity_bytes)}}},
+          {"placement_groups",
+           {{"state", get_placement_state_name(status.placement_state)},
+            {"total", status.group_count},
+            {"by_available_pieces", std::move(group_counts)},
+            {"rebuilding_slot_count", status.rebuilding_slot_count}}},
+          {"rebalance", convert_to_json(status.rebalance)},
+          {"traffic",
+           {{"rebuilt_bytes", status.traffic.rebuilt_bytes},
+            {"catch_up_bytes", status.traffic.catch_up_bytes},
+            {"moved_bytes", status.traffic.moved_bytes},
+            {"scrub_repaired_bytes", status.traffic.scrub_repaired_bytes}}}};
+}
+
+std::string format_health(const ClusterStatus& status) {
+  std::vector<std::string> codes(status.health_checks.size());
+  std::ranges::transform(status.health_checks, codes.begin(), &HealthCheck::code);
+  return fmt::format("{}{}: {}", boost::to_upper_copy(get_health_name(status.health)),
+                     codes.empty() ? "" : " (" + format_names(codes) + ")", status.summary);
+}
+
+std::string format_groups(const ClusterStatus& status) {
+  if (status.group_count == 0) return "none";
+  std::array<std::uint32_t, 3> counts_by_missing_pieces{};
+  std::uint32_t unwritable_count = 0;
+  for (const auto& [piece_count, group_count] : status.group_count_by_available_pieces) {
+    if (piece_count >= kWriteQuorum && piece_count <= kSlotCount) {
+      counts_by_missing_pieces.at(kSlotCount - piece_count) = group_count;
+    } else {
+      unwritable_count += group_count;
+    }
+  }
+  std::string text =
+      fmt::format("{} total; by available pieces: {} with 12, {} with 11, {} with 10, {} below 10",
+                  status.group_count, counts_by_missing_pieces[0], counts_by_missing_pieces[1],
+                  counts_by_missing_pieces[2], unwritable_count);
+  if (status.rebuilding_slot_count > 0) {
+    text += fmt::format("; {} to rebuild", format_count(status.rebuilding_slot_count, "slot"));
+  }
+  return text;
+}
+
+TableRows list_abnormal_nodes(const ClusterStatus& status) {
+  TableRows rows;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.state == NodeState::kUp) continue;
+    std::string state(get_node_state_name(node.state));
+    if (node.state == NodeState::kMaintenance && !node.is_up) state += ", down";
+    if (node.state == NodeState::kMaintenance && node.is_catching_up) state += ", catching-up";
+    std::vector<std::string> transitions;
+    transitions.reserve(node.transitions.size());
+    for (const Transition& transition : node.transitions) {
+      transitions.push_back(format_transition(transition, status.time));
+    }
+    rows.push_back({node.name, state,
+                    node.state_time ? format_time_of_day(*node.state_time, status.time) : "-",
+                    transitions.empty() ? "-" : fmt::format("{}", fmt::join(transitions, "; "))});
+  }
+  return rows;
+}
+
+}  // namespace
+
+Report make_status_report(const ClusterStatus& status) {
+  Report report{.json = convert_status(status)};
+  const auto count_nodes = [&](bool NodeStatus::* field) {
+    return std::ranges::count(status.nodes, true, field);
+  };
+  report.add_line("Health     {}", format_health(status));
+  report.add_line("Monitors   {}/{} in quorum, leader {}, map version {} at {} UTC",
+                  count_monitors_in_quorum(status), status.monitors.size(), get_leader_name(status),
+                  status.epoch, format_time_of_day(status.time, status.time));
+  report.add_line("Nodes      {0}/{3} up, {1}/{3} in, {2} in maintenance",
+                  count_nodes(&NodeStatus::is_up), count_nodes(&NodeStatus::is_in),
+                  count_nodes(&NodeStatus::is_leased), status.nodes.size());
+  report.add_line("Capacity   {}/{} usable, {}/{} raw",
+                  format_size(get_usable_bytes(status.raw_used_bytes)),
+                  format_size(get_usable_bytes(status.raw_capacity_bytes)),
+                  format_size(status.raw_used_bytes), format_size(status.raw_capacity_bytes));
+  report.add_line("Groups     {}", format_groups(status));
+  report.add_line("Rebalance  {}", format_rebalance(status.rebalance));
+  if (!status.health_checks.empty()) report.add_line("");
+  for (const HealthCheck& check : status.health_checks) {
+    report.add_line("{}: {}", check.code, check.message);
+    if (!check.remedy.empty()) report.add_line("  Remedy: {}", check.remedy);
+  }
+  report.add_table({"NODE", "STATE", "SINCE", "NEXT TRANSITION"}, list_abnormal_nodes(status));
+  return report;
+}
+
+Commands make_status_commands() {
+  return {
+      make_admin_command("status", "Show the cluster's health", "--config cluster/admin.toml", {},
+                         [](AdminClient& client, const Arguments&) {
+                           return client.call_leader(GetStatusRequest{}).map(make_status_report);
+                         })};
+}
+
+}  // namespace dodeca
