@@ -52,7 +52,7 @@ struct NodeStatus {
   bool is_up = false;
   bool is_in = true;  // Not out. A draining node is in.
   bool is_leased = false;
-  // Up, and has slots that are unsynced, have a backlog or await verification. Also under a lease.
+  // Up, and has slots that are unsynced, have a backlog or are being rebuilt. Also under a lease.
   bool is_catching_up = false;
   std::uint64_t used_bytes = 0;
   std::uint64_t capacity_bytes = 0;

@@ -10,6 +10,33 @@ namespace dodeca {
 namespace {
 
 constexpr Duration kMaxMapWait = 60s;
+// A restart replays this many entries at most, each of which can copy the map.
+constexpr std::uint64_t kEntriesPerSnapshot = 256;
+
+struct MonitorIdentity {
+  ClusterId cluster_id{};
+  MonitorId id{};
+
+  bool operator==(const MonitorIdentity&) const = default;
+};
+
+// Raft tolerates an old or empty log, but not the log of another cluster or member.
+Task<Status> claim_directory(Directory& directory, MonitorIdentity identity) {
+  const std::string file_name = "monitor-identity";
+  const Result<Buffer> content = co_await read_whole_file(directory, file_name);
+  if (has_error_code(content, ErrorCode::kNotFound)) {
+    co_return co_await replace_file(directory, file_name, {Buffer(serialize(identity))});
+  }
+  DODECA_CO_RETURN_IF_ERROR(content);
+  const Result<MonitorIdentity> stored = deserialize<MonitorIdentity>(*content);
+  if (!stored) co_return make_error(ErrorCode::kCorruption, "file={} is malformed", file_name);
+  if (*stored == identity) co_return Status{};
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "the directory belongs to monitor_id={} of cluster_id={:016x}, not to "
+                       "monitor_id={} of cluster_id={:016x}",
+                       to_integer(stored->id), to_integer(stored->cluster_id),
+                       to_integer(identity.id), to_integer(identity.cluster_id));
+}
 
 // Connects the requests of a running Raft member to their handlers.
 class MonitorServer {
@@ -109,12 +136,14 @@ class MonitorProcess final : public Monitor {
         rpc_client_(runtime, options_.credentials, options_.listen_address.host) {}
 
   Task<Status> start_services(Directory& directory) {
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await claim_directory(directory, {options_.credentials.cluster_id, options_.id}));
     auto rpc_server = RpcServer::create(runtime_, options_.credentials, options_.listen_address);
     DODECA_CO_RETURN_IF_ERROR(rpc_server);
     rpc_server_ = std::move(*rpc_server);
     auto raft =
         co_await RaftNode::start(runtime_, directory, rpc_client_, *rpc_server_, state_machine_,
-                                 {.id = options_.id, .initial_members = options_.initial_members});
+                                 {options_.id, options_.initial_members, kEntriesPerSnapshot});
     DODECA_CO_RETURN_IF_ERROR(raft);
     raft_ = std::move(*raft);
     server_.emplace(runtime_, state_machine_, *raft_, *rpc_server_, options_);

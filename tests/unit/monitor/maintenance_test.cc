@@ -1,0 +1,175 @@
+#include "unit/monitor/monitor_fixture.h"
+
+namespace dodeca {
+namespace {
+
+class MaintenanceTest : public MonitorTest {
+ protected:
+  void SetUp() override { create_cluster(2); }
+
+  static RequestMaintenanceRequest make_request(int rack, Duration duration = 1h) {
+    return {{.racks = {fmt::format("r{}", rack)}}, duration, "patching"};
+  }
+  void release_rack(int rack) {
+    call_leader(ReleaseMaintenanceRequest{make_request(rack).selector});
+  }
+  std::string get_refusal_code(RequestMaintenanceRequest request) {
+    return call_leader(std::move(request)).refusal.value_or(Refusal{}).code;
+  }
+  std::vector<LeaseStatus> list_leases() { return call_leader(ListMaintenanceRequest{}).leases; }
+  // Starts a request for rack 5 whose barrier r9n0 does not complete.
+  Future<Result<MaintenanceResponse>> start_blocked_request() {
+    nodes_["r9n0"].completes_barriers = false;
+    auto call = start_call(make_request(5));
+    simulator_.run_for(2s);
+    EXPECT_TRUE(get_map().barrier);
+    EXPECT_FALSE(call.is_ready());
+    return call;
+  }
+};
+
+TEST_F(MaintenanceTest, TwoOfSeveralConcurrentRackRequestsAreGranted) {
+  std::vector<Future<Result<MaintenanceResponse>>> calls;
+  for (int rack = 5; rack < 9; ++rack) calls.push_back(start_call(make_request(rack)));
+  std::vector<MaintenanceResponse> responses;
+  responses.reserve(calls.size());
+  for (const auto& call : calls) responses.push_back(wait_for_result(call).value());
+  EXPECT_FALSE(responses[0].refusal || responses[1].refusal);
+  EXPECT_TRUE(responses[0].warnings.empty());
+  EXPECT_EQ(responses[1].warnings.size(), 1) << "exactly 10 pieces remain";
+  ASSERT_TRUE(responses[2].refusal && responses[3].refusal);
+  const Refusal& refusal = *responses[2].refusal;
+  EXPECT_EQ(refusal.code, "TOO_FEW_PIECES");
+  EXPECT_EQ(refusal.unsafe_group_count, 32);
+  ASSERT_EQ(refusal.blockers.size(), 4);
+  EXPECT_EQ(refusal.blockers[0].name, "r5n0");
+  EXPECT_EQ(refusal.blockers[0].group_count, 16);
+  EXPECT_TRUE(refusal.blockers[0].action.ends_with("release --rack r5"));
+
+  const MaintenanceResponse repeated = call_leader(make_request(5));
+  EXPECT_TRUE(repeated.was_already_granted);
+  EXPECT_EQ(repeated.leases.at(0).expiry_time, responses[0].leases.at(0).expiry_time);
+  EXPECT_EQ(list_leases().size(), 4);
+}
+
+TEST_F(MaintenanceTest, QueuedRequestsAreGrantedInOrder) {
+  call_leader(make_request(5));
+  call_leader(make_request(6));
+  std::vector<Future<Result<MaintenanceResponse>>> calls;
+  for (const int rack : {7, 8}) {
+    RequestMaintenanceRequest request = make_request(rack);
+    request.should_wait = true;
+    calls.push_back(start_call(request));
+    simulator_.run_for(1300ms);
+  }
+  EXPECT_FALSE(calls[0].is_ready());
+  release_rack(5);
+  EXPECT_FALSE(wait_for_result(calls[0])->refusal);
+  EXPECT_TRUE(wait_for_result(calls[1])->refusal) << "its timeout expires";
+}
+
+TEST_F(MaintenanceTest, RackLeaseKeepsTheMonitorMajority) {
+  const int leader = find_leader_index();
+  get_monitor_process((leader + 1) % kMonitorCount).crash(CrashMode::kKill);
+  simulator_.run_for(5s);
+  EXPECT_EQ(get_refusal_code(make_request(leader)), "");
+  const int rack = (leader + 2) % kMonitorCount;
+  EXPECT_EQ(get_refusal_code(make_request(rack)), "MONITOR_MAJORITY");
+  EXPECT_EQ(call_leader(RemoveMonitorRequest{make_member(rack).name}).refusal.value().code,
+            "MONITOR_MAJORITY");
+  EXPECT_EQ(get_refusal_code({{.nodes = {fmt::format("r{}n0", rack)}}, 1h}), "");
+}
+
+TEST_F(MaintenanceTest, IncompleteBarrierIsWithdrawnAndNamesTheNode) {
+  const Refusal refusal = wait_for_result(start_blocked_request())->refusal.value();
+  EXPECT_EQ(refusal.code, "BARRIER_TIMEOUT");
+  ASSERT_EQ(refusal.blockers.size(), 1);
+  EXPECT_EQ(refusal.blockers[0].name, "r9n0");
+  EXPECT_TRUE(list_leases().empty());
+}
+
+TEST_F(MaintenanceTest, BarrierIsRetriedWithoutAFailedOwner) {
+  const auto call = start_blocked_request();
+  nodes_["r9n0"].is_running = false;
+  const MaintenanceResponse response = wait_for_result(call).value();
+  EXPECT_FALSE(response.refusal);
+  EXPECT_EQ(response.min_available_pieces, 10);
+}
+
+TEST_F(MaintenanceTest, PendingLeaseIsWithdrawnIfFewerThanTenOwnersRemain) {
+  const auto call = start_blocked_request();
+  for (const char* name : {"r9n0", "r8n0", "r8n1"}) nodes_[name].is_running = false;
+  EXPECT_EQ(wait_for_result(call)->refusal.value().code, "TOO_FEW_PIECES");
+  EXPECT_TRUE(list_leases().empty());
+}
+
+TEST_F(MaintenanceTest, PendingLeaseCountsAndSurvivesALeaderChange) {
+  const auto call = start_blocked_request();
+  EXPECT_EQ(get_refusal_code({{.racks = {"r6", "r7"}}, 1h}), "TOO_FEW_PIECES");
+  const Epoch barrier_epoch = get_map().barrier->epoch;
+  crash_leader();
+  simulator_.run_for(4s);
+  EXPECT_EQ(get_map().barrier.value().epoch, barrier_epoch);
+  nodes_["r9n0"].completes_barriers = true;
+  EXPECT_FALSE(wait_for_result(call)->refusal);
+  EXPECT_EQ(list_leases().at(0).state, LeaseState::kGranted);
+}
+
+TEST_F(MaintenanceTest, LeaseOfARunningNodeEndsAtItsExtendedExpiry) {
+  call_leader(make_request(5, 10s));
+  simulator_.run_for(5s);
+  call_leader(ExtendMaintenanceRequest{make_request(5).selector, 20s});
+  call_leader(ExtendMaintenanceRequest{make_request(5).selector, 1s});
+  simulator_.run_for(19s);
+  EXPECT_EQ(list_leases().size(), 2);
+  simulator_.run_for(2s);
+  EXPECT_TRUE(list_leases().empty());
+}
+
+TEST_F(MaintenanceTest, RackRequestLengthensAShorterLeaseOfOneOfItsNodes) {
+  call_leader(RequestMaintenanceRequest{{.nodes = {"r5n0"}}, 10s});
+  call_leader(make_request(5));
+  simulator_.run_for(20s);
+  EXPECT_EQ(list_leases().size(), 2);
+}
+
+TEST_F(MaintenanceTest, OverrunLeaseIsRebuiltAfterGraceDespiteALeaderChange) {
+  set_setting("down_out_timeout", "1s");
+  set_setting("lease_grace_period", "20s");
+  call_leader(RequestMaintenanceRequest{{.nodes = {"r5n0"}}, 20s});
+  const TimePoint grant_time = simulator_.get_time();
+  stop_nodes({"r5n0"});
+  crash_leader();
+  simulator_.run_for(25s);
+  EXPECT_TRUE(has_health_code("LEASE_OVERRUN"));
+  ASSERT_TRUE(wait_until([&] { return get_node("r5n0").membership == NodeMembership::kOut; }));
+  EXPECT_GE(simulator_.get_time() - grant_time, 40s - 10ms);
+  EXPECT_LE(simulator_.get_time() - grant_time, 41s);
+  ASSERT_TRUE(wait_until([&] { return count_slots("r5n0") == 0; }));
+  simulator_.run_for(2s);
+  EXPECT_TRUE(list_leases().empty());
+  EXPECT_EQ(get_refusal_code({{.racks = {"r6", "r7"}}, 1h}), "")
+      << "the pieces count, not the node";
+}
+
+TEST_F(MaintenanceTest, RequestWaitsForRunningSwitchesAndHoldsNewOnes) {
+  add_rack(12, 2);
+  nodes_["r12n0"].verifies_slots = false;
+  nodes_["r12n1"].completes_copies = false;
+  call_leader(make_request(5));
+  call_leader(ControlRebalanceRequest{});
+  simulator_.run_for(2s);
+  ASSERT_GT(count_slots("r12n0"), 0);
+  EXPECT_FALSE(call_leader(CheckMaintenanceRequest{make_request(6).selector, 1h}).refusal);
+  const auto call = start_call(make_request(6));
+  simulator_.run_for(100ms);
+  nodes_["r12n1"].completes_copies = true;
+  simulator_.run_for(3s);
+  EXPECT_FALSE(call.is_ready() || get_map().barrier);
+  EXPECT_EQ(count_slots("r12n1"), 0);
+  nodes_["r12n0"].verifies_slots = true;
+  EXPECT_FALSE(wait_for_result(call)->refusal);
+}
+
+}  // namespace
+}  // namespace dodeca

@@ -1,0 +1,271 @@
+// Applies seeded random commands, valid or not, and checks the invariants of every transition.
+
+#include <gtest/gtest.h>
+
+#include "map/availability.h"
+#include "map/id_ranges.h"
+#include "map/map_delta.h"
+#include "monitor/command_handlers.h"
+#include "monitor/state_machine.h"
+#include "support/simulator.h"
+#include "unit/monitor/test_states.h"
+
+namespace dodeca {
+namespace {
+
+constexpr int kNodeCount = 18;
+constexpr int kGroupCount = 4;
+
+class CommandGenerator {
+ public:
+  CommandGenerator(std::uint64_t seed, const ClusterMap& map) : random_(seed), map_(map) {}
+
+  CommandBatch draw_batch() {
+    CommandBatch batch;
+    for (auto count = random_.draw_between(1, 3); count > 0; --count) {
+      batch.commands.push_back(random_.draw_bool(0.5)   ? draw_node_command()
+                               : random_.draw_bool(0.4) ? draw_lease_command()
+                                                        : draw_slot_command());
+    }
+    return batch;
+  }
+
+ private:
+  // Prefers a node that satisfies `predicate`, so that most commands are applicable.
+  template <class Predicate>
+  NodeId draw_node(Predicate predicate) {
+    NodeId node{};
+    for (int attempt = 0; attempt < 30; ++attempt) {
+      node = NodeId(random_.draw_below(map_.nodes.size()));
+      if (predicate(map_.get_node(node))) break;
+    }
+    return node;
+  }
+  NodeId draw_node() {
+    return draw_node([](const NodeInfo&) { return true; });
+  }
+  NodeId draw_down_node() {
+    return draw_node([](const NodeInfo& node) { return !node.is_up; });
+  }
+  template <class Predicate>
+  ShardId draw_shard(Predicate predicate) {
+    ShardId shard;
+    for (int attempt = 0; attempt < 100; ++attempt) {
+      shard = {GroupId(random_.draw_below(kGroupCount)), SlotIndex(random_.draw_below(kSlotCount))};
+      if (predicate(map_.get_slot(shard))) break;
+    }
+    return shard;
+  }
+  ShardId draw_switching_shard() {
+    return draw_shard([](const SlotAssignment& slot) { return slot.previous_holder != kNoNode; });
+  }
+  NodeVersion get_version(NodeId node) const { return {node, map_.get_node(node).fence_epoch}; }
+
+  Command draw_node_command() {
+    switch (random_.draw_below(16)) {
+      case 0:
+        return command::RegisterNode{
+            make_restart_request(map_.get_node(draw_node()), BootId{random_.draw_bits()})};
+      case 1:
+        return command::SetLiveness{get_process(map_, draw_node()), false};
+      case 2:
+        return command::SetLiveness{get_process(map_, map_.get_slot(draw_switching_shard()).owner),
+                                    false};
+      case 3:
+      case 4:
+        return command::SetLiveness{get_process(map_, draw_down_node()), true};
+      case 5:
+        return command::MarkOut{get_version(draw_down_node())};
+      case 6:
+        return command::ChangeNode{draw_node(), random_.draw_bool(0.3)
+                                                    ? NodeAction(random_.draw_below(5))
+                                                    : NodeAction::kUndrain};
+      case 7:
+        return command::ReportGroups{get_process(map_, draw_node()),
+                                     map_.epoch - random_.draw_below(2),
+                                     {GroupId(random_.draw_below(kGroupCount + 1))}};
+      default: {
+        const NodeId id = draw_node([](const NodeInfo& node) {
+          return node.is_up && (!node.has_reported || !node.incomplete_groups.empty());
+        });
+        return command::ReportGroups{get_process(map_, id), map_.epoch};
+      }
+    }
+  }
+
+  Command draw_lease_command() {
+    const NodeId leased_node = draw_node([](const NodeInfo& node) { return node.lease; });
+    if (map_.barrier && random_.draw_bool(0.6)) {
+      return command::FinishBarrier{map_.barrier->epoch,
+                                    command::BarrierOutcome(random_.draw_below(3))};
+    }
+    switch (random_.draw_below(6)) {
+      case 0:
+        return command::ExtendLeases{{leased_node}, 2h};
+      case 1:
+        return command::ReleaseLeases{{leased_node, NodeId(random_.draw_below(2 * kNodeCount))}};
+      case 2:
+        return command::ExpireLease{get_version(leased_node)};
+      case 3:
+        return command::BeginLease{.nodes = {draw_node(), draw_node()}, .duration = 1h};
+      default:
+        return command::BeginLease{.nodes = {draw_node()}, .duration = 1h};
+    }
+  }
+
+  Command draw_plan() {
+    command::PlanMoves plan;
+    for (int count = 0; count < 30; ++count) {
+      const ShardId shard = draw_shard([](const SlotAssignment&) { return true; });
+      plan.moves.push_back({shard, map_.get_slot(shard).owner, draw_node()});
+    }
+    return plan;
+  }
+
+  Command draw_slot_command() {
+    const auto has_down_owner = [&](const SlotAssignment& slot) {
+      return !map_.get_node(slot.owner).is_up;
+    };
+    switch (random_.draw_below(10)) {
+      case 0:
+        if (random_.draw_bool(0.5)) return draw_plan();
+        return command::SetRebalanceState{RebalanceState(random_.draw_below(3))};
+      case 1:
+        return command::SwitchBack{get_tenure(map_, draw_switching_shard())};
+      case 2:
+      case 3: {
+        const ShardId shard = draw_shard(has_down_owner);
+        return command::RebuildSlot{get_tenure(map_, shard),
+                                    get_version(map_.get_slot(shard).owner), draw_node()};
+      }
+      case 4:
+      case 5: {
+        const ShardId shard = draw_switching_shard();
+        return command::ReleaseSlot{get_process(map_, map_.get_slot(shard).owner), map_.epoch,
+                                    get_tenure(map_, shard)};
+      }
+      default: {
+        const ShardId shard =
+            draw_shard([](const SlotAssignment& slot) { return slot.destination != kNoNode; });
+        const NodeId node = map_.get_slot(shard).destination;
+        return command::SwitchSlot{get_process(map_, node == kNoNode ? draw_node() : node),
+                                   get_tenure(map_, shard)};
+      }
+    }
+  }
+
+  Random random_;
+  const ClusterMap& map_;
+};
+
+void check_map(const ClusterMap& map) {
+  ASSERT_TRUE(validate_map(map));
+  EXPECT_EQ(map.barrier.has_value(), !get_pending_nodes(map).empty());
+  for (const GroupId group : get_group_ids(map)) {
+    NodeSet nodes;
+    for (const SlotAssignment& slot : map.get_group(group).slots) {
+      for (const NodeId node : {slot.owner, slot.previous_holder, slot.destination}) {
+        EXPECT_TRUE(node == kNoNode || (contains_node(map, node) && nodes.insert(node).second));
+      }
+      EXPECT_TRUE(slot.destination == kNoNode ||
+                  map.header.rebalance_state != RebalanceState::kIdle);
+    }
+    EXPECT_GE(get_counted_slots(map, group).size(), kWriteQuorum);
+  }
+}
+
+void check_fences(const ClusterMap& previous, const ClusterMap& next) {
+  for (const GroupId group : get_group_ids(next)) {
+    bool must_advance = get_counted_slots(previous, group) != get_counted_slots(next, group);
+    for (SlotIndex index = 0; index < kSlotCount; ++index) {
+      const SlotAssignment& slot = next.get_slot({group, index});
+      must_advance |= slot.owner != previous.get_slot({group, index}).owner ||
+                      next.get_node(slot.owner).boot_id != previous.get_node(slot.owner).boot_id;
+    }
+    EXPECT_GE(get_changed_epoch(next, group),
+              must_advance ? next.epoch : get_changed_epoch(previous, group));
+    EXPECT_LE(get_changed_epoch(next, group), next.epoch);
+  }
+}
+
+// `next` follows from `previous` by one command.
+void check_admission(const ClusterMap& previous, const ClusterMap& next) {
+  for (const ShardId shard : get_shard_ids(next)) {
+    const SlotAssignment& old_slot = previous.get_slot(shard);
+    const SlotAssignment& slot = next.get_slot(shard);
+    const int available_count = get_available_slots(next, shard.group).size();
+    if (slot.owner != old_slot.owner) {
+      EXPECT_FALSE(next.get_node(slot.owner).lease);
+      EXPECT_TRUE(get_barrier_slots(previous, shard.group).empty());
+      EXPECT_NE(slot.previous_holder, kNoNode);
+      EXPECT_GE(get_synced_slots(next, shard.group).size(), kReadQuorum);
+      EXPECT_TRUE(!next.get_node(old_slot.owner).is_up || available_count >= kWriteQuorum);
+    }
+    for (const NodeId holder : {slot.owner, slot.previous_holder}) {
+      if (holder == kNoNode || !next.get_node(holder).lease) continue;
+      const std::optional<Lease>& old_lease = previous.get_node(holder).lease;
+      if (!old_lease || old_lease->state != next.get_node(holder).lease->state) {
+        EXPECT_GE(available_count, kWriteQuorum);
+      }
+    }
+  }
+}
+
+TEST(RandomCommandsTest, SingleCommandsAreAdmittedByTheAvailabilityCount) {
+  std::map<std::size_t, int> change_count_by_type;
+  for (std::uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
+    MonitorState state = make_test_state(kNodeCount, kGroupCount);
+    CommandGenerator generator(seed, state.map);
+    for (int step = 0; step < 1000 && !HasFailure(); ++step) {
+      SCOPED_TRACE(testing::Message() << "seed=" << seed << " step=" << step);
+      const MonitorState previous = state;
+      CommandBatch batch = generator.draw_batch();
+      batch.commands.resize(1);
+      const BatchResult result = apply_batch(state, batch);
+      EXPECT_TRUE(!result.error || state == previous);
+      check_map(state.map);
+      check_fences(previous.map, state.map);
+      check_admission(previous.map, state.map);
+      if (result.epoch > previous.map.epoch) ++change_count_by_type[batch.commands[0].index()];
+    }
+  }
+  EXPECT_EQ(change_count_by_type.size(), 16) << "every generated type must take effect";
+  for (const auto& [type, count] : change_count_by_type) EXPECT_GE(count, 20) << "type=" << type;
+}
+
+TEST(RandomCommandsTest, BatchesAreReproducedByDeltasAndSnapshots) {
+  for (std::uint64_t seed = 0; seed < 40 && !HasFailure(); ++seed) {
+    Simulator simulator(seed);
+    SimulatedProcess process(simulator, "monitor", make_host(1));
+    MonitorState state = make_test_state(kNodeCount, kGroupCount);
+    auto replica = std::make_unique<MonitorStateMachine>(process);
+    ASSERT_TRUE(replica->load_snapshot(Buffer(serialize(state))));
+    CommandGenerator generator(seed, state.map);
+    for (int step = 0; step < 500 && !HasFailure(); ++step) {
+      SCOPED_TRACE(testing::Message() << "seed=" << seed << " step=" << step);
+      ClusterMap map = state.map;
+      const CommandBatch batch = generator.draw_batch();
+      apply_batch(state, batch);
+      check_map(state.map);
+      check_fences(map, state.map);
+      if (state.map.epoch != map.epoch) {
+        const std::string delta = serialize(compute_map_delta(map, state.map));
+        ASSERT_TRUE(apply_map_delta(map, deserialize<MapDelta>(delta).value()));
+      }
+      EXPECT_TRUE(map == state.map);
+
+      if (step % 50 == 0) {
+        const Buffer snapshot = replica->save_snapshot();
+        replica = std::make_unique<MonitorStateMachine>(process);
+        EXPECT_FALSE(replica->load_snapshot(snapshot.get_slice(0, snapshot.size() / 2)));
+        ASSERT_TRUE(replica->load_snapshot(snapshot));
+      }
+      replica->apply_command(Buffer(serialize(batch)));
+      EXPECT_TRUE(replica->get_state() == state);
+      EXPECT_TRUE(*replica->get_map_history().get_map() == state.map);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace dodeca
