@@ -9,6 +9,9 @@
 // A disk holds at most one shard of a group. The first mutation creates the shard, and an absent
 // shard reads as empty. An operation on another slot of the same group, or on a shard that is being
 // removed, returns kFailedPrecondition.
+//
+// The queue of mutations is bounded. Beyond the bound, which is lower for kBackground, a mutation
+// returns kOverloaded and has no effect.
 
 #include <functional>
 #include <memory>
@@ -30,6 +33,7 @@ struct StoreOptions {
   ClusterId cluster_id{};
   std::uint64_t capacity_bytes = 0;  // A quota for all files, not a preallocation.
   // How long the blocks of a removed write stay readable after its removal or their last read.
+  // A restart ends the retention.
   Duration blob_retention = 30s;
 };
 
@@ -92,7 +96,7 @@ class Store {
   virtual ~Store() = default;
   // Finishes pending mutations and flushes the index, so that the next start replays nothing.
   virtual Task<Status> close() = 0;
-  // Completes when a failed write or sync has stopped the store. Later mutations fail.
+  // Completes when a failed write, sync or index read has stopped the store. Later operations fail.
   virtual Task<Error> wait_for_failure() = 0;
 
   virtual DiskIdentity get_identity() const = 0;
@@ -105,7 +109,7 @@ class Store {
   // incomplete. It must not call the store's mutations.
   virtual void set_observer(std::function<void(GroupId)> observer) = 0;
   virtual Task<Status> set_marks(ShardId shard, ShardMarks marks) = 0;
-  // Removes the shard in bounded steps, also across a restart.
+  // Removes the shard in bounded steps, also across a restart. Waits for a running removal.
   virtual Task<Status> remove_shard(ShardId shard) = 0;
 
   // Stores `blocks` for the blob record.id, links the record's blobs, and advances the stored state

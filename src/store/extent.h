@@ -1,0 +1,65 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "codec/erasure_code.h"
+
+namespace dodeca::store {
+
+// Positive, and ascending in log order.
+enum class SegmentId : std::uint64_t {};
+
+constexpr SegmentId get_next_segment(SegmentId segment) {
+  return SegmentId{to_integer(segment) + 1};
+}
+
+// The row's checksums and their own checksum, which precede the data of a stored block.
+inline constexpr std::size_t kBlockPrefixSize = sizeof(Block::checksums) + sizeof(std::uint32_t);
+
+// Consecutive rows of one blob whose blocks have equal size.
+struct RowRun {
+  RowIndex first_row = 0;
+  RowIndex row_count = 0;
+  std::uint32_t block_size = 0;
+
+  std::uint64_t get_end_row() const { return std::uint64_t{first_row} + row_count; }
+  std::uint64_t get_stride() const { return kBlockPrefixSize + block_size; }
+  std::uint64_t get_stored_size() const { return row_count * get_stride(); }
+  std::uint64_t get_data_size() const { return std::uint64_t{row_count} * block_size; }
+  bool operator==(const RowRun&) const = default;
+};
+
+// A run of rows that is stored contiguously.
+struct Extent {
+  RowRun rows;
+  SegmentId segment{};
+  std::uint64_t offset = 0;
+
+  // Requires: [first_row, end_row) is a non-empty part of `rows`.
+  Extent get_slice(std::uint64_t first_row, std::uint64_t end_row) const;
+  // Includes an upper bound of the record header that a relocation adds, so that a segment of
+  // relocated extents never looks sparse.
+  std::uint64_t get_live_bytes() const { return rows.get_stored_size() + 96; }
+  bool operator==(const Extent&) const = default;
+};
+
+// Disjoint extents by ascending row.
+using ExtentList = std::vector<Extent>;
+
+// Returns the parts of `extents` in the rows [first_row, end_row).
+ExtentList clip_extents(const ExtentList& extents, std::uint64_t first_row, std::uint64_t end_row);
+
+struct ExtentChange {
+  ExtentList removed;
+  ExtentList added;  // Includes the remainders of the removed extents that overlapped partly.
+};
+
+// Removes `rows` from `extents`.
+ExtentChange erase_rows(ExtentList& extents, const RowRun& rows);
+// Inserts `extent` and replaces the rows that it overlaps.
+ExtentChange insert_extent(ExtentList& extents, const Extent& extent);
+// Returns the lowest row that is absent.
+std::uint64_t find_first_missing_row(const ExtentList& extents);
+
+}  // namespace dodeca::store

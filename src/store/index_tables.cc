@@ -1,0 +1,137 @@
+#include "store/index_tables.h"
+
+namespace dodeca::store {
+namespace {
+
+// A write-back blocks the event loop, but a larger one amortizes the summaries and shard counters.
+constexpr std::size_t kMaxDirtyEntryCount = 2048;
+constexpr std::uint64_t kMaxDirtyMetadataBytes = 2 << 20;
+constexpr std::uint64_t kMaxUnflushedRecordCount = 50'000;
+
+Checkpoint load_checkpoint(Index& index, DiskId disk, FailureLatch& failure) {
+  const auto bytes = index.get(make_key(KeyPrefix::kCheckpoint));
+  if (!bytes) failure.set_error(bytes.error());
+  if (!bytes || !*bytes) return {.disk_id = disk};
+  const auto checkpoint = decode_value<Checkpoint>(**bytes, failure);
+  if (checkpoint.format_version != kFormatVersion || checkpoint.disk_id != disk) {
+    failure.set_error({ErrorCode::kCorruption,
+                       fmt::format("index has format_version={} and disk_id={:016x}",
+                                   checkpoint.format_version, to_integer(checkpoint.disk_id))});
+  }
+  return checkpoint;
+}
+
+}  // namespace
+
+IndexTables::IndexTables(std::unique_ptr<Index> index, DiskId disk, FailureLatch& failure)
+    : checkpoint(load_checkpoint(*index, disk, failure)),
+      groups(*index, failure, KeyPrefix::kGroup),
+      segments(*index, failure, KeyPrefix::kSegment),
+      entries(*index, failure, 2 << 20),
+      object_keys(*index, failure, 1 << 20),
+      summaries(*index, failure, 256 << 10),
+      id_sets(*index, failure, 64 << 10),
+      index_(std::move(index)),
+      failure_(failure) {
+  for (const auto& [id, segment] : segments.get_values()) total_segment_size_ += segment.size;
+}
+
+const ShardStatus* IndexTables::find_shard(GroupId group) const {
+  const std::optional<ShardStatus>& shard = groups.get_value(group).shard;
+  return shard ? &*shard : nullptr;
+}
+
+Status IndexTables::check_shard(ShardId shard) const {
+  DODECA_RETURN_IF_ERROR(failure_.get_status());
+  if (shard.slot >= kSlotCount) {
+    return make_error(ErrorCode::kInvalidArgument, "slot={} must be below {}", shard.slot,
+                      kSlotCount);
+  }
+  const ShardStatus* status = find_shard(shard.group);
+  if (status == nullptr || (status->id == shard && !status->is_being_removed)) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "group={} slot={} is not accessible: stored_slot={} is_being_removed={}",
+                    to_integer(shard.group), shard.slot, status->id.slot, status->is_being_removed);
+}
+
+void IndexTables::set_segment_size(SegmentId segment, std::uint64_t size) {
+  const std::uint64_t old_size = std::exchange(segments.modify_value(segment).size, size);
+  total_segment_size_ += size - old_size;
+  if (size > old_size) unflushed_log_bytes_ += size - old_size;
+}
+
+void IndexTables::erase_segment(SegmentId segment) {
+  set_segment_size(segment, 0);
+  segments.erase_value(segment);
+}
+
+void IndexTables::move_record(RecordLocation& location, const RecordLocation& new_location) {
+  if (location.size > 0) segments.modify_value(location.segment).live_bytes -= location.size;
+  location = new_location;
+  if (location.size > 0) segments.modify_value(location.segment).live_bytes += location.size;
+}
+
+void IndexTables::trim_caches() {
+  entries.trim_cache();
+  object_keys.trim_cache();
+  summaries.trim_cache();
+  id_sets.trim_cache();
+}
+
+void IndexTables::limit_memory() {
+  if (count_dirty_entries() >= kMaxDirtyEntryCount ||
+      dirty_metadata_bytes_ >= kMaxDirtyMetadataBytes) {
+    // After kNoSpace the changes stay dirty, and is_write_back_blocked bounds them.
+    std::ignore = write_back();
+  }
+  trim_caches();
+}
+
+bool IndexTables::is_write_back_blocked() const {
+  return count_dirty_entries() >= 4 * kMaxDirtyEntryCount;
+}
+
+void IndexTables::advance_position(const RecordLocation& location, std::uint64_t end_offset) {
+  checkpoint.position = {location.segment, end_offset};
+  dirty_metadata_bytes_ += location.size;
+  ++unflushed_record_count_;
+}
+
+Task<Status> IndexTables::flush() {
+  const Semaphore::Permit permit = co_await flush_mutex_.acquire();
+  unflushed_log_bytes_ = 0;
+  unflushed_record_count_ = 0;
+  DODECA_CO_RETURN_IF_ERROR(write_back());
+  co_return latch_fatal_error(co_await index_->flush());
+}
+
+bool IndexTables::is_flush_due(std::uint64_t max_log_bytes) const {
+  return unflushed_log_bytes_ >= max_log_bytes ||
+         unflushed_record_count_ >= kMaxUnflushedRecordCount;
+}
+
+std::size_t IndexTables::count_dirty_entries() const {
+  return entries.get_dirty_count() + object_keys.get_dirty_count();
+}
+
+Status IndexTables::write_back() {
+  // After a failed index read, the cached values may hold a part of a mutation.
+  DODECA_RETURN_IF_ERROR(failure_.get_status());
+  const auto for_each_table = [this](const auto& function) {
+    std::apply([&](auto&... tables) { (function(tables), ...); },
+               std::tie(entries, groups, object_keys, segments, summaries, id_sets));
+  };
+  std::vector<IndexUpdate> updates{{make_key(KeyPrefix::kCheckpoint), serialize(checkpoint)}};
+  for_each_table([&](auto& table) { table.collect_updates(updates); });
+  DODECA_RETURN_IF_ERROR(latch_fatal_error(index_->apply(updates)));
+  for_each_table([](auto& table) { table.mark_clean(); });
+  dirty_metadata_bytes_ = 0;
+  return {};
+}
+
+Status IndexTables::latch_fatal_error(Status status) {
+  if (!status && !has_error_code(status, ErrorCode::kNoSpace)) failure_.set_error(status.error());
+  return status;
+}
+
+}  // namespace dodeca::store

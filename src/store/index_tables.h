@@ -1,0 +1,66 @@
+#pragma once
+
+#include "store/cached_table.h"
+
+namespace dodeca::store {
+
+// All tables of the index. Their changes reach the Index in one atomic batch together with the log
+// position, so the Index always reflects a prefix of the log.
+class IndexTables {
+ public:
+  // Loads the resident tables. An index of another disk or format sets `failure` to kCorruption.
+  IndexTables(std::unique_ptr<Index> index, DiskId disk, FailureLatch& failure);
+
+  const IdEntry& get_entry(GroupId group, const WriteId& id) {
+    return entries.get_value(make_id_key(KeyPrefix::kEntry, group, id));
+  }
+  IdEntry& modify_entry(GroupId group, const WriteId& id) {
+    return entries.modify_value(make_id_key(KeyPrefix::kEntry, group, id));
+  }
+  const ShardStatus* find_shard(GroupId group) const;
+  // Returns kFailedPrecondition if the group's shard has another slot or is being removed.
+  Status check_shard(ShardId shard) const;
+
+  std::uint64_t get_total_segment_size() const { return total_segment_size_; }
+  void set_segment_size(SegmentId segment, std::uint64_t size);
+  void erase_segment(SegmentId segment);
+  // Replaces `location` with `new_location` and updates the live bytes of both segments.
+  void move_record(RecordLocation& location, const RecordLocation& new_location);
+
+  // Call the following only between mutations: they invalidate references to cached values.
+  void trim_caches();
+  // Writes the changes back if there are many, and trims the caches.
+  void limit_memory();
+  // Whether a full disk has prevented the write-back of so many changes that more must be refused.
+  bool is_write_back_blocked() const;
+  // Advances the log position past a record of which `location` was applied.
+  void advance_position(const RecordLocation& location, std::uint64_t end_offset);
+  // Makes all changes so far durable. An error other than kNoSpace stops the store.
+  Task<Status> flush();
+  // Whether the records since the last flush exceed `max_log_bytes` or are slow to replay.
+  bool is_flush_due(std::uint64_t max_log_bytes) const;
+  std::uint64_t get_index_size() { return index_->get_disk_bytes(); }
+
+  Checkpoint checkpoint;
+  ResidentTable<GroupId, GroupEntry> groups;
+  ResidentTable<SegmentId, SegmentEntry> segments;
+  CachedTable<IdEntry> entries;
+  CachedTable<ObjectKeyEntry> object_keys;
+  CachedTable<SummaryEntry> summaries;
+  CachedTable<SetMember> id_sets;  // kIncomplete and kUnlinked.
+
+ private:
+  std::size_t count_dirty_entries() const;
+  Status write_back();
+  Status latch_fatal_error(Status status);
+
+  std::unique_ptr<Index> index_;
+  FailureLatch& failure_;
+  Semaphore flush_mutex_{1};
+  std::uint64_t total_segment_size_ = 0;
+  std::uint64_t dirty_metadata_bytes_ = 0;
+  std::uint64_t unflushed_log_bytes_ = 0;
+  std::uint64_t unflushed_record_count_ = 0;
+};
+
+}  // namespace dodeca::store

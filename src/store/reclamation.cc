@@ -1,0 +1,90 @@
+#include "store/reclamation.h"
+
+#include "common/log.h"
+#include "store/compaction.h"
+
+namespace dodeca::store {
+namespace {
+
+constexpr Duration kMinPassInterval = 50ms;
+constexpr Duration kRetryInterval = 5s;
+// The highest live fraction of a segment that is compacted always, and on a nearly full disk.
+constexpr double kSparseFraction = 0.25;
+constexpr double kNearlyFullFraction = 0.95;
+
+struct ReclamationPlan {
+  std::vector<SegmentId> dead_segments;
+  std::optional<SegmentId> sparse_segment;
+};
+
+ReclamationPlan plan_reclamation(const StoreContext& context) {
+  ReclamationPlan plan;
+  std::uint64_t total_used_bytes = 0;
+  std::uint64_t total_garbage_bytes = 0;
+  double lowest_fraction = kNearlyFullFraction;
+  for (const auto& [id, segment] : context.tables.segments.get_values()) {
+    if (id >= context.tables.checkpoint.position.segment) break;
+    const std::uint64_t used_bytes =
+        segment.live_bytes + context.retained_blobs.get_pinned_bytes(id);
+    if (used_bytes == 0) plan.dead_segments.push_back(id);
+    total_used_bytes += used_bytes;
+    if (segment.live_bytes == 0 || used_bytes >= segment.size) continue;
+    total_garbage_bytes += segment.size - used_bytes;
+    const double fraction = static_cast<double>(used_bytes) / static_cast<double>(segment.size);
+    if (fraction >= lowest_fraction) continue;
+    lowest_fraction = fraction;
+    plan.sparse_segment = id;
+  }
+  const bool has_excess_garbage =
+      total_garbage_bytes > total_used_bytes / 2 + 2 * context.budget.get_segment_size();
+  if (lowest_fraction > kSparseFraction && !has_excess_garbage &&
+      !context.budget.is_nearly_full(context.tables.get_total_segment_size())) {
+    plan.sparse_segment.reset();
+  }
+  return plan;
+}
+
+Task<Status> delete_segments(StoreContext& context, const std::vector<SegmentId>& segments) {
+  // After the flush, no restart references these segments or replays them.
+  DODECA_CO_RETURN_IF_ERROR(co_await context.tables.flush());
+  for (const SegmentId segment : segments) {
+    DODECA_CO_RETURN_IF_ERROR(co_await context.files.remove_segment(segment));
+    context.tables.erase_segment(segment);
+    log_debug("deleted a segment without live bytes: file={}", format_segment_name(segment));
+  }
+  co_return Status();
+}
+
+// Returns whether it has made progress.
+Task<Result<bool>> run_pass(StoreContext& context, LogWriter& log) {
+  DODECA_CO_RETURN_IF_ERROR(co_await context.measure_space());
+  if (context.tables.is_write_back_blocked()) {
+    DODECA_CO_RETURN_IF_ERROR(co_await context.tables.flush());
+  }
+  const ReclamationPlan plan = plan_reclamation(context);
+  if (!plan.dead_segments.empty()) {
+    DODECA_CO_RETURN_IF_ERROR(co_await delete_segments(context, plan.dead_segments));
+    co_return true;
+  }
+  if (!plan.sparse_segment) co_return false;
+  DODECA_CO_RETURN_IF_ERROR(co_await compact_segment(context, log, *plan.sparse_segment));
+  co_return context.tables.segments.get_value(*plan.sparse_segment).live_bytes == 0;
+}
+
+}  // namespace
+
+Task<> run_reclamation(StoreContext& context, LogWriter& log) {
+  while (!context.failure.has_failed()) {
+    context.is_reclamation_requested = false;
+    const Result<bool> has_progressed = co_await run_pass(context, log);
+    if (!has_progressed) {
+      log_warning("space reclamation failed: {}", has_progressed.error().message);
+      co_await context.runtime.sleep_for(kRetryInterval);
+    } else if (!*has_progressed) {
+      co_await context.runtime.sleep_for(kMinPassInterval);
+      while (!context.is_reclamation_requested) co_await context.reclamation_requested.wait();
+    }
+  }
+}
+
+}  // namespace dodeca::store

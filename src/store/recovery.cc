@@ -1,0 +1,80 @@
+#include "store/recovery.h"
+
+#include "common/log.h"
+#include "store/segment_scanner.h"
+
+namespace dodeca::store {
+namespace {
+
+// A power loss can tear the blocks of a record whose metadata is intact.
+Task<Result<std::vector<Extent>>> find_intact_extents(SegmentScanner& scanner,
+                                                      const ScannedRecord& scanned) {
+  std::vector<Extent> intact_extents;
+  for (const Extent& extent : locate_blocks(scanned.record, scanned.location)) {
+    const auto bytes = co_await scanner.read_range(extent.offset, extent.rows.get_stored_size());
+    DODECA_CO_RETURN_IF_ERROR(bytes);
+    const DecodedExtent decoded =
+        decode_extent(*scanned.record.find_id(), scanned.record.shard.slot, extent, *bytes);
+    std::ranges::copy(decoded.intact_extents, std::back_inserter(intact_extents));
+  }
+  co_return intact_extents;
+}
+
+Task<Status> replay_segment(SegmentFiles& files, IndexTables& tables, Catalog& catalog,
+                            LogPosition start) {
+  auto scanner = co_await SegmentScanner::open(files, start.segment, start.offset);
+  DODECA_CO_RETURN_IF_ERROR(scanner);
+  // A killed process may have left records in the page cache, and only durable ones may be visible.
+  DODECA_CO_RETURN_IF_ERROR(co_await scanner->get_file().sync());
+  tables.set_segment_size(start.segment, scanner->get_file_size());
+  while (true) {
+    auto next = co_await scanner->read_next_record();
+    DODECA_CO_RETURN_IF_ERROR(next);
+    if (!*next) break;
+    ScannedRecord& scanned = **next;
+    const auto extents = co_await find_intact_extents(*scanner, scanned);
+    DODECA_CO_RETURN_IF_ERROR(extents);
+    // A mutation that was refused when it was first applied is refused again.
+    std::ignore = catalog.apply_record(std::move(scanned.record), scanned.location,
+                                       scanned.end_offset, *extents);
+  }
+  if (scanner->get_skipped_bytes() > 0) {
+    log_warning("skipped torn or corrupt log records: file={} skipped_bytes={}",
+                format_segment_name(start.segment), scanner->get_skipped_bytes());
+  }
+  co_return Status();
+}
+
+// A crash can undo the deletion of a dead segment that the index has already forgotten.
+Task<Status> register_dead_segment(SegmentFiles& files, IndexTables& tables, SegmentId segment) {
+  const auto scanner = co_await SegmentScanner::open(files, segment, 0);
+  DODECA_CO_RETURN_IF_ERROR(scanner);
+  tables.set_segment_size(segment, scanner->get_file_size());
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Status> replay_log(SegmentFiles& files, IndexTables& tables, Catalog& catalog) {
+  const auto segments = co_await files.list_segments();
+  DODECA_CO_RETURN_IF_ERROR(segments);
+  if (tables.checkpoint.is_rebuilding && !segments->empty()) {
+    log_warning("rebuilding the index from the log: segment_count={}", segments->size());
+  }
+  const LogPosition start = tables.checkpoint.position;
+  SegmentId unused_segment = start.offset == 0 ? start.segment : get_next_segment(start.segment);
+  for (const SegmentId segment : *segments) {
+    if (segment >= start.segment) {
+      DODECA_CO_RETURN_IF_ERROR(co_await replay_segment(
+          files, tables, catalog, segment == start.segment ? start : LogPosition{segment, 0}));
+      unused_segment = get_next_segment(segment);
+    } else if (!tables.segments.get_values().contains(segment)) {
+      DODECA_CO_RETURN_IF_ERROR(co_await register_dead_segment(files, tables, segment));
+    }
+  }
+  tables.checkpoint.position = {unused_segment, 0};
+  if (tables.checkpoint.is_rebuilding) catalog.finish_rebuild();
+  co_return Status();
+}
+
+}  // namespace dodeca::store

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "store/catalog.h"
+
+namespace dodeca::store {
+
+// Applies the records after the position of the index, which is the whole log for a new index.
+// Afterwards the position is the start of a segment that does not exist yet.
+Task<Status> replay_log(SegmentFiles& files, IndexTables& tables, Catalog& catalog);
+
+}  // namespace dodeca::store

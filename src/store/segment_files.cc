@@ -1,0 +1,87 @@
+#include "store/segment_files.h"
+
+#include <charconv>
+
+#include "common/log.h"
+
+namespace dodeca::store {
+namespace {
+
+constexpr std::size_t kMaxOpenFileCount = 128;
+constexpr std::string_view kNamePrefix = "segment-";
+
+std::optional<SegmentId> parse_segment_name(std::string_view name) {
+  if (!name.starts_with(kNamePrefix)) return std::nullopt;
+  std::uint64_t number = 0;
+  std::from_chars(name.data() + kNamePrefix.size(), name.data() + name.size(), number, 16);
+  if (name != format_segment_name(SegmentId{number})) return std::nullopt;
+  return SegmentId{number};
+}
+
+}  // namespace
+
+std::string format_segment_name(SegmentId segment) {
+  return fmt::format("{}{:012x}", kNamePrefix, to_integer(segment));
+}
+
+Task<Result<std::vector<SegmentId>>> SegmentFiles::list_segments() {
+  const auto names = co_await directory_.list_names();
+  DODECA_CO_RETURN_IF_ERROR(names);
+  std::vector<SegmentId> segments;
+  for (const std::string& name : *names) {
+    if (const auto segment = parse_segment_name(name)) segments.push_back(*segment);
+  }
+  co_return segments;
+}
+
+Task<Result<std::shared_ptr<File>>> SegmentFiles::open_segment(SegmentId segment) {
+  if (const auto cached = open_files_.find(segment); cached != open_files_.end()) {
+    cached->second.last_use = ++use_count_;
+    co_return cached->second.file;
+  }
+  auto file = co_await directory_.open_file(format_segment_name(segment), OpenMode::kExisting);
+  if (file) cache_file(segment, *file);
+  co_return file;
+}
+
+Task<Result<std::shared_ptr<File>>> SegmentFiles::create_segment(SegmentId segment) {
+  auto file = co_await directory_.open_file(format_segment_name(segment), OpenMode::kCreateNew);
+  DODECA_CO_RETURN_IF_ERROR(file);
+  if (const Status status = co_await directory_.sync(); !status) {
+    co_return make_error(ErrorCode::kIoError, "directory sync failed: {}", status.error().message);
+  }
+  cache_file(segment, *file);
+  co_return file;
+}
+
+Task<Status> SegmentFiles::remove_segment(SegmentId segment) {
+  open_files_.erase(segment);
+  const Status status = co_await directory_.remove_file(format_segment_name(segment));
+  co_return has_error_code(status, ErrorCode::kNotFound) ? Status() : status;
+}
+
+Task<Result<DecodedExtent>> SegmentFiles::read_extent(BlobId blob, SlotIndex slot, Extent extent) {
+  const auto file = co_await open_segment(extent.segment);
+  if (!file && !has_error_code(file, ErrorCode::kNotFound)) co_return Failure(file.error());
+  Buffer bytes;
+  if (file) {
+    auto content = co_await (*file)->read(extent.offset, extent.rows.get_stored_size());
+    if (content) bytes = std::move(*content);
+  }
+  DecodedExtent decoded = decode_extent(blob, slot, extent, bytes);
+  if (!decoded.damaged_extents.empty()) {
+    log_warning("corrupt or unreadable blocks: file={} offset={} read_size={} block_count={}",
+                format_segment_name(extent.segment), extent.offset, bytes.size(),
+                extent.rows.row_count - decoded.blocks.size());
+  }
+  co_return decoded;
+}
+
+void SegmentFiles::cache_file(SegmentId segment, std::shared_ptr<File> file) {
+  open_files_[segment] = {std::move(file), ++use_count_};
+  if (open_files_.size() <= kMaxOpenFileCount) return;
+  open_files_.erase(std::ranges::min_element(
+      open_files_, {}, [](const auto& entry) { return entry.second.last_use; }));
+}
+
+}  // namespace dodeca::store

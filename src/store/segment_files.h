@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+
+#include "runtime/disk.h"
+#include "store/log_format.h"
+
+namespace dodeca::store {
+
+// The segment files of a directory, of which a bounded number stay open.
+class SegmentFiles {
+ public:
+  SegmentFiles(Directory& directory, DiskIdentity identity)
+      : directory_(directory), identity_(identity) {}
+
+  const DiskIdentity& get_identity() const { return identity_; }
+  // Returns the ids in ascending order.
+  Task<Result<std::vector<SegmentId>>> list_segments();
+  Task<Result<std::shared_ptr<File>>> open_segment(SegmentId segment);
+  // Creates an empty file with a durable name.
+  Task<Result<std::shared_ptr<File>>> create_segment(SegmentId segment);
+  // Succeeds if the file does not exist.
+  Task<Status> remove_segment(SegmentId segment);
+  // Reads and verifies blocks. A missing file or an unreadable range counts as damage. A failure
+  // to open the file, which may be a lack of descriptors, is an error.
+  Task<Result<DecodedExtent>> read_extent(BlobId blob, SlotIndex slot, Extent extent);
+
+ private:
+  struct OpenFile {
+    std::shared_ptr<File> file;
+    std::uint64_t last_use = 0;
+  };
+
+  void cache_file(SegmentId segment, std::shared_ptr<File> file);
+
+  Directory& directory_;
+  DiskIdentity identity_;
+  std::map<SegmentId, OpenFile> open_files_;
+  std::uint64_t use_count_ = 0;
+};
+
+std::string format_segment_name(SegmentId segment);
+
+}  // namespace dodeca::store

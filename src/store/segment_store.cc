@@ -1,0 +1,323 @@
+#include "store/segment_store.h"
+
+#include "common/log.h"
+#include "store/index_queries.h"
+#include "store/reclamation.h"
+#include "store/recovery.h"
+
+namespace dodeca::store {
+namespace {
+
+// The log is first-in, first-out, so the second bound limits the delay of a client's mutation.
+constexpr std::uint64_t kMaxQueuedClientBytes = 64 << 20;
+constexpr std::uint64_t kMaxQueuedBackgroundBytes = 16 << 20;
+// Bounds the replay after a crash.
+constexpr std::uint64_t kMaxUnflushedLogBytes = 256 << 20;
+
+Status validate_blob(const BlobReference& blob) {
+  if (blob.size > 0 && blob.size <= kMaxBlobSize) return {};
+  return make_error(ErrorCode::kInvalidArgument, "blob size={} must be in [1, {}]", blob.size,
+                    kMaxBlobSize);
+}
+
+Status validate_write(const WriteRecord& record) {
+  if (record.is_saved && !record.version) {
+    return make_error(ErrorCode::kInvalidArgument, "is_saved=true requires a version");
+  }
+  for (const BlobReference& blob : record.blobs) DODECA_RETURN_IF_ERROR(validate_blob(blob));
+  return {};
+}
+
+Status validate_blocks(const std::vector<Block>& blocks) {
+  for (const Block& block : blocks) {
+    if (block.data.empty() || block.data.size() > kMaxBlockSize ||
+        block.row >= get_row_count(kMaxBlobSize)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "block row={} must be below {} and size={} must be in [1, {}]", block.row,
+                        get_row_count(kMaxBlobSize), block.data.size(), kMaxBlockSize);
+    }
+  }
+  return {};
+}
+
+// Empty for shard records, which are few and must succeed on a full disk.
+std::optional<SpaceClass> classify_record(const LogRecord& record, WritePriority priority) {
+  if (record.find_id() == nullptr) return std::nullopt;
+  if (!record.runs.empty()) {
+    return priority == WritePriority::kClient ? SpaceClass::kClientBlocks
+                                              : SpaceClass::kRepairBlocks;
+  }
+  const auto* mutation = std::get_if<WriteMutation>(&record.mutation);
+  const bool is_deletion =
+      mutation != nullptr && mutation->write.version && mutation->write.version->is_tombstone;
+  return is_deletion ? SpaceClass::kDeletion : SpaceClass::kMetadata;
+}
+
+}  // namespace
+
+Task<Status> SegmentStore::start() {
+  DODECA_CO_RETURN_IF_ERROR(context_.failure.get_status());
+  DODECA_CO_RETURN_IF_ERROR(co_await replay_log(context_.files, tables_, context_.catalog));
+  context_.catalog.take_changed_groups();
+  // kNoSpace is tolerated, so that a full node can start.
+  std::ignore = co_await tables_.flush();
+  DODECA_CO_RETURN_IF_ERROR(context_.failure.get_status());
+  DODECA_CO_RETURN_IF_ERROR(co_await context_.measure_space());
+  log_.emplace(context_.runtime, context_.files, static_cast<LogListener&>(*this), context_.failure,
+               tables_.checkpoint.position.segment, context_.budget.get_segment_size());
+  tasks_.spawn(report_failure());
+  tasks_.spawn(run_flushes());
+  tasks_.spawn(run_removals());
+  tasks_.spawn(run_reclamation(context_, *log_));
+  co_return Status();
+}
+
+Task<Status> SegmentStore::close() {
+  is_closed_ = true;
+  tasks_.cancel_all();
+  tasks_.spawn(report_failure());
+  removal_finished_.notify_all();
+  co_await log_->wait_until_idle();
+  tables_.checkpoint.position = {log_->get_unused_segment(), 0};
+  co_return co_await tables_.flush();
+}
+
+StoreUsage SegmentStore::get_usage() const {
+  return {tables_.get_total_segment_size() + context_.budget.get_index_size(),
+          log_->get_stall_duration()};
+}
+
+std::vector<ShardId> SegmentStore::list_shards() const {
+  std::vector<ShardId> shards;
+  for (const auto& [id, group] : tables_.groups.get_values()) {
+    if (group.shard) shards.push_back(group.shard->id);
+  }
+  return shards;
+}
+
+Task<Status> SegmentStore::set_marks(ShardId shard, ShardMarks marks) {
+  DODECA_CO_RETURN_IF_ERROR(co_await submit_record(
+      {.shard = shard, .mutation = ShardMutation{marks}}, {}, WritePriority::kClient));
+  co_return Status();
+}
+
+Task<Status> SegmentStore::remove_shard(ShardId shard) {
+  if (!is_being_removed(shard.group) || find_shard(shard.group)->id != shard) {
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await submit_record({.shard = shard, .generation = 1, .mutation = ShardMutation{}}, {},
+                               WritePriority::kClient));
+  }
+  while (is_being_removed(shard.group)) {
+    DODECA_CO_RETURN_IF_ERROR(context_.failure.get_status());
+    if (is_closed_) co_return make_error(ErrorCode::kUnavailable, "the store is closed");
+    co_await removal_finished_.wait();
+  }
+  // Without the flush, a restart would list the shard again until it has repeated the removal.
+  co_return co_await tables_.flush();
+}
+
+Task<Result<PutWriteResult>> SegmentStore::put_write(ShardId shard, WriteRecord record,
+                                                     std::vector<Block> blocks,
+                                                     WritePriority priority) {
+  DODECA_CO_RETURN_IF_ERROR(validate_write(record));
+  const Result<MutationResult> result = co_await submit_record(
+      {.shard = shard, .mutation = WriteMutation{std::move(record)}}, std::move(blocks), priority);
+  DODECA_CO_RETURN_IF_ERROR(result);
+  co_return result->write;
+}
+
+Task<Result<std::uint64_t>> SegmentStore::put_blocks(ShardId shard, BlobId blob,
+                                                     std::vector<Block> blocks,
+                                                     PutBlocksOptions options) {
+  const Result<MutationResult> result = co_await submit_record(
+      {.shard = shard,
+       .mutation = BlocksMutation{blob, options.begin_epoch, options.requires_link}},
+      std::move(blocks), options.priority);
+  DODECA_CO_RETURN_IF_ERROR(result);
+  co_return result->added_bytes;
+}
+
+Task<Result<std::vector<Block>>> SegmentStore::read_blocks(ShardId shard, BlobId blob,
+                                                           RowIndex first_row, RowIndex row_count) {
+  DODECA_CO_RETURN_IF_ERROR(tables_.check_shard(shard));
+  const ExtentList* retained_extents = context_.retained_blobs.renew_blob(shard.group, blob);
+  if (row_count == 0) co_return std::vector<Block>();
+  const std::uint64_t end_row = std::uint64_t{first_row} + row_count;
+  tables_.trim_caches();
+  ExtentList extents =
+      clip_extents(tables_.get_entry(shard.group, blob).blob.extents, first_row, end_row);
+  DODECA_CO_RETURN_IF_ERROR(context_.failure.get_status());
+  if (retained_extents != nullptr) {
+    for (const Extent& extent :
+         std::exchange(extents, clip_extents(*retained_extents, first_row, end_row))) {
+      insert_extent(extents, extent);
+    }
+  }
+  co_return co_await context_.read_extents(shard, blob, std::move(extents));
+}
+
+template <class Query, class... Args>
+auto SegmentStore::run_query(ShardId shard, Query query, Args&&... arguments)
+    -> Result<std::invoke_result_t<Query, IndexTables&, GroupId, Args...>> {
+  DODECA_RETURN_IF_ERROR(tables_.check_shard(shard));
+  auto result = query(tables_, shard.group, std::forward<Args>(arguments)...);
+  tables_.trim_caches();
+  DODECA_RETURN_IF_ERROR(context_.failure.get_status());
+  return result;
+}
+
+Result<std::vector<RowIndex>> SegmentStore::find_missing_rows(ShardId shard,
+                                                              const BlobReference& blob) {
+  DODECA_RETURN_IF_ERROR(validate_blob(blob));
+  return run_query(shard, query_missing_rows, blob);
+}
+
+Result<std::optional<StoredWrite>> SegmentStore::find_highest_version(ShardId shard,
+                                                                      const ObjectKey& key) {
+  return run_query(shard, query_highest_version, key);
+}
+
+Result<std::optional<StoredWrite>> SegmentStore::find_write(ShardId shard, const WriteId& id) {
+  return run_query(shard, query_write, id);
+}
+
+Result<std::vector<WriteSummary>> SegmentStore::list_writes(ShardId shard, const WriteId& first_id,
+                                                            std::size_t max_count) {
+  return run_query(shard, query_writes, first_id, 0, max_count);
+}
+
+Result<std::vector<WriteId>> SegmentStore::list_incomplete_writes(ShardId shard,
+                                                                  const WriteId& first_id,
+                                                                  std::size_t max_count) {
+  return run_query(shard, query_incomplete_writes, first_id, max_count,
+                   context_.catalog.get_incomplete_lower_bound(shard.group));
+}
+
+Result<std::vector<WriteSummary>> SegmentStore::list_leaf_writes(ShardId shard,
+                                                                 const WriteId& first_id,
+                                                                 std::size_t max_count) {
+  return run_query(shard, query_writes, first_id, kLeafLevel, max_count);
+}
+
+Result<std::vector<RangeSummary>> SegmentStore::list_child_summaries(ShardId shard,
+                                                                     SummaryRange parent) {
+  if (parent.level >= kLeafLevel) {
+    return make_error(ErrorCode::kInvalidArgument, "parent level={} must be below {}", parent.level,
+                      kLeafLevel);
+  }
+  return run_query(shard, query_child_summaries, parent);
+}
+
+Status SegmentStore::scan_versions(
+    BucketId bucket, std::string_view first_name,
+    const std::function<bool(GroupId, const StoredWrite&)>& visitor) {
+  query_versions(tables_, {bucket, std::string(first_name)}, visitor);
+  return context_.failure.get_status();
+}
+
+void SegmentStore::set_segment_size(SegmentId segment, std::uint64_t size) {
+  tables_.set_segment_size(segment, size);
+}
+
+Result<MutationResult> SegmentStore::apply_record(LogRecord record, const RecordLocation& location,
+                                                  std::uint64_t end_offset) {
+  const GroupId group = record.shard.group;
+  const std::vector<Extent> extents = locate_blocks(record, location);
+  const bool has_sealed_segment = location.offset == kFileHeaderSize;
+  auto result = context_.catalog.apply_record(std::move(record), location, end_offset, extents);
+  if (has_sealed_segment) context_.request_reclamation();
+  if (is_being_removed(group)) removal_started_.notify_all();
+  return result;
+}
+
+void SegmentStore::finish_batch(bool is_disk_full) {
+  if (is_disk_full) context_.request_reclamation();
+  if (is_flush_due()) flush_due_.notify_all();
+  context_.notify_observer();
+}
+
+Task<Result<MutationResult>> SegmentStore::submit_record(LogRecord record,
+                                                         std::vector<Block> blocks,
+                                                         WritePriority priority) {
+  DODECA_CO_RETURN_IF_ERROR(tables_.check_shard(record.shard));
+  DODECA_CO_RETURN_IF_ERROR(validate_blocks(blocks));
+  record.generation += tables_.groups.get_value(record.shard.group).generation;
+  EncodedRecord encoded = encode_record(record, blocks);
+  DODECA_CO_RETURN_IF_ERROR(admit_record(record, encoded, priority));
+  co_return co_await log_->append_record(std::move(record), std::move(encoded), priority);
+}
+
+Status SegmentStore::admit_record(const LogRecord& record, const EncodedRecord& encoded,
+                                  WritePriority priority) {
+  if (is_closed_) return make_error(ErrorCode::kUnavailable, "the store is closed");
+  if (encoded.head_size > kMaxMetadataSize) {
+    return make_error(ErrorCode::kInvalidArgument, "record size={} exceeds {}", encoded.head_size,
+                      kMaxMetadataSize);
+  }
+  const std::uint64_t max_queued_bytes =
+      priority == WritePriority::kClient ? kMaxQueuedClientBytes : kMaxQueuedBackgroundBytes;
+  if (log_->get_queued_bytes(priority) >= max_queued_bytes) {
+    return make_error(ErrorCode::kOverloaded, "log queue is full: queued_bytes={} limit={}",
+                      log_->get_queued_bytes(priority), max_queued_bytes);
+  }
+  const std::optional<SpaceClass> space_class = classify_record(record, priority);
+  if (!space_class) return {};
+  const std::uint64_t used_bytes = get_usage().used_bytes +
+                                   log_->get_queued_bytes(WritePriority::kClient) +
+                                   log_->get_queued_bytes(WritePriority::kBackground);
+  const std::uint64_t limit = context_.budget.get_limit(*space_class);
+  if (used_bytes + encoded.total_size <= limit && !tables_.is_write_back_blocked()) return {};
+  context_.request_reclamation();
+  return make_error(ErrorCode::kNoSpace, "disk is full: used_bytes={} record_size={} limit={}",
+                    used_bytes, encoded.total_size, limit);
+}
+
+bool SegmentStore::is_flush_due() const {
+  return tables_.is_flush_due(
+      std::min(kMaxUnflushedLogBytes, 4 * context_.budget.get_segment_size()));
+}
+
+bool SegmentStore::is_being_removed(GroupId group) const {
+  const ShardStatus* shard = find_shard(group);
+  return shard != nullptr && shard->is_being_removed;
+}
+
+Task<> SegmentStore::run_flushes() {
+  while (true) {
+    while (!is_flush_due()) co_await flush_due_.wait();
+    if (const Status status = co_await tables_.flush(); !status) {
+      log_warning("index flush failed: {}", status.error().message);
+    }
+    context_.request_reclamation();
+  }
+}
+
+Task<> SegmentStore::run_removals() {
+  while (!context_.failure.has_failed()) {
+    const std::vector<ShardId> shards = list_shards();
+    const auto shard =
+        std::ranges::find_if(shards, [&](ShardId id) { return is_being_removed(id.group); });
+    if (shard == shards.end()) {
+      co_await removal_started_.wait();
+      continue;
+    }
+    while (!context_.catalog.advance_removal(shard->group)) {
+      co_await context_.runtime.sleep_for(tables_.is_write_back_blocked() ? Duration(1s) : 1ns);
+    }
+    removal_finished_.notify_all();
+    context_.request_reclamation();
+  }
+}
+
+Task<> SegmentStore::report_failure() {
+  Error error = co_await context_.failure.wait_for_error();
+  log_error("the store has stopped: {}", error.message);
+  removal_finished_.notify_all();
+  if (error.code == ErrorCode::kCorruption) {
+    // If this fails, the next process detects the corruption again.
+    std::ignore = co_await replace_file(context_.directory, kRebuildFileName, {});
+  }
+  reported_failure_.set_error(std::move(error));
+}
+
+}  // namespace dodeca::store

@@ -1,0 +1,91 @@
+#pragma once
+
+#include "store/store_context.h"
+
+namespace dodeca::store {
+
+// The implementation of Store: admits mutations to the log and runs the background tasks.
+class SegmentStore final : public Store, private LogListener {
+ public:
+  // If this file exists, the index is corrupt and the next start rebuilds it.
+  static constexpr const char* kRebuildFileName = "rebuild-index";
+
+  SegmentStore(Runtime& runtime, Directory& directory, std::unique_ptr<Index> index,
+               DiskIdentity identity, const StoreOptions& options)
+      : context_(runtime, directory, std::move(index), identity, options) {}
+
+  // Replays the log and starts the background tasks. Returns kCorruption for a corrupt index.
+  Task<Status> start();
+
+  Task<Status> close() override;
+  Task<Error> wait_for_failure() override { return reported_failure_.wait_for_error(); }
+  DiskIdentity get_identity() const override { return context_.files.get_identity(); }
+  StoreUsage get_usage() const override;
+
+  const ShardStatus* find_shard(GroupId group) const override { return tables_.find_shard(group); }
+  std::vector<ShardId> list_shards() const override;
+  void set_observer(std::function<void(GroupId)> observer) override {
+    context_.observer = std::move(observer);
+  }
+  Task<Status> set_marks(ShardId shard, ShardMarks marks) override;
+  Task<Status> remove_shard(ShardId shard) override;
+
+  Task<Result<PutWriteResult>> put_write(ShardId shard, WriteRecord record,
+                                         std::vector<Block> blocks,
+                                         WritePriority priority) override;
+  Task<Result<std::uint64_t>> put_blocks(ShardId shard, BlobId blob, std::vector<Block> blocks,
+                                         PutBlocksOptions options) override;
+  Task<Result<std::vector<Block>>> read_blocks(ShardId shard, BlobId blob, RowIndex first_row,
+                                               RowIndex row_count) override;
+
+  Result<std::vector<RowIndex>> find_missing_rows(ShardId shard,
+                                                  const BlobReference& blob) override;
+  Result<std::optional<StoredWrite>> find_highest_version(ShardId shard,
+                                                          const ObjectKey& key) override;
+  Result<std::optional<StoredWrite>> find_write(ShardId shard, const WriteId& id) override;
+  Result<std::vector<WriteSummary>> list_writes(ShardId shard, const WriteId& first_id,
+                                                std::size_t max_count) override;
+  Result<std::vector<WriteId>> list_incomplete_writes(ShardId shard, const WriteId& first_id,
+                                                      std::size_t max_count) override;
+  Result<std::vector<WriteSummary>> list_leaf_writes(ShardId shard, const WriteId& first_id,
+                                                     std::size_t max_count) override;
+  Result<std::vector<RangeSummary>> list_child_summaries(ShardId shard,
+                                                         SummaryRange parent) override;
+  Status scan_versions(BucketId bucket, std::string_view first_name,
+                       const std::function<bool(GroupId, const StoredWrite&)>& visitor) override;
+
+ private:
+  void set_segment_size(SegmentId segment, std::uint64_t size) override;
+  Result<MutationResult> apply_record(LogRecord record, const RecordLocation& location,
+                                      std::uint64_t end_offset) override;
+  void finish_batch(bool is_disk_full) override;
+
+  // Adds the generation of the group to record.generation, and appends the record if it is
+  // admitted.
+  Task<Result<MutationResult>> submit_record(LogRecord record, std::vector<Block> blocks,
+                                             WritePriority priority);
+  Status admit_record(const LogRecord& record, const EncodedRecord& encoded,
+                      WritePriority priority);
+  // Returns query(tables_, shard.group, arguments...) if the shard and the index are accessible.
+  template <class Query, class... Args>
+  auto run_query(ShardId shard, Query query, Args&&... arguments)
+      -> Result<std::invoke_result_t<Query, IndexTables&, GroupId, Args...>>;
+  bool is_flush_due() const;
+  bool is_being_removed(GroupId group) const;
+
+  Task<> run_flushes();
+  Task<> run_removals();
+  Task<> report_failure();
+
+  StoreContext context_;
+  IndexTables& tables_ = context_.tables;
+  FailureLatch reported_failure_;
+  std::optional<LogWriter> log_;
+  bool is_closed_ = false;
+  Notifier flush_due_;
+  Notifier removal_started_;
+  Notifier removal_finished_;
+  TaskScope tasks_;
+};
+
+}  // namespace dodeca::store

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace dodeca::store {
+
+// The value is the number of sixths of the reserve that a record must leave free.
+enum class SpaceClass {
+  kClientBlocks = 6,
+  kRepairBlocks = 4,
+  kMetadata = 2,
+  kDeletion = 1,  // The last sixth is for compaction and the index.
+};
+
+// Divides the quota, or the space of the file system if that is smaller, among the record classes.
+class SpaceBudget {
+ public:
+  explicit SpaceBudget(std::uint64_t quota_bytes)
+      : quota_bytes_(quota_bytes), capacity_bytes_(quota_bytes) {}
+
+  std::uint64_t get_segment_size() const {
+    return std::clamp<std::uint64_t>(quota_bytes_ / 64, 64 << 10, 256 << 20);
+  }
+  std::uint64_t get_index_size() const { return index_size_; }
+  void update_measurements(std::uint64_t log_size, std::uint64_t index_size,
+                           std::uint64_t free_bytes) {
+    index_size_ = index_size;
+    capacity_bytes_ =
+        std::min(quota_bytes_, log_size + index_size + std::min(free_bytes, quota_bytes_));
+  }
+
+  // Returns the largest size of the log and the index that admits a record of `space_class`.
+  std::uint64_t get_limit(SpaceClass space_class) const {
+    return capacity_bytes_ - get_reserve() / 6 * static_cast<int>(space_class);
+  }
+  // Whether client blocks are refused, or will be soon.
+  bool is_nearly_full(std::uint64_t log_size) const {
+    return log_size + index_size_ + get_reserve() > get_limit(SpaceClass::kClientBlocks);
+  }
+
+ private:
+  std::uint64_t get_reserve() const {
+    return std::min(capacity_bytes_ / 2, std::max(6 * get_segment_size(), capacity_bytes_ / 50));
+  }
+
+  const std::uint64_t quota_bytes_;
+  std::uint64_t capacity_bytes_;
+  std::uint64_t index_size_ = 0;
+};
+
+}  // namespace dodeca::store

@@ -1,0 +1,88 @@
+#include "store/store.h"
+
+#include "common/log.h"
+#include "store/segment_store.h"
+
+namespace dodeca {
+namespace {
+
+constexpr const char* kIndexName = "index";
+
+Task<Result<DiskIdentity>> read_identity(Directory& directory, ClusterId expected_cluster) {
+  const Result<Buffer> bytes = co_await read_whole_file(directory, store::kIdentityFileName);
+  if (has_error_code(bytes, ErrorCode::kNotFound)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the data directory is not formatted: file={} does not exist",
+                         store::kIdentityFileName);
+  }
+  DODECA_CO_RETURN_IF_ERROR(bytes);
+  const Result<store::FileHeader> header = store::decode_file_header(bytes->get_view());
+  if (!header) {
+    co_return make_error(header.error().code, "file={}: {}", store::kIdentityFileName,
+                         header.error().message);
+  }
+  if (header->identity.cluster_id != expected_cluster) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the data directory has cluster_id={:016x}, expected {:016x}",
+                         to_integer(header->identity.cluster_id), to_integer(expected_cluster));
+  }
+  co_return header->identity;
+}
+
+Status ignore_not_found(Status status) {
+  return has_error_code(status, ErrorCode::kNotFound) ? Status() : std::move(status);
+}
+
+Task<Status> discard_index(Directory& directory) {
+  DODECA_CO_RETURN_IF_ERROR(ignore_not_found(co_await directory.remove_index(kIndexName)));
+  DODECA_CO_RETURN_IF_ERROR(co_await directory.sync());
+  co_return ignore_not_found(co_await directory.remove_file(store::SegmentStore::kRebuildFileName));
+}
+
+Task<Result<std::unique_ptr<Store>>> start_store(Runtime& runtime, Directory& directory,
+                                                 DiskIdentity identity, StoreOptions options) {
+  auto index = co_await directory.open_index(kIndexName);
+  DODECA_CO_RETURN_IF_ERROR(index);
+  // A killed process may have left names that are not durable.
+  DODECA_CO_RETURN_IF_ERROR(co_await directory.sync());
+  auto store = std::make_unique<store::SegmentStore>(runtime, directory, std::move(*index),
+                                                     identity, options);
+  DODECA_CO_RETURN_IF_ERROR(co_await store->start());
+  co_return std::unique_ptr<Store>(std::move(store));
+}
+
+}  // namespace
+
+Task<Status> format_store(Directory& directory, DiskIdentity identity) {
+  auto names = co_await directory.list_names();
+  DODECA_CO_RETURN_IF_ERROR(names);
+  // The temporary file of an interrupted format_store.
+  std::erase(*names, std::string(store::kIdentityFileName) + ".tmp");
+  if (!names->empty()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the data directory is not empty: it contains name={}", names->front());
+  }
+  co_return co_await replace_file(directory, store::kIdentityFileName,
+                                  {store::encode_file_header({identity})});
+}
+
+Task<Result<std::unique_ptr<Store>>> Store::open(Runtime& runtime, Directory& directory,
+                                                 StoreOptions options) {
+  if (options.capacity_bytes == 0) {
+    co_return make_error(ErrorCode::kInvalidArgument, "capacity_bytes=0 must be positive");
+  }
+  const Result<DiskIdentity> identity = co_await read_identity(directory, options.cluster_id);
+  DODECA_CO_RETURN_IF_ERROR(identity);
+  const bool is_rebuild_requested =
+      (co_await directory.open_file(store::SegmentStore::kRebuildFileName, OpenMode::kExisting))
+          .has_value();
+  if (!is_rebuild_requested) {
+    auto store = co_await start_store(runtime, directory, *identity, options);
+    if (!has_error_code(store, ErrorCode::kCorruption)) co_return store;
+    log_warning("discarding the corrupt index: {}", store.error().message);
+  }
+  DODECA_CO_RETURN_IF_ERROR(co_await discard_index(directory));
+  co_return co_await start_store(runtime, directory, *identity, options);
+}
+
+}  // namespace dodeca

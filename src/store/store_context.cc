@@ -1,0 +1,50 @@
+#include "store/store_context.h"
+
+namespace dodeca::store {
+
+StoreContext::StoreContext(Runtime& store_runtime, Directory& store_directory,
+                           std::unique_ptr<Index> index, DiskIdentity identity,
+                           const StoreOptions& options)
+    : runtime(store_runtime),
+      directory(store_directory),
+      files(directory, identity),
+      tables(std::move(index), identity.disk_id, failure),
+      retained_blobs(runtime, options.blob_retention, [this] { request_reclamation(); }),
+      catalog(tables, retained_blobs, failure),
+      budget(options.capacity_bytes) {}
+
+Task<Result<std::vector<Block>>> StoreContext::read_extents(ShardId shard, BlobId blob,
+                                                            ExtentList extents) {
+  const PinnedExtents pin = retained_blobs.pin_extents(std::move(extents));
+  std::vector<Block> blocks;
+  for (const Extent& extent : pin.get_extents()) {
+    auto decoded = co_await files.read_extent(blob, shard.slot, extent);
+    DODECA_CO_RETURN_IF_ERROR(decoded);
+    std::ranges::move(decoded->blocks, std::back_inserter(blocks));
+    for (const Extent& damaged_extent : decoded->damaged_extents) {
+      catalog.discard_extent(shard.group, blob, damaged_extent);
+      notify_observer();
+    }
+  }
+  co_return blocks;
+}
+
+Task<Status> StoreContext::measure_space() {
+  const Result<std::uint64_t> free_bytes = co_await directory.get_free_bytes();
+  DODECA_CO_RETURN_IF_ERROR(free_bytes);
+  budget.update_measurements(tables.get_total_segment_size(), tables.get_index_size(), *free_bytes);
+  co_return Status();
+}
+
+void StoreContext::notify_observer() {
+  for (const GroupId group : catalog.take_changed_groups()) {
+    if (observer && tables.find_shard(group) != nullptr) observer(group);
+  }
+}
+
+void StoreContext::request_reclamation() {
+  is_reclamation_requested = true;
+  reclamation_requested.notify_all();
+}
+
+}  // namespace dodeca::store

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "store/catalog.h"
+#include "store/space_budget.h"
+
+namespace dodeca::store {
+
+// The parts of an open store that its requests and its background tasks share.
+struct StoreContext {
+  StoreContext(Runtime& store_runtime, Directory& store_directory, std::unique_ptr<Index> index,
+               DiskIdentity identity, const StoreOptions& options);
+
+  // Reads and verifies `extents` of a blob, and discards the damaged rows from the index.
+  Task<Result<std::vector<Block>>> read_extents(ShardId shard, BlobId blob, ExtentList extents);
+  Task<Status> measure_space();
+  void notify_observer();
+  void request_reclamation();
+
+  Runtime& runtime;
+  Directory& directory;
+  FailureLatch failure;
+  SegmentFiles files;
+  IndexTables tables;
+  RetainedBlobs retained_blobs;
+  Catalog catalog;
+  SpaceBudget budget;
+  std::function<void(GroupId)> observer;
+  bool is_reclamation_requested = true;
+  Notifier reclamation_requested;
+};
+
+}  // namespace dodeca::store
