@@ -221,12 +221,13 @@ class Driver final : public RaftNode {
                       to_integer(id_), term);
   }
 
-  // Waits until `is_complete` holds while this member is the leader of the present term.
+  // Waits until `is_complete` holds, or until this member is not the leader of the present term.
   Task<Status> wait_as_leader(TimePoint deadline, std::function<bool()> is_complete) {
     const Term term = core_.get_term();
     while (true) {
+      // A leader that removes itself completes the change and steps down in one step.
+      if (!failure_ && is_complete()) co_return {};
       DODECA_CO_RETURN_IF_ERROR(check_leader_of_term(term));
-      if (is_complete()) co_return {};
       if (!co_await output_notifier_.wait_until(runtime_, deadline)) {
         co_return make_error(ErrorCode::kTimeout,
                              "the membership change did not commit within timeout={}s",

@@ -120,6 +120,7 @@ void CoreSimulation::apply_entries(Host& host) {
     state_hash = deserialize<std::uint64_t>(snapshot->state).value();
     checker_.check_state(snapshot->last.index, state_hash);
   }
+  const LogIndex old_committed_count = checker_.get_committed_count();
   while (const std::optional<CommittedEntry> committed = core.take_committed_entry()) {
     const bool is_first_application = committed->index > checker_.get_committed_count();
     checker_.check_applied_entry(*committed, core.get_term());
@@ -127,6 +128,7 @@ void CoreSimulation::apply_entries(Host& host) {
     trace_hash_ ^= state_hash;
     if (is_first_application) observe_first_application(host, committed->entry);
   }
+  if (checker_.get_committed_count() > old_committed_count) check_electability();
   if (core.get_applied_index() >=
       core.get_log().get_snapshot_index() + profile_.entries_per_snapshot) {
     core.compact_log(Buffer(serialize(state_hash)));
@@ -160,7 +162,19 @@ void CoreSimulation::observe_recovery(Host& host) {
     count_event("recovery from a rollback");
     rolled_back_host_.reset();
   }
-  if (std::exchange(host.process->was_recovering, false)) trigger_fault(Trigger::kRecovery, host);
+  if (!std::exchange(host.process->was_recovering, false)) return;
+  check_electability();
+  trigger_fault(Trigger::kRecovery, host);
+}
+
+void CoreSimulation::check_electability() {
+  if (profile_.has_membership_changes) return;  // The check assumes one membership.
+  std::vector<VoterDisk> disks;
+  for (const Host& host : hosts_) {
+    const bool is_recovering = !host.process || host.process->core.is_recovering();
+    disks.push_back({&host.disk, rolled_back_host_ == host.id && is_recovering});
+  }
+  checker_.check_electability(founders_, disks);
 }
 
 void CoreSimulation::complete_reads(Process& process) {

@@ -111,6 +111,7 @@ class CoreSimulation {
   void apply_entries(Host& host);
   void observe_first_application(const Host& host, const LogEntry& entry);
   void observe_recovery(Host& host);
+  void check_electability();
   void complete_reads(Process& process);
   void start_write(Host& host);
   void store_write(Host& host, Write write);

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <algorithm>
+
 #include "simulation/raft/simulated_group.h"
 
 namespace dodeca::raft {
@@ -31,7 +33,6 @@ class NodeScenarioTest : public testing::Test {
 TEST_F(NodeScenarioTest, GroupsOfEachSizeCommitAndSurvivePowerLoss) {
   for (const int size : {1, 3, 5}) {
     Host& leader = start_group(size);
-    EXPECT_LT(group_->simulator.get_time(), TimePoint(1500ms));
     EXPECT_EQ(deserialize<std::size_t>(group_->propose_command(leader, "a").value()).value(), 1);
     EXPECT_TRUE(run_task(leader, leader.node->confirm_leadership()));
     for (Host& host : group_->hosts) group_->crash_process(host, CrashMode::kPowerLoss);
@@ -42,6 +43,18 @@ TEST_F(NodeScenarioTest, GroupsOfEachSizeCommitAndSurvivePowerLoss) {
     group_->simulator.run_for(200ms);
     EXPECT_EQ(group_->wait_for_leader()->node->get_status().active_members.size(), size);
   }
+}
+
+TEST(NodeColdStartTest, RecoversAllMembersWithinAboutOneSecond) {
+  std::vector<Duration> durations;
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    SimulatedGroup group(seed, /*founder_count=*/5, /*entries_per_snapshot=*/2048);
+    ASSERT_TRUE(group.wait_for_convergence());
+    durations.push_back(group.simulator.get_time().time_since_epoch());
+  }
+  std::ranges::sort(durations);
+  fmt::print("cold start: median={}ms max={}ms\n", durations[100] / 1ms, durations.back() / 1ms);
+  EXPECT_LT(durations[180], 1s);
 }
 
 TEST_F(NodeScenarioTest, FollowersApplyCommandBeforeNextHeartbeatAndRefuseRequests) {

@@ -3,6 +3,20 @@
 #include "common/serialization.h"
 
 namespace dodeca::raft {
+namespace {
+
+LogPosition get_last_position(const PersistentState& state) {
+  if (state.entries.empty()) return state.snapshot.last;
+  return {state.entries.back().term, state.snapshot.last.index + state.entries.size()};
+}
+
+bool contains_position(const PersistentState& state, LogPosition position) {
+  if (position.index <= state.snapshot.last.index) return true;
+  const std::size_t offset = position.index - state.snapshot.last.index - 1;
+  return offset < state.entries.size() && state.entries[offset].term == position.term;
+}
+
+}  // namespace
 
 std::uint64_t hash_entry(std::uint64_t state_hash, const LogEntry& entry) {
   return mix_bits(state_hash + 1) ^ std::hash<std::string>()(serialize(entry));
@@ -32,6 +46,24 @@ void SafetyChecker::check_applied_entry(const CommittedEntry& committed, Term me
       check_leader_completeness(term, election, index);
   }
   check_state(index, state_hash);
+}
+
+void SafetyChecker::check_electability(const Membership& members,
+                                       const std::vector<VoterDisk>& disks) {
+  if (commits_.empty()) return;
+  const LogPosition committed{commits_.back().entry_term, commits_.size()};
+  for (const VoterDisk& candidate : disks) {
+    if (contains_position(*candidate.state, committed)) continue;
+    const auto get_vote = [&](MonitorId id) {
+      const VoterDisk& voter = disks.at(to_integer(id) - 1);
+      const bool is_granted =
+          get_last_position(*voter.state) <= get_last_position(*candidate.state);
+      return make_acknowledgement(is_granted ? 1 : 0, voter.is_recovering);
+    };
+    if (find_quorum_value(members, get_vote) == 0) continue;
+    report_violation(fmt::format("electability: a member without the committed index={} could win",
+                                 committed.index));
+  }
 }
 
 void SafetyChecker::check_state(LogIndex applied_index, std::uint64_t state_hash) {

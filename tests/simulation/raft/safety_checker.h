@@ -10,6 +10,11 @@ namespace dodeca::raft {
 // The simulated state machine: a hash of every applied entry, in order.
 std::uint64_t hash_entry(std::uint64_t state_hash, const LogEntry& entry);
 
+struct VoterDisk {
+  const PersistentState* state = nullptr;
+  bool is_recovering = false;  // Rolled back, and known to be recovering.
+};
+
 // Observes all members from outside and records the first violated property.
 class SafetyChecker {
  public:
@@ -18,6 +23,9 @@ class SafetyChecker {
   // No two members apply different entries at one index. The first application of an entry must
   // also be in the log that every leader of a later term was elected with.
   void check_applied_entry(const CommittedEntry& committed, Term member_term);
+  // No member whose disk lacks a committed entry could win an election on the present disks. This
+  // finds a loss without waiting for the election that would expose it. `disks[i]` is of id i + 1.
+  void check_electability(const Membership& members, const std::vector<VoterDisk>& disks);
   void check_state(LogIndex applied_index, std::uint64_t state_hash);
   void report_violation(std::string description);
 
