@@ -30,7 +30,8 @@ class Compaction {
 
   void relocate_shard_records() {
     for (const auto& [id, group] : tables_.groups.get_values()) {
-      if (group.location.segment != segment_) continue;
+      // In an index rebuild, a copy would override the newer marks that are queued ahead of it.
+      if (group.location.segment != segment_ || log_.has_queued_shard_mutation(id)) continue;
       LogRecord record{{id}, group.generation, true, ShardMutation{}};
       if (group.shard && !group.shard->is_being_removed) {
         record.shard = group.shard->id;

@@ -32,6 +32,12 @@ Task<> LogWriter::wait_until_idle() {
   while (!queue_.empty()) co_await queue_drained_.wait();
 }
 
+bool LogWriter::has_queued_shard_mutation(GroupId group) const {
+  return std::ranges::any_of(queue_, [group](const QueuedRecord& queued) {
+    return queued.record.shard.group == group && queued.record.find_id() == nullptr;
+  });
+}
+
 Duration LogWriter::get_stall_duration() const {
   return queue_.empty() ? Duration() : runtime_.get_time() - queue_.front().queue_time;
 }
@@ -88,6 +94,10 @@ Task<Status> LogWriter::write_batch(std::size_t record_count) {
   const Status status = co_await file_->write(synced_size_, std::move(bytes), Durability::kSynced);
   if (has_error_code(status, ErrorCode::kNoSpace)) {
     DODECA_CO_RETURN_IF_ERROR(co_await roll_back_batch());
+  } else if (!status) {
+    // After a failed sync the pages stay readable and look clean, so the next process would replay
+    // records that are not on the disk.
+    std::ignore = co_await file_->truncate(synced_size_);
   }
   DODECA_CO_RETURN_IF_ERROR(status);
   synced_size_ = offset;

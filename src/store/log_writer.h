@@ -41,6 +41,7 @@ class LogWriter {
   std::uint64_t get_queued_bytes(WritePriority priority) const {
     return queued_bytes_.at(to_integer(priority));
   }
+  bool has_queued_shard_mutation(GroupId group) const;
   Duration get_stall_duration() const;
 
  private:

@@ -64,9 +64,8 @@ Task<Result<bool>> run_pass(StoreContext& context, LogWriter& log) {
   const ReclamationPlan plan = plan_reclamation(context);
   if (!plan.dead_segments.empty()) {
     DODECA_CO_RETURN_IF_ERROR(co_await delete_segments(context, plan.dead_segments));
-    co_return true;
   }
-  if (!plan.sparse_segment) co_return false;
+  if (!plan.sparse_segment) co_return !plan.dead_segments.empty();
   DODECA_CO_RETURN_IF_ERROR(co_await compact_segment(context, log, *plan.sparse_segment));
   co_return context.tables.segments.get_value(*plan.sparse_segment).live_bytes == 0;
 }

@@ -1,0 +1,76 @@
+#include <cstdlib>
+
+#include "runtime/linux/linux_runtime.h"
+#include "simulated_store.h"
+
+namespace dodeca {
+namespace {
+
+constexpr std::uint64_t kKeyCount = 10;
+constexpr std::uint64_t kWriteCount = 60;
+constexpr std::size_t kBlockSize = 20'000;
+
+WriteRecord make_record(std::uint64_t number) {
+  return make_write(number, std::to_string(number % kKeyCount), WriteState::kSaved, 2);
+}
+
+class LinuxStoreTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_NE(mkdtemp(path_.data()), nullptr);
+    directory_ = runtime_->open_directory(path_).value();
+    ASSERT_TRUE(runtime_->run_task(format_store(*directory_, kIdentity)));
+  }
+  void TearDown() override {
+    store_.reset();
+    std::filesystem::remove_all(path_);
+  }
+
+  void reopen_store() {
+    store_.reset();
+    auto store =
+        runtime_->run_task(Store::open(*runtime_, *directory_, {kIdentity.cluster_id, 16 << 20}));
+    ASSERT_TRUE(store) << store.error().message;
+    store_ = std::move(*store);
+  }
+  void check_latest_versions() {
+    for (std::uint64_t number = kWriteCount - kKeyCount; number < kWriteCount; ++number) {
+      const WriteRecord record = make_record(number);
+      EXPECT_EQ(store_->find_highest_version(kShard, record.key).value().value().record, record);
+      EXPECT_EQ(runtime_->run_task(store_->read_blocks(kShard, record.id, 0, 2)).value(),
+                SimulatedStore::make_blocks(record, kBlockSize));
+    }
+    EXPECT_EQ(store_->list_writes(kShard, {}, kWriteCount).value().size(), kKeyCount);
+  }
+  void truncate_index_tables() {
+    store_.reset();
+    for (const auto& entry : std::filesystem::directory_iterator(path_ + "/index")) {
+      if (entry.path().extension() == ".sst") std::filesystem::resize_file(entry.path(), 10);
+    }
+  }
+
+  std::string path_ = testing::TempDir() + "dodeca-store-XXXXXX";
+  std::unique_ptr<LinuxRuntime> runtime_ = LinuxRuntime::create();
+  std::unique_ptr<Directory> directory_;
+  std::unique_ptr<Store> store_;
+};
+
+TEST_F(LinuxStoreTest, RecoversFromACrashAndFromACorruptRocksdbIndex) {
+  ASSERT_NO_FATAL_FAILURE(reopen_store());
+  for (std::uint64_t number = 0; number < kWriteCount; ++number) {
+    const WriteRecord record = make_record(number);
+    ASSERT_TRUE(runtime_->run_task(store_->put_write(
+        kShard, record, SimulatedStore::make_blocks(record, kBlockSize), WritePriority::kClient)));
+  }
+  check_latest_versions();
+  ASSERT_NO_FATAL_FAILURE(reopen_store());
+  check_latest_versions();
+
+  ASSERT_TRUE(runtime_->run_task(store_->close()));
+  truncate_index_tables();
+  ASSERT_NO_FATAL_FAILURE(reopen_store());
+  check_latest_versions();
+}
+
+}  // namespace
+}  // namespace dodeca
