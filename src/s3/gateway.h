@@ -11,6 +11,9 @@ namespace dodeca {
 struct GatewayOptions {
   ConnectionOptions connection;
   std::string region = "us-east-1";
+  // Both limits apply to one Gateway, that is, to one thread.
+  std::size_t max_connection_count = 4096;
+  std::size_t max_buffered_bytes = 1 << 30;
 };
 
 // One thread's S3 server. It owns its ClusterConnection and ObjectClient. A process runs one per

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "client/listing.h"
+
+namespace dodeca::s3 {
+
+// What the S3 layer uses of a cluster.
+class Backend {
+ public:
+  virtual ~Backend() = default;
+
+  // The local map, which may be stale.
+  virtual MapPointer get_map() = 0;
+  // Waits for a map that includes every change committed before the call.
+  virtual Task<Status> refresh_map() = 0;
+  // Returns kAlreadyExists if the name is in use.
+  virtual Task<Status> create_bucket(std::string name) = 0;
+  virtual Task<Result<ListPage>> list_objects(ListQuery query) = 0;
+  virtual ObjectClient& get_object_client() = 0;
+};
+
+// Returns the entry `name` of the buckets or the access keys. It reports an entry as missing only
+// after the monitors have confirmed that.
+template <class Value>
+Task<Result<std::optional<Value>>> find_map_entry(Backend& backend,
+                                                  std::map<std::string, Value> ClusterMap::* table,
+                                                  std::string name) {
+  const auto find_locally = [&]() -> std::optional<Value> {
+    const MapPointer map = backend.get_map();
+    const auto entry = ((*map).*table).find(name);
+    if (entry == ((*map).*table).end()) return std::nullopt;
+    return entry->second;
+  };
+  if (std::optional<Value> value = find_locally()) co_return std::move(value);
+  const Status refreshed = co_await backend.refresh_map();
+  std::optional<Value> value = find_locally();
+  if (!value && !refreshed) co_return Failure(refreshed.error());
+  co_return std::move(value);
+}
+
+}  // namespace dodeca::s3

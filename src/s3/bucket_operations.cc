@@ -1,0 +1,98 @@
+#include <algorithm>
+
+#include "s3/operations.h"
+
+namespace dodeca::s3 {
+namespace {
+
+// S3 names this region with an empty location, and lets its owner create a bucket in it again.
+constexpr std::string_view kDefaultRegion = "us-east-1";
+
+S3Status validate_bucket_name(std::string_view name) {
+  const auto is_separator = [](char character) { return character == '.' || character == '-'; };
+  const auto contains = [&](std::string_view text) { return name.find(text) != name.npos; };
+  const bool is_ip_address =
+      name.find_first_not_of("0123456789.") == name.npos && std::ranges::count(name, '.') == 3;
+  if (name.size() >= 3 && name.size() <= 63 &&
+      name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789.-") == name.npos &&
+      !is_separator(name.front()) && !is_separator(name.back()) && !contains("..") &&
+      !contains(".-") && !contains("-.") && !is_ip_address) {
+    return {};
+  }
+  return make_s3_error(kInvalidBucketName,
+                       "bucket={} must be a lowercase DNS name of 3 to 63 characters", name);
+}
+
+S3Status validate_configuration(const XmlElement& configuration, std::string_view region) {
+  for (const XmlElement& element : configuration.children) {
+    if (element.name != "LocationConstraint") {
+      return make_s3_error(kNotImplemented, "element={} is not implemented", element.name);
+    }
+    if (!element.text.empty() && element.text != region) {
+      return make_s3_error(kInvalidLocationConstraint, "LocationConstraint={} must be {}",
+                           element.text, region);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+OperationTask list_buckets(OperationContext& context) {
+  DODECA_CO_RETURN_IF_ERROR(co_await context.backend.refresh_map());
+  const std::string_view prefix = context.request.find_parameter("prefix").value_or("");
+  XmlWriter xml("ListAllMyBucketsResult");
+  add_owner_element(xml);
+  xml.open_element("Buckets");
+  const MapPointer map = context.backend.get_map();
+  for (const auto& [name, bucket] : map->buckets) {
+    if (!name.starts_with(prefix)) continue;
+    xml.open_element("Bucket");
+    xml.add_element("Name", name);
+    xml.add_element("CreationDate", format_xml_date(bucket.creation_time));
+    xml.close_element();
+  }
+  co_return xml.finish_response();
+}
+
+OperationTask create_bucket(OperationContext& context) {
+  const std::string& name = context.request.bucket;
+  DODECA_CO_RETURN_IF_ERROR(validate_bucket_name(name));
+  const auto configuration = co_await context.read_xml_body("CreateBucketConfiguration");
+  DODECA_CO_RETURN_IF_ERROR(configuration);
+  if (*configuration) {
+    DODECA_CO_RETURN_IF_ERROR(validate_configuration(**configuration, context.region));
+  }
+
+  // rclone creates the bucket before every upload, which must not need the monitor leader.
+  bool is_existing = context.backend.get_map()->buckets.contains(name);
+  if (!is_existing) {
+    const Status status = co_await context.backend.create_bucket(name);
+    is_existing = has_error_code(status, ErrorCode::kAlreadyExists);
+    if (!status && !is_existing) co_return S3Failure(status.error());
+  }
+  if (is_existing && context.region != kDefaultRegion) {
+    co_return make_s3_error(kBucketAlreadyOwnedByYou, "bucket={} exists already", name);
+  }
+  HttpResponse response;
+  response.add_header("Location", "/" + name);
+  co_return response;
+}
+
+OperationTask head_bucket(OperationContext& context) {
+  HttpResponse response;
+  response.add_header("x-amz-bucket-region", context.region);
+  co_return response;
+}
+
+OperationTask get_bucket_location(OperationContext& context) {
+  XmlWriter xml("LocationConstraint");
+  if (context.region != kDefaultRegion) xml.add_text(context.region);
+  co_return xml.finish_response();
+}
+
+OperationTask get_bucket_versioning(OperationContext& /*context*/) {
+  co_return XmlWriter("VersioningConfiguration").finish_response();
+}
+
+}  // namespace dodeca::s3

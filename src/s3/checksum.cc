@@ -1,0 +1,70 @@
+#include "s3/checksum.h"
+
+#include <isa-l/crc.h>
+
+#include <array>
+
+#include "codec/checksum.h"
+#include "s3/crc64.h"
+#include "s3/text.h"
+
+namespace dodeca::s3 {
+namespace {
+
+std::uint64_t update_crc32(std::string_view bytes, std::uint64_t seed) {
+  return crc32_gzip_refl(seed, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
+}
+
+std::uint64_t update_crc32c(std::string_view bytes, std::uint64_t seed) {
+  return compute_crc32c(bytes, seed);
+}
+
+constexpr std::array<ChecksumAlgorithm, 5> kAlgorithms = {{
+    {"CRC32", "x-amz-checksum-crc32", 4, update_crc32},
+    {"CRC32C", "x-amz-checksum-crc32c", 4, update_crc32c},
+    {"CRC64NVME", "x-amz-checksum-crc64nvme", 8, compute_crc64_nvme},
+    {"SHA1", "x-amz-checksum-sha1", 20, nullptr, DigestAlgorithm::kSha1},
+    {"SHA256", "x-amz-checksum-sha256", 32, nullptr, DigestAlgorithm::kSha256},
+}};
+
+}  // namespace
+
+const ChecksumAlgorithm* find_checksum_by_name(std::string_view name) {
+  return find_checksum_by_header("x-amz-checksum-" + std::string(name));
+}
+
+const ChecksumAlgorithm* find_checksum_by_header(std::string_view header_name) {
+  const std::string lowercase_name = convert_to_lowercase(header_name);
+  for (const ChecksumAlgorithm& algorithm : kAlgorithms) {
+    if (algorithm.header_name == lowercase_name) return &algorithm;
+  }
+  return nullptr;
+}
+
+ObjectHasher::ObjectHasher(const ChecksumAlgorithm* algorithm) : algorithm_(algorithm) {
+  if (algorithm != nullptr && algorithm->digest) digest_.emplace(*algorithm->digest);
+}
+
+void ObjectHasher::update(std::string_view bytes) {
+  md5_.update(bytes);
+  if (digest_) {
+    digest_->update(bytes);
+  } else if (algorithm_ != nullptr) {
+    crc_ = algorithm_->update_crc(bytes, crc_);
+  }
+}
+
+ObjectHasher::Hashes ObjectHasher::finish() {
+  if (algorithm_ == nullptr) return {md5_.finish()};
+  std::string bytes;
+  if (digest_) {
+    bytes = digest_->finish();
+  } else {
+    for (std::size_t index = algorithm_->size; index-- > 0;) {
+      bytes += static_cast<char>(crc_ >> index * 8);
+    }
+  }
+  return {md5_.finish(), Checksum{algorithm_, encode_base64(bytes)}};
+}
+
+}  // namespace dodeca::s3

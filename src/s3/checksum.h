@@ -1,0 +1,51 @@
+#pragma once
+
+// The object checksums that a client can select.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "s3/digest.h"
+
+namespace dodeca::s3 {
+
+struct ChecksumAlgorithm {
+  std::string_view name;  // As in x-amz-checksum-algorithm.
+  std::string_view header_name;
+  std::size_t size = 0;
+  // Exactly one of these is set.
+  std::uint64_t (*update_crc)(std::string_view bytes, std::uint64_t seed) = nullptr;
+  std::optional<DigestAlgorithm> digest;
+};
+
+// Both ignore case, and return null for an unknown algorithm.
+const ChecksumAlgorithm* find_checksum_by_name(std::string_view name);
+const ChecksumAlgorithm* find_checksum_by_header(std::string_view header_name);
+
+struct Checksum {
+  const ChecksumAlgorithm* algorithm = nullptr;
+  std::string value;  // Base64.
+};
+
+// Computes the MD5 of an object and, unless `algorithm` is null, its checksum.
+class ObjectHasher {
+ public:
+  struct Hashes {
+    std::string md5;  // Raw bytes.
+    std::optional<Checksum> checksum;
+  };
+
+  explicit ObjectHasher(const ChecksumAlgorithm* algorithm);
+
+  void update(std::string_view bytes);
+  Hashes finish();
+
+ private:
+  Digest md5_{DigestAlgorithm::kMd5};
+  const ChecksumAlgorithm* algorithm_;
+  std::optional<Digest> digest_;
+  std::uint64_t crc_ = 0;
+};
+
+}  // namespace dodeca::s3

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/time.h"
+
+namespace dodeca::s3 {
+
+// Unlike WallTime, it represents every four-digit year.
+using WallSeconds = std::chrono::sys_seconds;
+
+inline WallSeconds truncate_to_seconds(WallTime time) {
+  return std::chrono::floor<std::chrono::seconds>(time);
+}
+
+// "Fri, 24 May 2013 00:00:00 GMT". The parser also accepts the two obsolete formats of HTTP.
+std::string format_http_date(WallSeconds time);
+std::optional<WallSeconds> parse_http_date(std::string_view text);
+
+// "20130524T000000Z"
+std::string format_amz_date(WallSeconds time);
+std::optional<WallSeconds> parse_amz_date(std::string_view text);
+
+// "2013-05-24T00:00:00.000Z"
+std::string format_xml_date(WallTime time);
+
+}  // namespace dodeca::s3

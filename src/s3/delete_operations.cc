@@ -1,0 +1,118 @@
+#include "s3/operations.h"
+
+namespace dodeca::s3 {
+namespace {
+
+constexpr std::size_t kMaxDeletionCount = 1000;
+constexpr int kConcurrentDeletionCount = 32;
+
+struct Deletion {
+  std::string key;
+  std::optional<std::string> version_id;
+  S3Status status;
+};
+
+struct DeletionBatch {
+  std::vector<Deletion> deletions;
+  bool is_quiet = false;
+  std::size_t next_index = 0;
+  // After kNoMajority, the remaining keys fail without waiting for their own timeouts.
+  Status cluster_status;
+};
+
+S3Result<Deletion> parse_deletion(const XmlElement& object) {
+  Deletion deletion;
+  for (const XmlElement& field : object.children) {
+    if (field.name == "Key" && deletion.key.empty() && field.children.empty()) {
+      deletion.key = field.text;
+    } else if (field.name == "VersionId" && !deletion.version_id) {
+      deletion.version_id = field.text;
+    } else if (field.name == "ETag" || field.name == "LastModifiedTime" || field.name == "Size") {
+      return make_s3_error(kNotImplemented, "deletion on condition={} is not implemented",
+                           field.name);
+    } else {
+      return make_s3_error(kMalformedXml, "Object has an invalid element={}", field.name);
+    }
+  }
+  if (deletion.key.empty()) return make_s3_error(kMalformedXml, "each Object must have a Key");
+  deletion.status = validate_key(deletion.key);
+  if (deletion.status && deletion.version_id) {
+    deletion.status = validate_version_id(*deletion.version_id);
+  }
+  return deletion;
+}
+
+S3Result<DeletionBatch> parse_batch(const XmlElement& root) {
+  DeletionBatch batch;
+  for (const XmlElement& element : root.children) {
+    if (element.name == "Object") {
+      S3Result<Deletion> deletion = parse_deletion(element);
+      DODECA_RETURN_IF_ERROR(deletion);
+      batch.deletions.push_back(std::move(*deletion));
+    } else if (element.name == "Quiet") {
+      batch.is_quiet = convert_to_lowercase(element.text) == "true";
+    } else {
+      return make_s3_error(kMalformedXml, "Delete has an invalid element={}", element.name);
+    }
+  }
+  if (batch.deletions.empty() || batch.deletions.size() > kMaxDeletionCount) {
+    return make_s3_error(kMalformedXml, "object_count={} must be in [1, {}]",
+                         batch.deletions.size(), kMaxDeletionCount);
+  }
+  return batch;
+}
+
+Task<> run_deletions(OperationContext& context, DeletionBatch& batch) {
+  while (batch.next_index < batch.deletions.size()) {
+    Deletion& deletion = batch.deletions[batch.next_index++];
+    if (!deletion.status) continue;
+    Status status = batch.cluster_status;
+    if (status) {
+      status =
+          co_await context.get_object_client().delete_object({context.bucket_id, deletion.key});
+    }
+    if (status) continue;
+    deletion.status = S3Failure(status.error());
+    if (status.error().code == ErrorCode::kNoMajority) batch.cluster_status = status;
+  }
+}
+
+HttpResponse make_batch_response(const DeletionBatch& batch) {
+  XmlWriter xml("DeleteResult");
+  for (const auto& [key, version_id, status] : batch.deletions) {
+    if (status && batch.is_quiet) continue;
+    xml.open_element(status ? "Deleted" : "Error");
+    xml.add_element("Key", key);
+    if (version_id) xml.add_element("VersionId", *version_id);
+    if (!status) {
+      xml.add_element("Code", status.error().code.name);
+      xml.add_element("Message", escape_unprintable(status.error().message));
+    }
+    xml.close_element();
+  }
+  return xml.finish_response();
+}
+
+}  // namespace
+
+OperationTask delete_object(OperationContext& context) {
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await context.get_object_client().delete_object(context.get_object_key()));
+  co_return HttpResponse(204);
+}
+
+OperationTask delete_objects(OperationContext& context) {
+  const S3Result<std::optional<XmlElement>> root = co_await context.read_xml_body("Delete");
+  DODECA_CO_RETURN_IF_ERROR(root);
+  if (!*root) co_return make_s3_error(kMalformedXml, "the request must have a Delete element");
+  S3Result<DeletionBatch> batch = parse_batch(**root);
+  DODECA_CO_RETURN_IF_ERROR(batch);
+  TaskScope workers;
+  for (int index = 0; index < kConcurrentDeletionCount; ++index) {
+    workers.spawn(run_deletions(context, *batch));
+  }
+  co_await workers.join_all();
+  co_return make_batch_response(*batch);
+}
+
+}  // namespace dodeca::s3

@@ -1,0 +1,59 @@
+#include "s3/gateway.h"
+
+#include "s3/http_server.h"
+#include "s3/s3_service.h"
+
+namespace dodeca {
+namespace {
+
+// Longer than a leader election.
+constexpr Duration kMonitorTimeout = 5s;
+constexpr Duration kDrainTimeout = 10s;
+
+class ClusterBackend final : public s3::Backend {
+ public:
+  ClusterBackend(Runtime& runtime, ConnectionOptions options)
+      : connection_(runtime, std::move(options)), client_(ObjectClient::create(connection_)) {}
+
+  MapPointer get_map() override { return connection_.get_map(); }
+  Task<Status> refresh_map() override { return connection_.refresh_map(get_deadline()); }
+  ObjectClient& get_object_client() override { return *client_; }
+
+  Task<Status> create_bucket(std::string name) override {
+    CreateBucketRequest request{std::move(name), connection_.get_runtime().draw_random()};
+    DODECA_CO_RETURN_IF_ERROR(co_await connection_.call_leader(std::move(request), get_deadline()));
+    co_return {};
+  }
+
+  Task<Result<ListPage>> list_objects(ListQuery query) override {
+    return dodeca::list_objects(connection_, *client_, std::move(query));
+  }
+
+ private:
+  TimePoint get_deadline() { return connection_.get_runtime().get_time() + kMonitorTimeout; }
+
+  ClusterConnection connection_;
+  std::unique_ptr<ObjectClient> client_;
+};
+
+}  // namespace
+
+struct Gateway::Components {
+  Components(Runtime& runtime, std::unique_ptr<Listener> listener, GatewayOptions options)
+      : backend(runtime, std::move(options.connection)),
+        service(runtime, backend, std::move(options.region), options.max_buffered_bytes),
+        server(runtime, std::move(listener), service, options.max_connection_count) {}
+
+  ClusterBackend backend;
+  s3::S3Service service;
+  s3::HttpServer server;
+};
+
+Gateway::Gateway(Runtime& runtime, std::unique_ptr<Listener> listener, GatewayOptions options)
+    : components_(std::make_unique<Components>(runtime, std::move(listener), std::move(options))) {}
+
+Gateway::~Gateway() = default;
+
+Task<> Gateway::stop() { return components_->server.stop(kDrainTimeout); }
+
+}  // namespace dodeca

@@ -1,0 +1,151 @@
+#include "s3/http_connection.h"
+
+#include <fmt/compile.h>
+
+#include "s3/dates.h"
+
+namespace dodeca::s3 {
+namespace {
+
+// An unread body of at most this size is discarded, which keeps the connection usable.
+constexpr std::uint64_t kMaxDiscardedSize = 256 * 1024;
+constexpr Duration kLingerTimeout = 5s;
+
+Duration get_max_transfer_time(std::size_t size) {
+  return size * (Duration(1s) / kMinBytesPerSecond);
+}
+
+}  // namespace
+
+Task<HttpResult<void>> HttpConnection::receive_input(TimePoint deadline) {
+  Result<Buffer> bytes = co_await stream_->read(deadline);
+  if (has_error_code(bytes, ErrorCode::kTimeout)) co_return tl::unexpected(HttpError::kTimeout);
+  if (!bytes || bytes->empty()) co_return tl::unexpected(HttpError::kIncomplete);
+  parser_.append_input(std::move(*bytes));
+  co_return {};
+}
+
+Task<std::optional<HttpResult<HttpRequest>>> HttpConnection::read_request() {
+  if (!parser_.has_input() && !co_await receive_input(runtime_.get_time() + kIdleTimeout)) {
+    co_return std::nullopt;
+  }
+  const TimePoint deadline = runtime_.get_time() + kHeaderTimeout;
+  while (true) {
+    HttpResult<std::optional<HttpRequest>> request = parser_.parse_header();
+    DODECA_CO_RETURN_IF_ERROR(request);
+    if (*request) co_return std::move(**request);
+    const HttpResult<void> received = co_await receive_input(deadline);
+    if (!received && !parser_.has_input()) co_return std::nullopt;  // Only empty lines arrived.
+    DODECA_CO_RETURN_IF_ERROR(received);
+  }
+}
+
+Task<bool> HttpConnection::serve_request(const HttpResult<HttpRequest>& request) {
+  if (!request) {
+    is_keep_alive_ = false;
+    if (co_await send_response(handler_.handle_error(request.error()), true)) {
+      co_await close_gracefully();
+    }
+    co_return false;
+  }
+  is_keep_alive_ &= request->is_keep_alive;
+  is_continue_pending_ = request->expects_continue;
+  remaining_body_timeout_ = kBodyTimeout;
+  // If a final response replaces 100 Continue, botocore misparses the next response on the
+  // connection. So an empty body always gets 100 Continue, and a rejection closes the connection.
+  if (is_continue_pending_ && parser_.is_body_complete() && !co_await send_continue()) {
+    co_return false;
+  }
+
+  HttpResponse response = co_await handler_.handle_request(*request, *this);
+  if (!parser_.is_body_complete() &&
+      (is_continue_pending_ || request->content_length.value_or(UINT64_MAX) > kMaxDiscardedSize)) {
+    is_keep_alive_ = false;
+  }
+  if (!co_await send_response(std::move(response), request->method != "HEAD")) co_return false;
+  if (is_keep_alive_) co_return parser_.is_body_complete() || co_await discard_body();
+  if (!parser_.is_body_complete() || parser_.has_input()) co_await close_gracefully();
+  co_return false;
+}
+
+Task<HttpResult<Buffer>> HttpConnection::read_next() {
+  if (is_continue_pending_ && !co_await send_continue()) {
+    co_return tl::unexpected(HttpError::kIncomplete);
+  }
+  while (true) {
+    HttpResult<Buffer> bytes = parser_.parse_body();
+    if (bytes && bytes->empty() && !parser_.is_body_complete()) {
+      const TimePoint deadline = runtime_.get_time() + remaining_body_timeout_;
+      const HttpResult<void> received = co_await receive_input(deadline);
+      remaining_body_timeout_ = deadline - runtime_.get_time();
+      if (received) continue;
+      bytes = tl::unexpected(received.error());
+    }
+    if (bytes) {
+      remaining_body_timeout_ =
+          std::min(kBodyTimeout, remaining_body_timeout_ + get_max_transfer_time(bytes->size()));
+    } else {
+      is_keep_alive_ = false;
+    }
+    co_return bytes;
+  }
+}
+
+Task<Status> HttpConnection::send_bytes(BufferChain bytes) {
+  const Duration timeout = kBodyTimeout + get_max_transfer_time(get_total_size(bytes));
+  return stream_->write(std::move(bytes), runtime_.get_time() + timeout);
+}
+
+Task<Status> HttpConnection::send_continue() {
+  is_continue_pending_ = false;
+  return send_bytes({Buffer::copy_from("HTTP/1.1 100 Continue\r\n\r\n")});
+}
+
+Buffer HttpConnection::format_header(const HttpResponse& response) {
+  fmt::memory_buffer text;
+  fmt::format_to(fmt::appender(text), FMT_COMPILE("HTTP/1.1 {} {}\r\nDate: {}\r\n{}"),
+                 response.status, get_reason_phrase(response.status),
+                 format_http_date(truncate_to_seconds(runtime_.get_wall_time())),
+                 response.header_lines);
+  if (response.status != 204 && response.status != 304) {
+    fmt::format_to(fmt::appender(text), FMT_COMPILE("Content-Length: {}\r\n"),
+                   response.content_length);
+  }
+  text.append(std::string_view(is_keep_alive_ ? "\r\n" : "Connection: close\r\n\r\n"));
+  return Buffer::copy_from({text.data(), text.size()});
+}
+
+Task<bool> HttpConnection::send_response(HttpResponse response, bool has_body) {
+  if (!has_body) co_return (co_await send_bytes({format_header(response)})).has_value();
+  std::uint64_t sent_size = get_total_size(response.body);
+  BufferChain bytes = std::move(response.body);
+  bytes.insert(bytes.begin(), format_header(response));
+  while (sent_size <= response.content_length && co_await send_bytes(std::move(bytes))) {
+    if (sent_size == response.content_length) co_return true;
+    Result<BufferChain> next_bytes = co_await response.stream->read_next();
+    if (!next_bytes || next_bytes->empty()) break;
+    bytes = std::move(*next_bytes);
+    sent_size += get_total_size(bytes);
+  }
+  co_return false;
+}
+
+Task<bool> HttpConnection::discard_body() {
+  while (!parser_.is_body_complete()) {
+    if (!co_await read_next()) co_return false;
+  }
+  co_return true;
+}
+
+// Closing a socket with unread input resets it, which can destroy the response at the client.
+Task<> HttpConnection::close_gracefully() {
+  stream_->close_output();
+  const TimePoint deadline = runtime_.get_time() + kLingerTimeout;
+  while (runtime_.get_time() < deadline) {
+    const Result<Buffer> bytes = co_await stream_->read(deadline);
+    if (!bytes || bytes->empty()) break;
+    co_await runtime_.yield_to_event_loop();
+  }
+}
+
+}  // namespace dodeca::s3

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "runtime/network.h"
+#include "runtime/runtime.h"
+#include "s3/http_parser.h"
+
+namespace dodeca::s3 {
+
+inline constexpr Duration kIdleTimeout = 120s;
+inline constexpr Duration kHeaderTimeout = 20s;  // From the first byte of a request.
+// A body in either direction may fall behind kMinBytesPerSecond by at most kBodyTimeout.
+inline constexpr Duration kBodyTimeout = 60s;
+inline constexpr std::uint64_t kMinBytesPerSecond = 4096;
+
+// The server side of one HTTP/1.1 connection.
+class HttpConnection : private RequestBody {
+ public:
+  HttpConnection(Runtime& runtime, std::unique_ptr<Stream> stream, HttpHandler& handler)
+      : runtime_(runtime), stream_(std::move(stream)), handler_(handler) {}
+
+  // Returns nothing if the connection ends or stays idle before the first byte of a request.
+  Task<std::optional<HttpResult<HttpRequest>>> read_request();
+  // Returns whether another request may follow.
+  Task<bool> serve_request(const HttpResult<HttpRequest>& request);
+  // Makes the response that has not started yet the last one.
+  void disable_keep_alive() { is_keep_alive_ = false; }
+
+ private:
+  Task<HttpResult<Buffer>> read_next() override;
+  Task<HttpResult<void>> receive_input(TimePoint deadline);
+  Task<Status> send_bytes(BufferChain bytes);
+  Task<Status> send_continue();
+  Task<bool> send_response(HttpResponse response, bool has_body);
+  Buffer format_header(const HttpResponse& response);
+  Task<bool> discard_body();
+  Task<> close_gracefully();
+
+  Runtime& runtime_;
+  std::unique_ptr<Stream> stream_;
+  HttpHandler& handler_;
+  HttpParser parser_;
+  bool is_keep_alive_ = true;
+  bool is_continue_pending_ = false;
+  Duration remaining_body_timeout_{};
+};
+
+}  // namespace dodeca::s3

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <forward_list>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/buffer.h"
+#include "common/result.h"
+#include "s3/memory_budget.h"
+
+namespace dodeca::s3 {
+
+// Why a request could not be received.
+enum class HttpError {
+  kMalformed,
+  kHeaderTooLarge,
+  kUnsupportedFeature,  // A Transfer-Encoding other than chunked, or an unknown Expect.
+  kTimeout,
+  kIncomplete,  // The connection ended within the request.
+};
+
+template <class T>
+using HttpResult = tl::expected<T, HttpError>;
+
+struct HttpHeader {
+  std::string_view name;  // Lowercase.
+  std::string_view value;
+};
+
+// The header section of a request.
+struct HttpRequest {
+  std::optional<std::string_view> find_header(std::string_view name) const {
+    for (const HttpHeader& header : headers) {
+      if (header.name == name) return header.value;
+    }
+    return std::nullopt;
+  }
+
+  std::string_view method;
+  std::string_view target;
+  // By ascending name. The values of a repeated name are joined with commas.
+  std::vector<HttpHeader> headers;
+  std::optional<std::uint64_t> content_length;
+  bool is_chunked = false;
+  bool is_keep_alive = false;
+  bool expects_continue = false;
+
+  // The storage of the views above.
+  Buffer bytes;
+  std::forward_list<Buffer> joined_values;
+};
+
+class RequestBody {
+ public:
+  virtual ~RequestBody() = default;
+
+  // Returns the next bytes, or an empty buffer at the end. The first call sends 100 Continue if the
+  // client waits for it.
+  virtual Task<HttpResult<Buffer>> read_next() = 0;
+};
+
+class ResponseStream {
+ public:
+  virtual ~ResponseStream() = default;
+
+  virtual Task<Result<BufferChain>> read_next() = 0;
+};
+
+// The server adds Date, Content-Length and Connection, and omits the body after a HEAD request.
+struct HttpResponse {
+  explicit HttpResponse(int status_code = 200) : status(status_code) { header_lines.reserve(384); }
+
+  // Requires: neither argument contains CR or LF.
+  void add_header(std::string_view name, std::string_view value) {
+    header_lines.append(name).append(": ").append(value).append("\r\n");
+  }
+
+  int status;
+  std::string header_lines;
+  std::uint64_t content_length = 0;
+  MemoryBudget::Reservation reservation;  // Released when the response has been sent.
+  BufferChain body;                       // Sent in one write with the header.
+  // Supplies the rest of content_length. If it fails or ends early, the connection is closed.
+  std::unique_ptr<ResponseStream> stream;
+};
+
+class HttpHandler {
+ public:
+  virtual ~HttpHandler() = default;
+
+  // The handler need not read all of `body`.
+  virtual Task<HttpResponse> handle_request(const HttpRequest& request, RequestBody& body) = 0;
+  // Returns the response to a request whose header could not be received.
+  virtual HttpResponse handle_error(HttpError error) = 0;
+};
+
+}  // namespace dodeca::s3

@@ -1,0 +1,168 @@
+#include "s3/http_parser.h"
+
+#include <algorithm>
+#include <array>
+#include <boost/beast/http/basic_parser.hpp>
+#include <boost/beast/http/status.hpp>
+
+#include "s3/text.h"
+
+namespace dodeca::s3 {
+namespace {
+
+namespace http = boost::beast::http;
+using boost::beast::error_code;
+using BeastView = boost::beast::string_view;
+
+void sort_and_join_headers(HttpRequest& request) {
+  std::vector<HttpHeader>& headers = request.headers;
+  // The names lie in one buffer, so their addresses give the order of arrival.
+  std::ranges::sort(headers, {}, [](const HttpHeader& header) {
+    return std::pair(header.name, header.name.begin());
+  });
+  auto output = headers.begin();
+  for (auto next = headers.begin(); next != headers.end(); ++output) {
+    *output = *next++;
+    if (next == headers.end() || next->name != output->name) continue;
+    std::string value(output->value);
+    for (; next != headers.end() && next->name == output->name; ++next) {
+      value.append(",").append(next->value);
+    }
+    output->value = request.joined_values.emplace_front(std::move(value)).get_view();
+  }
+  headers.erase(output, headers.end());
+}
+
+}  // namespace
+
+// Records views of the input instead of copying it.
+class HttpParser::BeastParser final : public http::basic_parser<true> {
+ public:
+  BeastParser() {
+    header_limit(kMaxHeaderSize);
+    body_limit(UINT64_MAX);
+  }
+
+  // `bytes` is a whole header section.
+  HttpResult<HttpRequest> parse_header(Buffer bytes) {
+    request_.bytes = std::move(bytes);
+    request_.headers.reserve(16);
+    error_code error;
+    put(boost::asio::const_buffer(request_.bytes.data(), request_.bytes.size()), error);
+    if (error) return tl::unexpected(HttpError::kMalformed);
+    sort_and_join_headers(request_);
+
+    const auto encoding = request_.find_header("transfer-encoding");
+    const auto expectation = request_.find_header("expect");
+    if ((encoding && convert_to_lowercase(*encoding) != "chunked") ||
+        (expectation && convert_to_lowercase(*expectation) != "100-continue")) {
+      return tl::unexpected(HttpError::kUnsupportedFeature);
+    }
+    if (content_length()) request_.content_length = *content_length();
+    request_.is_chunked = chunked();
+    request_.is_keep_alive = is_version_1_1_ && keep_alive();
+    request_.expects_continue = is_version_1_1_ && expectation;
+    return std::move(request_);
+  }
+
+  std::string_view take_body_bytes() { return std::exchange(body_bytes_, {}); }
+
+ private:
+  void on_request_impl(http::verb /*verb*/, BeastView method, BeastView target, int version,
+                       error_code& /*error*/) override {
+    request_.method = method;
+    request_.target = target;
+    is_version_1_1_ = version == 11;
+  }
+
+  void on_field_impl(http::field /*field*/, BeastView name, BeastView value,
+                     error_code& error) override {
+    if (is_header_done()) return;  // An HTTP trailer. Those of S3 are part of the body.
+    const std::string_view bytes = request_.bytes.get_view();
+    // Beast passes a value with obsolete line folding in a temporary buffer.
+    if (!value.empty() &&
+        (std::less()(value.data(), bytes.begin()) || std::greater()(value.data(), bytes.end()))) {
+      error = http::error::bad_obs_fold;
+      return;
+    }
+    char* const mutable_name = request_.bytes.get_mutable_data() + (name.data() - bytes.data());
+    for (char& character : std::span(mutable_name, name.size())) {
+      if (character >= 'A' && character <= 'Z') character += 'a' - 'A';
+    }
+    request_.headers.push_back({name, value.empty() ? BeastView("") : value});
+  }
+
+  std::size_t on_body_impl(BeastView bytes, error_code& /*error*/) override {
+    body_bytes_ = bytes;
+    return bytes.size();
+  }
+  std::size_t on_chunk_body_impl(std::uint64_t /*remaining_size*/, BeastView bytes,
+                                 error_code& error) override {
+    return on_body_impl(bytes, error);
+  }
+
+  void on_response_impl(int, BeastView, int, error_code&) override {}
+  void on_header_impl(error_code&) override {}
+  void on_body_init_impl(const boost::optional<std::uint64_t>&, error_code&) override {}
+  void on_chunk_header_impl(std::uint64_t, BeastView, error_code&) override {}
+  void on_finish_impl(error_code&) override {}
+
+  HttpRequest request_;
+  bool is_version_1_1_ = false;
+  std::string_view body_bytes_;
+};
+
+HttpParser::HttpParser() = default;
+HttpParser::~HttpParser() = default;
+
+void HttpParser::append_input(Buffer bytes) {
+  input_ = input_.empty() ? std::move(bytes) : join_buffers(std::array{input_, std::move(bytes)});
+}
+
+void HttpParser::consume_input(std::size_t size) {
+  // An empty slice would keep the allocation alive on an idle connection.
+  input_ = size == input_.size() ? Buffer() : input_.get_suffix(size);
+  scanned_size_ = 0;
+}
+
+HttpResult<std::optional<HttpRequest>> HttpParser::parse_header() {
+  constexpr std::string_view kTerminator = "\r\n\r\n";
+  while (input_.get_view().starts_with("\r\n")) consume_input(2);
+  const std::string_view text = input_.get_view().substr(0, kMaxHeaderSize);
+  const std::size_t terminator_offset = text.find(kTerminator, scanned_size_);
+  if (terminator_offset == text.npos) {
+    if (text.size() == kMaxHeaderSize) return tl::unexpected(HttpError::kHeaderTooLarge);
+    scanned_size_ = text.size() - std::min(text.size(), kTerminator.size());
+    return std::nullopt;
+  }
+  Buffer bytes = input_.get_slice(0, terminator_offset + kTerminator.size());
+  consume_input(bytes.size());
+  parser_ = std::make_unique<BeastParser>();
+  return parser_->parse_header(std::move(bytes));
+}
+
+HttpResult<Buffer> HttpParser::parse_body() {
+  Buffer body;
+  while (body.empty() && !input_.empty() && !parser_->is_done()) {
+    error_code error;
+    const std::size_t size =
+        parser_->put(boost::asio::const_buffer(input_.data(), input_.size()), error);
+    if (error && error != http::error::need_more) return tl::unexpected(HttpError::kMalformed);
+    if (const std::string_view bytes = parser_->take_body_bytes(); !bytes.empty()) {
+      body = input_.get_slice(bytes.data() - input_.data(), bytes.size());
+    }
+    consume_input(size);
+    if (!error) continue;
+    if (input_.size() > kMaxHeaderSize) return tl::unexpected(HttpError::kHeaderTooLarge);
+    break;
+  }
+  return body;
+}
+
+bool HttpParser::is_body_complete() const { return parser_->is_done(); }
+
+std::string_view get_reason_phrase(int status) {
+  return http::obsolete_reason(http::int_to_status(status));
+}
+
+}  // namespace dodeca::s3

@@ -1,0 +1,75 @@
+#include "s3/http_server.h"
+
+#include "common/log.h"
+
+namespace dodeca::s3 {
+
+void HttpServer::Session::close() {
+  unlink();
+  task.cancel_all();
+  closed.notify_all();
+}
+
+HttpServer::HttpServer(Runtime& runtime, std::unique_ptr<Listener> listener, HttpHandler& handler,
+                       std::size_t max_connection_count)
+    : runtime_(runtime),
+      listener_(std::move(listener)),
+      handler_(handler),
+      max_connection_count_(max_connection_count) {
+  accept_task_.spawn(accept_connections());
+}
+
+Task<> HttpServer::stop(Duration timeout) {
+  accept_task_.cancel_all();
+  listener_.reset();
+  while (!idle_sessions_.empty()) idle_sessions_.front().close();
+  for (Session& session : busy_sessions_) session.connection.disable_keep_alive();
+  const TimePoint deadline = runtime_.get_time() + timeout;
+  while (connection_count_ > 0) {
+    if (!co_await session_changed_.wait_until(runtime_, deadline)) break;
+  }
+  session_tasks_.cancel_all();
+  connection_count_ = 0;
+}
+
+Task<> HttpServer::accept_connections() {
+  while (true) {
+    Result<std::unique_ptr<Stream>> stream = co_await listener_->accept();
+    if (!stream) {
+      log_warning("cannot accept an S3 connection: {}", stream.error().message);
+      co_await runtime_.sleep_for(200ms);
+      continue;
+    }
+    while (connection_count_ >= max_connection_count_) {
+      if (!idle_sessions_.empty()) idle_sessions_.front().close();
+      co_await session_changed_.wait();
+    }
+    session_tasks_.spawn(run_session(std::move(*stream)));
+  }
+}
+
+// The requests run in a scope of their own, so that Session::close can cancel a pending read.
+Task<> HttpServer::run_session(std::unique_ptr<Stream> stream) {
+  ++connection_count_;
+  Session session{.connection = {runtime_, std::move(stream), handler_}};
+  session.task.spawn(serve_requests(session));
+  if (!session.task.empty()) co_await session.closed.wait();
+  --connection_count_;
+  session_changed_.notify_all();
+}
+
+Task<> HttpServer::serve_requests(Session& session) {
+  while (true) {
+    session.unlink();
+    idle_sessions_.push_back(session);
+    session_changed_.notify_all();
+    const std::optional<HttpResult<HttpRequest>> request =
+        co_await session.connection.read_request();
+    session.unlink();
+    busy_sessions_.push_back(session);
+    if (!request || !co_await session.connection.serve_request(*request)) break;
+  }
+  session.closed.notify_all();
+}
+
+}  // namespace dodeca::s3

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "runtime/synchronization.h"
+#include "s3/http_connection.h"
+
+namespace dodeca::s3 {
+
+// Accepts HTTP connections. At `max_connection_count`, a new connection replaces the one that has
+// waited longest for a request, or waits if all of them are busy.
+class HttpServer {
+ public:
+  // `runtime` and `handler` must outlive the server.
+  HttpServer(Runtime& runtime, std::unique_ptr<Listener> listener, HttpHandler& handler,
+             std::size_t max_connection_count);
+
+  // Closes the listener and the idle connections, and the others after their response or after
+  // `timeout`.
+  Task<> stop(Duration timeout);
+
+ private:
+  struct Session : UnlinkingListHook {
+    void close();
+
+    HttpConnection connection;
+    Notifier closed;
+    TaskScope task;
+  };
+
+  Task<> accept_connections();
+  Task<> run_session(std::unique_ptr<Stream> stream);
+  Task<> serve_requests(Session& session);
+
+  Runtime& runtime_;
+  std::unique_ptr<Listener> listener_;
+  HttpHandler& handler_;
+  std::size_t max_connection_count_;
+  std::size_t connection_count_ = 0;
+  UnlinkingList<Session> idle_sessions_;  // Oldest first.
+  UnlinkingList<Session> busy_sessions_;
+  Notifier session_changed_;  // A session has ended or has become idle.
+  TaskScope session_tasks_;
+  TaskScope accept_task_;
+};
+
+}  // namespace dodeca::s3

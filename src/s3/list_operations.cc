@@ -1,0 +1,149 @@
+#include "s3/object_metadata.h"
+#include "s3/operations.h"
+
+namespace dodeca::s3 {
+namespace {
+
+constexpr std::uint64_t kMaxEntryCount = 1000;
+constexpr std::uint64_t kReservedSizePerEntry = 2048;
+
+// One page, and the parts of the response that the three listing operations share.
+struct Listing {
+  void add_name(std::string_view element_name, std::string_view name) {
+    xml.add_element(element_name, is_url_encoded ? encode_uri_path(name) : name);
+  }
+  // Requires: the page is truncated.
+  const std::string& get_last_name() const { return page.entries.back().name; }
+  HttpResponse finish_response(bool has_owners, bool has_versions);
+
+  XmlWriter xml;
+  bool is_url_encoded = false;
+  ListPage page;
+};
+
+HttpResponse Listing::finish_response(bool has_owners, bool has_versions) {
+  for (const ListEntry& entry : page.entries) {
+    if (entry.is_common_prefix) continue;
+    xml.open_element(has_versions ? "Version" : "Contents");
+    add_name("Key", entry.name);
+    if (has_versions) {
+      xml.add_element("VersionId", "null");
+      xml.add_element("IsLatest", "true");
+    }
+    xml.add_element("LastModified", format_xml_date(entry.modification_time));
+    xml.add_element("ETag", quote_etag(entry.etag));
+    xml.add_element("Size", std::to_string(entry.size));
+    if (has_owners) add_owner_element(xml);
+    xml.add_element("StorageClass", "STANDARD");
+    xml.close_element();
+  }
+  for (const ListEntry& entry : page.entries) {
+    if (!entry.is_common_prefix) continue;
+    xml.open_element("CommonPrefixes");
+    add_name("Prefix", entry.name);
+    xml.close_element();
+  }
+  return xml.finish_response();
+}
+
+S3Result<ListQuery> parse_list_query(const OperationContext& context,
+                                     std::string_view start_after) {
+  const S3Request& request = context.request;
+  for (const auto& [name, value] : request.parameters) {
+    if (!count_code_points(value)) {
+      return make_s3_error(kInvalidArgument, "{}={} must be UTF-8", name, value);
+    }
+  }
+  const std::string_view encoding = request.find_parameter("encoding-type").value_or("url");
+  if (encoding != "url") {
+    return make_s3_error(kInvalidArgument, "encoding-type={} must be url", encoding);
+  }
+  const std::optional<std::string_view> max_keys = request.find_parameter("max-keys");
+  const std::optional<std::uint64_t> count = max_keys ? parse_unsigned(*max_keys) : kMaxEntryCount;
+  if (!count) {
+    return make_s3_error(kInvalidArgument, "max-keys={} must be a non-negative integer", *max_keys);
+  }
+  return ListQuery{.bucket = context.bucket_id,
+                   .prefix = std::string(request.find_parameter("prefix").value_or("")),
+                   .delimiter = std::string(request.find_parameter("delimiter").value_or("")),
+                   .start_after = std::string(start_after),
+                   .max_entry_count = std::min(*count, kMaxEntryCount)};
+}
+
+Task<S3Result<Listing>> begin_listing(OperationContext& context, std::string_view root_name,
+                                      std::string_view start_after) {
+  const S3Result<ListQuery> query = parse_list_query(context, start_after);
+  DODECA_CO_RETURN_IF_ERROR(query);
+  Listing listing{XmlWriter(root_name),
+                  context.request.find_parameter("encoding-type").has_value()};
+  if (query->max_entry_count > 0) {
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await context.reserve_memory(query->max_entry_count * kReservedSizePerEntry));
+    Result<ListPage> page = co_await context.backend.list_objects(*query);
+    DODECA_CO_RETURN_IF_ERROR(page);
+    DODECA_CHECK(!page->is_truncated || !page->entries.empty());
+    listing.page = std::move(*page);
+  }
+  listing.xml.add_element("Name", context.request.bucket);
+  listing.add_name("Prefix", query->prefix);
+  if (!query->delimiter.empty()) listing.add_name("Delimiter", query->delimiter);
+  listing.xml.add_element("MaxKeys", std::to_string(query->max_entry_count));
+  if (listing.is_url_encoded) listing.xml.add_element("EncodingType", "url");
+  listing.xml.add_element("IsTruncated", listing.page.is_truncated ? "true" : "false");
+  co_return listing;
+}
+
+}  // namespace
+
+OperationTask list_objects_v1(OperationContext& context) {
+  const std::string_view marker = context.request.find_parameter("marker").value_or("");
+  S3Result<Listing> listing = co_await begin_listing(context, "ListBucketResult", marker);
+  DODECA_CO_RETURN_IF_ERROR(listing);
+  listing->add_name("Marker", marker);
+  if (listing->page.is_truncated) listing->add_name("NextMarker", listing->get_last_name());
+  co_return listing->finish_response(/*has_owners=*/true, /*has_versions=*/false);
+}
+
+// A continuation token is the base64 of the last name of its page.
+OperationTask list_objects_v2(OperationContext& context) {
+  const S3Request& request = context.request;
+  if (const auto type = request.find_parameter("list-type"); type != "2") {
+    co_return make_s3_error(kInvalidArgument, "list-type={} must be 2", *type);
+  }
+  const std::optional<std::string_view> token = request.find_parameter("continuation-token");
+  const std::optional<std::string_view> start_after = request.find_parameter("start-after");
+  const std::optional<std::string> last_name = decode_base64(token.value_or(""));
+  if (!last_name) {
+    co_return make_s3_error(kInvalidArgument, "continuation-token={} is not valid", *token);
+  }
+  S3Result<Listing> listing = co_await begin_listing(
+      context, "ListBucketResult", last_name->empty() ? start_after.value_or("") : *last_name);
+  DODECA_CO_RETURN_IF_ERROR(listing);
+  listing->xml.add_element("KeyCount", std::to_string(listing->page.entries.size()));
+  if (start_after) listing->add_name("StartAfter", *start_after);
+  if (token) listing->xml.add_element("ContinuationToken", *token);
+  if (listing->page.is_truncated) {
+    listing->xml.add_element("NextContinuationToken", encode_base64(listing->get_last_name()));
+  }
+  const bool has_owners =
+      convert_to_lowercase(request.find_parameter("fetch-owner").value_or("")) == "true";
+  co_return listing->finish_response(has_owners, /*has_versions=*/false);
+}
+
+OperationTask list_object_versions(OperationContext& context) {
+  const S3Request& request = context.request;
+  const std::string_view marker = request.find_parameter("key-marker").value_or("");
+  const std::string_view version_marker = request.find_parameter("version-id-marker").value_or("");
+  if (!version_marker.empty()) DODECA_CO_RETURN_IF_ERROR(validate_version_id(version_marker));
+  S3Result<Listing> listing = co_await begin_listing(context, "ListVersionsResult", marker);
+  DODECA_CO_RETURN_IF_ERROR(listing);
+  listing->add_name("KeyMarker", marker);
+  listing->xml.add_element("VersionIdMarker", version_marker);
+  if (listing->page.is_truncated) {
+    listing->add_name("NextKeyMarker", listing->get_last_name());
+    listing->xml.add_element("NextVersionIdMarker", "null");
+  }
+  co_return listing->finish_response(/*has_owners=*/true, /*has_versions=*/true);
+}
+
+}  // namespace dodeca::s3

@@ -1,0 +1,107 @@
+#include "s3/object_metadata.h"
+
+#include <algorithm>
+
+namespace dodeca::s3 {
+namespace {
+
+constexpr std::size_t kMaxUserMetadataSize = 2048;
+constexpr std::size_t kMaxMetadataSize = 8192;
+constexpr std::size_t kMaxTagCount = 10;
+constexpr std::size_t kMaxTagKeyLength = 128;
+constexpr std::size_t kMaxTagValueLength = 256;
+
+// aws-chunked describes the transfer, not the object.
+std::string remove_aws_chunked(std::string_view encodings) {
+  std::string result;
+  while (!encodings.empty()) {
+    const std::string_view encoding = take_token(encodings, ',');
+    if (convert_to_lowercase(trim_whitespace(encoding)) == "aws-chunked") continue;
+    result.append(result.empty() ? "" : ",").append(encoding);
+  }
+  return std::string(trim_whitespace(result));
+}
+
+bool is_valid_tag_text(std::string_view text, std::size_t max_length) {
+  return is_valid_header_value(text) && count_code_points(text).value_or(SIZE_MAX) <= max_length;
+}
+
+}  // namespace
+
+bool is_descriptive_header(std::string_view name) {
+  return name.starts_with(kUserMetadataPrefix) ||
+         std::ranges::find(kContentHeaders, name) != kContentHeaders.end();
+}
+
+S3Result<Metadata> parse_metadata(const S3Request& request) {
+  Metadata metadata;
+  std::size_t user_size = 0;
+  std::size_t total_size = 0;
+  for (const auto& [name, value] : request.get_headers()) {
+    if (!is_descriptive_header(name)) continue;
+    std::string stored_value =
+        name == "content-encoding" ? remove_aws_chunked(value) : std::string(value);
+    if (name.starts_with(kUserMetadataPrefix)) {
+      user_size += name.size() - kUserMetadataPrefix.size() + value.size();
+    } else if (stored_value.empty()) {
+      continue;
+    }
+    total_size += name.size() + value.size();
+    metadata.emplace(name, std::move(stored_value));
+  }
+  if (user_size > kMaxUserMetadataSize || total_size > kMaxMetadataSize) {
+    return make_s3_error(kMetadataTooLarge,
+                         "user metadata size={} must be at most {}, and size={} with the content "
+                         "headers at most {}",
+                         user_size, kMaxUserMetadataSize, total_size, kMaxMetadataSize);
+  }
+  return metadata;
+}
+
+S3Status add_tags(const S3Request& request, Metadata& metadata) {
+  const std::string_view text = request.find_header(kTaggingHeader).value_or("");
+  std::optional<std::vector<QueryParameter>> tags = parse_query(text);
+  if (!tags || tags->size() > kMaxTagCount) {
+    return make_s3_error(kInvalidTag, "{} must be a URL query of at most {} tags", kTaggingHeader,
+                         kMaxTagCount);
+  }
+  for (const auto& [name, value] : *tags) {
+    if (name.empty() || !is_valid_tag_text(name, kMaxTagKeyLength) ||
+        !is_valid_tag_text(value, kMaxTagValueLength) ||
+        std::ranges::count(*tags, name, &QueryParameter::name) > 1) {
+      return make_s3_error(kInvalidTag,
+                           "tag={} must have a unique key of 1 to {} characters and a value of at "
+                           "most {}, in UTF-8 without control characters",
+                           name, kMaxTagKeyLength, kMaxTagValueLength);
+    }
+  }
+  if (!tags->empty()) metadata[kTaggingHeader] = text;
+  return {};
+}
+
+std::vector<QueryParameter> get_tags(const Metadata& metadata) {
+  const auto entry = metadata.find(kTaggingHeader);
+  if (entry == metadata.end()) return {};
+  std::vector<QueryParameter> tags =
+      parse_query(entry->second).value_or(std::vector<QueryParameter>());
+  std::ranges::sort(tags);
+  return tags;
+}
+
+std::optional<Checksum> find_checksum(const Metadata& metadata) {
+  for (const auto& [name, value] : metadata) {
+    if (const ChecksumAlgorithm* algorithm = find_checksum_by_header(name)) {
+      return Checksum{algorithm, value};
+    }
+  }
+  return std::nullopt;
+}
+
+void add_checksum_headers(const Checksum& checksum, HttpResponse& response) {
+  response.add_header(checksum.algorithm->header_name, checksum.value);
+  response.add_header("x-amz-checksum-type", "FULL_OBJECT");
+}
+
+std::string quote_etag(std::string_view etag) { return fmt::format("\"{}\"", etag); }
+
+}  // namespace dodeca::s3

@@ -1,0 +1,36 @@
+#pragma once
+
+// The S3 meaning of ObjectAttributes. Its etag is the hexadecimal MD5, without quotes. Its metadata
+// holds, by lowercase header name: the content headers, x-amz-meta-*, one x-amz-checksum-*, and
+// x-amz-tagging.
+
+#include <array>
+
+#include "common/write_record.h"
+#include "s3/checksum.h"
+#include "s3/s3_request.h"
+
+namespace dodeca::s3 {
+
+using Metadata = decltype(ObjectAttributes::metadata);
+
+inline constexpr std::string_view kUserMetadataPrefix = "x-amz-meta-";
+inline constexpr const char* kTaggingHeader = "x-amz-tagging";
+inline constexpr std::array<std::string_view, 6> kContentHeaders = {
+    "cache-control",    "content-disposition", "content-encoding",
+    "content-language", "content-type",        "expires"};
+
+// Returns whether `name` is a content header or user metadata.
+bool is_descriptive_header(std::string_view name);
+// Returns the content headers and the user metadata of `request`.
+S3Result<Metadata> parse_metadata(const S3Request& request);
+// Validates the x-amz-tagging header of `request` and adds it to `metadata`.
+S3Status add_tags(const S3Request& request, Metadata& metadata);
+
+// By ascending name.
+std::vector<QueryParameter> get_tags(const Metadata& metadata);
+std::optional<Checksum> find_checksum(const Metadata& metadata);
+void add_checksum_headers(const Checksum& checksum, HttpResponse& response);
+std::string quote_etag(std::string_view etag);
+
+}  // namespace dodeca::s3

@@ -1,0 +1,50 @@
+#include "s3/operations.h"
+
+namespace dodeca::s3 {
+
+Task<Status> OperationContext::reserve_memory(std::uint64_t size) {
+  reservation = {};
+  Result<MemoryBudget::Reservation> result = co_await memory_budget.reserve(size);
+  DODECA_CO_RETURN_IF_ERROR(result);
+  reservation = std::move(*result);
+  co_return {};
+}
+
+Task<S3Result<std::optional<XmlElement>>> OperationContext::read_xml_body(
+    std::string_view root_name) {
+  S3Result<Payload> payload = Payload::create(request, body, signatures, kMaxXmlSize);
+  DODECA_CO_RETURN_IF_ERROR(payload);
+  // For the text, the elements and the response.
+  DODECA_CO_RETURN_IF_ERROR(co_await reserve_memory(4 * payload->get_max_size()));
+  std::string text;
+  while (true) {
+    const S3Result<Buffer> bytes = co_await payload->read_next();
+    DODECA_CO_RETURN_IF_ERROR(bytes);
+    if (bytes->empty()) break;
+    text += bytes->get_view();
+  }
+  if (text.empty()) co_return std::nullopt;
+  co_return parse_xml(text, root_name);
+}
+
+Task<S3Result<BucketId>> find_bucket(Backend& backend, std::string name) {
+  const Result<std::optional<Bucket>> bucket =
+      co_await find_map_entry(backend, &ClusterMap::buckets, name);
+  DODECA_CO_RETURN_IF_ERROR(bucket);
+  if (!*bucket) co_return make_s3_error(kNoSuchBucket, "bucket={} does not exist", name);
+  co_return (*bucket)->id;
+}
+
+S3Failure convert_read_error(const Error& error, std::string_view key) {
+  if (error.code != ErrorCode::kNotFound) return S3Failure(error);
+  return make_s3_error(kNoSuchKey, "key={} does not exist", key);
+}
+
+void add_owner_element(XmlWriter& xml) {
+  xml.open_element("Owner");
+  xml.add_element("ID", "dodeca");
+  xml.add_element("DisplayName", "dodeca");
+  xml.close_element();
+}
+
+}  // namespace dodeca::s3

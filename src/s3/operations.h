@@ -1,0 +1,71 @@
+#pragma once
+
+// The S3 operations. To add one, declare it here and give it a row in routes.cc.
+
+#include "s3/backend.h"
+#include "s3/payload.h"
+#include "s3/xml.h"
+
+namespace dodeca::s3 {
+
+// Of one PUT or copy.
+inline constexpr std::uint64_t kMaxObjectSize = std::uint64_t{5} << 30;
+// What one transfer reserves at most: the read-ahead of an ObjectReader with the batch that is
+// being sent, and the pieces that an ObjectWriter keeps for its slowest owner.
+inline constexpr std::uint64_t kDownloadWindowSize = 10 << 20;
+inline constexpr std::uint64_t kUploadWindowSize = 16 << 20;
+
+// An authenticated request.
+struct OperationContext {
+  ObjectKey get_object_key() const { return {bucket_id, request.key}; }
+  ObjectClient& get_object_client() const { return backend.get_object_client(); }
+  // Replaces `reservation`. The old one is released first, so that waiters cannot deadlock.
+  Task<Status> reserve_memory(std::uint64_t size);
+  // Reads and verifies the body. Returns nothing if it is empty.
+  Task<S3Result<std::optional<XmlElement>>> read_xml_body(std::string_view root_name);
+
+  Runtime& runtime;
+  Backend& backend;
+  MemoryBudget& memory_budget;
+  std::string_view region;
+  const S3Request& request;
+  RequestBody& body;
+  SignatureChain signatures;
+  BucketId bucket_id{};  // Set if the route requires an existing bucket.
+  MemoryBudget::Reservation reservation;
+};
+
+using OperationTask = Task<S3Result<HttpResponse>>;
+
+Task<S3Result<BucketId>> find_bucket(Backend& backend, std::string name);
+// Converts an error of get_record or open_object.
+S3Failure convert_read_error(const Error& error, std::string_view key);
+// The cluster is one account, which owns every bucket and object.
+void add_owner_element(XmlWriter& xml);
+
+// bucket_operations.cc
+OperationTask list_buckets(OperationContext& context);
+OperationTask create_bucket(OperationContext& context);
+OperationTask head_bucket(OperationContext& context);
+OperationTask get_bucket_location(OperationContext& context);
+OperationTask get_bucket_versioning(OperationContext& context);
+
+// list_operations.cc
+OperationTask list_objects_v1(OperationContext& context);
+OperationTask list_objects_v2(OperationContext& context);
+OperationTask list_object_versions(OperationContext& context);
+
+// read_operations.cc
+OperationTask get_object(OperationContext& context);
+OperationTask head_object(OperationContext& context);
+OperationTask get_object_tagging(OperationContext& context);
+
+// write_operations.cc
+OperationTask put_object(OperationContext& context);
+OperationTask copy_object(OperationContext& context);
+
+// delete_operations.cc
+OperationTask delete_object(OperationContext& context);
+OperationTask delete_objects(OperationContext& context);
+
+}  // namespace dodeca::s3

@@ -1,0 +1,158 @@
+#include "s3/object_metadata.h"
+#include "s3/operations.h"
+#include "s3/preconditions.h"
+
+namespace dodeca::s3 {
+namespace {
+
+// What a GET reserves before it knows the size of the object.
+constexpr std::uint64_t kInitialReservationSize = 128 * 1024;
+
+class ObjectStream final : public ResponseStream {
+ public:
+  explicit ObjectStream(std::unique_ptr<ObjectReader> reader) : reader_(std::move(reader)) {}
+
+  Task<Result<BufferChain>> read_next() override { return reader_->read_next(); }
+
+ private:
+  std::unique_ptr<ObjectReader> reader_;
+};
+
+std::optional<std::string_view> find_override(const S3Request& request, std::string_view name) {
+  if (request.parameters.empty()) return std::nullopt;
+  return request.find_parameter("response-" + std::string(name));
+}
+
+S3Status add_content_headers(const S3Request& request, const Metadata& metadata,
+                             HttpResponse& response) {
+  bool has_content_type = false;
+  const auto add_header = [&](std::string_view name, std::string_view value) {
+    if (response.status == 304 && name != "cache-control" && name != "expires") return;
+    has_content_type |= name == "content-type";
+    response.add_header(name, value);
+  };
+  for (const auto& [name, value] : metadata) {
+    if (is_descriptive_header(name) && !find_override(request, name)) add_header(name, value);
+  }
+  for (const std::string_view name : kContentHeaders) {
+    const std::optional<std::string_view> value = find_override(request, name);
+    if (!value) continue;
+    if (!is_valid_header_value(*value)) {
+      return make_s3_error(kInvalidArgument, "response-{}={} has a control character", name,
+                           *value);
+    }
+    add_header(name, *value);
+  }
+  if (!has_content_type) add_header("content-type", "binary/octet-stream");
+  return {};
+}
+
+// Returns the response to a GET or a HEAD of `record`, without its body.
+S3Result<HttpResponse> describe_object(const S3Request& request, const WriteRecord& record,
+                                       const std::optional<ByteRange>& range) {
+  const ObjectAttributes& attributes = record.version->attributes;
+  const PreconditionResult precondition = evaluate_preconditions(request, "", attributes);
+  if (precondition == PreconditionResult::kFailed) {
+    return make_s3_error(kPreconditionFailed, "If-Match or If-Unmodified-Since does not hold");
+  }
+  HttpResponse response(precondition == PreconditionResult::kNotModified ? 304 : 200);
+  response.add_header("ETag", quote_etag(attributes.etag));
+  response.add_header("Last-Modified",
+                      format_http_date(truncate_to_seconds(attributes.modification_time)));
+  DODECA_RETURN_IF_ERROR(add_content_headers(request, attributes.metadata, response));
+  if (response.status == 304) return response;
+
+  const std::uint64_t size = record.get_object_size();
+  response.content_length = size;
+  response.add_header("Accept-Ranges", "bytes");
+  if (range && is_range_applicable(request, attributes)) {
+    const auto [begin, end] = resolve_range(*range, size);
+    if (begin == end) {
+      S3Failure failure =
+          make_s3_error(kInvalidRange, "the range selects no byte of object size={}", size);
+      failure.value().content_range = fmt::format("bytes */{}", size);
+      return failure;
+    }
+    response.status = 206;
+    response.content_length = end - begin;
+    response.add_header("Content-Range", fmt::format("bytes {}-{}/{}", begin, end - 1, size));
+  }
+  if (response.content_length == size && request.find_header("x-amz-checksum-mode")) {
+    if (const auto checksum = find_checksum(attributes.metadata)) {
+      add_checksum_headers(*checksum, response);
+    }
+  }
+  if (const std::size_t tag_count = get_tags(attributes.metadata).size(); tag_count > 0) {
+    response.add_header("x-amz-tagging-count", std::to_string(tag_count));
+  }
+  return response;
+}
+
+Task<S3Result<WriteRecord>> read_record(OperationContext& context) {
+  Result<WriteRecord> record =
+      co_await context.get_object_client().get_record(context.get_object_key());
+  if (!record) co_return convert_read_error(record.error(), context.request.key);
+  co_return std::move(*record);
+}
+
+}  // namespace
+
+OperationTask get_object(OperationContext& context) {
+  S3Result<std::optional<ByteRange>> range = parse_range(context.request);
+  DODECA_CO_RETURN_IF_ERROR(range);
+  // Each repetition either drops the range or raises the reservation to its maximum.
+  for (std::uint64_t reserved_size = kInitialReservationSize;;) {
+    DODECA_CO_RETURN_IF_ERROR(co_await context.reserve_memory(reserved_size));
+    Result<std::unique_ptr<ObjectReader>> reader = co_await context.get_object_client().open_object(
+        context.get_object_key(), range->value_or(ByteRange()));
+    if (!reader) co_return convert_read_error(reader.error(), context.request.key);
+    S3Result<HttpResponse> response =
+        describe_object(context.request, (*reader)->get_record(), *range);
+    if (!response || response->content_length == 0) co_return response;
+    if (*range && response->status != 206) {
+      range->reset();  // If-Range asks for the whole object.
+      continue;
+    }
+    const std::uint64_t window_size = std::min(response->content_length, kDownloadWindowSize);
+    if (window_size > reserved_size) {
+      // A request that has to wait gives up its reader, whose buffers the budget does not cover.
+      std::optional<MemoryBudget::Reservation> reservation =
+          context.memory_budget.try_reserve(window_size);
+      reserved_size = kDownloadWindowSize;
+      if (!reservation) continue;
+      context.reservation = std::move(*reservation);
+    }
+
+    Result<BufferChain> first_bytes = co_await (*reader)->read_next();
+    DODECA_CO_RETURN_IF_ERROR(first_bytes);
+    response->body = std::move(*first_bytes);
+    if (get_total_size(response->body) < response->content_length) {
+      response->stream = std::make_unique<ObjectStream>(std::move(*reader));
+    }
+    co_return response;
+  }
+}
+
+OperationTask head_object(OperationContext& context) {
+  const S3Result<std::optional<ByteRange>> range = parse_range(context.request);
+  DODECA_CO_RETURN_IF_ERROR(range);
+  const S3Result<WriteRecord> record = co_await read_record(context);
+  DODECA_CO_RETURN_IF_ERROR(record);
+  co_return describe_object(context.request, *record, *range);
+}
+
+OperationTask get_object_tagging(OperationContext& context) {
+  const S3Result<WriteRecord> record = co_await read_record(context);
+  DODECA_CO_RETURN_IF_ERROR(record);
+  XmlWriter xml("Tagging");
+  xml.open_element("TagSet");
+  for (const auto& [name, value] : get_tags(record->version->attributes.metadata)) {
+    xml.open_element("Tag");
+    xml.add_element("Key", name);
+    xml.add_element("Value", value);
+    xml.close_element();
+  }
+  co_return xml.finish_response();
+}
+
+}  // namespace dodeca::s3

@@ -1,0 +1,151 @@
+#include "s3/routes.h"
+
+#include <algorithm>
+
+namespace dodeca::s3 {
+namespace {
+
+using Names = std::vector<std::string_view>;
+
+Names join_names(std::initializer_list<Names> lists) {
+  Names names;
+  for (const Names& list : lists) names.insert(names.end(), list.begin(), list.end());
+  return names;
+}
+
+// The first matching route applies, so one with a selector precedes the one without.
+std::vector<Route> make_routes() {
+  using enum TargetKind;
+  // The cluster is one account, so these ACLs all mean the same.
+  const Names acl = {"x-amz-acl=private", "x-amz-acl=bucket-owner-full-control",
+                     "x-amz-acl=bucket-owner-read"};
+  const Names payload = {
+      "x-amz-checksum-algorithm",     "x-amz-checksum-crc32",         "x-amz-checksum-crc32c",
+      "x-amz-checksum-crc64nvme",     "x-amz-checksum-sha1",          "x-amz-checksum-sha256",
+      "x-amz-decoded-content-length", "x-amz-sdk-checksum-algorithm", "x-amz-trailer"};
+  const Names new_bucket = join_names(
+      {acl,
+       payload,
+       {"x-amz-bucket-object-lock-enabled=false", "x-amz-object-ownership=BucketOwnerEnforced"}});
+  const Names new_object =
+      join_names({acl, {"x-amz-meta-*", "x-amz-storage-class=STANDARD", "x-amz-tagging"}});
+  const Names copy =
+      join_names({new_object,
+                  {"x-amz-checksum-algorithm", "x-amz-copy-source-if-match",
+                   "x-amz-copy-source-if-modified-since", "x-amz-copy-source-if-none-match",
+                   "x-amz-copy-source-if-unmodified-since", "x-amz-metadata-directive",
+                   "x-amz-tagging-directive"}});
+  const Names read = {
+      "if-match", "if-modified-since",          "if-none-match", "if-range", "if-unmodified-since",
+      "range",    "x-amz-checksum-mode=ENABLED"};
+  // Without object lock there is no retention to bypass.
+  const Names deletion = {"x-amz-bypass-governance-retention"};
+  const Names read_parameters = {"response-cache-control",
+                                 "response-content-disposition",
+                                 "response-content-encoding",
+                                 "response-content-language",
+                                 "response-content-type",
+                                 "response-expires",
+                                 "versionId"};
+  const Names list = {"delimiter", "encoding-type", "max-keys", "prefix"};
+
+  return {
+      {"GET", kObject, "tagging", get_object_tagging, {"versionId"}},
+      {"GET", kObject, "", get_object, read_parameters, read},
+      {"HEAD", kObject, "", head_object, read_parameters, read},
+      {"PUT", kObject, "x-amz-copy-source", copy_object, {}, copy},
+      {"PUT", kObject, "", put_object, {}, join_names({new_object, payload})},
+      {"DELETE", kObject, "", delete_object, {"versionId"}, deletion},
+      {"GET", kBucket, "location", get_bucket_location},
+      {"GET", kBucket, "versioning", get_bucket_versioning},
+      {"GET", kBucket, "versions", list_object_versions,
+       join_names({list, {"key-marker", "version-id-marker"}})},
+      {"GET", kBucket, "list-type", list_objects_v2,
+       join_names({list, {"continuation-token", "fetch-owner", "start-after"}})},
+      {"GET", kBucket, "", list_objects_v1, join_names({list, {"marker"}})},
+      {"HEAD", kBucket, "", head_bucket},
+      {"POST", kBucket, "delete", delete_objects, {}, join_names({deletion, payload})},
+      {"PUT", kNewBucket, "", create_bucket, {}, new_bucket},
+      {"GET", kService, "", list_buckets, {"prefix"}},
+  };
+}
+
+// Those of the signature, and those that cannot change the result.
+constexpr std::array<std::string_view, 11> kCommonHeaders = {
+    "x-amz-content-sha256", "x-amz-date",      "x-amz-algorithm",     "x-amz-credential",
+    "x-amz-expires",        "x-amz-signature", "x-amz-signedheaders", "x-amz-api-version",
+    "x-amz-request-payer",  "x-amz-te",        "x-amz-user-agent"};
+
+bool matches_target(TargetKind target, const S3Request& request) {
+  if (request.bucket.empty()) return target == TargetKind::kService;
+  if (!request.key.empty()) return target == TargetKind::kObject;
+  return target == TargetKind::kBucket || target == TargetKind::kNewBucket;
+}
+
+bool matches_selector(std::string_view selector, const S3Request& request) {
+  return selector.empty() || (selector.starts_with(kAmzPrefix) ? request.find_header(selector)
+                                                               : request.find_parameter(selector));
+}
+
+bool is_header_allowed(const Route& route, std::string_view name, std::string_view value) {
+  if (!name.starts_with(kAmzPrefix) && !name.starts_with("if-") && name != "range" &&
+      name != "content-range") {
+    return true;
+  }
+  const auto matches = [&](std::string_view pattern) {
+    if (pattern.ends_with('*')) return name.starts_with(take_token(pattern, '*'));
+    return take_token(pattern, '=') == name && (pattern.empty() || pattern == value);
+  };
+  return std::ranges::find(kCommonHeaders, name) != kCommonHeaders.end() ||
+         name == route.selector || std::ranges::any_of(route.headers, matches);
+}
+
+bool is_parameter_allowed(const Route& route, std::string_view name) {
+  // SDKs name the operation in x-id.
+  return (name == route.selector && !name.empty()) || name == "x-id" ||
+         std::ranges::find(route.parameters, name) != route.parameters.end();
+}
+
+S3Status validate_features(const Route& route, const S3Request& request) {
+  // A header value may be a secret, such as a customer encryption key, so messages omit it.
+  const auto make_header_error = [](std::string_view name) {
+    return make_s3_error(kNotImplemented,
+                         "header={} or its value is not implemented for this operation", name);
+  };
+  for (const auto& [name, value] : request.http.headers) {
+    if (!is_header_allowed(route, name, value)) return make_header_error(name);
+  }
+  for (const auto& [name, value] : request.query_headers) {
+    if (!is_header_allowed(route, name, value)) return make_header_error(name);
+  }
+  for (const auto& [name, value] : request.parameters) {
+    if (!is_parameter_allowed(route, name) && !convert_to_lowercase(name).starts_with(kAmzPrefix)) {
+      return make_s3_error(kNotImplemented, "parameter={} is not implemented for method={}", name,
+                           route.method);
+    }
+    if (name == "versionId") DODECA_RETURN_IF_ERROR(validate_version_id(value));
+  }
+  return {};
+}
+
+}  // namespace
+
+S3Result<const Route*> find_route(const S3Request& request) {
+  static const std::vector<Route> kRoutes = make_routes();
+  const std::string_view method = request.http.method;
+  for (const Route& route : kRoutes) {
+    if (route.method == method && matches_target(route.target, request) &&
+        matches_selector(route.selector, request)) {
+      DODECA_RETURN_IF_ERROR(validate_features(route, request));
+      return &route;
+    }
+  }
+  if (request.bucket.empty() || std::ranges::count(kRoutes, method, &Route::method) == 0) {
+    return make_s3_error(kMethodNotAllowed, "method={} is not allowed for path={}", method,
+                         request.path);
+  }
+  return make_s3_error(kNotImplemented, "this {} operation on path={} is not implemented", method,
+                       request.path);
+}
+
+}  // namespace dodeca::s3

@@ -1,0 +1,72 @@
+#pragma once
+
+#include "s3/http_message.h"
+
+namespace dodeca::s3 {
+
+struct S3ErrorCode {
+  int status = 0;
+  std::string_view name;
+};
+
+inline constexpr S3ErrorCode kAuthorizationHeaderMalformed{400, "AuthorizationHeaderMalformed"};
+inline constexpr S3ErrorCode kAuthorizationQueryParametersError{
+    400, "AuthorizationQueryParametersError"};
+inline constexpr S3ErrorCode kBadDigest{400, "BadDigest"};
+inline constexpr S3ErrorCode kBadRequest{400, "BadRequest"};
+inline constexpr S3ErrorCode kContentSha256Mismatch{400, "XAmzContentSHA256Mismatch"};
+inline constexpr S3ErrorCode kEntityTooLarge{400, "EntityTooLarge"};
+inline constexpr S3ErrorCode kIncompleteBody{400, "IncompleteBody"};
+inline constexpr S3ErrorCode kInvalidArgument{400, "InvalidArgument"};
+inline constexpr S3ErrorCode kInvalidBucketName{400, "InvalidBucketName"};
+inline constexpr S3ErrorCode kInvalidDigest{400, "InvalidDigest"};
+inline constexpr S3ErrorCode kInvalidLocationConstraint{400, "InvalidLocationConstraint"};
+inline constexpr S3ErrorCode kInvalidRequest{400, "InvalidRequest"};
+inline constexpr S3ErrorCode kInvalidTag{400, "InvalidTag"};
+inline constexpr S3ErrorCode kInvalidUri{400, "InvalidURI"};
+inline constexpr S3ErrorCode kKeyTooLong{400, "KeyTooLongError"};
+inline constexpr S3ErrorCode kMalformedTrailer{400, "MalformedTrailerError"};
+inline constexpr S3ErrorCode kMalformedXml{400, "MalformedXML"};
+inline constexpr S3ErrorCode kMetadataTooLarge{400, "MetadataTooLarge"};
+inline constexpr S3ErrorCode kRequestHeaderSectionTooLarge{400, "RequestHeaderSectionTooLarge"};
+inline constexpr S3ErrorCode kRequestTimeout{400, "RequestTimeout"};
+inline constexpr S3ErrorCode kAccessDenied{403, "AccessDenied"};
+inline constexpr S3ErrorCode kInvalidAccessKeyId{403, "InvalidAccessKeyId"};
+inline constexpr S3ErrorCode kRequestTimeTooSkewed{403, "RequestTimeTooSkewed"};
+inline constexpr S3ErrorCode kSignatureDoesNotMatch{403, "SignatureDoesNotMatch"};
+inline constexpr S3ErrorCode kNoSuchBucket{404, "NoSuchBucket"};
+inline constexpr S3ErrorCode kNoSuchKey{404, "NoSuchKey"};
+inline constexpr S3ErrorCode kMethodNotAllowed{405, "MethodNotAllowed"};
+inline constexpr S3ErrorCode kBucketAlreadyOwnedByYou{409, "BucketAlreadyOwnedByYou"};
+inline constexpr S3ErrorCode kMissingContentLength{411, "MissingContentLength"};
+inline constexpr S3ErrorCode kPreconditionFailed{412, "PreconditionFailed"};
+inline constexpr S3ErrorCode kInvalidRange{416, "InvalidRange"};
+inline constexpr S3ErrorCode kInternalError{500, "InternalError"};
+inline constexpr S3ErrorCode kNotImplemented{501, "NotImplemented"};
+inline constexpr S3ErrorCode kServiceUnavailable{503, "ServiceUnavailable"};
+inline constexpr S3ErrorCode kSlowDown{503, "SlowDown"};
+inline constexpr S3ErrorCode kInsufficientStorage{507, "InsufficientStorage"};
+
+// The conversions are implicit so that DODECA_RETURN_IF_ERROR applies them.
+struct S3Error {
+  S3Error(S3ErrorCode error_code, std::string text) : code(error_code), message(std::move(text)) {}
+  // A failure of the cluster. It never becomes a 403 or a 404.
+  S3Error(const Error& error);
+  S3Error(HttpError error);
+
+  S3ErrorCode code;
+  std::string message;
+  std::string content_range;  // The header of a 416 response.
+};
+
+template <class T>
+using S3Result = tl::expected<T, S3Error>;
+using S3Status = S3Result<void>;
+using S3Failure = tl::unexpected<S3Error>;
+
+template <class... Args>
+S3Failure make_s3_error(S3ErrorCode code, fmt::format_string<Args...> format, Args&&... arguments) {
+  return S3Failure(S3Error(code, fmt::vformat(format, fmt::make_format_args(arguments...))));
+}
+
+}  // namespace dodeca::s3

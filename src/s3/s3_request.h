@@ -1,0 +1,40 @@
+#pragma once
+
+#include "s3/s3_error.h"
+#include "s3/text.h"
+
+namespace dodeca::s3 {
+
+inline constexpr std::size_t kMaxKeySize = 1024;
+inline constexpr std::string_view kAmzPrefix = "x-amz-";
+
+// A path-style resource: "/", "/bucket" or "/bucket/key". Nothing is normalized.
+struct Resource {
+  std::string path;    // Decoded.
+  std::string bucket;  // Empty for the service.
+  std::string key;     // Empty for the service or a bucket.
+  std::vector<QueryParameter> parameters;
+};
+
+// Parses a percent-encoded path with an optional query.
+S3Result<Resource> parse_resource(std::string_view target);
+S3Status validate_key(std::string_view key);
+// Accepts only "null", the version id of every object in a bucket without versioning.
+S3Status validate_version_id(std::string_view version_id);
+
+// A request with its target decoded. It refers to the HttpRequest.
+struct S3Request : Resource {
+  std::optional<std::string_view> find_parameter(std::string_view name) const;
+  // Also finds query_headers.
+  std::optional<std::string_view> find_header(std::string_view name) const;
+  // Returns the HTTP headers and query_headers.
+  std::vector<HttpHeader> get_headers() const;
+
+  const HttpRequest& http;
+  // The x-amz-* parameters, with lowercase names: a presigned URL carries headers in that form.
+  std::vector<QueryParameter> query_headers;
+};
+
+S3Result<S3Request> parse_s3_request(const HttpRequest& http);
+
+}  // namespace dodeca::s3

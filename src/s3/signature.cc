@@ -1,0 +1,229 @@
+#include "s3/signature.h"
+
+#include <algorithm>
+
+namespace dodeca::s3 {
+namespace {
+
+constexpr std::string_view kAlgorithm = "AWS4-HMAC-SHA256";
+constexpr std::string_view kEmptySha256 =
+    "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
+constexpr std::size_t kMaxCachedKeyCount = 1024;
+
+void set_credential(Authorization& authorization, std::string_view credential) {
+  authorization.access_key_id = take_token(credential, '/');
+  authorization.scope = credential;
+}
+
+S3Failure make_unsupported_scheme_error() {
+  return make_s3_error(kNotImplemented, "the only implemented signature algorithm is {}",
+                       kAlgorithm);
+}
+
+S3Result<Authorization> parse_header_authorization(const HttpRequest& http, std::string_view fields,
+                                                   WallSeconds now) {
+  if (take_token(fields, ' ') != kAlgorithm) return make_unsupported_scheme_error();
+  Authorization authorization;
+  while (!fields.empty()) {
+    std::string_view field = trim_whitespace(take_token(fields, ','));
+    if (consume_prefix(field, "Credential=")) {
+      set_credential(authorization, field);
+    } else if (consume_prefix(field, "SignedHeaders=")) {
+      authorization.signed_headers = field;
+    } else if (consume_prefix(field, "Signature=")) {
+      authorization.signature = field;
+    } else {
+      return make_s3_error(kAuthorizationHeaderMalformed, "Authorization has an unknown field");
+    }
+  }
+
+  const std::optional<std::string_view> amz_date = http.find_header("x-amz-date");
+  const std::optional<WallSeconds> time =
+      amz_date ? parse_amz_date(*amz_date) : parse_http_date(http.find_header("date").value_or(""));
+  if (!time) return make_s3_error(kAccessDenied, "a valid x-amz-date or Date header is required");
+  authorization.timestamp = amz_date ? std::string(*amz_date) : format_amz_date(*time);
+  if (std::chrono::abs(*time - now) > kMaxClockSkew) {
+    return make_s3_error(kRequestTimeTooSkewed,
+                         "request_time={} differs from server_time={} by more than {}s",
+                         authorization.timestamp, format_amz_date(now), kMaxClockSkew.count());
+  }
+
+  const std::optional<std::string_view> payload_hash = http.find_header("x-amz-content-sha256");
+  if (!payload_hash) return make_s3_error(kInvalidRequest, "x-amz-content-sha256 is required");
+  authorization.payload_hash = *payload_hash;
+  return authorization;
+}
+
+S3Result<Authorization> parse_query_authorization(const S3Request& request, WallSeconds now) {
+  const auto get_parameter = [&](std::string_view name) {
+    return request.find_parameter(name).value_or("");
+  };
+  if (get_parameter("X-Amz-Algorithm") != kAlgorithm) return make_unsupported_scheme_error();
+  Authorization authorization{
+      .is_presigned = true,
+      .timestamp = std::string(get_parameter("X-Amz-Date")),
+      .signed_headers = get_parameter("X-Amz-SignedHeaders"),
+      .signature = get_parameter("X-Amz-Signature"),
+      .payload_hash = request.find_parameter("X-Amz-Content-Sha256").value_or(kUnsignedPayload)};
+  set_credential(authorization, get_parameter("X-Amz-Credential"));
+
+  const std::optional<WallSeconds> time = parse_amz_date(authorization.timestamp);
+  const std::optional<std::uint64_t> lifetime = parse_unsigned(get_parameter("X-Amz-Expires"));
+  if (!time || !lifetime || std::cmp_greater(*lifetime, kMaxPresignedLifetime.count())) {
+    return make_s3_error(kAuthorizationQueryParametersError,
+                         "X-Amz-Date must be a timestamp, and X-Amz-Expires in [0, {}]",
+                         kMaxPresignedLifetime.count());
+  }
+  if (now < *time - kMaxClockSkew || now >= *time + std::chrono::seconds(*lifetime)) {
+    return make_s3_error(kAccessDenied,
+                         "the URL has expired or is not valid yet: X-Amz-Date={}, "
+                         "X-Amz-Expires={}, server_time={}",
+                         authorization.timestamp, *lifetime, format_amz_date(now));
+  }
+  return authorization;
+}
+
+S3Status validate_fields(const Authorization& authorization, std::string_view region) {
+  const S3ErrorCode code = authorization.is_presigned ? kAuthorizationQueryParametersError
+                                                      : kAuthorizationHeaderMalformed;
+  if (authorization.access_key_id.empty() || authorization.signed_headers.empty() ||
+      authorization.signature.empty()) {
+    return make_s3_error(code, "Credential, SignedHeaders and Signature are required");
+  }
+  const std::string_view date = std::string_view(authorization.timestamp).substr(0, 8);
+  std::string_view scope = authorization.scope;
+  if (take_token(scope, '/') != date || take_token(scope, '/') != region ||
+      scope != "s3/aws4_request") {
+    return make_s3_error(code, "credential scope={} must be {}/{}/s3/aws4_request",
+                         authorization.scope, date, region);
+  }
+  return {};
+}
+
+// Both lists are sorted, so one pass compares them.
+S3Status validate_signed_headers(const HttpRequest& http, std::string_view signed_headers) {
+  if (!http.find_header("host")) return make_s3_error(kBadRequest, "the Host header is required");
+  std::string_view signed_name = take_token(signed_headers, ';');
+  for (const HttpHeader& header : http.headers) {
+    if (header.name == signed_name) {
+      signed_name = take_token(signed_headers, ';');
+    } else if (!signed_name.empty() && signed_name < header.name) {
+      break;
+    } else if (header.name == "host" || header.name.starts_with(kAmzPrefix)) {
+      return make_s3_error(kAccessDenied, "header={} must be signed", header.name);
+    }
+  }
+  if (signed_name.empty() && signed_headers.empty()) return {};
+  return make_s3_error(kSignatureDoesNotMatch, "signed header={} is missing or out of order",
+                       signed_name);
+}
+
+void append_canonical_query(std::string& text, const S3Request& request, bool is_presigned) {
+  std::vector<QueryParameter> parameters;
+  for (const auto& [name, value] : request.parameters) {
+    if (is_presigned && name == "X-Amz-Signature") continue;
+    parameters.push_back({encode_uri_component(name), encode_uri_component(value)});
+  }
+  std::ranges::sort(parameters);
+  for (const auto& [name, value] : parameters) text.append(name + "=").append(value + "&");
+  if (!parameters.empty()) text.pop_back();
+}
+
+// Replaces each run of whitespace by one space.
+void append_canonical_value(std::string& text, std::string_view value) {
+  if (value.find(' ') == value.npos && value.find('\t') == value.npos) {
+    text += value;
+    return;
+  }
+  for (const char character : value) {
+    if (character != ' ' && character != '\t') {
+      text += character;
+    } else if (text.back() != ' ') {
+      text += ' ';
+    }
+  }
+}
+
+void append_canonical_request(std::string& text, const S3Request& request,
+                              const Authorization& authorization) {
+  text.append(request.http.method).append("\n").append(encode_uri_path(request.path)).append("\n");
+  append_canonical_query(text, request, authorization.is_presigned);
+  text += '\n';
+  for (std::string_view names = authorization.signed_headers; !names.empty();) {
+    const std::string_view name = take_token(names, ';');
+    text.append(name).append(":");
+    append_canonical_value(text, request.http.find_header(name).value_or(""));
+    text += '\n';
+  }
+  text.append("\n").append(authorization.signed_headers);
+  text.append("\n").append(authorization.payload_hash);
+}
+
+S3Status verify_signature(HmacSha256& key, std::string_view text, std::string_view signature) {
+  if (is_equal_in_constant_time(encode_hex(key.sign(text)), signature)) return {};
+  return make_s3_error(kSignatureDoesNotMatch,
+                       "the signature does not match; check the secret key and the signing method");
+}
+
+}  // namespace
+
+S3Result<Authorization> parse_authorization(const S3Request& request, std::string_view region,
+                                            WallTime now) {
+  const std::optional<std::string_view> header = request.http.find_header("authorization");
+  const bool is_presigned =
+      request.find_parameter("X-Amz-Algorithm") || request.find_parameter("AWSAccessKeyId");
+  if (!header && !is_presigned) return make_s3_error(kAccessDenied, "the request is not signed");
+  if (header && is_presigned) {
+    return make_s3_error(kInvalidArgument, "a presigned URL must have no Authorization header");
+  }
+  S3Result<Authorization> authorization =
+      header ? parse_header_authorization(request.http, *header, truncate_to_seconds(now))
+             : parse_query_authorization(request, truncate_to_seconds(now));
+  DODECA_RETURN_IF_ERROR(authorization);
+  DODECA_RETURN_IF_ERROR(validate_fields(*authorization, region));
+  DODECA_RETURN_IF_ERROR(validate_signed_headers(request.http, authorization->signed_headers));
+  return authorization;
+}
+
+S3Status SignatureChain::verify_chunk(std::string_view hash, std::string_view signature) {
+  return verify_next("PAYLOAD", fmt::format("{}\n{}", kEmptySha256, encode_hex(hash)), signature);
+}
+
+S3Status SignatureChain::verify_trailer(std::string_view hash, std::string_view signature) {
+  return verify_next("TRAILER", encode_hex(hash), signature);
+}
+
+S3Status SignatureChain::verify_next(std::string_view kind, std::string_view hashes,
+                                     std::string_view signature) {
+  const std::string text = fmt::format(
+      "{}-{}\n{}\n{}\n{}\n{}", kAlgorithm, kind, authorization_.timestamp, authorization_.scope,
+      previous_signature_.empty() ? authorization_.signature : previous_signature_, hashes);
+  previous_signature_ = signature;
+  return verify_signature(*key_, text, signature);
+}
+
+S3Result<SignatureChain> SignatureVerifier::verify_request(const S3Request& request,
+                                                           Authorization authorization,
+                                                           std::string_view secret) {
+  std::shared_ptr<HmacSha256> key = get_signing_key(secret, authorization.scope);
+  text_.clear();
+  append_canonical_request(text_, request, authorization);
+  sha256_.update(text_);
+  text_.assign(kAlgorithm).append("\n").append(authorization.timestamp).append("\n");
+  text_.append(authorization.scope).append("\n").append(encode_hex(sha256_.finish()));
+  DODECA_RETURN_IF_ERROR(verify_signature(*key, text_, authorization.signature));
+  return SignatureChain(std::move(key), std::move(authorization));
+}
+
+std::shared_ptr<HmacSha256> SignatureVerifier::get_signing_key(std::string_view secret,
+                                                               std::string_view scope) {
+  if (signing_keys_.size() >= kMaxCachedKeyCount) signing_keys_.clear();
+  std::shared_ptr<HmacSha256>& key = signing_keys_[text_.assign(scope).append(secret)];
+  if (key) return key;
+  std::string key_bytes = "AWS4" + std::string(secret);
+  while (!scope.empty()) key_bytes = HmacSha256(key_bytes).sign(take_token(scope, '/'));
+  key = std::make_shared<HmacSha256>(key_bytes);
+  return key;
+}
+
+}  // namespace dodeca::s3

@@ -1,0 +1,109 @@
+#include "memory_backend.h"
+
+namespace dodeca::s3 {
+
+class MemoryBackend::Reader final : public ObjectReader {
+ public:
+  Reader(MemoryBackend& backend, Object object, ByteRange range)
+      : backend_(backend),
+        object_(std::move(object)),
+        interval_(resolve_range(range, object_.content.size())),
+        offset_(interval_.begin) {}
+
+  const WriteRecord& get_record() const override { return object_.record; }
+  ByteInterval get_interval() const override { return interval_; }
+  Task<Result<BufferChain>> read_next() override {
+    DODECA_CO_RETURN_IF_ERROR(backend_.object_status);
+    const std::size_t size = std::min(kReadSize, interval_.end - offset_);
+    if (size == 0) co_return BufferChain();
+    backend_.read_size += size;
+    co_return BufferChain{object_.content.get_slice(std::exchange(offset_, offset_ + size), size)};
+  }
+
+ private:
+  MemoryBackend& backend_;
+  Object object_;
+  ByteInterval interval_;
+  std::uint64_t offset_;
+};
+
+class MemoryBackend::Writer final : public ObjectWriter {
+ public:
+  Writer(MemoryBackend& backend, ObjectKey key) : backend_(backend), key_(std::move(key)) {}
+
+  Task<Status> append(Buffer data) override {
+    content_ += data.get_view();
+    co_return backend_.object_status;
+  }
+  Task<Status> commit(ObjectAttributes attributes) override {
+    DODECA_CO_RETURN_IF_ERROR(backend_.object_status);
+    WriteRecord record{.key = key_, .version = Version{.attributes = std::move(attributes)}};
+    if (!content_.empty()) record.blobs.push_back({.size = content_.size()});
+    backend_.objects_[key_] = {std::move(record), Buffer(std::move(content_))};
+    co_return {};
+  }
+
+ private:
+  MemoryBackend& backend_;
+  ObjectKey key_;
+  std::string content_;
+};
+
+Task<Status> MemoryBackend::refresh_map() {
+  ++refresh_count;
+  if (monitor_status) local_map_ = std::make_shared<ClusterMap>(committed_map);
+  co_return monitor_status;
+}
+
+Task<Status> MemoryBackend::create_bucket(std::string name) {
+  DODECA_CO_RETURN_IF_ERROR(monitor_status);
+  const Bucket bucket{BucketId(committed_map.buckets.size() + 1)};
+  if (committed_map.buckets.emplace(name, bucket).second) co_return {};
+  co_return make_error(ErrorCode::kAlreadyExists, "bucket={} exists", name);
+}
+
+Task<Result<ListPage>> MemoryBackend::list_objects(ListQuery query) {
+  DODECA_CO_RETURN_IF_ERROR(object_status);
+  ListPage page;
+  for (const auto& [key, object] : objects_) {
+    if (key.bucket != query.bucket || !key.name.starts_with(query.prefix)) continue;
+    const ObjectAttributes& attributes = object.record.version->attributes;
+    ListEntry entry{key.name, false, object.content.size(), attributes.etag,
+                    attributes.modification_time};
+    const std::size_t index = key.name.find(query.delimiter, query.prefix.size());
+    if (!query.delimiter.empty() && index != std::string::npos) {
+      entry = {key.name.substr(0, index + query.delimiter.size()), true};
+    }
+    if (entry.name <= query.start_after) continue;
+    page.is_truncated = page.entries.size() == query.max_entry_count;
+    if (page.is_truncated) break;
+    query.start_after = entry.name;
+    page.entries.push_back(std::move(entry));
+  }
+  co_return page;
+}
+
+std::unique_ptr<ObjectWriter> MemoryBackend::begin_write(ObjectKey key) {
+  return std::make_unique<Writer>(*this, std::move(key));
+}
+
+Task<Status> MemoryBackend::delete_object(ObjectKey key) {
+  if (object_status) objects_.erase(key);
+  co_return object_status;
+}
+
+Task<Result<WriteRecord>> MemoryBackend::get_record(ObjectKey key) {
+  const Result<std::unique_ptr<ObjectReader>> reader = co_await open_object(std::move(key), {});
+  DODECA_CO_RETURN_IF_ERROR(reader);
+  co_return (*reader)->get_record();
+}
+
+Task<Result<std::unique_ptr<ObjectReader>>> MemoryBackend::open_object(ObjectKey key,
+                                                                       ByteRange range) {
+  DODECA_CO_RETURN_IF_ERROR(object_status);
+  const auto entry = objects_.find(key);
+  if (entry == objects_.end()) co_return make_error(ErrorCode::kNotFound, "the key is absent");
+  co_return std::make_unique<Reader>(*this, entry->second, range);
+}
+
+}  // namespace dodeca::s3

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "s3/backend.h"
+
+namespace dodeca::s3 {
+
+// A cluster in memory, with injectable failures. Its local map changes only in refresh_map.
+class MemoryBackend final : public Backend, private ObjectClient {
+ public:
+  static constexpr std::size_t kReadSize = 64 * 1024;
+
+  MapPointer get_map() override { return local_map_; }
+  Task<Status> refresh_map() override;
+  Task<Status> create_bucket(std::string name) override;
+  Task<Result<ListPage>> list_objects(ListQuery query) override;
+  ObjectClient& get_object_client() override { return *this; }
+
+  ClusterMap committed_map;
+  Status monitor_status;  // The result of each request to the monitors.
+  Status object_status;   // The result of each operation on an object.
+  int refresh_count = 0;
+  std::uint64_t read_size = 0;  // Returned by all readers.
+
+ private:
+  class Reader;
+  class Writer;
+  struct Object {
+    WriteRecord record;
+    Buffer content;
+  };
+
+  std::unique_ptr<ObjectWriter> begin_write(ObjectKey key) override;
+  Task<Status> delete_object(ObjectKey key) override;
+  Task<Result<WriteRecord>> get_record(ObjectKey key) override;
+  Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectKey key, ByteRange range) override;
+
+  MapPointer local_map_ = std::make_shared<ClusterMap>();
+  std::map<ObjectKey, Object> objects_;
+};
+
+}  // namespace dodeca::s3
