@@ -60,6 +60,28 @@ TEST_F(DataMovementTest, ThrottleIsDividedAmongTheDestinationsThatCanCopy) {
   EXPECT_EQ(get_move_rate("r12n0"), kRate);
 }
 
+TEST_F(DataMovementTest, FirstDestinationToReportGetsOnlyItsShare) {
+  add_slow_rack();
+  simulator_.run_for(1s);
+  nodes_["r12n1"].is_running = false;
+  call_leader(ThrottleRebalanceRequest{1000});
+  control_rebalance(RebalanceAction::kStart);
+  simulator_.run_for(1s);
+  EXPECT_NEAR(get_move_rate("r12n0"), 500, 50);
+}
+
+TEST_F(DataMovementTest, LateHeartbeatHoldsTheSwitchesOfItsGroups) {
+  set_setting("heartbeat_timeout", "1m");
+  add_rack(12, 1);
+  nodes_["r5n0"].is_running = nodes_["r5n1"].is_running = false;
+  simulator_.run_for(2s);
+  control_rebalance(RebalanceAction::kStart);
+  simulator_.run_for(5s);
+  EXPECT_EQ(count_slots("r12n0"), 0);
+  nodes_["r5n0"].is_running = nodes_["r5n1"].is_running = true;
+  EXPECT_TRUE(wait_for_idle_rebalance());
+}
+
 TEST_F(DataMovementTest, PauseAndCancelStartNoSwitch) {
   add_slow_rack();
   const std::vector<PlacementGroup> groups = get_map().groups;
