@@ -38,7 +38,6 @@ class PageBuilder {
   PageBuilder(ClusterConnection& connection, ObjectClient& client, ListQuery query)
       : connection_(connection), client_(client), query_(std::move(query)) {
     position_ = std::max(query_.prefix, query_.start_after + '\0');
-    if (query_.start_after.empty()) position_ = query_.prefix;
     if (!query_.start_after.starts_with(query_.prefix)) return;
     if (const auto prefix = find_prefix(query_.start_after)) position_ = get_prefix_end(*prefix);
   }

@@ -101,18 +101,19 @@ Task<Status> QuorumWrite::collect_tags(const GroupRoute& route) {
 Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord& record) {
   PutWriteRequest request{.record = record};
   SlotSet asked_slots;
+  SlotSet complete_slots;
   const auto send = [&](HolderIndex slot) {
     const Holder& owner = route.holders[slot];
     // Requests to one owner are ordered, so blocks that are still in flight are not sent again.
-    const bool is_retry = asked_slots.contains(slot);
+    const bool may_lack_blocks = (asked_slots - complete_slots).contains(slot);
     asked_slots.insert(slot);
     request.header = route.make_header(slot);
     request.blocks.clear();
-    if (std::exchange(last_batch_receivers_[slot], owner.node) != owner.node || is_retry) {
+    if (std::exchange(last_batch_receivers_[slot], owner.node) != owner.node || may_lack_blocks) {
       request.blocks = last_batch_[slot];
     }
     request.should_repair =
-        is_retry && incomplete_slots_.contains(slot) && upload_.has_streamed_batches();
+        may_lack_blocks && incomplete_slots_.contains(slot) && upload_.has_streamed_batches();
     return connection_.get_rpc_client().call(
         owner.address, request,
         request.should_repair ? kRepairRequestTimeout : kWriteRequestTimeout);
@@ -121,8 +122,10 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
     highest_tag_ = std::max(highest_tag_, response.highest_tag.value_or(Tag{}));
     has_other_versions_ |= response.has_other_versions;
     if (response.has_pieces) {
+      complete_slots.insert(slot);
       incomplete_slots_.erase(slot);
     } else {
+      complete_slots.erase(slot);
       incomplete_slots_.insert(slot);
       last_batch_receivers_[slot] = kNoNode;
     }
