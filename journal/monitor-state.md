@@ -37,6 +37,11 @@ at `-O2`. The lease is for 20 nodes.
 The copies are affordable at 20 batches per second. They made Raft's default of 2,048 entries per
 snapshot a replay of up to 1.6 s (extrapolated), so monitors take a snapshot every 256.
 
+On `dodeca local up --nodes-per-rack 20` plus a 13th rack (260 node processes on 32 shared cores, no
+objects and no client load, one run), timed around the command: five rack leases were granted in 0.63
+to 0.75 s, one of them during a rebalance, and a refusal took 27 ms. Nodes spread the start of their
+barrier work over 0.5 s, which is most of a grant.
+
 ## Rules that the first design lacked
 
 These were found by reasoning, and each has a test.
