@@ -61,6 +61,7 @@ class SimulatedStore {
   static std::vector<Block> make_blocks(const WriteRecord& record, std::size_t block_size) {
     std::vector<Block> blocks;
     const RowIndex row_count = block_size == 0 ? 0 : get_row_count(record.get_object_size());
+    blocks.reserve(row_count);
     for (RowIndex row = 0; row < row_count; ++row) {
       blocks.push_back(make_block(record.id, kShard.slot, row, block_size));
     }

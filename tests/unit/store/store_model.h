@@ -49,10 +49,12 @@ struct ShardModel {
   }
   void remove_superseded_writes(const ObjectKey& key) {
     const std::map<Tag, WriteRecord> versions = find_versions(key);
-    bool has_higher_saved = false;
-    for (auto version = versions.rbegin(); version != versions.rend(); ++version) {
-      const WriteRecord& record = version->second;
-      if (!std::exchange(has_higher_saved, has_higher_saved || record.is_saved)) continue;
+    Tag highest_saved_tag;
+    for (const auto& [tag, record] : versions) {
+      if (record.is_saved) highest_saved_tag = tag;
+    }
+    for (const auto& [tag, record] : versions) {
+      if (tag >= highest_saved_tag) break;
       writes.erase(record.id);
       for (const BlobReference& blob : record.blobs) {
         if (!is_linked(blob.id)) rows.erase(blob.id);

@@ -91,6 +91,28 @@ TEST_F(StoreSpaceTest, CompactionSurvivesPowerLossAndConcurrentReads) {
   EXPECT_LT(disk.get_used_bytes(), 150 * kBlockSize);
 }
 
+TEST_F(StoreSpaceTest, CompactionDoesNotReviveAWriteThatIsRemovedConcurrently) {
+  ASSERT_TRUE(put_write(make_write(1000, "key", kStaged)));
+  for (int count = 0; count < 12; ++count) ASSERT_TRUE(put_version("overwritten"));
+  ASSERT_TRUE(run_task(store->close()));
+  const SimulatedDisk::Snapshot snapshot = disk.take_snapshot();
+  for (Duration delay = 0us; delay < 3ms; delay += 50us) {
+    crash_process(CrashMode::kKill);
+    disk.restore_snapshot(snapshot);
+    ASSERT_TRUE(open_store());  // Starts the compaction of the first segment.
+    simulator.run_for(delay);
+    std::optional<Result<PutWriteResult>> result;
+    for (const WriteRecord& record :
+         {make_write(1000, "key", kCommitted), make_write(1001, "key", kSaved)}) {
+      process->spawn(
+          capture_result(store->put_write(kShard, record, {}, WritePriority::kClient), result));
+    }
+    simulator.run_for(1min);  // Beyond the retention, which pins the segment.
+    ASSERT_EQ(store->find_shard(kShard.group)->write_count, 2) << delay.count();
+    ASSERT_EQ(std::ranges::count(disk.list_file_names(), "segment-000000000001"), 0);
+  }
+}
+
 TEST_F(StoreSpaceTest, CompactionKeepsAWriteWhoseLogRecordIsCorrupt) {
   for (int index = 0; index < 40; ++index) ASSERT_TRUE(put_version(std::to_string(index)));
   disk.flip_bit("segment-000000000001", 40);
