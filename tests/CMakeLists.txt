@@ -28,3 +28,5 @@ foreach(module common runtime rpc codec map raft store client node monitor s3 cl
 endforeach()
 add_test_directory(raft_simulation simulation/raft dodeca_raft)
 add_test_directory(cluster_simulation simulation/cluster dodeca_monitor dodeca_node)
+
+add_dependencies(cli_test dodeca)  # The tests of `dodeca local` run the executable.

@@ -19,7 +19,12 @@ Result<Report> connect_and_run(const AdminHandler& handler, const Arguments& arg
   Result<ClusterFile> cluster = load_admin_file(config_path);
   DODECA_RETURN_IF_ERROR(cluster);
   AdminClient client(std::move(cluster->connection), arguments.get_duration("timeout"));
-  return handler(client, arguments);
+  Result<Report> report = handler(client, arguments);
+  if (!has_error_code(report, ErrorCode::kNoMajority)) return report;
+  return make_error(ErrorCode::kNoMajority,
+                    "no monitor majority within --timeout {}: {}\n"
+                    "Start the monitors that are down, or check the network to them.",
+                    arguments.get_text("timeout"), report.error().message);
 }
 
 }  // namespace

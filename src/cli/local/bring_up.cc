@@ -13,7 +13,6 @@
 namespace dodeca {
 namespace {
 
-constexpr Duration kKillTimeout = 30s;
 // How long `up` waits for the last nodes once writes are accepted without them.
 constexpr Duration kFullAvailabilityTimeout = 10s;
 
@@ -77,7 +76,12 @@ class Startup {
 
   Result<Processes> run_add_rack(std::optional<std::uint32_t> node_count,
                                  std::optional<std::uint64_t> capacity_bytes) {
-    DODECA_RETURN_IF_ERROR(update_manifest(directory_));
+    const Result<Manifest> initial = read_manifest(directory_);
+    DODECA_RETURN_IF_ERROR(initial);
+    if (filter_running(filter_by_role(initial->processes, Role::kMonitor)).empty()) {
+      return make_error(ErrorCode::kNoMajority, "no monitor runs; run: dodeca local up --dir {}",
+                        directory_.native());
+    }
     DODECA_RETURN_IF_ERROR(connect_to_leader());
     Result<std::string> rack;
     const Result<Manifest> manifest = update_manifest(directory_, [&](Manifest& locked) -> Status {
@@ -96,8 +100,7 @@ class Startup {
   void kill_started_processes() {
     if (started_.empty()) return;
     // The caller reports the error that made this necessary.
-    std::ignore =
-        signal_processes(started_, SIGKILL, std::chrono::steady_clock::now() + kKillTimeout);
+    std::ignore = kill_processes(started_);
     std::ignore = update_manifest(directory_);
   }
 
@@ -113,7 +116,6 @@ class Startup {
     if (has_error_code(manifest, ErrorCode::kNotFound)) return create_cluster(options.shape);
     DODECA_RETURN_IF_ERROR(manifest);
     DODECA_RETURN_IF_ERROR(check_shape(*manifest, options.specified_shape));
-    refresh_manifest(*manifest);
     DODECA_RETURN_IF_ERROR(register_address_block(directory_, manifest->address_block));
     auto launcher = LauncherConnection::open(directory_, manifest->address_block);
     DODECA_RETURN_IF_ERROR(launcher);

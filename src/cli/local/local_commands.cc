@@ -10,7 +10,6 @@
 namespace dodeca {
 namespace {
 
-constexpr Duration kKillTimeout = 30s;
 constexpr Duration kLauncherExitTimeout = 2s;
 
 std::filesystem::path get_directory(const Arguments& arguments) {
@@ -47,7 +46,8 @@ std::vector<Parameter> make_shape_parameters() {
           make_count_parameter("gateways", "Number of S3 gateways", "1", kMaxLocalCount),
           {"node-capacity", ValueType::kSize, "Quota of each node", Occurrence::kOptional, "1GiB"},
           make_group_count_parameter(),
-          make_count_parameter("gateway-threads", "Threads of each gateway", "", 256)};
+          make_count_parameter("gateway-threads",
+                               "Threads of each gateway (default as `gateway run`)", "", 256)};
 }
 
 Result<Report> run_up(const Arguments& arguments) {
@@ -68,7 +68,8 @@ Result<Report> run_up(const Arguments& arguments) {
 
   Report report{.json = convert_to_json(*manifest)};
   const auto format_role_count = [&](Role role) {
-    return format_count(filter_by_role(manifest->processes, role).size(), get_role_name(role));
+    return format_count(filter_by_role(filter_running(manifest->processes), role).size(),
+                        get_role_name(role));
   };
   report.add_line("The cluster accepts writes: {}, {}, {}.", format_role_count(Role::kNode),
                   format_role_count(Role::kMonitor), format_role_count(Role::kGateway));
@@ -83,7 +84,7 @@ Result<Report> run_up(const Arguments& arguments) {
 }
 
 Result<Processes> load_selected_processes(const Arguments& arguments) {
-  const Result<Manifest> manifest = update_manifest(get_directory(arguments));
+  const Result<Manifest> manifest = read_manifest(get_directory(arguments));
   DODECA_RETURN_IF_ERROR(manifest);
   return select_processes(*manifest,
                           {arguments.get_list("node"), arguments.get_list("rack"),
@@ -104,11 +105,6 @@ Result<Report> finish_command(const Arguments& arguments, const Status& status,
     report.add_line("{} {}.", verb, format_names(get_names(changed)));
   }
   return report;
-}
-
-Processes filter_running(Processes processes) {
-  std::erase_if(processes, [](const LocalProcess& process) { return !process.identity; });
-  return processes;
 }
 
 Result<Report> run_signal(int signal_number, std::string_view verb, const Arguments& arguments) {
@@ -136,11 +132,11 @@ Result<Report> run_start(const Arguments& arguments) {
 }
 
 Result<Report> run_down(const Arguments& arguments) {
-  const Result<Manifest> manifest = update_manifest(get_directory(arguments));
+  const Result<Manifest> manifest = read_manifest(get_directory(arguments));
   DODECA_RETURN_IF_ERROR(manifest);
   const Processes& processes = manifest->processes;
   const Status stopped = stop_processes(processes, get_deadline(arguments.get_duration("timeout")));
-  const Status killed = signal_processes(processes, SIGKILL, get_deadline(kKillTimeout));
+  const Status killed = kill_processes(processes);
   // Signal 0 only waits. The launcher stays if a concurrent command has started a process.
   std::ignore =
       signal_processes({{.identity = manifest->launcher}}, 0, get_deadline(kLauncherExitTimeout));

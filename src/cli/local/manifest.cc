@@ -88,6 +88,22 @@ void forget_if_exited(std::optional<ProcessIdentity>& identity) {
   if (identity && get_process_state(*identity) == ProcessState::kExited) identity.reset();
 }
 
+void refresh_manifest(Manifest& manifest) {
+  forget_if_exited(manifest.launcher);
+  for (LocalProcess& process : manifest.processes) forget_if_exited(process.identity);
+}
+
+Failure make_missing_cluster_error(const std::filesystem::path& directory) {
+  return make_error(ErrorCode::kNotFound,
+                    "{} is not a local cluster: it has no {}; create one with `dodeca local up`",
+                    directory.native(), kManifestFileName);
+}
+
+Result<FileDescriptor> lock_cluster(const std::filesystem::path& directory) {
+  if (!std::filesystem::exists(directory)) return make_missing_cluster_error(directory);
+  return lock_directory(directory);
+}
+
 }  // namespace
 
 std::string get_role_name(Role role) { return std::string(kRoleNames.at(to_integer(role))); }
@@ -120,16 +136,15 @@ Json convert_to_json(const Manifest& manifest) {
 Result<Manifest> load_manifest(const std::filesystem::path& directory) {
   const std::filesystem::path path = directory / kManifestFileName;
   const Result<std::string> text = read_text_file(path);
+  if (has_error_code(text, ErrorCode::kNotFound)) return make_missing_cluster_error(directory);
   DODECA_RETURN_IF_ERROR(text);
   Result<Manifest> manifest = parse_manifest(*text, directory);
-  if (manifest) return manifest;
-  return make_error(ErrorCode::kCorruption, "{} does not describe a local cluster: {}",
-                    path.native(), manifest.error().message);
-}
-
-void refresh_manifest(Manifest& manifest) {
-  forget_if_exited(manifest.launcher);
-  for (LocalProcess& process : manifest.processes) forget_if_exited(process.identity);
+  if (!manifest) {
+    return make_error(ErrorCode::kCorruption, "{} does not describe a local cluster: {}",
+                      path.native(), manifest.error().message);
+  }
+  refresh_manifest(*manifest);
+  return manifest;
 }
 
 Status save_manifest(Manifest& manifest) {
@@ -145,17 +160,18 @@ Status save_manifest(Manifest& manifest) {
                            kPrivateFileMode);
 }
 
+Result<Manifest> read_manifest(const std::filesystem::path& directory) {
+  const Result<FileDescriptor> lock = lock_cluster(directory);
+  DODECA_RETURN_IF_ERROR(lock);
+  return load_manifest(directory);
+}
+
 Result<Manifest> update_manifest(const std::filesystem::path& directory,
                                  const std::function<Status(Manifest&)>& update) {
-  const Result<FileDescriptor> lock = lock_directory(directory);
-  Result<Manifest> manifest = lock ? load_manifest(directory) : Failure(lock.error());
-  if (has_error_code(manifest, ErrorCode::kNotFound)) {
-    return make_error(ErrorCode::kNotFound,
-                      "{} is not a local cluster: it has no {}; create one with `dodeca local up`",
-                      directory.native(), kManifestFileName);
-  }
+  const Result<FileDescriptor> lock = lock_cluster(directory);
+  DODECA_RETURN_IF_ERROR(lock);
+  Result<Manifest> manifest = load_manifest(directory);
   DODECA_RETURN_IF_ERROR(manifest);
-  refresh_manifest(*manifest);
   if (update) {
     DODECA_RETURN_IF_ERROR(update(*manifest));
   }

@@ -45,14 +45,15 @@ std::filesystem::path get_log_path(const std::filesystem::path& directory,
 
 // Omits the secret key.
 Json convert_to_json(const Manifest& manifest);
-// Returns kNotFound if there is no such file. The processes may have exited since it was written.
+// Forgets the processes that have exited. Returns kNotFound if there is no such file.
 Result<Manifest> load_manifest(const std::filesystem::path& directory);
-// Forgets the processes that have exited.
-void refresh_manifest(Manifest& manifest);
-// Refreshes the manifest, and replaces the file atomically. Requires: the directory is locked.
+// Forgets the processes that have exited, and replaces the file atomically. Requires: the
+// directory is locked.
 Status save_manifest(Manifest& manifest);
 
-// Locks the directory, applies `update` to the refreshed manifest and saves it. Returns the result.
+// Waits for the lock and loads the manifest. It writes nothing, so it works on a full disk.
+Result<Manifest> read_manifest(const std::filesystem::path& directory);
+// Locks the directory, applies `update` to the manifest and saves it. Returns the result.
 Result<Manifest> update_manifest(const std::filesystem::path& directory,
                                  const std::function<Status(Manifest&)>& update = {});
 

@@ -12,6 +12,7 @@ namespace dodeca {
 namespace {
 
 constexpr Duration kPollInterval = 10ms;
+constexpr Duration kKillTimeout = 30s;
 constexpr std::size_t kLogTailLineCount = 5;
 constexpr std::streamoff kLogTailSize = 4096;
 
@@ -83,6 +84,11 @@ Processes filter_by_role(Processes processes, Role role) {
   return processes;
 }
 
+Processes filter_running(Processes processes) {
+  std::erase_if(processes, [](const LocalProcess& process) { return !process.identity; });
+  return processes;
+}
+
 std::vector<std::string> get_names(const Processes& processes) {
   std::vector<std::string> names(processes.size());
   std::ranges::transform(processes, names.begin(), &LocalProcess::name);
@@ -119,7 +125,6 @@ Result<Processes> start_processes(const std::filesystem::path& directory,
   DODECA_RETURN_IF_ERROR(lock);
   Result<Manifest> manifest = load_manifest(directory);
   DODECA_RETURN_IF_ERROR(manifest);
-  refresh_manifest(*manifest);
   auto launcher = LauncherConnection::open(directory, manifest->address_block);
   DODECA_RETURN_IF_ERROR(launcher);
   return spawn_processes(*manifest, processes, std::move(*launcher));
@@ -183,6 +188,10 @@ Status stop_processes(const Processes& processes, TimePoint deadline) {
     if (first_failure) first_failure = status;
   }
   return first_failure;
+}
+
+Status kill_processes(const Processes& processes) {
+  return signal_processes(processes, SIGKILL, std::chrono::steady_clock::now() + kKillTimeout);
 }
 
 void defer_interrupts() {

@@ -9,16 +9,18 @@ namespace dodeca {
 
 using Processes = std::vector<LocalProcess>;
 
-// Returns the union of the selections, or every process if all lists are empty. Returns kNotFound
-// for an unknown name.
 struct ProcessSelector {
   std::vector<std::string> nodes;
   std::vector<std::string> racks;
   std::vector<std::string> monitors;
   std::vector<std::string> gateways;
 };
+
+// Returns the union of the selections, or every process if all lists are empty. Returns kNotFound
+// for an unknown name.
 Result<Processes> select_processes(const Manifest& manifest, const ProcessSelector& selector);
 Processes filter_by_role(Processes processes, Role role);
+Processes filter_running(Processes processes);
 std::vector<std::string> get_names(const Processes& processes);
 
 // Spawns those of `processes` that are stopped, saves the manifest and returns the spawned ones.
@@ -39,6 +41,7 @@ Status signal_processes(const Processes& processes, int signal_number, TimePoint
 // Sends SIGTERM to the gateways, then the nodes, then the monitors: each needs the next to stop
 // cleanly.
 Status stop_processes(const Processes& processes, TimePoint deadline);
+Status kill_processes(const Processes& processes);
 
 // From now on, SIGINT, SIGTERM and SIGHUP make check_still_running fail instead of ending this
 // process, so that the caller can stop what it has started.
