@@ -16,7 +16,7 @@ Task<Result<MemoryBudget::Reservation>> MemoryBudget::reserve(std::size_t size) 
   if (!reservation) {
     Notifier acquired;
     TaskScope scope;
-    scope.spawn(acquire_permit(semaphore_, size, reservation, acquired));
+    scope.spawn(acquire_permit(get_pool(size), size, reservation, acquired));
     co_await acquired.wait_until(runtime_, runtime_.get_time() + kWaitTimeout);
   }
   if (reservation) co_return std::move(*reservation);

@@ -100,7 +100,7 @@ Task<S3Result<WriteRecord>> read_record(OperationContext& context) {
 OperationTask get_object(OperationContext& context) {
   S3Result<std::optional<ByteRange>> range = parse_range(context.request);
   DODECA_CO_RETURN_IF_ERROR(range);
-  // Each repetition either drops the range or raises the reservation to its maximum.
+  // Each repetition either drops the range or raises the reservation.
   for (std::uint64_t reserved_size = kInitialReservationSize;;) {
     DODECA_CO_RETURN_IF_ERROR(co_await context.reserve_memory(reserved_size));
     Result<std::unique_ptr<ObjectReader>> reader = co_await context.get_object_client().open_object(
@@ -118,7 +118,7 @@ OperationTask get_object(OperationContext& context) {
       // A request that has to wait gives up its reader, whose buffers the budget does not cover.
       std::optional<MemoryBudget::Reservation> reservation =
           context.memory_budget.try_reserve(window_size);
-      reserved_size = kDownloadWindowSize;
+      reserved_size = window_size;
       if (!reservation) continue;
       context.reservation = std::move(*reservation);
     }

@@ -8,9 +8,12 @@
 namespace dodeca::s3 {
 namespace {
 
-// pugixml accepts NUL and truncates the text there, which would turn one key into another.
+// pugixml accepts any character, and truncates text at NUL, which would turn one key into another.
 bool has_valid_characters(std::string_view text) {
-  if (text.find('\0') != text.npos || !count_code_points(text)) return false;
+  const auto is_forbidden = [](unsigned char byte) {
+    return byte < ' ' && byte != '\t' && byte != '\n' && byte != '\r';
+  };
+  if (std::ranges::any_of(text, is_forbidden) || !count_code_points(text)) return false;
   for (std::size_t index = text.find("&#"); index != text.npos; index = text.find("&#")) {
     text.remove_prefix(index + 2);
     const int base = consume_prefix(text, "x") ? 16 : 10;

@@ -130,6 +130,7 @@ TEST_F(BucketTest, InvalidXmlDeletesNothing) {
       "<!DOCTYPE Delete [<!ENTITY e \"a\">]>" + make_document("&e;"),
       make_document("a") + "<Delete/>",
       make_document("a&#0;b"),
+      make_document("a\x01"),
       make_document("a&#4294967296;b"),
       make_document("a<b/>"),
       make_document(repeat_text("<a>", 100'000) + repeat_text("</a>", 100'000)),

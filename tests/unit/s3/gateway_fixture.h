@@ -65,7 +65,7 @@ class TestConnection {
 class GatewayFixture : public testing::Test {
  protected:
   static constexpr std::size_t kMaxConnectionCount = 8;
-  static constexpr std::size_t kMaxBufferedBytes = 25 << 20;
+  static constexpr std::size_t kMaxBufferedBytes = 32 << 20;
 
   GatewayFixture();
 
