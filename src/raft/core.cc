@@ -136,6 +136,7 @@ Status Core::follow_leader(MonitorId leader) {
   }
   become_follower();
   leader_ = leader;
+  has_refused_candidate_ = false;
   reset_election_timer();
   return {};
 }

@@ -124,6 +124,7 @@ class Core {
   // heartbeat round that a quorum confirmed.
   int elapsed_ticks_ = 0;
   int election_timeout_ticks_ = 0;
+  bool has_refused_candidate_ = false;  // For its log, since the last leader or campaign.
   std::map<MonitorId, Acknowledgement> votes_;
 
   // Valid on the leader only.

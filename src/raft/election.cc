@@ -10,16 +10,15 @@ void Core::reset_election_timer() {
       kMinElectionTicks + mix_bits(++random_state_) % (kMaxElectionTicks - kMinElectionTicks + 1);
 }
 
+// Members can disagree about an uncommitted promotion or removal. A non-voter that others count as
+// a voter may then have the only log that can win, so it campaigns if it has blocked a candidate.
 bool Core::can_campaign() const {
-  if (is_voter(log_.get_membership(), id_)) return true;
-  // Until its removal is committed, this member may have the only log that can win an election.
-  const LogIndex membership_index = log_.get_membership_index();
-  return membership_index > commit_index_ &&
-         is_voter(log_.get_membership_at(membership_index - 1), id_);
+  return is_voter(log_.get_membership(), id_) || has_refused_candidate_;
 }
 
 void Core::start_campaign(Role role) {
   role_ = role;
+  has_refused_candidate_ = false;
   const bool is_pre_vote = role == Role::kPreCandidate;
   if (!is_pre_vote) log_.set_hard_state({get_term() + 1, boot_id_});
   reset_election_timer();
@@ -34,7 +33,10 @@ void Core::start_campaign(Role role) {
 // The membership of the candidate decides whose votes count, so a member votes even if its own log
 // does not list it or the candidate.
 void Core::handle_vote_request(const Message& message, const VoteRequest& request) {
-  if (request.last < log_.get_last_position()) return;
+  if (request.last < log_.get_last_position()) {
+    has_refused_candidate_ = true;
+    return;
+  }
   if (request.is_pre_vote) {
     if (role_ == Role::kLeader || (leader_ && elapsed_ticks_ < kMinElectionTicks)) return;
   } else {

@@ -27,8 +27,9 @@ void Core::handle_leader_tick() {
     quorum_check_round_ = get_confirmed_round() + 1;
   }
   advance_commit_index();  // The own acknowledgement gains weight when this member recovers.
-  const bool is_removed = is_membership_settled() && !is_voter(log_.get_membership(), id_);
-  if (is_removed || ++elapsed_ticks_ > kMaxElectionTicks) become_follower();
+  // A non-voter leads only until the voters have its log.
+  const bool must_resign = is_membership_settled() && !is_voter(log_.get_membership(), id_);
+  if (must_resign || ++elapsed_ticks_ > kMaxElectionTicks) become_follower();
 }
 
 Status Core::handle_append_reply(const Message& message, const AppendReply& reply) {
@@ -134,7 +135,7 @@ Status Core::remove_member(MonitorId id) {
 
 void Core::promote_learner(MonitorId id) {
   if (is_voter(log_.get_membership(), id) || !is_membership_settled()) return;
-  // A leader that has removed itself is about to step down.
+  // A leader that is not a voter is about to step down.
   if (!is_voter(log_.get_membership(), id_)) return;
   if (followers_.at(id).get_match_index().recovered_value < commit_index_) return;
   Membership members = log_.get_membership();

@@ -6,12 +6,7 @@ namespace dodeca::raft {
 namespace {
 
 TEST(CoreSimulationTest, KeepsSafetyAndLivenessUnderFaults) {
-  const SeedRange seeds = get_seed_range(2000);
-  EventCounts counts;
-  for (std::uint64_t seed = seeds.first; seed < seeds.first + seeds.count; ++seed) {
-    ASSERT_EQ(CoreSimulation(seed, counts).run_seed().violation, "") << "seed=" << seed;
-  }
-  print_event_counts(counts);
+  check_seed_range<CoreSimulation>(2000);
 }
 
 TEST(CoreSimulationTest, ReachesRarePaths) {

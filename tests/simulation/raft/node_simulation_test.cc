@@ -139,12 +139,7 @@ class NodeSimulation {
 };
 
 TEST(NodeSimulationTest, KeepsSafetyAndLivenessUnderFaults) {
-  const SeedRange seeds = get_seed_range(100);
-  EventCounts counts;
-  for (std::uint64_t seed = seeds.first; seed < seeds.first + seeds.count; ++seed) {
-    ASSERT_EQ(NodeSimulation(seed, counts).run_seed().violation, "") << "seed=" << seed;
-  }
-  print_event_counts(counts);
+  check_seed_range<NodeSimulation>(100);
 }
 
 TEST(NodeSimulationTest, ReplaysSeedExactly) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fmt/core.h>
+#include <gtest/gtest.h>
 
 #include <cstdint>
 #include <cstdlib>
@@ -23,17 +24,15 @@ inline std::uint64_t get_environment_integer(const char* name, std::uint64_t def
   return text == nullptr ? default_value : std::stoull(text);
 }
 
-struct SeedRange {
-  std::uint64_t first = 0;
-  std::uint64_t count = 0;
-};
-
-inline SeedRange get_seed_range(std::uint64_t default_count) {
-  return {get_environment_integer("DODECA_FIRST_SEED", 0),
-          get_environment_integer("DODECA_SEED_COUNT", default_count)};
-}
-
-inline void print_event_counts(const EventCounts& counts) {
+// Runs the seeds that DODECA_FIRST_SEED and DODECA_SEED_COUNT select, up to the first violation.
+template <class Simulation>
+void check_seed_range(std::uint64_t default_seed_count) {
+  const std::uint64_t first_seed = get_environment_integer("DODECA_FIRST_SEED", 0);
+  const std::uint64_t seed_count = get_environment_integer("DODECA_SEED_COUNT", default_seed_count);
+  EventCounts counts;
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    ASSERT_EQ(Simulation(seed, counts).run_seed().violation, "") << "seed=" << seed;
+  }
   for (const auto& [name, count] : counts) fmt::print("{:>12} {}\n", count, name);
 }
 

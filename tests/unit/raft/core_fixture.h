@@ -80,7 +80,9 @@ class CoreTest : public testing::Test {
   }
 
   void become_candidate() {
-    advance_ticks(kMaxElectionTicks);
+    for (int i = 0; i < kMaxElectionTicks && core_->get_role() == Role::kFollower; ++i) {
+      core_->handle_tick();
+    }
     grant_votes(/*is_pre_vote=*/true);
     ASSERT_EQ(core_->get_role(), Role::kCandidate);
   }

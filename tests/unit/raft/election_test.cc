@@ -98,6 +98,21 @@ TEST_F(ElectionTest, NonMemberNeverCampaigns) {
   EXPECT_EQ(core_->get_role(), Role::kFollower);
 }
 
+TEST_F(ElectionTest, LearnerCampaignsOnlyAfterItBlocksCandidate) {
+  Membership members = make_membership(4);
+  members[0].is_voter = false;
+  start_core(0, {.hard_state = {2}, .snapshot = {{2, 8}, members}});
+  advance_ticks(kMaxElectionTicks);
+  EXPECT_TRUE(flush_outputs().empty());
+  deliver_message(3, 2, VoteRequest{true, {1, 8}});
+  become_leader();
+  acknowledge_index({2, 3}, 9);
+  flush_outputs();
+  advance_ticks(1);
+  EXPECT_EQ(core_->get_commit_index(), 9);
+  EXPECT_EQ(core_->get_role(), Role::kFollower);
+}
+
 TEST_F(ElectionTest, LeaderStepsDownWithoutQuorum) {
   become_recovered_leader();
   advance_ticks(kMaxElectionTicks + 1);
