@@ -1,8 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
+#include "map/cluster_map.h"
 #include "raft/raft_node.h"
 #include "runtime/disk.h"
 
@@ -15,6 +17,8 @@ struct MonitorOptions {
   // The founding members, identical on all of them. A monitor that is not in this list waits until
   // an AddMonitorRequest adds it.
   std::vector<RaftMember> initial_members;
+  // For tests: runs when this monitor has applied a committed map. May be empty.
+  std::function<void(const ClusterMap&)> map_observer;
 };
 
 // The monitor process. It serves client/monitor_protocol.h and monitor/admin_protocol.h.

@@ -44,6 +44,8 @@ class StorageNodeImplementation : public StorageNode {
     co_return co_await store_->close();
   }
 
+  Store& get_store() override { return *store_; }
+
  private:
   Task<> watch_store() { report_failure(co_await store_->wait_for_failure()); }
 

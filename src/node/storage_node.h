@@ -7,6 +7,8 @@
 
 namespace dodeca {
 
+class Store;
+
 struct NodeOptions {
   std::string name;
   std::string rack;
@@ -30,6 +32,8 @@ class StorageNode {
   virtual Task<Error> wait_for_failure() = 0;
   // Tells the leader, if one answers promptly, and closes the store.
   virtual Task<Status> stop() = 0;
+  // For inspection by tests.
+  virtual Store& get_store() = 0;
 };
 
 }  // namespace dodeca

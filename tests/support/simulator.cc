@@ -23,7 +23,7 @@ Task<> run_and_set_flag(Task<> task, bool& is_complete) {
 Simulator::Simulator(std::uint64_t seed) : random_(seed) {
   static std::once_flag log_sink_flag;
   std::call_once(log_sink_flag, install_log_sink);
-  current_simulator = this;
+  if (current_simulator == nullptr) current_simulator = this;
 }
 
 Simulator::~Simulator() {
