@@ -1,0 +1,80 @@
+#include "simulation/cluster/damage_tracker.h"
+
+#include <algorithm>
+
+namespace dodeca {
+namespace {
+
+bool has_slot_role(const SlotAssignment& slot, NodeId node) {
+  return slot.owner == node || slot.previous_holder == node || slot.destination == node;
+}
+
+}  // namespace
+
+DamageTracker::DamageTracker(SimulatedCluster& cluster) : cluster_(cluster) {
+  cluster.add_map_observer(std::bind_front(&DamageTracker::observe_map, this));
+}
+
+std::vector<DamageTracker::Damage> DamageTracker::list_node_damage(const Machine& machine,
+                                                                   bool is_latent) const {
+  const ClusterMap& map = cluster_.get_map();
+  const std::optional<NodeId> id = find_node_by_name(map, machine.name);
+  std::vector<Damage> damages;
+  for (const ShardId shard : list_map_shards(map)) {
+    if (id && has_slot_role(map.get_slot(shard), *id)) {
+      damages.push_back({shard, *id, map.epoch, is_latent});
+    }
+  }
+  return damages;
+}
+
+bool DamageTracker::can_damage_node(const Machine& machine) const {
+  return std::ranges::all_of(list_node_damage(machine, false), [&](const Damage& damage) {
+    SlotSet slots = get_damaged_slots(damage.shard.group);
+    slots.insert(damage.shard.slot);
+    return slots.size() <= kMaxDamagedSlotCount;
+  });
+}
+
+void DamageTracker::record_damage(const Machine& machine, bool is_latent) {
+  std::ranges::copy(list_node_damage(machine, is_latent), std::back_inserter(damages_));
+}
+
+void DamageTracker::clear_latent_damage() {
+  std::erase_if(damages_, [](const Damage& damage) { return damage.is_latent; });
+}
+
+SlotSet DamageTracker::get_damaged_slots(GroupId group) const {
+  SlotSet slots;
+  for (const Damage& damage : damages_) {
+    if (damage.shard.group == group) slots.insert(damage.shard.slot);
+  }
+  return slots;
+}
+
+bool DamageTracker::has_latent_damage() const {
+  return std::ranges::any_of(damages_, &Damage::is_latent);
+}
+
+void DamageTracker::observe_map(const ClusterMap& previous, const ClusterMap& next) {
+  // A slot has room for two holders, so a rebuild in the middle of a switch abandons one.
+  for (const ShardId shard : list_map_shards(previous)) {
+    const SlotAssignment& before = previous.get_slot(shard);
+    const SlotAssignment& after = next.get_slot(shard);
+    if (before.previous_holder != kNoNode && after.owner != before.owner &&
+        after.owner != before.previous_holder) {
+      damages_.push_back({shard, kNoNode, next.epoch});
+      cluster_.report.count_event("map: rebuild abandons a holder");
+    }
+  }
+  std::erase_if(damages_, [&](const Damage& damage) {
+    const SlotAssignment& slot = next.get_slot(damage.shard);
+    const NodeInfo& owner = next.get_node(slot.owner);
+    if (damage.is_latent && has_slot_role(slot, damage.node)) return false;
+    if (slot.owner == damage.node && owner.start_epoch <= damage.epoch) return false;
+    return slot.previous_holder == kNoNode && owner.has_reported &&
+           !std::ranges::binary_search(owner.incomplete_groups, damage.shard.group);
+  });
+}
+
+}  // namespace dodeca

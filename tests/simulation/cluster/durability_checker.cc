@@ -1,0 +1,154 @@
+#include "simulation/cluster/durability_checker.h"
+
+namespace dodeca {
+namespace {
+
+// Grants are about this many times rarer than acknowledgements.
+constexpr double kGrantSamplingWeight = 50;
+
+bool has_granted_lease(const NodeInfo& node) {
+  return node.lease && node.lease->state == LeaseState::kGranted;
+}
+
+}  // namespace
+
+DurabilityChecker::DurabilityChecker(SimulatedCluster& cluster, const DamageTracker& damage,
+                                     double disk_copy_probability)
+    : cluster_(cluster), damage_(damage), disk_copy_probability_(disk_copy_probability) {
+  // An event without a delay runs before any other process learns of the map.
+  cluster.add_map_observer([this](const ClusterMap& previous, const ClusterMap& next) {
+    cluster_.simulator.schedule_event(
+        0s, [this, &previous, &next] { check_map_change(previous, next); });
+  });
+}
+
+void DurabilityChecker::observe_acknowledgement(const Operation& operation) {
+  cluster_.simulator.schedule_event(0s, [this, operation] { check_acknowledgement(operation); });
+}
+
+void DurabilityChecker::check_acknowledgement(const Operation& operation) {
+  const std::optional<WriteRecord> record = find_record(operation);
+  // A saved higher version has removed the write everywhere, or else the history check fails.
+  if (!record) {
+    cluster_.report.count_event("check: acknowledged write already superseded");
+    return;
+  }
+  WriteRecord& highest = acknowledged_records_.try_emplace(record->key, *record).first->second;
+  if (highest.version->tag < record->version->tag) highest = *record;
+  check_record(inspector_, *record, kWriteQuorum, "P1: at an acknowledgement");
+  cluster_.report.count_event("check: acknowledgement");
+  sample_disk_copies(1, "P1: after a power loss at an acknowledgement");
+}
+
+std::optional<WriteRecord> DurabilityChecker::find_record(const Operation& operation) {
+  const ClusterMap& map = cluster_.get_map();
+  const GroupId group = get_group_of_key(map, operation.key);
+  const WriteId first_id{std::uint64_t(operation.start_wall_time.time_since_epoch() / 1us)};
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+    const Machine& owner = cluster_.get_node(map.get_slot({group, slot}).owner);
+    if (owner.node == nullptr) continue;
+    Store& store = owner.node->get_store();
+    // Two writes of one microsecond cannot be told apart.
+    const auto writes = store.list_writes({group, slot}, first_id, 2);
+    if (!writes || writes->empty() || writes->front().id.timestamp_us != first_id.timestamp_us ||
+        (writes->size() == 2 && writes->back().id.timestamp_us == first_id.timestamp_us)) {
+      continue;
+    }
+    const auto write = store.find_write({group, slot}, writes->front().id).value_or(std::nullopt);
+    if (write && write->record.version && write->record.key == operation.key) return write->record;
+  }
+  return std::nullopt;
+}
+
+void DurabilityChecker::check_map_change(const ClusterMap& previous, const ClusterMap& next) {
+  for (const ShardId shard : list_map_shards(previous)) {
+    const NodeId old_holder = previous.get_slot(shard).previous_holder;
+    const NodeId new_holder = next.get_slot(shard).previous_holder;
+    if (old_holder == new_holder) continue;
+    if (new_holder == kNoNode) check_release(shard, old_holder);
+    retained_shards_.erase(shard);
+    if (new_holder == kNoNode) continue;
+    const Machine& machine = cluster_.get_node(new_holder);
+    if (machine.node != nullptr && inspector_.has_shard(machine, shard) &&
+        !damage_.get_damaged_slots(shard.group).contains(shard.slot)) {
+      retained_shards_[shard] = {new_holder, machine.disk_replacement_count};
+    }
+  }
+  bool is_grant = false;
+  for (std::size_t index = 0; index < previous.nodes.size(); ++index) {
+    is_grant |= has_granted_lease(next.nodes[index]) && !has_granted_lease(previous.nodes[index]);
+  }
+  if (!is_grant && previous.groups == next.groups) return;
+  for (const auto& [key, record] : acknowledged_records_) {
+    check_record(inspector_, record, kWriteQuorum,
+                 is_grant ? "P3: at a grant" : "P5: at a change of the placement");
+  }
+  if (is_grant) sample_disk_copies(kGrantSamplingWeight, "P3: after a power loss at a grant");
+}
+
+void DurabilityChecker::check_release(ShardId shard, NodeId previous_holder) {
+  if (damage_.get_damaged_slots(shard.group).contains(shard.slot)) return;
+  const ClusterMap& map = cluster_.get_map();
+  const Machine& source = cluster_.get_node(previous_holder);
+  const Machine& owner = cluster_.get_node(map.get_slot(shard).owner);
+  const auto retained = retained_shards_.find(shard);
+  if (retained != retained_shards_.end() &&
+      retained->second.disk_replacement_count == source.disk_replacement_count &&
+      !inspector_.has_shard(source, shard)) {
+    cluster_.report.add_violation("P5: node={} removed group={} before its release at epoch={}",
+                                  source.name, to_integer(shard.group), map.epoch);
+  }
+  for (const auto& [key, record] : acknowledged_records_) {
+    if (get_group_of_key(map, key) != shard.group || record.blobs.empty()) continue;
+    const HeldWrite copy = inspector_.inspect_write(owner, shard, record);
+    if (copy.has_pieces || copy.has_higher_version) continue;
+    const HeldWrite original = inspector_.inspect_write(source, shard, record);
+    if (!original.has_version || !original.has_pieces) continue;
+    cluster_.report.add_violation(
+        "P5: epoch={} releases node={} from group={}, but owner={} lacks key={} value={}",
+        map.epoch, source.name, to_integer(shard.group), owner.name, key.name,
+        record.version->attributes.etag);
+  }
+  cluster_.report.count_event("check: release");
+}
+
+void DurabilityChecker::check_record(DiskInspector& inspector, const WriteRecord& record,
+                                     int slot_count, const char* occasion) {
+  const ClusterMap& map = cluster_.get_map();
+  const GroupId group = get_group_of_key(map, record.key);
+  const SlotSet damaged_slots = damage_.get_damaged_slots(group);
+  SlotSet slots = damaged_slots;
+  // The running nodes come first, since the others need a copy of their disk.
+  for (const bool is_running : {true, false}) {
+    for (SlotIndex slot = 0; slot < kSlotCount && slots.size() < slot_count; ++slot) {
+      const SlotAssignment& assignment = map.get_slot({group, slot});
+      for (const NodeId id : {assignment.owner, assignment.previous_holder}) {
+        if (id == kNoNode || slots.contains(slot) || has_granted_lease(map.get_node(id))) continue;
+        const Machine& machine = cluster_.get_node(id);
+        if ((machine.node != nullptr) != is_running) continue;
+        const HeldWrite held = inspector.inspect_write(machine, {group, slot}, record);
+        if ((held.has_version && held.has_pieces) || held.has_higher_version) slots.insert(slot);
+      }
+    }
+  }
+  if (slots.size() >= slot_count) return;
+  cluster_.report.add_violation(
+      "{} in epoch={}, key={} value={} of group={} is only in slots={:012b} damaged_slots={:012b}",
+      occasion, map.epoch, record.key.name, record.version->attributes.etag, to_integer(group),
+      (slots - damaged_slots).bits, damaged_slots.bits);
+}
+
+void DurabilityChecker::sample_disk_copies(double weight, const char* occasion) {
+  if (cluster_.simulator.get_random().draw_bool(weight * disk_copy_probability_)) {
+    check_disk_copies(kWriteQuorum, occasion);
+  }
+}
+
+void DurabilityChecker::check_disk_copies(int slot_count, const char* occasion) {
+  DiskInspector inspector(cluster_, true);
+  for (const auto& [key, record] : acknowledged_records_) {
+    check_record(inspector, record, slot_count, occasion);
+  }
+}
+
+}  // namespace dodeca

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "simulation/cluster/damage_tracker.h"
+#include "simulation/cluster/disk_inspector.h"
+#include "simulation/cluster/workload.h"
+
+namespace dodeca {
+
+// Checks the acknowledged writes against the contents of the disks.
+//
+// At all times, 10 slots are damaged or hold the latest acknowledged write of a key, or a higher
+// version, on a node without a granted lease (P1 and P3). When a previous holder is dropped, it
+// still has its shard, and the owner has each of its pieces (P5).
+class DurabilityChecker {
+ public:
+  // A check uses copies of all disks after a power loss with `disk_copy_probability`.
+  DurabilityChecker(SimulatedCluster& cluster, const DamageTracker& damage,
+                    double disk_copy_probability);
+
+  // May be called in a task.
+  void observe_acknowledgement(const Operation& operation);
+  // Requires that `slot_count` slots hold each acknowledged write, on copies of the disks.
+  void check_disk_copies(int slot_count, const char* occasion);
+
+ private:
+  // The previous holder of a slot, if it had the shard when the slot was switched.
+  struct RetainedShard {
+    NodeId node = kNoNode;
+    std::uint64_t disk_replacement_count = 0;
+  };
+
+  void check_acknowledgement(const Operation& operation);
+  std::optional<WriteRecord> find_record(const Operation& operation);
+  void check_map_change(const ClusterMap& previous, const ClusterMap& next);
+  void check_release(ShardId shard, NodeId previous_holder);
+  void check_record(DiskInspector& inspector, const WriteRecord& record, int slot_count,
+                    const char* occasion);
+  void sample_disk_copies(double weight, const char* occasion);
+
+  SimulatedCluster& cluster_;
+  const DamageTracker& damage_;
+  double disk_copy_probability_;
+  DiskInspector inspector_{cluster_, false};
+  std::map<ObjectKey, WriteRecord> acknowledged_records_;  // The highest of each key.
+  std::map<ShardId, RetainedShard> retained_shards_;
+};
+
+}  // namespace dodeca

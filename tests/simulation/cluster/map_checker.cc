@@ -1,0 +1,138 @@
+#include "simulation/cluster/map_checker.h"
+
+#include <algorithm>
+
+#include "map/availability.h"
+
+namespace dodeca {
+
+MapChecker::MapChecker(SimulatedCluster& cluster) : cluster_(cluster), report_(cluster.report) {
+  cluster.add_map_observer(std::bind_front(&MapChecker::observe_map, this));
+}
+
+void MapChecker::observe_map(const ClusterMap& previous, const ClusterMap& next) {
+  report_.count_event("map: epoch");
+  log_debug("committed epoch={}", next.epoch);
+  if (previous.header.settings != next.header.settings) {
+    const Settings settings = parse_settings(next.header);
+    for (const auto field : {&Settings::down_out_timeout, &Settings::urgent_down_out_timeout,
+                             &Settings::lease_grace_period}) {
+      min_settings_.*field = std::min(min_settings_.*field, settings.*field);
+    }
+  }
+  for (std::size_t index = 0; index < previous.nodes.size(); ++index) {
+    observe_node(NodeId(index), previous, next);
+  }
+  for (const ShardId shard : list_map_shards(previous)) check_slot(shard, previous, next);
+  if (previous.barrier && !next.barrier) check_grant(previous, next);
+  if (next.barrier && next.barrier->epoch == next.epoch) {
+    report_.count_event(previous.barrier ? "map: barrier retried" : "map: barrier begun");
+  }
+  if (previous.header.rebalance_state != next.header.rebalance_state &&
+      next.header.rebalance_state == RebalanceState::kIdle) {
+    report_.count_event("map: rebalance ended");
+  }
+}
+
+void MapChecker::observe_node(NodeId id, const ClusterMap& previous, const ClusterMap& next) {
+  const NodeInfo& before = previous.get_node(id);
+  const NodeInfo& after = next.get_node(id);
+  if (before == after) return;
+  log_debug("node={} is_up={} membership={} lease={} start_epoch={} has_reported={} incomplete={}",
+            after.name, after.is_up, to_integer(after.membership),
+            after.lease ? to_integer(after.lease->state) : -1, after.start_epoch,
+            after.has_reported, after.incomplete_groups.size());
+  NodeTimes& times = node_times_[id];
+  const TimePoint now = cluster_.simulator.get_time();
+  if (before.is_up && !after.is_up) {
+    times.down_time = now;
+    report_.count_event("map: node marked down");
+  }
+  if (before.membership != after.membership && after.membership == NodeMembership::kOut) {
+    check_rebuild_timers(previous, id, min_settings_.down_out_timeout);
+    report_.count_event(before.lease ? "map: leased node marked out" : "map: node marked out");
+  }
+  if (after.lease && after.lease->state == LeaseState::kGranted) {
+    if (after.lease->epoch == next.epoch) times.lease_end_time = now + after.lease->duration;
+  } else if (after.is_up) {
+    times.lease_end_time.reset();
+  } else if (before.lease && times.lease_end_time) {
+    times.lease_end_time = std::min(*times.lease_end_time, now);
+  }
+}
+
+void MapChecker::check_grant(const ClusterMap& previous, const ClusterMap& next) {
+  bool is_granted = false;
+  std::set<std::string> leased_racks;
+  for (const NodeInfo& node : next.nodes) {
+    is_granted |= node.lease && node.lease->epoch == next.epoch;
+    if (node.lease && node.lease->covers_rack) leased_racks.insert(node.rack);
+  }
+  report_.count_event(is_granted ? "map: lease granted" : "map: lease withdrawn");
+  if (!is_granted) return;
+  const auto remaining_count = std::ranges::count_if(
+      next.header.monitors,
+      [&](const MonitorInfo& monitor) { return !leased_racks.contains(monitor.rack); });
+  if (2 * remaining_count <= std::ssize(next.header.monitors)) {
+    report_.add_violation("P3: the grant at epoch={} leaves monitor_count={}", next.epoch,
+                          remaining_count);
+  }
+  for (std::size_t index = 0; index < next.groups.size(); ++index) {
+    const int slot_count = get_available_slots(next, GroupId(index)).size();
+    if (slot_count < kWriteQuorum && !get_barrier_slots(previous, GroupId(index)).empty()) {
+      report_.add_violation("P3: the grant at epoch={} leaves group={} with slot_count={}",
+                            next.epoch, index, slot_count);
+    }
+  }
+}
+
+void MapChecker::check_slot(ShardId shard, const ClusterMap& previous, const ClusterMap& next) {
+  const SlotAssignment& before = previous.get_slot(shard);
+  const SlotAssignment& after = next.get_slot(shard);
+  if (before == after) return;
+  const auto get_name = [&](NodeId id) { return id == kNoNode ? "-" : next.get_node(id).name; };
+  const std::string description = fmt::format(
+      "epoch={} group={} slot={} owner={} previous_holder={} destination={} is_rebuild={}",
+      next.epoch, to_integer(shard.group), shard.slot, get_name(after.owner),
+      get_name(after.previous_holder), get_name(after.destination), after.is_rebuild);
+  log_debug("{}", description);
+  if (before.owner == after.owner) return;
+  if (next.get_node(after.owner).lease) {
+    report_.add_violation("P3: a leased node receives a slot: {}", description);
+  }
+  const int available_count = get_available_slots(next, shard.group).size();
+  if (after.is_rebuild) {
+    const bool is_out = next.get_node(before.owner).membership == NodeMembership::kOut;
+    if (!is_out) {
+      check_rebuild_timers(previous, before.owner, min_settings_.urgent_down_out_timeout);
+    }
+    report_.count_event(is_out ? "map: rebuild" : "map: urgent rebuild");
+  } else if (after.owner == before.previous_holder) {
+    report_.count_event("map: switch back");
+  } else {
+    if (available_count < kWriteQuorum ||
+        previous.header.rebalance_state != RebalanceState::kRunning) {
+      report_.add_violation("P5: switch with available_count={} rebalance_state={}: {}",
+                            available_count, to_integer(previous.header.rebalance_state),
+                            description);
+    }
+    report_.count_event("map: switch");
+  }
+}
+
+void MapChecker::check_rebuild_timers(const ClusterMap& map, NodeId id, Duration timeout) {
+  const NodeInfo& node = map.get_node(id);
+  if (declared_nodes_.contains(node.name)) return;
+  const NodeTimes& times = node_times_[id];
+  TimePoint deadline = node.lease ? times.down_time : times.down_time + timeout;
+  if (times.lease_end_time) {
+    deadline = std::max(deadline, *times.lease_end_time + min_settings_.lease_grace_period);
+  }
+  const Duration remaining = deadline - cluster_.simulator.get_time();
+  if (node.is_up || remaining > 0s) {
+    report_.add_violation("P3: node={} with is_up={} is rebuilt {} ms early, after epoch={}",
+                          node.name, node.is_up, remaining / 1ms, map.epoch);
+  }
+}
+
+}  // namespace dodeca

@@ -1,0 +1,186 @@
+#include <gtest/gtest.h>
+
+#include "map/availability.h"
+#include "simulation/cluster/checked_cluster.h"
+
+namespace dodeca {
+namespace {
+
+// Each scenario runs under load, and ends with the final checks.
+class ScenarioTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.workload.set_enabled(true);
+    run_for(3s);
+    ASSERT_EQ(cluster_.report.violation, "");
+  }
+  void TearDown() override {
+    cluster_.check_final_state();
+    EXPECT_EQ(cluster_.report.violation, "");
+  }
+
+  void run_for(Duration duration) { cluster_.simulator.run_for(duration); }
+  void expect_no_failed_operation() {
+    EXPECT_GT(cluster_.workload.get_completed_count(), 0);
+    EXPECT_EQ(cluster_.workload.get_failure_count(), 0) << cluster_.workload.get_last_error();
+  }
+  bool wait_for_available_slots() {
+    const auto is_available = [this](ShardId shard) {
+      return get_available_slots(cluster_.get_map(), shard.group).contains(shard.slot);
+    };
+    return cluster_.wait_until(
+        [&] { return std::ranges::all_of(list_map_shards(cluster_.get_map()), is_available); },
+        60s);
+  }
+  MaintenanceResponse request_rack_lease(const std::string& rack) {
+    return cluster_.call_leader(RequestMaintenanceRequest{{.racks = {rack}}, 10min}).value();
+  }
+  TrafficCounters get_traffic() { return cluster_.call_leader(GetStatusRequest{}).value().traffic; }
+  Machine& start_rebalance_to_new_rack() {
+    Machine& node = cluster_.add_node("r13");
+    EXPECT_TRUE(cluster_.wait_until(
+        [&] { return find_node_by_name(cluster_.get_map(), node.name).has_value(); }, 10s));
+    EXPECT_GT(cluster_.call_leader(ControlRebalanceRequest{}).value().total_move_count, 0);
+    return node;
+  }
+
+  CheckedCluster cluster_{1,
+                          {.node_count = 24,
+                           .group_count = 8,
+                           .settings = {{"down_out_timeout", "10s"},
+                                        {"urgent_down_out_timeout", "5s"},
+                                        {"rack_down_out_timeout", "20s"}}}};
+};
+
+TEST_F(ScenarioTest, WritesAndReadsObjectsOfEverySize) {
+  cluster_.workload.set_enabled(false);
+  run_for(1s);
+  const MachineList& gateways = cluster_.get_gateways();
+  for (const std::size_t size : {0UL, 1UL, 9UL, kRowSize, kRowSize + 1, kMaxSimulatedObjectSize}) {
+    EXPECT_TRUE(cluster_.run_operation({OperationKind::kPut, gateways[0], 0, size}));
+    EXPECT_TRUE(cluster_.run_operation({OperationKind::kGet, gateways[1], 0}));
+  }
+  expect_no_failed_operation();
+}
+
+TEST_F(ScenarioTest, LeasedRackStopsAndCatchesUpWithoutRebuild) {
+  ASSERT_FALSE(request_rack_lease("r01").refusal);
+  for (Machine* machine : cluster_.list_rack_machines("r01")) cluster_.stop_node(*machine);
+  run_for(5s);
+  Machine& frozen_node = *cluster_.get_nodes()[7];
+  cluster_.set_paused(frozen_node, true);
+  run_for(4s);
+  cluster_.set_paused(frozen_node, false);
+  run_for(25s);
+  for (Machine* machine : cluster_.list_rack_machines("r01")) cluster_.start_machine(*machine);
+  ASSERT_TRUE(cluster_.call_leader(ReleaseMaintenanceRequest{{.racks = {"r01"}}}));
+  ASSERT_TRUE(wait_for_available_slots());
+  EXPECT_GT(get_traffic().catch_up_bytes, 0);
+  EXPECT_EQ(get_traffic().rebuilt_bytes, 0);
+  expect_no_failed_operation();
+}
+
+TEST_F(ScenarioTest, ThirdRackLeaseIsRefused) {
+  EXPECT_FALSE(request_rack_lease("r07").refusal);
+  EXPECT_FALSE(request_rack_lease("r08").refusal);
+  EXPECT_EQ(request_rack_lease("r09").refusal.value_or(Refusal{}).code, "TOO_FEW_PIECES");
+  ASSERT_TRUE(cluster_.call_leader(ReleaseMaintenanceRequest{{.racks = {"r07", "r08"}}}));
+  expect_no_failed_operation();
+}
+
+TEST_F(ScenarioTest, RebalanceFillsThirteenthRack) {
+  const Machine& node = start_rebalance_to_new_rack();
+  ASSERT_TRUE(cluster_.wait_until(
+      [&] { return cluster_.get_map().header.rebalance_state == RebalanceState::kIdle; }, 60s));
+  EXPECT_GE(node.node->get_store().list_shards().size(), 3);
+  EXPECT_GT(get_traffic().moved_bytes, 0);
+  EXPECT_EQ(get_traffic().rebuilt_bytes, 0);
+  expect_no_failed_operation();
+}
+
+TEST_F(ScenarioTest, ClusterReopensAfterPowerLoss) {
+  for (Machine* machine : cluster_.list_machines()) {
+    cluster_.crash_machine(*machine, CrashMode::kPowerLoss);
+  }
+  run_for(1s);
+  for (Machine* machine : cluster_.list_machines()) cluster_.start_machine(*machine);
+}
+
+TEST_F(ScenarioTest, OldAndEmptyDisksAreRefilled) {
+  Machine& old_node = *cluster_.get_nodes()[0];
+  Machine& empty_node = *cluster_.get_nodes()[1];
+  const SimulatedDisk::Snapshot old_contents = old_node.disk->take_snapshot();
+  run_for(3s);
+  cluster_.replace_disk(old_node, old_contents);
+  cluster_.replace_disk(empty_node, {});
+  for (Machine* node : {&old_node, &empty_node}) {
+    cluster_.damage.record_damage(*node, false);
+    cluster_.start_machine(*node);
+  }
+  run_for(10s);
+  EXPECT_GT(get_traffic().rebuilt_bytes, 0);
+  expect_no_failed_operation();
+}
+
+TEST_F(ScenarioTest, LostNodeIsRebuiltInItsRack) {
+  cluster_.crash_machine(*cluster_.get_nodes()[0], CrashMode::kPowerLoss);
+  run_for(5s);
+  ASSERT_TRUE(wait_for_available_slots());
+  EXPECT_EQ(cluster_.get_nodes()[12]->node->get_store().list_shards().size(), 8);
+  expect_no_failed_operation();
+}
+
+TEST_F(ScenarioTest, SideWithAllNodesAndNoMonitorMajorityRefusesWrites) {
+  cluster_.workload.set_enabled(false);
+  run_for(1s);
+  const MachineList& monitors = cluster_.get_monitors();
+  const auto partition = cluster_.add_partition({{monitors.begin(), monitors.begin() + 3}});
+  Machine* gateway = cluster_.get_gateways()[0];
+  EXPECT_FALSE(cluster_.run_operation({OperationKind::kPut, gateway, 0, 100}));
+  EXPECT_TRUE(cluster_.run_operation({OperationKind::kGet, gateway, 0}));
+  cluster_.remove_partition(partition);
+}
+
+enum class MoveVictim { kSource, kDestination, kLeader };
+enum class MoveStep { kCopy, kSwitch, kRelease };
+
+class MoveScenarioTest : public ScenarioTest,
+                         public testing::WithParamInterface<std::tuple<MoveVictim, MoveStep>> {};
+
+TEST_P(MoveScenarioTest, MoveFinishesAfterPowerLoss) {
+  const auto [victim_role, step] = GetParam();
+  Machine& destination = start_rebalance_to_new_rack();
+  const std::vector<ShardId> shards = list_map_shards(cluster_.get_map());
+  const auto shard = std::ranges::find_if(
+      shards, [&](ShardId id) { return cluster_.get_map().get_slot(id).destination != kNoNode; });
+  ASSERT_NE(shard, shards.end());
+  const auto get_slot = [&] { return cluster_.get_map().get_slot(*shard); };
+  const SlotAssignment planned = get_slot();
+  const auto has_reached_step = [&] {
+    if (step == MoveStep::kCopy) return !destination.node->get_store().list_shards().empty();
+    return get_slot().owner == planned.destination &&
+           (step == MoveStep::kSwitch || get_slot().previous_holder == kNoNode);
+  };
+  ASSERT_TRUE(cluster_.simulator.run_until(has_reached_step, 60s));
+
+  Machine& victim = victim_role == MoveVictim::kLeader   ? cluster_.get_leader()
+                    : victim_role == MoveVictim::kSource ? cluster_.get_node(planned.owner)
+                                                         : destination;
+  cluster_.crash_machine(victim, CrashMode::kPowerLoss);
+  run_for(5s);
+  cluster_.start_machine(victim);
+  ASSERT_TRUE(cluster_.wait_until(
+      [&] { return cluster_.get_map().header.rebalance_state == RebalanceState::kIdle; }, 60s));
+  EXPECT_EQ(get_slot().owner, planned.destination);
+  EXPECT_EQ(get_traffic().rebuilt_bytes, 0);
+  expect_no_failed_operation();
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    EachStep, MoveScenarioTest,
+    testing::Combine(testing::Values(MoveVictim::kSource, MoveVictim::kDestination,
+                                     MoveVictim::kLeader),
+                     testing::Values(MoveStep::kCopy, MoveStep::kSwitch, MoveStep::kRelease)));
+
+}  // namespace
+}  // namespace dodeca
