@@ -91,7 +91,7 @@ class Startup {
       return {};
     });
     DODECA_RETURN_IF_ERROR(manifest);
-    const Processes nodes = *select_processes(*manifest, {.racks = {*rack}});
+    Processes nodes = *select_processes(*manifest, {.racks = {*rack}});
     DODECA_RETURN_IF_ERROR(start_and_record(nodes));
     DODECA_RETURN_IF_ERROR(wait_until_registered(nodes));
     return nodes;
@@ -164,7 +164,7 @@ class Startup {
     while (true) {
       const TimePoint deadline =
           std::min(client_->get_deadline(), client_->get_runtime().get_time() + 1s);
-      const Status status = client_->run_task(client_->get_connection().refresh_map(deadline));
+      Status status = client_->run_task(client_->get_connection().refresh_map(deadline));
       if (status) break;
       DODECA_RETURN_IF_ERROR(check_still_running(directory_, started_));
       if (deadline == client_->get_deadline() ||
