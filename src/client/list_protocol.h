@@ -2,7 +2,7 @@
 
 // The request with which a listing scans the index of one storage node.
 
-#include "common/write_record.h"
+#include "common/index_name.h"
 #include "rpc/rpc.h"
 
 namespace dodeca {
@@ -41,6 +41,7 @@ struct ListRequest {
   std::string delimiter;
   std::string first_name;               // Inclusive.
   std::uint32_t max_version_count = 0;  // In [1, kMaxListedVersionCount].
+  KeyKind kind = KeyKind::kObject;      // kObject or kUpload. All names are index names.
 };
 
 // Returns `name` up to and including the first `delimiter` after `prefix`, if it has one.

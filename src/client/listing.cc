@@ -70,14 +70,15 @@ class PageBuilder {
   std::size_t get_missing_count() const { return query_.max_entry_count + 1 - entries_.size(); }
 
   std::optional<std::string_view> find_prefix(std::string_view name) const {
-    return find_common_prefix(name, query_.prefix, query_.delimiter);
+    return find_common_prefix(get_object_name(query_.kind, name), query_.prefix, query_.delimiter);
   }
 
   Task<Result<ListRoundResult>> run_round(double version_count) {
     Runtime& runtime = connection_.get_runtime();
     const TimePoint deadline = runtime.get_time() + kRetryTimeout;
     DODECA_CO_RETURN_IF_ERROR(co_await wait_for_placement(connection_, deadline));
-    const ListRequest request{0, query_.bucket, query_.prefix, query_.delimiter, *position_};
+    const ListRequest request{0, query_.bucket, query_.prefix, query_.delimiter, *position_,
+                              0, query_.kind};
     for (Backoff backoff(2ms, 200ms);; co_await runtime.sleep_for(backoff.take_delay())) {
       Result<ListRoundResult> round =
           co_await run_list_round(connection_, request, version_count, deadline);
@@ -123,7 +124,8 @@ class PageBuilder {
   }
 
   Task<> resolve_candidate(Candidate& candidate) {
-    const Result<WriteRecord> record = co_await client_.get_record({query_.bucket, candidate.name});
+    const Result<WriteRecord> record =
+        co_await client_.get_record(parse_index_name(query_.bucket, query_.kind, candidate.name));
     if (record) {
       const ObjectAttributes& attributes = record->version->attributes;
       candidate.entry = std::optional(ListEntry{candidate.name, false, record->get_object_size(),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/object_client.h"
+#include "common/index_name.h"
 
 namespace dodeca {
 
@@ -11,6 +12,8 @@ struct ListQuery {
   // Only entries whose name (a key or a common prefix) is greater than this are returned.
   std::string start_after;
   std::size_t max_entry_count = 1000;
+  // kObject or kUpload. `start_after` and the names of the keys are index names.
+  KeyKind kind = KeyKind::kObject;
 };
 
 struct ListEntry {

@@ -8,9 +8,9 @@ constexpr std::size_t kMaxVisitCount = 2048;
 
 ListedVersion make_listed_version(const WriteRecord& record) {
   const Version& version = *record.version;
-  return {record.key.name,         version.tag,
-          version.is_tombstone,    record.get_object_size(),
-          version.attributes.etag, version.attributes.modification_time};
+  return {make_index_name(record.key), version.tag,
+          version.is_tombstone,        record.get_object_size(),
+          version.attributes.etag,     version.attributes.modification_time};
 }
 
 }  // namespace
@@ -30,7 +30,7 @@ Result<ListResponse> scan_index(const ClusterMap& map, const std::vector<GroupId
   std::optional<std::string> seek_name = std::max(request.first_name, request.prefix);
   std::size_t visit_count = 0;
   const VersionVisitor visitor = [&](GroupId group, const WriteRecord& record) {
-    const std::string& name = record.key.name;
+    const std::string name = make_index_name(record.key);
     if (!name.starts_with(request.prefix)) return false;
     if (response.versions.size() == request.max_version_count || ++visit_count > kMaxVisitCount) {
       response.next_name = name;
@@ -42,7 +42,8 @@ Result<ListResponse> scan_index(const ClusterMap& map, const std::vector<GroupId
       return true;
     }
     response.versions.push_back(make_listed_version(record));
-    const auto common_prefix = find_common_prefix(name, request.prefix, request.delimiter);
+    const auto common_prefix =
+        find_common_prefix(record.key.name, request.prefix, request.delimiter);
     if (is_tombstone || !common_prefix) return true;
     seek_name = get_prefix_end(*common_prefix);
     return false;

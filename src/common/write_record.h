@@ -10,9 +10,27 @@
 
 namespace dodeca {
 
+enum class KeyKind : std::uint8_t { kObject, kUpload, kPart };
+
+// Identifies a multipart upload by the write that opened it.
+struct UploadId {
+  WriteId write_id;
+  // Of that write. Once a checkpoint has passed it, an upload without its open record is closed.
+  Epoch begin_epoch = 0;
+
+  auto operator<=>(const UploadId&) const = default;
+};
+
+inline constexpr std::uint32_t kMaxPartNumber = 10'000;
+
+// An object, a multipart upload or a part. The placement group depends on the bucket and the name
+// only, so an object shares it with its uploads and their parts.
 struct ObjectKey {
   BucketId bucket{};
   std::string name;  // Arbitrary bytes, ordered as unsigned bytes.
+  KeyKind kind = KeyKind::kObject;
+  UploadId upload_id;             // Zero for an object.
+  std::uint32_t part_number = 0;  // In [1, kMaxPartNumber] for a part, and otherwise zero.
 
   auto operator<=>(const ObjectKey&) const = default;
 };

@@ -10,7 +10,7 @@ Result<ListResponse> list_local_versions(Store& store, const ClusterMap& map,
   return scan_index(
       map, synced_groups, request, [&](std::string_view first_name, const VersionVisitor& visitor) {
         return store.scan_versions(
-            request.bucket, first_name,
+            request.bucket, request.kind, first_name,
             [&](GroupId group, const StoredWrite& write) { return visitor(group, write.record); });
       });
 }

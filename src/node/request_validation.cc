@@ -1,5 +1,7 @@
 #include "node/request_validation.h"
 
+#include "common/index_name.h"
+
 namespace dodeca {
 namespace {
 
@@ -8,6 +10,7 @@ constexpr std::uint64_t kMaxBlobSize = std::uint64_t{1} << 40;
 }  // namespace
 
 Status validate_record(const ClusterMap& map, GroupId group, const WriteRecord& record) {
+  DODECA_RETURN_IF_ERROR(validate_key(record.key));
   if (get_group_of_key(map, record.key) != group) {
     return make_error(ErrorCode::kInvalidArgument, "the key does not belong to group={}",
                       to_integer(group));

@@ -81,12 +81,8 @@ std::vector<RangeSummary> query_child_summaries(IndexTables& tables, GroupId gro
   return children;
 }
 
-void query_versions(IndexTables& tables, const ObjectKey& first_key,
+void query_versions(IndexTables& tables, const KeyRange& range,
                     const std::function<bool(GroupId, const StoredWrite&)>& visitor) {
-  const std::uint64_t bucket = to_integer(first_key.bucket);
-  const KeyRange range{make_object_key(first_key, GroupId{0}),
-                       bucket == UINT64_MAX ? make_table_range(KeyPrefix::kObjectKey).end
-                                            : make_key(KeyPrefix::kObjectKey, {bucket + 1})};
   tables.object_keys.scan_range(range, [&](std::string_view key, const ObjectKeyEntry& entry) {
     const auto group = GroupId(parse_trailing_number(key));
     const ShardStatus* shard = tables.find_shard(group);

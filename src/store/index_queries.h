@@ -21,7 +21,7 @@ std::vector<WriteId> query_incomplete_writes(IndexTables& tables, GroupId group,
                                              WriteId& lower_bound);
 std::vector<RangeSummary> query_child_summaries(IndexTables& tables, GroupId group,
                                                 SummaryRange parent);
-void query_versions(IndexTables& tables, const ObjectKey& first_key,
+void query_versions(IndexTables& tables, const KeyRange& range,
                     const std::function<bool(GroupId, const StoredWrite&)>& visitor);
 
 }  // namespace dodeca::store

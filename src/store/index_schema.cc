@@ -2,6 +2,8 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "common/index_name.h"
+
 namespace dodeca::store {
 namespace {
 
@@ -15,6 +17,24 @@ void append_number(std::string& key, std::uint64_t number) {
 std::uint64_t parse_number(std::string_view key, std::size_t offset) {
   if (offset > key.size() || key.size() - offset < kNumberSize) return 0;
   return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(key.data() + offset));
+}
+
+KeyPrefix get_key_prefix(KeyKind kind) {
+  if (kind == KeyKind::kObject) return KeyPrefix::kObjectKey;
+  return kind == KeyKind::kUpload ? KeyPrefix::kUploadKey : KeyPrefix::kPartKey;
+}
+
+std::string make_named_key(BucketId bucket, KeyKind kind, std::string_view name, GroupId group) {
+  std::string result = make_key(get_key_prefix(kind), {to_integer(bucket)});
+  result.reserve(result.size() + name.size() + 2 + kNumberSize);
+  // A zero byte is escaped as 00 ff, so the terminator 00 00 sorts a name before its extensions.
+  for (const char byte : name) {
+    result.push_back(byte);
+    if (byte == '\0') result.push_back('\xff');
+  }
+  result.append(2, '\0');
+  append_number(result, to_integer(group));
+  return result;
 }
 
 }  // namespace
@@ -48,16 +68,15 @@ std::string make_summary_key(GroupId group, const SummaryRange& range) {
 }
 
 std::string make_object_key(const ObjectKey& key, GroupId group) {
-  std::string result = make_key(KeyPrefix::kObjectKey, {to_integer(key.bucket)});
-  result.reserve(result.size() + key.name.size() + 2 + kNumberSize);
-  // A zero byte is escaped as 00 ff, so the terminator 00 00 sorts a name before its extensions.
-  for (const char byte : key.name) {
-    result.push_back(byte);
-    if (byte == '\0') result.push_back('\xff');
-  }
-  result.append(2, '\0');
-  append_number(result, to_integer(group));
-  return result;
+  if (key.kind == KeyKind::kObject) return make_named_key(key.bucket, key.kind, key.name, group);
+  return make_named_key(key.bucket, key.kind, make_index_name(key), group);
+}
+
+KeyRange make_object_key_range(BucketId bucket, KeyKind kind, std::string_view first_index_name) {
+  const KeyPrefix prefix = get_key_prefix(kind);
+  return {make_named_key(bucket, kind, first_index_name, GroupId{0}),
+          to_integer(bucket) == UINT64_MAX ? make_table_range(prefix).end
+                                           : make_key(prefix, {to_integer(bucket) + 1})};
 }
 
 GroupId parse_leading_group(std::string_view key) { return GroupId(parse_number(key, 1)); }

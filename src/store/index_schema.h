@@ -13,6 +13,8 @@ enum class KeyPrefix : char {
   kGroup = 'G',
   kIncomplete = 'I',
   kObjectKey = 'K',
+  kUploadKey = 'M',
+  kPartKey = 'P',
   kSegment = 'S',
   kSummary = 'T',
   kUnlinked = 'U',
@@ -114,8 +116,10 @@ std::string make_id_key(KeyPrefix prefix, GroupId group, const WriteId& id);
 KeyRange make_id_range(KeyPrefix prefix, GroupId group, const WriteId& first_id);
 std::string make_unlinked_key(GroupId group, Epoch begin_epoch, const BlobId& blob);
 std::string make_summary_key(GroupId group, const SummaryRange& range);
-// Sorts by bucket, name and group.
+// Sorts by kind, bucket, index name and group.
 std::string make_object_key(const ObjectKey& key, GroupId group);
+// Returns the keys of one kind and bucket from `first_index_name` to the end of the bucket.
+KeyRange make_object_key_range(BucketId bucket, KeyKind kind, std::string_view first_index_name);
 
 // Each returns a zero for the part that a truncated key lacks.
 GroupId parse_leading_group(std::string_view key);

@@ -209,9 +209,9 @@ Result<std::vector<RangeSummary>> SegmentStore::list_child_summaries(ShardId sha
 }
 
 Status SegmentStore::scan_versions(
-    BucketId bucket, std::string_view first_name,
+    BucketId bucket, KeyKind kind, std::string_view first_name,
     const std::function<bool(GroupId, const StoredWrite&)>& visitor) {
-  query_versions(tables_, {bucket, std::string(first_name)}, visitor);
+  query_versions(tables_, make_object_key_range(bucket, kind, first_name), visitor);
   return context_.failure.get_status();
 }
 

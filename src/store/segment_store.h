@@ -51,7 +51,7 @@ class SegmentStore final : public Store, private LogListener {
                                                      std::size_t max_count) override;
   Result<std::vector<RangeSummary>> list_child_summaries(ShardId shard,
                                                          SummaryRange parent) override;
-  Status scan_versions(BucketId bucket, std::string_view first_name,
+  Status scan_versions(BucketId bucket, KeyKind kind, std::string_view first_name,
                        const std::function<bool(GroupId, const StoredWrite&)>& visitor) override;
 
  private:

@@ -152,9 +152,10 @@ class Store {
   virtual Result<std::vector<RangeSummary>> list_child_summaries(ShardId shard,
                                                                  SummaryRange parent) = 0;
 
-  // Calls `visitor` with the highest version of each key of `bucket`, tombstones included, over all
-  // shards by ascending name from `first_name` inclusive, until it returns false.
-  virtual Status scan_versions(BucketId bucket, std::string_view first_name,
+  // Calls `visitor` with the highest version of each key of `bucket` and `kind`, tombstones
+  // included, over all shards by ascending index name (common/index_name.h) from `first_name`
+  // inclusive, until it returns false.
+  virtual Status scan_versions(BucketId bucket, KeyKind kind, std::string_view first_name,
                                const std::function<bool(GroupId, const StoredWrite&)>& visitor) = 0;
 };
 

@@ -314,10 +314,11 @@ class StorePropertyTest : public testing::TestWithParam<int>, public SimulatedSt
       }
     }
     std::vector<std::pair<GroupId, WriteRecord>> actual;
-    EXPECT_TRUE(store->scan_versions(kBucket, first_name, [&](GroupId group, const auto& write) {
-      actual.emplace_back(group, write.record);
-      return true;
-    }));
+    EXPECT_TRUE(store->scan_versions(kBucket, KeyKind::kObject, first_name,
+                                     [&](GroupId group, const auto& write) {
+                                       actual.emplace_back(group, write.record);
+                                       return true;
+                                     }));
     EXPECT_EQ(actual, expected);
   }
 
