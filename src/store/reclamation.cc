@@ -70,6 +70,19 @@ Task<Result<bool>> run_pass(StoreContext& context, LogWriter& log) {
   co_return context.tables.segments.get_value(*plan.sparse_segment).live_bytes == 0;
 }
 
+// A disk that becomes nearly full ends the interval early: a burst can consume the reserve in it.
+Task<> wait_for_next_pass(StoreContext& context) {
+  const auto is_nearly_full = [&context] {
+    return context.budget.is_nearly_full(context.tables.get_total_segment_size());
+  };
+  const bool was_nearly_full = is_nearly_full();
+  const TimePoint end_time = context.runtime.get_time() + kMinPassInterval;
+  while (co_await context.reclamation_requested.wait_until(context.runtime, end_time)) {
+    if (!was_nearly_full && is_nearly_full()) co_return;
+  }
+  while (!context.is_reclamation_requested) co_await context.reclamation_requested.wait();
+}
+
 }  // namespace
 
 Task<> run_reclamation(StoreContext& context, LogWriter& log) {
@@ -80,8 +93,7 @@ Task<> run_reclamation(StoreContext& context, LogWriter& log) {
       log_warning("space reclamation failed: {}", has_progressed.error().message);
       co_await context.runtime.sleep_for(kRetryInterval);
     } else if (!*has_progressed) {
-      co_await context.runtime.sleep_for(kMinPassInterval);
-      while (!context.is_reclamation_requested) co_await context.reclamation_requested.wait();
+      co_await wait_for_next_pass(context);
     }
   }
 }
