@@ -68,9 +68,9 @@ class BlockRecovery {
         while (asked_count_ < holders_.size()) ask_next_holder();
         continue;
       }
-      auto& [slot, response] = *reply;
+      auto& [holder, response] = *reply;
       if (has_error_code(response, ErrorCode::kStaleEpoch)) co_return Failure(response.error());
-      if (!store_response(slot, response)) {
+      if (!store_response(holder, response)) {
         --useful_count_;
         ask_needed_holders();
       }
@@ -84,6 +84,7 @@ class BlockRecovery {
     SlotIndex slot = 0;
     Address address;
     Rank rank = Rank::kAvailable;
+    bool is_counted_as_down = false;
   };
 
   void add_holder(SlotIndex slot, const PeerView& peer, bool is_available) {
@@ -93,15 +94,18 @@ class BlockRecovery {
         connection_.get_rpc_client().get_unresponsive_duration(peer.address) > kHedgeDelay) {
       rank = Rank::kUnresponsive;
     }
+    // The source of a move is deleted after a skip, so it is awaited until it is lost.
+    const bool is_counted_as_down = !peer.is_up && (slot != range_.shard.slot || peer.is_lost);
     holders_.insert(std::ranges::upper_bound(holders_, rank, {}, &Holder::rank),
-                    {slot, peer.address, rank});
+                    {slot, peer.address, rank, is_counted_as_down});
     ++unanswered_counts_[slot];
+    down_counts_[slot] += is_counted_as_down;
   }
 
   void ask_next_holder() {
     const Holder& holder = holders_[asked_count_++];
     ++useful_count_;
-    replies_.add_call(holder.slot,
+    replies_.add_call(holder,
                       request_blocks(connection_, view_, range_, holder.slot, holder.address));
   }
 
@@ -110,9 +114,11 @@ class BlockRecovery {
   }
 
   // Returns whether the response added a block to every row.
-  bool store_response(SlotIndex slot, Result<GetBlocksResponse>& response) {
+  bool store_response(const Holder& holder, Result<GetBlocksResponse>& response) {
+    const SlotIndex slot = holder.slot;
     if (!validate_response(range_, slot, response)) return false;
     --unanswered_counts_[slot];
+    down_counts_[slot] -= holder.is_counted_as_down;
     RowIndex added_count = 0;
     for (Block& block : response->blocks) {
       std::optional<Block>& entry = rows_[block.row - range_.first_row][slot];
@@ -130,10 +136,16 @@ class BlockRecovery {
   bool is_decided(const RowBlocks& row) const {
     if (is_recoverable(row)) return true;
     int lacking_count = 0;
+    int down_count = 0;
     for (int slot = 0; slot < kSlotCount; ++slot) {
-      lacking_count += !row[slot] && unanswered_counts_[slot] == 0;
+      if (row[slot]) continue;
+      lacking_count += unanswered_counts_[slot] == 0;
+      down_count += unanswered_counts_[slot] > 0 && unanswered_counts_[slot] == down_counts_[slot];
     }
-    return lacking_count > kParitySlotCount;
+    // A write that 3 slots lack was never staged on 10, unless a disk was lost besides the holders
+    // that are down. Waiting for those would let a crashed writer block a rebuild forever.
+    const bool is_abandoned = range_.is_staged && lacking_count > kSlotCount - kWriteQuorum;
+    return lacking_count + (is_abandoned ? down_count : 0) > kParitySlotCount;
   }
 
   Result<std::vector<Block>> decode_rows() {
@@ -155,8 +167,9 @@ class BlockRecovery {
   std::size_t asked_count_ = 0;
   int useful_count_ = 0;  // Calls that are pending or that returned every row.
   std::array<int, kSlotCount> unanswered_counts_{};
+  std::array<int, kSlotCount> down_counts_{};  // Among the unanswered holders.
   std::vector<RowBlocks> rows_;
-  ReplyQueue<SlotIndex, Result<GetBlocksResponse>> replies_;
+  ReplyQueue<Holder, Result<GetBlocksResponse>> replies_;
 };
 
 }  // namespace

@@ -7,7 +7,7 @@ namespace dodeca {
 GroupView make_group_view(const ClusterMap& map, GroupId group) {
   const auto make_peer_view = [&](NodeId id) {
     const NodeInfo& node = map.get_node(id);
-    return PeerView{node.address, node.is_up};
+    return PeerView{node.address, node.is_up, node.membership == NodeMembership::kOut};
   };
   GroupView view{.group = group,
                  .changed_epoch = get_changed_epoch(map, group),
@@ -18,6 +18,7 @@ GroupView make_group_view(const ClusterMap& map, GroupId group) {
     view.owners[slot] = make_peer_view(assignment.owner);
     if (assignment.previous_holder != kNoNode) {
       view.previous_holders[slot] = make_peer_view(assignment.previous_holder);
+      view.previous_holders[slot]->is_lost |= assignment.is_rebuild;
     }
   }
   return view;

@@ -8,6 +8,7 @@ namespace dodeca {
 struct PeerView {
   Address address;
   bool is_up = false;
+  bool is_lost = false;  // It is out, or a rebuild has replaced it in this slot.
 };
 
 // What one map says about the holders of a group. A copy, so it may be kept across suspensions.

@@ -135,7 +135,8 @@ Task<Result<bool>> PieceRepairer::repair_write(ShardId shard, const WriteRecord&
   for (const BlobReference& blob : record.blobs) {
     const Result<std::vector<RowIndex>> rows = store_.find_missing_rows(shard, blob);
     DODECA_CO_RETURN_IF_ERROR(rows);
-    for (const BlockRange& range : split_into_ranges(shard, blob, *rows)) {
+    for (BlockRange range : split_into_ranges(shard, blob, *rows)) {
+      range.is_staged = !record.version;
       const Result<bool> is_range_complete = co_await repair_range(range, is_urgent);
       DODECA_CO_RETURN_IF_ERROR(is_range_complete);
       if (*is_range_complete) continue;
