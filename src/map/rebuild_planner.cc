@@ -77,13 +77,17 @@ class RebuildPlanner {
   NodeId find_best_destination(const PlacementGroup& group, ShardId shard) const {
     const int slot = shard.slot;
     const std::vector<int> piece_counts = count_other_pieces_by_rack(group, slot);
+    const int lost_rack = topology_.rack_by_node[to_integer(group.slots[slot].owner)];
     std::tuple<int, double, int, NodeId> best{INT32_MAX, 0, 0, kNoNode};
     for (int node = 0; node < std::ssize(map_.nodes); ++node) {
       const auto id = static_cast<NodeId>(node);
       const NodeInfo& info = map_.nodes[node];
       const int rack = topology_.rack_by_node[node];
+      // The rack of the lost piece always qualifies, since the spread then stays as it is.
+      const bool has_rack_room = may_share_rack_ || rack == lost_rack ||
+                                 piece_counts[rack] < topology_.racks[rack].max_piece_count;
       if (!is_eligible_node(info) || !info.is_up || info.lease || free_slot_counts_[node] <= 0 ||
-          (!may_share_rack_ && piece_counts[rack] >= topology_.racks[rack].max_piece_count)) {
+          !has_rack_room) {
         continue;
       }
       const std::tuple candidate{piece_counts[rack],

@@ -329,6 +329,16 @@ TEST(RebuildTest, SharesRackOnlyIfAllowed) {
   expect_even_spread(map);
 }
 
+TEST(RebuildTest, StaysInRackThatAlreadyHasTwoPieces) {
+  ClusterMap map = make_cluster(12, 1, 1);
+  add_nodes(map, 0, 2);
+  map.get_slot(list_shards(map, NodeId{1}).at(0)).owner = NodeId{12};
+  map.nodes[1].membership = NodeMembership::kDraining;
+  const std::vector<PlannedMove> moves = plan_rebuild(map, lose_node(map, NodeId{0}), {}, false);
+  ASSERT_EQ(moves.size(), 1);
+  EXPECT_EQ(moves[0].destination, NodeId{13});
+}
+
 TEST(RebuildTest, SkipsUnsuitableDestinations) {
   const struct {
     const char* name;
