@@ -30,3 +30,6 @@ add_test_directory(raft_simulation simulation/raft dodeca_raft)
 add_test_directory(cluster_simulation simulation/cluster dodeca_monitor dodeca_node)
 
 add_dependencies(cli_test dodeca)  # The tests of `dodeca local` run the executable.
+if(NOT DODECA_SANITIZERS)
+  target_link_libraries(cluster_simulation PRIVATE jemalloc)
+endif()

@@ -17,7 +17,9 @@ AvailabilityChecker::AvailabilityChecker(SimulatedCluster& cluster, const Damage
     : cluster_(cluster), damage_(damage) {
   cluster.add_map_observer([this](const ClusterMap& /*previous*/, const ClusterMap& next) {
     for (const ShardId shard : list_map_shards(next)) {
-      if (get_available_slots(next, shard.group).contains(shard.slot)) {
+      // During a barrier, an owner that became available later is not counted.
+      if ((get_available_slots(next, shard.group) & get_counted_slots(next, shard.group))
+              .contains(shard.slot)) {
         available_times_.emplace(shard, cluster_.simulator.get_time());
       } else {
         available_times_.erase(shard);

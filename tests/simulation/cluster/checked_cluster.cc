@@ -50,6 +50,7 @@ void CheckedCluster::check_final_state() {
   }
   wait_for_convergence();
   check_operations_succeed();
+  wait_for_convergence();
   check_audit();
   workload.check_history();
   if (report.violation.empty()) durability_checker_.check_disk_copies(kSlotCount, "final state:");

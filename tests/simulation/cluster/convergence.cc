@@ -10,7 +10,7 @@ constexpr ErrorCode kPending = ErrorCode::kUnavailable;
 Status check_node(const ClusterMap& map, const Machine& machine) {
   const std::optional<NodeId> id = find_node_by_name(map, machine.name);
   if (id && map.get_node(*id).lease) return make_error(kPending, "node={} is leased", machine.name);
-  if (!machine.process) return {};
+  if (machine.is_destroyed) return {};
   if (!id || machine.node == nullptr || !map.get_node(*id).is_up ||
       map.get_node(*id).start_epoch <= machine.start_epoch) {
     return make_error(kPending, "node={} is not up", machine.name);
@@ -72,8 +72,12 @@ Status check_convergence(SimulatedCluster& cluster) {
     return make_error(kPending, "the rebalance has not finished");
   }
   for (const Machine* node : cluster.get_nodes()) DODECA_RETURN_IF_ERROR(check_node(map, *node));
+  for (const Machine* monitor : cluster.get_monitors()) {
+    if (!monitor->process) return make_error(kPending, "monitor={} is down", monitor->name);
+  }
   for (const Machine* gateway : cluster.get_gateways()) {
-    if (gateway->connection->get_map()->epoch == map.epoch) continue;
+    if (gateway->connection != nullptr && gateway->connection->get_map()->epoch == map.epoch)
+      continue;
     return make_error(kPending, "gateway={} lacks epoch={}", gateway->name, map.epoch);
   }
   return {};

@@ -123,11 +123,31 @@ TEST_F(ScenarioTest, OldAndEmptyDisksAreRefilled) {
 }
 
 TEST_F(ScenarioTest, LostNodeIsRebuiltInItsRack) {
-  cluster_.crash_machine(*cluster_.get_nodes()[0], CrashMode::kPowerLoss);
+  cluster_.destroy_machine(*cluster_.get_nodes()[0]);
   run_for(5s);
   ASSERT_TRUE(wait_for_available_slots());
   EXPECT_EQ(cluster_.get_nodes()[12]->node->get_store().list_shards().size(), 8);
   expect_no_failed_operation();
+}
+
+// Without the piece of the lost node, the write is neither decodable nor absent from 5 slots.
+TEST_F(ScenarioTest, PartlyStagedWriteDoesNotBlockRebuild) {
+  cluster_.workload.set_enabled(false);
+  run_for(1s);
+  Machine& gateway = *cluster_.get_gateways()[0];
+  const GroupId group = get_group_of_key(cluster_.get_map(), cluster_.workload.get_key(0));
+  MachineList owners;
+  for (const SlotAssignment& slot : cluster_.get_map().get_group(group).slots) {
+    owners.push_back(&cluster_.get_node(slot.owner));
+  }
+  const auto partition = cluster_.add_partition({{&gateway}, {owners.begin(), owners.begin() + 4}});
+  cluster_.workload.start_operation({OperationKind::kPut, &gateway, 0, 100});
+  run_for(10ms);
+  cluster_.crash_machine(gateway, CrashMode::kPowerLoss);
+  cluster_.remove_partition(partition);
+  cluster_.damage.record_damage(*owners.back(), false);
+  cluster_.destroy_machine(*owners.back());
+  cluster_.start_machine(gateway);
 }
 
 TEST_F(ScenarioTest, SideWithAllNodesAndNoMonitorMajorityRefusesWrites) {

@@ -86,6 +86,7 @@ Machine& SimulatedCluster::add_node(const std::string& rack) {
 }
 
 void SimulatedCluster::start_machine(Machine& machine) {
+  if (machine.is_stopping) crash_machine(machine, CrashMode::kKill);
   if (machine.process || machine.is_destroyed) return;
   record_change(machine);
   machine.start_epoch = get_map().epoch;
@@ -147,6 +148,7 @@ void SimulatedCluster::crash_machine(Machine& machine, CrashMode mode) {
   ++machine.stop_count;
   if (machine.process) machine.process->crash(mode);
   machine.process.reset();
+  machine.is_stopping = false;
   machine.node = nullptr;
   machine.connection = nullptr;
   machine.client = nullptr;
@@ -154,7 +156,7 @@ void SimulatedCluster::crash_machine(Machine& machine, CrashMode mode) {
 }
 
 void SimulatedCluster::stop_node(Machine& machine) {
-  if (machine.node != nullptr && machine.is_running()) {
+  if (machine.node != nullptr && machine.is_running() && !machine.is_stopping) {
     machine.process->spawn(run_node_stop(machine));
   } else {
     crash_machine(machine, CrashMode::kKill);
@@ -162,9 +164,9 @@ void SimulatedCluster::stop_node(Machine& machine) {
 }
 
 Task<> SimulatedCluster::run_node_stop(Machine& machine) {
-  record_change(machine);
-  const std::uint64_t stop_count = ++machine.stop_count;
-  const Status status = co_await std::exchange(machine.node, nullptr)->stop();
+  machine.is_stopping = true;
+  const std::uint64_t stop_count = machine.stop_count;
+  const Status status = co_await machine.node->stop();
   if (!status) report.add_violation("stop of node={}: {}", machine.name, status.error().message);
   simulator.schedule_event(0s, [this, &machine, stop_count] {
     if (machine.stop_count == stop_count) crash_machine(machine, CrashMode::kKill);
@@ -191,6 +193,12 @@ void SimulatedCluster::replace_disk(Machine& machine, const SimulatedDisk::Snaps
   crash_machine(machine, CrashMode::kKill);
   ++machine.disk_replacement_count;
   machine.disk->restore_snapshot(contents);
+}
+
+void SimulatedCluster::destroy_machine(Machine& machine) {
+  crash_machine(machine, CrashMode::kPowerLoss);
+  replace_disk(machine, {});
+  machine.is_destroyed = true;
 }
 
 SimulatedCluster::PartitionHandle SimulatedCluster::add_partition(Partition partition) {

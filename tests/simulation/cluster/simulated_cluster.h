@@ -39,7 +39,8 @@ struct Machine {
   bool is_running() const { return process && !process->is_paused(); }
   // Returns whether no fault has affected the machine from `time` on.
   bool is_healthy_since(TimePoint time) const {
-    return is_running() && !is_disk_stalled && partition_count == 0 && change_time < time;
+    return is_running() && !is_stopping && !is_disk_stalled && partition_count == 0 &&
+           change_time < time;
   }
 
   MachineKind kind = MachineKind::kNode;
@@ -56,7 +57,8 @@ struct Machine {
   Epoch start_epoch = 0;         // The latest one when the process started.
   std::uint64_t stop_count = 0;  // Ends of a process, and changes of the disk while it is down.
   std::uint64_t disk_replacement_count = 0;
-  bool is_destroyed = false;  // Never starts again.
+  bool is_destroyed = false;
+  bool is_stopping = false;
   bool is_disk_stalled = false;
   int partition_count = 0;
   TimePoint change_time;  // The last start or end of a fault.
@@ -95,6 +97,8 @@ class SimulatedCluster {
   void reset_connections(Machine& machine);
   // Kills the process and installs `contents`. A node formats an empty disk when it starts.
   void replace_disk(Machine& machine, const SimulatedDisk::Snapshot& contents);
+  // The machine loses its disk and never starts again.
+  void destroy_machine(Machine& machine);
   PartitionHandle add_partition(Partition partition);
   void remove_partition(PartitionHandle partition);
 

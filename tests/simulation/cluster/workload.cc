@@ -53,7 +53,7 @@ Workload::Workload(SimulatedCluster& cluster, WorkloadOptions options, Observer 
 void Workload::start_operation(Operation operation) {
   if (!operation.gateway->is_running() || pending_count_ == kMaxPendingCount) return;
   SimulatedProcess& process = *operation.gateway->process;
-  operation.key = {cluster_.get_bucket(), key_names_.at(operation.key_index)};
+  operation.key = get_key(operation.key_index);
   operation.start_time = cluster_.simulator.get_time();
   operation.start_wall_time = process.get_wall_time();
   process.spawn(run_operation(std::move(operation)));

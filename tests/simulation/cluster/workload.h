@@ -56,6 +56,7 @@ class Workload {
   // Reports a violation for the first key whose history is not linearizable.
   void check_history();
 
+  ObjectKey get_key(int index) const { return {cluster_.get_bucket(), key_names_.at(index)}; }
   int get_key_count() const { return options_.key_count; }
   int get_pending_count() const { return pending_count_; }
   std::uint64_t get_completed_count() const { return completed_count_; }

@@ -1,0 +1,368 @@
+#include "simulation/cluster/fault_injector.h"
+
+#include <algorithm>
+
+namespace dodeca {
+namespace {
+
+CrashMode draw_crash_mode(Random& random) {
+  return draw_choice(random, {CrashMode::kKill, CrashMode::kPowerLoss});
+}
+
+Partition::Direction draw_direction(Random& random) {
+  using enum Partition::Direction;
+  return draw_choice(random, {kBoth, kOutbound, kInbound});
+}
+
+}  // namespace
+
+std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
+  static constexpr FaultKind kKinds[] = {
+      {"node killed", 4, &FaultInjector::kill_node},
+      {"node loses power", 4, &FaultInjector::cut_node_power},
+      {"node stopped", 2, &FaultInjector::stop_node},
+      {"rack loses power", 2, &FaultInjector::cut_rack_power},
+      {"cluster loses power", 1, &FaultInjector::cut_cluster_power},
+      {"monitor crashes", 3, &FaultInjector::crash_monitor},
+      {"monitor rolled back", 2, &FaultInjector::roll_back_monitor},
+      {"gateway crashes", 1, &FaultInjector::crash_gateway},
+      {"gateway interrupted in a write", 6, &FaultInjector::interrupt_write},
+      {"old disk", 4, &FaultInjector::install_old_disk},
+      {"empty disk", 3, &FaultInjector::install_empty_disk},
+      {"node destroyed", 1, &FaultInjector::destroy_node},
+      {"bit flips", 2, &FaultInjector::flip_bits},
+      {"process paused", 4, &FaultInjector::pause_process},
+      {"disk stalled", 3, &FaultInjector::stall_disk},
+      {"wall clock jumps", 2, &FaultInjector::shift_wall_clock},
+      {"connections reset", 3, &FaultInjector::reset_connections},
+      {"partition of a rack", 2, &FaultInjector::partition_rack},
+      {"partition at random", 1, &FaultInjector::partition_randomly},
+      {"partition of the monitors", 2, &FaultInjector::partition_monitors},
+      {"partition in one direction", 3, &FaultInjector::partition_one_way},
+      {"partition of a gateway from nodes", 5, &FaultInjector::cut_gateway_links},
+  };
+  return kKinds;
+}
+
+FaultInjector::FaultInjector(CheckedCluster& cluster)
+    : cluster_(cluster),
+      random_(cluster.simulator.get_random()),
+      mean_interval_(draw_choice(random_, {150ms, 500ms, 1500ms})),
+      max_duration_(draw_choice(random_, {1s, 5s, 15s})),
+      max_active_count_(draw_choice(random_, {1, 2, 2, 3, 4, 8})),
+      targeting_probability_(draw_choice(random_, {0.0, 0.2, 0.7})) {
+  const double enabled_probability = draw_choice(random_, {0.15, 0.4, 0.8});
+  while (weighted_kinds_.empty()) {
+    for (const FaultKind& kind : get_fault_kinds()) {
+      if (!random_.draw_bool(enabled_probability)) continue;
+      weighted_kinds_.insert(weighted_kinds_.end(), kind.weight, &kind);
+    }
+  }
+  cluster.add_map_observer(std::bind_front(&FaultInjector::observe_map, this));
+}
+
+void FaultInjector::start_faults() {
+  is_enabled_ = true;
+  for (const Machine* machine : cluster_.list_machines()) save_snapshot(*machine);
+  schedule_next_fault();
+}
+
+void FaultInjector::stop_faults() {
+  is_enabled_ = false;
+  for (const auto& [id, undo] : std::exchange(undo_actions_, {})) undo();
+  if (destroyed_node_ == nullptr) return;
+  // A slot is rebuilt only where its group keeps one piece per rack.
+  cluster_.add_node(destroyed_node_->rack);
+}
+
+void FaultInjector::schedule_next_fault() {
+  cluster_.simulator.schedule_event(random_.draw_duration(0s, 2 * mean_interval_), [this] {
+    if (!is_enabled_) return;
+    if (random_.draw_bool(0.3)) save_snapshot(draw_victim());
+    inject_random_fault();
+    schedule_next_fault();
+  });
+}
+
+void FaultInjector::inject_random_fault() {
+  if (!is_enabled_ || undo_actions_.size() >= max_active_count_) return;
+  const FaultKind& kind = *random_.draw_element(weighted_kinds_);
+  if (!(this->*kind.inject)()) return;
+  log_info("fault: {}", kind.name);
+  cluster_.report.count_event(std::string("fault: ") + kind.name);
+  cluster_.workload.start_burst(cluster_.workload.draw_key_index());
+}
+
+// The steps of a move or a barrier are too short for faults at random times.
+void FaultInjector::observe_map(const ClusterMap& previous, const ClusterMap& next) {
+  MachineList participants;
+  for (const ShardId shard : list_map_shards(previous)) {
+    const SlotAssignment& before = previous.get_slot(shard);
+    const SlotAssignment& after = next.get_slot(shard);
+    if (before.previous_holder == after.previous_holder) continue;
+    participants.push_back(&cluster_.get_node(after.owner));
+    participants.push_back(&cluster_.get_node(before.owner));
+  }
+  if (participants.empty() && previous.barrier == next.barrier) return;
+  participants.push_back(&cluster_.get_leader());
+  cluster_.workload.start_burst(cluster_.workload.draw_key_index());
+  if (!random_.draw_bool(targeting_probability_)) return;
+  cluster_.simulator.schedule_event(draw_round_trip_delay(), [this, participants] {
+    targets_ = participants;
+    inject_random_fault();
+    targets_.clear();
+  });
+}
+
+void FaultInjector::schedule_undo(std::function<void()> undo) {
+  const std::uint64_t id = ++fault_count_;
+  undo_actions_[id] = std::move(undo);
+  const Duration limit = max_duration_ / draw_choice(random_, {1, 1, 4, 32});
+  cluster_.simulator.schedule_event(random_.draw_duration(0s, limit), [this, id] {
+    if (auto action = undo_actions_.extract(id)) {
+      action.mapped()();
+      cluster_.workload.start_burst(cluster_.workload.draw_key_index());
+    }
+  });
+}
+
+void FaultInjector::schedule_restart(const MachineList& machines) {
+  const Duration window = draw_choice<Duration>(random_, {1ms, 1s});
+  schedule_undo([this, machines, window] {
+    for (Machine* machine : machines) {
+      cluster_.simulator.schedule_event(random_.draw_duration(0s, window),
+                                        [this, machine] { cluster_.start_machine(*machine); });
+    }
+  });
+}
+
+void FaultInjector::hold_partition(Partition partition) {
+  schedule_undo([this, handle = cluster_.add_partition(std::move(partition))] {
+    cluster_.remove_partition(handle);
+  });
+}
+
+Duration FaultInjector::draw_round_trip_delay() {
+  return random_.draw_duration(0s, 3 * cluster_.get_options().get_max_step_latency());
+}
+
+Machine& FaultInjector::draw_victim(MachineKind kind) {
+  MachineList candidates = targets_;
+  const auto keep_kind = [&] {
+    std::erase_if(candidates, [&](const Machine* machine) { return machine->kind != kind; });
+  };
+  keep_kind();
+  if (candidates.empty()) {
+    if (kind == MachineKind::kMonitor && random_.draw_bool(0.5)) return cluster_.get_leader();
+    candidates = cluster_.list_machines();
+    keep_kind();
+  }
+  return *random_.draw_element(candidates);
+}
+
+Machine& FaultInjector::draw_victim() {
+  using enum MachineKind;
+  return draw_victim(draw_choice(random_, {kNode, kNode, kNode, kMonitor, kGateway}));
+}
+
+MachineList FaultInjector::draw_subset(MachineList machines, std::size_t max_count) {
+  random_.shuffle_elements(machines);
+  machines.resize(random_.draw_between(1, std::min(max_count, machines.size())));
+  return machines;
+}
+
+void FaultInjector::save_snapshot(const Machine& machine) {
+  snapshots_[machine.address] = machine.disk->take_snapshot();
+}
+
+bool FaultInjector::crash_machines(const MachineList& machines, CrashMode mode) {
+  for (Machine* machine : machines) cluster_.crash_machine(*machine, mode);
+  schedule_restart(machines);
+  return true;
+}
+
+bool FaultInjector::kill_node() {
+  return crash_machines({&draw_victim(MachineKind::kNode)}, CrashMode::kKill);
+}
+
+bool FaultInjector::cut_node_power() {
+  return crash_machines({&draw_victim(MachineKind::kNode)}, CrashMode::kPowerLoss);
+}
+
+bool FaultInjector::stop_node() {
+  Machine& node = draw_victim(MachineKind::kNode);
+  cluster_.stop_node(node);
+  schedule_restart({&node});
+  return true;
+}
+
+bool FaultInjector::cut_rack_power() {
+  return crash_machines(cluster_.list_rack_machines(draw_victim(MachineKind::kNode).rack),
+                        CrashMode::kPowerLoss);
+}
+
+bool FaultInjector::cut_cluster_power() {
+  MachineList machines = cluster_.list_machines();
+  // Gateways that survive keep their writes in flight.
+  if (random_.draw_bool(0.5)) machines.resize(machines.size() - cluster_.get_gateways().size());
+  return crash_machines(machines, CrashMode::kPowerLoss);
+}
+
+bool FaultInjector::crash_monitor() {
+  return crash_machines({&draw_victim(MachineKind::kMonitor)}, draw_crash_mode(random_));
+}
+
+bool FaultInjector::roll_back_monitor() {
+  if (std::exchange(has_unrecovered_rollback_, true)) return false;
+  Machine& monitor = draw_victim(MachineKind::kMonitor);
+  cluster_.replace_disk(
+      monitor, random_.draw_bool(0.3) ? SimulatedDisk::Snapshot{} : snapshots_[monitor.address]);
+  schedule_restart({&monitor});
+  cluster_.get_operator().process->spawn(wait_for_recovery(monitor));
+  return true;
+}
+
+Task<> FaultInjector::wait_for_recovery(Machine& monitor) {
+  ClusterConnection& connection = *cluster_.get_operator().connection;
+  while (has_unrecovered_rollback_) {
+    co_await connection.get_runtime().sleep_for(500ms);
+    const auto reply =
+        co_await connection.get_rpc_client().call(monitor.address, ProbeRequest{}, 1s);
+    has_unrecovered_rollback_ = !reply || !reply->is_recovered;
+  }
+}
+
+bool FaultInjector::crash_gateway() {
+  return crash_machines({&draw_victim(MachineKind::kGateway)}, draw_crash_mode(random_));
+}
+
+// Leaves a write on some owners only, and reads its key through different quorums.
+bool FaultInjector::interrupt_write() {
+  const int key_index = cluster_.workload.draw_key_index();
+  Operation write = cluster_.workload.draw_operation(key_index);
+  write.kind = random_.draw_bool(0.8) ? OperationKind::kPut : OperationKind::kDelete;
+  if (!write.gateway->is_running()) return false;
+  cluster_.workload.start_operation(write);
+  cluster_.simulator.schedule_event(draw_round_trip_delay(), [this, write] {
+    if (!is_enabled_) return;
+    Machine& gateway = *write.gateway;
+    hold_partition(
+        {{&gateway}, draw_subset(cluster_.get_nodes(), SIZE_MAX), Partition::Direction::kOutbound});
+    cluster_.simulator.schedule_event(draw_round_trip_delay(), [this, &gateway, write] {
+      if (!is_enabled_) return;
+      if (random_.draw_bool(0.6)) crash_machines({&gateway}, draw_crash_mode(random_));
+      if (random_.draw_bool(0.7)) cut_gateway_links();
+      for (int count = 0; count < 6; ++count) {
+        Operation read = cluster_.workload.draw_operation(write.key_index);
+        read.kind = draw_choice(random_, {OperationKind::kGet, OperationKind::kHead});
+        cluster_.workload.schedule_operation(count * (10ms + draw_round_trip_delay()), read);
+      }
+    });
+  });
+  return true;
+}
+
+bool FaultInjector::install_old_disk() { return replace_node_disk(/*is_empty=*/false); }
+
+bool FaultInjector::install_empty_disk() { return replace_node_disk(/*is_empty=*/true); }
+
+bool FaultInjector::replace_node_disk(bool is_empty) {
+  Machine& node = draw_victim(MachineKind::kNode);
+  if (!cluster_.damage.can_damage_node(node)) return false;
+  cluster_.damage.record_damage(node, /*is_latent=*/false);
+  cluster_.replace_disk(node, is_empty ? SimulatedDisk::Snapshot{} : snapshots_[node.address]);
+  schedule_restart({&node});
+  return true;
+}
+
+bool FaultInjector::destroy_node() {
+  Machine& node = draw_victim(MachineKind::kNode);
+  if (destroyed_node_ != nullptr || !cluster_.damage.can_damage_node(node)) return false;
+  cluster_.damage.record_damage(node, /*is_latent=*/false);
+  cluster_.destroy_machine(node);
+  destroyed_node_ = &node;
+  return true;
+}
+
+bool FaultInjector::flip_bits() {
+  Machine& node = draw_victim(MachineKind::kNode);
+  if (!cluster_.damage.can_damage_node(node)) return false;
+  cluster_.damage.record_damage(node, /*is_latent=*/true);
+  for (int count = draw_choice(random_, {1, 5, 50}); count > 0; --count) {
+    node.disk->flip_random_bit("segment");
+  }
+  return true;
+}
+
+bool FaultInjector::pause_process() {
+  Machine& machine = draw_victim();
+  cluster_.set_paused(machine, true);
+  schedule_undo([this, &machine] { cluster_.set_paused(machine, false); });
+  return true;
+}
+
+bool FaultInjector::stall_disk() {
+  Machine& machine =
+      draw_victim(random_.draw_bool(0.8) ? MachineKind::kNode : MachineKind::kMonitor);
+  cluster_.set_disk_stalled(machine, true);
+  schedule_undo([this, &machine] { cluster_.set_disk_stalled(machine, false); });
+  return true;
+}
+
+bool FaultInjector::shift_wall_clock() {
+  using enum MachineKind;
+  Machine& machine = draw_victim(draw_choice(random_, {kGateway, kGateway, kMonitor, kNode}));
+  if (!machine.process) return false;
+  const auto limit = draw_choice<Duration>(random_, {1min, 24h, 365 * 24h});
+  machine.process->shift_wall_clock(random_.draw_duration(-limit, limit));
+  return true;
+}
+
+bool FaultInjector::reset_connections() {
+  cluster_.reset_connections(draw_victim());
+  return true;
+}
+
+bool FaultInjector::partition_rack() {
+  const MachineKind kind = draw_choice(random_, {MachineKind::kNode, MachineKind::kMonitor});
+  MachineList machines = cluster_.list_rack_machines(draw_victim(kind).rack);
+  if (random_.draw_bool(0.5)) machines.push_back(&draw_victim(MachineKind::kGateway));
+  hold_partition({machines});
+  return true;
+}
+
+bool FaultInjector::partition_randomly() {
+  const MachineList machines = cluster_.list_machines();
+  hold_partition({draw_subset(machines, machines.size() / 2)});
+  return true;
+}
+
+// The side without a monitor majority can have every node.
+bool FaultInjector::partition_monitors() {
+  MachineList monitors = cluster_.get_monitors();
+  random_.shuffle_elements(monitors);
+  monitors.resize(random_.draw_between(monitors.size() / 2 + 1, monitors.size()));
+  if (random_.draw_bool(0.5)) {
+    hold_partition({monitors});
+  } else {
+    hold_partition({{&draw_victim()}, monitors, draw_direction(random_)});
+  }
+  return true;
+}
+
+bool FaultInjector::partition_one_way() {
+  using enum Partition::Direction;
+  const MachineList peers =
+      random_.draw_bool(0.5) ? MachineList{} : draw_subset(cluster_.list_machines(), SIZE_MAX);
+  hold_partition({{&draw_victim()}, peers, draw_choice(random_, {kOutbound, kInbound})});
+  return true;
+}
+
+// The monitors do not notice, so writes reach fewer owners than the map shows as available.
+bool FaultInjector::cut_gateway_links() {
+  hold_partition({draw_subset(cluster_.get_nodes(), draw_choice(random_, {2, 2, 4})),
+                  draw_subset(cluster_.get_gateways(), SIZE_MAX), draw_direction(random_)});
+  return true;
+}
+
+}  // namespace dodeca

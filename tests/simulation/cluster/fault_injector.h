@@ -1,0 +1,83 @@
+#pragma once
+
+#include "simulation/cluster/checked_cluster.h"
+
+namespace dodeca {
+
+// Injects random faults that stay within the guarantees. The constructor draws which kinds are
+// enabled, how often they occur and how long they last.
+class FaultInjector {
+ public:
+  explicit FaultInjector(CheckedCluster& cluster);
+
+  void start_faults();
+  // Ends every active fault, and injects no further one.
+  void stop_faults();
+
+ private:
+  struct FaultKind {
+    const char* name;
+    int weight;
+    // Returns false if the fault is not possible now.
+    bool (FaultInjector::*inject)();
+  };
+
+  static std::span<const FaultKind> get_fault_kinds();
+
+  void schedule_next_fault();
+  void inject_random_fault();
+  void observe_map(const ClusterMap& previous, const ClusterMap& next);
+  // Runs `undo` after a random duration or at stop_faults.
+  void schedule_undo(std::function<void()> undo);
+  void schedule_restart(const MachineList& machines);
+  void hold_partition(Partition partition);
+  Duration draw_round_trip_delay();
+  Machine& draw_victim(MachineKind kind);
+  Machine& draw_victim();
+  MachineList draw_subset(MachineList machines, std::size_t max_count);
+  void save_snapshot(const Machine& machine);
+  Task<> wait_for_recovery(Machine& monitor);
+
+  bool crash_machines(const MachineList& machines, CrashMode mode);
+  bool kill_node();
+  bool cut_node_power();
+  bool stop_node();
+  bool cut_rack_power();
+  bool cut_cluster_power();
+  bool crash_monitor();
+  bool roll_back_monitor();
+  bool crash_gateway();
+  bool interrupt_write();
+  bool install_old_disk();
+  bool install_empty_disk();
+  bool replace_node_disk(bool is_empty);
+  bool destroy_node();
+  bool flip_bits();
+  bool pause_process();
+  bool stall_disk();
+  bool shift_wall_clock();
+  bool reset_connections();
+  bool partition_rack();
+  bool partition_randomly();
+  bool partition_monitors();
+  bool partition_one_way();
+  bool cut_gateway_links();
+
+  CheckedCluster& cluster_;
+  Random& random_;
+  std::vector<const FaultKind*> weighted_kinds_;
+  Duration mean_interval_;
+  Duration max_duration_;
+  std::size_t max_active_count_;
+  double targeting_probability_;  // That a switch or a barrier causes a fault of a participant.
+
+  bool is_enabled_ = false;
+  std::map<std::uint64_t, std::function<void()>> undo_actions_;
+  std::uint64_t fault_count_ = 0;
+  MachineList targets_;  // Preferred victims of the fault that is being injected.
+  std::map<Address, SimulatedDisk::Snapshot> snapshots_;
+  bool has_unrecovered_rollback_ = false;
+  Machine* destroyed_node_ = nullptr;
+};
+
+}  // namespace dodeca

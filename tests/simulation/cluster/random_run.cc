@@ -1,0 +1,82 @@
+#include "simulation/cluster/random_run.h"
+
+#include "simulation/cluster/fault_injector.h"
+#include "simulation/cluster/random_operator.h"
+
+namespace dodeca {
+namespace {
+
+constexpr std::uint64_t kMinOperationCount = 1000;
+constexpr Duration kFaultPhaseTimeout = 2h;
+// Per acknowledgement. Opening a copy of every disk costs a tenth of a run.
+constexpr double kDiskCopyProbability = 0.001;
+
+LatencyDistribution draw_latency(Random& random) {
+  return {.maximum = draw_choice<Duration>(random, {500us, 3ms, 15ms}),
+          .long_delay_probability = draw_choice(random, {0.0, 0.0, 0.001, 0.01}),
+          .max_long_delay = 150ms};
+}
+
+ClusterOptions draw_cluster_options(Random& random) {
+  ClusterOptions options;
+  options.rack_count = draw_choice(random, {12, 12, 12, 13});
+  options.node_count = options.rack_count + draw_choice(random, {0, 1, 2, 4});
+  options.monitor_count = draw_choice(random, {3, 5, 5});
+  options.gateway_count = random.draw_between(2, 4);
+  options.group_count = draw_choice(random, {2, 4, 4, 8});
+  // Small disks have small segments, which are compacted within a run.
+  options.node_capacity_bytes = draw_choice(random, {64 << 20, 1 << 30});
+  options.settings = draw_short_timer_settings(random);
+  options.network = {.latency = draw_latency(random),
+                     .split_probability = draw_choice(random, {0.0, 0.0, 0.05}),
+                     .reset_probability = draw_choice(random, {0.0, 0.0, 0.0, 0.0002})};
+  options.disk_latency = draw_latency(random);
+  return options;
+}
+
+WorkloadOptions draw_workload_options(Random& random) {
+  WorkloadOptions options;
+  options.key_count = draw_choice(random, {8, 20, 40});
+  options.hot_key_count = random.draw_between(1, 4);
+  options.write_probability = draw_choice(random, {0.15, 0.3, 0.45});
+  options.large_object_probability = draw_choice(random, {0.005, 0.005, 0.02});
+  options.mean_burst_interval = draw_choice(random, {50ms, 100ms, 200ms});
+  return options;
+}
+
+}  // namespace
+
+RunReport run_random_seed(std::uint64_t seed) {
+  Random random(~seed);
+  const ClusterOptions cluster_options = draw_cluster_options(random);
+  CheckedCluster cluster(seed, cluster_options, draw_workload_options(random),
+                         kDiskCopyProbability);
+  if (!cluster.report.violation.empty()) return cluster.report;
+  FaultInjector faults(cluster);
+  RandomOperator random_operator(cluster);
+
+  cluster.workload.set_enabled(true);
+  faults.start_faults();
+  random_operator.start_commands();
+  if (!cluster.wait_until(
+          [&] { return cluster.workload.get_completed_count() >= kMinOperationCount; },
+          kFaultPhaseTimeout)) {
+    cluster.report.add_violation("liveness: the operations do not complete");
+  }
+  log_info("the faults end");
+  cluster.workload.set_enabled(false);
+  faults.stop_faults();
+  cluster.simulator.get_network().get_options().reset_probability = 0;
+  random_operator.stop_commands();
+  random_operator.resume_rebalance();
+  cluster.check_final_state();
+
+  RunReport& report = cluster.report;
+  report.count_event("run: seeds");
+  report.count_event("run: virtual seconds", cluster.simulator.get_time().time_since_epoch() / 1s);
+  report.count_event("run: events", cluster.simulator.get_event_count());
+  report.trace_hash = cluster.simulator.get_trace_hash();
+  return report;
+}
+
+}  // namespace dodeca
