@@ -3,58 +3,34 @@
 import argparse
 import json
 import os
-import signal
-import sys
-import tempfile
-from collections.abc import Callable
 from dataclasses import asdict
 from pathlib import Path
 
-from harness.cluster import REPOSITORY_ROOT, CommandError, start_cluster
+from harness.benchmark import (
+    create_argument_parser,
+    make_integer_parser,
+    parse_workload_path,
+    run_and_exit,
+    start_benchmark_cluster,
+)
 from harness.cycle import FULL_CYCLE_S, CycleOptions, CycleResult, MaintenanceCycle
-from harness.load import WORKLOAD_DIRECTORY, LoadOptions, count_failed_requests
+from harness.load import LoadOptions, count_failed_requests
 
 P99_LIMIT_MS = 50
 MIN_MOVED_RATIO = 0.9
 
 
-def make_integer_parser(minimum: int) -> Callable[[str], int]:
-    def parse_integer(text: str) -> int:
-        if not text.isdecimal() or int(text) < minimum:
-            raise argparse.ArgumentTypeError(f"{text!r} is not an integer of at least {minimum}")
-        return int(text)
-
-    return parse_integer
-
-
-def parse_workload_path(text: str) -> Path:
-    for path in (WORKLOAD_DIRECTORY / f"{text}.json", Path(text)):
-        if path.is_file():
-            return path
-    names = ", ".join(sorted(path.stem for path in WORKLOAD_DIRECTORY.iterdir()))
-    raise argparse.ArgumentTypeError(f"{text!r} is neither a file nor one of: {names}")
-
-
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        prog="./dev bench maintenance-cycle",
-        description=__doc__,
-        epilog="Example: ./dev bench maintenance-cycle --nodes-per-rack 20 --rate 500 --seed 3",
-        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+    parser = create_argument_parser(
+        "maintenance-cycle", __doc__, "--nodes-per-rack 20 --rate 500 --seed 3"
     )
+    parser.set_defaults(nodes_per_rack=3)
     add = parser.add_argument
-    add("--racks", type=make_integer_parser(12), default=12, help="racks before one is added")
-    add("--nodes-per-rack", type=make_integer_parser(1), default=3, help="nodes in each rack")
-    add("--node-capacity", default="1GiB", help="disk quota of each node")
-    add("--gateways", type=make_integer_parser(1), default=1, help="gateway processes")
     add("--workload", type=parse_workload_path, default="documents", help="name or JSON file")
     add("--rate", type=make_integer_parser(0), default=2000, help="requests/s; 0 is a closed loop")
     add("--duration", type=make_integer_parser(10), default=FULL_CYCLE_S, help="seconds of load")
     add("--seed", type=make_integer_parser(0), default=1,
         help="seed of the load; a multiple of 3 services the rack of the monitor leader")
-    add("--parent-directory", type=Path, default=REPOSITORY_ROOT / "build",
-        help="where the cluster's temporary directory is created")
-    add("--keep", action="store_true", help="keep the cluster's data and logs")
     add("--output", type=Path, help="also write all results to this JSON file")
     add("--demo", action="store_true", help="use the defaults of a short run sized to the machine")
     if parser.parse_args().demo:
@@ -118,27 +94,16 @@ def list_violated_conditions(result: CycleResult, options: CycleOptions) -> list
     return [description for description, is_violated in violations.items() if is_violated]
 
 
-def run_benchmark(arguments: argparse.Namespace) -> int:
+def run_benchmark() -> int:
+    arguments = parse_arguments()
     options = CycleOptions(
         load=LoadOptions(arguments.workload, seed=arguments.seed),
         rate=arguments.rate,
         duration_s=arguments.duration,
         takes_leader_rack=arguments.seed % 3 == 0,
     )
-    directory = Path(tempfile.mkdtemp(prefix="cycle-", dir=arguments.parent_directory))
-    up_arguments = [
-        f"--racks={arguments.racks}",
-        f"--nodes-per-rack={arguments.nodes_per_rack}",
-        f"--node-capacity={arguments.node_capacity}",
-        f"--gateways={arguments.gateways}",
-    ]
-    print(
-        f"Starting {arguments.racks * arguments.nodes_per_rack} storage nodes in {arguments.racks}"
-        f" racks, with their monitors and S3 gateway, in {directory}.\n"
-        "Each object is stored as 8 data and 4 parity pieces, one per rack.",
-        flush=True,
-    )
-    with start_cluster(directory, up_arguments, arguments.keep) as cluster:
+    print("Each object is stored as 8 data and 4 parity pieces, one per rack.")
+    with start_benchmark_cluster(arguments) as cluster:
         cycle = MaintenanceCycle(cluster, options, lambda step: print(step, flush=True))
         result = cycle.run_cycle()
     if arguments.output:
@@ -156,16 +121,5 @@ def run_benchmark(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def main() -> int:
-    # Unwinds the stack, so that the cluster is stopped and removed.
-    for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
-        signal.signal(signal_number, lambda number, _frame: sys.exit(128 + number))
-    try:
-        return run_benchmark(parse_arguments())
-    except (CommandError, OSError, RuntimeError) as error:
-        print(f"The run does not count: {error}", file=sys.stderr)
-        return 1
-
-
 if __name__ == "__main__":
-    sys.exit(main())
+    run_and_exit(run_benchmark)
