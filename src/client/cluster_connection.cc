@@ -31,6 +31,15 @@ Task<Status> ClusterConnection::refresh_map(TimePoint deadline) {
                        get_map()->epoch);
 }
 
+Task<Status> ClusterConnection::fetch_recent_map(TimePoint deadline) {
+  const std::optional<TimePoint> confirmed_time = majority_probe_.get_confirmed_time();
+  if (!confirmed_time || runtime_.get_time() - *confirmed_time >= 1s) {
+    DODECA_CO_RETURN_IF_ERROR(co_await probe_majority(deadline));
+  }
+  if (get_map()->epoch >= majority_probe_.get_highest_epoch()) co_return Status{};
+  co_return co_await fetch_epoch(majority_probe_.get_highest_epoch(), deadline);
+}
+
 Task<> ClusterConnection::run_refresh_rounds() {
   while (const std::shared_ptr<RefreshRound> round = std::exchange(next_refresh_, nullptr)) {
     const Result<EpochResponse> latest = co_await call_leader(GetEpochRequest{}, round->deadline);

@@ -29,6 +29,9 @@ class ClusterConnection {
   Task<Status> fetch_epoch(Epoch epoch, TimePoint deadline, std::optional<Address> peer = {});
   // Waits for a map that includes every change committed before the call.
   Task<Status> refresh_map(TimePoint deadline);
+  // Waits for a map that a quorum of the monitors had within the last second. Needs no leader, and
+  // no request while writes keep the majority probe running.
+  Task<Status> fetch_recent_map(TimePoint deadline);
 
   // Succeeds when a quorum of the monitors has answered a probe that was sent after the call.
   // Concurrent calls share a probe. Returns kNoMajority at `deadline`.

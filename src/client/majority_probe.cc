@@ -12,6 +12,7 @@ constexpr Duration kRetryDelay = 20ms;
 
 Task<Status> MajorityProbe::wait_for_majority(TimePoint deadline) {
   if (history_.get_map()->epoch == 0) co_await history_.wait_for_epoch(1, deadline);
+  const TimePoint start_time = runtime_.get_time();
   const std::uint64_t sequence_number = ++last_sequence_number_;
   last_deadline_ = std::max(last_deadline_, deadline);
   send_probes();
@@ -23,6 +24,7 @@ Task<Status> MajorityProbe::wait_for_majority(TimePoint deadline) {
     }
     co_await confirmed_.wait_until(runtime_, deadline);
   }
+  confirmed_time_ = std::max(confirmed_time_.value_or(start_time), start_time);
   co_return Status{};
 }
 
@@ -60,6 +62,7 @@ void MajorityProbe::handle_reply(MonitorId id, std::uint64_t sequence_number,
   voter.is_busy = false;
   voter.answered_sequence_number = sequence_number;
   voter.is_recovered = reply->is_recovered;
+  highest_epoch_ = std::max(highest_epoch_, reply->epoch);
   for (const auto& [other_id, other] : voters_) {
     const std::uint64_t candidate = other.answered_sequence_number;
     if (candidate <= confirmed_sequence_number_ || !has_quorum(candidate)) continue;

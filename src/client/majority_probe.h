@@ -19,6 +19,9 @@ class MajorityProbe {
         subscription_(subscription) {}
 
   Task<Status> wait_for_majority(TimePoint deadline);
+  // Returns the latest time after which a quorum is known to have answered.
+  std::optional<TimePoint> get_confirmed_time() const { return confirmed_time_; }
+  Epoch get_highest_epoch() const { return highest_epoch_; }  // Of all replies.
 
  private:
   struct VoterState {
@@ -41,6 +44,8 @@ class MajorityProbe {
   std::uint64_t last_sequence_number_ = 0;
   std::uint64_t confirmed_sequence_number_ = 0;
   TimePoint last_deadline_;
+  std::optional<TimePoint> confirmed_time_;
+  Epoch highest_epoch_ = 0;
   Notifier confirmed_;
 };
 

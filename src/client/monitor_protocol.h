@@ -85,11 +85,25 @@ struct ShardTenure {
   bool operator==(const ShardTenure&) const = default;
 };
 
+struct CheckpointAttempt {
+  GroupId group{};
+  Epoch epoch = 0;
+
+  bool operator==(const CheckpointAttempt&) const = default;
+};
+
+struct GarbageReport {
+  bool needs_horizon = false;  // The node has garbage that the write_horizon does not cover.
+  std::vector<GroupId> checkpoint_groups;  // A checkpoint would collect records of these groups.
+  std::vector<CheckpointAttempt> marked_attempts;  // Their records and marks are durable.
+};
+
 struct HeartbeatResponse {
   Epoch epoch = 0;
   // This node's shares of the cluster-wide budgets, in piece bytes written. Empty means unlimited.
   std::optional<std::uint64_t> move_bytes_per_second;
   std::optional<std::uint64_t> rebuild_bytes_per_second;
+  std::vector<CheckpointAttempt> checkpoint_attempts;  // Running in groups of this node.
 };
 
 inline constexpr Duration kHeartbeatInterval = 500ms;
@@ -123,6 +137,7 @@ struct HeartbeatRequest {
   std::uint32_t runnable_copy_count = 0;
   // Slots of this node that have a previous holder, and whose pieces are all durable and verified.
   std::vector<ShardTenure> verified_shards;
+  GarbageReport garbage;
 };
 
 // For the leader. Returns kAlreadyExists, unless the bucket was created by the same request_id.
@@ -132,6 +147,27 @@ struct CreateBucketRequest {
 
   std::string name;
   std::uint64_t request_id = 0;  // Random. It becomes the bucket id.
+};
+
+enum class BucketDeletionStep : std::uint8_t {
+  kMark,    // Makes the owners refuse the bucket's commits, until a timeout.
+  kDelete,  // A listing under the mark was empty. Returns kUnavailable if the mark is gone.
+  kUnmark,
+};
+
+struct DeleteBucketResponse {
+  Epoch epoch = 0;
+  Epoch mark_epoch = 0;  // 0 if the bucket has no mark after the step.
+};
+
+// For the leader. Every step succeeds if the bucket does not exist.
+struct DeleteBucketRequest {
+  static constexpr MethodId kMethod = 30;
+  using Response = DeleteBucketResponse;
+
+  BucketId bucket{};
+  BucketDeletionStep step = BucketDeletionStep::kMark;
+  Epoch mark_epoch = 0;  // From the response to kMark.
 };
 
 }  // namespace dodeca

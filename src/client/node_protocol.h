@@ -52,6 +52,9 @@ struct PutWriteRequest {
   std::vector<Block> blocks;  // Of the blob whose id is record.id.
   // The writer waits for this owner: it tries to repair missing pieces before it replies.
   bool should_repair = false;
+  // Distinguishes a write-back from a commit, which the write horizon and a bucket's deletion mark
+  // refuse. A write-back or notice must keep the changed_epoch at which its record was seen.
+  bool is_write_back = false;
 };
 
 struct GetTagResponse {

@@ -144,7 +144,7 @@ Task<Status> ReadAttempt::write_back() {
       (record_->blobs.size() <= 1 && record_->get_object_size() <= kRowSize);
   const SlotSet accepted_slots =
       has_confirmed_pieces ? record_slots_ : record_slots_ & piece_slots_;
-  PutWriteRequest request{.record = *record_};
+  PutWriteRequest request{.record = *record_, .is_write_back = true};
   SlotSet incomplete_slots;
   const auto send = [&](HolderIndex slot) {
     request.header = route_.make_header(slot);

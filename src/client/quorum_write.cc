@@ -41,6 +41,9 @@ Task<Status> QuorumWrite::commit_tombstone() {
 Task<Status> QuorumWrite::begin_under_active_placement() {
   const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
   DODECA_CO_RETURN_IF_ERROR(co_await wait_for_placement(connection_, deadline));
+  // The epoch of an outdated map may already be below the write horizon.
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await connection_.fetch_recent_map(connection_.get_runtime().get_time() + kProbeTimeout));
   record_.begin_epoch = connection_.get_map()->epoch;
   co_return Status{};
 }

@@ -23,7 +23,7 @@ GroupId get_group_of_key(const ClusterMap& map, const ObjectKey& key) {
 
 Epoch get_changed_epoch(const ClusterMap& map, GroupId group) {
   const PlacementGroup& placement = map.get_group(group);
-  Epoch epoch = placement.min_changed_epoch;
+  Epoch epoch = std::max(placement.min_changed_epoch, map.header.fence_epoch);
   for (const SlotAssignment& slot : placement.slots) {
     for (const NodeId holder : {slot.owner, slot.previous_holder}) {
       if (holder != kNoNode) epoch = std::max(epoch, map.get_node(holder).fence_epoch);

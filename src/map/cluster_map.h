@@ -72,11 +72,20 @@ struct SlotAssignment {
   bool operator==(const SlotAssignment&) const = default;
 };
 
+// All 12 owners of a group have stored, at `epoch` or later, every record begun before `horizon`.
+struct GroupCheckpoint {
+  Epoch epoch = 0;
+  Epoch horizon = 0;
+
+  bool operator==(const GroupCheckpoint&) const = default;
+};
+
 struct PlacementGroup {
   std::array<SlotAssignment, kSlotCount> slots;
   // A lower bound of get_changed_epoch. An epoch that changes an owner sets it to that epoch. An
   // epoch that drops a previous holder sets it to the former value of get_changed_epoch.
   Epoch min_changed_epoch = 0;
+  GroupCheckpoint checkpoint;  // The last committed one.
 
   bool operator==(const PlacementGroup&) const = default;
 };
@@ -115,6 +124,13 @@ struct MapHeader {
   RebalanceState rebalance_state = RebalanceState::kIdle;
   // The settings that differ from their defaults, by name.
   std::map<std::string, std::string> settings;
+  // Owners refuse the blocks, stages and commits of writes begun before this epoch.
+  Epoch write_horizon = 0;
+  // The epoch of the last advance. It becomes the write_horizon after max_write_duration.
+  Epoch next_write_horizon = 0;
+  // The buckets whose commits are refused, with the epochs that marked them.
+  std::map<BucketId, Epoch> deleting_buckets;
+  Epoch fence_epoch = 0;  // A lower bound of the changed_epoch of every group.
 
   bool operator==(const MapHeader&) const = default;
 };
@@ -143,6 +159,8 @@ struct ClusterMap {
   std::optional<Barrier> barrier;
   std::map<std::string, Bucket> buckets;         // By name.
   std::map<std::string, AccessKey> access_keys;  // By access key id.
+  // The latest deleted buckets, with the epochs that deleted them. Nodes drop their records.
+  std::map<BucketId, Epoch> deleted_buckets;
 
   // Requires: `id` exists in this map.
   const NodeInfo& get_node(NodeId id) const { return nodes.at(to_integer(id)); }

@@ -15,10 +15,10 @@ std::map<Id, T> find_changed_elements(const std::vector<T>& previous, const std:
   return changes;
 }
 
-template <class T>
-std::map<std::string, std::optional<T>> find_changed_entries(
-    const std::map<std::string, T>& previous, const std::map<std::string, T>& next) {
-  std::map<std::string, std::optional<T>> changes;
+template <class Key, class T>
+std::map<Key, std::optional<T>> find_changed_entries(const std::map<Key, T>& previous,
+                                                     const std::map<Key, T>& next) {
+  std::map<Key, std::optional<T>> changes;
   for (const auto& [name, value] : previous) {
     if (!next.contains(name)) changes[name] = std::nullopt;
   }
@@ -45,9 +45,8 @@ void apply_elements(std::vector<T>& elements, std::size_t new_size, std::map<Id,
   for (auto& [id, value] : changes) elements[to_integer(id)] = std::move(value);
 }
 
-template <class T>
-void apply_entries(std::map<std::string, T>& entries,
-                   std::map<std::string, std::optional<T>>& changes) {
+template <class Key, class T>
+void apply_entries(std::map<Key, T>& entries, std::map<Key, std::optional<T>>& changes) {
   for (auto& [name, value] : changes) {
     if (value) {
       entries[name] = std::move(*value);
@@ -79,6 +78,7 @@ MapDelta compute_map_delta(const ClusterMap& previous, const ClusterMap& next) {
                  .groups = find_changed_elements<GroupId>(previous.groups, next.groups),
                  .buckets = find_changed_entries(previous.buckets, next.buckets),
                  .access_keys = find_changed_entries(previous.access_keys, next.access_keys)};
+  delta.deleted_buckets = find_changed_entries(previous.deleted_buckets, next.deleted_buckets);
   if (previous.header != next.header) delta.header = next.header;
   if (previous.barrier != next.barrier) delta.barrier.emplace(next.barrier);
   return delta;
@@ -102,6 +102,7 @@ Status apply_map_delta(ClusterMap& map, MapDelta delta) {
   apply_elements(map.groups, *group_count, delta.groups);
   apply_entries(map.buckets, delta.buckets);
   apply_entries(map.access_keys, delta.access_keys);
+  apply_entries(map.deleted_buckets, delta.deleted_buckets);
   return {};
 }
 

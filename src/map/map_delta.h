@@ -15,6 +15,7 @@ struct MapDelta {
   // An empty value removes the entry.
   std::map<std::string, std::optional<Bucket>> buckets;
   std::map<std::string, std::optional<AccessKey>> access_keys;
+  std::map<BucketId, std::optional<Epoch>> deleted_buckets;
 };
 
 // Requires: `next` has the following epoch, and at least the nodes and groups of `previous`.

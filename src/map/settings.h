@@ -17,6 +17,7 @@ struct Settings {
   Duration lease_grace_period{};
   Duration max_lease_duration{};
   Duration barrier_timeout{};
+  Duration max_write_duration{};
   std::uint64_t rebuild_bytes_per_second = 0;
 };
 

@@ -23,6 +23,21 @@ Task<Result<EpochResponse>> CatalogService::handle_request(CreateBucketRequest r
   co_return EpochResponse{*epoch};
 }
 
+Task<Result<DeleteBucketResponse>> CatalogService::handle_request(DeleteBucketRequest request) {
+  DODECA_CO_RETURN_IF_ERROR(co_await context_.commit_command(command::DeleteBucket{request}));
+  const ClusterMap& map = context_.map;
+  const auto mark = map.header.deleting_buckets.find(request.bucket);
+  if (mark != map.header.deleting_buckets.end())
+    co_return DeleteBucketResponse{map.epoch, mark->second};
+  const bool exists = std::ranges::any_of(
+      map.buckets, [&](const auto& entry) { return entry.second.id == request.bucket; });
+  if (exists && request.step == BucketDeletionStep::kMark) {
+    co_return make_error(ErrorCode::kUnavailable, "bucket_id={} has lost its deletion mark",
+                         to_integer(request.bucket));
+  }
+  co_return DeleteBucketResponse{map.epoch};
+}
+
 Task<Result<CreateKeyRequest::Response>> CatalogService::handle_request(CreateKeyRequest request) {
   const std::string access_key = fmt::format("DKEY{:016X}", request.request_id);
   const Result<Epoch> epoch = co_await context_.commit_command(command::CreateKey{

@@ -11,6 +11,7 @@ class CatalogService {
   explicit CatalogService(LeaderContext& context) : context_(context) {}
 
   Task<Result<EpochResponse>> handle_request(CreateBucketRequest request);
+  Task<Result<DeleteBucketResponse>> handle_request(DeleteBucketRequest request);
   Task<Result<CreateKeyRequest::Response>> handle_request(CreateKeyRequest request);
   Task<Result<ListKeysRequest::Response>> handle_request(ListKeysRequest request);
   Task<Result<ChangeResponse>> handle_request(RevokeKeyRequest request);

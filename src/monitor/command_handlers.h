@@ -60,4 +60,9 @@ void advance_placement(MonitorState& state);
 bool is_present_tenure(const ClusterMap& map, const ShardTenure& tenure);
 bool can_release_slot(const ClusterMap& map, const command::ReleaseSlot& command);
 
+// collection_commands.cc
+Status execute_command(CommandContext context, const command::AdvanceWriteHorizon& command);
+Status execute_command(CommandContext context, const command::CommitCheckpoint& command);
+Status execute_command(CommandContext context, const command::DeleteBucket& command);
+
 }  // namespace dodeca

@@ -19,6 +19,8 @@ Status check_size(std::string_view parameter, std::size_t size, std::size_t min_
 
 Status execute_command(CommandContext context, const command::CreateBucket& command) {
   DODECA_RETURN_IF_ERROR(check_size("the bucket name", command.name.size(), 1));
+  // A delayed repetition must not reuse the id.
+  if (context.map.deleted_buckets.contains(command.id)) return {};
   for (const auto& [name, bucket] : context.map.buckets) {
     if (name == command.name && bucket.id == command.id) return {};
     if (name == command.name || bucket.id == command.id) {

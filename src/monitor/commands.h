@@ -129,6 +129,19 @@ struct SetSetting {
   std::string value;
 };
 
+// The map's next_write_horizon has been `horizon` for max_write_duration.
+struct AdvanceWriteHorizon {
+  Epoch horizon = 0;
+};
+// Every owner has stored the mark.
+struct CommitCheckpoint {
+  GroupId group{};
+  GroupCheckpoint checkpoint;
+};
+struct DeleteBucket {
+  DeleteBucketRequest request;
+};
+
 }  // namespace command
 
 using Command =
@@ -138,8 +151,8 @@ using Command =
                  command::ExpireLease, command::InitializePlacement, command::PlanMoves,
                  command::SetRebalanceState, command::SetThrottle, command::SwitchSlot,
                  command::SwitchBack, command::RebuildSlot, command::ReleaseSlot,
-                 command::CreateBucket, command::CreateKey, command::RevokeKey,
-                 command::SetSetting>;
+                 command::CreateBucket, command::CreateKey, command::RevokeKey, command::SetSetting,
+                 command::AdvanceWriteHorizon, command::CommitCheckpoint, command::DeleteBucket>;
 
 // One log entry. Its commands succeed or fail independently, and produce at most one epoch.
 struct CommandBatch {

@@ -40,6 +40,7 @@ std::vector<Command> Leader::collect_commands() {
   rebuild_scheduler_.append_commands(commands);
   move_scheduler_.append_commands(maintenance_service_.get_held_nodes(), commands);
   move_scheduler_.sample_progress();
+  collection_scheduler_.append_commands(commands);
 
   const bool is_usage_due = context_.get_time() >= next_usage_time_;
   if (is_usage_due) next_usage_time_ = context_.get_time() + kUsageInterval;
@@ -88,7 +89,8 @@ Task<Result<HeartbeatResponse>> Leader::handle_heartbeat(HeartbeatRequest reques
   // A process that has been replaced or removed learns that from the map of this epoch.
   if (!check_process(context_.map, process)) co_return HeartbeatResponse{context_.map.epoch, 1, 1};
   co_return HeartbeatResponse{context_.map.epoch, move_scheduler_.get_move_rate(process.node),
-                              rebuild_scheduler_.get_rebuild_rate(process.node)};
+                              rebuild_scheduler_.get_rebuild_rate(process.node),
+                              collection_scheduler_.get_attempts(process.node)};
 }
 
 Task<Result<EpochResponse>> Leader::handle_request(GetEpochRequest /*request*/) {

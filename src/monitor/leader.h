@@ -1,5 +1,6 @@
 #pragma once
 
+#include "monitor/collection_scheduler.h"
 #include "monitor/maintenance_service.h"
 #include "monitor/rebuild_scheduler.h"
 
@@ -38,6 +39,7 @@ class Leader {
   MoveScheduler move_scheduler_{context_, detector_};
   RebuildScheduler rebuild_scheduler_{context_, detector_, move_scheduler_};
   MaintenanceService maintenance_service_{context_, detector_};
+  CollectionScheduler collection_scheduler_{context_, detector_};
   RaftStatus last_status_;
   TimePoint last_update_time_;
   TimePoint next_usage_time_;

@@ -24,6 +24,7 @@ void MapTimers::observe_state(const MonitorState& state, TimePoint now) {
     timers.lease_end.observe_value(state.get_record(id).lease_end_epoch, now);
   }
   barrier_.observe_value(map.barrier ? map.barrier->epoch : 0, now);
+  write_horizon_.observe_value(map.header.next_write_horizon, now);
   observe_racks(map, now);
 }
 

@@ -73,9 +73,9 @@ class MonitorServer {
                              ControlRebalanceRequest, ThrottleRebalanceRequest,
                              GetRebalanceStatusRequest, ChangeNodeRequest, AddMonitorRequest,
                              RemoveMonitorRequest>(topology_service_);
-    register_leader_handlers<CreateBucketRequest, CreateKeyRequest, ListKeysRequest,
-                             RevokeKeyRequest, GetSettingsRequest, SetSettingRequest>(
-        catalog_service_);
+    register_leader_handlers<CreateBucketRequest, DeleteBucketRequest, CreateKeyRequest,
+                             ListKeysRequest, RevokeKeyRequest, GetSettingsRequest,
+                             SetSettingRequest>(catalog_service_);
   }
 
   template <class... Requests, class Service>

@@ -28,7 +28,7 @@ bool has_stored_writes(const Store& store) {
 
 MonitorSession::MonitorSession(ClusterConnection& connection, Store& store, ShardTable& table,
                                Reconciler& reconciler, PieceRepairer& repairer,
-                               const NodeOptions& options,
+                               GarbageCollector& collector, const NodeOptions& options,
                                std::function<void(Error)> report_failure)
     : connection_(connection),
       runtime_(connection.get_runtime()),
@@ -36,6 +36,7 @@ MonitorSession::MonitorSession(ClusterConnection& connection, Store& store, Shar
       table_(table),
       reconciler_(reconciler),
       repairer_(repairer),
+      collector_(collector),
       report_failure_(std::move(report_failure)),
       registration_{.name = options.name,
                     .rack = options.rack,
@@ -78,6 +79,7 @@ void MonitorSession::handle_map_change() {
     is_registered_ = true;
   }
   reconciler_.handle_map_change(table_.update_roles(*id));
+  collector_.start_removals();
 }
 
 Task<> MonitorSession::run_session() {
@@ -122,10 +124,13 @@ Task<> MonitorSession::send_heartbeat(bool is_stopping) {
                            .used_bytes = usage.used_bytes,
                            .traffic = repairer_.get_traffic()};
   reconciler_.fill_report(request);
+  collector_.start_removals();
+  request.garbage = collector_.make_report();
   const Result<HeartbeatResponse> response =
       co_await connection_.call_leader(std::move(request), runtime_.get_time() + kHeartbeatTimeout);
   if (!response) co_return;
   repairer_.set_budgets(*response);
+  collector_.start_attempts(response->checkpoint_attempts);
   if (response->epoch > connection_.get_map()->epoch && map_fetches_.empty()) {
     map_fetches_.spawn(fetch_leader_epoch(response->epoch));
   }

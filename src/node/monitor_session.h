@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/garbage_collector.h"
 #include "node/reconciler.h"
 #include "node/storage_node.h"
 
@@ -10,8 +11,8 @@ class MonitorSession {
  public:
   // `report_failure` is called if the node must exit.
   MonitorSession(ClusterConnection& connection, Store& store, ShardTable& table,
-                 Reconciler& reconciler, PieceRepairer& repairer, const NodeOptions& options,
-                 std::function<void(Error)> report_failure);
+                 Reconciler& reconciler, PieceRepairer& repairer, GarbageCollector& collector,
+                 const NodeOptions& options, std::function<void(Error)> report_failure);
 
   // Ends the heartbeats, and asks the leader to mark the node down.
   Task<> announce_stop();
@@ -29,6 +30,7 @@ class MonitorSession {
   ShardTable& table_;
   Reconciler& reconciler_;
   PieceRepairer& repairer_;
+  GarbageCollector& collector_;
   std::function<void(Error)> report_failure_;
   RegisterNodeRequest registration_;
   bool is_registered_ = false;

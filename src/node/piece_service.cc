@@ -64,6 +64,7 @@ Task<Result<EmptyResponse>> PieceService::handle_request(PutBlocksRequest reques
   if (!admitted && (shard == nullptr || shard->id != id || shard->role != ShardRole::kOwner)) {
     co_return Failure(admitted.error());
   }
+  DODECA_CO_RETURN_IF_ERROR(check_write_horizon(*connection_.get_map(), request.begin_epoch));
   DODECA_CO_RETURN_IF_ERROR(validate_blocks(request.blob, id.slot, request.blocks));
   DODECA_CO_RETURN_IF_ERROR(co_await store_.put_blocks(id, request.blob, std::move(request.blocks),
                                                        {.begin_epoch = request.begin_epoch}));
@@ -75,6 +76,7 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest requ
   const Result<ShardState*> shard = co_await table_.admit_request(request.header);
   DODECA_CO_RETURN_IF_ERROR(shard);
   DODECA_CO_RETURN_IF_ERROR(validate_write_request(*connection_.get_map(), request));
+  DODECA_CO_RETURN_IF_ERROR(check_write_allowed(*connection_.get_map(), request));
   // Sampled first: a sync that completes meanwhile may not be reflected in highest_tag.
   const bool is_synced = (*shard)->is_synced;
   const Result<PutWriteResult> result = co_await store_.put_write(

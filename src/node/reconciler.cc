@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "map/availability.h"
+#include "node/garbage_collector.h"
 #include "node/piece_verification.h"
 
 namespace dodeca {
@@ -139,6 +140,8 @@ Task<> Reconciler::run_required_passes(ShardState& shard) {
 Task<Status> Reconciler::run_catch_up_pass(ShardState& shard) {
   const Epoch epoch = connection_.get_map()->epoch;
   if (connection_.get_map()->header.placement_state == PlacementState::kActive) {
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await discard_unmarked_records(connection_, store_, table_, puller_, shard));
     const SlotSet other_slots = SlotSet::make_full() - make_slot_set(shard.id.slot);
     DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_records(shard.id, other_slots, is_sync_quorum));
     const TimePoint pull_time = runtime_.get_time();
@@ -168,6 +171,8 @@ Task<Status> Reconciler::run_barrier_pass(ShardState& shard) {
 Task<Status> Reconciler::run_copy_pass(ShardState& shard) {
   const Semaphore::Permit permit = co_await concurrent_copies_.acquire();
   if (!is_pass_due(shard)) co_return {};
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await discard_unmarked_records(connection_, store_, table_, puller_, shard));
   DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_from_all(shard.id, make_slot_set(shard.id.slot)));
   DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, runtime_.get_time()));
   // Reads the copy back. What this discards, and what the source lacked, is fetched after the

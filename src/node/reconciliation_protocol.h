@@ -26,6 +26,9 @@ struct GetSummaryRequest {
 
   ShardHeader header;
   std::optional<SummaryOffer> offer;
+  // For a checkpoint: the owner first adopts this map and finishes the writes that it has admitted,
+  // so that it never gets another record begun before the map's write horizon from a writer.
+  Epoch checkpoint_epoch = 0;
 };
 
 struct ListChildrenRequest {

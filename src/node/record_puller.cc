@@ -30,20 +30,21 @@ bool is_sync_quorum(const PulledSources& sources) {
          (sources.synced_slots.size() > kParitySlotCount ? kReadQuorum - 1 : kReadQuorum);
 }
 
-Task<Status> RecordPuller::pull_records(ShardId shard, SlotSet slots,
-                                        std::function<bool(const PulledSources&)> is_sufficient) {
+Task<Result<std::vector<RecordPuller::Source>>> RecordPuller::find_sources(
+    ShardId shard, SlotSet slots, std::function<bool(const PulledSources&)> is_sufficient,
+    Epoch checkpoint_epoch) {
   DODECA_CO_RETURN_IF_ERROR(table_.get_stored_status(shard));
   const GroupView view = make_group_view(*connection_.get_map(), shard.group);
   ReplyQueue<SlotIndex, Result<ShardSummary>> replies;
   for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
     if (!slots.contains(slot)) continue;
-    const GetSummaryRequest request{view.make_header(slot)};
+    const GetSummaryRequest request{view.make_header(slot), std::nullopt, checkpoint_epoch};
     replies.add_call(
         slot, connection_.get_rpc_client().call(view.owners[slot].address, request, kPullTimeout));
   }
 
   PulledSources pulled;
-  std::vector<Source> sources;  // One for each distinct root hash.
+  std::vector<Source> sources;
   while (!is_sufficient(pulled)) {
     const auto reply = co_await replies.receive_reply(connection_.get_runtime());
     if (!reply) {
@@ -59,15 +60,30 @@ Task<Status> RecordPuller::pull_records(ShardId shard, SlotSet slots,
       sources.push_back({view.owners[slot].address, view.make_header(slot), summary->root_hash});
     }
   }
-  for (const Source& source : sources) {
+  co_return sources;
+}
+
+Task<Status> RecordPuller::check_sync_sources(ShardId shard, SlotSet slots) {
+  DODECA_CO_RETURN_IF_ERROR(co_await find_sources(shard, slots, is_sync_quorum, 0));
+  co_return {};
+}
+
+Task<Status> RecordPuller::pull_records(ShardId shard, SlotSet slots,
+                                        std::function<bool(const PulledSources&)> is_sufficient,
+                                        Epoch checkpoint_epoch) {
+  const auto sources =
+      co_await find_sources(shard, slots, std::move(is_sufficient), checkpoint_epoch);
+  DODECA_CO_RETURN_IF_ERROR(sources);
+  for (const Source& source : *sources) {
     DODECA_CO_RETURN_IF_ERROR(co_await pull_differences(shard, source));
   }
   co_return {};
 }
 
-Task<Status> RecordPuller::pull_from_all(ShardId shard, SlotSet slots) {
+Task<Status> RecordPuller::pull_from_all(ShardId shard, SlotSet slots, Epoch checkpoint_epoch) {
   return pull_records(
-      shard, slots, [slots](const PulledSources& pulled) { return pulled.synced_slots == slots; });
+      shard, slots, [slots](const PulledSources& pulled) { return pulled.synced_slots == slots; },
+      checkpoint_epoch);
 }
 
 Task<Result<bool>> RecordPuller::offer_summary(ShardId shard, SlotIndex slot) {
@@ -151,7 +167,7 @@ Task<Status> RecordPuller::pull_writes(ShardId shard, const Source& source,
     TaskScope writes;
     for (WriteRecord& record : response->records) {
       DODECA_CO_RETURN_IF_ERROR(validate_record(*connection_.get_map(), shard.group, record));
-      writes.spawn(store_write(shard, std::move(record), status));
+      writes.spawn(store_write(shard, source.header.changed_epoch, std::move(record), status));
     }
     co_await writes.join_all();
     DODECA_CO_RETURN_IF_ERROR(status);
@@ -159,7 +175,16 @@ Task<Status> RecordPuller::pull_writes(ShardId shard, const Source& source,
   co_return {};
 }
 
-Task<> RecordPuller::store_write(ShardId shard, WriteRecord record, Status& status) {
+Task<> RecordPuller::store_write(ShardId shard, Epoch changed_epoch, WriteRecord record,
+                                 Status& status) {
+  // A record from before a fence may be one that a checkpoint has collected or has not seen.
+  const MapPointer map = connection_.get_map();
+  if (get_changed_epoch(*map, shard.group) != changed_epoch) {
+    status = make_error(ErrorCode::kStaleEpoch, "changed_epoch={} of group={} is superseded",
+                        changed_epoch, to_integer(shard.group));
+    co_return;
+  }
+  if (map->deleted_buckets.contains(record.key.bucket)) co_return;
   const auto result =
       co_await store_.put_write(shard, std::move(record), {}, WritePriority::kBackground);
   if (!result) status = Failure(result.error());

@@ -26,11 +26,15 @@ class RecordPuller {
   RecordPuller(ClusterConnection& connection, Store& store, ShardTable& table)
       : connection_(connection), store_(store), table_(table) {}
 
-  // Asks the owners of `slots`, and pulls from the first ones that satisfy `is_sufficient`.
+  // Asks the owners of `slots`, and pulls from the first ones that satisfy `is_sufficient`. For
+  // `checkpoint_epoch`, see GetSummaryRequest.
   Task<Status> pull_records(ShardId shard, SlotSet slots,
-                            std::function<bool(const PulledSources&)> is_sufficient);
+                            std::function<bool(const PulledSources&)> is_sufficient,
+                            Epoch checkpoint_epoch = 0);
   // Pulls from the owners of all `slots`, which must be synced.
-  Task<Status> pull_from_all(ShardId shard, SlotSet slots);
+  Task<Status> pull_from_all(ShardId shard, SlotSet slots, Epoch checkpoint_epoch = 0);
+  // Succeeds if the owners of `slots` could complete a sync now. Pulls nothing.
+  Task<Status> check_sync_sources(ShardId shard, SlotSet slots);
   // Offers the root hash to the owner of `slot`, which pulls if its own differs. Returns whether
   // the hashes were equal.
   Task<Result<bool>> offer_summary(ShardId shard, SlotIndex slot);
@@ -42,11 +46,15 @@ class RecordPuller {
     std::uint64_t root_hash = 0;
   };
 
+  // Returns one source for each distinct root hash.
+  Task<Result<std::vector<Source>>> find_sources(
+      ShardId shard, SlotSet slots, std::function<bool(const PulledSources&)> is_sufficient,
+      Epoch checkpoint_epoch);
   Task<Status> pull_differences(ShardId shard, const Source& source);
   Task<Status> pull_range(ShardId shard, const Source& source, SummaryRange range);
   Task<Status> pull_leaf(ShardId shard, const Source& source, SummaryRange leaf);
   Task<Status> pull_writes(ShardId shard, const Source& source, std::vector<WriteId> ids);
-  Task<> store_write(ShardId shard, WriteRecord record, Status& status);
+  Task<> store_write(ShardId shard, Epoch changed_epoch, WriteRecord record, Status& status);
 
   ClusterConnection& connection_;
   Store& store_;

@@ -11,6 +11,9 @@ constexpr std::size_t kMaxBlobsPerResponse = 32768;
 
 template <class Request>
 Task<Result<typename Request::Response>> RecordService::handle_request(Request request) {
+  if constexpr (std::same_as<Request, GetSummaryRequest>) {
+    DODECA_CO_RETURN_IF_ERROR(co_await collector_.prepare_summary(request));
+  }
   const Result<ShardState*> shard = co_await table_.admit_request(request.header);
   DODECA_CO_RETURN_IF_ERROR(shard);
   co_return execute_request(**shard, request);
@@ -23,8 +26,9 @@ void RecordService::register_handlers(RpcServer& server) {
    ...);
 }
 
-RecordService::RecordService(RpcServer& server, Store& store, ShardTable& table)
-    : store_(store), table_(table) {
+RecordService::RecordService(RpcServer& server, Store& store, ShardTable& table,
+                             GarbageCollector& collector)
+    : store_(store), table_(table), collector_(collector) {
   register_handlers<GetSummaryRequest, ListChildrenRequest, ListLeafRequest, GetWritesRequest>(
       server);
 }
@@ -38,8 +42,7 @@ Result<ShardSummary> RecordService::execute_request(ShardState& shard,
     shard.offering_slots.insert(request.offer->slot);
     shard.contents_changed.notify_all();
   }
-  return ShardSummary{shard.is_synced, status->marks.synced_tenure_epoch == shard.tenure_epoch,
-                      status->root_hash};
+  return ShardSummary{shard.is_synced, collector_.is_tenured(shard), status->root_hash};
 }
 
 Result<std::vector<RangeSummary>> RecordService::execute_request(

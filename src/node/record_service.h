@@ -1,14 +1,13 @@
 #pragma once
 
-#include "node/reconciliation_protocol.h"
-#include "node/shard_table.h"
+#include "node/garbage_collector.h"
 
 namespace dodeca {
 
 // Serves the requests of node/reconciliation_protocol.h.
 class RecordService {
  public:
-  RecordService(RpcServer& server, Store& store, ShardTable& table);
+  RecordService(RpcServer& server, Store& store, ShardTable& table, GarbageCollector& collector);
 
  private:
   Result<ShardSummary> execute_request(ShardState& shard, const GetSummaryRequest& request);
@@ -25,6 +24,7 @@ class RecordService {
 
   Store& store_;
   ShardTable& table_;
+  GarbageCollector& collector_;
   TaskScope tasks_;
 };
 

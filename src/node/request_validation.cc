@@ -9,6 +9,27 @@ constexpr std::uint64_t kMaxBlobSize = std::uint64_t{1} << 40;
 
 }  // namespace
 
+Status check_write_horizon(const ClusterMap& map, Epoch begin_epoch) {
+  if (begin_epoch >= map.header.write_horizon) return {};
+  return make_error(ErrorCode::kPermissionDenied,
+                    "the write has exceeded max_write_duration: begin_epoch={} write_horizon={}",
+                    begin_epoch, map.header.write_horizon);
+}
+
+Status check_write_allowed(const ClusterMap& map, const PutWriteRequest& request) {
+  const WriteRecord& record = request.record;
+  const BucketId bucket = record.key.bucket;
+  if (map.deleted_buckets.contains(bucket)) {
+    return make_error(ErrorCode::kNotFound, "bucket_id={} is deleted", to_integer(bucket));
+  }
+  if (record.version && (record.is_saved || request.is_write_back)) return {};
+  DODECA_RETURN_IF_ERROR(check_write_horizon(map, record.begin_epoch));
+  if (record.version && map.header.deleting_buckets.contains(bucket)) {
+    return make_error(ErrorCode::kUnavailable, "bucket_id={} is being deleted", to_integer(bucket));
+  }
+  return {};
+}
+
 Status validate_record(const ClusterMap& map, GroupId group, const WriteRecord& record) {
   DODECA_RETURN_IF_ERROR(validate_key(record.key));
   if (get_group_of_key(map, record.key) != group) {

@@ -7,6 +7,11 @@
 
 namespace dodeca {
 
+// Refuses a block, stage or commit of a write that began before the write horizon.
+Status check_write_horizon(const ClusterMap& map, Epoch begin_epoch);
+// Applies the write horizon and the deletion of buckets to `request`.
+Status check_write_allowed(const ClusterMap& map, const PutWriteRequest& request);
+
 Status validate_record(const ClusterMap& map, GroupId group, const WriteRecord& record);
 
 // Checks the number of blocks, the order of their rows and their checksums.

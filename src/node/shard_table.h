@@ -36,6 +36,10 @@ struct ShardState {
   std::map<WriteId, SkippedWrite> skipped_writes;
   Notifier contents_changed;
 
+  bool is_checkpoint_running = false;
+  Epoch marked_checkpoint_epoch = 0;  // Of the last attempt that this owner has completed.
+  bool is_collecting = false;
+
   TaskScope tasks;
 };
 

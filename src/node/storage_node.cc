@@ -19,9 +19,10 @@ class StorageNodeImplementation : public StorageNode {
         puller_(connection_, *store_, table_),
         repairer_(connection_, *store_, table_),
         reconciler_(connection_, *store_, table_, puller_, repairer_),
+        collector_(connection_, *store_, table_, puller_),
         piece_service_(*server_, connection_, *store_, table_, puller_, repairer_),
-        record_service_(*server_, *store_, table_),
-        session_(connection_, *store_, table_, reconciler_, repairer_, options,
+        record_service_(*server_, *store_, table_, collector_),
+        session_(connection_, *store_, table_, reconciler_, repairer_, collector_, options,
                  [this](Error error) { report_failure(std::move(error)); }) {
     server_->register_handler<GetMapRequest>(tasks_, [this](GetMapRequest request) {
       return connection_.get_map_history().serve_request(request);
@@ -63,6 +64,7 @@ class StorageNodeImplementation : public StorageNode {
   RecordPuller puller_;
   PieceRepairer repairer_;
   Reconciler reconciler_;
+  GarbageCollector collector_;
   PieceService piece_service_;
   RecordService record_service_;
   MonitorSession session_;

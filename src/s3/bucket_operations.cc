@@ -36,6 +36,12 @@ S3Status validate_configuration(const XmlElement& configuration, std::string_vie
   return {};
 }
 
+// Brings the mark of a finished deletion of `bucket` into the local map, without the leader. If no
+// quorum answers, the local map is the best answer.
+Task<> pass_deletion_fence(Backend& backend, BucketId bucket) {
+  std::ignore = co_await backend.get_object_client().get_record({bucket, ""});
+}
+
 }  // namespace
 
 OperationTask list_buckets(OperationContext& context) {
@@ -65,7 +71,12 @@ OperationTask create_bucket(OperationContext& context) {
   }
 
   // rclone creates the bucket before every upload, which must not need the monitor leader.
-  bool is_existing = context.backend.get_map()->buckets.contains(name);
+  bool is_existing = false;
+  if (const MapPointer map = context.backend.get_map(); map->buckets.contains(name)) {
+    const BucketId bucket = map->buckets.at(name).id;
+    co_await pass_deletion_fence(context.backend, bucket);
+    is_existing = (co_await confirm_bucket(context.backend, name, bucket)).has_value();
+  }
   if (!is_existing) {
     const Status status = co_await context.backend.create_bucket(name);
     is_existing = has_error_code(status, ErrorCode::kAlreadyExists);
@@ -79,7 +90,17 @@ OperationTask create_bucket(OperationContext& context) {
   co_return response;
 }
 
+OperationTask delete_bucket(OperationContext& context) {
+  const Status status = co_await context.backend.delete_bucket(context.bucket_id);
+  if (has_error_code(status, ErrorCode::kFailedPrecondition)) {
+    co_return make_s3_error(kBucketNotEmpty, "bucket={} has objects", context.request.bucket);
+  }
+  DODECA_CO_RETURN_IF_ERROR(status);
+  co_return HttpResponse(204);
+}
+
 OperationTask head_bucket(OperationContext& context) {
+  co_await pass_deletion_fence(context.backend, context.bucket_id);
   HttpResponse response;
   response.add_header("x-amz-bucket-region", context.region);
   co_return response;

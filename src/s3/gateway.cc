@@ -1,5 +1,6 @@
 #include "s3/gateway.h"
 
+#include "client/bucket_deletion.h"
 #include "s3/http_server.h"
 #include "s3/s3_service.h"
 
@@ -23,6 +24,10 @@ class ClusterBackend final : public s3::Backend {
     CreateBucketRequest request{std::move(name), connection_.get_runtime().draw_random()};
     DODECA_CO_RETURN_IF_ERROR(co_await connection_.call_leader(std::move(request), get_deadline()));
     co_return {};
+  }
+
+  Task<Status> delete_bucket(BucketId bucket) override {
+    return dodeca::delete_bucket(connection_, *client_, bucket);
   }
 
   Task<Result<ListPage>> list_objects(ListQuery query) override {

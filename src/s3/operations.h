@@ -38,6 +38,9 @@ struct OperationContext {
 using OperationTask = Task<S3Result<HttpResponse>>;
 
 Task<S3Result<BucketId>> find_bucket(Backend& backend, std::string name);
+// Fails if `name` no longer has the id `bucket`. Call it after a quorum operation: the fence of a
+// bucket deletion has then brought its mark into the local map.
+Task<S3Status> confirm_bucket(Backend& backend, std::string name, BucketId bucket);
 // Converts an error of get_record or open_object.
 S3Failure convert_read_error(const Error& error, std::string_view key);
 // The cluster is one account, which owns every bucket and object.
@@ -46,6 +49,7 @@ void add_owner_element(XmlWriter& xml);
 // bucket_operations.cc
 OperationTask list_buckets(OperationContext& context);
 OperationTask create_bucket(OperationContext& context);
+OperationTask delete_bucket(OperationContext& context);
 OperationTask head_bucket(OperationContext& context);
 OperationTask get_bucket_location(OperationContext& context);
 OperationTask get_bucket_versioning(OperationContext& context);

@@ -63,6 +63,7 @@ std::vector<Route> make_routes() {
       {"GET", kBucket, "list-type", list_objects_v2,
        join_names({list, {"continuation-token", "fetch-owner", "start-after"}})},
       {"GET", kBucket, "", list_objects_v1, join_names({list, {"marker"}})},
+      {"DELETE", kBucket, "", delete_bucket},
       {"HEAD", kBucket, "", head_bucket},
       {"POST", kBucket, "delete", delete_objects, {}, join_names({deletion, payload})},
       {"PUT", kNewBucket, "", create_bucket, {}, new_bucket},

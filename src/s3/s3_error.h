@@ -37,6 +37,7 @@ inline constexpr S3ErrorCode kSignatureDoesNotMatch{403, "SignatureDoesNotMatch"
 inline constexpr S3ErrorCode kNoSuchBucket{404, "NoSuchBucket"};
 inline constexpr S3ErrorCode kNoSuchKey{404, "NoSuchKey"};
 inline constexpr S3ErrorCode kMethodNotAllowed{405, "MethodNotAllowed"};
+inline constexpr S3ErrorCode kBucketNotEmpty{409, "BucketNotEmpty"};
 inline constexpr S3ErrorCode kBucketAlreadyOwnedByYou{409, "BucketAlreadyOwnedByYou"};
 inline constexpr S3ErrorCode kMissingContentLength{411, "MissingContentLength"};
 inline constexpr S3ErrorCode kPreconditionFailed{412, "PreconditionFailed"};

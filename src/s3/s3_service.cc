@@ -34,12 +34,24 @@ Task<S3Result<HttpResponse>> S3Service::run_operation(const HttpRequest& http, R
 
   OperationContext context{runtime_, backend_, memory_budget_,        region_,
                            *request, body,     std::move(*signatures)};
-  if ((*route)->target == TargetKind::kBucket || (*route)->target == TargetKind::kObject) {
+  const bool has_bucket =
+      (*route)->target == TargetKind::kBucket || (*route)->target == TargetKind::kObject;
+  // A deletion of the bucket changes the map or is marked in it.
+  const Epoch initial_epoch = backend_.get_map()->epoch;
+  if (has_bucket) {
     const S3Result<BucketId> bucket_id = co_await find_bucket(backend_, request->bucket);
     DODECA_CO_RETURN_IF_ERROR(bucket_id);
     context.bucket_id = *bucket_id;
   }
   S3Result<HttpResponse> response = co_await (*route)->operation(context);
+  // A successful write was saved before any deletion of its bucket.
+  const bool is_read = http.method == "GET" || http.method == "HEAD";
+  const MapPointer map = backend_.get_map();
+  const bool may_be_deleted = map->epoch != initial_epoch || !map->header.deleting_buckets.empty();
+  if (has_bucket && may_be_deleted && (is_read || !response)) {
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await confirm_bucket(backend_, request->bucket, context.bucket_id));
+  }
   if (response) response->reservation = std::move(context.reservation);
   co_return response;
 }

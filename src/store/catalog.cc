@@ -32,8 +32,7 @@ void Catalog::update_blob(ShardStatus& shard, const BlobId& id, const Change& ch
   const std::size_t old_link_count = blob.links.size();
   change(blob);
   if (blob.is_unlinked() != was_unlinked) {
-    tables_.id_sets.modify_value(make_unlinked_key(group, blob.begin_epoch, id)).is_present =
-        !was_unlinked;
+    set_garbage(shard, KeyPrefix::kUnlinked, blob.begin_epoch, id, !was_unlinked);
   }
   // A change affects either the links or the extents.
   if (blob.links.empty() || blob.links.size() != old_link_count) return;
@@ -163,6 +162,8 @@ Result<PutWriteResult> Catalog::apply_write(ShardStatus& shard, WriteRecord reco
       advance_write(shard, *entry.write, std::move(record), location);
     }
   }
+  update_garbage_epoch(shard, id);
+  update_lowest_versions(shard, key);
   result.has_pieces = entry.write && entry.write->incomplete_blob_count == 0;
   if (!key.is_empty()) result.highest_tag = key.versions.back().tag;
   result.has_other_versions =
@@ -216,13 +217,15 @@ void Catalog::advance_write(ShardStatus& shard, WriteEntry& write, WriteRecord r
   write.record = std::move(record);
 }
 
-void Catalog::remove_write(ShardStatus& shard, WriteId id) {
+void Catalog::remove_write(ShardStatus& shard, WriteId id, bool keeps_blobs) {
   const GroupId group = shard.id.group;
   std::optional<WriteEntry> write = std::exchange(tables_.modify_entry(group, id).write, {});
   if (!write) return;
   const WriteRecord& record = write->record;
   tables_.move_record(write->location, {});
   if (write->incomplete_blob_count > 0) set_incomplete(shard, id, false);
+  if (write->garbage_epoch)
+    set_garbage(shard, KeyPrefix::kGarbageWrite, *write->garbage_epoch, id, false);
   update_summaries(shard, {id, record.get_state()}, -1);
   if (record.version) {
     ObjectKeyEntry& key = tables_.object_keys.modify_value(make_object_key(record.key, group));
@@ -233,7 +236,7 @@ void Catalog::remove_write(ShardStatus& shard, WriteId id) {
     update_blob(shard, reference.id, [&](BlobEntry& blob) {
       std::erase_if(blob.links, [&](const BlobLink& link) { return link.write == id; });
     });
-    release_blob_if_unlinked(shard, reference.id);
+    if (!keeps_blobs) release_blob_if_unlinked(shard, reference.id);
   }
 }
 
@@ -376,6 +379,10 @@ void Catalog::finish_rebuild() {
     }
     tables_.limit_memory();
   } while (!keys.empty());
+  // The log may hold a version whose collected tombstone it has lost.
+  for (const auto& [id, group] : tables_.groups.get_values()) {
+    if (group.shard) modify_shard(id).marks.checkpoint_epoch = 0;
+  }
   tables_.checkpoint.is_rebuilding = false;
 }
 

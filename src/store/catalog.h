@@ -26,6 +26,12 @@ class Catalog {
   // Frees the blobs that an index rebuild has left without a link, and ends the rebuild.
   void finish_rebuild();
 
+  // Each runs one bounded step of a removal that store.h describes, and returns whether that is
+  // finished. `cursor` starts empty. The first two require that the shard exists.
+  bool collect_garbage(GroupId group, KeyPrefix table, Epoch horizon, std::string& cursor);
+  bool discard_records(GroupId group, std::string& cursor);
+  bool drop_bucket(BucketId bucket, KeyKind kind, std::string& cursor);
+
   // No write of the group below this id is incomplete. A scan that starts here skips the index
   // tombstones of the repaired writes.
   WriteId& get_incomplete_lower_bound(GroupId group) { return incomplete_lower_bounds_[group]; }
@@ -48,7 +54,7 @@ class Catalog {
                     const std::vector<Extent>& extents);
   void advance_write(ShardStatus& shard, WriteEntry& write, WriteRecord record,
                      const RecordLocation& location);
-  void remove_write(ShardStatus& shard, WriteId id);
+  void remove_write(ShardStatus& shard, WriteId id, bool keeps_blobs = false);
   void register_version(ShardStatus& shard, const WriteRecord& record);
   void update_summaries(ShardStatus& shard, const WriteSummary& write, int count_delta);
   void set_incomplete(ShardStatus& shard, const WriteId& id, bool is_incomplete);
@@ -62,6 +68,14 @@ class Catalog {
                             const std::vector<Extent>& extents);
   void release_blob_if_unlinked(ShardStatus& shard, const BlobId& id);
   ExtentList take_extents(ShardStatus& shard, const BlobId& id);
+
+  // catalog_collection.cc
+  void set_garbage(ShardStatus& shard, KeyPrefix table, Epoch epoch, const WriteId& id,
+                   bool is_member);
+  std::optional<Epoch> find_garbage_epoch(GroupId group, const WriteRecord& record);
+  void update_garbage_epoch(ShardStatus& shard, WriteId id);
+  void update_lowest_versions(ShardStatus& shard, const ObjectKeyEntry& key);
+  void collect_write(ShardStatus& shard, const WriteId& id, Epoch horizon);
 
   ShardStatus& modify_shard(GroupId group) { return *tables_.groups.modify_value(group).shard; }
   bool is_rebuilding() const { return tables_.checkpoint.is_rebuilding; }

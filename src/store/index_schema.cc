@@ -58,9 +58,8 @@ KeyRange make_id_range(KeyPrefix prefix, GroupId group, const WriteId& first_id)
   return {make_id_key(prefix, group, first_id), make_key(prefix, {to_integer(group) + 1ULL})};
 }
 
-std::string make_unlinked_key(GroupId group, Epoch begin_epoch, const BlobId& blob) {
-  return make_key(KeyPrefix::kUnlinked,
-                  {to_integer(group), begin_epoch, blob.timestamp_us, blob.random});
+std::string make_garbage_key(KeyPrefix prefix, GroupId group, Epoch epoch, const WriteId& id) {
+  return make_key(prefix, {to_integer(group), epoch, id.timestamp_us, id.random});
 }
 
 std::string make_summary_key(GroupId group, const SummaryRange& range) {

@@ -18,6 +18,7 @@ enum class KeyPrefix : char {
   kSegment = 'S',
   kSummary = 'T',
   kUnlinked = 'U',
+  kGarbageWrite = 'W',
 };
 
 struct LogPosition {
@@ -48,6 +49,7 @@ struct WriteEntry {
   WriteRecord record;
   RecordLocation location;
   std::uint32_t incomplete_blob_count = 0;
+  std::optional<Epoch> garbage_epoch;  // Set while the write is in kGarbageWrite.
 
   StoredWrite to_stored_write() const { return {record, incomplete_blob_count == 0}; }
 };
@@ -114,7 +116,8 @@ KeyRange make_table_range(KeyPrefix prefix);
 std::string make_id_key(KeyPrefix prefix, GroupId group, const WriteId& id);
 // Returns the keys of `group` from `first_id` to the end of the group.
 KeyRange make_id_range(KeyPrefix prefix, GroupId group, const WriteId& first_id);
-std::string make_unlinked_key(GroupId group, Epoch begin_epoch, const BlobId& blob);
+// For kUnlinked and kGarbageWrite.
+std::string make_garbage_key(KeyPrefix prefix, GroupId group, Epoch epoch, const WriteId& id);
 std::string make_summary_key(GroupId group, const SummaryRange& range);
 // Sorts by kind, bucket, index name and group.
 std::string make_object_key(const ObjectKey& key, GroupId group);

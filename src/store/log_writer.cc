@@ -32,6 +32,11 @@ Task<> LogWriter::wait_until_idle() {
   while (!queue_.empty()) co_await queue_drained_.wait();
 }
 
+Task<> LogWriter::wait_for_queued_records() {
+  const std::uint64_t record_count = completed_record_count_ + queue_.size();
+  while (completed_record_count_ < record_count) co_await batch_completed_.wait();
+}
+
 bool LogWriter::has_queued_shard_mutation(GroupId group) const {
   return std::ranges::any_of(queue_, [group](const QueuedRecord& queued) {
     return queued.record.shard.group == group && queued.record.find_id() == nullptr;
@@ -118,12 +123,14 @@ void LogWriter::complete_batch(std::size_t record_count, const Status& status) {
   for (; record_count > 0; --record_count) {
     QueuedRecord queued = std::move(queue_.front());
     queue_.pop_front();
+    ++completed_record_count_;
     queued_bytes_.at(to_integer(queued.priority)) -= queued.encoded.total_size;
     queued.result.set_value(status.and_then([&] {
       return listener_.apply_record(std::move(queued.record), queued.location,
                                     queued.location.offset + queued.encoded.total_size);
     }));
   }
+  batch_completed_.notify_all();
   listener_.finish_batch(has_error_code(status, ErrorCode::kNoSpace));
 }
 

@@ -36,6 +36,8 @@ class LogWriter {
   Future<Result<MutationResult>> append_record(LogRecord record, EncodedRecord encoded,
                                                WritePriority priority);
   Task<> wait_until_idle();
+  // Unlike wait_until_idle, ignores the records that are appended after the call.
+  Task<> wait_for_queued_records();
 
   SegmentId get_unused_segment() const { return unused_segment_; }
   std::uint64_t get_queued_bytes(WritePriority priority) const {
@@ -74,6 +76,8 @@ class LogWriter {
   std::array<std::uint64_t, 2> queued_bytes_{};
   Notifier record_queued_;
   Notifier queue_drained_;
+  std::uint64_t completed_record_count_ = 0;
+  Notifier batch_completed_;
   TaskScope tasks_;
 };
 

@@ -30,6 +30,13 @@ class SegmentStore final : public Store, private LogListener {
   Task<Status> set_marks(ShardId shard, ShardMarks marks) override;
   Task<Status> remove_shard(ShardId shard) override;
 
+  Task<> wait_for_mutations() override { return log_->wait_for_queued_records(); }
+  Task<Status> flush_index() override { return tables_.flush(); }
+  Task<Status> collect_records(ShardId shard, Epoch horizon) override;
+  Task<Status> collect_unlinked_blobs(ShardId shard, Epoch horizon) override;
+  Task<Status> discard_records(ShardId shard) override;
+  Task<Status> drop_bucket(BucketId bucket) override;
+
   Task<Result<PutWriteResult>> put_write(ShardId shard, WriteRecord record,
                                          std::vector<Block> blocks,
                                          WritePriority priority) override;
@@ -70,6 +77,9 @@ class SegmentStore final : public Store, private LogListener {
   template <class Query, class... Args>
   auto run_query(ShardId shard, Query query, Args&&... arguments)
       -> Result<std::invoke_result_t<Query, IndexTables&, GroupId, Args...>>;
+  // Calls step(cursor) until it returns true. Fails if `shard` is removed meanwhile.
+  Task<Status> run_removal_steps(std::optional<ShardId> shard,
+                                 std::function<bool(std::string& cursor)> step);
   bool is_flush_due() const;
   bool is_being_removed(GroupId group) const;
 

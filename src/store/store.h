@@ -45,8 +45,21 @@ enum class WritePriority { kClient, kBackground };
 struct ShardMarks {
   Epoch synced_tenure_epoch = 0;  // The tenure during which it has completed a sync.
   Epoch filled_tenure_epoch = 0;  // The tenure during which it has held every piece.
+  // The shard has no record that a checkpoint up to this epoch has made obsolete, except together
+  // with the record that supersedes it. An index rebuild resets it.
+  Epoch checkpoint_epoch = 0;
 
   bool operator==(const ShardMarks&) const = default;
+};
+
+// Items that become garbage when a horizon exceeds their epoch. The bounds may be loose.
+struct GarbageSummary {
+  std::uint64_t count = 0;
+  Epoch min_epoch = 0;
+  Epoch max_epoch = 0;
+
+  bool has_items_before(Epoch horizon) const { return count > 0 && min_epoch < horizon; }
+  bool has_items_from(Epoch horizon) const { return count > 0 && max_epoch >= horizon; }
 };
 
 struct ShardStatus {
@@ -57,6 +70,8 @@ struct ShardStatus {
   std::uint64_t incomplete_write_count = 0;  // Writes that lack a block of one of their blobs.
   std::uint64_t piece_bytes = 0;
   bool is_being_removed = false;
+  GarbageSummary garbage_records;  // See collect_records.
+  GarbageSummary unlinked_blobs;
 };
 
 struct StoredWrite {
@@ -111,6 +126,25 @@ class Store {
   virtual Task<Status> set_marks(ShardId shard, ShardMarks marks) = 0;
   // Removes the shard in bounded steps, also across a restart. Waits for a running removal.
   virtual Task<Status> remove_shard(ShardId shard) = 0;
+
+  // Completes when the mutations that precede the call have taken effect or failed.
+  virtual Task<> wait_for_mutations() = 0;
+  // Makes the applied mutations independent of a replay, which skips corrupt records.
+  virtual Task<Status> flush_index() = 0;
+
+  // The next four run in bounded steps after the pending mutations, at a cost that follows what
+  // they remove. They are not logged, so a crash can undo their last steps. No step leaves a
+  // version without the one that superseded it.
+  //
+  // Removes the staged writes begun before `horizon`, the versions below one begun before it, and
+  // the tombstones whose tag is also older. Requires: the shard has every record begun before it.
+  virtual Task<Status> collect_records(ShardId shard, Epoch horizon) = 0;
+  // Frees the blobs begun before `horizon` that no write links.
+  virtual Task<Status> collect_unlinked_blobs(ShardId shard, Epoch horizon) = 0;
+  // Removes every write and keeps its blobs unlinked. Success is durable.
+  virtual Task<Status> discard_records(ShardId shard) = 0;
+  // Removes every version of `bucket` from all shards.
+  virtual Task<Status> drop_bucket(BucketId bucket) = 0;
 
   // Stores `blocks` for the blob record.id, links the record's blobs, and advances the stored state
   // of the write to that of `record` if that is higher. A saved version removes the lower versions

@@ -4,6 +4,7 @@
 
 #include "common/monitor_quorum.h"
 #include "map/availability.h"
+#include "map/settings.h"
 
 namespace dodeca {
 namespace {
@@ -39,6 +40,9 @@ void AvailabilityChecker::check_operation(const Operation& operation, const Stat
     return;
   }
   const ClusterMap& map = cluster_.get_map();
+  // A write begins under a map that may be one second old.
+  const Duration write_age = cluster_.simulator.get_time() - operation.start_time + 1s;
+  if (operation.is_write() && write_age >= parse_settings(map.header).max_write_duration) return;
   const GroupId key_group = get_group_of_key(map, operation.key);
   for (std::size_t index = 0; index < map.groups.size(); ++index) {
     const bool is_used = operation.kind == OperationKind::kList || GroupId(index) == key_group;

@@ -2,6 +2,7 @@
 
 #include "client/inspection.h"
 #include "simulation/cluster/convergence.h"
+#include "simulation/cluster/garbage_checker.h"
 
 namespace dodeca {
 namespace {
@@ -51,18 +52,25 @@ void CheckedCluster::check_final_state() {
   wait_for_convergence();
   check_operations_succeed();
   wait_for_convergence();
+  if (has_short_write_horizon(get_map())) {
+    wait_for_check(check_no_garbage, "collection");
+    check_operations_succeed();
+    wait_for_convergence();
+  }
   check_audit();
   workload.check_history();
   if (report.violation.empty()) durability_checker_.check_disk_copies(kSlotCount, "final state:");
 }
 
-void CheckedCluster::wait_for_convergence() {
+void CheckedCluster::wait_for_convergence() { wait_for_check(check_convergence, "convergence"); }
+
+void CheckedCluster::wait_for_check(Status (*check)(SimulatedCluster&), const char* goal) {
   const TimePoint deadline = simulator.get_time() + kConvergenceTimeout;
   while (report.violation.empty()) {
-    const Status status = check_convergence(*this);
+    const Status status = check(*this);
     if (status) return;
     if (simulator.get_time() >= deadline) {
-      report.add_violation("liveness: no convergence: {}", status.error().message);
+      report.add_violation("liveness: no {}: {}", goal, status.error().message);
     }
     simulator.run_for(kConvergencePollInterval);
   }

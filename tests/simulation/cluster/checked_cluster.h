@@ -17,7 +17,7 @@ class CheckedCluster : public SimulatedCluster {
   bool run_operation(Operation operation);
   // Stops the workload, and checks what must hold once the faults have ended: the cluster converges
   // without an operator, every operation succeeds, every stripe has 12 pieces, the audit passes and
-  // the history is linearizable.
+  // the history is linearizable. With a short max_write_duration, all garbage is collected too.
   void check_final_state();
 
   DamageTracker damage{*this};
@@ -27,6 +27,7 @@ class CheckedCluster : public SimulatedCluster {
  private:
   void observe_operation(const Operation& operation, const Status& status);
   void wait_for_convergence();
+  void wait_for_check(Status (*check)(SimulatedCluster&), const char* goal);
   void check_operations_succeed();
   void check_audit();
 

@@ -1,5 +1,7 @@
 #include "simulation/cluster/durability_checker.h"
 
+#include "simulation/cluster/garbage_checker.h"
+
 namespace dodeca {
 namespace {
 
@@ -61,6 +63,12 @@ std::optional<WriteRecord> DurabilityChecker::find_record(const Operation& opera
 }
 
 void DurabilityChecker::check_map_change(const ClusterMap& previous, const ClusterMap& next) {
+  for (std::size_t index = 0; index < previous.groups.size(); ++index) {
+    const GroupCheckpoint& checkpoint = next.groups[index].checkpoint;
+    if (checkpoint == previous.groups[index].checkpoint) continue;
+    cluster_.report.count_event("map: checkpoint");
+    record_collected_tombstones(GroupId(index), checkpoint.horizon);
+  }
   for (const ShardId shard : list_map_shards(previous)) {
     const NodeId old_holder = previous.get_slot(shard).previous_holder;
     const NodeId new_holder = next.get_slot(shard).previous_holder;
@@ -84,6 +92,23 @@ void DurabilityChecker::check_map_change(const ClusterMap& previous, const Clust
                  is_grant ? "P3: at a grant" : "P5: at a change of the placement");
   }
   if (is_grant) sample_disk_copies(kGrantSamplingWeight, "P3: after a power loss at a grant");
+}
+
+void DurabilityChecker::record_collected_tombstones(GroupId group, Epoch horizon) {
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+    const Machine& owner = cluster_.get_node(cluster_.get_map().get_slot({group, slot}).owner);
+    Store* store = inspector_.get_store(owner);
+    if (store == nullptr) continue;
+    for (const WriteRecord& record : list_records(*store, {group, slot})) {
+      if (!record.version || !record.version->is_tombstone ||
+          record.version->tag.epoch >= horizon) {
+        continue;
+      }
+      Tag& tag = collected_tags_[record.key];
+      if (record.version->tag > tag) cluster_.report.count_event("check: collected tombstone");
+      tag = std::max(tag, record.version->tag);
+    }
+  }
 }
 
 void DurabilityChecker::check_release(ShardId shard, NodeId previous_holder) {
@@ -114,6 +139,7 @@ void DurabilityChecker::check_release(ShardId shard, NodeId previous_holder) {
 
 void DurabilityChecker::check_record(DiskInspector& inspector, const WriteRecord& record,
                                      int slot_count, const char* occasion) {
+  if (record.version->tag <= collected_tags_[record.key]) return;
   const ClusterMap& map = cluster_.get_map();
   const GroupId group = get_group_of_key(map, record.key);
   const SlotSet damaged_slots = damage_.get_damaged_slots(group);

@@ -32,6 +32,7 @@ class DurabilityChecker {
   void check_acknowledgement(const Operation& operation);
   std::optional<WriteRecord> find_record(const Operation& operation);
   void check_map_change(const ClusterMap& previous, const ClusterMap& next);
+  void record_collected_tombstones(GroupId group, Epoch horizon);
   void check_release(ShardId shard, NodeId previous_holder);
   void check_record(DiskInspector& inspector, const WriteRecord& record, int slot_count,
                     const char* occasion);
@@ -42,6 +43,7 @@ class DurabilityChecker {
   double disk_copy_probability_;
   DiskInspector inspector_{cluster_, false};
   std::map<ObjectKey, WriteRecord> acknowledged_records_;  // The highest of each key.
+  std::map<ObjectKey, Tag> collected_tags_;  // The writes up to this tag need no record.
   std::map<ShardId, RetainedShard> retained_shards_;
 };
 

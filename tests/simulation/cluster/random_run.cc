@@ -31,6 +31,9 @@ ClusterOptions draw_cluster_options(Random& random) {
                      .split_probability = draw_choice(random, {0.0, 0.0, 0.05}),
                      .reset_probability = draw_choice(random, {0.0, 0.0, 0.0, 0.0002})};
   options.disk_latency = draw_latency(random);
+  if (random.draw_bool(0.6)) {
+    options.settings["max_write_duration"] = draw_choice(random, {"2s", "2s", "3s", "6s"});
+  }
   return options;
 }
 

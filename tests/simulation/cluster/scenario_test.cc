@@ -89,6 +89,11 @@ TEST_F(ScenarioTest, ThirdRackLeaseIsRefused) {
 }
 
 TEST_F(ScenarioTest, RebalanceFillsThirteenthRack) {
+  // The random workload alone may leave the groups that move without a live object.
+  for (int index = 0; index < cluster_.workload.get_key_count(); ++index) {
+    cluster_.workload.start_operation(
+        {OperationKind::kPut, cluster_.get_gateways()[0], index, 100});
+  }
   const Machine& node = start_rebalance_to_new_rack();
   ASSERT_TRUE(cluster_.wait_until(
       [&] { return cluster_.get_map().header.rebalance_state == RebalanceState::kIdle; }, 60s));

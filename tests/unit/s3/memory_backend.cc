@@ -57,9 +57,21 @@ Task<Status> MemoryBackend::refresh_map() {
 
 Task<Status> MemoryBackend::create_bucket(std::string name) {
   DODECA_CO_RETURN_IF_ERROR(monitor_status);
-  const Bucket bucket{BucketId(committed_map.buckets.size() + 1)};
+  const Bucket bucket{
+      BucketId(committed_map.buckets.size() + committed_map.deleted_buckets.size() + 1)};
   if (committed_map.buckets.emplace(name, bucket).second) co_return {};
   co_return make_error(ErrorCode::kAlreadyExists, "bucket={} exists", name);
+}
+
+Task<Status> MemoryBackend::delete_bucket(BucketId bucket) {
+  DODECA_CO_RETURN_IF_ERROR(monitor_status);
+  const Result<ListPage> page = co_await list_objects({bucket});
+  DODECA_CO_RETURN_IF_ERROR(page);
+  if (!page->entries.empty()) co_return make_error(ErrorCode::kFailedPrecondition, "not empty");
+  std::erase_if(committed_map.buckets,
+                [&](const auto& entry) { return entry.second.id == bucket; });
+  committed_map.deleted_buckets[bucket] = committed_map.epoch;
+  co_return co_await refresh_map();
 }
 
 Task<Result<ListPage>> MemoryBackend::list_objects(ListQuery query) {

@@ -12,6 +12,7 @@ class MemoryBackend final : public Backend, private ObjectClient {
   MapPointer get_map() override { return local_map_; }
   Task<Status> refresh_map() override;
   Task<Status> create_bucket(std::string name) override;
+  Task<Status> delete_bucket(BucketId bucket) override;
   Task<Result<ListPage>> list_objects(ListQuery query) override;
   ObjectClient& get_object_client() override { return *this; }
 

@@ -218,7 +218,7 @@ TEST_F(ObjectTest, RejectsInvalidKeys) {
 TEST_F(ObjectTest, NeverIgnoresAnUnimplementedFeature) {
   put_object("a", kContent);
   std::vector<Request> requests = {
-      {"DELETE", "/bucket"},
+      {"DELETE", "/bucket?policy="},
       {"OPTIONS", "/bucket/a"},
       {"POST", "/bucket"},
       {"POST", "/bucket/a?uploads="},

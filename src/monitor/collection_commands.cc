@@ -1,0 +1,74 @@
+#include <algorithm>
+
+#include "monitor/command_handlers.h"
+
+namespace dodeca {
+namespace {
+
+// A disk that misses more deletions keeps the open uploads of the oldest ones, which nothing reads.
+constexpr std::size_t kMaxDeletedBucketCount = 4096;
+
+void record_deleted_bucket(ClusterMap& map, BucketId bucket) {
+  map.deleted_buckets[bucket] = map.epoch;
+  if (map.deleted_buckets.size() <= kMaxDeletedBucketCount) return;
+  map.deleted_buckets.erase(std::ranges::min_element(
+      map.deleted_buckets, {}, [](const auto& entry) { return entry.second; }));
+}
+
+}  // namespace
+
+Status execute_command(CommandContext context, const command::AdvanceWriteHorizon& command) {
+  MapHeader& header = context.map.header;
+  if (command.horizon != header.next_write_horizon) {
+    return make_error(ErrorCode::kFailedPrecondition, "horizon={} is not next_write_horizon={}",
+                      command.horizon, header.next_write_horizon);
+  }
+  header.write_horizon = std::exchange(header.next_write_horizon, context.map.epoch);
+  return {};
+}
+
+Status execute_command(CommandContext context, const command::CommitCheckpoint& command) {
+  ClusterMap& map = context.map;
+  const auto [epoch, horizon] = command.checkpoint;
+  if (!map.contains_shard({command.group}) || epoch >= map.epoch ||
+      horizon > map.header.write_horizon) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid checkpoint: group={} epoch={} horizon={}", to_integer(command.group),
+                      epoch, horizon);
+  }
+  // This also refuses a repetition, because a commit advances changed_epoch.
+  if (const Epoch changed_epoch = get_changed_epoch(map, command.group); changed_epoch > epoch) {
+    return make_error(ErrorCode::kStaleEpoch,
+                      "epoch={} of the checkpoint is below changed_epoch={}", epoch, changed_epoch);
+  }
+  PlacementGroup& group = map.get_group(command.group);
+  group.checkpoint = command.checkpoint;
+  group.min_changed_epoch = map.epoch;
+  return {};
+}
+
+Status execute_command(CommandContext context, const command::DeleteBucket& command) {
+  ClusterMap& map = context.map;
+  const auto [id, step, mark_epoch] = command.request;
+  const auto bucket =
+      std::ranges::find(map.buckets, id, [](const auto& entry) { return entry.second.id; });
+  if (bucket == map.buckets.end()) return {};
+  std::map<BucketId, Epoch>& marks = map.header.deleting_buckets;
+  if (step == BucketDeletionStep::kMark) {
+    if (marks.emplace(id, map.epoch).second) map.header.fence_epoch = map.epoch;
+    return {};
+  }
+  const auto mark = marks.find(id);
+  if (mark == marks.end() || mark->second != mark_epoch) {
+    return make_error(ErrorCode::kUnavailable, "bucket={} has lost the deletion mark of epoch={}",
+                      bucket->first, mark_epoch);
+  }
+  marks.erase(mark);
+  if (step == BucketDeletionStep::kDelete) {
+    map.buckets.erase(bucket);
+    record_deleted_bucket(map, id);
+  }
+  return {};
+}
+
+}  // namespace dodeca

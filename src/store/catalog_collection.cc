@@ -1,0 +1,142 @@
+// The part of Catalog that tracks and removes garbage.
+
+#include "store/catalog.h"
+
+namespace dodeca::store {
+namespace {
+
+constexpr std::size_t kKeysPerStep = 128;
+
+GarbageSummary& get_summary(ShardStatus& shard, KeyPrefix table) {
+  return table == KeyPrefix::kUnlinked ? shard.unlinked_blobs : shard.garbage_records;
+}
+
+// Returns the next keys of `range`. The cursor skips the index tombstones of the earlier steps, and
+// is empty again at the end of the range.
+template <class Value>
+std::vector<std::string> take_keys(CachedTable<Value>& table, KeyRange range, std::string& cursor) {
+  if (!cursor.empty()) range.first = cursor;
+  std::vector<std::string> keys;
+  table.scan_range(range, [&](std::string_view key, const Value& /*value*/) {
+    keys.emplace_back(key);
+    return keys.size() < kKeysPerStep;
+  });
+  cursor = keys.size() < kKeysPerStep ? "" : keys.back() + '\0';
+  return keys;
+}
+
+}  // namespace
+
+void Catalog::set_garbage(ShardStatus& shard, KeyPrefix table, Epoch epoch, const WriteId& id,
+                          bool is_member) {
+  tables_.id_sets.modify_value(make_garbage_key(table, shard.id.group, epoch, id)).is_present =
+      is_member;
+  GarbageSummary& summary = get_summary(shard, table);
+  if (!is_member) {
+    --summary.count;
+  } else if (summary.count == 0) {
+    summary = {1, epoch, epoch};
+  } else {
+    summary = {summary.count + 1, std::min(summary.min_epoch, epoch),
+               std::max(summary.max_epoch, epoch)};
+  }
+}
+
+// Returns the epoch that a horizon must exceed for collect_write to have an effect, if any does.
+std::optional<Epoch> Catalog::find_garbage_epoch(GroupId group, const WriteRecord& record) {
+  if (!record.version) return record.begin_epoch;
+  const ObjectKeyEntry& key = tables_.object_keys.get_value(make_object_key(record.key, group));
+  if (!key.is_empty() && key.versions.front().id != record.id) return record.begin_epoch;
+  // A write that has not seen the tombstone gets a higher tag only from its epoch.
+  if (record.version->is_tombstone) return std::max(record.begin_epoch, record.version->tag.epoch);
+  return std::nullopt;
+}
+
+void Catalog::update_garbage_epoch(ShardStatus& shard, WriteId id) {
+  const std::optional<WriteEntry>& write = tables_.get_entry(shard.id.group, id).write;
+  if (!write) return;
+  const std::optional<Epoch> epoch = find_garbage_epoch(shard.id.group, write->record);
+  if (epoch == write->garbage_epoch) return;
+  const std::optional<Epoch> old_epoch =
+      std::exchange(tables_.modify_entry(shard.id.group, id).write->garbage_epoch, epoch);
+  if (old_epoch) set_garbage(shard, KeyPrefix::kGarbageWrite, *old_epoch, id, false);
+  if (epoch) set_garbage(shard, KeyPrefix::kGarbageWrite, *epoch, id, true);
+}
+
+// One insertion or removal changes whether a version is the lowest only for the lowest two.
+void Catalog::update_lowest_versions(ShardStatus& shard, const ObjectKeyEntry& key) {
+  for (std::size_t index = 0; index < std::min<std::size_t>(key.versions.size(), 2); ++index) {
+    update_garbage_epoch(shard, key.versions[index].id);
+  }
+}
+
+void Catalog::collect_write(ShardStatus& shard, const WriteId& id, Epoch horizon) {
+  const GroupId group = shard.id.group;
+  const std::optional<WriteEntry>& write = tables_.get_entry(group, id).write;
+  if (!write) return;
+  if (!write->record.version) {
+    remove_write(shard, id);
+    return;
+  }
+  const ObjectKeyEntry& key =
+      tables_.object_keys.get_value(make_object_key(write->record.key, group));
+  for (const KeyVersion& lower : std::vector(key.versions)) {
+    if (lower.id == id) break;
+    remove_write(shard, lower.id);
+  }
+  if (find_garbage_epoch(group, write->record).value_or(horizon) < horizon) remove_write(shard, id);
+  update_lowest_versions(shard, key);
+}
+
+bool Catalog::collect_garbage(GroupId group, KeyPrefix table, Epoch horizon, std::string& cursor) {
+  ShardStatus& shard = modify_shard(group);
+  GarbageSummary& summary = get_summary(shard, table);
+  if (!summary.has_items_before(horizon)) return true;
+  const bool is_first_step = cursor.empty();
+  const std::vector<std::string> keys =
+      take_keys(tables_.id_sets,
+                {make_garbage_key(table, group, summary.min_epoch, {}),
+                 make_key(table, {to_integer(group), horizon})},
+                cursor);
+  for (const std::string& key : keys) {
+    if (table == KeyPrefix::kUnlinked) {
+      release_blob_if_unlinked(shard, parse_trailing_id(key));
+    } else {
+      collect_write(shard, parse_trailing_id(key), horizon);
+    }
+  }
+  // Items can arrive behind the cursor, so only an empty scan of the whole range raises the bound.
+  const bool is_finished = is_first_step && keys.empty();
+  if (is_finished) summary.min_epoch = horizon;
+  tables_.limit_memory();
+  return is_finished;
+}
+
+bool Catalog::discard_records(GroupId group, std::string& cursor) {
+  for (const std::string& key :
+       take_keys(tables_.entries, make_id_range(KeyPrefix::kEntry, group, {}), cursor)) {
+    const WriteId id = parse_trailing_id(key);
+    const std::optional<WriteEntry>& write = tables_.get_entry(group, id).write;
+    if (!write) continue;
+    const std::string object_key = make_object_key(write->record.key, group);
+    remove_write(modify_shard(group), id, /*keeps_blobs=*/true);
+    update_lowest_versions(modify_shard(group), tables_.object_keys.get_value(object_key));
+  }
+  tables_.limit_memory();
+  return cursor.empty();
+}
+
+bool Catalog::drop_bucket(BucketId bucket, KeyKind kind, std::string& cursor) {
+  for (const std::string& key :
+       take_keys(tables_.object_keys, make_object_key_range(bucket, kind, ""), cursor)) {
+    const auto group = GroupId(parse_trailing_number(key));
+    if (tables_.find_shard(group) == nullptr) continue;
+    for (const KeyVersion& version : std::vector(tables_.object_keys.get_value(key).versions)) {
+      remove_write(modify_shard(group), version.id);
+    }
+  }
+  tables_.limit_memory();
+  return cursor.empty();
+}
+
+}  // namespace dodeca::store

@@ -1,0 +1,59 @@
+// The operations of SegmentStore that remove garbage.
+
+#include "store/segment_store.h"
+
+namespace dodeca::store {
+
+Task<Status> SegmentStore::collect_records(ShardId shard, Epoch horizon) {
+  return run_removal_steps(shard, [this, shard, horizon](std::string& cursor) {
+    return context_.catalog.collect_garbage(shard.group, KeyPrefix::kGarbageWrite, horizon, cursor);
+  });
+}
+
+Task<Status> SegmentStore::collect_unlinked_blobs(ShardId shard, Epoch horizon) {
+  return run_removal_steps(shard, [this, shard, horizon](std::string& cursor) {
+    return context_.catalog.collect_garbage(shard.group, KeyPrefix::kUnlinked, horizon, cursor);
+  });
+}
+
+Task<Status> SegmentStore::discard_records(ShardId shard) {
+  DODECA_CO_RETURN_IF_ERROR(co_await run_removal_steps(shard, [this, shard](std::string& cursor) {
+    return context_.catalog.discard_records(shard.group, cursor);
+  }));
+  co_return co_await tables_.flush();
+}
+
+Task<Status> SegmentStore::drop_bucket(BucketId bucket) {
+  for (const KeyKind kind : {KeyKind::kPart, KeyKind::kUpload, KeyKind::kObject}) {
+    DODECA_CO_RETURN_IF_ERROR(co_await run_removal_steps(std::nullopt, [&](std::string& cursor) {
+      return context_.catalog.drop_bucket(bucket, kind, cursor);
+    }));
+  }
+  co_return Status();
+}
+
+Task<Status> SegmentStore::run_removal_steps(std::optional<ShardId> shard,
+                                             std::function<bool(std::string& cursor)> step) {
+  const auto get_generation = [&] {
+    return shard ? tables_.groups.get_value(shard->group).generation : 0;
+  };
+  const std::uint64_t generation = get_generation();
+  co_await wait_for_mutations();
+  for (std::string cursor;;) {
+    if (is_closed_ || get_generation() != generation) {
+      co_return make_error(ErrorCode::kUnavailable, "the store is closed or the shard was removed");
+    }
+    if (shard) {
+      DODECA_CO_RETURN_IF_ERROR(tables_.check_shard(*shard));
+      if (find_shard(shard->group) == nullptr) co_return Status();
+    }
+    const bool is_finished = step(cursor);
+    DODECA_CO_RETURN_IF_ERROR(context_.failure.get_status());
+    context_.notify_observer();
+    context_.request_reclamation();
+    if (is_finished) co_return Status();
+    co_await context_.runtime.sleep_for(tables_.is_write_back_blocked() ? Duration(1s) : 1ns);
+  }
+}
+
+}  // namespace dodeca::store

@@ -1,0 +1,43 @@
+#include "gateway_fixture.h"
+
+namespace dodeca::s3 {
+namespace {
+
+class BucketDeletionTest : public GatewayFixture {
+ protected:
+  // Leaves the gateway with the map that a quorum operation gives it after another gateway's
+  // deletion.
+  void delete_through_other_gateway() {
+    ClusterMap& map = backend_.committed_map;
+    map.header.deleting_buckets[map.buckets.at("bucket").id] = 1;
+    ASSERT_TRUE(simulator_.run_task(server_process_, backend_.refresh_map()));
+    map.deleted_buckets = std::exchange(map.header.deleting_buckets, {});
+    map.buckets.clear();
+  }
+};
+
+TEST_F(BucketDeletionTest, DeletesOnlyAnEmptyBucket) {
+  put_object("key", "content");
+  EXPECT_EQ(get_outcome({"DELETE", "/bucket"}), "409 BucketNotEmpty");
+  EXPECT_EQ(get_content("key"), "content");
+  EXPECT_EQ(get_outcome({"DELETE", "/bucket/key"}), "204");
+  EXPECT_EQ(get_outcome({"DELETE", "/bucket"}), "204");
+  EXPECT_EQ(get_outcome({"DELETE", "/bucket"}), "404 NoSuchBucket");
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/key"}), "404 NoSuchBucket");
+  EXPECT_EQ(get_outcome({"PUT", "/bucket"}), "200");
+  EXPECT_EQ(get_content("key"), "404 NoSuchKey");
+}
+
+TEST_F(BucketDeletionTest, ReportsDeletionByAnotherGateway) {
+  delete_through_other_gateway();
+  EXPECT_EQ(get_content("key"), "404 NoSuchBucket");
+}
+
+TEST_F(BucketDeletionTest, CreatesBucketThatAnotherGatewayDeleted) {
+  delete_through_other_gateway();
+  EXPECT_EQ(get_outcome({"PUT", "/bucket"}), "200");
+  EXPECT_TRUE(backend_.committed_map.buckets.contains("bucket"));
+}
+
+}  // namespace
+}  // namespace dodeca::s3
