@@ -8,6 +8,8 @@
 #include "common/log.h"
 #include "monitor/monitor.h"
 #include "node/storage_node.h"
+#include "runtime/linux/tls_stream.h"
+#include "s3/addressing.h"
 #include "s3/gateway.h"
 
 namespace dodeca {
@@ -19,6 +21,12 @@ Status validate_log_level(const std::string& name) {
   if (std::ranges::find(kLogLevelNames, name) != kLogLevelNames.end()) return {};
   return make_error(ErrorCode::kInvalidArgument, "\"{}\" must be one of {}", name,
                     fmt::join(kLogLevelNames, ", "));
+}
+
+Status validate_domain(const std::string& name) {
+  if (s3::is_valid_host_name(name)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "\"{}\" must be a lowercase host name, without a scheme or a port", name);
 }
 
 Result<ClusterFile> prepare_daemon(const Arguments& arguments) {
@@ -141,7 +149,10 @@ Result<Report> run_format(const Arguments& arguments) {
 // Runs a Gateway until it is destroyed.
 class GatewayThread {
  public:
-  GatewayThread(int socket_descriptor, GatewayOptions options) {
+  // Serves HTTPS unless `certificate` is null.
+  GatewayThread(int socket_descriptor, GatewayOptions options,
+                std::shared_ptr<ServerCertificate> certificate)
+      : certificate_(std::move(certificate)) {
     std::promise<LinuxRuntime*> promise;
     std::future<LinuxRuntime*> future = promise.get_future();
     thread_ = std::jthread(&GatewayThread::run_gateway, this, socket_descriptor, std::move(options),
@@ -160,7 +171,9 @@ class GatewayThread {
   void run_gateway(int socket_descriptor, GatewayOptions options,
                    std::promise<LinuxRuntime*> promise) {
     const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create();
-    Gateway gateway(*runtime, runtime->adopt_listener(socket_descriptor), std::move(options));
+    std::unique_ptr<Listener> listener = runtime->adopt_listener(socket_descriptor);
+    if (certificate_) listener = create_tls_listener(*runtime, std::move(listener), certificate_);
+    Gateway gateway(*runtime, std::move(listener), std::move(options));
     promise.set_value(runtime.get());
     runtime->run_task(stop_on_request(gateway));
     const std::lock_guard lock(runtime_mutex_);
@@ -171,19 +184,23 @@ class GatewayThread {
     co_await gateway.stop();
   }
 
+  std::shared_ptr<ServerCertificate> certificate_;
   std::mutex runtime_mutex_;
   LinuxRuntime* runtime_ = nullptr;
   Notifier stop_requested_;
   std::jthread thread_;
 };
 
-Status serve_gateway(Address address, int thread_count, const GatewayOptions& options) {
+Status serve_gateway(Address address, int thread_count, const GatewayOptions& options,
+                     const std::shared_ptr<ServerCertificate>& certificate) {
   const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create();
   Task<> signal = runtime->wait_for_termination_signal();
   const Result<std::vector<int>> sockets = runtime->open_shared_sockets(address, thread_count);
   DODECA_RETURN_IF_ERROR(sockets);
   std::list<GatewayThread> threads;
-  for (const int socket_descriptor : *sockets) threads.emplace_back(socket_descriptor, options);
+  for (const int socket_descriptor : *sockets) {
+    threads.emplace_back(socket_descriptor, options, certificate);
+  }
   log_info("gateway listens on {} with {}", format_address(address),
            format_count(thread_count, "thread"));
   runtime->run_task(std::move(signal));
@@ -197,13 +214,33 @@ std::uint32_t get_default_thread_count() {
   return std::clamp(core_count / 4, 1, 8);
 }
 
+// The result is null for plain HTTP.
+Result<std::shared_ptr<ServerCertificate>> load_certificate(const Arguments& arguments) {
+  if (arguments.is_specified("tls-certificate") != arguments.is_specified("tls-key")) {
+    return make_error(ErrorCode::kInvalidArgument, "HTTPS needs both tls_certificate and tls_key");
+  }
+  if (!arguments.is_specified("tls-key")) {
+    if (!arguments.get_address("listen").is_loopback()) {
+      log_warning("listen={} serves unencrypted HTTP; set tls_certificate and tls_key",
+                  arguments.get_text("listen"));
+    }
+    return nullptr;
+  }
+  return ServerCertificate::load(arguments.get_path("tls-certificate"),
+                                 arguments.get_path("tls-key"));
+}
+
 Result<Report> run_gateway(const Arguments& arguments) {
   const Result<ClusterFile> cluster = prepare_daemon(arguments);
   DODECA_RETURN_IF_ERROR(cluster);
   const Address address = arguments.get_address("listen");
   GatewayOptions options{.connection = cluster->connection, .region = arguments.get_text("region")};
   options.connection.source_host = address.host;
-  return report_exit("gateway", serve_gateway(address, arguments.get_count("threads"), options));
+  options.domains = arguments.get_list("domain");
+  const Result<std::shared_ptr<ServerCertificate>> certificate = load_certificate(arguments);
+  DODECA_RETURN_IF_ERROR(certificate);
+  return report_exit("gateway",
+                     serve_gateway(address, arguments.get_count("threads"), options, *certificate));
 }
 
 Command make_daemon_command(std::string path, std::string summary, std::string example,
@@ -262,6 +299,13 @@ Commands make_daemon_commands() {
           {{"listen", ValueType::kAddress, "The address of the S3 endpoint", Occurrence::kRequired},
            {"threads", ValueType::kCount, "Event loops", Occurrence::kOptional,
             std::to_string(get_default_thread_count()), 256},
+           {"tls-certificate", ValueType::kPath,
+            "Serve HTTPS with this PEM chain; reloaded when it changes"},
+           {"tls-key", ValueType::kPath, "The PEM private key of the certificate"},
+           {.name = "domain",
+            .description = "A host name of the endpoint; BUCKET.DOMAIN addresses a bucket",
+            .occurrence = Occurrence::kRepeated,
+            .validate = validate_domain},
            {"region", ValueType::kName, "The S3 region", Occurrence::kOptional, "us-east-1"}},
           run_gateway),
   };

@@ -8,12 +8,16 @@ namespace {
 Json convert_key(const KeyStatus& key) {
   return {{"access_key", key.access_key},
           {"description", key.description},
-          {"creation_time", format_timestamp(key.creation_time)}};
+          {"creation_time", format_timestamp(key.creation_time)},
+          {"read_only", key.scope.is_read_only},
+          {"buckets", key.scope.buckets.empty() ? Json() : Json(key.scope.buckets)}};
 }
 
 Result<Report> run_create(AdminClient& client, const Arguments& arguments) {
+  const std::vector<std::string> buckets = arguments.get_list("bucket");
+  const KeyScope scope{arguments.is_specified("read-only"), {buckets.begin(), buckets.end()}};
   const auto key = client.call_leader(
-      CreateKeyRequest{draw_secure_integer(), arguments.get_text("description")});
+      CreateKeyRequest{draw_secure_integer(), arguments.get_text("description"), scope});
   DODECA_RETURN_IF_ERROR(key);
   Report report{.json = {{"epoch", key->epoch},
                          {"access_key", key->access_key},
@@ -30,10 +34,13 @@ Result<Report> run_list(AdminClient& client, const Arguments& /*arguments*/) {
   Report report{.json = {{"keys", convert_list_to_json(response->keys, convert_key)}}};
   TableRows rows;
   for (const KeyStatus& key : response->keys) {
-    rows.push_back({key.access_key, format_timestamp(key.creation_time), key.description});
+    const std::string buckets = fmt::to_string(fmt::join(key.scope.buckets, ","));
+    rows.push_back({key.access_key, format_timestamp(key.creation_time),
+                    key.scope.is_read_only ? "read-only" : "read-write",
+                    buckets.empty() ? "(all)" : buckets, key.description});
   }
   if (rows.empty()) report.add_line("There is no access key.");
-  report.add_table({"ACCESS KEY", "CREATED", "DESCRIPTION"}, std::move(rows));
+  report.add_table({"ACCESS KEY", "CREATED", "ACCESS", "BUCKETS", "DESCRIPTION"}, std::move(rows));
   return report;
 }
 
@@ -46,8 +53,12 @@ Result<Report> run_revoke(AdminClient& client, const Arguments& arguments) {
 Commands make_key_commands() {
   return {
       make_admin_command("key create", "Create an S3 access key and print its secret",
-                         "--description 'video ingest'",
-                         {{"description", ValueType::kText, "Shown by `key list`"}}, run_create),
+                         "--description 'video player' --bucket videos --read-only",
+                         {{"description", ValueType::kText, "Shown by `key list`"},
+                          {"bucket", ValueType::kName,
+                           "A bucket that the key may use (default: all)", Occurrence::kRepeated},
+                          {"read-only", ValueType::kFlag, "Allow only GET and HEAD requests"}},
+                         run_create),
       make_admin_command("key list", "List the access keys, without their secrets", "", {},
                          run_list),
       make_admin_command(

@@ -140,6 +140,17 @@ struct HeartbeatRequest {
   GarbageReport garbage;
 };
 
+// For the leader. Replaces the rules of a bucket. Returns kNotFound unless `name` has `bucket_id`,
+// and kInvalidArgument if the rules are too large.
+struct SetBucketCorsRequest {
+  static constexpr MethodId kMethod = 37;
+  using Response = EpochResponse;
+
+  std::string name;
+  BucketId bucket_id{};
+  std::vector<CorsRule> rules;
+};
+
 // For the leader. Returns kAlreadyExists, unless the bucket was created by the same request_id.
 struct CreateBucketRequest {
   static constexpr MethodId kMethod = 25;

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -135,17 +136,42 @@ struct MapHeader {
   bool operator==(const MapHeader&) const = default;
 };
 
+// Only gateways interpret it. An origin or a request header may contain one '*'.
+struct CorsRule {
+  std::string id;
+  std::vector<std::string> origins;
+  std::vector<std::string> methods;
+  std::vector<std::string> request_headers;
+  std::vector<std::string> exposed_headers;
+  std::optional<std::uint64_t> max_age_s;
+
+  bool operator==(const CorsRule&) const = default;
+};
+
 struct Bucket {
   BucketId id{};
   WallTime creation_time;
+  std::vector<CorsRule> cors_rules;
 
   bool operator==(const Bucket&) const = default;
+};
+
+// What an access key may do.
+struct KeyScope {
+  bool is_read_only = false;
+  std::set<std::string> buckets;  // By name; they need not exist. Empty for all buckets.
+
+  bool contains_bucket(const std::string& name) const {
+    return buckets.empty() || buckets.contains(name);
+  }
+  bool operator==(const KeyScope&) const = default;
 };
 
 struct AccessKey {
   std::string secret;
   std::string description;
   WallTime creation_time;
+  KeyScope scope;
 
   bool operator==(const AccessKey&) const = default;
 };

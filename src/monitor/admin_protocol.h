@@ -374,12 +374,14 @@ struct CreateKeyRequest {
 
   std::uint64_t request_id = 0;  // Random. It determines the access key id.
   std::string description;
+  KeyScope scope;
 };
 
 struct KeyStatus {
   std::string access_key;
   std::string description;
   WallTime creation_time;
+  KeyScope scope;
 };
 
 struct ListKeysRequest {

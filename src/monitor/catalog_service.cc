@@ -38,10 +38,17 @@ Task<Result<DeleteBucketResponse>> CatalogService::handle_request(DeleteBucketRe
   co_return DeleteBucketResponse{map.epoch};
 }
 
+Task<Result<EpochResponse>> CatalogService::handle_request(SetBucketCorsRequest request) {
+  const Result<Epoch> epoch = co_await context_.commit_command(
+      command::SetBucketCors{std::move(request.name), request.bucket_id, std::move(request.rules)});
+  co_return epoch.map([](Epoch value) { return EpochResponse{value}; });
+}
+
 Task<Result<CreateKeyRequest::Response>> CatalogService::handle_request(CreateKeyRequest request) {
   const std::string access_key = fmt::format("DKEY{:016X}", request.request_id);
-  const Result<Epoch> epoch = co_await context_.commit_command(command::CreateKey{
-      access_key, draw_secret(context_.runtime), std::move(request.description)});
+  const Result<Epoch> epoch = co_await context_.commit_command(
+      command::CreateKey{access_key, draw_secret(context_.runtime), std::move(request.description),
+                         std::move(request.scope)});
   DODECA_CO_RETURN_IF_ERROR(epoch);
   const auto entry = context_.map.access_keys.find(access_key);
   if (entry == context_.map.access_keys.end()) {
@@ -55,7 +62,7 @@ Task<Result<ListKeysRequest::Response>> CatalogService::handle_request(
     ListKeysRequest /*request*/) {
   ListKeysRequest::Response response;
   for (const auto& [access_key, key] : context_.map.access_keys) {
-    response.keys.push_back({access_key, key.description, key.creation_time});
+    response.keys.push_back({access_key, key.description, key.creation_time, key.scope});
   }
   co_return response;
 }

@@ -120,6 +120,12 @@ struct CreateKey {
   std::string access_key;
   std::string secret;
   std::string description;
+  KeyScope scope;
+};
+struct SetBucketCors {
+  std::string name;
+  BucketId id{};
+  std::vector<CorsRule> rules;
 };
 struct RevokeKey {
   std::string access_key;
@@ -152,7 +158,8 @@ using Command =
                  command::SetRebalanceState, command::SetThrottle, command::SwitchSlot,
                  command::SwitchBack, command::RebuildSlot, command::ReleaseSlot,
                  command::CreateBucket, command::CreateKey, command::RevokeKey, command::SetSetting,
-                 command::AdvanceWriteHorizon, command::CommitCheckpoint, command::DeleteBucket>;
+                 command::AdvanceWriteHorizon, command::CommitCheckpoint, command::DeleteBucket,
+                 command::SetBucketCors>;
 
 // One log entry. Its commands succeed or fail independently, and produce at most one epoch.
 struct CommandBatch {

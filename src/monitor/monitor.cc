@@ -75,7 +75,7 @@ class MonitorServer {
                              RemoveMonitorRequest>(topology_service_);
     register_leader_handlers<CreateBucketRequest, DeleteBucketRequest, CreateKeyRequest,
                              ListKeysRequest, RevokeKeyRequest, GetSettingsRequest,
-                             SetSettingRequest>(catalog_service_);
+                             SetSettingRequest, SetBucketCorsRequest>(catalog_service_);
   }
 
   template <class... Requests, class Service>

@@ -18,6 +18,7 @@ class Backend {
   // Returns kFailedPrecondition if the bucket has an object. Updates the local map.
   virtual Task<Status> delete_bucket(BucketId bucket) = 0;
   virtual Task<Result<ListPage>> list_objects(ListQuery query) = 0;
+  virtual Task<Status> set_bucket_cors(SetBucketCorsRequest request) = 0;
   virtual ObjectClient& get_object_client() = 0;
 };
 

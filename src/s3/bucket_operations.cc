@@ -45,14 +45,27 @@ Task<> pass_deletion_fence(Backend& backend, BucketId bucket) {
 }  // namespace
 
 OperationTask list_buckets(OperationContext& context) {
+  const S3Request& request = context.request;
+  const std::string_view prefix = request.find_parameter("prefix").value_or("");
+  const std::string_view first_name = request.find_parameter("continuation-token").value_or("");
+  const std::string_view max_count_text = request.find_parameter("max-buckets").value_or("10000");
+  std::uint64_t remaining_count = parse_unsigned(max_count_text).value_or(0);
+  if (remaining_count == 0) {
+    co_return make_s3_error(kInvalidArgument, "max-buckets={} must be positive", max_count_text);
+  }
   DODECA_CO_RETURN_IF_ERROR(co_await context.backend.refresh_map());
-  const std::string_view prefix = context.request.find_parameter("prefix").value_or("");
   XmlWriter xml("ListAllMyBucketsResult");
   add_owner_element(xml);
   xml.open_element("Buckets");
   const MapPointer map = context.backend.get_map();
   for (const auto& [name, bucket] : map->buckets) {
-    if (!name.starts_with(prefix)) continue;
+    if (name < first_name || !name.starts_with(prefix)) continue;
+    if (!context.key_scope.contains_bucket(name)) continue;
+    if (remaining_count-- == 0) {
+      xml.close_element();
+      xml.add_element("ContinuationToken", name);
+      break;
+    }
     xml.open_element("Bucket");
     xml.add_element("Name", name);
     xml.add_element("CreationDate", format_xml_date(bucket.creation_time));

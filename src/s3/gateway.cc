@@ -34,6 +34,11 @@ class ClusterBackend final : public s3::Backend {
     return dodeca::list_objects(connection_, *client_, std::move(query));
   }
 
+  Task<Status> set_bucket_cors(SetBucketCorsRequest request) override {
+    DODECA_CO_RETURN_IF_ERROR(co_await connection_.call_leader(std::move(request), get_deadline()));
+    co_return {};
+  }
+
  private:
   TimePoint get_deadline() { return connection_.get_runtime().get_time() + kMonitorTimeout; }
 
@@ -47,7 +52,9 @@ struct Gateway::Components {
   Components(Runtime& runtime, std::unique_ptr<Listener> listener, GatewayOptions options)
       : backend(runtime, std::move(options.connection)),
         service(runtime, backend, std::move(options.region), options.max_buffered_bytes),
-        server(runtime, std::move(listener), service, options.max_connection_count) {}
+        server(runtime, std::move(listener), service, options.max_connection_count) {
+    service.set_domains(std::move(options.domains));
+  }
 
   ClusterBackend backend;
   s3::S3Service service;

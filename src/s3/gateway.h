@@ -11,6 +11,7 @@ namespace dodeca {
 struct GatewayOptions {
   ConnectionOptions connection;
   std::string region = "us-east-1";
+  std::vector<std::string> domains;  // See parse_host_bucket.
   // Both limits apply to one Gateway, that is, to one thread.
   std::size_t max_connection_count = 4096;
   std::size_t max_buffered_bytes = 1 << 30;

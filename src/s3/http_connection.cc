@@ -57,12 +57,15 @@ Task<bool> HttpConnection::serve_request(const HttpResult<HttpRequest>& request)
     co_return false;
   }
 
+  is_processing_request_ = true;
   HttpResponse response = co_await handler_.handle_request(*request, *this);
+  is_processing_request_ = response.status < 400 && request->method != "OPTIONS";
   if (!parser_.is_body_complete() &&
       (is_continue_pending_ || request->content_length.value_or(UINT64_MAX) > kMaxDiscardedSize)) {
     is_keep_alive_ = false;
   }
   if (!co_await send_response(std::move(response), request->method != "HEAD")) co_return false;
+  is_processing_request_ = false;
   if (is_keep_alive_) co_return parser_.is_body_complete() || co_await discard_body();
   if (!parser_.is_body_complete() || parser_.has_input()) co_await close_gracefully();
   co_return false;

@@ -24,6 +24,8 @@ class HttpConnection : private RequestBody {
   Task<bool> serve_request(const HttpResult<HttpRequest>& request);
   // Makes the response that has not started yet the last one.
   void disable_keep_alive() { is_keep_alive_ = false; }
+  // False while the connection only waits for its client, as after a rejected request.
+  bool is_processing_request() const { return is_processing_request_; }
 
  private:
   Task<HttpResult<Buffer>> read_next() override;
@@ -41,6 +43,7 @@ class HttpConnection : private RequestBody {
   HttpParser parser_;
   bool is_keep_alive_ = true;
   bool is_continue_pending_ = false;
+  bool is_processing_request_ = false;
   Duration remaining_body_timeout_{};
 };
 

@@ -41,10 +41,20 @@ Task<> HttpServer::accept_connections() {
       continue;
     }
     while (connection_count_ >= max_connection_count_) {
-      if (!idle_sessions_.empty()) idle_sessions_.front().close();
-      co_await session_changed_.wait();
+      close_replaceable_session();
+      co_await session_changed_.wait_until(runtime_, runtime_.get_time() + 1s);
     }
     session_tasks_.spawn(run_session(std::move(*stream)));
+  }
+}
+
+void HttpServer::close_replaceable_session() {
+  for (UnlinkingList<Session>* sessions : {&idle_sessions_, &busy_sessions_}) {
+    for (Session& session : *sessions) {
+      if (session.connection.is_processing_request()) continue;
+      session.close();
+      return;
+    }
   }
 }
 

@@ -6,7 +6,8 @@
 namespace dodeca::s3 {
 
 // Accepts HTTP connections. At `max_connection_count`, a new connection replaces the one that has
-// waited longest for a request, or waits if all of them are busy.
+// waited longest for a request, or else one whose request was rejected, so that clients without a
+// key cannot hold the connections. It waits if all of them process a request.
 class HttpServer {
  public:
   // `runtime` and `handler` must outlive the server.
@@ -27,6 +28,7 @@ class HttpServer {
   };
 
   Task<> accept_connections();
+  void close_replaceable_session();
   Task<> run_session(std::unique_ptr<Stream> stream);
   Task<> serve_requests(Session& session);
 

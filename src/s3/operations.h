@@ -31,7 +31,8 @@ struct OperationContext {
   const S3Request& request;
   RequestBody& body;
   SignatureChain signatures;
-  BucketId bucket_id{};  // Set if the route requires an existing bucket.
+  const KeyScope& key_scope;  // It covers the request.
+  BucketId bucket_id{};       // Set if the route requires an existing bucket.
   MemoryBudget::Reservation reservation;
 };
 
@@ -53,6 +54,11 @@ OperationTask delete_bucket(OperationContext& context);
 OperationTask head_bucket(OperationContext& context);
 OperationTask get_bucket_location(OperationContext& context);
 OperationTask get_bucket_versioning(OperationContext& context);
+
+// cors_operations.cc
+OperationTask put_bucket_cors(OperationContext& context);
+OperationTask get_bucket_cors(OperationContext& context);
+OperationTask delete_bucket_cors(OperationContext& context);
 
 // list_operations.cc
 OperationTask list_objects_v1(OperationContext& context);

@@ -56,6 +56,9 @@ std::vector<Route> make_routes() {
       {"PUT", kObject, "x-amz-copy-source", copy_object, {}, copy},
       {"PUT", kObject, "", put_object, {}, join_names({new_object, payload})},
       {"DELETE", kObject, "", delete_object, {"versionId"}, deletion},
+      {"GET", kBucket, "cors", get_bucket_cors},
+      {"PUT", kBucket, "cors", put_bucket_cors, {}, payload},
+      {"DELETE", kBucket, "cors", delete_bucket_cors},
       {"GET", kBucket, "location", get_bucket_location},
       {"GET", kBucket, "versioning", get_bucket_versioning},
       {"GET", kBucket, "versions", list_object_versions,
@@ -67,7 +70,7 @@ std::vector<Route> make_routes() {
       {"HEAD", kBucket, "", head_bucket},
       {"POST", kBucket, "delete", delete_objects, {}, join_names({deletion, payload})},
       {"PUT", kNewBucket, "", create_bucket, {}, new_bucket},
-      {"GET", kService, "", list_buckets, {"prefix"}},
+      {"GET", kService, "", list_buckets, {"continuation-token", "max-buckets", "prefix"}},
   };
 }
 

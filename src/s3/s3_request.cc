@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "s3/addressing.h"
+
 namespace dodeca::s3 {
 namespace {
 
@@ -12,6 +14,18 @@ std::optional<std::string_view> find_value(const std::vector<QueryParameter>& pa
   const auto parameter = std::ranges::find(parameters, name, &QueryParameter::name);
   if (parameter == parameters.end()) return std::nullopt;
   return parameter->value;
+}
+
+// The URL also repeats the signed Content-Type and Content-MD5, which the headers must match.
+QuerySignatureV2 extract_query_signature_v2(std::vector<QueryParameter>& parameters) {
+  const auto extract_value = [&](std::string_view name) {
+    std::string value(find_value(parameters, name).value_or(""));
+    std::erase_if(parameters, [&](const QueryParameter& entry) { return entry.name == name; });
+    return value;
+  };
+  extract_value("content-type");
+  extract_value("content-md5");
+  return {extract_value("AWSAccessKeyId"), extract_value("Expires"), extract_value("Signature")};
 }
 
 }  // namespace
@@ -68,10 +82,38 @@ std::vector<HttpHeader> S3Request::get_headers() const {
   return headers;
 }
 
-S3Result<S3Request> parse_s3_request(const HttpRequest& http) {
-  S3Result<Resource> resource = parse_resource(http.target);
+S3Result<Resource> parse_copy_source(const S3Request& request) {
+  std::string_view text = request.find_header("x-amz-copy-source").value_or("");
+  if (!consume_prefix(text, "/")) consume_prefix(text, "%2F");
+  S3Result<Resource> source = parse_resource("/" + std::string(text));
+  if (!source || source->key.empty()) {
+    return make_s3_error(kInvalidArgument, "x-amz-copy-source={} must be a URL-encoded BUCKET/KEY",
+                         text);
+  }
+  for (const auto& [name, value] : source->parameters) {
+    if (name != "versionId") {
+      return make_s3_error(kInvalidArgument, "x-amz-copy-source has unknown parameter={}", name);
+    }
+    DODECA_RETURN_IF_ERROR(validate_version_id(value));
+  }
+  return source;
+}
+
+S3Result<S3Request> parse_s3_request(const HttpRequest& http,
+                                     std::span<const std::string> domains) {
+  const S3Result<std::string> host_bucket =
+      parse_host_bucket(http.find_header("host").value_or(""), domains);
+  DODECA_RETURN_IF_ERROR(host_bucket);
+  S3Result<Resource> resource =
+      host_bucket->empty() || !http.target.starts_with('/')
+          ? parse_resource(http.target)
+          : parse_resource(fmt::format("/{}{}", *host_bucket, http.target));
   DODECA_RETURN_IF_ERROR(resource);
   S3Request request{std::move(*resource), http};
+  if (!host_bucket->empty()) request.uri_path_offset = 1 + host_bucket->size();
+  if (request.find_parameter("AWSAccessKeyId")) {
+    request.query_signature_v2 = extract_query_signature_v2(request.parameters);
+  }
   for (const auto& [name, value] : request.parameters) {
     if (request.find_parameter(name) != value) {
       return make_s3_error(kInvalidArgument, "parameter={} has conflicting values", name);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "s3/s3_error.h"
 #include "s3/text.h"
 
@@ -22,6 +24,13 @@ S3Status validate_key(std::string_view key);
 // Accepts only "null", the version id of every object in a bucket without versioning.
 S3Status validate_version_id(std::string_view version_id);
 
+// The parameters of a presigned URL of Signature Version 2.
+struct QuerySignatureV2 {
+  std::string access_key_id;
+  std::string expiry_time;
+  std::string signature;
+};
+
 // A request with its target decoded. It refers to the HttpRequest.
 struct S3Request : Resource {
   std::optional<std::string_view> find_parameter(std::string_view name) const;
@@ -33,8 +42,15 @@ struct S3Request : Resource {
   const HttpRequest& http;
   // The x-amz-* parameters, with lowercase names: a presigned URL carries headers in that form.
   std::vector<QueryParameter> query_headers;
+  // Where the path of the URI starts in `path`: after the bucket, if the Host header names it.
+  std::size_t uri_path_offset = 0;
+  std::optional<QuerySignatureV2> query_signature_v2;  // Removed from `parameters`.
 };
 
-S3Result<S3Request> parse_s3_request(const HttpRequest& http);
+// `domains` are the host names under which a subdomain is a bucket.
+S3Result<S3Request> parse_s3_request(const HttpRequest& http,
+                                     std::span<const std::string> domains = {});
+// Parses the x-amz-copy-source header.
+S3Result<Resource> parse_copy_source(const S3Request& request);
 
 }  // namespace dodeca::s3

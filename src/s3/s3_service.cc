@@ -3,6 +3,8 @@
 #include <fmt/compile.h>
 
 #include "common/log.h"
+#include "s3/access_control.h"
+#include "s3/cors.h"
 #include "s3/routes.h"
 
 namespace dodeca::s3 {
@@ -15,31 +17,39 @@ constexpr Duration kMinLogInterval = 1s;
 Task<HttpResponse> S3Service::handle_request(const HttpRequest& request, RequestBody& body) {
   // The query is left out because it can hold a signature.
   const std::string_view path = request.target.substr(0, request.target.find('?'));
-  co_return finish_response(co_await run_operation(request, body), path);
+  const S3Result<S3Request> s3_request = parse_s3_request(request, domains_);
+  if (!s3_request) co_return finish_response(S3Failure(s3_request.error()), path);
+  HttpResponse response = finish_response(co_await run_operation(*s3_request, body), path);
+  add_cors_headers(backend_, *s3_request, response);
+  co_return response;
 }
 
 HttpResponse S3Service::handle_error(HttpError error) {
   return finish_response(S3Failure(error), "");
 }
 
-Task<S3Result<HttpResponse>> S3Service::run_operation(const HttpRequest& http, RequestBody& body) {
-  // A preflight request is never signed.
-  if (http.method == "OPTIONS") co_return make_s3_error(kNotImplemented, "CORS is not implemented");
-  const S3Result<S3Request> request = parse_s3_request(http);
-  DODECA_CO_RETURN_IF_ERROR(request);
-  S3Result<SignatureChain> signatures = co_await authenticate_request(*request);
-  DODECA_CO_RETURN_IF_ERROR(signatures);
-  const S3Result<const Route*> route = find_route(*request);
+Task<S3Result<HttpResponse>> S3Service::run_operation(const S3Request& request, RequestBody& body) {
+  if (request.http.method == "OPTIONS") co_return co_await answer_preflight(backend_, request);
+  S3Result<Identity> identity = co_await authenticate_request(request);
+  DODECA_CO_RETURN_IF_ERROR(identity);
+  DODECA_CO_RETURN_IF_ERROR(authorize_request(request, identity->scope));
+  const S3Result<const Route*> route = find_route(request);
   DODECA_CO_RETURN_IF_ERROR(route);
 
-  OperationContext context{runtime_, backend_, memory_budget_,        region_,
-                           *request, body,     std::move(*signatures)};
+  OperationContext context{runtime_,
+                           backend_,
+                           memory_budget_,
+                           region_,
+                           request,
+                           body,
+                           std::move(identity->signatures),
+                           identity->scope};
   const bool has_bucket =
       (*route)->target == TargetKind::kBucket || (*route)->target == TargetKind::kObject;
   // A deletion of the bucket changes the map or is marked in it.
   const Epoch initial_epoch = backend_.get_map()->epoch;
   if (has_bucket) {
-    const S3Result<BucketId> bucket_id = co_await find_bucket(backend_, request->bucket);
+    const S3Result<BucketId> bucket_id = co_await find_bucket(backend_, request.bucket);
     DODECA_CO_RETURN_IF_ERROR(bucket_id);
     context.bucket_id = *bucket_id;
   }
@@ -49,22 +59,24 @@ Task<S3Result<HttpResponse>> S3Service::run_operation(const HttpRequest& http, R
   const MapPointer map = backend_.get_map();
   const bool may_be_deleted = map->epoch != initial_epoch || !map->header.deleting_buckets.empty();
   if (has_bucket && may_be_deleted && (is_read || !response)) {
-    DODECA_CO_RETURN_IF_ERROR(
-        co_await confirm_bucket(backend_, request->bucket, context.bucket_id));
+    DODECA_CO_RETURN_IF_ERROR(co_await confirm_bucket(backend_, request.bucket, context.bucket_id));
   }
   if (response) response->reservation = std::move(context.reservation);
   co_return response;
 }
 
-Task<S3Result<SignatureChain>> S3Service::authenticate_request(const S3Request& request) {
+Task<S3Result<S3Service::Identity>> S3Service::authenticate_request(const S3Request& request) {
   S3Result<Authorization> authorization =
       parse_authorization(request, region_, runtime_.get_wall_time());
   DODECA_CO_RETURN_IF_ERROR(authorization);
-  const Result<std::optional<AccessKey>> key = co_await find_map_entry(
+  Result<std::optional<AccessKey>> key = co_await find_map_entry(
       backend_, &ClusterMap::access_keys, std::string(authorization->access_key_id));
   DODECA_CO_RETURN_IF_ERROR(key);
   if (!*key) co_return make_s3_error(kInvalidAccessKeyId, "the access key id does not exist");
-  co_return verifier_.verify_request(request, std::move(*authorization), (*key)->secret);
+  S3Result<SignatureChain> signatures =
+      verifier_.verify_request(request, std::move(*authorization), (*key)->secret);
+  DODECA_CO_RETURN_IF_ERROR(signatures);
+  co_return Identity{std::move(*signatures), std::move((*key)->scope)};
 }
 
 HttpResponse S3Service::finish_response(S3Result<HttpResponse> result, std::string_view path) {

@@ -15,12 +15,20 @@ class S3Service final : public HttpHandler {
         region_(std::move(region)),
         memory_budget_(runtime, max_buffered_bytes) {}
 
+  // See parse_host_bucket.
+  void set_domains(std::vector<std::string> domains) { domains_ = std::move(domains); }
+
   Task<HttpResponse> handle_request(const HttpRequest& request, RequestBody& body) override;
   HttpResponse handle_error(HttpError error) override;
 
  private:
-  Task<S3Result<HttpResponse>> run_operation(const HttpRequest& http, RequestBody& body);
-  Task<S3Result<SignatureChain>> authenticate_request(const S3Request& request);
+  struct Identity {
+    SignatureChain signatures;
+    KeyScope scope;
+  };
+
+  Task<S3Result<HttpResponse>> run_operation(const S3Request& request, RequestBody& body);
+  Task<S3Result<Identity>> authenticate_request(const S3Request& request);
   HttpResponse finish_response(S3Result<HttpResponse> result, std::string_view path);
   HttpResponse make_error_response(const S3Error& error, std::string_view path,
                                    std::string_view request_id);
@@ -28,6 +36,7 @@ class S3Service final : public HttpHandler {
   Runtime& runtime_;
   Backend& backend_;
   std::string region_;
+  std::vector<std::string> domains_;
   MemoryBudget memory_budget_;
   SignatureVerifier verifier_;
   TimePoint next_log_time_ = TimePoint::min();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "s3/signature_v2.h"
+
 namespace dodeca::s3 {
 namespace {
 
@@ -16,8 +18,7 @@ void set_credential(Authorization& authorization, std::string_view credential) {
 }
 
 S3Failure make_unsupported_scheme_error() {
-  return make_s3_error(kNotImplemented, "the only implemented signature algorithm is {}",
-                       kAlgorithm);
+  return make_s3_error(kNotImplemented, "the signature algorithm must be {}", kAlgorithm);
 }
 
 S3Result<Authorization> parse_header_authorization(const HttpRequest& http, std::string_view fields,
@@ -146,7 +147,8 @@ void append_canonical_value(std::string& text, std::string_view value) {
 
 void append_canonical_request(std::string& text, const S3Request& request,
                               const Authorization& authorization) {
-  text.append(request.http.method).append("\n").append(encode_uri_path(request.path)).append("\n");
+  const std::string_view path = std::string_view(request.path).substr(request.uri_path_offset);
+  text.append(request.http.method).append("\n").append(encode_uri_path(path)).append("\n");
   append_canonical_query(text, request, authorization.is_presigned);
   text += '\n';
   for (std::string_view names = authorization.signed_headers; !names.empty();) {
@@ -170,12 +172,12 @@ S3Status verify_signature(HmacSha256& key, std::string_view text, std::string_vi
 S3Result<Authorization> parse_authorization(const S3Request& request, std::string_view region,
                                             WallTime now) {
   const std::optional<std::string_view> header = request.http.find_header("authorization");
-  const bool is_presigned =
-      request.find_parameter("X-Amz-Algorithm") || request.find_parameter("AWSAccessKeyId");
+  const bool is_presigned = request.find_parameter("X-Amz-Algorithm") || request.query_signature_v2;
   if (!header && !is_presigned) return make_s3_error(kAccessDenied, "the request is not signed");
   if (header && is_presigned) {
     return make_s3_error(kInvalidArgument, "a presigned URL must have no Authorization header");
   }
+  if (request.query_signature_v2) return parse_authorization_v2(request, truncate_to_seconds(now));
   S3Result<Authorization> authorization =
       header ? parse_header_authorization(request.http, *header, truncate_to_seconds(now))
              : parse_query_authorization(request, truncate_to_seconds(now));
@@ -206,6 +208,10 @@ S3Result<SignatureChain> SignatureVerifier::verify_request(const S3Request& requ
                                                            Authorization authorization,
                                                            std::string_view secret) {
   std::shared_ptr<HmacSha256> key = get_signing_key(secret, authorization.scope);
+  if (request.query_signature_v2) {
+    DODECA_RETURN_IF_ERROR(verify_signature_v2(request, secret));
+    return SignatureChain(std::move(key), std::move(authorization));
+  }
   text_.clear();
   append_canonical_request(text_, request, authorization);
   sha256_.update(text_);

@@ -18,23 +18,6 @@ ObjectAttributes make_attributes(const ObjectHasher::Hashes& hashes, Metadata me
   return {encode_hex(hashes.md5), time, std::move(metadata)};
 }
 
-S3Result<Resource> parse_copy_source(const S3Request& request) {
-  std::string_view text = request.find_header("x-amz-copy-source").value_or("");
-  if (!consume_prefix(text, "/")) consume_prefix(text, "%2F");
-  S3Result<Resource> source = parse_resource("/" + std::string(text));
-  if (!source || source->key.empty()) {
-    return make_s3_error(kInvalidArgument, "x-amz-copy-source={} must be a URL-encoded BUCKET/KEY",
-                         text);
-  }
-  for (const auto& [name, value] : source->parameters) {
-    if (name != "versionId") {
-      return make_s3_error(kInvalidArgument, "x-amz-copy-source has unknown parameter={}", name);
-    }
-    DODECA_RETURN_IF_ERROR(validate_version_id(value));
-  }
-  return source;
-}
-
 // Returns whether the directive is REPLACE.
 S3Result<bool> parse_directive(const S3Request& request, std::string_view name) {
   const std::string_view value = request.find_header(name).value_or("COPY");

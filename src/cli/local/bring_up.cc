@@ -21,6 +21,7 @@ Status check_shape(const Manifest& manifest, const ClusterShape& specified_shape
     const std::uint64_t existing = manifest.shape.contains(flag) ? manifest.shape.at(flag) : 0;
     if (value == existing) continue;
     const auto format_flag = [&](std::uint64_t number) {
+      if (flag == "https") return std::string(number == 0 ? "plain HTTP" : "--https");
       if (number == 0) return fmt::format("the default --{}", flag);
       return fmt::format("--{} {}", flag,
                          flag == "node-capacity" ? format_size(number) : std::to_string(number));

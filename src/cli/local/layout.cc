@@ -6,6 +6,7 @@
 #include "cli/cluster_file.h"
 #include "cli/cluster_setup.h"
 #include "cli/files.h"
+#include "cli/local/self_signed_certificate.h"
 
 namespace dodeca {
 namespace {
@@ -40,6 +41,10 @@ std::string format_config(const LocalProcess& process, const ClusterShape& shape
     text += fmt::format("name = \"{0}\"\ndata_directory = \"../{0}\"\n", process.name);
   } else if (shape.at("gateway-threads") != 0) {
     text += fmt::format("threads = {}\n", shape.at("gateway-threads"));
+  }
+  if (process.role == Role::kGateway && is_https_enabled(shape)) {
+    text += fmt::format("tls_certificate = \"../{}\"\ntls_key = \"../{}\"\n", kCertificateFileName,
+                        kPrivateKeyFileName);
   }
   if (process.role == Role::kNode) {
     text +=
@@ -111,6 +116,8 @@ Status create_cluster_layout(Manifest& manifest) {
                                   make_address(manifest, 0, number, kGatewayPort)});
   }
   DODECA_RETURN_IF_ERROR(create_cluster_files(manifest.directory, monitors));
+  if (is_https_enabled(manifest.shape))
+    DODECA_RETURN_IF_ERROR(create_gateway_certificate(manifest));
   DODECA_RETURN_IF_ERROR(create_private_directory(
       get_config_path(manifest.directory, manifest.processes.front()).parent_path()));
   return provision_processes(manifest.directory, manifest.processes, manifest.shape);

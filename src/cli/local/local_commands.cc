@@ -46,6 +46,7 @@ std::vector<Parameter> make_shape_parameters() {
           make_count_parameter("gateways", "Number of S3 gateways", "1", kMaxLocalCount),
           {"node-capacity", ValueType::kSize, "Quota of each node", Occurrence::kOptional, "1GiB"},
           make_group_count_parameter(),
+          {"https", ValueType::kFlag, "Serve S3 over HTTPS, with a self-signed certificate"},
           make_count_parameter("gateway-threads",
                                "Threads of each gateway (default as `gateway run`)", "", 256)};
 }
@@ -57,8 +58,12 @@ Result<Report> run_up(const Arguments& arguments) {
     const std::string& name = parameter.name;
     std::uint64_t& value = options.shape[name];
     if (arguments.get_text(name).empty()) continue;
-    value =
-        parameter.type == ValueType::kSize ? arguments.get_size(name) : arguments.get_count(name);
+    if (parameter.type == ValueType::kFlag) {
+      value = 1;
+    } else {
+      value =
+          parameter.type == ValueType::kSize ? arguments.get_size(name) : arguments.get_count(name);
+    }
     if (arguments.is_specified(name)) options.specified_shape[name] = value;
   }
   std::ranges::transform(arguments.get_list("set"), std::back_inserter(options.settings),
@@ -75,6 +80,9 @@ Result<Report> run_up(const Arguments& arguments) {
                   format_role_count(Role::kMonitor), format_role_count(Role::kGateway));
   for (const Json& endpoint : report.json["endpoints"]) {
     report.add_line("S3 endpoint  {}", endpoint.get<std::string>());
+  }
+  if (is_https_enabled(manifest->shape)) {
+    report.add_line("Certificate  {}", (options.directory / kCertificateFileName).native());
   }
   report.add_line("S3 keys      access_key and secret_key in {}",
                   (options.directory / kManifestFileName).native());

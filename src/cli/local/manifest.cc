@@ -119,15 +119,18 @@ std::filesystem::path get_log_path(const std::filesystem::path& directory,
 }
 
 Json convert_to_json(const Manifest& manifest) {
+  const bool is_https = is_https_enabled(manifest.shape);
   Json endpoints = Json::array();
   Json processes = Json::array();
   for (const LocalProcess& process : manifest.processes) {
     if (process.role == Role::kGateway) {
-      endpoints.push_back("http://" + format_address(process.address));
+      endpoints.push_back((is_https ? "https://" : "http://") + format_address(process.address));
     }
     processes.push_back(convert_to_json(process, manifest.directory));
   }
   return {{"endpoints", std::move(endpoints)},
+          {"certificate",
+           is_https ? Json((manifest.directory / kCertificateFileName).native()) : Json()},
           {"access_key", manifest.access_key},
           {"config", (manifest.directory / kAdminFileName).native()},
           {"processes", std::move(processes)}};

@@ -13,6 +13,8 @@
 namespace dodeca {
 
 inline constexpr std::string_view kManifestFileName = "cluster.json";
+inline constexpr std::string_view kCertificateFileName = "gateway.crt";
+inline constexpr std::string_view kPrivateKeyFileName = "gateway.key";
 
 enum class Role { kMonitor, kNode, kGateway };
 std::string get_role_name(Role role);
@@ -27,6 +29,10 @@ struct LocalProcess {
 
 // The flags of the `local up` that created the cluster, by name. An absent flag has the value 0.
 using ClusterShape = std::map<std::string, std::uint64_t>;
+
+inline bool is_https_enabled(const ClusterShape& shape) {
+  return shape.contains("https") && shape.at("https") != 0;
+}
 
 struct Manifest {
   std::filesystem::path directory;

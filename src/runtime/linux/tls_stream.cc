@@ -85,9 +85,11 @@ std::string take_ssl_error() {
 class TlsStream final : public Stream {
  public:
   TlsStream(Runtime& runtime, ReceiveBuffer& receive_buffer, std::unique_ptr<Stream> transport,
-            TlsRole role, std::string_view preshared_key)
-      : runtime_(runtime), receive_buffer_(receive_buffer), transport_(std::move(transport)) {
-    static SSL_CTX* const context = create_ssl_context();
+            TlsRole role, SSL_CTX* context, std::string_view preshared_key)
+      : runtime_(runtime),
+        receive_buffer_(receive_buffer),
+        transport_(std::move(transport)),
+        uses_preshared_key_(!preshared_key.empty()) {
     static BIO_METHOD* const bio_method = create_bio_method();
     SHA256(reinterpret_cast<const std::uint8_t*>(preshared_key.data()), preshared_key.size(),
            state_.key.data());
@@ -111,6 +113,7 @@ class TlsStream final : public Stream {
     while (true) {
       Result<Buffer> plaintext = decrypt_input();
       if (!plaintext || !plaintext->empty()) co_return plaintext;
+      if ((SSL_get_shutdown(ssl_.get()) & SSL_RECEIVED_SHUTDOWN) != 0) co_return Buffer();
       Result<Buffer> ciphertext = co_await transport_->read(deadline);
       if (!ciphertext || ciphertext->empty()) co_return ciphertext;
       state_.input = std::move(*ciphertext);
@@ -177,7 +180,7 @@ class TlsStream final : public Stream {
   Result<bool> advance_handshake() {
     ERR_clear_error();
     const int result = SSL_do_handshake(ssl_.get());
-    if (result == 1 && SSL_session_reused(ssl_.get()) == 1) return true;
+    if (result == 1 && (!uses_preshared_key_ || SSL_session_reused(ssl_.get()) == 1)) return true;
     if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return false;
     return make_tls_error(ErrorCode::kPermissionDenied,
                           "the peer has a different secret or protocol: " + take_ssl_error());
@@ -192,8 +195,13 @@ class TlsStream final : public Stream {
       if (SSL_read_ex(ssl_.get(), &space[total_size], space.size() - total_size, &size) == 1) {
         continue;
       }
-      if (SSL_get_error(ssl_.get(), 0) == SSL_ERROR_WANT_READ) break;
+      const int error = SSL_get_error(ssl_.get(), 0);
+      if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_ZERO_RETURN) break;
       return make_tls_error(ErrorCode::kUnavailable, take_ssl_error());
+    }
+    // Each refused renegotiation queues an alert, which only the next write sends.
+    if (state_.output.size() > kRecordsPerWrite) {
+      return make_tls_error(ErrorCode::kUnavailable, "too many renegotiation requests");
     }
     return total_size == 0 ? Buffer() : receive_buffer_.take_bytes(total_size);
   }
@@ -219,6 +227,7 @@ class TlsStream final : public Stream {
   Runtime& runtime_;
   ReceiveBuffer& receive_buffer_;
   std::unique_ptr<Stream> transport_;
+  bool uses_preshared_key_;
   CallbackState state_;
   std::unique_ptr<SSL, decltype(&SSL_free)> ssl_{nullptr, SSL_free};
   bool is_established_ = false;
@@ -226,12 +235,42 @@ class TlsStream final : public Stream {
   Notifier handshake_released_;
 };
 
+class TlsListener final : public Listener {
+ public:
+  TlsListener(Runtime& runtime, std::unique_ptr<Listener> listener,
+              std::shared_ptr<ServerCertificate> certificate)
+      : runtime_(runtime), listener_(std::move(listener)), certificate_(std::move(certificate)) {}
+
+  Task<Result<std::unique_ptr<Stream>>> accept() override {
+    // The streams may outlive the listener.
+    thread_local ReceiveBuffer receive_buffer;
+    Result<std::unique_ptr<Stream>> transport = co_await listener_->accept();
+    DODECA_CO_RETURN_IF_ERROR(transport);
+    co_return std::make_unique<TlsStream>(runtime_, receive_buffer, std::move(*transport),
+                                          TlsRole::kServer,
+                                          certificate_->get_context(runtime_.get_time()).get(), "");
+  }
+
+  Address get_address() const override { return listener_->get_address(); }
+
+ private:
+  Runtime& runtime_;
+  std::unique_ptr<Listener> listener_;
+  std::shared_ptr<ServerCertificate> certificate_;
+};
+
 }  // namespace
+
+std::unique_ptr<Listener> create_tls_listener(Runtime& runtime, std::unique_ptr<Listener> listener,
+                                              std::shared_ptr<ServerCertificate> certificate) {
+  return std::make_unique<TlsListener>(runtime, std::move(listener), std::move(certificate));
+}
 
 std::unique_ptr<Stream> create_tls_stream(Runtime& runtime, ReceiveBuffer& receive_buffer,
                                           std::unique_ptr<Stream> transport, TlsRole role,
                                           std::string_view preshared_key) {
-  return std::make_unique<TlsStream>(runtime, receive_buffer, std::move(transport), role,
+  static SSL_CTX* const context = create_ssl_context();
+  return std::make_unique<TlsStream>(runtime, receive_buffer, std::move(transport), role, context,
                                      preshared_key);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "runtime/linux/receive_buffer.h"
+#include "runtime/linux/server_certificate.h"
 #include "runtime/network.h"
 #include "runtime/runtime.h"
 
@@ -14,5 +15,10 @@ enum class TlsRole { kClient, kServer };
 std::unique_ptr<Stream> create_tls_stream(Runtime& runtime, ReceiveBuffer& receive_buffer,
                                           std::unique_ptr<Stream> transport, TlsRole role,
                                           std::string_view preshared_key);
+
+// Wraps the streams that `listener` accepts in TLS 1.2 or 1.3 with `certificate`. The handshake and
+// the end of a stream are as above. `runtime` must outlive the listener and its streams.
+std::unique_ptr<Listener> create_tls_listener(Runtime& runtime, std::unique_ptr<Listener> listener,
+                                              std::shared_ptr<ServerCertificate> certificate);
 
 }  // namespace dodeca

@@ -217,6 +217,16 @@ TEST_F(CommandsTest, BucketCreationIsIdempotentPerRequest) {
   EXPECT_EQ(map_.epoch, 2);
 }
 
+TEST_F(CommandsTest, CorsRulesAreBoundedAndNeedTheirBucket) {
+  apply_command(command::CreateBucket{"photos", BucketId{1}});
+  const std::vector<CorsRule> rules = {{.id = "rule"}};
+  apply_command(command::SetBucketCors{"photos", BucketId{1}, rules});
+  expect_rejection(command::SetBucketCors{"photos", BucketId{2}}, ErrorCode::kNotFound);
+  expect_rejection(command::SetBucketCors{"photos", BucketId{1}, {{.id = std::string(16384, 'a')}}},
+                   ErrorCode::kInvalidArgument);
+  EXPECT_EQ(map_.buckets.at("photos").cors_rules, rules);
+}
+
 TEST_F(CommandsTest, DownTimerRestartsWhenTheNodeReturns) {
   set_liveness(0, false);
   EXPECT_EQ(get_deadlines(0).mark_out, now_ + 30min);

@@ -49,6 +49,12 @@ class MemoryBackend::Writer final : public ObjectWriter {
   std::string content_;
 };
 
+Task<Status> MemoryBackend::set_bucket_cors(SetBucketCorsRequest request) {
+  DODECA_CO_RETURN_IF_ERROR(monitor_status);
+  committed_map.buckets.at(request.name).cors_rules = std::move(request.rules);
+  co_return co_await refresh_map();
+}
+
 Task<Status> MemoryBackend::refresh_map() {
   ++refresh_count;
   if (monitor_status) local_map_ = std::make_shared<ClusterMap>(committed_map);

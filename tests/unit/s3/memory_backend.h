@@ -14,6 +14,7 @@ class MemoryBackend final : public Backend, private ObjectClient {
   Task<Status> create_bucket(std::string name) override;
   Task<Status> delete_bucket(BucketId bucket) override;
   Task<Result<ListPage>> list_objects(ListQuery query) override;
+  Task<Status> set_bucket_cors(SetBucketCorsRequest request) override;
   ObjectClient& get_object_client() override { return *this; }
 
   ClusterMap committed_map;

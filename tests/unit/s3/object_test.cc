@@ -219,7 +219,6 @@ TEST_F(ObjectTest, NeverIgnoresAnUnimplementedFeature) {
   put_object("a", kContent);
   std::vector<Request> requests = {
       {"DELETE", "/bucket?policy="},
-      {"OPTIONS", "/bucket/a"},
       {"POST", "/bucket"},
       {"POST", "/bucket/a?uploads="},
       {"DELETE", "/bucket/a", {{"if-match", "other"}}},

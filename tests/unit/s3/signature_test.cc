@@ -25,7 +25,7 @@ Task<std::string> read_payload(std::string header, std::string body_bytes, WallT
   HttpParser parser;
   parser.append_input(Buffer(boost::replace_all_copy(header + "\n", "\n", "\r\n")));
   const HttpRequest http = *parser.parse_header().value();
-  const S3Request request = parse_s3_request(http).value();
+  const S3Request request = parse_s3_request(http, {{"s3.amazonaws.com"}}).value();
   S3Result<SignatureChain> chain =
       parse_authorization(request, "us-east-1", now).and_then([&](Authorization authorization) {
         return SignatureVerifier().verify_request(request, std::move(authorization), kSecretKey);
@@ -88,7 +88,8 @@ TEST_F(SignatureExampleTest, VerifiesGetRequests) {
     EXPECT_EQ(verify_example(header, "", 15min + 1s), "RequestTimeTooSkewed");
     EXPECT_EQ(verify_example(header, "", -15min - 1s), "RequestTimeTooSkewed");
     EXPECT_EQ(verify_example(header + "x-amz-acl: private\n"), "AccessDenied");
-    EXPECT_EQ(verify_example(header + "Host: other\n"), "SignatureDoesNotMatch");
+    EXPECT_EQ(verify_example(boost::replace_first_copy(header, "examplebucket", "other")),
+              "SignatureDoesNotMatch");
     EXPECT_EQ(verify_example(boost::replace_first_copy(header, "=host;", "=")), "AccessDenied");
   }
 }
@@ -119,6 +120,28 @@ TEST_F(SignatureExampleTest, VerifiesPresignedUrl) {
             "SignatureDoesNotMatch");
   EXPECT_EQ(verify_example(boost::replace_first_copy(header, "86400", "604801")),
             "AuthorizationQueryParametersError");
+}
+
+// From "Signing and authenticating REST requests", the description of Signature Version 2.
+TEST_F(SignatureExampleTest, VerifiesPresignedUrlOfVersion2) {
+  const std::string header =
+      "GET /photos/puppy.jpg?AWSAccessKeyId=AKIAIOSFODNN7EXAMPLE&Expires=1175139620"
+      "&Signature=NpgCjnDzrM%2BWFzoENXmpNDUsSn8%3D HTTP/1.1\nHost: johnsmith.s3.amazonaws.com\n";
+  const Duration lifetime = WallTime(1175139620s) - kExampleTime;
+  EXPECT_EQ(verify_example(header, "", lifetime - 1s), "");
+  EXPECT_EQ(verify_example(header, "", lifetime), "AccessDenied");
+  for (const auto& [text, replacement] : Headers{{"GET", "DELETE"},
+                                                 {"johnsmith", "other"},
+                                                 {"puppy", "kitten"},
+                                                 {"1175139620", "1175139621"},
+                                                 {"?", "?tagging&"},
+                                                 {"&", "&x-amz-copy-source=a/b&"},
+                                                 {"Host", "x-amz-copy-source: a/b\nHost"}}) {
+    EXPECT_EQ(
+        verify_example(boost::replace_first_copy(header, text, replacement), "", lifetime - 1s),
+        "SignatureDoesNotMatch")
+        << replacement;
+  }
 }
 
 constexpr std::string_view kChunkedStart =

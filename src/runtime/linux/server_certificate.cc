@@ -1,0 +1,96 @@
+#include "runtime/linux/server_certificate.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <sys/stat.h>
+
+#include <system_error>
+
+#include "common/check.h"
+#include "common/log.h"
+
+namespace dodeca {
+namespace {
+
+constexpr Duration kCheckInterval = 1s;
+
+// Returns a text that changes with the content, the mode or the target of `path`.
+std::string get_file_version(const std::filesystem::path& path) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0) return "absent;";
+  return fmt::format("{},{},{}.{};", status.st_ino, status.st_size, status.st_ctim.tv_sec,
+                     status.st_ctim.tv_nsec);
+}
+
+Failure make_load_error(std::string_view parameter, const std::filesystem::path& path) {
+  const auto code = ERR_get_error();
+  ERR_clear_error();
+  const char* reason = ERR_reason_error_string(code);
+  return make_error(ErrorCode::kInvalidArgument, "cannot load {}={}: {}", parameter, path.native(),
+                    ERR_SYSTEM_ERROR(code) ? std::system_category().message(ERR_GET_REASON(code))
+                                           : std::string(reason != nullptr ? reason : "invalid"));
+}
+
+Result<ServerCertificate::Context> create_context(const std::filesystem::path& chain_path,
+                                                  const std::filesystem::path& key_path) {
+  const ServerCertificate::Context context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+  SSL_CTX* const handle = context.get();
+  DODECA_CHECK(handle != nullptr && SSL_CTX_set_min_proto_version(handle, TLS1_2_VERSION) == 1 &&
+               SSL_CTX_set_cipher_list(handle, "ECDHE+AESGCM:ECDHE+CHACHA20") == 1);
+  SSL_CTX_set_options(handle, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
+  SSL_CTX_set_num_tickets(handle, 0);
+  SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_mode(handle, SSL_MODE_RELEASE_BUFFERS);
+  // The default callback would wait for the password of an encrypted key on the terminal.
+  SSL_CTX_set_default_passwd_cb(handle, [](char*, int, int, void*) { return -1; });
+
+  ERR_clear_error();
+  if (SSL_CTX_use_certificate_chain_file(handle, chain_path.c_str()) != 1) {
+    return make_load_error("tls_certificate", chain_path);
+  }
+  if (SSL_CTX_use_PrivateKey_file(handle, key_path.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(handle) != 1) {
+    return make_load_error("tls_key", key_path);
+  }
+  if (struct stat status{};
+      stat(key_path.c_str(), &status) == 0 && (status.st_mode & S_IRWXO) != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "tls_key={0} is accessible to all users; run: chmod o= {0}",
+                      key_path.native());
+  }
+  return context;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<ServerCertificate>> ServerCertificate::load(std::filesystem::path chain_path,
+                                                                   std::filesystem::path key_path) {
+  auto certificate = std::make_shared<ServerCertificate>();
+  certificate->chain_path_ = std::move(chain_path);
+  certificate->key_path_ = std::move(key_path);
+  DODECA_RETURN_IF_ERROR(certificate->reload_if_changed());
+  return certificate;
+}
+
+ServerCertificate::Context ServerCertificate::get_context(TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  if (now >= next_check_time_) {
+    next_check_time_ = now + kCheckInterval;
+    if (const Status status = reload_if_changed(); !status) {
+      log_warning("the previous certificate stays in use: {}", status.error().message);
+    }
+  }
+  return context_;
+}
+
+Status ServerCertificate::reload_if_changed() {
+  const std::string versions = get_file_version(chain_path_) + get_file_version(key_path_);
+  if (std::exchange(file_versions_, versions) == versions) return {};
+  Result<Context> context = create_context(chain_path_, key_path_);
+  DODECA_RETURN_IF_ERROR(context);
+  context_ = std::move(*context);
+  log_info("loaded tls_certificate={}", chain_path_.native());
+  return {};
+}
+
+}  // namespace dodeca

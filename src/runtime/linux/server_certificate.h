@@ -1,0 +1,37 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <filesystem>
+#include <memory>
+#include <mutex>
+
+#include "common/result.h"
+#include "common/time.h"
+
+namespace dodeca {
+
+// A certificate chain and its private key, from PEM files that may be replaced. Thread-safe.
+class ServerCertificate {
+ public:
+  using Context = std::shared_ptr<SSL_CTX>;
+
+  static Result<std::shared_ptr<ServerCertificate>> load(std::filesystem::path chain_path,
+                                                         std::filesystem::path key_path);
+
+  // Returns the context for a new connection. At most once per second, it first reloads the files
+  // if they have changed. While they are invalid, the previous certificate stays in use.
+  Context get_context(TimePoint now);
+
+ private:
+  Status reload_if_changed();
+
+  std::filesystem::path chain_path_;
+  std::filesystem::path key_path_;
+  std::mutex mutex_;
+  Context context_;
+  std::string file_versions_;  // At the last attempt to load.
+  TimePoint next_check_time_ = TimePoint::min();
+};
+
+}  // namespace dodeca

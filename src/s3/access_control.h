@@ -1,0 +1,12 @@
+#pragma once
+
+#include "map/cluster_map.h"
+#include "s3/s3_request.h"
+
+namespace dodeca::s3 {
+
+// Returns AccessDenied unless `scope` covers the method, the bucket and the copy source. It depends
+// on neither the operation nor the map, so it covers every route and reveals no bucket name.
+S3Status authorize_request(const S3Request& request, const KeyScope& scope);
+
+}  // namespace dodeca::s3

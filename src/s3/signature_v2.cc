@@ -1,0 +1,76 @@
+#include "s3/signature_v2.h"
+
+#include <openssl/hmac.h>
+
+#include <algorithm>
+
+namespace dodeca::s3 {
+namespace {
+
+// Version 2 signs only the parameters that select an operation or change its response headers.
+bool is_signed_parameter(std::string_view name) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"acl", "cors", "delete", "lifecycle", "location", "partNumber", "policy", "restore",
+       "tagging", "uploadId", "uploads", "versionId", "versioning", "versions"});
+  return name.starts_with("response-") || std::ranges::find(kNames, name) != kNames.end();
+}
+
+std::string format_string_to_sign(const S3Request& request, std::string_view path) {
+  std::string text = fmt::format("{}\n{}\n{}\n{}\n", request.http.method,
+                                 request.http.find_header("content-md5").value_or(""),
+                                 request.http.find_header("content-type").value_or(""),
+                                 request.query_signature_v2->expiry_time);
+  std::vector<HttpHeader> headers = request.get_headers();
+  std::ranges::sort(headers, {}, &HttpHeader::name);
+  for (const auto& [name, value] : headers) {
+    if (name.starts_with(kAmzPrefix)) text += fmt::format("{}:{}\n", name, trim_whitespace(value));
+  }
+  text += encode_uri_path(path);
+  std::vector<QueryParameter> parameters = request.parameters;
+  std::ranges::sort(parameters);
+  char separator = '?';
+  for (const auto& [name, value] : parameters) {
+    if (!is_signed_parameter(name)) continue;
+    text += fmt::format("{}{}{}{}", std::exchange(separator, '&'), name, value.empty() ? "" : "=",
+                        value);
+  }
+  return text;
+}
+
+std::string compute_signature(std::string_view secret, std::string_view text) {
+  std::array<unsigned char, 20> hash{};
+  DODECA_CHECK(HMAC(EVP_sha1(), secret.data(), static_cast<int>(secret.size()),
+                    reinterpret_cast<const unsigned char*>(text.data()), text.size(), hash.data(),
+                    nullptr) != nullptr);
+  return encode_base64(std::string(hash.begin(), hash.end()));
+}
+
+}  // namespace
+
+S3Result<Authorization> parse_authorization_v2(const S3Request& request, WallSeconds now) {
+  const QuerySignatureV2& fields = *request.query_signature_v2;
+  const std::optional<std::uint64_t> expiry_time = parse_unsigned(fields.expiry_time);
+  const auto now_s = now.time_since_epoch().count();
+  if (!expiry_time || std::cmp_greater_equal(now_s, *expiry_time)) {
+    return make_s3_error(kAccessDenied, "the URL has expired: Expires={}, server_time={}",
+                         fields.expiry_time, now_s);
+  }
+  return Authorization{.is_presigned = true, .access_key_id = fields.access_key_id};
+}
+
+S3Status verify_signature_v2(const S3Request& request, std::string_view secret) {
+  const auto is_signed_path = [&](std::string_view path) {
+    return is_equal_in_constant_time(
+        compute_signature(secret, format_string_to_sign(request, path)),
+        request.query_signature_v2->signature);
+  };
+  // botocore signs a bucket's path with a final slash, also if the URL has none.
+  if (is_signed_path(request.path) || (request.key.empty() && is_signed_path(request.path + "/"))) {
+    return {};
+  }
+  return make_s3_error(kSignatureDoesNotMatch,
+                       "the version 2 signature does not match; it covers Content-Type, "
+                       "Content-MD5 and the x-amz-* headers");
+}
+
+}  // namespace dodeca::s3

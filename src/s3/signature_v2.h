@@ -1,0 +1,13 @@
+#pragma once
+
+// Presigned URLs of AWS Signature Version 2, which boto3 creates by default.
+
+#include "s3/signature.h"
+
+namespace dodeca::s3 {
+
+// Both require request.query_signature_v2.
+S3Result<Authorization> parse_authorization_v2(const S3Request& request, WallSeconds now);
+S3Status verify_signature_v2(const S3Request& request, std::string_view secret);
+
+}  // namespace dodeca::s3
