@@ -55,7 +55,7 @@ Task<S3Result<HttpResponse>> S3Service::run_operation(const S3Request& request, 
   }
   S3Result<HttpResponse> response = co_await (*route)->operation(context);
   // A successful write was saved before any deletion of its bucket.
-  const bool is_read = http.method == "GET" || http.method == "HEAD";
+  const bool is_read = request.http.method == "GET" || request.http.method == "HEAD";
   const MapPointer map = backend_.get_map();
   const bool may_be_deleted = map->epoch != initial_epoch || !map->header.deleting_buckets.empty();
   if (has_bucket && may_be_deleted && (is_read || !response)) {
