@@ -32,12 +32,20 @@ struct PutBlocksRequest {
   std::vector<Block> blocks;
 };
 
+// The result of the repair that a writer has asked for, if pieces are still missing.
+enum class RepairOutcome : std::uint8_t {
+  kNoProgress,
+  kProgress,  // The owner has repaired some linked blobs, and continues in the next request.
+  kBlobLost,  // A linked blob has fewer than 8 pieces.
+};
+
 struct PutWriteResponse {
   bool is_synced = false;
   // Every block of the write's blobs is durable, or a saved higher version supersedes the write.
   bool has_pieces = false;
   std::optional<Tag> highest_tag;   // Of the key, after the request.
   bool has_other_versions = false;  // The key has a version besides this write's.
+  RepairOutcome repair_outcome = RepairOutcome::kNoProgress;
 };
 
 // Merges `record` into the owner's durable state. By the state of the record this is a stage, a
@@ -81,6 +89,8 @@ struct ByteRange {
 struct ByteInterval {
   std::uint64_t begin = 0;
   std::uint64_t end = 0;
+
+  bool operator==(const ByteInterval&) const = default;
 };
 
 // The result is empty if `range` selects no byte.
@@ -96,6 +106,7 @@ struct ReadResponse {
   bool has_pieces = false;            // The owner holds every block of the record's blobs.
   // Intact blocks, by ascending row, of the blob that contains the first byte of the range.
   std::vector<Block> blocks;
+  bool omits_blob_list = false;  // Of `record`, because of ReadRequest::max_blob_count.
 };
 
 // Step 1 of a read. Returns the blocks of up to `max_row_count` rows from the start of `range`.
@@ -107,6 +118,7 @@ struct ReadRequest {
   ObjectKey key;
   ByteRange range;
   RowIndex max_row_count = 0;
+  std::uint32_t max_blob_count = UINT32_MAX;  // A longer blob list is omitted.
 };
 
 struct GetBlocksResponse {

@@ -1,5 +1,6 @@
 #include "client/object_client.h"
 
+#include "client/part_listing.h"
 #include "client/quorum_write.h"
 #include "client/streaming_reader.h"
 
@@ -29,6 +30,22 @@ class QuorumClient final : public ObjectClient {
     Result<ReadResult> result = co_await read_latest_version(context_, key, range);
     DODECA_CO_RETURN_IF_ERROR(result);
     co_return std::make_unique<StreamingReader>(context_, std::move(*result));
+  }
+
+  Task<Result<UploadId>> create_upload(ObjectKey key, ObjectAttributes attributes) override {
+    QuorumWrite write(context_.connection, std::move(key));
+    co_return co_await write.commit_new_upload(std::move(attributes));
+  }
+
+  Task<Result<std::vector<PartVersion>>> list_parts(ObjectKey upload_key,
+                                                    PartRange range) override {
+    return read_part_versions(context_, std::move(upload_key), range);
+  }
+
+  Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
+                          ObjectAttributes attributes) override {
+    QuorumWrite write(context_.connection, std::move(key));
+    co_return co_await write.commit_links(std::move(blobs), std::move(attributes));
   }
 
  private:

@@ -8,7 +8,7 @@
 #include <memory>
 
 #include "client/cluster_connection.h"
-#include "client/node_protocol.h"
+#include "client/multipart_protocol.h"
 
 namespace dodeca {
 
@@ -50,6 +50,19 @@ class ObjectClient {
   // small object cannot fail after its response header was sent.
   virtual Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectKey key,
                                                                   ByteRange range) = 0;
+
+  // The primitives of multipart uploads, which client/multipart.h combines.
+
+  // Saves the open record of a new upload of the object `key`.
+  virtual Task<Result<UploadId>> create_upload(ObjectKey key, ObjectAttributes attributes) = 0;
+  // Returns the latest version of each part by ascending number. Parts may be missing unless the
+  // upload is still open afterwards. Requires: `range` is within [1, kMaxPartNumber].
+  virtual Task<Result<std::vector<PartVersion>>> list_parts(ObjectKey upload_key,
+                                                            PartRange range) = 0;
+  // Saves an object that consists of existing blobs of its placement group. Returns
+  // kFailedPrecondition, and never takes effect, if one of them has been freed.
+  virtual Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
+                                  ObjectAttributes attributes) = 0;
 };
 
 }  // namespace dodeca

@@ -37,6 +37,7 @@ class ReadAttempt {
  private:
   Task<Status> collect_records();
   void choose_record();
+  Task<Status> restore_blob_list();
   Task<Result<BufferChain>> fetch_first_bytes(ByteInterval interval, bool requires_full_stripe);
   Task<Status> write_back();
 
@@ -51,12 +52,18 @@ class ReadAttempt {
   SlotSet record_slots_;           // The synced owners that hold `record_`.
   SlotSet piece_slots_;            // The owners that hold `record_` and its pieces.
   bool is_saved_ = false;
+  bool lacks_blob_list_ = false;
   std::optional<Tag> undecodable_tag_;
 };
 
 Task<Result<ReadResult>> ReadAttempt::run() {
   DODECA_CO_RETURN_IF_ERROR(co_await collect_records());
   choose_record();
+  if (lacks_blob_list_) {
+    const Status status = co_await restore_blob_list();
+    if (has_error_code(status, ErrorCode::kUnavailable)) undecodable_tag_ = record_->version->tag;
+    DODECA_CO_RETURN_IF_ERROR(status);
+  }
   ReadResult result;
   if (record_ != nullptr) {
     // A saved record is known to be on a write quorum, whatever these responses show.
@@ -87,7 +94,8 @@ Task<Result<ReadResult>> ReadAttempt::run() {
 Task<Status> ReadAttempt::collect_records() {
   auto send = [this, request = ReadRequest{.key = key_,
                                            .range = range_,
-                                           .max_row_count = get_first_row_count(range_)}](
+                                           .max_row_count = get_first_row_count(range_),
+                                           .max_blob_count = BlobListCache::kMaxUncachedBlobCount}](
                   HolderIndex slot) mutable {
     request.header = route_.make_header(slot);
     return context_.connection.get_rpc_client().call(route_.holders[slot].address, request,
@@ -109,6 +117,7 @@ void ReadAttempt::choose_record() {
     if (!response.is_synced || !response.record) continue;
     if (record_ == nullptr || response.record->version->tag > record_->version->tag) {
       record_ = &*response.record;
+      lacks_blob_list_ = response.omits_blob_list;
     }
   }
   for (int slot = 0; slot < kSlotCount && record_ != nullptr; ++slot) {
@@ -122,6 +131,33 @@ void ReadAttempt::choose_record() {
     record_slots_.insert(slot);
     is_saved_ |= response.record->is_saved;
   }
+}
+
+Task<Status> ReadAttempt::restore_blob_list() {
+  if (const std::vector<BlobReference>* blobs = context_.blob_lists.find_blobs(record_->id)) {
+    record_->blobs = *blobs;
+    co_return Status{};
+  }
+  const auto send = [this](HolderIndex slot) {
+    return context_.connection.get_rpc_client().call(
+        route_.holders[slot].address, ReadRequest{route_.make_header(slot), key_, kEmptyRange},
+        kReadRequestTimeout);
+  };
+  // An owner that has a higher version by now makes the read start again.
+  const auto handle = [this](HolderIndex, ReadResponse& response) {
+    if (!response.record || response.record->id != record_->id ||
+        !is_valid_version(*response.record, key_)) {
+      return Verdict::kExhausted;
+    }
+    record_->blobs = std::move(response.record->blobs);
+    return Verdict::kAccepted;
+  };
+  DODECA_CO_RETURN_IF_ERROR(co_await run_owner_round(
+      context_.connection, route_,
+      {.quorum_size = 1, .eligible_slots = record_slots_, .retry_deadline = deadline_}, send,
+      handle));
+  context_.blob_lists.insert_blobs(record_->id, record_->blobs);
+  co_return Status{};
 }
 
 Task<Result<BufferChain>> ReadAttempt::fetch_first_bytes(ByteInterval interval,

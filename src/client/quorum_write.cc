@@ -1,5 +1,7 @@
 #include "client/quorum_write.h"
 
+#include "common/index_name.h"
+
 namespace dodeca {
 namespace {
 
@@ -38,6 +40,24 @@ Task<Status> QuorumWrite::commit_tombstone() {
        .attributes = {.modification_time = connection_.get_runtime().get_wall_time()}});
 }
 
+Task<Result<UploadId>> QuorumWrite::commit_new_upload(ObjectAttributes attributes) {
+  DODECA_CO_RETURN_IF_ERROR(co_await begin_under_active_placement());
+  record_.key = make_upload_key(record_.key, {record_.id, record_.begin_epoch});
+  DODECA_CO_RETURN_IF_ERROR(co_await commit(std::move(attributes)));
+  co_return record_.key.upload_id;
+}
+
+Task<Status> QuorumWrite::commit_links(std::vector<BlobReference> blobs,
+                                       ObjectAttributes attributes) {
+  record_.blobs = std::move(blobs);
+  has_links_ = true;
+  const Status status = co_await commit(std::move(attributes));
+  // Without a tag, no commit was sent.
+  if (status || has_tag_ || !has_lost_blob_) co_return status;
+  co_return make_error(ErrorCode::kFailedPrecondition, "a linked blob has fewer than {} pieces",
+                       kDataSlotCount);
+}
+
 Task<Status> QuorumWrite::begin_under_active_placement() {
   const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
   DODECA_CO_RETURN_IF_ERROR(co_await wait_for_placement(connection_, deadline));
@@ -57,11 +77,15 @@ Task<Status> QuorumWrite::save_version(Version version) {
   version_ = std::move(version);
   last_batch_ = upload_.take_last_batch();
   if (upload_.get_size() > 0) record_.blobs = {{record_.id, upload_.get_size()}};
-  retry_deadline_ = connection_.get_runtime().get_time() + kRetryTimeout;
   scope_.spawn(run_probe());
-  const Status status =
-      co_await retry_while_fenced(connection_, record_.key, retry_deadline_,
-                                  [this](const GroupRoute& route) { return run_attempt(route); });
+  Status status;
+  // The repair of linked blobs has no timeout while it advances.
+  do {
+    retry_deadline_ = connection_.get_runtime().get_time() + kRetryTimeout;
+    status =
+        co_await retry_while_fenced(connection_, record_.key, retry_deadline_,
+                                    [this](const GroupRoute& route) { return run_attempt(route); });
+  } while (!status && !has_lost_blob_ && std::exchange(has_repair_progressed_, false));
   // A failed batch explains why the owners lack pieces.
   co_return status || upload_.get_status() ? status : upload_.get_status();
 }
@@ -115,8 +139,8 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
     if (std::exchange(last_batch_receivers_[slot], owner.node) != owner.node || may_lack_blocks) {
       request.blocks = last_batch_[slot];
     }
-    request.should_repair =
-        may_lack_blocks && incomplete_slots_.contains(slot) && upload_.has_streamed_batches();
+    request.should_repair = may_lack_blocks && incomplete_slots_.contains(slot) &&
+                            (has_links_ || upload_.has_streamed_batches());
     return connection_.get_rpc_client().call(
         owner.address, request,
         request.should_repair ? kRepairRequestTimeout : kWriteRequestTimeout);
@@ -124,6 +148,11 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
   const auto handle = [&](HolderIndex slot, const PutWriteResponse& response) {
     highest_tag_ = std::max(highest_tag_, response.highest_tag.value_or(Tag{}));
     has_other_versions_ |= response.has_other_versions;
+    has_repair_progressed_ |= response.repair_outcome == RepairOutcome::kProgress;
+    if (response.repair_outcome == RepairOutcome::kBlobLost) {
+      has_lost_blob_ = true;
+      return Verdict::kExhausted;
+    }
     if (response.has_pieces) {
       complete_slots.insert(slot);
       incomplete_slots_.erase(slot);

@@ -13,8 +13,12 @@ class QuorumWrite final : public ObjectWriter {
 
   Task<Status> append(Buffer data) override;
   Task<Status> commit(ObjectAttributes attributes) override;
-  // Requires: nothing was appended.
+  // The following require that nothing was appended.
   Task<Status> commit_tombstone();
+  // Writes the open record of a new upload of the key, not the key itself.
+  Task<Result<UploadId>> commit_new_upload(ObjectAttributes attributes);
+  // See ObjectClient::link_blobs.
+  Task<Status> commit_links(std::vector<BlobReference> blobs, ObjectAttributes attributes);
 
  private:
   Task<Status> begin_under_active_placement();
@@ -37,6 +41,9 @@ class QuorumWrite final : public ObjectWriter {
   bool has_tag_ = false;
   Tag highest_tag_;
   bool has_other_versions_ = false;
+  bool has_links_ = false;
+  bool has_repair_progressed_ = false;  // Of links, since retry_deadline_ was set.
+  bool has_lost_blob_ = false;
   TimePoint retry_deadline_;
   Future<Status> probe_result_;
   TaskScope scope_;

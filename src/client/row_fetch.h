@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/blob_list_cache.h"
 #include "client/group_route.h"
 #include "client/hedge_policy.h"
 
@@ -12,6 +13,7 @@ struct ReadContext {
   ClusterConnection& connection;
   HedgePolicy first_round_policy{3ms, 15ms};
   HedgePolicy batch_policy{10ms, 100ms};
+  BlobListCache blob_lists;
 };
 
 // A non-empty byte interval of one blob.

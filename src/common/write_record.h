@@ -60,6 +60,7 @@ struct ObjectAttributes {
   std::string etag;
   WallTime modification_time;
   std::map<std::string, std::string> metadata;
+  std::optional<UploadId> upload_id;  // Set by the completion of a multipart upload.
 
   bool operator==(const ObjectAttributes&) const = default;
 };

@@ -30,6 +30,9 @@ Status parse_rebuild_rate(std::string_view value, Settings& settings) {
 }
 
 constexpr SettingDefinition kDefinitions[] = {
+    {"abandoned_upload_timeout", "7d",
+     "Time without a new part after which a multipart upload is aborted.",
+     parse_duration_setting<&Settings::abandoned_upload_timeout, 1>},
     {"barrier_timeout", "15s", "Time after which a pending lease is withdrawn.",
      parse_duration_setting<&Settings::barrier_timeout, 1>},
     {"down_out_timeout", "30m", "Time for which a node is down before it is rebuilt elsewhere.",

@@ -18,6 +18,7 @@ struct Settings {
   Duration max_lease_duration{};
   Duration barrier_timeout{};
   Duration max_write_duration{};
+  Duration abandoned_upload_timeout{};
   std::uint64_t rebuild_bytes_per_second = 0;
 };
 

@@ -1,6 +1,7 @@
 #include "node/piece_service.h"
 
 #include "node/list_service.h"
+#include "node/multipart_service.h"
 #include "node/piece_verification.h"
 #include "node/request_validation.h"
 
@@ -45,7 +46,7 @@ PieceService::PieceService(RpcServer& server, ClusterConnection& connection, Sto
                            ShardTable& table, RecordPuller& puller, PieceRepairer& repairer)
     : connection_(connection), store_(store), table_(table), puller_(puller), repairer_(repairer) {
   register_handlers<PutBlocksRequest, PutWriteRequest, GetTagRequest, ReadRequest, GetBlocksRequest,
-                    LocateRequest, AuditRequest, ListRequest>(server);
+                    LocateRequest, AuditRequest, ListRequest, ListPartsRequest>(server);
 }
 
 Status PieceService::check_holder(const ShardHeader& header, bool is_fenced) {
@@ -84,14 +85,19 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest requ
       std::move(request.blocks), WritePriority::kClient);
   DODECA_CO_RETURN_IF_ERROR(result);
   bool has_pieces = result->has_pieces || result->is_superseded;
-  if (!has_pieces && request.should_repair) {
+  std::optional<RepairOutcome> repair_outcome;
+  if (!has_pieces && request.should_repair && has_linked_blobs(request.record)) {
+    repair_outcome = co_await repair_linked_blobs(connection_.get_runtime(), store_, repairer_, id,
+                                                  std::move(request.record));
+    has_pieces = !repair_outcome;
+  } else if (!has_pieces && request.should_repair) {
     has_pieces =
         (co_await repairer_.repair_write_now(id, std::move(request.record))).value_or(false);
   }
   // A pull under a newer map may have run before this write became visible, and missed it.
   DODECA_CO_RETURN_IF_ERROR(table_.check_fence(request.header));
-  co_return PutWriteResponse{is_synced, has_pieces, result->highest_tag,
-                             result->has_other_versions};
+  co_return PutWriteResponse{is_synced, has_pieces, result->highest_tag, result->has_other_versions,
+                             repair_outcome.value_or(RepairOutcome::kNoProgress)};
 }
 
 Task<Result<GetTagResponse>> PieceService::handle_request(GetTagRequest request) {
@@ -119,6 +125,8 @@ Task<Result<ReadResponse>> PieceService::handle_request(ReadRequest request) {
     if (blocks) response.blocks = std::move(*blocks);
     if (response.blocks.size() < rows->row_count) response.has_pieces = false;
   }
+  response.omits_blob_list = response.record->blobs.size() > request.max_blob_count;
+  if (response.omits_blob_list) response.record->blobs.clear();
   co_return response;
 }
 
@@ -169,6 +177,14 @@ Task<Result<AuditResponse>> PieceService::handle_request(AuditRequest request) {
                                  request.cursor.value_or(WriteId{}), kAuditArrivalTimeout);
   DODECA_CO_RETURN_IF_ERROR(table_.check_fence(request.header));
   co_return response;
+}
+
+Task<Result<ListPartsResponse>> PieceService::handle_request(ListPartsRequest request) {
+  const Result<ShardState*> shard = co_await table_.admit_request(request.header);
+  DODECA_CO_RETURN_IF_ERROR(shard);
+  Result<std::vector<PartVersion>> parts = list_local_parts(store_, request);
+  DODECA_CO_RETURN_IF_ERROR(parts);
+  co_return ListPartsResponse{(*shard)->is_synced, std::move(*parts)};
 }
 
 Task<Result<ListResponse>> PieceService::handle_request(ListRequest request) {

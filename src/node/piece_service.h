@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/list_protocol.h"
+#include "client/multipart_protocol.h"
 #include "node/piece_repairer.h"
 #include "node/record_puller.h"
 
@@ -23,6 +24,7 @@ class PieceService {
   Task<Result<GetBlocksResponse>> handle_request(GetBlocksRequest request);
   Task<Result<LocateResponse>> handle_request(LocateRequest request);
   Task<Result<AuditResponse>> handle_request(AuditRequest request);
+  Task<Result<ListPartsResponse>> handle_request(ListPartsRequest request);
   Task<Result<ListResponse>> handle_request(ListRequest request);
 
   template <class... Requests>

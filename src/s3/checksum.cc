@@ -20,9 +20,9 @@ std::uint64_t update_crc32c(std::string_view bytes, std::uint64_t seed) {
 }
 
 constexpr std::array<ChecksumAlgorithm, 5> kAlgorithms = {{
-    {"CRC32", "x-amz-checksum-crc32", 4, update_crc32},
-    {"CRC32C", "x-amz-checksum-crc32c", 4, update_crc32c},
-    {"CRC64NVME", "x-amz-checksum-crc64nvme", 8, compute_crc64_nvme},
+    {"CRC32", "x-amz-checksum-crc32", 4, update_crc32, {}, 0xedb88320},
+    {"CRC32C", "x-amz-checksum-crc32c", 4, update_crc32c, {}, 0x82f63b78},
+    {"CRC64NVME", "x-amz-checksum-crc64nvme", 8, compute_crc64_nvme, {}, kCrc64NvmePolynomial},
     {"SHA1", "x-amz-checksum-sha1", 20, nullptr, DigestAlgorithm::kSha1},
     {"SHA256", "x-amz-checksum-sha256", 32, nullptr, DigestAlgorithm::kSha256},
 }};
@@ -41,6 +41,13 @@ const ChecksumAlgorithm* find_checksum_by_header(std::string_view header_name) {
   return nullptr;
 }
 
+Checksum make_crc_checksum(const ChecksumAlgorithm& algorithm, std::uint64_t crc) {
+  std::string bytes;
+  for (std::size_t index = algorithm.size; index-- > 0;)
+    bytes += static_cast<char>(crc >> index * 8);
+  return {&algorithm, encode_base64(bytes)};
+}
+
 ObjectHasher::ObjectHasher(const ChecksumAlgorithm* algorithm) : algorithm_(algorithm) {
   if (algorithm != nullptr && algorithm->digest) digest_.emplace(*algorithm->digest);
 }
@@ -56,15 +63,8 @@ void ObjectHasher::update(std::string_view bytes) {
 
 ObjectHasher::Hashes ObjectHasher::finish() {
   if (algorithm_ == nullptr) return {md5_.finish()};
-  std::string bytes;
-  if (digest_) {
-    bytes = digest_->finish();
-  } else {
-    for (std::size_t index = algorithm_->size; index-- > 0;) {
-      bytes += static_cast<char>(crc_ >> index * 8);
-    }
-  }
-  return {md5_.finish(), Checksum{algorithm_, encode_base64(bytes)}};
+  if (!digest_) return {md5_.finish(), make_crc_checksum(*algorithm_, crc_)};
+  return {md5_.finish(), Checksum{algorithm_, encode_base64(digest_->finish())}};
 }
 
 }  // namespace dodeca::s3

@@ -9,12 +9,10 @@
 namespace dodeca::s3 {
 namespace {
 
-// Polynomials are bit-reflected: bit 63 is the coefficient of x^0.
-constexpr std::uint64_t kPolynomial = 0x9a6c9329ac4bc9b5;
-
 // Returns `value` * x^`exponent` modulo the polynomial.
 constexpr std::uint64_t multiply_by_power(std::uint64_t value, int exponent) {
-  for (int step = 0; step < exponent; ++step) value = value >> 1 ^ (value & 1 ? kPolynomial : 0);
+  for (int step = 0; step < exponent; ++step)
+    value = value >> 1 ^ (value & 1 ? kCrc64NvmePolynomial : 0);
   return value;
 }
 

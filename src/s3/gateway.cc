@@ -1,6 +1,7 @@
 #include "s3/gateway.h"
 
 #include "client/bucket_deletion.h"
+#include "client/upload_expiry.h"
 #include "s3/http_server.h"
 #include "s3/s3_service.h"
 
@@ -14,7 +15,9 @@ constexpr Duration kDrainTimeout = 10s;
 class ClusterBackend final : public s3::Backend {
  public:
   ClusterBackend(Runtime& runtime, ConnectionOptions options)
-      : connection_(runtime, std::move(options)), client_(ObjectClient::create(connection_)) {}
+      : connection_(runtime, std::move(options)), client_(ObjectClient::create(connection_)) {
+    tasks_.spawn(run_upload_expiry(connection_, *client_));
+  }
 
   MapPointer get_map() override { return connection_.get_map(); }
   Task<Status> refresh_map() override { return connection_.refresh_map(get_deadline()); }
@@ -44,6 +47,7 @@ class ClusterBackend final : public s3::Backend {
 
   ClusterConnection connection_;
   std::unique_ptr<ObjectClient> client_;
+  TaskScope tasks_;
 };
 
 }  // namespace

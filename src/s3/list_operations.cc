@@ -1,3 +1,4 @@
+#include "s3/multipart_request.h"
 #include "s3/object_metadata.h"
 #include "s3/operations.h"
 
@@ -7,7 +8,7 @@ namespace {
 constexpr std::uint64_t kMaxEntryCount = 1000;
 constexpr std::uint64_t kReservedSizePerEntry = 2048;
 
-// One page, and the parts of the response that the three listing operations share.
+// One page, and the parts of the response that the listing operations share.
 struct Listing {
   void add_name(std::string_view element_name, std::string_view name) {
     xml.add_element(element_name, is_url_encoded ? encode_uri_path(name) : name);
@@ -15,6 +16,7 @@ struct Listing {
   // Requires: the page is truncated.
   const std::string& get_last_name() const { return page.entries.back().name; }
   HttpResponse finish_response(bool has_owners, bool has_versions);
+  HttpResponse finish_with_common_prefixes();
 
   XmlWriter xml;
   bool is_url_encoded = false;
@@ -37,6 +39,10 @@ HttpResponse Listing::finish_response(bool has_owners, bool has_versions) {
     xml.add_element("StorageClass", "STANDARD");
     xml.close_element();
   }
+  return finish_with_common_prefixes();
+}
+
+HttpResponse Listing::finish_with_common_prefixes() {
   for (const ListEntry& entry : page.entries) {
     if (!entry.is_common_prefix) continue;
     xml.open_element("CommonPrefixes");
@@ -46,8 +52,8 @@ HttpResponse Listing::finish_response(bool has_owners, bool has_versions) {
   return xml.finish_response();
 }
 
-S3Result<ListQuery> parse_list_query(const OperationContext& context,
-                                     std::string_view start_after) {
+S3Result<ListQuery> parse_list_query(const OperationContext& context, std::string_view start_after,
+                                     KeyKind kind) {
   const S3Request& request = context.request;
   for (const auto& [name, value] : request.parameters) {
     if (!count_code_points(value)) {
@@ -58,21 +64,21 @@ S3Result<ListQuery> parse_list_query(const OperationContext& context,
   if (encoding != "url") {
     return make_s3_error(kInvalidArgument, "encoding-type={} must be url", encoding);
   }
-  const std::optional<std::string_view> max_keys = request.find_parameter("max-keys");
-  const std::optional<std::uint64_t> count = max_keys ? parse_unsigned(*max_keys) : kMaxEntryCount;
-  if (!count) {
-    return make_s3_error(kInvalidArgument, "max-keys={} must be a non-negative integer", *max_keys);
-  }
+  const S3Result<std::uint64_t> count = parse_count_parameter(
+      request, kind == KeyKind::kUpload ? "max-uploads" : "max-keys", kMaxEntryCount);
+  DODECA_RETURN_IF_ERROR(count);
   return ListQuery{.bucket = context.bucket_id,
                    .prefix = std::string(request.find_parameter("prefix").value_or("")),
                    .delimiter = std::string(request.find_parameter("delimiter").value_or("")),
                    .start_after = std::string(start_after),
-                   .max_entry_count = std::min(*count, kMaxEntryCount)};
+                   .max_entry_count = std::min(*count, kMaxEntryCount),
+                   .kind = kind};
 }
 
 Task<S3Result<Listing>> begin_listing(OperationContext& context, std::string_view root_name,
-                                      std::string_view start_after) {
-  const S3Result<ListQuery> query = parse_list_query(context, start_after);
+                                      std::string_view start_after,
+                                      KeyKind kind = KeyKind::kObject) {
+  const S3Result<ListQuery> query = parse_list_query(context, start_after, kind);
   DODECA_CO_RETURN_IF_ERROR(query);
   Listing listing{XmlWriter(root_name),
                   context.request.find_parameter("encoding-type").has_value()};
@@ -84,13 +90,25 @@ Task<S3Result<Listing>> begin_listing(OperationContext& context, std::string_vie
     DODECA_CHECK(!page->is_truncated || !page->entries.empty());
     listing.page = std::move(*page);
   }
-  listing.xml.add_element("Name", context.request.bucket);
+  listing.xml.add_element(kind == KeyKind::kUpload ? "Bucket" : "Name", context.request.bucket);
   listing.add_name("Prefix", query->prefix);
   if (!query->delimiter.empty()) listing.add_name("Delimiter", query->delimiter);
-  listing.xml.add_element("MaxKeys", std::to_string(query->max_entry_count));
+  listing.xml.add_element(kind == KeyKind::kUpload ? "MaxUploads" : "MaxKeys",
+                          std::to_string(query->max_entry_count));
   if (listing.is_url_encoded) listing.xml.add_element("EncodingType", "url");
   listing.xml.add_element("IsTruncated", listing.page.is_truncated ? "true" : "false");
   co_return listing;
+}
+
+// Returns the index name after which a listing of uploads starts.
+S3Result<std::string> parse_upload_markers(std::string_view key_marker,
+                                           std::string_view id_marker) {
+  if (key_marker.empty()) return "";
+  constexpr UploadId kHighestUploadId{{UINT64_MAX, UINT64_MAX}, UINT64_MAX};
+  const std::optional<UploadId> id =
+      id_marker.empty() ? kHighestUploadId : parse_upload_id(id_marker);
+  if (!id) return make_s3_error(kInvalidArgument, "upload-id-marker={} is not valid", id_marker);
+  return make_index_name(make_upload_key({.name = std::string(key_marker)}, *id));
 }
 
 }  // namespace
@@ -144,6 +162,41 @@ OperationTask list_object_versions(OperationContext& context) {
     listing->xml.add_element("NextVersionIdMarker", "null");
   }
   co_return listing->finish_response(/*has_owners=*/true, /*has_versions=*/true);
+}
+
+OperationTask list_multipart_uploads(OperationContext& context) {
+  const S3Request& request = context.request;
+  const std::string_view key_marker = request.find_parameter("key-marker").value_or("");
+  const std::string_view id_marker = request.find_parameter("upload-id-marker").value_or("");
+  const S3Result<std::string> start_after = parse_upload_markers(key_marker, id_marker);
+  DODECA_CO_RETURN_IF_ERROR(start_after);
+  S3Result<Listing> listing =
+      co_await begin_listing(context, "ListMultipartUploadsResult", *start_after, KeyKind::kUpload);
+  DODECA_CO_RETURN_IF_ERROR(listing);
+  XmlWriter& xml = listing->xml;
+  listing->add_name("KeyMarker", key_marker);
+  xml.add_element("UploadIdMarker", id_marker);
+  std::string last_name;
+  std::string last_id;
+  for (const ListEntry& entry : listing->page.entries) {
+    last_name = entry.name;
+    last_id.clear();
+    if (entry.is_common_prefix) continue;
+    const ObjectKey key = parse_index_name(context.bucket_id, KeyKind::kUpload, entry.name);
+    last_name = key.name;
+    last_id = format_upload_id(key.upload_id);
+    xml.open_element("Upload");
+    listing->add_name("Key", last_name);
+    xml.add_element("UploadId", last_id);
+    add_owner_element(xml, "Initiator");
+    add_owner_element(xml);
+    xml.add_element("StorageClass", "STANDARD");
+    xml.add_element("Initiated", format_xml_date(entry.modification_time));
+    xml.close_element();
+  }
+  listing->add_name("NextKeyMarker", last_name);
+  xml.add_element("NextUploadIdMarker", last_id);
+  co_return listing->finish_with_common_prefixes();
 }
 
 }  // namespace dodeca::s3

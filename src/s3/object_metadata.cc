@@ -99,7 +99,14 @@ std::optional<Checksum> find_checksum(const Metadata& metadata) {
 
 void add_checksum_headers(const Checksum& checksum, HttpResponse& response) {
   response.add_header(checksum.algorithm->header_name, checksum.value);
-  response.add_header("x-amz-checksum-type", "FULL_OBJECT");
+  response.add_header("x-amz-checksum-type", checksum.get_type());
+}
+
+void add_checksum_element(const Metadata& metadata, bool has_type, XmlWriter& xml) {
+  const std::optional<Checksum> checksum = find_checksum(metadata);
+  if (!checksum) return;
+  xml.add_element(fmt::format("Checksum{}", checksum->algorithm->name), checksum->value);
+  if (has_type) xml.add_element("ChecksumType", checksum->get_type());
 }
 
 std::string quote_etag(std::string_view etag) { return fmt::format("\"{}\"", etag); }

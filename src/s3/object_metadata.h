@@ -9,6 +9,7 @@
 #include "common/write_record.h"
 #include "s3/checksum.h"
 #include "s3/s3_request.h"
+#include "s3/xml.h"
 
 namespace dodeca::s3 {
 
@@ -31,6 +32,8 @@ S3Status add_tags(const S3Request& request, Metadata& metadata);
 std::vector<QueryParameter> get_tags(const Metadata& metadata);
 std::optional<Checksum> find_checksum(const Metadata& metadata);
 void add_checksum_headers(const Checksum& checksum, HttpResponse& response);
+// Adds nothing if `metadata` has no checksum.
+void add_checksum_element(const Metadata& metadata, bool has_type, XmlWriter& xml);
 std::string quote_etag(std::string_view etag);
 
 }  // namespace dodeca::s3

@@ -11,8 +11,9 @@ Task<Status> OperationContext::reserve_memory(std::uint64_t size) {
 }
 
 Task<S3Result<std::optional<XmlElement>>> OperationContext::read_xml_body(
-    std::string_view root_name) {
-  S3Result<Payload> payload = Payload::create(request, body, signatures, kMaxXmlSize);
+    std::string_view root_name, XmlBodyOptions options) {
+  S3Result<Payload> payload =
+      Payload::create(request, body, signatures, options.max_size, options.payload);
   DODECA_CO_RETURN_IF_ERROR(payload);
   // For the text, the elements and the response.
   DODECA_CO_RETURN_IF_ERROR(co_await reserve_memory(4 * payload->get_max_size()));
@@ -24,7 +25,7 @@ Task<S3Result<std::optional<XmlElement>>> OperationContext::read_xml_body(
     text += bytes->get_view();
   }
   if (text.empty()) co_return std::nullopt;
-  co_return parse_xml(text, root_name);
+  co_return parse_xml(text, root_name, options.max_element_count);
 }
 
 Task<S3Result<BucketId>> find_bucket(Backend& backend, std::string name) {
@@ -54,11 +55,19 @@ S3Failure convert_read_error(const Error& error, std::string_view key) {
   return make_s3_error(kNoSuchKey, "key={} does not exist", key);
 }
 
-void add_owner_element(XmlWriter& xml) {
-  xml.open_element("Owner");
+void add_owner_element(XmlWriter& xml, std::string_view name) {
+  xml.open_element(name);
   xml.add_element("ID", "dodeca");
   xml.add_element("DisplayName", "dodeca");
   xml.close_element();
+}
+
+S3Result<std::uint64_t> parse_count_parameter(const S3Request& request, std::string_view name,
+                                              std::uint64_t default_value) {
+  const std::optional<std::string_view> text = request.find_parameter(name);
+  if (!text) return default_value;
+  if (const std::optional<std::uint64_t> count = parse_unsigned(*text)) return *count;
+  return make_s3_error(kInvalidArgument, "{}={} must be a non-negative integer", name, *text);
 }
 
 }  // namespace dodeca::s3

@@ -8,12 +8,18 @@
 
 namespace dodeca::s3 {
 
-// Of one PUT or copy.
+// Of one PUT, copy or part.
 inline constexpr std::uint64_t kMaxObjectSize = std::uint64_t{5} << 30;
 // What one transfer reserves at most: the read-ahead of an ObjectReader with the batch that is
 // being sent, and the pieces that an ObjectWriter keeps for its slowest owner.
 inline constexpr std::uint64_t kDownloadWindowSize = 10 << 20;
 inline constexpr std::uint64_t kUploadWindowSize = 16 << 20;
+
+struct XmlBodyOptions {
+  std::size_t max_size = kMaxXmlSize;
+  std::size_t max_element_count = kMaxXmlElementCount;
+  PayloadOptions payload;
+};
 
 // An authenticated request.
 struct OperationContext {
@@ -22,7 +28,8 @@ struct OperationContext {
   // Replaces `reservation`. The old one is released first, so that waiters cannot deadlock.
   Task<Status> reserve_memory(std::uint64_t size);
   // Reads and verifies the body. Returns nothing if it is empty.
-  Task<S3Result<std::optional<XmlElement>>> read_xml_body(std::string_view root_name);
+  Task<S3Result<std::optional<XmlElement>>> read_xml_body(std::string_view root_name,
+                                                          XmlBodyOptions options = {});
 
   Runtime& runtime;
   Backend& backend;
@@ -45,7 +52,10 @@ Task<S3Status> confirm_bucket(Backend& backend, std::string name, BucketId bucke
 // Converts an error of get_record or open_object.
 S3Failure convert_read_error(const Error& error, std::string_view key);
 // The cluster is one account, which owns every bucket and object.
-void add_owner_element(XmlWriter& xml);
+void add_owner_element(XmlWriter& xml, std::string_view name = "Owner");
+// Returns the value of a non-negative integer parameter, or `default_value` if it is absent.
+S3Result<std::uint64_t> parse_count_parameter(const S3Request& request, std::string_view name,
+                                              std::uint64_t default_value);
 
 // bucket_operations.cc
 OperationTask list_buckets(OperationContext& context);
@@ -64,6 +74,7 @@ OperationTask delete_bucket_cors(OperationContext& context);
 OperationTask list_objects_v1(OperationContext& context);
 OperationTask list_objects_v2(OperationContext& context);
 OperationTask list_object_versions(OperationContext& context);
+OperationTask list_multipart_uploads(OperationContext& context);
 
 // read_operations.cc
 OperationTask get_object(OperationContext& context);
@@ -73,6 +84,14 @@ OperationTask get_object_tagging(OperationContext& context);
 // write_operations.cc
 OperationTask put_object(OperationContext& context);
 OperationTask copy_object(OperationContext& context);
+OperationTask upload_part(OperationContext& context);
+OperationTask upload_part_copy(OperationContext& context);
+
+// multipart_operations.cc
+OperationTask create_multipart_upload(OperationContext& context);
+OperationTask complete_multipart_upload(OperationContext& context);
+OperationTask abort_multipart_upload(OperationContext& context);
+OperationTask list_parts(OperationContext& context);
 
 // delete_operations.cc
 OperationTask delete_object(OperationContext& context);

@@ -43,10 +43,21 @@ S3Result<Checksum> parse_expected_checksum(const S3Request& request) {
 }  // namespace
 
 S3Result<Payload> Payload::create(const S3Request& request, RequestBody& body,
-                                  SignatureChain& signatures, std::uint64_t max_size) {
-  S3Result<Checksum> checksum = parse_expected_checksum(request);
+                                  SignatureChain& signatures, std::uint64_t max_size,
+                                  PayloadOptions options) {
+  S3Result<Checksum> checksum =
+      options.ignores_checksum_headers ? Checksum() : parse_expected_checksum(request);
   DODECA_RETURN_IF_ERROR(checksum);
   Payload payload(body, max_size, std::move(*checksum));
+  if (const ChecksumAlgorithm* required = options.required_algorithm) {
+    const ChecksumAlgorithm* stated = payload.expected_checksum_.algorithm;
+    if (stated != nullptr && stated != required) {
+      return make_s3_error(kInvalidRequest,
+                           "checksum algorithm={} differs from the upload's algorithm={}",
+                           stated->name, required->name);
+    }
+    payload.hasher_ = ObjectHasher(required);
+  }
   DODECA_RETURN_IF_ERROR(payload.parse_encoding(request, signatures));
   DODECA_RETURN_IF_ERROR(payload.parse_size(request));
   if (const auto md5 = request.find_header("content-md5")) {
@@ -62,6 +73,9 @@ S3Status Payload::parse_encoding(const S3Request& request, SignatureChain& signa
   const std::string_view mode =
       request.find_header("x-amz-content-sha256").value_or(kUnsignedPayload);
   const bool has_trailer = request.find_header("x-amz-trailer").has_value();
+  if (has_trailer && expected_checksum_.algorithm == nullptr) {
+    return make_s3_error(kNotImplemented, "x-amz-trailer is not implemented for this operation");
+  }
   if (has_trailer && !mode.ends_with("-TRAILER")) {
     return make_s3_error(kInvalidRequest, "x-amz-content-sha256={} allows no x-amz-trailer", mode);
   }
@@ -147,7 +161,8 @@ S3Status Payload::verify_end() {
     return make_s3_error(kBadDigest, "Content-MD5={} differs from the computed value={}",
                          encode_base64(*expected_md5_), encode_base64(hashes_.md5));
   }
-  if (hashes_.checksum && hashes_.checksum->value != expected_checksum_.value) {
+  if (expected_checksum_.algorithm != nullptr &&
+      hashes_.checksum->value != expected_checksum_.value) {
     return make_s3_error(kBadDigest, "{}={} differs from the computed value={}",
                          expected_checksum_.algorithm->header_name, expected_checksum_.value,
                          hashes_.checksum->value);

@@ -5,13 +5,21 @@
 
 namespace dodeca::s3 {
 
+struct PayloadOptions {
+  // The request's checksum, if any, must have this algorithm. Without one, it is computed.
+  const ChecksumAlgorithm* required_algorithm = nullptr;
+  // The checksum headers describe something other than the body.
+  bool ignores_checksum_headers = false;
+};
+
 // The decoded body of a request, verified against every length, signature, digest and checksum
 // that the request states.
 class Payload {
  public:
   // Validates the headers and reads nothing. The arguments must outlive the payload.
   static S3Result<Payload> create(const S3Request& request, RequestBody& body,
-                                  SignatureChain& signatures, std::uint64_t max_size);
+                                  SignatureChain& signatures, std::uint64_t max_size,
+                                  PayloadOptions options = {});
 
   // The size that the request states, or else `max_size`.
   std::uint64_t get_max_size() const { return expected_size_.value_or(max_size_); }

@@ -1,3 +1,4 @@
+#include "s3/multipart_request.h"
 #include "s3/object_metadata.h"
 #include "s3/operations.h"
 #include "s3/preconditions.h"
@@ -47,9 +48,33 @@ S3Status add_content_headers(const S3Request& request, const Metadata& metadata,
   return {};
 }
 
+// The bytes that a request selects.
+struct Selection {
+  // Returns the range within `record`, or nothing for the whole object.
+  S3Result<std::optional<ByteRange>> find_range(const S3Request& request,
+                                                const WriteRecord& record) const {
+    if (part_number) return find_part_range(record, *part_number);
+    return range && is_range_applicable(request, record.version->attributes) ? range : std::nullopt;
+  }
+
+  std::optional<ByteRange> range;
+  std::optional<std::uint32_t> part_number;
+};
+
+S3Result<Selection> parse_selection(const S3Request& request) {
+  const S3Result<std::optional<ByteRange>> range = parse_range(request);
+  DODECA_RETURN_IF_ERROR(range);
+  const S3Result<std::optional<std::uint32_t>> part_number = parse_part_number(request);
+  DODECA_RETURN_IF_ERROR(part_number);
+  if (*range && *part_number) {
+    return make_s3_error(kInvalidRequest, "a request must not have both Range and partNumber");
+  }
+  return Selection{*range, *part_number};
+}
+
 // Returns the response to a GET or a HEAD of `record`, without its body.
 S3Result<HttpResponse> describe_object(const S3Request& request, const WriteRecord& record,
-                                       const std::optional<ByteRange>& range) {
+                                       const Selection& selection) {
   const ObjectAttributes& attributes = record.version->attributes;
   const PreconditionResult precondition = evaluate_preconditions(request, "", attributes);
   if (precondition == PreconditionResult::kFailed) {
@@ -65,8 +90,15 @@ S3Result<HttpResponse> describe_object(const S3Request& request, const WriteReco
   const std::uint64_t size = record.get_object_size();
   response.content_length = size;
   response.add_header("Accept-Ranges", "bytes");
-  if (range && is_range_applicable(request, attributes)) {
-    const auto [begin, end] = resolve_range(*range, size);
+  const S3Result<std::optional<ByteRange>> range = selection.find_range(request, record);
+  DODECA_RETURN_IF_ERROR(range);
+  if (const auto part_count = get_part_count(attributes); part_count && selection.part_number) {
+    response.add_header("x-amz-mp-parts-count", std::to_string(*part_count));
+  }
+  if (selection.part_number && (*range)->length == 0) {
+    response.content_length = 0;  // Content-Range cannot express an empty part.
+  } else if (*range) {
+    const auto [begin, end] = resolve_range(**range, size);
     if (begin == end) {
       S3Failure failure =
           make_s3_error(kInvalidRange, "the range selects no byte of object size={}", size);
@@ -98,21 +130,23 @@ Task<S3Result<WriteRecord>> read_record(OperationContext& context) {
 }  // namespace
 
 OperationTask get_object(OperationContext& context) {
-  S3Result<std::optional<ByteRange>> range = parse_range(context.request);
-  DODECA_CO_RETURN_IF_ERROR(range);
-  // Each repetition either drops the range or raises the reservation.
+  const S3Result<Selection> selection = parse_selection(context.request);
+  DODECA_CO_RETURN_IF_ERROR(selection);
+  ByteRange range =
+      selection->part_number ? ByteRange{.length = 0} : selection->range.value_or(ByteRange());
+  // Each repetition either adapts the range to the version or raises the reservation.
   for (std::uint64_t reserved_size = kInitialReservationSize;;) {
     DODECA_CO_RETURN_IF_ERROR(co_await context.reserve_memory(reserved_size));
-    Result<std::unique_ptr<ObjectReader>> reader = co_await context.get_object_client().open_object(
-        context.get_object_key(), range->value_or(ByteRange()));
+    Result<std::unique_ptr<ObjectReader>> reader =
+        co_await context.get_object_client().open_object(context.get_object_key(), range);
     if (!reader) co_return convert_read_error(reader.error(), context.request.key);
     S3Result<HttpResponse> response =
-        describe_object(context.request, (*reader)->get_record(), *range);
+        describe_object(context.request, (*reader)->get_record(), *selection);
     if (!response || response->content_length == 0) co_return response;
-    if (*range && response->status != 206) {
-      range->reset();  // If-Range asks for the whole object.
-      continue;
-    }
+    // A part's offset, and the outcome of If-Range, depend on the version.
+    const WriteRecord& record = (*reader)->get_record();
+    range = selection->find_range(context.request, record)->value_or(ByteRange());
+    if (resolve_range(range, record.get_object_size()) != (*reader)->get_interval()) continue;
     const std::uint64_t window_size = std::min(response->content_length, kDownloadWindowSize);
     if (window_size > reserved_size) {
       // A request that has to wait gives up its reader, whose buffers the budget does not cover.
@@ -134,11 +168,11 @@ OperationTask get_object(OperationContext& context) {
 }
 
 OperationTask head_object(OperationContext& context) {
-  const S3Result<std::optional<ByteRange>> range = parse_range(context.request);
-  DODECA_CO_RETURN_IF_ERROR(range);
+  const S3Result<Selection> selection = parse_selection(context.request);
+  DODECA_CO_RETURN_IF_ERROR(selection);
   const S3Result<WriteRecord> record = co_await read_record(context);
   DODECA_CO_RETURN_IF_ERROR(record);
-  co_return describe_object(context.request, *record, *range);
+  co_return describe_object(context.request, *record, *selection);
 }
 
 OperationTask get_object_tagging(OperationContext& context) {

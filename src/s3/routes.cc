@@ -19,28 +19,36 @@ std::vector<Route> make_routes() {
   // The cluster is one account, so these ACLs all mean the same.
   const Names acl = {"x-amz-acl=private", "x-amz-acl=bucket-owner-full-control",
                      "x-amz-acl=bucket-owner-read"};
-  const Names payload = {
-      "x-amz-checksum-algorithm",     "x-amz-checksum-crc32",         "x-amz-checksum-crc32c",
-      "x-amz-checksum-crc64nvme",     "x-amz-checksum-sha1",          "x-amz-checksum-sha256",
-      "x-amz-decoded-content-length", "x-amz-sdk-checksum-algorithm", "x-amz-trailer"};
+  const Names checksums = {"x-amz-checksum-crc32", "x-amz-checksum-crc32c",
+                           "x-amz-checksum-crc64nvme", "x-amz-checksum-sha1",
+                           "x-amz-checksum-sha256"};
+  const Names payload = join_names({checksums,
+                                    {"x-amz-checksum-algorithm", "x-amz-decoded-content-length",
+                                     "x-amz-sdk-checksum-algorithm", "x-amz-trailer"}});
   const Names new_bucket = join_names(
       {acl,
        payload,
        {"x-amz-bucket-object-lock-enabled=false", "x-amz-object-ownership=BucketOwnerEnforced"}});
   const Names new_object =
       join_names({acl, {"x-amz-meta-*", "x-amz-storage-class=STANDARD", "x-amz-tagging"}});
-  const Names copy =
-      join_names({new_object,
-                  {"x-amz-checksum-algorithm", "x-amz-copy-source-if-match",
-                   "x-amz-copy-source-if-modified-since", "x-amz-copy-source-if-none-match",
-                   "x-amz-copy-source-if-unmodified-since", "x-amz-metadata-directive",
-                   "x-amz-tagging-directive"}});
+  const Names copy_conditions = {
+      "x-amz-copy-source-if-match", "x-amz-copy-source-if-modified-since",
+      "x-amz-copy-source-if-none-match", "x-amz-copy-source-if-unmodified-since"};
+  const Names copy = join_names(
+      {new_object,
+       copy_conditions,
+       {"x-amz-checksum-algorithm", "x-amz-metadata-directive", "x-amz-tagging-directive"}});
+  const Names new_upload =
+      join_names({new_object, {"x-amz-checksum-algorithm", "x-amz-checksum-type"}});
+  const Names completion = join_names(
+      {checksums, {"x-amz-checksum-type", "x-amz-decoded-content-length", "x-amz-mp-object-size"}});
   const Names read = {
       "if-match", "if-modified-since",          "if-none-match", "if-range", "if-unmodified-since",
       "range",    "x-amz-checksum-mode=ENABLED"};
   // Without object lock there is no retention to bypass.
   const Names deletion = {"x-amz-bypass-governance-retention"};
-  const Names read_parameters = {"response-cache-control",
+  const Names read_parameters = {"partNumber",
+                                 "response-cache-control",
                                  "response-content-disposition",
                                  "response-content-encoding",
                                  "response-content-language",
@@ -51,8 +59,19 @@ std::vector<Route> make_routes() {
 
   return {
       {"GET", kObject, "tagging", get_object_tagging, {"versionId"}},
+      {"GET", kObject, "uploadId", list_parts, {"max-parts", "part-number-marker"}},
       {"GET", kObject, "", get_object, read_parameters, read},
       {"HEAD", kObject, "", head_object, read_parameters, read},
+      {"POST", kObject, "uploads", create_multipart_upload, {}, new_upload},
+      {"POST", kObject, "uploadId", complete_multipart_upload, {}, completion},
+      {"PUT",
+       kObject,
+       "uploadId&x-amz-copy-source",
+       upload_part_copy,
+       {"partNumber", "uploadId"},
+       join_names({copy_conditions, {"x-amz-copy-source", "x-amz-copy-source-range"}})},
+      {"PUT", kObject, "uploadId", upload_part, {"partNumber"}, payload},
+      {"DELETE", kObject, "uploadId", abort_multipart_upload},
       {"PUT", kObject, "x-amz-copy-source", copy_object, {}, copy},
       {"PUT", kObject, "", put_object, {}, join_names({new_object, payload})},
       {"DELETE", kObject, "", delete_object, {"versionId"}, deletion},
@@ -61,6 +80,11 @@ std::vector<Route> make_routes() {
       {"DELETE", kBucket, "cors", delete_bucket_cors},
       {"GET", kBucket, "location", get_bucket_location},
       {"GET", kBucket, "versioning", get_bucket_versioning},
+      {"GET",
+       kBucket,
+       "uploads",
+       list_multipart_uploads,
+       {"delimiter", "encoding-type", "key-marker", "max-uploads", "prefix", "upload-id-marker"}},
       {"GET", kBucket, "versions", list_object_versions,
        join_names({list, {"key-marker", "version-id-marker"}})},
       {"GET", kBucket, "list-type", list_objects_v2,
@@ -87,8 +111,12 @@ bool matches_target(TargetKind target, const S3Request& request) {
 }
 
 bool matches_selector(std::string_view selector, const S3Request& request) {
-  return selector.empty() || (selector.starts_with(kAmzPrefix) ? request.find_header(selector)
-                                                               : request.find_parameter(selector));
+  while (!selector.empty()) {
+    const std::string_view name = take_token(selector, '&');
+    if (!(name.starts_with(kAmzPrefix) ? request.find_header(name) : request.find_parameter(name)))
+      return false;
+  }
+  return true;
 }
 
 bool is_header_allowed(const Route& route, std::string_view name, std::string_view value) {

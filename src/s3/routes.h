@@ -16,7 +16,9 @@ enum class TargetKind {
 struct Route {
   std::string_view method;
   TargetKind target = TargetKind::kService;
-  std::string_view selector;  // If not empty, a query parameter or header that must be present.
+  // The query parameters and headers that must be present, separated by "&". A single one need not
+  // be listed below.
+  std::string_view selector;
   OperationTask (*operation)(OperationContext& context) = nullptr;
   std::vector<std::string_view> parameters;
   // "name" allows any value, "name=value" one value, and "prefix*" any name with that prefix.

@@ -48,6 +48,16 @@ std::string encode_hex(std::string_view bytes) {
   return text;
 }
 
+std::optional<std::string> decode_hex(std::string_view text) {
+  std::string bytes;
+  for (; !text.empty(); text.remove_prefix(2)) {
+    const std::optional<std::uint64_t> byte = parse_unsigned(text.substr(0, 2), 16);
+    if (!byte || text.size() < 2) return std::nullopt;
+    bytes += static_cast<char>(*byte);
+  }
+  return bytes;
+}
+
 std::string encode_base64(std::string_view bytes) {
   std::string text((bytes.size() + 2) / 3 * 4, '\0');
   EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),

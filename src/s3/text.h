@@ -12,6 +12,7 @@ namespace dodeca::s3 {
 
 // Uses lowercase digits.
 std::string encode_hex(std::string_view bytes);
+std::optional<std::string> decode_hex(std::string_view text);
 std::string encode_base64(std::string_view bytes);
 // Accepts only the padded, canonical form.
 std::optional<std::string> decode_base64(std::string_view text);

@@ -1,3 +1,4 @@
+#include "s3/multipart_request.h"
 #include "s3/object_metadata.h"
 #include "s3/operations.h"
 #include "s3/preconditions.h"
@@ -52,16 +53,7 @@ S3Result<const ChecksumAlgorithm*> select_copy_checksum(const S3Request& request
   return make_s3_error(kNotImplemented, "x-amz-checksum-algorithm={} is not implemented", *name);
 }
 
-S3Status validate_copy(const S3Request& request, const Resource& source,
-                       const WriteRecord& record) {
-  if (evaluate_preconditions(request, "x-amz-copy-source-", record.version->attributes) !=
-      PreconditionResult::kPassed) {
-    return make_s3_error(kPreconditionFailed, "an x-amz-copy-source-if-* condition does not hold");
-  }
-  if (record.get_object_size() > kMaxObjectSize) {
-    return make_s3_error(kInvalidRequest, "copy source size={} exceeds max_size={}",
-                         record.get_object_size(), kMaxObjectSize);
-  }
+S3Status validate_self_copy(const S3Request& request, const Resource& source) {
   if (source.path == request.path && request.find_header("x-amz-metadata-directive") != "REPLACE" &&
       !request.find_header("x-amz-checksum-algorithm") &&
       !request.find_header("x-amz-storage-class")) {
@@ -84,35 +76,89 @@ Task<Status> copy_bytes(ObjectReader& reader, ObjectWriter& writer, ObjectHasher
   }
 }
 
-HttpResponse make_copy_response(const ObjectAttributes& attributes) {
-  XmlWriter xml("CopyObjectResult");
-  xml.add_element("LastModified", format_xml_date(attributes.modification_time));
-  xml.add_element("ETag", quote_etag(attributes.etag));
-  if (const std::optional<Checksum> checksum = find_checksum(attributes.metadata)) {
-    xml.add_element(fmt::format("Checksum{}", checksum->algorithm->name), checksum->value);
-    xml.add_element("ChecksumType", "FULL_OBJECT");
+// The result is the whole object if the request has no x-amz-copy-source-range.
+S3Result<ByteRange> parse_copy_range(const S3Request& request) {
+  const std::optional<std::string_view> header = request.find_header("x-amz-copy-source-range");
+  if (!header) return ByteRange();
+  std::string_view text = *header;
+  const bool has_unit = consume_prefix(text, "bytes=");
+  const std::optional<std::uint64_t> first = parse_unsigned(take_token(text, '-'));
+  const std::optional<std::uint64_t> last = parse_unsigned(text);
+  if (has_unit && first && last && *first <= *last && *last - *first < UINT64_MAX - 1) {
+    return ByteRange{first, *last - *first + 1};
   }
-  return xml.finish_response();
+  return make_s3_error(kInvalidArgument, "x-amz-copy-source-range={} must be bytes=FIRST-LAST",
+                       *header);
 }
 
-}  // namespace
+Task<S3Result<std::unique_ptr<ObjectReader>>> open_copy_source(OperationContext& context,
+                                                               const Resource& source) {
+  const S3Request& request = context.request;
+  if (request.http.content_length.value_or(0) > 0) {
+    co_return make_s3_error(kInvalidRequest, "a request with x-amz-copy-source must have no body");
+  }
+  const S3Result<ByteRange> range = parse_copy_range(request);
+  DODECA_CO_RETURN_IF_ERROR(range);
+  const S3Result<BucketId> source_bucket = co_await find_bucket(context.backend, source.bucket);
+  DODECA_CO_RETURN_IF_ERROR(source_bucket);
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await context.reserve_memory(kDownloadWindowSize + kUploadWindowSize));
+  Result<std::unique_ptr<ObjectReader>> reader =
+      co_await context.get_object_client().open_object({*source_bucket, source.key}, *range);
+  if (!reader) co_return convert_read_error(reader.error(), source.key);
 
-OperationTask put_object(OperationContext& context) {
+  const WriteRecord& record = (*reader)->get_record();
+  if (evaluate_preconditions(request, "x-amz-copy-source-", record.version->attributes) !=
+      PreconditionResult::kPassed) {
+    co_return make_s3_error(kPreconditionFailed,
+                            "an x-amz-copy-source-if-* condition does not hold");
+  }
+  const auto [begin, end] = (*reader)->get_interval();
+  if (range->length != ByteRange().length && range->length != end - begin) {
+    co_return make_s3_error(kInvalidArgument,
+                            "x-amz-copy-source-range exceeds the source's size={}",
+                            record.get_object_size());
+  }
+  if (end - begin > kMaxObjectSize) {
+    co_return make_s3_error(kInvalidRequest, "copy source size={} exceeds max_size={}", end - begin,
+                            kMaxObjectSize);
+  }
+  co_return std::move(*reader);
+}
+
+// Writes an object or a part. `algorithm` may be null.
+OperationTask store_copy(OperationContext& context, ObjectReader& reader, ObjectKey key,
+                         Metadata metadata, const ChecksumAlgorithm* algorithm) {
+  const bool is_part = key.kind == KeyKind::kPart;
+  const std::unique_ptr<ObjectWriter> writer =
+      context.get_object_client().begin_write(std::move(key));
+  ObjectHasher hasher(algorithm);
+  DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(reader, *writer, hasher));
+  const ObjectAttributes attributes =
+      make_attributes(hasher.finish(), std::move(metadata), context.runtime.get_wall_time());
+  DODECA_CO_RETURN_IF_ERROR(co_await writer->commit(attributes));
+  XmlWriter xml(is_part ? "CopyPartResult" : "CopyObjectResult");
+  xml.add_element("LastModified", format_xml_date(attributes.modification_time));
+  xml.add_element("ETag", quote_etag(attributes.etag));
+  add_checksum_element(attributes.metadata, /*has_type=*/!is_part, xml);
+  co_return xml.finish_response();
+}
+
+// Writes an object or a part.
+OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata metadata,
+                            PayloadOptions options) {
   const S3Request& request = context.request;
   if (!request.http.content_length && !request.http.is_chunked) {
     co_return make_s3_error(kMissingContentLength, "the Content-Length header is required");
   }
-  S3Result<Metadata> metadata = parse_metadata(request);
-  DODECA_CO_RETURN_IF_ERROR(metadata);
-  DODECA_CO_RETURN_IF_ERROR(add_tags(request, *metadata));
   S3Result<Payload> payload =
-      Payload::create(request, context.body, context.signatures, kMaxObjectSize);
+      Payload::create(request, context.body, context.signatures, kMaxObjectSize, options);
   DODECA_CO_RETURN_IF_ERROR(payload);
   DODECA_CO_RETURN_IF_ERROR(
       co_await context.reserve_memory(get_upload_window_size(payload->get_max_size())));
 
   const std::unique_ptr<ObjectWriter> writer =
-      context.get_object_client().begin_write(context.get_object_key());
+      context.get_object_client().begin_write(std::move(key));
   while (true) {
     S3Result<Buffer> bytes = co_await payload->read_next();
     DODECA_CO_RETURN_IF_ERROR(bytes);
@@ -121,7 +167,7 @@ OperationTask put_object(OperationContext& context) {
   }
   const ObjectHasher::Hashes& hashes = payload->get_hashes();
   ObjectAttributes attributes =
-      make_attributes(hashes, std::move(*metadata), context.runtime.get_wall_time());
+      make_attributes(hashes, std::move(metadata), context.runtime.get_wall_time());
   HttpResponse response;
   response.add_header("ETag", quote_etag(attributes.etag));
   if (hashes.checksum) add_checksum_headers(*hashes.checksum, response);
@@ -129,37 +175,47 @@ OperationTask put_object(OperationContext& context) {
   co_return response;
 }
 
+}  // namespace
+
+OperationTask put_object(OperationContext& context) {
+  S3Result<Metadata> metadata = parse_metadata(context.request);
+  DODECA_CO_RETURN_IF_ERROR(metadata);
+  DODECA_CO_RETURN_IF_ERROR(add_tags(context.request, *metadata));
+  co_return co_await store_payload(context, context.get_object_key(), std::move(*metadata), {});
+}
+
+OperationTask upload_part(OperationContext& context) {
+  S3Result<PartTarget> target = co_await find_part_target(context);
+  DODECA_CO_RETURN_IF_ERROR(target);
+  co_return co_await store_payload(context, std::move(target->key), {}, {target->algorithm});
+}
+
 OperationTask copy_object(OperationContext& context) {
   const S3Request& request = context.request;
-  if (request.http.content_length.value_or(0) > 0) {
-    co_return make_s3_error(kInvalidRequest, "a request with x-amz-copy-source must have no body");
-  }
   const S3Result<Resource> source = parse_copy_source(request);
   DODECA_CO_RETURN_IF_ERROR(source);
-  const S3Result<BucketId> source_bucket = co_await find_bucket(context.backend, source->bucket);
-  DODECA_CO_RETURN_IF_ERROR(source_bucket);
-  DODECA_CO_RETURN_IF_ERROR(
-      co_await context.reserve_memory(kDownloadWindowSize + kUploadWindowSize));
-
-  ObjectClient& client = context.get_object_client();
-  const Result<std::unique_ptr<ObjectReader>> reader =
-      co_await client.open_object({*source_bucket, source->key}, ByteRange());
-  if (!reader) co_return convert_read_error(reader.error(), source->key);
-  const WriteRecord& record = (*reader)->get_record();
-  DODECA_CO_RETURN_IF_ERROR(validate_copy(request, *source, record));
-  const Metadata& source_metadata = record.version->attributes.metadata;
+  const S3Result<std::unique_ptr<ObjectReader>> reader =
+      co_await open_copy_source(context, *source);
+  DODECA_CO_RETURN_IF_ERROR(reader);
+  DODECA_CO_RETURN_IF_ERROR(validate_self_copy(request, *source));
+  const Metadata& source_metadata = (*reader)->get_record().version->attributes.metadata;
   S3Result<Metadata> metadata = derive_copy_metadata(request, source_metadata);
   DODECA_CO_RETURN_IF_ERROR(metadata);
   const auto algorithm = select_copy_checksum(request, source_metadata);
   DODECA_CO_RETURN_IF_ERROR(algorithm);
+  co_return co_await store_copy(context, **reader, context.get_object_key(), std::move(*metadata),
+                                *algorithm);
+}
 
-  const std::unique_ptr<ObjectWriter> writer = client.begin_write(context.get_object_key());
-  ObjectHasher hasher(*algorithm);
-  DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(**reader, *writer, hasher));
-  const ObjectAttributes attributes =
-      make_attributes(hasher.finish(), std::move(*metadata), context.runtime.get_wall_time());
-  DODECA_CO_RETURN_IF_ERROR(co_await writer->commit(attributes));
-  co_return make_copy_response(attributes);
+OperationTask upload_part_copy(OperationContext& context) {
+  const S3Result<Resource> source = parse_copy_source(context.request);
+  DODECA_CO_RETURN_IF_ERROR(source);
+  S3Result<PartTarget> target = co_await find_part_target(context);
+  DODECA_CO_RETURN_IF_ERROR(target);
+  const S3Result<std::unique_ptr<ObjectReader>> reader =
+      co_await open_copy_source(context, *source);
+  DODECA_CO_RETURN_IF_ERROR(reader);
+  co_return co_await store_copy(context, **reader, std::move(target->key), {}, target->algorithm);
 }
 
 }  // namespace dodeca::s3

@@ -23,10 +23,11 @@ bool has_valid_characters(std::string_view text) {
   return true;
 }
 
-S3Result<XmlElement> convert_element(pugi::xml_node node, int depth, std::size_t& element_count) {
-  if (depth > kMaxXmlDepth || ++element_count > kMaxXmlElementCount) {
+S3Result<XmlElement> convert_element(pugi::xml_node node, int depth, std::size_t& element_count,
+                                     std::size_t max_element_count) {
+  if (depth > kMaxXmlDepth || ++element_count > max_element_count) {
     return make_s3_error(kMalformedXml, "the XML exceeds max_depth={} or max_element_count={}",
-                         kMaxXmlDepth, kMaxXmlElementCount);
+                         kMaxXmlDepth, max_element_count);
   }
   XmlElement element{.name = node.name()};
   for (const pugi::xml_node child : node) {
@@ -34,7 +35,8 @@ S3Result<XmlElement> convert_element(pugi::xml_node node, int depth, std::size_t
       element.text += child.value();
       continue;
     }
-    S3Result<XmlElement> converted = convert_element(child, depth + 1, element_count);
+    S3Result<XmlElement> converted =
+        convert_element(child, depth + 1, element_count, max_element_count);
     DODECA_RETURN_IF_ERROR(converted);
     element.children.push_back(std::move(*converted));
   }
@@ -43,7 +45,8 @@ S3Result<XmlElement> convert_element(pugi::xml_node node, int depth, std::size_t
 
 }  // namespace
 
-S3Result<XmlElement> parse_xml(std::string_view text, std::string_view root_name) {
+S3Result<XmlElement> parse_xml(std::string_view text, std::string_view root_name,
+                               std::size_t max_element_count) {
   if (!has_valid_characters(text)) {
     return make_s3_error(kMalformedXml, "the XML has an invalid character or character reference");
   }
@@ -61,7 +64,7 @@ S3Result<XmlElement> parse_xml(std::string_view text, std::string_view root_name
                          root_name);
   }
   std::size_t element_count = 0;
-  return convert_element(root, 1, element_count);
+  return convert_element(root, 1, element_count, max_element_count);
 }
 
 XmlWriter::XmlWriter(std::string_view root_name, Namespace root_namespace)

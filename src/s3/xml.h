@@ -15,7 +15,8 @@ struct XmlElement {
 };
 
 // Returns the root element, which must be called `root_name`.
-S3Result<XmlElement> parse_xml(std::string_view text, std::string_view root_name);
+S3Result<XmlElement> parse_xml(std::string_view text, std::string_view root_name,
+                               std::size_t max_element_count = kMaxXmlElementCount);
 
 // Writes a document in one pass. Element names must outlive the writer.
 class XmlWriter {

@@ -1,5 +1,7 @@
 #include "store/catalog.h"
 
+#include "store/upload_parts.h"
+
 namespace dodeca::store {
 namespace {
 
@@ -151,6 +153,7 @@ Result<PutWriteResult> Catalog::apply_write(ShardStatus& shard, WriteRecord reco
   const ObjectKeyEntry& key = tables_.object_keys.get_value(make_object_key(record.key, group));
   PutWriteResult result{.is_superseded = record.version && key.is_lowest_saved &&
                                          get_key_version(record) < key.versions.front()};
+  result.is_superseded |= is_part_of_closed_upload(tables_, group, record.key);
   if (!entry.write && !result.is_superseded) {
     insert_write(shard, std::move(record), location, extents);
   } else {
@@ -194,6 +197,7 @@ void Catalog::insert_write(ShardStatus& shard, WriteRecord record, const RecordL
   }
   add_extents(shard, record.id, record.begin_epoch, extents);
   if (record.version) register_version(shard, record);
+  set_part_write_present(tables_, group, record, true);
 
   WriteEntry& write = tables_.modify_entry(group, record.id).write.emplace();
   write.incomplete_blob_count = std::ranges::count_if(record.blobs, [&](const BlobReference& blob) {
@@ -227,6 +231,7 @@ void Catalog::remove_write(ShardStatus& shard, WriteId id, bool keeps_blobs) {
   if (write->garbage_epoch)
     set_garbage(shard, KeyPrefix::kGarbageWrite, *write->garbage_epoch, id, false);
   update_summaries(shard, {id, record.get_state()}, -1);
+  set_part_write_present(tables_, group, record, false);
   if (record.version) {
     ObjectKeyEntry& key = tables_.object_keys.modify_value(make_object_key(record.key, group));
     std::erase(key.versions, get_key_version(record));
@@ -253,6 +258,10 @@ void Catalog::register_version(ShardStatus& shard, const WriteRecord& record) {
     remove_write(shard, lower.id);
   }
   key.is_lowest_saved = true;
+  if (record.key.kind != KeyKind::kUpload || !record.version->is_tombstone) return;
+  for (const WriteId& id : query_part_writes(tables_, shard.id.group, record.key.upload_id)) {
+    remove_write(shard, id);
+  }
 }
 
 void Catalog::update_summaries(ShardStatus& shard, const WriteSummary& write, int count_delta) {

@@ -62,6 +62,12 @@ std::string make_garbage_key(KeyPrefix prefix, GroupId group, Epoch epoch, const
   return make_key(prefix, {to_integer(group), epoch, id.timestamp_us, id.random});
 }
 
+std::string make_part_write_key(GroupId group, const UploadId& upload, const WriteId& id) {
+  return make_key(KeyPrefix::kPartWrite,
+                  {to_integer(group), upload.write_id.timestamp_us, upload.write_id.random,
+                   upload.begin_epoch, id.timestamp_us, id.random});
+}
+
 std::string make_summary_key(GroupId group, const SummaryRange& range) {
   return make_key(KeyPrefix::kSummary, {to_integer(group), range.level, range.prefix});
 }

@@ -15,6 +15,7 @@ enum class KeyPrefix : char {
   kObjectKey = 'K',
   kUploadKey = 'M',
   kPartKey = 'P',
+  kPartWrite = 'Q',
   kSegment = 'S',
   kSummary = 'T',
   kUnlinked = 'U',
@@ -118,6 +119,8 @@ std::string make_id_key(KeyPrefix prefix, GroupId group, const WriteId& id);
 KeyRange make_id_range(KeyPrefix prefix, GroupId group, const WriteId& first_id);
 // For kUnlinked and kGarbageWrite.
 std::string make_garbage_key(KeyPrefix prefix, GroupId group, Epoch epoch, const WriteId& id);
+// The writes of one upload's parts, in any state, are adjacent.
+std::string make_part_write_key(GroupId group, const UploadId& upload, const WriteId& id);
 std::string make_summary_key(GroupId group, const SummaryRange& range);
 // Sorts by kind, bucket, index name and group.
 std::string make_object_key(const ObjectKey& key, GroupId group);

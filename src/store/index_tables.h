@@ -47,7 +47,7 @@ class IndexTables {
   CachedTable<IdEntry> entries;
   CachedTable<ObjectKeyEntry> object_keys;
   CachedTable<SummaryEntry> summaries;
-  CachedTable<SetMember> id_sets;  // kIncomplete, kUnlinked and kGarbageWrite.
+  CachedTable<SetMember> id_sets;  // kIncomplete, kUnlinked, kGarbageWrite and kPartWrite.
 
  private:
   std::size_t count_dirty_entries() const;

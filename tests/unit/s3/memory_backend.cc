@@ -38,8 +38,10 @@ class MemoryBackend::Writer final : public ObjectWriter {
   Task<Status> commit(ObjectAttributes attributes) override {
     DODECA_CO_RETURN_IF_ERROR(backend_.object_status);
     WriteRecord record{.key = key_, .version = Version{.attributes = std::move(attributes)}};
-    if (!content_.empty()) record.blobs.push_back({.size = content_.size()});
-    backend_.objects_[key_] = {std::move(record), Buffer(std::move(content_))};
+    const BlobId blob{++backend_.write_count_};
+    if (!content_.empty()) record.blobs.push_back({blob, content_.size()});
+    backend_.blobs_[blob] = Buffer(std::move(content_));
+    backend_.objects_[key_] = {std::move(record), backend_.blobs_[blob]};
     co_return {};
   }
 
@@ -84,9 +86,10 @@ Task<Result<ListPage>> MemoryBackend::list_objects(ListQuery query) {
   DODECA_CO_RETURN_IF_ERROR(object_status);
   ListPage page;
   for (const auto& [key, object] : objects_) {
-    if (key.bucket != query.bucket || !key.name.starts_with(query.prefix)) continue;
+    if (key.bucket != query.bucket || key.kind != query.kind || !key.name.starts_with(query.prefix))
+      continue;
     const ObjectAttributes& attributes = object.record.version->attributes;
-    ListEntry entry{key.name, false, object.content.size(), attributes.etag,
+    ListEntry entry{make_index_name(key), false, object.content.size(), attributes.etag,
                     attributes.modification_time};
     const std::size_t index = key.name.find(query.delimiter, query.prefix.size());
     if (!query.delimiter.empty() && index != std::string::npos) {
@@ -122,6 +125,36 @@ Task<Result<std::unique_ptr<ObjectReader>>> MemoryBackend::open_object(ObjectKey
   const auto entry = objects_.find(key);
   if (entry == objects_.end()) co_return make_error(ErrorCode::kNotFound, "the key is absent");
   co_return std::make_unique<Reader>(*this, entry->second, range);
+}
+
+Task<Result<UploadId>> MemoryBackend::create_upload(ObjectKey key, ObjectAttributes attributes) {
+  const UploadId id{{++write_count_}, 1};
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await link_blobs(make_upload_key(key, id), {}, std::move(attributes)));
+  co_return id;
+}
+
+Task<Result<std::vector<PartVersion>>> MemoryBackend::list_parts(ObjectKey upload_key,
+                                                                 PartRange range) {
+  DODECA_CO_RETURN_IF_ERROR(object_status);
+  std::vector<PartVersion> parts;
+  for (std::uint32_t number = range.first; number <= range.last; ++number) {
+    const auto entry = objects_.find(make_part_key(upload_key, number));
+    if (entry != objects_.end()) parts.push_back(make_part_version(entry->second.record));
+  }
+  co_return parts;
+}
+
+Task<Status> MemoryBackend::link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
+                                       ObjectAttributes attributes) {
+  DODECA_CO_RETURN_IF_ERROR(object_status);
+  std::string content;
+  for (const BlobReference& blob : blobs) content += blobs_.at(blob.id).get_view();
+  objects_[key] = {{.key = key,
+                    .blobs = std::move(blobs),
+                    .version = Version{.attributes = std::move(attributes)}},
+                   Buffer(std::move(content))};
+  co_return {};
 }
 
 }  // namespace dodeca::s3

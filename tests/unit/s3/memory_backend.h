@@ -35,9 +35,15 @@ class MemoryBackend final : public Backend, private ObjectClient {
   Task<Status> delete_object(ObjectKey key) override;
   Task<Result<WriteRecord>> get_record(ObjectKey key) override;
   Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectKey key, ByteRange range) override;
+  Task<Result<UploadId>> create_upload(ObjectKey key, ObjectAttributes attributes) override;
+  Task<Result<std::vector<PartVersion>>> list_parts(ObjectKey upload_key, PartRange range) override;
+  Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
+                          ObjectAttributes attributes) override;
 
   MapPointer local_map_ = std::make_shared<ClusterMap>();
   std::map<ObjectKey, Object> objects_;
+  std::map<BlobId, Buffer> blobs_;
+  std::uint64_t write_count_ = 0;
 };
 
 }  // namespace dodeca::s3

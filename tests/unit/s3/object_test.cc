@@ -220,17 +220,17 @@ TEST_F(ObjectTest, NeverIgnoresAnUnimplementedFeature) {
   std::vector<Request> requests = {
       {"DELETE", "/bucket?policy="},
       {"POST", "/bucket"},
-      {"POST", "/bucket/a?uploads="},
+      {"POST", "/bucket/a?restore="},
       {"DELETE", "/bucket/a", {{"if-match", "other"}}},
+      {"PUT", "/bucket/a?partNumber=1"},
       {"PUT", "/bucket/a?tagging="},
       {"DELETE", "/bucket/a?tagging="},
       {"PUT", "/bucket?versioning="},
-      {"GET", "/bucket?uploads="},
       {"GET", "/bucket?policy="},
       {"PUT", "/other", {{"x-amz-bucket-object-lock-enabled", "true"}}}};
   for (const char* method : {"GET", "PUT", "DELETE"}) {
-    for (const std::string query : {"acl=", "attributes=", "partNumber=1", "retention=",
-                                    "uploadId=1", "versionId=1", "x-amz-acl=public-read"}) {
+    for (const std::string query :
+         {"acl=", "attributes=", "retention=", "versionId=1", "x-amz-acl=public-read"}) {
       requests.push_back({method, "/bucket/a?" + query});
     }
   }

@@ -1,0 +1,182 @@
+#include "s3/completion.h"
+
+#include "s3/multipart_checksum.h"
+
+namespace dodeca::s3 {
+namespace {
+
+S3Result<RequestedPart> parse_part(const XmlElement& element) {
+  RequestedPart part;
+  std::optional<std::uint64_t> number;
+  bool has_etag = false;
+  for (const XmlElement& field : element.children) {
+    std::string_view name = field.name;
+    std::string_view text = trim_whitespace(field.text);
+    if (name == "PartNumber") {
+      number = parse_unsigned(text);
+    } else if (name == "ETag") {
+      if (consume_prefix(text, "\"") && text.ends_with('"')) text.remove_suffix(1);
+      part.etag = text;
+      has_etag = true;
+    } else if (!consume_prefix(name, "Checksum")) {
+      return make_s3_error(kMalformedXml, "a Part has the unknown element={}", field.name);
+    } else if (!text.empty()) {
+      const ChecksumAlgorithm* algorithm = find_checksum_by_name(name);
+      if (algorithm == nullptr) {
+        return make_s3_error(kNotImplemented, "element={} is not implemented", field.name);
+      }
+      part.checksums.push_back({algorithm, std::string(text)});
+    }
+  }
+  if (element.name != "Part" || !number || !has_etag) {
+    return make_s3_error(kMalformedXml, "element={} must be a Part with a PartNumber and an ETag",
+                         element.name);
+  }
+  if (*number == 0 || *number > kMaxPartNumber) {
+    return make_s3_error(kInvalidPart, "PartNumber={} must be in [1, {}]", *number, kMaxPartNumber);
+  }
+  part.number = *number;
+  return part;
+}
+
+S3Status parse_object_headers(const S3Request& request, CompletionRequest& completion) {
+  for (const auto& [name, value] : request.get_headers()) {
+    const ChecksumAlgorithm* algorithm = find_checksum_by_header(name);
+    if (algorithm == nullptr) continue;
+    if (completion.checksum) {
+      return make_s3_error(kInvalidRequest, "a request must have at most one checksum");
+    }
+    completion.checksum = {algorithm, std::string(value)};
+  }
+  completion.checksum_type = request.find_header("x-amz-checksum-type");
+  if (const std::optional<std::string_view> text = request.find_header("x-amz-mp-object-size")) {
+    completion.object_size = parse_unsigned(*text);
+    if (!completion.object_size) {
+      return make_s3_error(kInvalidRequest, "x-amz-mp-object-size={} must be an integer", *text);
+    }
+  }
+  return {};
+}
+
+// The result is empty if the part has no checksum of `algorithm`.
+std::string_view get_stored_checksum(const PartVersion& part, const ChecksumAlgorithm& algorithm) {
+  const auto entry = part.attributes.metadata.find(std::string(algorithm.header_name));
+  return entry == part.attributes.metadata.end() ? std::string_view() : entry->second;
+}
+
+S3Result<std::vector<const PartVersion*>> select_parts(const CompletionRequest& request,
+                                                       const OpenUpload& upload) {
+  std::vector<const PartVersion*> parts;
+  for (const RequestedPart& requested : request.parts) {
+    const auto part =
+        std::ranges::lower_bound(upload.parts, requested.number, {}, &PartVersion::number);
+    if (part == upload.parts.end() || part->number != requested.number ||
+        part->attributes.etag != requested.etag) {
+      return make_s3_error(kInvalidPart, "the upload has no part with PartNumber={} and ETag={}",
+                           requested.number, requested.etag);
+    }
+    for (const auto& [algorithm, value] : requested.checksums) {
+      if (get_stored_checksum(*part, *algorithm) == value) continue;
+      return make_s3_error(kInvalidPart, "PartNumber={} does not have Checksum{}={}",
+                           requested.number, algorithm->name, value);
+    }
+    parts.push_back(&*part);
+  }
+  for (const PartVersion* part : std::span(parts).first(parts.size() - 1)) {
+    if (part->get_size() >= kMinPartSize) continue;
+    return make_s3_error(kEntityTooSmall, "PartNumber={} has size={}, below min_size={}",
+                         part->number, part->get_size(), kMinPartSize);
+  }
+  return parts;
+}
+
+// If the upload has no algorithm, a stated CRC of the object is still verified and kept.
+S3Result<UploadChecksum> select_checksum(const CompletionRequest& request,
+                                         UploadChecksum selection) {
+  if (request.checksum && selection.algorithm == nullptr) {
+    const ChecksumAlgorithm* algorithm = request.checksum->algorithm;
+    const bool is_composite = algorithm->digest || request.checksum_type == kCompositeType ||
+                              request.checksum->get_type() == kCompositeType;
+    selection = {algorithm, is_composite ? kCompositeType : kFullObjectType};
+  }
+  if (request.checksum && request.checksum->algorithm != selection.algorithm) {
+    return make_s3_error(kInvalidRequest,
+                         "checksum algorithm={} differs from the upload's algorithm={}",
+                         request.checksum->algorithm->name, selection.algorithm->name);
+  }
+  if (selection.algorithm != nullptr &&
+      request.checksum_type.value_or(selection.type) != selection.type) {
+    return make_s3_error(kBadDigest, "x-amz-checksum-type={} differs from the upload's type={}",
+                         *request.checksum_type, selection.type);
+  }
+  return selection;
+}
+
+S3Status add_checksum(const CompletionRequest& request,
+                      const std::vector<const PartVersion*>& parts, Metadata& metadata) {
+  const S3Result<UploadChecksum> selection =
+      select_checksum(request, take_upload_checksum(metadata));
+  DODECA_RETURN_IF_ERROR(selection);
+  if (selection->algorithm == nullptr) return {};
+  const ChecksumAlgorithm& algorithm = *selection->algorithm;
+  std::vector<PartChecksum> part_checksums;
+  for (const PartVersion* part : parts) {
+    std::string bytes = decode_base64(get_stored_checksum(*part, algorithm)).value_or("");
+    if (bytes.empty()) {
+      return make_s3_error(kInvalidRequest, "PartNumber={} has no checksum of algorithm={}",
+                           part->number, algorithm.name);
+    }
+    part_checksums.push_back({std::move(bytes), part->get_size()});
+  }
+  std::string value = combine_checksums(*selection, part_checksums).value;
+  // A client may omit the part count of a composite checksum.
+  if (request.checksum && request.checksum->value != value &&
+      request.checksum->value != value.substr(0, value.find('-'))) {
+    return make_s3_error(kBadDigest, "{}={} differs from the computed value={}",
+                         algorithm.header_name, request.checksum->value, value);
+  }
+  metadata[std::string(algorithm.header_name)] = std::move(value);
+  return {};
+}
+
+}  // namespace
+
+S3Result<CompletionRequest> parse_completion(const S3Request& request, const XmlElement& body) {
+  CompletionRequest completion;
+  for (const XmlElement& element : body.children) {
+    S3Result<RequestedPart> part = parse_part(element);
+    DODECA_RETURN_IF_ERROR(part);
+    if (!completion.parts.empty() && part->number <= completion.parts.back().number) {
+      return make_s3_error(kInvalidPartOrder, "PartNumber={} must not follow PartNumber={}",
+                           part->number, completion.parts.back().number);
+    }
+    completion.parts.push_back(std::move(*part));
+  }
+  if (completion.parts.empty()) return make_s3_error(kMalformedXml, "the body must list a Part");
+  DODECA_RETURN_IF_ERROR(parse_object_headers(request, completion));
+  return completion;
+}
+
+S3Result<AssembledObject> assemble_object(const CompletionRequest& request,
+                                          const OpenUpload& upload, WallTime time) {
+  const S3Result<std::vector<const PartVersion*>> parts = select_parts(request, upload);
+  DODECA_RETURN_IF_ERROR(parts);
+  AssembledObject object{
+      .attributes = {.modification_time = time, .metadata = upload.attributes.metadata}};
+  Digest md5(DigestAlgorithm::kMd5);
+  std::uint64_t size = 0;
+  for (const PartVersion* part : *parts) {
+    if (part->blob) object.blobs.push_back(*part->blob);
+    md5.update(decode_hex(part->attributes.etag).value_or(""));
+    size += part->get_size();
+  }
+  if (request.object_size.value_or(size) != size) {
+    return make_s3_error(kInvalidRequest, "x-amz-mp-object-size={} differs from the parts' size={}",
+                         *request.object_size, size);
+  }
+  object.attributes.etag = fmt::format("{}-{}", encode_hex(md5.finish()), parts->size());
+  DODECA_RETURN_IF_ERROR(add_checksum(request, *parts, object.attributes.metadata));
+  return object;
+}
+
+}  // namespace dodeca::s3

@@ -1,0 +1,36 @@
+#pragma once
+
+// The meaning of a CompleteMultipartUpload request, without I/O.
+
+#include "client/multipart.h"
+#include "s3/checksum.h"
+#include "s3/s3_request.h"
+#include "s3/xml.h"
+
+namespace dodeca::s3 {
+
+// Of every part but the last.
+inline constexpr std::uint64_t kMinPartSize = 5 << 20;
+
+struct RequestedPart {
+  std::uint32_t number = 0;
+  std::string etag;  // Without quotes.
+  std::vector<Checksum> checksums;
+};
+
+struct CompletionRequest {
+  std::vector<RequestedPart> parts;  // Not empty, and by ascending number.
+  // What the headers state about the whole object.
+  std::optional<Checksum> checksum;
+  std::optional<std::string_view> checksum_type;
+  std::optional<std::uint64_t> object_size;
+};
+
+// The result refers to `request`.
+S3Result<CompletionRequest> parse_completion(const S3Request& request, const XmlElement& body);
+
+// Verifies `request` against the stored parts, and returns the object that they make up.
+S3Result<AssembledObject> assemble_object(const CompletionRequest& request,
+                                          const OpenUpload& upload, WallTime time);
+
+}  // namespace dodeca::s3

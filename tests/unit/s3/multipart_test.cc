@@ -1,0 +1,258 @@
+#include "gateway_fixture.h"
+#include "s3/completion.h"
+#include "s3/multipart_checksum.h"
+#include "support/random.h"
+
+namespace dodeca::s3 {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+ObjectHasher::Hashes compute_hashes(std::string_view bytes, std::string_view algorithm = "") {
+  ObjectHasher hasher(find_checksum_by_name(algorithm));
+  hasher.update(bytes);
+  return hasher.finish();
+}
+
+std::string format_part(int number, std::string_view content, std::string_view extra_xml = "") {
+  return fmt::format("<Part><ETag>&quot;{}&quot;</ETag><PartNumber>{}</PartNumber>{}</Part>",
+                     encode_hex(compute_hashes(content).md5), number, extra_xml);
+}
+
+class MultipartTest : public GatewayFixture {
+ protected:
+  std::string create_upload(Headers headers = {}, const std::string& key = "a") {
+    const Response response =
+        send_request({"POST", "/bucket/" + key + "?uploads=", std::move(headers)});
+    EXPECT_EQ(response.get_outcome(), "200");
+    return upload_id_ = response.select_texts("/*/UploadId").at(0);
+  }
+  Response upload_part(int number, std::string content, Headers headers = {}) {
+    return send_request({"PUT",
+                         fmt::format("/bucket/a?partNumber={}&uploadId={}", number, upload_id_),
+                         std::move(headers), std::move(content)});
+  }
+  Response complete_upload(const std::string& parts, Headers headers = {}) {
+    return send_request({"POST", get_upload_target(), std::move(headers),
+                         "<CompleteMultipartUpload>" + parts + "</CompleteMultipartUpload>"});
+  }
+  // Uploads the parts 1 and 3, and returns their XML.
+  std::string upload_two_parts() {
+    EXPECT_EQ(upload_part(1, first_part_).get_outcome(), "200");
+    EXPECT_EQ(upload_part(3, "tail").get_outcome(), "200");
+    return format_part(1, first_part_) + format_part(3, "tail");
+  }
+  std::string get_upload_target() const { return "/bucket/a?uploadId=" + upload_id_; }
+
+  std::string upload_id_;
+  const std::string first_part_ = Random(1).draw_bytes(kMinPartSize);
+};
+
+TEST_F(MultipartTest, CompletesWithMetadataAndMultipartEtag) {
+  create_upload(
+      {{"content-type", "video/mp4"}, {"x-amz-meta-camera", "2"}, {"x-amz-tagging", "a=b"}});
+  ASSERT_EQ(upload_part(3, "replaced").get_outcome(), "200");
+  ASSERT_EQ(upload_part(4, "unused").get_outcome(), "200");
+  const std::string parts = upload_two_parts();
+  EXPECT_EQ(get_content("a"), "404 NoSuchKey");
+  const std::string etag = fmt::format(
+      "\"{}-2\"",
+      encode_hex(compute_hashes(compute_hashes(first_part_).md5 + compute_hashes("tail").md5).md5));
+  EXPECT_THAT(complete_upload(parts).select_texts("/*/ETag"), ElementsAre(etag));
+  Response object = send_request({"GET", "/bucket/a"});
+  EXPECT_TRUE(object.body == first_part_ + "tail");
+  EXPECT_EQ(object.headers["etag"], etag);
+  EXPECT_EQ(object.headers["content-type"], "video/mp4");
+  EXPECT_EQ(object.headers["x-amz-meta-camera"], "2");
+  EXPECT_EQ(object.headers["x-amz-tagging-count"], "1");
+
+  EXPECT_THAT(complete_upload(parts).select_texts("/*/ETag"), ElementsAre(etag));
+  put_object("a", "newer");
+  EXPECT_EQ(complete_upload(parts).get_outcome(), "404 NoSuchUpload");
+  EXPECT_EQ(get_content("a"), "newer");
+}
+
+TEST_F(MultipartTest, RejectsInvalidCompletionsAndKeepsTheUploadOpen) {
+  create_upload();
+  const std::string parts = upload_two_parts();
+  ASSERT_EQ(upload_part(2, first_part_.substr(1)).get_outcome(), "200");
+  const std::pair<std::string, std::string> cases[] = {
+      {"", "400 MalformedXML"},
+      {"<Part><PartNumber>1</PartNumber></Part>", "400 MalformedXML"},
+      {format_part(1, "other"), "400 InvalidPart"},
+      {format_part(4, "tail"), "400 InvalidPart"},
+      {format_part(10'001, "tail"), "400 InvalidPart"},
+      {format_part(3, "tail", "<ChecksumCRC32>AAAAAA==</ChecksumCRC32>"), "400 InvalidPart"},
+      {format_part(3, "tail") + format_part(1, first_part_), "400 InvalidPartOrder"},
+      {format_part(3, "tail") + format_part(3, "tail"), "400 InvalidPartOrder"},
+      {format_part(2, first_part_.substr(1)) + format_part(3, "tail"), "400 EntityTooSmall"}};
+  for (const auto& [xml, expected_outcome] : cases) {
+    EXPECT_EQ(complete_upload(xml).get_outcome(), expected_outcome) << xml;
+  }
+  EXPECT_EQ(complete_upload(parts, {{"x-amz-mp-object-size", "5"}}).get_outcome(),
+            "400 InvalidRequest");
+  EXPECT_EQ(complete_upload(parts, {{"if-none-match", "*"}}).get_outcome(), "501 NotImplemented");
+  EXPECT_EQ(get_content("a"), "404 NoSuchKey");
+  EXPECT_EQ(complete_upload(parts, {{"x-amz-mp-object-size", "5242884"}}).get_outcome(), "200");
+}
+
+TEST_F(MultipartTest, ParsesACompletionOfTheMaximumPartCount) {
+  create_upload();
+  const std::string checksum = fmt::format("<ChecksumSHA256>{}</ChecksumSHA256>",
+                                           compute_hashes("", "SHA256").checksum->value);
+  std::string parts;
+  for (int number = 1; number <= 10'000; ++number) parts += format_part(number, "", checksum);
+  EXPECT_EQ(complete_upload(parts).get_outcome(), "400 InvalidPart");
+}
+
+TEST_F(MultipartTest, ValidatesPartsAndUploadIds) {
+  create_upload();
+  EXPECT_EQ(upload_part(0, "x").get_outcome(), "400 InvalidArgument");
+  EXPECT_EQ(upload_part(10'001, "x").get_outcome(), "400 InvalidArgument");
+  EXPECT_EQ(upload_part(10'000, "x").get_outcome(), "200");
+  EXPECT_EQ(upload_part(1, "", {{"content-length", "5368709121"}}).get_outcome(),
+            "400 EntityTooLarge");
+  EXPECT_EQ(get_outcome({"PUT", get_upload_target()}), "400 InvalidArgument");
+  EXPECT_EQ(get_outcome({"GET", "/bucket/b?uploadId=" + upload_id_}), "404 NoSuchUpload");
+  EXPECT_EQ(get_outcome({"DELETE", get_upload_target()}), "204");
+  for (const std::string& id : {std::string(upload_id_), std::string("abc"), std::string()}) {
+    upload_id_ = id;
+    EXPECT_EQ(upload_part(1, "x").get_outcome(), "404 NoSuchUpload");
+    EXPECT_EQ(complete_upload(format_part(10'000, "x")).get_outcome(), "404 NoSuchUpload");
+    EXPECT_EQ(get_outcome({"GET", get_upload_target()}), "404 NoSuchUpload");
+    EXPECT_EQ(get_outcome({"DELETE", get_upload_target()}), "404 NoSuchUpload");
+  }
+}
+
+TEST_F(MultipartTest, ReadsByPartNumber) {
+  create_upload();
+  ASSERT_EQ(complete_upload(upload_two_parts()).get_outcome(), "200");
+  Response part = send_request({"GET", "/bucket/a?partNumber=2"});
+  EXPECT_EQ(part.body, "tail");
+  EXPECT_EQ(part.headers["content-range"], "bytes 5242880-5242883/5242884");
+  EXPECT_EQ(part.headers["x-amz-mp-parts-count"], "2");
+  EXPECT_EQ(send_request({"HEAD", "/bucket/a?partNumber=1"}).headers["content-length"], "5242880");
+  EXPECT_EQ(get_outcome({"GET", "/bucket/a?partNumber=3"}), "416 InvalidPartNumber");
+  EXPECT_EQ(get_outcome({"GET", "/bucket/a?partNumber=1", {{"range", "bytes=0-1"}}}),
+            "400 InvalidRequest");
+
+  put_object("a", "plain");
+  part = send_request({"GET", "/bucket/a?partNumber=1"});
+  EXPECT_EQ(part.body, "plain");
+  EXPECT_FALSE(part.headers.contains("x-amz-mp-parts-count"));
+
+  create_upload();
+  ASSERT_EQ(upload_part(1, "").get_outcome(), "200");
+  ASSERT_EQ(complete_upload(format_part(1, "")).get_outcome(), "200");
+  EXPECT_EQ(send_request({"GET", "/bucket/a?partNumber=1"}).headers["content-length"], "0");
+}
+
+TEST_F(MultipartTest, CopiesRangesIntoParts) {
+  put_object("source", first_part_ + "tail");
+  create_upload();
+  const auto copy_part = [this](int number, const char* range) {
+    return upload_part(
+        number, "", {{"x-amz-copy-source", "bucket/source"}, {"x-amz-copy-source-range", range}});
+  };
+  for (const char* range : {"0-1", "bytes=2-1", "bytes=0-", "bytes=0-5242884", "bytes=0-1,3-4"}) {
+    EXPECT_EQ(copy_part(1, range).get_outcome(), "400 InvalidArgument") << range;
+  }
+  EXPECT_EQ(copy_part(1, kOmitted).select_texts("/CopyPartResult/ETag").size(), 1);
+  EXPECT_EQ(copy_part(2, "bytes=5242881-5242883").get_outcome(), "200");
+  ASSERT_EQ(
+      complete_upload(format_part(1, first_part_ + "tail") + format_part(2, "ail")).get_outcome(),
+      "200");
+  EXPECT_TRUE(get_content("a") == first_part_ + "tailail");
+}
+
+TEST_F(MultipartTest, ListsPartsInPages) {
+  create_upload();
+  for (const int number : {1, 2, 7, 10'000}) ASSERT_EQ(upload_part(number, "x").status, 200);
+  const auto list_page = [this](int marker) {
+    return send_request(
+               {"GET", fmt::format("/bucket/a?max-parts=2&part-number-marker={}&uploadId={}",
+                                   marker, upload_id_)})
+        .select_texts("/*/NextPartNumberMarker | /*/IsTruncated | /*/Part/PartNumber");
+  };
+  EXPECT_THAT(list_page(0), ElementsAre("2", "true", "1", "2"));
+  EXPECT_THAT(list_page(2), ElementsAre("10000", "false", "7", "10000"));
+  EXPECT_THAT(list_page(20'000), ElementsAre("20000", "false"));
+}
+
+TEST_F(MultipartTest, ListsUploadsApartFromObjects) {
+  const std::string first_id = create_upload();
+  const std::string second_id = create_upload();
+  create_upload({}, "d/b");
+  put_object("object", "x");
+  const auto list_uploads = [this](const std::string& query) {
+    return send_request({"GET", "/bucket?" + query + "&uploads="})
+        .select_texts("/*/Upload/UploadId | /*/CommonPrefixes/Prefix");
+  };
+  EXPECT_THAT(list_uploads("max-uploads=1"), ElementsAre(first_id));
+  EXPECT_THAT(list_uploads("key-marker=a&upload-id-marker=" + first_id),
+              ElementsAre(second_id, upload_id_));
+  EXPECT_THAT(list_uploads("delimiter=%2F&key-marker=a"), ElementsAre("d/"));
+  EXPECT_THAT(list_uploads("prefix=object"), IsEmpty());
+  EXPECT_THAT(send_request({"GET", "/bucket"}).select_texts("/*/Contents/Key"),
+              ElementsAre("object"));
+}
+
+TEST_F(MultipartTest, ComputesAndVerifiesObjectChecksums) {
+  const std::pair<std::string, std::string> cases[] = {{"crc32", "COMPOSITE"},
+                                                       {"sha256", "COMPOSITE"},
+                                                       {"crc32c", "FULL_OBJECT"},
+                                                       {"crc64nvme", "FULL_OBJECT"}};
+  for (const auto& [algorithm, type] : cases) {
+    const std::string header = "x-amz-checksum-" + algorithm;
+    const auto compute_checksum = [&](const std::string& bytes) {
+      return compute_hashes(bytes, algorithm).checksum->value;
+    };
+    create_upload({{"x-amz-checksum-algorithm", algorithm}, {"x-amz-checksum-type", type}});
+    EXPECT_EQ(upload_part(3, "tail", {{header, compute_checksum("tail")}}).status, 200);
+    EXPECT_EQ(upload_part(3, "tail",
+                          {{"x-amz-checksum-sha1", compute_hashes("tail", "sha1").checksum->value}})
+                  .get_outcome(),
+              "400 InvalidRequest");
+    const std::string parts = upload_two_parts();
+    const std::string expected =
+        type == "FULL_OBJECT" ? compute_checksum(first_part_ + "tail")
+                              : compute_checksum(*decode_base64(compute_checksum(first_part_)) +
+                                                 *decode_base64(compute_checksum("tail"))) +
+                                    "-2";
+    EXPECT_EQ(complete_upload(parts, {{header, compute_checksum("other")}}).get_outcome(),
+              "400 BadDigest");
+    EXPECT_EQ(complete_upload(parts, {{header, expected}}).get_outcome(), "200") << algorithm;
+    Response object = send_request({"HEAD", "/bucket/a", {{"x-amz-checksum-mode", "ENABLED"}}});
+    EXPECT_EQ(object.headers[header], expected);
+    EXPECT_EQ(object.headers["x-amz-checksum-type"], type);
+  }
+  for (const auto& [algorithm, type] :
+       Headers{{"SHA1", "FULL_OBJECT"}, {"CRC64NVME", "COMPOSITE"}}) {
+    EXPECT_EQ(
+        get_outcome({"POST",
+                     "/bucket/a?uploads=",
+                     {{"x-amz-checksum-algorithm", algorithm}, {"x-amz-checksum-type", type}}}),
+        "400 InvalidRequest");
+  }
+}
+
+TEST(CombineChecksumsTest, FullObjectChecksumEqualsTheCrcOfTheData) {
+  Random random(1);
+  for (int iteration = 0; iteration < 300; ++iteration) {
+    const char* name = std::array{"CRC32", "CRC32C", "CRC64NVME"}.at(iteration % 3);
+    std::string data;
+    std::vector<PartChecksum> parts;
+    for (int count = random.draw_between(1, 5); count > 0; --count) {
+      const std::string bytes = random.draw_bytes(random.draw_below(1 << random.draw_below(16)));
+      parts.push_back({*decode_base64(compute_hashes(bytes, name).checksum->value), bytes.size()});
+      data += bytes;
+    }
+    EXPECT_EQ(combine_checksums({find_checksum_by_name(name), kFullObjectType}, parts).value,
+              compute_hashes(data, name).checksum->value)
+        << name;
+  }
+}
+
+}  // namespace
+}  // namespace dodeca::s3

@@ -1,0 +1,77 @@
+#include "common/index_name.h"
+#include "simulated_store.h"
+
+namespace dodeca {
+namespace {
+
+using enum WriteState;
+
+class UploadPartsTest : public StoreTest {
+ protected:
+  static WriteRecord make_part(std::uint64_t number, WriteState state, const ObjectKey& upload) {
+    WriteRecord record = make_write(number, upload.name, state);
+    record.key = make_part_key(upload, number);
+    return record;
+  }
+  WriteRecord make_tombstone(WriteState state) const {
+    WriteRecord record = make_write(100, "a", state, 0);
+    record.key = upload_;
+    return record;
+  }
+  std::vector<WriteId> list_write_ids() {
+    std::vector<WriteId> ids;
+    const std::vector<WriteSummary> writes = store->list_writes(kShard, {}, 100).value();
+    for (const WriteSummary& write : writes) ids.push_back(write.id);
+    return ids;
+  }
+
+  const ObjectKey upload_ = make_upload_key({kBucket, "a"}, {{1, 1}, 1});
+};
+
+TEST_F(UploadPartsTest, SavedTombstoneDropsPartsInEveryStateAndKeepsLinkedBlobs) {
+  const WriteRecord linked_part = make_part(2, kCommitted, upload_);
+  const WriteRecord other_part = make_part(5, kCommitted, make_upload_key(upload_, {{1, 2}, 1}));
+  const std::vector parts = {linked_part, make_part(3, kStaged, upload_),
+                             make_part(4, kSaved, upload_)};
+  for (const WriteRecord& part : parts) ASSERT_TRUE(put_write(part));
+  ASSERT_TRUE(put_write(other_part));
+  WriteRecord object = make_write(6, "a", kStaged);
+  object.blobs = linked_part.blobs;
+  ASSERT_TRUE(put_write(object, 0).value().has_pieces);
+  ASSERT_TRUE(put_write(make_tombstone(kCommitted)));
+  EXPECT_EQ(list_write_ids().size(), 6);
+
+  ASSERT_TRUE(put_write(make_tombstone(kSaved)));
+  const auto check_contents = [&] {
+    EXPECT_EQ(list_write_ids(), (std::vector{other_part.id, object.id, make_tombstone(kSaved).id}));
+    EXPECT_EQ(read_blob(linked_part.id), make_blocks(linked_part, 100));
+    EXPECT_EQ(store->find_shard(kShard.group)->piece_bytes, 200);
+  };
+  check_contents();
+  for (const WriteRecord& part : parts) EXPECT_TRUE(put_write(part).value().is_superseded);
+  check_contents();
+  ASSERT_TRUE(restart_store());
+  check_contents();
+  ASSERT_TRUE(restart_without_index());
+  check_contents();
+}
+
+TEST_F(UploadPartsTest, ScansKeepTheKindsApart) {
+  WriteRecord upload = make_write(1, "a", kCommitted);
+  upload.key = upload_;
+  const std::vector records = {make_write(2, "a", kCommitted), upload,
+                               make_part(3, kCommitted, upload_)};
+  for (const WriteRecord& record : records) ASSERT_TRUE(put_write(record));
+  for (const WriteRecord& record : records) {
+    std::vector<WriteRecord> scanned;
+    ASSERT_TRUE(
+        store->scan_versions(kBucket, record.key.kind, "", [&](GroupId, const StoredWrite& write) {
+          scanned.push_back(write.record);
+          return true;
+        }));
+    EXPECT_EQ(scanned, std::vector{record});
+  }
+}
+
+}  // namespace
+}  // namespace dodeca
