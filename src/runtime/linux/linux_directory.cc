@@ -79,8 +79,17 @@ struct OpenFile {
   // Never returns kNoSpace: a failed sync may have lost data, which freeing space does not repair.
   Status sync_data() const {
     Status status = check_result(fdatasync(descriptor.get()), "sync");
+    if (status) status = check_linked();
     if (!status) status.error().code = ErrorCode::kIoError;
     return status;
+  }
+
+  // A deleted file accepts writes and syncs, but its data ends with the process.
+  Status check_linked() const {
+    struct stat attributes{};
+    DODECA_RETURN_IF_ERROR(check_result(fstat(descriptor.get(), &attributes), "stat"));
+    if (attributes.st_nlink > 0) return {};
+    return make_error(ErrorCode::kIoError, "sync path={}: the file was deleted", path.string());
   }
 
   Result<std::vector<std::string>> list_names() const {

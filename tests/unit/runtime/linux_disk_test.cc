@@ -79,6 +79,13 @@ TEST_F(LinuxDiskTest, ReadsCachedAndUncachedRanges) {
   EXPECT_TRUE(run_task(file->read(20, 100)).value().empty());
 }
 
+TEST_F(LinuxDiskTest, FailsToSyncADeletedFile) {
+  const auto file = create_file("file");
+  std::filesystem::remove(path_ / "file");
+  EXPECT_TRUE(has_error_code(run_task(file->write(0, {Buffer("lost")}, Durability::kSynced)),
+                             ErrorCode::kIoError));
+}
+
 TEST_F(LinuxDiskTest, CreatesRenamesAndRemovesPrivateFiles) {
   const auto file = create_file("b");
   ASSERT_TRUE(run_task(file->write(0, {Buffer("old")}, Durability::kBuffered)));
