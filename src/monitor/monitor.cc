@@ -25,7 +25,7 @@ Task<Status> claim_directory(Directory& directory, MonitorIdentity identity) {
   const std::string file_name = "monitor-identity";
   const Result<Buffer> content = co_await read_whole_file(directory, file_name);
   if (has_error_code(content, ErrorCode::kNotFound)) {
-    co_return co_await replace_file(directory, file_name, {Buffer(serialize(identity))});
+    co_return co_await create_first_file(directory, file_name, {Buffer(serialize(identity))});
   }
   DODECA_CO_RETURN_IF_ERROR(content);
   const Result<MonitorIdentity> stored = deserialize<MonitorIdentity>(*content);

@@ -54,16 +54,8 @@ Task<Result<std::unique_ptr<Store>>> start_store(Runtime& runtime, Directory& di
 }  // namespace
 
 Task<Status> format_store(Directory& directory, DiskIdentity identity) {
-  auto names = co_await directory.list_names();
-  DODECA_CO_RETURN_IF_ERROR(names);
-  // The temporary file of an interrupted format_store.
-  std::erase(*names, std::string(store::kIdentityFileName) + ".tmp");
-  if (!names->empty()) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "the data directory is not empty: it contains name={}", names->front());
-  }
-  co_return co_await replace_file(directory, store::kIdentityFileName,
-                                  {store::encode_file_header({identity})});
+  return create_first_file(directory, store::kIdentityFileName,
+                           {store::encode_file_header({identity})});
 }
 
 Task<Result<std::unique_ptr<Store>>> Store::open(Runtime& runtime, Directory& directory,
