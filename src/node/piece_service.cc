@@ -8,7 +8,7 @@
 namespace dodeca {
 namespace {
 
-constexpr Duration kAuditArrivalTimeout = 1s;
+constexpr Duration kAuditArrivalTimeout = 3s;
 
 // Returns the rows that hold the start of `range`, within one blob of `record`.
 std::optional<BlockRange> find_first_rows(const WriteRecord& record, const ReadRequest& request) {

@@ -183,6 +183,8 @@ Task<Status> Reconciler::run_copy_pass(ShardState& shard) {
     cursor = page->next_cursor;
   }
   shard.complete_epoch = connection_.get_map()->epoch;
+  log_info("copied group={} slot={}: ready to switch at epoch={}", to_integer(shard.id.group),
+           shard.id.slot, shard.complete_epoch);
   co_return {};
 }
 
@@ -211,6 +213,12 @@ Task<> Reconciler::run_anti_entropy(ShardState& shard) {
     const TimePoint share_time =
         runtime_.get_time() + kShareInterval / 2 + draw_duration(runtime_, kShareInterval);
     while (runtime_.get_time() < share_time) {
+      // A piece that is known to be missing does not wait for the comparison.
+      if (!shard.backlog_start_time && !is_catch_up_due(shard, *connection_.get_map()) &&
+          count_backlog_pieces(shard) > 0) {
+        co_await repair_backlog(shard);
+        if (shard.offering_slots.empty()) continue;
+      }
       if (shard.offering_slots.empty()) {
         co_await shard.contents_changed.wait_until(runtime_, share_time);
         continue;

@@ -137,7 +137,11 @@ Result<ShardStatus> ShardTable::get_stored_status(ShardId shard) const {
 
 void ShardTable::handle_store_change(GroupId group) {
   if (ShardState* state = find_state(group)) {
-    if (!std::exchange(state->has_unshared_changes, true)) state->contents_changed.notify_all();
+    const ShardStatus* status = store_.find_shard(group);
+    const bool lacks_pieces = status != nullptr && status->incomplete_write_count > 0;
+    if (!std::exchange(state->has_unshared_changes, true) || lacks_pieces) {
+      state->contents_changed.notify_all();
+    }
   } else if (self_ != kNoNode) {
     // A write that was queued before the release has created the shard again.
     is_removal_due_ = true;
