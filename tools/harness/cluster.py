@@ -31,7 +31,10 @@ class CommandError(RuntimeError):
 
 
 def run_dodeca(
-    *arguments: str, check: bool = True, config_path: Optional[Path] = None
+    *arguments: str,
+    check: bool = True,
+    config_path: Optional[Path] = None,
+    timeout_s: float = COMMAND_TIMEOUT_S,
 ) -> "subprocess.CompletedProcess[str]":
     """Runs `dodeca`. With `check`, a non-zero exit status raises CommandError."""
     environment = {name: value for name, value in os.environ.items() if name != "DODECA_CONFIG"}
@@ -43,7 +46,7 @@ def run_dodeca(
         stdin=subprocess.DEVNULL,
         capture_output=True,
         text=True,
-        timeout=COMMAND_TIMEOUT_S,
+        timeout=timeout_s,
     )
     if check and result.returncode != 0:
         raise CommandError(result)

@@ -1,0 +1,1 @@
+"""Clients, fault injection and checkers for the cluster tests."""

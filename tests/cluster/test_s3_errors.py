@@ -1,0 +1,129 @@
+"""A bad or unimplemented S3 request gets a clear error and changes nothing."""
+
+import base64
+import contextlib
+import hashlib
+from collections.abc import Iterator
+from xml.etree import ElementTree
+
+import pytest
+
+from harness.cluster import wait_until
+from support.objects import KIB, MIB, ObjectSet, capture_error
+from support.observed_cluster import ObservedCluster
+from support.s3_client import HttpClient, create_boto_client
+
+BUCKET = "bad-requests"
+KEY = f"/{BUCKET}/key"
+OTHER_MD5 = base64.b64encode(hashlib.md5(b"other").digest()).decode()
+OTHER_SHA256 = hashlib.sha256(b"other").hexdigest()
+
+# The method, the target and the headers, and the expected status and code.
+BAD_REQUESTS: list[tuple[str, str, dict[str, str], int, str]] = [
+    ("PUT", KEY, {"Content-MD5": OTHER_MD5}, 400, "BadDigest"),
+    ("PUT", KEY, {"Content-MD5": "not base64"}, 400, "InvalidDigest"),
+    ("PUT", KEY, {"x-amz-checksum-crc32": "AAAAAA=="}, 400, "BadDigest"),
+    ("PUT", KEY, {"X-Amz-Content-SHA256": OTHER_SHA256}, 400, "XAmzContentSHA256Mismatch"),
+    ("PUT", KEY, {"x-amz-meta-large": "m" * 3000}, 400, "MetadataTooLarge"),
+    ("PUT", KEY + "k" * 1024, {}, 400, "KeyTooLongError"),
+    ("PUT", "/absent-bucket/key", {}, 404, "NoSuchBucket"),
+    ("PUT", "/Invalid_Bucket", {}, 400, "InvalidBucketName"),
+    ("POST", f"/{BUCKET}?delete=", {}, 400, "MalformedXML"),
+    ("GET", f"/{BUCKET}/absent", {}, 404, "NoSuchKey"),
+    ("GET", KEY, {"Range": "bytes=999999-"}, 416, "InvalidRange"),
+    ("GET", KEY, {"If-Match": '"other"'}, 412, "PreconditionFailed"),
+    ("GET", f"/{BUCKET}?list-type=2&max-keys=many", {}, 400, "InvalidArgument"),
+    ("PATCH", KEY, {}, 405, "MethodNotAllowed"),
+]
+UNIMPLEMENTED_REQUESTS: list[tuple[str, str, dict[str, str]]] = [
+    ("PUT", KEY, {"If-None-Match": "*"}),
+    ("PUT", KEY, {"Content-Range": "bytes 0-3/1024"}),
+    ("PUT", KEY, {"x-amz-acl": "public-read"}),
+    ("PUT", KEY, {"x-amz-server-side-encryption": "AES256"}),
+    ("PUT", KEY, {"x-amz-object-lock-legal-hold": "ON"}),
+    ("PUT", KEY, {"x-amz-write-offset-bytes": "1024"}),
+    ("PUT", f"{KEY}?acl=", {}),
+    ("PUT", f"{KEY}?retention=", {}),
+    ("POST", f"{KEY}?restore=", {}),
+    ("DELETE", KEY, {"If-Match": '"other"'}),
+    ("PUT", f"/{BUCKET}?versioning=", {}),
+    ("PUT", f"/{BUCKET}?lifecycle=", {}),
+    ("PUT", f"/{BUCKET}?policy=", {}),
+    ("DELETE", f"/{BUCKET}?replication=", {}),
+]
+BAD_REQUESTS += [(*request, 501, "NotImplemented") for request in UNIMPLEMENTED_REQUESTS]
+
+
+@pytest.fixture(scope="session")
+def objects(shared_cluster: ObservedCluster) -> ObjectSet:
+    objects = shared_cluster.create_objects(BUCKET)
+    objects.put_object("key", KIB)
+    return objects
+
+
+@pytest.fixture
+def client(shared_cluster: ObservedCluster) -> Iterator[HttpClient]:
+    client = HttpClient(shared_cluster.read_description())
+    with contextlib.closing(client.connection):
+        yield client
+
+
+@pytest.mark.parametrize(
+    "method, target, headers, status, code", BAD_REQUESTS, ids=lambda value: str(value)[:30]
+)
+def test_bad_request_changes_nothing(
+    objects: ObjectSet,
+    client: HttpClient,
+    method: str,
+    target: str,
+    headers: dict[str, str],
+    status: int,
+    code: str,
+) -> None:
+    body = b"body" if method in ("PUT", "POST") else b""
+    response = client.send_request(method, target, body, headers)
+    error = ElementTree.fromstring(response.body)
+    assert (response.status, error.findtext("Code")) == (status, code)
+    assert error.findtext("Message")
+    assert client.send_request("GET", KEY).body == objects.bodies["key"]
+    objects.verify_objects()
+
+
+@pytest.mark.parametrize(
+    "field, code", [("access_key", "InvalidAccessKeyId"), ("secret_key", "SignatureDoesNotMatch")]
+)
+def test_wrong_credentials_change_nothing(
+    shared_cluster: ObservedCluster, objects: ObjectSet, field: str, code: str
+) -> None:
+    description = {**shared_cluster.read_description(), field: "WRONG"}
+    denied_objects = ObjectSet(create_boto_client(description), BUCKET)
+    assert capture_error(lambda: denied_objects.put_object("key", 6 * MIB)) == (403, code)
+    assert capture_error(lambda: denied_objects.delete_object("key")) == (403, code)
+    assert capture_error(lambda: denied_objects.read_object("key")) == (403, code)
+    objects.verify_objects()
+
+
+def test_unsigned_request_is_denied(objects: ObjectSet, client: HttpClient) -> None:
+    client.connection.request("DELETE", KEY)
+    assert client.connection.getresponse().status == 403
+    objects.verify_objects()
+
+
+def test_created_key_works_until_it_is_revoked(
+    shared_cluster: ObservedCluster, objects: ObjectSet
+) -> None:
+    key = shared_cluster.query_json("key", "create")
+    client = HttpClient({**shared_cluster.read_description(), **key})
+    with contextlib.closing(client.connection):
+        assert client.send_request("GET", KEY).body == objects.bodies["key"]
+        shared_cluster.run_command("key", "revoke", key["access_key"])
+        wait_until(lambda: client.send_request("GET", KEY).status == 403, "the key is denied")
+
+
+def test_empty_and_other_uploads_alternate_on_one_connection(
+    shared_cluster: ObservedCluster,
+) -> None:
+    objects = shared_cluster.create_objects("alternating-uploads")
+    for index in range(100):
+        objects.put_object(f"key{index}", index % 2 * KIB)
+    objects.verify_objects()
