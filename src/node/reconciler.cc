@@ -31,6 +31,23 @@ Duration draw_duration(Runtime& runtime, Duration limit) {
   return Duration(runtime.draw_random() % limit.count());
 }
 
+// A catch-up pulls from 7 owners, so it can miss a change that has already passed its slot in the
+// ring. The preceding owner therefore compares again.
+void update_successor(ShardState& shard, const ClusterMap& map) {
+  for (int offset = 1; offset < kSlotCount; ++offset) {
+    const SlotIndex index = (shard.id.slot + offset) % kSlotCount;
+    const SlotAssignment& slot = map.get_slot({shard.id.group, index});
+    const NodeInfo& owner = map.get_node(slot.owner);
+    if (!owner.is_up) continue;
+    const std::pair successor{index, std::max(owner.catch_up_epoch, slot.tenure_epoch)};
+    if (std::exchange(shard.successor, successor) != successor) {
+      shard.has_unshared_changes = true;
+      shard.contents_changed.notify_all();
+    }
+    return;
+  }
+}
+
 }  // namespace
 
 Reconciler::Reconciler(ClusterConnection& connection, Store& store, ShardTable& table,
@@ -52,6 +69,7 @@ void Reconciler::handle_map_change(const std::vector<ShardState*>& created_state
   }
   for (const auto& [group, shard] : table_.get_states()) {
     if (is_pass_due(*shard)) shard->map_changed.notify_all();
+    if (shard->role == ShardRole::kOwner) update_successor(*shard, *map);
   }
   for (ShardState* shard : created_states) {
     if (shard->role != ShardRole::kPreviousHolder) shard->tasks.spawn(run_required_passes(*shard));

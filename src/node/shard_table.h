@@ -31,7 +31,9 @@ struct ShardState {
   Notifier map_changed;
 
   bool has_unshared_changes = true;  // No other owner is known to have the same records.
-  SlotSet offering_slots;            // Owners that reported a different root hash.
+  // The next owner that is up: its slot, and the last epoch at which it had to catch up.
+  std::pair<SlotIndex, Epoch> successor;
+  SlotSet offering_slots;  // Owners that reported a different root hash.
   std::optional<TimePoint> backlog_start_time;
   std::map<WriteId, SkippedWrite> skipped_writes;
   Notifier contents_changed;
