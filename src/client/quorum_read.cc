@@ -1,6 +1,7 @@
 #include "client/quorum_read.h"
 
 #include "client/owner_round.h"
+#include "common/rare_path.h"
 
 namespace dodeca {
 namespace {
@@ -174,6 +175,7 @@ Task<Result<BufferChain>> ReadAttempt::fetch_first_bytes(ByteInterval interval,
 // The 8 blocks of one row prove 8 pieces only for an object of one row. For a larger one, the
 // owners that count here must also report their whole pieces.
 Task<Status> ReadAttempt::write_back() {
+  count_rare_path("read writes a record back");
   ClusterConnection& connection = context_.connection;
   const bool has_confirmed_pieces =
       piece_slots_.size() >= kDataSlotCount ||
@@ -216,6 +218,7 @@ Task<Result<ReadResult>> read_under_route(ReadContext& context, const GroupRoute
       co_return make_error(ErrorCode::kUnavailable, "cannot decode the latest version: {}",
                            result.error().message);
     }
+    count_rare_path("read restarts after an undecodable version");
     previous_tag = tag;
   }
 }

@@ -1,6 +1,7 @@
 #include "node/piece_repairer.h"
 
 #include "common/log.h"
+#include "common/rare_path.h"
 
 namespace dodeca {
 namespace {
@@ -85,6 +86,7 @@ Task<Status> PieceRepairer::repair_shard(ShardState& shard, TimePoint min_proof_
 }
 
 Task<Result<bool>> PieceRepairer::repair_write_now(ShardId shard, WriteRecord record) {
+  count_rare_path("owner repairs for a waiting client");
   co_return co_await repair_write(shard, record, /*is_urgent=*/true);
 }
 
@@ -116,6 +118,7 @@ Task<> PieceRepairer::repair_listed_write(ShardState& shard, WriteRecord record,
   } else if (*is_complete) {
     shard.skipped_writes.erase(record.id);
   } else {
+    count_rare_path("repair skips an undecodable write");
     // The first proof is usually a write that the other owners have already superseded.
     const bool is_first_proof =
         shard.skipped_writes

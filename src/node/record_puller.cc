@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/rare_path.h"
 #include "node/reply_queue.h"
 #include "node/request_validation.h"
 
@@ -60,6 +61,7 @@ Task<Result<std::vector<RecordPuller::Source>>> RecordPuller::find_sources(
       sources.push_back({view.owners[slot].address, view.make_header(slot), summary->root_hash});
     }
   }
+  if (pulled.slots != pulled.synced_slots) count_rare_path("sync uses an unsynced source");
   co_return sources;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "common/rare_path.h"
 
 namespace dodeca {
 namespace {
@@ -111,6 +112,7 @@ Result<ShardState*> ShardTable::check_fence(const ShardHeader& header) {
   if (map->contains_shard(header.shard)) {
     const Epoch changed_epoch = get_changed_epoch(*map, header.shard.group);
     if (changed_epoch > header.changed_epoch) {
+      count_rare_path("fence rejects a request");
       return make_error(ErrorCode::kStaleEpoch, "changed_epoch={} of group={} is below {}",
                         header.changed_epoch, to_integer(header.shard.group), changed_epoch);
     }

@@ -1,5 +1,6 @@
 #include "store/catalog.h"
 
+#include "common/rare_path.h"
 #include "store/upload_parts.h"
 
 namespace dodeca::store {
@@ -66,6 +67,7 @@ Result<MutationResult> Catalog::apply_mutation(LogRecord& record, const RecordLo
                                                const std::vector<Extent>& extents) {
   MutationResult result;
   if (record.is_relocation && !is_rebuilding()) {
+    count_rare_path("compaction relocates a record");
     apply_relocation(record, location, extents);
     return result;
   }
@@ -341,6 +343,7 @@ void Catalog::discard_extent(GroupId group, const BlobId& blob, const Extent& da
     if (extent != damaged_extent.get_slice(extent.rows.first_row, extent.rows.get_end_row())) {
       continue;
     }
+    count_rare_path("store discards a corrupt block");
     ShardStatus& shard = modify_shard(group);
     update_blob(shard, blob, [&](BlobEntry& entry) {
       account_extents(shard, erase_rows(entry.extents, extent.rows));

@@ -1,6 +1,7 @@
 #include "store/recovery.h"
 
 #include "common/log.h"
+#include "common/rare_path.h"
 #include "store/segment_scanner.h"
 
 namespace dodeca::store {
@@ -39,6 +40,7 @@ Task<Status> replay_segment(SegmentFiles& files, IndexTables& tables, Catalog& c
                                        scanned.end_offset, *extents);
   }
   if (scanner->get_skipped_bytes() > 0) {
+    count_rare_path("replay skips a torn or corrupt record");
     log_warning("skipped torn or corrupt log records: file={} skipped_bytes={}",
                 format_segment_name(start.segment), scanner->get_skipped_bytes());
   }
