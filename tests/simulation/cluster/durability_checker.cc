@@ -50,10 +50,8 @@ std::optional<WriteRecord> DurabilityChecker::find_record(const Operation& opera
     const Machine& owner = cluster_.get_node(map.get_slot({group, slot}).owner);
     if (owner.node == nullptr) continue;
     Store& store = owner.node->get_store();
-    // Two writes of one microsecond cannot be told apart.
-    const auto writes = store.list_writes({group, slot}, first_id, 2);
-    if (!writes || writes->empty() || writes->front().id.timestamp_us != first_id.timestamp_us ||
-        (writes->size() == 2 && writes->back().id.timestamp_us == first_id.timestamp_us)) {
+    const auto writes = store.list_writes({group, slot}, first_id, 1);
+    if (!writes || writes->empty() || writes->front().id.timestamp_us != first_id.timestamp_us) {
       continue;
     }
     const auto write = store.find_write({group, slot}, writes->front().id).value_or(std::nullopt);

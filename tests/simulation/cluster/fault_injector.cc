@@ -5,6 +5,9 @@
 namespace dodeca {
 namespace {
 
+// Of the steps of a fault that are not undo actions.
+constexpr Duration kMaxStepDelay = 2s;
+
 CrashMode draw_crash_mode(Random& random) {
   return draw_choice(random, {CrashMode::kKill, CrashMode::kPowerLoss});
 }
@@ -12,6 +15,12 @@ CrashMode draw_crash_mode(Random& random) {
 Partition::Direction draw_direction(Random& random) {
   using enum Partition::Direction;
   return draw_choice(random, {kBoth, kOutbound, kInbound});
+}
+
+MachineList subtract_machines(MachineList machines, const MachineList& excluded) {
+  std::erase_if(machines,
+                [&](Machine* machine) { return std::ranges::count(excluded, machine) > 0; });
+  return machines;
 }
 
 }  // namespace
@@ -27,12 +36,14 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"monitor rolled back", 2, &FaultInjector::roll_back_monitor},
       {"gateway crashes", 1, &FaultInjector::crash_gateway},
       {"gateway interrupted in a write", 6, &FaultInjector::interrupt_write},
+      {"commit delayed across a map change", 4, &FaultInjector::delay_commit},
       {"old disk", 4, &FaultInjector::install_old_disk},
       {"empty disk", 3, &FaultInjector::install_empty_disk},
       {"node destroyed", 1, &FaultInjector::destroy_node},
       {"bit flips", 2, &FaultInjector::flip_bits},
       {"process paused", 4, &FaultInjector::pause_process},
       {"disk stalled", 3, &FaultInjector::stall_disk},
+      {"disk fails", 2, &FaultInjector::fail_disk},
       {"wall clock jumps", 2, &FaultInjector::shift_wall_clock},
       {"connections reset", 3, &FaultInjector::reset_connections},
       {"partition of a rack", 2, &FaultInjector::partition_rack},
@@ -70,8 +81,9 @@ void FaultInjector::start_faults() {
 void FaultInjector::stop_faults() {
   is_enabled_ = false;
   for (const auto& [id, undo] : std::exchange(undo_actions_, {})) undo();
+  cluster_.simulator.run_for(kMaxStepDelay);
   if (destroyed_node_ == nullptr) return;
-  // A slot is rebuilt only where its group keeps one piece per rack.
+  // With 12 racks, a lost node is rebuilt inside its rack.
   cluster_.add_node(destroyed_node_->rack);
 }
 
@@ -236,30 +248,115 @@ bool FaultInjector::crash_gateway() {
   return crash_machines({&draw_victim(MachineKind::kGateway)}, draw_crash_mode(random_));
 }
 
-// Leaves a write on some owners only, and reads its key through different quorums.
-bool FaultInjector::interrupt_write() {
-  const int key_index = cluster_.workload.draw_key_index();
-  Operation write = cluster_.workload.draw_operation(key_index);
+Operation FaultInjector::draw_write() {
+  Operation write = cluster_.workload.draw_operation(cluster_.workload.draw_key_index());
   write.kind = random_.draw_bool(0.8) ? OperationKind::kPut : OperationKind::kDelete;
-  if (!write.gateway->is_running()) return false;
+  return write;
+}
+
+void FaultInjector::schedule_step(Duration delay, std::function<void()> step) {
+  cluster_.simulator.schedule_event(delay, [this, step = std::move(step)] {
+    if (is_enabled_) step();
+  });
+}
+
+void FaultInjector::start_read(int key_index) {
+  Operation read = cluster_.workload.draw_operation(key_index);
+  read.kind =
+      draw_choice(random_, {OperationKind::kGet, OperationKind::kHead, OperationKind::kList});
+  cluster_.workload.start_operation(read);
+}
+
+void FaultInjector::hold_partition_for(Duration duration, Partition partition) {
+  cluster_.simulator.schedule_event(duration,
+                                    [this, handle = cluster_.add_partition(std::move(partition))] {
+                                      cluster_.remove_partition(handle);
+                                    });
+}
+
+// A gateway sends no commit until its majority probe is answered.
+Duration FaultInjector::start_write_with_delayed_commit(const Operation& write) {
+  const Duration delay = 3 * cluster_.get_options().get_max_step_latency();
+  hold_partition_for(delay, {{write.gateway}, cluster_.get_monitors()});
   cluster_.workload.start_operation(write);
-  cluster_.simulator.schedule_event(draw_round_trip_delay(), [this, write] {
-    if (!is_enabled_) return;
-    Machine& gateway = *write.gateway;
+  return delay;
+}
+
+// Leaves a commit on a few owners, and reads its key with those owners and then without them.
+bool FaultInjector::interrupt_write() {
+  const Operation write = draw_write();
+  if (!write.gateway->is_running()) return false;
+  const MachineList owners = cluster_.list_owners(cluster_.workload.get_key(write.key_index));
+  const MachineList reached = draw_subset(owners, draw_choice(random_, {4, 4, 11}));
+  const Duration commit_delay = start_write_with_delayed_commit(write);
+  const Duration step = 4 * cluster_.get_options().get_max_step_latency();
+  schedule_step(random_.draw_bool(0.7) ? commit_delay : draw_round_trip_delay() / 8, [=, this] {
     hold_partition(
-        {{&gateway}, draw_subset(cluster_.get_nodes(), SIZE_MAX), Partition::Direction::kOutbound});
-    cluster_.simulator.schedule_event(draw_round_trip_delay(), [this, &gateway, write] {
-      if (!is_enabled_) return;
-      if (random_.draw_bool(0.6)) crash_machines({&gateway}, draw_crash_mode(random_));
-      if (random_.draw_bool(0.7)) cut_gateway_links();
-      for (int count = 0; count < 6; ++count) {
-        Operation read = cluster_.workload.draw_operation(write.key_index);
-        read.kind = draw_choice(random_, {OperationKind::kGet, OperationKind::kHead});
-        cluster_.workload.schedule_operation(count * (10ms + draw_round_trip_delay()), read);
-      }
-    });
+        {{write.gateway}, subtract_machines(owners, reached), Partition::Direction::kOutbound});
+  });
+  schedule_step(commit_delay + step, [=, this] {
+    if (random_.draw_bool(0.7)) crash_machines({write.gateway}, draw_crash_mode(random_));
+    start_read(write.key_index);
+  });
+  schedule_step(commit_delay + 3 * step, [=, this] {
+    if (std::ssize(reached) <= kParitySlotCount) hold_partition({reached, cluster_.get_gateways()});
+    start_read(write.key_index);
   });
   return true;
+}
+
+// Holds a commit in the network or in the owners' disk queues while the map of its group changes
+// and its gateway does not learn of that.
+bool FaultInjector::delay_commit() {
+  if (cluster_.simulator.get_time() < next_commit_delay_time_) return false;
+  next_commit_delay_time_ = cluster_.simulator.get_time() + 3s;
+  const Operation write = draw_write();
+  if (!write.gateway->is_running()) return false;
+  const MachineList owners = cluster_.list_owners(cluster_.workload.get_key(write.key_index));
+  const MachineList missed = draw_subset(owners, 2);
+  const MachineList reached = subtract_machines(owners, missed);
+  const Duration duration = random_.draw_duration(100ms, 1s);
+  const Duration commit_delay = start_write_with_delayed_commit(write);
+  // A barrier can pass stalled disks only if they have no other write to pull.
+  cluster_.workload.suspend_bursts(commit_delay + duration);
+  const Duration step = 2 * cluster_.get_options().get_max_step_latency();
+  schedule_step(commit_delay, [=, this] {
+    hold_partition_for(duration + 3 * step, {missed, {write.gateway}});
+    if (random_.draw_bool(0.5)) {
+      hold_partition_for(duration, {{write.gateway}, reached});
+      return;
+    }
+    for (Machine* owner : reached) cluster_.set_disk_stalled(*owner, true);
+    cluster_.simulator.schedule_event(duration, [=, this] {
+      for (Machine* owner : reached) cluster_.set_disk_stalled(*owner, false);
+    });
+  });
+  schedule_step(commit_delay + step, [=, this] {
+    hold_partition_for(duration + 2 * step, {{write.gateway}, cluster_.get_monitors()});
+    change_group_map(*random_.draw_element(reached));
+  });
+  return true;
+}
+
+void FaultInjector::change_group_map(Machine& owner) {
+  if (random_.draw_bool(0.7)) {
+    cluster_.get_operator().process->spawn(request_lease(owner.name));
+    return;
+  }
+  if (random_.draw_bool(0.5) && cluster_.damage.can_damage_node(owner)) {
+    cluster_.damage.record_damage(owner, /*is_latent=*/false);
+    cluster_.replace_disk(owner, snapshots_[owner.address]);
+  }
+  cluster_.crash_machine(owner, CrashMode::kKill);
+  cluster_.set_disk_stalled(owner, false);
+  cluster_.start_machine(owner);
+}
+
+Task<> FaultInjector::request_lease(std::string node_name) {
+  ClusterConnection& connection = *cluster_.get_operator().connection;
+  std::ignore =
+      co_await connection.call_leader(RequestMaintenanceRequest{{{std::move(node_name)}}, 2s},
+                                      connection.get_runtime().get_time() + 1s);
 }
 
 bool FaultInjector::install_old_disk() { return replace_node_disk(/*is_empty=*/false); }
@@ -306,6 +403,23 @@ bool FaultInjector::stall_disk() {
       draw_victim(random_.draw_bool(0.8) ? MachineKind::kNode : MachineKind::kMonitor);
   cluster_.set_disk_stalled(machine, true);
   schedule_undo([this, &machine] { cluster_.set_disk_stalled(machine, false); });
+  return true;
+}
+
+// The process exits, and starts again with whatever the page cache holds.
+bool FaultInjector::fail_disk() {
+  Machine& machine =
+      draw_victim(random_.draw_bool(0.7) ? MachineKind::kNode : MachineKind::kMonitor);
+  SimulatedDiskOptions& options = machine.disk->get_options();
+  (random_.draw_bool(0.5) ? options.write_failure_probability : options.sync_failure_probability) =
+      0.3;
+  machine.has_disk_failed = true;
+  schedule_undo([this, &machine, &options] {
+    options.write_failure_probability = options.sync_failure_probability = 0;
+    cluster_.crash_machine(machine, draw_crash_mode(random_));
+    machine.has_disk_failed = false;
+    cluster_.start_machine(machine);
+  });
   return true;
 }
 

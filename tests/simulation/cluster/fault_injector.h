@@ -30,11 +30,21 @@ class FaultInjector {
   // Runs `undo` after a random duration or at stop_faults.
   void schedule_undo(std::function<void()> undo);
   void schedule_restart(const MachineList& machines);
+  // Runs `step` after `delay`, unless the faults have stopped.
+  void schedule_step(Duration delay, std::function<void()> step);
   void hold_partition(Partition partition);
+  void hold_partition_for(Duration duration, Partition partition);
   Duration draw_round_trip_delay();
   Machine& draw_victim(MachineKind kind);
   Machine& draw_victim();
   MachineList draw_subset(MachineList machines, std::size_t max_count);
+  Operation draw_write();
+  // Returns the delay after which the write is staged and its commit is about to be sent.
+  Duration start_write_with_delayed_commit(const Operation& write);
+  void start_read(int key_index);
+  // Leases or restarts `owner`.
+  void change_group_map(Machine& owner);
+  Task<> request_lease(std::string node_name);
   void save_snapshot(const Machine& machine);
   Task<> wait_for_recovery(Machine& monitor);
 
@@ -48,6 +58,7 @@ class FaultInjector {
   bool roll_back_monitor();
   bool crash_gateway();
   bool interrupt_write();
+  bool delay_commit();
   bool install_old_disk();
   bool install_empty_disk();
   bool replace_node_disk(bool is_empty);
@@ -55,6 +66,7 @@ class FaultInjector {
   bool flip_bits();
   bool pause_process();
   bool stall_disk();
+  bool fail_disk();
   bool shift_wall_clock();
   bool reset_connections();
   bool partition_rack();
@@ -76,6 +88,7 @@ class FaultInjector {
   std::uint64_t fault_count_ = 0;
   MachineList targets_;  // Preferred victims of the fault that is being injected.
   std::map<Address, SimulatedDisk::Snapshot> snapshots_;
+  TimePoint next_commit_delay_time_;
   bool has_unrecovered_rollback_ = false;
   Machine* destroyed_node_ = nullptr;
 };

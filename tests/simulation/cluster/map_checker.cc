@@ -24,7 +24,7 @@ void MapChecker::observe_map(const ClusterMap& previous, const ClusterMap& next)
     observe_node(NodeId(index), previous, next);
   }
   for (const ShardId shard : list_map_shards(previous)) check_slot(shard, previous, next);
-  if (previous.barrier && !next.barrier) check_grant(previous, next);
+  if (previous.barrier && !next.barrier) check_grant(next);
   if (next.barrier && next.barrier->epoch == next.epoch) {
     report_.count_event(previous.barrier ? "map: barrier retried" : "map: barrier begun");
   }
@@ -61,7 +61,7 @@ void MapChecker::observe_node(NodeId id, const ClusterMap& previous, const Clust
   }
 }
 
-void MapChecker::check_grant(const ClusterMap& previous, const ClusterMap& next) {
+void MapChecker::check_grant(const ClusterMap& next) {
   bool is_granted = false;
   std::set<std::string> leased_racks;
   for (const NodeInfo& node : next.nodes) {
@@ -77,11 +77,16 @@ void MapChecker::check_grant(const ClusterMap& previous, const ClusterMap& next)
     report_.add_violation("P3: the grant at epoch={} leaves monitor_count={}", next.epoch,
                           remaining_count);
   }
-  for (std::size_t index = 0; index < next.groups.size(); ++index) {
-    const int slot_count = get_available_slots(next, GroupId(index)).size();
-    if (slot_count < kWriteQuorum && !get_barrier_slots(previous, GroupId(index)).empty()) {
+  const auto is_newly_leased = [&](NodeId id) {
+    return id != kNoNode && next.get_node(id).lease && next.get_node(id).lease->epoch == next.epoch;
+  };
+  for (const ShardId shard : list_map_shards(next)) {
+    const SlotAssignment& slot = next.get_slot(shard);
+    if (!is_newly_leased(slot.owner) && !is_newly_leased(slot.previous_holder)) continue;
+    const int slot_count = get_available_slots(next, shard.group).size();
+    if (slot_count < kWriteQuorum) {
       report_.add_violation("P3: the grant at epoch={} leaves group={} with slot_count={}",
-                            next.epoch, index, slot_count);
+                            next.epoch, to_integer(shard.group), slot_count);
     }
   }
 }

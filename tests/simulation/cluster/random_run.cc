@@ -1,5 +1,6 @@
 #include "simulation/cluster/random_run.h"
 
+#include "common/rare_path.h"
 #include "simulation/cluster/fault_injector.h"
 #include "simulation/cluster/random_operator.h"
 
@@ -47,9 +48,7 @@ WorkloadOptions draw_workload_options(Random& random) {
   return options;
 }
 
-}  // namespace
-
-RunReport run_random_seed(std::uint64_t seed) {
+RunReport run_cluster(std::uint64_t seed) {
   Random random(~seed);
   const ClusterOptions cluster_options = draw_cluster_options(random);
   CheckedCluster cluster(seed, cluster_options, draw_workload_options(random),
@@ -79,6 +78,17 @@ RunReport run_random_seed(std::uint64_t seed) {
   report.count_event("run: virtual seconds", cluster.simulator.get_time().time_since_epoch() / 1s);
   report.count_event("run: events", cluster.simulator.get_event_count());
   report.trace_hash = cluster.simulator.get_trace_hash();
+  return report;
+}
+
+}  // namespace
+
+RunReport run_random_seed(std::uint64_t seed) {
+  RarePathCounts counts;
+  rare_path_counts = &counts;
+  RunReport report = run_cluster(seed);
+  rare_path_counts = nullptr;
+  for (const auto& [name, count] : counts) report.count_event(fmt::format("path: {}", name), count);
   return report;
 }
 

@@ -140,11 +140,7 @@ TEST_F(ScenarioTest, PartlyStagedWriteDoesNotBlockRebuild) {
   cluster_.workload.set_enabled(false);
   run_for(1s);
   Machine& gateway = *cluster_.get_gateways()[0];
-  const GroupId group = get_group_of_key(cluster_.get_map(), cluster_.workload.get_key(0));
-  MachineList owners;
-  for (const SlotAssignment& slot : cluster_.get_map().get_group(group).slots) {
-    owners.push_back(&cluster_.get_node(slot.owner));
-  }
+  const MachineList owners = cluster_.list_owners(cluster_.workload.get_key(0));
   const auto partition = cluster_.add_partition({{&gateway}, {owners.begin(), owners.begin() + 4}});
   cluster_.workload.start_operation({OperationKind::kPut, &gateway, 0, 100});
   run_for(10ms);

@@ -125,7 +125,7 @@ Task<> SimulatedCluster::run_monitor(Machine& machine) {
   const Error error = monitor
                           ? co_await process.adopt_object(std::move(*monitor)).wait_for_failure()
                           : monitor.error();
-  report.add_violation("monitor={} exited: {}", machine.name, error.message);
+  exit_process(machine, Failure(error));
 }
 
 Task<> SimulatedCluster::run_node(Machine& machine) {
@@ -140,7 +140,7 @@ Task<> SimulatedCluster::run_node(Machine& machine) {
        make_credentials(), list_monitor_addresses()});
   if (node) machine.node = &process.adopt_object(std::move(*node));
   const Error error = node ? co_await machine.node->wait_for_failure() : node.error();
-  report.add_violation("node={} exited: {}", machine.name, error.message);
+  exit_process(machine, Failure(error));
 }
 
 void SimulatedCluster::crash_machine(Machine& machine, CrashMode mode) {
@@ -165,10 +165,14 @@ void SimulatedCluster::stop_node(Machine& machine) {
 
 Task<> SimulatedCluster::run_node_stop(Machine& machine) {
   machine.is_stopping = true;
-  const std::uint64_t stop_count = machine.stop_count;
-  const Status status = co_await machine.node->stop();
-  if (!status) report.add_violation("stop of node={}: {}", machine.name, status.error().message);
-  simulator.schedule_event(0s, [this, &machine, stop_count] {
+  exit_process(machine, co_await machine.node->stop());
+}
+
+void SimulatedCluster::exit_process(Machine& machine, const Status& status) {
+  if (!status && !machine.has_disk_failed) {
+    report.add_violation("process={} exited: {}", machine.name, status.error().message);
+  }
+  simulator.schedule_event(0s, [this, &machine, stop_count = machine.stop_count] {
     if (machine.stop_count == stop_count) crash_machine(machine, CrashMode::kKill);
   });
 }
@@ -268,6 +272,14 @@ MachineList SimulatedCluster::list_rack_machines(const std::string& rack) const 
   MachineList machines = list_machines();
   std::erase_if(machines, [&](const Machine* machine) { return machine->rack != rack; });
   return machines;
+}
+
+MachineList SimulatedCluster::list_owners(const ObjectKey& key) const {
+  MachineList owners;
+  for (const SlotAssignment& slot : get_map().get_group(get_group_of_key(get_map(), key)).slots) {
+    owners.push_back(&get_node(slot.owner));
+  }
+  return owners;
 }
 
 void SimulatedCluster::observe_map(Machine& monitor, const ClusterMap& map) {

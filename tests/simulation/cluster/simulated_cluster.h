@@ -39,8 +39,8 @@ struct Machine {
   bool is_running() const { return process && !process->is_paused(); }
   // Returns whether no fault has affected the machine from `time` on.
   bool is_healthy_since(TimePoint time) const {
-    return is_running() && !is_stopping && !is_disk_stalled && partition_count == 0 &&
-           change_time < time;
+    return is_running() && !is_stopping && !is_disk_stalled && !has_disk_failed &&
+           partition_count == 0 && change_time < time;
   }
 
   MachineKind kind = MachineKind::kNode;
@@ -60,6 +60,7 @@ struct Machine {
   bool is_destroyed = false;
   bool is_stopping = false;
   bool is_disk_stalled = false;
+  bool has_disk_failed = false;  // Set it to let the process exit with an I/O error.
   int partition_count = 0;
   TimePoint change_time;  // The last start or end of a fault.
 };
@@ -126,6 +127,8 @@ class SimulatedCluster {
   const MachineList& get_gateways() const { return gateways_; }
   MachineList list_machines() const;
   MachineList list_rack_machines(const std::string& rack) const;
+  // By slot.
+  MachineList list_owners(const ObjectKey& key) const;
   Machine& get_node(NodeId id) const { return *nodes_by_name_.at(get_map().get_node(id).name); }
   // The monitor that first applied the latest map.
   Machine& get_leader() const { return *leader_; }
@@ -144,6 +147,7 @@ class SimulatedCluster {
   Task<> run_monitor(Machine& machine);
   Task<> run_node(Machine& machine);
   Task<> run_node_stop(Machine& machine);
+  void exit_process(Machine& machine, const Status& status);
   void observe_map(Machine& monitor, const ClusterMap& map);
   void block_links(const Partition& partition);
   void record_change(Machine& machine) { machine.change_time = simulator.get_time(); }

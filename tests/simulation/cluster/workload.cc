@@ -56,12 +56,17 @@ void Workload::start_operation(Operation operation) {
   operation.key = get_key(operation.key_index);
   operation.start_time = cluster_.simulator.get_time();
   operation.start_wall_time = process.get_wall_time();
+  if (operation.is_write() &&
+      !write_timestamps_.insert(operation.start_wall_time.time_since_epoch() / 1us).second) {
+    schedule_operation(1us, operation);
+    return;
+  }
   process.spawn(run_operation(std::move(operation)));
 }
 
 void Workload::schedule_operation(Duration delay, const Operation& operation) {
   cluster_.simulator.schedule_event(delay, [this, operation] {
-    if (is_enabled_) start_operation(operation);
+    if (is_enabled_ && cluster_.simulator.get_time() >= resume_time_) start_operation(operation);
   });
 }
 

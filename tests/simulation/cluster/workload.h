@@ -2,6 +2,8 @@
 
 // Client operations through the gateways. Verifies the returned bytes and records the history.
 
+#include <set>
+
 #include "client/listing.h"
 #include "simulation/cluster/linearizability_checker.h"
 #include "simulation/cluster/simulated_cluster.h"
@@ -43,8 +45,6 @@ class Workload {
 
   // Does nothing if the gateway is down or paused, or if too many operations are pending.
   void start_operation(Operation operation);
-  // Starts `operation` after `delay`, if the workload is then enabled.
-  void schedule_operation(Duration delay, const Operation& operation);
   // Returns an operation with a random kind, gateway and size.
   Operation draw_operation(int key_index);
   int draw_key_index();
@@ -52,6 +52,9 @@ class Workload {
   void start_burst(int key_index);
   // While enabled, starts bursts at random times.
   void set_enabled(bool is_enabled);
+  void suspend_bursts(Duration duration) {
+    resume_time_ = cluster_.simulator.get_time() + duration;
+  }
 
   // Reports a violation for the first key whose history is not linearizable.
   void check_history();
@@ -70,6 +73,7 @@ class Workload {
     std::uint64_t size = 0;
   };
 
+  void schedule_operation(Duration delay, const Operation& operation);
   void schedule_next_burst();
   std::size_t draw_object_size();
   Task<> run_operation(Operation operation);
@@ -88,9 +92,11 @@ class Workload {
   WorkloadOptions options_;
   Observer observer_;
   bool is_enabled_ = false;
+  TimePoint resume_time_;
   std::vector<std::string> key_names_;             // Ascending.
   std::vector<std::vector<KeyAccess>> histories_;  // By key index.
   std::vector<std::size_t> object_sizes_ = {0};    // By value.
+  std::set<std::int64_t> write_timestamps_;  // Unique, so that each identifies its write on disk.
   std::uint64_t sequence_number_ = 0;
   int pending_count_ = 0;
   std::uint64_t completed_count_ = 0;
