@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import threading
 import zlib
 from collections.abc import Generator, Iterator
 from pathlib import Path
@@ -24,8 +25,9 @@ HAS_FAILED = pytest.StashKey[bool]()
 
 def pytest_configure() -> None:
     # The daemons are not children of pytest, so only the fixtures can end them.
-    for signal_number in (signal.SIGTERM, signal.SIGHUP):
-        signal.signal(signal_number, signal.default_int_handler)
+    if threading.current_thread() is threading.main_thread():  # Not always so in an xdist worker.
+        for signal_number in (signal.SIGTERM, signal.SIGHUP):
+            signal.signal(signal_number, signal.default_int_handler)
     for name in [name for name in os.environ if name.startswith(("AWS_", "RCLONE_"))]:
         del os.environ[name]
     os.environ.update(

@@ -9,6 +9,7 @@ import pytest
 from botocore.exceptions import ClientError
 
 from harness.cluster import JsonObject, wait_until
+from support.daemon import run_daemon
 from support.disk_faults import corrupt_data_block, put_single_row_object
 from support.objects import KIB, ObjectSet, capture_error
 from support.observed_cluster import (
@@ -193,3 +194,23 @@ def test_full_cluster_refuses_writes_and_recovers(start_cluster: ClusterFactory)
         wait_until(lambda: try_put_object(objects, f"refill/{index}"), "the space is reusable")
     cluster.verify_full_redundancy()
     objects.verify_objects()
+
+
+def test_node_with_too_few_descriptors_discards_nothing(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster("--node-capacity=32MiB", "--groups=32")
+    objects = cluster.create_objects()
+    objects.put_objects("object", [512 * KIB] * 60)
+    cluster.verify_full_redundancy()
+    node = "r07n01"
+    cluster.control_processes("stop", node)
+    traffic = cluster.get_status()["traffic"]
+
+    log_path = cluster.directory / "logs" / "limited.log"
+    arguments = ("node", "run", f"--config={cluster.directory}/config/{node}.toml")
+    for limit in (8, 10, 12, 14, 16, 20, 24, 32, 40):
+        with run_daemon(log_path, *arguments, descriptor_limit=limit) as daemon:
+            objects.verify_objects()
+        assert daemon.returncode in (0, EXIT_FAILURE), log_path.read_text()
+    cluster.control_processes("start", node)
+    cluster.verify_full_redundancy()
+    assert cluster.get_status()["traffic"] == traffic

@@ -1,8 +1,10 @@
 """P4: only the side with a monitor majority changes the map or accepts writes."""
 
+from support.daemon import run_daemon
 from support.firewall import CLIENT_HOST, Firewall
 from support.objects import KIB, MIB, ObjectSet, capture_error
 from support.observed_cluster import EXIT_NO_MAJORITY, ClusterFactory, ObservedCluster
+from support.recorded_load import record_load
 from support.s3_client import create_boto_client
 
 MONITORS = {"mon1", "mon2", "mon3", "mon4", "mon5"}
@@ -104,3 +106,29 @@ def test_rack_cut_off_with_the_leader_changes_nothing(
     isolated_objects.bodies.update(objects.bodies)
     isolated_objects.verify_objects()
     isolated_objects.put_object("after", KIB)
+
+
+def test_leader_is_replaced_by_a_new_monitor_under_load(cluster: ObservedCluster) -> None:
+    address = f"{cluster.get_process('r12n01')['host']}:7000"
+    directory = cluster.directory / "mon6"
+    directory.mkdir()
+    arguments = (
+        f"--cluster-file={cluster.directory}/cluster.toml",
+        f"--data-directory={directory}",
+        f"--listen={address}",
+        "--name=mon6",
+        "--id=6",
+    )
+    with (
+        run_daemon(cluster.directory / "logs" / "mon6.log", "monitor", "run", *arguments),
+        record_load(cluster) as load,
+    ):
+        cluster.run_command("monitor", "add", "mon6", "--id=6", "--rack=r12", "--address", address)
+        old_leader = cluster.get_leader()
+        cluster.run_command("monitor", "remove", old_leader)
+        cluster.control_processes("stop", old_leader)
+        assert cluster.wait_until_healthy()["monitors"]["total"] == 5
+        # The remaining majority includes the new monitor.
+        cluster.control_processes("kill", *sorted(MONITORS - {old_leader})[:2])
+        cluster.request_lease("r11")
+        load.wait_for_writes()

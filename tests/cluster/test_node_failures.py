@@ -231,3 +231,21 @@ def test_replaced_disk_is_refilled_once_after_the_release(cluster: ObservedClust
     assert cluster.get_traffic("rebuilt_bytes") == OBJECT_COUNT * OBJECT_SIZE // 8
     cluster.control_processes("kill", "r08", "r09", "r10", "r11")
     objects.verify_objects()
+
+
+def test_source_that_is_lost_during_a_rebalance_is_rebuilt(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(*CLUSTER_FLAGS, "--set=down_out_timeout=4s")
+    objects = put_uniform_objects(cluster)
+    cluster.run_local("add-rack")
+    with record_load(cluster) as load:
+        cluster.run_command("rebalance", "throttle", "1KiB/s")
+        cluster.run_command("rebalance", "start")
+        cluster.control_processes("kill", NODE)
+        # The repair does not wait for the moves, and their throttle does not apply to it.
+        status = wait_until_rebuilt(cluster, NODE)
+        assert status["rebalance"]["state"] == "running"
+        cluster.run_command("rebalance", "throttle", "unlimited")
+        cluster.wait_until_rebalanced()
+        load.wait_for_writes()
+    cluster.verify_full_redundancy()
+    objects.verify_objects()

@@ -1,8 +1,10 @@
 """P1: a write is saved on 10 pieces, and stays readable with any 2 further nodes lost."""
 
+import random
+
 from harness.cluster import wait_until
 from support.firewall import Firewall
-from support.objects import BOUNDARY_SIZES, KIB, capture_error
+from support.objects import BOUNDARY_SIZES, KIB, MIB, capture_error, compute_etag
 from support.observed_cluster import ClusterFactory, ObservedCluster
 from support.recorded_load import record_load
 
@@ -88,3 +90,27 @@ def test_no_saved_write_is_lost_when_every_process_is_killed(start_cluster: Clus
             load.wait_for_writes()
     cluster.verify_full_redundancy()
     assert cluster.get_traffic("rebuilt_bytes") == 0
+
+
+def test_multipart_upload_survives_faults_between_its_steps(cluster: ObservedCluster) -> None:
+    objects = cluster.create_objects()
+    objects.put_object("key", KIB)
+    target = {"Bucket": objects.bucket, "Key": "key"}
+    target["UploadId"] = objects.client.create_multipart_upload(**target)["UploadId"]
+    bodies = [random.Random(size).randbytes(size) for size in (5 * MIB, 5 * MIB + 1, KIB)]
+    parts: list[dict[str, object]] = []
+    # Each part misses two other nodes, so only 6 nodes receive all of them from the gateway.
+    for body, racks in zip(bodies, (RACKS[0:2], RACKS[2:4], RACKS[4:6])):
+        cluster.control_processes("kill", *racks)
+        part_number = len(parts) + 1
+        etag = objects.client.upload_part(**target, PartNumber=part_number, Body=body)["ETag"]
+        parts.append({"PartNumber": part_number, "ETag": etag})
+        cluster.control_processes("start", *racks)
+    objects.verify_objects()
+
+    cluster.control_processes("kill", *RACKS[0:2])
+    objects.client.complete_multipart_upload(**target, MultipartUpload={"Parts": parts})
+    cluster.control_processes("kill", "r04n01", "r05n01")
+    assert compute_etag(objects.read_object("key")) == compute_etag(b"".join(bodies))
+    cluster.control_processes("start")
+    cluster.verify_full_redundancy()
