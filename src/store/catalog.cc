@@ -238,6 +238,7 @@ void Catalog::remove_write(ShardStatus& shard, WriteId id, bool keeps_blobs) {
     ObjectKeyEntry& key = tables_.object_keys.modify_value(make_object_key(record.key, group));
     std::erase(key.versions, get_key_version(record));
     if (record.is_saved) key.is_lowest_saved = false;
+    update_part_garbage_epochs(shard, record);
   }
   for (const BlobReference& reference : record.blobs) {
     update_blob(shard, reference.id, [&](BlobEntry& blob) {
@@ -254,16 +255,18 @@ void Catalog::register_version(ShardStatus& shard, const WriteRecord& record) {
   auto position = std::ranges::lower_bound(key.versions, version);
   if (position == key.versions.end() || *position != version) {
     position = key.versions.insert(position, version);
+    update_part_garbage_epochs(shard, record);
   }
   if (!record.is_saved) return;
+  if (record.key.kind == KeyKind::kUpload && record.version->is_tombstone) {
+    for (const WriteId& id : query_part_writes(tables_, shard.id.group, record.key.upload_id)) {
+      remove_write(shard, id);
+    }
+  }
   for (const KeyVersion& lower : std::vector(key.versions.begin(), position)) {
     remove_write(shard, lower.id);
   }
   key.is_lowest_saved = true;
-  if (record.key.kind != KeyKind::kUpload || !record.version->is_tombstone) return;
-  for (const WriteId& id : query_part_writes(tables_, shard.id.group, record.key.upload_id)) {
-    remove_write(shard, id);
-  }
 }
 
 void Catalog::update_summaries(ShardStatus& shard, const WriteSummary& write, int count_delta) {

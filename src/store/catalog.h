@@ -73,8 +73,11 @@ class Catalog {
   void set_garbage(ShardStatus& shard, KeyPrefix table, Epoch epoch, const WriteId& id,
                    bool is_member);
   std::optional<Epoch> find_garbage_epoch(GroupId group, const WriteRecord& record);
+  std::optional<Epoch> find_version_garbage_epoch(GroupId group, const WriteRecord& record);
   void update_garbage_epoch(ShardStatus& shard, WriteId id);
   void update_lowest_versions(ShardStatus& shard, const ObjectKeyEntry& key);
+  // Does nothing unless `record` opens an upload.
+  void update_part_garbage_epochs(ShardStatus& shard, const WriteRecord& record);
   void collect_write(ShardStatus& shard, const WriteId& id, Epoch horizon);
 
   ShardStatus& modify_shard(GroupId group) { return *tables_.groups.modify_value(group).shard; }

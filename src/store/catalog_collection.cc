@@ -1,6 +1,7 @@
 // The part of Catalog that tracks and removes garbage.
 
 #include "store/catalog.h"
+#include "store/upload_parts.h"
 
 namespace dodeca::store {
 namespace {
@@ -44,6 +45,13 @@ void Catalog::set_garbage(ShardStatus& shard, KeyPrefix table, Epoch epoch, cons
 
 // Returns the epoch that a horizon must exceed for collect_write to have an effect, if any does.
 std::optional<Epoch> Catalog::find_garbage_epoch(GroupId group, const WriteRecord& record) {
+  const std::optional<Epoch> epoch = find_version_garbage_epoch(group, record);
+  if (!is_orphaned_part(tables_, group, record.key)) return epoch;
+  // A checkpoint gives each owner the open records begun before its horizon.
+  return std::min(epoch.value_or(UINT64_MAX), record.key.upload_id.begin_epoch);
+}
+
+std::optional<Epoch> Catalog::find_version_garbage_epoch(GroupId group, const WriteRecord& record) {
   if (!record.version) return record.begin_epoch;
   const ObjectKeyEntry& key = tables_.object_keys.get_value(make_object_key(record.key, group));
   if (!key.is_empty() && key.versions.front().id != record.id) return record.begin_epoch;
@@ -67,6 +75,14 @@ void Catalog::update_garbage_epoch(ShardStatus& shard, WriteId id) {
 void Catalog::update_lowest_versions(ShardStatus& shard, const ObjectKeyEntry& key) {
   for (std::size_t index = 0; index < std::min<std::size_t>(key.versions.size(), 2); ++index) {
     update_garbage_epoch(shard, key.versions[index].id);
+  }
+}
+
+void Catalog::update_part_garbage_epochs(ShardStatus& shard, const WriteRecord& record) {
+  const ObjectKey& key = record.key;
+  if (key.kind != KeyKind::kUpload || record.id != key.upload_id.write_id) return;
+  for (const WriteId& id : query_part_writes(tables_, shard.id.group, key.upload_id)) {
+    update_garbage_epoch(shard, id);
   }
 }
 

@@ -13,5 +13,7 @@ void set_part_write_present(IndexTables& tables, GroupId group, const WriteRecor
 std::vector<WriteId> query_part_writes(IndexTables& tables, GroupId group, const UploadId& upload);
 // Returns whether `key` is a part of an upload that has a saved tombstone.
 bool is_part_of_closed_upload(IndexTables& tables, GroupId group, const ObjectKey& key);
+// Returns whether `key` is a part of an upload whose open record is not stored.
+bool is_orphaned_part(IndexTables& tables, GroupId group, const ObjectKey& key);
 
 }  // namespace dodeca::store

@@ -2,6 +2,8 @@
 
 #include "common/rare_path.h"
 #include "simulation/cluster/fault_injector.h"
+#include "simulation/cluster/garbage_checker.h"
+#include "simulation/cluster/multipart_workload.h"
 #include "simulation/cluster/random_operator.h"
 
 namespace dodeca {
@@ -54,10 +56,12 @@ RunReport run_cluster(std::uint64_t seed) {
   CheckedCluster cluster(seed, cluster_options, draw_workload_options(random),
                          kDiskCopyProbability);
   if (!cluster.report.violation.empty()) return cluster.report;
+  MultipartWorkload multipart(cluster);
   FaultInjector faults(cluster);
   RandomOperator random_operator(cluster);
 
   cluster.workload.set_enabled(true);
+  multipart.set_enabled(random.draw_bool(0.5));
   faults.start_faults();
   random_operator.start_commands();
   if (!cluster.wait_until(
@@ -67,11 +71,14 @@ RunReport run_cluster(std::uint64_t seed) {
   }
   log_info("the faults end");
   cluster.workload.set_enabled(false);
+  multipart.set_enabled(false);
   faults.stop_faults();
   cluster.simulator.get_network().get_options().reset_probability = 0;
   random_operator.stop_commands();
   random_operator.resume_rebalance();
+  multipart.close_uploads_and_check();
   cluster.check_final_state();
+  if (has_short_write_horizon(cluster.get_map())) multipart.check_no_parts();
 
   RunReport& report = cluster.report;
   report.count_event("run: seeds");

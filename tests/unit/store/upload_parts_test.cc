@@ -56,6 +56,26 @@ TEST_F(UploadPartsTest, SavedTombstoneDropsPartsInEveryStateAndKeepsLinkedBlobs)
   check_contents();
 }
 
+TEST_F(UploadPartsTest, CheckpointDropsPartsOnlyWithoutTheOpenRecord) {
+  WriteRecord part = make_part(2, kCommitted, upload_);
+  part.begin_epoch = 9;
+  ASSERT_TRUE(put_write(part));
+  ASSERT_TRUE(run_task(store->collect_records(kShard, upload_.upload_id.begin_epoch)));
+  const WriteId& open_id = upload_.upload_id.write_id;
+  ASSERT_TRUE(put_write({open_id, 1, upload_, {}, Version{{1, 1, open_id}}}));
+  EXPECT_EQ(store->find_shard(kShard.group)->garbage_records.count, 0);
+  ASSERT_TRUE(run_task(store->collect_records(kShard, 5)));
+  EXPECT_TRUE(has_write(part));
+
+  ASSERT_TRUE(put_write(make_tombstone(kCommitted)));
+  ASSERT_TRUE(run_task(store->collect_records(kShard, 5)));
+  EXPECT_TRUE(list_write_ids().empty());
+  ASSERT_TRUE(put_write(part));
+  ASSERT_TRUE(run_task(store->collect_records(kShard, 5)));
+  EXPECT_TRUE(list_write_ids().empty());
+  EXPECT_EQ(store->find_shard(kShard.group)->piece_bytes, 0);
+}
+
 TEST_F(UploadPartsTest, ScansKeepTheKindsApart) {
   WriteRecord upload = make_write(1, "a", kCommitted);
   upload.key = upload_;

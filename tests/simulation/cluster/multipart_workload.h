@@ -1,0 +1,83 @@
+#pragma once
+
+// Overlapping multipart operations on a few keys of a bucket of their own.
+
+#include "client/multipart.h"
+#include "simulation/cluster/linearizability_checker.h"
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace dodeca {
+
+// Checks that each object is exactly the parts that its completion selected, that objects, parts
+// and the closing of an upload are linearizable, and that a rejected completion has no effect.
+class MultipartWorkload {
+ public:
+  explicit MultipartWorkload(SimulatedCluster& cluster);
+  // Crashes the gateways, whose tasks refer to the workload.
+  ~MultipartWorkload();
+
+  void set_enabled(bool is_enabled);
+  // Requires: the faults have ended. Checks that every open upload can be completed or aborted and
+  // every object read, and then checks the histories.
+  void close_uploads_and_check();
+  // Requires: the uploads are closed, and the garbage is collected.
+  void check_no_parts();
+
+ private:
+  using History = std::vector<KeyAccess>;
+  static constexpr int kKeyCount = 3;
+  static constexpr std::uint32_t kPartCount = 3;
+
+  struct Upload {
+    int key_index = 0;
+    ObjectKey key;
+    History history;  // The value is kOpenValue until it is closed.
+    std::array<History, kPartCount> part_histories;
+  };
+  // A part, or an object that consists of parts.
+  struct Value {
+    std::size_t size = 0;
+    std::vector<std::uint64_t> parts;
+  };
+
+  void schedule_next_burst();
+  Task<> run_random_operation(Machine& gateway, int key_index);
+  Task<Status> create_upload(ObjectClient& client, int key_index);
+  Task<Status> upload_part(ObjectClient& client, Upload& upload);
+  Task<Status> list_parts(ObjectClient& client, Upload& upload);
+  Task<Status> run_completion(ObjectClient& client, Upload& upload);
+  Task<Status> run_abort(ObjectClient& client, Upload& upload);
+  Task<Status> list_uploads(Machine& gateway);
+  Task<Status> delete_object(ObjectClient& client, int key_index);
+  Task<Status> read_object(ObjectClient& client, int key_index);
+  Task<Status> close_all_uploads(Machine& gateway);
+
+  ObjectKey get_key(int key_index) const { return {bucket_, fmt::format("key{}", key_index)}; }
+  // Returns the index of a write that has not completed.
+  std::size_t begin_write(History& history, std::uint64_t value);
+  void record_read(History& history, std::uint64_t value, std::uint64_t start_time);
+  void record_parts(Upload& upload, const OpenUpload& listing, std::uint64_t start_time);
+  void check_history(const History& history, const std::string& name);
+
+  SimulatedCluster& cluster_;
+  Random& random_;
+  BucketId bucket_{};
+  bool is_enabled_ = false;
+  std::array<History, kKeyCount> object_histories_;
+  std::array<std::vector<std::vector<PartVersion>>, kKeyCount> listings_;  // Of completions.
+  std::deque<Upload> uploads_;
+  std::array<Upload*, kKeyCount> current_uploads_{};
+  std::vector<Value> values_{1};  // Indexed by value, which is also the ETag.
+  std::uint64_t sequence_number_ = 0;
+  // Each pending operation holds a copy, which a crash destroys.
+  std::shared_ptr<int> pending_token_ = std::make_shared<int>();
+};
+
+// Returns the content of the part with `value`.
+Buffer make_part_content(std::uint64_t value, std::size_t size);
+// Writes a part whose ETag is `value`.
+Task<Status> write_part(ObjectClient& client, ObjectKey key, std::uint64_t value, std::size_t size);
+// Returns the rest of the reader's range.
+Task<Result<std::string>> read_content(ObjectReader& reader);
+
+}  // namespace dodeca
