@@ -39,6 +39,7 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"commit delayed across a map change", 4, &FaultInjector::delay_commit},
       {"old disk", 4, &FaultInjector::install_old_disk},
       {"empty disk", 3, &FaultInjector::install_empty_disk},
+      {"index lost", 2, &FaultInjector::remove_index},
       {"node destroyed", 1, &FaultInjector::destroy_node},
       {"bit flips", 2, &FaultInjector::flip_bits},
       {"process paused", 4, &FaultInjector::pause_process},
@@ -105,12 +106,15 @@ void FaultInjector::inject_random_fault() {
   cluster_.workload.start_burst(cluster_.workload.draw_key_index());
 }
 
-// The steps of a move or a barrier are too short for faults at random times.
+// The steps of a move, a barrier or a checkpoint are too short for faults at random times.
 void FaultInjector::observe_map(const ClusterMap& previous, const ClusterMap& next) {
   MachineList participants;
   for (const ShardId shard : list_map_shards(previous)) {
     const SlotAssignment& before = previous.get_slot(shard);
     const SlotAssignment& after = next.get_slot(shard);
+    if (previous.get_group(shard.group).checkpoint != next.get_group(shard.group).checkpoint) {
+      participants.push_back(&cluster_.get_node(after.owner));
+    }
     if (before.previous_holder == after.previous_holder) continue;
     participants.push_back(&cluster_.get_node(after.owner));
     participants.push_back(&cluster_.get_node(before.owner));
@@ -368,6 +372,18 @@ bool FaultInjector::replace_node_disk(bool is_empty) {
   if (!cluster_.damage.can_damage_node(node)) return false;
   cluster_.damage.record_damage(node, /*is_latent=*/false);
   cluster_.replace_disk(node, is_empty ? SimulatedDisk::Snapshot{} : snapshots_[node.address]);
+  schedule_restart({&node});
+  return true;
+}
+
+bool FaultInjector::remove_index() {
+  Machine& node = draw_victim(MachineKind::kNode);
+  if (!cluster_.damage.can_damage_node(node)) return false;
+  cluster_.damage.record_damage(node, /*is_latent=*/false);
+  cluster_.crash_machine(node, CrashMode::kPowerLoss);
+  SimulatedDisk::Snapshot contents = node.disk->take_snapshot();
+  contents.indexes.clear();
+  cluster_.replace_disk(node, contents);
   schedule_restart({&node});
   return true;
 }

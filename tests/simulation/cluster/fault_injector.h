@@ -61,6 +61,7 @@ class FaultInjector {
   bool delay_commit();
   bool install_old_disk();
   bool install_empty_disk();
+  bool remove_index();
   bool replace_node_disk(bool is_empty);
   bool destroy_node();
   bool flip_bits();
