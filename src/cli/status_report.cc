@@ -59,6 +59,7 @@ Json convert_node(const NodeStatus& node) {
           {"capacity_bytes", node.capacity_bytes},
           {"slot_count", node.slot_count},
           {"backlog_pieces", node.backlog_pieces},
+          {"garbage_items", node.garbage_items},
           {"since", node.state_time ? Json(format_timestamp(*node.state_time)) : Json()},
           {"transitions", convert_list_to_json<Transition>(node.transitions, convert_to_json)}};
 }

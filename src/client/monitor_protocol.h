@@ -96,6 +96,7 @@ struct GarbageReport {
   bool needs_horizon = false;  // The node has garbage that the write_horizon does not cover.
   std::vector<GroupId> checkpoint_groups;  // A checkpoint would collect records of these groups.
   std::vector<CheckpointAttempt> marked_attempts;  // Their records and marks are durable.
+  std::uint64_t item_count = 0;  // Records and blobs that wait for a horizon or a checkpoint.
 };
 
 struct HeartbeatResponse {

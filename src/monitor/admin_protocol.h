@@ -60,6 +60,7 @@ struct NodeStatus {
   std::uint64_t backlog_pieces = 0;
   std::optional<WallTime> state_time;   // When it went down or got its lease.
   std::vector<Transition> transitions;  // In order of time.
+  std::uint64_t garbage_items = 0;
 };
 
 struct MonitorStatus {

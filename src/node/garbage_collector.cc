@@ -122,6 +122,7 @@ GarbageReport GarbageCollector::make_report() const {
     const ShardStatus* status = store_.find_shard(group);
     if (status == nullptr || !shard->is_synced) continue;
     const GroupCheckpoint checkpoint = get_checkpoint(connection_, *shard);
+    report.item_count += status->garbage_records.count + status->unlinked_blobs.count;
     report.needs_horizon |= status->garbage_records.has_items_from(write_horizon) ||
                             status->unlinked_blobs.has_items_from(write_horizon);
     if (status->garbage_records.has_items_before(write_horizon) &&
