@@ -136,8 +136,9 @@ class Store {
   // they remove. They are not logged, so a crash can undo their last steps. No step leaves a
   // version without the one that superseded it.
   //
-  // Removes the staged writes begun before `horizon`, the versions below one begun before it, and
-  // the tombstones whose tag is also older. Requires: the shard has every record begun before it.
+  // Removes the staged writes begun before `horizon`, the versions below one begun before it, the
+  // tombstones whose tag is also older, and the parts whose upload is also older and has no open
+  // record. Requires: the shard has every record begun before `horizon`.
   virtual Task<Status> collect_records(ShardId shard, Epoch horizon) = 0;
   // Frees the blobs begun before `horizon` that no write links.
   virtual Task<Status> collect_unlinked_blobs(ShardId shard, Epoch horizon) = 0;

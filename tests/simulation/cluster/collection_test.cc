@@ -2,7 +2,7 @@
 
 #include "client/bucket_deletion.h"
 #include "client/listing.h"
-#include "common/index_name.h"
+#include "client/multipart.h"
 #include "simulation/cluster/checked_cluster.h"
 #include "simulation/cluster/garbage_checker.h"
 
@@ -246,11 +246,37 @@ TEST_F(CollectionTest, RecordCountStaysBoundedUnderDeletesOfNewKeys) {
   }
 }
 
+TEST_F(CollectionTest, OpenUploadSurvivesCheckpointsAndLatePartDoesNot) {
+  create_other_bucket();
+  ObjectClient& client = *gateway_.client;
+  const ObjectKey key{kOtherBucket, "key"};
+  const ObjectKey upload_key =
+      make_upload_key(key, run_on_gateway(client.create_upload(key, {})).value());
+  for (const int number : {1, 2, 3}) {
+    ASSERT_TRUE(run_on_gateway(put_object(make_part_key(upload_key, number))));
+  }
+  ASSERT_TRUE(run_on_gateway(client.delete_object(key)));
+  wait_for_collection();
+  const auto select_two_parts = [](const OpenUpload& upload) -> Result<AssembledObject> {
+    return AssembledObject{{upload.parts.at(0).blob.value(), upload.parts.at(1).blob.value()}};
+  };
+  ASSERT_TRUE(run_on_gateway(complete_upload(client, upload_key, {1, 3}, select_two_parts)));
+  wait_for_collection();
+
+  // Its writer had read that the upload was open, and the tombstone is collected by now.
+  ASSERT_TRUE(run_on_gateway(put_object(make_part_key(upload_key, 4))));
+  wait_for_collection();
+  EXPECT_EQ(sum_shards(&ShardStatus::write_count), kSlotCount);
+  EXPECT_EQ(sum_shards(&ShardStatus::piece_bytes), 2 * get_piece_size(100) * kSlotCount);
+  EXPECT_TRUE(run_on_gateway(client.open_object(key, {.offset = 150})));
+}
+
 TEST_F(CollectionTest, DeletedBucketLosesItsOpenUploadsAlsoOnStoppedNode) {
   create_other_bucket();
   const ObjectKey key{kOtherBucket, "key"};
-  const ObjectKey upload_key = make_upload_key(key, {{1, 1}, 1});
-  for (const ObjectKey& written_key : {key, upload_key, make_part_key(upload_key, 1)}) {
+  const ObjectKey upload_key =
+      make_upload_key(key, run_on_gateway(gateway_.client->create_upload(key, {})).value());
+  for (const ObjectKey& written_key : {key, make_part_key(upload_key, 1)}) {
     ASSERT_TRUE(run_on_gateway(put_object(written_key)));
   }
   const Epoch fence_epoch = cluster_.get_map().header.fence_epoch;
