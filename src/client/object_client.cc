@@ -2,6 +2,7 @@
 
 #include "client/part_listing.h"
 #include "client/quorum_write.h"
+#include "client/revision.h"
 #include "client/streaming_reader.h"
 
 namespace dodeca {
@@ -30,6 +31,11 @@ class QuorumClient final : public ObjectClient {
     Result<ReadResult> result = co_await read_latest_version(context_, key, range);
     DODECA_CO_RETURN_IF_ERROR(result);
     co_return std::make_unique<StreamingReader>(context_, std::move(*result));
+  }
+
+  Task<Status> revise_version(WriteRecord base, RevisionKind kind,
+                              ObjectAttributes attributes) override {
+    return write_revision(context_, std::move(base), kind, std::move(attributes));
   }
 
   Task<Result<UploadId>> create_upload(ObjectKey key, ObjectAttributes attributes) override {

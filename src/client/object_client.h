@@ -50,6 +50,10 @@ class ObjectClient {
   // small object cannot fail after its response header was sent.
   virtual Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectKey key,
                                                                   ByteRange range) = 0;
+  // Replaces the attributes of `base`, which a read has returned since the operation began, and
+  // keeps its blobs. If another write has superseded `base`, it succeeds without an effect.
+  virtual Task<Status> revise_version(WriteRecord base, RevisionKind kind,
+                                      ObjectAttributes attributes) = 0;
 
   // The primitives of multipart uploads, which client/multipart.h combines.
 

@@ -58,6 +58,14 @@ Task<Status> QuorumWrite::commit_links(std::vector<BlobReference> blobs,
                        kDataSlotCount);
 }
 
+Task<Status> QuorumWrite::commit_revision(const WriteRecord& base, RevisionKind kind,
+                                          ObjectAttributes attributes) {
+  std::vector<Revision>& revisions = revision_tag_.emplace(base.version->tag).revisions;
+  revisions.resize(to_integer(kind) + 1);
+  revisions.back() = {revisions.back().counter + 1, record_.id};
+  return commit_links(base.blobs, std::move(attributes));
+}
+
 Task<Status> QuorumWrite::begin_under_active_placement() {
   const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
   DODECA_CO_RETURN_IF_ERROR(co_await wait_for_placement(connection_, deadline));
@@ -97,12 +105,19 @@ Task<> QuorumWrite::run_probe() {
 
 // The stage and the commit of one attempt have the same changed_epoch.
 Task<Status> QuorumWrite::run_attempt(const GroupRoute& route) {
+  if (revision_tag_) highest_tag_ = {};
   DODECA_CO_RETURN_IF_ERROR(
       co_await (record_.blobs.empty() ? collect_tags(route) : put_record(route, record_)));
+  // A revision has an old tag, so it would revive a key whose tombstone was collected. A checkpoint
+  // advances changed_epoch, so this check holds until the commit of the same attempt.
+  if (revision_tag_ && highest_tag_.write_id != revision_tag_->write_id) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "a later write of the key has begun");
+  }
   if (!has_tag_) {
     DODECA_CO_RETURN_IF_ERROR(co_await probe_result_);
-    version_.tag = {std::max(connection_.get_map()->epoch, highest_tag_.epoch),
-                    highest_tag_.counter + 1, record_.id};
+    version_.tag =
+        revision_tag_.value_or(Tag{std::max(connection_.get_map()->epoch, highest_tag_.epoch),
+                                   highest_tag_.counter + 1, record_.id});
     has_tag_ = true;
   }
   WriteRecord committed_record = record_;
@@ -119,7 +134,7 @@ Task<Status> QuorumWrite::collect_tags(const GroupRoute& route) {
                                              kWriteRequestTimeout);
   };
   const auto handle = [this](HolderIndex, const GetTagResponse& response) {
-    highest_tag_ = std::max(highest_tag_, response.highest_tag.value_or(Tag{}));
+    observe_tag(response.highest_tag, response.is_synced);
     return response.is_synced ? Verdict::kAccepted : Verdict::kRetry;
   };
   return run_owner_round(connection_, route, make_round_options(route), send, handle);
@@ -146,7 +161,7 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
         request.should_repair ? kRepairRequestTimeout : kWriteRequestTimeout);
   };
   const auto handle = [&](HolderIndex slot, const PutWriteResponse& response) {
-    highest_tag_ = std::max(highest_tag_, response.highest_tag.value_or(Tag{}));
+    observe_tag(response.highest_tag, response.is_synced);
     has_other_versions_ |= response.has_other_versions;
     has_repair_progressed_ |= response.repair_outcome == RepairOutcome::kProgress;
     if (response.repair_outcome == RepairOutcome::kBlobLost) {
@@ -168,6 +183,11 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
   // The fenced owners have discarded their blocks.
   if (!status && !record.version) last_batch_receivers_.fill(kNoNode);
   co_return status;
+}
+
+void QuorumWrite::observe_tag(const std::optional<Tag>& tag, bool is_synced) {
+  // An old disk may still hold the base of a revision after its deletion.
+  if (tag && (is_synced || !revision_tag_)) highest_tag_ = std::max(highest_tag_, *tag);
 }
 
 RoundOptions QuorumWrite::make_round_options(const GroupRoute& route) const {

@@ -19,6 +19,9 @@ class QuorumWrite final : public ObjectWriter {
   Task<Result<UploadId>> commit_new_upload(ObjectAttributes attributes);
   // See ObjectClient::link_blobs.
   Task<Status> commit_links(std::vector<BlobReference> blobs, ObjectAttributes attributes);
+  // Returns kFailedPrecondition if an owner holds a later write, or has freed the blobs of `base`.
+  Task<Status> commit_revision(const WriteRecord& base, RevisionKind kind,
+                               ObjectAttributes attributes);
 
  private:
   Task<Status> begin_under_active_placement();
@@ -27,6 +30,7 @@ class QuorumWrite final : public ObjectWriter {
   Task<Status> run_attempt(const GroupRoute& route);
   Task<Status> collect_tags(const GroupRoute& route);
   Task<Status> put_record(const GroupRoute& route, const WriteRecord& record);
+  void observe_tag(const std::optional<Tag>& tag, bool is_synced);
   RoundOptions make_round_options(const GroupRoute& route) const;
   void send_saved_notice(const GroupRoute& route, WriteRecord record);
 
@@ -40,6 +44,7 @@ class QuorumWrite final : public ObjectWriter {
   Version version_;
   bool has_tag_ = false;
   Tag highest_tag_;
+  std::optional<Tag> revision_tag_;
   bool has_other_versions_ = false;
   bool has_links_ = false;
   bool has_repair_progressed_ = false;  // Of links, since retry_deadline_ was set.

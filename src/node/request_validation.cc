@@ -36,7 +36,9 @@ Status validate_record(const ClusterMap& map, GroupId group, const WriteRecord& 
     return make_error(ErrorCode::kInvalidArgument, "the key does not belong to group={}",
                       to_integer(group));
   }
-  if (record.version ? record.version->tag.write_id != record.id : record.is_saved) {
+  if (record.version ? record.version->tag.get_record_id() != record.id ||
+                           record.version->tag.revisions.size() > kRevisionKindCount
+                     : record.is_saved) {
     return make_error(ErrorCode::kInvalidArgument, "the version does not match the write");
   }
   for (const BlobReference& blob : record.blobs) {

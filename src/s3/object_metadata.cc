@@ -59,11 +59,13 @@ S3Result<Metadata> parse_metadata(const S3Request& request) {
 }
 
 S3Status add_tags(const S3Request& request, Metadata& metadata) {
-  const std::string_view text = request.find_header(kTaggingHeader).value_or("");
+  return set_tags(request.find_header(kTaggingHeader).value_or(""), metadata);
+}
+
+S3Status set_tags(std::string_view text, Metadata& metadata) {
   std::optional<std::vector<QueryParameter>> tags = parse_query(text);
   if (!tags || tags->size() > kMaxTagCount) {
-    return make_s3_error(kInvalidTag, "{} must be a URL query of at most {} tags", kTaggingHeader,
-                         kMaxTagCount);
+    return make_s3_error(kInvalidTag, "the tags must be a valid list of at most {}", kMaxTagCount);
   }
   for (const auto& [name, value] : *tags) {
     if (name.empty() || !is_valid_tag_text(name, kMaxTagKeyLength) ||
@@ -75,6 +77,7 @@ S3Status add_tags(const S3Request& request, Metadata& metadata) {
                            name, kMaxTagKeyLength, kMaxTagValueLength);
     }
   }
+  metadata.erase(kTaggingHeader);
   if (!tags->empty()) metadata[kTaggingHeader] = text;
   return {};
 }

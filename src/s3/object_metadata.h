@@ -27,6 +27,8 @@ bool is_descriptive_header(std::string_view name);
 S3Result<Metadata> parse_metadata(const S3Request& request);
 // Validates the x-amz-tagging header of `request` and adds it to `metadata`.
 S3Status add_tags(const S3Request& request, Metadata& metadata);
+// Replaces the tags by `text`, which has the form of that header.
+S3Status set_tags(std::string_view text, Metadata& metadata);
 
 // By ascending name.
 std::vector<QueryParameter> get_tags(const Metadata& metadata);

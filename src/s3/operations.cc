@@ -55,6 +55,13 @@ S3Failure convert_read_error(const Error& error, std::string_view key) {
   return make_s3_error(kNoSuchKey, "key={} does not exist", key);
 }
 
+Task<S3Result<WriteRecord>> read_record(OperationContext& context) {
+  Result<WriteRecord> record =
+      co_await context.get_object_client().get_record(context.get_object_key());
+  if (!record) co_return convert_read_error(record.error(), context.request.key);
+  co_return std::move(*record);
+}
+
 void add_owner_element(XmlWriter& xml, std::string_view name) {
   xml.open_element(name);
   xml.add_element("ID", "dodeca");

@@ -51,6 +51,8 @@ Task<S3Result<BucketId>> find_bucket(Backend& backend, std::string name);
 Task<S3Status> confirm_bucket(Backend& backend, std::string name, BucketId bucket);
 // Converts an error of get_record or open_object.
 S3Failure convert_read_error(const Error& error, std::string_view key);
+// Returns the latest version of the object that the request names.
+Task<S3Result<WriteRecord>> read_record(OperationContext& context);
 // The cluster is one account, which owns every bucket and object.
 void add_owner_element(XmlWriter& xml, std::string_view name = "Owner");
 // Returns the value of a non-negative integer parameter, or `default_value` if it is absent.
@@ -79,7 +81,11 @@ OperationTask list_multipart_uploads(OperationContext& context);
 // read_operations.cc
 OperationTask get_object(OperationContext& context);
 OperationTask head_object(OperationContext& context);
+
+// tagging_operations.cc
 OperationTask get_object_tagging(OperationContext& context);
+OperationTask put_object_tagging(OperationContext& context);
+OperationTask delete_object_tagging(OperationContext& context);
 
 // write_operations.cc
 OperationTask put_object(OperationContext& context);

@@ -120,13 +120,6 @@ S3Result<HttpResponse> describe_object(const S3Request& request, const WriteReco
   return response;
 }
 
-Task<S3Result<WriteRecord>> read_record(OperationContext& context) {
-  Result<WriteRecord> record =
-      co_await context.get_object_client().get_record(context.get_object_key());
-  if (!record) co_return convert_read_error(record.error(), context.request.key);
-  co_return std::move(*record);
-}
-
 }  // namespace
 
 OperationTask get_object(OperationContext& context) {
@@ -173,20 +166,6 @@ OperationTask head_object(OperationContext& context) {
   const S3Result<WriteRecord> record = co_await read_record(context);
   DODECA_CO_RETURN_IF_ERROR(record);
   co_return describe_object(context.request, *record, *selection);
-}
-
-OperationTask get_object_tagging(OperationContext& context) {
-  const S3Result<WriteRecord> record = co_await read_record(context);
-  DODECA_CO_RETURN_IF_ERROR(record);
-  XmlWriter xml("Tagging");
-  xml.open_element("TagSet");
-  for (const auto& [name, value] : get_tags(record->version->attributes.metadata)) {
-    xml.open_element("Tag");
-    xml.add_element("Key", name);
-    xml.add_element("Value", value);
-    xml.close_element();
-  }
-  co_return xml.finish_response();
 }
 
 }  // namespace dodeca::s3

@@ -59,6 +59,8 @@ std::vector<Route> make_routes() {
 
   return {
       {"GET", kObject, "tagging", get_object_tagging, {"versionId"}},
+      {"PUT", kObject, "tagging", put_object_tagging, {"versionId"}, payload},
+      {"DELETE", kObject, "tagging", delete_object_tagging, {"versionId"}},
       {"GET", kObject, "uploadId", list_parts, {"max-parts", "part-number-marker"}},
       {"GET", kObject, "", get_object, read_parameters, read},
       {"HEAD", kObject, "", head_object, read_parameters, read},

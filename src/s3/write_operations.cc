@@ -64,14 +64,15 @@ S3Status validate_self_copy(const S3Request& request, const Resource& source) {
   return {};
 }
 
-Task<Status> copy_bytes(ObjectReader& reader, ObjectWriter& writer, ObjectHasher& hasher) {
+// `writer` may be null.
+Task<Status> copy_bytes(ObjectReader& reader, ObjectWriter* writer, ObjectHasher& hasher) {
   while (true) {
     Result<BufferChain> buffers = co_await reader.read_next();
     DODECA_CO_RETURN_IF_ERROR(buffers);
     if (buffers->empty()) co_return {};
     for (Buffer& buffer : *buffers) {
       hasher.update(buffer.get_view());
-      DODECA_CO_RETURN_IF_ERROR(co_await writer.append(std::move(buffer)));
+      if (writer != nullptr) DODECA_CO_RETURN_IF_ERROR(co_await writer->append(std::move(buffer)));
     }
   }
 }
@@ -126,6 +127,32 @@ Task<S3Result<std::unique_ptr<ObjectReader>>> open_copy_source(OperationContext&
   co_return std::move(*reader);
 }
 
+HttpResponse make_copy_response(const ObjectAttributes& attributes, bool is_part) {
+  XmlWriter xml(is_part ? "CopyPartResult" : "CopyObjectResult");
+  xml.add_element("LastModified", format_xml_date(attributes.modification_time));
+  xml.add_element("ETag", quote_etag(attributes.etag));
+  add_checksum_element(attributes.metadata, /*has_type=*/!is_part, xml);
+  return xml.finish_response();
+}
+
+// A copy to the same key is a revision: a new write could undo a concurrent overwrite or delete.
+OperationTask revise_metadata(OperationContext& context, ObjectReader& reader, Metadata metadata,
+                              const ChecksumAlgorithm* algorithm) {
+  ObjectAttributes attributes = reader.get_record().version->attributes;
+  std::optional<Checksum> checksum = find_checksum(attributes.metadata);
+  if (checksum.value_or(Checksum()).algorithm != algorithm) {
+    ObjectHasher hasher(algorithm);
+    DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(reader, nullptr, hasher));
+    checksum = hasher.finish().checksum;
+  }
+  if (checksum) metadata[std::string(checksum->algorithm->header_name)] = checksum->value;
+  attributes.metadata = std::move(metadata);
+  attributes.modification_time = context.runtime.get_wall_time();
+  DODECA_CO_RETURN_IF_ERROR(co_await context.get_object_client().revise_version(
+      reader.get_record(), RevisionKind::kMetadata, attributes));
+  co_return make_copy_response(attributes, /*is_part=*/false);
+}
+
 // Writes an object or a part. `algorithm` may be null.
 OperationTask store_copy(OperationContext& context, ObjectReader& reader, ObjectKey key,
                          Metadata metadata, const ChecksumAlgorithm* algorithm) {
@@ -133,15 +160,11 @@ OperationTask store_copy(OperationContext& context, ObjectReader& reader, Object
   const std::unique_ptr<ObjectWriter> writer =
       context.get_object_client().begin_write(std::move(key));
   ObjectHasher hasher(algorithm);
-  DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(reader, *writer, hasher));
+  DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(reader, writer.get(), hasher));
   const ObjectAttributes attributes =
       make_attributes(hasher.finish(), std::move(metadata), context.runtime.get_wall_time());
   DODECA_CO_RETURN_IF_ERROR(co_await writer->commit(attributes));
-  XmlWriter xml(is_part ? "CopyPartResult" : "CopyObjectResult");
-  xml.add_element("LastModified", format_xml_date(attributes.modification_time));
-  xml.add_element("ETag", quote_etag(attributes.etag));
-  add_checksum_element(attributes.metadata, /*has_type=*/!is_part, xml);
-  co_return xml.finish_response();
+  co_return make_copy_response(attributes, is_part);
 }
 
 // Writes an object or a part.
@@ -203,6 +226,9 @@ OperationTask copy_object(OperationContext& context) {
   DODECA_CO_RETURN_IF_ERROR(metadata);
   const auto algorithm = select_copy_checksum(request, source_metadata);
   DODECA_CO_RETURN_IF_ERROR(algorithm);
+  if ((*reader)->get_record().key == context.get_object_key()) {
+    co_return co_await revise_metadata(context, **reader, std::move(*metadata), *algorithm);
+  }
   co_return co_await store_copy(context, **reader, context.get_object_key(), std::move(*metadata),
                                 *algorithm);
 }

@@ -50,11 +50,12 @@ WorkloadOptions draw_workload_options(Random& random) {
   return options;
 }
 
-RunReport run_cluster(std::uint64_t seed) {
+RunReport run_cluster(std::uint64_t seed, double revision_probability) {
   Random random(~seed);
   const ClusterOptions cluster_options = draw_cluster_options(random);
-  CheckedCluster cluster(seed, cluster_options, draw_workload_options(random),
-                         kDiskCopyProbability);
+  WorkloadOptions workload_options = draw_workload_options(random);
+  workload_options.revision_probability = revision_probability;
+  CheckedCluster cluster(seed, cluster_options, workload_options, kDiskCopyProbability);
   if (!cluster.report.violation.empty()) return cluster.report;
   MultipartWorkload multipart(cluster);
   FaultInjector faults(cluster);
@@ -90,10 +91,10 @@ RunReport run_cluster(std::uint64_t seed) {
 
 }  // namespace
 
-RunReport run_random_seed(std::uint64_t seed) {
+RunReport run_random_seed(std::uint64_t seed, double revision_probability) {
   RarePathCounts counts;
   rare_path_counts = &counts;
-  RunReport report = run_cluster(seed);
+  RunReport report = run_cluster(seed, revision_probability);
   rare_path_counts = nullptr;
   for (const auto& [name, count] : counts) report.count_event(fmt::format("path: {}", name), count);
   return report;

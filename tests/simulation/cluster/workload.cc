@@ -193,7 +193,20 @@ Task<Status> Workload::run_head(const Operation& operation) {
     version = {record->version->attributes.etag, record->get_object_size()};
   }
   record_read(operation.key_index, version, start_time);
+  if (record && options_.revision_probability > 0 &&
+      random_.draw_bool(options_.revision_probability)) {
+    operation.gateway->process->spawn(run_revision(*operation.gateway, *record));
+  }
   co_return Status{};
+}
+
+// It is absent from the history, because it must not change which content any read returns.
+Task<> Workload::run_revision(Machine& gateway, WriteRecord base) {
+  const PendingGuard guard(pending_count_);
+  const RevisionKind kind = draw_choice(random_, {RevisionKind::kMetadata, RevisionKind::kTags});
+  const Status status =
+      co_await gateway.client->revise_version(base, kind, base.version->attributes);
+  cluster_.report.count_event(status ? "operation: revision" : "operation: revision, failed");
 }
 
 Task<Status> Workload::run_get(const Operation& operation) {

@@ -17,6 +17,7 @@ struct WorkloadOptions {
   double write_probability = 0.35;
   double large_object_probability = 0.005;  // Of a PUT: up to kMaxSimulatedObjectSize.
   Duration mean_burst_interval = 100ms;
+  double revision_probability = 0;  // Of a HEAD that finds the object.
 };
 
 inline constexpr std::size_t kMaxSimulatedObjectSize = 4 * kRowSize;
@@ -80,6 +81,7 @@ class Workload {
   Task<Status> run_write(const Operation& operation);
   Task<Status> upload_object(const Operation& operation, std::uint64_t value);
   Task<Status> run_head(const Operation& operation);
+  Task<> run_revision(Machine& gateway, WriteRecord base);
   Task<Status> run_get(const Operation& operation);
   Task<Status> run_list(const Operation& operation);
   void record_page(const ListQuery& query, const ListPage& page, std::uint64_t start_time);

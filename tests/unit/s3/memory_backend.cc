@@ -127,6 +127,13 @@ Task<Result<std::unique_ptr<ObjectReader>>> MemoryBackend::open_object(ObjectKey
   co_return std::make_unique<Reader>(*this, entry->second, range);
 }
 
+Task<Status> MemoryBackend::revise_version(WriteRecord base, RevisionKind /*kind*/,
+                                           ObjectAttributes attributes) {
+  DODECA_CO_RETURN_IF_ERROR(object_status);
+  objects_.at(base.key).record.version->attributes = std::move(attributes);
+  co_return {};
+}
+
 Task<Result<UploadId>> MemoryBackend::create_upload(ObjectKey key, ObjectAttributes attributes) {
   const UploadId id{{++write_count_}, 1};
   DODECA_CO_RETURN_IF_ERROR(

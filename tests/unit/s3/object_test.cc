@@ -206,6 +206,29 @@ TEST_F(ObjectTest, InvalidUploadKeepsTheEarlierVersion) {
   }
 }
 
+TEST_F(ObjectTest, ReplacesAndDeletesTags) {
+  put_object("a", kContent, {{"x-amz-tagging", "old=1"}, {"x-amz-meta-name", "kept"}});
+  const auto put_tags = [&](const std::string& key, const std::string& tags) {
+    return get_outcome({"PUT",
+                        "/bucket/" + key + "?tagging=",
+                        {},
+                        "<Tagging><TagSet>" + tags + "</TagSet></Tagging>"});
+  };
+  const auto get_tags = [&] {
+    return send_request({"GET", "/bucket/a?tagging="}).select_texts("//Tag/*");
+  };
+  const std::string tag = "<Tag><Key>a&amp;b=</Key><Value>c+ d</Value></Tag>";
+  EXPECT_EQ(put_tags("a", tag), "200");
+  EXPECT_EQ(put_tags("a", tag + tag), "400 InvalidTag");
+  EXPECT_EQ(put_tags("a", "<Tag><Key>a</Key></Tag>"), "400 MalformedXML");
+  EXPECT_EQ(put_tags("absent", tag), "404 NoSuchKey");
+  EXPECT_THAT(get_tags(), testing::ElementsAre("a&b=", "c+ d"));
+  EXPECT_EQ(get_outcome({"DELETE", "/bucket/a?tagging="}), "204");
+  EXPECT_THAT(get_tags(), testing::IsEmpty());
+  EXPECT_EQ(get_content("a"), kContent);
+  EXPECT_EQ(send_request({"HEAD", "/bucket/a"}).headers["x-amz-meta-name"], "kept");
+}
+
 TEST_F(ObjectTest, RejectsInvalidKeys) {
   EXPECT_EQ(get_outcome({"PUT", "/bucket/" + std::string(1024, 'a')}), "200");
   EXPECT_EQ(get_outcome({"PUT", "/bucket/" + std::string(1025, 'a')}), "400 KeyTooLongError");
@@ -223,8 +246,6 @@ TEST_F(ObjectTest, NeverIgnoresAnUnimplementedFeature) {
       {"POST", "/bucket/a?restore="},
       {"DELETE", "/bucket/a", {{"if-match", "other"}}},
       {"PUT", "/bucket/a?partNumber=1"},
-      {"PUT", "/bucket/a?tagging="},
-      {"DELETE", "/bucket/a?tagging="},
       {"PUT", "/bucket?versioning="},
       {"GET", "/bucket?policy="},
       {"PUT", "/other", {{"x-amz-bucket-object-lock-enabled", "true"}}}};

@@ -1,0 +1,65 @@
+#include "s3/object_metadata.h"
+#include "s3/operations.h"
+
+namespace dodeca::s3 {
+namespace {
+
+// Returns the tags in the form of the x-amz-tagging header.
+S3Result<std::string> encode_tag_set(const std::optional<XmlElement>& tagging) {
+  if (!tagging || tagging->children.size() != 1 || tagging->children[0].name != "TagSet") {
+    return make_s3_error(kMalformedXml, "Tagging must contain one TagSet");
+  }
+  std::string text;
+  for (const XmlElement& tag : tagging->children[0].children) {
+    std::map<std::string, std::string> fields;
+    for (const XmlElement& field : tag.children) fields[field.name] = field.text;
+    if (tag.name != "Tag" || tag.children.size() != 2 || !fields.contains("Key") ||
+        !fields.contains("Value")) {
+      return make_s3_error(kMalformedXml, "element={} must be a Tag with a Key and a Value",
+                           tag.name);
+    }
+    text += fmt::format("{}{}={}", text.empty() ? "" : "&", encode_uri_component(fields["Key"]),
+                        encode_uri_component(fields["Value"]));
+  }
+  return text;
+}
+
+OperationTask replace_tags(OperationContext& context, std::string tags, int http_status) {
+  S3Result<WriteRecord> record = co_await read_record(context);
+  DODECA_CO_RETURN_IF_ERROR(record);
+  ObjectAttributes attributes = record->version->attributes;
+  DODECA_CO_RETURN_IF_ERROR(set_tags(tags, attributes.metadata));
+  DODECA_CO_RETURN_IF_ERROR(co_await context.get_object_client().revise_version(
+      std::move(*record), RevisionKind::kTags, std::move(attributes)));
+  co_return HttpResponse(http_status);
+}
+
+}  // namespace
+
+OperationTask get_object_tagging(OperationContext& context) {
+  const S3Result<WriteRecord> record = co_await read_record(context);
+  DODECA_CO_RETURN_IF_ERROR(record);
+  XmlWriter xml("Tagging");
+  xml.open_element("TagSet");
+  for (const auto& [name, value] : get_tags(record->version->attributes.metadata)) {
+    xml.open_element("Tag");
+    xml.add_element("Key", name);
+    xml.add_element("Value", value);
+    xml.close_element();
+  }
+  co_return xml.finish_response();
+}
+
+OperationTask put_object_tagging(OperationContext& context) {
+  const auto tagging = co_await context.read_xml_body("Tagging");
+  DODECA_CO_RETURN_IF_ERROR(tagging);
+  S3Result<std::string> tags = encode_tag_set(*tagging);
+  DODECA_CO_RETURN_IF_ERROR(tags);
+  co_return co_await replace_tags(context, std::move(*tags), 200);
+}
+
+OperationTask delete_object_tagging(OperationContext& context) {
+  return replace_tags(context, "", 204);
+}
+
+}  // namespace dodeca::s3

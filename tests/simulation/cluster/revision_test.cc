@@ -1,0 +1,93 @@
+#include <gtest/gtest.h>
+
+#include "simulation/cluster/checked_cluster.h"
+#include "simulation/cluster/garbage_checker.h"
+#include "simulation/cluster/random_run.h"
+#include "simulation/raft/seed_range.h"
+
+namespace dodeca {
+namespace {
+
+// The parameter is the size of the object. An empty one has no blob whose loss stops a revision.
+class RevisionTest : public testing::TestWithParam<std::size_t> {
+ protected:
+  void SetUp() override { run_operation(OperationKind::kPut); }
+  void TearDown() override {
+    cluster_.check_final_state();
+    EXPECT_EQ(cluster_.report.violation, "");
+  }
+
+  void run_operation(OperationKind kind) {
+    ASSERT_TRUE(cluster_.run_operation({kind, &gateway_, 0, GetParam()}));
+  }
+  Result<WriteRecord> read_record() {
+    return cluster_.simulator.run_task(*gateway_.process,
+                                       gateway_.client->get_record(cluster_.workload.get_key(0)));
+  }
+  void revise_label(const WriteRecord& base, RevisionKind kind, const std::string& label) {
+    ObjectAttributes attributes = base.version->attributes;
+    attributes.metadata["label"] = label;
+    const Status status = cluster_.simulator.run_task(
+        *gateway_.process, gateway_.client->revise_version(base, kind, attributes));
+    ASSERT_TRUE(status) << status.error().message;
+  }
+  std::string read_label() { return read_record().value().version->attributes.metadata["label"]; }
+  void wait_for_collection() {
+    cluster_.simulator.run_for(5s);
+    ASSERT_TRUE(cluster_.wait_until([&] { return check_no_garbage(cluster_).has_value(); }, 90s));
+  }
+
+  CheckedCluster cluster_{1, {.settings = {{"max_write_duration", "3s"}}}};
+  Machine& gateway_ = *cluster_.get_gateways()[0];
+};
+
+TEST_P(RevisionTest, SuccessiveRevisionsKeepTheContent) {
+  using enum RevisionKind;
+  int index = 0;
+  for (const RevisionKind kind : {kTags, kTags, kMetadata, kTags, kMetadata, kMetadata}) {
+    revise_label(read_record().value(), kind, std::to_string(++index));
+    EXPECT_EQ(read_label(), std::to_string(index));
+  }
+  wait_for_collection();
+  run_operation(OperationKind::kGet);
+}
+
+TEST_P(RevisionTest, TagRevisionDoesNotUndoMetadataRevision) {
+  const WriteRecord base = read_record().value();
+  revise_label(base, RevisionKind::kMetadata, "metadata");
+  revise_label(base, RevisionKind::kTags, "tags");
+  EXPECT_EQ(read_label(), "metadata");
+}
+
+TEST_P(RevisionTest, DoesNotUndoAnOverwrite) {
+  const WriteRecord base = read_record().value();
+  run_operation(OperationKind::kPut);
+  const WriteRecord overwrite = read_record().value();
+  revise_label(base, RevisionKind::kMetadata, "late");
+  EXPECT_EQ(read_record().value().version, overwrite.version);
+}
+
+TEST_P(RevisionTest, DoesNotReviveAKeyWhoseTombstoneWasCollected) {
+  const WriteRecord base = read_record().value();
+  run_operation(OperationKind::kDelete);
+  wait_for_collection();
+  revise_label(base, RevisionKind::kTags, "late");
+  EXPECT_TRUE(has_error_code(read_record(), ErrorCode::kNotFound));
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, RevisionTest, testing::Values(0, 4000, 3 * kRowSize));
+
+TEST(RandomRevisionTest, KeepsGuarantees) {
+  const std::uint64_t first_seed = raft::get_environment_integer("DODECA_FIRST_SEED", 0);
+  const std::uint64_t seed_count = raft::get_environment_integer("DODECA_SEED_COUNT", 12);
+  std::uint64_t revision_count = 0;
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    RunReport report = run_random_seed(seed, /*revision_probability=*/0.8);
+    EXPECT_EQ(report.violation, "") << "seed=" << seed;
+    revision_count += report.event_counts["operation: revision"];
+  }
+  EXPECT_GT(revision_count, seed_count);
+}
+
+}  // namespace
+}  // namespace dodeca
