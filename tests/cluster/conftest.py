@@ -23,11 +23,17 @@ KEEPS_DATA = bool(os.environ.get("DODECA_TEST_KEEP_DATA"))
 HAS_FAILED = pytest.StashKey[bool]()
 
 
+def interrupt_once(signal_number: int, _frame: object) -> None:
+    """`timeout` sends its signal twice, and the second one would abort the cleanup."""
+    signal.signal(signal_number, lambda _number, _frame: None)
+    raise KeyboardInterrupt
+
+
 def pytest_configure() -> None:
     # The daemons are not children of pytest, so only the fixtures can end them.
     if threading.current_thread() is threading.main_thread():  # Not always so in an xdist worker.
         for signal_number in (signal.SIGTERM, signal.SIGHUP):
-            signal.signal(signal_number, signal.default_int_handler)
+            signal.signal(signal_number, interrupt_once)
     for name in [name for name in os.environ if name.startswith(("AWS_", "RCLONE_"))]:
         del os.environ[name]
     os.environ.update(

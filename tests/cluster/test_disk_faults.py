@@ -10,7 +10,7 @@ from botocore.exceptions import ClientError
 
 from harness.cluster import JsonObject, wait_until
 from support.daemon import run_daemon
-from support.disk_faults import corrupt_data_block, put_single_row_object
+from support.disk_faults import corrupt_data_block, put_single_row_object, roll_back_disks
 from support.objects import KIB, ObjectSet, capture_error
 from support.observed_cluster import (
     EXIT_FAILURE,
@@ -75,21 +75,11 @@ def test_old_disks_bring_back_no_old_version(
 ) -> None:
     objects = cluster.create_objects()
     objects.put_mixed_objects("old")
-    names = ("r07n01", "r08n01", "mon1")
-    cluster.control_processes("stop", *names)
-    for name in names:
-        shutil.copytree(cluster.get_data_directory(name), scratch_directory / name)
-    cluster.control_processes("start", *names)
-    cluster.wait_until_caught_up()
-
     # The writes are saved on 10 nodes, and two of those then forget them.
-    cluster.control_processes("kill", "r09n01", "r10n01")
-    objects.change_objects("new")
-    cluster.run_command("config", "set", "down_out_timeout", "2h")
-    cluster.control_processes("kill", *names)
-    for name in names:
-        shutil.rmtree(cluster.get_data_directory(name))
-        (scratch_directory / name).rename(cluster.get_data_directory(name))
+    with roll_back_disks(cluster, ("r07n01", "r08n01", "mon1"), scratch_directory):
+        cluster.control_processes("kill", "r09n01", "r10n01")
+        objects.change_objects("new")
+        cluster.run_command("config", "set", "down_out_timeout", "2h")
     cluster.control_processes("start")
     objects.verify_objects()
     assert cluster.query_json("config", "get", "down_out_timeout")["value"] == "2h"

@@ -2,12 +2,26 @@
 
 import contextlib
 import random
+from pathlib import Path
 
-from support.disk_faults import corrupt_data_block, put_single_row_object
-from support.objects import KIB, MIB, capture_error, compute_etag
+from harness.cluster import wait_until
+from support.disk_faults import (
+    BLOCK_SIZE,
+    ROW_SIZE,
+    corrupt_data_block,
+    measure_segment_bytes,
+    put_single_row_object,
+    roll_back_disks,
+)
+from support.firewall import Firewall
+from support.objects import KIB, MIB, ObjectSet, capture_error, compute_etag
 from support.observed_cluster import ClusterFactory, ObservedCluster
 from support.recorded_load import record_load
-from support.s3_client import HttpClient
+from support.s3_client import HttpClient, create_boto_client
+
+# The owners and the body of a write whose commit is interrupted.
+PARTIAL_RACKS = ("r10", "r11", "r12")
+PARTIAL_BODY = random.Random(3).randbytes(ROW_SIZE)
 
 
 def test_concurrent_clients_of_several_gateways_are_linearizable(
@@ -82,3 +96,69 @@ def test_interrupted_upload_leaves_the_saved_version(cluster: ObservedCluster) -
                 cluster.control_processes("start", "gw1")
         objects.verify_objects()
     cluster.verify_full_redundancy()
+
+
+def test_old_disks_do_not_outvote_the_saved_version(
+    cluster: ObservedCluster, scratch_directory: Path
+) -> None:
+    """Eight old disks agree on the old version, but none of them can complete its sync."""
+    objects = cluster.create_objects()
+    owners = put_single_row_object(cluster, objects, "key")
+    with roll_back_disks(cluster, owners[:8], scratch_directory):
+        objects.put_object("key", KIB)
+        cluster.verify_full_redundancy()
+    cluster.control_processes("pause", *owners[8:])
+    cluster.control_processes("start", *owners[:8])
+    assert capture_error(lambda: objects.read_object("key"))[0] == 503
+    cluster.control_processes("resume", *owners[8:])
+    assert capture_error(lambda: objects.read_object("key"))[0] == 503
+
+
+def commit_on_three_nodes(
+    cluster: ObservedCluster, firewall: Firewall, objects: ObjectSet, key: str
+) -> bool:
+    """Overwrites `key` through gw1, and kills gw1 when only PARTIAL_RACKS have the commit.
+
+    Returns False if the write gave up earlier, which it does if the machine is slow.
+    """
+    processes = cluster.list_processes("node")
+    nodes = [node["name"] for node in processes if node["rack"] not in PARTIAL_RACKS]
+    objects.put_object(key, KIB)
+    cluster.verify_full_redundancy()
+    min_sizes = {node: measure_segment_bytes(cluster, node) + BLOCK_SIZE for node in nodes}
+
+    # The paused nodes hold the write in its stage until the other 9 are cut off.
+    cluster.control_processes("pause", *PARTIAL_RACKS)
+    client = HttpClient(cluster.read_description())
+    with contextlib.closing(client.connection):
+        client.start_request("PUT", f"/{objects.bucket}/{key}", PARTIAL_BODY)
+        wait_until(
+            lambda: all(measure_segment_bytes(cluster, node) > min_sizes[node] for node in nodes),
+            "9 nodes have staged their pieces",
+        )
+        firewall.drop_packets(cluster.get_hosts("gw1", *PARTIAL_RACKS), cluster.get_hosts(*nodes))
+        cluster.control_processes("resume", *PARTIAL_RACKS)
+        assert client.connection.getresponse().status == 503
+    cluster.control_processes("kill", "gw1")
+    location = cluster.query_json("object", "locate", objects.bucket, key)
+    if location["size_bytes"] == ROW_SIZE and location["verified_piece_count"] == 3:
+        return True
+    firewall.heal_partitions()
+    cluster.control_processes("start", "gw1")
+    return False
+
+
+def test_failed_write_that_was_read_once_stays_visible(
+    firewall: Firewall, start_cluster: ClusterFactory
+) -> None:
+    cluster = start_cluster("--gateways=2")
+    objects = cluster.create_objects()
+    keys = (f"key{index}" for index in range(5))
+    key = next(key for key in keys if commit_on_three_nodes(cluster, firewall, objects, key))
+
+    reader = ObjectSet(create_boto_client(cluster.read_description(), gateway_index=1))
+    cluster.control_processes("pause", "r06", "r07", "r08", "r09")
+    assert compute_etag(reader.read_object(key)) == compute_etag(PARTIAL_BODY)
+    cluster.control_processes("kill", *PARTIAL_RACKS)
+    cluster.control_processes("resume", "r06", "r07", "r08", "r09")
+    assert compute_etag(reader.read_object(key)) == compute_etag(PARTIAL_BODY)

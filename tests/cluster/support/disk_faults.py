@@ -1,6 +1,9 @@
 """Damages and inspects the files of a test's own cluster."""
 
+import contextlib
 import hashlib
+import shutil
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from support.objects import KIB, ObjectSet
@@ -45,3 +48,20 @@ def hash_tree(directory: Path) -> dict[str, str]:
         for path in directory.rglob("*")
         if path.is_file()
     }
+
+
+@contextlib.contextmanager
+def roll_back_disks(
+    cluster: ObservedCluster, names: Sequence[str], copy_directory: Path
+) -> Iterator[None]:
+    """Kills the processes at the end of the context, and restores their files from its start."""
+    cluster.control_processes("stop", *names)
+    for name in names:
+        shutil.copytree(cluster.get_data_directory(name), copy_directory / name)
+    cluster.control_processes("start", *names)
+    cluster.wait_until_caught_up()
+    yield
+    cluster.control_processes("kill", *names)
+    for name in names:
+        shutil.rmtree(cluster.get_data_directory(name))
+        (copy_directory / name).rename(cluster.get_data_directory(name))

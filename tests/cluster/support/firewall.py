@@ -25,13 +25,21 @@ def run_pytest_in_namespace(*arguments: str) -> "subprocess.CompletedProcess[str
     environment = {
         name: value for name, value in os.environ.items() if not name.startswith("PYTEST_")
     }
-    return subprocess.run(
+    with subprocess.Popen(
         [*UNSHARE_COMMAND, sys.executable, "-m", "pytest", *arguments],
         env={**environment, PARENT_NAMESPACE_VARIABLE: get_network_namespace()},
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         text=True,
-    )
+        start_new_session=True,  # A second interrupt would abort its cleanup.
+    ) as process:
+        try:
+            output = process.communicate()[0]
+        except KeyboardInterrupt:
+            process.terminate()
+            process.communicate()
+            raise
+    return subprocess.CompletedProcess(process.args, process.returncode, output)
 
 
 class Firewall:
