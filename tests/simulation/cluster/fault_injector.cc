@@ -99,6 +99,10 @@ void FaultInjector::schedule_next_fault() {
 
 void FaultInjector::inject_random_fault() {
   if (!is_enabled_ || undo_actions_.size() >= max_active_count_) return;
+  // Faults that follow each other too closely can keep every operation from completing.
+  const std::uint64_t completed_count = cluster_.workload.get_completed_count();
+  if (completed_count < min_completed_count_ && ++postponed_count_ % 16 != 0) return;
+  min_completed_count_ = completed_count + 2;
   const FaultKind& kind = *random_.draw_element(weighted_kinds_);
   if (!(this->*kind.inject)()) return;
   log_info("fault: {}", kind.name);

@@ -87,6 +87,8 @@ class FaultInjector {
   bool is_enabled_ = false;
   std::map<std::uint64_t, std::function<void()>> undo_actions_;
   std::uint64_t fault_count_ = 0;
+  std::uint64_t min_completed_count_ = 0;  // Of operations, for the next fault.
+  std::uint64_t postponed_count_ = 0;
   MachineList targets_;  // Preferred victims of the fault that is being injected.
   std::map<Address, SimulatedDisk::Snapshot> snapshots_;
   TimePoint next_commit_delay_time_;
