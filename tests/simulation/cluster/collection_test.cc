@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "client/bucket_deletion.h"
+#include "client/group_route.h"
 #include "client/listing.h"
 #include "client/multipart.h"
 #include "simulation/cluster/checked_cluster.h"
@@ -202,6 +203,40 @@ TEST_F(CollectionTest, UploadWithinMaxWriteDurationSucceedsInEveryPhase) {
   }
   EXPECT_TRUE(has_checkpoint());
   EXPECT_EQ(cluster_.workload.get_failure_count(), 0) << cluster_.workload.get_last_error();
+}
+
+TEST_F(CollectionTest, CheckpointWaitsForCommitOnStalledDisk) {
+  create_other_bucket();
+  const GroupRoute route = make_route(*gateway_.connection, {kOtherBucket, "key"});
+  WriteRecord record{{1, 1}, cluster_.get_map().epoch, {kOtherBucket, "key"}, {{{1, 1}, 100}}};
+  const auto blocks = encode_row(record.id, 0, Buffer(std::string(100, 'x')));
+  const auto send_record = [&](SlotIndex slot) {
+    std::ignore = gateway_.connection->get_rpc_client().call(
+        route.holders[slot].address,
+        PutWriteRequest{route.make_header(slot), record, {blocks[slot]}}, 10s);
+  };
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) send_record(slot);
+  const auto get_header = [&] { return cluster_.get_map().header; };
+  ASSERT_TRUE(cluster_.wait_until(
+      [&] { return get_header().next_write_horizon > record.begin_epoch; }, 10s));
+  run_for(kMaxWriteDuration - 100ms);
+
+  // One owner admits the commit just before the horizon passes it, and applies it after the others
+  // have asked for its records. The writer sends nothing else.
+  Machine& owner = cluster_.get_node(route.holders[0].node);
+  cluster_.set_disk_stalled(owner, true);
+  record.version = {{record.begin_epoch, 1, record.id}};
+  send_record(0);
+  run_for(4s);
+  ASSERT_GT(get_header().write_horizon, record.begin_epoch);
+  cluster_.set_disk_stalled(owner, false);
+  run_for(10ms);
+  // Keeps anti-entropy from spreading the record before the checkpoint commits.
+  const auto partition = cluster_.add_partition({{&owner}, cluster_.get_nodes()});
+  run_for(3s);
+  cluster_.remove_partition(partition);
+  wait_for_collection();
+  EXPECT_TRUE(run_on_gateway(gateway_.client->open_object(record.key, {})));
 }
 
 TEST_F(CollectionTest, GatewayWithMapBelowHorizonWrites) {
