@@ -1,6 +1,5 @@
 // The part of Catalog that tracks and removes garbage.
 
-#include "common/index_name.h"
 #include "store/catalog.h"
 #include "store/upload_parts.h"
 
@@ -25,16 +24,6 @@ std::vector<std::string> take_keys(CachedTable<Value>& table, KeyRange range, st
   });
   cursor = keys.size() < kKeysPerStep ? "" : keys.back() + '\0';
   return keys;
-}
-
-bool has_open_record(IndexTables& tables, GroupId group, const ObjectKey& part_key) {
-  const ObjectKeyEntry& upload = tables.object_keys.get_value(
-      make_object_key(make_upload_key(part_key, part_key.upload_id), group));
-  if (upload.is_empty()) return false;
-  // A failed index read must not make the part garbage.
-  const std::optional<WriteEntry>& write =
-      tables.get_entry(group, upload.versions.front().id).write;
-  return !write || !write->record.version->is_tombstone;
 }
 
 }  // namespace
@@ -68,10 +57,6 @@ std::optional<Epoch> Catalog::find_version_garbage_epoch(GroupId group, const Wr
   if (!key.is_empty() && key.versions.front().id != record.id) return record.begin_epoch;
   // A write that has not seen the tombstone gets a higher tag only from its epoch.
   if (record.version->is_tombstone) return std::max(record.begin_epoch, record.version->tag.epoch);
-  // Until the horizon passes the upload, its open record may only be missing here.
-  if (record.key.kind == KeyKind::kPart && !has_open_record(tables_, group, record.key)) {
-    return std::max(record.begin_epoch, record.key.upload_id.begin_epoch);
-  }
   return std::nullopt;
 }
 
@@ -114,11 +99,6 @@ void Catalog::collect_write(ShardStatus& shard, const WriteId& id, Epoch horizon
   for (const KeyVersion& lower : std::vector(key.versions)) {
     if (lower.id == id) break;
     remove_write(shard, lower.id);
-  }
-  if (write->record.key.kind == KeyKind::kUpload) {
-    for (const WriteId& part : query_part_writes(tables_, group, write->record.key.upload_id)) {
-      update_garbage_epoch(shard, part);
-    }
   }
   if (find_garbage_epoch(group, write->record).value_or(horizon) < horizon) remove_write(shard, id);
   update_lowest_versions(shard, key);

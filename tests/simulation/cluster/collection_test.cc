@@ -225,7 +225,7 @@ TEST_F(CollectionTest, CheckpointWaitsForCommitOnStalledDisk) {
   // have asked for its records. The writer sends nothing else.
   Machine& owner = cluster_.get_node(route.holders[0].node);
   cluster_.set_disk_stalled(owner, true);
-  record.version = {{record.begin_epoch, 1, record.id}};
+  record.version = Version{.tag = {record.begin_epoch, 1, record.id}};
   send_record(0);
   run_for(4s);
   ASSERT_GT(get_header().write_horizon, record.begin_epoch);

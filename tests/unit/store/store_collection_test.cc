@@ -1,4 +1,3 @@
-#include "common/index_name.h"
 #include "simulated_store.h"
 
 namespace dodeca {
@@ -53,28 +52,6 @@ TEST_F(StoreCollectionTest, KeepsTombstoneUntilItsTagIsBeforeTheHorizon) {
   collect_records(6);
   EXPECT_EQ(get_status().write_count, 0);
   EXPECT_EQ(get_status().root_hash, 0);
-}
-
-TEST_F(StoreCollectionTest, RemovesPartsOnlyOfOldUploadWithoutOpenRecord) {
-  const ObjectKey open_upload = make_upload_key(key_, {{1, 1}, 1});
-  const ObjectKey closed_upload = make_upload_key(key_, {{2, 2}, 1});
-  const ObjectKey recent_upload = make_upload_key(key_, {{3, 3}, 5});
-  // A pull can deliver a part before the open record.
-  const WriteRecord open_part = put_write_at(2, make_part_key(open_upload, 1), kCommitted);
-  put_write_at(1, open_upload, kCommitted);
-  put_write_at(1, closed_upload, kCommitted);
-  const WriteRecord closed_part = put_write_at(2, make_part_key(closed_upload, 1), kCommitted);
-  put_write_at(3, closed_upload, kCommitted, 0);
-  const WriteRecord recent_part = put_write_at(4, make_part_key(recent_upload, 1), kCommitted);
-  collect_records(3);
-  EXPECT_TRUE(has_write(closed_part));
-  collect_records(5);
-  EXPECT_TRUE(has_write(open_part) && has_write(recent_part));
-  EXPECT_EQ(get_status().write_count, 3);
-  collect_records(6);
-  EXPECT_TRUE(has_write(open_part));
-  EXPECT_EQ(get_status().write_count, 2);
-  EXPECT_EQ(get_status().garbage_records.count, 0);
 }
 
 TEST_F(StoreCollectionTest, CrashNeverLeavesVersionWithoutItsTombstone) {
