@@ -16,7 +16,7 @@ namespace dodeca::s3 {
 enum class HttpError {
   kMalformed,
   kHeaderTooLarge,
-  kUnsupportedFeature,  // A Transfer-Encoding other than chunked, or an unknown Expect.
+  kUnsupportedFeature,  // A Transfer-Encoding other than chunked.
   kTimeout,
   kIncomplete,  // The connection ended within the request.
 };

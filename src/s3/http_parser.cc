@@ -53,15 +53,15 @@ class HttpParser::BeastParser final : public http::basic_parser<true> {
     sort_and_join_headers(request_);
 
     const auto encoding = request_.find_header("transfer-encoding");
-    const auto expectation = request_.find_header("expect");
-    if ((encoding && convert_to_lowercase(*encoding) != "chunked") ||
-        (expectation && convert_to_lowercase(*expectation) != "100-continue")) {
+    if (encoding && convert_to_lowercase(*encoding) != "chunked") {
       return tl::unexpected(HttpError::kUnsupportedFeature);
     }
     if (content_length()) request_.content_length = *content_length();
     request_.is_chunked = chunked();
     request_.is_keep_alive = is_version_1_1_ && keep_alive();
-    request_.expects_continue = is_version_1_1_ && expectation;
+    request_.expects_continue =
+        is_version_1_1_ &&
+        convert_to_lowercase(request_.find_header("expect").value_or("")) == "100-continue";
     return std::move(request_);
   }
 

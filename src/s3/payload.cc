@@ -20,7 +20,7 @@ S3Result<Checksum> parse_expected_checksum(const S3Request& request) {
       return make_s3_error(kInvalidRequest, "a request must have at most one checksum");
     }
     if (decode_base64(value).value_or("").size() != algorithm->size) {
-      return make_s3_error(kInvalidRequest, "{}={} must be the base64 of {} bytes", name, value,
+      return make_s3_error(kBadDigest, "{}={} must be the base64 of {} bytes", name, value,
                            algorithm->size);
     }
     checksum = {algorithm, std::string(value)};

@@ -25,7 +25,7 @@ S3Error convert_http_error(HttpError error) {
       return {kRequestHeaderSectionTooLarge,
               fmt::format("the header section exceeds max_size={}", kMaxHeaderSize)};
     case HttpError::kUnsupportedFeature:
-      return {kNotImplemented, "the value of Transfer-Encoding or Expect is not implemented"};
+      return {kNotImplemented, "the value of Transfer-Encoding is not implemented"};
     case HttpError::kTimeout:
       return {kRequestTimeout, "the request did not arrive within the timeout"};
     case HttpError::kIncomplete:

@@ -28,6 +28,15 @@ QuerySignatureV2 extract_query_signature_v2(std::vector<QueryParameter>& paramet
   return {extract_value("AWSAccessKeyId"), extract_value("Expires"), extract_value("Signature")};
 }
 
+// The JavaScript SDK puts the CRC32 of an empty body into each presigned PUT URL by default.
+void remove_placeholder_checksum(std::vector<QueryParameter>& query_headers) {
+  const QueryParameter checksum{"x-amz-checksum-crc32", "AAAAAA=="};
+  const QueryParameter algorithm{"x-amz-sdk-checksum-algorithm", "CRC32"};
+  if (std::ranges::count(query_headers, checksum) > 0 && std::erase(query_headers, algorithm) > 0) {
+    std::erase(query_headers, checksum);
+  }
+}
+
 }  // namespace
 
 S3Status validate_key(std::string_view key) {
@@ -128,6 +137,7 @@ S3Result<S3Request> parse_s3_request(const HttpRequest& http,
     }
     if (!header_value) request.query_headers.push_back({std::move(header_name), value});
   }
+  if (request.find_parameter("X-Amz-Algorithm")) remove_placeholder_checksum(request.query_headers);
   return request;
 }
 

@@ -70,6 +70,9 @@ S3Result<Authorization> parse_query_authorization(const S3Request& request, Wall
 
   const std::optional<WallSeconds> time = parse_amz_date(authorization.timestamp);
   const std::optional<std::uint64_t> lifetime = parse_unsigned(get_parameter("X-Amz-Expires"));
+  if (get_parameter("X-Amz-Expires").starts_with('-')) {
+    return make_s3_error(kAccessDenied, "the URL has expired: X-Amz-Expires is negative");
+  }
   if (!time || !lifetime || std::cmp_greater(*lifetime, kMaxPresignedLifetime.count())) {
     return make_s3_error(kAuthorizationQueryParametersError,
                          "X-Amz-Date must be a timestamp, and X-Amz-Expires in [0, {}]",

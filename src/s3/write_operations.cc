@@ -116,8 +116,7 @@ Task<S3Result<std::unique_ptr<ObjectReader>>> open_copy_source(OperationContext&
   }
   const auto [begin, end] = (*reader)->get_interval();
   if (range->length != ByteRange().length && range->length != end - begin) {
-    co_return make_s3_error(kInvalidArgument,
-                            "x-amz-copy-source-range exceeds the source's size={}",
+    co_return make_s3_error(kInvalidRange, "x-amz-copy-source-range exceeds the source's size={}",
                             record.get_object_size());
   }
   if (end - begin > kMaxObjectSize) {

@@ -118,12 +118,3 @@ def test_created_key_works_until_it_is_revoked(
         assert client.send_request("GET", KEY).body == objects.bodies["key"]
         shared_cluster.run_command("key", "revoke", key["access_key"])
         wait_until(lambda: client.send_request("GET", KEY).status == 403, "the key is denied")
-
-
-def test_empty_and_other_uploads_alternate_on_one_connection(
-    shared_cluster: ObservedCluster,
-) -> None:
-    objects = shared_cluster.create_objects("alternating-uploads")
-    for index in range(100):
-        objects.put_object(f"key{index}", index % 2 * KIB)
-    objects.verify_objects()

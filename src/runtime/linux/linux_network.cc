@@ -16,6 +16,9 @@ namespace {
 using Context = LinuxNetwork::Context;
 
 constexpr Duration kAcceptRetryDelay = 50ms;
+// Of a gateway's connections. Without it, the kernel takes megabytes of a download that the client
+// has paused, and the read-ahead grows as if they had been consumed.
+constexpr int kMaxUnsentSize = 256 << 10;
 
 Failure make_socket_error(std::string_view operation, Address address, int error_number) {
   return make_error(ErrorCode::kUnavailable, "{} address={}: {}", operation,
@@ -236,6 +239,7 @@ Result<std::vector<int>> LinuxNetwork::open_shared_sockets(Address address, int 
     Result<FileDescriptor> socket = open_listening_socket(address, /*joins_shared_port=*/index > 0);
     DODECA_RETURN_IF_ERROR(socket);
     enable_option(*socket, SOL_SOCKET, SO_REUSEPORT);
+    setsockopt(socket->get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentSize, sizeof(int));
     address = get_local_address(socket->get());
     sockets.push_back(std::move(*socket));
   }

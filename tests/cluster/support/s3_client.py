@@ -1,7 +1,9 @@
 """S3 clients for a local cluster. Neither of them retries, uses a proxy or looks up credentials."""
 
+import contextlib
 import hashlib
 import http.client
+import ssl
 from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any, Optional
@@ -30,6 +32,7 @@ def create_boto_client(description: JsonObject, gateway_index: int = 0) -> BotoC
         aws_access_key_id=description["access_key"],
         aws_secret_access_key=description["secret_key"],
         region_name=REGION,
+        verify=description.get("certificate"),
         config=Config(
             retries={"total_max_attempts": 1},
             read_timeout=REQUEST_TIMEOUT_S,
@@ -40,11 +43,47 @@ def create_boto_client(description: JsonObject, gateway_index: int = 0) -> BotoC
     )
 
 
+def presign_url(description: JsonObject, operation: str, **parameters: str) -> str:
+    """Signs as a boto3 client without any configuration does, that is, with version 2."""
+    client = boto3.session.Session().client(
+        "s3",
+        endpoint_url=description["endpoints"][0],
+        aws_access_key_id=description["access_key"],
+        aws_secret_access_key=description["secret_key"],
+    )
+    return str(client.generate_presigned_url(operation, parameters))
+
+
 @dataclass(frozen=True)
 class Response:
     status: int
     headers: http.client.HTTPMessage
     body: bytes
+
+
+def create_connection(
+    description: JsonObject, gateway_index: int = 0
+) -> http.client.HTTPConnection:
+    url = urlsplit(description["endpoints"][gateway_index])
+    if url.scheme == "http":
+        return http.client.HTTPConnection(url.netloc, timeout=REQUEST_TIMEOUT_S)
+    context = ssl.create_default_context(cafile=description["certificate"])
+    return http.client.HTTPSConnection(url.netloc, timeout=REQUEST_TIMEOUT_S, context=context)
+
+
+def send_unsigned_request(
+    description: JsonObject,
+    method: str,
+    url: str,
+    body: Optional[bytes] = None,
+    headers: Optional[Mapping[str, str]] = None,
+) -> Response:
+    """Sends the path and the query of `url` to the first gateway."""
+    with contextlib.closing(create_connection(description)) as connection:
+        target = urlsplit(url)._replace(scheme="", netloc="").geturl()
+        connection.request(method, target, body, dict(headers or {}))
+        response = connection.getresponse()
+        return Response(response.status, response.headers, response.read())
 
 
 class _PathPreservingSigner(SigV4Auth):  # type: ignore[misc]
@@ -61,9 +100,18 @@ class HttpClient:
         self._endpoint = description["endpoints"][gateway_index]
         credentials = Credentials(description["access_key"], description["secret_key"])
         self._signer = _PathPreservingSigner(credentials, "s3", REGION)
-        self.connection = http.client.HTTPConnection(
-            urlsplit(self._endpoint).netloc, timeout=REQUEST_TIMEOUT_S
-        )
+        self.connection = create_connection(description, gateway_index)
+
+    def sign_request(self, method: str, target: str, headers: Mapping[str, str]) -> dict[str, str]:
+        """Returns `headers` with the date and the Authorization header."""
+        request = AWSRequest(method, self._endpoint + target, headers)
+        self._signer.add_auth(request)
+        return dict(request.headers)
+
+    def sign_text(self, text: str, timestamp: str) -> str:
+        request = AWSRequest()
+        request.context["timestamp"] = timestamp
+        return str(self._signer.signature(text, request))
 
     def start_request(
         self,
@@ -74,9 +122,8 @@ class HttpClient:
     ) -> None:
         """Sends a request. `headers` may declare a Content-Length that differs from `body`."""
         all_headers = {"X-Amz-Content-SHA256": hashlib.sha256(body).hexdigest(), **(headers or {})}
-        request = AWSRequest(method, self._endpoint + target, all_headers)
-        self._signer.add_auth(request)
-        self.connection.request(method, target, body or None, dict(request.headers))
+        signed_headers = self.sign_request(method, target, all_headers)
+        self.connection.request(method, target, body or None, signed_headers)
 
     def send_request(
         self,

@@ -39,7 +39,6 @@ TEST_F(HttpTest, RejectsMalformedRequestsAndCloses) {
       {start + "Content-Length: 1\r\nContent-Length: 2\r\n\r\n", "400 BadRequest"},
       {start + "Content-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n", "400 BadRequest"},
       {start + "Transfer-Encoding: gzip, chunked\r\n\r\n", "501 NotImplemented"},
-      {start + "Expect: 200-ok\r\n\r\n", "501 NotImplemented"},
       {start + "Name: " + std::string(kMaxHeaderSize, 'a'), "400 RequestHeaderSectionTooLarge"},
       {start, "400 RequestTimeout"},
       {format_request({"PUT", "/bucket/a", {{"transfer-encoding", "chunked"}}, "zz\r\n\r\n"}),

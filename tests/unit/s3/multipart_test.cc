@@ -155,9 +155,10 @@ TEST_F(MultipartTest, CopiesRangesIntoParts) {
     return upload_part(
         number, "", {{"x-amz-copy-source", "bucket/source"}, {"x-amz-copy-source-range", range}});
   };
-  for (const char* range : {"0-1", "bytes=2-1", "bytes=0-", "bytes=0-5242884", "bytes=0-1,3-4"}) {
+  for (const char* range : {"0-1", "bytes=2-1", "bytes=0-", "bytes=0-1,3-4"}) {
     EXPECT_EQ(copy_part(1, range).get_outcome(), "400 InvalidArgument") << range;
   }
+  EXPECT_EQ(copy_part(1, "bytes=0-5242884").get_outcome(), "416 InvalidRange");
   EXPECT_EQ(copy_part(1, kOmitted).select_texts("/CopyPartResult/ETag").size(), 1);
   EXPECT_EQ(copy_part(2, "bytes=5242881-5242883").get_outcome(), "200");
   ASSERT_EQ(

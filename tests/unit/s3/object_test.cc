@@ -183,7 +183,7 @@ TEST_F(ObjectTest, InvalidUploadKeepsTheEarlierVersion) {
       {make_request({{"x-amz-content-sha256", std::string(64, '0')}}),
        "400 XAmzContentSHA256Mismatch"},
       {make_request({{"x-amz-content-sha256", "unknown"}}), "400 InvalidArgument"},
-      {make_request({{"x-amz-checksum-crc32", "bad"}}), "400 InvalidRequest"},
+      {make_request({{"x-amz-checksum-crc32", "bad"}}), "400 BadDigest"},
       {make_request({{"x-amz-sdk-checksum-algorithm", "CRC32"}}), "400 InvalidRequest"},
       {make_request({{"x-amz-trailer", "x-amz-checksum-crc32"}}), "400 InvalidRequest"},
       {make_request({{"x-amz-meta-a", std::string(2048, 'a')}}), "400 MetadataTooLarge"},
