@@ -1,3 +1,5 @@
+#include <sys/resource.h>
+
 #include <csignal>
 #include <future>
 #include <list>
@@ -6,6 +8,7 @@
 #include "cli/cluster_file.h"
 #include "cli/cluster_setup.h"
 #include "common/log.h"
+#include "common/units.h"
 #include "monitor/monitor.h"
 #include "node/storage_node.h"
 #include "runtime/linux/tls_stream.h"
@@ -16,6 +19,11 @@ namespace dodeca {
 namespace {
 
 constexpr std::array<std::string_view, 4> kLogLevelNames = {"debug", "info", "warning", "error"};
+// 128 segments, 256 index files, and the connections of a small cluster.
+constexpr rlim_t kMinNodeDescriptorCount = 1024;
+// An index that is corrupt again within this time of its rebuild is on a failing disk.
+constexpr Duration kMinIndexRebuildInterval = 1h;
+constexpr std::uint64_t kMinBufferBytesPerThread = 1 << 20;
 
 Status validate_log_level(const std::string& name) {
   if (std::ranges::find(kLogLevelNames, name) != kLogLevelNames.end()) return {};
@@ -74,18 +82,26 @@ Task<Status> serve_until_signal(LinuxRuntime& runtime, std::filesystem::path dat
   TaskScope scope;
   scope.spawn(forward_failure((*service)->wait_for_failure(), outcome));
   scope.spawn(forward_signal(std::move(signal), outcome));
-  DODECA_CO_RETURN_IF_ERROR(Status(co_await outcome));
+  const Status status = co_await outcome;
   scope.cancel_all();
-  co_return co_await (*service)->stop();
+  const Status stop_status = co_await (*service)->stop();
+  co_return status ? stop_status : status;
 }
 
 template <class Service, class Options>
 Result<Report> run_service(const Arguments& arguments, std::string_view role, Options options) {
   const std::string label = fmt::format("{} {}", role, arguments.get_text("name"));
   const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create();
-  return report_exit(
-      label, runtime->run_task(serve_until_signal<Service>(
-                 *runtime, arguments.get_path("data-directory"), std::move(options), label)));
+  for (TimePoint min_restart_time = runtime->get_time();;) {
+    const Status status = runtime->run_task(serve_until_signal<Service>(
+        *runtime, arguments.get_path("data-directory"), options, label));
+    if (!std::is_same_v<Service, StorageNode> || !has_error_code(status, ErrorCode::kCorruption) ||
+        runtime->get_time() < min_restart_time) {
+      return report_exit(label, status);
+    }
+    log_warning("restarting to rebuild the index: {}", status.error().message);
+    min_restart_time = runtime->get_time() + kMinIndexRebuildInterval;
+  }
 }
 
 Result<Report> run_monitor(const Arguments& arguments) {
@@ -124,14 +140,23 @@ Result<Report> run_monitor(const Arguments& arguments) {
 Result<Report> run_node(const Arguments& arguments) {
   const Result<ClusterFile> cluster = prepare_daemon(arguments);
   DODECA_RETURN_IF_ERROR(cluster);
+  if (rlimit limit{};
+      getrlimit(RLIMIT_NOFILE, &limit) == 0 && limit.rlim_max < kMinNodeDescriptorCount) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "RLIMIT_NOFILE={} must be at least {}: raise the limit of open files",
+                      limit.rlim_max, kMinNodeDescriptorCount);
+  }
+  const std::uint64_t capacity_bytes = arguments.get_size("capacity");
   return run_service<StorageNode>(
       arguments, "node",
       NodeOptions{.name = arguments.get_text("name"),
                   .rack = arguments.get_text("rack"),
                   .listen_address = arguments.get_address("listen"),
-                  .capacity_bytes = arguments.get_size("capacity"),
+                  .capacity_bytes = capacity_bytes,
                   .credentials = cluster->connection.credentials,
-                  .monitor_addresses = cluster->connection.monitor_addresses});
+                  .monitor_addresses = cluster->connection.monitor_addresses,
+                  .reserve_file_bytes =
+                      std::clamp<std::uint64_t>(capacity_bytes / 512, 1 << 20, 512 << 20)});
 }
 
 Result<Report> run_format(const Arguments& arguments) {
@@ -239,8 +264,14 @@ Result<Report> run_gateway(const Arguments& arguments) {
   options.domains = arguments.get_list("domain");
   const Result<std::shared_ptr<ServerCertificate>> certificate = load_certificate(arguments);
   DODECA_RETURN_IF_ERROR(certificate);
-  return report_exit("gateway",
-                     serve_gateway(address, arguments.get_count("threads"), options, *certificate));
+  const std::uint32_t thread_count = arguments.get_count("threads");
+  options.max_buffered_bytes = arguments.get_size("buffer-memory") / thread_count;
+  if (options.max_buffered_bytes < kMinBufferBytesPerThread) {
+    return make_error(
+        ErrorCode::kInvalidArgument, "buffer-memory={} must be at least {} for each of threads={}",
+        arguments.get_text("buffer-memory"), format_size(kMinBufferBytesPerThread), thread_count);
+  }
+  return report_exit("gateway", serve_gateway(address, thread_count, options, *certificate));
 }
 
 Command make_daemon_command(std::string path, std::string summary, std::string example,
@@ -306,6 +337,8 @@ Commands make_daemon_commands() {
             .description = "A host name of the endpoint; BUCKET.DOMAIN addresses a bucket",
             .occurrence = Occurrence::kRepeated,
             .validate = validate_domain},
+           {"buffer-memory", ValueType::kSize, "Bound on the request buffers of all threads",
+            Occurrence::kOptional, "2GiB"},
            {"region", ValueType::kName, "The S3 region", Occurrence::kOptional, "us-east-1"}},
           run_gateway),
   };

@@ -78,11 +78,13 @@ Result<Report> run_locate(AdminClient& client, const Arguments& arguments) {
   return report;
 }
 
-std::string find_bucket_name(const ClusterMap& map, BucketId id) {
-  for (const auto& [name, bucket] : map.buckets) {
-    if (bucket.id == id) return name;
+void add_lost_objects(Report& report, const AuditReport& audit) {
+  report.json["lost_objects"] = Json::array();
+  for (const ObjectKey& key : audit.lost_keys) {
+    const std::string bucket = find_bucket_name(*audit.map, key.bucket);
+    report.json["lost_objects"].push_back({{"bucket", bucket}, {"key", key.name}});
+    report.add_line("Lost, with fewer than 8 intact pieces: {}/{}", bucket, key.name);
   }
-  return fmt::format("#{}", to_integer(id));
 }
 
 void add_audit_findings(Report& report, const AuditReport& audit) {
@@ -124,6 +126,7 @@ Report make_audit_report(const AuditReport& audit) {
                          {"verified_bytes", audit.verified_bytes},
                          {"damaged_piece_count", audit.damaged_piece_count},
                          {"failed_shard_count", audit.failed_shard_count},
+                         {"partial_shard_count", audit.partial_shard_count},
                          {"unreachable_nodes", unreachable_nodes},
                          {"damaged_pieces", Json::array()},
                          {"failed_shards", Json::array()}}};
@@ -141,6 +144,11 @@ Report make_audit_report(const AuditReport& audit) {
   if (!unreachable_nodes.empty()) {
     report.add_line("Unreachable: {}.", format_names(unreachable_nodes));
   }
+  if (audit.partial_shard_count > 0) {
+    report.add_line("{} verified without the records of an unavailable owner.",
+                    format_count(audit.partial_shard_count, "slot"));
+  }
+  add_lost_objects(report, audit);
   add_audit_findings(report, audit);
   return report;
 }

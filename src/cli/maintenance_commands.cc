@@ -111,6 +111,26 @@ Result<Report> run_check(AdminClient& client, const Arguments& arguments) {
   return report;
 }
 
+Task<> send_renewals(ClusterConnection& connection, std::uint64_t renewal_id) {
+  Runtime& runtime = connection.get_runtime();
+  while (true) {
+    co_await runtime.sleep_for(kRenewalInterval);
+    std::ignore = co_await connection.call_leader(RenewMaintenanceRequest{renewal_id},
+                                                  runtime.get_time() + 1s);
+  }
+}
+
+// The leader drops a queued request whose renewals end, so none outlives this process.
+Task<Result<MaintenanceResponse>> request_leases(AdminClient& client,
+                                                 RequestMaintenanceRequest request) {
+  TaskScope renewals;
+  if (request.should_wait) {
+    request.renewal_id = client.get_runtime().draw_random() | 1;
+    renewals.spawn(send_renewals(client.get_connection(), request.renewal_id));
+  }
+  co_return co_await client.get_connection().call_leader(std::move(request), client.get_deadline());
+}
+
 Result<Report> run_request(AdminClient& client, const Arguments& arguments) {
   const Result<NodeSelector> selector = get_selector(arguments);
   DODECA_RETURN_IF_ERROR(selector);
@@ -121,7 +141,7 @@ Result<Report> run_request(AdminClient& client, const Arguments& arguments) {
                                           .reason = arguments.get_text("reason"),
                                           .should_wait = arguments.is_specified("wait"),
                                           .timeout = get_decision_timeout(client)};
-  const Result<MaintenanceResponse> response = client.call_leader(request);
+  const Result<MaintenanceResponse> response = client.run_task(request_leases(client, request));
   if (!response && (response.error().code == ErrorCode::kTimeout ||
                     response.error().code == ErrorCode::kNoMajority)) {
     return make_error(response.error().code,

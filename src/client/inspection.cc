@@ -114,6 +114,7 @@ class ClusterAudit {
       // The pages of the previous owner say nothing about the pieces of a new one.
       if (owner != route.holders[shard.slot].node) request.cursor.reset();
       owner = route.holders[shard.slot].node;
+      request.allows_missing_sources |= has_unreachable_owner(route);
       const Result<AuditResponse> page =
           co_await call_owner(connection_, route, shard.slot, request, kAuditPageTimeout);
       if (page) {
@@ -122,7 +123,11 @@ class ClusterAudit {
         request.cursor = page->next_cursor;
         progress_time = runtime.get_time();
       } else if (runtime.get_time() - progress_time >= options_.retry_timeout ||
-                 has_unreachable_owner(route)) {
+                 (has_unreachable_owner(route) && page.error().code != ErrorCode::kStaleEpoch)) {
+        if (!std::exchange(request.allows_missing_sources, true) &&
+            get_responsive_slots(connection_, route, kMaxSilence).contains(shard.slot)) {
+          continue;
+        }
         add_failure({shard, owner, page.error()}, route.holders[shard.slot].address);
         co_return;
       } else {
@@ -131,7 +136,7 @@ class ClusterAudit {
     }
   }
 
-  // An audit needs all 12 owners. Without this, each shard of a dead node's groups would wait.
+  // A clean audit needs all 12 owners. Without this, each shard of a dead node's groups would wait.
   bool has_unreachable_owner(const GroupRoute& route) const {
     return get_responsive_slots(connection_, route, options_.retry_timeout).size() < kSlotCount;
   }
@@ -139,6 +144,10 @@ class ClusterAudit {
   void add_page(ShardId shard, NodeId owner, const AuditResponse& page) {
     report_.record_count += page.record_count;
     report_.verified_bytes += page.verified_bytes;
+    report_.partial_shard_count += page.has_missing_sources;
+    for (const ObjectKey& key : page.lost_keys) {
+      if (report_.lost_keys.size() < kMaxAuditListSize) report_.lost_keys.insert(key);
+    }
     for (const ObjectKey& key : page.damaged_keys) {
       if (report_.damaged_piece_count++ < kMaxAuditListSize) {
         report_.damaged_pieces.push_back({key, shard, owner});

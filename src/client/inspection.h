@@ -55,12 +55,17 @@ struct AuditReport {
   std::uint64_t verified_bytes = 0;
   std::uint64_t failed_shard_count = 0;  // Shards that could not be audited to their end.
   std::uint64_t damaged_piece_count = 0;
+  // Shards that were verified without the records of some other owner.
+  std::uint64_t partial_shard_count = 0;
+  std::set<ObjectKey> lost_keys;  // They cannot be decoded.
   std::set<NodeId> unreachable_owners;
   std::vector<FailedShard> failed_shards;
   std::vector<DamagedPiece> damaged_pieces;
 
   // True if every stripe saved before the audit began has 12 verified pieces.
-  bool is_clean() const { return failed_shard_count == 0 && damaged_piece_count == 0; }
+  bool is_clean() const {
+    return failed_shard_count == 0 && partial_shard_count == 0 && damaged_piece_count == 0;
+  }
 };
 
 // Has the owner of every shard verify all of its pieces.

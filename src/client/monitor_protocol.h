@@ -105,9 +105,11 @@ struct HeartbeatResponse {
   std::optional<std::uint64_t> move_bytes_per_second;
   std::optional<std::uint64_t> rebuild_bytes_per_second;
   std::vector<CheckpointAttempt> checkpoint_attempts;  // Running in groups of this node.
+  std::vector<NodeId> suspected_nodes;  // The node must check whether it can reach them.
 };
 
 inline constexpr Duration kHeartbeatInterval = 500ms;
+inline constexpr std::size_t kMaxReportedLostKeys = 16;
 
 // For the leader. Sent every kHeartbeatInterval, and early when the node has progress to report.
 // Each one is the node's whole state under the map of `map_epoch`.
@@ -139,6 +141,12 @@ struct HeartbeatRequest {
   // Slots of this node that have a previous holder, and whose pieces are all durable and verified.
   std::vector<ShardTenure> verified_shards;
   GarbageReport garbage;
+
+  std::vector<NodeId> unreachable_nodes;
+  std::vector<ObjectKey> lost_keys;  // Their highest version cannot be decoded.
+  bool is_disk_full = false;
+  bool is_disk_stalled = false;
+  std::string disk_failure;  // The error that has stopped the store, or empty.
 };
 
 // For the leader. Replaces the rules of a bucket. Returns kNotFound unless `name` has `bucket_id`,

@@ -136,7 +136,8 @@ struct GetBlocksRequest {
   BlobId blob;
   RowIndex first_row = 0;
   RowIndex row_count = 0;
-  bool is_fenced = false;  // Set when the absence of a block is used as evidence.
+  bool is_fenced = false;           // Set when the absence of a block is used as evidence.
+  std::uint32_t rebuild_bytes = 0;  // The size of the blocks, if they count as rebuild traffic.
 };
 
 inline constexpr Duration kBlobRetention = 30s;
@@ -160,6 +161,8 @@ struct AuditResponse {
   std::uint64_t verified_bytes = 0;
   std::vector<ObjectKey> damaged_keys;  // A block was missing or corrupt.
   std::optional<WriteId> next_cursor;   // Empty after the last page.
+  std::vector<ObjectKey> lost_keys;     // The damaged keys that cannot be decoded.
+  bool has_missing_sources = false;     // It may not know the records of every other owner.
 };
 
 // Reads and verifies one page of the version records of an owner's shard. For the first page, the
@@ -170,6 +173,13 @@ struct AuditRequest {
 
   ShardHeader header;
   std::optional<WriteId> cursor;
+  bool allows_missing_sources = false;  // A failed pull is reported instead of returned.
+};
+
+// Tests the connection to a node.
+struct PingRequest {
+  static constexpr MethodId kMethod = 119;
+  using Response = EmptyResponse;
 };
 
 }  // namespace dodeca

@@ -15,6 +15,13 @@ std::optional<NodeId> find_node_by_name(const ClusterMap& map, std::string_view 
   return NodeId(node - map.nodes.begin());
 }
 
+std::string find_bucket_name(const ClusterMap& map, BucketId id) {
+  for (const auto& [name, bucket] : map.buckets) {
+    if (bucket.id == id) return name;
+  }
+  return "#" + std::to_string(to_integer(id));
+}
+
 GroupId get_group_of_key(const ClusterMap& map, const ObjectKey& key) {
   const std::uint64_t hash =
       XXH3_64bits_withSeed(key.name.data(), key.name.size(), to_integer(key.bucket));

@@ -207,6 +207,9 @@ using MapPointer = std::shared_ptr<const ClusterMap>;
 // Ignores removed nodes.
 std::optional<NodeId> find_node_by_name(const ClusterMap& map, std::string_view name);
 
+// Returns "#ID" for an unknown bucket.
+std::string find_bucket_name(const ClusterMap& map, BucketId id);
+
 // Requires: the map has groups. Uses the high bits of the hash, so that a group can be split.
 GroupId get_group_of_key(const ClusterMap& map, const ObjectKey& key);
 

@@ -21,11 +21,12 @@ Status parse_duration_setting(std::string_view value, Settings& settings) {
   return {};
 }
 
-Status parse_rebuild_rate(std::string_view value, Settings& settings) {
+template <std::uint64_t Settings::* kField>
+Status parse_rate_setting(std::string_view value, Settings& settings) {
   const Result<std::uint64_t> rate = parse_rate(value);
   DODECA_RETURN_IF_ERROR(rate);
   if (*rate == 0) return make_error(ErrorCode::kInvalidArgument, "rate={} must be positive", value);
-  settings.rebuild_bytes_per_second = *rate;
+  settings.*kField = *rate;
   return {};
 }
 
@@ -49,7 +50,11 @@ constexpr SettingDefinition kDefinitions[] = {
     {"rack_down_out_timeout", "6h", "Like down_out_timeout, if more than half of a rack is down.",
      parse_duration_setting<&Settings::rack_down_out_timeout, 1>},
     {"rebuild_bytes_per_second", "1GiB/s", "Cluster-wide rate of piece bytes written by rebuilds.",
-     parse_rebuild_rate},
+     parse_rate_setting<&Settings::rebuild_bytes_per_second>},
+    {"scrub_bytes_per_second", "32MiB/s", "Highest rate at which one node's scrub reads.",
+     parse_rate_setting<&Settings::scrub_bytes_per_second>},
+    {"scrub_period", "30d", "Time in which each node reads and verifies all of its pieces.",
+     parse_duration_setting<&Settings::scrub_period, 1>},
     {"urgent_down_out_timeout", "5m",
      "Like down_out_timeout, for the placement groups with 9 or fewer available pieces.",
      parse_duration_setting<&Settings::urgent_down_out_timeout, 1>},

@@ -20,6 +20,8 @@ struct Settings {
   Duration max_write_duration{};
   Duration abandoned_upload_timeout{};
   std::uint64_t rebuild_bytes_per_second = 0;
+  Duration scrub_period{};
+  std::uint64_t scrub_bytes_per_second = 0;
 };
 
 struct SettingDefinition {

@@ -204,6 +204,19 @@ struct RequestMaintenanceRequest {
   bool should_wait = false;  // Queue until it is safe, instead of being refused.
   // The leader decides within this time. Make it shorter than the deadline of the call.
   Duration timeout = 25s;
+  // If not 0, a request that has to wait proceeds only while RenewMaintenanceRequest confirms that
+  // its caller is still running.
+  std::uint64_t renewal_id = 0;
+};
+
+inline constexpr Duration kRenewalInterval = 250ms;
+
+// Sent every kRenewalInterval while a RequestMaintenanceRequest with this id is in progress.
+struct RenewMaintenanceRequest {
+  static constexpr MethodId kMethod = 79;
+  using Response = EmptyResponse;
+
+  std::uint64_t renewal_id = 0;
 };
 
 struct LeaseListResponse {

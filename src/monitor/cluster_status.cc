@@ -6,6 +6,7 @@
 #include "common/units.h"
 #include "map/availability.h"
 #include "map/id_ranges.h"
+#include "monitor/node_reports.h"
 #include "monitor/node_status.h"
 
 namespace dodeca {
@@ -30,6 +31,9 @@ class StatusBuilder {
     add_nodes();
     add_groups();
     check_nodes();
+    for (const HealthCheck& check : check_node_reports(map_, detector_)) {
+      add_check(check.code, check.severity, check.message, check.remedy);
+    }
     if (blocked_slot_count > 0) {
       add_check(
           "REBUILD_BLOCKED", Health::kWarning,

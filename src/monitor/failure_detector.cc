@@ -70,13 +70,30 @@ TrafficCounters FailureDetector::get_uncommitted_traffic() const {
   return traffic;
 }
 
+bool FailureDetector::is_new_leader() const {
+  return context_.get_time() < context_.election_time + kRecentHeartbeatAge;
+}
+
+void FailureDetector::update_isolation() {
+  IsolationDetector::Reports reports;
+  for (const auto& [node, observation] : observations_) {
+    if (context_.get_time() - observation.time <= kRecentHeartbeatAge &&
+        observation.heartbeat.is_serving && find_observation(node) != nullptr) {
+      reports.emplace(node, &observation.heartbeat.unreachable_nodes);
+    }
+  }
+  isolation_.update_isolation(context_.map, reports, context_.get_time(), is_new_leader());
+}
+
 bool FailureDetector::is_alive(NodeId node) const {
+  if (is_isolated(node)) return false;
   const TimePoint min_time = context_.get_time() - context_.get_settings().heartbeat_timeout;
   const Observation* observation = find_observation(node);
   if (observation != nullptr && !observation->heartbeat.is_serving) return false;
   const TimePoint liveness_time = context_.timers.get_liveness_time(node);
   const bool has_heartbeat = observation != nullptr && observation->time > min_time;
-  if (!context_.map.get_node(node).is_up) return has_heartbeat;
+  // The previous leader may have found the node isolated, which its peers have yet to repeat.
+  if (!context_.map.get_node(node).is_up) return has_heartbeat && !is_new_leader();
   return has_heartbeat || std::max(liveness_time, grace_start_time_) > min_time;
 }
 

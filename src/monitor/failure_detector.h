@@ -1,5 +1,6 @@
 #pragma once
 
+#include "monitor/isolation_detector.h"
 #include "monitor/leader_context.h"
 
 namespace dodeca {
@@ -11,7 +12,10 @@ class FailureDetector {
 
   // Gives every node a whole heartbeat_timeout, because heartbeats could not arrive before now.
   void restart_grace_period() { grace_start_time_ = context_.get_time(); }
-  void clear_heartbeats() { observations_.clear(); }
+  void clear_heartbeats() {
+    observations_.clear();
+    isolation_ = {};
+  }
   // Returns whether every running node has had the time to be marked up by this leader.
   bool is_grace_period_over() const;
 
@@ -28,6 +32,11 @@ class FailureDetector {
   // Returns the traffic that heartbeats have reported and that is not yet committed.
   TrafficCounters get_uncommitted_traffic() const;
 
+  // Call before append_liveness_commands.
+  void update_isolation();
+  bool is_isolated(NodeId node) const { return isolation_.is_isolated(node); }
+  const std::vector<NodeId>& get_suspects() const { return isolation_.get_suspects(); }
+
   // Appends the commands that mark nodes up or down and record their incomplete groups.
   void append_liveness_commands(std::vector<Command>& commands) const;
   // Returns the commands that commit the changed traffic, and also the changed sizes if
@@ -41,11 +50,14 @@ class FailureDetector {
   };
 
   const Observation* find_observation(NodeId node) const;
+  // Whether some running nodes may not have sent a heartbeat to this leader yet.
+  bool is_new_leader() const;
   bool is_alive(NodeId node) const;
   std::optional<command::ReportGroups> make_group_report(NodeId node) const;
 
   const LeaderContext& context_;
   std::map<NodeId, Observation> observations_;
+  IsolationDetector isolation_;
   TimePoint grace_start_time_;
 };
 

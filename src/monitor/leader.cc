@@ -35,6 +35,7 @@ bool Leader::update_leadership() {
 
 std::vector<Command> Leader::collect_commands() {
   std::vector<Command> commands;
+  detector_.update_isolation();
   detector_.append_liveness_commands(commands);
   if (const auto command = decide_barrier(context_, detector_)) commands.emplace_back(*command);
   rebuild_scheduler_.append_commands(commands);
@@ -88,9 +89,11 @@ Task<Result<HeartbeatResponse>> Leader::handle_heartbeat(HeartbeatRequest reques
   if (detector_.record_heartbeat(std::move(request))) request_scheduling();
   // A process that has been replaced or removed learns that from the map of this epoch.
   if (!check_process(context_.map, process)) co_return HeartbeatResponse{context_.map.epoch, 1, 1};
-  co_return HeartbeatResponse{context_.map.epoch, move_scheduler_.get_move_rate(process.node),
-                              rebuild_scheduler_.get_rebuild_rate(process.node),
-                              collection_scheduler_.get_attempts(process.node)};
+  co_return HeartbeatResponse{
+      context_.map.epoch,
+      move_scheduler_.get_move_rate(process.node, rebuild_scheduler_.is_rebuild_running()),
+      rebuild_scheduler_.get_rebuild_rate(process.node),
+      collection_scheduler_.get_attempts(process.node), detector_.get_suspects()};
 }
 
 Task<Result<EpochResponse>> Leader::handle_request(GetEpochRequest /*request*/) {

@@ -24,6 +24,7 @@ constexpr Duration kTransientTimeout = 10s;
 constexpr Duration kMonitorDiscoveryTimeout = 1s;
 // The queue position and the monitors' liveness change without a new map.
 constexpr Duration kRecheckInterval = 50ms;
+constexpr Duration kRenewalTimeout = 5s;
 
 }  // namespace
 
@@ -81,8 +82,9 @@ bool MaintenanceService::is_ready(const QueueEntry& entry, const Evaluation& eva
 
 bool MaintenanceService::can_begin_lease(const QueueEntry& entry,
                                          const Evaluation& evaluation) const {
-  if (!entry.ready_time || evaluation.pieces.verdict != MaintenanceVerdict::kSafe ||
-      !evaluation.monitors.is_safe || context_.map.barrier || context_.monitor_change_count > 0) {
+  if (!entry.ready_time || !entry.is_caller_confirmed ||
+      evaluation.pieces.verdict != MaintenanceVerdict::kSafe || !evaluation.monitors.is_safe ||
+      context_.map.barrier || context_.monitor_change_count > 0) {
     return false;
   }
   if (evaluation.pieces.has_running_switch &&
@@ -177,6 +179,7 @@ Task<Result<MaintenanceResponse>> MaintenanceService::handle_request(
   QueueEntry entry;
   entry.start_time = context_.get_time();
   entry.deadline = entry.start_time + std::clamp(request.timeout, 0ns, kMaxRequestTimeout);
+  if (request.renewal_id != 0) entry.renewal_deadline = entry.start_time + kRenewalTimeout;
   entry.request = std::move(request);
   queue_.push_back(entry);
   Result<MaintenanceResponse> response = co_await acquire_leases(entry);
@@ -185,6 +188,15 @@ Task<Result<MaintenanceResponse>> MaintenanceService::handle_request(
              response->refusal ? response->refusal->message : "granted");
   }
   co_return response;
+}
+
+Task<Result<EmptyResponse>> MaintenanceService::handle_request(RenewMaintenanceRequest request) {
+  for (QueueEntry& entry : queue_) {
+    if (request.renewal_id == 0 || entry.request.renewal_id != request.renewal_id) continue;
+    entry.renewal_deadline = context_.get_time() + kRenewalTimeout;
+    entry.is_caller_confirmed |= entry.ready_time.has_value();
+  }
+  co_return EmptyResponse{};
 }
 
 Task<Result<MaintenanceResponse>> MaintenanceService::acquire_leases(QueueEntry& entry) {
@@ -200,6 +212,10 @@ Task<Result<MaintenanceResponse>> MaintenanceService::acquire_leases(QueueEntry&
     if (evaluation.is_granted) co_return co_await complete_request(entry, has_new_lease);
 
     const TimePoint now = context_.get_time();
+    if (now >= entry.renewal_deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "the request was not renewed within timeout={}",
+                           format_duration(kRenewalTimeout));
+    }
     entry.evaluated_epoch = context_.map.epoch;
     entry.ready_time =
         is_ready(entry, evaluation) ? entry.ready_time.value_or(now) : std::optional<TimePoint>();
@@ -222,7 +238,9 @@ Task<Result<MaintenanceResponse>> MaintenanceService::acquire_leases(QueueEntry&
                                   format_duration(request.timeout))}));
     }
     withdrawal.reset();
-    if (can_begin_lease(entry, evaluation)) {
+    const bool can_begin = can_begin_lease(entry, evaluation);
+    entry.is_caller_confirmed = request.renewal_id == 0;
+    if (can_begin) {
       const Result<Epoch> epoch = co_await context_.commit_command(
           command::BeginLease{entry.selection.nodes, entry.selection.racks, request.duration,
                               request.reason, context_.get_down_monitors()});
@@ -247,7 +265,7 @@ Task<Result<std::optional<Refusal>>> MaintenanceService::wait_for_barrier(const 
   while (map.get_node(node).lease == pending_lease) {
     DODECA_CO_RETURN_IF_ERROR(context_.check_leadership());
     incomplete_owners = find_incomplete_barrier_owners(map, detector_);
-    if (context_.get_time() < entry.deadline) {
+    if (context_.get_time() < std::min(entry.deadline, entry.renewal_deadline)) {
       co_await context_.changed.wait_until(context_.runtime,
                                            std::min(entry.deadline, context_.get_time() + 250ms));
       continue;

@@ -12,6 +12,7 @@ class MaintenanceService {
 
   Task<Result<MaintenanceResponse>> handle_request(CheckMaintenanceRequest request);
   Task<Result<MaintenanceResponse>> handle_request(RequestMaintenanceRequest request);
+  Task<Result<EmptyResponse>> handle_request(RenewMaintenanceRequest request);
   Task<Result<LeaseListResponse>> handle_request(ExtendMaintenanceRequest request);
   Task<Result<LeaseListResponse>> handle_request(ReleaseMaintenanceRequest request);
   Task<Result<LeaseListResponse>> handle_request(ListMaintenanceRequest request);
@@ -40,6 +41,8 @@ class MaintenanceService {
     Epoch evaluated_epoch = 0;
     // Since when nothing but its turn or a transient state delays the request.
     std::optional<TimePoint> ready_time;
+    TimePoint renewal_deadline = kNoDeadline;  // From then on, the caller counts as gone.
+    bool is_caller_confirmed = true;           // It was running after the request became ready.
   };
 
   Result<Selection> resolve_selector(const NodeSelector& selector) const;

@@ -67,8 +67,9 @@ class MonitorServer {
     });
     register_leader_handlers<GetEpochRequest, RegisterNodeRequest, GetStatusRequest>(leader_);
     register_leader_handlers<CheckMaintenanceRequest, RequestMaintenanceRequest,
-                             ExtendMaintenanceRequest, ReleaseMaintenanceRequest,
-                             ListMaintenanceRequest>(leader_.get_maintenance_service());
+                             RenewMaintenanceRequest, ExtendMaintenanceRequest,
+                             ReleaseMaintenanceRequest, ListMaintenanceRequest>(
+        leader_.get_maintenance_service());
     register_leader_handlers<InitializePlacementRequest, PlanRebalanceRequest,
                              ControlRebalanceRequest, ThrottleRebalanceRequest,
                              GetRebalanceStatusRequest, ChangeNodeRequest, AddMonitorRequest,

@@ -11,6 +11,9 @@ namespace {
 // A switching slot is unavailable, so a destination gets no more than it can verify promptly.
 constexpr std::uint32_t kMaxSwitchesPerNode = 16;
 constexpr Duration kRateWindow = 5s;
+// Divides the rate of moves during a rebuild. They do not stop, because a rebuild can be blocked by
+// the full disk that they relieve.
+constexpr std::uint64_t kRebuildYieldDivisor = 16;
 
 std::optional<Duration> estimate_duration(std::uint64_t bytes, std::uint64_t bytes_per_second) {
   constexpr std::uint64_t kMaxSeconds = Duration::max() / 1s - 1;
@@ -130,9 +133,16 @@ std::uint64_t MoveScheduler::get_runnable_copy_count(NodeId node) const {
   return detector_.find_recent_heartbeat(node) ? heartbeat->runnable_copy_count : 0;
 }
 
-std::optional<std::uint64_t> MoveScheduler::get_move_rate(NodeId node) const {
-  const std::uint64_t throttle = context_.state.throttle_bytes_per_second;
-  if (throttle == RebalanceStatus::kUnlimitedRate) return std::nullopt;
+std::optional<std::uint64_t> MoveScheduler::get_move_rate(NodeId node,
+                                                          bool is_rebuild_running) const {
+  std::uint64_t throttle = context_.state.throttle_bytes_per_second;
+  const bool is_unlimited = throttle == RebalanceStatus::kUnlimitedRate;
+  if (is_rebuild_running) {
+    const std::uint64_t budget = context_.get_settings().rebuild_bytes_per_second;
+    throttle = (is_unlimited ? budget : std::min(throttle, budget)) / kRebuildYieldDivisor;
+  } else if (is_unlimited) {
+    return std::nullopt;
+  }
   const std::uint64_t weight = get_runnable_copy_count(node);
   std::uint64_t total_weight = 0;
   if (weight > 0) {

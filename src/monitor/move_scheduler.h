@@ -25,7 +25,7 @@ class MoveScheduler {
   // switch starts in a group that involves one of `held_nodes`.
   void append_commands(const NodeSet& held_nodes, std::vector<Command>& commands) const;
   // Returns the share of `node` in the throttle, or nothing if that is unlimited.
-  std::optional<std::uint64_t> get_move_rate(NodeId node) const;
+  std::optional<std::uint64_t> get_move_rate(NodeId node, bool is_rebuild_running) const;
 
   // Call periodically, for RebalanceStatus::measured_bytes_per_second.
   void sample_progress();

@@ -70,6 +70,7 @@ std::vector<PlannedMove> RebuildScheduler::plan_rebuilds(const NodeSet& lost_nod
 }
 
 void RebuildScheduler::append_commands(std::vector<Command>& commands) {
+  is_rebuild_running_ = get_total_rebuild_weight() > 0;
   if (!detector_.is_grace_period_over()) return;
   const NodeSet lost_nodes = append_timer_commands(commands);
   if (lost_nodes.empty()) blocked_slot_count_ = 0;
@@ -95,18 +96,21 @@ void RebuildScheduler::append_commands(std::vector<Command>& commands) {
 }
 
 std::uint64_t RebuildScheduler::get_rebuild_weight(NodeId node) const {
-  if (!context_.map.get_node(node).is_up) return 0;
+  if (!context_.map.get_node(node).is_up || context_.map.get_node(node).lease) return 0;
   return context_.state.get_record(node).is_refilling
              ? kMaxRebuildsPerNode
              : context_.role_index.get_roles(node).rebuilding_slot_count;
 }
 
+std::uint64_t RebuildScheduler::get_total_rebuild_weight() const {
+  std::uint64_t weight = 0;
+  for (const NodeId id : get_node_ids(context_.map)) weight += get_rebuild_weight(id);
+  return weight;
+}
+
 std::uint64_t RebuildScheduler::get_rebuild_rate(NodeId node) const {
   const std::uint64_t weight = get_rebuild_weight(node);
-  std::uint64_t total_weight = 0;
-  if (weight > 0) {
-    for (const NodeId id : get_node_ids(context_.map)) total_weight += get_rebuild_weight(id);
-  }
+  const std::uint64_t total_weight = weight > 0 ? get_total_rebuild_weight() : 0;
   return divide_rate(context_.get_settings().rebuild_bytes_per_second, weight, total_weight,
                      context_.map.nodes.size());
 }

@@ -15,6 +15,8 @@ class RebuildScheduler {
   void append_commands(std::vector<Command>& commands);
   // Returns the share of `node` in rebuild_bytes_per_second.
   std::uint64_t get_rebuild_rate(NodeId node) const;
+  // Returns whether a node was rebuilding or refilling a slot at the last append_commands.
+  bool is_rebuild_running() const { return is_rebuild_running_; }
   // Returns the number of slots that are due for a rebuild and had no eligible destination.
   std::size_t get_blocked_slot_count() const { return blocked_slot_count_; }
 
@@ -23,12 +25,14 @@ class RebuildScheduler {
   NodeSet append_timer_commands(std::vector<Command>& commands) const;
   std::vector<PlannedMove> plan_rebuilds(const NodeSet& lost_nodes);
   std::uint64_t get_rebuild_weight(NodeId node) const;
+  std::uint64_t get_total_rebuild_weight() const;
 
   const LeaderContext& context_;
   const FailureDetector& detector_;
   const MoveScheduler& move_scheduler_;
   TimePoint next_plan_time_;
   std::size_t blocked_slot_count_ = 0;
+  bool is_rebuild_running_ = false;
 };
 
 }  // namespace dodeca

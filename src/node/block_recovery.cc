@@ -13,8 +13,8 @@ constexpr Duration kHedgeDelay = 200ms;
 Future<Result<GetBlocksResponse>> request_blocks(ClusterConnection& connection,
                                                  const GroupView& view, const BlockRange& range,
                                                  SlotIndex slot, Address address) {
-  const GetBlocksRequest request{view.make_header(slot), range.blob.id, range.first_row,
-                                 range.row_count, /*is_fenced=*/true};
+  const GetBlocksRequest request{view.make_header(slot), range.blob.id,      range.first_row,
+                                 range.row_count,        /*is_fenced=*/true, range.rebuild_bytes};
   return connection.get_rpc_client().call(address, request, kFetchTimeout);
 }
 

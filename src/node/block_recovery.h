@@ -10,8 +10,9 @@ struct BlockRange {
   ShardId shard;
   BlobReference blob;
   RowIndex first_row = 0;
-  RowIndex row_count = 0;  // In [1, kMaxBlocksPerMessage].
-  bool is_staged = false;  // The write that links the blob has no known version.
+  RowIndex row_count = 0;           // In [1, kMaxBlocksPerMessage].
+  std::uint32_t rebuild_bytes = 0;  // See GetBlocksRequest.
+  bool is_staged = false;           // The write that links the blob has no known version.
 };
 
 // Both return blocks that match the writer's checksums, by ascending row.

@@ -1,6 +1,8 @@
 #include "node/monitor_session.h"
 
 #include "common/log.h"
+#include "node/disk_ownership.h"
+#include "node/lost_objects.h"
 
 namespace dodeca {
 namespace {
@@ -18,18 +20,13 @@ bool is_refusal(const Status& status) {
          has_error_code(status, ErrorCode::kPermissionDenied);
 }
 
-bool has_stored_writes(const Store& store) {
-  return std::ranges::any_of(store.list_shards(), [&](ShardId shard) {
-    return store.find_shard(shard.group)->write_count > 0;
-  });
-}
-
 }  // namespace
 
 MonitorSession::MonitorSession(ClusterConnection& connection, Store& store, ShardTable& table,
                                Reconciler& reconciler, PieceRepairer& repairer,
                                GarbageCollector& collector, const NodeOptions& options,
-                               std::function<void(Error)> report_failure)
+                               std::function<void(Error)> report_failure,
+                               std::function<void(const Settings&)> apply_settings)
     : connection_(connection),
       runtime_(connection.get_runtime()),
       store_(store),
@@ -38,6 +35,7 @@ MonitorSession::MonitorSession(ClusterConnection& connection, Store& store, Shar
       repairer_(repairer),
       collector_(collector),
       report_failure_(std::move(report_failure)),
+      apply_settings_(std::move(apply_settings)),
       registration_{.name = options.name,
                     .rack = options.rack,
                     .address = options.listen_address,
@@ -78,6 +76,8 @@ void MonitorSession::handle_map_change() {
     log_info("registered as node_id={} at epoch={}", to_integer(*id), map->epoch);
     is_registered_ = true;
   }
+  settings_ = parse_settings(map->header);
+  apply_settings_(settings_);
   reconciler_.handle_map_change(table_.update_roles(*id));
   collector_.start_removals();
 }
@@ -115,14 +115,20 @@ Task<Status> MonitorSession::register_start() {
 }
 
 Task<> MonitorSession::send_heartbeat(bool is_stopping) {
+  const Status disk_status = store_.check_disk();
   const StoreUsage usage = store_.get_usage();
   HeartbeatRequest request{.node = table_.get_node_id(),
                            .boot_id = registration_.boot_id,
                            .sequence_number = ++sequence_number_,
                            .map_epoch = connection_.get_map()->epoch,
-                           .is_serving = !is_stopping && usage.stall_duration < kDiskStallThreshold,
                            .used_bytes = usage.used_bytes,
                            .traffic = repairer_.get_traffic()};
+  request.unreachable_nodes = peer_watcher_.check_peers(request.node, settings_.heartbeat_timeout);
+  request.lost_keys = list_lost_keys(table_, store_, runtime_.get_time());
+  request.is_disk_full = usage.is_full;
+  request.is_disk_stalled = usage.stall_duration >= kDiskStallThreshold;
+  if (!disk_status) request.disk_failure = disk_status.error().message;
+  request.is_serving = !is_stopping && !request.is_disk_stalled && disk_status;
   reconciler_.fill_report(request);
   collector_.start_removals();
   request.garbage = collector_.make_report();
@@ -131,6 +137,7 @@ Task<> MonitorSession::send_heartbeat(bool is_stopping) {
   if (!response) co_return;
   repairer_.set_budgets(*response);
   collector_.start_attempts(response->checkpoint_attempts);
+  peer_watcher_.add_suspects(response->suspected_nodes);
   if (response->epoch > connection_.get_map()->epoch && map_fetches_.empty()) {
     map_fetches_.spawn(fetch_leader_epoch(response->epoch));
   }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include "map/settings.h"
 #include "node/garbage_collector.h"
+#include "node/peer_watcher.h"
 #include "node/reconciler.h"
 #include "node/storage_node.h"
 
@@ -9,10 +11,12 @@ namespace dodeca {
 // Registers this process with the monitors, passes each map on to the shards, and sends heartbeats.
 class MonitorSession {
  public:
-  // `report_failure` is called if the node must exit.
+  // `report_failure` is called if the node must exit, and `apply_settings` before the node
+  // serves under a map.
   MonitorSession(ClusterConnection& connection, Store& store, ShardTable& table,
                  Reconciler& reconciler, PieceRepairer& repairer, GarbageCollector& collector,
-                 const NodeOptions& options, std::function<void(Error)> report_failure);
+                 const NodeOptions& options, std::function<void(Error)> report_failure,
+                 std::function<void(const Settings&)> apply_settings);
 
   // Ends the heartbeats, and asks the leader to mark the node down.
   Task<> announce_stop();
@@ -32,6 +36,9 @@ class MonitorSession {
   PieceRepairer& repairer_;
   GarbageCollector& collector_;
   std::function<void(Error)> report_failure_;
+  std::function<void(const Settings&)> apply_settings_;
+  Settings settings_;
+  PeerWatcher peer_watcher_{connection_};
   RegisterNodeRequest registration_;
   bool is_registered_ = false;
   std::uint64_t sequence_number_ = 0;

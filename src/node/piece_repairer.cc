@@ -120,10 +120,10 @@ Task<> PieceRepairer::repair_listed_write(ShardState& shard, WriteRecord record,
   } else {
     count_rare_path("repair skips an undecodable write");
     // The first proof is usually a write that the other owners have already superseded.
-    const bool is_first_proof =
-        shard.skipped_writes
-            .insert_or_assign(record.id, SkippedWrite{record.get_state(), start_time})
-            .second;
+    const auto [skipped, is_first_proof] =
+        shard.skipped_writes.try_emplace(record.id, SkippedWrite{.first_proof_time = start_time});
+    skipped->second.state = record.get_state();
+    skipped->second.proof_time = start_time;
     if (!is_first_proof && record.version && shard.role == ShardRole::kOwner) {
       log_error("bucket_id={} key=\"{}\" in group={} has fewer than {} pieces",
                 to_integer(record.key.bucket), record.key.name, to_integer(shard.id.group),
@@ -163,7 +163,9 @@ Task<Result<bool>> PieceRepairer::repair_range(BlockRange range, bool is_urgent)
         *cause == Cause::kMoveCopy ? byte_count : byte_count * kDataSlotCount);
     cause = find_cause(range.shard);
     DODECA_CO_RETURN_IF_ERROR(cause);
+    if (*cause == Cause::kRebuild) range.rebuild_bytes = byte_count;
   }
+  const bool is_damaged = store_.has_discarded_rows(range.shard, range.blob.id);
   Result<std::vector<Block>> blocks =
       co_await (*cause == Cause::kMoveCopy ? copy_blocks_from_owner(connection_, range)
                                            : recover_blocks(connection_, range));
@@ -174,7 +176,8 @@ Task<Result<bool>> PieceRepairer::repair_range(BlockRange range, bool is_urgent)
       co_await store_.put_blocks(range.shard, range.blob.id, std::move(*blocks),
                                  {.priority = WritePriority::kBackground, .requires_link = true});
   DODECA_CO_RETURN_IF_ERROR(written_bytes);
-  (*cause == Cause::kCatchUp   ? traffic_.catch_up_bytes
+  (is_damaged                  ? traffic_.scrub_repaired_bytes
+   : *cause == Cause::kCatchUp ? traffic_.catch_up_bytes
    : *cause == Cause::kRebuild ? traffic_.rebuilt_bytes
                                : traffic_.moved_bytes) += *written_bytes;
   co_return is_complete;

@@ -1,6 +1,8 @@
 #include "node/piece_service.h"
 
+#include "map/availability.h"
 #include "node/list_service.h"
+#include "node/lost_objects.h"
 #include "node/multipart_service.h"
 #include "node/piece_verification.h"
 #include "node/request_validation.h"
@@ -9,6 +11,8 @@ namespace dodeca {
 namespace {
 
 constexpr Duration kAuditArrivalTimeout = 3s;
+// Below the timeout of a fetch, so that no budget is spent on a request that was given up.
+constexpr Duration kMaxRebuildDelay = 3s;
 
 // Returns the rows that hold the start of `range`, within one blob of `record`.
 std::optional<BlockRange> find_first_rows(const WriteRecord& record, const ReadRequest& request) {
@@ -46,7 +50,8 @@ PieceService::PieceService(RpcServer& server, ClusterConnection& connection, Sto
                            ShardTable& table, RecordPuller& puller, PieceRepairer& repairer)
     : connection_(connection), store_(store), table_(table), puller_(puller), repairer_(repairer) {
   register_handlers<PutBlocksRequest, PutWriteRequest, GetTagRequest, ReadRequest, GetBlocksRequest,
-                    LocateRequest, AuditRequest, ListRequest, ListPartsRequest>(server);
+                    LocateRequest, AuditRequest, PingRequest, ListRequest, ListPartsRequest>(
+      server);
 }
 
 Status PieceService::check_holder(const ShardHeader& header, bool is_fenced) {
@@ -56,6 +61,33 @@ Status PieceService::check_holder(const ShardHeader& header, bool is_fenced) {
     return {};
   }
   return Failure(table_.check_fence(header).error());
+}
+
+Task<Status> PieceService::wait_for_rebuild_budget(std::uint64_t byte_count) {
+  const std::optional<Duration> delay = rebuild_limiter_.reserve_bytes(
+      std::min<std::uint64_t>(byte_count, kMaxBlocksPerMessage * kMaxBlockSize), kMaxRebuildDelay);
+  if (!delay) {
+    co_return make_error(ErrorCode::kOverloaded, "rebuild_bytes={} exceed the source's budget",
+                         byte_count);
+  }
+  if (*delay > 0s) co_await connection_.get_runtime().sleep_for(*delay);
+  co_return {};
+}
+
+Task<Result<bool>> PieceService::pull_for_audit(const AuditRequest& request) {
+  const ShardId id = request.header.shard;
+  SlotSet slots = request.allows_missing_sources ? get_up_slots(*connection_.get_map(), id.group)
+                                                 : SlotSet::make_full();
+  slots.erase(id.slot);
+  const Status status = co_await puller_.pull_from_all(id, slots);
+  if (!request.allows_missing_sources || has_error_code(status, ErrorCode::kStaleEpoch)) {
+    DODECA_CO_RETURN_IF_ERROR(status);
+  }
+  co_return status&& slots.size() == kSlotCount - 1;
+}
+
+Task<Result<EmptyResponse>> PieceService::handle_request(PingRequest /*request*/) {
+  co_return EmptyResponse{};
 }
 
 Task<Result<EmptyResponse>> PieceService::handle_request(PutBlocksRequest request) {
@@ -136,6 +168,9 @@ Task<Result<GetBlocksResponse>> PieceService::handle_request(GetBlocksRequest re
                          kMaxBlocksPerMessage);
   }
   DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
+  if (request.rebuild_bytes > 0) {
+    DODECA_CO_RETURN_IF_ERROR(co_await wait_for_rebuild_budget(request.rebuild_bytes));
+  }
   DODECA_CO_RETURN_IF_ERROR(check_holder(request.header, request.is_fenced));
   auto blocks = co_await store_.read_blocks(request.header.shard, request.blob, request.first_row,
                                             request.row_count);
@@ -167,14 +202,17 @@ Task<Result<AuditResponse>> PieceService::handle_request(AuditRequest request) {
     co_return make_error(ErrorCode::kUnavailable, "group={} slot={} is syncing",
                          to_integer(id.group), id.slot);
   }
-  if (!request.cursor) {
-    SlotSet other_slots = SlotSet::make_full();
-    other_slots.erase(id.slot);
-    DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_from_all(id, other_slots));
-  }
+  Result<bool> has_all_sources = true;
+  if (!request.cursor) has_all_sources = co_await pull_for_audit(request);
+  DODECA_CO_RETURN_IF_ERROR(has_all_sources);
   Result<AuditResponse> response =
       co_await verify_shard_page(connection_.get_runtime(), store_, id,
                                  request.cursor.value_or(WriteId{}), kAuditArrivalTimeout);
+  if (response) {
+    response->has_missing_sources = !*has_all_sources;
+    response->lost_keys =
+        co_await select_lost_keys(table_, store_, repairer_, id, response->damaged_keys);
+  }
   DODECA_CO_RETURN_IF_ERROR(table_.check_fence(request.header));
   co_return response;
 }

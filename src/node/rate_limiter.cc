@@ -32,6 +32,14 @@ Task<> RateLimiter::acquire_bytes(std::uint64_t byte_count) {
   charge_bytes(byte_count);
 }
 
+std::optional<Duration> RateLimiter::reserve_bytes(std::uint64_t byte_count, Duration max_delay) {
+  refill_balance();
+  const Seconds delay(std::max(-balance_bytes_, 0.0) / *bytes_per_second_);
+  if (delay > max_delay) return std::nullopt;
+  balance_bytes_ -= byte_count;
+  return std::chrono::ceil<Duration>(delay);
+}
+
 void RateLimiter::charge_bytes(std::uint64_t byte_count) {
   refill_balance();
   balance_bytes_ -= byte_count;

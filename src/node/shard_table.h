@@ -14,6 +14,7 @@ enum class ShardRole { kOwner, kPreviousHolder, kDestination };
 struct SkippedWrite {
   WriteState state = WriteState::kStaged;
   TimePoint proof_time;
+  TimePoint first_proof_time;
 };
 
 // The volatile state of one role of this node. A change of role or tenure replaces it.

@@ -1,15 +1,17 @@
 #include "node/storage_node.h"
 
+#include "node/disk_ownership.h"
 #include "node/monitor_session.h"
 #include "node/piece_service.h"
 #include "node/record_service.h"
+#include "node/scrubber.h"
 
 namespace dodeca {
 namespace {
 
 class StorageNodeImplementation : public StorageNode {
  public:
-  StorageNodeImplementation(Runtime& runtime, std::unique_ptr<Store> store,
+  StorageNodeImplementation(Runtime& runtime, Directory& directory, std::unique_ptr<Store> store,
                             std::unique_ptr<RpcServer> server, const NodeOptions& options)
       : store_(std::move(store)),
         server_(std::move(server)),
@@ -22,8 +24,11 @@ class StorageNodeImplementation : public StorageNode {
         collector_(connection_, *store_, table_, puller_),
         piece_service_(*server_, connection_, *store_, table_, puller_, repairer_),
         record_service_(*server_, *store_, table_, collector_),
-        session_(connection_, *store_, table_, reconciler_, repairer_, collector_, options,
-                 [this](Error error) { report_failure(std::move(error)); }) {
+        scrubber_(runtime, directory, *store_),
+        session_(
+            connection_, *store_, table_, reconciler_, repairer_, collector_, options,
+            [this](Error error) { report_failure(std::move(error)); },
+            [this](const Settings& settings) { apply_settings(settings); }) {
     server_->register_handler<GetMapRequest>(tasks_, [this](GetMapRequest request) {
       return connection_.get_map_history().serve_request(request);
     });
@@ -50,6 +55,11 @@ class StorageNodeImplementation : public StorageNode {
  private:
   Task<> watch_store() { report_failure(co_await store_->wait_for_failure()); }
 
+  void apply_settings(const Settings& settings) {
+    scrubber_.set_settings(settings);
+    piece_service_.set_rebuild_rate(settings.rebuild_bytes_per_second);
+  }
+
   void report_failure(Error error) {
     if (!failure_) failure_ = std::move(error);
     failed_.notify_all();
@@ -67,6 +77,7 @@ class StorageNodeImplementation : public StorageNode {
   GarbageCollector collector_;
   PieceService piece_service_;
   RecordService record_service_;
+  Scrubber scrubber_;
   MonitorSession session_;
   TaskScope tasks_;
 };
@@ -76,12 +87,14 @@ class StorageNodeImplementation : public StorageNode {
 Task<Result<std::unique_ptr<StorageNode>>> StorageNode::start(Runtime& runtime,
                                                               Directory& directory,
                                                               NodeOptions options) {
-  auto store = co_await Store::open(
-      runtime, directory, {options.credentials.cluster_id, options.capacity_bytes, kBlobRetention});
+  auto store = co_await Store::open(runtime, directory,
+                                    {options.credentials.cluster_id, options.capacity_bytes,
+                                     kBlobRetention, options.reserve_file_bytes});
   DODECA_CO_RETURN_IF_ERROR(store);
+  DODECA_CO_RETURN_IF_ERROR(co_await claim_disk(directory, **store, options.name));
   auto server = RpcServer::create(runtime, options.credentials, options.listen_address);
   DODECA_CO_RETURN_IF_ERROR(server);
-  co_return std::make_unique<StorageNodeImplementation>(runtime, std::move(*store),
+  co_return std::make_unique<StorageNodeImplementation>(runtime, directory, std::move(*store),
                                                         std::move(*server), options);
 }
 

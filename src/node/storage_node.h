@@ -16,6 +16,7 @@ struct NodeOptions {
   std::uint64_t capacity_bytes = 0;
   ClusterCredentials credentials;
   std::vector<Address> monitor_addresses;
+  std::uint64_t reserve_file_bytes = 0;  // See StoreOptions.
 };
 
 // The storage node process. Destroying it without stop is a crash.
@@ -28,9 +29,10 @@ class StorageNode {
   virtual ~StorageNode() = default;
 
   // Completes when the node cannot continue: its disk failed, or the monitors refused or replaced
-  // its registration.
+  // its registration. After kCorruption, a new start rebuilds the index.
   virtual Task<Error> wait_for_failure() = 0;
-  // Tells the leader, if one answers promptly, and closes the store.
+  // Tells the leader, if one answers promptly, and closes the store. After a failure of the disk,
+  // this is how the leader learns the cause.
   virtual Task<Status> stop() = 0;
   // For inspection by tests.
   virtual Store& get_store() = 0;

@@ -30,6 +30,11 @@ class File {
   virtual Task<Status> sync() = 0;
   virtual Task<Status> truncate(std::uint64_t size) = 0;
   virtual Task<Result<std::uint64_t>> get_size() = 0;
+  // Extends the file to at least `size` bytes that occupy space on the disk.
+  virtual Task<Status> allocate_space(std::uint64_t size) = 0;
+  // Fails if the path by which the file was opened no longer leads to it, because the file or its
+  // directory was removed, replaced or unmounted.
+  virtual Status verify_path() = 0;
 };
 
 // A forward cursor over an Index. It must not be kept across a suspension or an Index::apply.
@@ -63,6 +68,7 @@ class Index {
   virtual Status apply(const std::vector<IndexUpdate>& batch) = 0;
   // The cursor returns only keys below `end_key`. It is invalid until the first seek.
   virtual std::unique_ptr<IndexCursor> create_cursor(std::string end_key) = 0;
+  // After kNoSpace from apply or flush, apply may fail until a flush succeeds.
   virtual Task<Status> flush() = 0;
   virtual std::uint64_t get_disk_bytes() = 0;
 };

@@ -350,6 +350,7 @@ void Catalog::discard_extent(GroupId group, const BlobId& blob, const Extent& da
     ShardStatus& shard = modify_shard(group);
     update_blob(shard, blob, [&](BlobEntry& entry) {
       account_extents(shard, erase_rows(entry.extents, extent.rows));
+      entry.has_discarded_rows = true;
     });
   }
   tables_.limit_memory();

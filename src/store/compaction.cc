@@ -8,6 +8,8 @@ namespace {
 // The bounds of one step, after which the compaction waits for its copies and yields.
 constexpr std::uint64_t kBytesPerStep = 1 << 20;
 constexpr std::size_t kEntriesPerStep = 128;
+// While requests arrive, a compaction copies at most this much and uses at most half of the time.
+constexpr std::uint64_t kMaxBytesPerSecond = 64 << 20;
 
 class Compaction {
  public:
@@ -113,10 +115,22 @@ class Compaction {
     }
     step_results_.clear();
     step_ids_.clear();
+    co_await context_.runtime.sleep_for(get_pause_duration());
     step_bytes_ = 0;
     step_entry_count_ = 0;
-    co_await context_.runtime.yield_to_event_loop();
+    step_start_time_ = context_.runtime.get_time();
     co_return status_;
+  }
+
+  // On a nearly full disk, clients gain more from the space than from the bandwidth.
+  Duration get_pause_duration() {
+    if (std::exchange(request_count_, context_.request_count) == context_.request_count ||
+        context_.budget.is_nearly_full(tables_.get_total_segment_size())) {
+      return 1ns;
+    }
+    const Duration step_duration = context_.runtime.get_time() - step_start_time_;
+    const Duration min_interval = Duration(1s) * step_bytes_ / kMaxBytesPerSecond;
+    return std::max<Duration>({step_duration, min_interval - step_duration, 1ns});
   }
 
   StoreContext& context_;
@@ -128,6 +142,8 @@ class Compaction {
   std::set<std::pair<GroupId, WriteId>> step_ids_;  // Their copies are not yet in the index.
   std::uint64_t step_bytes_ = 0;
   std::size_t step_entry_count_ = 0;
+  TimePoint step_start_time_ = context_.runtime.get_time();
+  std::uint64_t request_count_ = context_.request_count;  // At the end of the previous step.
 };
 
 }  // namespace

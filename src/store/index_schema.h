@@ -65,6 +65,7 @@ struct BlobEntry {
   std::vector<BlobLink> links;
   Epoch begin_epoch = 0;
   bool was_released = false;  // Only in an index rebuild, which frees it unless a link follows.
+  bool has_discarded_rows = false;
 
   bool is_unlinked() const { return links.empty() && !extents.empty(); }
 };

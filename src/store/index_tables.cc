@@ -101,7 +101,12 @@ Task<Status> IndexTables::flush() {
   const Semaphore::Permit permit = co_await flush_mutex_.acquire();
   unflushed_log_bytes_ = 0;
   unflushed_record_count_ = 0;
-  DODECA_CO_RETURN_IF_ERROR(write_back());
+  Status status = write_back();
+  if (has_error_code(status, ErrorCode::kNoSpace)) {
+    DODECA_CO_RETURN_IF_ERROR(latch_fatal_error(co_await index_->flush()));
+    status = write_back();
+  }
+  DODECA_CO_RETURN_IF_ERROR(status);
   co_return latch_fatal_error(co_await index_->flush());
 }
 

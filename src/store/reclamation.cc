@@ -31,7 +31,10 @@ ReclamationPlan plan_reclamation(const StoreContext& context) {
     if (segment.live_bytes == 0 || used_bytes >= segment.size) continue;
     total_garbage_bytes += segment.size - used_bytes;
     const double fraction = static_cast<double>(used_bytes) / static_cast<double>(segment.size);
-    if (fraction >= lowest_fraction) continue;
+    if (fraction >= lowest_fraction ||
+        !context.budget.can_compact(context.tables.get_total_segment_size(), segment.live_bytes)) {
+      continue;
+    }
     lowest_fraction = fraction;
     plan.sparse_segment = id;
   }

@@ -51,11 +51,31 @@ Task<Status> replay_segment(SegmentFiles& files, IndexTables& tables, Catalog& c
 Task<Status> register_dead_segment(SegmentFiles& files, IndexTables& tables, SegmentId segment) {
   const auto scanner = co_await SegmentScanner::open(files, segment, 0);
   DODECA_CO_RETURN_IF_ERROR(scanner);
+  log_info("file={} will be deleted: the index has no reference to it",
+           format_segment_name(segment));
   tables.set_segment_size(segment, scanner->get_file_size());
   co_return Status();
 }
 
 }  // namespace
+
+Task<Result<std::vector<SegmentId>>> find_damaged_segments(SegmentFiles& files,
+                                                           const IndexTables& tables) {
+  std::vector<SegmentId> segments;
+  for (const auto& [id, segment] : tables.segments.get_values()) {
+    if (segment.live_bytes == 0) continue;
+    const auto file = co_await files.open_segment(id);
+    if (!file && !has_error_code(file, ErrorCode::kNotFound)) co_return Failure(file.error());
+    Result<std::uint64_t> size = 0;
+    if (file) size = co_await (*file)->get_size();
+    DODECA_CO_RETURN_IF_ERROR(size);
+    if (*size >= segment.size) continue;
+    log_warning("file={} is missing or truncated: size={} expected_size={}",
+                format_segment_name(id), *size, segment.size);
+    segments.push_back(id);
+  }
+  co_return segments;
+}
 
 Task<Status> replay_log(SegmentFiles& files, IndexTables& tables, Catalog& catalog) {
   const auto segments = co_await files.list_segments();

@@ -4,6 +4,10 @@
 
 namespace dodeca::store {
 
+// Returns the segments with live bytes whose file is missing or shorter than the index records.
+Task<Result<std::vector<SegmentId>>> find_damaged_segments(SegmentFiles& files,
+                                                           const IndexTables& tables);
+
 // Applies the records after the position of the index, which is the whole log for a new index.
 // Afterwards the position is the start of a segment that does not exist yet.
 Task<Status> replay_log(SegmentFiles& files, IndexTables& tables, Catalog& catalog);

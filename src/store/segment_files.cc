@@ -24,6 +24,19 @@ std::string format_segment_name(SegmentId segment) {
   return fmt::format("{}{:012x}", kNamePrefix, to_integer(segment));
 }
 
+Task<Status> SegmentFiles::open_identity_file() {
+  auto file = co_await directory_.open_file(kIdentityFileName, OpenMode::kExisting);
+  DODECA_CO_RETURN_IF_ERROR(file);
+  identity_file_ = std::move(*file);
+  co_return {};
+}
+
+Status SegmentFiles::verify_directory() {
+  const Status status = identity_file_->verify_path();
+  if (status) return {};
+  return make_error(ErrorCode::kIoError, "the disk is missing: {}", status.error().message);
+}
+
 Task<Result<std::vector<SegmentId>>> SegmentFiles::list_segments() {
   const auto names = co_await directory_.list_names();
   DODECA_CO_RETURN_IF_ERROR(names);
@@ -45,6 +58,7 @@ Task<Result<std::shared_ptr<File>>> SegmentFiles::open_segment(SegmentId segment
 }
 
 Task<Result<std::shared_ptr<File>>> SegmentFiles::create_segment(SegmentId segment) {
+  DODECA_CO_RETURN_IF_ERROR(verify_directory());
   auto file = co_await directory_.open_file(format_segment_name(segment), OpenMode::kCreateNew);
   DODECA_CO_RETURN_IF_ERROR(file);
   if (const Status status = co_await directory_.sync(); !status) {
@@ -70,6 +84,8 @@ Task<Result<DecodedExtent>> SegmentFiles::read_extent(BlobId blob, SlotIndex slo
   }
   DecodedExtent decoded = decode_extent(blob, slot, extent, bytes);
   if (!decoded.damaged_extents.empty()) {
+    // The files of a missing disk may be intact elsewhere.
+    DODECA_CO_RETURN_IF_ERROR(verify_directory());
     log_warning("corrupt or unreadable blocks: file={} offset={} read_size={} block_count={}",
                 format_segment_name(extent.segment), extent.offset, bytes.size(),
                 extent.rows.row_count - decoded.blocks.size());

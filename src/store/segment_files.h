@@ -14,6 +14,10 @@ class SegmentFiles {
       : directory_(directory), identity_(identity) {}
 
   const DiskIdentity& get_identity() const { return identity_; }
+  // Call first. The identity file stays open, as the reference of verify_directory.
+  Task<Status> open_identity_file();
+  // Fails if the directory was emptied, replaced or unmounted.
+  Status verify_directory();
   // Returns the ids in ascending order.
   Task<Result<std::vector<SegmentId>>> list_segments();
   Task<Result<std::shared_ptr<File>>> open_segment(SegmentId segment);
@@ -35,6 +39,7 @@ class SegmentFiles {
 
   Directory& directory_;
   DiskIdentity identity_;
+  std::shared_ptr<File> identity_file_;
   std::map<SegmentId, OpenFile> open_files_;
   std::uint64_t use_count_ = 0;
 };

@@ -1,6 +1,7 @@
 #include "store/segment_store.h"
 
 #include "common/log.h"
+#include "store/compaction.h"
 #include "store/index_queries.h"
 #include "store/reclamation.h"
 #include "store/recovery.h"
@@ -57,6 +58,9 @@ std::optional<SpaceClass> classify_record(const LogRecord& record, WritePriority
 
 Task<Status> SegmentStore::start() {
   DODECA_CO_RETURN_IF_ERROR(context_.failure.get_status());
+  DODECA_CO_RETURN_IF_ERROR(co_await context_.files.open_identity_file());
+  const auto damaged_segments = co_await find_damaged_segments(context_.files, tables_);
+  DODECA_CO_RETURN_IF_ERROR(damaged_segments);
   DODECA_CO_RETURN_IF_ERROR(co_await replay_log(context_.files, tables_, context_.catalog));
   context_.catalog.take_changed_groups();
   // kNoSpace is tolerated, so that a full node can start.
@@ -65,7 +69,14 @@ Task<Status> SegmentStore::start() {
   DODECA_CO_RETURN_IF_ERROR(co_await context_.measure_space());
   log_.emplace(context_.runtime, context_.files, static_cast<LogListener&>(*this), context_.failure,
                tables_.checkpoint.position.segment, context_.budget.get_segment_size());
+  for (const SegmentId segment : *damaged_segments) {
+    // This discards the lost blocks before they can count. After kNoSpace, a read or the scrub
+    // does.
+    std::ignore = co_await compact_segment(context_, *log_, segment);
+    DODECA_CO_RETURN_IF_ERROR(context_.failure.get_status());
+  }
   tasks_.spawn(report_failure());
+  tasks_.spawn(run_space_checks());
   tasks_.spawn(run_flushes());
   tasks_.spawn(run_removals());
   tasks_.spawn(run_reclamation(context_, *log_));
@@ -83,8 +94,20 @@ Task<Status> SegmentStore::close() {
 }
 
 StoreUsage SegmentStore::get_usage() const {
-  return {tables_.get_total_segment_size() + context_.budget.get_index_size(),
-          log_->get_stall_duration()};
+  const std::uint64_t used_bytes =
+      tables_.get_total_segment_size() + context_.budget.get_index_size();
+  return {used_bytes,
+          std::max(log_->get_stall_duration(),
+                   context_.reads.get_stall_duration(context_.runtime.get_time())),
+          used_bytes + 2 * kMaxBlockSize > context_.budget.get_limit(SpaceClass::kClientBlocks)};
+}
+
+Status SegmentStore::check_disk() {
+  if (const Status status = context_.files.verify_directory(); !status) {
+    context_.failure.set_error(status.error());
+  }
+  space_check_due_.notify_all();
+  return context_.failure.get_status();
 }
 
 std::vector<ShardId> SegmentStore::list_shards() const {
@@ -142,6 +165,8 @@ Task<Result<std::vector<Block>>> SegmentStore::read_blocks(ShardId shard, BlobId
   DODECA_CO_RETURN_IF_ERROR(tables_.check_shard(shard));
   const ExtentList* retained_extents = context_.retained_blobs.renew_blob(shard.group, blob);
   if (row_count == 0) co_return std::vector<Block>();
+  DODECA_CO_RETURN_IF_ERROR(context_.reads.check_admission());
+  ++context_.request_count;
   const std::uint64_t end_row = std::uint64_t{first_row} + row_count;
   tables_.trim_caches();
   ExtentList extents =
@@ -164,6 +189,13 @@ auto SegmentStore::run_query(ShardId shard, Query query, Args&&... arguments)
   tables_.trim_caches();
   DODECA_RETURN_IF_ERROR(context_.failure.get_status());
   return result;
+}
+
+bool SegmentStore::has_discarded_rows(ShardId shard, const BlobId& blob) {
+  const auto query = [&](IndexTables& tables, GroupId group) {
+    return tables.get_entry(group, blob).blob.has_discarded_rows;
+  };
+  return run_query(shard, query).value_or(false);
 }
 
 Result<std::vector<RowIndex>> SegmentStore::find_missing_rows(ShardId shard,
@@ -244,6 +276,7 @@ Task<Result<MutationResult>> SegmentStore::submit_record(LogRecord record,
   record.generation += tables_.groups.get_value(record.shard.group).generation;
   EncodedRecord encoded = encode_record(record, blocks);
   DODECA_CO_RETURN_IF_ERROR(admit_record(record, encoded, priority));
+  context_.request_count += priority == WritePriority::kClient;
   co_return co_await log_->append_record(std::move(record), std::move(encoded), priority);
 }
 
@@ -292,6 +325,18 @@ Task<> SegmentStore::run_flushes() {
   }
 }
 
+// Other programs can fill and free the file system at any time.
+Task<> SegmentStore::run_space_checks() {
+  while (true) {
+    co_await space_check_due_.wait();
+    if (context_.failure.has_failed()) co_return;
+    Status status = co_await context_.reserve_file.adjust_allocation();
+    if (status) status = co_await context_.measure_space();
+    if (!status) log_debug("space check failed: {}", status.error().message);
+    if (get_usage().is_full) context_.request_reclamation();
+  }
+}
+
 Task<> SegmentStore::run_removals() {
   while (!context_.failure.has_failed()) {
     const std::vector<ShardId> shards = list_shards();
@@ -313,7 +358,7 @@ Task<> SegmentStore::report_failure() {
   Error error = co_await context_.failure.wait_for_error();
   log_error("the store has stopped: {}", error.message);
   removal_finished_.notify_all();
-  if (error.code == ErrorCode::kCorruption) {
+  if (error.code == ErrorCode::kCorruption && context_.files.verify_directory()) {
     // If this fails, the next process detects the corruption again.
     std::ignore = co_await replace_file(context_.directory, kRebuildFileName, {});
   }

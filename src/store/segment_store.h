@@ -21,6 +21,7 @@ class SegmentStore final : public Store, private LogListener {
   Task<Error> wait_for_failure() override { return reported_failure_.wait_for_error(); }
   DiskIdentity get_identity() const override { return context_.files.get_identity(); }
   StoreUsage get_usage() const override;
+  Status check_disk() override;
 
   const ShardStatus* find_shard(GroupId group) const override { return tables_.find_shard(group); }
   std::vector<ShardId> list_shards() const override;
@@ -45,6 +46,7 @@ class SegmentStore final : public Store, private LogListener {
   Task<Result<std::vector<Block>>> read_blocks(ShardId shard, BlobId blob, RowIndex first_row,
                                                RowIndex row_count) override;
 
+  bool has_discarded_rows(ShardId shard, const BlobId& blob) override;
   Result<std::vector<RowIndex>> find_missing_rows(ShardId shard,
                                                   const BlobReference& blob) override;
   Result<std::optional<StoredWrite>> find_highest_version(ShardId shard,
@@ -84,6 +86,7 @@ class SegmentStore final : public Store, private LogListener {
   bool is_being_removed(GroupId group) const;
 
   Task<> run_flushes();
+  Task<> run_space_checks();
   Task<> run_removals();
   Task<> report_failure();
 
@@ -93,6 +96,7 @@ class SegmentStore final : public Store, private LogListener {
   std::optional<LogWriter> log_;
   bool is_closed_ = false;
   Notifier flush_due_;
+  Notifier space_check_due_;
   Notifier removal_started_;
   Notifier removal_finished_;
   TaskScope tasks_;

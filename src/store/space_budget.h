@@ -16,8 +16,11 @@ enum class SpaceClass {
 // Divides the quota, or the space of the file system if that is smaller, among the record classes.
 class SpaceBudget {
  public:
-  explicit SpaceBudget(std::uint64_t quota_bytes)
-      : quota_bytes_(quota_bytes), capacity_bytes_(quota_bytes) {}
+  SpaceBudget(std::uint64_t quota_bytes, std::uint64_t reserve_file_bytes)
+      : quota_bytes_(quota_bytes),
+        reserve_file_bytes_(reserve_file_bytes),
+        capacity_bytes_(quota_bytes),
+        file_system_bytes_(quota_bytes) {}
 
   std::uint64_t get_segment_size() const {
     return std::clamp<std::uint64_t>(quota_bytes_ / 64, 64 << 10, 256 << 20);
@@ -26,13 +29,26 @@ class SpaceBudget {
   void update_measurements(std::uint64_t log_size, std::uint64_t index_size,
                            std::uint64_t free_bytes) {
     index_size_ = index_size;
-    capacity_bytes_ =
-        std::min(quota_bytes_, log_size + index_size + std::min(free_bytes, quota_bytes_));
+    file_system_bytes_ = log_size + index_size + std::min(free_bytes, quota_bytes_);
+    capacity_bytes_ = std::min(quota_bytes_, file_system_bytes_);
   }
 
   // Returns the largest size of the log and the index that admits a record of `space_class`.
   std::uint64_t get_limit(SpaceClass space_class) const {
-    return capacity_bytes_ - get_reserve() / 6 * static_cast<int>(space_class);
+    const int part_count = static_cast<int>(space_class);
+    const std::uint64_t margin = get_reserve() / 6 * part_count;
+    if (reserve_file_bytes_ == 0 || space_class > SpaceClass::kMetadata) {
+      return capacity_bytes_ - margin;
+    }
+    // If another program has taken the reserve, records without blocks use that of the file.
+    return std::min(quota_bytes_ - margin,
+                    file_system_bytes_ - std::min(margin, reserve_file_bytes_ / 4 * part_count));
+  }
+  // Whether the file system has room for copies of `live_bytes`, and then for an index flush. A
+  // compaction that ends midway consumes space and frees none.
+  bool can_compact(std::uint64_t log_size, std::uint64_t live_bytes) const {
+    return reserve_file_bytes_ == 0 ||
+           log_size + index_size_ + live_bytes + reserve_file_bytes_ / 8 <= file_system_bytes_;
   }
   // Whether client blocks are refused, or will be soon.
   bool is_nearly_full(std::uint64_t log_size) const {
@@ -45,7 +61,9 @@ class SpaceBudget {
   }
 
   const std::uint64_t quota_bytes_;
+  const std::uint64_t reserve_file_bytes_;
   std::uint64_t capacity_bytes_;
+  std::uint64_t file_system_bytes_;  // Used by the store, or free.
   std::uint64_t index_size_ = 0;
 };
 

@@ -65,6 +65,9 @@ Task<Result<std::unique_ptr<Store>>> Store::open(Runtime& runtime, Directory& di
   }
   const Result<DiskIdentity> identity = co_await read_identity(directory, options.cluster_id);
   DODECA_CO_RETURN_IF_ERROR(identity);
+  // Opening the index writes to the file system, which may be full. A failure recurs there.
+  store::ReserveFile reserve_file(directory, options.reserve_file_bytes);
+  std::ignore = co_await reserve_file.adjust_allocation();
   const bool is_rebuild_requested =
       (co_await directory.open_file(store::SegmentStore::kRebuildFileName, OpenMode::kExisting))
           .has_value();

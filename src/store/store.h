@@ -35,6 +35,9 @@ struct StoreOptions {
   // How long the blocks of a removed write stay readable after its removal or their last read.
   // A restart ends the retention.
   Duration blob_retention = 30s;
+  // The size of a file that is deleted when the file system is full, so that the store can still
+  // delete objects and flush its index. 0 for none.
+  std::uint64_t reserve_file_bytes = 0;
 };
 
 // Client data is refused with kNoSpace before the disk is full. Records without blocks and repairs
@@ -94,8 +97,9 @@ struct PutBlocksOptions {
 
 struct StoreUsage {
   std::uint64_t used_bytes = 0;
-  // How long the oldest unfinished log write has been pending. Zero if there is none.
+  // How long the oldest unfinished log write or block read has been pending. Zero if there is none.
   Duration stall_duration{};
+  bool is_full = false;  // A client's block may be refused with kNoSpace.
 };
 
 // Writes the identity file. Fails, and changes nothing, unless `directory` is empty.
@@ -116,6 +120,9 @@ class Store {
 
   virtual DiskIdentity get_identity() const = 0;
   virtual StoreUsage get_usage() const = 0;
+  // Call periodically. Stops the store if its directory was emptied, replaced or unmounted, and
+  // starts a measurement of the free space. Returns the error that has stopped the store, if any.
+  virtual Status check_disk() = 0;
 
   // Served from memory. The pointer is null for an absent shard, and valid until a suspension.
   virtual const ShardStatus* find_shard(GroupId group) const = 0;
@@ -163,9 +170,12 @@ class Store {
 
   // Returns the requested blocks that are present and pass verify_block, by ascending row. A block
   // that is corrupt or unreadable is discarded, which makes its writes incomplete. Renews the
-  // retention of a freed blob before the first suspension, even if row_count is 0.
+  // retention of a freed blob before the first suspension, even if row_count is 0. Returns
+  // kOverloaded if too many bytes are being read.
   virtual Task<Result<std::vector<Block>>> read_blocks(ShardId shard, BlobId blob,
                                                        RowIndex first_row, RowIndex row_count) = 0;
+  // Returns whether a block of `blob` was ever discarded as corrupt or unreadable.
+  virtual bool has_discarded_rows(ShardId shard, const BlobId& blob) = 0;
   // Returns the rows of `blob` that are absent, in ascending order.
   virtual Result<std::vector<RowIndex>> find_missing_rows(ShardId shard,
                                                           const BlobReference& blob) = 0;

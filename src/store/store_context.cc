@@ -11,11 +11,15 @@ StoreContext::StoreContext(Runtime& store_runtime, Directory& store_directory,
       tables(std::move(index), identity.disk_id, failure),
       retained_blobs(runtime, options.blob_retention, [this] { request_reclamation(); }),
       catalog(tables, retained_blobs, failure),
-      budget(options.capacity_bytes) {}
+      budget(options.capacity_bytes, options.reserve_file_bytes),
+      reserve_file(directory, options.reserve_file_bytes) {}
 
 Task<Result<std::vector<Block>>> StoreContext::read_extents(ShardId shard, BlobId blob,
                                                             ExtentList extents) {
   const PinnedExtents pin = retained_blobs.pin_extents(std::move(extents));
+  std::uint64_t size = 0;
+  for (const Extent& extent : pin.get_extents()) size += extent.rows.get_stored_size();
+  const ReadTracker::PendingRead pending_read(reads, runtime.get_time(), size);
   std::vector<Block> blocks;
   for (const Extent& extent : pin.get_extents()) {
     auto decoded = co_await files.read_extent(blob, shard.slot, extent);

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "store/catalog.h"
+#include "store/read_tracker.h"
+#include "store/reserve_file.h"
 #include "store/space_budget.h"
 
 namespace dodeca::store {
@@ -24,6 +26,9 @@ struct StoreContext {
   RetainedBlobs retained_blobs;
   Catalog catalog;
   SpaceBudget budget;
+  ReserveFile reserve_file;
+  ReadTracker reads;
+  std::uint64_t request_count = 0;  // Client mutations and block reads; compaction yields to them.
   std::function<void(GroupId)> observer;
   bool is_reclamation_requested = true;
   Notifier reclamation_requested;

@@ -53,6 +53,14 @@ class SimulatedDisk::SimulatedFile final : public File {
     return disk_.run_operation(
         runtime_, [content = content_] { return Result<std::uint64_t>(content->get_size()); });
   }
+  Task<Status> allocate_space(std::uint64_t size) override {
+    return truncate(std::max(size, content_->get_size()));
+  }
+  Status verify_path() override {
+    const auto is_this_file = [this](const auto& entry) { return entry.second == content_; };
+    if (std::ranges::any_of(disk_.files_, is_this_file)) return {};
+    return make_error(ErrorCode::kNotFound, "the file was removed");
+  }
 
  private:
   static Task<Status> run_write(SimulatedFile file, std::uint64_t offset, Buffer data,

@@ -152,6 +152,20 @@ class LinuxFile final : public File {
         file_->check_result(fstat(file_->descriptor.get(), &attributes), "stat"));
     co_return attributes.st_size;
   }
+  Task<Status> allocate_space(std::uint64_t size) override {
+    return workers_.writers.run_function([file = file_, size]() -> Status {
+      const int error_number = posix_fallocate(file->descriptor.get(), 0, size);
+      return error_number == 0 ? Status() : make_disk_error("allocate", file->path, error_number);
+    });
+  }
+  Status verify_path() override {
+    struct stat opened{};
+    struct stat named{};
+    DODECA_RETURN_IF_ERROR(file_->check_result(fstat(file_->descriptor.get(), &opened), "stat"));
+    DODECA_RETURN_IF_ERROR(file_->check_result(stat(file_->path.c_str(), &named), "stat"));
+    if (opened.st_dev == named.st_dev && opened.st_ino == named.st_ino) return {};
+    return make_error(ErrorCode::kNotFound, "path={} is another file", file_->path.string());
+  }
 
  private:
   static Task<Result<Buffer>> read_range(DiskWorkers& workers, std::shared_ptr<const OpenFile> file,
@@ -230,11 +244,11 @@ class LinuxDirectory final : public Directory {
         DODECA_RETURN_IF_ERROR(creation);
       }
       DODECA_RETURN_IF_ERROR(directory_.sync_data());
-      return open_rocksdb_index(directory_.path / name, workers_.completions);
+      return open_rocksdb_index(get_index_path(name), workers_.completions);
     });
   }
   Task<Status> remove_index(std::string name) override {
-    return workers_.writers.run_function([path = directory_.path / name]() -> Status {
+    return workers_.writers.run_function([path = get_index_path(name)]() -> Status {
       std::error_code error;
       const std::uintmax_t removed_count = std::filesystem::remove_all(path, error);
       if (error) return make_disk_error("remove", path, error.value());
@@ -245,6 +259,10 @@ class LinuxDirectory final : public Directory {
 
  private:
   int get_descriptor() const { return directory_.descriptor.get(); }
+  // RocksDB opens its files by path. This one stays on the opened directory if another replaces it.
+  std::filesystem::path get_index_path(const std::string& name) const {
+    return fmt::format("/proc/self/fd/{}/{}", get_descriptor(), name);
+  }
 
   const OpenFile directory_;
   DiskWorkers workers_;  // Destroyed first, because its jobs use `directory_`.

@@ -3,6 +3,7 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
 #include <rocksdb/table.h>
 #include <rocksdb/write_batch.h>
 
@@ -20,6 +21,16 @@ Status convert_status(const rocksdb::Status& status, std::string_view operation,
   return make_error(code, "{} index path={}: {}", operation, path, status.ToString());
 }
 
+// The automatic recovery from ENOSPC polls for more free space than a flush needs, and excludes a
+// manual one meanwhile. Index::flush recovers instead.
+class ManualRecoveryListener final : public rocksdb::EventListener {
+ public:
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*error*/,
+                            bool* is_automatic) override {
+    *is_automatic = false;
+  }
+};
+
 // Sized so that hundreds of node processes fit on one machine.
 rocksdb::Options make_options() {
   rocksdb::BlockBasedTableOptions table_options;
@@ -28,6 +39,7 @@ rocksdb::Options make_options() {
 
   rocksdb::Options options;
   options.create_if_missing = true;
+  options.listeners.push_back(std::make_shared<ManualRecoveryListener>());
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
   options.compression = rocksdb::kNoCompression;
   options.write_buffer_size = 4 << 20;
@@ -107,8 +119,11 @@ class RocksdbIndex final : public Index {
 
   Task<Status> flush() override {
     return flusher_.run_function([this] {
-      return convert_status(database_->Flush(rocksdb::FlushOptions()), "flush",
-                            database_->GetName());
+      rocksdb::Status status = database_->Flush(rocksdb::FlushOptions());
+      if (status.IsNoSpace() && database_->Resume().ok()) {
+        status = database_->Flush(rocksdb::FlushOptions());
+      }
+      return convert_status(status, "flush", database_->GetName());
     });
   }
 

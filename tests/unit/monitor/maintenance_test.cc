@@ -28,6 +28,31 @@ class MaintenanceTest : public MonitorTest {
   }
 };
 
+TEST_F(MaintenanceTest, QueuedRequestIsGrantedOnlyWhileItIsRenewed) {
+  for (const int rack : {5, 6}) ASSERT_EQ(get_refusal_code(make_request(rack)), "");
+  const auto start_queued_request = [this](int rack) {
+    RequestMaintenanceRequest request = make_request(rack);
+    request.should_wait = true;
+    request.renewal_id = rack;
+    return start_call(request);
+  };
+  const auto renew_requests = [this](std::initializer_list<std::uint64_t> ids, Duration duration) {
+    for (int count = 0; count < duration / kRenewalInterval; ++count) {
+      simulator_.run_for(kRenewalInterval);
+      for (const std::uint64_t id : ids) call_leader(RenewMaintenanceRequest{id});
+    }
+  };
+  // Unlike a killed process, this caller repeats its request once it has been dropped.
+  const auto abandoned_call = start_queued_request(7);
+  const auto renewed_call = start_queued_request(8);
+  renew_requests({7, 8}, 7s);
+  release_rack(5);
+  renew_requests({8}, 12s);
+  EXPECT_FALSE(wait_for_result(renewed_call).value().refusal);
+  EXPECT_TRUE(has_error_code(wait_for_result(abandoned_call), ErrorCode::kUnavailable));
+  EXPECT_FALSE(get_node("r7n0").lease);
+}
+
 TEST_F(MaintenanceTest, TwoOfSeveralConcurrentRackRequestsAreGranted) {
   std::vector<Future<Result<MaintenanceResponse>>> calls;
   for (int rack = 5; rack < 9; ++rack) calls.push_back(start_call(make_request(rack)));

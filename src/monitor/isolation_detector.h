@@ -1,0 +1,42 @@
+#pragma once
+
+#include <set>
+
+#include "map/admission.h"
+
+namespace dodeca {
+
+// Decides which nodes are isolated: they reach the leader, but peers in two racks cannot reach
+// them.
+class IsolationDetector {
+ public:
+  // The peers that each node with a recent heartbeat cannot reach. Nodes that report none are
+  // included.
+  using Reports = std::map<NodeId, const std::vector<NodeId>*>;
+
+  static constexpr std::size_t kMinReportingRackCount = 2;
+  // Reports outlive a restart or a pause of their subject by less than this.
+  static constexpr Duration kConfirmationDelay = 2s;
+  // A node stays isolated until it has been reachable for this long.
+  static constexpr Duration kRecoveryDelay = 10s;
+
+  // `is_new_leader` skips the confirmation of the nodes that the previous leader marked down.
+  void update_isolation(const ClusterMap& map, const Reports& reports, TimePoint now,
+                        bool is_new_leader);
+
+  bool is_isolated(NodeId node) const;
+  // The nodes that every other node must probe: those that are isolated, and those in any report.
+  const std::vector<NodeId>& get_suspects() const { return suspects_; }
+
+ private:
+  struct Suspicion {
+    TimePoint start_time;
+    TimePoint last_time;
+    bool is_confirmed = false;
+  };
+
+  std::map<NodeId, Suspicion> suspicions_;
+  std::vector<NodeId> suspects_;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,37 @@
+#include "node/disk_ownership.h"
+
+#include "node/state_file.h"
+
+namespace dodeca {
+namespace {
+
+constexpr const char* kFileName = "owner";
+
+struct DiskOwner {
+  std::string node_name;
+};
+
+}  // namespace
+
+bool has_stored_writes(const Store& store) {
+  return std::ranges::any_of(store.list_shards(), [&](ShardId shard) {
+    return store.find_shard(shard.group)->write_count > 0;
+  });
+}
+
+Task<Status> claim_disk(Directory& directory, const Store& store, std::string node_name) {
+  const auto owner = co_await load_state_file<DiskOwner>(directory, kFileName);
+  DODECA_CO_RETURN_IF_ERROR(owner);
+  if (*owner && (*owner)->node_name == node_name) co_return {};
+  if (*owner && has_stored_writes(store)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the disk holds pieces of node={}, not of node={}; to reuse it, empty and "
+                         "format it",
+                         (*owner)->node_name, node_name);
+  }
+  const Status status = co_await save_state_file(directory, kFileName, DiskOwner{node_name});
+  // A full disk must start. The next start claims it.
+  co_return has_error_code(status, ErrorCode::kNoSpace) && !*owner ? Status() : status;
+}
+
+}  // namespace dodeca

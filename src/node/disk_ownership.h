@@ -1,0 +1,13 @@
+#pragma once
+
+#include "store/store.h"
+
+namespace dodeca {
+
+bool has_stored_writes(const Store& store);
+
+// Records that the disk belongs to `node_name`. Fails if it holds the writes of another node, which
+// this one would delete as shards in which it has no role.
+Task<Status> claim_disk(Directory& directory, const Store& store, std::string node_name);
+
+}  // namespace dodeca

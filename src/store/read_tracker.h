@@ -1,0 +1,46 @@
+#pragma once
+
+#include "common/result.h"
+#include "common/time.h"
+#include "runtime/task.h"
+
+namespace dodeca::store {
+
+// The reads in progress. It bounds their buffers, and reveals a disk that has stopped answering.
+class ReadTracker {
+ public:
+  static constexpr std::uint64_t kMaxPendingBytes = 128 << 20;
+
+  // Counts as pending for its lifetime.
+  class PendingRead : public UnlinkingListHook {
+   public:
+    PendingRead(ReadTracker& tracker, TimePoint start_time, std::uint64_t size)
+        : tracker_(tracker), start_time_(start_time), size_(size) {
+      tracker_.pending_bytes_ += size_;
+      tracker_.reads_.push_back(*this);
+    }
+    PendingRead(const PendingRead&) = delete;
+    ~PendingRead() { tracker_.pending_bytes_ -= size_; }
+
+   private:
+    friend class ReadTracker;
+    ReadTracker& tracker_;
+    TimePoint start_time_;
+    std::uint64_t size_;
+  };
+
+  Status check_admission() const {
+    if (pending_bytes_ < kMaxPendingBytes) return {};
+    return make_error(ErrorCode::kOverloaded, "read queue is full: pending_bytes={} limit={}",
+                      pending_bytes_, kMaxPendingBytes);
+  }
+  Duration get_stall_duration(TimePoint now) const {
+    return reads_.empty() ? Duration() : now - reads_.front().start_time_;
+  }
+
+ private:
+  UnlinkingList<PendingRead> reads_;  // Oldest first.
+  std::uint64_t pending_bytes_ = 0;
+};
+
+}  // namespace dodeca::store
