@@ -231,9 +231,9 @@ TEST_F(CollectionTest, CheckpointWaitsForCommitOnStalledDisk) {
   ASSERT_GT(get_header().write_horizon, record.begin_epoch);
   cluster_.set_disk_stalled(owner, false);
   run_for(10ms);
-  // Keeps anti-entropy from spreading the record before the checkpoint commits.
+  // Keeps anti-entropy from spreading the record while freed pieces are still readable.
   const auto partition = cluster_.add_partition({{&owner}, cluster_.get_nodes()});
-  run_for(3s);
+  run_for(kBlobRetention + 5s);
   cluster_.remove_partition(partition);
   wait_for_collection();
   EXPECT_TRUE(run_on_gateway(gateway_.client->open_object(record.key, {})));
