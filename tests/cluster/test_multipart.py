@@ -111,7 +111,7 @@ def test_tool_copies_a_large_file_while_a_rack_is_stopped(
 
     bucket = {"aws": f"s3://{BUCKET}", "rclone": f"dodeca:{BUCKET}"}[tool]
     # The default thresholds of rclone are 200 MiB and more.
-    flags = {"aws": [], "rclone": ["--s3-upload-cutoff=8M", "--s3-copy-cutoff=8M"]}[tool]
+    flags = ["--s3-upload-cutoff=8M", "--s3-copy-cutoff=8M"] if tool == "rclone" else []
     paths = [str(source), f"{bucket}/uploaded", f"{bucket}/copied", str(copy)]
     for origin, destination in zip(paths, paths[1:]):
         run_tool(cluster, tool, "sync", *flags, origin, destination)

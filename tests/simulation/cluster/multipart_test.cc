@@ -57,15 +57,12 @@ class MultipartTest : public testing::Test {
       EXPECT_TRUE(status) << status.error().message;
     }
   }
-  void upload_parts(PartRange range, std::size_t size = kSmallPartSize) {
-    const auto run_writers = [&]() -> Task<> {
-      TaskScope scope;
-      for (int index = 0; index < 16; ++index)
-        scope.spawn(write_parts(range.first, range.last, size));
-      co_await scope.join_all();
-    };
-    run_task(run_writers());
+  Task<> run_part_writers(PartRange range, std::size_t size) {
+    TaskScope scope;
+    for (int index = 0; index < 16; ++index) scope.spawn(write_parts(range.first, range.last, size));
+    co_await scope.join_all();
   }
+  void upload_parts(PartRange range, std::size_t size = kSmallPartSize) { run_task(run_part_writers(range, size)); }
   Result<ObjectAttributes> complete_all_parts() {
     return run_task(complete_upload(get_client(), upload_, {}, assemble_all_parts));
   }

@@ -21,6 +21,7 @@ class UploadPartsTest : public StoreTest {
   std::vector<WriteId> list_write_ids() {
     std::vector<WriteId> ids;
     const std::vector<WriteSummary> writes = store->list_writes(kShard, {}, 100).value();
+    ids.reserve(writes.size());
     for (const WriteSummary& write : writes) ids.push_back(write.id);
     return ids;
   }
