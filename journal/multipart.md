@@ -53,6 +53,18 @@ Gateways run it, because they have the client and an abort is idempotent. The ag
 part, so a slow upload survives. The time is the lower of the wall clock and the start time plus the
 monotonic time, so a forward jump aborts nothing. A gateway that starts with a clock days ahead still would.
 
+## Random simulation
+
+Of 4,000 seeds, half with multipart operations, none violated a multipart check. They had 37,686 successful
+completions, and 1,851 that lost a part and listed again. Four seeds failed on ordinary objects:
+
+| Failure | Finding |
+|---|---|
+| Root hashes stay different | Two adjacent owners removed a superseded write that the others hold as staged. Changes travel only forward in the ring, and the preceding owner saw no change. It lasts until the next write or checkpoint. |
+| A release without a piece | Probably the checker: a failed DELETE took effect, and its tombstone was collected. |
+| A PUT fails after convergence, with 9 owners | Not explained. The seed had no multipart operations. |
+| The operations do not complete | Not examined. |
+
 ## 20 GiB
 
 `DODECA_LARGE_OBJECT_MIB=20480 pytest tests/cluster/test_multipart.py -k large_object` uploads 1,280 parts
