@@ -138,7 +138,9 @@ class ClusterAudit {
 
   // A clean audit needs all 12 owners. Without this, each shard of a dead node's groups would wait.
   bool has_unreachable_owner(const GroupRoute& route) const {
-    return get_responsive_slots(connection_, route, options_.retry_timeout).size() < kSlotCount;
+    // A call that failed before the audit is no evidence. The query makes the client probe again.
+    return get_responsive_slots(connection_, route, options_.retry_timeout).size() < kSlotCount &&
+           connection_.get_runtime().get_time() - start_time_ >= options_.retry_timeout;
   }
 
   void add_page(ShardId shard, NodeId owner, const AuditResponse& page) {
@@ -166,6 +168,7 @@ class ClusterAudit {
 
   ClusterConnection& connection_;
   AuditOptions options_;
+  TimePoint start_time_ = connection_.get_runtime().get_time();
   AuditReport report_;
   std::uint64_t next_shard_index_ = 0;
 };
