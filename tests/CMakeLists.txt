@@ -28,6 +28,7 @@ foreach(module common runtime rpc codec map raft store client node monitor s3 cl
 endforeach()
 add_test_directory(raft_simulation simulation/raft dodeca_raft)
 add_test_directory(cluster_simulation simulation/cluster dodeca_monitor dodeca_node)
+add_test_directory(week_simulation simulation/week dodeca_monitor)
 
 add_dependencies(cli_test dodeca)  # The tests of `dodeca local` run the executable.
 if(NOT DODECA_SANITIZERS)

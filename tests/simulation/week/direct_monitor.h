@@ -1,0 +1,48 @@
+#pragma once
+
+#include "monitor/leader.h"
+#include "monitor/topology_service.h"
+#include "support/simulator.h"
+
+namespace dodeca {
+
+// Commits each command after a fixed latency, to one state machine.
+class DirectLog final : public RaftNode {
+ public:
+  DirectLog(Runtime& runtime, MonitorStateMachine& state_machine);
+
+  // Leaves the group without a leader for an election timeout, and begins a new term.
+  void change_leader();
+
+  Task<Result<Buffer>> propose_command(Buffer command) override;
+  Task<Status> confirm_leadership() override;
+  Task<Status> add_member(RaftMember /*member*/) override { return refuse_membership_change(); }
+  Task<Status> remove_member(MonitorId /*id*/) override { return refuse_membership_change(); }
+  RaftStatus get_status() const override;
+  Task<Error> wait_for_failure() override;
+
+ private:
+  static Task<Status> refuse_membership_change();
+
+  Runtime& runtime_;
+  MonitorStateMachine& state_machine_;
+  std::vector<MonitorId> member_ids_;
+  std::uint64_t term_ = 1;
+  TimePoint election_end_time_ = TimePoint::min();
+};
+
+// The production state machine, schedulers and request handlers, without RPC and Raft.
+struct DirectMonitor {
+  explicit DirectMonitor(Simulator& simulator);
+  ~DirectMonitor() { process.crash(CrashMode::kKill); }
+
+  SimulatedProcess process;
+  MonitorStateMachine state_machine{process};
+  DirectLog log{process, state_machine};
+  LeaderContext context{process, state_machine, log};
+  Leader leader{context};
+  TopologyService topology{context, leader.get_detector(), leader.get_move_scheduler()};
+  std::function<void()> map_observer;
+};
+
+}  // namespace dodeca
