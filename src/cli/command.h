@@ -23,6 +23,7 @@ Commands make_status_commands();
 Commands make_maintenance_commands();
 Commands make_rebalance_commands();
 Commands make_membership_commands();
+Commands make_recovery_commands();
 Commands make_setting_commands();
 Commands make_key_commands();
 Commands make_inspection_commands();

@@ -40,6 +40,9 @@ Task<Result<Address>> LeaderClient::find_leader(TimePoint deadline) {
   Backoff backoff(25ms, kLeaderCheckInterval);
   TimePoint probe_time;
   while (runtime_.get_time() < deadline) {
+    // Monitors that a recovery has replaced can still have a leader of their own.
+    if (leader_ && std::ranges::count(subscription_.get_monitor_addresses(), *leader_) == 0)
+      leader_.reset();
     if (leader_) co_return *leader_;
     if (runtime_.get_time() >= probe_time) {
       probe_monitors();

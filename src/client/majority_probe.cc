@@ -52,7 +52,11 @@ void MajorityProbe::send_probes() {
 void MajorityProbe::handle_reply(MonitorId id, std::uint64_t sequence_number,
                                  const Result<ProbeResponse>& reply) {
   VoterState& voter = voters_[id];
-  if (!reply || reply->monitor != id) {
+  const PlacementId placement_id = history_.get_map()->header.placement_id;
+  // Monitors that have all started on empty disks are another group under the same ids.
+  if (!reply || reply->monitor != id ||
+      (reply->is_recovered && placement_id != kNoPlacement &&
+       reply->placement_id != placement_id)) {
     runtime_.start_timer(voter.retry_timer, runtime_.get_time() + kRetryDelay, [this, &voter] {
       voter.is_busy = false;
       send_probes();

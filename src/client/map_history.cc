@@ -23,11 +23,25 @@ void MapHistory::publish_map(ClusterMap map) {
   notify_change();
 }
 
+Status MapHistory::check_seal(Epoch epoch) const {
+  if (epoch >= seal_epoch_) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "epoch={} is below seal_epoch={} of a monitor recovery", epoch, seal_epoch_);
+}
+
 Status MapHistory::apply_update(const MapUpdate& update) {
+  if (update.snapshot.empty() && update.deltas.empty()) return {};
+  const PlacementId placement_id = map_->header.placement_id;
+  if (placement_id != kNoPlacement && update.placement_id != placement_id) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the map has placement_id={:016x}, expected {:016x}",
+                      to_integer(update.placement_id), to_integer(placement_id));
+  }
   if (!update.snapshot.empty()) {
     Result<ClusterMap> map = deserialize<ClusterMap>(update.snapshot);
     DODECA_RETURN_IF_ERROR(map);
     DODECA_RETURN_IF_ERROR(validate_map(*map));
+    DODECA_RETURN_IF_ERROR(check_seal(map->epoch));
     publish_map(std::move(*map));
   }
   const Epoch initial_epoch = map_->epoch;
@@ -35,6 +49,7 @@ Status MapHistory::apply_update(const MapUpdate& update) {
   for (const Buffer& bytes : update.deltas) {
     status = deserialize<MapDelta>(bytes).and_then([&](MapDelta delta) -> Status {
       if (delta.epoch <= map_->epoch) return {};
+      DODECA_RETURN_IF_ERROR(check_seal(delta.epoch));
       if (map_.use_count() > 1) map_ = std::make_shared<ClusterMap>(*map_);
       DODECA_RETURN_IF_ERROR(apply_map_delta(*map_, std::move(delta)));
       // A slice would keep the whole receive buffer allocated.
@@ -57,13 +72,20 @@ Task<bool> MapHistory::wait_for_epoch(Epoch epoch, TimePoint deadline) {
 Task<Result<MapUpdate>> MapHistory::serve_request(GetMapRequest request) {
   co_await wait_for_epoch(request.known_epoch + 1,
                           runtime_.get_time() + std::clamp(request.max_wait, 0ns, kMaxWait));
-  if (map_->epoch <= request.known_epoch) co_return MapUpdate{};
-  const Epoch missing_count = map_->epoch - request.known_epoch;
-  if (request.known_epoch > 0 && missing_count <= deltas_.size()) {
-    co_return MapUpdate{.deltas = {deltas_.end() - missing_count, deltas_.end()}};
+  co_return make_update(request.known_epoch);
+}
+
+MapUpdate MapHistory::make_update(Epoch known_epoch) {
+  MapUpdate update{.placement_id = map_->header.placement_id};
+  if (map_->epoch <= known_epoch) return update;
+  const Epoch missing_count = map_->epoch - known_epoch;
+  if (known_epoch > 0 && missing_count <= deltas_.size()) {
+    update.deltas.assign(deltas_.end() - missing_count, deltas_.end());
+  } else {
+    if (snapshot_.empty()) snapshot_ = Buffer(serialize(*map_));
+    update.snapshot = snapshot_;
   }
-  if (snapshot_.empty()) snapshot_ = Buffer(serialize(*map_));
-  co_return MapUpdate{.snapshot = snapshot_};
+  return update;
 }
 
 void MapHistory::append_delta(Buffer delta) {

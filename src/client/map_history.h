@@ -17,8 +17,14 @@ class MapHistory {
 
   // Replaces the map, if `map` is newer. Monitors use it for each epoch and for snapshots.
   void publish_map(ClusterMap map);
-  // Applies the part of `update` that is newer than the map.
+  // Applies the part of `update` that is newer than the map. Returns kFailedPrecondition if it is
+  // of another placement, or leads to an epoch below the seal.
   Status apply_update(const MapUpdate& update);
+  // Returns what brings a map of `known_epoch` up to date.
+  MapUpdate make_update(Epoch known_epoch);
+  // A recovery seals the history against the maps of the monitors that it replaces.
+  void set_seal_epoch(Epoch epoch) { seal_epoch_ = epoch; }
+  Epoch get_seal_epoch() const { return seal_epoch_; }
   // `observer` runs synchronously after each change, before any other code sees the new map. One
   // change can span several epochs.
   void set_observer(std::function<void()> observer) { observer_ = std::move(observer); }
@@ -28,6 +34,7 @@ class MapHistory {
   Task<Result<MapUpdate>> serve_request(GetMapRequest request);
 
  private:
+  Status check_seal(Epoch epoch) const;
   void append_delta(Buffer delta);
   void notify_change();
 
@@ -36,6 +43,7 @@ class MapHistory {
   std::deque<Buffer> deltas_;  // The last one leads to map_.
   std::size_t delta_bytes_ = 0;
   Buffer snapshot_;  // map_, serialized on demand.
+  Epoch seal_epoch_ = 0;
   std::function<void()> observer_;
   Notifier changed_;
 };

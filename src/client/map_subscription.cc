@@ -13,6 +13,9 @@ constexpr Duration kPollTimeout = 2s;
 constexpr int kPollsPerMonitor = 256;
 constexpr Duration kSubscriptionGracePeriod = 2ms;
 constexpr Duration kFetchTimeout = 5s;
+// Monitors that lack a committed epoch for this long may have been replaced.
+constexpr Duration kSearchDelay = 100ms;
+constexpr Duration kWarningInterval = 10s;
 
 Backoff make_poll_backoff() { return {5ms, 400ms}; }
 
@@ -38,6 +41,7 @@ std::vector<Address> MapSubscription::get_monitor_addresses() const {
 
 Task<> MapSubscription::poll_monitors() {
   Backoff backoff = make_poll_backoff();
+  std::size_t failure_count = 0;
   for (std::uint64_t poll_count = 1;; ++poll_count) {
     const Epoch known_epoch = history_.get_map()->epoch;
     const std::vector<Address> monitors = get_monitor_addresses();
@@ -54,11 +58,29 @@ Task<> MapSubscription::poll_monitors() {
                               runtime_.get_time() - start_time < kPollWait / 2;
     if (status && !is_premature) {
       backoff = make_poll_backoff();
+      failure_count = 0;
       if (poll_count % kPollsPerMonitor == 0) monitor_index_ = runtime_.draw_random() >> 32;
     } else {
       ++monitor_index_;
+      if (++failure_count > monitors.size()) search_newer_map();
       co_await runtime_.sleep_for(backoff.take_delay());
     }
+  }
+}
+
+// Every monitor of the map may have been replaced. The configured ones or the nodes know by whom.
+void MapSubscription::search_newer_map() {
+  const MapPointer map = history_.get_map();
+  if (map->nodes.empty()) return;
+  std::vector<Address> sources = {map->nodes[runtime_.draw_random() % map->nodes.size()].address};
+  for (const Address address : initial_monitors_) {
+    if (std::ranges::count(map->header.monitors, address, &MonitorInfo::address) == 0) {
+      sources.push_back(address);
+    }
+  }
+  for (const Address source : sources) {
+    rpc_client_.call(source, GetMapRequest{map->epoch}, kPollTimeout)
+        .set_callback([this, source](Result<MapUpdate> reply) { apply_reply(source, reply); });
   }
 }
 
@@ -83,6 +105,7 @@ Task<> MapSubscription::fetch_requested_epoch() {
     if (!fetch_peer_ && monitors.empty()) continue;
     const Address source = fetch_peer_ ? *fetch_peer_ : monitors[index++ % monitors.size()];
     fetch_peer_.reset();
+    if (delay >= kSearchDelay) search_newer_map();
     rpc_client_.call(source, GetMapRequest{known_epoch}, kFetchTimeout)
         .set_callback([this, source](Result<MapUpdate> reply) { apply_reply(source, reply); });
   }
@@ -94,7 +117,8 @@ Task<> MapSubscription::fetch_requested_epoch() {
 Status MapSubscription::apply_reply(Address source, const Result<MapUpdate>& reply) {
   DODECA_RETURN_IF_ERROR(reply);
   Status status = history_.apply_update(*reply);
-  if (!status) {
+  if (!status && runtime_.get_time() >= next_warning_time_) {
+    next_warning_time_ = runtime_.get_time() + kWarningInterval;
     log_warning("rejected a map update from source={}: {}", format_address(source),
                 status.error().message);
   }

@@ -19,6 +19,7 @@ class MapSubscription {
 
  private:
   Task<> poll_monitors();
+  void search_newer_map();
   Task<> fetch_requested_epoch();
   Status apply_reply(Address source, const Result<MapUpdate>& reply);
 
@@ -27,6 +28,7 @@ class MapSubscription {
   MapHistory& history_;
   std::vector<Address> initial_monitors_;
   std::size_t monitor_index_;  // Modulo the monitor count.
+  TimePoint next_warning_time_ = TimePoint::min();
 
   Epoch requested_epoch_ = 0;  // 0 while no fetch is running.
   TimePoint fetch_deadline_;

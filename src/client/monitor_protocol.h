@@ -10,8 +10,9 @@ namespace dodeca {
 
 // Brings a map of the requested epoch up to date: load `snapshot` if present, then apply `deltas`.
 struct MapUpdate {
-  Buffer snapshot;             // A serialized ClusterMap, or empty.
-  std::vector<Buffer> deltas;  // Serialized MapDelta values of consecutive epochs.
+  Buffer snapshot;                          // A serialized ClusterMap, or empty.
+  std::vector<Buffer> deltas;               // Serialized MapDelta values of consecutive epochs.
+  PlacementId placement_id = kNoPlacement;  // Of the sender's map.
 };
 
 // Served by every monitor and every node. Waits up to `max_wait` for an epoch above `known_epoch`.
@@ -30,6 +31,7 @@ struct ProbeResponse {
   bool is_recovered = false;
   Epoch epoch = 0;
   std::optional<Address> leader;
+  PlacementId placement_id = kNoPlacement;
 };
 
 // Served by every monitor from memory: the majority probe, and the discovery of the leader.
@@ -64,7 +66,8 @@ struct RegisterNodeRequest {
   std::uint64_t capacity_bytes = 0;
   DiskId disk_id{};
   BootId boot_id{};
-  Epoch previous_start_epoch = 0;  // 0 for a new node.
+  Epoch previous_start_epoch = 0;           // 0 for a new node.
+  PlacementId placement_id = kNoPlacement;  // Of the node's map. Another one gets kUnavailable.
 };
 
 // Piece bytes written, by cause.

@@ -21,8 +21,11 @@ enum class MonitorId : std::uint32_t {};  // Positive and never reused.
 enum class BucketId : std::uint64_t {};   // Never reused.
 enum class NodeId : std::uint16_t {};     // Index in ClusterMap::nodes. Never reused.
 enum class GroupId : std::uint32_t {};    // Placement group: index in ClusterMap::groups.
+// Random, drawn when the placement is created. Monitors that start afresh have another one.
+enum class PlacementId : std::uint64_t {};
 
 inline constexpr NodeId kNoNode{0xffff};
+inline constexpr PlacementId kNoPlacement{0};
 
 // Version number of a committed cluster map. The first map has epoch 1.
 using Epoch = std::uint64_t;

@@ -132,6 +132,7 @@ struct MapHeader {
   // The buckets whose commits are refused, with the epochs that marked them.
   std::map<BucketId, Epoch> deleting_buckets;
   Epoch fence_epoch = 0;  // A lower bound of the changed_epoch of every group.
+  PlacementId placement_id = kNoPlacement;
 
   bool operator==(const MapHeader&) const = default;
 };

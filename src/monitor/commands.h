@@ -82,6 +82,7 @@ struct ExpireLease {
 
 struct InitializePlacement {
   std::vector<std::array<NodeId, kSlotCount>> owners_by_group;
+  PlacementId placement_id = kNoPlacement;
 };
 // Replaces the destinations. Moves that are no longer valid are skipped.
 struct PlanMoves {

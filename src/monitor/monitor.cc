@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "monitor/backup.h"
 #include "monitor/catalog_service.h"
 #include "monitor/leader.h"
+#include "monitor/monitor_identity.h"
 #include "monitor/topology_service.h"
 
 namespace dodeca {
@@ -12,31 +14,6 @@ namespace {
 constexpr Duration kMaxMapWait = 60s;
 // A restart replays this many entries at most, each of which can copy the map.
 constexpr std::uint64_t kEntriesPerSnapshot = 256;
-
-struct MonitorIdentity {
-  ClusterId cluster_id{};
-  MonitorId id{};
-
-  bool operator==(const MonitorIdentity&) const = default;
-};
-
-// Raft tolerates an old or empty log, but not the log of another cluster or member.
-Task<Status> claim_directory(Directory& directory, MonitorIdentity identity) {
-  const std::string file_name = "monitor-identity";
-  const Result<Buffer> content = co_await read_whole_file(directory, file_name);
-  if (has_error_code(content, ErrorCode::kNotFound)) {
-    co_return co_await create_first_file(directory, file_name, {Buffer(serialize(identity))});
-  }
-  DODECA_CO_RETURN_IF_ERROR(content);
-  const Result<MonitorIdentity> stored = deserialize<MonitorIdentity>(*content);
-  if (!stored) co_return make_error(ErrorCode::kCorruption, "file={} is malformed", file_name);
-  if (*stored == identity) co_return Status{};
-  co_return make_error(ErrorCode::kFailedPrecondition,
-                       "the directory belongs to monitor_id={} of cluster_id={:016x}, not to "
-                       "monitor_id={} of cluster_id={:016x}",
-                       to_integer(stored->id), to_integer(stored->cluster_id),
-                       to_integer(identity.id), to_integer(identity.cluster_id));
-}
 
 // Connects the requests of a running Raft member to their handlers.
 class MonitorServer {
@@ -62,6 +39,8 @@ class MonitorServer {
     server_.register_handler<GetMapRequest>(
         scope_, [this](GetMapRequest request) { return serve_map(request); });
     server_.register_handler<ProbeRequest>(scope_, [this](ProbeRequest) { return serve_probe(); });
+    server_.register_handler<GetBackupRequest>(scope_,
+                                               [this](GetBackupRequest) { return serve_backup(); });
     server_.register_handler<HeartbeatRequest>(scope_, [this](HeartbeatRequest request) {
       return leader_.handle_heartbeat(std::move(request));
     });
@@ -106,9 +85,16 @@ class MonitorServer {
     co_return co_await map_history_.serve_request({request.known_epoch, 0ns});
   }
 
+  Task<Result<GetBackupRequest::Response>> serve_backup() {
+    DODECA_CO_RETURN_IF_ERROR(co_await leader_.confirm_leadership());
+    co_return GetBackupRequest::Response{
+        context_.map.epoch, Buffer(encode_backup(options_.credentials.cluster_id, context_.state))};
+  }
+
   Task<Result<ProbeResponse>> serve_probe() {
     const RaftStatus status = context_.raft.get_status();
     ProbeResponse response{options_.id, status.is_recovered, context_.map.epoch};
+    response.placement_id = context_.map.header.placement_id;
     const auto find_leader = [&](const auto& members) {
       for (const auto& member : members) {
         if (member.id == status.leader) response.leader = member.address;
@@ -138,8 +124,8 @@ class MonitorProcess final : public Monitor {
         rpc_client_(runtime, options_.credentials, options_.listen_address.host) {}
 
   Task<Status> start_services(Directory& directory) {
-    DODECA_CO_RETURN_IF_ERROR(
-        co_await claim_directory(directory, {options_.credentials.cluster_id, options_.id}));
+    DODECA_CO_RETURN_IF_ERROR(co_await claim_monitor_directory(
+        directory, {options_.credentials.cluster_id, options_.id}));
     auto rpc_server = RpcServer::create(runtime_, options_.credentials, options_.listen_address);
     DODECA_CO_RETURN_IF_ERROR(rpc_server);
     rpc_server_ = std::move(*rpc_server);

@@ -176,6 +176,13 @@ std::vector<GroupId> select_owned_groups(const ClusterMap& map, NodeId node,
 Status execute_command(CommandContext context, const command::RegisterNode& command) {
   const RegisterNodeRequest& request = command.request;
   ClusterMap& map = context.map;
+  if (request.placement_id != kNoPlacement && request.placement_id != map.header.placement_id) {
+    return make_error(ErrorCode::kUnavailable,
+                      "node={} has placement_id={:016x} and the monitors have {:016x}: they have "
+                      "lost their state; stop them and run: dodeca monitor recover",
+                      request.name, to_integer(request.placement_id),
+                      to_integer(map.header.placement_id));
+  }
   std::optional<NodeId> id = find_node_by_name(map, request.name);
   if (id && map.get_node(*id).boot_id == request.boot_id) return {};
   DODECA_RETURN_IF_ERROR(validate_registration(map, request, id));

@@ -117,6 +117,7 @@ Status execute_command(CommandContext context, const command::InitializePlacemen
     node.has_reported = false;
   }
   map.header.placement_state = PlacementState::kInitializing;
+  map.header.placement_id = command.placement_id;
   return {};
 }
 

@@ -27,7 +27,7 @@ void MonitorStateMachine::apply_membership(const std::vector<RaftMember>& member
 
 Buffer MonitorStateMachine::save_snapshot() { return Buffer(serialize(state_)); }
 
-Status MonitorStateMachine::load_snapshot(const Buffer& snapshot) {
+Result<MonitorState> decode_monitor_state(const Buffer& snapshot) {
   Result<MonitorState> state = deserialize<MonitorState>(snapshot);
   DODECA_RETURN_IF_ERROR(state);
   DODECA_RETURN_IF_ERROR(validate_map(state->map));
@@ -35,6 +35,12 @@ Status MonitorStateMachine::load_snapshot(const Buffer& snapshot) {
     return make_error(ErrorCode::kCorruption, "the snapshot has record_count={} for node_count={}",
                       state->node_records.size(), state->map.nodes.size());
   }
+  return state;
+}
+
+Status MonitorStateMachine::load_snapshot(const Buffer& snapshot) {
+  Result<MonitorState> state = decode_monitor_state(snapshot);
+  DODECA_RETURN_IF_ERROR(state);
   state_ = std::move(*state);
   publish_state();
   return {};

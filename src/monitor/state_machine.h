@@ -8,6 +8,9 @@
 
 namespace dodeca {
 
+// Deserializes and validates a snapshot.
+Result<MonitorState> decode_monitor_state(const Buffer& snapshot);
+
 // Applies the Raft log to a MonitorState, and keeps what this monitor derives from it.
 class MonitorStateMachine final : public RaftStateMachine {
  public:

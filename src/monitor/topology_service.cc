@@ -47,6 +47,7 @@ Task<Result<InitializePlacementRequest::Response>> TopologyService::handle_reque
   if (map.groups.empty()) {
     Result<command::InitializePlacement> command = plan_placement(map, request.group_count);
     DODECA_CO_RETURN_IF_ERROR(command);
+    command->placement_id = PlacementId{context_.runtime.draw_random() | 1};
     DODECA_CO_RETURN_IF_ERROR(co_await context_.commit_command(std::move(*command)));
   }
   const auto group_count = static_cast<std::uint32_t>(map.groups.size());

@@ -30,6 +30,8 @@ Task<Status> discard_unmarked_records(ClusterConnection& connection, Store& stor
   if (status->marks.checkpoint_epoch >= checkpoint_epoch) co_return {};
   shard.is_synced = false;
   if (status->write_count > 0) {
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await table.get_map_journal().persist_epoch(connection.get_map()->epoch));
     // The records are kept for as long as the other owners cannot replace them.
     DODECA_CO_RETURN_IF_ERROR(co_await puller.check_sync_sources(
         shard.id,
@@ -87,12 +89,14 @@ void GarbageCollector::start_collection(ShardState& shard) {
 Task<> GarbageCollector::collect_shard(ShardState& shard) {
   Runtime& runtime = connection_.get_runtime();
   co_await runtime.yield_to_event_loop();  // Leaves the map observer.
-  Status status;
-  if (has_due_records(shard)) {
-    status = co_await store_.collect_records(shard.id, get_checkpoint(connection_, shard).horizon);
-  } else if (has_due_blobs(shard)) {
-    status = co_await store_.collect_unlinked_blobs(shard.id,
-                                                    connection_.get_map()->header.write_horizon);
+  // A recovery of the monitors must find the horizons under which something was removed.
+  const Epoch record_horizon = get_checkpoint(connection_, shard).horizon;
+  const Epoch blob_horizon = connection_.get_map()->header.write_horizon;
+  Status status = co_await table_.get_map_journal().persist_epoch(connection_.get_map()->epoch);
+  if (status && has_due_records(shard)) {
+    status = co_await store_.collect_records(shard.id, record_horizon);
+  } else if (status && has_due_blobs(shard)) {
+    status = co_await store_.collect_unlinked_blobs(shard.id, blob_horizon);
   }
   if (!status) {
     log_warning("cannot collect group={}: {}", to_integer(shard.id.group), status.error().message);
@@ -110,7 +114,9 @@ Task<> GarbageCollector::drop_deleted_buckets() {
   }
   for (const BucketId bucket : buckets) {
     co_await connection_.get_runtime().yield_to_event_loop();
-    if (!co_await store_.drop_bucket(bucket)) co_return;
+    if (!co_await table_.get_map_journal().persist_epoch(epoch) ||
+        !co_await store_.drop_bucket(bucket))
+      co_return;
   }
   dropped_bucket_epoch_ = epoch;
 }

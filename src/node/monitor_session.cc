@@ -41,7 +41,8 @@ MonitorSession::MonitorSession(ClusterConnection& connection, Store& store, Shar
                     .address = options.listen_address,
                     .capacity_bytes = options.capacity_bytes,
                     .disk_id = store.get_identity().disk_id,
-                    .boot_id = BootId(runtime_.draw_random())} {
+                    .boot_id = BootId(runtime_.draw_random()),
+                    .placement_id = connection.get_map()->header.placement_id} {
   connection_.get_map_history().set_observer([this] { handle_map_change(); });
   reconciler_.set_observer([this] {
     has_progress_ = true;
@@ -67,12 +68,6 @@ void MonitorSession::handle_map_change() {
     return;
   }
   if (!is_registered_) {
-    if (map->header.placement_state != PlacementState::kActive && has_stored_writes(store_)) {
-      report_failure_({ErrorCode::kFailedPrecondition,
-                       "the disk holds objects, but the monitors have no active placement; "
-                       "restore the monitors' data before starting this node"});
-      return;
-    }
     log_info("registered as node_id={} at epoch={}", to_integer(*id), map->epoch);
     is_registered_ = true;
   }
@@ -108,6 +103,15 @@ Task<Status> MonitorSession::register_start() {
   const TimePoint deadline = runtime_.get_time() + kRegistrationTimeout;
   DODECA_CO_RETURN_IF_ERROR(co_await connection_.refresh_map(deadline));
   const std::optional<NodeId> id = find_node_by_name(*connection_.get_map(), registration_.name);
+  // Without a map journal, only the disk id shows that these monitors placed the stored data.
+  if (registration_.placement_id == kNoPlacement && has_stored_writes(store_) &&
+      (!id || connection_.get_map()->get_node(*id).disk_id != registration_.disk_id)) {
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the disk holds objects, but no map journal, and the monitors do not know "
+        "disk_id={:016x}; if they have lost their state, run: dodeca monitor recover",
+        to_integer(registration_.disk_id));
+  }
   registration_.previous_start_epoch = id ? connection_.get_map()->get_node(*id).start_epoch : 0;
   const Result<EpochResponse> response = co_await connection_.call_leader(registration_, deadline);
   DODECA_CO_RETURN_IF_ERROR(response);

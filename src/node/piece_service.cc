@@ -105,6 +105,10 @@ Task<Result<EmptyResponse>> PieceService::handle_request(PutBlocksRequest reques
 }
 
 Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest request) {
+  if (MapJournal& journal = table_.get_map_journal(); !journal.covers_write(request.record)) {
+    DODECA_CO_RETURN_IF_ERROR(co_await table_.admit_request(request.header));
+    DODECA_CO_RETURN_IF_ERROR(co_await journal.cover_write(request.record));
+  }
   const ShardId id = request.header.shard;
   const Result<ShardState*> shard = co_await table_.admit_request(request.header);
   DODECA_CO_RETURN_IF_ERROR(shard);

@@ -12,6 +12,9 @@ constexpr std::size_t kMaxBlobsPerResponse = 32768;
 template <class Request>
 Task<Result<typename Request::Response>> RecordService::handle_request(Request request) {
   if constexpr (std::same_as<Request, GetSummaryRequest>) {
+    // Every sync begins with this request, so 7 owners remember a new owner before it counts.
+    DODECA_CO_RETURN_IF_ERROR(co_await table_.admit_request(request.header));
+    DODECA_CO_RETURN_IF_ERROR(co_await table_.persist_tenures(request.header.shard.group));
     DODECA_CO_RETURN_IF_ERROR(co_await collector_.prepare_summary(request));
   }
   const Result<ShardState*> shard = co_await table_.admit_request(request.header);

@@ -30,8 +30,8 @@ std::optional<Assignment> find_assignment(const PlacementGroup& group, NodeId no
 
 }  // namespace
 
-ShardTable::ShardTable(ClusterConnection& connection, Store& store)
-    : connection_(connection), store_(store) {
+ShardTable::ShardTable(ClusterConnection& connection, Store& store, MapJournal& journal)
+    : connection_(connection), store_(store), journal_(journal) {
   store_.set_observer([this](GroupId group) { handle_store_change(group); });
   tasks_.spawn(remove_released_shards());
 }
@@ -63,6 +63,7 @@ std::vector<ShardState*> ShardTable::update_roles(NodeId self) {
     states_.rbegin()->second->changed_epoch = get_changed_epoch(*map, group);
   }
 
+  if (release_epoch_ == 0 || !old_states.empty()) release_epoch_ = map->epoch;
   retire_states(std::move(old_states));
   is_removal_due_ = true;
   removal_due_.notify_all();
@@ -127,6 +128,12 @@ Task<Result<ShardState*>> ShardTable::admit_request(const ShardHeader& header) {
   co_return check_fence(header);
 }
 
+Task<Status> ShardTable::persist_tenures(GroupId group) {
+  const auto& slots = connection_.get_map()->get_group(group).slots;
+  return journal_.persist_epoch(
+      std::ranges::max(slots, {}, &SlotAssignment::tenure_epoch).tenure_epoch);
+}
+
 Result<ShardStatus> ShardTable::get_stored_status(ShardId shard) const {
   const ShardStatus* status = store_.find_shard(shard.group);
   if (group_being_removed_ == shard.group ||
@@ -151,7 +158,8 @@ void ShardTable::handle_store_change(GroupId group) {
   }
 }
 
-// Deletes only what a committed map, at least as new as the registration, has taken away.
+// Deletes only what a committed map, at least as new as the registration, has taken away. That
+// map is durable first, so a recovery of the monitors cannot give the shard back.
 Task<> ShardTable::remove_released_shards() {
   while (true) {
     while (!std::exchange(is_removal_due_, false)) co_await removal_due_.wait();
@@ -161,6 +169,13 @@ Task<> ShardTable::remove_released_shards() {
       if (is_closed_ || status == nullptr || status->id != shard ||
           (state != nullptr && state->id == shard && !status->is_being_removed)) {
         continue;
+      }
+      if (!journal_.is_durable(release_epoch_)) {
+        if (!co_await journal_.persist_epoch(release_epoch_)) {
+          co_await connection_.get_runtime().sleep_for(kRemovalRetryInterval);
+        }
+        is_removal_due_ = true;
+        break;
       }
       log_info("removing group={} slot={} piece_bytes={}: released at or before epoch={}",
                to_integer(shard.group), shard.slot, status->piece_bytes,

@@ -4,6 +4,7 @@
 
 #include "client/cluster_connection.h"
 #include "client/node_protocol.h"
+#include "node/map_journal.h"
 #include "store/store.h"
 
 namespace dodeca {
@@ -52,7 +53,7 @@ struct ShardState {
 // newer than any that an earlier process saw, so the fence needs no durable state.
 class ShardTable {
  public:
-  ShardTable(ClusterConnection& connection, Store& store);
+  ShardTable(ClusterConnection& connection, Store& store, MapJournal& journal);
 
   // Adopts the present map, and returns the states that it created. Runs in the map observer.
   std::vector<ShardState*> update_roles(NodeId self);
@@ -68,11 +69,16 @@ class ShardTable {
   // Requires: update_roles was called.
   NodeId get_node_id() const { return self_; }
 
+  MapJournal& get_map_journal() { return journal_; }
+
   // Waits, if necessary, for the map that a sender has seen.
   Task<Status> fetch_sender_epoch(Epoch epoch);
   // Returns the state if this node owns the slot under exactly header.changed_epoch.
   Result<ShardState*> check_fence(const ShardHeader& header);
   Task<Result<ShardState*>> admit_request(const ShardHeader& header);
+
+  // Makes durable the map that gave the slots of `group` to their owners. Requires: it exists.
+  Task<Status> persist_tenures(GroupId group);
 
   // Returns the stored status, or an empty one for a shard without data. Fails while the disk still
   // holds a shard of the group that has to be removed.
@@ -85,6 +91,8 @@ class ShardTable {
 
   ClusterConnection& connection_;
   Store& store_;
+  MapJournal& journal_;
+  Epoch release_epoch_ = 0;  // The first map of this process, or the last one that ended a role.
   NodeId self_ = kNoNode;
   bool is_closed_ = false;
   std::map<GroupId, std::unique_ptr<ShardState>> states_;

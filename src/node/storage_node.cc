@@ -1,9 +1,11 @@
 #include "node/storage_node.h"
 
+#include "common/log.h"
 #include "node/disk_ownership.h"
 #include "node/monitor_session.h"
 #include "node/piece_service.h"
 #include "node/record_service.h"
+#include "node/recovery_service.h"
 #include "node/scrubber.h"
 
 namespace dodeca {
@@ -12,12 +14,16 @@ namespace {
 class StorageNodeImplementation : public StorageNode {
  public:
   StorageNodeImplementation(Runtime& runtime, Directory& directory, std::unique_ptr<Store> store,
-                            std::unique_ptr<RpcServer> server, const NodeOptions& options)
+                            std::unique_ptr<RpcServer> server, const NodeOptions& options,
+                            std::string_view journal_content)
       : store_(std::move(store)),
         server_(std::move(server)),
         connection_(runtime,
                     {options.credentials, options.monitor_addresses, options.listen_address.host}),
-        table_(connection_, *store_),
+        journal_(connection_, directory, journal_content),
+        recovery_service_(*server_, connection_.get_map_history(), journal_, options.name,
+                          store_->get_identity().disk_id),
+        table_(connection_, *store_, journal_),
         puller_(connection_, *store_, table_),
         repairer_(connection_, *store_, table_),
         reconciler_(connection_, *store_, table_, puller_, repairer_),
@@ -47,6 +53,7 @@ class StorageNodeImplementation : public StorageNode {
     co_await session_.announce_stop();
     table_.close_table();
     table_.cancel_tasks();
+    std::ignore = co_await journal_.persist_epoch(connection_.get_map()->epoch);
     co_return co_await store_->close();
   }
 
@@ -70,6 +77,8 @@ class StorageNodeImplementation : public StorageNode {
   std::unique_ptr<Store> store_;
   std::unique_ptr<RpcServer> server_;
   ClusterConnection connection_;
+  MapJournal journal_;
+  RecoveryService recovery_service_;
   ShardTable table_;
   RecordPuller puller_;
   PieceRepairer repairer_;
@@ -92,10 +101,15 @@ Task<Result<std::unique_ptr<StorageNode>>> StorageNode::start(Runtime& runtime,
                                      kBlobRetention, options.reserve_file_bytes});
   DODECA_CO_RETURN_IF_ERROR(store);
   DODECA_CO_RETURN_IF_ERROR(co_await claim_disk(directory, **store, options.name));
+  const Result<Buffer> journal = co_await read_whole_file(directory, MapJournal::kFileName);
+  if (!journal && !has_error_code(journal, ErrorCode::kNotFound)) {
+    log_warning("ignoring file={}: {}", MapJournal::kFileName, journal.error().message);
+  }
   auto server = RpcServer::create(runtime, options.credentials, options.listen_address);
   DODECA_CO_RETURN_IF_ERROR(server);
   co_return std::make_unique<StorageNodeImplementation>(runtime, directory, std::move(*store),
-                                                        std::move(*server), options);
+                                                        std::move(*server), options,
+                                                        journal ? journal->get_view() : "");
 }
 
 }  // namespace dodeca

@@ -21,15 +21,21 @@ Task<Status> replace_file(Directory& directory, std::string name, BufferChain co
   co_return co_await directory.sync();
 }
 
-Task<Status> create_first_file(Directory& directory, std::string name, BufferChain content) {
+Task<Status> check_directory_is_empty(Directory& directory, std::string ignored_name) {
   auto names = co_await directory.list_names();
   DODECA_CO_RETURN_IF_ERROR(names);
-  std::erase(*names, name + ".tmp");  // From an interrupted call.
-  std::erase(*names, "lost+found");   // The root of a new file system has it.
+  std::erase(*names, ignored_name);
+  std::erase(*names, "lost+found");  // The root of a new file system has it.
   if (!names->empty()) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "the data directory is not empty: it contains name={}", names->front());
   }
+  co_return {};
+}
+
+Task<Status> create_first_file(Directory& directory, std::string name, BufferChain content) {
+  // The temporary file is that of an interrupted call.
+  DODECA_CO_RETURN_IF_ERROR(co_await check_directory_is_empty(directory, name + ".tmp"));
   co_return co_await replace_file(directory, std::move(name), std::move(content));
 }
 

@@ -99,6 +99,7 @@ class Directory {
 Task<Result<Buffer>> read_whole_file(Directory& directory, std::string name);
 // Replaces the content of `name` atomically and durably, by way of the file "`name`.tmp".
 Task<Status> replace_file(Directory& directory, std::string name, BufferChain content);
+Task<Status> check_directory_is_empty(Directory& directory, std::string ignored_name = "");
 // Like replace_file, but fails, and changes nothing, unless `directory` is empty.
 Task<Status> create_first_file(Directory& directory, std::string name, BufferChain content);
 

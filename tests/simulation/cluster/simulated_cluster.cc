@@ -8,8 +8,6 @@ namespace {
 constexpr Duration kBootstrapTimeout = 60s;
 constexpr Duration kPollInterval = 10ms;
 
-ClusterCredentials make_credentials() { return {kSimulatedClusterId, "secret"}; }
-
 bool contains_machine(const MachineList& machines, const Machine* machine) {
   return std::ranges::find(machines, machine) != machines.end();
 }
@@ -21,6 +19,8 @@ std::vector<std::uint32_t> list_hosts(const MachineList& machines) {
 }
 
 }  // namespace
+
+ClusterCredentials make_credentials() { return {kSimulatedClusterId, "secret"}; }
 
 std::string format_rack_name(int rack_index) { return fmt::format("r{:02}", rack_index + 1); }
 
@@ -85,6 +85,18 @@ Machine& SimulatedCluster::add_node(const std::string& rack) {
   return machine;
 }
 
+Machine& SimulatedCluster::add_monitor(MonitorId id) {
+  Machine& machine =
+      add_machine(MachineKind::kMonitor, fmt::format("mon{}", to_integer(id)), "r12");
+  machine.added_monitor_id = id;
+  return machine;
+}
+
+void SimulatedCluster::replace_monitor_group(Machine& monitor) {
+  monitors_ = {&monitor};
+  options_.monitor_count = 1;
+}
+
 void SimulatedCluster::start_machine(Machine& machine) {
   if (machine.is_stopping) crash_machine(machine, CrashMode::kKill);
   if (machine.process || machine.is_destroyed) return;
@@ -113,11 +125,11 @@ std::vector<Address> SimulatedCluster::list_monitor_addresses() const {
 
 Task<> SimulatedCluster::run_monitor(Machine& machine) {
   SimulatedProcess& process = *machine.process;
-  MonitorOptions options{.listen_address = machine.address, .credentials = make_credentials()};
+  MonitorOptions options{machine.added_monitor_id, machine.address, make_credentials()};
   for (const Machine* monitor : monitors_) {
     const auto id = MonitorId(options.initial_members.size() + 1);
     options.initial_members.push_back({id, monitor->name, monitor->rack, monitor->address});
-    if (monitor == &machine) options.id = id;
+    if (monitor == &machine && options.id == MonitorId{}) options.id = id;
   }
   options.map_observer = [this, &machine](const ClusterMap& map) { observe_map(machine, map); };
   Directory& directory = process.adopt_object(machine.disk->open_directory(process));

@@ -48,6 +48,7 @@ struct Machine {
   std::string rack;
   Address address;
   std::unique_ptr<SimulatedDisk> disk;
+  MonitorId added_monitor_id{};
   std::unique_ptr<SimulatedProcess> process;  // Null while the machine is down.
   // Owned by `process`, and null until it has started.
   StorageNode* node = nullptr;
@@ -86,6 +87,10 @@ class SimulatedCluster {
   // Starts all machines, applies the settings, activates the placement and creates the bucket.
   Status bootstrap_cluster();
   Machine& add_node(const std::string& rack);
+  // Returns a stopped monitor that is no founder, and that get_monitors and the config files omit.
+  Machine& add_monitor(MonitorId id);
+  // Makes the recovered `monitor` the only one for get_monitors, the checks and later starts.
+  void replace_monitor_group(Machine& monitor);
 
   // The methods that change a machine must not be called from a task. Each does nothing if the
   // machine is already in the requested state.
@@ -171,6 +176,7 @@ T draw_choice(Random& random, std::initializer_list<T> choices) {
   return random.draw_element(choices);
 }
 
+ClusterCredentials make_credentials();
 // Returns "r01" for index 0.
 std::string format_rack_name(int rack_index);
 // Returns every slot of every group.

@@ -1,0 +1,135 @@
+#include "cli/admin_client.h"
+#include "cli/cluster_file.h"
+#include "cli/files.h"
+#include "common/log.h"
+#include "monitor/backup.h"
+#include "monitor/recovery.h"
+
+namespace dodeca {
+namespace {
+
+Result<Report> run_backup(AdminClient& client, const Arguments& arguments) {
+  const auto backup = client.call_leader(GetBackupRequest{});
+  DODECA_RETURN_IF_ERROR(backup);
+  const std::filesystem::path path = arguments.get_path("file");
+  DODECA_RETURN_IF_ERROR(create_text_file(path, backup->content.get_view(), kPrivateFileMode));
+  DODECA_RETURN_IF_ERROR(sync_directory(path.parent_path()));
+  Report report{.json = {{"epoch", backup->epoch}, {"file", path.native()}}};
+  report.add_line("Wrote map version {} to {}. It contains the S3 secret keys.", backup->epoch,
+                  path.native());
+  return report;
+}
+
+Result<MonitorState> load_source(LinuxRuntime& runtime, const std::string& parameter,
+                                 const std::filesystem::path& path, ClusterId cluster_id) {
+  const Result<MonitorState> state =
+      parameter == "backup"
+          ? read_text_file(path).and_then(std::bind_front(decode_backup, cluster_id))
+          : runtime.open_directory(path).and_then([&](const auto& directory) {
+              return runtime.run_task(load_survivor_state(runtime, *directory, cluster_id));
+            });
+  if (state) return state;
+  return make_error(ErrorCode::kFailedPrecondition, "cannot use --{} {}: {}", parameter,
+                    path.native(), state.error().message);
+}
+
+Result<RecoveryOptions> make_recovery_options(LinuxRuntime& runtime, const Arguments& arguments) {
+  const Result<ClusterFile> cluster = load_cluster_file(arguments.get_path("cluster-file"));
+  DODECA_RETURN_IF_ERROR(cluster);
+  RecoveryOptions options{.credentials = cluster->connection.credentials,
+                          .monitor = {.name = arguments.get_text("name"),
+                                      .rack = arguments.get_text("rack"),
+                                      .address = arguments.get_address("listen")},
+                          .monitor_addresses = cluster->connection.monitor_addresses};
+  for (const std::string& address : arguments.get_list("node-address")) {
+    options.node_addresses.push_back(*parse_address(address));
+  }
+  for (const auto& [parameter, source] :
+       {std::pair("backup", &options.backup), std::pair("survivor", &options.survivor)}) {
+    if (!arguments.is_specified(parameter)) continue;
+    Result<MonitorState> state = load_source(runtime, parameter, arguments.get_path(parameter),
+                                             options.credentials.cluster_id);
+    DODECA_RETURN_IF_ERROR(state);
+    *source = std::move(*state);
+  }
+  return options;
+}
+
+Report make_recovery_report(const RecoveryOutcome& outcome, const Arguments& arguments) {
+  const std::uint32_t id = to_integer(outcome.monitor_id);
+  Report report{.json = {{"monitor_id", id},
+                         {"found_epoch", outcome.found_epoch},
+                         {"epoch", outcome.epoch},
+                         {"informed_node_count", outcome.informed_node_count},
+                         {"missing_nodes", outcome.missing_nodes},
+                         {"is_rebalance_paused", outcome.is_rebalance_paused}}};
+  report.add_line("Recovered map version {}, which continues as {} on {}.", outcome.found_epoch,
+                  outcome.epoch, format_count(outcome.informed_node_count, "node"));
+  if (!outcome.missing_nodes.empty()) {
+    report.add_line("These nodes did not answer, and join when they return: {}",
+                    format_names(outcome.missing_nodes));
+  }
+  report.add_line("1. Stop the old monitors for good, and erase their directories.");
+  report.add_line("2. Add \"{}\" to added_monitors in every {}.", arguments.get_text("listen"),
+                  kClusterFileName);
+  report.add_line(
+      "3. Run: dodeca monitor run --cluster-file {} --data-directory {} --name {} --id {} "
+      "--listen {}",
+      arguments.get_path("cluster-file").native(), arguments.get_path("data-directory").native(),
+      arguments.get_text("name"), id, arguments.get_text("listen"));
+  report.add_line("4. Add four more monitors, with ids from {}: dodeca monitor add", id + 1);
+  report.add_line("5. Repeat the key, lease and setting changes of the last 30s before the loss.");
+  if (outcome.is_rebalance_paused) report.add_line("6. Run: dodeca rebalance resume");
+  return report;
+}
+
+Result<Report> run_recover(const Arguments& arguments) {
+  set_log_level(LogLevel::kError);
+  const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create();
+  Result<RecoveryOptions> options = make_recovery_options(*runtime, arguments);
+  DODECA_RETURN_IF_ERROR(options);
+  const std::filesystem::path path = arguments.get_path("data-directory");
+  DODECA_RETURN_IF_ERROR(create_private_directory(path));
+  DODECA_RETURN_IF_ERROR(sync_directory(path / ".."));
+  const Result<std::unique_ptr<Directory>> directory = runtime->open_directory(path);
+  DODECA_RETURN_IF_ERROR(directory);
+  const Result<RecoveryOutcome> outcome =
+      runtime->run_task(recover_monitors(*runtime, **directory, std::move(*options)));
+  DODECA_RETURN_IF_ERROR(outcome);
+  return make_recovery_report(*outcome, arguments);
+}
+
+Parameter make_address_parameter(std::string name, std::string description, Occurrence occurrence) {
+  return {.name = std::move(name),
+          .type = ValueType::kAddress,
+          .description = std::move(description),
+          .occurrence = occurrence,
+          .validate = validate_peer_address};
+}
+
+}  // namespace
+
+Commands make_recovery_commands() {
+  return {
+      make_admin_command("monitor backup", "Write the monitors' state to a new file",
+                         "/var/backups/dodeca-2027-01-06",
+                         {make_positional_parameter("file", ValueType::kPath, "Must not exist")},
+                         run_backup),
+      {"monitor recover",
+       "Replace monitors that have lost their majority",
+       "--cluster-file /etc/dodeca/cluster.toml --backup FILE \\\n"
+       "    --name mon6 --rack r01 --listen 10.0.1.2:7000 --data-directory /var/lib/dodeca/mon6",
+       {{"cluster-file", ValueType::kPath, "The cluster.toml", Occurrence::kRequired},
+        {"data-directory", ValueType::kPath, "The new monitor's directory, empty or absent",
+         Occurrence::kRequired},
+        {"name", ValueType::kName, "The new monitor's name", Occurrence::kRequired},
+        {"rack", ValueType::kName, "The new monitor's rack", Occurrence::kRequired},
+        make_address_parameter("listen", "The new monitor's address", Occurrence::kRequired),
+        {"backup", ValueType::kPath, "A file of `monitor backup`, of any age"},
+        {"survivor", ValueType::kPath, "The data directory of a stopped monitor"},
+        make_address_parameter("node-address", "A running node", Occurrence::kRepeated)},
+       run_recover},
+  };
+}
+
+}  // namespace dodeca

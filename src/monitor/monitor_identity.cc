@@ -1,0 +1,34 @@
+#include "monitor/monitor_identity.h"
+
+#include "common/serialization.h"
+
+namespace dodeca {
+namespace {
+
+constexpr const char* kFileName = "monitor-identity";
+
+}  // namespace
+
+Task<Result<MonitorIdentity>> read_monitor_identity(Directory& directory) {
+  const Result<Buffer> content = co_await read_whole_file(directory, kFileName);
+  DODECA_CO_RETURN_IF_ERROR(content);
+  const Result<MonitorIdentity> identity = deserialize<MonitorIdentity>(*content);
+  if (!identity) co_return make_error(ErrorCode::kCorruption, "file={} is malformed", kFileName);
+  co_return identity;
+}
+
+Task<Status> claim_monitor_directory(Directory& directory, MonitorIdentity identity) {
+  const Result<MonitorIdentity> stored = co_await read_monitor_identity(directory);
+  if (has_error_code(stored, ErrorCode::kNotFound)) {
+    co_return co_await create_first_file(directory, kFileName, {Buffer(serialize(identity))});
+  }
+  DODECA_CO_RETURN_IF_ERROR(stored);
+  if (*stored == identity) co_return Status{};
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "the directory belongs to monitor_id={} of cluster_id={:016x}, not to "
+                       "monitor_id={} of cluster_id={:016x}",
+                       to_integer(stored->id), to_integer(stored->cluster_id),
+                       to_integer(identity.id), to_integer(identity.cluster_id));
+}
+
+}  // namespace dodeca

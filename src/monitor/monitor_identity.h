@@ -1,0 +1,22 @@
+#pragma once
+
+#include "common/ids.h"
+#include "runtime/disk.h"
+
+namespace dodeca {
+
+struct MonitorIdentity {
+  ClusterId cluster_id{};
+  MonitorId id{};
+
+  bool operator==(const MonitorIdentity&) const = default;
+};
+
+// Returns kNotFound if no monitor has used `directory`.
+Task<Result<MonitorIdentity>> read_monitor_identity(Directory& directory);
+
+// Writes `identity`, or checks that it is the stored one. Raft tolerates an old or empty log, but
+// not the log of another cluster or member.
+Task<Status> claim_monitor_directory(Directory& directory, MonitorIdentity identity);
+
+}  // namespace dodeca

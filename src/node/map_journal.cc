@@ -1,0 +1,117 @@
+#include "node/map_journal.h"
+
+#include "client/checksummed_record.h"
+#include "common/log.h"
+
+namespace dodeca {
+namespace {
+
+constexpr Duration kMinLazyDelay = 15s;
+constexpr Duration kMapFetchTimeout = 2s;
+// The deltas may reach the size of the snapshot plus this before the file is replaced.
+constexpr std::uint64_t kMinDeltaBytes = 16 << 10;
+
+struct JournalRecord {
+  MapUpdate update;
+  Epoch seal_epoch = 0;
+};
+
+}  // namespace
+
+MapJournal::MapJournal(ClusterConnection& connection, Directory& directory,
+                       std::string_view content)
+    : connection_(connection), history_(connection.get_map_history()), directory_(directory) {
+  Epoch seal_epoch = 0;
+  while (const auto payload = take_checksummed_record(content)) {
+    const Result<JournalRecord> record = deserialize<JournalRecord>(*payload);
+    if (!record || !history_.apply_update(record->update)) break;
+    seal_epoch = record->seal_epoch;
+  }
+  history_.set_seal_epoch(seal_epoch);
+  if (!content.empty()) {
+    log_warning("ignoring the last size={} bytes of file={} after epoch={}", content.size(),
+                kFileName, history_.get_map()->epoch);
+  }
+  lazy_writer_.spawn(run_lazy_writes());
+}
+
+bool MapJournal::is_write_due(Epoch epoch) const {
+  return !is_durable(epoch) || durable_seal_epoch_ < history_.get_seal_epoch();
+}
+
+Task<Status> MapJournal::persist_epoch(Epoch epoch) {
+  DODECA_CHECK(epoch <= history_.get_map()->epoch);
+  while (is_write_due(epoch)) {
+    requested_epoch_ = std::max(requested_epoch_, epoch);
+    // A separate task writes, so that the cancellation of a caller leaves no write in flight.
+    if (writer_.empty()) writer_.spawn(run_requested_writes());
+    co_await write_finished_.wait();
+    DODECA_CO_RETURN_IF_ERROR(last_status_);
+  }
+  co_return {};
+}
+
+Task<Status> MapJournal::cover_write(const WriteRecord& record) {
+  const TimePoint deadline = connection_.get_runtime().get_time() + kMapFetchTimeout;
+  DODECA_CO_RETURN_IF_ERROR(co_await connection_.fetch_epoch(record.begin_epoch, deadline));
+  co_return co_await persist_epoch(record.begin_epoch);
+}
+
+Task<> MapJournal::run_requested_writes() {
+  do {
+    last_status_ = co_await write_present_map();
+    write_finished_.notify_all();
+  } while (last_status_ && is_write_due(requested_epoch_));
+  if (!last_status_)
+    log_warning("cannot write file={}: {}", kFileName, last_status_.error().message);
+}
+
+// The first map is written at once: it tells a new node where to find the cluster. Afterwards, a
+// random delay keeps the nodes from syncing at the same instant.
+Task<> MapJournal::run_lazy_writes() {
+  Runtime& runtime = connection_.get_runtime();
+  for (Duration delay{};;
+       delay = kMinLazyDelay + Duration(runtime.draw_random() % kMinLazyDelay.count())) {
+    co_await history_.wait_for_epoch(durable_epoch_ + 1, kNoDeadline);
+    co_await runtime.sleep_for(delay);
+    std::ignore = co_await persist_epoch(history_.get_map()->epoch);
+  }
+}
+
+Task<Status> MapJournal::write_present_map() {
+  const bool can_append = file_ && file_size_ < 2 * snapshot_size_ + kMinDeltaBytes;
+  const JournalRecord record{history_.make_update(can_append ? durable_epoch_ : 0),
+                             history_.get_seal_epoch()};
+  const Epoch epoch = history_.get_map()->epoch;
+  std::set<BucketId> buckets;
+  // A map from before the activation is no basis for the recovery of an object.
+  if (history_.get_map()->header.placement_state == PlacementState::kActive) {
+    for (const auto& [name, bucket] : history_.get_map()->buckets) buckets.insert(bucket.id);
+  }
+
+  const Buffer bytes(encode_checksummed_record(serialize(record)));
+  if (can_append && record.update.snapshot.empty()) {
+    const std::shared_ptr<File> file = std::exchange(file_, nullptr);
+    DODECA_CO_RETURN_IF_ERROR(co_await file->write(file_size_, {bytes}, Durability::kSynced));
+    file_ = file;
+    file_size_ += bytes.size();
+  } else {
+    DODECA_CO_RETURN_IF_ERROR(co_await replace_journal(bytes));
+  }
+  durable_epoch_ = epoch;
+  durable_seal_epoch_ = record.seal_epoch;
+  durable_buckets_ = std::move(buckets);
+  co_return {};
+}
+
+Task<Status> MapJournal::replace_journal(Buffer record) {
+  file_.reset();
+  file_size_ = snapshot_size_ = record.size();
+  DODECA_CO_RETURN_IF_ERROR(co_await replace_file(directory_, kFileName, {std::move(record)}));
+  const auto file = co_await directory_.open_file(kFileName, OpenMode::kExisting);
+  DODECA_CO_RETURN_IF_ERROR(file);
+  file_ = *file;
+  co_return {};
+}
+
+}  // namespace dodeca

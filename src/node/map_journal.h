@@ -1,0 +1,58 @@
+#pragma once
+
+#include <set>
+
+#include "client/cluster_connection.h"
+#include "runtime/disk.h"
+
+namespace dodeca {
+
+// The copy of the cluster map on a node's disk: a snapshot followed by deltas. The epoch fence does
+// not need it. It lets the monitors be recovered from the nodes, so a node makes a map durable
+// before it acts on it irreversibly, and otherwise only now and then.
+class MapJournal {
+ public:
+  static constexpr const char* kFileName = "map.journal";
+
+  // Loads the intact prefix of `content`, the file as read at the start, into the map history.
+  MapJournal(ClusterConnection& connection, Directory& directory, std::string_view content);
+
+  bool is_durable(Epoch epoch) const { return durable_epoch_ >= epoch; }
+  // Makes a map of at least `epoch` durable, together with the seal of the map history. Concurrent
+  // calls share a write. Requires: the map history has reached `epoch`.
+  Task<Status> persist_epoch(Epoch epoch);
+
+  // Returns whether a durable map is known to contain the bucket of `record`, or to be newer.
+  bool covers_write(const WriteRecord& record) const {
+    return is_durable(record.begin_epoch) || durable_buckets_.contains(record.key.bucket);
+  }
+  // Makes covers_write true.
+  Task<Status> cover_write(const WriteRecord& record);
+
+ private:
+  bool is_write_due(Epoch epoch) const;
+  Task<> run_requested_writes();
+  Task<> run_lazy_writes();
+  Task<Status> write_present_map();
+  Task<Status> replace_journal(Buffer record);
+
+  ClusterConnection& connection_;
+  MapHistory& history_;
+  Directory& directory_;
+  std::shared_ptr<File>
+      file_;  // Null until this process has replaced the file, and after an error.
+  std::uint64_t snapshot_size_ = 0;
+  std::uint64_t file_size_ = 0;
+
+  Epoch durable_epoch_ = 0;
+  Epoch durable_seal_epoch_ = 0;
+  std::set<BucketId> durable_buckets_;
+
+  Epoch requested_epoch_ = 0;
+  Status last_status_;
+  Notifier write_finished_;
+  TaskScope writer_;
+  TaskScope lazy_writer_;
+};
+
+}  // namespace dodeca

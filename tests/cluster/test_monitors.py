@@ -1,0 +1,194 @@
+"""Replacement of monitors, backups, and recovery from the loss of their majority."""
+
+import contextlib
+import json
+import shutil
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import run_dodeca, wait_until
+from support.daemon import run_daemon
+from support.objects import KIB
+from support.observed_cluster import EXIT_FAILURE, EXIT_NO_MAJORITY, EXIT_REFUSED, ObservedCluster
+from support.recorded_load import record_load
+
+FOUNDERS = ("mon1", "mon2", "mon3", "mon4", "mon5")
+
+
+class MonitorOperator:
+    """Runs the monitors that `dodeca local` does not know. Monitor monN is in rack N."""
+
+    def __init__(self, cluster: ObservedCluster, stack: contextlib.ExitStack) -> None:
+        self.cluster = cluster
+        self.stack = stack
+        self.cluster_file = cluster.directory / "cluster.toml"
+
+    def get_address(self, number: int) -> str:
+        return f"{self.cluster.get_process(f'r{number:02}n01')['host']}:7000"
+
+    def make_arguments(self, number: int) -> list[str]:
+        directory = self.cluster.directory / f"mon{number}"
+        directory.mkdir(exist_ok=True)
+        return [
+            f"--cluster-file={self.cluster_file}",
+            f"--data-directory={directory}",
+            f"--listen={self.get_address(number)}",
+            f"--name=mon{number}",
+        ]
+
+    def start_monitor(self, number: int, monitor_id: int) -> None:
+        log_path = self.cluster.directory / "logs" / f"mon{number}.log"
+        arguments = (*self.make_arguments(number), f"--id={monitor_id}")
+        self.stack.enter_context(run_daemon(log_path, "monitor", "run", *arguments))
+
+    def add_monitor(self, number: int, monitor_id: int) -> None:
+        self.start_monitor(number, monitor_id)
+        flags = (f"--id={monitor_id}", f"--rack=r{number:02}", "--address", self.get_address(number))
+        self.cluster.run_command("monitor", "add", f"mon{number}", *flags)
+
+    def list_in_cluster_file(self, number: int) -> None:
+        text = self.cluster_file.read_text()
+        self.cluster_file.write_text(text.replace("= []", f'= ["{self.get_address(number)}"]'))
+
+    def run_recovery(self, *sources: str) -> "subprocess.CompletedProcess[str]":
+        arguments = (*self.make_arguments(6), "--rack=r06", "--json", *sources)
+        return run_dodeca("monitor", "recover", *arguments, check=False)
+
+    def recover_monitors(self, *sources: str) -> None:
+        """Follows the steps that the command prints, up to a group of three."""
+        result = self.run_recovery(*sources)
+        assert result.returncode == 0, result.stderr
+        monitor_id = json.loads(result.stdout)["monitor_id"]
+        self.list_in_cluster_file(6)
+        self.start_monitor(6, monitor_id)
+        for offset in (1, 2):
+            self.add_monitor(6 + offset, monitor_id + offset)
+        assert self.cluster.wait_until_healthy()["monitors"]["total"] == 3
+
+    def destroy_monitors(self, *names: str) -> None:
+        self.cluster.control_processes("kill", *names)
+        for name in names:
+            shutil.rmtree(self.cluster.get_data_directory(name))
+            self.cluster.get_data_directory(name).mkdir()
+
+
+@pytest.fixture
+def operator(cluster: ObservedCluster) -> Iterator[MonitorOperator]:
+    with contextlib.ExitStack() as stack:
+        yield MonitorOperator(cluster, stack)
+
+
+def restart_processes(cluster: ObservedCluster, *names: str) -> None:
+    cluster.control_processes("kill", *names)
+    cluster.control_processes("start", *names)
+
+
+def list_node_names(cluster: ObservedCluster) -> list[str]:
+    return [process["name"] for process in cluster.list_processes("node")]
+
+
+def test_processes_restart_with_a_config_file_that_lists_replaced_monitors(
+    cluster: ObservedCluster, operator: MonitorOperator
+) -> None:
+    objects = cluster.create_objects("archive")
+    objects.put_mixed_objects("saved", count=10)
+    with record_load(cluster) as load:
+        for number, founder in enumerate(FOUNDERS[:4], start=6):
+            operator.add_monitor(number, number)
+            cluster.run_command("monitor", "remove", founder)
+            cluster.control_processes("stop", founder)
+            load.wait_for_writes(20)
+    # A gateway has no disk, so its file must list one present monitor.
+    restart_processes(cluster, "gw1")
+    objects.put_object("saved/0001", KIB)
+
+    operator.add_monitor(10, 10)
+    cluster.run_command("monitor", "remove", "mon5")
+    cluster.control_processes("stop", "mon5", "r12n01")
+    cluster.control_processes("start", "r12n01")
+    restart_processes(cluster, "r11n01")
+    operator.list_in_cluster_file(6)  # For the commands. The two nodes have read the old list.
+    assert cluster.wait_until_healthy()["monitors"]["total"] == 5
+    cluster.verify_full_redundancy()
+    objects.verify_objects()
+    objects.put_object("saved/0002", KIB)
+
+
+def test_recovery_from_a_backup_that_predates_a_bucket_and_a_rebalance(
+    cluster: ObservedCluster, operator: MonitorOperator, scratch_directory: Path
+) -> None:
+    backup = scratch_directory / "backup"
+    cluster.run_command("monitor", "backup", str(backup))
+    assert backup.stat().st_mode & 0o777 == 0o600
+    assert cluster.run_command("monitor", "backup", str(backup), check=False).returncode != 0
+    objects = cluster.create_objects()
+    objects.put_mixed_objects("saved", count=30)
+    cluster.run_local("add-rack")
+    cluster.run_command("rebalance", "start")
+    slot_counts = [node["slot_count"] for node in cluster.wait_until_rebalanced()["nodes"]]
+    objects.change_objects("changed")
+    assert operator.run_recovery(f"--backup={backup}").returncode == EXIT_REFUSED
+
+    operator.destroy_monitors(*FOUNDERS)
+    nodes = list_node_names(cluster)
+    cluster.control_processes("kill", *nodes)
+    cluster.control_processes("start", *nodes[:7])
+    refusal = operator.run_recovery(f"--backup={backup}")
+    assert refusal.returncode == EXIT_REFUSED and nodes[7] in refusal.stderr
+    cluster.control_processes("start", *nodes[7:])
+    damaged_backup = scratch_directory / "damaged"
+    damaged_backup.write_bytes(backup.read_bytes()[:-1])
+    assert operator.run_recovery(f"--backup={damaged_backup}").returncode == EXIT_FAILURE
+
+    operator.recover_monitors(f"--backup={backup}")
+    assert [node["slot_count"] for node in cluster.get_status()["nodes"]] == slot_counts
+    objects.verify_objects()
+    objects.change_objects("recovered")
+    cluster.verify_full_redundancy()
+    objects.verify_objects()
+
+
+def test_override_for_three_of_five_monitors_with_one_recovering(
+    cluster: ObservedCluster, operator: MonitorOperator
+) -> None:
+    objects = cluster.create_objects()
+    objects.put_mixed_objects("saved", count=10)
+    cluster.control_processes("kill", "mon1", "mon2")
+    restart_processes(cluster, "mon3")
+    change = ("config", "set", "down_out_timeout", "1h", "--timeout=3s")
+    assert cluster.run_command(*change, check=False).returncode == EXIT_NO_MAJORITY
+    cluster.control_processes("stop", "mon3", "mon4", "mon5")
+
+    operator.recover_monitors(f"--survivor={cluster.get_data_directory('mon4')}")
+    # The old group regains its majority, and nodes with the old list ignore it.
+    cluster.control_processes("start", *FOUNDERS)
+    restart_processes(cluster, "r11n01", "r12n01")
+    with record_load(cluster) as load:
+        load.wait_for_writes()
+    cluster.control_processes("stop", *FOUNDERS)
+    cluster.verify_full_redundancy()
+    objects.verify_objects()
+
+
+def test_monitors_on_empty_disks_cause_no_deletion(
+    cluster: ObservedCluster, operator: MonitorOperator
+) -> None:
+    objects = cluster.create_objects()
+    objects.put_mixed_objects("saved", count=10)
+    operator.destroy_monitors(*FOUNDERS)
+    cluster.control_processes("start", *FOUNDERS)
+    nodes = list_node_names(cluster)
+    restart_processes(cluster, *nodes)
+    wait_until(
+        lambda: all("dodeca monitor recover" in cluster.read_log(node) for node in nodes),
+        "every node has refused the monitors",
+    )
+    assert cluster.get_status()["nodes"] == []
+
+    cluster.control_processes("stop", *FOUNDERS)
+    operator.recover_monitors(f"--node-address={cluster.get_process(nodes[0])['host']}:7100")
+    cluster.verify_full_redundancy()
+    objects.verify_objects()

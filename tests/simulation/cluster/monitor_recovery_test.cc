@@ -1,0 +1,280 @@
+#include <gmock/gmock.h>
+
+#include "monitor/backup.h"
+#include "monitor/recovered_state.h"
+#include "monitor/recovery.h"
+#include "simulation/cluster/convergence.h"
+#include "simulation/cluster/workload.h"
+
+namespace dodeca {
+namespace {
+
+using testing::HasSubstr;
+
+// Each test runs under load, and ends by checking the history of every key and all pieces.
+class MonitorRecoveryTest : public testing::TestWithParam<int> {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster_.bootstrap_cluster());
+    backup_ = decode_backup(kSimulatedClusterId,
+                            cluster_.call_leader(GetBackupRequest{}).value().content.get_view())
+                  .value();
+    monitor_ = &cluster_.add_monitor(MonitorId{6});
+    workload_.set_enabled(true);
+    run_for(2s);
+  }
+
+  void TearDown() override {
+    workload_.set_enabled(false);
+    EXPECT_TRUE(cluster_.wait_until(
+        [&] { return workload_.get_pending_count() == 0 && check_convergence(cluster_); }, 3min));
+    const std::uint64_t failure_count = workload_.get_failure_count();
+    for (const OperationKind kind : {OperationKind::kGet, OperationKind::kPut}) {
+      for (int key = 0; key < workload_.get_key_count(); ++key) {
+        workload_.start_operation({kind, cluster_.get_gateways()[key % 2], key, 100});
+        cluster_.wait_until([&] { return workload_.get_pending_count() == 0; }, 1min);
+      }
+    }
+    EXPECT_EQ(workload_.get_failure_count(), failure_count) << workload_.get_last_error();
+    workload_.check_history();
+    EXPECT_EQ(cluster_.report.violation, "");
+  }
+
+  void run_for(Duration duration) { cluster_.simulator.run_for(duration); }
+  void cut_power(const MachineList& machines) {
+    for (Machine* machine : machines) cluster_.crash_machine(*machine, CrashMode::kPowerLoss);
+  }
+  void start_machines(const MachineList& machines) {
+    for (Machine* machine : machines) cluster_.start_machine(*machine);
+  }
+  void destroy_monitors() {
+    for (Machine* monitor : cluster_.get_monitors()) cluster_.destroy_machine(*monitor);
+  }
+  // Leaves a node with only those maps that it has made durable.
+  void restart_machines(const MachineList& machines) {
+    cut_power(machines);
+    start_machines(machines);
+    run_for(1s);
+  }
+  void start_rebalance() {
+    for (int index = 0; index < 4; ++index) cluster_.add_node(format_rack_name(12 + index));
+    run_for(1s);
+    EXPECT_GT(cluster_.call_leader(ControlRebalanceRequest{}).value().total_move_count, 0);
+  }
+  void finish_rebalance() {
+    EXPECT_TRUE(cluster_.wait_until(
+        [&] { return cluster_.get_map().header.rebalance_state == RebalanceState::kIdle; }, 2min));
+  }
+
+  Task<> run_recovery(SimulatedProcess& process, Machine& machine, RecoveryOptions options,
+                      std::optional<Result<RecoveryOutcome>>& outcome) {
+    options.credentials = make_credentials();
+    options.monitor = {.name = machine.name, .rack = machine.rack, .address = machine.address};
+    Directory& directory = process.adopt_object(machine.disk->open_directory(process));
+    outcome = co_await recover_monitors(process, directory, std::move(options));
+  }
+  // Runs the recovery on `machine`, and starts it as the new monitor.
+  Result<RecoveryOutcome> recover_on(Machine& machine, RecoveryOptions options) {
+    std::optional<Result<RecoveryOutcome>> outcome;
+    {
+      SimulatedProcess process(cluster_.simulator, "recovery", machine.address.host);
+      cluster_.simulator.run_task(process, run_recovery(process, machine, options, outcome));
+    }
+    if (*outcome) {
+      machine.added_monitor_id = (*outcome)->monitor_id;
+      cluster_.replace_monitor_group(machine);
+      cluster_.start_machine(machine);
+      run_for(5s);
+    }
+    return *outcome;
+  }
+  Result<RecoveryOutcome> recover_from_backup() {
+    return recover_on(*monitor_, {.backup = backup_});
+  }
+
+  SimulatedCluster cluster_{static_cast<std::uint64_t>(GetParam()),
+                            {.node_count = 24, .group_count = 8}};
+  Workload workload_{cluster_, {}, [](const Operation&, const Status&) {}};
+  Machine* monitor_ = nullptr;
+  MonitorState backup_;  // From before the first write.
+};
+
+TEST_P(MonitorRecoveryTest, OldBackupKeepsMovesThatOnlyTheNodesDisksRemember) {
+  start_rebalance();
+  // Ends the rebalance at a point that depends on the seed.
+  const Epoch last_epoch = cluster_.get_map().epoch + 1 + GetParam();
+  cluster_.simulator.run_until([&] { return cluster_.get_map().epoch >= last_epoch; }, 5s);
+  run_for(GetParam() * 7ms);
+  destroy_monitors();
+  restart_machines(cluster_.list_machines());
+
+  const Result<RecoveryOutcome> outcome = recover_from_backup();
+  ASSERT_TRUE(outcome) << outcome.error().message;
+  EXPECT_EQ(outcome->epoch, kEpochsPerRecovery);
+  restart_machines(cluster_.get_gateways());  // With the new monitor in their config files.
+  ASSERT_TRUE(cluster_.call_leader(ControlRebalanceRequest{RebalanceAction::kResume}));
+  finish_rebalance();
+}
+
+TEST_P(MonitorRecoveryTest, KeepsFinishedMovesAndABucketWithOneWrite) {
+  start_rebalance();
+  finish_rebalance();
+  run_for(1s);
+  const std::vector<PlacementGroup> groups = cluster_.get_map().groups;
+  ASSERT_TRUE(cluster_.call_leader(CreateBucketRequest{"late", 2}));
+  run_for(100ms);
+  Machine& gateway = *cluster_.get_gateways()[0];
+  ASSERT_TRUE(cluster_.simulator.run_task(*gateway.process,
+                                          gateway.client->delete_object({BucketId{2}, "key"})));
+  destroy_monitors();
+  restart_machines(cluster_.get_nodes());
+
+  ASSERT_TRUE(recover_from_backup());
+  EXPECT_TRUE(cluster_.get_map().buckets.contains("late"));
+  for (const ShardId shard : list_map_shards(cluster_.get_map())) {
+    EXPECT_EQ(cluster_.get_map().get_slot(shard).owner,
+              groups[to_integer(shard.group)].slots[shard.slot].owner);
+  }
+}
+
+TEST_P(MonitorRecoveryTest, RefusesUntilEveryGroupHasEightWitnesses) {
+  EXPECT_THAT(recover_from_backup().error().message, HasSubstr("the monitors have a majority"));
+  destroy_monitors();
+  EXPECT_THAT(recover_on(*monitor_, {}).error().message, HasSubstr("no source has a map"));
+  MachineList owners;
+  for (int slot = 0; slot < 5; ++slot) {
+    owners.push_back(&cluster_.get_node(cluster_.get_map().groups[0].slots[slot].owner));
+  }
+  cut_power(owners);
+  const Error error = recover_from_backup().error();
+  EXPECT_EQ(error.code, ErrorCode::kUnsafe);
+  EXPECT_THAT(error.message, HasSubstr(owners[4]->name));
+
+  cluster_.start_machine(*owners[4]);
+  run_for(1s);
+  EXPECT_EQ(recover_from_backup().value().missing_nodes.size(), 4);
+  start_machines(owners);
+}
+
+TEST_P(MonitorRecoveryTest, SurvivorReplacesThreeOfFiveWithOneRecovering) {
+  const MachineList monitors = cluster_.get_monitors();
+  cluster_.destroy_machine(*monitors[0]);
+  cluster_.destroy_machine(*monitors[1]);
+  restart_machines({monitors[2]});
+  ASSERT_FALSE(cluster_.call_leader(SetSettingRequest{"barrier_timeout", "9s"}, 5s));
+  cut_power({monitors[3]});
+  std::optional<MonitorState> survivor;
+  {
+    SimulatedProcess process(cluster_.simulator, "reader", monitors[3]->address.host);
+    Directory& directory = process.adopt_object(monitors[3]->disk->open_directory(process));
+    survivor = cluster_.simulator
+                   .run_task(process, load_survivor_state(process, directory, kSimulatedClusterId))
+                   .value();
+  }
+  const RecoveryOutcome outcome = recover_on(*monitor_, {.survivor = survivor}).value();
+
+  Machine& added = cluster_.add_monitor(MonitorId(to_integer(outcome.monitor_id) + 1));
+  cluster_.start_machine(added);
+  EXPECT_FALSE(
+      cluster_.call_leader(AddMonitorRequest{MonitorId{5}, "mon5", "r05", monitors[4]->address}));
+  ASSERT_TRUE(cluster_.call_leader(
+      AddMonitorRequest{added.added_monitor_id, added.name, added.rack, added.address}));
+  EXPECT_EQ(cluster_.get_map().header.monitors.size(), 2);
+}
+
+TEST_P(MonitorRecoveryTest, OldMajorityThatKeepsRunningCannotSplitTheCluster) {
+  // The old monitors, a gateway and 4 owners of every group miss the recovery.
+  MachineList old_side = cluster_.get_monitors();
+  old_side.push_back(cluster_.get_gateways()[0]);
+  for (Machine* node : cluster_.get_nodes()) {
+    if (node->rack <= "r04") old_side.push_back(node);
+  }
+  const auto partition = cluster_.add_partition({old_side, {monitor_}});
+  const auto node_partition = cluster_.add_partition({old_side, cluster_.get_nodes()});
+  start_rebalance();
+  Machine& gateway = *cluster_.get_gateways()[0];
+  ASSERT_TRUE(cluster_.simulator.run_task(
+      *gateway.process, gateway.connection->refresh_map(gateway.process->get_time() + 10s)));
+  ASSERT_TRUE(recover_from_backup());
+  cluster_.remove_partition(node_partition);
+  run_for(10s);
+  cluster_.remove_partition(partition);
+  run_for(10s);
+
+  // The gateway last talked to the old leader.
+  ASSERT_TRUE(cluster_.simulator.run_task(
+      *gateway.process, gateway.connection->call_leader(CreateBucketRequest{"late", 2},
+                                                        gateway.process->get_time() + 10s)));
+  EXPECT_TRUE(cluster_.get_map().buckets.contains("late"));
+  // Only the old monitors know the nodes that were added meanwhile.
+  cut_power({old_side.begin(), old_side.begin() + 5});
+  restart_machines({cluster_.get_nodes().end() - 4, cluster_.get_nodes().end()});
+  restart_machines({&cluster_.get_operator()});
+  ASSERT_TRUE(cluster_.call_leader(ControlRebalanceRequest{RebalanceAction::kCancel}));
+}
+
+TEST_P(MonitorRecoveryTest, InterruptedRecoveryCanBeRepeated) {
+  destroy_monitors();
+  {
+    std::optional<Result<RecoveryOutcome>> outcome;
+    Machine& machine = cluster_.add_monitor(MonitorId{7});
+    SimulatedProcess process(cluster_.simulator, "recovery", machine.address.host);
+    process.spawn(run_recovery(process, machine, {.backup = backup_}, outcome));
+    // The first write follows the seal.
+    ASSERT_TRUE(cluster_.simulator.run_until(
+        [&] { return machine.disk->get_counters().write_count > GetParam() % 3U; }, 1min));
+  }
+  restart_machines(cluster_.get_nodes());
+  EXPECT_EQ(recover_from_backup().value().epoch, 2 * kEpochsPerRecovery);
+}
+
+TEST_P(MonitorRecoveryTest, MonitorsOnEmptyDisksCauseNoDeletion) {
+  // Until their election, they pass for the old group after a cold start.
+  workload_.set_enabled(false);
+  run_for(1s);
+  destroy_monitors();
+  std::deque<SimulatedProcess> processes;
+  MonitorOptions options{.credentials = make_credentials()};
+  for (const MonitorInfo& monitor : backup_.map.header.monitors) {
+    options.initial_members.push_back({monitor.id, monitor.name, monitor.rack, monitor.address});
+  }
+  for (const RaftMember& member : options.initial_members) {
+    SimulatedProcess& process =
+        processes.emplace_back(cluster_.simulator, member.name, member.address.host);
+    SimulatedDisk& disk = *cluster_.get_monitors()[processes.size() - 1]->disk;
+    options.id = member.id;
+    options.listen_address = member.address;
+    process.adopt_object(
+        cluster_.simulator
+            .run_task(process,
+                      Monitor::start(process, process.adopt_object(disk.open_directory(process)),
+                                     options))
+            .value());
+  }
+  // They get a placement of their own, under the old node names, and pass the old epoch.
+  for (const NodeInfo& node : backup_.map.nodes) {
+    ASSERT_TRUE(cluster_.call_leader(RegisterNodeRequest{
+        node.name, node.rack, node.address, node.capacity_bytes, node.disk_id, node.boot_id}));
+  }
+  ASSERT_TRUE(cluster_.call_leader(InitializePlacementRequest{2}));
+  for (Epoch epoch = 0; epoch < cluster_.get_map().epoch; ++epoch) {
+    ASSERT_TRUE(cluster_.call_leader(CreateBucketRequest{fmt::format("b{}", epoch), epoch}));
+  }
+  workload_.set_enabled(true);
+  run_for(2s);
+  const MachineList restarted(cluster_.get_nodes().begin(), cluster_.get_nodes().begin() + 12);
+  restart_machines(restarted);
+  run_for(10s);
+  std::size_t shard_count = 0;
+  for (Machine* node : cluster_.get_nodes())
+    shard_count += node->node->get_store().list_shards().size();
+  EXPECT_EQ(shard_count, list_map_shards(cluster_.get_map()).size());
+
+  processes.clear();
+  ASSERT_TRUE(recover_on(*monitor_, {.node_addresses = {restarted[0]->address}}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MonitorRecoveryTest, testing::Range(0, 4));
+
+}  // namespace
+}  // namespace dodeca
