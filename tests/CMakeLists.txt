@@ -34,3 +34,4 @@ add_dependencies(cli_test dodeca)  # The tests of `dodeca local` run the executa
 if(NOT DODECA_SANITIZERS)
   target_link_libraries(cluster_simulation PRIVATE jemalloc)
 endif()
+add_subdirectory(fuzz)

@@ -1,0 +1,13 @@
+"""A gateway with several event loops. `./dev test` also runs this under ThreadSanitizer."""
+
+from support.observed_cluster import ClusterFactory
+from support.recorded_load import record_load
+
+
+def test_gateway_threads_serve_concurrent_clients(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster("--gateway-threads=4", "--groups=16", "--monitors=3")
+    with record_load(cluster) as load:
+        load.wait_for_writes()
+    cluster.run_local("down")
+    for process in cluster.read_description()["processes"]:
+        assert "ThreadSanitizer" not in cluster.read_log(process["name"])

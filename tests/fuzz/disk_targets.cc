@@ -1,0 +1,191 @@
+// A mutation almost never keeps a checksum valid, so each target also wraps its parts in valid
+// ones.
+
+#include "client/checksummed_record.h"
+#include "codec/checksum.h"
+#include "fuzz/fuzz_target.h"
+#include "fuzz/sample_data.h"
+#include "monitor/backup.h"
+#include "monitor/monitor_identity.h"
+#include "monitor/recovered_state.h"
+#include "node/map_journal.h"
+#include "raft/storage.h"
+#include "store/log_format.h"
+#include "store/segment_files.h"
+#include "support/simulated_disk.h"
+
+namespace dodeca::fuzz {
+namespace {
+
+constexpr DiskIdentity kIdentity{ClusterId{1}, DiskId{2}};
+constexpr store::SegmentId kSegment{1};
+
+struct DiskFixture {
+  template <class T>
+  T run_task(Task<T> task) {
+    return simulator.run_task(process, std::move(task));
+  }
+  void write_file(const std::string& name, std::string_view content) {
+    DODECA_CHECK(run_task(replace_file(directory, name, {Buffer::copy_from(content)})));
+  }
+
+  Simulator simulator{1};
+  SimulatedDisk disk{simulator};
+  SimulatedProcess process{simulator, "process", make_host(1)};
+  Directory& directory = process.adopt_object(disk.open_directory(process));
+};
+
+void read_shard(DiskFixture& fixture, Store& store, ShardId shard) {
+  std::ignore = store.list_child_summaries(shard, {});
+  for (const WriteSummary& summary :
+       store.list_writes(shard, {}, 8).value_or(std::vector<WriteSummary>())) {
+    const auto write = store.find_write(shard, summary.id);
+    if (!write || !*write) continue;
+    std::ignore = store.find_highest_version(shard, (*write)->record.key);
+    for (const BlobReference& blob : (*write)->record.blobs) {
+      std::ignore = fixture.run_task(store.read_blocks(shard, blob.id, 0, 2));
+    }
+  }
+  std::ignore = fixture.run_task(store.remove_shard(shard));
+}
+
+void replay_segment(std::string_view content) {
+  DiskFixture fixture;
+  DODECA_CHECK(fixture.run_task(format_store(fixture.directory, kIdentity)));
+  fixture.write_file(store::format_segment_name(kSegment), content);
+  auto opened = fixture.run_task(
+      Store::open(fixture.process, fixture.directory, {kIdentity.cluster_id, 1 << 30}));
+  if (!opened) return;
+  Store& store = fixture.process.adopt_object(std::move(*opened));
+  for (const ShardId shard : store.list_shards()) read_shard(fixture, store, shard);
+  std::ignore = fixture.run_task(store.close());
+}
+
+// The parts alternate between the metadata of a record and its blocks.
+std::string encode_segment(const std::vector<std::string_view>& parts) {
+  std::string content(store::encode_file_header({kIdentity, kSegment}).get_view());
+  for (std::size_t index = 0; index < parts.size(); ++index) {
+    if (index % 2 == 1) {
+      content += parts[index];
+      continue;
+    }
+    const std::string metadata = add_length(parts[index]);
+    const auto header =
+        std::bit_cast<std::array<char, sizeof(store::RecordHeader)>>(store::RecordHeader{
+            store::compute_record_marker(kIdentity.disk_id, kSegment, content.size()),
+            compute_crc32c(metadata), static_cast<std::uint32_t>(metadata.size())});
+    content.append(header.data(), header.size()).append(metadata);
+  }
+  return content;
+}
+
+void run_segment_input(std::string_view input) {
+  std::ignore = store::decode_file_header(input);  // Also the format of the identity file.
+  replay_segment(input.starts_with("DODE") ? std::string(input)
+                                           : encode_segment(split_parts(input)));
+}
+
+Inputs make_segment_seeds() {
+  Inputs parts;
+  const auto add_record = [&](store::LogRecord record, const std::vector<Block>& blocks) {
+    const store::EncodedRecord encoded = store::encode_record(record, blocks);
+    parts.push_back(encode_part(record));
+    parts.emplace_back(join_buffers(encoded.bytes).get_suffix(encoded.head_size).get_view());
+  };
+  add_record({.mutation = store::BlocksMutation{kSampleWriteId, 1}}, {make_sample_block()});
+  WriteRecord record = make_sample_record(1);
+  add_record({.mutation = store::WriteMutation{record}}, {make_sample_block()});
+  add_record({.mutation = store::ShardMutation{ShardMarks{1, 1}}}, {});
+  record.is_saved = true;
+  record.id = record.version->tag.write_id = {2000, 2};
+  add_record({.is_relocation = true, .mutation = store::WriteMutation{record}}, {});
+  add_record({.mutation = store::WriteMutation{record}}, {});
+  return {join_parts(parts), encode_segment({parts.begin(), parts.end()}),
+          std::string(store::encode_file_header({kIdentity}).get_view())};
+}
+
+// Each part is one write.
+void store_raft_writes(DiskFixture& fixture, std::string_view input) {
+  raft::Storage storage(fixture.directory, 1);
+  fixture.run_task(storage.load_state()).value();
+  for (const std::string_view part : split_parts(input)) {
+    if (const auto write = deserialize<raft::Write>(part))
+      DODECA_CHECK(fixture.run_task(storage.store_write(*write)));
+  }
+}
+
+void run_raft_input(std::string_view input) {
+  DiskFixture fixture;
+  DODECA_CHECK(fixture.run_task(
+      claim_monitor_directory(fixture.directory, {kIdentity.cluster_id, MonitorId{1}})));
+  if (input.starts_with("DODE")) {
+    fixture.write_file(raft::kStorageFileName, input);
+  } else {
+    store_raft_writes(fixture, input);
+  }
+  std::ignore = fixture.run_task(
+      load_survivor_state(fixture.process, fixture.directory, kIdentity.cluster_id));
+}
+
+Inputs make_raft_seeds() {
+  const raft::Membership members = {{MonitorId{1}, "mon1", "r1", {100, 7000}}};
+  const Buffer command(serialize(CommandBatch{{}, {command::BeginLease{{NodeId{1}}, {}, 1h}}}));
+  const std::string input =
+      join_parts({serialize(raft::Write(raft::PersistentState{
+                      {1}, {{1, 1}, members, Buffer(serialize(make_sample_state()))}})),
+                  serialize(raft::Write(raft::LogUpdate{
+                      {2}, 2, {{2, raft::StartEntry{}}, {2, members}, {2, command}}}))});
+  DiskFixture fixture;
+  store_raft_writes(fixture, input);
+  return {input, std::string(fixture.disk.read_file(raft::kStorageFileName).get_view())};
+}
+
+void run_backup_input(std::string_view input) {
+  const Result<MonitorState> written = decode_part<MonitorState>(input);
+  const Result<MonitorState> state =
+      decode_backup(kIdentity.cluster_id,
+                    written ? encode_backup(kIdentity.cluster_id, *written) : std::string(input));
+  if (!state) return;
+  DODECA_CHECK(!written || *state == *written);
+  std::ignore = make_recovered_state(*state, state->map, kEpochsPerRecovery,
+                                     {.name = "mon", .rack = "rack", .address = {200, 7000}});
+}
+
+Inputs make_backup_seeds() {
+  return {encode_part(make_sample_state()),
+          encode_backup(kIdentity.cluster_id, make_sample_state())};
+}
+
+// Each part is one record. What the journal loads must survive a rewrite.
+void run_journal_input(std::string_view input) {
+  std::string content;
+  for (const std::string_view part : split_parts(input))
+    content += encode_checksummed_record(add_length(part));
+  DiskFixture fixture;
+  const auto load_journal = [&](std::string_view bytes) {
+    auto& connection =
+        fixture.process.create_object<ClusterConnection>(fixture.process, ConnectionOptions{});
+    auto& journal = fixture.process.create_object<MapJournal>(connection, fixture.directory, bytes);
+    DODECA_CHECK(fixture.run_task(journal.persist_epoch(connection.get_map()->epoch)));
+    return connection.get_map();
+  };
+  const MapPointer map = load_journal(content + std::string(input));
+  if (map->epoch == 0) return;
+  DODECA_CHECK(*load_journal(fixture.disk.read_file(MapJournal::kFileName).get_view()) == *map);
+}
+
+Inputs make_journal_seeds() {
+  const MapUpdate update{Buffer(serialize(make_sample_state().map)), {}, PlacementId{1}};
+  return {serialize(update) + serialize(kEpochsPerRecovery)};
+}
+
+}  // namespace
+
+FuzzTargets make_disk_targets() {
+  return {{"segment", make_segment_seeds, run_segment_input},
+          {"raft_log", make_raft_seeds, run_raft_input},
+          {"backup", make_backup_seeds, run_backup_input},
+          {"map_journal", make_journal_seeds, run_journal_input}};
+}
+
+}  // namespace dodeca::fuzz
