@@ -22,12 +22,18 @@ MapJournal::MapJournal(ClusterConnection& connection, Directory& directory,
                        std::string_view content)
     : connection_(connection), history_(connection.get_map_history()), directory_(directory) {
   Epoch seal_epoch = 0;
+  file_size_ = content.size();
   while (const auto payload = take_checksummed_record(content)) {
     const Result<JournalRecord> record = deserialize<JournalRecord>(*payload);
-    if (!record || !history_.apply_update(record->update)) break;
+    if (!record || !history_.apply_update(record->update)) {
+      file_size_ = 0;
+      break;
+    }
+    if (snapshot_size_ == 0) snapshot_size_ = payload->size();
     seal_epoch = record->seal_epoch;
   }
   history_.set_seal_epoch(seal_epoch);
+  if (content.empty() && file_size_ > 0) loaded_epoch_ = history_.get_map()->epoch;
   if (!content.empty()) {
     log_warning("ignoring the last size={} bytes of file={} after epoch={}", content.size(),
                 kFileName, history_.get_map()->epoch);
@@ -46,7 +52,7 @@ Task<Status> MapJournal::persist_epoch(Epoch epoch) {
     // A separate task writes, so that the cancellation of a caller leaves no write in flight.
     if (writer_.empty()) writer_.spawn(run_requested_writes());
     co_await write_finished_.wait();
-    DODECA_CO_RETURN_IF_ERROR(last_status_);
+    if (!last_status_ && is_write_due(epoch)) co_return last_status_;
   }
   co_return {};
 }
@@ -59,7 +65,10 @@ Task<Status> MapJournal::cover_write(const WriteRecord& record) {
 
 Task<> MapJournal::run_requested_writes() {
   do {
-    last_status_ = co_await write_present_map();
+    const Epoch loaded_epoch = std::exchange(loaded_epoch_, 0);
+    if (loaded_epoch == 0 || !co_await sync_loaded_file(loaded_epoch)) {
+      last_status_ = co_await write_present_map();
+    }
     write_finished_.notify_all();
   } while (last_status_ && is_write_due(requested_epoch_));
   if (!last_status_)
@@ -76,6 +85,17 @@ Task<> MapJournal::run_lazy_writes() {
     co_await runtime.sleep_for(delay);
     std::ignore = co_await persist_epoch(history_.get_map()->epoch);
   }
+}
+
+// A killed process may have left the file in the cache. Unlike a rewrite, this needs no free space.
+Task<Status> MapJournal::sync_loaded_file(Epoch epoch) {
+  const auto file = co_await directory_.open_file(kFileName, OpenMode::kExisting);
+  DODECA_CO_RETURN_IF_ERROR(file);
+  DODECA_CO_RETURN_IF_ERROR(co_await (*file)->sync());
+  DODECA_CO_RETURN_IF_ERROR(co_await directory_.sync());
+  file_ = *file;
+  durable_epoch_ = epoch;
+  co_return {};
 }
 
 Task<Status> MapJournal::write_present_map() {

@@ -33,17 +33,18 @@ class MapJournal {
   bool is_write_due(Epoch epoch) const;
   Task<> run_requested_writes();
   Task<> run_lazy_writes();
+  Task<Status> sync_loaded_file(Epoch epoch);
   Task<Status> write_present_map();
   Task<Status> replace_journal(Buffer record);
 
   ClusterConnection& connection_;
   MapHistory& history_;
   Directory& directory_;
-  std::shared_ptr<File>
-      file_;  // Null until this process has replaced the file, and after an error.
+  std::shared_ptr<File> file_;  // Null if the next write must replace the file.
   std::uint64_t snapshot_size_ = 0;
   std::uint64_t file_size_ = 0;
 
+  Epoch loaded_epoch_ = 0;  // Of an intact file that this process has not yet synced.
   Epoch durable_epoch_ = 0;
   Epoch durable_seal_epoch_ = 0;
   std::set<BucketId> durable_buckets_;

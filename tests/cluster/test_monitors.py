@@ -46,7 +46,8 @@ class MonitorOperator:
 
     def add_monitor(self, number: int, monitor_id: int) -> None:
         self.start_monitor(number, monitor_id)
-        flags = (f"--id={monitor_id}", f"--rack=r{number:02}", "--address", self.get_address(number))
+        address = self.get_address(number)
+        flags = (f"--id={monitor_id}", f"--rack=r{number:02}", f"--address={address}")
         self.cluster.run_command("monitor", "add", f"mon{number}", *flags)
 
     def list_in_cluster_file(self, number: int) -> None:
