@@ -17,6 +17,10 @@ Partition::Direction draw_direction(Random& random) {
   return draw_choice(random, {kBoth, kOutbound, kInbound});
 }
 
+Task<> fetch_recent_map(ClusterConnection& connection) {
+  std::ignore = co_await connection.fetch_recent_map(connection.get_runtime().get_time() + 1s);
+}
+
 MachineList subtract_machines(MachineList machines, const MachineList& excluded) {
   std::erase_if(machines,
                 [&](Machine* machine) { return std::ranges::count(excluded, machine) > 0; });
@@ -285,9 +289,13 @@ void FaultInjector::hold_partition_for(Duration duration, Partition partition) {
 // A gateway sends no commit until its majority probe is answered.
 Duration FaultInjector::start_write_with_delayed_commit(const Operation& write) {
   const Duration delay = 3 * cluster_.get_options().get_max_step_latency();
-  hold_partition_for(delay, {{write.gateway}, cluster_.get_monitors()});
-  cluster_.workload.start_operation(write);
-  return delay;
+  // Under a map that is not recent, a write would wait for the monitors before its stage.
+  write.gateway->process->spawn(fetch_recent_map(*write.gateway->connection));
+  schedule_step(delay, [=, this] {
+    hold_partition_for(delay, {{write.gateway}, cluster_.get_monitors()});
+    cluster_.workload.start_operation(write);
+  });
+  return 2 * delay + 1us;
 }
 
 // Leaves a commit on a few owners, and reads its key with those owners and then without them.
@@ -321,9 +329,11 @@ bool FaultInjector::delay_commit() {
   const Operation write = draw_write();
   if (!write.gateway->is_running()) return false;
   const MachineList owners = cluster_.list_owners(cluster_.workload.get_key(write.key_index));
-  const MachineList missed = draw_subset(owners, 2);
+  MachineList missed = owners;
+  random_.shuffle_elements(missed);
+  missed.resize(kSlotCount - kWriteQuorum);
   const MachineList reached = subtract_machines(owners, missed);
-  const Duration duration = random_.draw_duration(100ms, 1s);
+  const Duration duration = random_.draw_duration(200ms, 1s);
   const Duration commit_delay = start_write_with_delayed_commit(write);
   // A barrier can pass stalled disks only if they have no other write to pull.
   cluster_.workload.suspend_bursts(commit_delay + duration);

@@ -46,16 +46,16 @@ WorkloadOptions draw_workload_options(Random& random) {
   options.hot_key_count = random.draw_between(1, 4);
   options.write_probability = draw_choice(random, {0.15, 0.3, 0.45});
   options.large_object_probability = draw_choice(random, {0.005, 0.005, 0.02});
+  options.revision_probability = draw_choice(random, {0.0, 0.0, 0.2, 0.8});
   options.mean_burst_interval = draw_choice(random, {50ms, 100ms, 200ms});
   return options;
 }
 
-RunReport run_cluster(std::uint64_t seed, double revision_probability) {
+RunReport run_cluster(std::uint64_t seed) {
   Random random(~seed);
   const ClusterOptions cluster_options = draw_cluster_options(random);
-  WorkloadOptions workload_options = draw_workload_options(random);
-  workload_options.revision_probability = revision_probability;
-  CheckedCluster cluster(seed, cluster_options, workload_options, kDiskCopyProbability);
+  CheckedCluster cluster(seed, cluster_options, draw_workload_options(random),
+                         kDiskCopyProbability);
   if (!cluster.report.violation.empty()) return cluster.report;
   MultipartWorkload multipart(cluster);
   FaultInjector faults(cluster);
@@ -91,10 +91,10 @@ RunReport run_cluster(std::uint64_t seed, double revision_probability) {
 
 }  // namespace
 
-RunReport run_random_seed(std::uint64_t seed, double revision_probability) {
+RunReport run_random_seed(std::uint64_t seed) {
   RarePathCounts counts;
   rare_path_counts = &counts;
-  RunReport report = run_cluster(seed, revision_probability);
+  RunReport report = run_cluster(seed);
   rare_path_counts = nullptr;
   for (const auto& [name, count] : counts) report.count_event(fmt::format("path: {}", name), count);
   return report;

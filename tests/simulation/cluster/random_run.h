@@ -6,6 +6,6 @@ namespace dodeca {
 
 // Draws a cluster, a workload, faults and operator commands from `seed`, runs them, ends the faults
 // and checks the final state. The result depends on nothing but `seed` and the code.
-RunReport run_random_seed(std::uint64_t seed, double revision_probability = 0);
+RunReport run_random_seed(std::uint64_t seed);
 
 }  // namespace dodeca

@@ -2,8 +2,6 @@
 
 #include "simulation/cluster/checked_cluster.h"
 #include "simulation/cluster/garbage_checker.h"
-#include "simulation/cluster/random_run.h"
-#include "simulation/raft/seed_range.h"
 
 namespace dodeca {
 namespace {
@@ -76,18 +74,6 @@ TEST_P(RevisionTest, DoesNotReviveAKeyWhoseTombstoneWasCollected) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Sizes, RevisionTest, testing::Values(0, 4000, 3 * kRowSize));
-
-TEST(RandomRevisionTest, KeepsGuarantees) {
-  const std::uint64_t first_seed = raft::get_environment_integer("DODECA_FIRST_SEED", 0);
-  const std::uint64_t seed_count = raft::get_environment_integer("DODECA_SEED_COUNT", 12);
-  std::uint64_t revision_count = 0;
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    RunReport report = run_random_seed(seed, /*revision_probability=*/0.8);
-    EXPECT_EQ(report.violation, "") << "seed=" << seed;
-    revision_count += report.event_counts["operation: revision"];
-  }
-  EXPECT_GT(revision_count, seed_count);
-}
 
 }  // namespace
 }  // namespace dodeca

@@ -151,6 +151,33 @@ TEST_F(ScenarioTest, PartlyStagedWriteDoesNotBlockRebuild) {
   cluster_.start_machine(gateway);
 }
 
+// The barrier cannot see a commit in the disk queues, so the owners must not acknowledge it.
+TEST_F(ScenarioTest, CommitInDiskQueuesDoesNotOutliveGrant) {
+  cluster_.workload.set_enabled(false);
+  run_for(10s);
+  Machine& gateway = *cluster_.get_gateways()[0];
+  const MachineList owners = cluster_.list_owners(cluster_.workload.get_key(0));
+  const MachineList reached(owners.begin(), owners.begin() + kWriteQuorum);
+  // A write under a map that is not recent would wait for the monitors before its stage.
+  ASSERT_TRUE(cluster_.simulator.run_task(
+      *gateway.process, gateway.connection->fetch_recent_map(gateway.process->get_time() + 1s)));
+  const auto probe_partition = cluster_.add_partition({{&gateway}, cluster_.get_monitors()});
+  cluster_.workload.start_operation({OperationKind::kPut, &gateway, 0, 100});
+  run_for(10ms);  // The write is staged, and waits for its probe.
+  const auto owner_partition =
+      cluster_.add_partition({{&gateway}, {owners.begin() + kWriteQuorum, owners.end()}});
+  for (Machine* owner : reached) cluster_.set_disk_stalled(*owner, true);
+  cluster_.remove_partition(probe_partition);
+  run_for(10ms);
+  const auto map_partition = cluster_.add_partition({{&gateway}, cluster_.get_monitors()});
+  ASSERT_FALSE(cluster_.call_leader(RequestMaintenanceRequest{{{owners[0]->name}}, 5s})->refusal);
+  for (Machine* owner : reached) cluster_.set_disk_stalled(*owner, false);
+  run_for(100ms);
+  EXPECT_EQ(cluster_.workload.get_pending_count(), 1);
+  cluster_.remove_partition(owner_partition);
+  cluster_.remove_partition(map_partition);
+}
+
 TEST_F(ScenarioTest, SideWithAllNodesAndNoMonitorMajorityRefusesWrites) {
   cluster_.workload.set_enabled(false);
   run_for(1s);

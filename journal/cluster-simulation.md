@@ -1,0 +1,72 @@
+# Cluster simulation
+
+## Problem
+
+The protocol models treat map commits and repairs as atomic, and cover neither timers, LIST, several
+groups nor liveness. The production code needed an independent check of the guarantees under faults.
+
+## Decisions
+
+| Question | Choice | Reason |
+|---|---|---|
+| How to see a commit | A map observer in `MonitorOptions` | A subscriber sees a map late, after nodes have acted on it. |
+| How to see the disks | The running node's store at every check; a `Store` on a copy after a power loss for down nodes, for samples and at the end | A copy replays the whole log, too slow for each of about 280 acknowledgements per seed. The copies catch a store that reports unsynced data as durable. |
+| Oracle | Invariants on the disks, besides the history | With 10 of 12 pieces, a broken rule seldom changes an answer. Of the seven removed rules below, the history check caught only the write-back. |
+| Linearizability | A set of possible states per key, advanced at each response | Failed deletions have no identity and never end; a state counts them instead of enumerating them. It agrees with an exhaustive search on 50,000 random histories. |
+| Converses | An operation must succeed if its quorum was unaffected | Checks after the faults alone would miss unavailability during them. |
+
+## Defects found
+
+| Symptom | Cause | Change | Test |
+|---|---|---|---|
+| A rebuild never finished, and up to 4 slots stayed unavailable (5 or 6 of the first 210 seeds) | A crashed writer left a staged write with 7 pieces, 4 slots that lacked it and one lost holder. It was neither decodable nor absent from 5 slots, so its repair was retried forever. | **Protocol rule changed:** for a write without a known version, holders that are down count among the 5 once 3 slots lack it. Such a write was staged on 10 only if a disk was lost besides those holders. The source of a move is still awaited until it is out. | `PartlyStagedWriteDoesNotBlockRebuild` |
+| A lost node was never rebuilt although its rack had a spare (1 of 240 seeds) | A drain had put two pieces of the group in that rack, so the planner refused the rack. | The rack of the lost piece always qualifies. | `StaysInRackThatAlreadyHasTwoPieces` |
+| Owners kept different records for good (1 of about 2,000 seeds) | A catch-up pulls from 7 owners. It missed a record that few owners had and that had already passed its slot in the anti-entropy ring. | An owner compares again when its successor changes or catches up. | The convergence check; no directed test |
+| Parts outlived their upload (66 of 640 seeds) | Checkpoints did not collect parts whose upload had no open record. | Checkpoints collect them. | `collection_test.cc` |
+
+No seed has shown a wrong answer or the loss of an acknowledged write.
+
+Two limits remain. While a barrier runs, only its owners count, so the failure of one of exactly 10
+refuses writes until the node is marked down, even if another owner has become available. And a staged
+write whose holders in 3 slots are lost for good can still block the repair of its group.
+
+## Wrong guesses
+
+These reports were errors of the simulator: a cached copy of the disk of a node that was stopping but
+still acknowledging; two writes of one microsecond taken for each other; a grant checked against a group
+that the node had left during the barrier; an audit started before the last writes had converged; and a
+seed whose only fault, a power loss of the whole cluster every 150 ms, let no operation complete.
+
+## The simulator can fail
+
+Each rule was removed alone in a scratch copy. Measured, as seeds with a violation:
+
+| Removed | Random faults only | With aimed faults | Caught by |
+|---|---|---|---|
+| The fence | 1 of 160 (*) | 15 of 200 | Pieces at an acknowledgement or grant |
+| The fence check after the sync | 0 of 160 | 7 of 200 (**) | The same, and `CommitInDiskQueuesDoesNotOutliveGrant` |
+| The barrier's pull and repair | 36 of 160 | 57 of 200 | Pieces at a grant |
+| The majority probe | 44 of 160 | 120 of 200 | A write saved on the minority side |
+| The write-back | 1 of 160 | 22 of 200 | Linearizability |
+| The sync after a start on a tenured disk | 7 of 160 | 8 of 200 | Pieces at a change of the placement |
+| The verification before a release | 19 of 160 | 34 of 200 | The new owner lacks a piece |
+| The log's sync | | 40 of 40 | Copies of the disks |
+| The tenth acknowledgement | | 38 of 40 | Pieces at an acknowledgement |
+| The exclusion of leased owners from a quorum | | 21 of 40 | Pieces at an acknowledgement or grant |
+| The lease's protection from a rebuild | | 25 of 40 | Rebuild timers |
+| The retention of a previous holder's shard | | 31 of 40 | The check at a release |
+
+(*) With a first version of the aimed faults, at random times within a write.
+(**) After one more correction; the other rows of this column were measured just before it.
+
+A missing fence needs a commit that is in flight for a whole barrier while its gateway stays ignorant.
+The aimed fault holds the gateway's majority probe, which stops a write exactly between stage and commit.
+It still caught 0 of 200 without the second fence check, because a write on an idle gateway first waits for
+a recent map, and so stopped before its stage. A directed test showed that.
+
+## Cost
+
+Measured on a shared 32-core machine under other load: 640 seeds took 298 s of CPU, or 0.47 s for a seed
+of about 45 virtual seconds and 160,000 events. That extrapolates to 25 minutes for 100,000 seeds on 32
+cores; the goal of 10 minutes was missed. The profile is flat: about 3 us per event of production RPC,
+coroutine and store code. With glibc's allocator, allocation took a fifth of it, so the test links jemalloc.
