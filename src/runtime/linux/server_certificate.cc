@@ -33,7 +33,7 @@ Failure make_load_error(std::string_view parameter, const std::filesystem::path&
 
 Result<ServerCertificate::Context> create_context(const std::filesystem::path& chain_path,
                                                   const std::filesystem::path& key_path) {
-  const ServerCertificate::Context context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+  ServerCertificate::Context context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
   SSL_CTX* const handle = context.get();
   DODECA_CHECK(handle != nullptr && SSL_CTX_set_min_proto_version(handle, TLS1_2_VERSION) == 1 &&
                SSL_CTX_set_cipher_list(handle, "ECDHE+AESGCM:ECDHE+CHACHA20") == 1);

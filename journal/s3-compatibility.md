@@ -1,0 +1,83 @@
+# S3 compatibility
+
+## Problem
+
+An archive must be able to change only its endpoint. The gateway lacked HTTPS, key scopes, CORS,
+virtual-host addressing, tag changes, and the presigned URLs that boto3 makes by default.
+
+## Tags without compare-and-swap
+
+PutObjectTagging reads a version and writes it back with other tags. As an ordinary write, it would
+undo an overwrite or a delete between the two steps. CopyObject to the same key, which rclone uses to
+set a modification time, had that defect.
+
+| Option | Result |
+|---|---|
+| Check again just before the commit | Narrows the race and does not close it |
+| One tag record per key, which names its version | A delayed change of an old version replaces the tags of the new one |
+| One tag record per version | Safe, but each GET needs a second read for `x-amz-tagging-count`, an overwrite leaks the record, and the copy stays unsafe |
+| **A revision: the version's tag with a suffix** | Sorts directly after its base. No cost for reads, and no data is copied |
+
+Only the last was built. Two things were missing from its first form:
+
+- Tombstone collection relies on every later write having a tag of a later epoch, and a revision has
+  an old tag. So each attempt must find its base still the highest among the synced owners. With that
+  check removed, `DoesNotReviveAKeyWhoseTombstoneWasCollected` fails at all three sizes. We had expected
+  only the empty object to fail, but freed blobs stay linkable for a while.
+- With one counter, a tag change could restore the metadata from before a concurrent copy. The suffix
+  has two levels, so the copy wins. A copy is still a read and then a write, so it can carry over the
+  tags from before a concurrent tag change.
+
+600 seeds of the random fault simulation, with a revision after 80% of the successful HEADs, found no
+violation (`RandomRevisionTest`). They check the content of objects; only directed tests check the order
+of the revisions themselves. No model covers revisions.
+
+## Other decisions
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| A host name that is not configured | 400, if it has a dot | Path style unless the first label is a bucket: a mistyped bucket would still write to the bucket that the key starts with |
+| Where scopes are checked | Before routing, from the method, the bucket and the copy source | In each operation: a new one could omit it |
+| Certificate reload | Two `stat` calls when a connection arrives, at most once per second | A timer costs CPU while idle; a signal needs a hook in each renewal tool |
+| Where CORS rules live | In the map, within 2 MiB | In an object: a quorum read for each unsigned preflight |
+| Connection limit | A connection whose request was rejected can be replaced | Only idle ones: unsigned requests with slow bodies held every connection for 60 s |
+
+## Abandoned ranges
+
+MiB that the nodes read for an open-ended range of a 200 MiB object, when the client pauses for 0.5 s
+and then closes. One gateway thread, loopback, three alternating runs on a 32-core virtual machine with
+a load average of about 50.
+
+| `TCP_NOTSENT_LOWAT` | 64 KiB consumed | 1 MiB | 16 MiB | Whole object, MB/s |
+|---|---|---|---|---|
+| Unset | 8, 8, 8 | 18, 20, 20 | 38, 42, 42 | 663, 797, 750 |
+| 256 KiB | 2, 2, 2 | 18, 12, 12 | 32, 56, 28 | 790, 733, 718 |
+
+The read-ahead follows the bytes sent, and the kernel had accepted megabytes that the client never read.
+We attribute the rest to the client's receive buffer and up to 8 MiB of read-ahead.
+
+## ceph/s3-tests
+
+The selection came from a scan of each test's source and helpers for the excluded features
+([s3-api.md](../docs/s3-api.md#conformance)), and did not change after the first run. Its 223 test ids, one
+per line in file order, have a SHA-256 that starts with `0c0be0c7777dcf2c`.
+
+| Run | Dodeca | MinIO |
+|---|---|---|
+| First | 206 | 191 |
+| With the fixes, and `BOTO_DISABLE_CRT=true` for both | 214 | 191 |
+
+The fixes: an unknown `Expect` is ignored (4 tests), a malformed checksum is `BadDigest` (2), a copy range
+beyond the source is `InvalidRange` (1), and a negative `X-Amz-Expires` is 403 (1). In the first run, the
+signer of awscrt had failed in the client on three of those tests.
+
+The rule excludes the presigned URL and CORS tests whose setup makes a bucket public. With a private
+one instead, 10 of 15 such tests pass. Four need Signature Version 2 in headers, and one expects 403
+instead of 400 for a lifetime above 7 days.
+
+## What clients did
+
+- The JavaScript SDK signs the CRC32 of an empty body into each presigned PUT URL, so every such
+  upload got `BadDigest`. Exactly that value is now ignored there.
+- boto3 1.26 signs `?list-type=2` as a part of the version 2 resource, and 1.43 does not. We did not
+  imitate that.
