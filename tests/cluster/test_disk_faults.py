@@ -6,12 +6,11 @@ import shutil
 from pathlib import Path
 
 import pytest
-from botocore.exceptions import ClientError
 
 from harness.cluster import JsonObject, wait_until
 from support.daemon import run_daemon
 from support.disk_faults import corrupt_data_block, put_single_row_object, roll_back_disks
-from support.objects import KIB, ObjectSet, capture_error
+from support.objects import KIB, capture_error
 from support.observed_cluster import (
     EXIT_FAILURE,
     ClusterFactory,
@@ -149,19 +148,10 @@ def test_node_whose_directory_is_emptied_stops_counting(cluster: ObservedCluster
     objects.verify_objects()
 
 
-def try_put_object(objects: ObjectSet, key: str) -> bool:
-    try:
-        objects.put_object(key, 512 * KIB)
-    except ClientError as error:
-        assert error.response["Error"]["Code"] == "InsufficientStorage"
-        return False
-    return True
-
-
 def test_full_cluster_refuses_writes_and_recovers(start_cluster: ClusterFactory) -> None:
     cluster = start_cluster("--node-capacity=32MiB", "--groups=32")
     objects = cluster.create_objects()
-    while try_put_object(objects, f"fill/{len(objects.bodies):04}"):
+    while objects.try_put_object(f"fill/{len(objects.bodies):04}", 512 * KIB):
         assert len(objects.bodies) * 64 * KIB < 32 << 20
     assert capture_error(lambda: objects.put_object("fill/0000", 8 << 20))[0] == 507
     cluster.wait_for_status(
@@ -181,7 +171,7 @@ def test_full_cluster_refuses_writes_and_recovers(start_cluster: ClusterFactory)
     for key in keys[::2]:
         objects.delete_object(key)
     for index in range(len(keys) // 4):
-        wait_until(lambda: try_put_object(objects, f"refill/{index}"), "the space is reusable")
+        wait_until(lambda: objects.try_put_object(f"refill/{index}", 512 * KIB), "space is free")
     cluster.verify_full_redundancy()
     objects.verify_objects()
 

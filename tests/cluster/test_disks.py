@@ -12,7 +12,6 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from botocore.exceptions import ClientError
 
 from harness.cluster import DODECA_PATH, JsonObject, run_dodeca, wait_until
 from support.disk_faults import BLOCK_SIZE, corrupt_data_block, hash_tree, put_single_row_object
@@ -238,15 +237,6 @@ def test_only_one_clone_of_a_disk_serves(cluster: ObservedCluster, scratch_direc
             process.kill()
 
 
-def try_put_object(objects: ObjectSet, key: str) -> bool:
-    try:
-        objects.put_object(key, 2 * MIB)
-    except ClientError as error:
-        assert error.response["Error"]["Code"] == "InsufficientStorage"
-        return False
-    return True
-
-
 @pytest.mark.parametrize("cause", ["own-data", "other-program"])
 def test_cluster_with_full_file_systems_recovers(
     mounts: contextlib.ExitStack, start_cluster: ClusterFactory, scratch_directory: Path, cause: str
@@ -261,7 +251,7 @@ def test_cluster_with_full_file_systems_recovers(
         move_data_directory(cluster, node, file_system)
     cluster.control_processes("start", *nodes)
     objects = cluster.create_objects()
-    while try_put_object(objects, f"fill/{len(objects.bodies):04}"):
+    while objects.try_put_object(f"fill/{len(objects.bodies):04}", 2 * MIB):
         assert len(objects.bodies) < 96
     if cause == "other-program":
         for file_system in file_systems:
@@ -271,7 +261,7 @@ def test_cluster_with_full_file_systems_recovers(
             "the nodes release their reserve files",
         )
         wait_for_health_code(cluster, "DISK_FULL")
-    assert not try_put_object(objects, "refused")
+    assert not objects.try_put_object("refused", 2 * MIB)
 
     cluster.control_processes("kill", NODE)
     cluster.control_processes("start", NODE)
@@ -283,7 +273,7 @@ def test_cluster_with_full_file_systems_recovers(
     cluster.run_local("add-rack")
     cluster.run_command("rebalance", "start")
     for index in range(8):
-        wait_until(lambda: try_put_object(objects, f"refill/{index}"), "the space is reusable")
+        wait_until(lambda: objects.try_put_object(f"refill/{index}", 2 * MIB), "space is free")
     cluster.wait_until_rebalanced()
     cluster.verify_full_redundancy()
     objects.verify_objects()

@@ -44,6 +44,15 @@ class ObjectSet:
         self.client.put_object(Bucket=self.bucket, Key=key, Body=body)
         self.bodies[key] = body
 
+    def try_put_object(self, key: str, size: int) -> bool:
+        """Returns False if the cluster is full."""
+        try:
+            self.put_object(key, size)
+        except ClientError as error:
+            assert error.response["Error"]["Code"] == "InsufficientStorage"
+            return False
+        return True
+
     def delete_object(self, key: str) -> None:
         self.client.delete_object(Bucket=self.bucket, Key=key)
         self.bodies[key] = None
