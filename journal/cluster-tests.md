@@ -39,3 +39,15 @@ Each rule was removed from the product in turn, and one test was run.
 The first tests for the last two passed without the rule. Two old disks cannot fill a read quorum,
 and fault-free concurrent clients did not hit a partial commit in 1,100 writes. Both needed a
 directed test. The epoch fence was not tried.
+
+## At 240 nodes
+
+Measured once, on a 32-core machine with other load, with `DODECA_TEST_NODES_PER_RACK=20`. Every
+history was linearizable, and nothing was rebuilt. The one-way partitions and the random faults ran
+only at 24 nodes.
+
+| Scenario | Checked operations | Failed requests |
+|---|---|---|
+| Rack maintenance during a rebalance, with a dead node | 14,447 | 0 |
+| Stalls and reboots | 11,076 | 0 |
+| The leader's rack cut off | 10,776 | 19, all through the gateway inside it |
