@@ -79,3 +79,7 @@ keeps owners up and delays writers across about 17 checkpoints per seed.
 
 The last two rest on the argument above alone: in virtual time a collection ends before any message
 arrives, and a pull's timeout is shorter than a checkpoint.
+
+With every rule in place, 2,100 focused seeds (37,055 checkpoints) passed. Of 3,000 general seeds (17,824
+checkpoints), one failed: its injector cut the cluster's power 34,254 times in a row, so too few operations
+completed. The injector now lets operations complete between faults.
