@@ -33,14 +33,14 @@ second uses 16 TB nodes that hold 12.5 TB, throttled to 420 MB/s so that it also
 
 Both weeks have 168 stalls of 30 s, 42 reboots of 2 to 4 minutes, 26 leader changes, and 15 nodes serviced
 for 35 to 70 minutes under leases of 1 h, three at a time. One disk is lost just before such a session.
-Durations are virtual time, from `build/release/week_simulation`; each run takes 17 s on one core.
+Durations are virtual time, from `build/release/week_simulation`; each run takes 18 s on one core.
 
 | | 28 TB nodes | 16 TB nodes |
 |---|---|---|
 | Slots rebuilt: of the lost disk, of others | 199, 0 | 199, 0 |
 | Rebuilt bytes written (8 times as many are read) | 21.2 TB | 12.1 TB |
 | First rebuild and last release, after the loss | 0.53 h, 6.15 h | 0.16 h, 3.79 h |
-| Rebalance | 401.3 TB in 151.6 h | 230.1 TB in 151.8 h |
+| Rebalance | 401.3 TB in 156.9 h | 230.1 TB in 155.1 h |
 | Catch-up | 0.17 TB | 0.17 TB |
 | Fewest pieces after a lease or a switch | 10 | 10 |
 | Refused lease requests (repeated every 5 minutes); longest wait | 32; 1.17 h | 20; 0.92 h |

@@ -46,6 +46,9 @@ rejected: starting them from it again on empty disks would roll the map back und
 | A node added seconds before the power loss had no journal, and knew only the lost monitors | The first map of a process is written at once |
 | Monitors on empty disks answered majority probes under the old ids | Probe replies carry the placement id |
 
+Without the sync before a new tenure, `OtherOwnersRememberANewOwnerThatIsDown` fails: the recovery finds
+a map from before the switch. The other rules were not removed one at a time.
+
 ## Limits
 
 - All monitors restored from old copies of their directories have the right placement id and a diverging

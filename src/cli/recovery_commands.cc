@@ -22,7 +22,7 @@ Result<Report> run_backup(AdminClient& client, const Arguments& arguments) {
 
 Result<MonitorState> load_source(LinuxRuntime& runtime, const std::string& parameter,
                                  const std::filesystem::path& path, ClusterId cluster_id) {
-  const Result<MonitorState> state =
+  Result<MonitorState> state =
       parameter == "backup"
           ? read_text_file(path).and_then(std::bind_front(decode_backup, cluster_id))
           : runtime.open_directory(path).and_then([&](const auto& directory) {

@@ -116,6 +116,28 @@ TEST_P(MonitorRecoveryTest, OldBackupKeepsMovesThatOnlyTheNodesDisksRemember) {
   finish_rebalance();
 }
 
+TEST_P(MonitorRecoveryTest, OtherOwnersRememberANewOwnerThatIsDown) {
+  start_rebalance();
+  const std::vector<ShardId> shards = list_map_shards(cluster_.get_map());
+  const auto is_released = [&](ShardId shard) {
+    const SlotAssignment& slot = cluster_.get_map().get_slot(shard);
+    return to_integer(slot.owner) >= backup_.map.nodes.size() && slot.previous_holder == kNoNode;
+  };
+  // No node has seen the release yet, so no removal has made a map durable.
+  ASSERT_TRUE(
+      cluster_.simulator.run_until([&] { return std::ranges::any_of(shards, is_released); }, 1min));
+  const ShardId shard = *std::ranges::find_if(shards, is_released);
+  const Epoch tenure_epoch = cluster_.get_map().get_slot(shard).tenure_epoch;
+  const MachineList new_nodes(cluster_.get_nodes().end() - 4, cluster_.get_nodes().end());
+  destroy_monitors();
+  restart_machines(cluster_.get_nodes());
+  cut_power(new_nodes);
+
+  EXPECT_GE(recover_from_backup().value().found_epoch, tenure_epoch);
+  start_machines(new_nodes);
+  ASSERT_TRUE(cluster_.call_leader(ControlRebalanceRequest{RebalanceAction::kResume}));
+}
+
 TEST_P(MonitorRecoveryTest, KeepsFinishedMovesAndABucketWithOneWrite) {
   start_rebalance();
   finish_rebalance();

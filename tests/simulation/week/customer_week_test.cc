@@ -47,7 +47,7 @@ WeekReport run_checked_week(const WeekOptions& options) {
   EXPECT_GE(traffic.rebuilt_bytes, (report.lost_slot_count - 20) * report.bytes_per_slot);
 
   EXPECT_GT(report.rebalance_duration.value_or(0s), 6 * 24h);
-  EXPECT_NEAR(traffic.moved_bytes, report.planned_bytes, report.planned_bytes / 100);
+  EXPECT_NEAR(traffic.moved_bytes, report.planned_bytes, 0.01 * report.planned_bytes);
   const std::map<std::uint32_t, std::uint32_t> expected_counts = {{kSlotCount, 4096}};
   EXPECT_EQ(report.final_status.group_count_by_available_pieces, expected_counts);
   return report;
@@ -62,6 +62,7 @@ TEST(CustomerWeekTest, Moves400TerabytesAndRebuildsOnlyTheLostDisk) {
 
 // The throttle makes the smaller rebalance last the week too.
 TEST(CustomerWeekTest, RebuildsOnlyTheLostDiskOf16TerabyteNodes) {
+  if (__has_feature(address_sanitizer)) GTEST_SKIP() << "the other week runs the same code";
   run_checked_week({.seed = 2,
                     .node_capacity_bytes = 16 * kTerabyte,
                     .node_used_bytes = 12'500'000'000'000,
