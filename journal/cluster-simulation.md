@@ -11,7 +11,7 @@ groups nor liveness. The production code needed an independent check of the guar
 |---|---|---|
 | How to see a commit | A map observer in `MonitorOptions` | A subscriber sees a map late, after nodes have acted on it. |
 | How to see the disks | The running node's store at every check; a `Store` on a copy after a power loss for down nodes, for samples and at the end | A copy replays the whole log, too slow for each of about 280 acknowledgements per seed. The copies catch a store that reports unsynced data as durable. |
-| Oracle | Invariants on the disks, besides the history | With 10 of 12 pieces, a broken rule seldom changes an answer. Of the seven removed rules below, the history check caught only the write-back. |
+| Oracle | Invariants on the disks, besides the history | With 10 of 12 pieces, a broken rule seldom changes an answer. Of the seven removed rules below, the history check reported only the write-back first. |
 | Linearizability | A set of possible states per key, advanced at each response | Failed deletions have no identity and never end; a state counts them instead of enumerating them. It agrees with an exhaustive search on 50,000 random histories. |
 | Converses | An operation must succeed if its quorum was unaffected | Checks after the faults alone would miss unavailability during them. |
 
@@ -24,7 +24,10 @@ groups nor liveness. The production code needed an independent check of the guar
 | Owners kept different records for good (1 of about 2,000 seeds) | A catch-up pulls from 7 owners. It missed a record that few owners had and that had already passed its slot in the anti-entropy ring. | An owner compares again when its successor changes or catches up. | The convergence check; no directed test |
 | Parts outlived their upload (66 of 640 seeds) | Checkpoints did not collect parts whose upload had no open record. | Checkpoints collect them. | `collection_test.cc` |
 
-No seed has shown a wrong answer or the loss of an acknowledged write.
+No seed has shown a wrong answer or the loss of an acknowledged write. After these changes, seeds 100,000
+to 103,999 passed: 4.35 million operations, 136,000 faults, 17,824 grants, 47,575 switches, 999 switches
+back, 21,254 rebuilds and 25,152 checkpoints. The rarest counted events were a rebuild that abandons a
+holder (66) and an audit that finds a flipped bit (9). 64 seeds also passed under ASan and UBSan.
 
 Two limits remain. While a barrier runs, only its owners count, so the failure of one of exactly 10
 refuses writes until the node is marked down, even if another owner has become available. And a staged
@@ -66,7 +69,8 @@ a recent map, and so stopped before its stage. A directed test showed that.
 
 ## Cost
 
-Measured on a shared 32-core machine under other load: 640 seeds took 298 s of CPU, or 0.47 s for a seed
+Measured on a shared 32-core machine under other load, before checkpoints and multipart uploads were part
+of a seed: 640 seeds took 298 s of CPU, or 0.47 s for a seed
 of about 45 virtual seconds and 160,000 events. That extrapolates to 25 minutes for 100,000 seeds on 32
 cores; the goal of 10 minutes was missed. The profile is flat: about 3 us per event of production RPC,
 coroutine and store code. With glibc's allocator, allocation took a fifth of it, so the test links jemalloc.
