@@ -22,10 +22,11 @@ HandshakeMessage::Bytes compute_hmac(const std::string& secret, std::string_view
 // One end of a handshake.
 class Handshake {
  public:
-  Handshake(Runtime& runtime, const ClusterCredentials& credentials, FrameStream& stream)
+  Handshake(Runtime& runtime, const ClusterCredentials& credentials, FrameStream& stream,
+            TimePoint deadline)
       : secret_(credentials.secret),
         stream_(stream),
-        deadline_(runtime.get_time() + kHandshakeTimeout),
+        deadline_(deadline),
         local_{kWireVersion, credentials.cluster_id} {
     runtime.fill_secure_random({reinterpret_cast<char*>(local_.nonce.data()), local_.nonce.size()});
   }
@@ -94,7 +95,13 @@ StreamOptions make_stream_options(const ClusterCredentials& credentials) {
 
 Task<Status> run_client_handshake(Runtime& runtime, const ClusterCredentials& credentials,
                                   FrameStream& stream) {
-  Handshake handshake(runtime, credentials, stream);
+  return run_client_handshake_until(runtime, credentials, stream,
+                                    runtime.get_time() + kHandshakeTimeout);
+}
+
+Task<Status> run_client_handshake_until(Runtime& runtime, const ClusterCredentials& credentials,
+                                        FrameStream& stream, TimePoint deadline) {
+  Handshake handshake(runtime, credentials, stream, deadline);
   DODECA_CO_RETURN_IF_ERROR(co_await handshake.send_message());
   const Result<HandshakeMessage> challenge = co_await handshake.receive_message();
   DODECA_CO_RETURN_IF_ERROR(challenge);
@@ -106,7 +113,7 @@ Task<Status> run_client_handshake(Runtime& runtime, const ClusterCredentials& cr
 
 Task<Status> run_server_handshake(Runtime& runtime, const ClusterCredentials& credentials,
                                   FrameStream& stream) {
-  Handshake handshake(runtime, credentials, stream);
+  Handshake handshake(runtime, credentials, stream, runtime.get_time() + kHandshakeTimeout);
   const Result<HandshakeMessage> hello = co_await handshake.receive_message();
   DODECA_CO_RETURN_IF_ERROR(hello);
   const Status identity = handshake.check_identity(*hello);

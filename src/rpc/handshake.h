@@ -26,9 +26,11 @@ struct HandshakeMessage {
 // Derives the TLS key from the secret.
 StreamOptions make_stream_options(const ClusterCredentials& credentials);
 
-// Both return kPermissionDenied if the peer has another wire version, cluster id or secret.
+// All return kPermissionDenied if the peer has another wire version, cluster id or secret.
 Task<Status> run_client_handshake(Runtime& runtime, const ClusterCredentials& credentials,
                                   FrameStream& stream);
+Task<Status> run_client_handshake_until(Runtime& runtime, const ClusterCredentials& credentials,
+                                        FrameStream& stream, TimePoint deadline);
 Task<Status> run_server_handshake(Runtime& runtime, const ClusterCredentials& credentials,
                                   FrameStream& stream);
 

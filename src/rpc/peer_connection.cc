@@ -6,6 +6,9 @@ namespace dodeca {
 namespace {
 
 constexpr Duration kConnectTimeout = 3s;
+// A peer that loses power after it has received the first message leaves the connection half-open.
+// No ping can provoke a reset during a handshake, so the client opens a second connection instead.
+constexpr Duration kFirstHandshakeTimeout = 500ms;
 constexpr Duration kMinBackoff = 50ms;
 constexpr Duration kMaxBackoff = 500ms;
 // A shorter silence is ordinary latency and not worth a ping.
@@ -122,12 +125,17 @@ Task<> PeerConnection::run_connection() {
 
 Task<Status> PeerConnection::open_connection() {
   Runtime& runtime = context_.runtime;
-  auto transport = co_await runtime.get_network().connect(
-      address_, context_.source_host, context_.stream_options, get_time() + kConnectTimeout);
-  DODECA_CO_RETURN_IF_ERROR(transport);
-  auto stream = std::make_unique<FrameStream>(std::move(*transport));
-  DODECA_CO_RETURN_IF_ERROR(co_await run_client_handshake(runtime, context_.credentials, *stream));
-  stream_ = std::move(stream);
+  for (Duration timeout = kFirstHandshakeTimeout; !stream_; timeout = kHandshakeTimeout) {
+    auto transport = co_await runtime.get_network().connect(
+        address_, context_.source_host, context_.stream_options, get_time() + kConnectTimeout);
+    DODECA_CO_RETURN_IF_ERROR(transport);
+    auto stream = std::make_unique<FrameStream>(std::move(*transport));
+    const Status status = co_await run_client_handshake_until(runtime, context_.credentials,
+                                                              *stream, get_time() + timeout);
+    if (timeout < kHandshakeTimeout && has_error_code(status, ErrorCode::kTimeout)) continue;
+    DODECA_CO_RETURN_IF_ERROR(status);
+    stream_ = std::move(stream);
+  }
   backoff_ = {};
   clear_silence();
   if (!calls_.empty()) mark_silence_start();

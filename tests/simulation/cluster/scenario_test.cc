@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "client/group_route.h"
 #include "map/availability.h"
 #include "simulation/cluster/checked_cluster.h"
 
@@ -176,6 +177,25 @@ TEST_F(ScenarioTest, CommitInDiskQueuesDoesNotOutliveGrant) {
   EXPECT_EQ(cluster_.workload.get_pending_count(), 1);
   cluster_.remove_partition(owner_partition);
   cluster_.remove_partition(map_partition);
+}
+
+TEST_F(ScenarioTest, PowerLossDuringHandshakeDelaysCallByLessThanOneSecond) {
+  cluster_.workload.set_enabled(false);
+  run_for(1s);
+  cluster_.simulator.get_network().get_options().latency = {1ms, 10ms};
+  Machine& gateway = *cluster_.get_gateways()[0];
+  Machine& node = *cluster_.get_nodes()[0];
+  for (Duration delay = 0ms; delay < 30ms; delay += 500us) {
+    RpcClient client(*gateway.process, make_credentials(), gateway.address.host);
+    const auto reply = client.call(node.address, PingRequest{}, 1min);
+    run_for(delay);
+    cluster_.crash_machine(node, CrashMode::kPowerLoss);
+    cluster_.start_machine(node);
+    run_for(250ms);
+    std::ignore = client.get_unresponsive_duration(node.address);  // Pings an open connection.
+    run_for(750ms);
+    ASSERT_TRUE(reply.is_ready()) << "delay_us=" << delay / 1us;
+  }
 }
 
 TEST_F(ScenarioTest, SideWithAllNodesAndNoMonitorMajorityRefusesWrites) {
