@@ -218,13 +218,18 @@ Task<Status> Reconciler::advance_marks(ShardState& shard, bool is_filled) {
 
 // The owners of a group form a ring. One whose records have changed compares them with the next
 // until both are equal, which changes that one in turn. An idle group sends nothing.
+//
+// A change does not always travel around the ring: the removal of a superseded write is undone by
+// the first owner that pulls its staged record again. So once its records have stopped changing, an
+// owner also compares them with the preceding one.
 Task<> Reconciler::run_anti_entropy(ShardState& shard) {
   while (true) {
     const TimePoint recheck_time =
         shard.skipped_writes.empty() ? kNoDeadline : runtime_.get_time() + kSkipRecheckInterval;
     while (is_catch_up_due(shard, *connection_.get_map()) ||
-           !(shard.has_unshared_changes || shard.backlog_start_time ||
-             !shard.offering_slots.empty() || runtime_.get_time() >= recheck_time)) {
+           !(shard.has_unshared_changes || shard.is_predecessor_comparison_due ||
+             shard.backlog_start_time || !shard.offering_slots.empty() ||
+             runtime_.get_time() >= recheck_time)) {
       co_await shard.contents_changed.wait_until(
           runtime_, runtime_.get_time() < recheck_time ? recheck_time : kNoDeadline);
     }
@@ -247,20 +252,27 @@ Task<> Reconciler::run_anti_entropy(ShardState& shard) {
           co_await puller_.pull_from_all(shard.id, std::exchange(shard.offering_slots, {}));
       co_await repair_backlog(shard);
     }
-    if (std::exchange(shard.has_unshared_changes, false)) co_await share_changes(shard);
+    if (std::exchange(shard.has_unshared_changes, false)) {
+      if (!co_await compare_with_neighbor(shard, 1)) shard.has_unshared_changes = true;
+      shard.is_predecessor_comparison_due = true;
+    } else if (shard.is_predecessor_comparison_due) {
+      shard.is_predecessor_comparison_due = !co_await compare_with_neighbor(shard, kSlotCount - 1);
+    }
     co_await repair_backlog(shard);
   }
 }
 
-Task<> Reconciler::share_changes(ShardState& shard) {
+Task<bool> Reconciler::compare_with_neighbor(ShardState& shard, int slot_step) {
   const SlotSet up_slots = get_up_slots(*connection_.get_map(), shard.id.group);
+  bool are_all_equal = true;
   for (int offset = 1; offset < kSlotCount; ++offset) {
-    const SlotIndex slot = (shard.id.slot + offset) % kSlotCount;
+    const SlotIndex slot = (shard.id.slot + offset * slot_step) % kSlotCount;
     if (!up_slots.contains(slot)) continue;
     const Result<bool> is_equal = co_await puller_.offer_summary(shard.id, slot);
-    if (!is_equal.value_or(false)) shard.has_unshared_changes = true;
+    are_all_equal &= is_equal.value_or(false);
     if (is_equal || has_error_code(is_equal, ErrorCode::kStaleEpoch)) break;
   }
+  co_return are_all_equal;
 }
 
 Task<> Reconciler::repair_backlog(ShardState& shard) {

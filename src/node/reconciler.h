@@ -33,7 +33,9 @@ class Reconciler {
   Task<Status> advance_marks(ShardState& shard, bool is_filled);
 
   Task<> run_anti_entropy(ShardState& shard);
-  Task<> share_changes(ShardState& shard);
+  // Compares with the first owner that answers, in steps of `slot_step` around the ring. Returns
+  // whether the nearest one that is up has the same records.
+  Task<bool> compare_with_neighbor(ShardState& shard, int slot_step);
   Task<> repair_backlog(ShardState& shard);
 
   ClusterConnection& connection_;

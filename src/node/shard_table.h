@@ -33,6 +33,7 @@ struct ShardState {
   Notifier map_changed;
 
   bool has_unshared_changes = true;  // No other owner is known to have the same records.
+  bool is_predecessor_comparison_due = false;
   // The next owner that is up: its slot, and the last epoch at which it had to catch up.
   std::pair<SlotIndex, Epoch> successor;
   SlotSet offering_slots;  // Owners that reported a different root hash.

@@ -3,6 +3,7 @@
 #include "client/group_route.h"
 #include "map/availability.h"
 #include "simulation/cluster/checked_cluster.h"
+#include "simulation/cluster/convergence.h"
 
 namespace dodeca {
 namespace {
@@ -177,6 +178,34 @@ TEST_F(ScenarioTest, CommitInDiskQueuesDoesNotOutliveGrant) {
   EXPECT_EQ(cluster_.workload.get_pending_count(), 1);
   cluster_.remove_partition(owner_partition);
   cluster_.remove_partition(map_partition);
+}
+
+// A late commit removes a superseded write from two adjacent owners. If they compare with each
+// other first, only the second one pulls the staged record back from its successor.
+TEST_F(ScenarioTest, OwnersConvergeAfterTwoOfThemRemoveStagedWrite) {
+  cluster_.workload.set_enabled(false);
+  run_for(1s);
+  Machine& gateway = *cluster_.get_gateways()[0];
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(cluster_.run_operation({OperationKind::kPut, &gateway, 0, 100}));
+  }
+  const ObjectKey key = cluster_.workload.get_key(0);
+  const GroupRoute route = make_route(*gateway.connection, key);
+  for (std::uint64_t round = 1; round <= 10; ++round) {
+    WriteRecord record{{round, round}, cluster_.get_map().epoch, key};
+    const auto send_record = [&](SlotIndex slot) {
+      std::ignore = gateway.connection->get_rpc_client().call(
+          route.holders[slot].address, PutWriteRequest{route.make_header(slot), record}, 10s);
+    };
+    for (SlotIndex slot = 0; slot < kSlotCount; ++slot) send_record(slot);
+    run_for(15s);
+    record.version = Version{.tag = {1, 1, record.id}};
+    for (const SlotIndex slot : {1, 2}) send_record(slot);
+    run_for(100ms);
+    ASSERT_FALSE(check_convergence(cluster_));
+    ASSERT_TRUE(cluster_.wait_until([&] { return check_convergence(cluster_).has_value(); }, 60s))
+        << "round=" << round;
+  }
 }
 
 TEST_F(ScenarioTest, PowerLossDuringHandshakeDelaysCallByLessThanOneSecond) {
