@@ -91,6 +91,16 @@ class CollectionTest : public testing::Test {
     DODECA_CO_RETURN_IF_ERROR(co_await writer->append(Buffer(std::string(100, 'x'))));
     co_return co_await writer->commit({});
   }
+  // Stores an empty version on the owner of slot 0, like a writer that crashes during its commit.
+  GroupRoute commit_on_first_owner(const ObjectKey& key, bool is_tombstone) {
+    const GroupRoute route = make_route(*gateway_.connection, key);
+    WriteRecord record{{1, to_integer(key.bucket)}, cluster_.get_map().epoch, key};
+    record.version = Version{{record.begin_epoch, 1000, record.id}, is_tombstone};
+    std::ignore = gateway_.connection->get_rpc_client().call(
+        route.holders[0].address, PutWriteRequest{route.make_header(0), record}, 10s);
+    run_for(20ms);
+    return route;
+  }
   void create_other_bucket(BucketId bucket = kOtherBucket) {
     ASSERT_TRUE(cluster_.call_leader(CreateBucketRequest{"other", to_integer(bucket)}));
   }
@@ -180,6 +190,33 @@ TEST_F(CollectionTest, CopyFromBeforeCheckpointRestoresNothing) {
   wait_for_rebalance();
   wait_for_collection();
   expect_only_odd_keys();
+}
+
+// The previous holder stops before it collects, so only its disk has the last acknowledged write.
+TEST_F(CollectionTest, RebuildOmitsVersionBelowCollectedTombstoneOfFailedDelete) {
+  ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"down_out_timeout", "5s"}));
+  const ObjectKey key = cluster_.workload.get_key(0);
+  Machine& owner = *cluster_.list_owners(key)[0];
+  cluster_.add_node(owner.rack);
+  run_for(1s);
+  ASSERT_TRUE(cluster_.run_operation({OperationKind::kPut, &gateway_, 0, 100}));
+  Machine& failing_gateway = *cluster_.get_gateways()[1];
+  cluster_.workload.start_operation({OperationKind::kDelete, &failing_gateway, 0});
+  run_for(1us);
+  cluster_.crash_machine(failing_gateway, CrashMode::kPowerLoss);
+  cluster_.start_machine(failing_gateway);
+  const GroupRoute route = commit_on_first_owner(key, /*is_tombstone=*/true);
+
+  ASSERT_TRUE(cluster_.simulator.run_until([&] { return has_checkpoint(); }, kCollectionTimeout));
+  cluster_.crash_machine(owner, CrashMode::kPowerLoss);
+  const auto is_released = [&] {
+    const SlotAssignment& slot = cluster_.get_map().get_slot({route.group, 0});
+    return slot.owner != route.holders[0].node && slot.previous_holder == kNoNode;
+  };
+  EXPECT_TRUE(cluster_.wait_until(is_released, 60s));
+  cluster_.start_machine(owner);
+  EXPECT_TRUE(
+      has_error_code(run_on_gateway(gateway_.client->get_record(key)), ErrorCode::kNotFound));
 }
 
 TEST_F(CollectionTest, UploadBeyondMaxWriteDurationIsRefusedAndFreed) {

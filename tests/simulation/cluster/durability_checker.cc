@@ -109,6 +109,11 @@ void DurabilityChecker::record_collected_tombstones(GroupId group, Epoch horizon
   }
 }
 
+bool DurabilityChecker::is_collected(const WriteRecord& record) const {
+  const auto entry = collected_tags_.find(record.key);
+  return entry != collected_tags_.end() && record.version->tag <= entry->second;
+}
+
 void DurabilityChecker::check_release(ShardId shard, NodeId previous_holder) {
   if (damage_.get_damaged_slots(shard.group).contains(shard.slot)) return;
   const ClusterMap& map = cluster_.get_map();
@@ -122,7 +127,8 @@ void DurabilityChecker::check_release(ShardId shard, NodeId previous_holder) {
                                   source.name, to_integer(shard.group), map.epoch);
   }
   for (const auto& [key, record] : acknowledged_records_) {
-    if (get_group_of_key(map, key) != shard.group || record.blobs.empty()) continue;
+    if (get_group_of_key(map, key) != shard.group || record.blobs.empty() || is_collected(record))
+      continue;
     const HeldWrite copy = inspector_.inspect_write(owner, shard, record);
     if (copy.has_pieces || copy.has_higher_version) continue;
     const HeldWrite original = inspector_.inspect_write(source, shard, record);
@@ -137,7 +143,7 @@ void DurabilityChecker::check_release(ShardId shard, NodeId previous_holder) {
 
 void DurabilityChecker::check_record(DiskInspector& inspector, const WriteRecord& record,
                                      int slot_count, const char* occasion) {
-  if (record.version->tag <= collected_tags_[record.key]) return;
+  if (is_collected(record)) return;
   const ClusterMap& map = cluster_.get_map();
   const GroupId group = get_group_of_key(map, record.key);
   const SlotSet damaged_slots = damage_.get_damaged_slots(group);

@@ -33,6 +33,7 @@ class DurabilityChecker {
   std::optional<WriteRecord> find_record(const Operation& operation);
   void check_map_change(const ClusterMap& previous, const ClusterMap& next);
   void record_collected_tombstones(GroupId group, Epoch horizon);
+  bool is_collected(const WriteRecord& record) const;
   void check_release(ShardId shard, NodeId previous_holder);
   void check_record(DiskInspector& inspector, const WriteRecord& record, int slot_count,
                     const char* occasion);
