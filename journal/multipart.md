@@ -50,8 +50,17 @@ An owner still copies the record out of its index cache for each read, and decod
 ## Expiry
 
 Gateways run it, because they have the client and an abort is idempotent. The age counts from the latest
-part, so a slow upload survives. The time is the lower of the wall clock and the start time plus the
-monotonic time, so a forward jump aborts nothing. A gateway that starts with a clock days ahead still would.
+part, so a slow upload survives.
+
+The first version compared wall-clock times, and guarded only against a forward jump of the sweeping
+gateway's clock. A gateway that started days ahead aborted live uploads, and one that was days behind
+wrote parts that looked abandoned. Now the leader appends the present epoch to the map's `epoch_ages` 16
+times per timeout, and adds its elapsed monotonic time to the earlier entries. An upload is abandoned if
+its begin epoch and the tag epochs of its parts precede an entry as old as the timeout. This costs an idle
+cluster one epoch per 10.5 hours.
+
+Rejected: a timer per upload in each gateway, or a single step as for the write horizon. Both start again
+at a restart, so weekly restarts would prevent every expiry.
 
 ## Random simulation
 

@@ -10,11 +10,11 @@ namespace {
 
 constexpr Duration kMaxSweepInterval = 1h;
 
-Task<Status> abort_if_abandoned(ObjectClient& client, ObjectKey upload_key, WallTime cutoff_time) {
+Task<Status> abort_if_abandoned(ObjectClient& client, ObjectKey upload_key, Epoch cutoff_epoch) {
   const Result<std::vector<PartVersion>> parts = co_await client.list_parts(upload_key, {});
   DODECA_CO_RETURN_IF_ERROR(parts);
   for (const PartVersion& part : *parts) {
-    if (part.attributes.modification_time >= cutoff_time) co_return Status{};
+    if (part.tag.epoch >= cutoff_epoch) co_return Status{};
   }
   const Status status = co_await abort_upload(client, upload_key);
   if (status) {
@@ -25,15 +25,15 @@ Task<Status> abort_if_abandoned(ObjectClient& client, ObjectKey upload_key, Wall
 }
 
 Task<Status> sweep_bucket(ClusterConnection& connection, ObjectClient& client, BucketId bucket,
-                          WallTime cutoff_time) {
+                          Epoch cutoff_epoch) {
   Status last_failure;
   for (ListQuery query{.bucket = bucket, .kind = KeyKind::kUpload};;) {
     const Result<ListPage> page = co_await list_objects(connection, client, query);
     DODECA_CO_RETURN_IF_ERROR(page);
     for (const ListEntry& entry : page->entries) {
-      if (entry.modification_time >= cutoff_time) continue;
-      const Status status = co_await abort_if_abandoned(
-          client, parse_index_name(bucket, KeyKind::kUpload, entry.name), cutoff_time);
+      const ObjectKey key = parse_index_name(bucket, KeyKind::kUpload, entry.name);
+      if (key.upload_id.begin_epoch >= cutoff_epoch) continue;
+      const Status status = co_await abort_if_abandoned(client, key, cutoff_epoch);
       if (!status) last_failure = status;
     }
     if (!page->is_truncated) co_return last_failure;
@@ -41,8 +41,8 @@ Task<Status> sweep_bucket(ClusterConnection& connection, ObjectClient& client, B
   }
 }
 
-// Returns the timeout at the end of a random interval, which follows changes of the setting.
-Task<Duration> wait_for_next_sweep(ClusterConnection& connection) {
+// Waits for a random interval, which follows changes of the setting.
+Task<> wait_for_next_sweep(ClusterConnection& connection) {
   Runtime& runtime = connection.get_runtime();
   const TimePoint start_time = runtime.get_time();
   const std::int64_t percentage = 50 + runtime.draw_random() % 51;
@@ -50,36 +50,44 @@ Task<Duration> wait_for_next_sweep(ClusterConnection& connection) {
     const Duration timeout = parse_settings(connection.get_map()->header).abandoned_upload_timeout;
     const TimePoint end_time =
         start_time + std::min(timeout / 4, kMaxSweepInterval) * percentage / 100;
-    if (runtime.get_time() >= end_time) co_return timeout;
+    if (runtime.get_time() >= end_time) co_return;
     const Epoch next_epoch = connection.get_map()->epoch + 1;
     co_await connection.get_map_history().wait_for_epoch(next_epoch, end_time);
   }
 }
 
-}  // namespace
+// Returns the highest epoch that is known to be abandoned_upload_timeout old, or 0.
+Epoch find_cutoff_epoch(const MapHeader& header) {
+  const Duration timeout = parse_settings(header).abandoned_upload_timeout;
+  Epoch cutoff_epoch = 0;
+  for (const auto& [epoch, age] : header.epoch_ages) {
+    if (age >= timeout) cutoff_epoch = epoch;
+  }
+  return cutoff_epoch;
+}
 
+// Aborts each upload that was created, and got its latest part, before `cutoff_epoch`. It continues
+// after an error, and returns the last one.
 Task<Status> abort_abandoned_uploads(ClusterConnection& connection, ObjectClient& client,
-                                     WallTime cutoff_time) {
+                                     Epoch cutoff_epoch) {
   std::vector<BucketId> buckets;
   for (const auto& [name, bucket] : connection.get_map()->buckets) buckets.push_back(bucket.id);
   Status last_failure;
   for (const BucketId bucket : buckets) {
-    const Status status = co_await sweep_bucket(connection, client, bucket, cutoff_time);
+    const Status status = co_await sweep_bucket(connection, client, bucket, cutoff_epoch);
     if (!status) last_failure = status;
   }
   co_return last_failure;
 }
 
+}  // namespace
+
 Task<> run_upload_expiry(ClusterConnection& connection, ObjectClient& client) {
-  Runtime& runtime = connection.get_runtime();
-  const TimePoint start_time = runtime.get_time();
-  const WallTime start_wall_time = runtime.get_wall_time();
   while (true) {
-    const Duration timeout = co_await wait_for_next_sweep(connection);
-    // A forward jump of the wall clock must not abort the running uploads.
-    const WallTime now =
-        std::min(runtime.get_wall_time(), start_wall_time + (runtime.get_time() - start_time));
-    const Status status = co_await abort_abandoned_uploads(connection, client, now - timeout);
+    co_await wait_for_next_sweep(connection);
+    const Epoch cutoff_epoch = find_cutoff_epoch(connection.get_map()->header);
+    if (cutoff_epoch == 0) continue;
+    const Status status = co_await abort_abandoned_uploads(connection, client, cutoff_epoch);
     if (!status) log_warning("the expiry of uploads failed: {}", status.error().message);
   }
 }

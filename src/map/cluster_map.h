@@ -118,6 +118,14 @@ struct MonitorInfo {
   bool operator==(const MonitorInfo&) const = default;
 };
 
+// A lower bound of the time since an epoch was committed, on the monitors' monotonic clocks.
+struct EpochAge {
+  Epoch epoch = 0;
+  Duration age{};
+
+  bool operator==(const EpochAge&) const = default;
+};
+
 // The small fields of the map. A delta carries all of them if one has changed.
 struct MapHeader {
   PlacementState placement_state = PlacementState::kNone;
@@ -133,7 +141,11 @@ struct MapHeader {
   std::map<BucketId, Epoch> deleting_buckets;
   Epoch fence_epoch = 0;  // A lower bound of the changed_epoch of every group.
   PlacementId placement_id = kNoPlacement;
+  // By ascending epoch. At most the first one has reached the abandoned_upload_timeout that applied
+  // when the last one was added.
+  std::vector<EpochAge> epoch_ages;
 
+  Epoch get_last_aged_epoch() const { return epoch_ages.empty() ? 0 : epoch_ages.back().epoch; }
   bool operator==(const MapHeader&) const = default;
 };
 

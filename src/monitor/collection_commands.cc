@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "map/settings.h"
 #include "monitor/command_handlers.h"
 
 namespace dodeca {
@@ -24,6 +25,23 @@ Status execute_command(CommandContext context, const command::AdvanceWriteHorizo
                       command.horizon, header.next_write_horizon);
   }
   header.write_horizon = std::exchange(header.next_write_horizon, context.map.epoch);
+  return {};
+}
+
+Status execute_command(CommandContext context, const command::AdvanceEpochAges& command) {
+  MapHeader& header = context.map.header;
+  if (command.last_epoch != header.get_last_aged_epoch() || command.elapsed_time < 0s) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "last_epoch={} must be {}, and elapsed_time={}ms must not be negative",
+                      command.last_epoch, header.get_last_aged_epoch(), command.elapsed_time / 1ms);
+  }
+  std::vector<EpochAge>& ages = header.epoch_ages;
+  for (EpochAge& entry : ages) {
+    entry.age += std::min(command.elapsed_time, Duration::max() - std::max(entry.age, 0ns));
+  }
+  ages.push_back({context.map.epoch});
+  const Duration timeout = parse_settings(header).abandoned_upload_timeout;
+  while (ages.size() > 1 && ages[1].age >= timeout) ages.erase(ages.begin());
   return {};
 }
 

@@ -13,6 +13,8 @@ constexpr Duration kRunInterval = 1s;
 constexpr std::size_t kMaxAttemptCount = 16;
 constexpr Duration kAttemptTimeout = 1min;
 constexpr Duration kBucketMarkTimeout = 30s;
+// Per abandoned_upload_timeout. A restart of all monitors delays an expiry by at most one step.
+constexpr int kEpochAgeStepCount = 16;
 
 }  // namespace
 
@@ -23,6 +25,11 @@ void CollectionScheduler::append_commands(std::vector<Command>& commands) {
   finish_attempts(commands);
   if (is_horizon_due()) {
     commands.emplace_back(command::AdvanceWriteHorizon{context_.map.header.next_write_horizon});
+  }
+  const Duration elapsed_time = context_.get_time() - context_.timers.get_epoch_ages_time();
+  if (elapsed_time >= context_.get_settings().abandoned_upload_timeout / kEpochAgeStepCount) {
+    commands.emplace_back(
+        command::AdvanceEpochAges{context_.map.header.get_last_aged_epoch(), elapsed_time});
   }
   expire_bucket_marks(commands);
 }

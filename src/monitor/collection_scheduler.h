@@ -4,8 +4,8 @@
 
 namespace dodeca {
 
-// Advances the write horizon, runs the checkpoints of the groups that have garbage, and removes the
-// marks of abandoned bucket deletions. A cluster without garbage causes no command.
+// Advances the write horizon and the epoch ages, runs the checkpoints of the groups that have
+// garbage, and removes the marks of abandoned bucket deletions.
 class CollectionScheduler {
  public:
   CollectionScheduler(const LeaderContext& context, const FailureDetector& detector)

@@ -140,6 +140,11 @@ struct SetSetting {
 struct AdvanceWriteHorizon {
   Epoch horizon = 0;
 };
+// `last_epoch` has been the last of the map's epoch_ages for `elapsed_time`.
+struct AdvanceEpochAges {
+  Epoch last_epoch = 0;
+  Duration elapsed_time{};
+};
 // Every owner has stored the mark.
 struct CommitCheckpoint {
   GroupId group{};
@@ -160,7 +165,7 @@ using Command =
                  command::SwitchBack, command::RebuildSlot, command::ReleaseSlot,
                  command::CreateBucket, command::CreateKey, command::RevokeKey, command::SetSetting,
                  command::AdvanceWriteHorizon, command::CommitCheckpoint, command::DeleteBucket,
-                 command::SetBucketCors>;
+                 command::SetBucketCors, command::AdvanceEpochAges>;
 
 // One log entry. Its commands succeed or fail independently, and produce at most one epoch.
 struct CommandBatch {

@@ -25,6 +25,7 @@ void MapTimers::observe_state(const MonitorState& state, TimePoint now) {
   }
   barrier_.observe_value(map.barrier ? map.barrier->epoch : 0, now);
   write_horizon_.observe_value(map.header.next_write_horizon, now);
+  epoch_ages_.observe_value(map.header.get_last_aged_epoch(), now);
   observe_racks(map, now);
 }
 

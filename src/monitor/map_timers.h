@@ -29,6 +29,7 @@ class MapTimers {
   TimePoint get_lease_time(NodeId node) const { return get_timers(node).lease.start_time; }
   TimePoint get_barrier_time() const { return barrier_.start_time; }
   TimePoint get_write_horizon_time() const { return write_horizon_.start_time; }
+  TimePoint get_epoch_ages_time() const { return epoch_ages_.start_time; }
   // Returns whether at least two nodes, and more than half of those that are in, are down.
   bool is_rack_down(const std::string& rack) const;
   // Requires: `state` is the last observed one.
@@ -58,6 +59,7 @@ class MapTimers {
   std::vector<NodeTimers> nodes_;
   ChangeTimer barrier_;
   ChangeTimer write_horizon_;
+  ChangeTimer epoch_ages_;
   // The racks that have been down, and when that ended. The time is empty while they are down.
   std::map<std::string, std::optional<TimePoint>> rack_recovery_times_;
 };

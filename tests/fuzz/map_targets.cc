@@ -57,6 +57,7 @@ std::vector<Command> make_sample_commands() {
           ChangeNode{NodeId{4}, NodeAction::kDrain},
           ReportUsage{destination, {1, 1}},
           AdvanceWriteHorizon{0},
+          AdvanceEpochAges{0, 1h},
           CommitCheckpoint{GroupId{0}, {12, 0}},
           DeleteBucket{{BucketId{1}}},
           CreateKey{"KEY", "secret", "description"},

@@ -59,10 +59,13 @@ class MultipartTest : public testing::Test {
   }
   Task<> run_part_writers(PartRange range, std::size_t size) {
     TaskScope scope;
-    for (int index = 0; index < 16; ++index) scope.spawn(write_parts(range.first, range.last, size));
+    for (int index = 0; index < 16; ++index)
+      scope.spawn(write_parts(range.first, range.last, size));
     co_await scope.join_all();
   }
-  void upload_parts(PartRange range, std::size_t size = kSmallPartSize) { run_task(run_part_writers(range, size)); }
+  void upload_parts(PartRange range, std::size_t size = kSmallPartSize) {
+    run_task(run_part_writers(range, size));
+  }
   Result<ObjectAttributes> complete_all_parts() {
     return run_task(complete_upload(get_client(), upload_, {}, assemble_all_parts));
   }
@@ -223,6 +226,32 @@ TEST_F(MultipartTest, OnlyAbandonedUploadsExpireAlsoAfterAClockJump) {
   cluster_.simulator.run_for(9s);
   EXPECT_EQ(list_upload_names({}), std::vector{make_index_name(active_upload)});
   expect_stored_totals(1, 0);
+}
+
+TEST_F(MultipartTest, ExpiryIgnoresWallClocksOfWriterAndSweeperAndSurvivesRestarts) {
+  ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"abandoned_upload_timeout", "80s"}));
+  Machine& sweeper = *cluster_.get_gateways().back();
+  const auto run_sweeper = [&](Duration duration) {
+    cluster_.crash_machine(sweeper, CrashMode::kKill);
+    cluster_.start_machine(sweeper);
+    ASSERT_TRUE(cluster_.wait_until([&] { return sweeper.client != nullptr; }, 10s));
+    sweeper.process->shift_wall_clock(10 * 24h);
+    sweeper.process->spawn(run_upload_expiry(*sweeper.connection, *sweeper.client));
+    cluster_.simulator.run_for(duration);
+  };
+  for (const int day_count : {-30, 60}) {
+    get_gateway().process->shift_wall_clock(day_count * 24h);
+    create_upload(key_);
+  }
+  for (int count = 0; count < 3; ++count) run_sweeper(26s);
+  EXPECT_EQ(list_upload_names({}).size(), 3);
+  for (Machine* monitor : cluster_.get_monitors()) {
+    cluster_.crash_machine(*monitor, CrashMode::kPowerLoss);
+    cluster_.start_machine(*monitor);
+  }
+  run_sweeper(45s);
+  EXPECT_EQ(list_upload_names({}).size(), 0);
+  EXPECT_LE(cluster_.get_map().header.epoch_ages.size(), 17);
 }
 
 }  // namespace
