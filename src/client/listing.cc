@@ -1,6 +1,7 @@
 #include "client/listing.h"
 
 #include "client/backoff.h"
+#include "client/bucket_deletion.h"
 #include "client/group_route.h"
 #include "client/list_round.h"
 
@@ -59,6 +60,12 @@ class PageBuilder {
       const double added_count = missing_count - get_missing_count();
       scale *= std::clamp(1.5 * missing_count / (added_count + 1), 1.0, kMaxScaleGrowth);
       scale = std::min(scale, kMaxScale);
+    }
+    if (!entries_.empty() && query_.kind == KeyKind::kObject &&
+        query_.mark_policy == DeletionMarkPolicy::kWait) {
+      const Status status = co_await wait_for_deletion_outcome(connection_, query_.bucket);
+      if (has_error_code(status, ErrorCode::kNotFound)) co_return ListPage{};
+      DODECA_CO_RETURN_IF_ERROR(status);
     }
     const bool is_truncated = get_missing_count() == 0;
     if (is_truncated) entries_.pop_back();

@@ -14,6 +14,7 @@ struct ListQuery {
   std::size_t max_entry_count = 1000;
   // kObject or kUpload. `start_after` and the names of the keys are index names.
   KeyKind kind = KeyKind::kObject;
+  DeletionMarkPolicy mark_policy = DeletionMarkPolicy::kWait;
 };
 
 struct ListEntry {

@@ -1,5 +1,6 @@
 #include "client/object_client.h"
 
+#include "client/bucket_deletion.h"
 #include "client/part_listing.h"
 #include "client/quorum_write.h"
 #include "client/revision.h"
@@ -10,7 +11,8 @@ namespace {
 
 class QuorumClient final : public ObjectClient {
  public:
-  explicit QuorumClient(ClusterConnection& connection) : context_{connection} {}
+  QuorumClient(ClusterConnection& connection, DeletionMarkPolicy mark_policy)
+      : context_{connection}, mark_policy_(mark_policy) {}
 
   std::unique_ptr<ObjectWriter> begin_write(ObjectKey key) override {
     return std::make_unique<QuorumWrite>(context_.connection, std::move(key));
@@ -24,12 +26,20 @@ class QuorumClient final : public ObjectClient {
   Task<Result<WriteRecord>> get_record(ObjectKey key) override {
     Result<ReadResult> result = co_await read_latest_version(context_, key, kEmptyRange);
     DODECA_CO_RETURN_IF_ERROR(result);
+    if (must_wait_for_deletion(key)) {
+      DODECA_CO_RETURN_IF_ERROR(
+          co_await wait_for_deletion_outcome(context_.connection, key.bucket));
+    }
     co_return std::move(result->record);
   }
 
   Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectKey key, ByteRange range) override {
     Result<ReadResult> result = co_await read_latest_version(context_, key, range);
     DODECA_CO_RETURN_IF_ERROR(result);
+    if (must_wait_for_deletion(key)) {
+      DODECA_CO_RETURN_IF_ERROR(
+          co_await wait_for_deletion_outcome(context_.connection, key.bucket));
+    }
     co_return std::make_unique<StreamingReader>(context_, std::move(*result));
   }
 
@@ -55,13 +65,20 @@ class QuorumClient final : public ObjectClient {
   }
 
  private:
+  bool must_wait_for_deletion(const ObjectKey& key) const {
+    return mark_policy_ == DeletionMarkPolicy::kWait && key.kind == KeyKind::kObject &&
+           is_bucket_marked_or_deleted(*context_.connection.get_map(), key.bucket);
+  }
+
   ReadContext context_;
+  DeletionMarkPolicy mark_policy_;
 };
 
 }  // namespace
 
-std::unique_ptr<ObjectClient> ObjectClient::create(ClusterConnection& connection) {
-  return std::make_unique<QuorumClient>(connection);
+std::unique_ptr<ObjectClient> ObjectClient::create(ClusterConnection& connection,
+                                                   DeletionMarkPolicy mark_policy) {
+  return std::make_unique<QuorumClient>(connection, mark_policy);
 }
 
 }  // namespace dodeca

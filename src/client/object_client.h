@@ -35,10 +35,17 @@ class ObjectReader {
   virtual Task<Result<BufferChain>> read_next() = 0;
 };
 
+// What a read does if it finds an object in a bucket that is marked for deletion.
+enum class DeletionMarkPolicy : std::uint8_t {
+  kWait,    // See wait_for_deletion_outcome.
+  kIgnore,  // For the deletion itself.
+};
+
 // Thread-confined. It must outlive its readers and writers.
 class ObjectClient {
  public:
-  static std::unique_ptr<ObjectClient> create(ClusterConnection& connection);
+  static std::unique_ptr<ObjectClient> create(
+      ClusterConnection& connection, DeletionMarkPolicy mark_policy = DeletionMarkPolicy::kWait);
   virtual ~ObjectClient() = default;
 
   virtual std::unique_ptr<ObjectWriter> begin_write(ObjectKey key) = 0;

@@ -30,7 +30,7 @@ class ClusterBackend final : public s3::Backend {
   }
 
   Task<Status> delete_bucket(BucketId bucket) override {
-    return dodeca::delete_bucket(connection_, *client_, bucket);
+    return dodeca::delete_bucket(connection_, bucket);
   }
 
   Task<Result<ListPage>> list_objects(ListQuery query) override {

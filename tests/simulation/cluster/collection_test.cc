@@ -107,7 +107,7 @@ class CollectionTest : public testing::Test {
   Status delete_other_bucket(BucketId bucket = kOtherBucket) {
     Machine& machine = cluster_.get_operator();
     return cluster_.simulator.run_task(*machine.process,
-                                       delete_bucket(*machine.connection, *machine.client, bucket));
+                                       delete_bucket(*machine.connection, bucket));
   }
 
   CheckedCluster cluster_{1,
@@ -395,6 +395,37 @@ TEST_F(CollectionTest, PutAndConcurrentBucketDeletionNeverBothSucceed) {
   }
   EXPECT_GT(put_count, 0);
   EXPECT_GT(deletion_count, 0);
+}
+
+// The listing of a deletion asks 8 owners, so it can miss a commit that has reached only one.
+TEST_F(CollectionTest, ReadUnderMarkReturnsObjectOnlyIfBucketSurvives) {
+  for (const auto step : {BucketDeletionStep::kDelete, BucketDeletionStep::kUnmark}) {
+    const BucketId bucket{100U + to_integer(step)};
+    const ObjectKey key{bucket, "key"};
+    create_other_bucket(bucket);
+    run_for(1s);
+    commit_on_first_owner(key, /*is_tombstone=*/false);
+    const Epoch mark_epoch = cluster_.call_leader(DeleteBucketRequest{bucket}).value().mark_epoch;
+    std::vector<bool> outcomes;  // Whether each read has found the object.
+    const auto run_read = [](auto read, std::vector<bool>& outcomes) -> Task<> {
+      const auto result = co_await std::move(read);
+      if constexpr (requires { result->entries; }) {
+        outcomes.push_back(!result.value().entries.empty());
+      } else {
+        outcomes.push_back(!has_error_code(result, ErrorCode::kNotFound));
+      }
+    };
+    TaskScope scope;
+    run_for(100ms);
+    scope.spawn(run_read(gateway_.client->get_record(key), outcomes));
+    scope.spawn(run_read(gateway_.client->open_object(key, {}), outcomes));
+    run_for(100ms);  // For the write-back.
+    scope.spawn(run_read(list_objects(*gateway_.connection, *gateway_.client, {bucket}), outcomes));
+    run_for(1s);
+    ASSERT_TRUE(cluster_.call_leader(DeleteBucketRequest{bucket, step, mark_epoch}));
+    run_for(1s);
+    EXPECT_EQ(outcomes, std::vector<bool>(3, step == BucketDeletionStep::kUnmark));
+  }
 }
 
 TEST_F(CollectionTest, AbandonedDeletionMarkExpires) {
