@@ -23,6 +23,8 @@ groups nor liveness. The production code needed an independent check of the guar
 | A lost node was never rebuilt although its rack had a spare (1 of 240 seeds) | A drain had put two pieces of the group in that rack, so the planner refused the rack. | The rack of the lost piece always qualifies. | `StaysInRackThatAlreadyHasTwoPieces` |
 | Owners kept different records for good (1 of about 2,000 seeds) | A catch-up pulls from 7 owners. It missed a record that few owners had and that had already passed its slot in the anti-entropy ring. | An owner compares again when its successor changes or catches up. | The convergence check; no directed test |
 | Parts outlived their upload (66 of 640 seeds) | Checkpoints did not collect parts whose upload had no open record. | Checkpoints collect them. | `collection_test.cc` |
+| A PUT failed with 9 owners in a converged cluster (1 of 4,000 seeds) | Three nodes lost power after they had received the first message of a handshake. The gateway had nothing to send, so no reset came, and it waited 5 s on each half-open connection. | A first handshake gets 500 ms, and is then repeated on a new connection. | `PowerLossDuringHandshakeDelaysCallByLessThanOneSecond` |
+| Owners kept different records until the next write (1 of 4,000 seeds) | A late commit removed a superseded write from two adjacent owners, which then compared equal. The second pulled the staged record back from its successor. Only a change of an owner's own records started a comparison, so nobody compared with the first again. | An owner whose records have stopped changing also compares with its predecessor. Doing so after every change would double the messages under load. | `OwnersConvergeAfterTwoOfThemRemoveStagedWrite` |
 
 No seed has shown a wrong answer or the loss of an acknowledged write. After these changes, seeds 100,000
 to 103,999 passed: 4.35 million operations, 136,000 faults, 17,824 grants, 47,575 switches, 999 switches
@@ -39,6 +41,11 @@ These reports were errors of the simulator: a cached copy of the disk of a node 
 still acknowledging; two writes of one microsecond taken for each other; a grant checked against a group
 that the node had left during the barrier; an audit started before the last writes had converged; and a
 seed whose only fault, a power loss of the whole cluster every 150 ms, let no operation complete.
+
+The check of a release demanded a version that a failed DELETE had superseded, after a checkpoint had
+collected the tombstone. The previous holder had lost power before it collected, and still had both. The
+check now has the same exemption as the other durability checks
+(`RebuildOmitsVersionBelowCollectedTombstoneOfFailedDelete`).
 
 ## The simulator can fail
 

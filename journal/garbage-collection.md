@@ -52,6 +52,14 @@ with the majority probe that writes run anyway. A write after one idle second pa
 **Deleted buckets.** "Absent from the map" needs no state, but monitors restored from a backup would then
 make the nodes delete a live bucket. The map lists deleted buckets explicitly.
 
+## Reads under a deletion mark
+
+A review found that a GET could return an object of a bucket whose deletion then succeeded. The object's
+commit had reached few owners before the mark, the deletion's listing missed it, and the read wrote it back.
+Refusing write-backs under the mark is not enough, because anti-entropy also spreads the record, and it
+would stall the deletion's own listing. So the gateway holds such a result until the mark ends
+(`ReadUnderMarkReturnsObjectOnlyIfBucketSurvives`).
+
 ## Measurements
 
 On a local cluster (12 nodes, 256 groups, a busy 32-core machine, one run), 100,000 tombstones took 39.3 MB

@@ -65,14 +65,8 @@ at a restart, so weekly restarts would prevent every expiry.
 ## Random simulation
 
 Of 4,000 seeds, half with multipart operations, none violated a multipart check. They had 37,686 successful
-completions, and 1,851 that lost a part and listed again. Four seeds failed on ordinary objects:
-
-| Failure | Finding |
-|---|---|
-| Root hashes stay different | Two adjacent owners removed a superseded write that the others hold as staged. Changes travel only forward in the ring, and the preceding owner saw no change. It lasts until the next write or checkpoint. |
-| A release without a piece | Probably the checker: a failed DELETE took effect, and its tombstone was collected. |
-| A PUT fails after convergence, with 9 owners | Not explained. The seed had no multipart operations. |
-| The operations do not complete | Not examined. |
+completions, and 1,851 that lost a part and listed again. Four seeds failed on ordinary objects;
+[cluster-simulation.md](cluster-simulation.md) has their causes.
 
 ## 20 GiB
 
