@@ -184,6 +184,9 @@ TEST_F(LinuxNetworkTest, ToleratesCancelledAcceptAndConnect) {
 }
 
 TEST_F(LinuxNetworkTest, AcceptSurvivesDescriptorExhaustion) {
+  if (__has_feature(undefined_behavior_sanitizer)) {
+    GTEST_SKIP() << "the vptr check opens a pipe, and reports a false error without descriptors";
+  }
   open_streams("", "");
   const auto stream = connect_to(listener_->get_address());
   int accepted_count = 0;
