@@ -25,14 +25,16 @@ Barriers and verification take one heartbeat. Client load and the limits of sour
 
 ## Sizes
 
-The customer's figures disagree. A 13th rack receives 1/13 of the bytes, so 240 full nodes of 16 TB could
-give it only 295 TB. The first run uses 28 TB nodes that hold 21.8 TB, which makes 400 TB possible. The
-second uses 16 TB nodes that hold 12.5 TB, throttled to 420 MB/s so that it also lasts the week.
+The target figures, 16 TB nodes and a 400 TB rebalance, disagree. A 13th rack receives 1/13 of the bytes,
+so 240 full nodes of 16 TB could give it only 295 TB.
+
+The first run uses 28 TB nodes that hold 21.8 TB, which makes 400 TB possible. The second uses
+16 TB nodes that hold 12.5 TB, throttled to 420 MB/s so that it also lasts the week.
 
 ## Results
 
 Both weeks have 168 stalls of 30 s, 42 reboots of 2 to 4 minutes, 26 leader changes, and 15 nodes serviced
-for 35 to 70 minutes under leases of 1 h, three at a time. One disk is lost just before such a session.
+for 35 to 70 minutes under leases of 1 h, three at a time. One disk is lost just before three such leases.
 Durations are virtual time, from `build/release/week_simulation`; each run takes 18 s on one core.
 
 | | 28 TB nodes | 16 TB nodes |

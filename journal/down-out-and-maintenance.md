@@ -50,7 +50,8 @@ deleted only under a committed map that follows a verified copy.
 - **Transient states delay a request instead of refusing it.** During a rebalance some group is nearly
   always switching, so with one rack leased, a second would be refused at random.
 
-## Not built
+## Isolated nodes
 
-Peers do not report a node as down. A node that reaches the leader but none of its peers stays up in
-the map; a barrier that needs it times out and names the nodes that could not complete it.
+At first only heartbeats decided, so a node that reached the leader but none of its peers stayed up in
+the map, and a barrier that needed it timed out. Peers now report such a node; see
+[disk-faults.md](disk-faults.md).

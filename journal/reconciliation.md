@@ -40,9 +40,10 @@ before it has changed and offers its root hash until the two agree.
 
 ## Rules changed from the first design
 
-- **Nodes keep no map on disk.** The first design made each map durable before replying, so that a restart
+- **The fence needs no map on disk.** The first design made each map durable before replying, so that a restart
   cannot undo a fence. A node already has to register each start, and that map is newer than all earlier
-  ones. Serving nothing until then gives the same guarantee without 260 syncs per epoch.
+  ones. Serving nothing until then gives the same guarantee without 260 syncs per epoch. Nodes later
+  got a map journal for [monitor recovery](monitor-recovery.md), which is not synced at every epoch.
 - **The fence is checked again after the sync.** The protocol model applies a request atomically. A real
   write is admitted, waits for its group commit, and becomes visible later; a pull under a newer map can run
   in between. Without the second check, its acknowledgement would count although the pull missed it.

@@ -29,8 +29,8 @@ Only the last was built. Two things were missing from its first form:
   tags from before a concurrent tag change.
 
 600 seeds of the random fault simulation, with a revision after 80% of the successful HEADs, found no
-violation (`RandomRevisionTest`). They check the content of objects; only directed tests check the order
-of the revisions themselves. No model covers revisions.
+violation. Half of the seeds of `RandomRunTest` now include revisions. They check the content of objects;
+only directed tests check the order of the revisions themselves. No model covers revisions.
 
 ## Other decisions
 
