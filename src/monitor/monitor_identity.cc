@@ -23,7 +23,8 @@ Task<Status> claim_monitor_directory(Directory& directory, MonitorIdentity ident
     co_return co_await create_first_file(directory, kFileName, {Buffer(serialize(identity))});
   }
   DODECA_CO_RETURN_IF_ERROR(stored);
-  if (*stored == identity) co_return Status{};
+  // The process that created the file may have ended before its directory sync.
+  if (*stored == identity) co_return co_await directory.sync();
   co_return make_error(ErrorCode::kFailedPrecondition,
                        "the directory belongs to monitor_id={} of cluster_id={:016x}, not to "
                        "monitor_id={} of cluster_id={:016x}",

@@ -65,6 +65,9 @@ Task<Result<std::unique_ptr<Store>>> Store::open(Runtime& runtime, Directory& di
   }
   const Result<DiskIdentity> identity = co_await read_identity(directory, options.cluster_id);
   DODECA_CO_RETURN_IF_ERROR(identity);
+  // An interrupted format may have left the identity file unsynced. A power loss must not drop it
+  // and keep a later file, because such a directory can be neither opened nor formatted.
+  DODECA_CO_RETURN_IF_ERROR(co_await directory.sync());
   // Opening the index writes to the file system, which may be full. A failure recurs there.
   store::ReserveFile reserve_file(directory, options.reserve_file_bytes);
   std::ignore = co_await reserve_file.adjust_allocation();

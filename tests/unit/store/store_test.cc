@@ -19,6 +19,31 @@ TEST(StoreOpenTest, RejectsAnotherClusterWithoutWriting) {
   EXPECT_EQ(node.run_task(node.directory->list_names()).value().size(), 1);
 }
 
+// A format that is killed before its directory sync leaves an identity file that is not durable.
+TEST(StoreOpenTest, PowerLossNeverLeavesFilesWithoutIdentity) {
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    SimulatedStore node(seed);
+    node.disk.get_options().latency = {1ms, 2ms};
+    std::optional<Status> format_status;
+    node.process->spawn(capture_result(format_store(*node.directory, kIdentity), format_status));
+    node.simulator.run_until(
+        [&] { return node.disk.list_file_names() == std::vector<std::string>{"identity"}; }, 1s);
+    ASSERT_FALSE(format_status);
+    node.crash_process(CrashMode::kKill);
+
+    std::optional<Result<std::unique_ptr<Store>>> store;
+    node.process->spawn(
+        capture_result(Store::open(*node.process, *node.directory, node.options), store));
+    node.simulator.run_for(seed * 50us);
+    store.reset();
+    node.crash_process(CrashMode::kPowerLoss);
+    // Fails if the identity file has survived.
+    std::ignore = node.run_task(format_store(*node.directory, kIdentity));
+    const Status status = node.open_store();
+    ASSERT_TRUE(status) << "seed=" << seed << ": " << status.error().message;
+  }
+}
+
 TEST_F(StoreTest, FormatRefusesANonEmptyDirectory) {
   EXPECT_FALSE(run_task(format_store(*directory, {ClusterId{1}, DiskId{2}})));
   ASSERT_TRUE(restart_store());

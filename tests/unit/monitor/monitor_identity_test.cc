@@ -1,0 +1,37 @@
+#include "monitor/monitor_identity.h"
+
+#include <gtest/gtest.h>
+
+#include "support/simulated_disk.h"
+
+namespace dodeca {
+namespace {
+
+constexpr MonitorIdentity kIdentity{ClusterId{7}, MonitorId{1}};
+
+Task<> claim_directory(Directory& directory) {
+  std::ignore = co_await claim_monitor_directory(directory, kIdentity);
+}
+
+TEST(MonitorIdentityTest, ClaimIsDurableAfterKillOfPreviousClaim) {
+  Simulator simulator(1);
+  SimulatedDisk disk(simulator);
+  disk.get_options().latency = {1ms, 2ms};
+  const std::vector<std::string> expected_names = {"monitor-identity"};
+
+  SimulatedProcess first(simulator, "first", make_host(1));
+  first.spawn(claim_directory(first.adopt_object(disk.open_directory(first))));
+  simulator.run_until([&] { return disk.list_file_names() == expected_names; }, 1s);
+  ASSERT_EQ(disk.get_counters().directory_sync_count, 0);
+  first.crash(CrashMode::kKill);
+
+  SimulatedProcess second(simulator, "second", make_host(2));
+  Directory& directory = second.adopt_object(disk.open_directory(second));
+  ASSERT_TRUE(simulator.run_task(second, claim_monitor_directory(directory, kIdentity)));
+  second.crash(CrashMode::kPowerLoss);
+  disk.lose_power(1);
+  EXPECT_EQ(disk.list_file_names(), expected_names);
+}
+
+}  // namespace
+}  // namespace dodeca
