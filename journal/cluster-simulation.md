@@ -47,6 +47,22 @@ collected the tombstone. The previous holder had lost power before it collected,
 check now has the same exemption as the other durability checks
 (`RebuildOmitsVersionBelowCollectedTombstoneOfFailedDelete`).
 
+## Liveness failures in 102,400 seeds
+
+Ten seeds of a run at commit 5cd75ca failed a liveness or availability check. Each was replayed there with
+a trace, and again with its change enabled at a virtual time, so that the schedule before it stayed the
+same. All ten then passed.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 215596, 234394, 242934, 265202, 265405, 272625 | The ring defect above. One staged record was missing on 2 to 6 adjacent owners, which had pulled its late commit or had never held it. Their successor pulled the staged record after the last of them had compared equal with it. | The comparison with the predecessor |
+| 266014 | The handshake defect above. A handshake began at 1.6157 s, the node lost power at 1.70 s and restarted at 2.45 s, and the PUT failed with the handshake at 6.6157 s. | The first handshake of 500 ms |
+| 243471, 290419 | The directory sync of a format failed, so the identity file was visible but not durable. The store created its index before its own directory sync, and a power loss kept only the index. Such a directory can be neither opened nor formatted. It held no data. | The store syncs the directory before it creates anything (`PowerLossNeverLeavesFilesWithoutIdentity`). The monitor had the same order (`ClaimIsDurableAfterKillOfPreviousClaim`). |
+| 214228 | An error of the fixture, which assumed that one new node replaces a destroyed one. The new node first received another lost slot of both groups. Four spare nodes were draining, and the fifth was in a rack that already had two pieces, so the planner correctly found no destination. | The fixture adds another node if the replacement owns a slot in a group of the destroyed node. The convergence check is unchanged. |
+
+The repeated handshake still waits 5 s. A peer that is silent for 500 ms and then loses power during the
+second handshake is therefore ignored for that long. No seed has shown this.
+
 ## The simulator can fail
 
 Each rule was removed alone in a scratch copy. Measured, as seeds with a violation:

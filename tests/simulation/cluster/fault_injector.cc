@@ -89,7 +89,27 @@ void FaultInjector::stop_faults() {
   cluster_.simulator.run_for(kMaxStepDelay);
   if (destroyed_node_ == nullptr) return;
   // With 12 racks, a lost node is rebuilt inside its rack.
-  cluster_.add_node(destroyed_node_->rack);
+  replacement_node_ = &cluster_.add_node(destroyed_node_->rack);
+}
+
+// A node owns one slot of a group. If the replacement gets another slot of a group first, the
+// destroyed node's slot may have no eligible destination, and an operator has to add a node.
+void FaultInjector::renew_replacement_node(const ClusterMap& map) {
+  if (replacement_node_ == nullptr) return;
+  const auto owns_slot = [&](const PlacementGroup& group, const Machine* machine) {
+    return std::ranges::any_of(group.slots, [&](const SlotAssignment& slot) {
+      return map.get_node(slot.owner).name == machine->name;
+    });
+  };
+  if (std::ranges::none_of(map.groups, [&](const PlacementGroup& group) {
+        return owns_slot(group, destroyed_node_) && owns_slot(group, replacement_node_);
+      })) {
+    return;
+  }
+  replacement_node_ = nullptr;
+  cluster_.report.count_event("command: add second replacement node");
+  cluster_.simulator.schedule_event(
+      0s, [this] { replacement_node_ = &cluster_.add_node(destroyed_node_->rack); });
 }
 
 void FaultInjector::schedule_next_fault() {
@@ -116,6 +136,7 @@ void FaultInjector::inject_random_fault() {
 
 // The steps of a move, a barrier or a checkpoint are too short for faults at random times.
 void FaultInjector::observe_map(const ClusterMap& previous, const ClusterMap& next) {
+  renew_replacement_node(next);
   MachineList participants;
   for (const ShardId shard : list_map_shards(previous)) {
     const SlotAssignment& before = previous.get_slot(shard);

@@ -27,6 +27,7 @@ class FaultInjector {
   void schedule_next_fault();
   void inject_random_fault();
   void observe_map(const ClusterMap& previous, const ClusterMap& next);
+  void renew_replacement_node(const ClusterMap& map);
   // Runs `undo` after a random duration or at stop_faults.
   void schedule_undo(std::function<void()> undo);
   void schedule_restart(const MachineList& machines);
@@ -94,6 +95,7 @@ class FaultInjector {
   TimePoint next_commit_delay_time_;
   bool has_unrecovered_rollback_ = false;
   Machine* destroyed_node_ = nullptr;
+  Machine* replacement_node_ = nullptr;
 };
 
 }  // namespace dodeca
