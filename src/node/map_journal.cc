@@ -87,11 +87,12 @@ Task<> MapJournal::run_lazy_writes() {
   }
 }
 
-// A killed process may have left the file in the cache. Unlike a rewrite, this needs no free space.
+// A killed process may have left the file in the cache. Unlike a new file, this needs no free
+// space.
 Task<Status> MapJournal::sync_loaded_file(Epoch epoch) {
   const auto file = co_await directory_.open_file(kFileName, OpenMode::kExisting);
   DODECA_CO_RETURN_IF_ERROR(file);
-  DODECA_CO_RETURN_IF_ERROR(co_await (*file)->sync());
+  DODECA_CO_RETURN_IF_ERROR(co_await rewrite_file_tail(**file, 0));
   DODECA_CO_RETURN_IF_ERROR(co_await directory_.sync());
   file_ = *file;
   durable_epoch_ = epoch;

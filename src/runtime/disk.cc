@@ -1,5 +1,7 @@
 #include "runtime/disk.h"
 
+#include <algorithm>
+
 namespace dodeca {
 
 Task<Result<Buffer>> read_whole_file(Directory& directory, std::string name) {
@@ -8,6 +10,20 @@ Task<Result<Buffer>> read_whole_file(Directory& directory, std::string name) {
   const Result<std::uint64_t> size = co_await (*file)->get_size();
   DODECA_CO_RETURN_IF_ERROR(size);
   co_return co_await (*file)->read(0, *size);
+}
+
+Task<Status> rewrite_file_tail(File& file, std::uint64_t first_offset) {
+  constexpr std::uint64_t kChunkSize = 1 << 20;
+  const Result<std::uint64_t> size = co_await file.get_size();
+  DODECA_CO_RETURN_IF_ERROR(size);
+  for (std::uint64_t offset = first_offset; offset < *size; offset += kChunkSize) {
+    const Result<Buffer> bytes = co_await file.read(offset, std::min(kChunkSize, *size - offset));
+    DODECA_CO_RETURN_IF_ERROR(bytes);
+    const Status status = co_await file.write(offset, {*bytes}, Durability::kBuffered);
+    if (has_error_code(status, ErrorCode::kNoSpace)) break;
+    DODECA_CO_RETURN_IF_ERROR(status);
+  }
+  co_return co_await file.sync();
 }
 
 Task<Status> replace_file(Directory& directory, std::string name, BufferChain content) {

@@ -97,6 +97,10 @@ class Directory {
 };
 
 Task<Result<Buffer>> read_whole_file(Directory& directory, std::string name);
+// Makes the bytes of `file` from `first_offset` on durable, whichever process wrote them. A failed
+// sync leaves its pages readable but clean, so they are written again before the sync. If a full
+// copy-on-write file system refuses that, the file is only synced.
+Task<Status> rewrite_file_tail(File& file, std::uint64_t first_offset);
 // Replaces the content of `name` atomically and durably, by way of the file "`name`.tmp".
 Task<Status> replace_file(Directory& directory, std::string name, BufferChain content);
 Task<Status> check_directory_is_empty(Directory& directory, std::string ignored_name = "");

@@ -12,6 +12,9 @@ namespace dodeca::store {
 inline constexpr std::uint32_t kFormatVersion = 1;
 inline constexpr std::size_t kFileHeaderSize = 40;
 inline constexpr std::size_t kMaxMetadataSize = 16 << 20;
+inline constexpr std::uint64_t kMaxRecordSize = 24 << 20;  // With its blocks.
+// A batch ends with the record that reaches this size.
+inline constexpr std::uint64_t kMaxBatchBytes = 8 << 20;
 inline constexpr std::uint64_t kMaxBlobSize = 1ULL << 40;
 inline constexpr const char* kIdentityFileName = "identity";
 

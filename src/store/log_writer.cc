@@ -3,7 +3,6 @@
 namespace dodeca::store {
 namespace {
 
-constexpr std::uint64_t kMaxBatchBytes = 8 << 20;
 // A batch is applied to the index without a suspension.
 constexpr std::size_t kMaxBatchRecordCount = 512;
 
@@ -100,8 +99,7 @@ Task<Status> LogWriter::write_batch(std::size_t record_count) {
   if (has_error_code(status, ErrorCode::kNoSpace)) {
     DODECA_CO_RETURN_IF_ERROR(co_await roll_back_batch());
   } else if (!status) {
-    // After a failed sync the pages stay readable and look clean, so the next process would replay
-    // records that are not on the disk.
+    // Spares the next process a rewrite of the batch, on a disk that has just failed to store it.
     std::ignore = co_await file_->truncate(synced_size_);
   }
   DODECA_CO_RETURN_IF_ERROR(status);

@@ -21,12 +21,23 @@ Task<Result<std::vector<Extent>>> find_intact_extents(SegmentScanner& scanner,
   co_return intact_extents;
 }
 
+// A killed process may have left its last batch in the page cache, and only durable records may be
+// visible. Every earlier batch was synced, by its writer or by this function in an earlier start.
+Task<Status> persist_last_batch(SegmentFiles& files, SegmentId last_segment, LogPosition start) {
+  constexpr std::uint64_t kMaxTailBytes = kFileHeaderSize + kMaxBatchBytes + kMaxRecordSize;
+  // The scanner refuses the segment of another disk before anything is written to it.
+  auto scanner = co_await SegmentScanner::open(files, last_segment, 0);
+  DODECA_CO_RETURN_IF_ERROR(scanner);
+  const std::uint64_t size = scanner->get_file_size();
+  const std::uint64_t replay_offset = last_segment == start.segment ? start.offset : 0;
+  co_return co_await rewrite_file_tail(
+      scanner->get_file(), std::max(replay_offset, size - std::min(size, kMaxTailBytes)));
+}
+
 Task<Status> replay_segment(SegmentFiles& files, IndexTables& tables, Catalog& catalog,
                             LogPosition start) {
   auto scanner = co_await SegmentScanner::open(files, start.segment, start.offset);
   DODECA_CO_RETURN_IF_ERROR(scanner);
-  // A killed process may have left records in the page cache, and only durable ones may be visible.
-  DODECA_CO_RETURN_IF_ERROR(co_await scanner->get_file().sync());
   tables.set_segment_size(start.segment, scanner->get_file_size());
   while (true) {
     auto next = co_await scanner->read_next_record();
@@ -84,6 +95,9 @@ Task<Status> replay_log(SegmentFiles& files, IndexTables& tables, Catalog& catal
     log_warning("rebuilding the index from the log: segment_count={}", segments->size());
   }
   const LogPosition start = tables.checkpoint.position;
+  if (!segments->empty() && segments->back() >= start.segment) {
+    DODECA_CO_RETURN_IF_ERROR(co_await persist_last_batch(files, segments->back(), start));
+  }
   SegmentId unused_segment = start.offset == 0 ? start.segment : get_next_segment(start.segment);
   for (const SegmentId segment : *segments) {
     if (segment >= start.segment) {

@@ -283,9 +283,10 @@ Task<Result<MutationResult>> SegmentStore::submit_record(LogRecord record,
 Status SegmentStore::admit_record(const LogRecord& record, const EncodedRecord& encoded,
                                   WritePriority priority) {
   if (is_closed_) return make_error(ErrorCode::kUnavailable, "the store is closed");
-  if (encoded.head_size > kMaxMetadataSize) {
-    return make_error(ErrorCode::kInvalidArgument, "record size={} exceeds {}", encoded.head_size,
-                      kMaxMetadataSize);
+  if (encoded.head_size > kMaxMetadataSize || encoded.total_size > kMaxRecordSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "record head_size={} must be at most {} and total_size={} at most {}",
+                      encoded.head_size, kMaxMetadataSize, encoded.total_size, kMaxRecordSize);
   }
   const std::uint64_t max_queued_bytes =
       priority == WritePriority::kClient ? kMaxQueuedClientBytes : kMaxQueuedBackgroundBytes;

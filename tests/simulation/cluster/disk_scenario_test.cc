@@ -2,6 +2,7 @@
 
 #include "client/inspection.h"
 #include "map/availability.h"
+#include "node/map_journal.h"
 #include "simulation/cluster/checked_cluster.h"
 
 namespace dodeca {
@@ -10,6 +11,14 @@ namespace {
 constexpr int kKeyCount = 24;
 constexpr std::uint64_t kPieceSize = kMaxSimulatedObjectSize / kDataSlotCount;
 constexpr std::uint64_t kBytesPerNode = kKeyCount * kPieceSize;
+
+// Returns the content of the file after a power loss that drops every unsynced page.
+Buffer read_durable_content(const Machine& machine, const std::string& name) {
+  SimulatedFileContent content = machine.disk->take_snapshot().files.at(name);
+  Random random(1);
+  content.lose_unsynced_changes(random, 1);
+  return content.read_bytes(0, SIZE_MAX);
+}
 
 // 12 nodes without a workload, each of which holds one piece of every object.
 class DiskScenarioTest : public testing::Test {
@@ -87,9 +96,52 @@ class DiskScenarioTest : public testing::Test {
     return nodes;
   }
 
+  // Runs until a sync of `node` fails, and restarts its process before that can react.
+  void restart_after_failed_sync(Machine& node) {
+    node.has_disk_failed = true;
+    node.disk->get_options().sync_failure_probability = 1;
+    ASSERT_TRUE(cluster_.simulator.run_until(
+        [&] { return node.disk->get_counters().injected_failure_count > 0; }, 60s));
+    node.disk->get_options().sync_failure_probability = 0;
+    node.has_disk_failed = false;
+    restart_node(node);
+  }
+
   int liveness_change_count_ = 0;
   CheckedCluster cluster_{1, {.group_count = 8}, {.key_count = kKeyCount}, 0};
 };
+
+// The pages of the failed sync stay readable and clean, so a further sync does not write them.
+TEST_F(DiskScenarioTest, LogBatchOfFailedSyncIsDurableAfterRestart) {
+  put_objects(2);
+  Machine& node = get_node(0);
+  cluster_.workload.start_operation({OperationKind::kPut, cluster_.get_gateways()[0], 2, 400'000});
+  restart_after_failed_sync(node);
+  run_for(10s);
+  ASSERT_TRUE(has_all_slots());
+
+  const std::string segment_name = "segment-000000000001";
+  const Buffer cached_content = node.disk->read_file(segment_name);
+  ASSERT_GT(cached_content.size(), 2 * kPieceSize + 400'000 / kDataSlotCount);
+  EXPECT_TRUE(read_durable_content(node, segment_name) == cached_content);
+}
+
+TEST_F(DiskScenarioTest, MapJournalRecordOfFailedSyncIsDurableAfterRestart) {
+  put_objects(2);
+  Machine& node = get_node(0);
+  run_for(40s);
+  const std::size_t synced_size = node.disk->read_file(MapJournal::kFileName).size();
+  // The record spans pages that no later append writes again.
+  for (int index = 0; index < 200; ++index) {
+    ASSERT_TRUE(cluster_.call_leader(
+        CreateBucketRequest{fmt::format("{:063}", index), std::uint64_t(index + 2)}));
+  }
+  restart_after_failed_sync(node);
+  ASSERT_GT(node.disk->read_file(MapJournal::kFileName).size(), synced_size + 8192);
+  run_for(5s);
+  EXPECT_TRUE(read_durable_content(node, MapJournal::kFileName) ==
+              node.disk->read_file(MapJournal::kFileName));
+}
 
 TEST_F(DiskScenarioTest, ScrubReadsEachPieceOncePerPeriodAndRepairsCorruption) {
   set_setting("scrub_period", "2m");
