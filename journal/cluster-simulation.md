@@ -63,6 +63,49 @@ same. All ten then passed.
 The repeated handshake still waits 5 s. A peer that is silent for 500 ms and then loses power during the
 second handshake is therefore ignored for that long. No seed has shown this.
 
+## Releases and missing pieces in 102,400 seeds
+
+Sixteen of the 26 failed seeds at commit 5cd75ca had two causes. Each seed was replayed with a dump of the
+key's records on every disk.
+
+### A failed sync, then a kill (product defect; seeds 211745, 283630)
+
+At the end, an owner reported a piece that a copy of its disk lacked after a power loss. A sync of the log
+had failed, which leaves the pages readable but clean. The writer truncates such a batch, but the process
+was killed 0.8 and 1.8 ms later, before the truncation. The next process synced the segment, which wrote
+nothing, and replayed the batch from the cache. A sync that fails during a start has the same effect.
+The piece then counted toward grants and releases although it was not on the disk.
+
+| Option | Verdict |
+|---|---|
+| Truncate after every failed sync | A kill can always come first. |
+| Drop the cached pages before the replay | `POSIX_FADV_DONTNEED` is only advice. |
+| Rewrite all that is replayed | Up to 256 MiB, or the whole log in an index rebuild. |
+| **Rewrite the last batch in place, then sync** | At most 32 MiB after a crash, and nothing after a clean stop. A record is now limited to 24 MiB, which gives the bound. |
+
+The map journal synced its loaded file in the same way and has the same fix. The Raft log already replaced
+its file at each start. Tests: `LogBatchOfFailedSyncIsDurableAfterRestart` and
+`MapJournalRecordOfFailedSyncIsDurableAfterRestart`; both fail without the fix. One gap remains: a full
+copy-on-write file system can refuse the rewrite, and the node then starts with a plain sync.
+
+### A release after a collected tombstone (checker defect; 14 seeds)
+
+In each seed, the last acknowledged write lay below the tombstone of a DELETE that was not acknowledged.
+A checkpoint had collected both, so the new owner rightly had neither. The previous holder had both:
+
+| Previous holder | Seeds |
+|---|---|
+| Down, with a disk that does not reflect the collection, which changes only the index | 200722, 201919, 221392, 222408, 228577, 274264, 288181 |
+| Down, with a lost index, whose rebuild restores both | 233278, 243747, 260555, 301667 |
+| Down, with the copy of a move that lacks the checkpoint's mark | 281354 |
+| Running after a power loss had undone the collection; only owners collect | 227169 |
+| Running on an old disk | 280988 |
+
+The first exemption was wider than these cases. It now applies only if the new owner lacks the version too,
+so a version without its pieces is still reported. And a tombstone on a single owner had been enough to
+exempt a key from all checks of pieces; each checkpoint now also requires that no undamaged owner's highest
+version is below that tombstone.
+
 ## The simulator can fail
 
 Each rule was removed alone in a scratch copy. Measured, as seeds with a violation:

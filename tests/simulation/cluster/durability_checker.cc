@@ -103,10 +103,28 @@ void DurabilityChecker::record_collected_tombstones(GroupId group, Epoch horizon
         continue;
       }
       Tag& tag = collected_tags_[record.key];
-      if (record.version->tag > tag) cluster_.report.count_event("check: collected tombstone");
-      tag = std::max(tag, record.version->tag);
+      if (record.version->tag <= tag) continue;
+      tag = record.version->tag;
+      check_tombstone_is_shared(group, record);
     }
   }
+}
+
+// Justifies is_collected: once the tombstone is removed, a lower version would be the highest.
+void DurabilityChecker::check_tombstone_is_shared(GroupId group, const WriteRecord& tombstone) {
+  const ClusterMap& map = cluster_.get_map();
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+    const Machine& owner = cluster_.get_node(map.get_slot({group, slot}).owner);
+    Store* store = inspector_.get_store(owner);
+    if (store == nullptr || damage_.get_damaged_slots(group).contains(slot)) continue;
+    const auto write =
+        store->find_highest_version({group, slot}, tombstone.key).value_or(std::nullopt);
+    if (!write || write->record.version->tag >= tombstone.version->tag) continue;
+    cluster_.report.add_violation(
+        "checkpoint: epoch={} collects a tombstone of key={}, but owner={} has only value={}",
+        map.epoch, tombstone.key.name, owner.name, write->record.version->attributes.etag);
+  }
+  cluster_.report.count_event("check: collected tombstone");
 }
 
 bool DurabilityChecker::is_collected(const WriteRecord& record) const {
@@ -127,10 +145,11 @@ void DurabilityChecker::check_release(ShardId shard, NodeId previous_holder) {
                                   source.name, to_integer(shard.group), map.epoch);
   }
   for (const auto& [key, record] : acknowledged_records_) {
-    if (get_group_of_key(map, key) != shard.group || record.blobs.empty() || is_collected(record))
-      continue;
+    if (get_group_of_key(map, key) != shard.group || record.blobs.empty()) continue;
     const HeldWrite copy = inspector_.inspect_write(owner, shard, record);
     if (copy.has_pieces || copy.has_higher_version) continue;
+    // The previous holder may not have collected the version and its tombstone.
+    if (!copy.has_version && is_collected(record)) continue;
     const HeldWrite original = inspector_.inspect_write(source, shard, record);
     if (!original.has_version || !original.has_pieces) continue;
     cluster_.report.add_violation(

@@ -10,7 +10,8 @@ namespace dodeca {
 //
 // At all times, 10 slots are damaged or hold the latest acknowledged write of a key, or a higher
 // version, on a node without a granted lease (P1 and P3). When a previous holder is dropped, it
-// still has its shard, and the owner has each of its pieces (P5).
+// still has its shard, and the owner has each of its pieces (P5). Versions below a tombstone that
+// a checkpoint collects are exempt, and no undamaged owner may then have one as its highest.
 class DurabilityChecker {
  public:
   // A check uses copies of all disks after a power loss with `disk_copy_probability`.
@@ -33,6 +34,7 @@ class DurabilityChecker {
   std::optional<WriteRecord> find_record(const Operation& operation);
   void check_map_change(const ClusterMap& previous, const ClusterMap& next);
   void record_collected_tombstones(GroupId group, Epoch horizon);
+  void check_tombstone_is_shared(GroupId group, const WriteRecord& tombstone);
   bool is_collected(const WriteRecord& record) const;
   void check_release(ShardId shard, NodeId previous_holder);
   void check_record(DiskInspector& inspector, const WriteRecord& record, int slot_count,
