@@ -40,9 +40,6 @@ void AvailabilityChecker::check_operation(const Operation& operation, const Stat
     return;
   }
   const ClusterMap& map = cluster_.get_map();
-  // A write begins under a map that may be one second old.
-  const Duration write_age = cluster_.simulator.get_time() - operation.start_time + 1s;
-  if (operation.is_write() && write_age >= parse_settings(map.header).max_write_duration) return;
   const GroupId key_group = get_group_of_key(map, operation.key);
   for (std::size_t index = 0; index < map.groups.size(); ++index) {
     const bool is_used = operation.kind == OperationKind::kList || GroupId(index) == key_group;
@@ -50,6 +47,13 @@ void AvailabilityChecker::check_operation(const Operation& operation, const Stat
   }
   cluster_.report.count_event("check: operation that must succeed");
   if (status) return;
+  // A write begins under a map that may be one second old.
+  const Duration write_age = cluster_.simulator.get_time() - operation.start_time + 1s;
+  if (operation.is_write() && write_age >= parse_settings(map.header).max_write_duration &&
+      status.error().message.find("has exceeded max_write_duration") != std::string::npos) {
+    cluster_.report.count_event("check: write refused after max_write_duration");
+    return;
+  }
   cluster_.report.add_violation(
       "availability: kind={} of key={} on gateway={} failed after {} ms with a healthy quorum: {}",
       to_integer(operation.kind), operation.key.name, operation.gateway->name,
