@@ -7,6 +7,9 @@ namespace {
 
 // Of the steps of a fault that are not undo actions.
 constexpr Duration kMaxStepDelay = 2s;
+// The workload is stalled if fewer than kMinProgressCount operations complete in kStallTimeout.
+constexpr std::uint64_t kMinProgressCount = 20;
+constexpr Duration kStallTimeout = 60s;
 
 CrashMode draw_crash_mode(Random& random) {
   return draw_choice(random, {CrashMode::kKill, CrashMode::kPowerLoss});
@@ -121,12 +124,21 @@ void FaultInjector::schedule_next_fault() {
   });
 }
 
+// Faults that follow each other too closely can keep every operation from completing.
+bool FaultInjector::should_skip_fault() {
+  const std::uint64_t completed_count = cluster_.workload.get_completed_count();
+  if (completed_count >= min_completed_count_) {
+    min_completed_count_ = completed_count + kMinProgressCount;
+    stall_deadline_ = cluster_.simulator.get_time() + kStallTimeout;
+  }
+  if (cluster_.simulator.get_time() < stall_deadline_ || ++postponed_count_ % 16 == 0) return false;
+  cluster_.report.count_event("run: faults skipped in a stall");
+  return true;
+}
+
 void FaultInjector::inject_random_fault() {
   if (!is_enabled_ || undo_actions_.size() >= max_active_count_) return;
-  // Faults that follow each other too closely can keep every operation from completing.
-  const std::uint64_t completed_count = cluster_.workload.get_completed_count();
-  if (completed_count < min_completed_count_ && ++postponed_count_ % 16 != 0) return;
-  min_completed_count_ = completed_count + 2;
+  if (should_skip_fault()) return;
   const FaultKind& kind = *random_.draw_element(weighted_kinds_);
   if (!(this->*kind.inject)()) return;
   log_info("fault: {}", kind.name);

@@ -25,6 +25,7 @@ class FaultInjector {
   static std::span<const FaultKind> get_fault_kinds();
 
   void schedule_next_fault();
+  bool should_skip_fault();
   void inject_random_fault();
   void observe_map(const ClusterMap& previous, const ClusterMap& next);
   void renew_replacement_node(const ClusterMap& map);
@@ -88,7 +89,8 @@ class FaultInjector {
   bool is_enabled_ = false;
   std::map<std::uint64_t, std::function<void()>> undo_actions_;
   std::uint64_t fault_count_ = 0;
-  std::uint64_t min_completed_count_ = 0;  // Of operations, for the next fault.
+  std::uint64_t min_completed_count_ = 0;  // Of operations, by stall_deadline_.
+  TimePoint stall_deadline_;
   std::uint64_t postponed_count_ = 0;
   MachineList targets_;  // Preferred victims of the fault that is being injected.
   std::map<Address, SimulatedDisk::Snapshot> snapshots_;
