@@ -1,0 +1,195 @@
+#include <gtest/gtest.h>
+
+#include "simulation/cluster/checked_cluster.h"
+#include "simulation/cluster/multipart_workload.h"
+#include "store/log_format.h"
+
+namespace dodeca {
+namespace {
+
+constexpr int kKeyCount = 16;
+constexpr std::size_t kObjectSize = 800;
+
+template <class T>
+T run_on_machine(SimulatedCluster& cluster, Machine& machine, Task<T> task) {
+  return cluster.simulator.run_task(*machine.process, std::move(task));
+}
+
+// One group, so that each node holds a piece of every object. Each piece is one block.
+class RebuildInputScenarioTest : public testing::Test {
+ protected:
+  struct Piece {
+    BlobId blob;
+    Block block;
+  };
+
+  Machine& get_owner(SlotIndex slot) {
+    return *cluster_.list_owners(cluster_.workload.get_key(0)).at(slot);
+  }
+  void put_objects() {
+    for (int index = 0; index < kKeyCount; ++index) {
+      ASSERT_TRUE(cluster_.run_operation(
+          {OperationKind::kPut, cluster_.get_gateways()[0], index, kObjectSize}));
+    }
+    cluster_.simulator.run_for(1s);
+  }
+  // Returns the pieces of the latest versions, by key index.
+  std::vector<Piece> read_pieces(SlotIndex slot) {
+    Machine& node = get_owner(slot);
+    Store& store = node.node->get_store();
+    const ShardId shard{GroupId{0}, slot};
+    std::vector<Piece> pieces;
+    for (int index = 0; index < kKeyCount; ++index) {
+      const auto write = store.find_highest_version(shard, cluster_.workload.get_key(index));
+      const BlobId blob = write.value().value().record.id;
+      pieces.push_back(
+          {blob,
+           run_on_machine(cluster_, node, store.read_blocks(shard, blob, 0, 1)).value().at(0)});
+    }
+    return pieces;
+  }
+  // Replaces the checksums and the data of `block` on the disk of a running node.
+  void overwrite_block(SlotIndex slot, const Block& block, const Block& replacement) {
+    const std::string old_bytes = encode_block(block);
+    const std::string new_bytes = encode_block(replacement);
+    const std::string file_name = "segment-000000000001";
+    SimulatedDisk& disk = *get_owner(slot).disk;
+    const std::size_t offset = disk.read_file(file_name).get_view().find(old_bytes);
+    ASSERT_NE(offset, std::string_view::npos);
+    for (std::size_t bit = 0; bit < 8 * old_bytes.size(); ++bit) {
+      if (((old_bytes[bit / 8] ^ new_bytes[bit / 8]) >> (bit % 8) & 1) != 0) {
+        disk.flip_bit(file_name, offset + bit / 8, bit % 8);
+      }
+    }
+  }
+  bool is_discarded(SlotIndex slot, const BlobId& blob) {
+    return get_owner(slot).node->get_store().has_discarded_rows({GroupId{0}, slot}, blob);
+  }
+  static std::string encode_block(const Block& block) {
+    store::LogRecord record;
+    const store::EncodedRecord encoded = store::encode_record(record, {block});
+    std::string bytes;
+    for (const Buffer& buffer : encoded.bytes) bytes += buffer.get_view();
+    return bytes.substr(encoded.head_size);
+  }
+
+  CheckedCluster cluster_{1, {.group_count = 1}, {.key_count = kKeyCount}, 0};
+};
+
+TEST_F(RebuildInputScenarioTest, RejectsFlippedPieceAndValidPieceOfAnotherVersion) {
+  constexpr SlotIndex kRebuiltSlot = 0;
+  constexpr SlotIndex kFlippedSlot = 3;
+  constexpr SlotIndex kStaleSlot = 6;
+  put_objects();
+  const std::vector<Piece> old_pieces = read_pieces(kStaleSlot);
+  put_objects();
+  const std::vector<Piece> expected_pieces = read_pieces(kRebuiltSlot);
+  const std::vector<Piece> flipped_pieces = read_pieces(kFlippedSlot);
+  const std::vector<Piece> stale_pieces = read_pieces(kStaleSlot);
+  for (int index = 0; index < kKeyCount; ++index) {
+    Block flipped_block = flipped_pieces[index].block;
+    std::string data(flipped_block.data.get_view());
+    data[index] ^= 1;
+    flipped_block.data = Buffer(std::move(data));
+    overwrite_block(kFlippedSlot, flipped_pieces[index].block, flipped_block);
+    ASSERT_NE(old_pieces[index].block.data, stale_pieces[index].block.data);
+    overwrite_block(kStaleSlot, stale_pieces[index].block, old_pieces[index].block);
+  }
+  for (const SlotIndex slot : {kRebuiltSlot, kFlippedSlot, kStaleSlot}) {
+    cluster_.damage.record_damage(get_owner(slot), slot != kRebuiltSlot);
+  }
+
+  cluster_.replace_disk(get_owner(kRebuiltSlot), {});
+  cluster_.start_machine(get_owner(kRebuiltSlot));
+  cluster_.simulator.run_for(20s);
+  // A rebuild reads 8 of the 11 other slots, so only some objects have both bad inputs.
+  EXPECT_TRUE(std::ranges::any_of(expected_pieces, [&](const Piece& piece) {
+    return is_discarded(kFlippedSlot, piece.blob) && is_discarded(kStaleSlot, piece.blob);
+  }));
+  const std::vector<Piece> rebuilt_pieces = read_pieces(kRebuiltSlot);
+  for (int index = 0; index < kKeyCount; ++index) {
+    EXPECT_EQ(rebuilt_pieces[index].block, expected_pieces[index].block) << "key_index=" << index;
+  }
+  cluster_.check_final_state();
+  EXPECT_EQ(cluster_.report.violation, "");
+}
+
+TEST(FullClusterScenarioTest, AbortOfUploadsFreesSpaceAndWritesResume) {
+  constexpr std::uint64_t kCapacityBytes = 4 << 20;
+  CheckedCluster cluster(1, {.node_capacity_bytes = kCapacityBytes});
+  Machine& gateway = *cluster.get_gateways()[0];
+  ObjectClient& client = *gateway.client;
+  ASSERT_TRUE(cluster.run_operation({OperationKind::kPut, &gateway, 0, kRowSize}));
+  std::vector<ObjectKey> uploads;
+  for (const char* name : {"a", "b", "c"}) {
+    const ObjectKey key{cluster.get_bucket(), name};
+    uploads.push_back(make_upload_key(
+        key, run_on_machine(cluster, gateway, client.create_upload(key, {})).value()));
+  }
+  const auto write_row = [&](const ObjectKey& key) {
+    return run_on_machine(cluster, gateway, write_part(client, key, 1, kRowSize));
+  };
+  Status status;
+  for (std::uint32_t number = 1; status && number <= kCapacityBytes / kMaxBlockSize; ++number) {
+    status = write_row(make_part_key(uploads[number % uploads.size()], number));
+  }
+  ASSERT_TRUE(has_error_code(status, ErrorCode::kNoSpace));
+
+  // Open uploads keep their space, and the refusal is immediate.
+  cluster.simulator.run_for(2 * kBlobRetention);
+  const ObjectKey key{cluster.get_bucket(), "object"};
+  const TimePoint start_time = cluster.simulator.get_time();
+  ASSERT_TRUE(has_error_code(write_row(key), ErrorCode::kNoSpace));
+  EXPECT_LT(cluster.simulator.get_time() - start_time, 1s);
+  EXPECT_TRUE(cluster.run_operation({OperationKind::kGet, &gateway, 0}));
+  EXPECT_TRUE(cluster.run_operation({OperationKind::kList, &gateway, 0}));
+
+  for (const ObjectKey& upload : uploads) {
+    ASSERT_TRUE(run_on_machine(cluster, gateway, abort_upload(client, upload)));
+  }
+  cluster.simulator.run_for(kBlobRetention + 10s);
+  for (const Machine* node : cluster.get_nodes()) {
+    EXPECT_LT(node->node->get_store().get_usage().used_bytes, kCapacityBytes / 4) << node->name;
+  }
+  for (int index = 0; index < cluster.workload.get_key_count(); ++index) {
+    EXPECT_TRUE(cluster.run_operation({OperationKind::kPut, &gateway, index, kRowSize}));
+  }
+  cluster.check_final_state();
+  EXPECT_EQ(cluster.report.violation, "");
+}
+
+TEST(SlowRebalanceScenarioTest, CancelDuringOverwritesAndDeletesLosesNothing) {
+  CheckedCluster cluster(1, {.group_count = 16},
+                         {.key_count = 64, .hot_key_probability = 0.2, .write_probability = 0.7});
+  for (int index = 0; index < cluster.workload.get_key_count(); ++index) {
+    ASSERT_TRUE(
+        cluster.run_operation({OperationKind::kPut, cluster.get_gateways()[0], index, kRowSize}));
+  }
+  const MachineList new_nodes = {&cluster.add_node("r13"), &cluster.add_node("r14")};
+  cluster.simulator.run_for(2s);
+  new_nodes[0]->disk->get_options().latency = {20ms, 60ms};
+  new_nodes[1]->disk->get_options().latency = {200ms, 600ms};
+  cluster.workload.set_enabled(true);
+  const ClusterMap initial_map = cluster.get_map();
+  const int planned_count = cluster.call_leader(ControlRebalanceRequest{}).value().total_move_count;
+  const auto count_switched_slots = [&] {
+    return std::ranges::count_if(list_map_shards(initial_map), [&](ShardId shard) {
+      return cluster.get_map().get_slot(shard).owner != initial_map.get_slot(shard).owner;
+    });
+  };
+  ASSERT_TRUE(cluster.wait_until([&] { return count_switched_slots() >= planned_count / 4; }, 60s));
+  ASSERT_TRUE(cluster.call_leader(ControlRebalanceRequest{RebalanceAction::kCancel}));
+  const int switched_count = count_switched_slots();
+  EXPECT_LT(switched_count, planned_count);
+  cluster.simulator.run_for(20s);
+  EXPECT_EQ(cluster.get_map().header.rebalance_state, RebalanceState::kIdle);
+  EXPECT_EQ(count_switched_slots(), switched_count);
+  EXPECT_GT(cluster.report.event_counts["operation: DELETE"], 0);
+  EXPECT_EQ(cluster.workload.get_failure_count(), 0) << cluster.workload.get_last_error();
+  // It also requires that the destinations have removed their unfinished copies.
+  cluster.check_final_state();
+  EXPECT_EQ(cluster.report.violation, "");
+}
+
+}  // namespace
+}  // namespace dodeca
