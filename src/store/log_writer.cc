@@ -5,10 +5,6 @@ namespace {
 
 // A batch is applied to the index without a suspension.
 constexpr std::size_t kMaxBatchRecordCount = 512;
-// A sync that extends a file also has to write its metadata. Ahead of small batches the file is
-// therefore extended with zeros, so that most syncs only overwrite. See journal/sync-cost.md.
-constexpr std::uint64_t kMaxPrewriteBytes = 256 << 10;
-constexpr std::uint64_t kMinBatchesPerPrewrite = 4;
 
 }  // namespace
 
@@ -38,13 +34,6 @@ Task<> LogWriter::wait_until_idle() {
 Task<> LogWriter::wait_for_queued_records() {
   const std::uint64_t record_count = completed_record_count_ + queue_.size();
   while (completed_record_count_ < record_count) co_await batch_completed_.wait();
-}
-
-Task<> LogWriter::close_log() {
-  co_await wait_until_idle();
-  if (prewritten_size_ > synced_size_ && !failure_.has_failed()) {
-    std::ignore = co_await file_->truncate(synced_size_);
-  }
 }
 
 bool LogWriter::has_queued_shard_mutation(GroupId group) const {
@@ -81,7 +70,6 @@ Task<Status> LogWriter::start_segment() {
   file_ = std::move(*file);
   segment_ = segment;
   synced_size_ = 0;
-  prewritten_size_ = 0;
   listener_.set_segment_size(segment_, 0);
   co_return Status();
 }
@@ -107,7 +95,6 @@ Task<Status> LogWriter::write_batch(std::size_t record_count) {
     queue_[index].location = {segment_, offset, encoded.head_size};
     offset += encoded.total_size;
   }
-  if (offset > prewritten_size_) co_await prewrite_zeros(offset);
   const Status status = co_await file_->write(synced_size_, std::move(bytes), Durability::kSynced);
   if (has_error_code(status, ErrorCode::kNoSpace)) {
     DODECA_CO_RETURN_IF_ERROR(co_await roll_back_batch());
@@ -121,21 +108,8 @@ Task<Status> LogWriter::write_batch(std::size_t record_count) {
   co_return status;
 }
 
-// A failure is harmless: the write of the batch reports a full or broken disk.
-Task<> LogWriter::prewrite_zeros(std::uint64_t batch_end) {
-  const std::uint64_t max_size = std::min(kMaxPrewriteBytes, segment_size_ / 16);
-  if (batch_end >= segment_size_ ||
-      (batch_end - synced_size_) * kMinBatchesPerPrewrite > max_size) {
-    co_return;
-  }
-  prewritten_size_ = std::min(batch_end + max_size, segment_size_);
-  BufferChain zeros{Buffer(std::string(prewritten_size_ - batch_end, '\0'))};
-  std::ignore = co_await file_->write(batch_end, std::move(zeros), Durability::kBuffered);
-}
-
 // A refused record must not reappear in a replay, ahead of records that were acknowledged later.
 Task<Status> LogWriter::roll_back_batch() {
-  prewritten_size_ = 0;
   Status status = co_await file_->truncate(synced_size_);
   if (status) status = co_await file_->sync();
   if (status) co_return status;

@@ -36,8 +36,6 @@ class LogWriter {
   Future<Result<MutationResult>> append_record(LogRecord record, EncodedRecord encoded,
                                                WritePriority priority);
   Task<> wait_until_idle();
-  // Finishes the queued records and frees the zeros after them. Requires: no later append.
-  Task<> close_log();
   // Unlike wait_until_idle, ignores the records that are appended after the call.
   Task<> wait_for_queued_records();
 
@@ -62,7 +60,6 @@ class LogWriter {
   Task<Status> start_segment();
   std::size_t count_batch_records() const;
   Task<Status> write_batch(std::size_t record_count);
-  Task<> prewrite_zeros(std::uint64_t batch_end);
   Task<Status> roll_back_batch();
   void complete_batch(std::size_t record_count, const Status& status);
 
@@ -75,8 +72,7 @@ class LogWriter {
   SegmentId segment_{};
   std::shared_ptr<File> file_;
   std::uint64_t synced_size_ = 0;
-  std::uint64_t prewritten_size_ = 0;  // From synced_size_ up to here, the file holds zeros.
-  std::deque<QueuedRecord> queue_;     // Starts with the batch that is being written.
+  std::deque<QueuedRecord> queue_;  // Starts with the batch that is being written.
   std::array<std::uint64_t, 2> queued_bytes_{};
   Notifier record_queued_;
   Notifier queue_drained_;

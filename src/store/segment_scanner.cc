@@ -59,12 +59,8 @@ Task<Result<std::optional<ScannedRecord>>> SegmentScanner::read_next_record() {
       co_return scanned;
     }
     const std::uint64_t damage_offset = offset_;
-    const auto header = co_await read_range(offset_, sizeof(RecordHeader));
-    DODECA_CO_RETURN_IF_ERROR(header);
     DODECA_CO_RETURN_IF_ERROR(co_await skip_to_next_marker());
-    const bool is_prewritten_tail =
-        offset_ == file_size_ && header->get_view().find_first_not_of('\0') == std::string::npos;
-    if (!is_prewritten_tail) skipped_bytes_ += offset_ - damage_offset;
+    skipped_bytes_ += offset_ - damage_offset;
   }
   co_return std::nullopt;
 }

@@ -88,7 +88,7 @@ Task<Status> SegmentStore::close() {
   tasks_.cancel_all();
   tasks_.spawn(report_failure());
   removal_finished_.notify_all();
-  co_await log_->close_log();
+  co_await log_->wait_until_idle();
   tables_.checkpoint.position = {log_->get_unused_segment(), 0};
   co_return co_await tables_.flush();
 }
