@@ -52,6 +52,7 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"process paused", 4, &FaultInjector::pause_process},
       {"disk stalled", 3, &FaultInjector::stall_disk},
       {"disk fails", 2, &FaultInjector::fail_disk},
+      {"disk full", 3, &FaultInjector::fill_disk},
       {"wall clock jumps", 2, &FaultInjector::shift_wall_clock},
       {"connections reset", 3, &FaultInjector::reset_connections},
       {"partition of a rack", 2, &FaultInjector::partition_rack},
@@ -483,6 +484,15 @@ bool FaultInjector::fail_disk() {
     machine.has_disk_failed = false;
     cluster_.start_machine(machine);
   });
+  return true;
+}
+
+// Another program takes all or nearly all free space of a node's file system.
+bool FaultInjector::fill_disk() {
+  Machine& machine = draw_victim(MachineKind::kNode);
+  if (machine.node == nullptr || machine.is_disk_full) return false;
+  cluster_.set_free_bytes(machine, draw_choice(random_, {0, 4 << 10, 256 << 10}));
+  schedule_undo([this, &machine] { cluster_.set_free_bytes(machine, std::nullopt); });
   return true;
 }
 

@@ -70,6 +70,7 @@ class FaultInjector {
   bool pause_process();
   bool stall_disk();
   bool fail_disk();
+  bool fill_disk();
   bool shift_wall_clock();
   bool reset_connections();
   bool partition_rack();

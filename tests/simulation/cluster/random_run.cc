@@ -29,6 +29,7 @@ ClusterOptions draw_cluster_options(Random& random) {
   options.group_count = draw_choice(random, {2, 4, 4, 8});
   // Small disks have small segments, which are compacted within a run.
   options.node_capacity_bytes = draw_choice(random, {64 << 20, 1 << 30});
+  options.reserve_file_bytes = 1 << 20;
   options.settings = draw_short_timer_settings(random);
   options.network = {.latency = draw_latency(random),
                      .split_probability = draw_choice(random, {0.0, 0.0, 0.05}),

@@ -149,7 +149,7 @@ Task<> SimulatedCluster::run_node(Machine& machine) {
   auto node = co_await StorageNode::start(
       process, directory,
       {machine.name, machine.rack, machine.address, options_.node_capacity_bytes,
-       make_credentials(), list_monitor_addresses()});
+       make_credentials(), list_monitor_addresses(), options_.reserve_file_bytes});
   if (node) machine.node = &process.adopt_object(std::move(*node));
   const Error error = node ? co_await machine.node->wait_for_failure() : node.error();
   exit_process(machine, Failure(error));
@@ -201,6 +201,14 @@ void SimulatedCluster::set_disk_stalled(Machine& machine, bool is_stalled) {
   machine.is_disk_stalled = machine.disk->get_options().is_stalled = is_stalled;
 }
 
+void SimulatedCluster::set_free_bytes(Machine& machine, std::optional<std::uint64_t> free_bytes) {
+  record_change(machine);
+  machine.is_disk_full = free_bytes.has_value();
+  machine.disk->get_options().capacity_bytes = free_bytes
+                                                   ? machine.disk->get_used_bytes() + *free_bytes
+                                                   : SimulatedDiskOptions{}.capacity_bytes;
+}
+
 void SimulatedCluster::reset_connections(Machine& machine) {
   simulator.get_network().reset_connections(machine.address.host);
 }
@@ -208,6 +216,7 @@ void SimulatedCluster::reset_connections(Machine& machine) {
 void SimulatedCluster::replace_disk(Machine& machine, const SimulatedDisk::Snapshot& contents) {
   crash_machine(machine, CrashMode::kKill);
   ++machine.disk_replacement_count;
+  set_free_bytes(machine, std::nullopt);
   machine.disk->restore_snapshot(contents);
 }
 

@@ -30,6 +30,7 @@ struct ClusterOptions {
   std::map<std::string, std::string> settings;
   SimulatedNetworkOptions network;
   LatencyDistribution disk_latency;
+  std::uint64_t reserve_file_bytes = 0;  // Of each node.
 };
 
 enum class MachineKind { kMonitor, kNode, kGateway };
@@ -39,7 +40,7 @@ struct Machine {
   bool is_running() const { return process && !process->is_paused(); }
   // Returns whether no fault has affected the machine from `time` on.
   bool is_healthy_since(TimePoint time) const {
-    return is_running() && !is_stopping && !is_disk_stalled && !has_disk_failed &&
+    return is_running() && !is_stopping && !is_disk_stalled && !has_disk_failed && !is_disk_full &&
            partition_count == 0 && change_time < time;
   }
 
@@ -61,6 +62,7 @@ struct Machine {
   bool is_destroyed = false;
   bool is_stopping = false;
   bool is_disk_stalled = false;
+  bool is_disk_full = false;
   bool has_disk_failed = false;  // Set it to let the process exit with an I/O error.
   int partition_count = 0;
   TimePoint change_time;  // The last start or end of a fault.
@@ -100,6 +102,8 @@ class SimulatedCluster {
   void stop_node(Machine& machine);
   void set_paused(Machine& machine, bool is_paused);
   void set_disk_stalled(Machine& machine, bool is_stalled);
+  // Limits the file system to its present content plus `free_bytes`, or ends the limit.
+  void set_free_bytes(Machine& machine, std::optional<std::uint64_t> free_bytes);
   void reset_connections(Machine& machine);
   // Kills the process and installs `contents`. A node formats an empty disk when it starts.
   void replace_disk(Machine& machine, const SimulatedDisk::Snapshot& contents);
