@@ -90,7 +90,9 @@ Task<Status> SegmentStore::close() {
   removal_finished_.notify_all();
   co_await log_->wait_until_idle();
   tables_.checkpoint.position = {log_->get_unused_segment(), 0};
-  co_return co_await tables_.flush();
+  const Status status = co_await tables_.flush();
+  // After kNoSpace, the next start replays the log from the last durable checkpoint.
+  co_return has_error_code(status, ErrorCode::kNoSpace) ? Status() : status;
 }
 
 StoreUsage SegmentStore::get_usage() const {

@@ -113,7 +113,8 @@ class Store {
                                                    StoreOptions options);
   // Destruction without close is a crash.
   virtual ~Store() = default;
-  // Finishes pending mutations and flushes the index, so that the next start replays nothing.
+  // Finishes pending mutations and flushes the index, so that the next start replays nothing. If
+  // the file system is too full for the flush, it succeeds, and the next start replays the log.
   virtual Task<Status> close() = 0;
   // Completes when a failed write, sync or index read has stopped the store. Later operations fail.
   virtual Task<Error> wait_for_failure() = 0;

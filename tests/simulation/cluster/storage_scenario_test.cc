@@ -158,6 +158,20 @@ TEST(FullClusterScenarioTest, AbortOfUploadsFreesSpaceAndWritesResume) {
   EXPECT_EQ(cluster.report.violation, "");
 }
 
+TEST(FullClusterScenarioTest, NodeStopsWithoutErrorIfItsIndexCannotBeFlushed) {
+  CheckedCluster cluster(1, {});
+  ASSERT_TRUE(cluster.run_operation({OperationKind::kPut, cluster.get_gateways()[0], 0, kRowSize}));
+  cluster.simulator.run_for(10ms);
+  Machine& node = *cluster.get_nodes()[0];
+  node.disk->get_options().capacity_bytes = 0;
+  cluster.stop_node(node);
+  ASSERT_TRUE(cluster.wait_until([&] { return !node.process; }, 10s)) << cluster.report.violation;
+  cluster.set_free_bytes(node, std::nullopt);
+  cluster.start_machine(node);
+  cluster.check_final_state();
+  EXPECT_EQ(cluster.report.violation, "");
+}
+
 TEST(SlowRebalanceScenarioTest, CancelDuringOverwritesAndDeletesLosesNothing) {
   CheckedCluster cluster(1, {.group_count = 16},
                          {.key_count = 64, .hot_key_probability = 0.2, .write_probability = 0.7});
