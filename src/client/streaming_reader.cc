@@ -29,7 +29,8 @@ StreamingReader::StreamingReader(ReadContext& context, ReadResult result)
       interval_(result.interval),
       first_bytes_(std::move(result.first_bytes)),
       consumed_offset_(interval_.begin),
-      requested_offset_(interval_.begin + get_total_size(first_bytes_)) {
+      requested_offset_(interval_.begin + get_total_size(first_bytes_)),
+      read_ahead_(kMinReadAhead) {
   if (requested_offset_ == interval_.end) return;
   batches_.emplace();
   scope_.spawn(renew_retention());
@@ -38,11 +39,14 @@ StreamingReader::StreamingReader(ReadContext& context, ReadResult result)
 Task<Result<BufferChain>> StreamingReader::read_next() {
   DODECA_CO_RETURN_IF_ERROR(status_);
   if (consumed_offset_ == interval_.end) co_return BufferChain{};
-  Result<BufferChain> bytes = std::exchange(first_bytes_, {});
-  if (bytes->empty()) {
-    bytes = co_await batches_->front();
-    batches_->pop_front();
+  if (!first_bytes_.empty()) {
+    consumed_offset_ += get_total_size(first_bytes_);
+    co_return std::exchange(first_bytes_, {});
   }
+  if (batches_->empty()) start_batches();
+  adapt_read_ahead();
+  Result<BufferChain> bytes = co_await batches_->front();
+  batches_->pop_front();
   if (bytes) {
     consumed_offset_ += get_total_size(*bytes);
     start_batches();
@@ -52,14 +56,22 @@ Task<Result<BufferChain>> StreamingReader::read_next() {
   co_return bytes;
 }
 
+// More read-ahead helps only a caller that waits for the nodes.
+void StreamingReader::adapt_read_ahead() {
+  if (!batches_->front().is_ready()) {
+    read_ahead_ = std::min(2 * read_ahead_, consumed_offset_ - interval_.begin);
+  } else if (batches_->back().is_ready()) {
+    read_ahead_ -= kRowSize;
+  }
+  read_ahead_ = std::clamp(read_ahead_, kMinReadAhead, kMaxReadAhead);
+}
+
 void StreamingReader::start_batches() {
-  const std::uint64_t read_ahead =
-      std::clamp(consumed_offset_ - interval_.begin, kMinReadAhead, kMaxReadAhead);
-  const RowIndex row_count = std::min<RowIndex>(read_ahead / kRowSize, kMaxBatchRowCount);
+  const RowIndex row_count = std::min<RowIndex>(read_ahead_ / kRowSize, kMaxBatchRowCount);
   while (requested_offset_ < interval_.end && batches_->size() < kMaxBatchCount) {
     const BlobExtent extent = trim_to_uniform_rows(
         find_first_extent(record_, {requested_offset_, interval_.end}, row_count));
-    if (requested_offset_ + extent.get_size() - consumed_offset_ > read_ahead) break;
+    if (requested_offset_ + extent.get_size() - consumed_offset_ > read_ahead_) break;
     requested_offset_ += extent.get_size();
     scope_.spawn(fetch_batch(extent, batches_->emplace_back()));
   }

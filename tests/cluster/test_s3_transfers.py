@@ -8,7 +8,7 @@ import re
 import socket
 import time
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Optional
@@ -23,7 +23,7 @@ from support.objects import KIB, MIB, ObjectSet, capture_error
 from support.observed_cluster import ObservedCluster
 from support.s3_client import REGION, HttpClient
 
-CHUNK_SIZE = 64 * KIB
+CHUNK_SIZE = 128 * KIB  # That of the Java SDK.
 BODY = random.Random(2).randbytes(MIB + 3)
 
 
@@ -52,21 +52,21 @@ def compute_crc32(body: bytes) -> str:
     return base64.b64encode(zlib.crc32(body).to_bytes(4, "big")).decode()
 
 
-def put_chunked_body(
+def encode_chunked_request(
     client: HttpClient,
     target: str,
     is_signed: bool,
+    extra_headers: Mapping[str, str],
     checksum: str = compute_crc32(BODY),
-    encoding: str = "aws-chunked",
     chunk_count: Optional[int] = None,
-) -> int:
-    """Sends the first `chunk_count` chunks of BODY, and a trailer. Returns the HTTP status."""
+) -> tuple[dict[str, str], bytes]:
+    """Returns the headers and the body of a PUT of `chunk_count` chunks of BODY and a trailer."""
     mode = "AWS4-HMAC-SHA256" if is_signed else "UNSIGNED"
     headers = client.sign_request("PUT", target, {
         "X-Amz-Content-SHA256": f"STREAMING-{mode}-PAYLOAD-TRAILER",
-        "Content-Encoding": encoding,
         "x-amz-decoded-content-length": str(len(BODY)),
         "x-amz-trailer": "x-amz-checksum-crc32",
+        **extra_headers,
     })
     timestamp, signature = headers["X-Amz-Date"], headers["Authorization"][-64:]
 
@@ -86,7 +86,22 @@ def put_chunked_body(
     body += trailer + b"\r\n"
     if is_signed:
         body += b"x-amz-trailer-signature:%s\r\n" % sign_next("TRAILER", trailer + b"\n").encode()
-    client.connection.request("PUT", target, body + b"\r\n", headers)
+    return headers, body + b"\r\n"
+
+
+def put_chunked_body(
+    client: HttpClient,
+    target: str,
+    is_signed: bool,
+    checksum: str = compute_crc32(BODY),
+    encoding: str = "aws-chunked",
+    chunk_count: Optional[int] = None,
+) -> int:
+    """Returns the HTTP status."""
+    headers, body = encode_chunked_request(
+        client, target, is_signed, {"Content-Encoding": encoding}, checksum, chunk_count
+    )
+    client.connection.request("PUT", target, body, headers)
     response = client.connection.getresponse()
     response.read()
     return response.status
@@ -99,11 +114,45 @@ def test_only_a_complete_body_with_a_correct_trailer_is_stored(
     objects.put_object("key", KIB)
     target = f"/{objects.bucket}/key"
     assert put_chunked_body(client, target, is_signed, checksum=compute_crc32(b"other")) == 400
-    short_checksum = compute_crc32(BODY[:9 * CHUNK_SIZE])
-    assert put_chunked_body(client, target, is_signed, short_checksum, chunk_count=9) == 400
+    short_checksum = compute_crc32(BODY[:5 * CHUNK_SIZE])
+    assert put_chunked_body(client, target, is_signed, short_checksum, chunk_count=5) == 400
     objects.verify_objects()
     assert put_chunked_body(client, target, is_signed) == 200
     assert objects.read_object("key", ChecksumMode="ENABLED") == BODY
+
+
+@pytest.mark.parametrize("is_signed", [False, True])
+def test_default_requests_of_the_java_sdk(
+    objects: ObjectSet, client: HttpClient, is_signed: bool
+) -> None:
+    """As of 2.30, it signs the chunks and the trailer only in its synchronous client over HTTP."""
+    target = f"/{objects.bucket}/key"
+    common_headers = {
+        "amz-sdk-invocation-id": "00000000-0000-4000-8000-000000000000",
+        "amz-sdk-request": "attempt=1; max=4",
+    }
+    upload_headers = {
+        **common_headers,
+        "Content-Encoding": "aws-chunked",
+        "Content-Type": "application/octet-stream",
+        "Expect": "100-continue",
+        "x-amz-sdk-checksum-algorithm": "CRC32",
+    }
+    # The signature covers the encoded length, which does not depend on the signature.
+    _, body = encode_chunked_request(client, target, is_signed, upload_headers)
+    upload_headers["Content-Length"] = str(len(body))
+    headers, body = encode_chunked_request(client, target, is_signed, upload_headers)
+    client.connection.request("PUT", target, None, headers)
+    assert client.connection.sock.recv(KIB) == b"HTTP/1.1 100 Continue\r\n\r\n"
+    client.connection.send(body)
+    response = client.connection.getresponse()
+    assert (response.status, response.read()) == (200, b"")
+    assert response.headers["ETag"] == f'"{hashlib.md5(BODY).hexdigest()}"'
+    download = client.send_request("GET", target, headers={
+        **common_headers, "X-Amz-Content-SHA256": "UNSIGNED-PAYLOAD", "x-amz-te": "append-md5"
+    })
+    # With this header, the SDK would take the last 16 bytes for an MD5.
+    assert (download.body, download.headers["x-amz-transfer-encoding"]) == (BODY, None)
 
 
 def test_body_that_ends_with_its_connection_is_not_stored(
@@ -202,20 +251,30 @@ def measure_settled_read_bytes(cluster: ObservedCluster) -> int:
     return sum_read_bytes()
 
 
+@pytest.mark.parametrize("consumed_size, max_read_bytes", [(64 * KIB, 2 * MIB), (MIB, 5 * MIB)])
 def test_abandoned_range_reads_little_beyond_what_was_consumed(
-    cluster: ObservedCluster, objects: ObjectSet, client: HttpClient
+    cluster: ObservedCluster,
+    objects: ObjectSet,
+    client: HttpClient,
+    consumed_size: int,
+    max_read_bytes: int,
 ) -> None:
-    objects.put_object("video", 96 * MIB)
+    """1 and 3 MiB are expected. If a node is slow, parity blocks add up to half of that."""
+    objects.put_object("video", 32 * MIB)
     initial_bytes = measure_settled_read_bytes(cluster)
+    client.connection.connect()
+    # Otherwise the client's kernel may enlarge the buffer, and request megabytes by itself.
+    client.connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 * KIB)
     client.start_request("GET", f"/{objects.bucket}/video", headers={"Range": f"bytes={MIB}-"})
     response = client.connection.getresponse()
-    assert response.read(MIB) == (objects.bodies["video"] or b"")[MIB:2 * MIB]
+    expected_body = (objects.bodies["video"] or b"")[MIB:MIB + consumed_size]
+    assert response.read(consumed_size) == expected_body
     measure_settled_read_bytes(cluster)  # A paused player lets the read-ahead fill.
     response.close()
     client.connection.close()
     read_bytes = measure_settled_read_bytes(cluster) - initial_bytes
     print(f"read_bytes={read_bytes}")
-    assert MIB <= read_bytes < 24 * MIB
+    assert consumed_size <= read_bytes < max_read_bytes
 
 
 def test_tags_and_metadata_never_undo_a_concurrent_write(objects: ObjectSet) -> None:

@@ -228,20 +228,42 @@ TEST_F(ReadTest, FetchesOnlyTheBlocksOfARangeAfterTheFirstRows) {
   EXPECT_EQ(count_sent_blocks(), 4 * kDataSlotCount + 1);
 }
 
-TEST_F(ReadTest, BoundsTheReadAheadAndSurvivesAFreezeInMidStream) {
+TEST_F(ReadTest, ReadsTwoRowsAheadOfASlowCallerAndSurvivesAFreezeInMidStream) {
   warm_up();
   const std::string content = draw_content(64 * kRowSize);
   insert_version(kKey, {content});
   const auto reader = run_task(client->open_object(kKey, {})).value();
   std::size_t offset = 0;
   while (offset < 24 * kRowSize) {
+    const std::size_t expected_read_ahead = offset == 0 ? 0 : 2 * kRowSize;
     offset += get_total_size(run_task(reader->read_next()).value());
     simulator.run_for(50ms);
-    EXPECT_LE(count_sent_blocks() * kMaxBlockSize, offset + std::min(offset, 16 * kRowSize));
+    EXPECT_EQ(count_sent_blocks() * kMaxBlockSize, offset + expected_read_ahead);
   }
   nodes[3].process->pause();
   EXPECT_TRUE(run_task(read_to_end(*reader)) == content.substr(offset));
   EXPECT_LT(elapsed_time, 250ms);
+}
+
+TEST_F(ReadTest, ReadAheadGrowsForAFastCallerAndShrinksForASlowOne) {
+  warm_up();
+  insert_version(kKey, {draw_content(128 * kRowSize)});
+  const auto reader = run_task(client->open_object(kKey, {})).value();
+  std::size_t offset = 0;
+  // Returns the bytes that the nodes have sent beyond those consumed.
+  const auto consume_until = [&](std::size_t end_offset, Duration delay) {
+    while (offset < end_offset) {
+      offset += get_total_size(run_task(reader->read_next()).value());
+      if (delay > 0s) simulator.run_for(delay);
+    }
+    simulator.run_for(50ms);
+    return count_sent_blocks() * kMaxBlockSize - offset;
+  };
+  EXPECT_LE(consume_until(8 * kRowSize, 0s), 8 * kRowSize);
+  const std::size_t peak_read_ahead = consume_until(56 * kRowSize, 0s);
+  EXPECT_GT(peak_read_ahead, 12 * kRowSize);
+  EXPECT_LE(peak_read_ahead, 16 * kRowSize);
+  EXPECT_EQ(consume_until(120 * kRowSize, 50ms), 2 * kRowSize);
 }
 
 TEST_F(ReadTest, RenewsTheRetentionOfUnreadBlobsWhileTheReaderLives) {
