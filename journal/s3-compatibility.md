@@ -54,18 +54,51 @@ a load average of about 50.
 | 256 KiB | 2, 2, 2 | 18, 12, 12 | 32, 56, 28 | 790, 733, 718 |
 
 The read-ahead follows the bytes sent, and the kernel had accepted megabytes that the client never read.
-We attribute the rest to the client's receive buffer and up to 8 MiB of read-ahead.
+
+We attributed the rest mainly to the client's receive buffer. `FIONREAD` at the client and the send queue
+in `/proc/net/tcp` then showed that the gateway's read-ahead was the larger part: it grew with the bytes
+sent, also when the client was the bottleneck. Now it doubles only when the gateway waits for a batch, and
+shrinks by a row when all batches are ready. It also starts only after the first MiB has been sent.
+
+MiB, three runs each, with a pause of 0.3 s and a load average of about 30. The paced client sleeps 3 ms
+per 64 KiB. The gateway's socket held 0.2 to 0.3 MiB in every run.
+
+| Read-ahead | 64 KiB consumed | 1 MiB | 16 MiB, paced | 16 MiB, unpaced |
+|---|---|---|---|---|
+| The bytes sent | 2, 2, 2 | 4, 8, 8 | 26, 26, 26 | 28, 28, 28 |
+| Adaptive, up to the bytes sent | 2, 2, 2.5 | 5, 7, 3 | 18, 18, 18 | 18, 27, 27 |
+| Adaptive, up to half of them | 2, 2.5, 2 | 3, 3, 3 | 18, 18, 18 | 23.5, 27.5, 26 |
+| **Adaptive, up to the bytes sent, after the first MiB** | 1, 1, 1 | 3, 3, 5 | 18, 18, 18 | 18, 27, 27 |
+| Of that, in the client's receive buffer | 0.1 | 0.3, 0.5, 1.2 | 0.2 | 0.2, 1.7, 1.0 |
+
+The client's kernel sizes that buffer; in one earlier run it held 12 MiB. We rejected the limit of one half,
+because it gains nothing for a paced client and adds round trips to each download of a few MiB.
+
+`./dev bench throughput --workload large-get --duration 4`, alternating, on a noisy machine (load average
+12 to 19; at up to 60, either version varied by a factor of 2 to 3):
+
+| Read-ahead | MB/s | Gateway and node CPU per request, ms |
+|---|---|---|
+| The bytes sent | 6,756, 6,363, 7,241, 7,258 | 33.3, 33.9, 31.3, 30.8 |
+| Adaptive | 6,395, 6,992, 7,752, 7,690 | 30.8, 31.0, 29.4, 28.9 |
+
+The cost is up to about one round trip for a single download that only latency limits. In simulated time,
+4, 16 and 64 MiB took 3.4, 9.2 and 22.0 ms instead of 3.1, 8.3 and 21.6 ms (one seed).
 
 ## ceph/s3-tests
 
 The selection came from a scan of each test's source and helpers for the excluded features
 ([s3-api.md](../docs/s3-api.md#conformance)), and did not change after the first run. Its 223 test ids, one
 per line in file order, have a SHA-256 that starts with `0c0be0c7777dcf2c`.
+[s3-compatibility-tests.tsv](s3-compatibility-tests.tsv) lists them with the outcomes of the last run. To
+repeat it, pass the first column to pytest, with a copy of the suite's sample configuration that has the
+endpoint, `api_name = us-east-1`, a valid bucket prefix, and the same access key for every user.
 
 | Run | Dodeca | MinIO |
 |---|---|---|
 | First | 206 | 191 |
 | With the fixes, and `BOTO_DISABLE_CRT=true` for both | 214 | 191 |
+| Repeated with the adaptive read-ahead | 214 | 191 |
 
 The fixes: an unknown `Expect` is ignored (4 tests), a malformed checksum is `BadDigest` (2), a copy range
 beyond the source is `InvalidRange` (1), and a negative `X-Amz-Expires` is 403 (1). In the first run, the
@@ -81,3 +114,6 @@ instead of 400 for a lifetime above 7 days.
   upload got `BadDigest`. Exactly that value is now ignored there.
 - boto3 1.26 signs `?list-type=2` as a part of the version 2 resource, and 1.43 does not. We did not
   imitate that.
+- The Java SDK is in neither Debian nor conda-forge, so we read its signer instead of running it. It sends
+  128 KiB chunks and a CRC32 trailer, with a signed `Content-Length` and `Expect: 100-continue`. Its GET can
+  carry `x-amz-te: append-md5`, which the gateway ignores. A test of these requests needed no fix.
