@@ -67,6 +67,9 @@ SSL_CTX* create_ssl_context() {
   SSL_CTX* context = SSL_CTX_new(TLS_method());
   DODECA_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
                SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
+  // A starting node shakes hands with hundreds of peers at once. With P-384, which some systems
+  // prefer, the handshakes can time out faster than they complete.
+  DODECA_CHECK(SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1);
   SSL_CTX_set_psk_client_callback(context, get_client_key);
   SSL_CTX_set_psk_server_callback(context, get_server_key);
   SSL_CTX_clear_options(context, SSL_OP_ALLOW_NO_DHE_KEX);  // Requires forward secrecy.

@@ -150,6 +150,15 @@ TEST_F(LinuxNetworkTest, TlsClientSendsNoDataBeforeTheHandshake) {
   EXPECT_THAT(wire_bytes, testing::Not(testing::HasSubstr("confidential")));
 }
 
+TEST_F(LinuxNetworkTest, TlsClientOffersAnX25519KeyShare) {
+  open_streams("key", "");
+  scope_.spawn(discard_result(client_->write({Buffer("data")}, kNoDeadline)));
+  const std::string client_hello(runtime_->run_task(server_->read(get_deadline()))->get_view());
+  // The key_share extension with one entry: group 0x001d and a key of 32 bytes.
+  const std::string key_share("\x00\x33\x00\x26\x00\x24\x00\x1d\x00\x20", 10);
+  EXPECT_THAT(client_hello, testing::HasSubstr(key_share));
+}
+
 TEST_F(LinuxNetworkTest, LoopbackIsPlaintextByDefault) {
   runtime_ = LinuxRuntime::create();
   open_streams("key", "");
