@@ -77,7 +77,7 @@ void DurabilityChecker::check_map_change(const ClusterMap& previous, const Clust
     const Machine& machine = cluster_.get_node(new_holder);
     if (machine.node != nullptr && inspector_.has_shard(machine, shard) &&
         !damage_.get_damaged_slots(shard.group).contains(shard.slot)) {
-      retained_shards_[shard] = {new_holder, machine.disk_replacement_count};
+      retained_shards_[shard] = {new_holder, machine.disk_damage_count};
     }
   }
   bool is_grant = false;
@@ -139,7 +139,7 @@ void DurabilityChecker::check_release(ShardId shard, NodeId previous_holder) {
   const Machine& owner = cluster_.get_node(map.get_slot(shard).owner);
   const auto retained = retained_shards_.find(shard);
   if (retained != retained_shards_.end() &&
-      retained->second.disk_replacement_count == source.disk_replacement_count &&
+      retained->second.disk_damage_count == source.disk_damage_count &&
       !inspector_.has_shard(source, shard)) {
     cluster_.report.add_violation("P5: node={} removed group={} before its release at epoch={}",
                                   source.name, to_integer(shard.group), map.epoch);

@@ -27,7 +27,7 @@ class DurabilityChecker {
   // The previous holder of a slot, if it had the shard when the slot was switched.
   struct RetainedShard {
     NodeId node = kNoNode;
-    std::uint64_t disk_replacement_count = 0;
+    std::uint64_t disk_damage_count = 0;
   };
 
   void check_acknowledgement(const Operation& operation);

@@ -449,6 +449,7 @@ bool FaultInjector::flip_bits() {
   Machine& node = draw_victim(MachineKind::kNode);
   if (!cluster_.damage.can_damage_node(node)) return false;
   cluster_.damage.record_damage(node, /*is_latent=*/true);
+  ++node.disk_damage_count;
   for (int count = draw_choice(random_, {1, 5, 50}); count > 0; --count) {
     node.disk->flip_random_bit("segment");
   }

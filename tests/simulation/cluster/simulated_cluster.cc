@@ -215,7 +215,7 @@ void SimulatedCluster::reset_connections(Machine& machine) {
 
 void SimulatedCluster::replace_disk(Machine& machine, const SimulatedDisk::Snapshot& contents) {
   crash_machine(machine, CrashMode::kKill);
-  ++machine.disk_replacement_count;
+  ++machine.disk_damage_count;
   set_free_bytes(machine, std::nullopt);
   machine.disk->restore_snapshot(contents);
 }

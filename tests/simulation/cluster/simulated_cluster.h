@@ -58,7 +58,7 @@ struct Machine {
 
   Epoch start_epoch = 0;         // The latest one when the process started.
   std::uint64_t stop_count = 0;  // Ends of a process, and changes of the disk while it is down.
-  std::uint64_t disk_replacement_count = 0;
+  std::uint64_t disk_damage_count = 0;  // Replacements, and injections of bit flips.
   bool is_destroyed = false;
   bool is_stopping = false;
   bool is_disk_stalled = false;
