@@ -106,6 +106,18 @@ so a version without its pieces is still reported. And a tombstone on a single o
 exempt a key from all checks of pieces; each checkpoint now also requires that no undamaged owner's highest
 version is below that tombstone.
 
+## The second run of 102,400 seeds
+
+With the fixes above, a stricter availability check and full disks as a fault, 3 of the seeds 200000 to
+302399 failed, at commit 6eb9061.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 213589, 297510 | Checker error. Bits were flipped on a previous holder just after the switch, and the replay after a power loss skipped the shard's records. The damage tracker forgets a previous holder at the release, before the check asks it. | A flip counts like a disk replacement for that check. Both seeds pass on replay. A model-made review found it could be stricter still: it need only exempt a holder that has restarted since. |
+| 212160 | A disk had received records only by reconciliation, so its map journal predated the placement. It was replaced and later put back, and the node refused to start. Nothing was lost. | Pulled records wait for a durable map, as a client's do. `DiskThatOnlyPulledRecordsIsAcceptedAfterItWasReplaced` |
+
+The first guess for 212160 was a missing journal. A test for that passed without any fix, which exposed it.
+
 ## The simulator can fail
 
 Each rule was removed alone in a scratch copy. Measured, as seeds with a violation:

@@ -28,8 +28,8 @@ skipped the rest of that prefix, so a new round starts after the key.
 ## Measured
 
 Index entries visited on 240 simulated nodes, with 1,024 groups and 20,000 keys in 100 directories
-(`ListingTest.ScansInProportionToThePageOn240Nodes`). Each page took one round and no read. Latency at
-that scale has not been measured.
+(`ListingTest.ScansInProportionToThePageOn240Nodes`). Each page took one round and no read. The latency at
+that scale is in `docs/performance.md`.
 
 | Page | Entries visited | Entries that the owners hold for it |
 |---|---|---|
