@@ -118,6 +118,16 @@ With the fixes above, a stricter availability check and full disks as a fault, 3
 
 The first guess for 212160 was a missing journal. A test for that passed without any fix, which exposed it.
 
+That fix broke `StalledDiskIsMarkedDownAndFailsNoRequest`: records now waited in the map journal, whose
+writes the stall detection did not watch. It does now.
+
+## The third run: one seed is open
+
+At commit edc7ff6, 102,399 of the same seeds passed, with 112 million operations and 5.4 million faults. In
+seed 267886 a PUT failed with "disk is full" although the checker saw a healthy quorum, 5.6 s after the seed's
+only full-disk fault began. No data was at risk. The cause is not established; the guess is that a node keeps
+its last measurement of the free space for some seconds after space has returned.
+
 ## The simulator can fail
 
 Each rule was removed alone in a scratch copy. Measured, as seeds with a violation:
