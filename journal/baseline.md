@@ -20,3 +20,7 @@ All are measured. Every run counted: no error, nothing rebuilt, 98% or more of t
 journal and the detection of isolated nodes. The two commits were measured at different times, and the host
 was much busier for the baseline, so the rows cannot be compared. Rerun the baseline alternately with any
 candidate instead of quoting them.
+
+A shorter cycle (`--workload demo --duration 30`, 36 nodes, 2,000 requests/s), run alternately on a quiet host,
+showed no regression: the worst window p99 was 12.5, 11.0 and 15.9 ms at 5f34384, and 12.3, 12.9 and 15.9 ms at
+the baseline. That points to the host for the 36-node rows. The 240-node rows were not compared this way.
