@@ -114,16 +114,20 @@ With the fixes above, a stricter availability check and full disks as a fault, 3
 | Seeds | Cause | Change |
 |---|---|---|
 | 213589, 297510 | Checker error. Bits were flipped on a previous holder just after the switch, and the replay after a power loss skipped the shard's records. The damage tracker forgets a previous holder at the release, before the check asks it. | A flip counts like a disk replacement for that check. Both seeds pass on replay. A model-made review found it could be stricter still: it need only exempt a holder that has restarted since. |
-| 212160 | A disk had received records only by reconciliation, so its map journal predated the placement. It was replaced and later put back, and the node refused to start. Nothing was lost. | Pulled records wait for a durable map, as a client's do. `DiskThatOnlyPulledRecordsIsAcceptedAfterItWasReplaced` |
+| 212160 | A disk had received records only by reconciliation, so its map journal predated the placement. It was replaced and later put back, and the node refused to start. Nothing was lost. | **Open.** The fix that was tried is reverted; see below. |
 
 The first guess for 212160 was a missing journal. A test for that passed without any fix, which exposed it.
 
-That fix broke `StalledDiskIsMarkedDownAndFailsNoRequest`: records now waited in the map journal, whose
-writes the stall detection did not watch. It does now.
+Commit edc7ff6 made pulled records wait for a durable map, as a client's do, and has a directed test that
+fails without it. But records then waited in the map journal, where the node watches neither stalls nor
+failures. Commit 882f3e8 added the stall detection. Two tests in `test_disks.py` still failed: a node on a file
+system that another program had filled never caught up, and one without file descriptors never exited. A safe
+refusal to start is the smaller fault, so both commits are reverted. A better fix makes the journal durable
+once, when the placement first appears, and leaves the pull alone.
 
 ## The third run: one seed is open
 
-At commit edc7ff6, 102,399 of the same seeds passed, with 112 million operations and 5.4 million faults. In
+At commit edc7ff6, which is now reverted, 102,399 of the same seeds passed, with 112 million operations and 5.4 million faults. In
 seed 267886 a PUT failed with "disk is full" although the checker saw a healthy quorum, 5.6 s after the seed's
 only full-disk fault began. No data was at risk. The cause is not established; the guess is that a node keeps
 its last measurement of the free space for some seconds after space has returned.

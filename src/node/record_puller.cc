@@ -165,13 +165,6 @@ Task<Status> RecordPuller::pull_writes(ShardId shard, const Source& source,
     }
     ids.erase(ids.begin(), ids.begin() + response->processed_count);
 
-    // As for a client's write, a durable map must tie the records to this placement.
-    MapJournal& journal = table_.get_map_journal();
-    for (const WriteRecord& record : response->records) {
-      if (journal.covers_write(record)) continue;
-      DODECA_CO_RETURN_IF_ERROR(co_await journal.cover_write(record));
-    }
-
     Status status;
     TaskScope writes;
     for (WriteRecord& record : response->records) {

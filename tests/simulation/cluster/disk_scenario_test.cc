@@ -143,31 +143,6 @@ TEST_F(DiskScenarioTest, MapJournalRecordOfFailedSyncIsDurableAfterRestart) {
               node.disk->read_file(MapJournal::kFileName));
 }
 
-TEST_F(DiskScenarioTest, DiskThatOnlyPulledRecordsIsAcceptedAfterItWasReplaced) {
-  Machine& node = get_node(0);
-  cluster_.set_paused(node, true);
-  ASSERT_TRUE(run_operation(OperationKind::kPut, 0));
-  run_for(5s);
-  cluster_.reset_connections(node);
-  cluster_.set_paused(node, false);
-  const auto has_record = [&] {
-    const Store& store = node.node->get_store();
-    return std::ranges::any_of(store.list_shards(), [&](ShardId shard) {
-      return store.find_shard(shard.group)->write_count > 0;
-    });
-  };
-  ASSERT_TRUE(cluster_.simulator.run_until(has_record, 1min));
-  const SimulatedDisk::Snapshot first_disk = node.disk->take_snapshot();
-  replace_disk(node);
-  run_for(10s);
-
-  cluster_.damage.record_damage(node, false);
-  cluster_.replace_disk(node, first_disk);
-  cluster_.start_machine(node);
-  run_for(10s);
-  EXPECT_TRUE(is_up(node));
-}
-
 TEST_F(DiskScenarioTest, ScrubReadsEachPieceOncePerPeriodAndRepairsCorruption) {
   set_setting("scrub_period", "2m");
   const SimulatedDiskCounters& counters = get_node(0).disk->get_counters();
