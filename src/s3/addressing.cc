@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "s3/text.h"
+#include "http/text.h"
 
 namespace dodeca::s3 {
 

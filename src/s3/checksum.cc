@@ -5,8 +5,8 @@
 #include <array>
 
 #include "codec/checksum.h"
+#include "http/text.h"
 #include "s3/crc64.h"
-#include "s3/text.h"
 
 namespace dodeca::s3 {
 namespace {

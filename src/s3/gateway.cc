@@ -2,7 +2,7 @@
 
 #include "client/bucket_deletion.h"
 #include "client/upload_expiry.h"
-#include "s3/http_server.h"
+#include "http/http_server.h"
 #include "s3/s3_service.h"
 
 namespace dodeca {
@@ -62,7 +62,7 @@ struct Gateway::Components {
 
   ClusterBackend backend;
   s3::S3Service service;
-  s3::HttpServer server;
+  HttpServer server;
 };
 
 Gateway::Gateway(Runtime& runtime, std::unique_ptr<Listener> listener, GatewayOptions options)

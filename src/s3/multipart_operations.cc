@@ -1,5 +1,5 @@
+#include "http/dates.h"
 #include "s3/completion.h"
-#include "s3/dates.h"
 #include "s3/multipart_checksum.h"
 #include "s3/multipart_request.h"
 

@@ -3,6 +3,7 @@
 // The S3 operations. To add one, declare it here and give it a row in routes.cc.
 
 #include "s3/backend.h"
+#include "s3/memory_budget.h"
 #include "s3/payload.h"
 #include "s3/xml.h"
 

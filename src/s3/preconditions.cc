@@ -1,6 +1,6 @@
 #include "s3/preconditions.h"
 
-#include "s3/dates.h"
+#include "http/dates.h"
 
 namespace dodeca::s3 {
 namespace {

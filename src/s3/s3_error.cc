@@ -1,6 +1,6 @@
 #include "s3/s3_error.h"
 
-#include "s3/http_parser.h"
+#include "http/http_parser.h"
 
 namespace dodeca::s3 {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "s3/http_message.h"
+#include "http/http_message.h"
 
 namespace dodeca::s3 {
 

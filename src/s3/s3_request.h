@@ -2,8 +2,8 @@
 
 #include <span>
 
+#include "http/text.h"
 #include "s3/s3_error.h"
-#include "s3/text.h"
 
 namespace dodeca::s3 {
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "s3/backend.h"
+#include "s3/memory_budget.h"
 #include "s3/signature.h"
 
 namespace dodeca::s3 {

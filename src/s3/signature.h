@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "s3/dates.h"
+#include "http/dates.h"
 #include "s3/digest.h"
 #include "s3/s3_request.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <pugixml.hpp>
 
-#include "s3/text.h"
+#include "http/text.h"
 
 namespace dodeca::s3 {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <gmock/gmock.h>
 
+#include "http/http_server.h"
 #include "memory_backend.h"
-#include "s3/http_server.h"
 #include "s3/s3_service.h"
 #include "support/simulator.h"
 

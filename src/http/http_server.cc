@@ -1,8 +1,8 @@
-#include "s3/http_server.h"
+#include "http/http_server.h"
 
 #include "common/log.h"
 
-namespace dodeca::s3 {
+namespace dodeca {
 
 void HttpServer::Session::close() {
   unlink();
@@ -36,7 +36,7 @@ Task<> HttpServer::accept_connections() {
   while (true) {
     Result<std::unique_ptr<Stream>> stream = co_await listener_->accept();
     if (!stream) {
-      log_warning("cannot accept an S3 connection: {}", stream.error().message);
+      log_warning("cannot accept an HTTP connection: {}", stream.error().message);
       co_await runtime_.sleep_for(200ms);
       continue;
     }
@@ -82,4 +82,4 @@ Task<> HttpServer::serve_requests(Session& session) {
   session.closed.notify_all();
 }
 
-}  // namespace dodeca::s3
+}  // namespace dodeca

@@ -1,10 +1,10 @@
 #pragma once
 
+#include "http/http_parser.h"
 #include "runtime/network.h"
 #include "runtime/runtime.h"
-#include "s3/http_parser.h"
 
-namespace dodeca::s3 {
+namespace dodeca {
 
 inline constexpr Duration kIdleTimeout = 120s;
 inline constexpr Duration kHeaderTimeout = 20s;  // From the first byte of a request.
@@ -47,4 +47,4 @@ class HttpConnection : private RequestBody {
   Duration remaining_body_timeout_{};
 };
 
-}  // namespace dodeca::s3
+}  // namespace dodeca

@@ -1,4 +1,4 @@
-#include "s3/text.h"
+#include "http/text.h"
 
 #include <openssl/evp.h>
 
@@ -6,7 +6,7 @@
 #include <boost/locale/utf.hpp>
 #include <charconv>
 
-namespace dodeca::s3 {
+namespace dodeca {
 namespace {
 
 bool is_unreserved(unsigned char byte) {
@@ -165,4 +165,4 @@ bool consume_prefix(std::string_view& text, std::string_view prefix) {
   return true;
 }
 
-}  // namespace dodeca::s3
+}  // namespace dodeca

@@ -8,9 +8,9 @@
 
 #include "common/buffer.h"
 #include "common/result.h"
-#include "s3/memory_budget.h"
+#include "runtime/synchronization.h"
 
-namespace dodeca::s3 {
+namespace dodeca {
 
 // Why a request could not be received.
 enum class HttpError {
@@ -80,8 +80,8 @@ struct HttpResponse {
   int status;
   std::string header_lines;
   std::uint64_t content_length = 0;
-  MemoryBudget::Reservation reservation;  // Released when the response has been sent.
-  BufferChain body;                       // Sent in one write with the header.
+  Semaphore::Permit reservation;  // Released when the response has been sent.
+  BufferChain body;               // Sent in one write with the header.
   // Supplies the rest of content_length. If it fails or ends early, the connection is closed.
   std::unique_ptr<ResponseStream> stream;
 };
@@ -96,4 +96,4 @@ class HttpHandler {
   virtual HttpResponse handle_error(HttpError error) = 0;
 };
 
-}  // namespace dodeca::s3
+}  // namespace dodeca

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "s3/http_message.h"
+#include "http/http_message.h"
 
-namespace dodeca::s3 {
+namespace dodeca {
 
 // Also bounds a chunk header and a trailer section.
 inline constexpr std::size_t kMaxHeaderSize = 16 * 1024;
@@ -36,4 +36,4 @@ class HttpParser {
 
 std::string_view get_reason_phrase(int status);
 
-}  // namespace dodeca::s3
+}  // namespace dodeca

@@ -6,7 +6,7 @@
 
 #include "common/time.h"
 
-namespace dodeca::s3 {
+namespace dodeca {
 
 // Unlike WallTime, it represents every four-digit year.
 using WallSeconds = std::chrono::sys_seconds;
@@ -26,4 +26,4 @@ std::optional<WallSeconds> parse_amz_date(std::string_view text);
 // "2013-05-24T00:00:00.000Z"
 std::string format_xml_date(WallTime time);
 
-}  // namespace dodeca::s3
+}  // namespace dodeca

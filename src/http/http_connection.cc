@@ -1,10 +1,10 @@
-#include "s3/http_connection.h"
+#include "http/http_connection.h"
 
 #include <fmt/compile.h>
 
-#include "s3/dates.h"
+#include "http/dates.h"
 
-namespace dodeca::s3 {
+namespace dodeca {
 namespace {
 
 // An unread body of at most this size is discarded, which keeps the connection usable.
@@ -151,4 +151,4 @@ Task<> HttpConnection::close_gracefully() {
   }
 }
 
-}  // namespace dodeca::s3
+}  // namespace dodeca

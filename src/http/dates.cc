@@ -1,13 +1,13 @@
-#include "s3/dates.h"
+#include "http/dates.h"
 
 #include <fmt/compile.h>
 
 #include <array>
 #include <ctime>
 
-#include "s3/text.h"
+#include "http/text.h"
 
-namespace dodeca::s3 {
+namespace dodeca {
 namespace {
 
 // gmtime_r and timegm take a process-wide lock, so the conversions use <chrono>.
@@ -84,4 +84,4 @@ std::string format_xml_date(WallTime time) {
                      (time - seconds) / 1ms);
 }
 
-}  // namespace dodeca::s3
+}  // namespace dodeca

@@ -1,9 +1,9 @@
 #pragma once
 
+#include "http/http_connection.h"
 #include "runtime/synchronization.h"
-#include "s3/http_connection.h"
 
-namespace dodeca::s3 {
+namespace dodeca {
 
 // Accepts HTTP connections. At `max_connection_count`, a new connection replaces the one that has
 // waited longest for a request, or else one whose request was rejected, so that clients without a
@@ -44,4 +44,4 @@ class HttpServer {
   TaskScope accept_task_;
 };
 
-}  // namespace dodeca::s3
+}  // namespace dodeca

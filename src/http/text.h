@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-namespace dodeca::s3 {
+namespace dodeca {
 
 // Uses lowercase digits.
 std::string encode_hex(std::string_view bytes);
@@ -50,4 +50,4 @@ std::string_view take_token(std::string_view& text, char separator);
 // Removes `prefix` and returns true if `text` starts with it.
 bool consume_prefix(std::string_view& text, std::string_view prefix);
 
-}  // namespace dodeca::s3
+}  // namespace dodeca

@@ -1,13 +1,13 @@
-#include "s3/http_parser.h"
+#include "http/http_parser.h"
 
 #include <algorithm>
 #include <array>
 #include <boost/beast/http/basic_parser.hpp>
 #include <boost/beast/http/status.hpp>
 
-#include "s3/text.h"
+#include "http/text.h"
 
-namespace dodeca::s3 {
+namespace dodeca {
 namespace {
 
 namespace http = boost::beast::http;
@@ -165,4 +165,4 @@ std::string_view get_reason_phrase(int status) {
   return http::obsolete_reason(http::int_to_status(status));
 }
 
-}  // namespace dodeca::s3
+}  // namespace dodeca
