@@ -170,9 +170,9 @@ Result<PutWriteResult> Catalog::apply_write(ShardStatus& shard, WriteRecord reco
   update_garbage_epoch(shard, id);
   update_lowest_versions(shard, key);
   result.has_pieces = entry.write && entry.write->incomplete_blob_count == 0;
-  if (!key.is_empty()) result.highest_tag = key.versions.back().tag;
+  if (!key.versions.empty()) result.highest_tag = key.versions.back().tag;
   result.has_other_versions =
-      key.versions.size() > 1 || (!key.is_empty() && key.versions[0].id != id);
+      key.versions.size() > 1 || (!key.versions.empty() && key.versions[0].id != id);
   return result;
 }
 
@@ -198,7 +198,11 @@ void Catalog::insert_write(ShardStatus& shard, WriteRecord record, const RecordL
     });
   }
   add_extents(shard, record.id, record.begin_epoch, extents);
-  if (record.version) register_version(shard, record);
+  if (record.version) {
+    register_version(shard, record);
+  } else {
+    count_staged_write(group, record.key, 1);
+  }
   set_part_write_present(tables_, group, record, true);
 
   WriteEntry& write = tables_.modify_entry(group, record.id).write.emplace();
@@ -219,6 +223,7 @@ void Catalog::advance_write(ShardStatus& shard, WriteEntry& write, WriteRecord r
   if (record.get_state() == write.record.get_state()) return;
   update_summaries(shard, {record.id, write.record.get_state()}, -1);
   update_summaries(shard, {record.id, record.get_state()}, 1);
+  if (!write.record.version) count_staged_write(shard.id.group, record.key, -1);
   register_version(shard, record);
   write.record = std::move(record);
 }
@@ -239,6 +244,8 @@ void Catalog::remove_write(ShardStatus& shard, WriteId id, bool keeps_blobs) {
     std::erase(key.versions, get_key_version(record));
     if (record.is_saved) key.is_lowest_saved = false;
     update_part_garbage_epochs(shard, record);
+  } else {
+    count_staged_write(group, record.key, -1);
   }
   for (const BlobReference& reference : record.blobs) {
     update_blob(shard, reference.id, [&](BlobEntry& blob) {
@@ -267,6 +274,10 @@ void Catalog::register_version(ShardStatus& shard, const WriteRecord& record) {
     remove_write(shard, lower.id);
   }
   key.is_lowest_saved = true;
+}
+
+void Catalog::count_staged_write(GroupId group, const ObjectKey& key, int count_delta) {
+  tables_.object_keys.modify_value(make_object_key(key, group)).staged_write_count += count_delta;
 }
 
 void Catalog::update_summaries(ShardStatus& shard, const WriteSummary& write, int count_delta) {

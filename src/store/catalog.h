@@ -56,6 +56,7 @@ class Catalog {
                      const RecordLocation& location);
   void remove_write(ShardStatus& shard, WriteId id, bool keeps_blobs = false);
   void register_version(ShardStatus& shard, const WriteRecord& record);
+  void count_staged_write(GroupId group, const ObjectKey& key, int count_delta);
   void update_summaries(ShardStatus& shard, const WriteSummary& write, int count_delta);
   void set_incomplete(ShardStatus& shard, const WriteId& id, bool is_incomplete);
 

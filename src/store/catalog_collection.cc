@@ -54,7 +54,7 @@ std::optional<Epoch> Catalog::find_garbage_epoch(GroupId group, const WriteRecor
 std::optional<Epoch> Catalog::find_version_garbage_epoch(GroupId group, const WriteRecord& record) {
   if (!record.version) return record.begin_epoch;
   const ObjectKeyEntry& key = tables_.object_keys.get_value(make_object_key(record.key, group));
-  if (!key.is_empty() && key.versions.front().id != record.id) return record.begin_epoch;
+  if (!key.versions.empty() && key.versions.front().id != record.id) return record.begin_epoch;
   // A write that has not seen the tombstone gets a higher tag only from its epoch.
   if (record.version->is_tombstone) return std::max(record.begin_epoch, record.version->tag.epoch);
   return std::nullopt;

@@ -22,10 +22,17 @@ std::optional<StoredWrite> query_write(IndexTables& tables, GroupId group, const
   return write->to_stored_write();
 }
 
+KeyState query_key_state(IndexTables& tables, GroupId group, const ObjectKey& key) {
+  const ObjectKeyEntry& entry = tables.object_keys.get_value(make_object_key(key, group));
+  KeyState state{.has_staged_writes = entry.staged_write_count > 0};
+  if (!entry.versions.empty()) state.highest_tag = entry.versions.back().tag;
+  return state;
+}
+
 std::optional<StoredWrite> query_highest_version(IndexTables& tables, GroupId group,
                                                  const ObjectKey& key) {
   const ObjectKeyEntry& entry = tables.object_keys.get_value(make_object_key(key, group));
-  if (entry.is_empty()) return std::nullopt;
+  if (entry.versions.empty()) return std::nullopt;
   return query_write(tables, group, entry.versions.back().id);
 }
 
@@ -86,7 +93,7 @@ void query_versions(IndexTables& tables, const KeyRange& range,
   tables.object_keys.scan_range(range, [&](std::string_view key, const ObjectKeyEntry& entry) {
     const auto group = GroupId(parse_trailing_number(key));
     const ShardStatus* shard = tables.find_shard(group);
-    if (shard == nullptr || shard->is_being_removed) return true;
+    if (shard == nullptr || shard->is_being_removed || entry.versions.empty()) return true;
     const std::optional<StoredWrite> write = query_write(tables, group, entry.versions.back().id);
     tables.entries.trim_cache();
     return write && visitor(group, *write);

@@ -88,8 +88,9 @@ struct KeyVersion {
 struct ObjectKeyEntry {
   std::vector<KeyVersion> versions;  // Ascending. Only the lowest can be saved.
   bool is_lowest_saved = false;
+  std::uint32_t staged_write_count = 0;
 
-  bool is_empty() const { return versions.empty(); }
+  bool is_empty() const { return versions.empty() && staged_write_count == 0; }
 };
 
 struct SummaryEntry {

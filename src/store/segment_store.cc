@@ -206,6 +206,10 @@ Result<std::vector<RowIndex>> SegmentStore::find_missing_rows(ShardId shard,
   return run_query(shard, query_missing_rows, blob);
 }
 
+Result<KeyState> SegmentStore::find_key_state(ShardId shard, const ObjectKey& key) {
+  return run_query(shard, query_key_state, key);
+}
+
 Result<std::optional<StoredWrite>> SegmentStore::find_highest_version(ShardId shard,
                                                                       const ObjectKey& key) {
   return run_query(shard, query_highest_version, key);

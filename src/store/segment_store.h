@@ -49,6 +49,7 @@ class SegmentStore final : public Store, private LogListener {
   bool has_discarded_rows(ShardId shard, const BlobId& blob) override;
   Result<std::vector<RowIndex>> find_missing_rows(ShardId shard,
                                                   const BlobReference& blob) override;
+  Result<KeyState> find_key_state(ShardId shard, const ObjectKey& key) override;
   Result<std::optional<StoredWrite>> find_highest_version(ShardId shard,
                                                           const ObjectKey& key) override;
   Result<std::optional<StoredWrite>> find_write(ShardId shard, const WriteId& id) override;

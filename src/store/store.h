@@ -82,6 +82,11 @@ struct StoredWrite {
   bool has_pieces = false;  // Every block of every blob is present.
 };
 
+struct KeyState {
+  std::optional<Tag> highest_tag;
+  bool has_staged_writes = false;  // A write of the key is in WriteState::kStaged.
+};
+
 struct PutWriteResult {
   bool has_pieces = false;     // Every block of every blob is present.
   bool is_superseded = false;  // A saved higher version exists, so the write is not kept.
@@ -181,6 +186,8 @@ class Store {
   virtual Result<std::vector<RowIndex>> find_missing_rows(ShardId shard,
                                                           const BlobReference& blob) = 0;
 
+  // One lookup, which reads no record.
+  virtual Result<KeyState> find_key_state(ShardId shard, const ObjectKey& key) = 0;
   virtual Result<std::optional<StoredWrite>> find_highest_version(ShardId shard,
                                                                   const ObjectKey& key) = 0;
   virtual Result<std::optional<StoredWrite>> find_write(ShardId shard, const WriteId& id) = 0;

@@ -29,6 +29,12 @@ struct ShardModel {
     return versions;
   }
 
+  bool has_staged_writes(const ObjectKey& key) const {
+    return std::ranges::any_of(writes, [&](const auto& entry) {
+      return entry.second.key == key && !entry.second.version;
+    });
+  }
+
   void add_blocks(const BlobId& blob, const std::vector<Block>& blocks) {
     for (const Block& block : blocks) rows[blob].insert(block.row);
   }

@@ -308,7 +308,11 @@ class StorePropertyTest : public testing::TestWithParam<int>, public SimulatedSt
         const std::map<Tag, WriteRecord> versions = shard.find_versions({kBucket, name});
         const auto highest = store->find_highest_version(id, {kBucket, name}).value();
         ASSERT_EQ(highest.has_value(), !versions.empty());
+        const KeyState state = store->find_key_state(id, {kBucket, name}).value();
+        EXPECT_EQ(state.has_staged_writes, shard.has_staged_writes({kBucket, name}));
+        ASSERT_EQ(state.highest_tag.has_value(), !versions.empty());
         if (!highest) continue;
+        EXPECT_EQ(state.highest_tag, versions.rbegin()->first);
         EXPECT_EQ(highest->record, versions.rbegin()->second);
         if (name >= first_name) expected.emplace_back(id.group, highest->record);
       }

@@ -44,6 +44,26 @@ TEST(StoreOpenTest, PowerLossNeverLeavesFilesWithoutIdentity) {
   }
 }
 
+TEST_F(StoreTest, ReportsAStagedWriteUntilItIsCommittedOrCollected) {
+  const WriteRecord staged = make_write(1, "key", WriteState::kStaged, 0);
+  const auto has_staged_writes = [&] {
+    return store->find_key_state(kShard, staged.key).value().has_staged_writes;
+  };
+  EXPECT_FALSE(has_staged_writes());
+  ASSERT_TRUE(put_write(staged));
+  ASSERT_TRUE(restart_store());
+  EXPECT_TRUE(has_staged_writes());
+  ASSERT_TRUE(restart_without_index());
+  EXPECT_TRUE(has_staged_writes());
+  ASSERT_TRUE(put_write(make_write(1, "key", WriteState::kCommitted, 0)));
+  EXPECT_FALSE(has_staged_writes());
+
+  ASSERT_TRUE(put_write(make_write(2, "key", WriteState::kStaged)));
+  EXPECT_TRUE(has_staged_writes());
+  ASSERT_TRUE(run_task(store->collect_records(kShard, 2)));
+  EXPECT_FALSE(has_staged_writes());
+}
+
 TEST_F(StoreTest, FormatRefusesANonEmptyDirectory) {
   EXPECT_FALSE(run_task(format_store(*directory, {ClusterId{1}, DiskId{2}})));
   ASSERT_TRUE(restart_store());
