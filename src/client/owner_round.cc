@@ -12,11 +12,16 @@ constexpr Duration kUnconditionalHedgeDelay = 200ms;
 // How long a holder that refuses connections may be restarting, if the map has it up or down.
 constexpr Duration kRestartGracePeriod = 1s;
 constexpr Duration kDownGracePeriod = 100ms;
+constexpr Duration kMapRefreshTimeout = 500ms;
 
 bool is_transient(ErrorCode code) {
   return code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout ||
          code == ErrorCode::kOverloaded || code == ErrorCode::kStaleEpoch ||
          code == ErrorCode::kFailedPrecondition;
+}
+
+bool is_disk_error(ErrorCode code) {
+  return code == ErrorCode::kNoSpace || code == ErrorCode::kIoError;
 }
 
 // These codes are passed on to the caller of the client.
@@ -47,14 +52,21 @@ Task<Status> OwnerRound::run_until_quorum() {
       send_request(holder);
     }
   }
+  bool is_map_refreshed = false;
   while (get_missing_count(true) > 0) {
     if (is_route_stale(connection_, route_)) {
       co_return make_error(ErrorCode::kStaleEpoch, "changed_epoch={} of group={} is superseded",
                            route_.changed_epoch, to_integer(route_.group));
     }
     send_missing_requests();
-    if (!can_reach_quorum()) co_return make_quorum_error();
-    co_await changed_.wait_until(runtime_, get_wake_time());
+    if (can_reach_quorum()) {
+      co_await changed_.wait_until(runtime_, get_wake_time());
+    } else if (error_ && is_disk_error(error_->code) && !std::exchange(is_map_refreshed, true)) {
+      // Such an error can precede every fence, and a newer map may count other owners.
+      std::ignore = co_await connection_.refresh_map(runtime_.get_time() + kMapRefreshTimeout);
+    } else {
+      co_return make_quorum_error();
+    }
   }
   if (options_.hedge_policy != nullptr) {
     options_.hedge_policy->record_round(runtime_.get_time() - start_time);
