@@ -44,6 +44,8 @@ struct SlotSet {
   std::uint16_t bits = 0;
 
   static constexpr SlotSet make_full() { return {(1 << kSlotCount) - 1}; }
+  static constexpr SlotSet make_single(int slot) { return {std::uint16_t(1 << slot)}; }
+  static constexpr SlotSet make_all_except(int slot) { return make_full() - make_single(slot); }
   constexpr bool contains(int slot) const { return (bits >> slot & 1) != 0; }
   constexpr int size() const { return std::popcount(bits); }
   constexpr bool empty() const { return bits == 0; }

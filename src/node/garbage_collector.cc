@@ -8,12 +8,6 @@ namespace {
 constexpr Duration kCollectionWaitTimeout = 1s;
 constexpr Duration kRetryDelay = 1s;
 
-SlotSet get_other_slots(SlotIndex slot) {
-  SlotSet slots = SlotSet::make_full();
-  slots.erase(slot);
-  return slots;
-}
-
 GroupCheckpoint get_checkpoint(const ClusterConnection& connection, const ShardState& shard) {
   return connection.get_map()->get_group(shard.id.group).checkpoint;
 }
@@ -34,8 +28,8 @@ Task<Status> discard_unmarked_records(ClusterConnection& connection, Store& stor
         co_await table.get_map_journal().persist_epoch(connection.get_map()->epoch));
     // The records are kept for as long as the other owners cannot replace them.
     DODECA_CO_RETURN_IF_ERROR(co_await puller.check_sync_sources(
-        shard.id,
-        shard.role == ShardRole::kOwner ? get_other_slots(shard.id.slot) : SlotSet::make_full()));
+        shard.id, shard.role == ShardRole::kOwner ? SlotSet::make_all_except(shard.id.slot)
+                                                  : SlotSet::make_full()));
     log_info("discarding write_count={} records of group={}: mark={} is below checkpoint_epoch={}",
              status->write_count, to_integer(shard.id.group), status->marks.checkpoint_epoch,
              checkpoint_epoch);
@@ -176,7 +170,7 @@ Task<Status> GarbageCollector::store_checkpoint(ShardState& shard, Epoch epoch) 
   DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(epoch));
   DODECA_CO_RETURN_IF_ERROR(check_attempt());
   DODECA_CO_RETURN_IF_ERROR(
-      co_await puller_.pull_from_all(shard.id, get_other_slots(shard.id.slot), epoch));
+      co_await puller_.pull_from_all(shard.id, SlotSet::make_all_except(shard.id.slot), epoch));
   co_await store_.wait_for_mutations();
   DODECA_CO_RETURN_IF_ERROR(co_await store_.flush_index());
   DODECA_CO_RETURN_IF_ERROR(check_attempt());

@@ -63,8 +63,13 @@ Task<Status> MapJournal::cover_write(const WriteRecord& record) {
   co_return co_await persist_epoch(record.begin_epoch);
 }
 
+Duration MapJournal::get_stall_duration() const {
+  return writer_.empty() ? Duration() : connection_.get_runtime().get_time() - write_start_time_;
+}
+
 Task<> MapJournal::run_requested_writes() {
   do {
+    write_start_time_ = connection_.get_runtime().get_time();
     const Epoch loaded_epoch = std::exchange(loaded_epoch_, 0);
     if (loaded_epoch == 0 || !co_await sync_loaded_file(loaded_epoch)) {
       last_status_ = co_await write_present_map();

@@ -28,6 +28,8 @@ class MapJournal {
   }
   // Makes covers_write true.
   Task<Status> cover_write(const WriteRecord& record);
+  // How long the present write has been pending. Records that wait for it never reach the store.
+  Duration get_stall_duration() const;
 
  private:
   bool is_write_due(Epoch epoch) const;
@@ -50,6 +52,7 @@ class MapJournal {
   std::set<BucketId> durable_buckets_;
 
   Epoch requested_epoch_ = 0;
+  TimePoint write_start_time_;
   Status last_status_;
   Notifier write_finished_;
   TaskScope writer_;

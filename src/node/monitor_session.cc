@@ -130,7 +130,9 @@ Task<> MonitorSession::send_heartbeat(bool is_stopping) {
   request.unreachable_nodes = peer_watcher_.check_peers(request.node, settings_.heartbeat_timeout);
   request.lost_keys = list_lost_keys(table_, store_, runtime_.get_time());
   request.is_disk_full = usage.is_full;
-  request.is_disk_stalled = usage.stall_duration >= kDiskStallThreshold;
+  request.is_disk_stalled =
+      std::max(usage.stall_duration, table_.get_map_journal().get_stall_duration()) >=
+      kDiskStallThreshold;
   if (!disk_status) request.disk_failure = disk_status.error().message;
   request.is_serving = !is_stopping && !request.is_disk_stalled && disk_status;
   reconciler_.fill_report(request);

@@ -21,12 +21,6 @@ constexpr Duration kSettleDelay = 200ms;
 constexpr Duration kBacklogThreshold = 5s;
 constexpr Duration kSkipRecheckInterval = 5min;
 
-SlotSet make_slot_set(SlotIndex slot) {
-  SlotSet slots;
-  slots.insert(slot);
-  return slots;
-}
-
 Duration draw_duration(Runtime& runtime, Duration limit) {
   return Duration(runtime.draw_random() % limit.count());
 }
@@ -156,11 +150,12 @@ Task<> Reconciler::run_required_passes(ShardState& shard) {
 }
 
 Task<Status> Reconciler::run_catch_up_pass(ShardState& shard) {
+  DODECA_CO_RETURN_IF_ERROR(co_await table_.persist_placement(shard));
   const Epoch epoch = connection_.get_map()->epoch;
   if (connection_.get_map()->header.placement_state == PlacementState::kActive) {
     DODECA_CO_RETURN_IF_ERROR(
         co_await discard_unmarked_records(connection_, store_, table_, puller_, shard));
-    const SlotSet other_slots = SlotSet::make_full() - make_slot_set(shard.id.slot);
+    const SlotSet other_slots = SlotSet::make_all_except(shard.id.slot);
     DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_records(shard.id, other_slots, is_sync_quorum));
     const TimePoint pull_time = runtime_.get_time();
     DODECA_CO_RETURN_IF_ERROR(co_await advance_marks(shard, /*is_filled=*/false));
@@ -180,7 +175,7 @@ Task<Status> Reconciler::run_barrier_pass(ShardState& shard) {
   const Epoch epoch = connection_.get_map()->barrier->epoch;
   const SlotSet slots = get_barrier_slots(*connection_.get_map(), shard.id.group);
   DODECA_CO_RETURN_IF_ERROR(
-      co_await puller_.pull_from_all(shard.id, slots - make_slot_set(shard.id.slot)));
+      co_await puller_.pull_from_all(shard.id, slots - SlotSet::make_single(shard.id.slot)));
   DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, runtime_.get_time()));
   shard.completed_barrier_epoch = epoch;
   co_return {};
@@ -189,9 +184,11 @@ Task<Status> Reconciler::run_barrier_pass(ShardState& shard) {
 Task<Status> Reconciler::run_copy_pass(ShardState& shard) {
   const Semaphore::Permit permit = co_await concurrent_copies_.acquire();
   if (!is_pass_due(shard)) co_return {};
+  DODECA_CO_RETURN_IF_ERROR(co_await table_.persist_placement(shard));
   DODECA_CO_RETURN_IF_ERROR(
       co_await discard_unmarked_records(connection_, store_, table_, puller_, shard));
-  DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_from_all(shard.id, make_slot_set(shard.id.slot)));
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await puller_.pull_from_all(shard.id, SlotSet::make_single(shard.id.slot)));
   DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, runtime_.get_time()));
   // Reads the copy back. What this discards, and what the source lacked, is fetched after the
   // switch.

@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "common/rare_path.h"
+#include "node/disk_ownership.h"
 
 namespace dodeca {
 namespace {
@@ -132,6 +133,12 @@ Task<Status> ShardTable::persist_tenures(GroupId group) {
   const auto& slots = connection_.get_map()->get_group(group).slots;
   return journal_.persist_epoch(
       std::ranges::max(slots, {}, &SlotAssignment::tenure_epoch).tenure_epoch);
+}
+
+Task<Status> ShardTable::persist_placement(const ShardState& shard) {
+  // A disk with records must not depend on a journal write, which fails on a full file system.
+  if (journal_.is_durable(shard.tenure_epoch) || has_stored_writes(store_)) co_return {};
+  co_return co_await journal_.persist_epoch(shard.tenure_epoch);
 }
 
 Result<ShardStatus> ShardTable::get_stored_status(ShardId shard) const {

@@ -80,6 +80,9 @@ class ShardTable {
 
   // Makes durable the map that gave the slots of `group` to their owners. Requires: it exists.
   Task<Status> persist_tenures(GroupId group);
+  // Makes a map with the placement durable if the disk has no record yet. Without one, a start
+  // accepts records only on a disk that the monitors know, which a replaced disk is not.
+  Task<Status> persist_placement(const ShardState& shard);
 
   // Returns the stored status, or an empty one for a shard without data. Fails while the disk still
   // holds a shard of the group that has to be removed.

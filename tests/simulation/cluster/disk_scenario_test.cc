@@ -2,6 +2,7 @@
 
 #include "client/inspection.h"
 #include "map/availability.h"
+#include "node/disk_ownership.h"
 #include "node/map_journal.h"
 #include "simulation/cluster/checked_cluster.h"
 
@@ -107,6 +108,29 @@ class DiskScenarioTest : public testing::Test {
     restart_node(node);
   }
 
+  // Requires: `node` is starting on an empty disk.
+  void fail_first_journal_write(Machine& node) {
+    ASSERT_TRUE(cluster_.simulator.run_until([&] { return node.node != nullptr; }, 10s));
+    cluster_.set_free_bytes(node, 0);
+    run_for(200ms);
+    cluster_.set_free_bytes(node, std::nullopt);
+  }
+  // Removes the disk of `node` as soon as it has a record, and installs it again after another.
+  void expect_disk_is_accepted_after_replacement(Machine& node) {
+    ASSERT_TRUE(cluster_.simulator.run_until(
+        [&] { return node.node != nullptr && has_stored_writes(node.node->get_store()); }, 1min));
+    cluster_.crash_machine(node, CrashMode::kPowerLoss);
+    const SimulatedDisk::Snapshot first_disk = node.disk->take_snapshot();
+    replace_disk(node);
+    run_for(10s);
+
+    cluster_.damage.record_damage(node, false);
+    cluster_.replace_disk(node, first_disk);
+    cluster_.start_machine(node);
+    run_for(10s);
+    EXPECT_TRUE(is_up(node));
+  }
+
   int liveness_change_count_ = 0;
   CheckedCluster cluster_{1, {.group_count = 8}, {.key_count = kKeyCount}, 0};
 };
@@ -143,10 +167,36 @@ TEST_F(DiskScenarioTest, MapJournalRecordOfFailedSyncIsDurableAfterRestart) {
               node.disk->read_file(MapJournal::kFileName));
 }
 
+TEST_F(DiskScenarioTest, DiskThatOnlyPulledRecordsIsAcceptedAfterItWasReplaced) {
+  Machine& node = get_node(0);
+  cluster_.set_paused(node, true);
+  ASSERT_TRUE(run_operation(OperationKind::kPut, 0));
+  run_for(5s);
+  cluster_.reset_connections(node);
+  cluster_.set_paused(node, false);
+  expect_disk_is_accepted_after_replacement(node);
+}
+
+TEST_F(DiskScenarioTest, EmptyDiskIsAcceptedAfterItWasReplacedDuringItsRefill) {
+  put_objects(2);
+  replace_disk(get_node(0));
+  fail_first_journal_write(get_node(0));
+  expect_disk_is_accepted_after_replacement(get_node(0));
+}
+
+TEST_F(DiskScenarioTest, DiskOfMoveDestinationIsAcceptedAfterItWasReplaced) {
+  put_objects();
+  Machine& node = cluster_.add_node("r13");
+  fail_first_journal_write(node);
+  run_for(2s);
+  ASSERT_TRUE(cluster_.call_leader(ControlRebalanceRequest{}));
+  expect_disk_is_accepted_after_replacement(node);
+}
+
 TEST_F(DiskScenarioTest, ScrubReadsEachPieceOncePerPeriodAndRepairsCorruption) {
   set_setting("scrub_period", "2m");
   const SimulatedDiskCounters& counters = get_node(0).disk->get_counters();
-  run_for(5s);
+  run_for(35s);  // The map journal writes the setting within 30 s.
   const SimulatedDiskCounters empty_counters = counters;
   run_for(3min);
   EXPECT_EQ(counters.read_count, empty_counters.read_count);
@@ -303,6 +353,38 @@ TEST_F(DiskScenarioTest, StalledDiskIsMarkedDownAndFailsNoRequest) {
   cluster_.set_disk_stalled(get_node(0), false);
   EXPECT_TRUE(cluster_.wait_until([&] { return has_all_slots(); }, 30s));
   EXPECT_EQ(cluster_.workload.get_failure_count(), 0) << cluster_.workload.get_last_error();
+}
+
+// The first write of a bucket waits for the map journal, so the log of the store stays idle.
+TEST_F(DiskScenarioTest, StalledMapJournalWriteIsReportedAsDiskStall) {
+  run_for(40s);
+  cluster_.set_disk_stalled(get_node(0), true);
+  ASSERT_TRUE(cluster_.call_leader(CreateBucketRequest{"other", 2}));
+  EXPECT_TRUE(cluster_.wait_until([&] { return !is_up(get_node(0)); }, 40s));
+  EXPECT_THAT(get_health_message("DISK_STALLED"), testing::EndsWith(get_node(0).name));
+  cluster_.set_disk_stalled(get_node(0), false);
+  EXPECT_TRUE(cluster_.wait_until([&] { return has_all_slots(); }, 30s));
+}
+
+// Under the map of the gateway and of the full node, only 10 owners count.
+TEST_F(DiskScenarioTest, FullDiskFailsNoWriteUnderSupersededMap) {
+  put_objects(2);
+  Machine& full_node = get_node(0);
+  Machine& gateway = *cluster_.get_gateways()[0];
+  const NodeSelector selector{.racks = {"r11", "r12"}};
+  ASSERT_FALSE(cluster_.call_leader(RequestMaintenanceRequest{selector, 1h}).value().refusal);
+  cluster_.set_free_bytes(full_node, 0);
+  run_for(5s);
+  ASSERT_FALSE(run_operation(OperationKind::kPut, 0));
+  EXPECT_THAT(cluster_.workload.get_last_error(), testing::HasSubstr("disk is full"));
+
+  const auto partition = cluster_.add_partition({{&gateway, &full_node}, cluster_.get_monitors()});
+  ASSERT_TRUE(cluster_.call_leader(ReleaseMaintenanceRequest{selector}));
+  cluster_.simulator.schedule_event(50ms, [&] { cluster_.remove_partition(partition); });
+  EXPECT_TRUE(cluster_.run_operation({OperationKind::kPut, &gateway, 0, 100}))
+      << cluster_.workload.get_last_error();
+  run_for(1s);
+  cluster_.set_free_bytes(full_node, std::nullopt);
 }
 
 TEST_F(DiskScenarioTest, IsolatedNodesStayDownAcrossALeaderChangeAndBlameNoOther) {
