@@ -126,8 +126,8 @@ struct GetBlocksResponse {
 };
 
 // Served by the owner and the previous holder of the slot. Blocks are immutable and verified, so
-// header.changed_epoch is only a lower bound unless `is_fenced` is set. Any request, also one with
-// no rows, keeps a superseded blob readable for another kBlobRetention.
+// header.changed_epoch is only a lower bound. Any request, also one with no rows,
+// keeps a superseded blob readable for another kBlobRetention.
 struct GetBlocksRequest {
   static constexpr MethodId kMethod = 84;
   using Response = GetBlocksResponse;
@@ -136,8 +136,6 @@ struct GetBlocksRequest {
   BlobId blob;
   RowIndex first_row = 0;
   RowIndex row_count = 0;
-  bool is_fenced = false;           // Set when the absence of a block is used as evidence.
-  std::uint32_t rebuild_bytes = 0;  // The size of the blocks, if they count as rebuild traffic.
 };
 
 inline constexpr Duration kBlobRetention = 30s;

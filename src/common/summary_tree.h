@@ -26,7 +26,7 @@ struct RangeSummary {
   SummaryRange range;
   std::uint64_t hash = 0;
 
-  bool operator==(const RangeSummary&) const = default;
+  auto operator<=>(const RangeSummary&) const = default;
 };
 
 struct WriteSummary {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "node/block_recovery.h"
 #include "node/rate_limiter.h"
 #include "node/shard_table.h"
@@ -27,12 +29,42 @@ class PieceRepairer {
  private:
   enum class Cause { kCatchUp, kRebuild, kMoveCopy, kMoveRemainder };
 
+  // The progress of the repair of one write.
+  struct WriteRepair {
+    WriteSummary write;
+    ObjectKey key;
+    TimePoint start_time;
+    Status status;
+    bool is_complete = true;
+    bool is_abandoned = false;  // Its further rows are not worth fetching.
+  };
+  struct PendingBatch {
+    BlockBatch blocks;
+    std::vector<WriteRepair*> writes;  // By range.
+    std::uint64_t byte_count = 0;
+    RowIndex row_count = 0;
+  };
+  // The repairs of several writes of one shard, whose ranges share batches.
+  struct RepairRun {
+    ShardId shard;
+    bool is_urgent = false;
+    std::uint64_t max_batch_bytes = 0;
+    std::deque<WriteRepair> writes;
+    PendingBatch batch;
+    TaskScope fetches;
+  };
+
   Result<Cause> find_cause(ShardId shard);
-  Task<> repair_listed_write(ShardState& shard, WriteRecord record, Semaphore::Permit permit,
-                             Status& status);
-  Task<Result<bool>> repair_write(ShardId shard, const WriteRecord& record, bool is_urgent);
-  Task<Result<bool>> repair_range(BlockRange range, bool is_urgent);
-  Task<> wait_for_budget(Cause cause, std::uint64_t byte_count);
+  RateLimiter* find_limiter(Cause cause);
+  Task<Status> repair_page(ShardState& shard, const std::vector<WriteId>& ids,
+                           TimePoint min_proof_time);
+  Task<> add_write(RepairRun& run, const WriteRecord& record);
+  Task<> finish_run(RepairRun& run);
+  Task<> start_batch(RepairRun& run);
+  Task<> fetch_batch(PendingBatch batch, Cause cause, Semaphore::Permit permit);
+  Task<> store_range(ShardId shard, BlockRange range, Result<std::vector<Block>> blocks,
+                     Cause cause, WriteRepair& repair);
+  static void record_outcome(ShardState& shard, const WriteRepair& repair);
 
   ClusterConnection& connection_;
   Store& store_;
@@ -40,7 +72,7 @@ class PieceRepairer {
   RateLimiter move_limiter_;
   RateLimiter rebuild_limiter_;
   // Each cause has its own limit, so that a throttled one cannot block the others.
-  std::array<Semaphore, 4> concurrent_writes_;
+  std::array<Semaphore, 4> concurrent_pages_;
   Semaphore buffered_bytes_;
   TrafficCounters traffic_;
 };

@@ -11,8 +11,6 @@ namespace dodeca {
 namespace {
 
 constexpr Duration kAuditArrivalTimeout = 3s;
-// Below the timeout of a fetch, so that no budget is spent on a request that was given up.
-constexpr Duration kMaxRebuildDelay = 3s;
 
 // Returns the rows that hold the start of `range`, within one blob of `record`.
 std::optional<BlockRange> find_first_rows(const WriteRecord& record, const ReadRequest& request) {
@@ -23,7 +21,7 @@ std::optional<BlockRange> find_first_rows(const WriteRecord& record, const ReadR
       const RowIndex first_row = interval.begin / kRowSize;
       const RowIndex end_row = get_row_count(std::min(interval.end, blob.size));
       return BlockRange{
-          request.header.shard, blob, first_row,
+          blob, first_row,
           std::min({end_row - first_row, request.max_row_count, kMaxBlocksPerMessage})};
     }
     interval = {interval.begin - blob.size, interval.end - blob.size};
@@ -52,26 +50,6 @@ PieceService::PieceService(RpcServer& server, ClusterConnection& connection, Sto
   register_handlers<PutBlocksRequest, PutWriteRequest, GetTagRequest, ReadRequest, GetBlocksRequest,
                     LocateRequest, AuditRequest, PingRequest, ListRequest, ListPartsRequest>(
       server);
-}
-
-Status PieceService::check_holder(const ShardHeader& header, bool is_fenced) {
-  const ShardState* shard = table_.find_state(header.shard.group);
-  if (shard != nullptr && shard->id == header.shard && shard->role != ShardRole::kDestination &&
-      (!is_fenced || shard->changed_epoch == header.changed_epoch)) {
-    return {};
-  }
-  return Failure(table_.check_fence(header).error());
-}
-
-Task<Status> PieceService::wait_for_rebuild_budget(std::uint64_t byte_count) {
-  const std::optional<Duration> delay = rebuild_limiter_.reserve_bytes(
-      std::min<std::uint64_t>(byte_count, kMaxBlocksPerMessage * kMaxBlockSize), kMaxRebuildDelay);
-  if (!delay) {
-    co_return make_error(ErrorCode::kOverloaded, "rebuild_bytes={} exceed the source's budget",
-                         byte_count);
-  }
-  if (*delay > 0s) co_await connection_.get_runtime().sleep_for(*delay);
-  co_return {};
 }
 
 Task<Result<bool>> PieceService::pull_for_audit(const AuditRequest& request) {
@@ -156,8 +134,8 @@ Task<Result<ReadResponse>> PieceService::handle_request(ReadRequest request) {
   response.has_pieces = (*write)->has_pieces;
   response.record = std::move((*write)->record);
   if (const std::optional<BlockRange> rows = find_first_rows(*response.record, request)) {
-    auto blocks =
-        co_await store_.read_blocks(rows->shard, rows->blob.id, rows->first_row, rows->row_count);
+    auto blocks = co_await store_.read_blocks(request.header.shard, rows->blob.id, rows->first_row,
+                                              rows->row_count);
     if (blocks) response.blocks = std::move(*blocks);
     if (response.blocks.size() < rows->row_count) response.has_pieces = false;
   }
@@ -172,14 +150,10 @@ Task<Result<GetBlocksResponse>> PieceService::handle_request(GetBlocksRequest re
                          kMaxBlocksPerMessage);
   }
   DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
-  if (request.rebuild_bytes > 0) {
-    DODECA_CO_RETURN_IF_ERROR(co_await wait_for_rebuild_budget(request.rebuild_bytes));
-  }
-  DODECA_CO_RETURN_IF_ERROR(check_holder(request.header, request.is_fenced));
+  DODECA_CO_RETURN_IF_ERROR(table_.check_holder(request.header, /*is_fenced=*/false));
   auto blocks = co_await store_.read_blocks(request.header.shard, request.blob, request.first_row,
                                             request.row_count);
   DODECA_CO_RETURN_IF_ERROR(blocks);
-  if (request.is_fenced) DODECA_CO_RETURN_IF_ERROR(check_holder(request.header, true));
   co_return GetBlocksResponse{std::move(*blocks)};
 }
 

@@ -13,16 +13,7 @@ class PieceService {
   PieceService(RpcServer& server, ClusterConnection& connection, Store& store, ShardTable& table,
                RecordPuller& puller, PieceRepairer& repairer);
 
-  // A rebuild reads from one source at most what it writes, so no source serves more than the
-  // cluster's budget, whatever shares the destinations believe that they have.
-  void set_rebuild_rate(std::uint64_t bytes_per_second) {
-    rebuild_limiter_.set_rate(bytes_per_second);
-  }
-
  private:
-  // Requires: the node has a map of at least header.changed_epoch.
-  Status check_holder(const ShardHeader& header, bool is_fenced);
-  Task<Status> wait_for_rebuild_budget(std::uint64_t byte_count);
   // Returns whether it has pulled from all other owners.
   Task<Result<bool>> pull_for_audit(const AuditRequest& request);
 
@@ -49,7 +40,6 @@ class PieceService {
   ShardTable& table_;
   RecordPuller& puller_;
   PieceRepairer& repairer_;
-  RateLimiter rebuild_limiter_{connection_.get_runtime()};
   TaskScope tasks_;
 };
 

@@ -40,6 +40,11 @@ std::optional<Duration> RateLimiter::reserve_bytes(std::uint64_t byte_count, Dur
   return std::chrono::ceil<Duration>(delay);
 }
 
+std::uint64_t RateLimiter::get_burst_bytes() const {
+  return bytes_per_second_ ? static_cast<std::uint64_t>(kMaxBurst.count() * *bytes_per_second_)
+                           : UINT64_MAX;
+}
+
 void RateLimiter::charge_bytes(std::uint64_t byte_count) {
   refill_balance();
   balance_bytes_ -= byte_count;

@@ -17,6 +17,8 @@ class RateLimiter {
   // Counts the bytes and returns how long their transfer must wait, unless that would exceed
   // `max_delay`. Requires: the rate is positive and limited.
   std::optional<Duration> reserve_bytes(std::uint64_t byte_count, Duration max_delay);
+  // Returns the most bytes that accumulate while nothing is acquired.
+  std::uint64_t get_burst_bytes() const;
   // Counts bytes that must not wait.
   void charge_bytes(std::uint64_t byte_count);
 

@@ -1,12 +1,13 @@
 #pragma once
 
-// The requests with which a node reads the write records of a shard from its owner.
+// The requests with which a node reads the write records and the pieces of a shard from another.
 
 #include "client/node_protocol.h"
 
 namespace dodeca {
 
-inline constexpr std::size_t kLeafPageSize = 1024;
+inline constexpr std::size_t kWritePageSize = 1024;
+inline constexpr RowIndex kMaxRowsPerFetch = 64;
 
 struct ShardSummary {
   bool is_synced = false;
@@ -39,13 +40,14 @@ struct ListChildrenRequest {
   SummaryRange parent;
 };
 
-// Returns up to kLeafPageSize writes, from `first_id` to the end of its leaf range.
-struct ListLeafRequest {
+// Returns up to kWritePageSize writes, from `first_id` to the last with `last_timestamp_us`.
+struct ListWritesRequest {
   static constexpr MethodId kMethod = 102;
   using Response = std::vector<WriteSummary>;
 
   ShardHeader header;
   WriteId first_id;
+  std::uint64_t last_timestamp_us = 0;
 };
 
 struct GetWritesResponse {
@@ -60,6 +62,28 @@ struct GetWritesRequest {
 
   ShardHeader header;
   std::vector<WriteId> ids;
+};
+
+struct BlobRows {
+  BlobId blob;
+  RowIndex first_row = 0;
+  RowIndex row_count = 0;
+};
+
+struct GetPiecesResponse {
+  // For each range, the blocks that are present and intact, by ascending row.
+  std::vector<std::vector<Block>> blocks;
+};
+
+// Served by the owner and the previous holder of the slot. It is fenced, so the absence of a block
+// is evidence.
+struct GetPiecesRequest {
+  static constexpr MethodId kMethod = 104;
+  using Response = GetPiecesResponse;
+
+  ShardHeader header;
+  std::vector<BlobRows> ranges;     // With at most kMaxRowsPerFetch rows in total.
+  std::uint32_t rebuild_bytes = 0;  // The size of the blocks, if they count as rebuild traffic.
 };
 
 }  // namespace dodeca

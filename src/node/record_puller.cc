@@ -1,6 +1,7 @@
 #include "node/record_puller.h"
 
 #include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "common/rare_path.h"
 #include "node/reply_queue.h"
@@ -24,7 +25,43 @@ std::vector<WriteId> find_newer_writes(const std::vector<WriteSummary>& remote_w
   return ids;
 }
 
+const RangeSummary* find_summary(const std::vector<RangeSummary>& summaries, SummaryRange range) {
+  const auto entry = std::ranges::lower_bound(summaries, range, {}, &RangeSummary::range);
+  return entry != summaries.end() && entry->range == range ? &*entry : nullptr;
+}
+
+// Returns how many of the last `remote_children` one listing should cover. It takes the ranges that
+// are empty here, and the differing leaves at both ends of them: the shape of an outage.
+std::size_t count_listed_children(const std::vector<RangeSummary>& remote_children,
+                                  const std::vector<RangeSummary>& local_children) {
+  std::size_t count = 0;
+  int shared_leaf_count = 0;
+  for (const RangeSummary& child : boost::adaptors::reverse(remote_children)) {
+    const RangeSummary* local = find_summary(local_children, child.range);
+    if (local != nullptr &&
+        (*local == child || child.range.level < kLeafLevel || ++shared_leaf_count > 2)) {
+      break;
+    }
+    ++count;
+  }
+  return count;
+}
+
 }  // namespace
+
+Result<std::vector<WriteSummary>> list_write_interval(Store& store, ShardId shard, WriteId first_id,
+                                                      std::uint64_t last_timestamp_us,
+                                                      std::size_t max_count) {
+  const bool is_within_leaf = get_summary_range(first_id, kLeafLevel) ==
+                              get_summary_range({last_timestamp_us, 0}, kLeafLevel);
+  auto writes = is_within_leaf ? store.list_leaf_writes(shard, first_id, max_count)
+                               : store.list_writes(shard, first_id, max_count);
+  DODECA_RETURN_IF_ERROR(writes);
+  std::erase_if(*writes, [&](const WriteSummary& write) {
+    return write.id.timestamp_us > last_timestamp_us;
+  });
+  return writes;
+}
 
 bool is_sync_quorum(const PulledSources& sources) {
   return sources.slots.size() >=
@@ -113,42 +150,50 @@ Task<Status> RecordPuller::pull_differences(ShardId shard, const Source& source)
 }
 
 Task<Status> RecordPuller::pull_range(ShardId shard, const Source& source, SummaryRange range) {
-  if (range.level == kLeafLevel) co_return co_await pull_leaf(shard, source, range);
   auto children = co_await connection_.get_rpc_client().call(
       source.address, ListChildrenRequest{source.header, range}, kPullTimeout);
   DODECA_CO_RETURN_IF_ERROR(children);
+  for (const RangeSummary& child : *children) {
+    if (child.range.level == range.level + 1) continue;
+    co_return make_error(ErrorCode::kCorruption, "level={} is no child of level={}",
+                         child.range.level, range.level);
+  }
   // Newest first: a missed overwrite removes its predecessor, whose range is then equal.
-  while (true) {
+  while (!children->empty()) {
     const auto local_children = store_.list_child_summaries(shard, range);
     DODECA_CO_RETURN_IF_ERROR(local_children);
-    std::erase_if(*children, [&](const RangeSummary& child) {
-      const auto local =
-          std::ranges::lower_bound(*local_children, child.range, {}, &RangeSummary::range);
-      return local != local_children->end() && *local == child;
-    });
-    if (children->empty()) co_return {};
-    const SummaryRange child = children->back().range;
-    children->pop_back();
-    if (child.level != range.level + 1) {
-      co_return make_error(ErrorCode::kCorruption, "level={} is no child of level={}", child.level,
-                           range.level);
+    while (std::ranges::binary_search(*local_children, children->back())) {
+      children->pop_back();
+      if (children->empty()) co_return {};
     }
-    DODECA_CO_RETURN_IF_ERROR(co_await pull_range(shard, source, child));
+    const SummaryRange last = children->back().range;
+    const std::size_t count = count_listed_children(*children, *local_children);
+    const auto first = children->end() - std::max<std::size_t>(count, 1);
+    DODECA_CO_RETURN_IF_ERROR(co_await (count == 0
+                                            ? pull_range(shard, source, last)
+                                            : pull_interval(shard, source, first->range, last)));
+    children->erase(first, children->end());
   }
+  co_return {};
 }
 
-Task<Status> RecordPuller::pull_leaf(ShardId shard, const Source& source, SummaryRange leaf) {
+Task<Status> RecordPuller::pull_interval(ShardId shard, const Source& source, SummaryRange first,
+                                         SummaryRange last) {
+  const int shift = kSummaryShifts.at(first.level - 1);
+  const std::uint64_t last_timestamp_us = ((last.prefix + 1) << shift) - 1;
   // Each page starts at the last write of the previous one.
-  for (WriteId first_id{leaf.prefix << kSummaryShifts.back(), 0};;) {
+  for (WriteId first_id{first.prefix << shift, 0};;) {
     const auto remote_writes = co_await connection_.get_rpc_client().call(
-        source.address, ListLeafRequest{source.header, first_id}, kPullTimeout);
+        source.address, ListWritesRequest{source.header, first_id, last_timestamp_us},
+        kPullTimeout);
     DODECA_CO_RETURN_IF_ERROR(remote_writes);
     // A write past the end of the local page is fetched needlessly, which is harmless.
-    const auto local_writes = store_.list_leaf_writes(shard, first_id, 2 * kLeafPageSize);
+    const auto local_writes =
+        list_write_interval(store_, shard, first_id, last_timestamp_us, 2 * kWritePageSize);
     DODECA_CO_RETURN_IF_ERROR(local_writes);
     DODECA_CO_RETURN_IF_ERROR(
         co_await pull_writes(shard, source, find_newer_writes(*remote_writes, *local_writes)));
-    if (remote_writes->size() < kLeafPageSize) co_return {};
+    if (remote_writes->size() < kWritePageSize) co_return {};
     first_id = remote_writes->back().id;
   }
 }

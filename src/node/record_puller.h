@@ -18,6 +18,11 @@ struct PulledSources {
 // synced, or any 8.
 bool is_sync_quorum(const PulledSources& sources);
 
+// Returns up to `max_count` writes, from `first_id` to the last with `last_timestamp_us`.
+Result<std::vector<WriteSummary>> list_write_interval(Store& store, ShardId shard, WriteId first_id,
+                                                      std::uint64_t last_timestamp_us,
+                                                      std::size_t max_count);
+
 // Copies the write records that this node lacks from the owners of a group. After a pull, the node
 // has every write that a source had when it answered, or a saved version that supersedes it. Equal
 // shards cost one round trip; otherwise the cost follows the number of differing leaves.
@@ -52,14 +57,15 @@ class RecordPuller {
       Epoch checkpoint_epoch);
   Task<Status> pull_differences(ShardId shard, const Source& source);
   Task<Status> pull_range(ShardId shard, const Source& source, SummaryRange range);
-  Task<Status> pull_leaf(ShardId shard, const Source& source, SummaryRange leaf);
+  Task<Status> pull_interval(ShardId shard, const Source& source, SummaryRange first,
+                             SummaryRange last);
   Task<Status> pull_writes(ShardId shard, const Source& source, std::vector<WriteId> ids);
   Task<> store_write(ShardId shard, Epoch changed_epoch, WriteRecord record, Status& status);
 
   ClusterConnection& connection_;
   Store& store_;
   ShardTable& table_;
-  Semaphore concurrent_pulls_{32};
+  Semaphore concurrent_pulls_{16};
 };
 
 }  // namespace dodeca

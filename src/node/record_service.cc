@@ -32,7 +32,7 @@ void RecordService::register_handlers(RpcServer& server) {
 RecordService::RecordService(RpcServer& server, Store& store, ShardTable& table,
                              GarbageCollector& collector)
     : store_(store), table_(table), collector_(collector) {
-  register_handlers<GetSummaryRequest, ListChildrenRequest, ListLeafRequest, GetWritesRequest>(
+  register_handlers<GetSummaryRequest, ListChildrenRequest, ListWritesRequest, GetWritesRequest>(
       server);
 }
 
@@ -58,8 +58,9 @@ Result<std::vector<RangeSummary>> RecordService::execute_request(
 }
 
 Result<std::vector<WriteSummary>> RecordService::execute_request(ShardState& shard,
-                                                                 const ListLeafRequest& request) {
-  return store_.list_leaf_writes(shard.id, request.first_id, kLeafPageSize);
+                                                                 const ListWritesRequest& request) {
+  return list_write_interval(store_, shard.id, request.first_id, request.last_timestamp_us,
+                             kWritePageSize);
 }
 
 Result<GetWritesResponse> RecordService::execute_request(ShardState& shard,

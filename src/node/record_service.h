@@ -14,7 +14,7 @@ class RecordService {
   Result<std::vector<RangeSummary>> execute_request(ShardState& shard,
                                                     const ListChildrenRequest& request);
   Result<std::vector<WriteSummary>> execute_request(ShardState& shard,
-                                                    const ListLeafRequest& request);
+                                                    const ListWritesRequest& request);
   Result<GetWritesResponse> execute_request(ShardState& shard, const GetWritesRequest& request);
 
   template <class Request>

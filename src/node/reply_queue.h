@@ -19,7 +19,7 @@ class ReplyQueue {
     });
   }
 
-  bool has_pending_calls() const { return pending_count_ > 0; }
+  int get_pending_count() const { return pending_count_; }
 
   // Returns nothing at `deadline`, or if no call is pending.
   Task<std::optional<std::pair<Label, Reply>>> receive_reply(Runtime& runtime,

@@ -124,6 +124,15 @@ Result<ShardState*> ShardTable::check_fence(const ShardHeader& header) {
                     to_integer(header.shard.group), header.shard.slot, header.changed_epoch);
 }
 
+Status ShardTable::check_holder(const ShardHeader& header, bool is_fenced) {
+  const ShardState* shard = find_state(header.shard.group);
+  if (shard != nullptr && shard->id == header.shard && shard->role != ShardRole::kDestination &&
+      (!is_fenced || shard->changed_epoch == header.changed_epoch)) {
+    return {};
+  }
+  return Failure(check_fence(header).error());
+}
+
 Task<Result<ShardState*>> ShardTable::admit_request(const ShardHeader& header) {
   DODECA_CO_RETURN_IF_ERROR(co_await fetch_sender_epoch(header.changed_epoch));
   co_return check_fence(header);

@@ -76,6 +76,9 @@ class ShardTable {
   Task<Status> fetch_sender_epoch(Epoch epoch);
   // Returns the state if this node owns the slot under exactly header.changed_epoch.
   Result<ShardState*> check_fence(const ShardHeader& header);
+  // Succeeds for the owner and the previous holder of the slot; if `is_fenced`, only under exactly
+  // header.changed_epoch. Requires: the node has a map of at least that epoch.
+  Status check_holder(const ShardHeader& header, bool is_fenced);
   Task<Result<ShardState*>> admit_request(const ShardHeader& header);
 
   // Makes durable the map that gave the slots of `group` to their owners. Requires: it exists.

@@ -4,6 +4,7 @@
 #include "node/disk_ownership.h"
 #include "node/monitor_session.h"
 #include "node/piece_service.h"
+#include "node/piece_source.h"
 #include "node/record_service.h"
 #include "node/recovery_service.h"
 #include "node/scrubber.h"
@@ -29,6 +30,7 @@ class StorageNodeImplementation : public StorageNode {
         reconciler_(connection_, *store_, table_, puller_, repairer_),
         collector_(connection_, *store_, table_, puller_),
         piece_service_(*server_, connection_, *store_, table_, puller_, repairer_),
+        piece_source_(*server_, runtime, *store_, table_),
         record_service_(*server_, *store_, table_, collector_),
         scrubber_(runtime, directory, *store_),
         session_(
@@ -64,7 +66,7 @@ class StorageNodeImplementation : public StorageNode {
 
   void apply_settings(const Settings& settings) {
     scrubber_.set_settings(settings);
-    piece_service_.set_rebuild_rate(settings.rebuild_bytes_per_second);
+    piece_source_.set_rebuild_rate(settings.rebuild_bytes_per_second);
   }
 
   void report_failure(Error error) {
@@ -85,6 +87,7 @@ class StorageNodeImplementation : public StorageNode {
   Reconciler reconciler_;
   GarbageCollector collector_;
   PieceService piece_service_;
+  PieceSource piece_source_;
   RecordService record_service_;
   Scrubber scrubber_;
   MonitorSession session_;

@@ -149,8 +149,9 @@ Inputs make_node_seeds() {
       GetBlocksRequest{header, kSampleWriteId, 0, 1}, LocateRequest{header, kSampleKey},
       AuditRequest{header, kSampleWriteId}, ListRequest{map.epoch, BucketId{1}, "k", "/", "k", 10},
       GetSummaryRequest{header, SummaryOffer{1, 2}}, ListChildrenRequest{header},
-      ListLeafRequest{header, kSampleWriteId}, GetWritesRequest{header, {kSampleWriteId}},
-      GetMapRequest{}, SurveyNodeRequest{},
+      ListWritesRequest{header, kSampleWriteId, UINT64_MAX},
+      GetPiecesRequest{header, {{kSampleWriteId, 0, 1}}, 1},
+      GetWritesRequest{header, {kSampleWriteId}}, GetMapRequest{}, SurveyNodeRequest{},
       InstallMapRequest{{Buffer(serialize(map)), {}, map.header.placement_id}});
 }
 

@@ -100,10 +100,15 @@ TEST_F(RebuildInputScenarioTest, RejectsFlippedPieceAndValidPieceOfAnotherVersio
   }
 
   cluster_.replace_disk(get_owner(kRebuiltSlot), {});
+  // A rebuild reads only 8 of the 11 other slots. Without two of them, it has to read both bad
+  // inputs of every object.
+  constexpr std::array<SlotIndex, 2> kStoppedSlots = {9, 10};
+  for (const SlotIndex slot : kStoppedSlots) cluster_.kill_machine(get_owner(slot));
   cluster_.start_machine(get_owner(kRebuiltSlot));
-  cluster_.simulator.run_for(20s);
-  // A rebuild reads 8 of the 11 other slots, so only some objects have both bad inputs.
-  EXPECT_TRUE(std::ranges::any_of(expected_pieces, [&](const Piece& piece) {
+  cluster_.simulator.run_for(5s);
+  for (const SlotIndex slot : kStoppedSlots) cluster_.start_machine(get_owner(slot));
+  cluster_.simulator.run_for(15s);
+  EXPECT_TRUE(std::ranges::all_of(expected_pieces, [&](const Piece& piece) {
     return is_discarded(kFlippedSlot, piece.blob) && is_discarded(kStaleSlot, piece.blob);
   }));
   const std::vector<Piece> rebuilt_pieces = read_pieces(kRebuiltSlot);

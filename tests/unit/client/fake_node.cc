@@ -135,7 +135,7 @@ Result<ReadResponse> FakeNode::handle_request(const ReadRequest& request) {
 
 Result<GetBlocksResponse> FakeNode::handle_request(const GetBlocksRequest& request) {
   if (before_get_blocks) before_get_blocks(request);
-  DODECA_RETURN_IF_ERROR(check_fence(request.header, request.is_fenced));
+  DODECA_RETURN_IF_ERROR(check_fence(request.header, /*is_fenced=*/false));
   return GetBlocksResponse{read_blocks(request.blob, request.first_row, request.row_count)};
 }
 
