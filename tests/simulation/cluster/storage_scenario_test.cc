@@ -103,7 +103,8 @@ TEST_F(RebuildInputScenarioTest, RejectsFlippedPieceAndValidPieceOfAnotherVersio
   // A rebuild reads only 8 of the 11 other slots. Without two of them, it has to read both bad
   // inputs of every object.
   constexpr std::array<SlotIndex, 2> kStoppedSlots = {9, 10};
-  for (const SlotIndex slot : kStoppedSlots) cluster_.kill_machine(get_owner(slot));
+  for (const SlotIndex slot : kStoppedSlots)
+    cluster_.crash_machine(get_owner(slot), CrashMode::kPowerLoss);
   cluster_.start_machine(get_owner(kRebuiltSlot));
   cluster_.simulator.run_for(5s);
   for (const SlotIndex slot : kStoppedSlots) cluster_.start_machine(get_owner(slot));
