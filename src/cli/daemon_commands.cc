@@ -11,6 +11,7 @@
 #include "common/units.h"
 #include "monitor/monitor.h"
 #include "node/storage_node.h"
+#include "rpc/shared_connections.h"
 #include "runtime/linux/tls_stream.h"
 #include "s3/addressing.h"
 #include "s3/gateway.h"
@@ -176,8 +177,8 @@ class GatewayThread {
  public:
   // Serves HTTPS unless `certificate` is null.
   GatewayThread(int socket_descriptor, GatewayOptions options,
-                std::shared_ptr<ServerCertificate> certificate)
-      : certificate_(std::move(certificate)) {
+                std::shared_ptr<ServerCertificate> certificate, SharedConnections& connections)
+      : certificate_(std::move(certificate)), connections_(connections) {
     std::promise<LinuxRuntime*> promise;
     std::future<LinuxRuntime*> future = promise.get_future();
     thread_ = std::jthread(&GatewayThread::run_gateway, this, socket_descriptor, std::move(options),
@@ -198,6 +199,8 @@ class GatewayThread {
     const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create();
     std::unique_ptr<Listener> listener = runtime->adopt_listener(socket_descriptor);
     if (certificate_) listener = create_tls_listener(*runtime, std::move(listener), certificate_);
+    const std::unique_ptr<CallRelay> relay = connections_.create_relay(*runtime);
+    options.connection.relay = relay.get();
     Gateway gateway(*runtime, std::move(listener), std::move(options));
     promise.set_value(runtime.get());
     runtime->run_task(stop_on_request(gateway));
@@ -210,6 +213,7 @@ class GatewayThread {
   }
 
   std::shared_ptr<ServerCertificate> certificate_;
+  SharedConnections& connections_;
   std::mutex runtime_mutex_;
   LinuxRuntime* runtime_ = nullptr;
   Notifier stop_requested_;
@@ -222,9 +226,11 @@ Status serve_gateway(Address address, int thread_count, const GatewayOptions& op
   Task<> signal = runtime->wait_for_termination_signal();
   const Result<std::vector<int>> sockets = runtime->open_shared_sockets(address, thread_count);
   DODECA_RETURN_IF_ERROR(sockets);
+  SharedConnections connections(options.connection.credentials, address.host,
+                                (thread_count + 1) / 2);
   std::list<GatewayThread> threads;
   for (const int socket_descriptor : *sockets) {
-    threads.emplace_back(socket_descriptor, options, certificate);
+    threads.emplace_back(socket_descriptor, options, certificate, connections);
   }
   log_info("gateway listens on {} with {}", format_address(address),
            format_count(thread_count, "thread"));

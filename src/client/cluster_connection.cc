@@ -4,7 +4,7 @@ namespace dodeca {
 
 ClusterConnection::ClusterConnection(Runtime& runtime, ConnectionOptions options)
     : runtime_(runtime),
-      rpc_client_(runtime, std::move(options.credentials), options.source_host),
+      rpc_client_(runtime, std::move(options.credentials), options.source_host, options.relay),
       map_history_(runtime),
       subscription_(runtime, rpc_client_, map_history_, std::move(options.monitor_addresses)),
       majority_probe_(runtime, rpc_client_, map_history_, subscription_),

@@ -10,6 +10,7 @@ struct ConnectionOptions {
   // Where to look for monitors until a map names the present ones.
   std::vector<Address> monitor_addresses;
   std::uint32_t source_host = 0;
+  CallRelay* relay = nullptr;  // See RpcClient.
 };
 
 // One thread's access to a cluster: RPC, the subscription to the map, and the monitor leader.

@@ -37,6 +37,7 @@ struct ProbeResponse {
 // Served by every monitor from memory: the majority probe, and the discovery of the leader.
 struct ProbeRequest {
   static constexpr MethodId kMethod = 21;
+  static constexpr bool kIsRelayed = true;
   using Response = ProbeResponse;
 };
 

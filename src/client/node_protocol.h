@@ -53,6 +53,7 @@ struct PutWriteResponse {
 // record repairs them in the background.
 struct PutWriteRequest {
   static constexpr MethodId kMethod = 81;
+  static constexpr bool kIsRelayed = true;
   using Response = PutWriteResponse;
 
   ShardHeader header;
@@ -73,6 +74,7 @@ struct GetTagResponse {
 // The stage step of a write without blobs.
 struct GetTagRequest {
   static constexpr MethodId kMethod = 82;
+  static constexpr bool kIsRelayed = true;
   using Response = GetTagResponse;
 
   ShardHeader header;
@@ -112,6 +114,7 @@ struct ReadResponse {
 // Step 1 of a read. Returns the blocks of up to `max_row_count` rows from the start of `range`.
 struct ReadRequest {
   static constexpr MethodId kMethod = 83;
+  static constexpr bool kIsRelayed = true;
   using Response = ReadResponse;
 
   ShardHeader header;

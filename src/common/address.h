@@ -18,6 +18,11 @@ struct Address {
   auto operator<=>(const Address&) const = default;
 };
 
+// For Boost's hash tables, which mix the result.
+inline std::size_t hash_value(Address address) {
+  return std::size_t{address.host} << 16 | address.port;
+}
+
 // Parses "A.B.C.D:PORT".
 Result<Address> parse_address(std::string_view text);
 std::string format_host(const Address& address);

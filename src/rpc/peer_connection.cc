@@ -33,6 +33,7 @@ void PeerConnection::start_call(OutgoingFrame request, Duration timeout, ReplyCa
   const std::uint64_t call_id = next_call_id_++;
   request.header.call_id = call_id;
   unsent_bytes_ += request.get_queued_size();
+  large_request_count_ += request.header.payload_size >= kLargeMessageSize;
   Call& call = calls_.try_emplace(calls_.end(), call_id)->second;
   call.request = std::move(request);
   call.callback = std::move(callback);
@@ -72,6 +73,7 @@ void PeerConnection::clear_silence() {
 
 void PeerConnection::complete_call(CallMap::iterator call, Result<Buffer> reply) {
   if (call->first >= first_unsent_call_id_) unsent_bytes_ -= call->second.request.get_queued_size();
+  large_request_count_ -= call->second.request.header.payload_size >= kLargeMessageSize;
   const ReplyCallback callback = std::move(call->second.callback);
   calls_.erase(call);
   callback(std::move(reply));

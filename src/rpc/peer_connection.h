@@ -10,10 +10,10 @@ namespace dodeca {
 // The calls of an RpcClient to one address, and the connection that carries them.
 class PeerConnection {
  public:
-  using ReplyCallback = std::function<void(Result<Buffer>)>;
-
   // A call is refused while this many bytes of requests wait for the transport.
   static constexpr std::size_t kMaxQueuedBytes = 32 << 20;
+  // From this size, copying a message costs more than the wake-up that it causes.
+  static constexpr std::size_t kLargeMessageSize = 32 << 10;
 
   // The settings that all peers of a client share.
   struct Context {
@@ -31,6 +31,7 @@ class PeerConnection {
   void start_call(OutgoingFrame request, Duration timeout, ReplyCallback callback);
   // See RpcClient::get_unresponsive_duration.
   Duration probe_responsiveness();
+  bool has_pending_large_request() const { return large_request_count_ > 0; }
 
  private:
   struct Call {
@@ -69,6 +70,7 @@ class PeerConnection {
   std::uint64_t first_unsent_call_id_ = 1;
   std::size_t unsent_bytes_ = 0;
   std::size_t writing_bytes_ = 0;
+  std::size_t large_request_count_ = 0;  // In `calls_`.
   bool is_ping_queued_ = false;
   Notifier output_queued_;
 

@@ -5,6 +5,7 @@
 // A request type is a serializable aggregate with two more members:
 //   static constexpr MethodId kMethod = ...;
 //   using Response = ...;
+// It may also declare `static constexpr bool kIsRelayed = true`; see the RpcClient constructor.
 // Method ids: [1, 20) Raft, [20, 40) monitor, [40, 80) administration, [80, 120) storage node.
 
 #include <functional>
@@ -24,6 +25,9 @@ inline constexpr std::size_t kMaxMessageSize = 64 << 20;
 
 struct EmptyResponse {};
 
+using ReplyCallback = std::function<void(Result<Buffer>)>;
+class CallRelay;
+
 // Both ends of a connection prove that they know `secret`, without sending it.
 struct ClusterCredentials {
   ClusterId cluster_id{};
@@ -33,7 +37,13 @@ struct ClusterCredentials {
 class RpcClient {
  public:
   // Connections originate from `source_host`, or from any address if that is 0.
-  RpcClient(Runtime& runtime, ClusterCredentials credentials, std::uint32_t source_host);
+  //
+  // If `relay` is not null, it carries the calls whose type has kIsRelayed, unless the request or
+  // the method's recent responses are large. A relayed call never overtakes a large request to its
+  // peer; otherwise relayed and direct calls are not ordered. The event loop must not run between
+  // the destructions of the client and of the relay.
+  RpcClient(Runtime& runtime, ClusterCredentials credentials, std::uint32_t source_host,
+            CallRelay* relay = nullptr);
   // Pending calls never complete. A completion callback must not destroy the client.
   ~RpcClient();
 
@@ -49,13 +59,20 @@ class RpcClient {
     Future<Result<Response>> future;
     BufferChain payload;
     serialize_to_chain(request, payload);
-    send_request(address, Request::kMethod, std::move(payload), timeout,
-                 [future](Result<Buffer> reply) {
-                   future.set_value(reply ? deserialize<Response>(*reply)
-                                          : Failure(std::move(reply.error())));
-                 });
+    constexpr bool kIsRelayed = requires { requires Request::kIsRelayed; };
+    start_call(
+        address, Request::kMethod, std::move(payload), timeout,
+        [this, future](Result<Buffer> reply) {
+          if (kIsRelayed && reply) record_response_size(Request::kMethod, reply->size());
+          future.set_value(reply ? deserialize<Response>(*reply)
+                                 : Failure(std::move(reply.error())));
+        },
+        kIsRelayed);
     return future;
   }
+  // Like call, for a request that is already serialized.
+  void start_call(Address address, MethodId method, BufferChain payload, Duration timeout,
+                  ReplyCallback callback, bool may_relay = false);
 
   // Returns how long `address` has sent nothing although a call was pending or had failed, or zero
   // if it is responsive. Callers use it to route around a stalled or unreachable peer. A query
@@ -63,8 +80,7 @@ class RpcClient {
   Duration get_unresponsive_duration(Address address) const;
 
  private:
-  void send_request(Address address, MethodId method, BufferChain payload, Duration timeout,
-                    std::function<void(Result<Buffer>)> callback);
+  void record_response_size(MethodId method, std::size_t size);
 
   class Implementation;
   std::unique_ptr<Implementation> implementation_;

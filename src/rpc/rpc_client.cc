@@ -1,20 +1,29 @@
+#include <boost/container/flat_map.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+
+#include "rpc/call_relay.h"
 #include "rpc/handshake.h"
 #include "rpc/peer_connection.h"
-#include "rpc/rpc.h"
 
 namespace dodeca {
 
 class RpcClient::Implementation {
  public:
-  using ReplyCallback = PeerConnection::ReplyCallback;
+  Implementation(Runtime& runtime, const ClusterCredentials& credentials, std::uint32_t source_host,
+                 CallRelay* relay)
+      : context_{runtime, credentials, make_stream_options(credentials), source_host},
+        relay_(relay) {}
 
-  Implementation(Runtime& runtime, const ClusterCredentials& credentials, std::uint32_t source_host)
-      : context_{runtime, credentials, make_stream_options(credentials), source_host} {}
-
-  void send_request(Address address, MethodId method, BufferChain payload, Duration timeout,
-                    ReplyCallback callback) {
-    PeerConnection& peer = peers_.try_emplace(address, context_, address).first->second;
+  void start_call(Address address, MethodId method, BufferChain payload, Duration timeout,
+                  ReplyCallback callback, bool may_relay) {
     const std::size_t size = get_total_size(payload);
+    if (may_relay && should_relay(address, method, size)) {
+      return relay_->start_call(address, method, std::move(payload), timeout, std::move(callback));
+    }
+    PeerConnection*& entry = peers_by_address_[address];
+    if (entry == nullptr) entry = &peers_.emplace_back(context_, address);
+    PeerConnection& peer = *entry;
     Status admission = size <= kMaxMessageSize
                            ? peer.check_admission()
                            : make_error(ErrorCode::kInvalidArgument,
@@ -27,11 +36,31 @@ class RpcClient::Implementation {
   }
 
   Duration get_unresponsive_duration(Address address) {
-    const auto peer = peers_.find(address);
-    return peer == peers_.end() ? Duration{} : peer->second.probe_responsiveness();
+    PeerConnection* peer = find_peer(address);
+    return std::max(peer != nullptr ? peer->probe_responsiveness() : 0ns,
+                    relay_ != nullptr ? relay_->get_unresponsive_duration(address) : 0ns);
+  }
+
+  void record_response_size(MethodId method, std::size_t size) {
+    std::size_t& mean_size = mean_response_sizes_[method];
+    mean_size = (63 * mean_size + size) / 64;
   }
 
  private:
+  PeerConnection* find_peer(Address address) {
+    const auto entry = peers_by_address_.find(address);
+    return entry == peers_by_address_.end() ? nullptr : entry->second;
+  }
+
+  bool should_relay(Address address, MethodId method, std::size_t size) {
+    if (relay_ == nullptr ||
+        size + mean_response_sizes_[method] >= PeerConnection::kLargeMessageSize) {
+      return false;
+    }
+    const PeerConnection* peer = find_peer(address);
+    return peer == nullptr || !peer->has_pending_large_request();
+  }
+
   // Completes the call in the next event-loop iteration, so that a retry loop cannot starve I/O.
   void reject_call(ReplyCallback callback, Error error) {
     rejected_calls_.emplace_back(std::move(callback), std::move(error));
@@ -44,13 +73,17 @@ class RpcClient::Implementation {
   }
 
   PeerConnection::Context context_;
-  std::map<Address, PeerConnection> peers_;
+  CallRelay* relay_;
+  boost::container::flat_map<MethodId, std::size_t> mean_response_sizes_;
+  std::deque<PeerConnection> peers_;
+  boost::unordered_flat_map<Address, PeerConnection*> peers_by_address_;
   std::vector<std::pair<ReplyCallback, Error>> rejected_calls_;
   Timer rejection_timer_;
 };
 
-RpcClient::RpcClient(Runtime& runtime, ClusterCredentials credentials, std::uint32_t source_host)
-    : implementation_(std::make_unique<Implementation>(runtime, credentials, source_host)) {}
+RpcClient::RpcClient(Runtime& runtime, ClusterCredentials credentials, std::uint32_t source_host,
+                     CallRelay* relay)
+    : implementation_(std::make_unique<Implementation>(runtime, credentials, source_host, relay)) {}
 
 RpcClient::~RpcClient() = default;
 
@@ -58,9 +91,14 @@ Duration RpcClient::get_unresponsive_duration(Address address) const {
   return implementation_->get_unresponsive_duration(address);
 }
 
-void RpcClient::send_request(Address address, MethodId method, BufferChain payload,
-                             Duration timeout, std::function<void(Result<Buffer>)> callback) {
-  implementation_->send_request(address, method, std::move(payload), timeout, std::move(callback));
+void RpcClient::start_call(Address address, MethodId method, BufferChain payload, Duration timeout,
+                           ReplyCallback callback, bool may_relay) {
+  implementation_->start_call(address, method, std::move(payload), timeout, std::move(callback),
+                              may_relay);
+}
+
+void RpcClient::record_response_size(MethodId method, std::size_t size) {
+  implementation_->record_response_size(method, size);
 }
 
 }  // namespace dodeca
