@@ -18,6 +18,8 @@ constexpr Duration kPingTimeout = 5s;
 constexpr Duration kMaxCallTimeout = 24h * 365;
 // A request can be dropped on timeout only until it joins a batch.
 constexpr std::size_t kMaxBatchBytes = 1 << 20;
+// An expiry scans all calls, so with many calls the next one waits this long for each.
+constexpr Duration kExpiryDelayPerCall = 2us;
 
 }  // namespace
 
@@ -30,16 +32,16 @@ Status PeerConnection::check_admission() const {
 }
 
 void PeerConnection::start_call(OutgoingFrame request, Duration timeout, ReplyCallback callback) {
-  const std::uint64_t call_id = next_call_id_++;
-  request.header.call_id = call_id;
+  request.header.call_id = next_call_id_++;
+  timeout = std::min(timeout, kMaxCallTimeout);
+  const TimePoint deadline = get_time() + timeout;
+  const bool is_large = request.header.payload_size >= kLargeMessageSize;
+  large_request_count_ += is_large;
+  calls_.emplace(request.header.call_id,
+                 Call{std::move(callback), deadline, timeout, request.header.method, is_large});
   unsent_bytes_ += request.get_queued_size();
-  large_request_count_ += request.header.payload_size >= kLargeMessageSize;
-  Call& call = calls_.try_emplace(calls_.end(), call_id)->second;
-  call.request = std::move(request);
-  call.callback = std::move(callback);
-  call.timeout = std::min(timeout, kMaxCallTimeout);
-  context_.runtime.start_timer(call.timer, get_time() + call.timeout,
-                               [this, call_id] { expire_call(call_id); });
+  unsent_requests_.push_back(std::move(request));
+  schedule_expiry(deadline);
   mark_silence_start();
   output_queued_.notify_all();
   ensure_connection();
@@ -72,22 +74,49 @@ void PeerConnection::clear_silence() {
 }
 
 void PeerConnection::complete_call(CallMap::iterator call, Result<Buffer> reply) {
-  if (call->first >= first_unsent_call_id_) unsent_bytes_ -= call->second.request.get_queued_size();
-  large_request_count_ -= call->second.request.header.payload_size >= kLargeMessageSize;
+  large_request_count_ -= call->second.is_large;
   const ReplyCallback callback = std::move(call->second.callback);
   calls_.erase(call);
   callback(std::move(reply));
 }
 
-void PeerConnection::expire_call(std::uint64_t call_id) {
-  mark_silence_start();
-  has_timed_out_in_silence_ = true;
-  send_ping();
-  const auto call = calls_.find(call_id);
-  complete_call(call, make_error(ErrorCode::kTimeout,
-                                 "no reply to method={} from address={} within timeout={}ms",
-                                 call->second.request.header.method, format_address(address_),
-                                 call->second.timeout / 1ms));
+std::vector<std::uint64_t> PeerConnection::list_call_ids(TimePoint max_deadline) const {
+  std::vector<std::uint64_t> ids;
+  for (const auto& [id, call] : calls_) {
+    if (call.deadline <= max_deadline) ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
+void PeerConnection::schedule_expiry(TimePoint deadline) {
+  if (expiry_timer_.is_pending() && expiry_time_ <= deadline) return;
+  expiry_time_ = deadline;
+  context_.runtime.start_timer(expiry_timer_, deadline, [this] { expire_calls(); });
+}
+
+void PeerConnection::expire_calls() {
+  const TimePoint now = get_time();
+  const std::vector<std::uint64_t> ids = list_call_ids(now);
+  if (!ids.empty()) {
+    mark_silence_start();
+    has_timed_out_in_silence_ = true;
+    send_ping();
+    std::erase_if(unsent_requests_, [&](const OutgoingFrame& request) {
+      const bool has_expired = std::ranges::binary_search(ids, request.header.call_id);
+      if (has_expired) unsent_bytes_ -= request.get_queued_size();
+      return has_expired;
+    });
+  }
+  for (const std::uint64_t id : ids) {
+    const auto call = calls_.find(id);
+    complete_call(
+        call,
+        make_error(ErrorCode::kTimeout, "no reply to method={} from address={} within timeout={}ms",
+                   call->second.method, format_address(address_), call->second.timeout / 1ms));
+  }
+  const TimePoint min_time = now + kExpiryDelayPerCall * calls_.size();
+  for (const auto& [id, call] : calls_) schedule_expiry(std::max(call.deadline, min_time));
 }
 
 // The server answers a ping without a handler, which tells a slow call from a dead connection.
@@ -165,12 +194,11 @@ void PeerConnection::close_connection() {
   is_ping_queued_ = false;
   writing_bytes_ = 0;
   is_active_ = false;
+  unsent_requests_.clear();
+  unsent_bytes_ = 0;
   // A callback may start a new call and a new connection.
   const Failure failure(*failure_);
-  const std::uint64_t end_call_id = next_call_id_;
-  while (!calls_.empty() && calls_.begin()->first < end_call_id) {
-    complete_call(calls_.begin(), failure);
-  }
+  for (const std::uint64_t id : list_call_ids(kNoDeadline)) complete_call(calls_.find(id), failure);
 }
 
 Task<> PeerConnection::write_requests() {
@@ -184,16 +212,17 @@ Task<> PeerConnection::write_requests() {
 }
 
 std::vector<OutgoingFrame> PeerConnection::take_batch() {
-  std::vector<OutgoingFrame> batch;
-  if (std::exchange(is_ping_queued_, false))
-    batch.push_back(OutgoingFrame::create(FrameType::kPing));
-  for (auto call = calls_.lower_bound(first_unsent_call_id_);
-       call != calls_.end() && writing_bytes_ < kMaxBatchBytes; ++call) {
-    writing_bytes_ += call->second.request.get_queued_size();
-    batch.push_back({call->second.request.header, std::move(call->second.request.payload)});
-    first_unsent_call_id_ = call->first + 1;
+  auto end = unsent_requests_.begin();
+  for (; end != unsent_requests_.end() && writing_bytes_ < kMaxBatchBytes; ++end) {
+    writing_bytes_ += end->get_queued_size();
   }
   unsent_bytes_ -= writing_bytes_;
+  std::vector<OutgoingFrame> batch(std::move_iterator(unsent_requests_.begin()),
+                                   std::move_iterator(end));
+  unsent_requests_.erase(unsent_requests_.begin(), end);
+  if (std::exchange(is_ping_queued_, false)) {
+    batch.insert(batch.begin(), OutgoingFrame::create(FrameType::kPing));
+  }
   return batch;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "rpc/frame_stream.h"
 #include "rpc/rpc.h"
@@ -35,12 +35,13 @@ class PeerConnection {
 
  private:
   struct Call {
-    OutgoingFrame request;  // Its payload is moved out when it is sent.
     ReplyCallback callback;
+    TimePoint deadline;
     Duration timeout{};
-    Timer timer;
+    MethodId method = 0;
+    bool is_large = false;
   };
-  using CallMap = std::map<std::uint64_t, Call>;
+  using CallMap = boost::unordered_flat_map<std::uint64_t, Call>;
 
   TimePoint get_time() const { return context_.runtime.get_time(); }
   bool is_silent() const;
@@ -48,7 +49,9 @@ class PeerConnection {
   void clear_silence();
 
   void complete_call(CallMap::iterator call, Result<Buffer> reply);
-  void expire_call(std::uint64_t call_id);
+  std::vector<std::uint64_t> list_call_ids(TimePoint max_deadline) const;
+  void schedule_expiry(TimePoint deadline);
+  void expire_calls();
   void send_ping();
 
   void ensure_connection();
@@ -67,7 +70,11 @@ class PeerConnection {
 
   CallMap calls_;  // By call id, which is also the order of transmission.
   std::uint64_t next_call_id_ = 1;
-  std::uint64_t first_unsent_call_id_ = 1;
+  // Runs no later than the earliest deadline. It stays when that call completes, so that most calls
+  // need no timer operation.
+  Timer expiry_timer_;
+  TimePoint expiry_time_;
+  std::vector<OutgoingFrame> unsent_requests_;
   std::size_t unsent_bytes_ = 0;
   std::size_t writing_bytes_ = 0;
   std::size_t large_request_count_ = 0;  // In `calls_`.
