@@ -77,6 +77,7 @@ void PeerConnection::complete_call(CallMap::iterator call, Result<Buffer> reply)
   large_request_count_ -= call->second.is_large;
   const ReplyCallback callback = std::move(call->second.callback);
   calls_.erase(call);
+  if (calls_.empty()) expiry_timer_.cancel();
   callback(std::move(reply));
 }
 

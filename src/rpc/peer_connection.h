@@ -70,8 +70,8 @@ class PeerConnection {
 
   CallMap calls_;  // By call id, which is also the order of transmission.
   std::uint64_t next_call_id_ = 1;
-  // Runs no later than the earliest deadline. It stays when that call completes, so that most calls
-  // need no timer operation.
+  // Runs no later than the earliest deadline. It stays while other calls are pending, so that most
+  // calls of a busy connection need no timer operation.
   Timer expiry_timer_;
   TimePoint expiry_time_;
   std::vector<OutgoingFrame> unsent_requests_;
