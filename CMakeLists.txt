@@ -70,5 +70,9 @@ if(EXISTS ${CMAKE_SOURCE_DIR}/src/cli/main.cc)
   endif()
 endif()
 
+file(GLOB store_bench_sources CONFIGURE_DEPENDS bench/store/*.cc)
+add_executable(store_bench ${store_bench_sources})
+target_link_libraries(store_bench PRIVATE dodeca_store $<$<NOT:$<BOOL:${DODECA_SANITIZERS}>>:jemalloc>)
+
 enable_testing()
 add_subdirectory(tests)

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/container/container_fwd.hpp>
 #include <boost/pfr/core.hpp>
 #include <cstring>
 #include <map>
@@ -31,12 +32,16 @@ template <template <class...> class Template, class... Args>
 inline constexpr bool kIsInstance<Template<Args...>, Template> = true;
 
 template <class T>
+inline constexpr bool kIsVector = kIsInstance<T, std::vector>;
+template <class T, std::size_t kInlineCount>
+inline constexpr bool kIsVector<boost::container::small_vector<T, kInlineCount>> = true;
+
+template <class T>
 concept Array = std::same_as<T, std::array<typename T::value_type, std::tuple_size<T>::value>>;
 template <class T>
 concept IntegerArray = Array<T> && std::unsigned_integral<typename T::value_type>;
 template <class T>
-concept Collection =
-    kIsInstance<T, std::vector> || kIsInstance<T, std::set> || kIsInstance<T, std::map>;
+concept Collection = kIsVector<T> || kIsInstance<T, std::set> || kIsInstance<T, std::map>;
 
 // A Buffer of at least this size is referenced by the output of serialize_to_chain, not copied.
 inline constexpr std::size_t kMinReferencedSize = 4096;
@@ -163,7 +168,7 @@ void read_collection(Reader& reader, T& value) {
   value.clear();
   for (auto count = reader.read_varint(reader.input.size()); count > 0 && reader.is_valid;
        --count) {
-    if constexpr (kIsInstance<T, std::vector>) {
+    if constexpr (kIsVector<T>) {
       read_value(reader, value.emplace_back());
     } else {
       typename T::key_type key{};

@@ -1,45 +1,51 @@
 #pragma once
 
-// Typed, write-back views of key ranges of the Index. A failed or undecodable index read sets the
-// FailureLatch and yields an empty value, so a caller checks the latch once after its operation.
+#define XXH_INLINE_ALL
+#include <xxhash.h>
 
-#include <map>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <set>
-#include <unordered_map>
 
-#include "common/serialization.h"
-#include "store/failure_latch.h"
-#include "store/index_schema.h"
+#include "store/index_access.h"
 
 namespace dodeca::store {
 
-template <class Value>
-Value decode_value(std::string_view bytes, FailureLatch& failure) {
-  Result<Value> value = deserialize<Value>(bytes);
-  if (value) return std::move(*value);
-  failure.set_error({ErrorCode::kCorruption, "index value: " + value.error().message});
-  return {};
-}
-
-inline void check_cursor(const IndexCursor& cursor, FailureLatch& failure) {
-  if (const Status status = cursor.get_status(); !status) failure.set_error(status.error());
-}
-
-// A table of any size with a least-recently-used cache. References stay valid until trim_cache.
+// A write-back cache of some key ranges of the Index, which evicts by second chance. A lookup
+// touches the hash table and one allocation, which holds both the key and the value. References
+// stay valid until trim_cache or mark_clean.
 template <class Value>
 class CachedTable {
  public:
-  CachedTable(Index& index, FailureLatch& failure, std::size_t max_clean_bytes)
-      : index_(index), failure_(failure), max_clean_bytes_(max_clean_bytes) {}
+  // Clients choose keys, so they must not know `hash_seed`.
+  CachedTable(Index& index, FailureLatch& failure, std::size_t max_clean_bytes,
+              std::uint64_t hash_seed)
+      : index_(index), failure_(failure), max_clean_bytes_(max_clean_bytes), seed_(hash_seed) {}
 
-  const Value& get_value(std::string key) { return load_slot(std::move(key)).value; }
-  Value& modify_value(std::string key) {
-    Slot& slot = load_slot(std::move(key));
-    if (slot.is_linked()) {
-      slot.unlink();
-      clean_bytes_ -= slot.get_weight();
-      dirty_slots_.emplace(slot.key, &slot);
+  // Loads the table, which consists of the keys with `prefixes`, as far as it fits. If it does, no
+  // lookup reads the index until the first eviction. Requires: the cache is empty.
+  void load_table(std::initializer_list<KeyPrefix> prefixes) {
+    is_complete_ = true;
+    for (const KeyPrefix prefix : prefixes) {
+      scan_index(index_, failure_, make_table_range(prefix),
+                 [&](std::string_view key, std::string_view bytes) {
+                   Slot& slot = insert_slot(hash_key(key));
+                   decode_slot(slot, bytes);
+                   link_clean_slot(slot);
+                   trim_cache();
+                   return is_complete_;
+                 });
     }
+  }
+
+  // A caller that knows that the index lacks `key` passes may_be_stored=false.
+  const Value& get_value(std::string_view key, bool may_be_stored = true) {
+    Slot& slot = load_slot(key, may_be_stored);
+    if (!slot.is_dirty && !slot.is_linked()) link_clean_slot(slot);
+    return slot.value;
+  }
+  Value& modify_value(std::string_view key, bool may_be_stored = true) {
+    Slot& slot = load_slot(key, may_be_stored);
+    if (!std::exchange(slot.is_dirty, true)) unsorted_dirty_slots_.push_back(&slot);
     return slot.value;
   }
 
@@ -47,139 +53,172 @@ class CachedTable {
   // visitor must not modify this table.
   template <class Visitor>
   void scan_range(const KeyRange& range, const Visitor& visitor) {
-    const std::unique_ptr<IndexCursor> cursor = index_.create_cursor(range.end);
-    cursor->seek(range.first);
-    auto dirty = dirty_slots_.lower_bound(range.first);
-    for (check_cursor(*cursor, failure_); !failure_.has_failed(); check_cursor(*cursor, failure_)) {
-      const bool has_dirty = dirty != dirty_slots_.end() && dirty->first < range.end;
-      if (has_dirty && (!cursor->is_valid() || dirty->first <= cursor->get_key())) {
-        const Slot& slot = *(dirty++)->second;
-        if (!slot.value.is_empty() && !visitor(slot.key, slot.value)) return;
-        if (cursor->is_valid() && cursor->get_key() == slot.key) cursor->advance();
-        continue;
-      }
-      if (!cursor->is_valid()) return;
-      const auto value = decode_value<Value>(cursor->get_value(), failure_);
-      if (!value.is_empty() && !visitor(cursor->get_key(), value)) return;
-      cursor->advance();
-    }
+    sorted_dirty_slots_.insert(unsorted_dirty_slots_.begin(), unsorted_dirty_slots_.end());
+    unsorted_dirty_slots_.clear();
+    const auto visit_value = [&](std::string_view key, const Value& value) {
+      return value.is_empty() || visitor(key, value);
+    };
+    scan_with_changes(
+        index_, failure_, range, sorted_dirty_slots_,
+        [](const Slot* slot) { return slot->get_key(); },
+        [&](const Slot* slot) { return visit_value(slot->get_key(), slot->value); },
+        [&](std::string_view key, std::string_view bytes) {
+          return visit_value(key, decode_value<Value>(bytes, failure_));
+        });
   }
 
-  std::size_t get_dirty_count() const { return dirty_slots_.size(); }
-  // A value that was created and emptied since the last mark_clean leaves no tombstone.
+  std::size_t get_dirty_count() const {
+    return unsorted_dirty_slots_.size() + sorted_dirty_slots_.size();
+  }
+  // Appends in key order, which the index inserts fastest. A value that was created and emptied
+  // since the last mark_clean leaves no tombstone.
   void collect_updates(std::vector<IndexUpdate>& updates) {
-    for (const auto& [key, slot] : dirty_slots_) {
+    std::ranges::copy(sorted_dirty_slots_, std::back_inserter(unsorted_dirty_slots_));
+    sorted_dirty_slots_.clear();
+    std::sort(unsorted_dirty_slots_.begin(), unsorted_dirty_slots_.end(), KeyOrder());
+    for (const Slot* slot : unsorted_dirty_slots_) {
       if (!slot->value.is_empty()) {
-        updates.push_back({std::string(key), serialize(slot->value)});
-        slot->encoded_size = updates.back().value->size();
+        updates.push_back({std::string(slot->get_key()), serialize(slot->value)});
       } else if (slot->is_stored) {
-        updates.push_back({std::string(key), std::nullopt});
+        updates.push_back({std::string(slot->get_key()), std::nullopt});
       }
     }
   }
-  // Requires: the result of collect_updates was applied.
+  // Requires: the result of collect_updates was applied, and the table was not used since.
   void mark_clean() {
-    for (const auto& [key, slot] : dirty_slots_) {
-      slot->is_stored = !slot->value.is_empty();
+    for (Slot* slot : unsorted_dirty_slots_) {
+      if (slot->value.is_empty()) {
+        erase_slot(*slot);
+        continue;
+      }
+      slot->is_dirty = false;
+      slot->is_stored = true;
+      unlink_slot(*slot);
       link_clean_slot(*slot);
     }
-    dirty_slots_.clear();
+    unsorted_dirty_slots_.clear();
   }
   void trim_cache() {
     while (clean_bytes_ > max_clean_bytes_) {
-      clean_bytes_ -= clean_slots_.front().get_weight();
-      slots_.erase(std::string(clean_slots_.front().key));
+      Slot& slot = clean_slots_.front();
+      unlink_slot(slot);
+      if (slot.is_dirty) continue;
+      if (slot.was_used) {
+        link_clean_slot(slot);
+      } else {
+        is_complete_ &= !slot.is_stored;
+        erase_slot(slot);
+      }
     }
   }
 
  private:
-  // Linked into clean_slots_ unless it is dirty.
+  // The key follows in the same allocation. A clean slot is linked into clean_slots_, and a dirty
+  // one may still be.
   struct Slot : UnlinkingListHook {
-    std::size_t get_weight() const { return sizeof(Slot) + key.size() + encoded_size + 64; }
+    std::string_view get_key() const { return {reinterpret_cast<const char*>(this + 1), key_size}; }
 
-    std::string_view key;
-    Value value;
-    std::size_t encoded_size = 0;
+    std::uint32_t key_size = 0;
+    std::uint32_t weight = 0;  // Its share of clean_bytes_.
     bool is_stored = false;
+    bool is_dirty = false;
+    bool was_used = false;  // Since it was linked.
+    Value value;
   };
+  struct SlotDeleter {
+    void operator()(Slot* slot) const {
+      std::destroy_at(slot);
+      ::operator delete(slot);
+    }
+  };
+  struct HashedKey {
+    std::uint64_t hash;
+    std::string_view key;
 
-  Slot& load_slot(std::string key) {
-    const auto [position, is_new] = slots_.try_emplace(std::move(key));
-    Slot& slot = position->second;
-    if (is_new) {
-      slot.key = position->first;
-      read_slot(slot);
-      link_clean_slot(slot);
-    } else if (slot.is_linked()) {
-      slot.unlink();
-      clean_slots_.push_back(slot);
+    std::string_view get_key() const { return key; }
+  };
+  // The hash is beside the pointer, so that a rehash touches no slot.
+  struct HashedSlot {
+    std::uint64_t hash;
+    std::unique_ptr<Slot, SlotDeleter> slot;
+
+    std::string_view get_key() const { return slot->get_key(); }
+  };
+  struct StoredHash {
+    using is_transparent = void;
+    using is_avalanching = void;
+    std::size_t operator()(const auto& hashed) const { return hashed.hash; }
+  };
+  struct KeyEquality {
+    using is_transparent = void;
+    bool operator()(const auto& left, const auto& right) const {
+      return left.hash == right.hash && left.get_key() == right.get_key();
+    }
+  };
+  struct KeyOrder {
+    using is_transparent = void;
+    bool operator()(const Slot* left, const Slot* right) const {
+      return left->get_key() < right->get_key();
+    }
+    bool operator()(const Slot* left, std::string_view key) const { return left->get_key() < key; }
+  };
+  // The hash table at its lowest load, and the rounding of the allocator.
+  static constexpr std::size_t kSlotOverheadBytes = 64;
+
+  HashedKey hash_key(std::string_view key) const {
+    return {XXH3_64bits_withSeed(key.data(), key.size(), seed_), key};
+  }
+  Slot& load_slot(std::string_view key, bool may_be_stored) {
+    const HashedKey hashed_key = hash_key(key);
+    if (const auto position = slots_.find(hashed_key); position != slots_.end()) {
+      position->slot->was_used = true;
+      return *position->slot;
+    }
+    Slot& slot = insert_slot(hashed_key);
+    if (may_be_stored && !is_complete_) {
+      const auto bytes = index_.get(key);
+      if (!bytes) failure_.set_error(bytes.error());
+      if (bytes && *bytes) decode_slot(slot, **bytes);
     }
     return slot;
   }
-  void read_slot(Slot& slot) {
-    const auto bytes = index_.get(slot.key);
-    if (!bytes) failure_.set_error(bytes.error());
-    if (!bytes || !*bytes) return;
-    slot.value = decode_value<Value>(**bytes, failure_);
-    slot.encoded_size = (*bytes)->size();
+  Slot& insert_slot(const HashedKey& hashed_key) {
+    Slot* slot = new (::operator new(sizeof(Slot) + hashed_key.key.size())) Slot;
+    slot->key_size = hashed_key.key.size();
+    std::ranges::copy(hashed_key.key, reinterpret_cast<char*>(slot + 1));
+    slots_.insert(HashedSlot{hashed_key.hash, {slot, {}}});
+    return *slot;
+  }
+  void decode_slot(Slot& slot, std::string_view bytes) {
+    slot.value = decode_value<Value>(bytes, failure_);
     slot.is_stored = true;
   }
+  void erase_slot(Slot& slot) {
+    unlink_slot(slot);
+    slots_.erase(slots_.find(hash_key(slot.get_key())));
+  }
   void link_clean_slot(Slot& slot) {
+    slot.weight = sizeof(Slot) + slot.key_size + slot.value.get_heap_size() + kSlotOverheadBytes;
+    slot.was_used = false;
+    clean_bytes_ += slot.weight;
     clean_slots_.push_back(slot);
-    clean_bytes_ += slot.get_weight();
+  }
+  void unlink_slot(Slot& slot) {
+    clean_bytes_ -= std::exchange(slot.weight, 0);
+    slot.unlink();
   }
 
   Index& index_;
   FailureLatch& failure_;
   const std::size_t max_clean_bytes_;
+  const std::uint64_t seed_;
   std::size_t clean_bytes_ = 0;
+  bool is_complete_ = false;  // Every key of the index has a slot.
   UnlinkingList<Slot> clean_slots_;
-  std::unordered_map<std::string, Slot> slots_;
-  std::map<std::string_view, Slot*> dirty_slots_;
-};
-
-// A small table that stays in memory. A reference is valid until its id is erased.
-template <class Id, class Value>
-class ResidentTable {
- public:
-  ResidentTable(Index& index, FailureLatch& failure, KeyPrefix prefix) : prefix_(prefix) {
-    const KeyRange range = make_table_range(prefix);
-    const std::unique_ptr<IndexCursor> cursor = index.create_cursor(range.end);
-    for (cursor->seek(range.first); cursor->is_valid(); cursor->advance()) {
-      values_[Id(parse_trailing_number(cursor->get_key()))] =
-          decode_value<Value>(cursor->get_value(), failure);
-    }
-    check_cursor(*cursor, failure);
-  }
-
-  const std::map<Id, Value>& get_values() const { return values_; }
-  // Returns a default value for an absent id.
-  const Value& get_value(Id id) const {
-    const auto position = values_.find(id);
-    return position == values_.end() ? default_value_ : position->second;
-  }
-  Value& modify_value(Id id) {
-    dirty_ids_.insert(id);
-    return values_[id];
-  }
-  void erase_value(Id id) {
-    dirty_ids_.insert(id);
-    values_.erase(id);
-  }
-
-  void collect_updates(std::vector<IndexUpdate>& updates) const {
-    for (const Id id : dirty_ids_) {
-      updates.push_back({make_key(prefix_, {to_integer(id)})});
-      if (values_.contains(id)) updates.back().value = serialize(values_.at(id));
-    }
-  }
-  void mark_clean() { dirty_ids_.clear(); }
-
- private:
-  const KeyPrefix prefix_;
-  const Value default_value_{};
-  std::map<Id, Value> values_;
-  std::set<Id> dirty_ids_;
+  boost::unordered_flat_set<HashedSlot, StoredHash, KeyEquality> slots_;
+  // Only a scan needs the order, so it moves the dirty slots from the first to the second.
+  std::vector<Slot*> unsorted_dirty_slots_;
+  std::set<Slot*, KeyOrder> sorted_dirty_slots_;
 };
 
 }  // namespace dodeca::store

@@ -1,5 +1,7 @@
 #include "store/catalog.h"
 
+#include <boost/range/algorithm_ext/erase.hpp>
+
 #include "common/rare_path.h"
 #include "store/upload_parts.h"
 
@@ -7,6 +9,7 @@ namespace dodeca::store {
 namespace {
 
 constexpr std::size_t kEntriesPerStep = 128;
+constexpr std::size_t kMaxChangedGroupCount = 1 << 18;
 
 KeyVersion get_key_version(const WriteRecord& record) { return {record.version->tag, record.id}; }
 
@@ -86,7 +89,7 @@ Result<MutationResult> Catalog::apply_mutation(LogRecord& record, const RecordLo
   ShardStatus& shard = modify_shard(record.shard.group);
 
   if (auto* write = std::get_if<WriteMutation>(&record.mutation)) {
-    return apply_write(shard, std::move(write->write), location, extents)
+    return apply_write(shard, write->write, location, extents)
         .map([](const PutWriteResult& outcome) { return MutationResult{outcome}; });
   }
   if (const auto* blocks = std::get_if<BlocksMutation>(&record.mutation)) {
@@ -135,7 +138,7 @@ void Catalog::apply_relocation(const LogRecord& record, const RecordLocation& lo
   const WriteId& id = *record.find_id();
   const IdEntry& entry = tables_.get_entry(group, id);
   if (const auto* mutation = std::get_if<WriteMutation>(&record.mutation)) {
-    if (entry.write && entry.write->record.get_state() == mutation->write.get_state()) {
+    if (entry.write && entry.write->state == mutation->write.get_state()) {
       tables_.move_record(tables_.modify_entry(group, id).write->location, location);
     }
   } else if (!entry.blob.extents.empty()) {
@@ -143,32 +146,32 @@ void Catalog::apply_relocation(const LogRecord& record, const RecordLocation& lo
   }
 }
 
-Result<PutWriteResult> Catalog::apply_write(ShardStatus& shard, WriteRecord record,
+Result<PutWriteResult> Catalog::apply_write(ShardStatus& shard, const WriteRecord& record,
                                             const RecordLocation& location,
                                             const std::vector<Extent>& extents) {
   const GroupId group = shard.id.group;
   const WriteId id = record.id;
   IdEntry& entry = tables_.modify_entry(group, id);
   if (entry.write) {
-    DODECA_RETURN_IF_ERROR(check_same_write(entry.write->record, record));
+    DODECA_RETURN_IF_ERROR(check_same_write(tables_.decode_record(*entry.write), record));
   }
-  const ObjectKeyEntry& key = tables_.object_keys.get_value(make_object_key(record.key, group));
+  ObjectKeyEntry& key = tables_.object_keys.modify_value(make_object_key(record.key, group));
   PutWriteResult result{.is_superseded = record.version && key.is_lowest_saved &&
                                          get_key_version(record) < key.versions.front()};
   result.is_superseded |= is_part_of_closed_upload(tables_, group, record.key);
   if (!entry.write && !result.is_superseded) {
-    insert_write(shard, std::move(record), location, extents);
+    insert_write(shard, key, record, location, extents);
   } else {
     add_extents(shard, id, record.begin_epoch, extents);
     if (result.is_superseded) {
       remove_write(shard, id);
       for (const BlobReference& blob : record.blobs) release_blob_if_unlinked(shard, blob.id);
     } else {
-      advance_write(shard, *entry.write, std::move(record), location);
+      advance_write(shard, key, *entry.write, record, location);
     }
   }
-  update_garbage_epoch(shard, id);
-  update_lowest_versions(shard, key);
+  update_garbage_epoch(shard, record.key, key, id);
+  update_lowest_versions(shard, record.key, key);
   result.has_pieces = entry.write && entry.write->incomplete_blob_count == 0;
   if (!key.versions.empty()) result.highest_tag = key.versions.back().tag;
   result.has_other_versions =
@@ -187,8 +190,8 @@ std::uint64_t Catalog::apply_blocks(ShardStatus& shard, const BlocksMutation& mu
   return added_bytes;
 }
 
-void Catalog::insert_write(ShardStatus& shard, WriteRecord record, const RecordLocation& location,
-                           const std::vector<Extent>& extents) {
+void Catalog::insert_write(ShardStatus& shard, ObjectKeyEntry& key, const WriteRecord& record,
+                           const RecordLocation& location, const std::vector<Extent>& extents) {
   const GroupId group = shard.id.group;
   // In this order, a write that brings its blocks enters neither the unlinked nor the incomplete
   // set, and a blob that it shares with a superseded version is not freed.
@@ -199,9 +202,9 @@ void Catalog::insert_write(ShardStatus& shard, WriteRecord record, const RecordL
   }
   add_extents(shard, record.id, record.begin_epoch, extents);
   if (record.version) {
-    register_version(shard, record);
+    register_version(shard, key, record);
   } else {
-    count_staged_write(group, record.key, 1);
+    ++key.staged_write_count;
   }
   set_part_write_present(tables_, group, record, true);
 
@@ -213,51 +216,49 @@ void Catalog::insert_write(ShardStatus& shard, WriteRecord record, const RecordL
   if (write.incomplete_blob_count > 0) set_incomplete(shard, record.id, true);
   update_summaries(shard, {record.id, record.get_state()}, 1);
   tables_.move_record(write.location, location);
-  write.record = std::move(record);
+  write.set_record(record);
 }
 
-void Catalog::advance_write(ShardStatus& shard, WriteEntry& write, WriteRecord record,
-                            const RecordLocation& location) {
-  if (record.get_state() < write.record.get_state()) return;
+void Catalog::advance_write(ShardStatus& shard, ObjectKeyEntry& key, WriteEntry& write,
+                            const WriteRecord& record, const RecordLocation& location) {
+  if (record.get_state() < write.state) return;
   tables_.move_record(write.location, location);
-  if (record.get_state() == write.record.get_state()) return;
-  update_summaries(shard, {record.id, write.record.get_state()}, -1);
+  if (record.get_state() == write.state) return;
+  update_summaries(shard, {record.id, write.state}, -1);
   update_summaries(shard, {record.id, record.get_state()}, 1);
-  if (!write.record.version) count_staged_write(shard.id.group, record.key, -1);
-  register_version(shard, record);
-  write.record = std::move(record);
+  if (write.state == WriteState::kStaged) --key.staged_write_count;
+  register_version(shard, key, record);
+  write.set_record(record);
 }
 
 void Catalog::remove_write(ShardStatus& shard, WriteId id, bool keeps_blobs) {
   const GroupId group = shard.id.group;
   std::optional<WriteEntry> write = std::exchange(tables_.modify_entry(group, id).write, {});
   if (!write) return;
-  const WriteRecord& record = write->record;
+  const WriteRecord record = tables_.decode_record(*write);
   tables_.move_record(write->location, {});
   if (write->incomplete_blob_count > 0) set_incomplete(shard, id, false);
   if (write->garbage_epoch)
     set_garbage(shard, KeyPrefix::kGarbageWrite, *write->garbage_epoch, id, false);
   update_summaries(shard, {id, record.get_state()}, -1);
   set_part_write_present(tables_, group, record, false);
+  ObjectKeyEntry& key = tables_.object_keys.modify_value(make_object_key(record.key, group));
   if (record.version) {
-    ObjectKeyEntry& key = tables_.object_keys.modify_value(make_object_key(record.key, group));
-    std::erase(key.versions, get_key_version(record));
+    boost::remove_erase(key.versions, get_key_version(record));
     if (record.is_saved) key.is_lowest_saved = false;
     update_part_garbage_epochs(shard, record);
   } else {
-    count_staged_write(group, record.key, -1);
+    --key.staged_write_count;
   }
   for (const BlobReference& reference : record.blobs) {
     update_blob(shard, reference.id, [&](BlobEntry& blob) {
-      std::erase_if(blob.links, [&](const BlobLink& link) { return link.write == id; });
+      boost::remove_erase_if(blob.links, [&](const BlobLink& link) { return link.write == id; });
     });
     if (!keeps_blobs) release_blob_if_unlinked(shard, reference.id);
   }
 }
 
-void Catalog::register_version(ShardStatus& shard, const WriteRecord& record) {
-  ObjectKeyEntry& key =
-      tables_.object_keys.modify_value(make_object_key(record.key, shard.id.group));
+void Catalog::register_version(ShardStatus& shard, ObjectKeyEntry& key, const WriteRecord& record) {
   const KeyVersion version = get_key_version(record);
   auto position = std::ranges::lower_bound(key.versions, version);
   if (position == key.versions.end() || *position != version) {
@@ -276,32 +277,37 @@ void Catalog::register_version(ShardStatus& shard, const WriteRecord& record) {
   key.is_lowest_saved = true;
 }
 
-void Catalog::count_staged_write(GroupId group, const ObjectKey& key, int count_delta) {
-  tables_.object_keys.modify_value(make_object_key(key, group)).staged_write_count += count_delta;
-}
-
 void Catalog::update_summaries(ShardStatus& shard, const WriteSummary& write, int count_delta) {
   const std::uint64_t hash_delta = hash_write_summary(write) * count_delta;
   shard.root_hash += hash_delta;
   shard.write_count += count_delta;
-  for (int level = 1; level <= kLeafLevel; ++level) {
-    SummaryEntry& summary = tables_.summaries.modify_value(
-        make_summary_key(shard.id.group, get_summary_range(write.id, level)));
-    summary.hash += hash_delta;
-    summary.write_count += count_delta;
-  }
-  if (!shard.is_being_removed) changed_groups_.insert(shard.id.group);
+  tables_.summaries.add_delta(shard.id.group, write.id, {hash_delta, std::uint64_t(count_delta)});
+  mark_changed(shard);
 }
 
 void Catalog::set_incomplete(ShardStatus& shard, const WriteId& id, bool is_incomplete) {
   const GroupId group = shard.id.group;
-  tables_.id_sets.modify_value(make_id_key(KeyPrefix::kIncomplete, group, id)).is_present =
-      is_incomplete;
+  tables_.id_sets.set_membership(make_id_key(KeyPrefix::kIncomplete, group, id), is_incomplete);
   shard.incomplete_write_count += is_incomplete ? 1 : -1;
   if (!is_incomplete) return;
   WriteId& lower_bound = get_incomplete_lower_bound(group);
   if (shard.incomplete_write_count == 1 || id < lower_bound) lower_bound = id;
-  if (!shard.is_being_removed) changed_groups_.insert(group);
+  mark_changed(shard);
+}
+
+void Catalog::mark_changed(const ShardStatus& shard) {
+  if (shard.is_being_removed) return;
+  // A replay takes the groups only at its end.
+  if (changed_groups_.size() >= kMaxChangedGroupCount) changed_groups_ = take_changed_groups();
+  if (changed_groups_.empty() || changed_groups_.back() != shard.id.group) {
+    changed_groups_.push_back(shard.id.group);
+  }
+}
+
+std::vector<GroupId> Catalog::take_changed_groups() {
+  std::ranges::sort(changed_groups_);
+  changed_groups_.erase(std::ranges::unique(changed_groups_).begin(), changed_groups_.end());
+  return std::exchange(changed_groups_, {});
 }
 
 void Catalog::account_extents(ShardStatus& shard, const ExtentChange& change) {
@@ -394,7 +400,7 @@ void Catalog::finish_rebuild() {
   std::vector<std::string> keys;
   do {
     keys.clear();
-    tables_.id_sets.scan_range(range, [&](std::string_view key, const SetMember& /*member*/) {
+    tables_.id_sets.scan_range(range, [&](std::string_view key) {
       keys.emplace_back(key);
       return keys.size() < kEntriesPerStep;
     });

@@ -36,7 +36,7 @@ class Catalog {
   // tombstones of the repaired writes.
   WriteId& get_incomplete_lower_bound(GroupId group) { return incomplete_lower_bounds_[group]; }
   // Returns the groups whose root hash changed or that got an incomplete write since the last call.
-  std::set<GroupId> take_changed_groups() { return std::exchange(changed_groups_, {}); }
+  std::vector<GroupId> take_changed_groups();
 
  private:
   Result<MutationResult> apply_mutation(LogRecord& record, const RecordLocation& location,
@@ -44,21 +44,21 @@ class Catalog {
   Status advance_generation(const LogRecord& record);
   void apply_relocation(const LogRecord& record, const RecordLocation& location,
                         const std::vector<Extent>& extents);
-  Result<PutWriteResult> apply_write(ShardStatus& shard, WriteRecord record,
+  Result<PutWriteResult> apply_write(ShardStatus& shard, const WriteRecord& record,
                                      const RecordLocation& location,
                                      const std::vector<Extent>& extents);
   std::uint64_t apply_blocks(ShardStatus& shard, const BlocksMutation& mutation,
                              const std::vector<Extent>& extents);
 
-  void insert_write(ShardStatus& shard, WriteRecord record, const RecordLocation& location,
-                    const std::vector<Extent>& extents);
-  void advance_write(ShardStatus& shard, WriteEntry& write, WriteRecord record,
-                     const RecordLocation& location);
+  void insert_write(ShardStatus& shard, ObjectKeyEntry& key, const WriteRecord& record,
+                    const RecordLocation& location, const std::vector<Extent>& extents);
+  void advance_write(ShardStatus& shard, ObjectKeyEntry& key, WriteEntry& write,
+                     const WriteRecord& record, const RecordLocation& location);
   void remove_write(ShardStatus& shard, WriteId id, bool keeps_blobs = false);
-  void register_version(ShardStatus& shard, const WriteRecord& record);
-  void count_staged_write(GroupId group, const ObjectKey& key, int count_delta);
+  void register_version(ShardStatus& shard, ObjectKeyEntry& key, const WriteRecord& record);
   void update_summaries(ShardStatus& shard, const WriteSummary& write, int count_delta);
   void set_incomplete(ShardStatus& shard, const WriteId& id, bool is_incomplete);
+  void mark_changed(const ShardStatus& shard);
 
   // Runs change(blob), and updates the unlinked set and the completeness of the linking writes.
   template <class Change>
@@ -73,21 +73,28 @@ class Catalog {
   // catalog_collection.cc
   void set_garbage(ShardStatus& shard, KeyPrefix table, Epoch epoch, const WriteId& id,
                    bool is_member);
-  std::optional<Epoch> find_garbage_epoch(GroupId group, const WriteRecord& record);
-  std::optional<Epoch> find_version_garbage_epoch(GroupId group, const WriteRecord& record);
-  void update_garbage_epoch(ShardStatus& shard, WriteId id);
-  void update_lowest_versions(ShardStatus& shard, const ObjectKeyEntry& key);
+  // `key_entry` is the entry of `key`, which is the key of the write `id`.
+  std::optional<Epoch> find_garbage_epoch(GroupId group, const ObjectKey& key,
+                                          const ObjectKeyEntry& key_entry, const WriteId& id,
+                                          const WriteEntry& write);
+  void update_garbage_epoch(ShardStatus& shard, const ObjectKey& key,
+                            const ObjectKeyEntry& key_entry, WriteId id);
+  void update_lowest_versions(ShardStatus& shard, const ObjectKey& key,
+                              const ObjectKeyEntry& key_entry);
   // Does nothing unless `record` opens an upload.
   void update_part_garbage_epochs(ShardStatus& shard, const WriteRecord& record);
   void collect_write(ShardStatus& shard, const WriteId& id, Epoch horizon);
 
+  const ObjectKeyEntry& get_key_entry(GroupId group, const ObjectKey& key) {
+    return tables_.object_keys.get_value(make_object_key(key, group));
+  }
   ShardStatus& modify_shard(GroupId group) { return *tables_.groups.modify_value(group).shard; }
   bool is_rebuilding() const { return tables_.checkpoint.is_rebuilding; }
 
   IndexTables& tables_;
   RetainedBlobs& retained_blobs_;
   FailureLatch& failure_;
-  std::set<GroupId> changed_groups_;
+  std::vector<GroupId> changed_groups_;  // With duplicates.
   std::map<GroupId, WriteId> incomplete_lower_bounds_;
   std::map<GroupId, WriteId> removal_cursors_;
 };

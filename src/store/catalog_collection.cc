@@ -14,11 +14,11 @@ GarbageSummary& get_summary(ShardStatus& shard, KeyPrefix table) {
 
 // Returns the next keys of `range`. The cursor skips the index tombstones of the earlier steps, and
 // is empty again at the end of the range.
-template <class Value>
-std::vector<std::string> take_keys(CachedTable<Value>& table, KeyRange range, std::string& cursor) {
+template <class Table>
+std::vector<std::string> take_keys(Table& table, KeyRange range, std::string& cursor) {
   if (!cursor.empty()) range.first = cursor;
   std::vector<std::string> keys;
-  table.scan_range(range, [&](std::string_view key, const Value& /*value*/) {
+  table.scan_range(range, [&](std::string_view key, const auto&... /*value*/) {
     keys.emplace_back(key);
     return keys.size() < kKeysPerStep;
   });
@@ -26,12 +26,19 @@ std::vector<std::string> take_keys(CachedTable<Value>& table, KeyRange range, st
   return keys;
 }
 
+std::optional<Epoch> find_version_garbage_epoch(const ObjectKeyEntry& key, const WriteId& id,
+                                                const WriteEntry& write) {
+  if (key.versions.empty() || key.versions.front().id != id) return write.begin_epoch;
+  // A write that has not seen the tombstone gets a higher tag only from its epoch.
+  if (write.is_tombstone) return std::max(write.begin_epoch, key.versions.front().tag.epoch);
+  return std::nullopt;
+}
+
 }  // namespace
 
 void Catalog::set_garbage(ShardStatus& shard, KeyPrefix table, Epoch epoch, const WriteId& id,
                           bool is_member) {
-  tables_.id_sets.modify_value(make_garbage_key(table, shard.id.group, epoch, id)).is_present =
-      is_member;
+  tables_.id_sets.set_membership(make_garbage_key(table, shard.id.group, epoch, id), is_member);
   GarbageSummary& summary = get_summary(shard, table);
   if (!is_member) {
     --summary.count;
@@ -44,26 +51,20 @@ void Catalog::set_garbage(ShardStatus& shard, KeyPrefix table, Epoch epoch, cons
 }
 
 // Returns the epoch that a horizon must exceed for collect_write to have an effect, if any does.
-std::optional<Epoch> Catalog::find_garbage_epoch(GroupId group, const WriteRecord& record) {
-  const std::optional<Epoch> epoch = find_version_garbage_epoch(group, record);
-  if (!is_orphaned_part(tables_, group, record.key)) return epoch;
+std::optional<Epoch> Catalog::find_garbage_epoch(GroupId group, const ObjectKey& key,
+                                                 const ObjectKeyEntry& key_entry, const WriteId& id,
+                                                 const WriteEntry& write) {
+  const std::optional<Epoch> epoch = find_version_garbage_epoch(key_entry, id, write);
+  if (!is_orphaned_part(tables_, group, key)) return epoch;
   // A checkpoint gives each owner the open records begun before its horizon.
-  return std::min(epoch.value_or(UINT64_MAX), record.key.upload_id.begin_epoch);
+  return std::min(epoch.value_or(UINT64_MAX), key.upload_id.begin_epoch);
 }
 
-std::optional<Epoch> Catalog::find_version_garbage_epoch(GroupId group, const WriteRecord& record) {
-  if (!record.version) return record.begin_epoch;
-  const ObjectKeyEntry& key = tables_.object_keys.get_value(make_object_key(record.key, group));
-  if (!key.versions.empty() && key.versions.front().id != record.id) return record.begin_epoch;
-  // A write that has not seen the tombstone gets a higher tag only from its epoch.
-  if (record.version->is_tombstone) return std::max(record.begin_epoch, record.version->tag.epoch);
-  return std::nullopt;
-}
-
-void Catalog::update_garbage_epoch(ShardStatus& shard, WriteId id) {
+void Catalog::update_garbage_epoch(ShardStatus& shard, const ObjectKey& key,
+                                   const ObjectKeyEntry& key_entry, WriteId id) {
   const std::optional<WriteEntry>& write = tables_.get_entry(shard.id.group, id).write;
   if (!write) return;
-  const std::optional<Epoch> epoch = find_garbage_epoch(shard.id.group, write->record);
+  const std::optional<Epoch> epoch = find_garbage_epoch(shard.id.group, key, key_entry, id, *write);
   if (epoch == write->garbage_epoch) return;
   const std::optional<Epoch> old_epoch =
       std::exchange(tables_.modify_entry(shard.id.group, id).write->garbage_epoch, epoch);
@@ -72,9 +73,11 @@ void Catalog::update_garbage_epoch(ShardStatus& shard, WriteId id) {
 }
 
 // One insertion or removal changes whether a version is the lowest only for the lowest two.
-void Catalog::update_lowest_versions(ShardStatus& shard, const ObjectKeyEntry& key) {
-  for (std::size_t index = 0; index < std::min<std::size_t>(key.versions.size(), 2); ++index) {
-    update_garbage_epoch(shard, key.versions[index].id);
+void Catalog::update_lowest_versions(ShardStatus& shard, const ObjectKey& key,
+                                     const ObjectKeyEntry& key_entry) {
+  for (std::size_t index = 0; index < std::min<std::size_t>(key_entry.versions.size(), 2);
+       ++index) {
+    update_garbage_epoch(shard, key, key_entry, key_entry.versions[index].id);
   }
 }
 
@@ -82,7 +85,10 @@ void Catalog::update_part_garbage_epochs(ShardStatus& shard, const WriteRecord& 
   const ObjectKey& key = record.key;
   if (key.kind != KeyKind::kUpload || record.id != key.upload_id.write_id) return;
   for (const WriteId& id : query_part_writes(tables_, shard.id.group, key.upload_id)) {
-    update_garbage_epoch(shard, id);
+    const std::optional<WriteEntry>& write = tables_.get_entry(shard.id.group, id).write;
+    if (!write) continue;
+    const ObjectKey part_key = tables_.decode_record(*write).key;
+    update_garbage_epoch(shard, part_key, get_key_entry(shard.id.group, part_key), id);
   }
 }
 
@@ -90,18 +96,21 @@ void Catalog::collect_write(ShardStatus& shard, const WriteId& id, Epoch horizon
   const GroupId group = shard.id.group;
   const std::optional<WriteEntry>& write = tables_.get_entry(group, id).write;
   if (!write) return;
-  if (!write->record.version) {
+  if (write->state == WriteState::kStaged) {
     remove_write(shard, id);
     return;
   }
-  const ObjectKeyEntry& key =
-      tables_.object_keys.get_value(make_object_key(write->record.key, group));
-  for (const KeyVersion& lower : std::vector(key.versions)) {
+  const ObjectKey key = tables_.decode_record(*write).key;
+  const ObjectKeyEntry& key_entry = get_key_entry(group, key);
+  for (const KeyVersion& lower :
+       std::vector(key_entry.versions.begin(), key_entry.versions.end())) {
     if (lower.id == id) break;
     remove_write(shard, lower.id);
   }
-  if (find_garbage_epoch(group, write->record).value_or(horizon) < horizon) remove_write(shard, id);
-  update_lowest_versions(shard, key);
+  if (find_garbage_epoch(group, key, key_entry, id, *write).value_or(horizon) < horizon) {
+    remove_write(shard, id);
+  }
+  update_lowest_versions(shard, key, key_entry);
 }
 
 bool Catalog::collect_garbage(GroupId group, KeyPrefix table, Epoch horizon, std::string& cursor) {
@@ -112,7 +121,7 @@ bool Catalog::collect_garbage(GroupId group, KeyPrefix table, Epoch horizon, std
   const std::vector<std::string> keys =
       take_keys(tables_.id_sets,
                 {make_garbage_key(table, group, summary.min_epoch, {}),
-                 make_key(table, {to_integer(group), horizon})},
+                 NumericKey(table, to_integer(group), horizon)},
                 cursor);
   for (const std::string& key : keys) {
     if (table == KeyPrefix::kUnlinked) {
@@ -134,9 +143,9 @@ bool Catalog::discard_records(GroupId group, std::string& cursor) {
     const WriteId id = parse_trailing_id(key);
     const std::optional<WriteEntry>& write = tables_.get_entry(group, id).write;
     if (!write) continue;
-    const std::string object_key = make_object_key(write->record.key, group);
+    const ObjectKey object_key = tables_.decode_record(*write).key;
     remove_write(modify_shard(group), id, /*keeps_blobs=*/true);
-    update_lowest_versions(modify_shard(group), tables_.object_keys.get_value(object_key));
+    update_lowest_versions(modify_shard(group), object_key, get_key_entry(group, object_key));
   }
   tables_.limit_memory();
   return cursor.empty();
@@ -147,7 +156,8 @@ bool Catalog::drop_bucket(BucketId bucket, KeyKind kind, std::string& cursor) {
        take_keys(tables_.object_keys, make_object_key_range(bucket, kind, ""), cursor)) {
     const auto group = GroupId(parse_trailing_number(key));
     if (tables_.find_shard(group) == nullptr) continue;
-    for (const KeyVersion& version : std::vector(tables_.object_keys.get_value(key).versions)) {
+    const ObjectKeyEntry key_entry = tables_.object_keys.get_value(key);
+    for (const KeyVersion& version : key_entry.versions) {
       remove_write(modify_shard(group), version.id);
     }
   }

@@ -86,7 +86,8 @@ class Compaction {
     tables_.trim_caches();
     const IdEntry& entry = tables_.get_entry(group, id);
     if (entry.write && entry.write->location.segment == segment_) {
-      append_copy({shard, generation, true, WriteMutation{entry.write->record}}, {});
+      append_copy({shard, generation, true, WriteMutation{tables_.decode_record(*entry.write)}},
+                  {});
     }
     const BlocksMutation mutation{id, entry.blob.begin_epoch, !entry.blob.links.empty()};
     ExtentList extents;

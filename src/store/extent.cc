@@ -42,6 +42,10 @@ ExtentChange erase_rows(ExtentList& extents, const RowRun& rows) {
 }
 
 ExtentChange insert_extent(ExtentList& extents, const Extent& extent) {
+  if (extents.empty() || extents.back().rows.get_end_row() <= extent.rows.first_row) {
+    extents.push_back(extent);
+    return {.added = {extent}};
+  }
   ExtentChange change = erase_rows(extents, extent.rows);
   extents.insert(find_extent_from(extents, extent.rows.first_row), extent);
   change.added.push_back(extent);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <algorithm>
-#include <vector>
+#include <boost/container/small_vector.hpp>
 
 #include "codec/erasure_code.h"
 
@@ -45,7 +45,7 @@ struct Extent {
 };
 
 // Disjoint extents by ascending row.
-using ExtentList = std::vector<Extent>;
+using ExtentList = boost::container::small_vector<Extent, 1>;
 
 // Returns the parts of `extents` in the rows [first_row, end_row).
 ExtentList clip_extents(const ExtentList& extents, std::uint64_t first_row, std::uint64_t end_row);

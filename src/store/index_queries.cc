@@ -19,7 +19,7 @@ std::vector<RowIndex> query_missing_rows(IndexTables& tables, GroupId group,
 std::optional<StoredWrite> query_write(IndexTables& tables, GroupId group, const WriteId& id) {
   const std::optional<WriteEntry>& write = tables.get_entry(group, id).write;
   if (!write) return std::nullopt;
-  return write->to_stored_write();
+  return StoredWrite{tables.decode_record(*write), write->incomplete_blob_count == 0};
 }
 
 KeyState query_key_state(IndexTables& tables, GroupId group, const ObjectKey& key) {
@@ -44,10 +44,10 @@ std::vector<WriteSummary> query_writes(IndexTables& tables, GroupId group, const
   if (level > 0) {
     const std::uint64_t last_timestamp =
         first_id.timestamp_us | ((1ULL << kSummaryShifts.at(level - 1)) - 1);
-    range.end = make_id_key(KeyPrefix::kEntry, group, {last_timestamp, UINT64_MAX}) + '\0';
+    range.end = get_next_key(make_id_key(KeyPrefix::kEntry, group, {last_timestamp, UINT64_MAX}));
   }
-  tables.entries.scan_range(range, [&](std::string_view /*key*/, const IdEntry& entry) {
-    if (entry.write) writes.push_back({entry.write->record.id, entry.write->record.get_state()});
+  tables.entries.scan_range(range, [&](std::string_view key, const IdEntry& entry) {
+    if (entry.write) writes.push_back({parse_trailing_id(key), entry.write->state});
     return writes.size() < max_count;
   });
   return writes;
@@ -63,7 +63,7 @@ std::vector<WriteId> query_incomplete_writes(IndexTables& tables, GroupId group,
   if (max_count == 0) return ids;
   tables.id_sets.scan_range(
       make_id_range(KeyPrefix::kIncomplete, group, std::max(first_id, lower_bound)),
-      [&](std::string_view key, const SetMember& /*member*/) {
+      [&](std::string_view key) {
         ids.push_back(parse_trailing_id(key));
         return ids.size() < max_count;
       });
@@ -73,19 +73,7 @@ std::vector<WriteId> query_incomplete_writes(IndexTables& tables, GroupId group,
 
 std::vector<RangeSummary> query_child_summaries(IndexTables& tables, GroupId group,
                                                 SummaryRange parent) {
-  const std::uint8_t level = parent.level + 1;
-  const int parent_shift = parent.level == 0 ? 64 : kSummaryShifts.at(parent.level - 1);
-  const int child_bits = parent_shift - kSummaryShifts.at(parent.level);
-  std::vector<RangeSummary> children;
-  if (parent.prefix >> (64 - parent_shift) != 0) return children;
-  tables.summaries.scan_range(
-      {make_summary_key(group, {level, parent.prefix << child_bits}),
-       make_summary_key(group, {level, (parent.prefix + 1) << child_bits})},
-      [&](std::string_view key, const SummaryEntry& summary) {
-        children.push_back({{level, parse_trailing_number(key)}, summary.hash});
-        return true;
-      });
-  return children;
+  return tables.summaries.list_children(group, parent);
 }
 
 void query_versions(IndexTables& tables, const KeyRange& range,

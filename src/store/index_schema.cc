@@ -1,8 +1,7 @@
 #include "store/index_schema.h"
 
-#include <boost/endian/conversion.hpp>
-
 #include "common/index_name.h"
+#include "common/serialization.h"
 
 namespace dodeca::store {
 namespace {
@@ -25,51 +24,62 @@ KeyPrefix get_key_prefix(KeyKind kind) {
 }
 
 std::string make_named_key(BucketId bucket, KeyKind kind, std::string_view name, GroupId group) {
-  std::string result = make_key(get_key_prefix(kind), {to_integer(bucket)});
-  result.reserve(result.size() + name.size() + 2 + kNumberSize);
+  std::string result;
+  result.reserve(name.size() + 3 + 2 * kNumberSize);
+  result.append(NumericKey(get_key_prefix(kind), to_integer(bucket)));
   // A zero byte is escaped as 00 ff, so the terminator 00 00 sorts a name before its extensions.
-  for (const char byte : name) {
-    result.push_back(byte);
-    if (byte == '\0') result.push_back('\xff');
+  for (std::size_t zero = name.find('\0'); zero != std::string_view::npos; zero = name.find('\0')) {
+    result.append(name.substr(0, zero + 1)).push_back('\xff');
+    name.remove_prefix(zero + 1);
   }
+  result.append(name);
   result.append(2, '\0');
   append_number(result, to_integer(group));
   return result;
 }
 
+template <class Vector>
+std::size_t get_spilled_size(const Vector& vector) {
+  return vector.capacity() > Vector::static_capacity ? vector.capacity() * sizeof(vector[0]) : 0;
+}
+
 }  // namespace
 
-std::string make_key(KeyPrefix prefix, std::initializer_list<std::uint64_t> numbers) {
-  std::string key(1, to_integer(prefix));
-  key.reserve(1 + numbers.size() * kNumberSize);
-  for (const std::uint64_t number : numbers) append_number(key, number);
-  return key;
+void WriteEntry::set_record(const WriteRecord& record) {
+  encoded_record = serialize(record);
+  begin_epoch = record.begin_epoch;
+  state = record.get_state();
+  is_tombstone = record.version && record.version->is_tombstone;
 }
+
+std::size_t IdEntry::get_heap_size() const {
+  return (write ? write->encoded_record.capacity() : 0) + get_spilled_size(blob.extents) +
+         get_spilled_size(blob.links);
+}
+
+std::size_t ObjectKeyEntry::get_heap_size() const { return get_spilled_size(versions); }
+
+std::string get_next_key(std::string_view key) { return std::string(key) + '\0'; }
 
 KeyRange make_table_range(KeyPrefix prefix) {
-  return {make_key(prefix), std::string(1, static_cast<char>(to_integer(prefix) + 1))};
-}
-
-std::string make_id_key(KeyPrefix prefix, GroupId group, const WriteId& id) {
-  return make_key(prefix, {to_integer(group), id.timestamp_us, id.random});
+  return {NumericKey(prefix), std::string(1, static_cast<char>(to_integer(prefix) + 1))};
 }
 
 KeyRange make_id_range(KeyPrefix prefix, GroupId group, const WriteId& first_id) {
-  return {make_id_key(prefix, group, first_id), make_key(prefix, {to_integer(group) + 1ULL})};
+  return {make_id_key(prefix, group, first_id), NumericKey(prefix, to_integer(group) + 1ULL)};
 }
 
-std::string make_garbage_key(KeyPrefix prefix, GroupId group, Epoch epoch, const WriteId& id) {
-  return make_key(prefix, {to_integer(group), epoch, id.timestamp_us, id.random});
+NumericKey make_garbage_key(KeyPrefix prefix, GroupId group, Epoch epoch, const WriteId& id) {
+  return NumericKey(prefix, to_integer(group), epoch, id.timestamp_us, id.random);
 }
 
-std::string make_part_write_key(GroupId group, const UploadId& upload, const WriteId& id) {
-  return make_key(KeyPrefix::kPartWrite,
-                  {to_integer(group), upload.write_id.timestamp_us, upload.write_id.random,
-                   upload.begin_epoch, id.timestamp_us, id.random});
+NumericKey make_part_write_key(GroupId group, const UploadId& upload, const WriteId& id) {
+  return NumericKey(KeyPrefix::kPartWrite, to_integer(group), upload.write_id.timestamp_us,
+                    upload.write_id.random, upload.begin_epoch, id.timestamp_us, id.random);
 }
 
-std::string make_summary_key(GroupId group, const SummaryRange& range) {
-  return make_key(KeyPrefix::kSummary, {to_integer(group), range.level, range.prefix});
+NumericKey make_summary_key(GroupId group, const SummaryRange& range) {
+  return NumericKey(KeyPrefix::kSummary, to_integer(group), range.level, range.prefix);
 }
 
 std::string make_object_key(const ObjectKey& key, GroupId group) {
@@ -79,9 +89,10 @@ std::string make_object_key(const ObjectKey& key, GroupId group) {
 
 KeyRange make_object_key_range(BucketId bucket, KeyKind kind, std::string_view first_index_name) {
   const KeyPrefix prefix = get_key_prefix(kind);
-  return {make_named_key(bucket, kind, first_index_name, GroupId{0}),
-          to_integer(bucket) == UINT64_MAX ? make_table_range(prefix).end
-                                           : make_key(prefix, {to_integer(bucket) + 1})};
+  KeyRange range = make_table_range(prefix);
+  range.first = make_named_key(bucket, kind, first_index_name, GroupId{0});
+  if (to_integer(bucket) < UINT64_MAX) range.end = NumericKey(prefix, to_integer(bucket) + 1);
+  return range;
 }
 
 GroupId parse_leading_group(std::string_view key) { return GroupId(parse_number(key, 1)); }

@@ -4,12 +4,18 @@ namespace dodeca::store {
 namespace {
 
 // A write-back blocks the event loop, but a larger one amortizes the summaries and shard counters.
-constexpr std::size_t kMaxDirtyEntryCount = 2048;
+constexpr std::size_t kMaxDirtyEntryCount = 4096;
 constexpr std::uint64_t kMaxDirtyMetadataBytes = 2 << 20;
 constexpr std::uint64_t kMaxUnflushedRecordCount = 50'000;
+constexpr std::uint64_t kMaxCacheBytes = 256 << 20;
+
+std::size_t get_cache_size(const StoreOptions& options) {
+  if (options.index_cache_bytes > 0) return options.index_cache_bytes;
+  return std::min(options.capacity_bytes / 16, kMaxCacheBytes);
+}
 
 Checkpoint load_checkpoint(Index& index, DiskId disk, FailureLatch& failure) {
-  const auto bytes = index.get(make_key(KeyPrefix::kCheckpoint));
+  const auto bytes = index.get(NumericKey(KeyPrefix::kCheckpoint));
   if (!bytes) failure.set_error(bytes.error());
   if (!bytes || !*bytes) return {.disk_id = disk};
   const auto checkpoint = decode_value<Checkpoint>(**bytes, failure);
@@ -23,17 +29,38 @@ Checkpoint load_checkpoint(Index& index, DiskId disk, FailureLatch& failure) {
 
 }  // namespace
 
-IndexTables::IndexTables(std::unique_ptr<Index> index, DiskId disk, FailureLatch& failure)
+IndexTables::IndexTables(std::unique_ptr<Index> index, DiskId disk, const StoreOptions& options,
+                         FailureLatch& failure)
     : checkpoint(load_checkpoint(*index, disk, failure)),
       groups(*index, failure, KeyPrefix::kGroup),
       segments(*index, failure, KeyPrefix::kSegment),
-      entries(*index, failure, 2 << 20),
-      object_keys(*index, failure, 1 << 20),
-      summaries(*index, failure, 256 << 10),
-      id_sets(*index, failure, 64 << 10),
+      entries(*index, failure, get_cache_size(options) / 32 * 21, to_integer(disk)),
+      object_keys(*index, failure, get_cache_size(options) / 32 * 9, to_integer(disk)),
+      summaries(*index, failure, get_cache_size(options) / 32 * 2),
+      id_sets(*index, failure),
       index_(std::move(index)),
       failure_(failure) {
   for (const auto& [id, segment] : segments.get_values()) total_segment_size_ += segment.size;
+  // An entry takes about twice as much memory as disk space.
+  if (failure.has_failed() || index_->get_disk_bytes() > get_cache_size(options) / 2) return;
+  entries.load_table({KeyPrefix::kEntry});
+  object_keys.load_table({KeyPrefix::kObjectKey, KeyPrefix::kUploadKey, KeyPrefix::kPartKey});
+  summaries.load_table();
+}
+
+const IdEntry& IndexTables::get_entry(GroupId group, const WriteId& id) {
+  return entries.get_value(make_id_key(KeyPrefix::kEntry, group, id),
+                           id.timestamp_us <= checkpoint.max_entry_timestamp_us);
+}
+
+IdEntry& IndexTables::modify_entry(GroupId group, const WriteId& id) {
+  max_entry_timestamp_us_ = std::max(max_entry_timestamp_us_, id.timestamp_us);
+  return entries.modify_value(make_id_key(KeyPrefix::kEntry, group, id),
+                              id.timestamp_us <= checkpoint.max_entry_timestamp_us);
+}
+
+WriteRecord IndexTables::decode_record(const WriteEntry& write) {
+  return decode_value<WriteRecord>(write.encoded_record, failure_);
 }
 
 const ShardStatus* IndexTables::find_shard(GroupId group) const {
@@ -75,7 +102,6 @@ void IndexTables::trim_caches() {
   entries.trim_cache();
   object_keys.trim_cache();
   summaries.trim_cache();
-  id_sets.trim_cache();
 }
 
 void IndexTables::limit_memory() {
@@ -126,7 +152,10 @@ Status IndexTables::write_back() {
     std::apply([&](auto&... tables) { (function(tables), ...); },
                std::tie(entries, groups, object_keys, segments, summaries, id_sets));
   };
-  std::vector<IndexUpdate> updates{{make_key(KeyPrefix::kCheckpoint), serialize(checkpoint)}};
+  checkpoint.max_entry_timestamp_us = max_entry_timestamp_us_;
+  std::vector<IndexUpdate> updates;
+  updates.reserve(2 * count_dirty_entries());
+  updates.push_back({std::string(NumericKey(KeyPrefix::kCheckpoint)), serialize(checkpoint)});
   for_each_table([&](auto& table) { table.collect_updates(updates); });
   DODECA_RETURN_IF_ERROR(latch_fatal_error(index_->apply(updates)));
   for_each_table([](auto& table) { table.mark_clean(); });

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "store/cached_table.h"
+#include "store/id_set_table.h"
+#include "store/resident_table.h"
+#include "store/summary_table.h"
 
 namespace dodeca::store {
 
@@ -8,15 +10,14 @@ namespace dodeca::store {
 // position, so the Index always reflects a prefix of the log.
 class IndexTables {
  public:
-  // Loads the resident tables. An index of another disk or format sets `failure` to kCorruption.
-  IndexTables(std::unique_ptr<Index> index, DiskId disk, FailureLatch& failure);
+  // Loads the resident tables, and the others if they fit in the cache. An index of another disk or
+  // format sets `failure` to kCorruption.
+  IndexTables(std::unique_ptr<Index> index, DiskId disk, const StoreOptions& options,
+              FailureLatch& failure);
 
-  const IdEntry& get_entry(GroupId group, const WriteId& id) {
-    return entries.get_value(make_id_key(KeyPrefix::kEntry, group, id));
-  }
-  IdEntry& modify_entry(GroupId group, const WriteId& id) {
-    return entries.modify_value(make_id_key(KeyPrefix::kEntry, group, id));
-  }
+  const IdEntry& get_entry(GroupId group, const WriteId& id);
+  IdEntry& modify_entry(GroupId group, const WriteId& id);
+  WriteRecord decode_record(const WriteEntry& write);
   const ShardStatus* find_shard(GroupId group) const;
   // Returns kFailedPrecondition if the group's shard has another slot or is being removed.
   Status check_shard(ShardId shard) const;
@@ -46,8 +47,8 @@ class IndexTables {
   ResidentTable<SegmentId, SegmentEntry> segments;
   CachedTable<IdEntry> entries;
   CachedTable<ObjectKeyEntry> object_keys;
-  CachedTable<SummaryEntry> summaries;
-  CachedTable<SetMember> id_sets;  // kIncomplete, kUnlinked, kGarbageWrite and kPartWrite.
+  SummaryTable summaries;
+  IdSetTable id_sets;
 
  private:
   std::size_t count_dirty_entries() const;
@@ -57,6 +58,7 @@ class IndexTables {
   std::unique_ptr<Index> index_;
   FailureLatch& failure_;
   Semaphore flush_mutex_{1};
+  std::uint64_t max_entry_timestamp_us_ = checkpoint.max_entry_timestamp_us;
   std::uint64_t total_segment_size_ = 0;
   std::uint64_t dirty_metadata_bytes_ = 0;
   std::uint64_t unflushed_log_bytes_ = 0;

@@ -38,6 +38,8 @@ struct StoreOptions {
   // The size of a file that is deleted when the file system is full, so that the store can still
   // delete objects and flush its index. 0 for none.
   std::uint64_t reserve_file_bytes = 0;
+  // The memory for cached index entries. 0 selects 1/16 of the capacity, and at most 256 MiB.
+  std::size_t index_cache_bytes = 0;
 };
 
 // Client data is refused with kNoSpace before the disk is full. Records without blocks and repairs

@@ -15,18 +15,19 @@ const ObjectKeyEntry& get_upload_entry(IndexTables& tables, GroupId group, const
 void set_part_write_present(IndexTables& tables, GroupId group, const WriteRecord& record,
                             bool is_present) {
   if (record.key.kind != KeyKind::kPart) return;
-  tables.id_sets.modify_value(make_part_write_key(group, record.key.upload_id, record.id))
-      .is_present = is_present;
+  tables.id_sets.set_membership(make_part_write_key(group, record.key.upload_id, record.id),
+                                is_present);
 }
 
 std::vector<WriteId> query_part_writes(IndexTables& tables, GroupId group, const UploadId& upload) {
   std::vector<WriteId> ids;
-  tables.id_sets.scan_range({make_part_write_key(group, upload, {}),
-                             make_part_write_key(group, upload, {UINT64_MAX, UINT64_MAX}) + '\0'},
-                            [&](std::string_view key, const SetMember& /*member*/) {
-                              ids.push_back(parse_trailing_id(key));
-                              return true;
-                            });
+  tables.id_sets.scan_range(
+      {make_part_write_key(group, upload, {}),
+       get_next_key(make_part_write_key(group, upload, {UINT64_MAX, UINT64_MAX}))},
+      [&](std::string_view key) {
+        ids.push_back(parse_trailing_id(key));
+        return true;
+      });
   return ids;
 }
 
@@ -36,7 +37,7 @@ bool is_part_of_closed_upload(IndexTables& tables, GroupId group, const ObjectKe
   if (!upload.is_lowest_saved) return false;
   const std::optional<WriteEntry>& write =
       tables.get_entry(group, upload.versions.front().id).write;
-  return write && write->record.version->is_tombstone;
+  return write && write->is_tombstone;
 }
 
 bool is_orphaned_part(IndexTables& tables, GroupId group, const ObjectKey& key) {

@@ -97,15 +97,19 @@ TEST_F(StoreFaultTest, MissingSegmentMakesItsWritesIncomplete) {
 
 TEST_F(StoreFaultTest, RebuildsAnIndexThatIsCorruptAtStart) {
   const std::vector<WriteRecord> records = put_distinct_writes(3);
-  overwrite_index_value("C");
-  ASSERT_TRUE(open_store());
-  EXPECT_EQ(count_intact_writes(records), 3);
+  for (const char* first_key : {"C", "K"}) {
+    overwrite_index_value(first_key);
+    ASSERT_TRUE(open_store());
+    EXPECT_EQ(count_intact_writes(records), 3);
+    EXPECT_EQ(store->find_highest_version(kShard, records[0].key).value()->record, records[0]);
+  }
 }
 
 TEST_F(StoreFaultTest, StopsOnACorruptIndexValueAndRebuildsAtTheNextStart) {
   const std::vector<WriteRecord> records = put_distinct_writes(3);
   ASSERT_TRUE(run_task(store->close()));
   overwrite_index_value("K");
+  options.index_cache_bytes = 1;  // A start reads only an index that fits in the cache.
   ASSERT_TRUE(open_store());
   EXPECT_FALSE(store->find_highest_version(kShard, records[0].key));
   EXPECT_EQ(run_task(store->wait_for_failure()).code, ErrorCode::kCorruption);

@@ -93,6 +93,8 @@ class StorePropertyTest : public testing::TestWithParam<int>, public SimulatedSt
  protected:
   StorePropertyTest() : SimulatedStore(GetParam()) {
     options.blob_retention = 100ms;
+    // Most entries are evicted, some are, or none is.
+    options.index_cache_bytes = std::array{4 << 10, 64 << 10, 16 << 20}.at(GetParam() % 3);
     format_and_open();
   }
 

@@ -1,0 +1,105 @@
+#include "bench_store.h"
+
+#include <sys/resource.h>
+
+namespace dodeca::bench {
+namespace {
+
+constexpr DiskIdentity kIdentity{ClusterId{1}, DiskId{2}};
+constexpr SlotIndex kSlot = 0;
+constexpr std::uint64_t kFirstTimestampUs = 1'800'000'000'000'000;
+constexpr std::uint64_t kWriteIntervalUs = 4'000;
+constexpr std::uint64_t kFillBatchSize = 4096;
+
+}  // namespace
+
+WriteId make_write_id(std::uint64_t number) {
+  return {kFirstTimestampUs + number * kWriteIntervalUs, mix_bits(number + 1)};
+}
+
+ObjectKey make_object_key(std::uint64_t key_number) {
+  return {BucketId{1},
+          fmt::format("objects/{:08x}/{}.bin", std::uint32_t(mix_bits(key_number)), key_number)};
+}
+
+ShardId get_shard(std::uint64_t key_number) {
+  return {GroupId(mix_bits(~key_number) % kShardCount), kSlot};
+}
+
+BenchStore::BenchStore(BenchOptions bench_options)
+    : options(std::move(bench_options)),
+      directory(get_value(runtime->open_directory(options.directory))) {
+  if (std::filesystem::is_empty(options.directory)) {
+    get_value(runtime->run_task(format_store(*directory, kIdentity)));
+  }
+  store = get_value(runtime->run_task(
+      Store::open(*runtime, *directory, {kIdentity.cluster_id, options.capacity_bytes})));
+}
+
+TestWrite BenchStore::make_write(std::uint64_t number, std::uint64_t key_number,
+                                 WriteState state) const {
+  const WriteId id = make_write_id(number);
+  WriteRecord record{.id = id,
+                     .begin_epoch = 1,
+                     .key = make_object_key(key_number),
+                     .blobs = {{id, options.block_size * kDataSlotCount}},
+                     .is_saved = state == WriteState::kSaved};
+  if (state != WriteState::kStaged) {
+    record.version = {
+        .tag = {1, number, id},
+        .attributes = {.etag = fmt::format("{:016x}{:016x}", id.random, mix_bits(id.random)),
+                       .modification_time = WallTime(std::chrono::microseconds(id.timestamp_us)),
+                       .metadata = {{"content-type", "image/jpeg"}}}};
+  }
+  return {get_shard(key_number), std::move(record)};
+}
+
+Block BenchStore::make_block(const WriteId& id) const {
+  const Buffer data(std::string(options.block_size * kDataSlotCount, char(id.random)));
+  return encode_row(id, 0, data).at(kSlot);
+}
+
+Task<> BenchStore::put_writes(std::vector<TestWrite> writes) {
+  TaskScope tasks;
+  for (TestWrite& write : writes) tasks.spawn(put_write(std::move(write)));
+  co_await tasks.join_all();
+}
+
+Task<> BenchStore::put_write(TestWrite write) {
+  get_value(co_await store->put_write(write.shard, std::move(write.record), std::move(write.blocks),
+                                      WritePriority::kClient));
+}
+
+Task<> BenchStore::fill_range(std::uint64_t first, std::uint64_t end) {
+  while (first < end) {
+    std::vector<TestWrite> writes;
+    for (; first < end && writes.size() < kFillBatchSize; ++first) {
+      TestWrite& write = writes.emplace_back(make_write(first, first, WriteState::kCommitted));
+      write.blocks.push_back(make_block(write.record.id));
+    }
+    co_await put_writes(std::move(writes));
+  }
+}
+
+Task<> BenchStore::read_object(ShardId shard, const ObjectKey& key, WriteId expected_id) {
+  const std::optional<StoredWrite> write = get_value(store->find_highest_version(shard, key));
+  DODECA_CHECK(write && write->has_pieces && write->record.id == expected_id);
+  // The store verifies the block's checksum, which covers the id.
+  const std::vector<Block> blocks =
+      get_value(co_await store->read_blocks(shard, expected_id, 0, 1));
+  DODECA_CHECK(blocks.size() == 1 && blocks[0].data.data()[0] == char(expected_id.random));
+}
+
+double read_clock_us(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return double(time.tv_sec) * 1e6 + double(time.tv_nsec) / 1e3;
+}
+
+double get_peak_memory_mib() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return double(usage.ru_maxrss) / 1024;
+}
+
+}  // namespace dodeca::bench

@@ -1,0 +1,41 @@
+#include "store/id_set_table.h"
+
+namespace dodeca::store {
+namespace {
+
+constexpr std::size_t kMaxRecentChangeCount = 256;
+
+}  // namespace
+
+void IdSetTable::set_membership(const NumericKey& key, bool is_member) {
+  recent_changes_.emplace_back(key, is_member);
+  if (recent_changes_.size() == kMaxRecentChangeCount) merge_recent_changes();
+}
+
+void IdSetTable::scan_range(const KeyRange& range,
+                            const std::function<bool(std::string_view)>& visitor) {
+  merge_recent_changes();
+  scan_with_changes(
+      index_, failure_, range, changes_,
+      [](const auto& change) { return std::string_view(change.first); },
+      [&](const auto& change) { return !change.second || visitor(change.first); },
+      [&](std::string_view key, std::string_view /*bytes*/) { return visitor(key); });
+}
+
+void IdSetTable::collect_updates(std::vector<IndexUpdate>& updates) {
+  merge_recent_changes();
+  for (const auto& [key, is_member] : changes_) {
+    updates.push_back({std::string(key)});
+    if (is_member) updates.back().value.emplace();
+  }
+}
+
+void IdSetTable::merge_recent_changes() {
+  for (const auto& [key, is_member] : recent_changes_) {
+    const auto [position, is_new] = changes_.try_emplace(key, is_member);
+    if (position->second != is_member) changes_.erase(position);
+  }
+  recent_changes_.clear();
+}
+
+}  // namespace dodeca::store
