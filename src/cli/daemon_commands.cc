@@ -7,6 +7,7 @@
 
 #include "cli/cluster_file.h"
 #include "cli/cluster_setup.h"
+#include "cli/memory_limit.h"
 #include "common/log.h"
 #include "common/units.h"
 #include "monitor/monitor.h"
@@ -25,6 +26,7 @@ constexpr rlim_t kMinNodeDescriptorCount = 1024;
 // An index that is corrupt again within this time of its rebuild is on a failing disk.
 constexpr Duration kMinIndexRebuildInterval = 1h;
 constexpr std::uint64_t kMinBufferBytesPerThread = 1 << 20;
+constexpr std::uint64_t kMaxDefaultCacheBytes = 8ULL << 30;
 
 Status validate_log_level(const std::string& name) {
   if (std::ranges::find(kLogLevelNames, name) != kLogLevelNames.end()) return {};
@@ -245,6 +247,21 @@ std::uint32_t get_default_thread_count() {
   return std::clamp(core_count / 4, 1, 8);
 }
 
+Status validate_cache_size(const std::string& text) {
+  if (text != "0") DODECA_RETURN_IF_ERROR(parse_size(text));
+  return {};
+}
+
+// The result is null if the cache is off.
+std::shared_ptr<ObjectCache> create_cache(const Arguments& arguments) {
+  const std::uint64_t capacity_bytes =
+      arguments.is_specified("cache-size")
+          ? parse_size(arguments.get_text("cache-size")).value_or(0)
+          : std::min(get_memory_limit() / 8, kMaxDefaultCacheBytes);
+  log_info("cache_size={}", format_size(capacity_bytes));
+  return capacity_bytes == 0 ? nullptr : std::make_shared<ObjectCache>(capacity_bytes);
+}
+
 // The result is null for plain HTTP.
 Result<std::shared_ptr<ServerCertificate>> load_certificate(const Arguments& arguments) {
   if (arguments.is_specified("tls-certificate") != arguments.is_specified("tls-key")) {
@@ -277,6 +294,7 @@ Result<Report> run_gateway(const Arguments& arguments) {
         ErrorCode::kInvalidArgument, "buffer-memory={} must be at least {} for each of threads={}",
         arguments.get_text("buffer-memory"), format_size(kMinBufferBytesPerThread), thread_count);
   }
+  options.cache = create_cache(arguments);
   return report_exit("gateway", serve_gateway(address, thread_count, options, *certificate));
 }
 
@@ -345,6 +363,10 @@ Commands make_daemon_commands() {
             .validate = validate_domain},
            {"buffer-memory", ValueType::kSize, "Bound on the request buffers of all threads",
             Occurrence::kOptional, "2GiB"},
+           {.name = "cache-size",
+            .description = "Bound on the object cache; 0 turns it off (default: 1/8 of the memory, "
+                           "at most 8GiB)",
+            .validate = validate_cache_size},
            {"region", ValueType::kName, "The S3 region", Occurrence::kOptional, "us-east-1"}},
           run_gateway),
   };

@@ -18,7 +18,7 @@ Task<Result<Epoch>> run_step(ClusterConnection& connection, DeleteBucketRequest 
 }
 
 Task<Status> check_empty(ClusterConnection& connection, BucketId bucket) {
-  const auto client = ObjectClient::create(connection, DeletionMarkPolicy::kIgnore);
+  const auto client = ObjectClient::create(connection, {DeletionMarkPolicy::kIgnore});
   const Result<ListPage> page = co_await list_objects(
       connection, *client,
       {.bucket = bucket, .max_entry_count = 1, .mark_policy = DeletionMarkPolicy::kIgnore});

@@ -22,6 +22,7 @@ class ClusterConnection {
   Runtime& get_runtime() { return runtime_; }
   RpcClient& get_rpc_client() { return rpc_client_; }
   MapHistory& get_map_history() { return map_history_; }
+  MajorityProbe& get_majority_probe() { return majority_probe_; }
   MapPointer get_map() const { return map_history_.get_map(); }
 
   // Waits for a map of at least `epoch`, which is known to be committed. If the subscription does

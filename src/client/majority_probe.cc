@@ -13,19 +13,27 @@ constexpr Duration kRetryDelay = 20ms;
 Task<Status> MajorityProbe::wait_for_majority(TimePoint deadline) {
   if (history_.get_map()->epoch == 0) co_await history_.wait_for_epoch(1, deadline);
   const TimePoint start_time = runtime_.get_time();
-  const std::uint64_t sequence_number = ++last_sequence_number_;
-  last_deadline_ = std::max(last_deadline_, deadline);
-  send_probes();
-  while (confirmed_sequence_number_ < sequence_number) {
-    if (runtime_.get_time() >= deadline) {
-      co_return make_error(ErrorCode::kNoMajority,
-                           "no quorum of monitor_count={} answered the majority probe",
-                           subscription_.get_monitor_addresses().size());
-    }
-    co_await confirmed_.wait_until(runtime_, deadline);
+  if (!co_await wait_for_probe(start_probe(deadline), deadline)) {
+    co_return make_error(ErrorCode::kNoMajority,
+                         "no quorum of monitor_count={} answered the majority probe",
+                         subscription_.get_monitor_addresses().size());
   }
   confirmed_time_ = std::max(confirmed_time_.value_or(start_time), start_time);
   co_return Status{};
+}
+
+std::uint64_t MajorityProbe::start_probe(TimePoint deadline) {
+  ++last_sequence_number_;
+  last_deadline_ = std::max(last_deadline_, deadline);
+  send_probes();
+  return last_sequence_number_;
+}
+
+Task<bool> MajorityProbe::wait_for_probe(std::uint64_t sequence_number, TimePoint deadline) {
+  while (confirmed_sequence_number_ < sequence_number && runtime_.get_time() < deadline) {
+    co_await confirmed_.wait_until(runtime_, deadline);
+  }
+  co_return confirmed_sequence_number_ >= sequence_number;
 }
 
 void MajorityProbe::send_probes() {
@@ -67,6 +75,9 @@ void MajorityProbe::handle_reply(MonitorId id, std::uint64_t sequence_number,
   voter.answered_sequence_number = sequence_number;
   voter.is_recovered = reply->is_recovered;
   highest_epoch_ = std::max(highest_epoch_, reply->epoch);
+  if (reply->has_unapplied_entries) {
+    unapplied_sequence_number_ = std::max(unapplied_sequence_number_, sequence_number);
+  }
   for (const auto& [other_id, other] : voters_) {
     const std::uint64_t candidate = other.answered_sequence_number;
     if (candidate <= confirmed_sequence_number_ || !has_quorum(candidate)) continue;

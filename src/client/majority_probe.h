@@ -19,6 +19,15 @@ class MajorityProbe {
         subscription_(subscription) {}
 
   Task<Status> wait_for_majority(TimePoint deadline);
+  // The two steps of wait_for_majority. The first returns the sequence number, and requires a map.
+  std::uint64_t start_probe(TimePoint deadline);
+  Task<bool> wait_for_probe(std::uint64_t sequence_number, TimePoint deadline);
+  // Returns an upper bound of the epochs that were committed before start_probe, if the replies
+  // prove one. Requires: wait_for_probe has returned true for `sequence_number`.
+  std::optional<Epoch> find_max_committed_epoch(std::uint64_t sequence_number) const {
+    if (unapplied_sequence_number_ >= sequence_number) return std::nullopt;
+    return highest_epoch_;
+  }
   // Returns the latest time after which a quorum is known to have answered.
   std::optional<TimePoint> get_confirmed_time() const { return confirmed_time_; }
   Epoch get_highest_epoch() const { return highest_epoch_; }  // Of all replies.
@@ -43,6 +52,7 @@ class MajorityProbe {
   std::map<MonitorId, VoterState> voters_;
   std::uint64_t last_sequence_number_ = 0;
   std::uint64_t confirmed_sequence_number_ = 0;
+  std::uint64_t unapplied_sequence_number_ = 0;  // The highest with has_unapplied_entries.
   TimePoint last_deadline_;
   std::optional<TimePoint> confirmed_time_;
   Epoch highest_epoch_ = 0;

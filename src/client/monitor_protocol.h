@@ -32,6 +32,7 @@ struct ProbeResponse {
   Epoch epoch = 0;
   std::optional<Address> leader;
   PlacementId placement_id = kNoPlacement;
+  bool has_unapplied_entries = false;  // One of them may be a committed map above `epoch`.
 };
 
 // Served by every monitor from memory: the majority probe, and the discovery of the leader.

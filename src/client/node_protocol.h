@@ -69,9 +69,10 @@ struct PutWriteRequest {
 struct GetTagResponse {
   bool is_synced = false;
   std::optional<Tag> highest_tag;
+  bool has_staged_writes = false;  // A write of the key is staged, and not known to be committed.
 };
 
-// The stage step of a write without blobs.
+// Validates a cached version.
 struct GetTagRequest {
   static constexpr MethodId kMethod = 82;
   static constexpr bool kIsRelayed = true;

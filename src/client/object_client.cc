@@ -1,6 +1,7 @@
 #include "client/object_client.h"
 
 #include "client/bucket_deletion.h"
+#include "client/caching_writer.h"
 #include "client/part_listing.h"
 #include "client/quorum_write.h"
 #include "client/revision.h"
@@ -11,10 +12,15 @@ namespace {
 
 class QuorumClient final : public ObjectClient {
  public:
-  QuorumClient(ClusterConnection& connection, DeletionMarkPolicy mark_policy)
-      : context_{connection}, mark_policy_(mark_policy) {}
+  QuorumClient(ClusterConnection& connection, ObjectClientOptions options)
+      : context_{connection, std::move(options.cache), {connection, options.min_probe_concurrency}},
+        mark_policy_(options.mark_policy) {}
 
   std::unique_ptr<ObjectWriter> begin_write(ObjectKey key) override {
+    // Keys that nobody has read stay out of the cache.
+    if (context_.cache && context_.cache->contains_version(key)) {
+      return std::make_unique<CachingWriter>(context_.connection, *context_.cache, std::move(key));
+    }
     return std::make_unique<QuorumWrite>(context_.connection, std::move(key));
   }
 
@@ -77,8 +83,8 @@ class QuorumClient final : public ObjectClient {
 }  // namespace
 
 std::unique_ptr<ObjectClient> ObjectClient::create(ClusterConnection& connection,
-                                                   DeletionMarkPolicy mark_policy) {
-  return std::make_unique<QuorumClient>(connection, mark_policy);
+                                                   ObjectClientOptions options) {
+  return std::make_unique<QuorumClient>(connection, std::move(options));
 }
 
 }  // namespace dodeca

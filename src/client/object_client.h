@@ -9,6 +9,8 @@
 
 #include "client/cluster_connection.h"
 #include "client/multipart_protocol.h"
+#include "client/object_cache.h"
+#include "client/version_validator.h"
 
 namespace dodeca {
 
@@ -41,11 +43,17 @@ enum class DeletionMarkPolicy : std::uint8_t {
   kIgnore,  // For the deletion itself.
 };
 
+struct ObjectClientOptions {
+  DeletionMarkPolicy mark_policy = DeletionMarkPolicy::kWait;
+  std::shared_ptr<ObjectCache> cache;  // May be null. Clients of one cluster can share it.
+  int min_probe_concurrency = kDefaultMinProbeConcurrency;  // See VersionValidator.
+};
+
 // Thread-confined. It must outlive its readers and writers.
 class ObjectClient {
  public:
-  static std::unique_ptr<ObjectClient> create(
-      ClusterConnection& connection, DeletionMarkPolicy mark_policy = DeletionMarkPolicy::kWait);
+  static std::unique_ptr<ObjectClient> create(ClusterConnection& connection,
+                                              ObjectClientOptions options = {});
   virtual ~ObjectClient() = default;
 
   virtual std::unique_ptr<ObjectWriter> begin_write(ObjectKey key) = 0;

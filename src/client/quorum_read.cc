@@ -24,12 +24,23 @@ bool is_valid_version(const WriteRecord& record, const ObjectKey& key) {
          });
 }
 
+struct ReadParameters {
+  const ObjectKey& key;
+  ByteRange range;
+  TimePoint deadline;
+  bool should_cache_rows = true;
+};
+
 // One pass through the steps of a read, under one changed_epoch.
 class ReadAttempt {
  public:
-  ReadAttempt(ReadContext& context, const GroupRoute& route, const ObjectKey& key, ByteRange range,
-              TimePoint deadline)
-      : context_(context), route_(route), key_(key), range_(range), deadline_(deadline) {}
+  ReadAttempt(ReadContext& context, const GroupRoute& route, const ReadParameters& parameters)
+      : context_(context),
+        route_(route),
+        key_(parameters.key),
+        range_(parameters.range),
+        deadline_(parameters.deadline),
+        should_cache_rows_(parameters.should_cache_rows) {}
 
   Task<Result<ReadResult>> run();
   // Set if the attempt failed because the chosen version could not be decoded.
@@ -47,6 +58,7 @@ class ReadAttempt {
   const ObjectKey& key_;
   ByteRange range_;
   TimePoint deadline_;
+  bool should_cache_rows_;
 
   std::array<ReadResponse, kSlotCount> responses_;
   WriteRecord* record_ = nullptr;  // The highest one in a synced response.
@@ -169,6 +181,7 @@ Task<Result<BufferChain>> ReadAttempt::fetch_first_bytes(ByteInterval interval,
   if (!fetch.is_complete()) {
     DODECA_CO_RETURN_IF_ERROR(co_await fetch.fetch_missing_blocks(key_, true));
   }
+  if (should_cache_rows_) fetch.fill_cache();
   co_return fetch.decode_extent();
 }
 
@@ -206,15 +219,14 @@ Task<Status> ReadAttempt::write_back() {
 // A version that cannot be decoded may have been superseded and freed, or its pieces may be moving,
 // so the read starts again. It fails when the same version is undecodable twice.
 Task<Result<ReadResult>> read_under_route(ReadContext& context, const GroupRoute& route,
-                                          const ObjectKey& key, ByteRange range,
-                                          TimePoint deadline) {
+                                          const ReadParameters& parameters) {
   std::optional<Tag> previous_tag;
   while (true) {
-    ReadAttempt attempt(context, route, key, range, deadline);
+    ReadAttempt attempt(context, route, parameters);
     Result<ReadResult> result = co_await attempt.run();
     const std::optional<Tag> tag = attempt.get_undecodable_tag();
     if (!tag) co_return result;
-    if (tag == previous_tag || context.connection.get_runtime().get_time() >= deadline) {
+    if (tag == previous_tag || context.connection.get_runtime().get_time() >= parameters.deadline) {
       co_return make_error(ErrorCode::kUnavailable, "cannot decode the latest version: {}",
                            result.error().message);
     }
@@ -223,15 +235,59 @@ Task<Result<ReadResult>> read_under_route(ReadContext& context, const GroupRoute
   }
 }
 
+// Returns nothing unless the first bytes are cached too: fetching them after a validation would
+// cost more than a full read.
+std::optional<ReadResult> find_cached_bytes(ObjectCache& cache, const WriteRecord& record,
+                                            ByteRange range) {
+  const ByteInterval interval = resolve_range(range, record.get_object_size());
+  if (interval.begin == interval.end) return ReadResult{.interval = interval};
+  const BlobExtent extent = find_first_extent(record, interval, get_first_row_count(range));
+  std::optional<BufferChain> bytes = cache.find_bytes(extent.blob.id, extent.interval);
+  if (!bytes) return std::nullopt;
+  return ReadResult{.interval = interval, .first_bytes = std::move(*bytes)};
+}
+
+Task<Result<ReadResult>> read_through_cache(ReadContext& context, const GroupRoute& route,
+                                            ReadParameters parameters) {
+  ObjectCache& cache = *context.cache;
+  const auto [record, is_stable] = cache.find_version(parameters.key);
+  std::optional<ReadResult> cached_result;
+  if (record && is_stable) cached_result = find_cached_bytes(cache, *record, parameters.range);
+  if (cached_result) {
+    const Result<bool> is_latest =
+        co_await context.validator.validate_version(route, *record, parameters.deadline);
+    DODECA_CO_RETURN_IF_ERROR(is_latest);
+    if (*is_latest) {
+      count_rare_path("cache serves a read");
+      cached_result->record = *record;
+      co_return std::move(*cached_result);
+    }
+    count_rare_path("validation rejects a cached version");
+  }
+  if (!is_stable) count_rare_path("read bypasses the cache for a changing key");
+  parameters.should_cache_rows = is_stable;
+  Result<ReadResult> result = co_await read_under_route(context, route, parameters);
+  if (!result && !has_error_code(result, ErrorCode::kNotFound)) co_return result;
+  if (record && result && result->record.id == record->id) co_return result;
+  if (record) cache.report_outdated_version(*record);
+  if (result) cache.insert_version(result->record);
+  co_return result;
+}
+
 }  // namespace
 
 Task<Result<ReadResult>> read_latest_version(ReadContext& context, const ObjectKey& key,
                                              ByteRange range) {
   const TimePoint deadline = context.connection.get_runtime().get_time() + kRetryTimeout;
-  return retry_while_fenced(context.connection, key, deadline,
-                            [&context, &key, range, deadline](const GroupRoute& route) {
-                              return read_under_route(context, route, key, range, deadline);
-                            });
+  // Parts disappear without a tombstone of their own, and uploads are short-lived.
+  const bool uses_cache = context.cache && key.kind == KeyKind::kObject;
+  return retry_while_fenced(
+      context.connection, key, deadline,
+      [&context, uses_cache,
+       parameters = ReadParameters{key, range, deadline, uses_cache}](const GroupRoute& route) {
+        return uses_cache ? read_through_cache(context, route, parameters)
+                          : read_under_route(context, route, parameters);
+      });
 }
 
 }  // namespace dodeca

@@ -66,6 +66,12 @@ Task<Status> QuorumWrite::commit_revision(const WriteRecord& base, RevisionKind 
   return commit_links(base.blobs, std::move(attributes));
 }
 
+WriteRecord QuorumWrite::get_committed_record() const {
+  WriteRecord record = record_;
+  record.version = version_;
+  return record;
+}
+
 Task<Status> QuorumWrite::begin_under_active_placement() {
   const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
   DODECA_CO_RETURN_IF_ERROR(co_await wait_for_placement(connection_, deadline));
@@ -106,8 +112,8 @@ Task<> QuorumWrite::run_probe() {
 // The stage and the commit of one attempt have the same changed_epoch.
 Task<Status> QuorumWrite::run_attempt(const GroupRoute& route) {
   if (revision_tag_) highest_tag_ = {};
-  DODECA_CO_RETURN_IF_ERROR(
-      co_await (record_.blobs.empty() ? collect_tags(route) : put_record(route, record_)));
+  // Also without blobs: the short validation quorum relies on the staged record.
+  DODECA_CO_RETURN_IF_ERROR(co_await put_record(route, record_));
   // A revision has an old tag, so it would revive a key whose tombstone was collected. A checkpoint
   // advances changed_epoch, so this check holds until the commit of the same attempt.
   if (revision_tag_ && highest_tag_.write_id != revision_tag_->write_id) {
@@ -120,24 +126,10 @@ Task<Status> QuorumWrite::run_attempt(const GroupRoute& route) {
                                    highest_tag_.counter + 1, record_.id});
     has_tag_ = true;
   }
-  WriteRecord committed_record = record_;
-  committed_record.version = version_;
+  WriteRecord committed_record = get_committed_record();
   DODECA_CO_RETURN_IF_ERROR(co_await put_record(route, committed_record));
   if (has_other_versions_) send_saved_notice(route, std::move(committed_record));
   co_return Status{};
-}
-
-Task<Status> QuorumWrite::collect_tags(const GroupRoute& route) {
-  const auto send = [this, &route](HolderIndex slot) {
-    return connection_.get_rpc_client().call(route.holders[slot].address,
-                                             GetTagRequest{route.make_header(slot), record_.key},
-                                             kWriteRequestTimeout);
-  };
-  const auto handle = [this](HolderIndex, const GetTagResponse& response) {
-    observe_tag(response.highest_tag, response.is_synced);
-    return response.is_synced ? Verdict::kAccepted : Verdict::kRetry;
-  };
-  return run_owner_round(connection_, route, make_round_options(route), send, handle);
 }
 
 Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord& record) {

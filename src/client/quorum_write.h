@@ -22,13 +22,14 @@ class QuorumWrite final : public ObjectWriter {
   // Returns kFailedPrecondition if an owner holds a later write, or has freed the blobs of `base`.
   Task<Status> commit_revision(const WriteRecord& base, RevisionKind kind,
                                ObjectAttributes attributes);
+  // Requires: the write has a tag, as it has after a successful commit.
+  WriteRecord get_committed_record() const;
 
  private:
   Task<Status> begin_under_active_placement();
   Task<Status> save_version(Version version);
   Task<> run_probe();
   Task<Status> run_attempt(const GroupRoute& route);
-  Task<Status> collect_tags(const GroupRoute& route);
   Task<Status> put_record(const GroupRoute& route, const WriteRecord& record);
   void observe_tag(const std::optional<Tag>& tag, bool is_synced);
   RoundOptions make_round_options(const GroupRoute& route) const;

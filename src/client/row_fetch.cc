@@ -15,7 +15,10 @@ BlobExtent find_first_extent(const WriteRecord& record, ByteInterval interval,
 }
 
 RowFetch::RowFetch(ReadContext& context, BlobExtent extent, bool requires_full_stripe)
-    : context_(context), blob_(extent.blob.id), requires_full_stripe_(requires_full_stripe) {
+    : context_(context),
+      blob_(extent.blob.id),
+      blob_size_(extent.blob.size),
+      requires_full_stripe_(requires_full_stripe) {
   const auto [begin, end] = extent.interval;
   const RowIndex first_index = begin / kRowSize;
   rows_.resize(get_row_count(end) - first_index);
@@ -97,6 +100,20 @@ Result<BufferChain> RowFetch::decode_extent() {
     }
   }
   return output;
+}
+
+void RowFetch::fill_cache() {
+  constexpr SlotSet kDataSlots{(1 << kDataSlotCount) - 1};
+  for (Row& row : rows_) {
+    if (!context_.cache || row.present_slots.size() < kDataSlotCount ||
+        !context_.cache->admit_row({blob_, blob_size_}, row.index) ||
+        !reconstruct_blocks(blob_, row.blocks, kDataSlots)) {
+      continue;
+    }
+    std::array<Buffer, kDataSlotCount> parts;
+    for (int slot = 0; slot < kDataSlotCount; ++slot) parts[slot] = row.blocks[slot]->data;
+    context_.cache->insert_row({blob_, blob_size_}, row.index, parts);
+  }
 }
 
 bool RowFetch::is_row_complete(const Row& row) const {

@@ -3,6 +3,8 @@
 #include "client/blob_list_cache.h"
 #include "client/group_route.h"
 #include "client/hedge_policy.h"
+#include "client/object_cache.h"
+#include "client/version_validator.h"
 
 namespace dodeca {
 
@@ -11,6 +13,8 @@ inline constexpr Duration kReadRequestTimeout = 10s;
 // What the reads of one client share.
 struct ReadContext {
   ClusterConnection& connection;
+  std::shared_ptr<ObjectCache> cache;  // May be null.
+  VersionValidator validator;
   HedgePolicy first_round_policy{3ms, 15ms};
   HedgePolicy batch_policy{10ms, 100ms};
   BlobListCache blob_lists;
@@ -44,6 +48,8 @@ class RowFetch {
   Task<Status> fetch_missing_blocks(const ObjectKey& key, bool asks_all_holders);
   // Requires: is_complete().
   Result<BufferChain> decode_extent();
+  // Offers the rows of which it has 8 blocks to the context's cache.
+  void fill_cache();
 
  private:
   struct Row {
@@ -64,6 +70,7 @@ class RowFetch {
 
   ReadContext& context_;
   BlobId blob_;
+  std::uint64_t blob_size_;
   bool requires_full_stripe_;
   std::vector<Row> rows_;
 };

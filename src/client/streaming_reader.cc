@@ -78,12 +78,18 @@ void StreamingReader::start_batches() {
 }
 
 Task<> StreamingReader::fetch_batch(BlobExtent extent, Future<Result<BufferChain>> output) {
+  if (auto bytes = context_.cache ? context_.cache->find_bytes(extent.blob.id, extent.interval)
+                                  : std::nullopt) {
+    output.set_value(std::move(*bytes));
+    co_return;
+  }
   RowFetch fetch(context_, extent);
   Status status = co_await fetch.fetch_missing_blocks(record_.key, false);
   // A block can be absent on an owner that is asked before its copy arrives, and then on a previous
   // holder that is asked after its release.
   if (!status) status = co_await fetch.fetch_missing_blocks(record_.key, true);
   output.set_value(status.and_then([&] { return fetch.decode_extent(); }));
+  fetch.fill_cache();
 }
 
 Task<> StreamingReader::renew_retention() {

@@ -14,6 +14,11 @@ Buffer Buffer::allocate(std::size_t size) {
   return Buffer({owner, owner.get()}, size);
 }
 
+Buffer Buffer::allocate_exactly(std::size_t size) {
+  const std::shared_ptr<char[]> owner = std::make_unique_for_overwrite<char[]>(size);
+  return Buffer({owner, owner.get()}, size);
+}
+
 Buffer Buffer::copy_from(std::string_view bytes) {
   Buffer buffer = allocate(bytes.size());
   std::ranges::copy(bytes, buffer.get_mutable_data());

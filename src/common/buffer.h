@@ -18,6 +18,9 @@ class Buffer {
   explicit Buffer(std::string bytes);
   // Returns `size` uninitialized bytes.
   static Buffer allocate(std::size_t size);
+  // The same with the reference count in an allocation of its own, so that a power of two does not
+  // occupy the allocator's next size class.
+  static Buffer allocate_exactly(std::size_t size);
   static Buffer copy_from(std::string_view bytes);
 
   const char* data() const { return data_.get(); }

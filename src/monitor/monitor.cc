@@ -95,6 +95,7 @@ class MonitorServer {
     const RaftStatus status = context_.raft.get_status();
     ProbeResponse response{options_.id, status.is_recovered, context_.map.epoch};
     response.placement_id = context_.map.header.placement_id;
+    response.has_unapplied_entries = !status.is_log_applied;
     const auto find_leader = [&](const auto& members) {
       for (const auto& member : members) {
         if (member.id == status.leader) response.leader = member.address;

@@ -117,11 +117,10 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest requ
 Task<Result<GetTagResponse>> PieceService::handle_request(GetTagRequest request) {
   const Result<ShardState*> shard = co_await table_.admit_request(request.header);
   DODECA_CO_RETURN_IF_ERROR(shard);
-  const auto write = store_.find_highest_version(request.header.shard, request.key);
-  DODECA_CO_RETURN_IF_ERROR(write);
-  GetTagResponse response{.is_synced = (*shard)->is_synced};
-  if (*write) response.highest_tag = (*write)->record.version->tag;
-  co_return response;
+  Result<KeyState> state = store_.find_key_state(request.header.shard, request.key);
+  DODECA_CO_RETURN_IF_ERROR(state);
+  co_return GetTagResponse{(*shard)->is_synced, std::move(state->highest_tag),
+                           state->has_staged_writes};
 }
 
 Task<Result<ReadResponse>> PieceService::handle_request(ReadRequest request) {

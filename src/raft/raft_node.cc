@@ -84,7 +84,8 @@ class Driver final : public RaftNode {
             .leader = core_.get_leader(),
             .is_leader = core_.is_established_leader(),
             .is_recovered = !core_.is_recovering(),
-            .active_members = core_.get_active_voters()};
+            .active_members = core_.get_active_voters(),
+            .is_log_applied = core_.get_applied_index() == core_.get_log().get_last_index()};
   }
 
   Task<Error> wait_for_failure() override {

@@ -41,6 +41,8 @@ struct RaftStatus {
   bool is_recovered = false;
   // On the leader: the recovered voters that replied within an election timeout, itself included.
   std::vector<MonitorId> active_members;
+  // Every entry of the log is applied, so this member has accepted no change that it does not show.
+  bool is_log_applied = false;
 };
 
 // One member of a Raft group: runs the I/O-free core on a Runtime, a Directory and RPC.

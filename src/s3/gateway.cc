@@ -14,8 +14,9 @@ constexpr Duration kDrainTimeout = 10s;
 
 class ClusterBackend final : public s3::Backend {
  public:
-  ClusterBackend(Runtime& runtime, ConnectionOptions options)
-      : connection_(runtime, std::move(options)), client_(ObjectClient::create(connection_)) {
+  ClusterBackend(Runtime& runtime, ConnectionOptions options, std::shared_ptr<ObjectCache> cache)
+      : connection_(runtime, std::move(options)),
+        client_(ObjectClient::create(connection_, {.cache = std::move(cache)})) {
     tasks_.spawn(run_upload_expiry(connection_, *client_));
   }
 
@@ -54,7 +55,7 @@ class ClusterBackend final : public s3::Backend {
 
 struct Gateway::Components {
   Components(Runtime& runtime, std::unique_ptr<Listener> listener, GatewayOptions options)
-      : backend(runtime, std::move(options.connection)),
+      : backend(runtime, std::move(options.connection), std::move(options.cache)),
         service(runtime, backend, std::move(options.region), options.max_buffered_bytes),
         server(runtime, std::move(listener), service, options.max_connection_count) {
     service.set_domains(std::move(options.domains));

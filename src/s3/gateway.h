@@ -4,6 +4,7 @@
 #include <string>
 
 #include "client/cluster_connection.h"
+#include "client/object_cache.h"
 #include "runtime/network.h"
 
 namespace dodeca {
@@ -11,7 +12,8 @@ namespace dodeca {
 struct GatewayOptions {
   ConnectionOptions connection;
   std::string region = "us-east-1";
-  std::vector<std::string> domains;  // See parse_host_bucket.
+  std::vector<std::string> domains;    // See parse_host_bucket.
+  std::shared_ptr<ObjectCache> cache;  // Shared by the threads. May be null.
   // Both limits apply to one Gateway, that is, to one thread.
   std::size_t max_connection_count = 4096;
   std::size_t max_buffered_bytes = 1 << 30;

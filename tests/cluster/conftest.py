@@ -114,10 +114,15 @@ def run_cluster(directory: Path, item: pytest.Item, *arguments: str) -> Iterator
 def start_cluster(
     request: pytest.FixtureRequest, scratch_directory: Path
 ) -> Iterator[ClusterFactory]:
-    """A function of the flags of `dodeca local up`. A crash of a daemon fails the test."""
+    """A function of the flags of `dodeca local up`. A crash of a daemon fails the test.
+
+    The gateways have no cache unless `uses_cache` is set, so that each read observes the nodes.
+    """
     with contextlib.ExitStack() as stack:
 
-        def start_next_cluster(*arguments: str) -> ObservedCluster:
+        def start_next_cluster(*arguments: str, uses_cache: bool = False) -> ObservedCluster:
+            if not uses_cache:
+                arguments += ("--no-gateway-cache",)
             directory = scratch_directory / f"cluster{len(list(scratch_directory.iterdir()))}"
             return stack.enter_context(run_cluster(directory, request.node, *arguments))
 
@@ -126,7 +131,7 @@ def start_cluster(
 
 @pytest.fixture
 def cluster(start_cluster: ClusterFactory) -> ObservedCluster:
-    """12 racks of one node, 5 monitors and a gateway, with the default settings."""
+    """12 racks of one node, 5 monitors and a gateway without a cache, with the default settings."""
     return start_cluster()
 
 
@@ -134,6 +139,6 @@ def cluster(start_cluster: ClusterFactory) -> ObservedCluster:
 def shared_cluster(
     request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
 ) -> Iterator[ObservedCluster]:
-    """Like `cluster`, for the tests that inject no fault and use their own buckets."""
+    """Like `cluster` with a cache, for tests that inject no fault and use their own buckets."""
     with run_cluster(tmp_path_factory.mktemp("shared") / "cluster", request.node) as cluster:
         yield cluster

@@ -5,7 +5,7 @@ from support.recorded_load import record_load
 
 
 def test_gateway_threads_serve_concurrent_clients(start_cluster: ClusterFactory) -> None:
-    cluster = start_cluster("--gateway-threads=4", "--groups=16", "--monitors=3")
+    cluster = start_cluster("--gateway-threads=4", "--groups=16", "--monitors=3", uses_cache=True)
     with record_load(cluster) as load:
         load.wait_for_writes()
     cluster.run_local("down")

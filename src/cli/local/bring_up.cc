@@ -22,6 +22,8 @@ Status check_shape(const Manifest& manifest, const ClusterShape& specified_shape
     if (value == existing) continue;
     const auto format_flag = [&](std::uint64_t number) {
       if (flag == "https") return std::string(number == 0 ? "plain HTTP" : "--https");
+      if (flag == "no-gateway-cache")
+        return std::string(number == 0 ? "the cache on" : "--no-gateway-cache");
       if (number == 0) return fmt::format("the default --{}", flag);
       return fmt::format("--{} {}", flag,
                          flag == "node-capacity" ? format_size(number) : std::to_string(number));

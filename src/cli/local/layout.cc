@@ -46,6 +46,9 @@ std::string format_config(const LocalProcess& process, const ClusterShape& shape
     text += fmt::format("tls_certificate = \"../{}\"\ntls_key = \"../{}\"\n", kCertificateFileName,
                         kPrivateKeyFileName);
   }
+  if (process.role == Role::kGateway && shape.at("no-gateway-cache") != 0) {
+    text += "cache_size = \"0\"\n";
+  }
   if (process.role == Role::kNode) {
     text +=
         fmt::format("rack = \"{}\"\ncapacity = \"{}B\"\n", process.rack, shape.at("node-capacity"));

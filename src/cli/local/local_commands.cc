@@ -47,6 +47,7 @@ std::vector<Parameter> make_shape_parameters() {
           {"node-capacity", ValueType::kSize, "Quota of each node", Occurrence::kOptional, "1GiB"},
           make_group_count_parameter(),
           {"https", ValueType::kFlag, "Serve S3 over HTTPS, with a self-signed certificate"},
+          {"no-gateway-cache", ValueType::kFlag, "Turn the object cache of the gateways off"},
           make_count_parameter("gateway-threads",
                                "Threads of each gateway (default as `gateway run`)", "", 256)};
 }

@@ -38,6 +38,8 @@ ClusterOptions draw_cluster_options(Random& random) {
   if (random.draw_bool(0.6)) {
     options.settings["max_write_duration"] = draw_choice(random, {"2s", "2s", "3s", "6s"});
   }
+  options.cache_bytes = draw_choice(random, {0, 16 << 10, 2 << 20, 16 << 20});
+  options.min_probe_concurrency = draw_choice(random, {1, 1, 2, kDefaultMinProbeConcurrency});
   return options;
 }
 

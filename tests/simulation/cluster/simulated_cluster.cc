@@ -113,7 +113,11 @@ void SimulatedCluster::start_machine(Machine& machine) {
   } else {
     machine.connection = &process.create_object<ClusterConnection>(
         process, ConnectionOptions{make_credentials(), list_monitor_addresses()});
-    machine.client = &process.adopt_object(ObjectClient::create(*machine.connection));
+    ObjectClientOptions client_options{.min_probe_concurrency = options_.min_probe_concurrency};
+    if (options_.cache_bytes > 0)
+      client_options.cache = std::make_shared<ObjectCache>(options_.cache_bytes);
+    machine.client =
+        &process.adopt_object(ObjectClient::create(*machine.connection, std::move(client_options)));
   }
 }
 

@@ -31,6 +31,8 @@ struct ClusterOptions {
   SimulatedNetworkOptions network;
   LatencyDistribution disk_latency;
   std::uint64_t reserve_file_bytes = 0;  // Of each node.
+  std::size_t cache_bytes = 0;           // Of each gateway.
+  int min_probe_concurrency = kDefaultMinProbeConcurrency;
 };
 
 enum class MachineKind { kMonitor, kNode, kGateway };

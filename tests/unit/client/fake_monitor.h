@@ -34,6 +34,7 @@ class FakeMonitor {
   SimulatedProcess process;
   std::optional<Address> leader;
   bool is_recovered = true;
+  bool has_unapplied_entries = false;
   Duration leader_delay{};
   std::optional<Error> leader_error;
   int map_request_count = 0;
@@ -48,7 +49,8 @@ class FakeMonitor {
 
   Task<Result<ProbeResponse>> answer_probe() {
     ++probe_count;
-    co_return ProbeResponse{info_.id, is_recovered, history_.get_map()->epoch, leader};
+    co_return ProbeResponse{info_.id, is_recovered, history_.get_map()->epoch,
+                            leader,   kNoPlacement, has_unapplied_entries};
   }
 
   Task<Result<EpochResponse>> answer_as_leader() {

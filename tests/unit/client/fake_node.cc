@@ -113,8 +113,13 @@ Result<PutWriteResponse> FakeNode::handle_request(const PutWriteRequest& request
 Result<GetTagResponse> FakeNode::handle_request(const GetTagRequest& request) {
   DODECA_RETURN_IF_ERROR(check_fence(request.header));
   const WriteRecord* highest = find_highest_version(request.key);
-  if (highest == nullptr) return GetTagResponse{is_synced};
-  return GetTagResponse{is_synced, highest->version->tag};
+  GetTagResponse response{is_synced};
+  if (highest != nullptr) response.highest_tag = highest->version->tag;
+  if (const auto writes = records.find(request.key); writes != records.end()) {
+    response.has_staged_writes = std::ranges::any_of(
+        writes->second, [](const auto& entry) { return !entry.second.version; });
+  }
+  return response;
 }
 
 Result<ReadResponse> FakeNode::handle_request(const ReadRequest& request) {

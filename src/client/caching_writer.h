@@ -1,0 +1,24 @@
+#pragma once
+
+#include "client/object_cache.h"
+#include "client/quorum_write.h"
+
+namespace dodeca {
+
+// Overwrites a key whose version is cached, and then replaces that version and a single row.
+class CachingWriter final : public ObjectWriter {
+ public:
+  CachingWriter(ClusterConnection& connection, ObjectCache& cache, ObjectKey key)
+      : cache_(cache), write_(connection, std::move(key)) {}
+
+  Task<Status> append(Buffer data) override;
+  Task<Status> commit(ObjectAttributes attributes) override;
+
+ private:
+  ObjectCache& cache_;
+  QuorumWrite write_;
+  BufferChain content_;  // All appended bytes, or none if they are too many.
+  std::uint64_t size_ = 0;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,167 @@
+#include "client/object_cache.h"
+
+#include <bit>
+
+namespace dodeca {
+namespace {
+
+constexpr std::size_t kMinShardBytes = 32 << 20;
+constexpr std::size_t kMaxShardCount = 64;
+constexpr RowIndex kMaxSmallBlobRowCount = 2;
+
+// Each read of a key adds 1 to its stability, and each change that a read finds subtracts
+// kChangePenalty. So a key that changes more often than every fourth read is not validated.
+constexpr int kChangePenalty = 4;
+constexpr int kMaxStability = 8;
+
+// Two keys with equal hashes share an entry, which holds the version of one of them.
+CacheKey make_version_key(const ObjectKey& key) {
+  return {to_integer(key.bucket), std::hash<std::string>{}(key.name), UINT32_MAX};
+}
+
+CacheKey make_row_key(const BlobId& blob, RowIndex row) {
+  return {blob.timestamp_us, blob.random, row};
+}
+
+// The allocator has 4 size classes per power of two.
+std::size_t get_allocation_size(std::size_t size) {
+  const std::size_t step = std::max<std::size_t>(std::bit_floor(size) / 4, 16);
+  return (size + step - 1) / step * step;
+}
+
+std::size_t estimate_record_bytes(const WriteRecord& record) {
+  constexpr std::size_t kMetadataNodeBytes = 128;
+  const ObjectAttributes& attributes = record.version->attributes;
+  std::size_t byte_count = get_allocation_size(sizeof(record)) +
+                           get_allocation_size(record.key.name.size()) +
+                           get_allocation_size(attributes.etag.size()) +
+                           get_allocation_size(record.blobs.size() * sizeof(BlobReference));
+  for (const auto& [name, value] : attributes.metadata) {
+    byte_count += kMetadataNodeBytes + get_allocation_size(name.size() + value.size());
+  }
+  return byte_count;
+}
+
+}  // namespace
+
+ObjectCache::LockedShard::LockedShard(std::size_t capacity_bytes)
+    : table(capacity_bytes), fetched_rows(2 * capacity_bytes / kRowSize) {}
+
+ObjectCache::ObjectCache(std::size_t capacity_bytes) {
+  const auto shard_count =
+      std::clamp<std::size_t>(capacity_bytes / kMinShardBytes, 1, kMaxShardCount);
+  while (shards_.size() < shard_count) shards_.emplace_back(capacity_bytes / shard_count);
+}
+
+CachedVersion ObjectCache::find_version(const ObjectKey& key) {
+  const CacheKey cache_key = make_version_key(key);
+  LockedShard& shard = get_shard(cache_key);
+  const std::lock_guard lock(shard.mutex);
+  CacheValue* value = shard.table.find_value(cache_key);
+  if (value == nullptr || value->record->key != key) return {};
+  value->stability = std::min(value->stability + 1, kMaxStability);
+  return {value->record, value->stability > 0};
+}
+
+bool ObjectCache::contains_version(const ObjectKey& key) {
+  const CacheKey cache_key = make_version_key(key);
+  LockedShard& shard = get_shard(cache_key);
+  const std::lock_guard lock(shard.mutex);
+  return key.kind == KeyKind::kObject && shard.table.contains_key(cache_key);
+}
+
+void ObjectCache::insert_version(const WriteRecord& record) {
+  const CacheKey cache_key = make_version_key(record.key);
+  LockedShard& shard = get_shard(cache_key);
+  auto copy = std::make_shared<const WriteRecord>(record);
+  CacheValue old_value{.stability = kChangePenalty};
+  {
+    const std::lock_guard lock(shard.mutex);
+    const CacheValue* value = shard.table.find_value(cache_key);
+    if (value != nullptr && value->record->key == record.key) {
+      if (value->record->version->tag >= record.version->tag) return;
+      old_value = *value;
+    }
+    shard.table.put_value(cache_key, {.record = std::move(copy), .stability = old_value.stability},
+                          estimate_record_bytes(record));
+  }
+  if (old_value.record && old_value.record->blobs != record.blobs) {
+    erase_first_rows(*old_value.record);
+  }
+}
+
+void ObjectCache::report_outdated_version(const WriteRecord& record) {
+  const CacheKey cache_key = make_version_key(record.key);
+  LockedShard& shard = get_shard(cache_key);
+  const std::lock_guard lock(shard.mutex);
+  if (CacheValue* value = shard.table.find_value(cache_key)) {
+    value->stability = std::max(value->stability - kChangePenalty, -kMaxStability);
+  }
+}
+
+// The other rows of a large object are left to the eviction.
+void ObjectCache::erase_first_rows(const WriteRecord& record) {
+  if (record.blobs.empty()) return;
+  const BlobReference& blob = record.blobs.front();
+  for (RowIndex row = 0; row < std::min(get_row_count(blob.size), kMaxSmallBlobRowCount); ++row) {
+    const CacheKey cache_key = make_row_key(blob.id, row);
+    LockedShard& shard = get_shard(cache_key);
+    const std::lock_guard lock(shard.mutex);
+    shard.table.erase_value(cache_key);
+  }
+}
+
+std::optional<BufferChain> ObjectCache::find_bytes(const BlobId& blob, ByteInterval interval) {
+  BufferChain bytes;
+  for (std::uint64_t offset = interval.begin; offset < interval.end;) {
+    const CacheKey cache_key = make_row_key(blob, offset / kRowSize);
+    const std::size_t row_offset = offset % kRowSize;
+    const std::size_t length = std::min(kRowSize - row_offset, interval.end - offset);
+    LockedShard& shard = get_shard(cache_key);
+    const std::lock_guard lock(shard.mutex);
+    const CacheValue* value = shard.table.find_value(cache_key);
+    if (value == nullptr || value->row.size() < row_offset + length) return std::nullopt;
+    bytes.push_back(value->row.get_slice(row_offset, length));
+    offset += length;
+  }
+  return bytes;
+}
+
+bool ObjectCache::admit_row(const BlobReference& blob, RowIndex row) {
+  const CacheKey cache_key = make_row_key(blob.id, row);
+  LockedShard& shard = get_shard(cache_key);
+  const std::lock_guard lock(shard.mutex);
+  if (shard.table.contains_key(cache_key)) return false;
+  if (get_row_count(blob.size) <= kMaxSmallBlobRowCount ||
+      shard.fetched_rows.contains_key(cache_key)) {
+    return true;
+  }
+  shard.fetched_rows.insert_key(cache_key);
+  return false;
+}
+
+void ObjectCache::insert_row(const BlobReference& blob, RowIndex row,
+                             std::span<const Buffer> parts) {
+  const std::size_t size = get_row_size(blob.size, row);
+  Buffer copy = Buffer::allocate_exactly(size);
+  std::size_t offset = 0;
+  for (const Buffer& part : parts) {
+    offset += part.get_view().copy(copy.get_mutable_data() + offset, size - offset);
+  }
+  DODECA_CHECK(offset == size);
+  const CacheKey cache_key = make_row_key(blob.id, row);
+  LockedShard& shard = get_shard(cache_key);
+  const std::lock_guard lock(shard.mutex);
+  shard.table.put_value(cache_key, {.row = std::move(copy)}, get_allocation_size(size));
+}
+
+std::size_t ObjectCache::get_used_bytes() {
+  std::size_t byte_count = 0;
+  for (LockedShard& shard : shards_) {
+    const std::lock_guard lock(shard.mutex);
+    byte_count += shard.table.get_used_bytes();
+  }
+  return byte_count;
+}
+
+}  // namespace dodeca

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "client/cache_shard.h"
+#include "client/node_protocol.h"
+
+namespace dodeca {
+
+struct CachedVersion {
+  std::shared_ptr<const WriteRecord> record;  // Null after a miss.
+  // If false, the key changes so often that a validation is expected to cost more than it saves.
+  bool is_stable = true;
+};
+
+// The versions and decoded rows that the threads of one gateway share. Rows are immutable. A
+// version may be outdated, so a read must validate it: see client/version_validator.h.
+// Thread-safe.
+class ObjectCache {
+ public:
+  explicit ObjectCache(std::size_t capacity_bytes);
+
+  // Counts as a read of `key`.
+  CachedVersion find_version(const ObjectKey& key);
+  bool contains_version(const ObjectKey& key);
+  // Has no effect if a higher version is cached. Requires: `record` is a live version of an object,
+  // and was saved or returned by a read.
+  void insert_version(const WriteRecord& record);
+  // Records that a read has found `record`, a result of find_version, to be outdated.
+  void report_outdated_version(const WriteRecord& record);
+
+  // Returns the bytes of `interval` without a copy, if all of its rows are cached.
+  std::optional<BufferChain> find_bytes(const BlobId& blob, ByteInterval interval);
+  // Returns whether the caller should insert a row that it has fetched. A row of a large blob is
+  // admitted only on its second fetch, so a single download allocates nothing.
+  bool admit_row(const BlobReference& blob, RowIndex row);
+  // Copies `parts`, because a slice keeps its whole receive buffer allocated. Requires: they are
+  // verified, and their concatenation starts with the row's bytes.
+  void insert_row(const BlobReference& blob, RowIndex row, std::span<const Buffer> parts);
+
+  std::size_t get_used_bytes();
+
+ private:
+  struct alignas(64) LockedShard {
+    explicit LockedShard(std::size_t capacity_bytes);
+
+    std::mutex mutex;
+    CacheShard table;
+    RecentKeyFilter fetched_rows;
+  };
+
+  LockedShard& get_shard(const CacheKey& key) { return shards_[key.get_hash() % shards_.size()]; }
+  void erase_first_rows(const WriteRecord& record);
+
+  std::deque<LockedShard> shards_;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,97 @@
+#include "client/version_validator.h"
+
+#include "client/owner_round.h"
+#include "client/row_fetch.h"
+#include "common/rare_path.h"
+
+namespace dodeca {
+namespace {
+
+constexpr Duration kProbeTimeout = 25ms;
+// Reads do not need the monitors, so they stop waiting for them after a timeout.
+constexpr Duration kProbeSuspension = 250ms;
+
+}  // namespace
+
+Task<Result<bool>> VersionValidator::validate_version(const GroupRoute& route,
+                                                      const WriteRecord& record,
+                                                      TimePoint deadline) {
+  const std::shared_ptr<int> token = concurrency_token_;
+  const TimePoint now = connection_.get_runtime().get_time();
+  Replies replies;
+  if (token.use_count() > min_probe_concurrency_ && now >= probe_resume_time_) {
+    const std::uint64_t sequence_number =
+        connection_.get_majority_probe().start_probe(now + kProbeTimeout);
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await collect_replies(route, record, kShortValidationQuorum, deadline, replies));
+    if (replies.has_higher_version) co_return false;
+    if (replies.has_staged_writes) {
+      count_rare_path("validation is extended after a staged write");
+    } else if (co_await confirm_route(route, sequence_number, now + kProbeTimeout)) {
+      count_rare_path("validation uses the short quorum");
+      co_return replies.has_version;
+    } else {
+      count_rare_path("validation is extended after an unconfirmed map");
+    }
+  }
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await collect_replies(route, record, kValidationQuorum, deadline, replies));
+  co_return replies.has_version && !replies.has_higher_version;
+}
+
+Task<Status> VersionValidator::collect_replies(const GroupRoute& route, const WriteRecord& record,
+                                               int quorum_size, TimePoint deadline,
+                                               Replies& replies) {
+  auto send = [this, &route, request = GetTagRequest{.key = record.key}](HolderIndex slot) mutable {
+    request.header = route.make_header(slot);
+    return connection_.get_rpc_client().call(route.holders[slot].address, request,
+                                             kReadRequestTimeout);
+  };
+  const auto handle = [&record, &replies](HolderIndex slot, const GetTagResponse& response) {
+    if (!response.is_synced) return Verdict::kRetry;
+    replies.slots.insert(slot);
+    replies.has_version |= response.highest_tag == record.version->tag;
+    replies.has_higher_version |= response.highest_tag > record.version->tag;
+    replies.has_staged_writes |= response.has_staged_writes;
+    return Verdict::kAccepted;
+  };
+  return run_owner_round(
+      connection_, route,
+      {.quorum_size = quorum_size,
+       .accepted_slots = replies.slots,
+       .initial_slots = choose_slots(route, route.available_slots - replies.slots,
+                                     quorum_size - replies.slots.size()),
+       .hedge_policy = &hedge_policy_,
+       .retry_deadline = deadline},
+      std::move(send), handle);
+}
+
+// Rotates over the responsive candidates, so that a hot key loads all of its owners equally.
+SlotSet VersionValidator::choose_slots(const GroupRoute& route, SlotSet candidates,
+                                       int slot_count) {
+  SlotSet slots;
+  for (int step = 0; step < kSlotCount && slots.size() < slot_count; ++step) {
+    const int slot = std::exchange(next_slot_, (next_slot_ + 1) % kSlotCount);
+    if (candidates.contains(slot) && connection_.get_rpc_client().get_unresponsive_duration(
+                                         route.holders[slot].address) < kStalledSilence) {
+      slots.insert(slot);
+    }
+  }
+  return slots;
+}
+
+// Returns whether the route had the latest changed_epoch at some time after the probe began.
+Task<bool> VersionValidator::confirm_route(const GroupRoute& route,
+                                           std::uint64_t probe_sequence_number,
+                                           TimePoint probe_deadline) {
+  MajorityProbe& probe = connection_.get_majority_probe();
+  if (!co_await probe.wait_for_probe(probe_sequence_number, probe_deadline)) {
+    probe_resume_time_ = connection_.get_runtime().get_time() + kProbeSuspension;
+    co_return false;
+  }
+  const std::optional<Epoch> max_epoch = probe.find_max_committed_epoch(probe_sequence_number);
+  co_return max_epoch&& connection_.get_map()->epoch >= *max_epoch &&
+      !is_route_stale(connection_, route);
+}
+
+}  // namespace dodeca
