@@ -1,11 +1,24 @@
 #include "cli/admin_client.h"
 
+#include <pwd.h>
+#include <unistd.h>
+
 #include "cli/cluster_file.h"
 #include "common/log.h"
 #include "common/units.h"
 
 namespace dodeca {
 namespace {
+
+// Returns "USER@HOST". Under sudo, the user is the one who ran it.
+std::string get_operator_name() {
+  const char* sudo_user = std::getenv("SUDO_USER");
+  const passwd* account = getpwuid(geteuid());
+  std::array<char, 256> host{};
+  gethostname(host.data(), host.size() - 1);
+  const std::string user = account != nullptr ? account->pw_name : std::to_string(geteuid());
+  return fmt::format("{}@{}", sudo_user != nullptr ? sudo_user : user, host.data());
+}
 
 Result<Report> connect_and_run(const AdminHandler& handler, const Arguments& arguments) {
   std::string config_path = arguments.get_text("config");
@@ -18,7 +31,8 @@ Result<Report> connect_and_run(const AdminHandler& handler, const Arguments& arg
   }
   Result<ClusterFile> cluster = load_admin_file(config_path);
   DODECA_RETURN_IF_ERROR(cluster);
-  AdminClient client(std::move(cluster->connection), arguments.get_duration("timeout"));
+  AdminClient client(std::move(cluster->connection), arguments.get_duration("timeout"),
+                     arguments.get_text("reason"));
   Result<Report> report = handler(client, arguments);
   if (!has_error_code(report, ErrorCode::kNoMajority)) return report;
   return make_error(ErrorCode::kNoMajority,
@@ -29,10 +43,11 @@ Result<Report> connect_and_run(const AdminHandler& handler, const Arguments& arg
 
 }  // namespace
 
-AdminClient::AdminClient(ConnectionOptions options, Duration timeout)
+AdminClient::AdminClient(ConnectionOptions options, Duration timeout, std::string reason)
     : connection_(*runtime_, std::move(options)),
       timeout_(timeout),
-      deadline_(runtime_->get_time() + timeout) {
+      deadline_(runtime_->get_time() + timeout),
+      origin_{get_operator_name(), std::move(reason)} {
   set_log_level(LogLevel::kError);
 }
 
@@ -63,6 +78,10 @@ Command make_admin_command(std::string path, std::string summary, std::string ex
       {"timeout", ValueType::kDuration, "Fail after this time", Occurrence::kOptional, "30s"});
   return {std::move(path), std::move(summary), std::move(example), std::move(parameters),
           std::bind_front(connect_and_run, std::move(handler))};
+}
+
+Parameter make_reason_parameter() {
+  return {"reason", ValueType::kText, "Shown by `dodeca events`"};
 }
 
 Parameter make_positional_parameter(std::string name, ValueType type, std::string description,

@@ -4,6 +4,7 @@
 
 #include "cli/command.h"
 #include "client/cluster_connection.h"
+#include "monitor/cluster_event.h"
 #include "runtime/linux/linux_runtime.h"
 
 namespace dodeca {
@@ -14,10 +15,12 @@ class AdminClient {
   // Returns what is still missing in the map, such as "3 nodes are down", or the empty string.
   using MapCondition = std::function<Result<std::string>(const ClusterMap&)>;
 
-  AdminClient(ConnectionOptions options, Duration timeout);
+  // `reason` is recorded with the changes that this client requests.
+  AdminClient(ConnectionOptions options, Duration timeout, std::string reason = "");
 
   template <class Request>
   Result<typename Request::Response> call_leader(Request request) {
+    if constexpr (requires { request.origin; }) request.origin = origin_;
     return run_task(connection_.call_leader(std::move(request), deadline_));
   }
   template <class T>
@@ -33,6 +36,8 @@ class AdminClient {
 
   ClusterConnection& get_connection() { return connection_; }
   Runtime& get_runtime() { return *runtime_; }
+  // call_leader sets it in a request; a caller that uses the connection must do that itself.
+  const ChangeOrigin& get_origin() const { return origin_; }
   TimePoint get_deadline() const { return deadline_; }
   Duration get_remaining_duration() const { return deadline_ - runtime_->get_time(); }
 
@@ -41,6 +46,7 @@ class AdminClient {
   ClusterConnection connection_;
   Duration timeout_;
   TimePoint deadline_;
+  ChangeOrigin origin_;
 };
 
 using AdminHandler = std::function<Result<Report>(AdminClient&, const Arguments&)>;
@@ -49,6 +55,8 @@ using AdminHandler = std::function<Result<Report>(AdminClient&, const Arguments&
 Command make_admin_command(std::string path, std::string summary, std::string example,
                            std::vector<Parameter> parameters, AdminHandler handler);
 
+// For a command that changes the cluster.
+Parameter make_reason_parameter();
 Parameter make_positional_parameter(std::string name, ValueType type, std::string description,
                                     Occurrence occurrence = Occurrence::kRequired);
 

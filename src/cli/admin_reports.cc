@@ -86,6 +86,9 @@ std::string format_rebalance(const RebalanceStatus& rebalance) {
     text += fmt::format(" ({} wait for a node)", rebalance.waiting_move_count);
   }
   text += fmt::format(", {}, {}", format_rate(rebalance.measured_bytes_per_second), throttle);
+  if (rebalance.rate_percent < 100) {
+    text += fmt::format(" (slowed to {}% for client latency)", rebalance.rate_percent);
+  }
   if (rebalance.remaining_duration) {
     const auto seconds = std::chrono::ceil<std::chrono::seconds>(*rebalance.remaining_duration);
     text += fmt::format(", about {} remaining", format_duration(seconds));

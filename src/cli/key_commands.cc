@@ -63,7 +63,8 @@ Commands make_key_commands() {
                          run_list),
       make_admin_command(
           "key revoke", "Revoke an access key", "ACCESS_KEY",
-          {make_positional_parameter("access_key", ValueType::kText, "As shown by `key list`")},
+          {make_positional_parameter("access_key", ValueType::kText, "As shown by `key list`"),
+           make_reason_parameter()},
           run_revoke),
   };
 }

@@ -128,6 +128,7 @@ Task<Result<MaintenanceResponse>> request_leases(AdminClient& client,
     request.renewal_id = client.get_runtime().draw_random() | 1;
     renewals.spawn(send_renewals(client.get_connection(), request.renewal_id));
   }
+  request.origin = client.get_origin();
   co_return co_await client.get_connection().call_leader(std::move(request), client.get_deadline());
 }
 

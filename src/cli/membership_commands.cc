@@ -24,7 +24,7 @@ Result<Report> run_remove_monitor(AdminClient& client, const Arguments& argument
 Commands make_membership_commands() {
   const Parameter node = make_positional_parameter("name", ValueType::kName, "The node");
   const Parameter monitor = make_positional_parameter("name", ValueType::kName, "The monitor");
-  return {
+  Commands commands = {
       make_admin_command("node drain", "Copy a node's pieces to other nodes", "r03n07", {node},
                          std::bind_front(run_node_action, NodeAction::kDrain)),
       make_admin_command("node undrain", "Let a draining node keep its remaining pieces", "r03n07",
@@ -50,6 +50,8 @@ Commands make_membership_commands() {
       make_admin_command("monitor remove", "Remove a monitor from the group", "mon2", {monitor},
                          run_remove_monitor),
   };
+  for (Command& command : commands) command.parameters.push_back(make_reason_parameter());
+  return commands;
 }
 
 }  // namespace dodeca

@@ -86,7 +86,7 @@ Result<Report> run_status(AdminClient& client, const Arguments& /*arguments*/) {
 }
 
 Command make_action_command(const std::string& name, std::string summary, RebalanceAction action) {
-  return make_admin_command("rebalance " + name, std::move(summary), "", {},
+  return make_admin_command("rebalance " + name, std::move(summary), "", {make_reason_parameter()},
                             std::bind_front(run_action, action));
 }
 
@@ -102,7 +102,8 @@ Commands make_rebalance_commands() {
       make_admin_command("rebalance status", "Show the progress", "", {}, run_status),
       make_admin_command("rebalance throttle", "Limit the cluster-wide rate of moves", "200MiB/s",
                          {make_positional_parameter("rate", ValueType::kText,
-                                                    "A rate such as 200MiB/s, or unlimited")},
+                                                    "A rate such as 200MiB/s, or unlimited"),
+                          make_reason_parameter()},
                          run_throttle),
   };
 }

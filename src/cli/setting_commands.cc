@@ -57,7 +57,8 @@ Commands make_setting_commands() {
                          run_get),
       make_admin_command("config set", "Change a setting", "down_out_timeout 1h",
                          {make_positional_parameter("key", ValueType::kName, "The setting"),
-                          make_positional_parameter("value", ValueType::kText, "With its unit")},
+                          make_positional_parameter("value", ValueType::kText, "With its unit"),
+                          make_reason_parameter()},
                          run_set),
   };
 }

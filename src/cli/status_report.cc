@@ -9,34 +9,34 @@
 namespace dodeca {
 namespace {
 
-std::string get_health_name(Health health) {
-  if (health == Health::kOk) return "ok";
-  return health == Health::kWarning ? "warning" : "critical";
-}
-
 std::string_view get_placement_state_name(PlacementState state) {
   if (state == PlacementState::kNone) return "none";
   return state == PlacementState::kActive ? "active" : "initializing";
-}
-
-std::uint64_t get_usable_bytes(std::uint64_t raw_bytes) {
-  return raw_bytes / kSlotCount * kDataSlotCount;
-}
-
-std::string get_leader_name(const ClusterStatus& status) {
-  const auto leader = std::ranges::find(status.monitors, true, &MonitorStatus::is_leader);
-  return leader == status.monitors.end() ? "" : leader->name;
 }
 
 std::ptrdiff_t count_monitors_in_quorum(const ClusterStatus& status) {
   return std::ranges::count(status.monitors, true, &MonitorStatus::is_in_quorum);
 }
 
+Json convert_time(std::optional<WallTime> time) {
+  return time ? Json(format_timestamp(*time)) : Json();
+}
+
 Json convert_health_check(const HealthCheck& check) {
   return {{"code", check.code},
           {"severity", get_health_name(check.severity)},
           {"message", check.message},
-          {"remedy", check.remedy}};
+          {"remedy", check.remedy},
+          {"next_action", check.next_action.empty() ? Json() : Json(check.next_action)},
+          {"next_action_time", convert_time(check.next_action_time)}};
+}
+
+Json convert_requests(const RequestLoad& load) {
+  return {{"requests_per_second", load.get_request_rate()},
+          {"errors_per_second", load.get_error_rate()},
+          {"bytes_per_second", load.get_byte_rate()},
+          {"p50_seconds", convert_to_seconds(load.median_latency)},
+          {"p99_seconds", convert_to_seconds(load.p99_latency)}};
 }
 
 Json convert_monitor(const MonitorStatus& monitor) {
@@ -60,7 +60,7 @@ Json convert_node(const NodeStatus& node) {
           {"slot_count", node.slot_count},
           {"backlog_pieces", node.backlog_pieces},
           {"garbage_items", node.garbage_items},
-          {"since", node.state_time ? Json(format_timestamp(*node.state_time)) : Json()},
+          {"since", convert_time(node.state_time)},
           {"transitions", convert_list_to_json<Transition>(node.transitions, convert_to_json)}};
 }
 
@@ -91,6 +91,13 @@ Json convert_status(const ClusterStatus& status) {
             {"by_available_pieces", std::move(group_counts)},
             {"rebuilding_slot_count", status.rebuilding_slot_count}}},
           {"rebalance", convert_to_json(status.rebalance)},
+          {"clients",
+           {{"reads", convert_requests(status.clients.reads)},
+            {"writes", convert_requests(status.clients.writes)},
+            {"others", convert_requests(status.clients.others)},
+            {"latency_target_seconds", convert_to_seconds(status.client_latency_target)},
+            {"rebalance_rate_percent", status.rebalance.rate_percent},
+            {"rebuild_rate_percent", status.rebuild_rate_percent}}},
           {"traffic",
            {{"rebuilt_bytes", status.traffic.rebuilt_bytes},
             {"catch_up_bytes", status.traffic.catch_up_bytes},
@@ -126,19 +133,32 @@ std::string format_groups(const ClusterStatus& status) {
   return text;
 }
 
+std::string format_clients(const ClientLoad& clients) {
+  std::vector<std::string> parts;
+  double errors_per_second = 0;
+  for (const auto& [noun, load] : {std::pair("reads", clients.reads),
+                                   {"writes", clients.writes},
+                                   {"other requests", clients.others}}) {
+    errors_per_second += load.get_error_rate();
+    if (load.request_count == 0) continue;
+    parts.push_back(fmt::format("{:.0f} {}/s (p50 {}, p99 {})", std::ceil(load.get_request_rate()),
+                                noun, format_latency(load.median_latency),
+                                format_latency(load.p99_latency)));
+  }
+  if (errors_per_second > 0) parts.push_back(fmt::format("{:.1f} errors/s", errors_per_second));
+  return parts.empty() ? "no requests" : fmt::to_string(fmt::join(parts, ", "));
+}
+
 TableRows list_abnormal_nodes(const ClusterStatus& status) {
   TableRows rows;
   for (const NodeStatus& node : status.nodes) {
     if (node.state == NodeState::kUp) continue;
-    std::string state(get_node_state_name(node.state));
-    if (node.state == NodeState::kMaintenance && !node.is_up) state += ", down";
-    if (node.state == NodeState::kMaintenance && node.is_catching_up) state += ", catching-up";
     std::vector<std::string> transitions;
     transitions.reserve(node.transitions.size());
     for (const Transition& transition : node.transitions) {
       transitions.push_back(format_transition(transition, status.time));
     }
-    rows.push_back({node.name, state,
+    rows.push_back({node.name, format_node_state(node),
                     node.state_time ? format_time_of_day(*node.state_time, status.time) : "-",
                     transitions.empty() ? "-" : fmt::format("{}", fmt::join(transitions, "; "))});
   }
@@ -146,6 +166,56 @@ TableRows list_abnormal_nodes(const ClusterStatus& status) {
 }
 
 }  // namespace
+
+std::string get_health_name(Health health) {
+  if (health == Health::kOk) return "ok";
+  return health == Health::kWarning ? "warning" : "critical";
+}
+
+std::uint64_t get_usable_bytes(std::uint64_t raw_bytes) {
+  return raw_bytes / kSlotCount * kDataSlotCount;
+}
+
+std::string get_leader_name(const ClusterStatus& status) {
+  const auto leader = std::ranges::find(status.monitors, true, &MonitorStatus::is_leader);
+  return leader == status.monitors.end() ? "" : leader->name;
+}
+
+std::string format_node_state(const NodeStatus& node) {
+  std::string state(get_node_state_name(node.state));
+  if (node.state == NodeState::kMaintenance && !node.is_up) state += ", down";
+  if (node.state == NodeState::kMaintenance && node.is_catching_up) state += ", catching-up";
+  return state;
+}
+
+std::string format_next_action(const HealthCheck& check, WallTime now) {
+  if (check.next_action.empty()) return "nothing until an operator acts";
+  if (!check.next_action_time) return check.next_action;
+  return format_transition({check.next_action, *check.next_action_time}, now);
+}
+
+std::string format_latency(std::optional<Duration> latency) {
+  if (!latency) return "-";
+  return fmt::format("{:.{}f}ms", *latency / 1.0ms, *latency < 10ms ? 1 : 0);
+}
+
+std::string format_slowdown(const ClusterStatus& status) {
+  if (status.rebalance.rate_percent == 100) return "";
+  return fmt::format(
+      "rebalance is limited to {}% and rebuild to {}% after latency above client_latency_target={}",
+      status.rebalance.rate_percent, status.rebuild_rate_percent,
+      format_duration(status.client_latency_target));
+}
+
+std::string get_actor_name(const ClusterEvent& event) {
+  return event.origin.actor.empty() ? "monitors" : event.origin.actor;
+}
+
+std::string format_event_subjects(const ClusterEvent& event) {
+  if (event.slot_count > 0) return format_count(event.slot_count, "slot");
+  const bool has_both = !event.subjects.empty() && !event.detail.empty();
+  return format_names(event.subjects, 3) + (has_both ? ": " : "") + event.detail;
+}
 
 Report make_status_report(const ClusterStatus& status) {
   Report report{.json = convert_status(status)};
@@ -165,10 +235,15 @@ Report make_status_report(const ClusterStatus& status) {
                   format_size(status.raw_used_bytes), format_size(status.raw_capacity_bytes));
   report.add_line("Groups     {}", format_groups(status));
   report.add_line("Rebalance  {}", format_rebalance(status.rebalance));
+  report.add_line("Clients    {}", format_clients(status.clients));
+  if (const std::string text = format_slowdown(status); !text.empty()) {
+    report.add_line("Slowdown   {}", text);
+  }
   if (!status.health_checks.empty()) report.add_line("");
   for (const HealthCheck& check : status.health_checks) {
     report.add_line("{}: {}", check.code, check.message);
     if (!check.remedy.empty()) report.add_line("  Remedy: {}", check.remedy);
+    report.add_line("  Next:   {}", format_next_action(check, status.time));
   }
   report.add_table({"NODE", "STATE", "SINCE", "NEXT TRANSITION"}, list_abnormal_nodes(status));
   return report;

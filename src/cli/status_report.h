@@ -7,4 +7,20 @@ namespace dodeca {
 
 Report make_status_report(const ClusterStatus& status);
 
+// The parts that the dashboard and the metrics share with the CLI.
+
+// Returns "ok", "warning" or "critical".
+std::string get_health_name(Health health);
+std::string get_leader_name(const ClusterStatus& status);
+std::uint64_t get_usable_bytes(std::uint64_t raw_bytes);
+// Returns the state, and for a leased node also whether it is down or catching up.
+std::string format_node_state(const NodeStatus& node);
+std::string format_next_action(const HealthCheck& check, WallTime now);
+// Returns "4.2ms", or "-" for no latency.
+std::string format_latency(std::optional<Duration> latency);
+// Returns the empty string while background work has its configured rates.
+std::string format_slowdown(const ClusterStatus& status);
+std::string get_actor_name(const ClusterEvent& event);
+std::string format_event_subjects(const ClusterEvent& event);
+
 }  // namespace dodeca

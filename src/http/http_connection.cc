@@ -80,7 +80,8 @@ Task<HttpResult<Buffer>> HttpConnection::read_next() {
     if (bytes && bytes->empty() && !parser_.is_body_complete()) {
       const TimePoint deadline = runtime_.get_time() + remaining_body_timeout_;
       const HttpResult<void> received = co_await receive_input(deadline);
-      remaining_body_timeout_ = deadline - runtime_.get_time();
+      last_wait_end_time = runtime_.get_time();
+      remaining_body_timeout_ = deadline - last_wait_end_time;
       if (received) continue;
       bytes = tl::unexpected(received.error());
     }

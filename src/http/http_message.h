@@ -8,6 +8,7 @@
 
 #include "common/buffer.h"
 #include "common/result.h"
+#include "common/time.h"
 #include "runtime/synchronization.h"
 
 namespace dodeca {
@@ -59,6 +60,8 @@ class RequestBody {
   // Returns the next bytes, or an empty buffer at the end. The first call sends 100 Continue if the
   // client waits for it.
   virtual Task<HttpResult<Buffer>> read_next() = 0;
+
+  TimePoint last_wait_end_time = TimePoint::min();  // When read_next last waited for the client.
 };
 
 class ResponseStream {

@@ -22,6 +22,7 @@ struct Settings {
   std::uint64_t rebuild_bytes_per_second = 0;
   Duration scrub_period{};
   std::uint64_t scrub_bytes_per_second = 0;
+  Duration client_latency_target{};
 };
 
 struct SettingDefinition {

@@ -7,6 +7,7 @@
 // Wall-clock times are for display. Codes such as "NODE_DOWN" are stable; messages are not.
 
 #include "client/monitor_protocol.h"
+#include "monitor/cluster_event.h"
 
 namespace dodeca {
 
@@ -19,6 +20,8 @@ struct HealthCheck {
   Health severity = Health::kWarning;
   std::string message;
   std::string remedy;
+  std::string next_action;                   // What happens without an operator. May be empty.
+  std::optional<WallTime> next_action_time;  // Empty if it waits for no timer.
 };
 
 // The first one that applies, in this order.
@@ -87,6 +90,28 @@ struct RebalanceStatus {
   std::uint64_t measured_bytes_per_second = 0;
   std::optional<Duration> remaining_duration;  // An estimate.
   std::vector<std::string> destination_racks;  // Of the remaining moves.
+  std::uint32_t rate_percent = 100;  // Of the throttle; lower while clients' latency is high.
+};
+
+inline constexpr Duration kClientLoadWindow = 5s;
+
+struct RequestLoad {
+  double get_request_rate() const { return request_count / (kClientLoadWindow / 1.0s); }
+  double get_error_rate() const { return server_error_count / (kClientLoadWindow / 1.0s); }
+  std::uint64_t get_byte_rate() const { return body_bytes / (kClientLoadWindow / 1s); }
+
+  std::uint64_t request_count = 0;
+  std::uint64_t server_error_count = 0;
+  std::uint64_t body_bytes = 0;
+  std::optional<Duration> median_latency;  // See RequestStatistics::latency.
+  std::optional<Duration> p99_latency;
+};
+
+// The S3 requests of all gateways in one kClientLoadWindow.
+struct ClientLoad {
+  RequestLoad reads;
+  RequestLoad writes;
+  RequestLoad others;
 };
 
 struct ClusterStatus {
@@ -106,6 +131,9 @@ struct ClusterStatus {
   RebalanceStatus rebalance;
   std::uint32_t rebuilding_slot_count = 0;  // Being rebuilt, or waiting for it.
   TrafficCounters traffic;                  // Since the cluster was created.
+  ClientLoad clients;
+  Duration client_latency_target{};
+  std::uint32_t rebuild_rate_percent = 100;  // Like RebalanceStatus::rate_percent.
 };
 
 struct GetStatusRequest {
@@ -124,6 +152,20 @@ struct InitializePlacementRequest {
 
   // A power of two. The default gives about 200 slots per node, and is at least 256.
   std::optional<std::uint32_t> group_count;
+  ChangeOrigin origin;
+};
+
+struct ListEventsRequest {
+  static constexpr MethodId kMethod = 66;
+  struct Response {
+    Epoch epoch = 0;
+    std::vector<ClusterEvent> events;  // The latest ones that match, oldest first.
+    bool is_truncated = false;
+  };
+
+  std::uint32_t max_count = 0;
+  std::string subject;  // Empty for all.
+  std::string code_prefix;
 };
 
 // Refusals.
@@ -207,6 +249,7 @@ struct RequestMaintenanceRequest {
   // If not 0, a request that has to wait proceeds only while RenewMaintenanceRequest confirms that
   // its caller is still running.
   std::uint64_t renewal_id = 0;
+  ChangeOrigin origin;
 };
 
 inline constexpr Duration kRenewalInterval = 250ms;
@@ -232,6 +275,7 @@ struct ExtendMaintenanceRequest {
 
   NodeSelector selector;
   Duration duration{};
+  ChangeOrigin origin;
 };
 
 // Ends the leases of the selected nodes and returns them: none, if the request is repeated.
@@ -240,6 +284,7 @@ struct ReleaseMaintenanceRequest {
   using Response = LeaseListResponse;
 
   NodeSelector selector;
+  ChangeOrigin origin;
 };
 
 struct ListMaintenanceRequest {
@@ -287,6 +332,7 @@ struct ControlRebalanceRequest {
   using Response = RebalanceStatus;
 
   RebalanceAction action = RebalanceAction::kStart;
+  ChangeOrigin origin;
 };
 
 // Sets the cluster-wide rate of this rebalance and of later ones.
@@ -295,6 +341,7 @@ struct ThrottleRebalanceRequest {
   using Response = RebalanceStatus;
 
   std::uint64_t bytes_per_second = RebalanceStatus::kUnlimitedRate;
+  ChangeOrigin origin;
 };
 
 struct GetRebalanceStatusRequest {
@@ -325,6 +372,7 @@ struct ChangeNodeRequest {
   std::string name;
   // For kDeclareLost: rebuild even where that puts a further piece of a group in one rack.
   bool may_share_rack = false;
+  ChangeOrigin origin;
 };
 
 // The new monitor must be running, with this id, which no other monitor has ever had.
@@ -336,6 +384,7 @@ struct AddMonitorRequest {
   std::string name;
   std::string rack;
   Address address;
+  ChangeOrigin origin;
 };
 
 // Refused if the remaining monitors would have no majority. An unknown name succeeds.
@@ -344,6 +393,7 @@ struct RemoveMonitorRequest {
   using Response = ChangeResponse;
 
   std::string name;
+  ChangeOrigin origin;
 };
 
 // Settings.
@@ -374,6 +424,7 @@ struct SetSettingRequest {
 
   std::string name;
   std::string value;
+  ChangeOrigin origin;
 };
 
 // S3 access keys.
@@ -389,6 +440,7 @@ struct CreateKeyRequest {
   std::uint64_t request_id = 0;  // Random. It determines the access key id.
   std::string description;
   KeyScope scope;
+  ChangeOrigin origin;
 };
 
 struct KeyStatus {
@@ -411,6 +463,7 @@ struct RevokeKeyRequest {
   using Response = ChangeResponse;
 
   std::string access_key;
+  ChangeOrigin origin;
 };
 
 }  // namespace dodeca

@@ -48,7 +48,8 @@ Task<Result<CreateKeyRequest::Response>> CatalogService::handle_request(CreateKe
   const std::string access_key = fmt::format("DKEY{:016X}", request.request_id);
   const Result<Epoch> epoch = co_await context_.commit_command(
       command::CreateKey{access_key, draw_secret(context_.runtime), std::move(request.description),
-                         std::move(request.scope)});
+                         std::move(request.scope)},
+      request.origin);
   DODECA_CO_RETURN_IF_ERROR(epoch);
   const auto entry = context_.map.access_keys.find(access_key);
   if (entry == context_.map.access_keys.end()) {
@@ -74,7 +75,7 @@ Task<Result<ChangeResponse>> CatalogService::handle_request(RevokeKeyRequest req
         .message = fmt::format("The cluster has no access key {}.", request.access_key)};
   }
   const Result<Epoch> epoch =
-      co_await context_.commit_command(command::RevokeKey{request.access_key});
+      co_await context_.commit_command(command::RevokeKey{request.access_key}, request.origin);
   DODECA_CO_RETURN_IF_ERROR(epoch);
   log_info("revoked access_key={}", request.access_key);
   co_return ChangeResponse{.epoch = *epoch,
@@ -97,8 +98,8 @@ Task<Result<SettingsResponse>> CatalogService::handle_request(GetSettingsRequest
 }
 
 Task<Result<SettingsResponse>> CatalogService::handle_request(SetSettingRequest request) {
-  DODECA_CO_RETURN_IF_ERROR(
-      co_await context_.commit_command(command::SetSetting{request.name, request.value}));
+  DODECA_CO_RETURN_IF_ERROR(co_await context_.commit_command(
+      command::SetSetting{request.name, request.value}, request.origin));
   log_info("set {}={}", request.name, request.value);
   co_return co_await handle_request(GetSettingsRequest{request.name});
 }

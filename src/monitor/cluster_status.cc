@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "common/units.h"
 #include "map/availability.h"
 #include "map/id_ranges.h"
 #include "monitor/node_reports.h"
@@ -31,41 +30,28 @@ class StatusBuilder {
     add_nodes();
     add_groups();
     check_nodes();
-    for (const HealthCheck& check : check_node_reports(map_, detector_)) {
-      add_check(check.code, check.severity, check.message, check.remedy);
-    }
+    check_node_reports(context_, detector_, checks_);
     if (blocked_slot_count > 0) {
-      add_check(
-          "REBUILD_BLOCKED", Health::kWarning,
-          fmt::format("{} slots of lost nodes have no node to be rebuilt on", blocked_slot_count),
-          "restart the nodes, replace their disks or add nodes to their racks; for a rack "
-          "that is lost for good, declare its nodes lost and allow rack sharing");
+      checks_.add_check(HealthCode::kRebuildBlocked, std::to_string(blocked_slot_count));
     }
+    checks_.fill_status(status_);
     return std::move(status_);
   }
 
  private:
-  void add_check(std::string code, Health severity, std::string message, std::string remedy) {
-    status_.health = std::max(status_.health, severity);
-    status_.health_checks.push_back(
-        {std::move(code), severity, std::move(message), std::move(remedy)});
-  }
-
-  // Adds a warning that lists `names`, if there are any.
-  void add_list_check(std::string code, std::string_view description,
-                      const std::vector<std::string>& names, std::string remedy) {
-    if (names.empty()) return;
-    add_check(std::move(code), Health::kWarning,
-              fmt::format("{}: {}", description, format_names(names)), std::move(remedy));
-  }
-
   template <class Predicate>
-  std::vector<std::string> select_node_names(Predicate predicate) const {
+  NodeSet select_nodes(Predicate predicate) const {
     NodeSet nodes;
     for (const NodeId id : get_node_ids(map_)) {
       if (contains_node(map_, id) && predicate(id, map_.get_node(id))) nodes.insert(id);
     }
-    return get_node_names(map_, nodes);
+    return nodes;
+  }
+
+  // For a condition that no timer ends.
+  template <class Predicate>
+  void add_untimed_check(HealthCode code, Predicate predicate) {
+    checks_.add_list_check(code, get_node_names(map_, select_nodes(predicate)));
   }
 
   void add_monitors() {
@@ -78,8 +64,7 @@ class StatusBuilder {
                                   is_in_quorum, monitor.is_voter, monitor.id});
       if (!is_in_quorum) down_names.push_back(monitor.name);
     }
-    add_list_check("MONITOR_DOWN", "monitors outside the quorum", down_names,
-                   "restart them, or replace them with: dodeca monitor add, dodeca monitor remove");
+    checks_.add_list_check(HealthCode::kMonitorDown, down_names);
   }
 
   void add_nodes() {
@@ -101,8 +86,17 @@ class StatusBuilder {
     status_.group_count = map_.groups.size();
     // For health, the brief switch of a rebalance is no degradation.
     std::array<std::uint32_t, kSlotCount + 1> counts{};
+    NodeSet unavailable_owners;
+    NodeSet urgent_owners;  // Unavailable in a group that has no write quorum.
     for (const GroupId group : get_group_ids(map_)) {
-      const int available_count = get_available_slots(map_, group).size();
+      const SlotSet available_slots = get_available_slots(map_, group);
+      const int available_count = available_slots.size();
+      for (int slot = 0; available_count < kSlotCount && slot < kSlotCount; ++slot) {
+        if (available_slots.contains(slot)) continue;
+        const NodeId owner = map_.get_group(group).slots[slot].owner;
+        unavailable_owners.insert(owner);
+        if (available_count < kWriteQuorum) urgent_owners.insert(owner);
+      }
       ++status_.group_count_by_available_pieces[available_count];
       const bool is_switching =
           std::ranges::any_of(map_.get_group(group).slots, [&](const SlotAssignment& slot) {
@@ -115,86 +109,84 @@ class StatusBuilder {
       check_inactive_placement();
       return;
     }
-    const auto check_minimum = [&](int minimum, std::string code, Health severity) {
+    const auto check_minimum = [&](int minimum, HealthCode code, std::optional<Transition> action) {
       const std::uint32_t count = std::reduce(counts.begin(), counts.begin() + minimum);
-      if (count > 0) {
-        add_check(
-            std::move(code), severity,
-            fmt::format("{} placement groups have fewer than {} available pieces", count, minimum),
-            "restart the nodes that are down, release finished leases, and wait for catch-up");
-      }
+      if (count > 0) checks_.add_check(code, std::to_string(count), std::move(action));
       return count > 0;
     };
-    if (check_minimum(kReadQuorum, "READS_AT_RISK", Health::kCritical)) {
+    // Fewer than kReadQuorum pieces are no source for a rebuild.
+    if (check_minimum(kReadQuorum, HealthCode::kReadsAtRisk, std::nullopt)) {
       status_.summary = "reads and writes of some objects may fail";
-    } else if (check_minimum(kWriteQuorum, "WRITES_AT_RISK", Health::kCritical)) {
+    } else if (check_minimum(kWriteQuorum, HealthCode::kWritesAtRisk,
+                             find_urgent_action(urgent_owners))) {
       status_.summary = "reads are available; writes of some objects may fail";
     }
-    check_minimum(kSlotCount, "GROUPS_DEGRADED", Health::kWarning);
+    check_minimum(kSlotCount, HealthCode::kGroupsDegraded,
+                  find_next_transition(context_, unavailable_owners));
+  }
+
+  std::optional<Transition> find_urgent_action(const NodeSet& nodes) const {
+    std::optional<Transition> action = find_next_transition(context_, nodes);
+    for (const NodeId id : nodes) {
+      const auto deadline = context_.timers.get_deadlines(context_.state, id).urgent_rebuild;
+      if (!deadline) continue;
+      if (*deadline <= context_.get_time()) return std::nullopt;
+      if (const WallTime time = context_.get_wall_time(*deadline); !action || time < action->time) {
+        action = {map_.get_node(id).name + ": its slots in these groups are rebuilt", time};
+      }
+    }
+    return action;
   }
 
   void check_inactive_placement() {
     status_.summary = "reads and writes are not available yet";
     if (map_.header.placement_state == PlacementState::kNone) {
-      add_check("PLACEMENT_MISSING", Health::kCritical, "the cluster has no placement table",
-                "start at least 12 nodes, then initialize the placement");
+      checks_.add_check(HealthCode::kPlacementMissing, "");
       return;
     }
-    const auto names = select_node_names([&](NodeId id, const NodeInfo& node) {
+    const NodeSet nodes = select_nodes([&](NodeId id, const NodeInfo& node) {
       return context_.role_index.get_roles(id).slot_count > 0 &&
              (!node.has_reported || !node.incomplete_groups.empty());
     });
-    add_check("PLACEMENT_INITIALIZING", Health::kCritical,
-              "nodes that have not initialized their slots: " + format_names(names),
-              "wait, and start the nodes that are down");
+    checks_.add_check(HealthCode::kPlacementInitializing,
+                      format_names(get_node_names(map_, nodes)));
   }
 
   void check_nodes() {
     const auto is_out = [](NodeId, const NodeInfo& node) {
       return node.membership == NodeMembership::kOut;
     };
-    const auto is_unexpectedly_down = [&](NodeId id, const NodeInfo& node) {
+    NodeSet down_nodes = select_nodes([&](NodeId id, const NodeInfo& node) {
       return !node.is_up && !node.lease && !is_out(id, node);
-    };
-    add_list_check("NODE_DOWN", "nodes that are down", select_node_names(is_unexpectedly_down),
-                   "restart them, or rebuild them now with: dodeca node declare-lost NAME");
+    });
+    add_node_check(context_, HealthCode::kNodeDown, down_nodes, checks_);
+    std::erase_if(down_nodes,
+                  [&](NodeId id) { return !context_.timers.is_rack_down(map_.get_node(id).rack); });
     std::set<std::string> racks;
-    for (const NodeStatus& node : status_.nodes) {
-      if (node.state == NodeState::kDown && context_.timers.is_rack_down(node.rack)) {
-        racks.insert(node.rack);
-      }
-    }
-    add_list_check("RACK_DOWN", "racks with more than half of their nodes down",
-                   {racks.begin(), racks.end()},
-                   fmt::format("restore their power or network; rebuilds wait for "
-                               "rack_down_out_timeout={}",
-                               format_duration(context_.get_settings().rack_down_out_timeout)));
-    add_list_check("NODE_OUT", "nodes that are out", select_node_names(is_out),
-                   "restart them, or after their rebuild run: dodeca node remove NAME");
-    add_list_check("LEASE_OVERRUN", "nodes that are still down after their lease expired",
-                   select_node_names([&](NodeId id, const NodeInfo& node) {
-                     return node.lease && make_lease_statuses(context_, {id}).front().is_overrun;
-                   }),
-                   "restart them, or postpone their rebuild with: dodeca maintenance extend");
-    add_list_check("NODE_NEARLY_FULL", "nodes that are over 85% full",
-                   select_node_names([&](NodeId id, const NodeInfo& node) {
-                     return !is_out(id, node) && detector_.get_usage(id).used_bytes >
-                                                     kNearlyFullRatio * node.capacity_bytes;
-                   }),
-                   "delete objects, or add nodes and run: dodeca rebalance start");
-    add_list_check("DRAIN_STALLED", "draining nodes that hold slots while no rebalance runs",
-                   select_node_names([&](NodeId id, const NodeInfo& node) {
-                     return node.membership == NodeMembership::kDraining &&
-                            map_.header.rebalance_state == RebalanceState::kIdle &&
-                            context_.role_index.get_roles(id).slot_count > 0;
-                   }),
-                   "dodeca rebalance start");
+    for (const NodeId id : down_nodes) racks.insert(map_.get_node(id).rack);
+    checks_.add_list_check(HealthCode::kRackDown, {racks.begin(), racks.end()},
+                           find_next_transition(context_, down_nodes));
+    const NodeSet overrun_nodes = select_nodes([&](NodeId id, const NodeInfo& node) {
+      return node.lease && make_lease_statuses(context_, {id}).front().is_overrun;
+    });
+    add_node_check(context_, HealthCode::kLeaseOverrun, overrun_nodes, checks_);
+    add_untimed_check(HealthCode::kNodeOut, is_out);
+    add_untimed_check(HealthCode::kNodeNearlyFull, [&](NodeId id, const NodeInfo& node) {
+      return !is_out(id, node) &&
+             detector_.get_usage(id).used_bytes > kNearlyFullRatio * node.capacity_bytes;
+    });
+    add_untimed_check(HealthCode::kDrainStalled, [&](NodeId id, const NodeInfo& node) {
+      return node.membership == NodeMembership::kDraining &&
+             map_.header.rebalance_state == RebalanceState::kIdle &&
+             context_.role_index.get_roles(id).slot_count > 0;
+    });
   }
 
   const LeaderContext& context_;
   const ClusterMap& map_;
   const FailureDetector& detector_;
   ClusterStatus status_;
+  HealthChecks checks_;
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include "common/serialization.h"
 #include "map/settings.h"
 #include "monitor/command_handlers.h"
+#include "monitor/event_history.h"
 
 namespace dodeca {
 namespace {
@@ -99,6 +100,11 @@ Status execute_command(CommandContext context, const command::SetSetting& comman
   return {};
 }
 
+Status execute_command(CommandContext context, const command::AnnounceMonitorChange& command) {
+  context.state.monitor_change = {context.time, command.origin};
+  return {};
+}
+
 }  // namespace
 
 BatchResult apply_batch(MonitorState& state, const CommandBatch& batch) {
@@ -106,6 +112,7 @@ BatchResult apply_batch(MonitorState& state, const CommandBatch& batch) {
   // epoch.
   ++state.map.epoch;
   const ClusterMap unchanged_map = state.map;
+  const std::uint64_t previous_throttle = state.throttle_bytes_per_second;
   const CommandContext context{state, state.map, batch.time};
   Status status;
   for (const Command& command : batch.commands) {
@@ -114,6 +121,7 @@ BatchResult apply_batch(MonitorState& state, const CommandBatch& batch) {
   }
   advance_placement(state);
   if (state.map == unchanged_map) --state.map.epoch;
+  record_batch_events(unchanged_map, previous_throttle, batch, state);
   return {state.map.epoch, status ? std::nullopt : std::optional(status.error())};
 }
 

@@ -32,6 +32,7 @@ struct RegisterNode {
 struct SetLiveness {
   NodeProcess process;
   bool is_up = false;
+  std::string reason;  // Why it is down.
 };
 struct ReportGroups {
   NodeProcess process;
@@ -154,6 +155,11 @@ struct DeleteBucket {
   DeleteBucketRequest request;
 };
 
+// Precedes a change of the Raft membership.
+struct AnnounceMonitorChange {
+  ChangeOrigin origin;
+};
+
 }  // namespace command
 
 using Command =
@@ -165,12 +171,13 @@ using Command =
                  command::SwitchBack, command::RebuildSlot, command::ReleaseSlot,
                  command::CreateBucket, command::CreateKey, command::RevokeKey, command::SetSetting,
                  command::AdvanceWriteHorizon, command::CommitCheckpoint, command::DeleteBucket,
-                 command::SetBucketCors, command::AdvanceEpochAges>;
+                 command::SetBucketCors, command::AdvanceEpochAges, command::AnnounceMonitorChange>;
 
 // One log entry. Its commands succeed or fail independently, and produce at most one epoch.
 struct CommandBatch {
   WallTime time;  // For display only.
   std::vector<Command> commands;
+  ChangeOrigin origin;
 };
 
 struct BatchResult {

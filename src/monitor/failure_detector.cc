@@ -97,6 +97,14 @@ bool FailureDetector::is_alive(NodeId node) const {
   return has_heartbeat || std::max(liveness_time, grace_start_time_) > min_time;
 }
 
+const char* FailureDetector::get_down_reason(NodeId node) const {
+  const HeartbeatRequest* heartbeat = find_heartbeat(node);
+  if (is_isolated(node)) return "its peers cannot reach it";
+  if (heartbeat == nullptr || heartbeat->is_serving) return "no heartbeat within heartbeat_timeout";
+  if (!heartbeat->disk_failure.empty()) return "its disk has failed";
+  return heartbeat->is_disk_stalled ? "its disk is stalled" : "its process was stopped";
+}
+
 std::optional<command::ReportGroups> FailureDetector::make_group_report(NodeId id) const {
   const NodeInfo& node = context_.map.get_node(id);
   const HeartbeatRequest* heartbeat = find_heartbeat(id);
@@ -117,7 +125,8 @@ void FailureDetector::append_liveness_commands(std::vector<Command>& commands) c
     const NodeInfo& node = context_.map.get_node(id);
     if (is_alive(id) != node.is_up) {
       log_info("marking node={} {}", node.name, node.is_up ? "down" : "up");
-      commands.emplace_back(command::SetLiveness{{id, node.boot_id}, !node.is_up});
+      commands.emplace_back(command::SetLiveness{
+          {id, node.boot_id}, !node.is_up, node.is_up ? get_down_reason(id) : ""});
     } else if (auto report = make_group_report(id)) {
       commands.emplace_back(std::move(*report));
     }

@@ -53,6 +53,7 @@ class FailureDetector {
   // Whether some running nodes may not have sent a heartbeat to this leader yet.
   bool is_new_leader() const;
   bool is_alive(NodeId node) const;
+  const char* get_down_reason(NodeId node) const;
   std::optional<command::ReportGroups> make_group_report(NodeId node) const;
 
   const LeaderContext& context_;

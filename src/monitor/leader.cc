@@ -4,6 +4,7 @@
 #include "monitor/barrier_driver.h"
 #include "monitor/cluster_status.h"
 #include "monitor/command_handlers.h"
+#include "monitor/event_history.h"
 
 namespace dodeca {
 namespace {
@@ -26,6 +27,7 @@ bool Leader::update_leadership() {
       previous.term != last_status_.term || previous.is_leader != last_status_.is_leader;
   if (has_changed) {
     detector_.clear_heartbeats();
+    client_load_ = ClientLoadTracker(now);
     context_.election_time = now;
   }
   if (has_changed || was_paused) detector_.restart_grace_period();
@@ -35,6 +37,7 @@ bool Leader::update_leadership() {
 
 std::vector<Command> Leader::collect_commands() {
   std::vector<Command> commands;
+  client_load_.advance_time(context_.get_time(), context_.get_settings().client_latency_target);
   detector_.update_isolation();
   detector_.append_liveness_commands(commands);
   if (const auto command = decide_barrier(context_, detector_)) commands.emplace_back(*command);
@@ -96,6 +99,12 @@ Task<Result<HeartbeatResponse>> Leader::handle_heartbeat(HeartbeatRequest reques
       collection_scheduler_.get_attempts(process.node), detector_.get_suspects()};
 }
 
+Task<Result<EmptyResponse>> Leader::handle_traffic_report(ReportTrafficRequest request) {
+  if (!update_leadership()) co_return Failure(context_.check_leadership().error());
+  client_load_.add_report(request.traffic);
+  co_return EmptyResponse{};
+}
+
 Task<Result<EpochResponse>> Leader::handle_request(GetEpochRequest /*request*/) {
   co_return EpochResponse{context_.map.epoch};
 }
@@ -112,7 +121,20 @@ Task<Result<EpochResponse>> Leader::handle_request(RegisterNodeRequest request) 
 }
 
 Task<Result<ClusterStatus>> Leader::handle_request(GetStatusRequest /*request*/) {
-  co_return make_cluster_status(context_, detector_, move_scheduler_, rebuild_scheduler_);
+  co_return make_status();
+}
+
+Task<Result<ListEventsRequest::Response>> Leader::handle_request(ListEventsRequest request) {
+  co_return list_events(context_.state, request);
+}
+
+ClusterStatus Leader::make_status() const {
+  ClusterStatus status =
+      make_cluster_status(context_, detector_, move_scheduler_, rebuild_scheduler_);
+  status.clients = client_load_.get_load();
+  status.client_latency_target = context_.get_settings().client_latency_target;
+  status.rebuild_rate_percent = client_load_.get_rebuild_percent();
+  return status;
 }
 
 }  // namespace dodeca

@@ -20,12 +20,17 @@ class Leader {
   Task<Status> confirm_leadership();
 
   Task<Result<HeartbeatResponse>> handle_heartbeat(HeartbeatRequest request);
+  Task<Result<EmptyResponse>> handle_traffic_report(ReportTrafficRequest request);
   // The caller has confirmed the leadership.
   Task<Result<EpochResponse>> handle_request(GetEpochRequest request);
   Task<Result<EpochResponse>> handle_request(RegisterNodeRequest request);
   Task<Result<ClusterStatus>> handle_request(GetStatusRequest request);
+  Task<Result<ListEventsRequest::Response>> handle_request(ListEventsRequest request);
 
+  // Requires: this monitor is the leader.
+  ClusterStatus make_status() const;
   const FailureDetector& get_detector() const { return detector_; }
+  const ClientLoadTracker& get_client_load() const { return client_load_; }
   const MoveScheduler& get_move_scheduler() const { return move_scheduler_; }
   MaintenanceService& get_maintenance_service() { return maintenance_service_; }
 
@@ -36,8 +41,9 @@ class Leader {
 
   LeaderContext& context_;
   FailureDetector detector_{context_};
-  MoveScheduler move_scheduler_{context_, detector_};
-  RebuildScheduler rebuild_scheduler_{context_, detector_, move_scheduler_};
+  ClientLoadTracker client_load_{context_.get_time()};
+  MoveScheduler move_scheduler_{context_, detector_, client_load_};
+  RebuildScheduler rebuild_scheduler_{context_, detector_, move_scheduler_, client_load_};
   MaintenanceService maintenance_service_{context_, detector_};
   CollectionScheduler collection_scheduler_{context_, detector_};
   RaftStatus last_status_;

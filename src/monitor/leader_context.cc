@@ -30,9 +30,10 @@ Result<NodeId> LeaderContext::find_node(const std::string& name) const {
                     name);
 }
 
-Task<Result<Epoch>> LeaderContext::commit_commands(std::vector<Command> commands) {
-  const Result<Buffer> reply = co_await raft.propose_command(
-      Buffer(serialize(CommandBatch{runtime.get_wall_time(), std::move(commands)})));
+Task<Result<Epoch>> LeaderContext::commit_commands(std::vector<Command> commands,
+                                                   ChangeOrigin origin) {
+  const Result<Buffer> reply = co_await raft.propose_command(Buffer(
+      serialize(CommandBatch{runtime.get_wall_time(), std::move(commands), std::move(origin)})));
   DODECA_CO_RETURN_IF_ERROR(reply);
   const Result<BatchResult> result = deserialize<BatchResult>(*reply);
   DODECA_CO_RETURN_IF_ERROR(result);
@@ -40,8 +41,8 @@ Task<Result<Epoch>> LeaderContext::commit_commands(std::vector<Command> commands
   co_return result->epoch;
 }
 
-Task<Result<Epoch>> LeaderContext::commit_command(Command command) {
-  return commit_commands({std::move(command)});
+Task<Result<Epoch>> LeaderContext::commit_command(Command command, ChangeOrigin origin) {
+  return commit_commands({std::move(command)}, std::move(origin));
 }
 
 }  // namespace dodeca

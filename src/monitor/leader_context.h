@@ -24,9 +24,10 @@ class LeaderContext {
   // Returns kNotFound for an unknown name.
   Result<NodeId> find_node(const std::string& name) const;
 
-  // Returns the epoch after the commands, or the error of the last one.
-  Task<Result<Epoch>> commit_commands(std::vector<Command> commands);
-  Task<Result<Epoch>> commit_command(Command command);
+  // Returns the epoch after the commands, or the error of the last one. A command that an operator
+  // requested must have the `origin` of the request.
+  Task<Result<Epoch>> commit_commands(std::vector<Command> commands, ChangeOrigin origin = {});
+  Task<Result<Epoch>> commit_command(Command command, ChangeOrigin origin = {});
 
   Runtime& runtime;
   RaftNode& raft;

@@ -243,7 +243,8 @@ Task<Result<MaintenanceResponse>> MaintenanceService::acquire_leases(QueueEntry&
     if (can_begin) {
       const Result<Epoch> epoch = co_await context_.commit_command(
           command::BeginLease{entry.selection.nodes, entry.selection.racks, request.duration,
-                              request.reason, context_.get_down_monitors()});
+                              request.reason, context_.get_down_monitors()},
+          request.origin);
       if (!epoch && epoch.error().code != ErrorCode::kUnsafe) co_return Failure(epoch.error());
       has_new_lease |= epoch.has_value();
     } else {
@@ -305,20 +306,22 @@ Task<Result<MaintenanceResponse>> MaintenanceService::complete_request(const Que
     if (has_new_lease) return expiry >= entry.start_time + duration;
     return context_.map.get_node(id).lease->duration >= duration && expiry > context_.get_time();
   });
-  DODECA_CO_RETURN_IF_ERROR(co_await extend_leases(std::move(short_nodes), duration));
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await extend_leases(std::move(short_nodes), duration, entry.request.origin));
   MaintenanceResponse response = make_response(entry.selection);
   response.was_already_granted = !has_new_lease;
   co_return response;
 }
 
-Task<Status> MaintenanceService::extend_leases(NodeSet nodes, Duration duration) {
+Task<Status> MaintenanceService::extend_leases(NodeSet nodes, Duration duration,
+                                               ChangeOrigin origin) {
   std::erase_if(nodes, [&](NodeId id) {
     return context_.timers.get_deadlines(context_.state, id).lease_expiry >=
            context_.get_time() + duration;
   });
   if (nodes.empty()) co_return Status{};
-  DODECA_CO_RETURN_IF_ERROR(
-      co_await context_.commit_command(command::ExtendLeases{std::move(nodes), duration}));
+  DODECA_CO_RETURN_IF_ERROR(co_await context_.commit_command(
+      command::ExtendLeases{std::move(nodes), duration}, std::move(origin)));
   co_return Status{};
 }
 
@@ -327,7 +330,8 @@ Task<Result<LeaseListResponse>> MaintenanceService::handle_request(
   DODECA_CO_RETURN_IF_ERROR(validate_lease_duration(context_.map, request.duration));
   const Result<Selection> selection = resolve_selector(request.selector);
   DODECA_CO_RETURN_IF_ERROR(selection);
-  DODECA_CO_RETURN_IF_ERROR(co_await extend_leases(selection->nodes, request.duration));
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await extend_leases(selection->nodes, request.duration, request.origin));
   co_return LeaseListResponse{context_.map.epoch, make_lease_statuses(context_, selection->nodes)};
 }
 
@@ -337,7 +341,7 @@ Task<Result<LeaseListResponse>> MaintenanceService::handle_request(
   DODECA_CO_RETURN_IF_ERROR(selection);
   std::vector<LeaseStatus> leases = make_lease_statuses(context_, selection->nodes);
   const Result<Epoch> epoch =
-      co_await context_.commit_command(command::ReleaseLeases{selection->nodes});
+      co_await context_.commit_command(command::ReleaseLeases{selection->nodes}, request.origin);
   DODECA_CO_RETURN_IF_ERROR(epoch);
   log_info("released the leases of nodes {}",
            format_names(get_node_names(context_.map, selection->nodes)));

@@ -57,7 +57,7 @@ class MaintenanceService {
   // Returns the reason if the pending lease ends without a grant.
   Task<Result<std::optional<Refusal>>> wait_for_barrier(const QueueEntry& entry);
   Task<Result<MaintenanceResponse>> complete_request(const QueueEntry& entry, bool has_new_lease);
-  Task<Status> extend_leases(NodeSet nodes, Duration duration);
+  Task<Status> extend_leases(NodeSet nodes, Duration duration, ChangeOrigin origin);
 
   LeaderContext& context_;
   const FailureDetector& detector_;

@@ -44,7 +44,11 @@ class MonitorServer {
     server_.register_handler<HeartbeatRequest>(scope_, [this](HeartbeatRequest request) {
       return leader_.handle_heartbeat(std::move(request));
     });
-    register_leader_handlers<GetEpochRequest, RegisterNodeRequest, GetStatusRequest>(leader_);
+    server_.register_handler<ReportTrafficRequest>(scope_, [this](ReportTrafficRequest request) {
+      return leader_.handle_traffic_report(request);
+    });
+    register_leader_handlers<GetEpochRequest, RegisterNodeRequest, GetStatusRequest,
+                             ListEventsRequest>(leader_);
     register_leader_handlers<CheckMaintenanceRequest, RequestMaintenanceRequest,
                              RenewMaintenanceRequest, ExtendMaintenanceRequest,
                              ReleaseMaintenanceRequest, ListMaintenanceRequest>(

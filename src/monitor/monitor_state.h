@@ -5,6 +5,7 @@
 #include <set>
 
 #include "client/monitor_protocol.h"
+#include "monitor/cluster_event.h"
 
 namespace dodeca {
 
@@ -45,6 +46,14 @@ struct RebalanceProgress {
   bool operator==(const RebalanceProgress&) const = default;
 };
 
+// The last request to add or remove a monitor. The Raft entry of a membership has no such fields.
+struct MonitorChange {
+  WallTime time;
+  ChangeOrigin origin;
+
+  bool operator==(const MonitorChange&) const = default;
+};
+
 struct MonitorState {
   ClusterMap map;
   std::vector<NodeRecord> node_records;  // By node id.
@@ -52,6 +61,8 @@ struct MonitorState {
   RebalanceProgress rebalance;
   std::uint64_t throttle_bytes_per_second = kDefaultThrottle;  // 0 means unlimited.
   std::set<MonitorId> used_monitor_ids;
+  std::vector<ClusterEvent> events;  // Oldest first.
+  MonitorChange monitor_change;
 
   const NodeRecord& get_record(NodeId id) const { return node_records.at(to_integer(id)); }
   NodeRecord& get_record(NodeId id) { return node_records.at(to_integer(id)); }

@@ -137,18 +137,21 @@ std::optional<std::uint64_t> MoveScheduler::get_move_rate(NodeId node,
                                                           bool is_rebuild_running) const {
   std::uint64_t throttle = context_.state.throttle_bytes_per_second;
   const bool is_unlimited = throttle == RebalanceStatus::kUnlimitedRate;
+  const std::uint32_t percent = client_load_.get_rebalance_percent();
   if (is_rebuild_running) {
     const std::uint64_t budget = context_.get_settings().rebuild_bytes_per_second;
     throttle = (is_unlimited ? budget : std::min(throttle, budget)) / kRebuildYieldDivisor;
   } else if (is_unlimited) {
-    return std::nullopt;
+    if (percent == 100) return std::nullopt;
+    throttle = kDefaultThrottle;
   }
   const std::uint64_t weight = get_runnable_copy_count(node);
   std::uint64_t total_weight = 0;
   if (weight > 0) {
     for (const NodeId id : get_node_ids(context_.map)) total_weight += get_runnable_copy_count(id);
   }
-  return divide_rate(throttle, weight, total_weight, context_.map.nodes.size());
+  return divide_rate(scale_rate(throttle, percent), weight, total_weight,
+                     context_.map.nodes.size());
 }
 
 std::uint64_t MoveScheduler::get_moved_bytes() const {
@@ -173,6 +176,7 @@ RebalanceStatus MoveScheduler::get_status() const {
                          .moved_bytes = get_moved_bytes(),
                          .total_move_count = progress.total_move_count,
                          .throttle_bytes_per_second = context_.state.throttle_bytes_per_second};
+  status.rate_percent = client_load_.get_rebalance_percent();
   status.total_bytes = std::max(progress.total_bytes, status.moved_bytes);
   std::set<std::string> racks;
   for (const ShardId shard : context_.role_index.moving_shards) {

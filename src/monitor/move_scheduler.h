@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "monitor/client_load.h"
 #include "monitor/failure_detector.h"
 
 namespace dodeca {
@@ -14,8 +15,9 @@ struct MovePlan {
 // The leader's part of a rebalance: the plan, the division of the throttle, and the switches.
 class MoveScheduler {
  public:
-  MoveScheduler(const LeaderContext& context, const FailureDetector& detector)
-      : context_(context), detector_(detector) {}
+  MoveScheduler(const LeaderContext& context, const FailureDetector& detector,
+                const ClientLoadTracker& client_load)
+      : context_(context), detector_(detector), client_load_(client_load) {}
 
   // Plans a rebalance of `map`, which is the present map or a copy with other memberships.
   Result<MovePlan> plan_moves(const ClusterMap& map) const;
@@ -24,7 +26,8 @@ class MoveScheduler {
   // Appends the releases, switches and switches back that are due, also those of rebuilds. No new
   // switch starts in a group that involves one of `held_nodes`.
   void append_commands(const NodeSet& held_nodes, std::vector<Command>& commands) const;
-  // Returns the share of `node` in the throttle, or nothing if that is unlimited.
+  // Returns the share of `node` in the throttle, or nothing if that is unlimited. While
+  // clients' latency is high, an unlimited throttle counts as the default one.
   std::optional<std::uint64_t> get_move_rate(NodeId node, bool is_rebuild_running) const;
 
   // Call periodically, for RebalanceStatus::measured_bytes_per_second.
@@ -43,6 +46,7 @@ class MoveScheduler {
 
   const LeaderContext& context_;
   const FailureDetector& detector_;
+  const ClientLoadTracker& client_load_;
   std::deque<Sample> samples_;
 };
 

@@ -1,11 +1,13 @@
 #pragma once
 
 #include "monitor/failure_detector.h"
+#include "monitor/health_codes.h"
 
 namespace dodeca {
 
-// Returns the health checks that follow from the nodes' last heartbeats: lost objects, disks that
-// are failed, stalled or full, and isolated nodes.
-std::vector<HealthCheck> check_node_reports(const ClusterMap& map, const FailureDetector& detector);
+// Adds the health checks that follow from the nodes' last heartbeats: lost objects, disks that are
+// failed, stalled or full, and isolated nodes.
+void check_node_reports(const LeaderContext& context, const FailureDetector& detector,
+                        HealthChecks& checks);
 
 }  // namespace dodeca

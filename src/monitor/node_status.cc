@@ -95,6 +95,23 @@ NodeStatus make_node_status(const LeaderContext& context, const FailureDetector&
   return status;
 }
 
+std::optional<Transition> find_next_transition(const LeaderContext& context, const NodeSet& nodes) {
+  std::optional<Transition> next;
+  for (const NodeId id : nodes) {
+    const std::vector<Transition> transitions = make_transitions(context, id);
+    if (transitions.empty() || (next && next->time <= transitions.front().time)) continue;
+    next = transitions.front();
+    next->description = fmt::format("{}: {}", context.map.get_node(id).name, next->description);
+  }
+  return next;
+}
+
+void add_node_check(const LeaderContext& context, HealthCode code, const NodeSet& nodes,
+                    HealthChecks& checks) {
+  checks.add_list_check(code, get_node_names(context.map, nodes),
+                        find_next_transition(context, nodes));
+}
+
 std::vector<LeaseStatus> make_lease_statuses(const LeaderContext& context, const NodeSet& nodes) {
   std::vector<LeaseStatus> leases;
   for (const NodeId id : nodes) {

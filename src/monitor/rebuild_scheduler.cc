@@ -71,6 +71,8 @@ std::vector<PlannedMove> RebuildScheduler::plan_rebuilds(const NodeSet& lost_nod
 
 void RebuildScheduler::append_commands(std::vector<Command>& commands) {
   is_rebuild_running_ = get_total_rebuild_weight() > 0;
+  const bool is_slowed = is_rebuild_running_ && client_load_.get_rebuild_percent() < 100;
+  urgent_nodes_ = is_slowed ? find_urgent_nodes() : NodeSet();
   if (!detector_.is_grace_period_over()) return;
   const NodeSet lost_nodes = append_timer_commands(commands);
   if (lost_nodes.empty()) blocked_slot_count_ = 0;
@@ -95,6 +97,25 @@ void RebuildScheduler::append_commands(std::vector<Command>& commands) {
   }
 }
 
+NodeSet RebuildScheduler::find_urgent_nodes() const {
+  const ClusterMap& map = context_.map;
+  const auto is_at_risk = [&](GroupId group) {
+    return get_available_slots(map, group).size() <= kWriteQuorum;
+  };
+  NodeSet nodes;
+  for (const ShardId shard : context_.role_index.switching_shards) {
+    const SlotAssignment& slot = map.get_slot(shard);
+    if (slot.is_rebuild && is_at_risk(shard.group)) nodes.insert(slot.owner);
+  }
+  for (const NodeId id : get_node_ids(map)) {
+    if (context_.state.get_record(id).is_refilling &&
+        std::ranges::any_of(map.get_node(id).incomplete_groups, is_at_risk)) {
+      nodes.insert(id);
+    }
+  }
+  return nodes;
+}
+
 std::uint64_t RebuildScheduler::get_rebuild_weight(NodeId node) const {
   if (!context_.map.get_node(node).is_up || context_.map.get_node(node).lease) return 0;
   return context_.state.get_record(node).is_refilling
@@ -111,8 +132,10 @@ std::uint64_t RebuildScheduler::get_total_rebuild_weight() const {
 std::uint64_t RebuildScheduler::get_rebuild_rate(NodeId node) const {
   const std::uint64_t weight = get_rebuild_weight(node);
   const std::uint64_t total_weight = weight > 0 ? get_total_rebuild_weight() : 0;
-  return divide_rate(context_.get_settings().rebuild_bytes_per_second, weight, total_weight,
-                     context_.map.nodes.size());
+  const std::uint32_t percent =
+      urgent_nodes_.contains(node) ? 100 : client_load_.get_rebuild_percent();
+  return divide_rate(scale_rate(context_.get_settings().rebuild_bytes_per_second, percent), weight,
+                     total_weight, context_.map.nodes.size());
 }
 
 }  // namespace dodeca

@@ -1,6 +1,7 @@
 #include "monitor/state_machine.h"
 
 #include "map/map_delta.h"
+#include "monitor/event_history.h"
 
 namespace dodeca {
 
@@ -20,8 +21,8 @@ void MonitorStateMachine::apply_membership(const std::vector<RaftMember>& member
     if (member.is_voter) state_.used_monitor_ids.insert(member.id);
   }
   if (monitors == state_.map.header.monitors) return;
-  state_.map.header.monitors = std::move(monitors);
   ++state_.map.epoch;
+  record_monitor_events(std::exchange(state_.map.header.monitors, std::move(monitors)), state_);
   publish_state();
 }
 

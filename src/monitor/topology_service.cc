@@ -48,7 +48,8 @@ Task<Result<InitializePlacementRequest::Response>> TopologyService::handle_reque
     Result<command::InitializePlacement> command = plan_placement(map, request.group_count);
     DODECA_CO_RETURN_IF_ERROR(command);
     command->placement_id = PlacementId{context_.runtime.draw_random() | 1};
-    DODECA_CO_RETURN_IF_ERROR(co_await context_.commit_command(std::move(*command)));
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await context_.commit_command(std::move(*command), request.origin));
   }
   const auto group_count = static_cast<std::uint32_t>(map.groups.size());
   if (request.group_count.value_or(group_count) != group_count) {
@@ -65,17 +66,19 @@ Task<Result<RebalancePlan>> TopologyService::handle_request(PlanRebalanceRequest
   });
 }
 
-Task<Result<RebalanceStatus>> TopologyService::commit_rebalance_command(Command command) {
+Task<Result<RebalanceStatus>> TopologyService::commit_rebalance_command(Command command,
+                                                                        ChangeOrigin origin) {
   // The traffic so far belongs to the rebalance that the command may end, not to the next one.
   std::vector<Command> commands = detector_.make_usage_commands(false);
   commands.push_back(std::move(command));
-  DODECA_CO_RETURN_IF_ERROR(co_await context_.commit_commands(std::move(commands)));
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await context_.commit_commands(std::move(commands), std::move(origin)));
   co_return move_scheduler_.get_status();
 }
 
 Task<Result<RebalanceStatus>> TopologyService::handle_request(ControlRebalanceRequest request) {
   const auto set_state = [&](RebalanceState state) {
-    return commit_rebalance_command(command::SetRebalanceState{state});
+    return commit_rebalance_command(command::SetRebalanceState{state}, request.origin);
   };
   switch (request.action) {
     case RebalanceAction::kPause:
@@ -94,7 +97,7 @@ Task<Result<RebalanceStatus>> TopologyService::handle_request(ControlRebalanceRe
       DODECA_CO_RETURN_IF_ERROR(plan);
       log_info("starting a rebalance of move_count={} total_bytes={}", plan->summary.move_count,
                plan->summary.total_bytes);
-      co_return co_await commit_rebalance_command(std::move(plan->command));
+      co_return co_await commit_rebalance_command(std::move(plan->command), request.origin);
     }
   }
   co_return make_error(ErrorCode::kInvalidArgument, "unknown action={}",
@@ -102,7 +105,8 @@ Task<Result<RebalanceStatus>> TopologyService::handle_request(ControlRebalanceRe
 }
 
 Task<Result<RebalanceStatus>> TopologyService::handle_request(ThrottleRebalanceRequest request) {
-  return commit_rebalance_command(command::SetThrottle{request.bytes_per_second});
+  return commit_rebalance_command(command::SetThrottle{request.bytes_per_second},
+                                  std::move(request.origin));
 }
 
 Task<Result<RebalanceStatus>> TopologyService::handle_request(
@@ -111,8 +115,10 @@ Task<Result<RebalanceStatus>> TopologyService::handle_request(
 }
 
 Task<Result<ChangeResponse>> TopologyService::commit_change(std::vector<Command> commands,
+                                                            ChangeOrigin origin,
                                                             std::string message) {
-  const Result<Epoch> epoch = co_await context_.commit_commands(std::move(commands));
+  const Result<Epoch> epoch =
+      co_await context_.commit_commands(std::move(commands), std::move(origin));
   DODECA_CO_RETURN_IF_ERROR(epoch);
   log_info("{}", message);
   co_return ChangeResponse{.epoch = *epoch, .message = std::move(message)};
@@ -128,17 +134,18 @@ Task<Result<ChangeResponse>> TopologyService::handle_request(ChangeNodeRequest r
   switch (request.action) {
     case NodeAction::kDrain:
     case NodeAction::kUndrain:
-      co_return co_await drain_node(*node, request.action == NodeAction::kDrain);
+      co_return co_await drain_node(*node, request.action == NodeAction::kDrain, request.origin);
     case NodeAction::kRemove:
-      co_return co_await remove_node(*node);
+      co_return co_await remove_node(*node, request.origin);
     case NodeAction::kDeclareLost:
-      co_return co_await declare_node_lost(*node, request.may_share_rack);
+      co_return co_await declare_node_lost(*node, request.may_share_rack, request.origin);
   }
   co_return make_error(ErrorCode::kInvalidArgument, "unknown action={}",
                        to_integer(request.action));
 }
 
-Task<Result<ChangeResponse>> TopologyService::drain_node(NodeId id, bool is_draining) {
+Task<Result<ChangeResponse>> TopologyService::drain_node(NodeId id, bool is_draining,
+                                                         ChangeOrigin origin) {
   ClusterMap map = context_.map;
   NodeInfo& node = map.get_node(id);
   if (node.membership == NodeMembership::kOut) {
@@ -167,17 +174,18 @@ Task<Result<ChangeResponse>> TopologyService::drain_node(NodeId id, bool is_drai
   }
   const bool is_paused = map.header.rebalance_state == RebalanceState::kPaused;
   co_return co_await commit_change(
-      std::move(commands),
+      std::move(commands), std::move(origin),
       is_draining ? fmt::format("Node {} is draining: {} slots remain. {}: dodeca rebalance {}",
                                 node.name, slot_count, is_paused ? "To continue" : "For progress",
                                 is_paused ? "resume" : "status")
                   : fmt::format("Node {} is not draining.", node.name));
 }
 
-Task<Result<ChangeResponse>> TopologyService::remove_node(NodeId id) {
+Task<Result<ChangeResponse>> TopologyService::remove_node(NodeId id, ChangeOrigin origin) {
   const std::string name = context_.map.get_node(id).name;
-  Result<ChangeResponse> response = co_await commit_change(
-      {command::ChangeNode{id, NodeAction::kRemove}}, fmt::format("Node {} is removed.", name));
+  Result<ChangeResponse> response =
+      co_await commit_change({command::ChangeNode{id, NodeAction::kRemove}}, std::move(origin),
+                             fmt::format("Node {} is removed.", name));
   if (!has_error_code(response, ErrorCode::kUnsafe)) co_return response;
   const NodeRoles& roles = context_.role_index.get_roles(id);
   const std::uint32_t slot_count = roles.slot_count + roles.previous_slot_count;
@@ -192,7 +200,8 @@ Task<Result<ChangeResponse>> TopologyService::remove_node(NodeId id) {
               .blockers = {blocker}}};
 }
 
-Task<Result<ChangeResponse>> TopologyService::declare_node_lost(NodeId id, bool may_share_rack) {
+Task<Result<ChangeResponse>> TopologyService::declare_node_lost(NodeId id, bool may_share_rack,
+                                                                ChangeOrigin origin) {
   // A node that has just been stopped is up in the map until its heartbeats time out.
   const TimePoint start_time = context_.get_time();
   const TimePoint deadline = start_time + 2 * context_.get_settings().heartbeat_timeout;
@@ -203,15 +212,19 @@ Task<Result<ChangeResponse>> TopologyService::declare_node_lost(NodeId id, bool 
                                          context_.get_time() + kHeartbeatInterval);
   }
   co_return co_await commit_change(
-      {command::ChangeNode{id, NodeAction::kDeclareLost, may_share_rack}},
+      {command::ChangeNode{id, NodeAction::kDeclareLost, may_share_rack}}, std::move(origin),
       fmt::format("Node {} is out; its {} slots are being rebuilt. For progress: dodeca status",
                   context_.map.get_node(id).name, context_.role_index.get_roles(id).slot_count));
 }
 
 Task<Result<ChangeResponse>> TopologyService::change_monitors(Task<Status> change,
+                                                              ChangeOrigin origin,
                                                               std::string message) {
   ++context_.monitor_change_count;
-  const Status status = co_await change;
+  const Result<Epoch> announced =
+      co_await context_.commit_command(command::AnnounceMonitorChange{std::move(origin)});
+  Status status = announced.map([](Epoch) {});
+  if (status) status = co_await change;
   --context_.monitor_change_count;
   DODECA_CO_RETURN_IF_ERROR(status);
   log_info("{}", message);
@@ -262,7 +275,7 @@ Task<Result<ChangeResponse>> TopologyService::handle_request(AddMonitorRequest r
   }
   co_return co_await change_monitors(
       context_.raft.add_member({request.id, request.name, request.rack, request.address}),
-      fmt::format("Monitor {} is a member.", request.name));
+      request.origin, fmt::format("Monitor {} is a member.", request.name));
 }
 
 Task<Result<ChangeResponse>> TopologyService::handle_request(RemoveMonitorRequest request) {
@@ -281,7 +294,7 @@ Task<Result<ChangeResponse>> TopologyService::handle_request(RemoveMonitorReques
     add_monitor_refusal(context_, decision, response.refusal.emplace());
     co_return response;
   }
-  co_return co_await change_monitors(context_.raft.remove_member(id),
+  co_return co_await change_monitors(context_.raft.remove_member(id), request.origin,
                                      fmt::format("Monitor {} is removed.", request.name));
 }
 

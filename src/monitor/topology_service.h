@@ -26,12 +26,15 @@ class TopologyService {
   Task<Result<ChangeResponse>> handle_request(RemoveMonitorRequest request);
 
  private:
-  Task<Result<RebalanceStatus>> commit_rebalance_command(Command command);
-  Task<Result<ChangeResponse>> commit_change(std::vector<Command> commands, std::string message);
-  Task<Result<ChangeResponse>> drain_node(NodeId node, bool is_draining);
-  Task<Result<ChangeResponse>> remove_node(NodeId node);
-  Task<Result<ChangeResponse>> declare_node_lost(NodeId node, bool may_share_rack);
-  Task<Result<ChangeResponse>> change_monitors(Task<Status> change, std::string message);
+  Task<Result<RebalanceStatus>> commit_rebalance_command(Command command, ChangeOrigin origin);
+  Task<Result<ChangeResponse>> commit_change(std::vector<Command> commands, ChangeOrigin origin,
+                                             std::string message);
+  Task<Result<ChangeResponse>> drain_node(NodeId node, bool is_draining, ChangeOrigin origin);
+  Task<Result<ChangeResponse>> remove_node(NodeId node, ChangeOrigin origin);
+  Task<Result<ChangeResponse>> declare_node_lost(NodeId node, bool may_share_rack,
+                                                 ChangeOrigin origin);
+  Task<Result<ChangeResponse>> change_monitors(Task<Status> change, ChangeOrigin origin,
+                                               std::string message);
   Status validate_new_monitor(const AddMonitorRequest& request) const;
 
   LeaderContext& context_;

@@ -20,6 +20,7 @@ class ClusterBackend final : public s3::Backend {
     tasks_.spawn(run_upload_expiry(connection_, *client_));
   }
 
+  ClusterConnection& get_connection() { return connection_; }
   MapPointer get_map() override { return connection_.get_map(); }
   Task<Status> refresh_map() override { return connection_.refresh_map(get_deadline()); }
   ObjectClient& get_object_client() override { return *client_; }
@@ -59,11 +60,13 @@ struct Gateway::Components {
         service(runtime, backend, std::move(options.region), options.max_buffered_bytes),
         server(runtime, std::move(listener), service, options.max_connection_count) {
     service.set_domains(std::move(options.domains));
+    tasks.spawn(service.get_traffic_meter().send_reports(backend.get_connection()));
   }
 
   ClusterBackend backend;
   s3::S3Service service;
   HttpServer server;
+  TaskScope tasks;
 };
 
 Gateway::Gateway(Runtime& runtime, std::unique_ptr<Listener> listener, GatewayOptions options)

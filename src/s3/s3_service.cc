@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "s3/access_control.h"
 #include "s3/cors.h"
+#include "s3/request_metrics.h"
 #include "s3/routes.h"
 
 namespace dodeca::s3 {
@@ -17,10 +18,14 @@ constexpr Duration kMinLogInterval = 1s;
 Task<HttpResponse> S3Service::handle_request(const HttpRequest& request, RequestBody& body) {
   // The query is left out because it can hold a signature.
   const std::string_view path = request.target.substr(0, request.target.find('?'));
+  const TimePoint start_time = runtime_.get_time();
   const S3Result<S3Request> s3_request = parse_s3_request(request, domains_);
   if (!s3_request) co_return finish_response(S3Failure(s3_request.error()), path);
   HttpResponse response = finish_response(co_await run_operation(*s3_request, body), path);
   add_cors_headers(backend_, *s3_request, response);
+  count_request(*s3_request, response,
+                runtime_.get_time() - std::max(start_time, body.last_wait_end_time),
+                traffic_meter_);
   co_return response;
 }
 

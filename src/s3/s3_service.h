@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/client_traffic.h"
 #include "s3/backend.h"
 #include "s3/memory_budget.h"
 #include "s3/signature.h"
@@ -18,6 +19,7 @@ class S3Service final : public HttpHandler {
 
   // See parse_host_bucket.
   void set_domains(std::vector<std::string> domains) { domains_ = std::move(domains); }
+  TrafficMeter& get_traffic_meter() { return traffic_meter_; }
 
   Task<HttpResponse> handle_request(const HttpRequest& request, RequestBody& body) override;
   HttpResponse handle_error(HttpError error) override;
@@ -40,6 +42,7 @@ class S3Service final : public HttpHandler {
   std::vector<std::string> domains_;
   MemoryBudget memory_budget_;
   SignatureVerifier verifier_;
+  TrafficMeter traffic_meter_;
   TimePoint next_log_time_ = TimePoint::min();
 };
 

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+
+#include "client/client_traffic.h"
+#include "monitor/admin_protocol.h"
+
+namespace dodeca {
+
+// The leader's sum of the gateways' reports, and the slowdown of background work that follows from
+// it (journal/latency-feedback.md).
+class ClientLoadTracker {
+ public:
+  static constexpr std::uint32_t kMinRebalancePercent = 10;
+  static constexpr std::uint32_t kMinRebuildPercent = 25;
+
+  explicit ClientLoadTracker(TimePoint now) : window_end_time_(now + kClientLoadWindow) {}
+
+  void add_report(const ClientTraffic& traffic) { traffic_.add_traffic(traffic); }
+  // Call much more often than once per kClientLoadWindow.
+  void advance_time(TimePoint now, Duration latency_target);
+
+  // The parts of the configured rates that apply now.
+  std::uint32_t get_rebalance_percent() const { return rate_percent_; }
+  std::uint32_t get_rebuild_percent() const { return std::max(rate_percent_, kMinRebuildPercent); }
+
+  // Of the last complete window.
+  ClientLoad get_load() const { return history_.empty() ? ClientLoad{} : history_.back(); }
+  // One entry per window of the last 10 minutes, oldest first.
+  const std::deque<ClientLoad>& get_history() const { return history_; }
+
+ private:
+  void adjust_rate(Duration latency_target);
+
+  ClientTraffic traffic_;  // Of the present window.
+  TimePoint window_end_time_;
+  std::deque<ClientLoad> history_;
+  bool was_above_target_ = false;
+  std::uint32_t rate_percent_ = 100;
+};
+
+// Returns `percent` of `rate`.
+std::uint64_t scale_rate(std::uint64_t rate, std::uint32_t percent);
+
+}  // namespace dodeca

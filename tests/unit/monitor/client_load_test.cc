@@ -1,0 +1,124 @@
+#include "monitor/client_load.h"
+
+#include "unit/monitor/monitor_fixture.h"
+
+namespace dodeca {
+namespace {
+
+void add_requests(ClientTraffic& traffic, RequestClass id, int count, Duration latency) {
+  for (int index = 0; index < count; ++index) {
+    traffic.get_statistics(id).latency.add_sample(latency);
+  }
+}
+
+// Runs one window per entry, with 1,000 reads and `count` further requests of that latency.
+std::vector<std::uint32_t> list_rate_percents(RequestClass id, int count,
+                                              const std::vector<Duration>& latencies) {
+  TimePoint now;
+  ClientLoadTracker tracker(now);
+  std::vector<std::uint32_t> percents;
+  for (const Duration latency : latencies) {
+    ClientTraffic traffic;
+    add_requests(traffic, RequestClass::kRead, 1000, 2ms);
+    add_requests(traffic, id, count, latency);
+    tracker.add_report(traffic);
+    tracker.advance_time(now += kClientLoadWindow, 100ms);
+    percents.push_back(tracker.get_rebalance_percent());
+  }
+  return percents;
+}
+
+TEST(ClientLoadTrackerTest, SlowsOnlyAfterTwoWindowsOfSlowSmallRequests) {
+  using enum RequestClass;
+  const struct {
+    const char* name;
+    RequestClass id;
+    int count;
+    std::vector<Duration> latencies;
+    std::vector<std::uint32_t> expected_percents;
+  } cases[] = {
+      {"at the target", kWrite, 200, {100ms, 100ms, 100ms}, {100, 100, 100}},
+      {"single slow windows", kWrite, 200, {1s, 5ms, 1s, 5ms}, {100, 100, 100, 100}},
+      {"under 1% of the reads", kRead, 9, {1s, 1s, 1s}, {100, 100, 100}},
+      {"2% of the reads", kRead, 20, {1s, 1s, 1s}, {100, 50, 25}},
+      {"too few writes", kWrite, 99, {1s, 1s, 1s}, {100, 100, 100}},
+      {"large reads", kLargeRead, 200, {1s, 1s, 1s}, {100, 100, 100}},
+      {"listings", kOther, 200, {1s, 1s, 1s}, {100, 100, 100}},
+      {"minimum and recovery",
+       kWrite,
+       200,
+       {1s, 1s, 1s, 1s, 1s, 1s, 5ms, 5ms},
+       {100, 50, 25, 12, 10, 10, 20, 30}},
+  };
+  for (const auto& [name, id, count, latencies, expected_percents] : cases) {
+    EXPECT_EQ(list_rate_percents(id, count, latencies), expected_percents) << name;
+  }
+}
+
+TEST(ClientLoadTrackerTest, DiscardsTheReportsOfAPauseAndBoundsItsHistory) {
+  TimePoint now;
+  ClientLoadTracker tracker(now);
+  ClientTraffic traffic;
+  add_requests(traffic, RequestClass::kRead, 1000, 2ms);
+  tracker.add_report(traffic);
+  tracker.advance_time(now += 1min, 100ms);
+  EXPECT_EQ(tracker.get_load().reads.request_count, 0);
+  for (int index = 0; index < 1000; ++index) tracker.advance_time(now += kClientLoadWindow, 100ms);
+  EXPECT_EQ(tracker.get_history().size(), 120);
+}
+
+class LatencyFeedbackTest : public MonitorTest {
+ protected:
+  void SetUp() override { create_cluster(2); }
+
+  // Reports 500 writes per second.
+  void run_clients(Duration duration, Duration latency) {
+    ClientTraffic traffic;
+    add_requests(traffic, RequestClass::kWrite, 500, latency);
+    for (int index = 0; index < duration / 1s; ++index) {
+      std::ignore = start_call(ReportTrafficRequest{traffic});
+      simulator_.run_for(1s);
+    }
+  }
+};
+
+TEST_F(LatencyFeedbackTest, RebalanceKeepsItsThrottleUpToTheTargetAndRecovers) {
+  add_rack(12, 1);
+  ScriptedNode& destination = nodes_["r12n0"];
+  destination.completes_copies = false;
+  call_leader(ThrottleRebalanceRequest{1000});
+  call_leader(ControlRebalanceRequest{RebalanceAction::kStart});
+  run_clients(30s, 50ms);
+  EXPECT_EQ(destination.last_response.move_bytes_per_second, 1000);
+  const RequestLoad writes = get_status().clients.writes;
+  EXPECT_NEAR(writes.get_request_rate(), 500, 100);
+  EXPECT_NEAR(writes.p99_latency.value() / 1ms, 50, 1);
+
+  set_setting("client_latency_target", "30ms");
+  run_clients(40s, 50ms);
+  EXPECT_EQ(destination.last_response.move_bytes_per_second, 100);
+  EXPECT_EQ(get_status().rebalance.rate_percent, 10);
+  call_leader(ThrottleRebalanceRequest{RebalanceStatus::kUnlimitedRate});
+  run_clients(2s, 50ms);
+  EXPECT_EQ(destination.last_response.move_bytes_per_second, 70 << 20);
+
+  simulator_.run_for(60s);
+  EXPECT_EQ(destination.last_response.move_bytes_per_second, std::nullopt);
+  EXPECT_EQ(get_status().clients.writes.request_count, 0);
+}
+
+TEST_F(LatencyFeedbackTest, RebuildSlowsDownUnlessItsGroupHasNoSlack) {
+  ScriptedNode& destination = nodes_["r5n1"];
+  destination.verifies_slots = false;
+  stop_nodes({"r5n0"});
+  call_leader(ChangeNodeRequest{NodeAction::kDeclareLost, "r5n0"});
+  run_clients(40s, 1s);
+  EXPECT_EQ(destination.last_response.rebuild_bytes_per_second, 256 << 20);
+  nodes_["r6n0"].is_running = nodes_["r6n1"].is_running = false;
+  run_clients(10s, 1s);
+  EXPECT_EQ(destination.last_response.rebuild_bytes_per_second, 1 << 30);
+  EXPECT_EQ(get_status().rebalance.rate_percent, 10);
+}
+
+}  // namespace
+}  // namespace dodeca
