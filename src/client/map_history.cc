@@ -20,7 +20,7 @@ void MapHistory::publish_map(ClusterMap map) {
     delta_bytes_ = 0;
   }
   map_ = std::make_shared<ClusterMap>(std::move(map));
-  notify_change();
+  notify_change({.is_snapshot = true});
 }
 
 Status MapHistory::check_seal(Epoch epoch) const {
@@ -46,10 +46,13 @@ Status MapHistory::apply_update(const MapUpdate& update) {
   }
   const Epoch initial_epoch = map_->epoch;
   Status status;
+  MapChange change;
   for (const Buffer& bytes : update.deltas) {
     status = deserialize<MapDelta>(bytes).and_then([&](MapDelta delta) -> Status {
       if (delta.epoch <= map_->epoch) return {};
       DODECA_RETURN_IF_ERROR(check_seal(delta.epoch));
+      change.affects_all_groups |= delta.header || delta.barrier || !delta.nodes.empty();
+      for (const auto& [group, placement] : delta.groups) change.changed_groups.push_back(group);
       if (map_.use_count() > 1) map_ = std::make_shared<ClusterMap>(*map_);
       DODECA_RETURN_IF_ERROR(apply_map_delta(*map_, std::move(delta)));
       // A slice would keep the whole receive buffer allocated.
@@ -58,7 +61,7 @@ Status MapHistory::apply_update(const MapUpdate& update) {
     });
     if (!status) break;
   }
-  if (map_->epoch != initial_epoch) notify_change();
+  if (map_->epoch != initial_epoch) notify_change(change);
   return status;
 }
 
@@ -97,9 +100,9 @@ void MapHistory::append_delta(Buffer delta) {
   }
 }
 
-void MapHistory::notify_change() {
+void MapHistory::notify_change(const MapChange& change) {
   snapshot_ = {};
-  if (observer_) observer_();
+  if (observer_) observer_(change);
   changed_.notify_all();
 }
 

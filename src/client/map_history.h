@@ -6,6 +6,13 @@
 
 namespace dodeca {
 
+// What may differ between two maps.
+struct MapChange {
+  bool is_snapshot = false;             // Anything.
+  bool affects_all_groups = false;      // A node, the header or the barrier.
+  std::vector<GroupId> changed_groups;  // May repeat a group.
+};
+
 // The latest committed map that a process knows, and the recent deltas that it can pass on.
 class MapHistory {
  public:
@@ -27,7 +34,9 @@ class MapHistory {
   Epoch get_seal_epoch() const { return seal_epoch_; }
   // `observer` runs synchronously after each change, before any other code sees the new map. One
   // change can span several epochs.
-  void set_observer(std::function<void()> observer) { observer_ = std::move(observer); }
+  void set_observer(std::function<void(const MapChange&)> observer) {
+    observer_ = std::move(observer);
+  }
 
   // Returns false if the epoch is still below `epoch` at `deadline`.
   Task<bool> wait_for_epoch(Epoch epoch, TimePoint deadline);
@@ -36,7 +45,7 @@ class MapHistory {
  private:
   Status check_seal(Epoch epoch) const;
   void append_delta(Buffer delta);
-  void notify_change();
+  void notify_change(const MapChange& change);
 
   Runtime& runtime_;
   std::shared_ptr<ClusterMap> map_ = std::make_shared<ClusterMap>();
@@ -44,7 +53,7 @@ class MapHistory {
   std::size_t delta_bytes_ = 0;
   Buffer snapshot_;  // map_, serialized on demand.
   Epoch seal_epoch_ = 0;
-  std::function<void()> observer_;
+  std::function<void(const MapChange&)> observer_;
   Notifier changed_;
 };
 

@@ -24,7 +24,7 @@ class MonitorServer {
         server_(server),
         map_history_(state_machine.get_map_history()),
         context_(runtime, state_machine, raft) {
-    map_history_.set_observer([this] {
+    map_history_.set_observer([this](const MapChange& /*change*/) {
       if (options_.map_observer) options_.map_observer(context_.map);
       context_.changed.notify_all();
       leader_.request_scheduling();

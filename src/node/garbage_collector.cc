@@ -44,18 +44,11 @@ Task<Status> discard_unmarked_records(ClusterConnection& connection, Store& stor
   co_return co_await store.set_marks(shard.id, marks);
 }
 
-bool GarbageCollector::is_tenured(const ShardState& shard) const {
-  const Result<ShardStatus> status = table_.get_stored_status(shard.id);
-  return status && shard.role == ShardRole::kOwner &&
-         status->marks.synced_tenure_epoch == shard.tenure_epoch &&
-         status->marks.checkpoint_epoch >= get_checkpoint(connection_, shard).epoch;
-}
-
 bool GarbageCollector::has_due_records(const ShardState& shard) const {
   const ShardStatus* status = store_.find_shard(shard.id.group);
   return status != nullptr &&
          status->garbage_records.has_items_before(get_checkpoint(connection_, shard).horizon) &&
-         is_tenured(shard);
+         table_.is_tenured(shard);
 }
 
 // A synced owner links every blob that a quorum has counted, so these need no checkpoint.
@@ -63,7 +56,7 @@ bool GarbageCollector::has_due_blobs(const ShardState& shard) const {
   const ShardStatus* status = store_.find_shard(shard.id.group);
   return status != nullptr && shard.is_synced &&
          status->unlinked_blobs.has_items_before(connection_.get_map()->header.write_horizon) &&
-         is_tenured(shard);
+         table_.is_tenured(shard);
 }
 
 void GarbageCollector::start_removals() {
@@ -162,7 +155,8 @@ Task<> GarbageCollector::run_attempt(ShardState& shard, Epoch epoch) {
 
 Task<Status> GarbageCollector::store_checkpoint(ShardState& shard, Epoch epoch) {
   const auto check_attempt = [&]() -> Status {
-    if (get_changed_epoch(*connection_.get_map(), shard.id.group) <= epoch && is_tenured(shard)) {
+    if (get_changed_epoch(*connection_.get_map(), shard.id.group) <= epoch &&
+        table_.is_tenured(shard)) {
       return {};
     }
     return make_error(ErrorCode::kStaleEpoch, "the attempt of epoch={} is superseded", epoch);

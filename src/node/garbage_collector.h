@@ -25,8 +25,6 @@ class GarbageCollector {
   // Waits until a summary of the shard would list nothing that the group's checkpoint collects, and
   // everything that request.checkpoint_epoch requires.
   Task<Status> prepare_summary(const GetSummaryRequest& request);
-  // Returns whether an owner has completed a sync during its tenure and has the checkpoint's mark.
-  bool is_tenured(const ShardState& shard) const;
 
  private:
   bool has_due_records(const ShardState& shard) const;

@@ -43,7 +43,8 @@ MonitorSession::MonitorSession(ClusterConnection& connection, Store& store, Shar
                     .disk_id = store.get_identity().disk_id,
                     .boot_id = BootId(runtime_.draw_random()),
                     .placement_id = connection.get_map()->header.placement_id} {
-  connection_.get_map_history().set_observer([this] { handle_map_change(); });
+  connection_.get_map_history().set_observer(
+      [this](const MapChange& change) { handle_map_change(change); });
   reconciler_.set_observer([this] {
     has_progress_ = true;
     progress_made_.notify_all();
@@ -56,7 +57,7 @@ Task<> MonitorSession::announce_stop() {
   if (is_registered_) co_await send_heartbeat(/*is_stopping=*/true);
 }
 
-void MonitorSession::handle_map_change() {
+void MonitorSession::handle_map_change(const MapChange& change) {
   const MapPointer map = connection_.get_map();
   const std::optional<NodeId> id = find_node_by_name(*map, registration_.name);
   if (!id || map->get_node(*id).boot_id != registration_.boot_id) {
@@ -73,7 +74,7 @@ void MonitorSession::handle_map_change() {
   }
   settings_ = parse_settings(map->header);
   apply_settings_(settings_);
-  reconciler_.handle_map_change(table_.update_roles(*id));
+  reconciler_.handle_role_update(table_.update_roles(*id, change));
   collector_.start_removals();
 }
 

@@ -22,7 +22,7 @@ class MonitorSession {
   Task<> announce_stop();
 
  private:
-  void handle_map_change();
+  void handle_map_change(const MapChange& change);
   Task<> run_session();
   Task<Status> register_start();
   Task<> send_heartbeat(bool is_stopping);

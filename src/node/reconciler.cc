@@ -1,7 +1,9 @@
 #include "node/reconciler.h"
 
 #include "common/log.h"
+#include "common/rare_path.h"
 #include "map/availability.h"
+#include "node/digest_exchange.h"
 #include "node/garbage_collector.h"
 #include "node/piece_verification.h"
 
@@ -10,37 +12,13 @@ namespace {
 
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 1s;
-// The nodes start a barrier at random times within a window that grows with their number, so that
-// their requests do not compete with clients all at once.
+// Without the exchange, the nodes start a barrier at random times within a window that grows with
+// their number, so that their requests do not compete with clients all at once.
 constexpr Duration kBarrierWindowPerNode = 2ms;
 constexpr Duration kMaxBarrierWindow = 500ms;
-// The mean time for which changes accumulate before an owner compares them with the next owner.
-constexpr Duration kShareInterval = 3s;
-// Lets writes in flight arrive, so that they are not mistaken for missed ones.
-constexpr Duration kSettleDelay = 200ms;
+// Lets the writes that were in flight during the exchange arrive.
+constexpr Duration kBarrierSettleDelay = 50ms;
 constexpr Duration kBacklogThreshold = 5s;
-constexpr Duration kSkipRecheckInterval = 5min;
-
-Duration draw_duration(Runtime& runtime, Duration limit) {
-  return Duration(runtime.draw_random() % limit.count());
-}
-
-// A catch-up pulls from 7 owners, so it can miss a change that has already passed its slot in the
-// ring. The preceding owner therefore compares again.
-void update_successor(ShardState& shard, const ClusterMap& map) {
-  for (int offset = 1; offset < kSlotCount; ++offset) {
-    const SlotIndex index = (shard.id.slot + offset) % kSlotCount;
-    const SlotAssignment& slot = map.get_slot({shard.id.group, index});
-    const NodeInfo& owner = map.get_node(slot.owner);
-    if (!owner.is_up) continue;
-    const std::pair successor{index, std::max(owner.catch_up_epoch, slot.tenure_epoch)};
-    if (std::exchange(shard.successor, successor) != successor) {
-      shard.has_unshared_changes = true;
-      shard.contents_changed.notify_all();
-    }
-    return;
-  }
-}
 
 }  // namespace
 
@@ -51,25 +29,25 @@ Reconciler::Reconciler(ClusterConnection& connection, Store& store, ShardTable& 
       store_(store),
       table_(table),
       puller_(puller),
-      repairer_(repairer) {}
+      repairer_(repairer),
+      anti_entropy_(connection, table, puller, repairer) {}
 
-void Reconciler::handle_map_change(const std::vector<ShardState*>& created_states) {
+void Reconciler::handle_role_update(const RoleUpdate& update) {
   const MapPointer map = connection_.get_map();
   if (map->barrier && map->barrier->epoch != barrier_epoch_) {
     barrier_epoch_ = map->barrier->epoch;
-    const Duration window =
-        std::min<Duration>(kBarrierWindowPerNode * map->nodes.size(), kMaxBarrierWindow);
-    barrier_start_time_ = runtime_.get_time() + draw_duration(runtime_, window);
+    barrier_pull_time_.reset();
+    barrier_exchange_.cancel_all();
+    barrier_exchange_.spawn(exchange_barrier_digests(barrier_epoch_));
   }
-  for (const auto& [group, shard] : table_.get_states()) {
+  for (ShardState* shard : update.affected_states) {
     if (is_pass_due(*shard)) shard->map_changed.notify_all();
-    if (shard->role == ShardRole::kOwner) update_successor(*shard, *map);
   }
-  for (ShardState* shard : created_states) {
+  for (ShardState* shard : update.created_states) {
     if (shard->role != ShardRole::kPreviousHolder) shard->tasks.spawn(run_required_passes(*shard));
-    if (shard->role == ShardRole::kOwner) shard->tasks.spawn(run_anti_entropy(*shard));
   }
-  if (!created_states.empty()) observer_();
+  anti_entropy_.handle_role_update(update);
+  if (!update.created_states.empty()) observer_();
 }
 
 void Reconciler::fill_report(HeartbeatRequest& request) const {
@@ -84,9 +62,9 @@ void Reconciler::fill_report(HeartbeatRequest& request) const {
     if (shard->role != ShardRole::kOwner) continue;
 
     request.piece_bytes += table_.get_stored_status(shard->id).value_or(ShardStatus{}).piece_bytes;
-    request.backlog_pieces += count_backlog_pieces(*shard);
+    request.backlog_pieces += table_.count_backlog_pieces(*shard);
     is_barrier_complete = is_barrier_complete && !is_barrier_due(*shard, *map);
-    const bool is_complete = !is_catch_up_due(*shard, *map) &&
+    const bool is_complete = !table_.is_catch_up_due(*shard) &&
                              (!shard->backlog_start_time ||
                               runtime_.get_time() - *shard->backlog_start_time < kBacklogThreshold);
     if (map->get_slot(shard->id).previous_holder == kNoNode) {
@@ -96,11 +74,6 @@ void Reconciler::fill_report(HeartbeatRequest& request) const {
     }
   }
   if (is_barrier_complete) request.completed_barrier_epoch = map->barrier->epoch;
-}
-
-bool Reconciler::is_catch_up_due(const ShardState& shard, const ClusterMap& map) const {
-  return !shard.is_synced ||
-         shard.complete_epoch < map.get_node(table_.get_node_id()).catch_up_epoch;
 }
 
 bool Reconciler::is_barrier_due(const ShardState& shard, const ClusterMap& map) {
@@ -114,13 +87,7 @@ bool Reconciler::is_pass_due(const ShardState& shard) const {
     return shard.complete_epoch == 0 && is_copy_runnable(*map, shard.id);
   }
   return shard.role == ShardRole::kOwner &&
-         (is_catch_up_due(shard, *map) || is_barrier_due(shard, *map));
-}
-
-std::uint64_t Reconciler::count_backlog_pieces(const ShardState& shard) const {
-  const std::uint64_t incomplete_count =
-      table_.get_stored_status(shard.id).value_or(ShardStatus{}).incomplete_write_count;
-  return incomplete_count - std::min<std::uint64_t>(incomplete_count, shard.skipped_writes.size());
+         (table_.is_catch_up_due(shard) || is_barrier_due(shard, *map));
 }
 
 Task<> Reconciler::run_required_passes(ShardState& shard) {
@@ -132,7 +99,7 @@ Task<> Reconciler::run_required_passes(ShardState& shard) {
     Status status;
     if (shard.role == ShardRole::kDestination) {
       status = co_await run_copy_pass(shard);
-    } else if (is_catch_up_due(shard, *connection_.get_map())) {
+    } else if (table_.is_catch_up_due(shard)) {
       status = co_await run_catch_up_pass(shard);
     } else {
       status = co_await run_barrier_pass(shard);
@@ -159,6 +126,8 @@ Task<Status> Reconciler::run_catch_up_pass(ShardState& shard) {
     DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_records(shard.id, other_slots, is_sync_quorum));
     const TimePoint pull_time = runtime_.get_time();
     DODECA_CO_RETURN_IF_ERROR(co_await advance_marks(shard, /*is_filled=*/false));
+    // Earlier hashes may be those of discarded records, or of a removed shard of the group.
+    if (!shard.is_synced) shard.hash_history.clear_changes();
     shard.is_synced = true;
     DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, pull_time));
   }
@@ -166,16 +135,19 @@ Task<Status> Reconciler::run_catch_up_pass(ShardState& shard) {
   shard.is_synced = true;
   shard.complete_epoch = epoch;
   shard.backlog_start_time.reset();
+  table_.request_comparisons(shard);
   co_return {};
 }
 
 Task<Status> Reconciler::run_barrier_pass(ShardState& shard) {
-  co_await runtime_.sleep_until(barrier_start_time_);
+  while (!barrier_pull_time_) co_await barrier_exchanged_.wait();
+  if (!find_barrier_sources(shard).empty()) co_await runtime_.sleep_until(*barrier_pull_time_);
   if (!is_barrier_due(shard, *connection_.get_map())) co_return {};
   const Epoch epoch = connection_.get_map()->barrier->epoch;
-  const SlotSet slots = get_barrier_slots(*connection_.get_map(), shard.id.group);
-  DODECA_CO_RETURN_IF_ERROR(
-      co_await puller_.pull_from_all(shard.id, slots - SlotSet::make_single(shard.id.slot)));
+  if (const SlotSet slots = find_barrier_sources(shard); !slots.empty()) {
+    count_rare_path("barrier pulls directly");
+    DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_from_all(shard.id, slots));
+  }
   DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, runtime_.get_time()));
   shard.completed_barrier_epoch = epoch;
   co_return {};
@@ -213,74 +185,45 @@ Task<Status> Reconciler::advance_marks(ShardState& shard, bool is_filled) {
   co_return co_await store_.set_marks(shard.id, marks);
 }
 
-// The owners of a group form a ring. One whose records have changed compares them with the next
-// until both are equal, which changes that one in turn. An idle group sends nothing.
-//
-// A change does not always travel around the ring: the removal of a superseded write is undone by
-// the first owner that pulls its staged record again. So once its records have stopped changing, an
-// owner also compares them with the preceding one.
-Task<> Reconciler::run_anti_entropy(ShardState& shard) {
-  while (true) {
-    const TimePoint recheck_time =
-        shard.skipped_writes.empty() ? kNoDeadline : runtime_.get_time() + kSkipRecheckInterval;
-    while (is_catch_up_due(shard, *connection_.get_map()) ||
-           !(shard.has_unshared_changes || shard.is_predecessor_comparison_due ||
-             shard.backlog_start_time || !shard.offering_slots.empty() ||
-             runtime_.get_time() >= recheck_time)) {
-      co_await shard.contents_changed.wait_until(
-          runtime_, runtime_.get_time() < recheck_time ? recheck_time : kNoDeadline);
+Task<> Reconciler::exchange_barrier_digests(Epoch epoch) {
+  std::vector<ShardDigest> digests;
+  for (const auto& [group, shard] : table_.get_states()) {
+    shard->barrier_digests.clear();
+    const Result<ShardStatus> status = table_.get_stored_status(shard->id);
+    if (status && shard->is_synced && table_.is_tenured(*shard) &&
+        is_barrier_due(*shard, *connection_.get_map())) {
+      digests.push_back({shard->id, shard->changed_epoch, status->root_hash});
     }
-    const TimePoint share_time =
-        runtime_.get_time() + kShareInterval / 2 + draw_duration(runtime_, kShareInterval);
-    while (runtime_.get_time() < share_time) {
-      // A piece that is known to be missing does not wait for the comparison.
-      if (!shard.backlog_start_time && !is_catch_up_due(shard, *connection_.get_map()) &&
-          count_backlog_pieces(shard) > 0) {
-        co_await repair_backlog(shard);
-        if (shard.offering_slots.empty()) continue;
-      }
-      if (shard.offering_slots.empty()) {
-        co_await shard.contents_changed.wait_until(runtime_, share_time);
-        continue;
-      }
-      // A failure needs no retry: the other owner repeats its offer until the hashes are equal.
-      co_await runtime_.sleep_for(kSettleDelay);
-      std::ignore =
-          co_await puller_.pull_from_all(shard.id, std::exchange(shard.offering_slots, {}));
-      co_await repair_backlog(shard);
-    }
-    if (std::exchange(shard.has_unshared_changes, false)) {
-      if (!co_await compare_with_neighbor(shard, 1)) shard.has_unshared_changes = true;
-      shard.is_predecessor_comparison_due = true;
-    } else if (shard.is_predecessor_comparison_due) {
-      shard.is_predecessor_comparison_due = !co_await compare_with_neighbor(shard, kSlotCount - 1);
-    }
-    co_await repair_backlog(shard);
   }
+  auto classes = co_await exchange_digests(connection_, table_.get_node_id(),
+                                           {ExchangeKind::kBarrier, epoch}, digests);
+  for (std::size_t index = 0; classes && index < digests.size(); ++index) {
+    ShardState* shard = table_.find_state(digests[index].shard.group);
+    if (shard == nullptr) continue;
+    shard->barrier_digests = std::move((*classes)[index]);
+    shard->barrier_digest_epoch = digests[index].changed_epoch;
+  }
+  const Duration window = std::min<Duration>(
+      kBarrierWindowPerNode * connection_.get_map()->nodes.size(), kMaxBarrierWindow);
+  barrier_pull_time_ =
+      runtime_.get_time() +
+      (classes ? kBarrierSettleDelay : Duration(runtime_.draw_random() % window.count()));
+  barrier_exchanged_.notify_all();
 }
 
-Task<bool> Reconciler::compare_with_neighbor(ShardState& shard, int slot_step) {
-  const SlotSet up_slots = get_up_slots(*connection_.get_map(), shard.id.group);
-  bool are_all_equal = true;
-  for (int offset = 1; offset < kSlotCount; ++offset) {
-    const SlotIndex slot = (shard.id.slot + offset * slot_step) % kSlotCount;
-    if (!up_slots.contains(slot)) continue;
-    const Result<bool> is_equal = co_await puller_.offer_summary(shard.id, slot);
-    are_all_equal &= is_equal.value_or(false);
-    if (is_equal || has_error_code(is_equal, ErrorCode::kStaleEpoch)) break;
+// A digest stands for a summary that was requested under its changed_epoch. If this shard has or
+// had that hash, a pull at that time would have copied nothing.
+SlotSet Reconciler::find_barrier_sources(const ShardState& shard) const {
+  SlotSet slots = get_barrier_slots(*connection_.get_map(), shard.id.group);
+  slots.erase(shard.id.slot);
+  const Result<ShardStatus> status = table_.get_stored_status(shard.id);
+  if (!status || shard.barrier_digest_epoch != shard.changed_epoch) return slots;
+  for (const auto& [hash, equal_slots] : shard.barrier_digests) {
+    if (hash == status->root_hash || shard.hash_history.contains_hash(hash)) {
+      slots = slots - equal_slots;
+    }
   }
-  co_return are_all_equal;
-}
-
-Task<> Reconciler::repair_backlog(ShardState& shard) {
-  if (is_catch_up_due(shard, *connection_.get_map())) co_return;
-  if (count_backlog_pieces(shard) > 0 || !shard.skipped_writes.empty()) {
-    if (!shard.backlog_start_time) shard.backlog_start_time = runtime_.get_time();
-    co_await runtime_.sleep_for(kSettleDelay);
-    const TimePoint min_proof_time = runtime_.get_time() - kSkipRecheckInterval;
-    if (!co_await repairer_.repair_shard(shard, min_proof_time)) co_return;
-  }
-  shard.backlog_start_time.reset();
+  return slots;
 }
 
 }  // namespace dodeca

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "node/piece_repairer.h"
-#include "node/record_puller.h"
+#include "node/anti_entropy.h"
 
 namespace dodeca {
 
@@ -14,17 +13,15 @@ class Reconciler {
              PieceRepairer& repairer);
 
   // Runs in the map observer, after ShardTable::update_roles.
-  void handle_map_change(const std::vector<ShardState*>& created_states);
+  void handle_role_update(const RoleUpdate& update);
   // Sets the fields of `request` that describe the shards, under the present map.
   void fill_report(HeartbeatRequest& request) const;
   // `observer` runs when a shard has made progress that the leader waits for.
   void set_observer(std::function<void()> observer) { observer_ = std::move(observer); }
 
  private:
-  bool is_catch_up_due(const ShardState& shard, const ClusterMap& map) const;
   static bool is_barrier_due(const ShardState& shard, const ClusterMap& map);
   bool is_pass_due(const ShardState& shard) const;
-  std::uint64_t count_backlog_pieces(const ShardState& shard) const;
 
   Task<> run_required_passes(ShardState& shard);
   Task<Status> run_catch_up_pass(ShardState& shard);
@@ -32,11 +29,9 @@ class Reconciler {
   Task<Status> run_copy_pass(ShardState& shard);
   Task<Status> advance_marks(ShardState& shard, bool is_filled);
 
-  Task<> run_anti_entropy(ShardState& shard);
-  // Compares with the first owner that answers, in steps of `slot_step` around the ring. Returns
-  // whether the nearest one that is up has the same records.
-  Task<bool> compare_with_neighbor(ShardState& shard, int slot_step);
-  Task<> repair_backlog(ShardState& shard);
+  Task<> exchange_barrier_digests(Epoch epoch);
+  // Returns the barrier owners that may have had a record, after the fence, that this one lacks.
+  SlotSet find_barrier_sources(const ShardState& shard) const;
 
   ClusterConnection& connection_;
   Runtime& runtime_;
@@ -44,10 +39,14 @@ class Reconciler {
   ShardTable& table_;
   RecordPuller& puller_;
   PieceRepairer& repairer_;
+  AntiEntropy anti_entropy_;
   Semaphore concurrent_copies_{2};
   Epoch barrier_epoch_ = 0;
-  TimePoint barrier_start_time_;
+  // When the shards that the exchange has left open start to pull. Empty during the exchange.
+  std::optional<TimePoint> barrier_pull_time_;
+  Notifier barrier_exchanged_;
   std::function<void()> observer_;
+  TaskScope barrier_exchange_;
 };
 
 }  // namespace dodeca

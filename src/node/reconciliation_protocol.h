@@ -86,4 +86,39 @@ struct GetPiecesRequest {
   std::uint32_t rebuild_bytes = 0;  // The size of the blocks, if they count as rebuild traffic.
 };
 
+enum class ExchangeKind : std::uint8_t { kAntiEntropy, kBarrier };
+
+struct ExchangeRound {
+  ExchangeKind kind = ExchangeKind::kAntiEntropy;
+  std::uint64_t number = 0;  // The epoch of a barrier.
+
+  auto operator<=>(const ExchangeRound&) const = default;
+};
+
+// In a barrier, the root hash of an owner that is synced and tenured under `changed_epoch`. For
+// anti-entropy, the settled hash of HashHistory and no epoch.
+struct ShardDigest {
+  ShardId shard;
+  Epoch changed_epoch = 0;
+  std::uint64_t hash = 0;
+};
+
+// The slots of a group whose owners have sent one hash.
+struct DigestClass {
+  std::uint64_t hash = 0;
+  SlotSet slots;
+};
+using DigestClasses = std::vector<DigestClass>;
+
+// See node/digest_exchange.h. The relay replies when all nodes have sent theirs, or after a
+// timeout.
+struct ExchangeDigestsRequest {
+  static constexpr MethodId kMethod = 105;
+  using Response = std::vector<DigestClasses>;
+
+  ExchangeRound round;
+  NodeId sender = kNoNode;
+  std::vector<ShardDigest> digests;
+};
+
 }  // namespace dodeca

@@ -45,7 +45,7 @@ Result<ShardSummary> RecordService::execute_request(ShardState& shard,
     shard.offering_slots.insert(request.offer->slot);
     shard.contents_changed.notify_all();
   }
-  return ShardSummary{shard.is_synced, collector_.is_tenured(shard), status->root_hash};
+  return ShardSummary{shard.is_synced, table_.is_tenured(shard), status->root_hash};
 }
 
 Result<std::vector<RangeSummary>> RecordService::execute_request(

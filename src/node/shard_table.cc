@@ -16,6 +16,8 @@ struct Assignment {
   SlotIndex slot = 0;
   ShardRole role = ShardRole::kOwner;
   Epoch tenure_epoch = 0;
+
+  bool operator==(const Assignment&) const = default;
 };
 
 std::optional<Assignment> find_assignment(const PlacementGroup& group, NodeId node) {
@@ -34,46 +36,63 @@ std::optional<Assignment> find_assignment(const PlacementGroup& group, NodeId no
 ShardTable::ShardTable(ClusterConnection& connection, Store& store, MapJournal& journal)
     : connection_(connection), store_(store), journal_(journal) {
   store_.set_observer([this](GroupId group) { handle_store_change(group); });
+  store_.set_hash_observer([this](GroupId group, const HashChange& change) {
+    ShardState* state = find_state(group);
+    if (state == nullptr || state->role != ShardRole::kOwner) return;
+    state->hash_history.add_change(change, connection_.get_runtime().get_time());
+  });
   tasks_.spawn(remove_released_shards());
 }
 
-std::vector<ShardState*> ShardTable::update_roles(NodeId self) {
+RoleUpdate ShardTable::update_roles(NodeId self, const MapChange& change) {
   if (is_closed_) return {};
-  self_ = self;
   const MapPointer map = connection_.get_map();
-  auto old_states = std::exchange(states_, {});
-  std::vector<ShardState*> created_states;
-  for (std::size_t index = 0; index < map->groups.size(); ++index) {
-    const std::optional<Assignment> assignment = find_assignment(map->groups[index], self);
-    if (!assignment) continue;
-    const auto group = GroupId(index);
-    const ShardId id{group, assignment->slot};
-    const auto old_entry = old_states.find(group);
-    if (old_entry != old_states.end() && old_entry->second->id == id &&
-        old_entry->second->role == assignment->role &&
-        old_entry->second->tenure_epoch == assignment->tenure_epoch) {
-      states_.insert(states_.end(), old_states.extract(old_entry));
-    } else {
-      auto state = std::make_unique<ShardState>();
-      state->id = id;
-      state->role = assignment->role;
-      state->tenure_epoch = assignment->tenure_epoch;
-      created_states.push_back(state.get());
-      states_.emplace_hint(states_.end(), group, std::move(state));
-    }
-    states_.rbegin()->second->changed_epoch = get_changed_epoch(*map, group);
+  const bool is_first_map = std::exchange(self_, self) == kNoNode;
+  if (is_first_map) release_epoch_ = map->epoch;
+  const bool is_snapshot = is_first_map || change.is_snapshot;
+  std::vector<GroupId> groups = change.changed_groups;
+  for (std::size_t index = 0; is_snapshot && index < map->groups.size(); ++index) {
+    groups.push_back(GroupId(index));
   }
+  RoleUpdate update;
+  for (const GroupId group : groups) {
+    // The change also names the groups of a delta that was rejected.
+    if (!map->contains_shard({group, 0})) continue;
+    if (ShardState* state = update_role(*map, group)) update.created_states.push_back(state);
+  }
+  if (is_snapshot || change.affects_all_groups) {
+    for (const auto& [group, state] : states_) update.affected_states.push_back(state.get());
+    request_removals();
+  } else {
+    for (const GroupId group : groups) {
+      if (ShardState* state = find_state(group)) update.affected_states.push_back(state);
+    }
+  }
+  for (ShardState* state : update.affected_states) {
+    state->changed_epoch = get_changed_epoch(*map, state->id.group);
+  }
+  return update;
+}
 
-  if (release_epoch_ == 0 || !old_states.empty()) release_epoch_ = map->epoch;
-  retire_states(std::move(old_states));
-  is_removal_due_ = true;
-  removal_due_.notify_all();
-  return created_states;
+ShardState* ShardTable::update_role(const ClusterMap& map, GroupId group) {
+  const std::optional<Assignment> assignment = find_assignment(map.get_group(group), self_);
+  if (const ShardState* state = find_state(group)) {
+    if (assignment == Assignment{state->id.slot, state->role, state->tenure_epoch}) return nullptr;
+    retire_state(group);
+    release_epoch_ = map.epoch;
+    request_removals();
+  }
+  if (!assignment) return nullptr;
+  ShardState& state = *(states_[group] = std::make_unique<ShardState>());
+  state.id = {group, assignment->slot};
+  state.role = assignment->role;
+  state.tenure_epoch = assignment->tenure_epoch;
+  return &state;
 }
 
 void ShardTable::close_table() {
   is_closed_ = true;
-  retire_states(std::exchange(states_, {}));
+  while (!states_.empty()) retire_state(states_.begin()->first);
 }
 
 void ShardTable::cancel_tasks() {
@@ -82,9 +101,8 @@ void ShardTable::cancel_tasks() {
   tasks_.cancel_all();
 }
 
-void ShardTable::retire_states(std::map<GroupId, std::unique_ptr<ShardState>> states) {
-  if (states.empty()) return;
-  for (auto& [group, state] : states) retired_states_.push_back(std::move(state));
+void ShardTable::retire_state(GroupId group) {
+  retired_states_.push_back(std::move(states_.extract(group).mapped()));
   Runtime& runtime = connection_.get_runtime();
   runtime.start_timer(retirement_timer_, runtime.get_time(), [this] { retired_states_.clear(); });
 }
@@ -160,17 +178,45 @@ Result<ShardStatus> ShardTable::get_stored_status(ShardId shard) const {
   return status != nullptr ? *status : ShardStatus{.id = shard};
 }
 
+bool ShardTable::is_tenured(const ShardState& shard) const {
+  const Result<ShardStatus> status = get_stored_status(shard.id);
+  return status && shard.role == ShardRole::kOwner &&
+         status->marks.synced_tenure_epoch == shard.tenure_epoch &&
+         status->marks.checkpoint_epoch >=
+             connection_.get_map()->get_group(shard.id.group).checkpoint.epoch;
+}
+
+bool ShardTable::is_catch_up_due(const ShardState& shard) const {
+  return !shard.is_synced ||
+         shard.complete_epoch < connection_.get_map()->get_node(self_).catch_up_epoch;
+}
+
+std::uint64_t ShardTable::count_backlog_pieces(const ShardState& shard) const {
+  const std::uint64_t incomplete_count =
+      get_stored_status(shard.id).value_or(ShardStatus{}).incomplete_write_count;
+  return incomplete_count - std::min<std::uint64_t>(incomplete_count, shard.skipped_writes.size());
+}
+
+void ShardTable::request_comparisons(ShardState& shard) {
+  shard.is_successor_comparison_due = shard.is_predecessor_comparison_due = true;
+  comparison_requested_.notify_all();
+}
+
+void ShardTable::request_removals() {
+  is_removal_due_ = true;
+  removal_due_.notify_all();
+}
+
 void ShardTable::handle_store_change(GroupId group) {
-  if (ShardState* state = find_state(group)) {
-    const ShardStatus* status = store_.find_shard(group);
-    const bool lacks_pieces = status != nullptr && status->incomplete_write_count > 0;
-    if (!std::exchange(state->has_unshared_changes, true) || lacks_pieces) {
-      state->contents_changed.notify_all();
-    }
-  } else if (self_ != kNoNode) {
+  ShardState* state = find_state(group);
+  if (state == nullptr) {
     // A write that was queued before the release has created the shard again.
-    is_removal_due_ = true;
-    removal_due_.notify_all();
+    if (self_ != kNoNode) request_removals();
+  } else if (state->role == ShardRole::kOwner) {
+    request_comparisons(*state);
+    const ShardStatus* status = store_.find_shard(group);
+    if (status != nullptr && status->incomplete_write_count > 0)
+      state->contents_changed.notify_all();
   }
 }
 

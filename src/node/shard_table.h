@@ -3,8 +3,9 @@
 #include <map>
 
 #include "client/cluster_connection.h"
-#include "client/node_protocol.h"
+#include "node/hash_history.h"
 #include "node/map_journal.h"
+#include "node/reconciliation_protocol.h"
 #include "store/store.h"
 
 namespace dodeca {
@@ -30,10 +31,17 @@ struct ShardState {
   // For a destination, it is positive once the background copy is complete.
   Epoch complete_epoch = 0;
   Epoch completed_barrier_epoch = 0;
+  // What the other barrier owners have sent for the present barrier, and under which changed_epoch.
+  DigestClasses barrier_digests;
+  Epoch barrier_digest_epoch = 0;
   Notifier map_changed;
+  HashHistory hash_history;
 
-  bool has_unshared_changes = true;  // No other owner is known to have the same records.
+  // The neighbor in the ring is not known to have the same records.
+  bool is_successor_comparison_due = false;
   bool is_predecessor_comparison_due = false;
+  bool is_settled = false;                  // The last round of anti-entropy found no young write.
+  TimePoint comparison_time = kNoDeadline;  // When to ask the neighbors directly.
   // The next owner that is up: its slot, and the last epoch at which it had to catch up.
   std::pair<SlotIndex, Epoch> successor;
   SlotSet offering_slots;  // Owners that reported a different root hash.
@@ -48,6 +56,11 @@ struct ShardState {
   TaskScope tasks;
 };
 
+struct RoleUpdate {
+  std::vector<ShardState*> affected_states;  // The map may have changed their groups or holders.
+  std::vector<ShardState*> created_states;   // A subset of them.
+};
+
 // The roles that the map gives to this node, and the epoch fence.
 //
 // The table is empty, and the node serves nothing, until a map registers this process. That map is
@@ -56,8 +69,8 @@ class ShardTable {
  public:
   ShardTable(ClusterConnection& connection, Store& store, MapJournal& journal);
 
-  // Adopts the present map, and returns the states that it created. Runs in the map observer.
-  std::vector<ShardState*> update_roles(NodeId self);
+  // Adopts the present map. Runs in the map observer, for every change from the first call on.
+  RoleUpdate update_roles(NodeId self, const MapChange& change);
 
   // Gives up every role for good, without removing any data. Later requests are refused.
   void close_table();
@@ -91,8 +104,21 @@ class ShardTable {
   // holds a shard of the group that has to be removed.
   Result<ShardStatus> get_stored_status(ShardId shard) const;
 
+  // Returns whether an owner has completed a sync during its tenure and has the checkpoint's mark.
+  bool is_tenured(const ShardState& shard) const;
+  // Both require that the node owns the shard.
+  bool is_catch_up_due(const ShardState& shard) const;
+  std::uint64_t count_backlog_pieces(const ShardState& shard) const;
+
+  // Makes the owner compare its records with both neighbors in the next round of anti-entropy.
+  void request_comparisons(ShardState& shard);
+  WaitListAwaiter wait_for_comparison_request() { return comparison_requested_.wait(); }
+
  private:
-  void retire_states(std::map<GroupId, std::unique_ptr<ShardState>> states);
+  // Returns the state that it has created, if any.
+  ShardState* update_role(const ClusterMap& map, GroupId group);
+  void retire_state(GroupId group);
+  void request_removals();
   void handle_store_change(GroupId group);
   Task<> remove_released_shards();
 
@@ -108,6 +134,7 @@ class ShardTable {
   std::optional<GroupId> group_being_removed_;
   bool is_removal_due_ = false;
   Notifier removal_due_;
+  Notifier comparison_requested_;
   Timer retirement_timer_;
   TaskScope tasks_;
 };

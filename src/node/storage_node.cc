@@ -1,6 +1,7 @@
 #include "node/storage_node.h"
 
 #include "common/log.h"
+#include "node/digest_exchange.h"
 #include "node/disk_ownership.h"
 #include "node/monitor_session.h"
 #include "node/piece_service.h"
@@ -31,6 +32,7 @@ class StorageNodeImplementation : public StorageNode {
         collector_(connection_, *store_, table_, puller_),
         piece_service_(*server_, connection_, *store_, table_, puller_, repairer_),
         piece_source_(*server_, runtime, *store_, table_),
+        relay_(*server_, connection_),
         record_service_(*server_, *store_, table_, collector_),
         scrubber_(runtime, directory, *store_),
         session_(
@@ -88,6 +90,7 @@ class StorageNodeImplementation : public StorageNode {
   GarbageCollector collector_;
   PieceService piece_service_;
   PieceSource piece_source_;
+  DigestRelay relay_;
   RecordService record_service_;
   Scrubber scrubber_;
   MonitorSession session_;

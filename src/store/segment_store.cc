@@ -262,7 +262,17 @@ Result<MutationResult> SegmentStore::apply_record(LogRecord record, const Record
   const GroupId group = record.shard.group;
   const std::vector<Extent> extents = locate_blocks(record, location);
   const bool has_sealed_segment = location.offset == kFileHeaderSize;
+  const auto get_root_hash = [&] {
+    const ShardStatus* shard = find_shard(group);
+    return shard != nullptr ? shard->root_hash : 0;
+  };
+  HashChange change{record.find_id() != nullptr ? record.find_id()->timestamp_us : 0,
+                    get_root_hash()};
   auto result = context_.catalog.apply_record(std::move(record), location, end_offset, extents);
+  change.new_hash = get_root_hash();
+  if (change.new_hash != change.old_hash && context_.hash_observer) {
+    context_.hash_observer(group, change);
+  }
   if (has_sealed_segment) context_.request_reclamation();
   if (is_being_removed(group)) removal_started_.notify_all();
   return result;

@@ -25,6 +25,9 @@ class SegmentStore final : public Store, private LogListener {
 
   const ShardStatus* find_shard(GroupId group) const override { return tables_.find_shard(group); }
   std::vector<ShardId> list_shards() const override;
+  void set_hash_observer(std::function<void(GroupId, const HashChange&)> observer) override {
+    context_.hash_observer = std::move(observer);
+  }
   void set_observer(std::function<void(GroupId)> observer) override {
     context_.observer = std::move(observer);
   }

@@ -79,6 +79,13 @@ struct ShardStatus {
   GarbageSummary unlinked_blobs;
 };
 
+// The effect of one put_write on the root hash of a shard.
+struct HashChange {
+  std::uint64_t timestamp_us = 0;  // Of the id of that write.
+  std::uint64_t old_hash = 0;
+  std::uint64_t new_hash = 0;
+};
+
 struct StoredWrite {
   WriteRecord record;
   bool has_pieces = false;  // Every block of every blob is present.
@@ -138,6 +145,8 @@ class Store {
   // `observer` runs after a mutation has changed the root hash of a shard, or has made a write
   // incomplete. It must not call the store's mutations.
   virtual void set_observer(std::function<void(GroupId)> observer) = 0;
+  // `observer` runs inside each put_write that changes a root hash. It must not call the store.
+  virtual void set_hash_observer(std::function<void(GroupId, const HashChange&)> observer) = 0;
   virtual Task<Status> set_marks(ShardId shard, ShardMarks marks) = 0;
   // Removes the shard in bounded steps, also across a restart. Waits for a running removal.
   virtual Task<Status> remove_shard(ShardId shard) = 0;

@@ -30,6 +30,7 @@ struct StoreContext {
   ReadTracker reads;
   std::uint64_t request_count = 0;  // Client mutations and block reads; compaction yields to them.
   std::function<void(GroupId)> observer;
+  std::function<void(GroupId, const HashChange&)> hash_observer;
   bool is_reclamation_requested = true;
   Notifier reclamation_requested;
 };

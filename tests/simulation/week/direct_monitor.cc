@@ -50,7 +50,7 @@ Task<Status> DirectLog::refuse_membership_change() {
 }
 
 DirectMonitor::DirectMonitor(Simulator& simulator) : process(simulator, "monitor", make_host(1)) {
-  state_machine.get_map_history().set_observer([this] {
+  state_machine.get_map_history().set_observer([this](const MapChange& /*change*/) {
     if (map_observer) map_observer();
     context.changed.notify_all();
     leader.request_scheduling();

@@ -1,0 +1,47 @@
+#pragma once
+
+// Owners compare hashes through a relay: a node that all of them derive from the map and the round.
+// A node then sends one request per round, where direct comparisons would wake every one of its
+// peers. Whatever a round leaves open is compared directly, so no guarantee needs the relay.
+
+#include <boost/container/small_vector.hpp>
+
+#include "client/cluster_connection.h"
+#include "node/reconciliation_protocol.h"
+
+namespace dodeca {
+
+// Returns, for each of `digests`, what the owners of its group have sent in `round` under the same
+// changed_epoch.
+Task<Result<std::vector<DigestClasses>>> exchange_digests(ClusterConnection& connection,
+                                                          NodeId self, ExchangeRound round,
+                                                          std::vector<ShardDigest> digests);
+
+// Serves ExchangeDigestsRequest.
+class DigestRelay {
+ public:
+  DigestRelay(RpcServer& server, ClusterConnection& connection);
+
+ private:
+  struct Entry {
+    Epoch changed_epoch = 0;
+    DigestClass digests;
+  };
+  struct Round {
+    TimePoint reply_time;
+    std::set<NodeId> awaited_nodes;
+    std::vector<boost::container::small_vector<Entry, 1>> entries_by_group;
+    Notifier completed;
+  };
+
+  Task<Result<std::vector<DigestClasses>>> handle_request(ExchangeDigestsRequest request);
+  Result<std::shared_ptr<Round>> open_round(ExchangeRound id);
+  static Status add_digest(Round& round, const ShardDigest& digest);
+
+  ClusterConnection& connection_;
+  Runtime& runtime_;
+  std::map<ExchangeRound, std::shared_ptr<Round>> rounds_;
+  TaskScope tasks_;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,92 @@
+#include <gtest/gtest.h>
+
+#include "client/group_route.h"
+#include "common/rare_path.h"
+#include "simulation/cluster/checked_cluster.h"
+
+namespace dodeca {
+namespace {
+
+constexpr std::string_view kDirectComparison = "anti-entropy compares directly";
+constexpr std::string_view kDirectBarrierPull = "barrier pulls directly";
+
+// The cost of reconciliation under load, and its effect when the relay cannot help.
+class ReconciliationTest : public testing::Test {
+ protected:
+  static constexpr int kGroupCount = 8;
+
+  void SetUp() override {
+    cluster_.workload.set_enabled(true);
+    cluster_.simulator.run_for(10s);
+    rare_path_counts = &counts_;
+  }
+  void TearDown() override {
+    rare_path_counts = nullptr;
+    cluster_.check_final_state();
+    EXPECT_EQ(cluster_.report.violation, "");
+  }
+
+  // Stages a write on every owner of its group but that of `missing_slot`. Returns a predicate that
+  // is true once that owner has it too.
+  std::function<bool()> stage_missed_write(SlotIndex missing_slot) {
+    Machine& gateway = *cluster_.get_gateways()[0];
+    const ObjectKey key{cluster_.get_bucket(), "missed"};
+    const GroupRoute route = make_route(*gateway.connection, key);
+    const std::uint64_t timestamp_us = gateway.process->get_wall_time().time_since_epoch() / 1us;
+    const WriteRecord record{{timestamp_us, missing_slot}, cluster_.get_map().epoch, key};
+    for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+      if (slot == missing_slot) continue;
+      std::ignore = gateway.connection->get_rpc_client().call(
+          route.holders[slot].address, PutWriteRequest{route.make_header(slot), record}, 10s);
+    }
+    cluster_.simulator.run_for(100ms);
+    const auto owner = std::ranges::find(cluster_.get_nodes(), route.holders[missing_slot].address,
+                                         &Machine::address);
+    return [&store = (*owner)->node->get_store(), shard = ShardId{route.group, missing_slot},
+            id = record.id] { return store.find_write(shard, id).value().has_value(); };
+  }
+  bool request_lease() {
+    return !cluster_.call_leader(RequestMaintenanceRequest{{.racks = {"r01"}}, 10min})
+                .value()
+                .refusal;
+  }
+
+  RarePathCounts counts_;
+  CheckedCluster cluster_{1, {.node_count = 24, .group_count = kGroupCount}};
+};
+
+TEST_F(ReconciliationTest, WritesInFlightCauseFewDirectComparisons) {
+  constexpr int kRoundCount = 15;
+  cluster_.simulator.run_for(kRoundCount * 2s);
+  EXPECT_GT(cluster_.workload.get_completed_count(), 100);
+  EXPECT_LT(counts_[kDirectComparison], kRoundCount * kGroupCount * kSlotCount / 20);
+}
+
+TEST_F(ReconciliationTest, MissedWriteIsPulledWithinFiveSecondsUnderLoad) {
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+    EXPECT_TRUE(cluster_.wait_until(stage_missed_write(slot), 5s)) << "slot=" << int{slot};
+  }
+}
+
+TEST_F(ReconciliationTest, BarrierOfEqualShardsPullsNothing) {
+  cluster_.workload.set_enabled(false);
+  cluster_.simulator.run_for(1s);
+  ASSERT_TRUE(request_lease());
+  EXPECT_EQ(counts_[kDirectBarrierPull], 0);
+}
+
+TEST_F(ReconciliationTest, BarrierPullsMissedWriteOnItsOwnerOnly) {
+  cluster_.workload.set_enabled(false);
+  cluster_.simulator.run_for(10s);
+  const GroupRoute route =
+      make_route(*cluster_.get_gateways()[0]->connection, {cluster_.get_bucket(), "missed"});
+  const SlotIndex slot = cluster_.get_map().get_node(route.holders[0].node).rack == "r01" ? 1 : 0;
+  const std::function<bool()> has_write = stage_missed_write(slot);
+  ASSERT_FALSE(has_write());
+  ASSERT_TRUE(request_lease());
+  EXPECT_TRUE(has_write());
+  EXPECT_EQ(counts_[kDirectBarrierPull], 1);
+}
+
+}  // namespace
+}  // namespace dodeca
