@@ -45,10 +45,10 @@ class ReconciliationTest : public testing::Test {
     return [&store = (*owner)->node->get_store(), shard = ShardId{route.group, missing_slot},
             id = record.id] { return store.find_write(shard, id).value().has_value(); };
   }
-  bool request_lease() {
-    return !cluster_.call_leader(RequestMaintenanceRequest{{.racks = {"r01"}}, 10min})
-                .value()
-                .refusal;
+  void run_barrier() {
+    const RequestMaintenanceRequest request{{.racks = {"r01"}}, 10min};
+    ASSERT_FALSE(cluster_.call_leader(request).value().refusal);
+    ASSERT_TRUE(cluster_.call_leader(ReleaseMaintenanceRequest{{.racks = {"r01"}}}));
   }
 
   RarePathCounts counts_;
@@ -71,7 +71,7 @@ TEST_F(ReconciliationTest, MissedWriteIsPulledWithinFiveSecondsUnderLoad) {
 TEST_F(ReconciliationTest, BarrierOfEqualShardsPullsNothing) {
   cluster_.workload.set_enabled(false);
   cluster_.simulator.run_for(1s);
-  ASSERT_TRUE(request_lease());
+  run_barrier();
   EXPECT_EQ(counts_[kDirectBarrierPull], 0);
 }
 
@@ -83,7 +83,7 @@ TEST_F(ReconciliationTest, BarrierPullsMissedWriteOnItsOwnerOnly) {
   const SlotIndex slot = cluster_.get_map().get_node(route.holders[0].node).rack == "r01" ? 1 : 0;
   const std::function<bool()> has_write = stage_missed_write(slot);
   ASSERT_FALSE(has_write());
-  ASSERT_TRUE(request_lease());
+  run_barrier();
   EXPECT_TRUE(has_write());
   EXPECT_EQ(counts_[kDirectBarrierPull], 1);
 }
