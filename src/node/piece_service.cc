@@ -94,9 +94,10 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest requ
   DODECA_CO_RETURN_IF_ERROR(check_write_allowed(*connection_.get_map(), request));
   // Sampled first: a sync that completes meanwhile may not be reflected in highest_tag.
   const bool is_synced = (*shard)->is_synced;
+  const bool is_notice = request.record.is_saved && !request.is_write_back;
   const Result<PutWriteResult> result = co_await store_.put_write(
       id, request.should_repair ? request.record : std::move(request.record),
-      std::move(request.blocks), WritePriority::kClient);
+      std::move(request.blocks), is_notice ? WritePriority::kDeferred : WritePriority::kClient);
   DODECA_CO_RETURN_IF_ERROR(result);
   bool has_pieces = result->has_pieces || result->is_superseded;
   std::optional<RepairOutcome> repair_outcome;

@@ -16,7 +16,20 @@
 
 namespace dodeca {
 
-enum class Durability { kBuffered, kSynced };
+inline constexpr std::size_t kPageSize = 4096;
+
+constexpr std::uint64_t round_up_to_page(std::uint64_t size) {
+  return (size + kPageSize - 1) / kPageSize * kPageSize;
+}
+
+enum class Durability {
+  kBuffered,
+  kSynced,  // A write followed by sync.
+  // Makes only this write durable, and bypasses the page cache if the file system can. It is
+  // cheapest as an overwrite. The offset must be a multiple of kPageSize, and the data is padded
+  // with zeros to one. No other write or truncation of the file may run concurrently.
+  kDirect,
+};
 
 class File {
  public:
@@ -24,7 +37,6 @@ class File {
 
   // Returns fewer than `size` bytes only at the end of the file.
   virtual Task<Result<Buffer>> read(std::uint64_t offset, std::size_t size) = 0;
-  // kSynced is a write followed by sync.
   virtual Task<Status> write(std::uint64_t offset, BufferChain data, Durability durability) = 0;
   // Makes the completed writes and the size durable. A failed sync must not be retried.
   virtual Task<Status> sync() = 0;
@@ -35,6 +47,18 @@ class File {
   // Fails if the path by which the file was opened no longer leads to it, because the file or its
   // directory was removed, replaced or unmounted.
   virtual Status verify_path() = 0;
+};
+
+struct FileWrite {
+  std::shared_ptr<File> file;
+  std::uint64_t offset = 0;
+  BufferChain data;
+  Durability durability = Durability::kBuffered;
+};
+
+struct WriteProgress {
+  std::size_t completed_count = 0;
+  Status status;  // Of the first write that has not completed.
 };
 
 // A forward cursor over an Index. It must not be kept across a suspension or an Index::apply.
@@ -82,6 +106,9 @@ class Directory {
 
   // A new file is accessible to its owner only. Its name is durable after Directory::sync.
   virtual Task<Result<std::shared_ptr<File>>> open_file(std::string name, OpenMode mode) = 0;
+  // Runs the writes in order until one fails, at the cost of one asynchronous operation. A write to
+  // a removed file may fail. Requires: the files were opened through this directory.
+  virtual Task<WriteProgress> write_files(std::vector<FileWrite> writes) = 0;
   // Returns the names of the files and indexes in ascending order.
   virtual Task<Result<std::vector<std::string>>> list_names() = 0;
   // Open File objects stay readable.

@@ -1,39 +1,58 @@
 #include "store/log_writer.h"
 
+#include <ranges>
+
 namespace dodeca::store {
 namespace {
 
 // A batch is applied to the index without a suspension.
 constexpr std::size_t kMaxBatchRecordCount = 512;
+// A batch of either size amortizes its sync, so it starts without a delay.
+constexpr std::size_t kUnpacedRecordCount = 16;
+constexpr std::uint64_t kUnpacedBytes = 256 << 10;
+constexpr Duration kMaxDeferral = 20ms;
+// For this long after a client's record, a batch takes only kSharedBulkBytes of background blocks.
+constexpr Duration kClientActivityTimeout = 100ms;
+constexpr std::uint64_t kSharedBulkBytes = 1 << 20;
 
 }  // namespace
 
-LogWriter::LogWriter(Runtime& runtime, SegmentFiles& files, LogListener& listener,
-                     FailureLatch& failure, SegmentId first_segment, std::uint64_t segment_size)
+LogWriter::LogWriter(Runtime& runtime, Directory& directory, SegmentFiles& files,
+                     WriteJournal& journal, LogListener& listener, FailureLatch& failure,
+                     SegmentId first_segment, std::uint64_t segment_size)
     : runtime_(runtime),
-      files_(files),
+      identity_(files.get_identity()),
       listener_(listener),
       failure_(failure),
-      segment_size_(segment_size),
-      unused_segment_(first_segment) {
+      appender_(directory, files, journal, failure, first_segment, segment_size) {
   tasks_.spawn(run_commit_loop());
 }
 
 Future<Result<MutationResult>> LogWriter::append_record(LogRecord record, EncodedRecord encoded,
                                                         WritePriority priority) {
-  queued_bytes_.at(to_integer(priority)) += encoded.total_size;
-  queue_.push_back({std::move(record), std::move(encoded), priority, runtime_.get_time()});
-  record_queued_.notify_all();
-  return queue_.back().result;
-}
-
-Task<> LogWriter::wait_until_idle() {
-  while (!queue_.empty()) co_await queue_drained_.wait();
+  const TimePoint now = runtime_.get_time();
+  const bool is_background = priority == WritePriority::kBackground;
+  queued_bytes_.at(is_background) += encoded.total_size;
+  awaited_record_count_ += priority != WritePriority::kDeferred;
+  if (priority == WritePriority::kClient) last_client_time_ = now;
+  // Nothing is overtaken by a shard's marks, which can vouch for it, or by the shard's removal.
+  if (record.find_id() == nullptr) admit_bulk_records(UINT64_MAX);
+  const bool is_bulk = is_background && std::holds_alternative<BlocksMutation>(record.mutation);
+  std::deque<QueuedRecord>& queue = is_bulk ? bulk_queue_ : queue_;
+  queue.push_back({std::move(record), std::move(encoded), priority, now});
+  if (get_next_batch_time() < scheduled_time_) batch_due_.notify_all();
+  return queue.back().result;
 }
 
 Task<> LogWriter::wait_for_queued_records() {
+  admit_bulk_records(UINT64_MAX);
   const std::uint64_t record_count = completed_record_count_ + queue_.size();
   while (completed_record_count_ < record_count) co_await batch_completed_.wait();
+}
+
+Task<Status> LogWriter::close() {
+  co_await wait_for_queued_records();
+  co_return co_await appender_.close();
 }
 
 bool LogWriter::has_queued_shard_mutation(GroupId group) const {
@@ -43,39 +62,55 @@ bool LogWriter::has_queued_shard_mutation(GroupId group) const {
 }
 
 Duration LogWriter::get_stall_duration() const {
-  return queue_.empty() ? Duration() : runtime_.get_time() - queue_.front().queue_time;
+  const TimePoint now = runtime_.get_time();
+  TimePoint oldest_time = now;
+  for (const auto* queue : {&queue_, &bulk_queue_}) {
+    if (!queue->empty()) oldest_time = std::min(oldest_time, queue->front().queue_time);
+  }
+  return now - oldest_time;
+}
+
+void LogWriter::admit_bulk_records(std::uint64_t max_bytes) {
+  for (std::uint64_t bytes = 0; !bulk_queue_.empty() && bytes < max_bytes;) {
+    bytes += bulk_queue_.front().encoded.total_size;
+    queue_.push_back(std::move(bulk_queue_.front()));
+    bulk_queue_.pop_front();
+  }
+}
+
+TimePoint LogWriter::get_next_batch_time() const {
+  if (awaited_record_count_ == 0) {
+    return queue_.empty() ? kNoDeadline : queue_.front().queue_time + kMaxDeferral;
+  }
+  const bool is_large = awaited_record_count_ >= kUnpacedRecordCount ||
+                        queued_bytes_[0] + queued_bytes_[1] >= kUnpacedBytes;
+  return is_large ? TimePoint() : paced_time_;
 }
 
 Task<> LogWriter::run_commit_loop() {
   while (true) {
-    while (queue_.empty()) {
-      queue_drained_.notify_all();
-      co_await record_queued_.wait();
+    scheduled_time_ = get_next_batch_time();
+    if (runtime_.get_time() < scheduled_time_) {
+      co_await batch_due_.wait_until(runtime_, scheduled_time_);
+      continue;
     }
+    // The requests of one poll share a batch, as do those that the last batch has resumed.
+    co_await wait_for_ready_tasks();
+    const bool has_clients = runtime_.get_time() < last_client_time_ + kClientActivityTimeout;
+    admit_bulk_records(has_clients ? kSharedBulkBytes : kMaxBatchBytes);
     Status status = failure_.get_status();
-    if (status && (!file_ || synced_size_ >= segment_size_)) status = co_await start_segment();
+    if (status && appender_.get_remaining_size() == 0) {
+      status = co_await appender_.start_segment();
+      if (status) listener_.set_segment_size(appender_.get_segment(), 0);
+    }
     const std::size_t record_count = status ? count_batch_records() : queue_.size();
     if (status) status = co_await write_batch(record_count);
-    if (!status && !has_error_code(status, ErrorCode::kNoSpace)) {
-      failure_.set_error({ErrorCode::kIoError, "log write failed: " + status.error().message});
-    }
     complete_batch(record_count, status);
   }
 }
 
-Task<Status> LogWriter::start_segment() {
-  const SegmentId segment = std::exchange(unused_segment_, get_next_segment(unused_segment_));
-  auto file = co_await files_.create_segment(segment);
-  DODECA_CO_RETURN_IF_ERROR(file);
-  file_ = std::move(*file);
-  segment_ = segment;
-  synced_size_ = 0;
-  listener_.set_segment_size(segment_, 0);
-  co_return Status();
-}
-
 std::size_t LogWriter::count_batch_records() const {
-  const std::uint64_t max_bytes = std::min(kMaxBatchBytes, segment_size_ - synced_size_);
+  const std::uint64_t max_bytes = std::min(kMaxBatchBytes, appender_.get_remaining_size());
   const std::size_t max_count = std::min(queue_.size(), kMaxBatchRecordCount);
   std::size_t count = 0;
   for (std::uint64_t bytes = 0; count < max_count && bytes < max_bytes; ++count) {
@@ -85,36 +120,26 @@ std::size_t LogWriter::count_batch_records() const {
 }
 
 Task<Status> LogWriter::write_batch(std::size_t record_count) {
+  const SegmentId segment = appender_.get_segment();
   BufferChain bytes;
-  if (synced_size_ == 0) bytes.push_back(encode_file_header({files_.get_identity(), segment_}));
-  std::uint64_t offset = synced_size_ + get_total_size(bytes);
-  for (std::size_t index = 0; index < record_count; ++index) {
-    EncodedRecord& encoded = queue_[index].encoded;
-    encoded.set_marker(compute_record_marker(files_.get_identity().disk_id, segment_, offset));
-    std::ranges::move(encoded.bytes, std::back_inserter(bytes));
-    queue_[index].location = {segment_, offset, encoded.head_size};
-    offset += encoded.total_size;
+  if (appender_.get_size() == 0) bytes.push_back(encode_file_header({identity_, segment}));
+  std::uint64_t offset = appender_.get_size() + get_total_size(bytes);
+  std::size_t awaited_count = 0;
+  for (QueuedRecord& queued : queue_ | std::views::take(record_count)) {
+    queued.encoded.set_marker(compute_record_marker(identity_.disk_id, segment, offset));
+    std::ranges::move(queued.encoded.bytes, std::back_inserter(bytes));
+    queued.location = {segment, offset, queued.encoded.head_size};
+    offset += queued.encoded.total_size;
+    awaited_count += queued.priority != WritePriority::kDeferred;
   }
-  const Status status = co_await file_->write(synced_size_, std::move(bytes), Durability::kSynced);
-  if (has_error_code(status, ErrorCode::kNoSpace)) {
-    DODECA_CO_RETURN_IF_ERROR(co_await roll_back_batch());
-  } else if (!status) {
-    // Spares the next process a rewrite of the batch, on a disk that has just failed to store it.
-    std::ignore = co_await file_->truncate(synced_size_);
-  }
-  DODECA_CO_RETURN_IF_ERROR(status);
-  synced_size_ = offset;
-  listener_.set_segment_size(segment_, synced_size_);
-  co_return status;
-}
-
-// A refused record must not reappear in a replay, ahead of records that were acknowledged later.
-Task<Status> LogWriter::roll_back_batch() {
-  Status status = co_await file_->truncate(synced_size_);
-  if (status) status = co_await file_->sync();
-  if (status) co_return status;
-  co_return make_error(ErrorCode::kIoError, "cannot truncate file={} to size={}: {}",
-                       format_segment_name(segment_), synced_size_, status.error().message);
+  const bool takes_all_records = record_count == queue_.size() && bulk_queue_.empty();
+  const TimePoint start_time = runtime_.get_time();
+  const Result<bool> is_journaled = co_await appender_.append_batch(std::move(bytes));
+  DODECA_CO_RETURN_IF_ERROR(is_journaled);
+  if (*is_journaled) pacer_.record_batch(runtime_.get_time() - start_time, awaited_count);
+  paced_time_ = takes_all_records ? start_time + pacer_.get_interval() : start_time;
+  listener_.set_segment_size(segment, offset);
+  co_return Status();
 }
 
 void LogWriter::complete_batch(std::size_t record_count, const Status& status) {
@@ -122,7 +147,8 @@ void LogWriter::complete_batch(std::size_t record_count, const Status& status) {
     QueuedRecord queued = std::move(queue_.front());
     queue_.pop_front();
     ++completed_record_count_;
-    queued_bytes_.at(to_integer(queued.priority)) -= queued.encoded.total_size;
+    queued_bytes_.at(queued.priority == WritePriority::kBackground) -= queued.encoded.total_size;
+    awaited_record_count_ -= queued.priority != WritePriority::kDeferred;
     queued.result.set_value(status.and_then([&] {
       return listener_.apply_record(std::move(queued.record), queued.location,
                                     queued.location.offset + queued.encoded.total_size);

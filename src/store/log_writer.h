@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "store/failure_latch.h"
-#include "store/segment_files.h"
+#include "store/commit_pacer.h"
+#include "store/segment_appender.h"
 
 namespace dodeca::store {
 
@@ -25,23 +25,25 @@ class LogListener {
   virtual void finish_batch(bool is_disk_full) = 0;
 };
 
-// Group commit: appends the queued records with one write and one sync per batch. It appends only
-// to segments that it has created, so never after the torn tail of an earlier process.
+// Group commit: decides when a batch starts and which queued records it takes.
 class LogWriter {
  public:
-  LogWriter(Runtime& runtime, SegmentFiles& files, LogListener& listener, FailureLatch& failure,
-            SegmentId first_segment, std::uint64_t segment_size);
+  LogWriter(Runtime& runtime, Directory& directory, SegmentFiles& files, WriteJournal& journal,
+            LogListener& listener, FailureLatch& failure, SegmentId first_segment,
+            std::uint64_t segment_size);
 
   // `encoded` is the result of encode_record for `record`. The caller bounds the queue.
   Future<Result<MutationResult>> append_record(LogRecord record, EncodedRecord encoded,
                                                WritePriority priority);
-  Task<> wait_until_idle();
-  // Unlike wait_until_idle, ignores the records that are appended after the call.
+  // Ignores the records that are appended after the call.
   Task<> wait_for_queued_records();
+  // Finishes the queued records and syncs the segments. No record may be appended afterwards.
+  Task<Status> close();
 
-  SegmentId get_unused_segment() const { return unused_segment_; }
+  SegmentId get_unused_segment() const { return appender_.get_unused_segment(); }
+  // kClient and kDeferred share one count.
   std::uint64_t get_queued_bytes(WritePriority priority) const {
-    return queued_bytes_.at(to_integer(priority));
+    return queued_bytes_.at(priority == WritePriority::kBackground);
   }
   bool has_queued_shard_mutation(GroupId group) const;
   Duration get_stall_duration() const;
@@ -56,26 +58,29 @@ class LogWriter {
     RecordLocation location;
   };
 
+  // Moves records from `bulk_queue_` to `queue_`, until they have `max_bytes`.
+  void admit_bulk_records(std::uint64_t max_bytes);
+  // Returns kNoDeadline if no record is queued.
+  TimePoint get_next_batch_time() const;
   Task<> run_commit_loop();
-  Task<Status> start_segment();
   std::size_t count_batch_records() const;
   Task<Status> write_batch(std::size_t record_count);
-  Task<Status> roll_back_batch();
   void complete_batch(std::size_t record_count, const Status& status);
 
   Runtime& runtime_;
-  SegmentFiles& files_;
+  const DiskIdentity identity_;
   LogListener& listener_;
   FailureLatch& failure_;
-  const std::uint64_t segment_size_;
-  SegmentId unused_segment_;
-  SegmentId segment_{};
-  std::shared_ptr<File> file_;
-  std::uint64_t synced_size_ = 0;
-  std::deque<QueuedRecord> queue_;  // Starts with the batch that is being written.
+  SegmentAppender appender_;
+  CommitPacer pacer_;
+  std::deque<QueuedRecord> queue_;       // In log order, from the batch that is being written.
+  std::deque<QueuedRecord> bulk_queue_;  // Background blocks, which other records overtake.
   std::array<std::uint64_t, 2> queued_bytes_{};
-  Notifier record_queued_;
-  Notifier queue_drained_;
+  std::size_t awaited_record_count_ = 0;  // The records of both queues that are not kDeferred.
+  TimePoint last_client_time_;
+  TimePoint paced_time_;      // No small batch starts earlier.
+  TimePoint scheduled_time_;  // When the waiting commit loop resumes by itself.
+  Notifier batch_due_;
   std::uint64_t completed_record_count_ = 0;
   Notifier batch_completed_;
   TaskScope tasks_;

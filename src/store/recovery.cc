@@ -22,16 +22,22 @@ Task<Result<std::vector<Extent>>> find_intact_extents(SegmentScanner& scanner,
 }
 
 // A killed process may have left its last batch in the page cache, and only durable records may be
-// visible. Every earlier batch was synced, by its writer or by this function in an earlier start.
-Task<Status> persist_last_batch(SegmentFiles& files, SegmentId last_segment, LogPosition start) {
+// visible. Every earlier batch was synced: by its writer, by the journal's recovery, or by this
+// function in an earlier start. `segments` can end with empty ones that were created ahead.
+Task<Status> persist_last_batch(SegmentFiles& files, std::vector<SegmentId> segments,
+                                LogPosition start) {
   constexpr std::uint64_t kMaxTailBytes = kFileHeaderSize + kMaxBatchBytes + kMaxRecordSize;
-  // The scanner refuses the segment of another disk before anything is written to it.
-  auto scanner = co_await SegmentScanner::open(files, last_segment, 0);
-  DODECA_CO_RETURN_IF_ERROR(scanner);
-  const std::uint64_t size = scanner->get_file_size();
-  const std::uint64_t replay_offset = last_segment == start.segment ? start.offset : 0;
-  co_return co_await rewrite_file_tail(
-      scanner->get_file(), std::max(replay_offset, size - std::min(size, kMaxTailBytes)));
+  for (; !segments.empty() && segments.back() >= start.segment; segments.pop_back()) {
+    // The scanner refuses the segment of another disk before anything is written to it.
+    auto scanner = co_await SegmentScanner::open(files, segments.back(), 0);
+    DODECA_CO_RETURN_IF_ERROR(scanner);
+    const std::uint64_t size = scanner->get_file_size();
+    const std::uint64_t replay_offset = segments.back() == start.segment ? start.offset : 0;
+    DODECA_CO_RETURN_IF_ERROR(co_await rewrite_file_tail(
+        scanner->get_file(), std::max(replay_offset, size - std::min(size, kMaxTailBytes))));
+    if (size > 0) break;
+  }
+  co_return Status();
 }
 
 Task<Status> replay_segment(SegmentFiles& files, IndexTables& tables, Catalog& catalog,
@@ -95,9 +101,7 @@ Task<Status> replay_log(SegmentFiles& files, IndexTables& tables, Catalog& catal
     log_warning("rebuilding the index from the log: segment_count={}", segments->size());
   }
   const LogPosition start = tables.checkpoint.position;
-  if (!segments->empty() && segments->back() >= start.segment) {
-    DODECA_CO_RETURN_IF_ERROR(co_await persist_last_batch(files, segments->back(), start));
-  }
+  DODECA_CO_RETURN_IF_ERROR(co_await persist_last_batch(files, *segments, start));
   SegmentId unused_segment = start.offset == 0 ? start.segment : get_next_segment(start.segment);
   for (const SegmentId segment : *segments) {
     if (segment >= start.segment) {

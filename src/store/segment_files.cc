@@ -57,18 +57,37 @@ Task<Result<std::shared_ptr<File>>> SegmentFiles::open_segment(SegmentId segment
   co_return file;
 }
 
-Task<Result<std::shared_ptr<File>>> SegmentFiles::create_segment(SegmentId segment) {
+Task<Result<std::shared_ptr<File>>> SegmentFiles::create_file(std::string name) {
   DODECA_CO_RETURN_IF_ERROR(verify_directory());
-  auto file = co_await directory_.open_file(format_segment_name(segment), OpenMode::kCreateNew);
+  auto file = co_await directory_.open_file(std::move(name), OpenMode::kCreateNew);
   DODECA_CO_RETURN_IF_ERROR(file);
   if (const Status status = co_await directory_.sync(); !status) {
     co_return make_error(ErrorCode::kIoError, "directory sync failed: {}", status.error().message);
   }
-  cache_file(segment, *file);
   co_return file;
 }
 
+Task<Result<std::shared_ptr<File>>> SegmentFiles::create_segment(SegmentId segment) {
+  auto file = co_await create_file(format_segment_name(segment));
+  if (file) cache_file(segment, *file);
+  co_return file;
+}
+
+Task<Status> SegmentFiles::sync_segments() {
+  const Semaphore::Permit permit = co_await sync_mutex_.acquire();
+  const auto files = std::exchange(unsynced_files_, {});
+  for (const auto& [segment, file] : files) {
+    if (sync_status_) sync_status_ = co_await file->sync();
+  }
+  co_return sync_status_;
+}
+
 Task<Status> SegmentFiles::remove_segment(SegmentId segment) {
+  {
+    // A sync fails if its file is deleted meanwhile.
+    const Semaphore::Permit permit = co_await sync_mutex_.acquire();
+    unsynced_files_.erase(segment);
+  }
   open_files_.erase(segment);
   const Status status = co_await directory_.remove_file(format_segment_name(segment));
   co_return has_error_code(status, ErrorCode::kNotFound) ? Status() : status;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "runtime/disk.h"
+#include "runtime/synchronization.h"
 #include "store/log_format.h"
 
 namespace dodeca::store {
@@ -21,8 +22,15 @@ class SegmentFiles {
   // Returns the ids in ascending order.
   Task<Result<std::vector<SegmentId>>> list_segments();
   Task<Result<std::shared_ptr<File>>> open_segment(SegmentId segment);
-  // Creates an empty file with a durable name.
+  // Each creates an empty file with a durable name.
+  Task<Result<std::shared_ptr<File>>> create_file(std::string name);
   Task<Result<std::shared_ptr<File>>> create_segment(SegmentId segment);
+  // Call after a write or a truncation has completed.
+  void mark_unsynced(SegmentId segment, const std::shared_ptr<File>& file) {
+    unsynced_files_.try_emplace(segment, file);
+  }
+  // Syncs the segments that were marked before the call. After one failure, every call fails.
+  Task<Status> sync_segments();
   // Succeeds if the file does not exist.
   Task<Status> remove_segment(SegmentId segment);
   // Reads and verifies blocks. A missing file or an unreadable range counts as damage. A failure
@@ -42,6 +50,10 @@ class SegmentFiles {
   std::shared_ptr<File> identity_file_;
   std::map<SegmentId, OpenFile> open_files_;
   std::uint64_t use_count_ = 0;
+  std::map<SegmentId, std::shared_ptr<File>> unsynced_files_;
+  // Of two concurrent syncs of a file, only one would report a failure.
+  Semaphore sync_mutex_{1};
+  Status sync_status_;
 };
 
 std::string format_segment_name(SegmentId segment);

@@ -9,7 +9,6 @@
 namespace dodeca::store {
 namespace {
 
-// The log is first-in, first-out, so the second bound limits the delay of a client's mutation.
 constexpr std::uint64_t kMaxQueuedClientBytes = 64 << 20;
 constexpr std::uint64_t kMaxQueuedBackgroundBytes = 16 << 20;
 // Bounds the replay after a crash.
@@ -45,8 +44,8 @@ Status validate_blocks(const std::vector<Block>& blocks) {
 std::optional<SpaceClass> classify_record(const LogRecord& record, WritePriority priority) {
   if (record.find_id() == nullptr) return std::nullopt;
   if (!record.runs.empty()) {
-    return priority == WritePriority::kClient ? SpaceClass::kClientBlocks
-                                              : SpaceClass::kRepairBlocks;
+    return priority == WritePriority::kBackground ? SpaceClass::kRepairBlocks
+                                                  : SpaceClass::kClientBlocks;
   }
   const auto* mutation = std::get_if<WriteMutation>(&record.mutation);
   const bool is_deletion =
@@ -59,6 +58,8 @@ std::optional<SpaceClass> classify_record(const LogRecord& record, WritePriority
 Task<Status> SegmentStore::start() {
   DODECA_CO_RETURN_IF_ERROR(context_.failure.get_status());
   DODECA_CO_RETURN_IF_ERROR(co_await context_.files.open_identity_file());
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await journal_.open(context_.runtime, context_.budget.get_journal_size()));
   const auto damaged_segments = co_await find_damaged_segments(context_.files, tables_);
   DODECA_CO_RETURN_IF_ERROR(damaged_segments);
   DODECA_CO_RETURN_IF_ERROR(co_await replay_log(context_.files, tables_, context_.catalog));
@@ -67,7 +68,8 @@ Task<Status> SegmentStore::start() {
   std::ignore = co_await tables_.flush();
   DODECA_CO_RETURN_IF_ERROR(context_.failure.get_status());
   DODECA_CO_RETURN_IF_ERROR(co_await context_.measure_space());
-  log_.emplace(context_.runtime, context_.files, static_cast<LogListener&>(*this), context_.failure,
+  log_.emplace(context_.runtime, context_.directory, context_.files, journal_,
+               static_cast<LogListener&>(*this), context_.failure,
                tables_.checkpoint.position.segment, context_.budget.get_segment_size());
   for (const SegmentId segment : *damaged_segments) {
     // This discards the lost blocks before they can count. After kNoSpace, a read or the scrub
@@ -88,7 +90,7 @@ Task<Status> SegmentStore::close() {
   tasks_.cancel_all();
   tasks_.spawn(report_failure());
   removal_finished_.notify_all();
-  co_await log_->wait_until_idle();
+  DODECA_CO_RETURN_IF_ERROR(co_await log_->close());
   tables_.checkpoint.position = {log_->get_unused_segment(), 0};
   const Status status = co_await tables_.flush();
   // After kNoSpace, the next start replays the log from the last durable checkpoint.
@@ -305,7 +307,7 @@ Status SegmentStore::admit_record(const LogRecord& record, const EncodedRecord& 
                       encoded.head_size, kMaxMetadataSize, encoded.total_size, kMaxRecordSize);
   }
   const std::uint64_t max_queued_bytes =
-      priority == WritePriority::kClient ? kMaxQueuedClientBytes : kMaxQueuedBackgroundBytes;
+      priority == WritePriority::kBackground ? kMaxQueuedBackgroundBytes : kMaxQueuedClientBytes;
   if (log_->get_queued_bytes(priority) >= max_queued_bytes) {
     return make_error(ErrorCode::kOverloaded, "log queue is full: queued_bytes={} limit={}",
                       log_->get_queued_bytes(priority), max_queued_bytes);

@@ -97,6 +97,7 @@ class SegmentStore final : public Store, private LogListener {
   StoreContext context_;
   IndexTables& tables_ = context_.tables;
   FailureLatch reported_failure_;
+  WriteJournal journal_{context_.directory, context_.files};
   std::optional<LogWriter> log_;
   bool is_closed_ = false;
   Notifier flush_due_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
 
 namespace dodeca::store {
@@ -24,6 +25,10 @@ class SpaceBudget {
 
   std::uint64_t get_segment_size() const {
     return std::clamp<std::uint64_t>(quota_bytes_ / 64, 64 << 10, 256 << 20);
+  }
+  // A multiple of the page size. The journal is a part of the reserve.
+  std::uint64_t get_journal_size() const {
+    return std::clamp<std::uint64_t>(std::bit_floor(quota_bytes_ / 256), 32 << 10, 4 << 20);
   }
   std::uint64_t get_index_size() const { return index_size_; }
   void update_measurements(std::uint64_t log_size, std::uint64_t index_size,

@@ -4,7 +4,8 @@
 // of the cluster map.
 //
 // Mutations are appended to the log before their first suspension, take effect in that order, and
-// become visible only when they are durable. A cancelled mutation still takes effect.
+// become visible only when they are durable. A cancelled mutation still takes effect. As the only
+// exception to the order, later writes and blocks can overtake put_blocks with kBackground.
 //
 // A disk holds at most one shard of a group. The first mutation creates the shard, and an absent
 // shard reads as empty. An operation on another slot of the same group, or on a shard that is being
@@ -44,7 +45,13 @@ struct StoreOptions {
 
 // Client data is refused with kNoSpace before the disk is full. Records without blocks and repairs
 // may use the reserve, so that a full node can still delete and repair.
-enum class WritePriority { kClient, kBackground };
+enum class WritePriority {
+  kClient,
+  kBackground,
+  // Like kClient, but nobody waits for it. It shares the sync of a later mutation if one arrives
+  // within 20 ms.
+  kDeferred,
+};
 
 // Durable facts about a shard that the node records.
 struct ShardMarks {

@@ -1,6 +1,8 @@
 // A mutation almost never keeps a checksum valid, so each target also wraps its parts in valid
 // ones.
 
+#include <ranges>
+
 #include "client/checksummed_record.h"
 #include "codec/checksum.h"
 #include "fuzz/fuzz_target.h"
@@ -12,6 +14,7 @@
 #include "raft/storage.h"
 #include "store/log_format.h"
 #include "store/segment_files.h"
+#include "store/write_journal.h"
 #include "support/simulated_disk.h"
 
 namespace dodeca::fuzz {
@@ -49,12 +52,13 @@ void read_shard(DiskFixture& fixture, Store& store, ShardId shard) {
   std::ignore = fixture.run_task(store.remove_shard(shard));
 }
 
-void replay_segment(std::string_view content) {
+void replay_segment(std::string_view content, std::string_view journal = {}) {
   DiskFixture fixture;
   DODECA_CHECK(fixture.run_task(format_store(fixture.directory, kIdentity)));
   fixture.write_file(store::format_segment_name(kSegment), content);
+  fixture.write_file(store::WriteJournal::kFileName, journal);
   auto opened = fixture.run_task(
-      Store::open(fixture.process, fixture.directory, {kIdentity.cluster_id, 1 << 30}));
+      Store::open(fixture.process, fixture.directory, {kIdentity.cluster_id, 16 << 20}));
   if (!opened) return;
   Store& store = fixture.process.adopt_object(std::move(*opened));
   for (const ShardId shard : store.list_shards()) read_shard(fixture, store, shard);
@@ -102,6 +106,34 @@ Inputs make_segment_seeds() {
   add_record({.mutation = store::WriteMutation{record}}, {});
   return {join_parts(parts), encode_segment({parts.begin(), parts.end()}),
           std::string(store::encode_file_header({kIdentity}).get_view())};
+}
+
+// Each part is one entry: the offset in the segment, in two bytes, and the content.
+std::string encode_log_journal(const std::vector<std::string_view>& parts) {
+  constexpr std::uint64_t kNonce = 1;
+  std::string content(store::WriteJournal::encode_header_page(kIdentity, kNonce).get_view());
+  for (std::string_view part : parts | std::views::take(16)) {
+    std::uint16_t offset = 0;
+    part.remove_prefix(part.copy(reinterpret_cast<char*>(&offset), sizeof(offset)));
+    content.resize(round_up_to_page(content.size()));
+    const std::uint64_t marker = store::WriteJournal::compute_entry_marker(kNonce, content.size());
+    content += join_buffers(store::WriteJournal::encode_entry(marker, kSegment, offset,
+                                                              {Buffer::copy_from(part)}))
+                   .get_view();
+  }
+  return content;
+}
+
+void run_log_journal_input(std::string_view input) {
+  replay_segment(
+      "", input.starts_with("DODE") ? std::string(input) : encode_log_journal(split_parts(input)));
+}
+
+Inputs make_log_journal_seeds() {
+  const std::string segment = make_segment_seeds().at(1);
+  const Inputs parts = {std::string(2, '\0') + segment.substr(0, 0x101),
+                        "\1\1" + segment.substr(0x101)};
+  return {join_parts(parts), encode_log_journal({parts.begin(), parts.end()})};
 }
 
 // Each part is one write.
@@ -183,6 +215,7 @@ Inputs make_journal_seeds() {
 
 FuzzTargets make_disk_targets() {
   return {{"segment", make_segment_seeds, run_segment_input},
+          {"log_journal", make_log_journal_seeds, run_log_journal_input},
           {"raft_log", make_raft_seeds, run_raft_input},
           {"backup", make_backup_seeds, run_backup_input},
           {"map_journal", make_journal_seeds, run_journal_input}};

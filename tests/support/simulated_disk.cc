@@ -41,6 +41,11 @@ class SimulatedDisk::SimulatedFile final : public File {
         runtime_, [file = *this, offset, size] { return file.apply_read(offset, size); });
   }
   Task<Status> write(std::uint64_t offset, BufferChain data, Durability durability) override {
+    if (durability == Durability::kDirect) {
+      DODECA_CHECK(offset % kPageSize == 0);
+      const std::size_t size = get_total_size(data);
+      data.emplace_back(std::string(round_up_to_page(size) - size, '\0'));
+    }
     return run_write(*this, offset, join_buffers(data), durability);
   }
   Task<Status> sync() override { return run_sync(*this); }
@@ -68,12 +73,18 @@ class SimulatedDisk::SimulatedFile final : public File {
     const Status status = co_await file.disk_.run_operation(
         file.runtime_, [&] { return file.apply_write(offset, data.get_view()); });
     if (!status || durability == Durability::kBuffered) co_return status;
-    co_return co_await run_sync(file);
+    if (durability == Durability::kSynced) co_return co_await run_sync(file);
+    const std::uint64_t version = file.content_->get_version();
+    co_return co_await file.disk_.run_operation(file.runtime_, [&] {
+      return file.attempt_sync(version).map(
+          [&] { file.content_->complete_range_sync(version, offset, data.size()); });
+    });
   }
   static Task<Status> run_sync(SimulatedFile file) {
     const std::uint64_t version = file.content_->get_version();
-    co_return co_await file.disk_.run_operation(file.runtime_,
-                                                [&] { return file.apply_sync(version); });
+    co_return co_await file.disk_.run_operation(file.runtime_, [&] {
+      return file.attempt_sync(version).map([&] { file.content_->complete_sync(version); });
+    });
   }
 
   Result<Buffer> apply_read(std::uint64_t offset, std::size_t size) const {
@@ -94,10 +105,10 @@ class SimulatedDisk::SimulatedFile final : public File {
     disk_.counters_.written_bytes += bytes.size();
     return status;
   }
-  Status apply_sync(std::uint64_t version) const {
+  Status attempt_sync(std::uint64_t version) const {
     ++disk_.counters_.sync_count;
     Status status = disk_.inject_failure(disk_.options_.sync_failure_probability, "sync");
-    status ? content_->complete_sync(version) : content_->fail_sync(version);
+    if (!status) content_->fail_sync(version);
     return status;
   }
   Status check_growth(std::uint64_t size) const {
@@ -160,6 +171,16 @@ class SimulatedDisk::SimulatedDirectory final : public Directory {
       if (!disk_.files_.contains(name)) return make_not_found_error(name);
       return std::make_shared<SimulatedFile>(disk_, runtime_, disk_.files_.at(name));
     });
+  }
+  Task<WriteProgress> write_files(std::vector<FileWrite> writes) override {
+    WriteProgress progress;
+    for (FileWrite& write : writes) {
+      progress.status =
+          co_await write.file->write(write.offset, std::move(write.data), write.durability);
+      if (!progress.status) break;
+      ++progress.completed_count;
+    }
+    co_return progress;
   }
   Task<Result<std::vector<std::string>>> list_names() override {
     return disk_.run_operation(runtime_, [this]() -> Result<std::vector<std::string>> {

@@ -39,8 +39,12 @@ void SimulatedFileContent::write_bytes(std::uint64_t offset, std::string_view by
   if (!bytes.empty() && offset + bytes.size() > size_) set_size(offset + bytes.size());
   while (!bytes.empty()) {
     const std::size_t length = std::min(kPageSize - offset % kPageSize, bytes.size());
-    std::shared_ptr<Page> page = copy_page(pages_[offset / kPageSize]);
-    bytes.copy(page->data() + offset % kPageSize, length);
+    static constexpr Page kZeros{};
+    std::shared_ptr<Page> page;
+    if (bytes.substr(0, length) != std::string_view(kZeros.data(), kPageSize)) {
+      page = copy_page(pages_[offset / kPageSize]);
+      bytes.copy(page->data() + offset % kPageSize, length);
+    }
     replace_page(offset / kPageSize, std::move(page));
     bytes.remove_prefix(length);
     offset += length;
@@ -77,6 +81,16 @@ void SimulatedFileContent::complete_sync(std::uint64_t version) {
   erase_synced_entries(size_undo_log_, version);
   for (auto& [index, log] : page_undo_logs_) erase_synced_entries(log, version);
   std::erase_if(page_undo_logs_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+void SimulatedFileContent::complete_range_sync(std::uint64_t version, std::uint64_t offset,
+                                               std::uint64_t size) {
+  erase_synced_entries(size_undo_log_, version);
+  auto log = page_undo_logs_.lower_bound(offset / kPageSize);
+  while (log != page_undo_logs_.end() && log->first * kPageSize < offset + size) {
+    erase_synced_entries(log->second, version);
+    log = log->second.empty() ? page_undo_logs_.erase(log) : std::next(log);
+  }
 }
 
 void SimulatedFileContent::fail_sync(std::uint64_t version) {

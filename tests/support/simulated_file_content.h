@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/buffer.h"
+#include "runtime/disk.h"
 #include "support/random.h"
 
 namespace dodeca {
@@ -14,8 +15,6 @@ namespace dodeca {
 // are copied on write, so a copy of the object is a cheap snapshot.
 class SimulatedFileContent {
  public:
-  static constexpr std::size_t kPageSize = 4096;
-
   std::uint64_t get_size() const { return size_; }
   Buffer read_bytes(std::uint64_t offset, std::size_t size) const;
   void write_bytes(std::uint64_t offset, std::string_view bytes);
@@ -26,6 +25,8 @@ class SimulatedFileContent {
   // Identifies the changes so far. A sync covers only the changes that preceded its start.
   std::uint64_t get_version() const { return version_; }
   void complete_sync(std::uint64_t version);
+  // Like complete_sync, but only for the size and the pages of one range.
+  void complete_range_sync(std::uint64_t version, std::uint64_t offset, std::uint64_t size);
   // As on Linux, the pages stay readable, but no later sync writes them unless they change again.
   void fail_sync(std::uint64_t version);
   // Reverts each unsynced page, and the size, to an earlier state with `loss_probability`.

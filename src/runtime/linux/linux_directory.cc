@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
+#include "runtime/linux/direct_writer.h"
 #include "runtime/linux/gather_list.h"
 #include "runtime/linux/rocksdb_index.h"
 #include "runtime/linux/worker_pool.h"
@@ -14,7 +15,8 @@ namespace dodeca {
 namespace {
 
 constexpr std::size_t kMaxReadThreadCount = 2;
-constexpr std::size_t kMaxWriteThreadCount = 3;
+// A batch of the log must not wait for a segment's sync, creation or deletion, or for another file.
+constexpr std::size_t kMaxWriteThreadCount = 6;
 // Cached reads do not suspend, so the event loop gets to run after this many bytes of them.
 constexpr std::size_t kMaxInlineReadBytes = 4 << 20;
 constexpr std::size_t kReadOverheadBytes = 16 << 10;
@@ -76,9 +78,22 @@ struct OpenFile {
     return {};
   }
 
+  Status write_data(std::uint64_t offset, const BufferChain& data, Durability durability) const {
+    if (durability != Durability::kDirect) {
+      DODECA_RETURN_IF_ERROR(write_chain(offset, data));
+      return durability == Durability::kSynced ? sync_data() : Status{};
+    }
+    const int sync_descriptor = direct_writer->write_pages(offset, data);
+    DODECA_RETURN_IF_ERROR(check_result(sync_descriptor, "write"));
+    DODECA_RETURN_IF_ERROR(sync_through(sync_descriptor));
+    direct_writer->record_sync(offset, get_total_size(data));
+    return {};
+  }
+
+  Status sync_data() const { return sync_through(descriptor.get()); }
   // Never returns kNoSpace: a failed sync may have lost data, which freeing space does not repair.
-  Status sync_data() const {
-    Status status = check_result(fdatasync(descriptor.get()), "sync");
+  Status sync_through(int sync_descriptor) const {
+    Status status = check_result(fdatasync(sync_descriptor), "sync");
     if (status) status = check_linked();
     if (!status) status.error().code = ErrorCode::kIoError;
     return status;
@@ -109,6 +124,7 @@ struct OpenFile {
 
   FileDescriptor descriptor;
   std::filesystem::path path;
+  std::unique_ptr<DirectWriter> direct_writer;  // Null for a directory.
 };
 
 // The threads of one disk. Reads have their own, so that a slow sync does not delay them.
@@ -128,14 +144,15 @@ class LinuxFile final : public File {
   LinuxFile(DiskWorkers& workers, OpenFile file)
       : workers_(workers), file_(std::make_shared<OpenFile>(std::move(file))) {}
 
+  const OpenFile& get_open_file() const { return *file_; }
+
   Task<Result<Buffer>> read(std::uint64_t offset, std::size_t size) override {
     return read_range(workers_, file_, offset, size);
   }
   Task<Status> write(std::uint64_t offset, BufferChain data, Durability durability) override {
     return workers_.writers.run_function(
-        [file = file_, offset, data = std::move(data), durability]() -> Status {
-          DODECA_RETURN_IF_ERROR(file->write_chain(offset, data));
-          return durability == Durability::kSynced ? file->sync_data() : Status{};
+        [file = file_, offset, data = std::move(data), durability] {
+          return file->write_data(offset, data, durability);
         });
   }
   Task<Status> sync() override {
@@ -143,6 +160,7 @@ class LinuxFile final : public File {
   }
   Task<Status> truncate(std::uint64_t size) override {
     return workers_.writers.run_function([file = file_, size] {
+      file->direct_writer->forget_synced_range();
       return file->check_result(ftruncate(file->descriptor.get(), size), "truncate");
     });
   }
@@ -206,9 +224,27 @@ class LinuxDirectory final : public Directory {
           const int flags = O_RDWR | O_CLOEXEC | (creates ? O_CREAT | O_EXCL : 0);
           FileDescriptor file(openat(get_descriptor(), name.c_str(), flags, 0600));
           DODECA_RETURN_IF_ERROR(directory_.check_result(file.get(), "open", name));
-          return std::make_shared<LinuxFile>(workers_,
-                                             OpenFile{std::move(file), directory_.path / name});
+          auto direct_writer = std::make_unique<DirectWriter>(file.get(), get_descriptor());
+          return std::make_shared<LinuxFile>(
+              workers_,
+              OpenFile{std::move(file), directory_.path / name, std::move(direct_writer)});
         });
+  }
+  Task<WriteProgress> write_files(std::vector<FileWrite> writes) override {
+    return workers_.writers.run_function([writes = std::move(writes)] {
+      WriteProgress progress;
+      for (const FileWrite& write : writes) {
+        const OpenFile& file = static_cast<const LinuxFile&>(*write.file).get_open_file();
+        progress.status = file.write_data(write.offset, write.data, write.durability);
+        // A later write may make this one durable, without a sync that would notice a deletion.
+        if (progress.status && write.durability == Durability::kBuffered) {
+          progress.status = file.check_linked();
+        }
+        if (!progress.status) break;
+        ++progress.completed_count;
+      }
+      return progress;
+    });
   }
   Task<Result<std::vector<std::string>>> list_names() override {
     return workers_.readers.run_function([this] { return directory_.list_names(); });

@@ -79,6 +79,27 @@ TEST_F(LinuxDiskTest, ReadsCachedAndUncachedRanges) {
   EXPECT_TRUE(run_task(file->read(20, 100)).value().empty());
 }
 
+TEST_F(LinuxDiskTest, DirectWritesArePaddedAndVisibleToReads) {
+  const auto file = create_file("file");
+  std::string expected(3 * kPageSize, 'a');
+  ASSERT_TRUE(run_task(file->write(0, {Buffer(expected)}, Durability::kDirect)));
+  EXPECT_EQ(run_task(read_whole_file(*directory_, "file"))->get_view(), expected);
+  ASSERT_TRUE(run_task(file->write(kPageSize, {Buffer("b"), Buffer("c")}, Durability::kDirect)));
+  expected.replace(kPageSize, kPageSize, "bc" + std::string(kPageSize - 2, '\0'));
+  EXPECT_EQ(run_task(read_whole_file(*directory_, "file"))->get_view(), expected);
+}
+
+TEST_F(LinuxDiskTest, SequenceOfWritesEndsAtADeletedFile) {
+  const auto file = create_file("file");
+  const auto deleted_file = create_file("deleted");
+  std::filesystem::remove(path_ / "deleted");
+  const WriteProgress progress = run_task(directory_->write_files(
+      {{file, 0, {Buffer("a")}}, {deleted_file, 0, {Buffer("b")}}, {file, 1, {Buffer("c")}}}));
+  EXPECT_EQ(progress.completed_count, 1);
+  EXPECT_TRUE(has_error_code(progress.status, ErrorCode::kIoError));
+  EXPECT_EQ(run_task(read_whole_file(*directory_, "file"))->get_view(), "a");
+}
+
 TEST_F(LinuxDiskTest, FailsToSyncADeletedFile) {
   const auto file = create_file("file");
   std::filesystem::remove(path_ / "file");

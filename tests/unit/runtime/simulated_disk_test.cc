@@ -7,8 +7,6 @@ namespace {
 
 using testing::ElementsAre;
 
-constexpr std::size_t kPageSize = SimulatedFileContent::kPageSize;
-
 Task<> discard_status(Task<Status> task) { static_cast<void>(co_await task); }
 
 struct DiskFixture {
@@ -72,6 +70,16 @@ TEST(SimulatedDiskTest, PowerLossKeepsAnySubsetOfUnsyncedPages) {
     outcomes.insert(fixture.read_content().substr(kPageSize - 1, 2));
   }
   EXPECT_THAT(outcomes, ElementsAre("aa", "ab", "ba", "bb"));
+}
+
+TEST(SimulatedDiskTest, DirectWriteMakesOnlyItsOwnPagesDurable) {
+  DiskFixture fixture;
+  const auto file = fixture.create_durable_file(std::string(2 * kPageSize, 'a'));
+  ASSERT_TRUE(fixture.write_bytes(*file, kPageSize, "b"));
+  ASSERT_TRUE(fixture.run_task(file->write(0, {Buffer("c")}, Durability::kDirect)));
+  fixture.disk.lose_power(1);
+  EXPECT_EQ(fixture.read_content(),
+            "c" + std::string(kPageSize - 1, '\0') + std::string(kPageSize, 'a'));
 }
 
 TEST(SimulatedDiskTest, ReplaceFileIsAtomicUnderPowerLoss) {

@@ -45,11 +45,14 @@ TEST_F(StoreFaultTest, RestartReadsOnlyTheTailOfTheLog) {
   ASSERT_TRUE(run_task(store->close()));
   read_bytes = disk.get_counters().read_bytes;
   ASSERT_TRUE(restart_store());
-  EXPECT_EQ(disk.get_counters().read_bytes - read_bytes, disk.read_file("identity").size());
+  // The page is the header of the journal.
+  EXPECT_EQ(disk.get_counters().read_bytes - read_bytes,
+            disk.read_file("identity").size() + kPageSize);
 }
 
 TEST_F(StoreFaultTest, BitFlipAtAnyOffsetDamagesAtMostOneRecord) {
   const std::vector<WriteRecord> records = put_distinct_writes(3);
+  ASSERT_TRUE(run_task(store->close()));  // Otherwise the journal would repair the segment.
   const SimulatedDisk::Snapshot snapshot = disk.take_snapshot();
   const std::size_t size = disk.read_file(kFirstSegment).size();
   for (std::size_t offset = 0; offset < size; ++offset) {

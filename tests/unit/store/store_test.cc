@@ -201,7 +201,7 @@ TEST_F(StoreTest, ServesMoreWritesThanItsCachesAndResumesTheirRemoval) {
   ASSERT_TRUE(restart_store());
   simulator.run_for(1s);
   EXPECT_TRUE(store->list_shards().empty());
-  EXPECT_LT(disk.get_used_bytes(), 1000);
+  EXPECT_LT(disk.get_used_bytes() - disk.read_file("log.journal").size(), 1000);
 }
 
 }  // namespace

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstddef>
+
+#include "common/time.h"
+
+namespace dodeca::store {
+
+// Delay-based control of the interval between small batches, for a disk that other nodes share.
+// If each of them syncs as often as it can, the disk saturates and a record waits for two slow
+// syncs. If they keep an interval, it waits for at most one interval and one fast sync.
+// journal/group-commit.md has the measurements.
+class CommitPacer {
+ public:
+  static constexpr Duration kMaxInterval = 12ms;
+
+  // `record_count` excludes the records that nobody waits for.
+  void record_batch(Duration latency, std::size_t record_count);
+  // Returns the minimum time between the starts of two small batches.
+  Duration get_interval() const;
+
+ private:
+  Duration best_latency_ = kMaxInterval;
+  Duration average_latency_{};
+  double average_record_count_ = 1;
+};
+
+}  // namespace dodeca::store

@@ -1,0 +1,99 @@
+#include "simulated_store.h"
+#include "store/commit_pacer.h"
+
+namespace dodeca {
+namespace {
+
+using enum WriteState;
+using store::CommitPacer;
+
+TEST(CommitPacerTest, KeepsAnIntervalOnlyIfSyncsQueueAndRecordsAccumulate) {
+  const struct {
+    const char* name;
+    Duration best_latency;
+    Duration latency;
+    std::size_t record_count;
+    Duration expected_interval;
+  } cases[] = {
+      {"idle disk", 300us, 400us, 4, 0ms},
+      {"saturated disk", 300us, 8ms, 4, CommitPacer::kMaxInterval},
+      {"one sequential writer", 300us, 8ms, 1, 0ms},
+      {"hard disk", 8ms, 30ms, 4, 0ms},
+  };
+  for (const auto& [name, best_latency, latency, record_count, expected_interval] : cases) {
+    CommitPacer pacer;
+    pacer.record_batch(best_latency, 1);
+    for (int count = 0; count < 50; ++count) pacer.record_batch(latency, record_count);
+    EXPECT_EQ(pacer.get_interval(), expected_interval) << name;
+  }
+}
+
+TEST(CommitPacerTest, RecoversWhenTheDiskIsFastAgain) {
+  CommitPacer pacer;
+  pacer.record_batch(300us, 1);
+  for (int count = 0; count < 50; ++count) pacer.record_batch(1s, 4);
+  for (int count = 0; count < 40; ++count) pacer.record_batch(300us, 4);
+  EXPECT_EQ(pacer.get_interval(), 0ms);
+}
+
+class GroupCommitTest : public StoreTest {
+ protected:
+  GroupCommitTest() {
+    options.capacity_bytes = 1 << 30;
+    EXPECT_TRUE(restart_store());
+    EXPECT_TRUE(put_write(make_write(0, "first", kSaved)));
+  }
+
+  std::optional<Result<PutWriteResult>>& start_write(WritePriority priority) {
+    const WriteRecord record = make_write(results_.size() + 1, "key", kCommitted, 0);
+    process->spawn(
+        capture_result(store->put_write(kShard, record, {}, priority), results_.emplace_back()));
+    return results_.back();
+  }
+
+  std::deque<std::optional<Result<PutWriteResult>>> results_;
+};
+
+TEST_F(GroupCommitTest, DeferredRecordSharesALaterSyncOrCausesOneAfterADelay) {
+  const std::uint64_t sync_count = disk.get_counters().sync_count;
+  const auto& shared_result = start_write(WritePriority::kDeferred);
+  simulator.run_for(10ms);
+  EXPECT_FALSE(shared_result);
+  start_write(WritePriority::kClient);
+  simulator.run_for(2ms);
+  EXPECT_TRUE(shared_result && *shared_result);
+  EXPECT_EQ(disk.get_counters().sync_count, sync_count + 1);
+
+  const auto& single_result = start_write(WritePriority::kDeferred);
+  simulator.run_for(25ms);
+  EXPECT_TRUE(single_result && *single_result);
+}
+
+TEST_F(GroupCommitTest, SlowSyncsLeadToFewerBatches) {
+  disk.get_options().latency = {.minimum = 1500us, .maximum = 1500us};
+  const std::uint64_t sync_count = disk.get_counters().sync_count;
+  for (int count = 0; count < 500; ++count) {
+    start_write(WritePriority::kClient);
+    simulator.run_for(2ms);
+    if (count >= 10) ASSERT_TRUE(results_[count - 10]) << count;
+  }
+  // Without an interval there would be a batch every 4.5 ms.
+  EXPECT_LT(disk.get_counters().sync_count - sync_count, 1s / 9ms);
+}
+
+TEST_F(GroupCommitTest, ClientRecordOvertakesBackgroundBlocksButMarksDoNot) {
+  const std::vector<Block> blocks(16, make_block({}, kShard.slot, 0, kMaxBlockSize));
+  std::array<std::optional<Result<std::uint64_t>>, 8> block_results;
+  for (auto& result : block_results) {
+    process->spawn(capture_result(
+        store->put_blocks(kShard, {}, blocks, {WritePriority::kBackground}), result));
+  }
+  const auto& write_result = start_write(WritePriority::kClient);
+  ASSERT_TRUE(simulator.run_until([&] { return write_result.has_value(); }, 1s));
+  EXPECT_FALSE(block_results[1]);
+  ASSERT_TRUE(run_task(store->set_marks(kShard, {1, 1})));
+  EXPECT_TRUE(block_results.back());
+}
+
+}  // namespace
+}  // namespace dodeca
