@@ -31,6 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--duration", type=make_integer_parser(10), default=FULL_CYCLE_S, help="seconds of load")
     add("--seed", type=make_integer_parser(0), default=1,
         help="seed of the load; a multiple of 3 services the rack of the monitor leader")
+    add("--kill", action="store_true", help="kill the rack and the node, with SIGKILL")
     add("--output", type=Path, help="also write all results to this JSON file")
     add("--demo", action="store_true", help="use the defaults of a short run sized to the machine")
     if parser.parse_args().demo:
@@ -69,6 +70,7 @@ def print_figures(result: CycleResult) -> None:
         "Bytes moved": f"{result.moved_bytes:,} of {result.planned_bytes:,} planned"
         f" ({result.moved_bytes / max(1, result.planned_bytes):.0%})",
         "Leases granted in": grants,
+        "Lease refused in": f"{result.refusal_duration_s:.3f} s",
         "Back to 12 pieces": f"{result.recovery_duration_s:.2f} s after the rack's return",
         "Audit": "passed" if result.has_audit_passed else "FAILED",
     }
@@ -97,10 +99,15 @@ def list_violated_conditions(result: CycleResult, options: CycleOptions) -> list
 def run_benchmark() -> int:
     arguments = parse_arguments()
     options = CycleOptions(
-        load=LoadOptions(arguments.workload, seed=arguments.seed),
+        load=LoadOptions(
+            arguments.workload,
+            seed=arguments.seed,
+            setup_connection_count=max(64, arguments.rate // 64),
+        ),
         rate=arguments.rate,
         duration_s=arguments.duration,
         takes_leader_rack=arguments.seed % 3 == 0,
+        kills_processes=arguments.kill,
     )
     print("Each object is stored as 8 data and 4 parity pieces, one per rack.")
     with start_benchmark_cluster(arguments) as cluster:

@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from harness.cluster import JsonObject, LocalCluster, wait_until
+from harness.cluster import CommandError, JsonObject, LocalCluster, wait_until
 from harness.load import LoadOptions, preload_objects, start_load
 
 FULL_CYCLE_S = 90
@@ -14,6 +14,7 @@ RACK_STOP_DURATION_S = 40
 FREEZE_DELAY_S = 5
 FREEZE_DURATION_S = 30
 SECOND_LEASE_DURATION_S = 5
+REFUSED_EXIT_STATUS = 3
 
 
 @dataclass(frozen=True)
@@ -22,6 +23,7 @@ class CycleOptions:
     rate: float  # Requests per second; 0 is a closed loop.
     duration_s: float = FULL_CYCLE_S
     takes_leader_rack: bool = False
+    kills_processes: bool = False  # Instead of stopping the rack and freezing the node.
 
 
 @dataclass
@@ -31,6 +33,8 @@ class CycleResult:
     moved_bytes: int = 0  # When the load ended.
     traffic: JsonObject = field(default_factory=dict)
     grant_durations_s: list[float] = field(default_factory=list)
+    refusal_duration_s: float = 0  # Of a lease for two more racks.
+    step_times_s: dict[str, float] = field(default_factory=dict)
     # From the start of the rack's processes until every stripe has 12 pieces.
     recovery_duration_s: float = 0
     steps_end_s: float = 0  # When the last maintenance step ended, from the start of the load.
@@ -108,21 +112,29 @@ class MaintenanceCycle:
         self._sleep_until(LEASE_TIME_S * scale)
         rack = self._select_rack()
         frozen_node = self._select_loaded_node(hottest_key, rack)
+        self._record_step("lease")
         self._request_lease(rack)
 
-        cluster.run_local("stop", "--rack", rack)
+        is_crash = self._options.kills_processes
+        self._record_step("rack stops")
+        cluster.run_local("kill" if is_crash else "stop", "--rack", rack)
         stop_time_s = self._get_elapsed_s()
         role = "the monitor leader" if self._options.takes_leader_rack else "its monitor"
         self._report_timed_step(f"Stopped rack {rack} and {role}: 11 of 12 pieces are online.")
         self._sleep_until(stop_time_s + FREEZE_DELAY_S * scale)
-        cluster.run_local("pause", "--node", frozen_node)
-        self._report_timed_step(f"Froze node {frozen_node}, unannounced: its stripes have 10.")
+        self._record_step("node fails")
+        cluster.run_local("kill" if is_crash else "pause", "--node", frozen_node)
+        verb = "Killed" if is_crash else "Froze"
+        self._report_timed_step(f"{verb} node {frozen_node}, unannounced: its stripes have 10.")
         time.sleep(FREEZE_DURATION_S * scale)
-        cluster.run_local("resume", "--node", frozen_node)
+        self._request_unsafe_lease([name for name in racks if name != rack][:2])
+        self._record_step("node returns")
+        cluster.run_local("start" if is_crash else "resume", "--node", frozen_node)
         self._report_timed_step(f"Resumed node {frozen_node}.")
 
         self._sleep_until(stop_time_s + RACK_STOP_DURATION_S * scale)
         self._report_timed_step(f"Starting rack {rack}, which fetches the writes that it missed.")
+        self._record_step("rack returns")
         return_time = time.monotonic()
         cluster.run_local("start", "--rack", rack)
         wait_until(self._has_caught_up, "every node has caught up", timeout_s=600)
@@ -131,6 +143,7 @@ class MaintenanceCycle:
         self._report_timed_step(f"Every stripe has 12 pieces again. Released rack {rack}.")
 
         next_rack = racks[(racks.index(rack) + 1) % len(racks)]
+        self._record_step("next lease")
         self._request_lease(next_rack)
         time.sleep(SECOND_LEASE_DURATION_S * scale)
         cluster.run_command("maintenance", "release", "--rack", next_rack)
@@ -160,6 +173,17 @@ class MaintenanceCycle:
         self._result.grant_durations_s.append(duration_s)
         self._report_timed_step(f"Rack {rack} got a maintenance lease in {duration_s:.2f} s.")
 
+    def _request_unsafe_lease(self, racks: list[str]) -> None:
+        request_time = time.monotonic()
+        selectors = [f"--rack={rack}" for rack in racks]
+        request = self._cluster.run_command(
+            "maintenance", "request", *selectors, "--duration=30m", check=False
+        )
+        self._result.refusal_duration_s = time.monotonic() - request_time
+        if request.returncode != REFUSED_EXIT_STATUS:
+            raise CommandError(request)
+        self._report_timed_step(f"A lease for racks {' and '.join(racks)} was refused as unsafe.")
+
     def _has_caught_up(self) -> bool:
         """Ignores the new rack's nodes, whose switches in progress count as catching up."""
         nodes = self._cluster.get_status()["nodes"]
@@ -167,6 +191,9 @@ class MaintenanceCycle:
         return all(
             node["up"] and not node["catching_up"] for node in nodes if node["rack"] != new_rack
         )
+
+    def _record_step(self, name: str) -> None:
+        self._result.step_times_s[name] = self._get_elapsed_s()
 
     def _get_elapsed_s(self) -> float:
         return time.monotonic() - self._start_time

@@ -22,6 +22,7 @@ class LoadOptions:
     workload_path: Path
     bucket: str = "load"
     seed: int = 1
+    setup_connection_count: int = 64  # Of the preload and of the final read of every object.
 
 
 class LoadRun:
@@ -67,6 +68,7 @@ def start_load(cluster: LocalCluster, options: LoadOptions, *arguments: str) -> 
         f"--workload={options.workload_path}",
         f"--bucket={options.bucket}",
         f"--seed={options.seed}",
+        f"--setup-connections={options.setup_connection_count}",
         *arguments,
     ]
     credentials = {
