@@ -21,10 +21,7 @@ std::string get_operator_name() {
 }
 
 Result<Report> connect_and_run(const AdminHandler& handler, const Arguments& arguments) {
-  std::string config_path = arguments.get_text("config");
-  if (const char* variable = std::getenv("DODECA_CONFIG"); config_path.empty() && variable) {
-    config_path = variable;
-  }
+  const std::filesystem::path config_path = get_admin_file_path(arguments);
   if (config_path.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--config or DODECA_CONFIG must name the cluster's {}", kAdminFileName);
@@ -69,6 +66,12 @@ Status AdminClient::wait_for_map(const MapCondition& condition) {
     run_task(
         connection_.get_map_history().wait_for_epoch(next_epoch, runtime_->get_time() + 100ms));
   }
+}
+
+std::filesystem::path get_admin_file_path(const Arguments& arguments) {
+  const char* variable = std::getenv("DODECA_CONFIG");
+  return arguments.is_specified("config") || variable == nullptr ? arguments.get_text("config")
+                                                                 : variable;
 }
 
 Command make_admin_command(std::string path, std::string summary, std::string example,

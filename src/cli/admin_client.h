@@ -49,6 +49,9 @@ class AdminClient {
   ChangeOrigin origin_;
 };
 
+// Returns the value of --config, or else of DODECA_CONFIG, or else the empty path.
+std::filesystem::path get_admin_file_path(const Arguments& arguments);
+
 using AdminHandler = std::function<Result<Report>(AdminClient&, const Arguments&)>;
 
 // Returns a command that also takes --config and --timeout, and connects before it runs `handler`.

@@ -96,6 +96,18 @@ std::string format_rebalance(const RebalanceStatus& rebalance) {
   return text;
 }
 
+std::string format_blockers(const Refusal& refusal) {
+  std::vector<std::string> descriptions;
+  for (const Blocker& blocker : refusal.blockers) {
+    descriptions.push_back(fmt::format("{} is {}{}", blocker.name,
+                                       blocker.state == "maintenance" ? "in " : "", blocker.state));
+    if (!blocker.transition) continue;
+    descriptions.back() += fmt::format(
+        " ({})", format_transition(*blocker.transition, std::chrono::system_clock::now()));
+  }
+  return descriptions.empty() ? refusal.message : format_names(descriptions, 2);
+}
+
 void add_refusal(Report& report, const Refusal& refusal, Epoch epoch) {
   report.exit_status = ExitStatus::kRefused;
   report.json["refusal"] = {{"code", refusal.code},

@@ -23,6 +23,8 @@ std::string format_throttle(std::uint64_t bytes_per_second);
 // Returns one line, such as "running to r13: 148GiB/400GiB (37%), ...".
 std::string format_rebalance(const RebalanceStatus& rebalance);
 
+// Returns one line, such as "r07n12 is down (marked out and rebuilt at 14:26:00)".
+std::string format_blockers(const Refusal& refusal);
 // Adds the cause and the blocking nodes, and sets the exit status.
 void add_refusal(Report& report, const Refusal& refusal, Epoch epoch);
 Result<Report> make_change_report(const Result<ChangeResponse>& response);

@@ -22,6 +22,7 @@ using Commands = std::vector<Command>;
 Commands make_status_commands();
 Commands make_event_commands();
 Commands make_maintenance_commands();
+Commands make_roll_commands();
 Commands make_rebalance_commands();
 Commands make_membership_commands();
 Commands make_recovery_commands();

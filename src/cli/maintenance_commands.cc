@@ -1,5 +1,6 @@
 #include "cli/admin_client.h"
 #include "cli/admin_reports.h"
+#include "cli/lease_request.h"
 #include "common/units.h"
 
 namespace dodeca {
@@ -13,11 +14,13 @@ Result<NodeSelector> get_selector(const Arguments& arguments) {
   return make_error(ErrorCode::kInvalidArgument, "--node or --rack is required");
 }
 
-std::string format_selector(const NodeSelector& selector) {
-  std::string flags;
-  for (const std::string& rack : selector.racks) flags += " --rack " + rack;
-  for (const std::string& node : selector.nodes) flags += " --node " + node;
-  return flags.substr(1);
+// Returns the flags that repeat a check or a request for `selector`.
+std::string format_lease_flags(const NodeSelector& selector, const Arguments& arguments) {
+  return fmt::format("{} --duration {}{}", format_selector(selector),
+                     format_duration(arguments.get_duration("duration")),
+                     arguments.is_specified("min-pieces")
+                         ? " --min-pieces " + arguments.get_text("min-pieces")
+                         : "");
 }
 
 std::string get_lease_state_name(const LeaseStatus& lease) {
@@ -54,7 +57,7 @@ void add_lease_table(Report& report, const std::vector<LeaseStatus>& leases) {
 
 // `verdict_key` is "safe" or "granted". The caller adds the text of a success.
 Report make_decision_report(const MaintenanceResponse& response, const char* verdict_key,
-                            const NodeSelector& selector, Duration duration) {
+                            const NodeSelector& selector, const Arguments& arguments) {
   Report report{.json = {{verdict_key, !response.refusal},
                          {"epoch", response.epoch},
                          {"nodes", response.nodes},
@@ -67,11 +70,13 @@ Report make_decision_report(const MaintenanceResponse& response, const char* ver
   if (!response.refusal) return report;
   add_refusal(report, *response.refusal, response.epoch);
   report.add_line("");
-  report.add_line("To evaluate it again, run: dodeca maintenance check {} --duration {}",
-                  format_selector(selector), format_duration(duration));
+  report.add_line("To evaluate it again, run: dodeca maintenance check {}",
+                  format_lease_flags(selector, arguments));
   if (const auto& safe_nodes = response.refusal->safe_nodes; !safe_nodes.empty()) {
-    report.add_line("{} of the {} selected nodes can get a lease now with --node: {}.",
-                    safe_nodes.size(), response.nodes.size(), fmt::join(safe_nodes, ", "));
+    report.add_line(
+        "{} of the {} selected nodes can get a lease now: dodeca maintenance request {}",
+        safe_nodes.size(), response.nodes.size(),
+        format_lease_flags({.nodes = safe_nodes}, arguments));
   }
   return report;
 }
@@ -93,7 +98,8 @@ Duration get_decision_timeout(const AdminClient& client) {
 Result<Report> run_check(AdminClient& client, const Arguments& arguments) {
   const Result<NodeSelector> selector = get_selector(arguments);
   DODECA_RETURN_IF_ERROR(selector);
-  const CheckMaintenanceRequest request{*selector, arguments.get_duration("duration")};
+  const CheckMaintenanceRequest request{*selector, arguments.get_duration("duration"),
+                                        arguments.get_count("min-pieces")};
   const TimePoint retry_deadline = client.get_runtime().get_time() + get_decision_timeout(client);
   Result<MaintenanceResponse> response = client.call_leader(request);
   while (response && response->refusal && arguments.is_specified("wait") &&
@@ -102,34 +108,12 @@ Result<Report> run_check(AdminClient& client, const Arguments& arguments) {
     response = client.call_leader(request);
   }
   DODECA_RETURN_IF_ERROR(response);
-  Report report = make_decision_report(*response, "safe", *selector, request.duration);
+  Report report = make_decision_report(*response, "safe", *selector, arguments);
   if (response->refusal) return report;
   add_verdict(report, "Safe", *response);
-  report.add_line(
-      "No lease was taken. To take it, run: dodeca maintenance request {} --duration {}",
-      format_selector(*selector), format_duration(request.duration));
+  report.add_line("No lease was taken. To take it, run: dodeca maintenance request {}",
+                  format_lease_flags(*selector, arguments));
   return report;
-}
-
-Task<> send_renewals(ClusterConnection& connection, std::uint64_t renewal_id) {
-  Runtime& runtime = connection.get_runtime();
-  while (true) {
-    co_await runtime.sleep_for(kRenewalInterval);
-    std::ignore = co_await connection.call_leader(RenewMaintenanceRequest{renewal_id},
-                                                  runtime.get_time() + 1s);
-  }
-}
-
-// The leader drops a queued request whose renewals end, so none outlives this process.
-Task<Result<MaintenanceResponse>> request_leases(AdminClient& client,
-                                                 RequestMaintenanceRequest request) {
-  TaskScope renewals;
-  if (request.should_wait) {
-    request.renewal_id = client.get_runtime().draw_random() | 1;
-    renewals.spawn(send_renewals(client.get_connection(), request.renewal_id));
-  }
-  request.origin = client.get_origin();
-  co_return co_await client.get_connection().call_leader(std::move(request), client.get_deadline());
 }
 
 Result<Report> run_request(AdminClient& client, const Arguments& arguments) {
@@ -141,8 +125,11 @@ Result<Report> run_request(AdminClient& client, const Arguments& arguments) {
                                           .duration = arguments.get_duration("duration"),
                                           .reason = arguments.get_text("reason"),
                                           .should_wait = arguments.is_specified("wait"),
-                                          .timeout = get_decision_timeout(client)};
-  const Result<MaintenanceResponse> response = client.run_task(request_leases(client, request));
+                                          .timeout = get_decision_timeout(client),
+                                          .origin = client.get_origin(),
+                                          .min_piece_count = arguments.get_count("min-pieces")};
+  const Result<MaintenanceResponse> response =
+      client.run_task(request_leases(client.get_connection(), request, client.get_deadline()));
   if (!response && (response.error().code == ErrorCode::kTimeout ||
                     response.error().code == ErrorCode::kNoMajority)) {
     return make_error(response.error().code,
@@ -150,7 +137,7 @@ Result<Report> run_request(AdminClient& client, const Arguments& arguments) {
                       response.error().message);
   }
   DODECA_RETURN_IF_ERROR(response);
-  Report report = make_decision_report(*response, "granted", *selector, request.duration);
+  Report report = make_decision_report(*response, "granted", *selector, arguments);
   if (response->refusal) return report;
   add_verdict(report, response->was_already_granted ? "Already granted" : "Granted", *response);
   report.add_line("When the work is done, run: dodeca maintenance release {}",
@@ -199,6 +186,15 @@ Result<Report> run_list(AdminClient& client, const Arguments& /*arguments*/) {
   Report report = make_lease_list_report(*response);
   if (response->leases.empty()) report.add_line("No node has a lease.");
   add_lease_table(report, response->leases);
+  report.json["queue"] = Json::array();
+  TableRows rows;
+  for (const auto& [nodes, reason, arrival_time] : response->queue) {
+    report.json["queue"].push_back(
+        {{"nodes", nodes}, {"reason", reason}, {"arrival_time", format_timestamp(arrival_time)}});
+    rows.push_back({format_names(nodes, 3),
+                    format_time_of_day(arrival_time, std::chrono::system_clock::now()), reason});
+  }
+  report.add_table({"QUEUED REQUEST", "SINCE (UTC)", "REASON"}, std::move(rows));
   return report;
 }
 
@@ -214,13 +210,14 @@ Commands make_maintenance_commands() {
                                     Occurrence::kOptional, "1h"};
   const Parameter reason{"reason", ValueType::kText, "Shown to other operators"};
   const Parameter wait{"wait", ValueType::kFlag, "Wait until it is safe, for at most --timeout"};
+  const Parameter min_pieces = make_min_pieces_parameter(kWriteQuorum);
   return {
       make_admin_command("maintenance check", "Evaluate a lease without taking it",
-                         "--rack r03 --duration 2h", {node, rack, optional_duration, reason, wait},
-                         run_check),
+                         "--rack r03 --duration 2h",
+                         {node, rack, optional_duration, reason, wait, min_pieces}, run_check),
       make_admin_command("maintenance request", "Take a lease; exit status 0 permits the stop",
                          "--rack r03 --duration 2h --reason 'kernel update'",
-                         {node, rack, duration, reason, wait}, run_request),
+                         {node, rack, duration, reason, wait, min_pieces}, run_request),
       make_admin_command("maintenance extend", "Extend leases", "--rack r03 --duration 1h",
                          {node, rack, duration}, run_extend),
       make_admin_command("maintenance release", "End leases", "--rack r03", {node, rack},

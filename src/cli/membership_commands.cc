@@ -1,5 +1,7 @@
 #include "cli/admin_client.h"
 #include "cli/admin_reports.h"
+#include "cli/rebalance_progress.h"
+#include "map/role_index.h"
 
 namespace dodeca {
 namespace {
@@ -7,6 +9,27 @@ namespace {
 Result<Report> run_node_action(NodeAction action, AdminClient& client, const Arguments& arguments) {
   return make_change_report(client.call_leader(
       ChangeNodeRequest{action, arguments.get_text("name"), arguments.is_specified("share-rack")}));
+}
+
+Result<Report> run_drain(AdminClient& client, const Arguments& arguments) {
+  Result<Report> report = run_node_action(NodeAction::kDrain, client, arguments);
+  if (!report || report->exit_status != ExitStatus::kSuccess || !arguments.is_specified("wait")) {
+    return report;
+  }
+  LongOperation operation(client, arguments);
+  DODECA_RETURN_IF_ERROR(wait_for_rebalance(operation));
+  const Result<MapPointer> map = operation.fetch_map();
+  DODECA_RETURN_IF_ERROR(map);
+  const std::string name = arguments.get_text("name");
+  const std::optional<NodeId> id = find_node_by_name(**map, name);
+  if (id && build_role_index(**map).get_roles(*id).holds_slots()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the rebalance has ended, and node={} still holds slots", name);
+  }
+  return make_change_report(ChangeResponse{
+      .epoch = (*map)->epoch,
+      .message =
+          fmt::format("Node {0} is empty. Stop it, then run: dodeca node remove {0}", name)});
 }
 
 Result<Report> run_add_monitor(AdminClient& client, const Arguments& arguments) {
@@ -25,8 +48,8 @@ Commands make_membership_commands() {
   const Parameter node = make_positional_parameter("name", ValueType::kName, "The node");
   const Parameter monitor = make_positional_parameter("name", ValueType::kName, "The monitor");
   Commands commands = {
-      make_admin_command("node drain", "Copy a node's pieces to other nodes", "r03n07", {node},
-                         std::bind_front(run_node_action, NodeAction::kDrain)),
+      make_admin_command("node drain", "Copy a node's pieces to other nodes", "r03n07 --wait",
+                         {node, make_rebalance_wait_parameter()}, run_drain),
       make_admin_command("node undrain", "Let a draining node keep its remaining pieces", "r03n07",
                          {node}, std::bind_front(run_node_action, NodeAction::kUndrain)),
       make_admin_command("node remove", "Remove a node that holds no pieces", "r03n07", {node},

@@ -1,5 +1,6 @@
 #include "cli/admin_client.h"
 #include "cli/admin_reports.h"
+#include "cli/rebalance_progress.h"
 #include "common/units.h"
 
 namespace dodeca {
@@ -7,6 +8,7 @@ namespace {
 
 Json convert_rack_plan(const RackPlan& rack) {
   return {{"rack", rack.rack},
+          {"node_count", rack.node_count},
           {"slot_count", rack.slot_count},
           {"planned_slot_count", rack.planned_slot_count},
           {"capacity_bytes", rack.capacity_bytes},
@@ -14,8 +16,41 @@ Json convert_rack_plan(const RackPlan& rack) {
           {"planned_used_bytes", rack.planned_used_bytes}};
 }
 
-Result<Report> run_plan(AdminClient& client, const Arguments& /*arguments*/) {
-  const Result<RebalancePlan> plan = client.call_leader(PlanRebalanceRequest{});
+Result<std::uint64_t> parse_throttle(const std::string& text) {
+  if (text == "unlimited") return RebalanceStatus::kUnlimitedRate;
+  Result<std::uint64_t> rate = parse_rate(text);
+  if (rate != 0U) return rate;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "rate \"{}\" must be positive; to stop the moves, run: dodeca rebalance pause",
+                    text);
+}
+
+Status validate_throttle(const std::string& text) {
+  DODECA_RETURN_IF_ERROR(parse_throttle(text));
+  return {};
+}
+
+std::string format_fill(std::uint64_t used_bytes, std::uint64_t capacity_bytes) {
+  return fmt::format("{} ({:.0f}%)", format_size(used_bytes),
+                     100.0 * used_bytes / std::max<std::uint64_t>(capacity_bytes, 1));
+}
+
+std::string format_plan(const RebalancePlan& plan) {
+  return fmt::format(
+      "Plan at map version {}: {}, about {}, {}", plan.epoch,
+      format_count(plan.move_count, "slot move"), format_size(plan.total_bytes),
+      plan.estimated_duration
+          ? fmt::format("about {} at {}", format_rounded_duration(*plan.estimated_duration),
+                        format_rate(plan.throttle_bytes_per_second))
+          : "with no throttle and so no estimate of the duration");
+}
+
+Result<Report> run_plan(AdminClient& client, const Arguments& arguments) {
+  PlanRebalanceRequest request;
+  if (arguments.is_specified("throttle")) {
+    request.throttle_bytes_per_second = parse_throttle(arguments.get_text("throttle")).value();
+  }
+  const Result<RebalancePlan> plan = client.call_leader(request);
   DODECA_RETURN_IF_ERROR(plan);
   Report report{.json = {{"epoch", plan->epoch},
                          {"move_count", plan->move_count},
@@ -25,22 +60,19 @@ Result<Report> run_plan(AdminClient& client, const Arguments& /*arguments*/) {
   if (plan->move_count == 0) {
     report.add_line("Balanced at map version {}: there is nothing to move.", plan->epoch);
   } else {
-    report.add_line("Plan at map version {}: {}, about {}, throttle {}.", plan->epoch,
-                    format_count(plan->move_count, "slot move"), format_size(plan->total_bytes),
-                    format_throttle(plan->throttle_bytes_per_second));
-    if (plan->estimated_duration) {
-      const auto seconds = std::chrono::ceil<std::chrono::seconds>(*plan->estimated_duration);
-      report.add_line("It takes about {} at that rate.", format_duration(seconds));
-    }
-    report.add_line("Nothing was changed. To begin, run: dodeca rebalance start");
+    report.add_line("{}.", format_plan(*plan));
+    report.add_line(
+        "Nothing was changed. To begin, run: dodeca rebalance start --wait{}",
+        request.throttle_bytes_per_second ? " --throttle " + arguments.get_text("throttle") : "");
   }
   TableRows rows;
   for (const RackPlan& rack : plan->racks) {
-    rows.push_back({rack.rack, std::to_string(rack.slot_count),
-                    std::to_string(rack.planned_slot_count), format_size(rack.used_bytes),
-                    format_size(rack.planned_used_bytes), format_size(rack.capacity_bytes)});
+    rows.push_back({rack.rack, std::to_string(rack.node_count), format_size(rack.capacity_bytes),
+                    std::to_string(rack.slot_count), std::to_string(rack.planned_slot_count),
+                    format_fill(rack.used_bytes, rack.capacity_bytes),
+                    format_fill(rack.planned_used_bytes, rack.capacity_bytes)});
   }
-  report.add_table({"RACK", "SLOTS", "PLANNED SLOTS", "USED", "PLANNED USED", "CAPACITY"},
+  report.add_table({"RACK", "NODES", "CAPACITY", "SLOTS", "PLANNED SLOTS", "USED", "PLANNED USED"},
                    std::move(rows));
   return report;
 }
@@ -57,7 +89,7 @@ Result<Report> run_action(RebalanceAction action, AdminClient& client,
   DODECA_RETURN_IF_ERROR(rebalance);
   Report report = make_rebalance_report(*rebalance);
   if (rebalance->state == RebalanceState::kRunning) {
-    report.add_line("For the progress, run: dodeca rebalance status");
+    report.add_line("For the progress, run: dodeca rebalance status --wait");
   } else if (rebalance->state == RebalanceState::kPaused) {
     report.add_line("To continue, run: dodeca rebalance resume");
   } else if (action == RebalanceAction::kStart) {
@@ -67,22 +99,48 @@ Result<Report> run_action(RebalanceAction action, AdminClient& client,
 }
 
 Result<Report> run_throttle(AdminClient& client, const Arguments& arguments) {
-  ThrottleRebalanceRequest request;
-  if (const std::string text = arguments.get_text("rate"); text != "unlimited") {
-    const Result<std::uint64_t> rate = parse_rate(text);
-    DODECA_RETURN_IF_ERROR(rate);
-    if (*rate == 0) {
-      return make_error(
-          ErrorCode::kInvalidArgument,
-          "RATE \"{}\" must be positive; to stop the moves, run: dodeca rebalance pause", text);
-    }
-    request.bytes_per_second = *rate;
-  }
+  const ThrottleRebalanceRequest request{parse_throttle(arguments.get_text("rate")).value()};
   return client.call_leader(request).map(make_rebalance_report);
 }
 
-Result<Report> run_status(AdminClient& client, const Arguments& /*arguments*/) {
-  return client.call_leader(GetRebalanceStatusRequest{}).map(make_rebalance_report);
+// Fails if the rebalance ends before the cluster is balanced.
+Result<Report> follow_rebalance(LongOperation& operation) {
+  const Result<RebalanceStatus> rebalance = wait_for_rebalance(operation);
+  DODECA_RETURN_IF_ERROR(rebalance);
+  const Result<RebalancePlan> plan = operation.call_leader(PlanRebalanceRequest{});
+  DODECA_RETURN_IF_ERROR(plan);
+  Report report = make_rebalance_report(*rebalance);
+  report.json["balanced"] = plan->move_count == 0;
+  if (plan->move_count == 0) {
+    report.add_line("The cluster is balanced.");
+    return report;
+  }
+  report.exit_status = ExitStatus::kFailure;
+  report.add_line("The cluster needs {} more. To begin them, run: dodeca rebalance start --wait",
+                  format_count(plan->move_count, "slot move"));
+  return report;
+}
+
+Result<Report> run_start(AdminClient& client, const Arguments& arguments) {
+  if (arguments.is_specified("throttle")) {
+    DODECA_RETURN_IF_ERROR(client.call_leader(
+        ThrottleRebalanceRequest{parse_throttle(arguments.get_text("throttle")).value()}));
+  }
+  if (!arguments.is_specified("wait"))
+    return run_action(RebalanceAction::kStart, client, arguments);
+  const Result<RebalancePlan> plan = client.call_leader(PlanRebalanceRequest{});
+  DODECA_RETURN_IF_ERROR(plan);
+  DODECA_RETURN_IF_ERROR(client.call_leader(ControlRebalanceRequest{RebalanceAction::kStart}));
+  LongOperation operation(client, arguments);
+  if (plan->move_count > 0) operation.print_line("{}", format_plan(*plan));
+  return follow_rebalance(operation);
+}
+
+Result<Report> run_status(AdminClient& client, const Arguments& arguments) {
+  const Result<RebalanceStatus> rebalance = client.call_leader(GetRebalanceStatusRequest{});
+  if (!rebalance || !arguments.is_specified("wait")) return rebalance.map(make_rebalance_report);
+  LongOperation operation(client, arguments);
+  return follow_rebalance(operation);
 }
 
 Command make_action_command(const std::string& name, std::string summary, RebalanceAction action) {
@@ -93,18 +151,23 @@ Command make_action_command(const std::string& name, std::string summary, Rebala
 }  // namespace
 
 Commands make_rebalance_commands() {
+  const Parameter throttle{.name = "throttle",
+                           .description = "A rate such as 200MiB/s, or unlimited",
+                           .validate = validate_throttle};
+  Parameter rate = make_positional_parameter("rate", ValueType::kText, throttle.description);
+  rate.validate = validate_throttle;
+  const Parameter wait = make_rebalance_wait_parameter();
   return {
-      make_admin_command("rebalance plan", "Show the moves, and change nothing", "", {}, run_plan),
-      make_action_command("start", "Plan and start a rebalance", RebalanceAction::kStart),
+      make_admin_command("rebalance plan", "Show the moves, and change nothing",
+                         "--throttle 200MiB/s", {throttle}, run_plan),
+      make_admin_command("rebalance start", "Plan and start a rebalance", "--wait",
+                         {throttle, wait, make_reason_parameter()}, run_start),
       make_action_command("pause", "Suspend the moves", RebalanceAction::kPause),
       make_action_command("resume", "Continue a paused rebalance", RebalanceAction::kResume),
       make_action_command("cancel", "Drop the remaining moves", RebalanceAction::kCancel),
-      make_admin_command("rebalance status", "Show the progress", "", {}, run_status),
+      make_admin_command("rebalance status", "Show the progress", "", {wait}, run_status),
       make_admin_command("rebalance throttle", "Limit the cluster-wide rate of moves", "200MiB/s",
-                         {make_positional_parameter("rate", ValueType::kText,
-                                                    "A rate such as 200MiB/s, or unlimited"),
-                          make_reason_parameter()},
-                         run_throttle),
+                         {rate, make_reason_parameter()}, run_throttle),
   };
 }
 

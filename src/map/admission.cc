@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "common/units.h"
 #include "map/availability.h"
 #include "map/id_ranges.h"
+#include "map/settings.h"
 
 namespace dodeca {
 namespace {
@@ -12,6 +14,10 @@ bool is_usable(const NodeInfo& node) { return node.is_up && !node.lease; }
 
 bool can_receive_slot(const NodeInfo& node) {
   return is_usable(node) && node.membership == NodeMembership::kIn;
+}
+
+bool is_switch_running(const SlotAssignment& slot, const NodeInfo& owner) {
+  return slot.previous_holder != kNoNode && !slot.is_rebuild && owner.is_up;
 }
 
 int count_other_slots(SlotSet slots, SlotIndex slot) {
@@ -29,8 +35,8 @@ bool can_replace_failed_owner(const ClusterMap& map, ShardId shard) {
 
 class MaintenanceEvaluator {
  public:
-  MaintenanceEvaluator(const ClusterMap& map, const NodeSet& requested_nodes)
-      : map_(map), is_requested_(map.nodes.size()) {
+  MaintenanceEvaluator(const ClusterMap& map, const NodeSet& requested_nodes, int min_piece_count)
+      : map_(map), min_piece_count_(min_piece_count), is_requested_(map.nodes.size()) {
     for (const NodeId node : requested_nodes) is_requested_.at(to_integer(node)) = true;
     decision_.slots_by_group.resize(map.groups.size());
   }
@@ -55,11 +61,14 @@ class MaintenanceEvaluator {
     SlotSet available = get_available_slots(map_, group);
     SlotSet switching;
     SlotSet unreported;
+    const SlotSet expected = get_expected_slots(map_, group);
+    int required_count = kWriteQuorum;
     for (int index = 0; index < kSlotCount; ++index) {
       const SlotAssignment& slot = map_.get_group(group).slots[index];
       const NodeInfo& owner = map_.get_node(slot.owner);
-      const bool is_switching = slot.previous_holder != kNoNode && !slot.is_rebuild && owner.is_up;
+      const bool is_switching = is_switch_running(slot, owner);
       decision_.has_running_switch |= is_switching;
+      if (is_requested(slot.owner) && expected.contains(index)) required_count = min_piece_count_;
       if (is_requested(slot.owner) || !is_usable(owner)) {
         available.erase(index);
       } else if (!owner.has_reported) {
@@ -71,15 +80,16 @@ class MaintenanceEvaluator {
     ++decision_.affected_group_count;
     decision_.min_available_count = std::min(decision_.min_available_count, available.size());
     decision_.slots_by_group[to_integer(group)] = available;
-    if (available.size() >= kWriteQuorum) return;
+    if (available.size() >= required_count) return;
 
     MaintenanceVerdict verdict = MaintenanceVerdict::kUnsafe;
-    if ((available | switching).size() >= kWriteQuorum) {
+    if ((available | switching).size() >= required_count) {
       verdict = MaintenanceVerdict::kAwaitsSwitches;
-    } else if ((available | switching | unreported).size() >= kWriteQuorum) {
+    } else if ((available | switching | unreported).size() >= required_count) {
       verdict = MaintenanceVerdict::kAwaitsReports;
     }
     decision_.verdict = std::max(decision_.verdict, verdict);
+    decision_.required_count = std::max(decision_.required_count, required_count);
     record_unsafe_group(group, available);
   }
 
@@ -87,24 +97,91 @@ class MaintenanceEvaluator {
     decision_.unsafe_groups.push_back(group);
     for (int index = 0; index < kSlotCount; ++index) {
       const SlotAssignment& slot = map_.get_group(group).slots[index];
-      if (is_requested(slot.previous_holder)) decision_.unsafe_nodes.insert(slot.previous_holder);
-      if (is_requested(slot.owner)) {
-        decision_.unsafe_nodes.insert(slot.owner);
-      } else if (!available.contains(index)) {
+      if (!is_requested(slot.owner) && !available.contains(index)) {
         ++decision_.group_count_by_blocking_node[slot.owner];
       }
     }
   }
 
   const ClusterMap& map_;
+  const int min_piece_count_;
   std::vector<bool> is_requested_;
   MaintenanceDecision decision_;
 };
 
+// Returns the slots that `request` would leave in `group` once all leases have ended and their
+// nodes have caught up, or nothing if the group is not affected.
+std::optional<SlotSet> find_slots_after_leases(const ClusterMap& map, const PlacementGroup& group,
+                                               const QueuedRequest& request) {
+  SlotSet slots;
+  bool is_affected = false;
+  for (int index = 0; index < kSlotCount; ++index) {
+    const NodeInfo& owner = map.get_node(group.slots[index].owner);
+    if (request.nodes.contains(group.slots[index].owner)) {
+      is_affected = true;
+    } else if ((owner.is_up || owner.lease) && owner.membership != NodeMembership::kOut) {
+      slots.insert(index);
+    }
+  }
+  return is_affected ? std::optional(slots) : std::nullopt;
+}
+
 }  // namespace
 
-MaintenanceDecision evaluate_maintenance(const ClusterMap& map, const NodeSet& requested_nodes) {
-  return MaintenanceEvaluator(map, requested_nodes).evaluate_groups();
+std::vector<std::string> get_node_names(const ClusterMap& map, const NodeSet& nodes) {
+  std::vector<std::string> names;
+  for (const NodeId id : nodes) names.push_back(map.get_node(id).name);
+  std::ranges::sort(names);
+  return names;
+}
+
+Status validate_lease_duration(const ClusterMap& map, Duration duration) {
+  const Duration max_duration = parse_settings(map.header).max_lease_duration;
+  if (duration >= 1s && duration <= max_duration) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "duration={} must be in [1s, max_lease_duration={}]", format_duration(duration),
+                    format_duration(max_duration));
+}
+
+MaintenanceDecision evaluate_maintenance(const ClusterMap& map, const NodeSet& requested_nodes,
+                                         int min_piece_count) {
+  return MaintenanceEvaluator(map, requested_nodes, min_piece_count).evaluate_groups();
+}
+
+SlotSet get_expected_slots(const ClusterMap& map, GroupId group) {
+  SlotSet slots = get_available_slots(map, group);
+  for (int index = 0; index < kSlotCount; ++index) {
+    const SlotAssignment& slot = map.get_group(group).slots[index];
+    const NodeInfo& owner = map.get_node(slot.owner);
+    if (is_switch_running(slot, owner) && !owner.lease && owner.has_reported) slots.insert(index);
+  }
+  return slots;
+}
+
+bool is_safe_after_leases(const ClusterMap& map, const QueuedRequest& request) {
+  return std::ranges::all_of(map.groups, [&](const PlacementGroup& group) {
+    const std::optional<SlotSet> slots = find_slots_after_leases(map, group, request);
+    return !slots || slots->size() >= request.min_piece_count;
+  });
+}
+
+bool would_delay_request(const ClusterMap& map, const NodeSet& nodes,
+                         const QueuedRequest& request) {
+  return std::ranges::any_of(map.groups, [&](const PlacementGroup& group) {
+    const SlotSet slots = find_slots_after_leases(map, group, request).value_or(SlotSet{});
+    int remaining_count = 0;
+    bool is_reduced = false;
+    for (int index = 0; index < kSlotCount; ++index) {
+      if (!slots.contains(index)) continue;
+      const NodeId owner = group.slots[index].owner;
+      if (nodes.contains(owner)) {
+        is_reduced = true;
+      } else if (!map.get_node(owner).lease || request.earlier_leased_nodes.contains(owner)) {
+        ++remaining_count;
+      }
+    }
+    return is_reduced && remaining_count < request.min_piece_count;
+  });
 }
 
 std::set<std::string> get_leased_racks(const ClusterMap& map) {
@@ -144,6 +221,10 @@ MonitorDecision evaluate_rack_maintenance(const ClusterMap& map,
   }
   return evaluate_monitor_majority(map.header.monitors, down_monitors, get_leased_racks(map),
                                    requested_racks);
+}
+
+bool has_caught_up(const NodeInfo& node) {
+  return node.is_up && node.has_reported && node.incomplete_groups.empty();
 }
 
 bool is_holder(const PlacementGroup& group, NodeId node) {

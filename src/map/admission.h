@@ -6,11 +6,17 @@
 #include <map>
 #include <set>
 
+#include "common/result.h"
 #include "map/cluster_map.h"
 
 namespace dodeca {
 
 using NodeSet = std::set<NodeId>;
+
+// Returns the names in ascending order.
+std::vector<std::string> get_node_names(const ClusterMap& map, const NodeSet& nodes);
+
+Status validate_lease_duration(const ClusterMap& map, Duration duration);
 
 // In ascending order of severity.
 enum class MaintenanceVerdict : std::uint8_t {
@@ -30,12 +36,31 @@ struct MaintenanceDecision {
   std::vector<GroupId> unsafe_groups;
   // The other nodes that are unavailable in an unsafe group, and the number of these groups.
   std::map<NodeId, std::uint32_t> group_count_by_blocking_node;
-  NodeSet unsafe_nodes;  // The requested nodes that hold a slot of an unsafe group.
+  int required_count = kWriteQuorum;  // The highest minimum that an unsafe group misses.
 };
 
 // Decides whether every group in which one of `requested_nodes` is an owner or a previous holder
-// keeps kWriteQuorum available slots without them. Requires: the nodes exist.
-MaintenanceDecision evaluate_maintenance(const ClusterMap& map, const NodeSet& requested_nodes);
+// keeps kWriteQuorum available slots without them, and `min_piece_count` if it loses one through
+// them. Requires: the nodes exist.
+MaintenanceDecision evaluate_maintenance(const ClusterMap& map, const NodeSet& requested_nodes,
+                                         int min_piece_count = kWriteQuorum);
+
+// Returns the slots of `group` that are available, or will be once a running switch has finished.
+SlotSet get_expected_slots(const ClusterMap& map, GroupId group);
+
+// A lease request that waits until it is safe.
+struct QueuedRequest {
+  NodeSet nodes;
+  int min_piece_count = kWriteQuorum;
+  NodeSet earlier_leased_nodes;  // Their present leases began before the request arrived.
+};
+
+// Returns whether `request` will be safe once all leases have ended and their nodes have caught up.
+// Otherwise it waits for the repair of a failure, or can never be safe.
+bool is_safe_after_leases(const ClusterMap& map, const QueuedRequest& request);
+// Returns whether a lease on `nodes`, together with the other leases that are younger than
+// `request`, would keep it unsafe after the earlier leases have ended.
+bool would_delay_request(const ClusterMap& map, const NodeSet& nodes, const QueuedRequest& request);
 
 struct MonitorDecision {
   bool is_safe = true;
@@ -58,6 +83,9 @@ MonitorDecision evaluate_rack_maintenance(const ClusterMap& map,
                                           const std::set<MonitorId>& down_monitors,
                                           const std::set<std::string>& requested_racks);
 
+// Returns whether `node` is up, and has reported that none of its slots is unsynced or has a
+// backlog.
+bool has_caught_up(const NodeInfo& node);
 // Returns whether `node` is an owner or a previous holder in `group`.
 bool is_holder(const PlacementGroup& group, NodeId node);
 // Returns whether `node` is a holder or a destination in `group`.

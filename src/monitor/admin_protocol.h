@@ -188,7 +188,7 @@ struct Refusal {
   std::uint32_t unsafe_group_count = 0;
   std::vector<GroupId> unsafe_groups;  // The first 32.
   std::vector<Blocker> blockers;       // Most groups first.
-  // The requested nodes that own no slot of an unsafe group, and could get a lease by name now.
+  // The largest subset found of the requested nodes that could get a lease by name now.
   std::vector<std::string> safe_nodes;
   std::vector<std::string> unsafe_nodes;  // The other requested nodes.
 };
@@ -232,6 +232,7 @@ struct CheckMaintenanceRequest {
 
   NodeSelector selector;
   Duration duration{};
+  std::uint32_t min_piece_count = kWriteQuorum;  // As in RequestMaintenanceRequest.
 };
 
 // Completes when every selected node has a granted lease, or with a refusal that leaves no new
@@ -246,10 +247,12 @@ struct RequestMaintenanceRequest {
   bool should_wait = false;  // Queue until it is safe, instead of being refused.
   // The leader decides within this time. Make it shorter than the deadline of the call.
   Duration timeout = 25s;
-  // If not 0, a request that has to wait proceeds only while RenewMaintenanceRequest confirms that
-  // its caller is still running.
+  // If not 0, the request leaves the queue, and its lease is granted, only after
+  // RenewMaintenanceRequest has confirmed that its caller is still running.
   std::uint64_t renewal_id = 0;
   ChangeOrigin origin;
+  // 10 or 11: the available pieces that must remain in each group that loses one.
+  std::uint32_t min_piece_count = kWriteQuorum;
 };
 
 inline constexpr Duration kRenewalInterval = 250ms;
@@ -262,9 +265,16 @@ struct RenewMaintenanceRequest {
   std::uint64_t renewal_id = 0;
 };
 
+struct QueuedRequestStatus {
+  std::vector<std::string> nodes;
+  std::string reason;
+  WallTime arrival_time;
+};
+
 struct LeaseListResponse {
   Epoch epoch = 0;
-  std::vector<LeaseStatus> leases;  // By node name.
+  std::vector<LeaseStatus> leases;         // By node name.
+  std::vector<QueuedRequestStatus> queue;  // Only for ListMaintenanceRequest. In order of arrival.
 };
 
 // Makes the leases of the selected nodes, which must all have a granted one, end `duration` from
@@ -292,6 +302,28 @@ struct ListMaintenanceRequest {
   using Response = LeaseListResponse;
 };
 
+// How far a node is on its way back from maintenance.
+struct NodeProgress {
+  NodeInfo info;
+  bool is_serving = false;    // Up, with a recent heartbeat.
+  bool is_refilling = false;  // Its disk was replaced, and some of its slots are incomplete.
+  // Of the last heartbeat that this leader has received from info.boot_id.
+  std::optional<std::uint64_t> heartbeat_sequence_number;
+  std::uint64_t backlog_pieces = 0;
+  std::uint32_t slot_count = 0;
+  std::uint64_t piece_bytes = 0;
+  std::uint64_t expected_piece_bytes = 0;  // An estimate from the slots of the complete nodes.
+};
+
+struct GetNodeProgressRequest {
+  static constexpr MethodId kMethod = 78;
+  struct Response {
+    std::map<NodeId, NodeProgress> progress_by_node;
+  };
+
+  std::set<NodeId> nodes;  // May have been removed.
+};
+
 // Rebalance.
 
 struct RackPlan {
@@ -301,6 +333,7 @@ struct RackPlan {
   std::uint64_t capacity_bytes = 0;
   std::uint64_t used_bytes = 0;
   std::uint64_t planned_used_bytes = 0;
+  std::uint32_t node_count = 0;
 };
 
 struct RebalancePlan {
@@ -316,6 +349,8 @@ struct RebalancePlan {
 struct PlanRebalanceRequest {
   static constexpr MethodId kMethod = 47;
   using Response = RebalancePlan;
+
+  std::optional<std::uint64_t> throttle_bytes_per_second;  // Instead of the cluster's.
 };
 
 enum class RebalanceAction : std::uint8_t {

@@ -31,7 +31,8 @@ std::optional<BarrierOutcome> decide_after_failure(const LeaderContext& context,
 }
 
 std::optional<BarrierOutcome> decide_outcome(const LeaderContext& context,
-                                             const FailureDetector& detector) {
+                                             const FailureDetector& detector,
+                                             const std::function<bool()>& confirm_caller) {
   const ClusterMap& map = context.map;
   const NodeSet pending_nodes = get_pending_nodes(map);
   const NodeSet failed_owners = find_failed_barrier_owners(map);
@@ -40,7 +41,8 @@ std::optional<BarrierOutcome> decide_outcome(const LeaderContext& context,
     if (map.get_node(id).lease->covers_rack) racks.insert(map.get_node(id).rack);
   }
   if (failed_owners.empty() && find_incomplete_barrier_owners(map, detector).empty() &&
-      evaluate_rack_maintenance(map, context.get_down_monitors(), racks).is_safe) {
+      evaluate_rack_maintenance(map, context.get_down_monitors(), racks).is_safe &&
+      confirm_caller()) {
     return BarrierOutcome::kGrant;
   }
   const TimePoint request_time = context.timers.get_lease_time(*pending_nodes.begin());
@@ -71,9 +73,10 @@ NodeSet find_incomplete_barrier_owners(const ClusterMap& map, const FailureDetec
 }
 
 std::optional<command::FinishBarrier> decide_barrier(const LeaderContext& context,
-                                                     const FailureDetector& detector) {
+                                                     const FailureDetector& detector,
+                                                     const std::function<bool()>& confirm_caller) {
   if (!context.map.barrier) return std::nullopt;
-  const std::optional<BarrierOutcome> outcome = decide_outcome(context, detector);
+  const std::optional<BarrierOutcome> outcome = decide_outcome(context, detector, confirm_caller);
   if (!outcome) return std::nullopt;
   return command::FinishBarrier{context.map.barrier->epoch, *outcome};
 }

@@ -38,7 +38,6 @@ Status execute_command(CommandContext context, const command::ReleaseLeases& com
 Status execute_command(CommandContext context, const command::ExpireLease& command);
 // Ends the lease of `node`, if any. Pending leases share a barrier, and therefore end together.
 void end_lease(ClusterMap& map, NodeId node);
-Status validate_lease_duration(const ClusterMap& map, Duration duration);
 NodeSet get_pending_nodes(const ClusterMap& map);
 NodeSet select_unleased_nodes(const ClusterMap& map, const NodeSet& nodes);
 // Returns the barrier owners that have restarted since the barrier began or are unavailable in one

@@ -1,7 +1,6 @@
 #include "monitor/leader.h"
 
 #include "common/log.h"
-#include "monitor/barrier_driver.h"
 #include "monitor/cluster_status.h"
 #include "monitor/command_handlers.h"
 #include "monitor/event_history.h"
@@ -40,7 +39,9 @@ std::vector<Command> Leader::collect_commands() {
   client_load_.advance_time(context_.get_time(), context_.get_settings().client_latency_target);
   detector_.update_isolation();
   detector_.append_liveness_commands(commands);
-  if (const auto command = decide_barrier(context_, detector_)) commands.emplace_back(*command);
+  if (const auto command = maintenance_service_.decide_pending_leases()) {
+    commands.emplace_back(*command);
+  }
   rebuild_scheduler_.append_commands(commands);
   move_scheduler_.append_commands(maintenance_service_.get_held_nodes(), commands);
   move_scheduler_.sample_progress();

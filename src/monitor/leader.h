@@ -44,7 +44,7 @@ class Leader {
   ClientLoadTracker client_load_{context_.get_time()};
   MoveScheduler move_scheduler_{context_, detector_, client_load_};
   RebuildScheduler rebuild_scheduler_{context_, detector_, move_scheduler_, client_load_};
-  MaintenanceService maintenance_service_{context_, detector_};
+  MaintenanceService maintenance_service_{context_, detector_, [this] { request_scheduling(); }};
   CollectionScheduler collection_scheduler_{context_, detector_};
   RaftStatus last_status_;
   TimePoint last_update_time_;

@@ -1,8 +1,6 @@
-#include "common/units.h"
 #include "map/availability.h"
 #include "map/id_ranges.h"
 #include "map/map_changes.h"
-#include "map/settings.h"
 #include "monitor/command_handlers.h"
 
 namespace dodeca {
@@ -61,14 +59,6 @@ void end_lease(ClusterMap& map, NodeId node) {
   } else {
     set_lease(map, node, std::nullopt);
   }
-}
-
-Status validate_lease_duration(const ClusterMap& map, Duration duration) {
-  const Duration max_duration = parse_settings(map.header).max_lease_duration;
-  if (duration >= 1s && duration <= max_duration) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "duration={} must be in [1s, max_lease_duration={}]", format_duration(duration),
-                    format_duration(max_duration));
 }
 
 NodeSet get_pending_nodes(const ClusterMap& map) {

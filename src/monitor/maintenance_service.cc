@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "common/units.h"
 #include "map/id_ranges.h"
+#include "map/wave_planner.h"
 #include "monitor/barrier_driver.h"
 #include "monitor/command_handlers.h"
 #include "monitor/node_status.h"
@@ -25,12 +26,19 @@ constexpr Duration kMonitorDiscoveryTimeout = 1s;
 // The queue position and the monitors' liveness change without a new map.
 constexpr Duration kRecheckInterval = 50ms;
 constexpr Duration kRenewalTimeout = 5s;
+// Bounds the cost of one evaluation. Every request eventually is among the first.
+constexpr int kMaxReservationCount = 8;
 
 }  // namespace
 
 Result<MaintenanceService::Selection> MaintenanceService::resolve_selector(
-    const NodeSelector& selector) const {
-  Selection selection{.racks = {selector.racks.begin(), selector.racks.end()}};
+    const NodeSelector& selector, std::uint32_t min_piece_count) const {
+  if (min_piece_count < kWriteQuorum || min_piece_count >= kSlotCount) {
+    return make_error(ErrorCode::kInvalidArgument, "min_piece_count={} must be in [{}, {}]",
+                      min_piece_count, kWriteQuorum, kSlotCount - 1);
+  }
+  Selection selection{.racks = {selector.racks.begin(), selector.racks.end()},
+                      .min_piece_count = static_cast<int>(min_piece_count)};
   for (const std::string& name : selector.nodes) {
     const Result<NodeId> id = context_.find_node(name);
     DODECA_RETURN_IF_ERROR(id);
@@ -61,7 +69,7 @@ MaintenanceService::Evaluation MaintenanceService::evaluate_selection(
   evaluation.is_granted = evaluation.new_nodes.empty() && !evaluation.is_pending &&
                           std::ranges::includes(get_leased_racks(map), selection.racks);
   if (evaluation.is_granted) return evaluation;
-  evaluation.pieces = evaluate_maintenance(map, evaluation.new_nodes);
+  evaluation.pieces = evaluate_maintenance(map, evaluation.new_nodes, selection.min_piece_count);
   evaluation.monitors =
       evaluate_rack_maintenance(map, context_.get_down_monitors(), selection.racks);
   return evaluation;
@@ -78,6 +86,87 @@ bool MaintenanceService::is_ready(const QueueEntry& entry, const Evaluation& eva
   return verdict == MaintenanceVerdict::kSafe ||
          (verdict != MaintenanceVerdict::kUnsafe &&
           now < entry.ready_time.value_or(now) + kTransientTimeout);
+}
+
+std::optional<QueuedRequest> MaintenanceService::make_reservation(const QueueEntry& entry) const {
+  const ClusterMap& map = context_.map;
+  QueuedRequest request{entry.selection.nodes, entry.selection.min_piece_count};
+  for (const auto& [node, lease_time] : entry.earlier_lease_times) {
+    if (context_.state.get_record(node).lease_time == lease_time) {
+      request.earlier_leased_nodes.insert(node);
+    }
+  }
+  std::set<MonitorId> failed_monitors = context_.get_down_monitors();
+  const std::set<std::string> leased_racks = get_leased_racks(map);
+  bool includes_monitor = false;
+  for (const MonitorInfo& monitor : map.header.monitors) {
+    if (leased_racks.contains(monitor.rack)) failed_monitors.erase(monitor.id);
+    includes_monitor |= entry.selection.racks.contains(monitor.rack);
+  }
+  const MonitorDecision monitors =
+      evaluate_monitor_majority(map.header.monitors, failed_monitors, {}, entry.selection.racks);
+  if ((includes_monitor && !monitors.is_safe) || !is_safe_after_leases(map, request)) {
+    return std::nullopt;
+  }
+  return request;
+}
+
+const MaintenanceService::QueueEntry* MaintenanceService::find_delayed_request(
+    const QueueEntry& entry, const NodeSet& nodes) const {
+  int reservation_count = 0;
+  for (const QueueEntry& earlier : queue_) {
+    if (&earlier == &entry || reservation_count == kMaxReservationCount) break;
+    if (!earlier.reservation) continue;
+    ++reservation_count;
+    if (would_delay_request(context_.map, nodes, *earlier.reservation)) return &earlier;
+  }
+  return nullptr;
+}
+
+// A request that does not wait is granted whenever it is safe, so it ignores the reservations.
+void MaintenanceService::update_queue_entry(QueueEntry& entry, const Evaluation& evaluation) const {
+  const bool should_wait = entry.request.should_wait;
+  const bool has_turn = is_ready(entry, evaluation) &&
+                        (!should_wait || !find_delayed_request(entry, evaluation.new_nodes));
+  entry.evaluated_epoch = context_.map.epoch;
+  entry.ready_time =
+      has_turn ? entry.ready_time.value_or(context_.get_time()) : std::optional<TimePoint>();
+  entry.reservation = should_wait && !has_turn ? make_reservation(entry) : std::nullopt;
+}
+
+Refusal MaintenanceService::make_timeout_refusal(const QueueEntry& entry,
+                                                 const Evaluation& evaluation) const {
+  const std::string timeout =
+      format_duration(std::chrono::round<std::chrono::seconds>(entry.request.timeout));
+  const QueueEntry* earlier = find_delayed_request(entry, evaluation.new_nodes);
+  if (earlier == nullptr) {
+    return {"WAIT_TIMEOUT",
+            fmt::format("Earlier requests were still in progress after timeout={}.", timeout)};
+  }
+  return {
+      "WAIT_TIMEOUT",
+      fmt::format("An earlier request, for {}, was still queued after timeout={} and needs the "
+                  "same placement groups.",
+                  format_names(get_node_names(context_.map, earlier->selection.nodes)), timeout)};
+}
+
+// Only a renewal that arrives after the barrier has completed confirms the caller, so a process
+// that was killed during the barrier gets no lease.
+bool MaintenanceService::confirm_caller() {
+  bool is_confirmed = false;
+  for (QueueEntry& entry : queue_) {
+    if (!entry.is_in_barrier) continue;
+    const Epoch epoch = context_.map.barrier->epoch;
+    if (std::exchange(entry.completed_barrier_epoch, epoch) != epoch) {
+      entry.is_caller_confirmed = entry.request.renewal_id == 0;
+    }
+    is_confirmed |= entry.is_caller_confirmed;
+  }
+  return is_confirmed;
+}
+
+std::optional<command::FinishBarrier> MaintenanceService::decide_pending_leases() {
+  return decide_barrier(context_, detector_, [this] { return confirm_caller(); });
 }
 
 bool MaintenanceService::can_begin_lease(const QueueEntry& entry,
@@ -134,10 +223,12 @@ MaintenanceResponse MaintenanceService::make_refusal(const Selection& selection,
   if (refusal.code.empty()) {
     refusal = std::move(default_refusal);
   } else {
-    NodeSet safe_nodes = selection.nodes;
-    for (const NodeId node : evaluation.pieces.unsafe_nodes) safe_nodes.erase(node);
+    const NodeSet safe_nodes =
+        find_largest_safe_subset(context_.map, selection.nodes, selection.min_piece_count);
+    NodeSet unsafe_nodes = selection.nodes;
+    for (const NodeId node : safe_nodes) unsafe_nodes.erase(node);
     refusal.safe_nodes = get_node_names(context_.map, safe_nodes);
-    refusal.unsafe_nodes = get_node_names(context_.map, evaluation.pieces.unsafe_nodes);
+    refusal.unsafe_nodes = get_node_names(context_.map, unsafe_nodes);
   }
   MaintenanceResponse response = make_response(selection);
   response.warnings.clear();
@@ -148,7 +239,7 @@ MaintenanceResponse MaintenanceService::make_refusal(const Selection& selection,
 Task<Result<MaintenanceResponse>> MaintenanceService::handle_request(
     CheckMaintenanceRequest request) {
   DODECA_CO_RETURN_IF_ERROR(validate_lease_duration(context_.map, request.duration));
-  const Result<Selection> selection = resolve_selector(request.selector);
+  const Result<Selection> selection = resolve_selector(request.selector, request.min_piece_count);
   DODECA_CO_RETURN_IF_ERROR(selection);
   const Evaluation evaluation = evaluate_selection(*selection);
   if (evaluation.pieces.verdict > MaintenanceVerdict::kAwaitsSwitches ||
@@ -158,7 +249,7 @@ Task<Result<MaintenanceResponse>> MaintenanceService::handle_request(
   MaintenanceResponse response = make_response(*selection);
   response.was_already_granted = evaluation.is_granted;
   if (evaluation.pieces.verdict == MaintenanceVerdict::kAwaitsSwitches) {
-    response.min_available_pieces = kWriteQuorum;
+    response.min_available_pieces = evaluation.pieces.required_count;
     response.warnings.emplace_back("A request would wait for running switches of the rebalance.");
   }
   co_return response;
@@ -181,6 +272,11 @@ Task<Result<MaintenanceResponse>> MaintenanceService::handle_request(
   entry.deadline = entry.start_time + std::clamp(request.timeout, 0ns, kMaxRequestTimeout);
   if (request.renewal_id != 0) entry.renewal_deadline = entry.start_time + kRenewalTimeout;
   entry.request = std::move(request);
+  for (const NodeId id : get_node_ids(context_.map)) {
+    if (context_.map.get_node(id).lease) {
+      entry.earlier_lease_times[id] = context_.state.get_record(id).lease_time;
+    }
+  }
   queue_.push_back(entry);
   Result<MaintenanceResponse> response = co_await acquire_leases(entry);
   if (response) {
@@ -194,7 +290,8 @@ Task<Result<EmptyResponse>> MaintenanceService::handle_request(RenewMaintenanceR
   for (QueueEntry& entry : queue_) {
     if (request.renewal_id == 0 || entry.request.renewal_id != request.renewal_id) continue;
     entry.renewal_deadline = context_.get_time() + kRenewalTimeout;
-    entry.is_caller_confirmed |= entry.ready_time.has_value();
+    entry.is_caller_confirmed |= entry.ready_time || entry.is_in_barrier;
+    if (entry.is_in_barrier) request_scheduling_();
   }
   co_return EmptyResponse{};
 }
@@ -205,7 +302,7 @@ Task<Result<MaintenanceResponse>> MaintenanceService::acquire_leases(QueueEntry&
   std::optional<Refusal> withdrawal;
   while (true) {
     DODECA_CO_RETURN_IF_ERROR(context_.check_leadership());
-    Result<Selection> selection = resolve_selector(request.selector);
+    Result<Selection> selection = resolve_selector(request.selector, request.min_piece_count);
     DODECA_CO_RETURN_IF_ERROR(selection);
     entry.selection = std::move(*selection);
     const Evaluation evaluation = evaluate_selection(entry.selection);
@@ -216,12 +313,11 @@ Task<Result<MaintenanceResponse>> MaintenanceService::acquire_leases(QueueEntry&
       co_return make_error(ErrorCode::kUnavailable, "the request was not renewed within timeout={}",
                            format_duration(kRenewalTimeout));
     }
-    entry.evaluated_epoch = context_.map.epoch;
-    entry.ready_time =
-        is_ready(entry, evaluation) ? entry.ready_time.value_or(now) : std::optional<TimePoint>();
+    update_queue_entry(entry, evaluation);
     if (evaluation.is_pending && evaluation.new_nodes.empty()) {
-      has_new_lease = true;
+      has_new_lease = entry.is_in_barrier = true;
       const Result<std::optional<Refusal>> outcome = co_await wait_for_barrier(entry);
+      entry.is_in_barrier = false;
       DODECA_CO_RETURN_IF_ERROR(outcome);
       withdrawal = *outcome;
       continue;
@@ -230,12 +326,8 @@ Task<Result<MaintenanceResponse>> MaintenanceService::acquire_leases(QueueEntry&
     const bool is_final = !request.should_wait ||
                           (withdrawal && withdrawal->code == "LEASE_WITHDRAWN" && entry.ready_time);
     if (now >= entry.deadline || (is_final && (withdrawal || !entry.ready_time))) {
-      co_return make_refusal(
-          entry.selection, evaluation,
-          withdrawal.value_or(
-              Refusal{"WAIT_TIMEOUT",
-                      fmt::format("Earlier requests were still in progress after timeout={}.",
-                                  format_duration(request.timeout))}));
+      co_return make_refusal(entry.selection, evaluation,
+                             withdrawal ? *withdrawal : make_timeout_refusal(entry, evaluation));
     }
     withdrawal.reset();
     const bool can_begin = can_begin_lease(entry, evaluation);
@@ -351,8 +443,45 @@ Task<Result<LeaseListResponse>> MaintenanceService::handle_request(
 Task<Result<LeaseListResponse>> MaintenanceService::handle_request(
     ListMaintenanceRequest /*request*/) {
   const auto ids = get_node_ids(context_.map);
-  co_return LeaseListResponse{context_.map.epoch,
-                              make_lease_statuses(context_, {ids.begin(), ids.end()})};
+  LeaseListResponse response{context_.map.epoch,
+                             make_lease_statuses(context_, {ids.begin(), ids.end()})};
+  for (const QueueEntry& entry : queue_) {
+    if (entry.is_in_barrier) continue;
+    response.queue.push_back({get_node_names(context_.map, entry.selection.nodes),
+                              entry.request.reason, context_.get_wall_time(entry.start_time)});
+  }
+  co_return response;
+}
+
+Task<Result<GetNodeProgressRequest::Response>> MaintenanceService::handle_request(
+    GetNodeProgressRequest request) {
+  const ClusterMap& map = context_.map;
+  std::uint64_t piece_bytes = 0;
+  std::uint64_t slot_count = 0;
+  for (const NodeId id : get_node_ids(map)) {
+    if (!has_caught_up(map.get_node(id))) continue;
+    piece_bytes += detector_.get_usage(id).piece_bytes;
+    slot_count += context_.role_index.get_roles(id).slot_count;
+  }
+  GetNodeProgressRequest::Response response;
+  for (const NodeId id : request.nodes) {
+    if (to_integer(id) >= map.nodes.size()) {
+      co_return make_error(ErrorCode::kNotFound, "node_id={} does not exist", to_integer(id));
+    }
+    NodeProgress& progress = response.progress_by_node[id];
+    progress = {.info = map.get_node(id),
+                .is_serving = detector_.find_recent_heartbeat(id) != nullptr,
+                .is_refilling = context_.state.get_record(id).is_refilling,
+                .slot_count = context_.role_index.get_roles(id).slot_count,
+                .piece_bytes = detector_.get_usage(id).piece_bytes};
+    progress.expected_piece_bytes =
+        piece_bytes / std::max<std::uint64_t>(slot_count, 1) * progress.slot_count;
+    if (const HeartbeatRequest* heartbeat = detector_.find_heartbeat(id)) {
+      progress.heartbeat_sequence_number = heartbeat->sequence_number;
+      progress.backlog_pieces = heartbeat->backlog_pieces;
+    }
+  }
+  co_return response;
 }
 
 }  // namespace dodeca

@@ -7,8 +7,12 @@ namespace dodeca {
 // The leader's handlers of the maintenance requests. The caller has confirmed the leadership.
 class MaintenanceService {
  public:
-  MaintenanceService(LeaderContext& context, const FailureDetector& detector)
-      : context_(context), detector_(detector) {}
+  // `request_scheduling` must cause a call of decide_pending_leases soon.
+  MaintenanceService(LeaderContext& context, const FailureDetector& detector,
+                     std::function<void()> request_scheduling)
+      : context_(context),
+        detector_(detector),
+        request_scheduling_(std::move(request_scheduling)) {}
 
   Task<Result<MaintenanceResponse>> handle_request(CheckMaintenanceRequest request);
   Task<Result<MaintenanceResponse>> handle_request(RequestMaintenanceRequest request);
@@ -16,6 +20,10 @@ class MaintenanceService {
   Task<Result<LeaseListResponse>> handle_request(ExtendMaintenanceRequest request);
   Task<Result<LeaseListResponse>> handle_request(ReleaseMaintenanceRequest request);
   Task<Result<LeaseListResponse>> handle_request(ListMaintenanceRequest request);
+  Task<Result<GetNodeProgressRequest::Response>> handle_request(GetNodeProgressRequest request);
+
+  // Like decide_barrier. Grants only while the caller of a request waits for the pending leases.
+  std::optional<command::FinishBarrier> decide_pending_leases();
 
   // Returns the nodes that are about to get a lease. Their groups must start no switch.
   NodeSet get_held_nodes() const;
@@ -24,6 +32,7 @@ class MaintenanceService {
   struct Selection {
     NodeSet nodes;
     std::set<std::string> racks;
+    int min_piece_count = kWriteQuorum;
   };
   struct Evaluation {
     NodeSet new_nodes;  // The selected nodes that have no lease.
@@ -42,12 +51,25 @@ class MaintenanceService {
     // Since when nothing but its turn or a transient state delays the request.
     std::optional<TimePoint> ready_time;
     TimePoint renewal_deadline = kNoDeadline;  // From then on, the caller counts as gone.
-    bool is_caller_confirmed = true;           // It was running after the request became ready.
+    // The caller was running after the request became ready, or after the barrier completed.
+    bool is_caller_confirmed = true;
+    bool is_in_barrier = false;
+    Epoch completed_barrier_epoch = 0;
+    std::map<NodeId, WallTime> earlier_lease_times;  // Of the leases that existed at its arrival.
+    // Set while only leases delay the request. Later queued requests must not delay it further.
+    std::optional<QueuedRequest> reservation;
   };
 
-  Result<Selection> resolve_selector(const NodeSelector& selector) const;
+  Result<Selection> resolve_selector(const NodeSelector& selector,
+                                     std::uint32_t min_piece_count = kWriteQuorum) const;
   Evaluation evaluate_selection(const Selection& selection) const;
   bool is_ready(const QueueEntry& entry, const Evaluation& evaluation) const;
+  std::optional<QueuedRequest> make_reservation(const QueueEntry& entry) const;
+  // Returns an earlier request that new leases on `nodes` would delay, or null.
+  const QueueEntry* find_delayed_request(const QueueEntry& entry, const NodeSet& nodes) const;
+  void update_queue_entry(QueueEntry& entry, const Evaluation& evaluation) const;
+  Refusal make_timeout_refusal(const QueueEntry& entry, const Evaluation& evaluation) const;
+  bool confirm_caller();
   bool can_begin_lease(const QueueEntry& entry, const Evaluation& evaluation) const;
   MaintenanceResponse make_response(const Selection& selection) const;
   MaintenanceResponse make_refusal(const Selection& selection, const Evaluation& evaluation,
@@ -61,6 +83,7 @@ class MaintenanceService {
 
   LeaderContext& context_;
   const FailureDetector& detector_;
+  std::function<void()> request_scheduling_;
   UnlinkingList<QueueEntry> queue_;  // In order of arrival.
 };
 

@@ -51,8 +51,8 @@ class MonitorServer {
                              ListEventsRequest>(leader_);
     register_leader_handlers<CheckMaintenanceRequest, RequestMaintenanceRequest,
                              RenewMaintenanceRequest, ExtendMaintenanceRequest,
-                             ReleaseMaintenanceRequest, ListMaintenanceRequest>(
-        leader_.get_maintenance_service());
+                             ReleaseMaintenanceRequest, ListMaintenanceRequest,
+                             GetNodeProgressRequest>(leader_.get_maintenance_service());
     register_leader_handlers<InitializePlacementRequest, PlanRebalanceRequest,
                              ControlRebalanceRequest, ThrottleRebalanceRequest,
                              GetRebalanceStatusRequest, ChangeNodeRequest, AddMonitorRequest,

@@ -15,14 +15,14 @@ constexpr Duration kRateWindow = 5s;
 // the full disk that they relieve.
 constexpr std::uint64_t kRebuildYieldDivisor = 16;
 
+}  // namespace
+
 std::optional<Duration> estimate_duration(std::uint64_t bytes, std::uint64_t bytes_per_second) {
   constexpr std::uint64_t kMaxSeconds = Duration::max() / 1s - 1;
   if (bytes_per_second == 0) return std::nullopt;
   return std::chrono::seconds(std::min(bytes / bytes_per_second, kMaxSeconds) +
                               (bytes % bytes_per_second > 0));
 }
-
-}  // namespace
 
 std::uint64_t divide_rate(std::uint64_t rate, std::uint64_t weight, std::uint64_t total_weight,
                           std::size_t node_count) {
@@ -57,6 +57,7 @@ Result<MovePlan> MoveScheduler::plan_moves(const ClusterMap& map) const {
     rack.planned_slot_count = rack.slot_count += context_.role_index.get_roles(id).slot_count;
     rack.planned_used_bytes = rack.used_bytes += detector_.get_usage(id).used_bytes;
     rack.capacity_bytes += node.capacity_bytes;
+    ++rack.node_count;
   }
   command::PlanMoves command{plan_rebalance(map, get_planner_limits())};
   for (const PlannedMove& move : command.moves) {

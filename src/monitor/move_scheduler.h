@@ -7,6 +7,9 @@
 
 namespace dodeca {
 
+// Rounds up to seconds. Returns nothing for a rate of 0.
+std::optional<Duration> estimate_duration(std::uint64_t bytes, std::uint64_t bytes_per_second);
+
 struct MovePlan {
   command::PlanMoves command;
   RebalancePlan summary;

@@ -58,13 +58,6 @@ void add_cause(Refusal& refusal, std::string_view code, const std::string& messa
 
 }  // namespace
 
-std::vector<std::string> get_node_names(const ClusterMap& map, const NodeSet& nodes) {
-  std::vector<std::string> names;
-  for (const NodeId id : nodes) names.push_back(map.get_node(id).name);
-  std::ranges::sort(names);
-  return names;
-}
-
 NodeStatus make_node_status(const LeaderContext& context, const FailureDetector& detector,
                             NodeId id) {
   const NodeInfo& node = context.map.get_node(id);
@@ -152,11 +145,12 @@ Blocker make_node_blocker(const LeaderContext& context, const FailureDetector& d
 void add_piece_refusal(const LeaderContext& context, const FailureDetector& detector,
                        const MaintenanceDecision& decision, Refusal& refusal) {
   const std::vector<GroupId>& groups = decision.unsafe_groups;
-  add_cause(refusal, "TOO_FEW_PIECES",
-            fmt::format("{} placement groups would have {}{} available pieces; the minimum is {}.",
-                        groups.size(),
-                        decision.min_available_count < kWriteQuorum - 1 ? "as few as " : "",
-                        decision.min_available_count, kWriteQuorum));
+  add_cause(
+      refusal, "TOO_FEW_PIECES",
+      fmt::format("{} placement groups would have {}{} available pieces; the minimum is {}.",
+                  groups.size(),
+                  decision.min_available_count < decision.required_count - 1 ? "as few as " : "",
+                  decision.min_available_count, decision.required_count));
   refusal.unsafe_group_count = groups.size();
   refusal.unsafe_groups.assign(groups.begin(),
                                groups.begin() + std::min(groups.size(), kMaxListedGroups));

@@ -8,9 +8,6 @@
 
 namespace dodeca {
 
-// Returns the names in ascending order.
-std::vector<std::string> get_node_names(const ClusterMap& map, const NodeSet& nodes);
-
 NodeStatus make_node_status(const LeaderContext& context, const FailureDetector& detector,
                             NodeId node);
 // Returns the earliest transition of `nodes`, with the name of its node in the description.

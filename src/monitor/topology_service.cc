@@ -60,10 +60,15 @@ Task<Result<InitializePlacementRequest::Response>> TopologyService::handle_reque
   co_return InitializePlacementRequest::Response{map.epoch, group_count};
 }
 
-Task<Result<RebalancePlan>> TopologyService::handle_request(PlanRebalanceRequest /*request*/) {
-  co_return move_scheduler_.plan_moves(context_.map).map([](MovePlan plan) {
-    return std::move(plan.summary);
-  });
+Task<Result<RebalancePlan>> TopologyService::handle_request(PlanRebalanceRequest request) {
+  Result<MovePlan> plan = move_scheduler_.plan_moves(context_.map);
+  DODECA_CO_RETURN_IF_ERROR(plan);
+  RebalancePlan& summary = plan->summary;
+  if (const std::optional<std::uint64_t> throttle = request.throttle_bytes_per_second) {
+    summary.throttle_bytes_per_second = *throttle;
+    summary.estimated_duration = estimate_duration(summary.total_bytes, *throttle);
+  }
+  co_return std::move(summary);
 }
 
 Task<Result<RebalanceStatus>> TopologyService::commit_rebalance_command(Command command,

@@ -103,14 +103,13 @@ TEST(EvaluateMaintenanceTest, RequiresTenAvailablePieces) {
   }
 }
 
-TEST(EvaluateMaintenanceTest, NamesBlockingNodesAndUnsafeNodes) {
+TEST(EvaluateMaintenanceTest, NamesBlockingNodesAndUnsafeGroups) {
   ClusterMap map = make_test_map(32, 32);
   map.nodes[10].is_up = map.nodes[11].is_up = false;
   const MaintenanceDecision decision = evaluate_maintenance(map, {NodeId{1}, NodeId{25}});
   EXPECT_EQ(decision.unsafe_groups, (std::vector{GroupId{0}, GroupId{1}}));
   EXPECT_EQ(decision.group_count_by_blocking_node,
             (std::map<NodeId, std::uint32_t>{{NodeId{10}, 2}, {NodeId{11}, 2}}));
-  EXPECT_EQ(decision.unsafe_nodes, NodeSet{NodeId{1}});
   EXPECT_EQ(decision.min_available_count, 9);
   EXPECT_EQ(decision.affected_group_count, 20);
 }

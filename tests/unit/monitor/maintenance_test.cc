@@ -10,6 +10,11 @@ class MaintenanceTest : public MonitorTest {
   static RequestMaintenanceRequest make_request(int rack, Duration duration = 1h) {
     return {{.racks = {fmt::format("r{}", rack)}}, duration, "patching"};
   }
+  Future<Result<MaintenanceResponse>> enqueue_request(NodeSelector selector) {
+    auto call = start_call(RequestMaintenanceRequest{std::move(selector), 1h, "", true, 5min});
+    simulator_.run_for(3s);
+    return call;
+  }
   void release_rack(int rack) {
     call_leader(ReleaseMaintenanceRequest{make_request(rack).selector});
   }
@@ -91,6 +96,57 @@ TEST_F(MaintenanceTest, QueuedRequestsAreGrantedInOrder) {
   release_rack(5);
   EXPECT_FALSE(wait_for_result(calls[0])->refusal);
   EXPECT_TRUE(wait_for_result(calls[1])->refusal) << "its timeout expires";
+}
+
+TEST_F(MaintenanceTest, LargeQueuedRequestIsNotOvertakenBySmallOnes) {
+  call_leader(RequestMaintenanceRequest{{{"r5n0"}}, 1h});
+  const auto large_call = enqueue_request({.racks = {"r6", "r7"}});
+  const auto small_call = enqueue_request({{"r5n1"}});
+  EXPECT_FALSE(large_call.is_ready() || small_call.is_ready());
+  EXPECT_EQ(call_leader(ListMaintenanceRequest{}).queue.size(), 2);
+  EXPECT_EQ(get_refusal_code({{{"r8n0"}}, 1h, "", true, 2s}), "WAIT_TIMEOUT");
+  EXPECT_EQ(get_refusal_code({{{"r8n0"}}, 1h}), "") << "a safe request without a wait is granted";
+  call_leader(ReleaseMaintenanceRequest{{{"r5n0", "r8n0"}}});
+  EXPECT_FALSE(wait_for_result(large_call)->refusal);
+  EXPECT_FALSE(get_node("r5n1").lease);
+  release_rack(6);
+  EXPECT_FALSE(wait_for_result(small_call)->refusal);
+}
+
+TEST_F(MaintenanceTest, RequestThatLeasesDoNotBlockDelaysNoOther) {
+  stop_nodes({"r5n0"});
+  const auto impossible_call = enqueue_request({.racks = {"r6", "r7", "r8"}});
+  const auto repair_call = enqueue_request({.racks = {"r6", "r7"}});
+  EXPECT_TRUE(enqueue_request({{"r9n0"}}).is_ready());
+  EXPECT_TRUE(get_node("r9n0").lease);
+  EXPECT_FALSE(impossible_call.is_ready() || repair_call.is_ready());
+}
+
+TEST_F(MaintenanceTest, CallerThatEndsDuringTheBarrierGetsNoLease) {
+  nodes_["r9n0"].completes_barriers = false;
+  RequestMaintenanceRequest request = make_request(5);
+  request.renewal_id = 1;
+  const auto call = start_call(request);
+  ASSERT_TRUE(wait_until([&] { return get_map().barrier.has_value(); }));
+  call_leader(RenewMaintenanceRequest{1});
+  nodes_["r9n0"].completes_barriers = true;
+  EXPECT_FALSE(wait_until(
+      [&] { return get_node("r5n0").lease.value_or(Lease{}).state == LeaseState::kGranted; }));
+  EXPECT_TRUE(has_error_code(wait_for_result(call), ErrorCode::kUnavailable));
+  EXPECT_TRUE(list_leases().empty());
+}
+
+TEST_F(MaintenanceTest, SparePieceRefusesASecondRackAndOffersTheLargestSubset) {
+  const Refusal refusal =
+      call_leader(CheckMaintenanceRequest{{{"r7n0"}, {"r5"}}, 1h, 11}).refusal.value();
+  EXPECT_TRUE(refusal.message.ends_with("the minimum is 11."));
+  EXPECT_EQ(refusal.safe_nodes, (std::vector<std::string>{"r5n0", "r5n1"}));
+  EXPECT_EQ(refusal.unsafe_nodes, std::vector<std::string>{"r7n0"});
+  for (const std::uint32_t count : {9, 12}) {
+    EXPECT_TRUE(has_error_code(try_call(CheckMaintenanceRequest{{{"r7n0"}}, 1h, count}),
+                               ErrorCode::kInvalidArgument));
+  }
+  EXPECT_TRUE(has_error_code(try_call(GetNodeProgressRequest{{NodeId{24}}}), ErrorCode::kNotFound));
 }
 
 TEST_F(MaintenanceTest, RackLeaseKeepsTheMonitorMajority) {

@@ -1,0 +1,46 @@
+#include "cli/lease_request.h"
+
+namespace dodeca {
+namespace {
+
+Status validate_min_pieces(const std::string& text) {
+  if (text == "10" || text == "11") return {};
+  return make_error(ErrorCode::kInvalidArgument, "\"{}\" must be 10 or 11", text);
+}
+
+Task<> send_renewals(ClusterConnection& connection, std::uint64_t renewal_id) {
+  Runtime& runtime = connection.get_runtime();
+  while (true) {
+    co_await runtime.sleep_for(kRenewalInterval);
+    std::ignore = co_await connection.call_leader(RenewMaintenanceRequest{renewal_id},
+                                                  runtime.get_time() + 1s);
+  }
+}
+
+}  // namespace
+
+Parameter make_min_pieces_parameter(int default_count) {
+  return {.name = "min-pieces",
+          .type = ValueType::kCount,
+          .description = "Pieces that stay available: 10, or 11 for a spare one",
+          .default_value = std::to_string(default_count),
+          .validate = validate_min_pieces};
+}
+
+std::string format_selector(const NodeSelector& selector) {
+  std::string flags;
+  for (const std::string& rack : selector.racks) flags += " --rack " + rack;
+  for (const std::string& node : selector.nodes) flags += " --node " + node;
+  return flags.substr(1);
+}
+
+Task<Result<MaintenanceResponse>> request_leases(ClusterConnection& connection,
+                                                 RequestMaintenanceRequest request,
+                                                 TimePoint deadline) {
+  TaskScope renewals;
+  request.renewal_id = connection.get_runtime().draw_random() | 1;
+  renewals.spawn(send_renewals(connection, request.renewal_id));
+  co_return co_await connection.call_leader(std::move(request), deadline);
+}
+
+}  // namespace dodeca

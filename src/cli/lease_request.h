@@ -1,0 +1,21 @@
+#pragma once
+
+// What the commands that take leases share.
+
+#include "cli/parameters.h"
+#include "client/cluster_connection.h"
+#include "monitor/admin_protocol.h"
+
+namespace dodeca {
+
+Parameter make_min_pieces_parameter(int default_count);
+
+// Returns "--rack r01 --node r02n01". Requires: `selector` is not empty.
+std::string format_selector(const NodeSelector& selector);
+
+// Sends `request` and its renewals. If the task or the process ends first, no lease is granted.
+Task<Result<MaintenanceResponse>> request_leases(ClusterConnection& connection,
+                                                 RequestMaintenanceRequest request,
+                                                 TimePoint deadline);
+
+}  // namespace dodeca

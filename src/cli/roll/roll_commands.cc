@@ -1,0 +1,362 @@
+#include "cli/admin_reports.h"
+#include "cli/lease_request.h"
+#include "cli/roll/monitor_roll.h"
+#include "cli/roll/node_roll.h"
+#include "cli/roll/wave_lease.h"
+#include "common/units.h"
+#include "map/role_index.h"
+#include "map/wave_planner.h"
+
+namespace dodeca {
+namespace {
+
+constexpr std::size_t kMaxReasonSize = 200;
+// Next week's roll has the same command, and must not skip the nodes of an abandoned one.
+constexpr Duration kMaxResumeAge = 24h;
+
+struct Roll {
+  RollOptions options;
+  MapPointer map;
+  NodeSet nodes;  // Selected. Empty if only monitors have a command.
+  std::filesystem::path state_directory;
+};
+
+Status validate_reason(const std::string& text) {
+  if (text.size() <= kMaxReasonSize) return {};
+  return make_error(ErrorCode::kInvalidArgument, "size={} must be at most {}", text.size(),
+                    kMaxReasonSize);
+}
+
+Status validate_command(const std::string& text) {
+  if (text.find_first_not_of(" \t\n") != std::string::npos) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the command must not be empty");
+}
+
+// A selection has one state, whatever the command, so that a corrected command finds the leases
+// that the failed one has left.
+Result<Roll> prepare_roll(AdminClient& client, const Arguments& arguments, RollOptions options) {
+  if (arguments.is_specified("resume") && arguments.is_specified("restart")) {
+    return make_error(ErrorCode::kInvalidArgument, "--resume and --restart exclude each other");
+  }
+  options.node_command = arguments.get_text("exec");
+  options.min_piece_count = static_cast<int>(arguments.get_count("min-pieces"));
+  options.lease_duration = arguments.get_duration("duration");
+  options.node_timeout = arguments.get_duration("node-timeout");
+  options.reason = arguments.get_text("reason");
+  const Result<MapPointer> map = client.fetch_map();
+  DODECA_RETURN_IF_ERROR(map);
+  DODECA_RETURN_IF_ERROR(validate_lease_duration(**map, options.lease_duration));
+  Result<NodeSet> nodes = resolve_selection(**map, options);
+  DODECA_RETURN_IF_ERROR(nodes);
+  const bool is_disk_swap = options.expected_change == ExpectedChange::kNewDisk;
+  if (options.node_command.empty() && !is_disk_swap) nodes->clear();
+
+  std::ranges::sort(options.selector.nodes);
+  std::ranges::sort(options.selector.racks);
+  const std::string name =
+      (is_disk_swap ? "disk-" : "roll-") +
+      compute_digest({std::to_string(to_integer((*map)->header.placement_id)),
+                      options.selects_all ? "--all" : format_selector(options.selector)});
+  const std::filesystem::path parent = arguments.is_specified("state-directory")
+                                           ? arguments.get_path("state-directory")
+                                           : get_admin_file_path(arguments).parent_path();
+  return Roll{std::move(options), *map, std::move(*nodes), parent / name};
+}
+
+// Returns the saved state if it applies to this run, and a new one otherwise.
+Result<RollState> load_state(const Roll& roll, const Arguments& arguments,
+                             LongOperation& operation) {
+  const Result<std::optional<RollState>> saved = load_roll_state(roll.state_directory);
+  DODECA_RETURN_IF_ERROR(saved);
+  const std::string digest =
+      compute_digest({roll.options.node_command, roll.options.monitor_command});
+  const std::string now = format_timestamp(operation.get_runtime().get_wall_time());
+  if (!*saved) {
+    return RollState{static_cast<std::uint32_t>(operation.get_runtime().draw_random()), now,
+                     digest};
+  }
+  RollState state = **saved;
+  const bool is_same_work = std::exchange(state.command_digest, digest) == digest ||
+                            arguments.is_specified("resume") ||
+                            roll.options.expected_change == ExpectedChange::kNewDisk;
+  if (is_same_work && !arguments.is_specified("restart")) {
+    if (!arguments.is_specified("resume") &&
+        get_roll_state_age(roll.state_directory) > kMaxResumeAge) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "the work begun at {} has made no progress for over {}; pass --resume or --restart",
+          state.start_time, format_duration(kMaxResumeAge));
+    }
+    operation.print_line("Resuming the work begun at {}", state.start_time);
+    return state;
+  }
+  operation.print_line(
+      "Starting from the beginning; the roll begun at {} {}", state.start_time,
+      is_same_work ? "is discarded" : "had another command, and --resume is not set");
+  state.discard_progress();
+  state.start_time = now;
+  return state;
+}
+
+NodeSet select_skipped_nodes(const Roll& roll, const ClusterMap& map, const RollState& state) {
+  NodeSet nodes = roll.nodes;
+  std::erase_if(nodes, [&](NodeId id) {
+    const NodeInfo& node = map.get_node(id);
+    return !is_skipped(roll.options, node) || state.has_phase(node.name, NodePhase::kFinished);
+  });
+  return nodes;
+}
+
+void add_skipped_nodes(Report& report, const std::vector<std::string>& names) {
+  report.json["skipped_nodes"] = names;
+  if (!names.empty()) report.add_line("Skipped, because they are out: {}.", format_names(names));
+}
+
+Json convert_wave(const ClusterMap& map, const NodeSet& nodes) {
+  std::set<std::string> racks;
+  for (const NodeId id : nodes) racks.insert(map.get_node(id).rack);
+  return {{"nodes", get_node_names(map, nodes)}, {"racks", racks}};
+}
+
+Result<Report> make_plan_report(const Roll& roll, const RollState& state,
+                                LongOperation& operation) {
+  const ClusterMap& map = *roll.map;
+  const RollOptions& options = roll.options;
+  std::vector<std::string> monitors;
+  for (const MonitorInfo& monitor : list_remaining_monitors(map, options, state)) {
+    monitors.push_back(monitor.name);
+  }
+  Report report{.json = {{"state", "planned"},
+                         {"epoch", map.epoch},
+                         {"monitors", monitors},
+                         {"waves", Json::array()}}};
+  NodeSet nodes;
+  TableRows rows;
+  for (const NodeSet& wave : plan_remaining_waves(map, options, state, roll.nodes)) {
+    const NodeSelector selector = make_wave_selector(map, options, wave);
+    const Result<MaintenanceResponse> check = operation.call_leader(CheckMaintenanceRequest{
+        selector, options.lease_duration, static_cast<std::uint32_t>(options.min_piece_count)});
+    DODECA_RETURN_IF_ERROR(check);
+    report.json["waves"].emplace_back(convert_wave(map, wave))["safe"] = !check->refusal;
+    rows.push_back({std::to_string(rows.size() + 1), std::to_string(wave.size()),
+                    format_wave(selector),
+                    check->refusal ? "waits: " + format_blockers(*check->refusal) : "safe"});
+    nodes.insert(wave.begin(), wave.end());
+  }
+  const std::size_t min_wave_count = get_min_wave_count(map, nodes, options.min_piece_count);
+  report.json["min_wave_count"] = min_wave_count;
+  report.add_line("Plan at map version {}: {} in {} ({}), each with {} of 12 pieces available.",
+                  map.epoch, format_count(nodes.size(), "node"), format_count(rows.size(), "wave"),
+                  rows.size() == min_wave_count
+                      ? "the fewest possible"
+                      : fmt::format("no plan has fewer than {}", min_wave_count),
+                  options.min_piece_count);
+  if (!monitors.empty()) report.add_line("First, one at a time: {}.", format_names(monitors, 9));
+  add_skipped_nodes(report, get_node_names(map, select_skipped_nodes(roll, map, state)));
+  report.add_line("Nothing was changed. To begin, run the command without --dry-run.");
+  report.add_table({"WAVE", "NODES", "LEASE", "NOW"}, std::move(rows));
+  return report;
+}
+
+void add_failures(Report& report, const RollContext& context) {
+  report.json["failures"] = Json::array();
+  for (const auto& [name, message, output] : context.failures) {
+    report.json["failures"].push_back({{"name", name}, {"message", message}, {"output", output}});
+    report.add_line("Failed: {}: {}", name, message);
+    for (const std::string& line : output) report.add_line("  | {}", line);
+  }
+}
+
+void add_stop_cause(Report& report, const RollContext& context, const Status& status) {
+  report.json["state"] = context.failures.empty() ? "stopped" : "failed";
+  report.exit_status = ExitStatus::kFailure;
+  if (context.refusal) {
+    add_refusal(report, *context.refusal->refusal, context.refusal->epoch);
+  } else if (!status) {
+    const Report error_report = make_error_report(status.error());
+    report.json.update(error_report.json);
+    report.exit_status = error_report.exit_status;
+    report.text += error_report.text;
+  }
+}
+
+Report make_result_report(const Roll& roll, const ClusterMap& map, const RollContext& context,
+                          const std::vector<WaveRecord>& records, const Status& status) {
+  const bool is_finished = status && context.failures.empty();
+  const NodeSet skipped_nodes = select_skipped_nodes(roll, map, context.state);
+  NodeSet finished_nodes;
+  NodeSet remaining_nodes;
+  NodeSet leased_nodes;
+  for (const NodeId id : roll.nodes) {
+    const bool is_done = context.state.has_phase(map.get_node(id).name, NodePhase::kFinished);
+    if (!skipped_nodes.contains(id)) (is_done ? finished_nodes : remaining_nodes).insert(id);
+    if (!is_done && context.state.owns_lease(map.get_node(id))) leased_nodes.insert(id);
+  }
+  const Duration duration = context.operation.get_elapsed_duration();
+  Report report{.json = {{"state", "finished"},
+                         {"seconds", convert_to_seconds(duration)},
+                         {"waves", Json::array()},
+                         {"finished_monitors", context.state.finished_monitors},
+                         {"finished_nodes", get_node_names(map, finished_nodes)},
+                         {"remaining_nodes", get_node_names(map, remaining_nodes)},
+                         {"leased_nodes", get_node_names(map, leased_nodes)},
+                         {"refusal", nullptr}}};
+  for (const auto& [nodes, times] : records) {
+    report.json["waves"]
+        .emplace_back(convert_wave(map, nodes))
+        .update({{"lease_seconds", convert_to_seconds(times.lease)},
+                 {"command_seconds", convert_to_seconds(times.commands)},
+                 {"catch_up_seconds", convert_to_seconds(times.catch_up)},
+                 {"refill_seconds", convert_to_seconds(times.refill)}});
+  }
+  const std::size_t monitor_count = context.state.finished_monitors.size();
+  report.add_line("{} after {} and {}: {} of {} done{}.", is_finished ? "Finished" : "Stopped",
+                  format_count(records.size(), "wave"), format_rounded_duration(duration),
+                  finished_nodes.size(), format_count(roll.nodes.size(), "node"),
+                  monitor_count == 0 ? "" : ", and " + format_count(monitor_count, "monitor"));
+  add_skipped_nodes(report, get_node_names(map, skipped_nodes));
+  add_failures(report, context);
+  if (is_finished) return report;
+  if (!leased_nodes.empty()) {
+    report.add_line(
+        "These leases remain for up to {}. To end them now: dodeca maintenance release {}",
+        format_duration(roll.options.lease_duration),
+        format_selector(make_wave_selector(map, roll.options, leased_nodes)));
+  }
+  report.add_line("To continue, run the same command again.");
+  add_stop_cause(report, context, status);
+  return report;
+}
+
+// A swap that is repeated must not erase the new disk, so it only follows the refill.
+Status detect_replaced_disk(const Roll& roll, RollContext& context) {
+  const auto progress_by_node = context.fetch_progress(roll.nodes);
+  DODECA_RETURN_IF_ERROR(progress_by_node);
+  for (const auto& [id, progress] : *progress_by_node) {
+    const NodeInfo& node = progress.info;
+    const auto entry = context.state.nodes.find(node.name);
+    const bool has_new_disk =
+        entry != context.state.nodes.end() && entry->second.disk_id != node.disk_id;
+    if (node.is_up && (has_new_disk || progress.is_refilling)) {
+      context.state.nodes[node.name] = {.phase = NodePhase::kExecuted};
+    }
+  }
+  return {};
+}
+
+Result<Report> execute_roll(AdminClient& client, const Arguments& arguments, RollOptions options) {
+  const Result<Roll> roll = prepare_roll(client, arguments, std::move(options));
+  DODECA_RETURN_IF_ERROR(roll);
+  LongOperation operation(client, arguments);
+  if (arguments.is_specified("dry-run")) {
+    const Result<RollState> state = load_state(*roll, arguments, operation);
+    DODECA_RETURN_IF_ERROR(state);
+    return make_plan_report(*roll, *state, operation);
+  }
+  const Result<RollStateFile> file = RollStateFile::open(roll->state_directory);
+  DODECA_RETURN_IF_ERROR(file);
+  Result<RollState> state = load_state(*roll, arguments, operation);
+  DODECA_RETURN_IF_ERROR(state);
+  RollContext context{operation, roll->options, *file, std::move(*state)};
+  if (roll->options.expected_change == ExpectedChange::kNewDisk) {
+    DODECA_RETURN_IF_ERROR(detect_replaced_disk(*roll, context));
+  }
+  DODECA_RETURN_IF_ERROR(context.save_state());
+
+  std::vector<WaveRecord> records;
+  Status status = roll_monitors(context);
+  if (status) status = roll_nodes(context, roll->nodes, records);
+  if (status && context.failures.empty()) file->remove_state();
+  // Without a monitor majority, the last known map serves for the report.
+  std::ignore = client.run_task(client.get_connection().refresh_map(operation.get_time() + 1s));
+  return make_result_report(*roll, *client.get_connection().get_map(), context, records, status);
+}
+
+Result<Report> run_roll(AdminClient& client, const Arguments& arguments) {
+  const RollOptions options{.selects_all = arguments.is_specified("all"),
+                            .selector = {arguments.get_list("node"), arguments.get_list("rack")},
+                            .monitor_command = arguments.get_text("monitor-exec"),
+                            .expected_change = arguments.is_specified("expect-restart")
+                                                   ? ExpectedChange::kRestart
+                                                   : ExpectedChange::kNone};
+  const bool selects_racks = options.selects_all || !options.selector.racks.empty();
+  const auto make_usage_error = [](std::string_view message) {
+    return make_error(ErrorCode::kInvalidArgument, "{}", message);
+  };
+  if (!selects_racks && options.selector.nodes.empty()) {
+    return make_usage_error("--all, --rack or --node is required");
+  }
+  if (!options.monitor_command.empty() && !selects_racks) {
+    return make_usage_error("--monitor-exec requires --all or --rack");
+  }
+  if (arguments.is_specified("exec") || !options.monitor_command.empty()) {
+    return execute_roll(client, arguments, options);
+  }
+  if (!arguments.is_specified("dry-run")) return make_usage_error("--exec is required");
+  Arguments planning_arguments = arguments;
+  planning_arguments.set_values("exec", {"true"});
+  return execute_roll(client, planning_arguments, options);
+}
+
+Result<Report> run_replace_disk(AdminClient& client, const Arguments& arguments) {
+  const std::string name = arguments.get_text("name");
+  Result<Report> report = execute_roll(
+      client, arguments, {.selector = {{name}}, .expected_change = ExpectedChange::kNewDisk});
+  if (!report || report->exit_status != ExitStatus::kSuccess) return report;
+  const ClusterMap& map = *client.get_connection().get_map();
+  const std::optional<NodeId> id = find_node_by_name(map, name);
+  if (id && build_role_index(map).get_roles(*id).slot_count == 0) {
+    report->add_line("{} holds no slots. To fill it, run: dodeca rebalance start --wait", name);
+  } else {
+    report->add_line("The new disk of {} holds all pieces of its slots.", name);
+  }
+  return report;
+}
+
+// Appends the parameters that prepare_roll reads.
+std::vector<Parameter> add_shared_parameters(std::vector<Parameter> parameters,
+                                             std::string default_node_timeout) {
+  parameters.insert(
+      parameters.end(),
+      {{.name = "exec",
+        .description = "Shell command for a node; {node}, {rack} and {host} are replaced",
+        .validate = validate_command},
+       make_min_pieces_parameter(kWriteQuorum + 1),
+       {"node-timeout", ValueType::kDuration, "Fail if a node is not back after this time",
+        Occurrence::kOptional, std::move(default_node_timeout)},
+       {"duration", ValueType::kDuration, "Length of a lease, extended as needed",
+        Occurrence::kOptional, "15m"},
+       {.name = "reason", .description = "Shown to other operators", .validate = validate_reason},
+       {"resume", ValueType::kFlag, "Keep saved progress that is old or has another command"},
+       {"restart", ValueType::kFlag, "Discard the saved progress"},
+       {"state-directory", ValueType::kPath,
+        "Where progress is saved (default: beside the admin.toml)"}});
+  return parameters;
+}
+
+}  // namespace
+
+Commands make_roll_commands() {
+  const std::vector<Parameter> roll_parameters = {
+      {"all", ValueType::kFlag, "Every storage node"},
+      {"rack", ValueType::kName, "A rack's storage nodes", Occurrence::kRepeated},
+      {"node", ValueType::kName, "A storage node, even if it is down", Occurrence::kRepeated},
+      {.name = "monitor-exec",
+       .description = "Shell command for each monitor of the selected racks, with {monitor}",
+       .validate = validate_command},
+      {"expect-restart", ValueType::kFlag, "Wait for a restart that follows the command's end"},
+      {"dry-run", ValueType::kFlag, "Show the waves, and change nothing"}};
+  return {
+      make_admin_command("maintenance roll", "Run a command on many nodes, in safe waves",
+                         "--all --exec 'ssh {host} systemctl restart dodeca-node@{node}'",
+                         add_shared_parameters(roll_parameters, "1h"), run_roll),
+      make_admin_command(
+          "node replace-disk", "Hold a lease while a disk is swapped, then follow the refill",
+          "r03n07",
+          add_shared_parameters({make_positional_parameter("name", ValueType::kName, "The node")},
+                                "4h"),
+          run_replace_disk),
+  };
+}
+
+}  // namespace dodeca

@@ -1,0 +1,106 @@
+#include "cli/roll/roll_context.h"
+
+#include "common/units.h"
+#include "map/id_ranges.h"
+
+namespace dodeca {
+namespace {
+
+constexpr std::size_t kMaxOutputLineCount = 5;
+// Bounds the time that one command's output takes from a poll.
+constexpr int kMaxReadsPerPoll = 16;
+
+}  // namespace
+
+Result<std::map<NodeId, NodeProgress>> RollContext::fetch_progress(const NodeSet& nodes) const {
+  auto response = operation.call_leader(GetNodeProgressRequest{nodes});
+  DODECA_RETURN_IF_ERROR(response);
+  return std::move(response->progress_by_node);
+}
+
+Status RollContext::release_leases(const NodeSet& nodes) const {
+  const auto progress_by_node = fetch_progress(nodes);
+  DODECA_RETURN_IF_ERROR(progress_by_node);
+  ReleaseMaintenanceRequest request;
+  for (const auto& [id, progress] : *progress_by_node) {
+    if (state.owns_lease(progress.info)) request.selector.nodes.push_back(progress.info.name);
+  }
+  if (!request.selector.nodes.empty()) DODECA_RETURN_IF_ERROR(operation.call_leader(request));
+  return {};
+}
+
+RunningCommand RollContext::start_command(const std::string& command_template,
+                                          const std::string& role, const std::string& name,
+                                          const std::string& rack, Address address) {
+  auto process = expand_command(command_template,
+                                {{role, name}, {"rack", rack}, {"host", format_host(address)}})
+                     .and_then(ShellCommand::start);
+  if (!process) return {.failure = {name, process.error().message}};
+  return {std::move(*process), {name}};
+}
+
+bool RollContext::poll_command(RunningCommand& command, TimePoint deadline) const {
+  if (!command.process) return true;
+  RollFailure& failure = command.failure;
+  const std::optional<Status> outcome = command.process->poll_outcome();
+  for (int read_count = 0; read_count < kMaxReadsPerPoll; ++read_count) {
+    const std::vector<std::string> lines = command.process->read_lines();
+    if (lines.empty()) break;
+    for (const std::string& line : lines) {
+      operation.print_line("  {} | {}", failure.name, line);
+      failure.output.push_back(line);
+      if (failure.output.size() > kMaxOutputLineCount) failure.output.pop_front();
+    }
+  }
+  if (!outcome && operation.get_time() < deadline) return false;
+  if (!outcome) {
+    failure.message = fmt::format("the command did not end within --node-timeout {}",
+                                  format_duration(options.node_timeout));
+  } else if (!*outcome) {
+    failure.message = outcome->error().message;
+  }
+  command.process.reset();
+  return true;
+}
+
+void RollContext::add_failure(RollFailure failure) {
+  operation.print_line("{}: {} FAILED: {}", step_label, failure.name, failure.message);
+  failures.push_back(std::move(failure));
+}
+
+Status RollContext::check_interrupts_during_work() {
+  if (!LongOperation::check_interrupts() && !std::exchange(has_announced_interrupt, true)) {
+    operation.print_line("{}: stopping after this step; a second signal ends its commands now",
+                         step_label);
+  }
+  return LongOperation::check_interrupts(1);
+}
+
+std::string format_wave(const NodeSelector& selector) {
+  std::vector<std::string> names = selector.racks;
+  names.insert(names.end(), selector.nodes.begin(), selector.nodes.end());
+  return format_names(names);
+}
+
+NodeSelector make_wave_selector(const ClusterMap& map, const RollOptions& options,
+                                const NodeSet& nodes) {
+  std::set<std::string> whole_racks;
+  for (const NodeId id : nodes) whole_racks.insert(map.get_node(id).rack);
+  for (const NodeId id : get_node_ids(map)) {
+    if (contains_node(map, id) && !nodes.contains(id)) whole_racks.erase(map.get_node(id).rack);
+  }
+  std::set<std::string> racks;
+  for (const std::string& rack : whole_racks) {
+    if (!options.selects_rack(rack)) continue;
+    racks.insert(rack);
+    if (!evaluate_monitor_majority(map.header.monitors, {}, {}, racks).is_safe) racks.erase(rack);
+  }
+  NodeSelector selector{.racks = {racks.begin(), racks.end()}};
+  for (const NodeId id : nodes) {
+    if (!racks.contains(map.get_node(id).rack)) selector.nodes.push_back(map.get_node(id).name);
+  }
+  std::ranges::sort(selector.nodes);
+  return selector;
+}
+
+}  // namespace dodeca

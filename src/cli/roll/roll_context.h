@@ -1,0 +1,83 @@
+#pragma once
+
+// What the steps of a roll share.
+
+#include "cli/long_operation.h"
+#include "cli/roll/roll_state.h"
+#include "cli/roll/shell_command.h"
+#include "map/admission.h"
+#include "monitor/admin_protocol.h"
+
+namespace dodeca {
+
+inline constexpr Duration kRollPollInterval = 50ms;
+
+// What must have happened to a node, besides the success of its command.
+enum class ExpectedChange : std::uint8_t { kNone, kRestart, kNewDisk };
+
+struct RollOptions {
+  bool selects_all = false;
+  NodeSelector selector;
+  std::string node_command;  // A template for expand_command. Empty for none.
+  std::string monitor_command;
+  ExpectedChange expected_change = ExpectedChange::kNone;
+  int min_piece_count = kWriteQuorum + 1;
+  Duration lease_duration{};
+  Duration node_timeout{};  // From the start of a command until its node is up again.
+  std::string reason;
+
+  bool selects_rack(const std::string& rack) const {
+    return selects_all || std::ranges::count(selector.racks, rack) > 0;
+  }
+  bool names_node(const std::string& node) const {
+    return std::ranges::count(selector.nodes, node) > 0;
+  }
+};
+
+struct RollFailure {
+  std::string name;  // Of a node or a monitor.
+  std::string message;
+  std::deque<std::string> output;  // The last lines.
+};
+
+// The command of one node or monitor.
+struct RunningCommand {
+  std::unique_ptr<ShellCommand> process;  // Null once it has ended.
+  RollFailure failure;                    // Its message is empty unless the command has failed.
+};
+
+struct RollContext {
+  Status save_state() const { return file.save_state(state); }
+  Result<std::map<NodeId, NodeProgress>> fetch_progress(const NodeSet& nodes) const;
+  // Releases those leases of `nodes` that this roll has taken.
+  Status release_leases(const NodeSet& nodes) const;
+
+  // `role` is "node" or "monitor". A failure to start is reported like that of the command.
+  static RunningCommand start_command(const std::string& command_template, const std::string& role,
+                                      const std::string& name, const std::string& rack,
+                                      Address address);
+  // Prints new output, and ends the command at `deadline`. Returns whether it has ended.
+  bool poll_command(RunningCommand& command, TimePoint deadline) const;
+  void add_failure(RollFailure failure);
+  // Tolerates one signal, after which the work in progress is finished first.
+  Status check_interrupts_during_work();
+
+  LongOperation& operation;
+  const RollOptions& options;
+  const RollStateFile& file;
+  RollState state;
+  std::string step_label;  // Precedes the progress lines, for example "Wave 3/12".
+  std::vector<RollFailure> failures;
+  std::optional<MaintenanceResponse> refusal;  // Why a lease was not granted within --timeout.
+  bool has_announced_interrupt = false;
+};
+
+// Returns "r03" for whole racks and the node names otherwise.
+std::string format_wave(const NodeSelector& selector);
+
+// Returns the selector of a lease on `nodes`. It names each selected rack that is whole, unless the
+// monitors could never spare the rack's monitor.
+NodeSelector make_wave_selector(const ClusterMap& map, const RollOptions& options,
+                                const NodeSet& nodes);
+
+}  // namespace dodeca

@@ -1,0 +1,84 @@
+#include "cli/roll/roll_state.h"
+
+#include <fcntl.h>
+#include <openssl/sha.h>
+#include <sys/file.h>
+
+#include <span>
+
+#include "cli/report.h"
+
+namespace dodeca {
+
+NLOHMANN_JSON_SERIALIZE_ENUM(NodePhase, {{NodePhase::kStarted, "started"},
+                                         {NodePhase::kExecuted, "executed"},
+                                         {NodePhase::kFinished, "finished"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RolledNode, phase, start_epoch, disk_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RollState, roll_id, start_time, command_digest, nodes,
+                                   finished_monitors)
+
+namespace {
+
+constexpr std::string_view kStateFileName = "state.json";
+
+}  // namespace
+
+void RollState::discard_progress() {
+  std::erase_if(nodes,
+                [](const auto& entry) { return entry.second.phase == NodePhase::kFinished; });
+  for (auto& [name, node] : nodes) node.phase = NodePhase::kStarted;
+  finished_monitors.clear();
+}
+
+std::string compute_digest(const std::vector<std::string>& words) {
+  const std::string text = fmt::format("{}", fmt::join(words, std::string_view("\0", 1)));
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
+  return fmt::format("{:02x}", fmt::join(std::span(digest).first(8), ""));
+}
+
+Result<std::optional<RollState>> load_roll_state(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kStateFileName;
+  if (!std::filesystem::exists(path)) return std::nullopt;
+  const Result<std::string> text = read_text_file(path);
+  DODECA_RETURN_IF_ERROR(text);
+  try {
+    return nlohmann::json::parse(*text).get<RollState>();
+  } catch (const nlohmann::json::exception& error) {
+    return make_error(ErrorCode::kCorruption,
+                      "{} is invalid: {}\nDelete it to start the roll from the beginning.",
+                      path.native(), error.what());
+  }
+}
+
+Duration get_roll_state_age(const std::filesystem::path& directory) {
+  return std::chrono::file_clock::now() -
+         std::filesystem::last_write_time(directory / kStateFileName);
+}
+
+Result<RollStateFile> RollStateFile::open(const std::filesystem::path& directory) {
+  if (const Status status = create_private_directory(directory); !status) {
+    return make_error(status.error().code, "{}\nName a writable one with --state-directory.",
+                      status.error().message);
+  }
+  FileDescriptor lock(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (lock.get() < 0) return make_errno_error("open", directory.native());
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return RollStateFile(directory, std::move(lock));
+  if (errno != EWOULDBLOCK) return make_errno_error("lock", directory.native());
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "another process is already working on this selection; it has locked {}",
+                    directory.native());
+}
+
+Status RollStateFile::save_state(const RollState& state) const {
+  return replace_text_file(directory_ / kStateFileName, nlohmann::json(state).dump(2) + '\n',
+                           kPrivateFileMode);
+}
+
+void RollStateFile::remove_state() const {
+  std::filesystem::remove(directory_ / kStateFileName);
+  std::error_code ignored_error;
+  std::filesystem::remove(directory_, ignored_error);
+}
+
+}  // namespace dodeca
