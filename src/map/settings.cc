@@ -30,10 +30,22 @@ Status parse_rate_setting(std::string_view value, Settings& settings) {
   return {};
 }
 
+template <bool Settings::* kField>
+Status parse_boolean_setting(std::string_view value, Settings& settings) {
+  if (value != "true" && value != "false") {
+    return make_error(ErrorCode::kInvalidArgument, "value=\"{}\" must be true or false", value);
+  }
+  settings.*kField = value == "true";
+  return {};
+}
+
 constexpr SettingDefinition kDefinitions[] = {
     {"abandoned_upload_timeout", "7d",
      "Time without a new part after which a multipart upload is aborted.",
      parse_duration_setting<&Settings::abandoned_upload_timeout, 1>},
+    {"accept_unverified_indexes", "false",
+     "Reopens groups in which no owner has an intact index. Deleted keys can reappear.",
+     parse_boolean_setting<&Settings::accept_unverified_indexes>},
     {"barrier_timeout", "15s", "Time after which a pending lease is withdrawn.",
      parse_duration_setting<&Settings::barrier_timeout, 1>},
     {"client_latency_target", "100ms",

@@ -23,6 +23,9 @@ struct Settings {
   Duration scrub_period{};
   std::uint64_t scrub_bytes_per_second = 0;
   Duration client_latency_target{};
+  // Reopens a group all of whose owners have rebuilt their indexes. Off, because deleted keys can
+  // reappear; see journal/garbage-collection.md.
+  bool accept_unverified_indexes = false;
 };
 
 struct SettingDefinition {

@@ -12,11 +12,23 @@ GroupCheckpoint get_checkpoint(const ClusterConnection& connection, const ShardS
   return connection.get_map()->get_group(shard.id.group).checkpoint;
 }
 
+Task<Status> restore_mark(Store& store, ShardTable& table, RecordPuller& puller, ShardId shard,
+                          GroupCheckpoint checkpoint) {
+  DODECA_CO_RETURN_IF_ERROR(co_await puller.verify_rebuilt_records(shard, checkpoint.horizon));
+  const Result<ShardStatus> status = table.get_stored_status(shard);
+  DODECA_CO_RETURN_IF_ERROR(status);
+  ShardMarks marks = status->marks;
+  marks.checkpoint_epoch = checkpoint.epoch;
+  marks.unverified_checkpoint_epoch = 0;
+  co_return co_await store.set_marks(shard, marks);
+}
+
 }  // namespace
 
 Task<Status> discard_unmarked_records(ClusterConnection& connection, Store& store,
                                       ShardTable& table, RecordPuller& puller, ShardState& shard) {
-  const Epoch checkpoint_epoch = get_checkpoint(connection, shard).epoch;
+  const GroupCheckpoint checkpoint = get_checkpoint(connection, shard);
+  const Epoch checkpoint_epoch = checkpoint.epoch;
   if (checkpoint_epoch == 0) co_return {};
   co_await store.wait_for_mutations();
   const Result<ShardStatus> status = table.get_stored_status(shard.id);
@@ -26,6 +38,12 @@ Task<Status> discard_unmarked_records(ClusterConnection& connection, Store& stor
   if (status->write_count > 0) {
     DODECA_CO_RETURN_IF_ERROR(
         co_await table.get_map_journal().persist_epoch(connection.get_map()->epoch));
+  }
+  if (shard.role == ShardRole::kOwner &&
+      status->marks.unverified_checkpoint_epoch >= checkpoint_epoch) {
+    co_return co_await restore_mark(store, table, puller, shard.id, checkpoint);
+  }
+  if (status->write_count > 0) {
     // The records are kept for as long as the other owners cannot replace them.
     DODECA_CO_RETURN_IF_ERROR(co_await puller.check_sync_sources(
         shard.id, shard.role == ShardRole::kOwner ? SlotSet::make_all_except(shard.id.slot)
@@ -41,6 +59,7 @@ Task<Status> discard_unmarked_records(ClusterConnection& connection, Store& stor
   ShardMarks marks = status->marks;
   marks.synced_tenure_epoch = 0;
   marks.checkpoint_epoch = checkpoint_epoch;
+  marks.unverified_checkpoint_epoch = 0;
   co_return co_await store.set_marks(shard.id, marks);
 }
 
@@ -81,8 +100,12 @@ Task<> GarbageCollector::collect_shard(ShardState& shard) {
   const Epoch blob_horizon = connection_.get_map()->header.write_horizon;
   Status status = co_await table_.get_map_journal().persist_epoch(connection_.get_map()->epoch);
   if (status && has_due_records(shard)) {
+    log_info("removing the garbage records of group={}: checkpoint with horizon={}",
+             to_integer(shard.id.group), record_horizon);
     status = co_await store_.collect_records(shard.id, record_horizon);
   } else if (status && has_due_blobs(shard)) {
+    log_info("removing the unlinked blobs of group={}: begun before write_horizon={}",
+             to_integer(shard.id.group), blob_horizon);
     status = co_await store_.collect_unlinked_blobs(shard.id, blob_horizon);
   }
   if (!status) {
@@ -98,6 +121,10 @@ Task<> GarbageCollector::drop_deleted_buckets() {
   std::vector<BucketId> buckets;
   for (const auto& [bucket, deletion_epoch] : connection_.get_map()->deleted_buckets) {
     if (deletion_epoch > dropped_bucket_epoch_) buckets.push_back(bucket);
+  }
+  if (!buckets.empty()) {
+    log_info("removing any records of bucket_count={} buckets: deleted at or before epoch={}",
+             buckets.size(), epoch);
   }
   for (const BucketId bucket : buckets) {
     co_await connection_.get_runtime().yield_to_event_loop();

@@ -5,7 +5,8 @@
 namespace dodeca {
 
 // If the stored mark of `shard` is below the group's checkpoint, removes its records, which may
-// include a version whose tombstone is collected everywhere else, and ends its tenure.
+// include a version whose tombstone is collected everywhere else, and ends its tenure. An owner
+// that has lost the mark only to an index rebuild removes just such records, and keeps its tenure.
 Task<Status> discard_unmarked_records(ClusterConnection& connection, Store& store,
                                       ShardTable& table, RecordPuller& puller, ShardState& shard);
 

@@ -41,6 +41,10 @@ MapJournal::MapJournal(ClusterConnection& connection, Directory& directory,
   lazy_writer_.spawn(run_lazy_writes());
 }
 
+bool MapJournal::has_intact_snapshot(std::string_view content) {
+  return take_checksummed_record(content).has_value();
+}
+
 bool MapJournal::is_write_due(Epoch epoch) const {
   return !is_durable(epoch) || durable_seal_epoch_ < history_.get_seal_epoch();
 }

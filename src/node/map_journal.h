@@ -17,6 +17,9 @@ class MapJournal {
   // Loads the intact prefix of `content`, the file as read at the start, into the map history.
   MapJournal(ClusterConnection& connection, Directory& directory, std::string_view content);
 
+  // Whether `content` has a map. A crash can damage only what follows the first record.
+  static bool has_intact_snapshot(std::string_view content);
+
   bool is_durable(Epoch epoch) const { return durable_epoch_ >= epoch; }
   // Makes a map of at least `epoch` durable, together with the seal of the map history. Concurrent
   // calls share a write. Requires: the map history has reached `epoch`.

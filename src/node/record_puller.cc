@@ -10,8 +10,6 @@
 namespace dodeca {
 namespace {
 
-constexpr Duration kPullTimeout = 2s;
-
 // Requires: both are sorted by id.
 std::vector<WriteId> find_newer_writes(const std::vector<WriteSummary>& remote_writes,
                                        const std::vector<WriteSummary>& local_writes) {
@@ -70,7 +68,7 @@ bool is_sync_quorum(const PulledSources& sources) {
 
 Task<Result<std::vector<RecordPuller::Source>>> RecordPuller::find_sources(
     ShardId shard, SlotSet slots, std::function<bool(const PulledSources&)> is_sufficient,
-    Epoch checkpoint_epoch) {
+    Epoch checkpoint_epoch, bool requires_tenure) {
   DODECA_CO_RETURN_IF_ERROR(table_.get_stored_status(shard));
   const GroupView view = make_group_view(*connection_.get_map(), shard.group);
   ReplyQueue<SlotIndex, Result<ShardSummary>> replies;
@@ -91,7 +89,7 @@ Task<Result<std::vector<RecordPuller::Source>>> RecordPuller::find_sources(
     }
     const auto& [slot, summary] = *reply;
     if (has_error_code(summary, ErrorCode::kStaleEpoch)) co_return Failure(summary.error());
-    if (!summary || !summary->is_tenured) continue;
+    if (!summary || (requires_tenure && !summary->is_tenured)) continue;
     pulled.slots.insert(slot);
     if (summary->is_synced) pulled.synced_slots.insert(slot);
     if (std::ranges::find(sources, summary->root_hash, &Source::root_hash) == sources.end()) {
@@ -198,21 +196,27 @@ Task<Status> RecordPuller::pull_interval(ShardId shard, const Source& source, Su
   }
 }
 
+Task<Result<std::vector<WriteRecord>>> RecordPuller::fetch_next_records(const Source& source,
+                                                                        std::vector<WriteId>& ids) {
+  Result<GetWritesResponse> response = co_await connection_.get_rpc_client().call(
+      source.address, GetWritesRequest{source.header, ids}, kPullTimeout);
+  DODECA_CO_RETURN_IF_ERROR(response);
+  if (response->processed_count == 0 || response->processed_count > ids.size()) {
+    co_return make_error(ErrorCode::kCorruption, "processed_count={} is not in [1, {}]",
+                         response->processed_count, ids.size());
+  }
+  ids.erase(ids.begin(), ids.begin() + response->processed_count);
+  co_return std::move(response->records);
+}
+
 Task<Status> RecordPuller::pull_writes(ShardId shard, const Source& source,
                                        std::vector<WriteId> ids) {
   while (!ids.empty()) {
-    Result<GetWritesResponse> response = co_await connection_.get_rpc_client().call(
-        source.address, GetWritesRequest{source.header, ids}, kPullTimeout);
-    DODECA_CO_RETURN_IF_ERROR(response);
-    if (response->processed_count == 0 || response->processed_count > ids.size()) {
-      co_return make_error(ErrorCode::kCorruption, "processed_count={} is not in [1, {}]",
-                           response->processed_count, ids.size());
-    }
-    ids.erase(ids.begin(), ids.begin() + response->processed_count);
-
+    auto records = co_await fetch_next_records(source, ids);
+    DODECA_CO_RETURN_IF_ERROR(records);
     Status status;
     TaskScope writes;
-    for (WriteRecord& record : response->records) {
+    for (WriteRecord& record : *records) {
       DODECA_CO_RETURN_IF_ERROR(validate_record(*connection_.get_map(), shard.group, record));
       writes.spawn(store_write(shard, source.header.changed_epoch, std::move(record), status));
     }

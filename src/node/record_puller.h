@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "node/group_view.h"
 #include "node/reconciliation_protocol.h"
@@ -44,7 +45,14 @@ class RecordPuller {
   // the hashes were equal.
   Task<Result<bool>> offer_summary(ShardId shard, SlotIndex slot);
 
+  // Makes the records of a rebuilt index fit for the mark of the checkpoint with `horizon`:
+  // discards the collected ones that the log has restored, and pulls the missing ones. One tenured
+  // owner suffices, since each has every live record begun before `horizon`. Success is durable.
+  Task<Status> verify_rebuilt_records(ShardId shard, Epoch horizon);
+
  private:
+  static constexpr Duration kPullTimeout = 2s;
+
   struct Source {
     Address address;
     ShardHeader header;
@@ -54,18 +62,28 @@ class RecordPuller {
   // Returns one source for each distinct root hash.
   Task<Result<std::vector<Source>>> find_sources(
       ShardId shard, SlotSet slots, std::function<bool(const PulledSources&)> is_sufficient,
-      Epoch checkpoint_epoch);
+      Epoch checkpoint_epoch, bool requires_tenure = true);
   Task<Status> pull_differences(ShardId shard, const Source& source);
   Task<Status> pull_range(ShardId shard, const Source& source, SummaryRange range);
   Task<Status> pull_interval(ShardId shard, const Source& source, SummaryRange first,
                              SummaryRange last);
   Task<Status> pull_writes(ShardId shard, const Source& source, std::vector<WriteId> ids);
   Task<> store_write(ShardId shard, Epoch changed_epoch, WriteRecord record, Status& status);
+  // Returns the records that `source` has of some leading `ids`, and erases those ids.
+  Task<Result<std::vector<WriteRecord>>> fetch_next_records(const Source& source,
+                                                            std::vector<WriteId>& ids);
+
+  Task<Status> discard_collected_writes(ShardId shard, const Source& source, Epoch horizon);
+  Task<Result<std::set<WriteId>>> find_absent_writes(const Source& source,
+                                                     std::vector<WriteId> ids);
+  Task<Result<bool>> is_absent_write_obsolete(ShardId shard, const Source& source, WriteId id,
+                                              Epoch horizon);
 
   ClusterConnection& connection_;
   Store& store_;
   ShardTable& table_;
   Semaphore concurrent_pulls_{16};
+  bool has_logged_missing_source_ = false;
 };
 
 }  // namespace dodeca

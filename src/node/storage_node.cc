@@ -9,6 +9,7 @@
 #include "node/record_service.h"
 #include "node/recovery_service.h"
 #include "node/scrubber.h"
+#include "store/doubtful_file.h"
 
 namespace dodeca {
 namespace {
@@ -110,6 +111,9 @@ Task<Result<std::unique_ptr<StorageNode>>> StorageNode::start(Runtime& runtime,
   const Result<Buffer> journal = co_await read_whole_file(directory, MapJournal::kFileName);
   if (!journal && !has_error_code(journal, ErrorCode::kNotFound)) {
     log_warning("ignoring file={}: {}", MapJournal::kFileName, journal.error().message);
+  }
+  if (journal && !MapJournal::has_intact_snapshot(journal->get_view())) {
+    std::ignore = co_await set_file_aside(directory, MapJournal::kFileName, "it has no intact map");
   }
   auto server = RpcServer::create(runtime, options.credentials, options.listen_address);
   DODECA_CO_RETURN_IF_ERROR(server);

@@ -414,7 +414,10 @@ void Catalog::finish_rebuild() {
   } while (!keys.empty());
   // The log may hold a version whose collected tombstone it has lost.
   for (const auto& [id, group] : tables_.groups.get_values()) {
-    if (group.shard) modify_shard(id).marks.checkpoint_epoch = 0;
+    if (!group.shard) continue;
+    ShardMarks& marks = modify_shard(id).marks;
+    marks.unverified_checkpoint_epoch =
+        std::max(marks.unverified_checkpoint_epoch, std::exchange(marks.checkpoint_epoch, 0));
   }
   tables_.checkpoint.is_rebuilding = false;
 }

@@ -31,6 +31,7 @@ class Catalog {
   bool collect_garbage(GroupId group, KeyPrefix table, Epoch horizon, std::string& cursor);
   bool discard_records(GroupId group, std::string& cursor);
   bool drop_bucket(BucketId bucket, KeyKind kind, std::string& cursor);
+  void discard_record(GroupId group, const WriteId& id);
 
   // No write of the group below this id is incomplete. A scan that starts here skips the index
   // tombstones of the repaired writes.

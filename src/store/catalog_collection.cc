@@ -137,15 +137,18 @@ bool Catalog::collect_garbage(GroupId group, KeyPrefix table, Epoch horizon, std
   return is_finished;
 }
 
+void Catalog::discard_record(GroupId group, const WriteId& id) {
+  const std::optional<WriteEntry>& write = tables_.get_entry(group, id).write;
+  if (!write) return;
+  const ObjectKey object_key = tables_.decode_record(*write).key;
+  remove_write(modify_shard(group), id, /*keeps_blobs=*/true);
+  update_lowest_versions(modify_shard(group), object_key, get_key_entry(group, object_key));
+}
+
 bool Catalog::discard_records(GroupId group, std::string& cursor) {
   for (const std::string& key :
        take_keys(tables_.entries, make_id_range(KeyPrefix::kEntry, group, {}), cursor)) {
-    const WriteId id = parse_trailing_id(key);
-    const std::optional<WriteEntry>& write = tables_.get_entry(group, id).write;
-    if (!write) continue;
-    const ObjectKey object_key = tables_.decode_record(*write).key;
-    remove_write(modify_shard(group), id, /*keeps_blobs=*/true);
-    update_lowest_versions(modify_shard(group), object_key, get_key_entry(group, object_key));
+    discard_record(group, parse_trailing_id(key));
   }
   tables_.limit_memory();
   return cursor.empty();

@@ -53,7 +53,7 @@ Task<Status> delete_segments(StoreContext& context, const std::vector<SegmentId>
   for (const SegmentId segment : segments) {
     DODECA_CO_RETURN_IF_ERROR(co_await context.files.remove_segment(segment));
     context.tables.erase_segment(segment);
-    log_debug("deleted a segment without live bytes: file={}", format_segment_name(segment));
+    log_info("removed file={}: it has no live bytes", format_segment_name(segment));
   }
   co_return Status();
 }

@@ -40,15 +40,24 @@ Task<Status> persist_last_batch(SegmentFiles& files, std::vector<SegmentId> segm
   co_return Status();
 }
 
+// A full file system can refuse the new name. The next start tries again.
+Task<Status> set_segment_aside(SegmentFiles& files, SegmentId segment, std::string reason) {
+  count_rare_path("start sets a segment aside");
+  const Status status = co_await files.set_segment_aside(segment, std::move(reason));
+  co_return has_error_code(status, ErrorCode::kNoSpace) ? Status() : status;
+}
+
 Task<Status> replay_segment(SegmentFiles& files, IndexTables& tables, Catalog& catalog,
                             LogPosition start) {
   auto scanner = co_await SegmentScanner::open(files, start.segment, start.offset);
   DODECA_CO_RETURN_IF_ERROR(scanner);
   tables.set_segment_size(start.segment, scanner->get_file_size());
+  bool has_record = start.offset > 0;
   while (true) {
     auto next = co_await scanner->read_next_record();
     DODECA_CO_RETURN_IF_ERROR(next);
     if (!*next) break;
+    has_record = true;
     ScannedRecord& scanned = **next;
     const auto extents = co_await find_intact_extents(*scanner, scanned);
     DODECA_CO_RETURN_IF_ERROR(extents);
@@ -56,22 +65,20 @@ Task<Status> replay_segment(SegmentFiles& files, IndexTables& tables, Catalog& c
     std::ignore = catalog.apply_record(std::move(scanned.record), scanned.location,
                                        scanned.end_offset, *extents);
   }
-  if (scanner->get_skipped_bytes() > 0) {
-    count_rare_path("replay skips a torn or corrupt record");
-    log_warning("skipped torn or corrupt log records: file={} skipped_bytes={}",
-                format_segment_name(start.segment), scanner->get_skipped_bytes());
-  }
-  co_return Status();
+  if (scanner->get_skipped_bytes() == 0) co_return Status();
+  count_rare_path("replay skips a torn or corrupt record");
+  log_warning("skipped torn or corrupt log records: file={} skipped_bytes={}",
+              format_segment_name(start.segment), scanner->get_skipped_bytes());
+  if (has_record) co_return Status();
+  tables.erase_segment(start.segment);
+  co_return co_await set_segment_aside(files, start.segment,
+                                       "it has no intact record of this disk");
 }
 
-// A crash can undo the deletion of a dead segment that the index has already forgotten.
-Task<Status> register_dead_segment(SegmentFiles& files, IndexTables& tables, SegmentId segment) {
-  const auto scanner = co_await SegmentScanner::open(files, segment, 0);
-  DODECA_CO_RETURN_IF_ERROR(scanner);
-  log_info("file={} will be deleted: the index has no reference to it",
-           format_segment_name(segment));
-  tables.set_segment_size(segment, scanner->get_file_size());
-  co_return Status();
+// The index forgets a segment only after its deletion is durable, so no crash leaves such a file.
+Task<Status> handle_unknown_segment(SegmentFiles& files, SegmentId segment) {
+  DODECA_CO_RETURN_IF_ERROR(co_await SegmentScanner::open(files, segment, 0));
+  co_return co_await set_segment_aside(files, segment, "the index has no reference to it");
 }
 
 }  // namespace
@@ -109,7 +116,7 @@ Task<Status> replay_log(SegmentFiles& files, IndexTables& tables, Catalog& catal
           files, tables, catalog, segment == start.segment ? start : LogPosition{segment, 0}));
       unused_segment = get_next_segment(segment);
     } else if (!tables.segments.get_values().contains(segment)) {
-      DODECA_CO_RETURN_IF_ERROR(co_await register_dead_segment(files, tables, segment));
+      DODECA_CO_RETURN_IF_ERROR(co_await handle_unknown_segment(files, segment));
     }
   }
   tables.checkpoint.position = {unused_segment, 0};

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "common/log.h"
+#include "store/doubtful_file.h"
 
 namespace dodeca::store {
 namespace {
@@ -90,7 +91,13 @@ Task<Status> SegmentFiles::remove_segment(SegmentId segment) {
   }
   open_files_.erase(segment);
   const Status status = co_await directory_.remove_file(format_segment_name(segment));
-  co_return has_error_code(status, ErrorCode::kNotFound) ? Status() : status;
+  if (!status && !has_error_code(status, ErrorCode::kNotFound)) co_return status;
+  co_return co_await directory_.sync();
+}
+
+Task<Status> SegmentFiles::set_segment_aside(SegmentId segment, std::string reason) {
+  open_files_.erase(segment);
+  return set_file_aside(directory_, format_segment_name(segment), std::move(reason));
 }
 
 Task<Result<DecodedExtent>> SegmentFiles::read_extent(BlobId blob, SlotIndex slot, Extent extent) {

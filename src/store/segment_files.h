@@ -31,8 +31,10 @@ class SegmentFiles {
   }
   // Syncs the segments that were marked before the call. After one failure, every call fails.
   Task<Status> sync_segments();
-  // Succeeds if the file does not exist.
+  // The removal is durable. Succeeds if the file does not exist.
   Task<Status> remove_segment(SegmentId segment);
+  // See set_file_aside.
+  Task<Status> set_segment_aside(SegmentId segment, std::string reason);
   // Reads and verifies blocks. A missing file or an unreadable range counts as damage. A failure
   // to open the file, which may be a lack of descriptors, is an error.
   Task<Result<DecodedExtent>> read_extent(BlobId blob, SlotIndex slot, Extent extent);

@@ -39,6 +39,7 @@ class SegmentStore final : public Store, private LogListener {
   Task<Status> collect_records(ShardId shard, Epoch horizon) override;
   Task<Status> collect_unlinked_blobs(ShardId shard, Epoch horizon) override;
   Task<Status> discard_records(ShardId shard) override;
+  Task<Status> discard_record(ShardId shard, WriteId id) override;
   Task<Status> drop_bucket(BucketId bucket) override;
 
   Task<Result<PutWriteResult>> put_write(ShardId shard, WriteRecord record,

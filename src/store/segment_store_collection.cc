@@ -23,6 +23,14 @@ Task<Status> SegmentStore::discard_records(ShardId shard) {
   co_return co_await tables_.flush();
 }
 
+Task<Status> SegmentStore::discard_record(ShardId shard, WriteId id) {
+  return run_removal_steps(shard, [this, shard, id](std::string& /*cursor*/) {
+    context_.catalog.discard_record(shard.group, id);
+    tables_.limit_memory();
+    return true;
+  });
+}
+
 Task<Status> SegmentStore::drop_bucket(BucketId bucket) {
   for (const KeyKind kind : {KeyKind::kPart, KeyKind::kUpload, KeyKind::kObject}) {
     DODECA_CO_RETURN_IF_ERROR(co_await run_removal_steps(std::nullopt, [&](std::string& cursor) {

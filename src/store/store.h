@@ -60,6 +60,7 @@ struct ShardMarks {
   // The shard has no record that a checkpoint up to this epoch has made obsolete, except together
   // with the record that supersedes it. An index rebuild resets it.
   Epoch checkpoint_epoch = 0;
+  Epoch unverified_checkpoint_epoch = 0;  // The value that an index rebuild has reset.
 
   bool operator==(const ShardMarks&) const = default;
 };
@@ -163,7 +164,7 @@ class Store {
   // Makes the applied mutations independent of a replay, which skips corrupt records.
   virtual Task<Status> flush_index() = 0;
 
-  // The next four run in bounded steps after the pending mutations, at a cost that follows what
+  // The next five run in bounded steps after the pending mutations, at a cost that follows what
   // they remove. They are not logged, so a crash can undo their last steps. No step leaves a
   // version without the one that superseded it.
   //
@@ -175,6 +176,8 @@ class Store {
   virtual Task<Status> collect_unlinked_blobs(ShardId shard, Epoch horizon) = 0;
   // Removes every write and keeps its blobs unlinked. Success is durable.
   virtual Task<Status> discard_records(ShardId shard) = 0;
+  // Removes one write and keeps its blobs unlinked. It may be the one that superseded another.
+  virtual Task<Status> discard_record(ShardId shard, WriteId id) = 0;
   // Removes every version of `bucket` from all shards.
   virtual Task<Status> drop_bucket(BucketId bucket) = 0;
 

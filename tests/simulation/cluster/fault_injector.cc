@@ -448,10 +448,14 @@ bool FaultInjector::destroy_node() {
 bool FaultInjector::flip_bits() {
   Machine& node = draw_victim(MachineKind::kNode);
   if (!cluster_.damage.can_damage_node(node)) return false;
-  cluster_.damage.record_damage(node, /*is_latent=*/true);
-  ++node.disk_damage_count;
   for (int count = draw_choice(random_, {1, 5, 50}); count > 0; --count) {
-    node.disk->flip_random_bit("segment");
+    if (!node.disk->flip_random_bit("segment")) return false;  // Every segment is empty.
+  }
+  cluster_.damage.record_damage(node, /*is_latent=*/true);
+  if (node.node != nullptr) {
+    node.has_bit_flip_before_replay = true;
+  } else {
+    ++node.disk_damage_count;
   }
   return true;
 }

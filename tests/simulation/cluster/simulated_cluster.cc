@@ -162,6 +162,7 @@ Task<> SimulatedCluster::run_node(Machine& machine) {
 void SimulatedCluster::crash_machine(Machine& machine, CrashMode mode) {
   record_change(machine);
   ++machine.stop_count;
+  machine.disk_damage_count += std::exchange(machine.has_bit_flip_before_replay, false);
   if (machine.process) machine.process->crash(mode);
   machine.process.reset();
   machine.is_stopping = false;

@@ -60,7 +60,9 @@ struct Machine {
 
   Epoch start_epoch = 0;         // The latest one when the process started.
   std::uint64_t stop_count = 0;  // Ends of a process, and changes of the disk while it is down.
-  std::uint64_t disk_damage_count = 0;  // Replacements, and injections of bit flips.
+  // Events that can remove a shard: disk replacements, and replays of a log with flipped bits.
+  std::uint64_t disk_damage_count = 0;
+  bool has_bit_flip_before_replay = false;  // The running store has not replayed the flipped bit.
   bool is_destroyed = false;
   bool is_stopping = false;
   bool is_disk_stalled = false;

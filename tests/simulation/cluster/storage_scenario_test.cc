@@ -178,6 +178,50 @@ TEST(FullClusterScenarioTest, NodeStopsWithoutErrorIfItsIndexCannotBeFlushed) {
   EXPECT_EQ(cluster.report.violation, "");
 }
 
+TEST(LeftoverFileScenarioTest, StartWithOldMapAndNoMonitorDeletesNothing) {
+  CheckedCluster cluster(1, {}, {.key_count = kKeyCount});
+  Machine& node = *cluster.get_nodes()[0];
+  const Buffer old_journal = node.disk->read_file("map.journal");
+  for (int index = 0; index < kKeyCount; ++index) {
+    ASSERT_TRUE(
+        cluster.run_operation({OperationKind::kPut, cluster.get_gateways()[0], index, 900}));
+  }
+  cluster.simulator.run_for(5s);
+  cluster.stop_node(node);
+  ASSERT_TRUE(cluster.wait_until([&] { return !node.process; }, 10s));
+  const Buffer segment = node.disk->read_file("segment-000000000001");
+  const Buffer unreadable_bytes = segment.get_slice(store::kFileHeaderSize + 1, 500);
+  const Buffer truncated_journal = node.disk->read_file("map.journal").get_slice(0, 20);
+  const auto restart_with_files = [&](const std::map<std::string, Buffer>& files) {
+    cluster.crash_machine(node, CrashMode::kKill);
+    SimulatedDisk::Snapshot contents = node.disk->take_snapshot();
+    for (const auto& [name, bytes] : files) {
+      contents.files[name] = {};
+      contents.files[name].write_bytes(0, bytes.get_view());
+    }
+    cluster.replace_disk(node, contents);
+    cluster.start_machine(node);
+    cluster.simulator.run_for(2min);
+    EXPECT_EQ(node.disk->read_file("segment-000000000001"), segment);
+  };
+
+  const auto partition = cluster.add_partition({{&node}});
+  restart_with_files({{"map.journal", old_journal},
+                      {"map.journal.tmp", truncated_journal},
+                      {"segment-000000000000", unreadable_bytes},
+                      {"segment-000000000010", unreadable_bytes},
+                      {"segment-000000000011", {}}});
+  restart_with_files({{"map.journal", truncated_journal}, {"segment-000000000000", {}}});
+  cluster.remove_partition(partition);
+  cluster.check_final_state();
+  EXPECT_EQ(cluster.report.violation, "");
+  EXPECT_EQ(cluster.call_leader(GetStatusRequest{}).value().traffic, TrafficCounters{});
+  EXPECT_EQ(node.disk->read_file("doubtful-1-segment-000000000000"), unreadable_bytes);
+  EXPECT_EQ(node.disk->read_file("doubtful-2-segment-000000000000"), Buffer());
+  EXPECT_EQ(node.disk->read_file("doubtful-1-segment-000000000010"), unreadable_bytes);
+  EXPECT_EQ(node.disk->read_file("doubtful-1-map.journal"), truncated_journal);
+}
+
 TEST(SlowRebalanceScenarioTest, CancelDuringOverwritesAndDeletesLosesNothing) {
   CheckedCluster cluster(1, {.group_count = 16},
                          {.key_count = 64, .hot_key_probability = 0.2, .write_probability = 0.7});

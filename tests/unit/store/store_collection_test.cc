@@ -82,8 +82,11 @@ TEST_F(StoreCollectionTest, IndexRebuildResetsTheCheckpointMark) {
   ASSERT_TRUE(run_task(store->set_marks(kShard, {1, 1, 7})));
   ASSERT_TRUE(restart_store());
   EXPECT_EQ(get_status().marks.checkpoint_epoch, 7);
-  ASSERT_TRUE(restart_without_index());
-  EXPECT_EQ(get_status().marks, (ShardMarks{1, 1, 0}));
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(restart_without_index());
+    EXPECT_EQ(get_status().marks, (ShardMarks{1, 1, 0, 7}));
+    ASSERT_TRUE(run_task(store->set_marks(kShard, get_status().marks)));
+  }
 }
 
 TEST_F(StoreCollectionTest, DiscardIsDurableAndKeepsPieces) {
