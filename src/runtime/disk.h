@@ -12,6 +12,7 @@
 
 #include "common/buffer.h"
 #include "common/result.h"
+#include "runtime/index_batch.h"
 #include "runtime/task.h"
 
 namespace dodeca {
@@ -76,11 +77,6 @@ class IndexCursor {
   virtual std::string_view get_value() const = 0;
 };
 
-struct IndexUpdate {
-  std::string key;
-  std::optional<std::string> value;  // Empty to remove the key.
-};
-
 // An ordered key-value table without a write-ahead log. After a crash it contains a prefix of the
 // applied batches that includes every batch applied before the start of the last completed flush.
 class Index {
@@ -88,8 +84,8 @@ class Index {
   virtual ~Index() = default;
 
   virtual Result<std::optional<std::string>> get(std::string_view key) = 0;
-  // Applies the updates atomically and in order.
-  virtual Status apply(const std::vector<IndexUpdate>& batch) = 0;
+  // Applies the updates atomically.
+  virtual Status apply(IndexBatch batch) = 0;
   // The cursor returns only keys below `end_key`. It is invalid until the first seek.
   virtual std::unique_ptr<IndexCursor> create_cursor(std::string end_key) = 0;
   // After kNoSpace from apply or flush, apply may fail until a flush succeeds.

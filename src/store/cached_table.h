@@ -70,17 +70,17 @@ class CachedTable {
   std::size_t get_dirty_count() const {
     return unsorted_dirty_slots_.size() + sorted_dirty_slots_.size();
   }
-  // Appends in key order, which the index inserts fastest. A value that was created and emptied
+  // Appends in key order. A value that was created and emptied
   // since the last mark_clean leaves no tombstone.
-  void collect_updates(std::vector<IndexUpdate>& updates) {
+  void collect_updates(IndexBatch& batch) {
     std::ranges::copy(sorted_dirty_slots_, std::back_inserter(unsorted_dirty_slots_));
     sorted_dirty_slots_.clear();
     std::sort(unsorted_dirty_slots_.begin(), unsorted_dirty_slots_.end(), KeyOrder());
     for (const Slot* slot : unsorted_dirty_slots_) {
       if (!slot->value.is_empty()) {
-        updates.push_back({std::string(slot->get_key()), serialize(slot->value)});
+        add_encoded_value(batch, slot->get_key(), slot->value);
       } else if (slot->is_stored) {
-        updates.push_back({std::string(slot->get_key()), std::nullopt});
+        batch.add_update({slot->get_key(), std::nullopt});
       }
     }
   }

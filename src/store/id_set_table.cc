@@ -22,11 +22,10 @@ void IdSetTable::scan_range(const KeyRange& range,
       [&](std::string_view key, std::string_view /*bytes*/) { return visitor(key); });
 }
 
-void IdSetTable::collect_updates(std::vector<IndexUpdate>& updates) {
+void IdSetTable::collect_updates(IndexBatch& batch) {
   merge_recent_changes();
   for (const auto& [key, is_member] : changes_) {
-    updates.push_back({std::string(key)});
-    if (is_member) updates.back().value.emplace();
+    batch.add_update({key, is_member ? std::optional<std::string_view>("") : std::nullopt});
   }
 }
 

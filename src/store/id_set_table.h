@@ -19,7 +19,7 @@ class IdSetTable {
   // table.
   void scan_range(const KeyRange& range, const std::function<bool(std::string_view)>& visitor);
 
-  void collect_updates(std::vector<IndexUpdate>& updates);
+  void collect_updates(IndexBatch& batch);
   void mark_clean() { changes_.clear(); }
 
  private:

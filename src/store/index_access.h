@@ -18,6 +18,14 @@ Value decode_value(std::string_view bytes, FailureLatch& failure) {
   return {};
 }
 
+template <class Value>
+void add_encoded_value(IndexBatch& batch, std::string_view key, const Value& value) {
+  serialization::SizeCounter counter;
+  serialization::write_value(counter, value);
+  serialization::Writer writer{batch.add_value(key, counter.size)};
+  serialization::write_value(writer, value);
+}
+
 // Visits the keys of `range` in ascending order until a visitor returns false: visit_stored(key,
 // bytes) for those of the index, and visit_change(element) for those of `changes`, which override
 // them. `changes` is an ordered container, and get_key(element) is the key of an element.

@@ -153,11 +153,10 @@ Status IndexTables::write_back() {
                std::tie(entries, groups, object_keys, segments, summaries, id_sets));
   };
   checkpoint.max_entry_timestamp_us = max_entry_timestamp_us_;
-  std::vector<IndexUpdate> updates;
-  updates.reserve(2 * count_dirty_entries());
-  updates.push_back({std::string(NumericKey(KeyPrefix::kCheckpoint)), serialize(checkpoint)});
-  for_each_table([&](auto& table) { table.collect_updates(updates); });
-  DODECA_RETURN_IF_ERROR(latch_fatal_error(index_->apply(updates)));
+  IndexBatch batch;
+  add_encoded_value(batch, NumericKey(KeyPrefix::kCheckpoint), checkpoint);
+  for_each_table([&](auto& table) { table.collect_updates(batch); });
+  DODECA_RETURN_IF_ERROR(latch_fatal_error(index_->apply(std::move(batch))));
   for_each_table([](auto& table) { table.mark_clean(); });
   dirty_metadata_bytes_ = 0;
   return {};

@@ -40,11 +40,16 @@ class ResidentTable {
     values_.erase(id);
   }
 
-  void collect_updates(std::vector<IndexUpdate>& updates) {
+  void collect_updates(IndexBatch& batch) {
     std::ranges::sort(dirty_ids_);
+    dirty_ids_.erase(std::ranges::unique(dirty_ids_).begin(), dirty_ids_.end());
     for (const Id id : dirty_ids_) {
-      updates.push_back({std::string(NumericKey(prefix_, to_integer(id)))});
-      if (slots_.contains(id)) updates.back().value = serialize(get_value(id));
+      const NumericKey key(prefix_, to_integer(id));
+      if (slots_.contains(id)) {
+        add_encoded_value(batch, key, get_value(id));
+      } else {
+        batch.add_update({key, std::nullopt});
+      }
     }
   }
   void mark_clean() {

@@ -44,9 +44,9 @@ const ExtentList* RetainedBlobs::renew_blob(GroupId group, const BlobId& blob) {
 }
 
 void RetainedBlobs::release_group(GroupId group) {
-  auto position = positions_.lower_bound({group, {}});
-  while (position != positions_.end() && position->first.first == group) {
-    release_blob((position++)->first);
+  for (auto blob = queue_.begin(); blob != queue_.end();) {
+    const Key key = (blob++)->key;
+    if (key.first == group) release_blob(key);
   }
 }
 
@@ -55,7 +55,10 @@ std::uint64_t RetainedBlobs::get_pinned_bytes(SegmentId segment) const {
   return position == pinned_bytes_->end() ? 0 : position->second;
 }
 
-void RetainedBlobs::release_blob(Key key) { queue_.erase(positions_.extract(key).mapped()); }
+void RetainedBlobs::release_blob(Key key) {
+  queue_.erase(positions_.at(key));
+  positions_.erase(key);
+}
 
 void RetainedBlobs::release_expired_blobs() {
   while (!queue_.empty() && queue_.front().deadline <= runtime_.get_time()) {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
-#include <map>
 
 #include "runtime/runtime.h"
 #include "store/log_format.h"
@@ -9,7 +9,7 @@
 namespace dodeca::store {
 
 // The bytes per segment that a read may still access, whether or not the index references them.
-using PinnedBytes = std::map<SegmentId, std::uint64_t>;
+using PinnedBytes = boost::unordered_flat_map<SegmentId, std::uint64_t>;
 
 // Prevents the deletion of the segments of some extents while it exists.
 class PinnedExtents {
@@ -45,6 +45,11 @@ class RetainedBlobs {
 
  private:
   using Key = std::pair<GroupId, BlobId>;
+  struct KeyHash {
+    std::size_t operator()(const Key& key) const {
+      return mix_bits(key.second.timestamp_us) ^ key.second.random;
+    }
+  };
   struct RetainedBlob {
     RetainedBlob(Key blob_key, TimePoint expiry, std::shared_ptr<PinnedBytes> pinned_bytes,
                  ExtentList extents)
@@ -64,7 +69,7 @@ class RetainedBlobs {
   std::function<void()> on_expiry_;
   std::shared_ptr<PinnedBytes> pinned_bytes_ = std::make_shared<PinnedBytes>();
   std::list<RetainedBlob> queue_;  // By ascending deadline.
-  std::map<Key, std::list<RetainedBlob>::iterator> positions_;
+  boost::unordered_flat_map<Key, std::list<RetainedBlob>::iterator, KeyHash> positions_;
   Timer timer_;
 };
 

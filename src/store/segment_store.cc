@@ -98,8 +98,7 @@ Task<Status> SegmentStore::close() {
 }
 
 StoreUsage SegmentStore::get_usage() const {
-  const std::uint64_t used_bytes =
-      tables_.get_total_segment_size() + context_.budget.get_index_size();
+  const std::uint64_t used_bytes = get_used_bytes();
   return {used_bytes,
           std::max(log_->get_stall_duration(),
                    context_.reads.get_stall_duration(context_.runtime.get_time())),
@@ -314,7 +313,7 @@ Status SegmentStore::admit_record(const LogRecord& record, const EncodedRecord& 
   }
   const std::optional<SpaceClass> space_class = classify_record(record, priority);
   if (!space_class) return {};
-  const std::uint64_t used_bytes = get_usage().used_bytes +
+  const std::uint64_t used_bytes = get_used_bytes() +
                                    log_->get_queued_bytes(WritePriority::kClient) +
                                    log_->get_queued_bytes(WritePriority::kBackground);
   const std::uint64_t limit = context_.budget.get_limit(*space_class);
@@ -322,6 +321,10 @@ Status SegmentStore::admit_record(const LogRecord& record, const EncodedRecord& 
   context_.request_reclamation();
   return make_error(ErrorCode::kNoSpace, "disk is full: used_bytes={} record_size={} limit={}",
                     used_bytes, encoded.total_size, limit);
+}
+
+std::uint64_t SegmentStore::get_used_bytes() const {
+  return tables_.get_total_segment_size() + context_.budget.get_index_size();
 }
 
 bool SegmentStore::is_flush_due() const {

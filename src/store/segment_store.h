@@ -87,6 +87,7 @@ class SegmentStore final : public Store, private LogListener {
   // Calls step(cursor) until it returns true. Fails if `shard` is removed meanwhile.
   Task<Status> run_removal_steps(std::optional<ShardId> shard,
                                  std::function<bool(std::string& cursor)> step);
+  std::uint64_t get_used_bytes() const;
   bool is_flush_due() const;
   bool is_being_removed(GroupId group) const;
 

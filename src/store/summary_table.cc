@@ -32,9 +32,9 @@ std::vector<RangeSummary> SummaryTable::list_children(GroupId group, SummaryRang
   return children;
 }
 
-void SummaryTable::collect_updates(std::vector<IndexUpdate>& updates) {
+void SummaryTable::collect_updates(IndexBatch& batch) {
   apply_deltas();
-  ranges_.collect_updates(updates);
+  ranges_.collect_updates(batch);
 }
 
 void SummaryTable::apply_deltas() {

@@ -16,7 +16,7 @@ class SummaryTable {
   void add_delta(GroupId group, const WriteId& id, const SummaryEntry& delta);
   std::vector<RangeSummary> list_children(GroupId group, SummaryRange parent);
 
-  void collect_updates(std::vector<IndexUpdate>& updates);
+  void collect_updates(IndexBatch& batch);
   void mark_clean() { ranges_.mark_clean(); }
   void trim_cache() { ranges_.trim_cache(); }
 

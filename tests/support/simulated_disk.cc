@@ -131,7 +131,7 @@ class SimulatedDisk::SimulatedIndex final : public Index {
     DODECA_RETURN_IF_ERROR(disk_.inject_failure(disk_.options_.read_failure_probability, "get"));
     return content_->find_value(key);
   }
-  Status apply(const std::vector<IndexUpdate>& batch) override {
+  Status apply(IndexBatch batch) override {
     content_->apply_batch(batch);
     return {};
   }

@@ -42,10 +42,10 @@ std::unique_ptr<IndexCursor> SimulatedIndexContent::create_cursor(std::string en
   return std::make_unique<Cursor>(*this, std::move(end_key));
 }
 
-void SimulatedIndexContent::apply_batch(const std::vector<IndexUpdate>& batch) {
+void SimulatedIndexContent::apply_batch(const IndexBatch& batch) {
   ++version_;
-  for (const IndexUpdate& update : batch) {
-    undo_log_.push_back({version_, {update.key, apply_update(update)}});
+  for (const IndexUpdate& update : batch.get_updates()) {
+    undo_log_.push_back({version_, std::string(update.key), apply_update(update)});
   }
 }
 
@@ -59,7 +59,7 @@ void SimulatedIndexContent::lose_unflushed_batches(Random& random, double loss_p
         random.draw_bool(loss_probability) ? 0 : random.draw_element(undo_log_).version;
     for (; !undo_log_.empty() && undo_log_.back().version >= first_lost_version;
          undo_log_.pop_back()) {
-      apply_update(undo_log_.back().inverse_update);
+      apply_update({undo_log_.back().key, undo_log_.back().old_value});
     }
   }
   undo_log_.clear();
@@ -68,7 +68,7 @@ void SimulatedIndexContent::lose_unflushed_batches(Random& random, double loss_p
 
 std::optional<std::string> SimulatedIndexContent::apply_update(const IndexUpdate& update) {
   std::optional<std::string> old_value;
-  const auto [row, is_new] = rows_.try_emplace(update.key);
+  const auto [row, is_new] = rows_.try_emplace(std::string(update.key));
   if (!is_new) {
     size_bytes_ -= update.key.size() + row->second.size();
     old_value = std::move(row->second);

@@ -15,7 +15,7 @@ class SimulatedIndexContent {
   // Use of the cursor after a change of the rows aborts.
   std::unique_ptr<IndexCursor> create_cursor(std::string end_key) const;
   std::uint64_t get_size_bytes() const { return size_bytes_; }
-  void apply_batch(const std::vector<IndexUpdate>& batch);
+  void apply_batch(const IndexBatch& batch);
 
   // Identifies the batches so far.
   std::uint64_t get_version() const { return version_; }
@@ -27,7 +27,8 @@ class SimulatedIndexContent {
   class Cursor;
   struct Undo {
     std::uint64_t version = 0;  // Of the batch.
-    IndexUpdate inverse_update;
+    std::string key;
+    std::optional<std::string> old_value;
   };
 
   // Returns the previous value.

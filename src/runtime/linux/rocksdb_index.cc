@@ -42,19 +42,21 @@ rocksdb::Options make_options() {
   options.listeners.push_back(std::make_shared<ManualRecoveryListener>());
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
   options.compression = rocksdb::kNoCompression;
-  options.write_buffer_size = 4 << 20;
+  options.write_buffer_size = 16 << 20;
   options.memtable_whole_key_filtering = true;
-  options.memtable_prefix_bloom_size_ratio = 0.02;
+  options.memtable_prefix_bloom_size_ratio = 0.01;
   // A write stall blocks the event loop, so there is slack for a slow flush or compaction.
   options.max_write_buffer_number = 4;
   options.level0_slowdown_writes_trigger = 40;
   options.level0_stop_writes_trigger = 60;
-  options.max_bytes_for_level_base = 32 << 20;
+  options.level0_file_num_compaction_trigger = 8;
+  options.max_bytes_for_level_base = 128 << 20;
   options.level_compaction_dynamic_level_bytes = true;
   options.max_background_jobs = 2;
   options.max_file_opening_threads = 1;
-  // Also bounds the memory of the index and filter blocks, which open files hold.
-  options.max_open_files = 256;
+  // For 128 GiB of index. A file is opened at its first use, and then holds its index and filter
+  // blocks in memory.
+  options.max_open_files = 2048;
   options.table_cache_numshardbits = 0;
   options.allow_fallocate = false;
   options.max_manifest_file_size = 4 << 20;
@@ -66,35 +68,105 @@ rocksdb::Options make_options() {
   return options;
 }
 
+// A batch that RocksDB may not have yet. Reads see it on top of the database.
+class PendingBatch {
+ public:
+  explicit PendingBatch(IndexBatch batch) : batch_(std::move(batch)) { batch_.sort_updates(); }
+
+  std::span<const IndexUpdate> get_updates_from(std::string_view first_key) const {
+    const std::span<const IndexUpdate> updates = batch_.get_updates();
+    return {std::ranges::lower_bound(updates, first_key, {}, &IndexUpdate::key), updates.end()};
+  }
+  // Thread-safe. Does nothing once a call has succeeded.
+  rocksdb::Status write_once(rocksdb::DB& database) {
+    const std::lock_guard lock(mutex_);
+    if (is_written_) return rocksdb::Status::OK();
+    rocksdb::WriteBatch updates;
+    for (const auto& [key, value] : batch_.get_updates()) {
+      rocksdb::Status status = value ? updates.Put(key, *value) : updates.Delete(key);
+      if (!status.ok()) return status;
+    }
+    rocksdb::WriteOptions options;
+    options.disableWAL = true;
+    rocksdb::Status status = database.Write(options, &updates);
+    is_written_ = status.ok();
+    return status;
+  }
+
+ private:
+  IndexBatch batch_;
+  std::mutex mutex_;
+  bool is_written_ = false;
+};
+
 class RocksdbCursor final : public IndexCursor {
  public:
-  RocksdbCursor(rocksdb::DB& database, std::string end_key)
-      : path_(database.GetName()), end_key_(std::move(end_key)), upper_bound_(end_key_) {
+  // `pending_batch` may be null.
+  RocksdbCursor(rocksdb::DB& database, const PendingBatch* pending_batch, std::string end_key)
+      : path_(database.GetName()),
+        pending_batch_(pending_batch),
+        end_key_(std::move(end_key)),
+        upper_bound_(end_key_) {
     rocksdb::ReadOptions options;
     options.iterate_upper_bound = &upper_bound_;
     iterator_.reset(database.NewIterator(options));
   }
 
-  void seek(std::string_view key) override { iterator_->Seek(key); }
-  void advance() override { iterator_->Next(); }
-  bool is_valid() const override { return iterator_->Valid(); }
+  void seek(std::string_view key) override {
+    iterator_->Seek(key);
+    if (pending_batch_ != nullptr) updates_ = pending_batch_->get_updates_from(key);
+    skip_removed_keys();
+  }
+  void advance() override {
+    skip_key();
+    skip_removed_keys();
+  }
+  bool is_valid() const override { return iterator_->Valid() || is_at_update(); }
   Status get_status() const override { return convert_status(iterator_->status(), "scan", path_); }
-  std::string_view get_key() const override { return iterator_->key().ToStringView(); }
-  std::string_view get_value() const override { return iterator_->value().ToStringView(); }
+  std::string_view get_key() const override {
+    return is_at_update() ? updates_.front().key : iterator_->key().ToStringView();
+  }
+  std::string_view get_value() const override {
+    return is_at_update() ? *updates_.front().value : iterator_->value().ToStringView();
+  }
 
  private:
+  bool is_at_update() const {
+    if (updates_.empty() || updates_.front().key >= end_key_) return false;
+    return iterator_->Valid() ? updates_.front().key <= iterator_->key().ToStringView()
+                              : iterator_->status().ok();
+  }
+  void skip_key() {
+    const bool was_at_update = is_at_update();
+    if (iterator_->Valid() && iterator_->key().ToStringView() == get_key()) iterator_->Next();
+    if (was_at_update) updates_ = updates_.subspan(1);
+  }
+  void skip_removed_keys() {
+    while (is_at_update() && !updates_.front().value) skip_key();
+  }
+
   const std::string& path_;
+  const PendingBatch* pending_batch_;
+  std::span<const IndexUpdate> updates_;  // Those of `pending_batch_` from the position on.
   std::string end_key_;
   rocksdb::Slice upper_bound_;
   std::unique_ptr<rocksdb::Iterator> iterator_;
 };
 
+// Inserting into the memtable is two thirds of the cost of a write-back, so a thread does it. If
+// that is late or fails, the next apply or flush does it.
 class RocksdbIndex final : public Index {
  public:
   RocksdbIndex(std::unique_ptr<rocksdb::DB> database, CallbackQueue& completions)
-      : database_(std::move(database)), flusher_(completions, 1) {}
+      : database_(std::move(database)), workers_(completions, 2) {}
 
   Result<std::optional<std::string>> get(std::string_view key) override {
+    if (pending_batch_) {
+      const std::span<const IndexUpdate> updates = pending_batch_->get_updates_from(key);
+      if (!updates.empty() && updates[0].key == key) {
+        return std::optional<std::string>(updates[0].value);
+      }
+    }
     std::string value;
     const rocksdb::Status status = database_->Get(rocksdb::ReadOptions(), key, &value);
     if (status.IsNotFound()) return std::nullopt;
@@ -102,27 +174,26 @@ class RocksdbIndex final : public Index {
     return value;
   }
 
-  Status apply(const std::vector<IndexUpdate>& batch) override {
-    rocksdb::WriteBatch updates;
-    for (const auto& [key, value] : batch) {
-      DODECA_RETURN_IF_ERROR(convert_status(value ? updates.Put(key, *value) : updates.Delete(key),
-                                            "update", database_->GetName()));
-    }
-    rocksdb::WriteOptions options;
-    options.disableWAL = true;
-    return convert_status(database_->Write(options, &updates), "update", database_->GetName());
+  Status apply(IndexBatch batch) override {
+    DODECA_RETURN_IF_ERROR(
+        convert_status(write_batch(pending_batch_), "update", database_->GetName()));
+    pending_batch_ = std::make_shared<PendingBatch>(std::move(batch));
+    tasks_.spawn(write_in_background(pending_batch_));
+    return {};
   }
 
   std::unique_ptr<IndexCursor> create_cursor(std::string end_key) override {
-    return std::make_unique<RocksdbCursor>(*database_, std::move(end_key));
+    return std::make_unique<RocksdbCursor>(*database_, pending_batch_.get(), std::move(end_key));
   }
 
   Task<Status> flush() override {
-    return flusher_.run_function([this] {
-      rocksdb::Status status = database_->Flush(rocksdb::FlushOptions());
-      if (status.IsNoSpace() && database_->Resume().ok()) {
-        status = database_->Flush(rocksdb::FlushOptions());
-      }
+    return workers_.run_function([this, batch = std::weak_ptr(pending_batch_)] {
+      const auto write_and_flush = [&] {
+        const rocksdb::Status status = write_batch(batch);
+        return status.ok() ? database_->Flush(rocksdb::FlushOptions()) : status;
+      };
+      rocksdb::Status status = write_and_flush();
+      if (status.IsNoSpace() && database_->Resume().ok()) status = write_and_flush();
       return convert_status(status, "flush", database_->GetName());
     });
   }
@@ -134,8 +205,21 @@ class RocksdbIndex final : public Index {
   }
 
  private:
+  // Thread-safe. A batch expires only after it is written.
+  rocksdb::Status write_batch(const std::weak_ptr<PendingBatch>& weak_batch) {
+    const std::shared_ptr<PendingBatch> batch = weak_batch.lock();
+    return batch ? batch->write_once(*database_) : rocksdb::Status::OK();
+  }
+  Task<> write_in_background(std::weak_ptr<PendingBatch> batch) {
+    const bool is_written =
+        co_await workers_.run_function([this, batch] { return write_batch(batch).ok(); });
+    if (is_written && batch.lock() == pending_batch_) pending_batch_.reset();
+  }
+
   std::unique_ptr<rocksdb::DB> database_;
-  WorkerPool flusher_;  // Destroyed first, because its jobs use `database_`.
+  std::shared_ptr<PendingBatch> pending_batch_;
+  WorkerPool workers_;  // Its jobs use the members above.
+  TaskScope tasks_;
 };
 
 }  // namespace

@@ -148,7 +148,7 @@ TEST_F(LinuxDiskTest, IndexAppliesBatchesInOrderAndBoundsItsCursor) {
   const auto index = open_index();
   ASSERT_TRUE(index->apply({{"a", "1"}, {"b", "2"}, {"c", "3"}, {"d", ""}, {"e", "5"}}));
   ASSERT_TRUE(run_task(index->flush()));
-  ASSERT_TRUE(index->apply({{"b", "x"}, {"b", "y"}, {"c", std::nullopt}}));
+  ASSERT_TRUE(index->apply({{"c", std::nullopt}, {"b", "y"}}));
   EXPECT_EQ(index->get("c").value(), std::nullopt);
   EXPECT_EQ(index->get("d").value(), "");
   EXPECT_GT(index->get_disk_bytes(), 0);
@@ -160,6 +160,38 @@ TEST_F(LinuxDiskTest, IndexAppliesBatchesInOrderAndBoundsItsCursor) {
   }
   EXPECT_TRUE(cursor->get_status());
   EXPECT_THAT(rows, ElementsAre("b=y", "d="));
+}
+
+// The last batch is read from memory until the event loop learns that a thread has written it.
+TEST_F(LinuxDiskTest, IndexMatchesAMapWhetherOrNotItsLastBatchIsWritten) {
+  Random random(1);
+  const auto draw_key = [&] { return std::to_string(random.draw_below(40)); };
+  const auto index = open_index();
+  std::map<std::string, std::string> rows;
+  for (int round = 0; round < 300; ++round) {
+    IndexBatch batch;
+    for (const std::string& key : std::set{draw_key(), draw_key(), draw_key(), draw_key()}) {
+      if (random.draw_bool(0.5)) {
+        batch.add_update({key, rows[key] = std::to_string(round)});
+      } else {
+        rows.erase(key);
+        batch.add_update({key, std::nullopt});
+      }
+    }
+    ASSERT_TRUE(index->apply(std::move(batch)));
+    if (random.draw_bool(0.3)) run_task(runtime_->sleep_for(1ms));
+    if (random.draw_bool(0.02)) ASSERT_TRUE(run_task(index->flush()));
+
+    const auto [first_key, end_key] = std::minmax({draw_key(), draw_key()});
+    EXPECT_EQ(index->get(first_key).value(),
+              rows.contains(first_key) ? std::optional(rows[first_key]) : std::nullopt);
+    std::vector<std::pair<const std::string, std::string>> scanned_rows;
+    const auto cursor = index->create_cursor(end_key);
+    for (cursor->seek(first_key); cursor->is_valid(); cursor->advance()) {
+      scanned_rows.emplace_back(cursor->get_key(), cursor->get_value());
+    }
+    EXPECT_EQ(scanned_rows, std::vector(rows.lower_bound(first_key), rows.lower_bound(end_key)));
+  }
 }
 
 TEST_F(LinuxDiskTest, FlushedIndexIsCompleteWithoutACleanClose) {
