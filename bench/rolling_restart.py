@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import math
 import shlex
 import subprocess
 from pathlib import Path
@@ -17,7 +18,7 @@ from harness.cluster import DODECA_PATH, JsonObject, LocalCluster
 from harness.load import LoadOptions, count_failed_requests, preload_objects, start_load
 
 ROLL_LIMIT_S = 180
-ROLL_STEPS = {"lease_seconds": "lease", "command_seconds": "restart", "catch_up_seconds": "catch-up"}
+ROLL_STEPS = ("lease", "command", "catch_up")
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -43,7 +44,7 @@ def roll_nodes(cluster: LocalCluster, timeout_s: int) -> JsonObject:
         for action in ("stop", "start")
     )
     result = subprocess.run(
-        [DODECA_PATH, "maintenance", "roll", "--all", "--expect-restart", "--json"]
+        [str(DODECA_PATH), "maintenance", "roll", "--all", "--expect-restart", "--json"]
         + [f"--exec={restart_command}", f"--timeout={timeout_s}s"]
         + [f"--config={cluster.read_description()['config']}"],
         stdout=subprocess.PIPE,
@@ -82,16 +83,16 @@ def measure_roll(cluster: LocalCluster, arguments: argparse.Namespace) -> JsonOb
 def print_figures(result: JsonObject) -> None:
     roll, load = result["roll"], result["load"]
     total = load["total"]
-    slowest_wave = max(roll["waves"], key=lambda wave: sum(wave[step] for step in ROLL_STEPS))
+    step_durations = [[wave[f"{step}_seconds"] for step in ROLL_STEPS] for wave in roll["waves"]]
+    lease_s, restart_s, catch_up_s = max(step_durations, key=math.fsum)
     windows = [window for window in load["windows"] if window["start_s"] < roll["seconds"]]
     p99_ms = max(window[kind]["p99_ms"] for window in windows for kind in ("reads", "writes"))
     rows = {
         "Requests": f"{total['count']:,} at {total['ops_per_s']:,.0f}/s",
         "Worst window p99": f"{p99_ms:.1f} ms during the roll",
         "Longest wait": f"{total['max_ms']:.1f} ms",
-        "Slowest wave": ", ".join(
-            f"{label} {slowest_wave[step]:.1f} s" for step, label in ROLL_STEPS.items()
-        ),
+        "Slowest wave": f"lease {lease_s:.1f} s, restart {restart_s:.1f} s,"
+        f" catch-up {catch_up_s:.1f} s",
         "Bytes caught up": f"{result['traffic']['catch_up_bytes']:,}",
         "Audit": "passed" if result["has_audit_passed"] else "FAILED",
         "Nodes restarted": f"{result['restarted_count']} of {result['node_count']}",

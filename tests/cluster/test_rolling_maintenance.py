@@ -300,7 +300,7 @@ def test_expansion_and_drain_show_their_progress(cluster: ObservedCluster) -> No
     objects.put_objects("object", [200_000] * 40)
     cluster.run_local("add-rack")
     wait_until(
-        lambda: cluster.query_json("rebalance", "plan")["total_bytes"] > 500_000,
+        lambda: int(cluster.query_json("rebalance", "plan")["total_bytes"]) > 500_000,
         "the heartbeats include the objects",
     )
     plan = cluster.query_json("rebalance", "plan", "--throttle=1kB/s")
