@@ -9,6 +9,17 @@ constexpr std::size_t kMaxDeltaCount = 1024;
 constexpr std::size_t kMaxDeltaBytes = 1 << 20;
 constexpr Duration kMaxWait = 60s;
 
+// A catch-up commits many maps that only shorten NodeInfo::incomplete_groups.
+bool affects_all_groups(const ClusterMap& map, const MapDelta& delta) {
+  return delta.header || delta.barrier || std::ranges::any_of(delta.nodes, [&](const auto& entry) {
+           if (to_integer(entry.first) >= map.nodes.size()) return true;
+           NodeInfo node = map.get_node(entry.first);
+           node.has_reported = entry.second.has_reported;
+           node.incomplete_groups = entry.second.incomplete_groups;
+           return node != entry.second;
+         });
+}
+
 }  // namespace
 
 void MapHistory::publish_map(ClusterMap map) {
@@ -51,8 +62,8 @@ Status MapHistory::apply_update(const MapUpdate& update) {
     status = deserialize<MapDelta>(bytes).and_then([&](MapDelta delta) -> Status {
       if (delta.epoch <= map_->epoch) return {};
       DODECA_RETURN_IF_ERROR(check_seal(delta.epoch));
-      change.affects_all_groups |= delta.header || delta.barrier || !delta.nodes.empty();
-      for (const auto& [group, placement] : delta.groups) change.changed_groups.push_back(group);
+      change.affects_all_groups |= affects_all_groups(*map_, delta);
+      for (const auto& [group, group_delta] : delta.groups) change.changed_groups.push_back(group);
       if (map_.use_count() > 1) map_ = std::make_shared<ClusterMap>(*map_);
       DODECA_RETURN_IF_ERROR(apply_map_delta(*map_, std::move(delta)));
       // A slice would keep the whole receive buffer allocated.

@@ -8,8 +8,9 @@ namespace dodeca {
 
 // What may differ between two maps.
 struct MapChange {
-  bool is_snapshot = false;             // Anything.
-  bool affects_all_groups = false;      // A node, the header or the barrier.
+  bool is_snapshot = false;  // Anything.
+  // The header, the barrier, or a node in more than has_reported and incomplete_groups.
+  bool affects_all_groups = false;
   std::vector<GroupId> changed_groups;  // May repeat a group.
 };
 

@@ -39,12 +39,6 @@ std::optional<std::size_t> get_new_size(std::size_t size, const std::map<Id, T>&
   return size;
 }
 
-template <class Id, class T>
-void apply_elements(std::vector<T>& elements, std::size_t new_size, std::map<Id, T>& changes) {
-  elements.resize(new_size);
-  for (auto& [id, value] : changes) elements[to_integer(id)] = std::move(value);
-}
-
 template <class Key, class T>
 void apply_entries(std::map<Key, T>& entries, std::map<Key, std::optional<T>>& changes) {
   for (auto& [name, value] : changes) {
@@ -54,6 +48,28 @@ void apply_entries(std::map<Key, T>& entries, std::map<Key, std::optional<T>>& c
       entries.erase(name);
     }
   }
+}
+
+std::map<GroupId, GroupDelta> find_changed_groups(const ClusterMap& previous,
+                                                  const ClusterMap& next) {
+  std::map<GroupId, GroupDelta> changes;
+  for (const auto& [id, group] : find_changed_elements<GroupId>(previous.groups, next.groups)) {
+    GroupDelta& delta = changes[id] = {{}, group.min_changed_epoch, group.checkpoint};
+    const bool is_new = !previous.contains_shard({id, 0});
+    for (SlotIndex index = 0; index < kSlotCount; ++index) {
+      if (is_new || previous.get_slot({id, index}) != group.slots[index]) {
+        delta.slots.push_back({index, group.slots[index]});
+      }
+    }
+  }
+  return changes;
+}
+
+// Requires: the slot indexes are in range.
+void apply_group_delta(PlacementGroup& group, const GroupDelta& delta) {
+  for (const auto& [index, assignment] : delta.slots) group.slots[index] = assignment;
+  group.min_changed_epoch = delta.min_changed_epoch;
+  group.checkpoint = delta.checkpoint;
 }
 
 bool is_valid_group(const PlacementGroup& group, std::size_t node_count) {
@@ -66,6 +82,17 @@ bool is_valid_group(const PlacementGroup& group, std::size_t node_count) {
   });
 }
 
+bool is_valid_group_delta(const ClusterMap& map, GroupId id, const GroupDelta& delta,
+                          std::size_t node_count) {
+  if (std::ranges::any_of(delta.slots,
+                          [](const SlotDelta& slot) { return slot.index >= kSlotCount; })) {
+    return false;
+  }
+  PlacementGroup group = map.contains_shard({id, 0}) ? map.get_group(id) : PlacementGroup();
+  apply_group_delta(group, delta);
+  return is_valid_group(group, node_count);
+}
+
 bool is_valid_barrier(const std::optional<Barrier>& barrier, std::size_t group_count) {
   return !barrier || barrier->slots_by_group.size() == group_count;
 }
@@ -75,7 +102,7 @@ bool is_valid_barrier(const std::optional<Barrier>& barrier, std::size_t group_c
 MapDelta compute_map_delta(const ClusterMap& previous, const ClusterMap& next) {
   MapDelta delta{.epoch = next.epoch,
                  .nodes = find_changed_elements<NodeId>(previous.nodes, next.nodes),
-                 .groups = find_changed_elements<GroupId>(previous.groups, next.groups),
+                 .groups = find_changed_groups(previous, next),
                  .buckets = find_changed_entries(previous.buckets, next.buckets),
                  .access_keys = find_changed_entries(previous.access_keys, next.access_keys)};
   delta.deleted_buckets = find_changed_entries(previous.deleted_buckets, next.deleted_buckets);
@@ -90,7 +117,7 @@ Status apply_map_delta(ClusterMap& map, MapDelta delta) {
   if (delta.epoch != map.epoch + 1 || !node_count || !group_count ||
       !is_valid_barrier(delta.barrier ? *delta.barrier : map.barrier, *group_count) ||
       !std::ranges::all_of(delta.groups, [&](const auto& entry) {
-        return is_valid_group(entry.second, *node_count);
+        return is_valid_group_delta(map, entry.first, entry.second, *node_count);
       })) {
     return make_error(ErrorCode::kCorruption, "the delta of epoch={} does not apply to epoch={}",
                       delta.epoch, map.epoch);
@@ -98,8 +125,10 @@ Status apply_map_delta(ClusterMap& map, MapDelta delta) {
   map.epoch = delta.epoch;
   if (delta.header) map.header = std::move(*delta.header);
   if (delta.barrier) map.barrier = std::move(*delta.barrier);
-  apply_elements(map.nodes, *node_count, delta.nodes);
-  apply_elements(map.groups, *group_count, delta.groups);
+  map.nodes.resize(*node_count);
+  for (auto& [id, node] : delta.nodes) map.get_node(id) = std::move(node);
+  map.groups.resize(*group_count);
+  for (const auto& [id, group] : delta.groups) apply_group_delta(map.groups[to_integer(id)], group);
   apply_entries(map.buckets, delta.buckets);
   apply_entries(map.access_keys, delta.access_keys);
   apply_entries(map.deleted_buckets, delta.deleted_buckets);

@@ -5,12 +5,24 @@
 
 namespace dodeca {
 
+struct SlotDelta {
+  SlotIndex index = 0;
+  SlotAssignment assignment;
+};
+
+// Lists only the changed slots, because the plan of a rebalance changes one in nearly every group.
+struct GroupDelta {
+  std::vector<SlotDelta> slots;
+  Epoch min_changed_epoch = 0;
+  GroupCheckpoint checkpoint;
+};
+
 // The difference between the maps of epoch - 1 and `epoch`.
 struct MapDelta {
   Epoch epoch = 0;
   std::optional<MapHeader> header;
   std::map<NodeId, NodeInfo> nodes;
-  std::map<GroupId, PlacementGroup> groups;
+  std::map<GroupId, GroupDelta> groups;
   std::optional<std::optional<Barrier>> barrier;
   // An empty value removes the entry.
   std::map<std::string, std::optional<Bucket>> buckets;

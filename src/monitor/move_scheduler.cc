@@ -10,6 +10,9 @@ namespace {
 
 // A switching slot is unavailable, so a destination gets no more than it can verify promptly.
 constexpr std::uint32_t kMaxSwitchesPerNode = 16;
+// Every switch is followed by a release, and each map wakes every process, so the switches of
+// destinations that are still copying are collected for this long.
+constexpr Duration kSwitchInterval = 1s;
 constexpr Duration kRateWindow = 5s;
 // Divides the rate of moves during a rebuild. They do not stop, because a rebuild can be blocked by
 // the full disk that they relieve.
@@ -91,9 +94,10 @@ bool MoveScheduler::is_switch_held(ShardId shard, const NodeSet& held_nodes) con
          });
 }
 
-void MoveScheduler::append_commands(const NodeSet& held_nodes,
-                                    std::vector<Command>& commands) const {
+void MoveScheduler::append_commands(const NodeSet& held_nodes, std::vector<Command>& commands) {
   const ClusterMap& map = context_.map;
+  const bool is_switch_due = context_.get_time() >= next_switch_time_;
+  if (is_switch_due) next_switch_time_ = context_.get_time() + kSwitchInterval;
   for (const ShardId shard : context_.role_index.switching_shards) {
     if (can_switch_back(map, shard)) {
       commands.emplace_back(command::SwitchBack{{shard, map.get_slot(shard).tenure_epoch}});
@@ -109,6 +113,10 @@ void MoveScheduler::append_commands(const NodeSet& held_nodes,
       if (!can_release_slot(map, release)) continue;
       commands.emplace_back(release);
       --switch_count;
+    }
+    if (!is_switch_due && heartbeat->runnable_copy_count > 0 &&
+        heartbeat->copied_shards.size() < kMaxSwitchesPerNode) {
+      continue;
     }
     for (const ShardTenure& tenure : heartbeat->copied_shards) {
       if (switch_count >= kMaxSwitchesPerNode) break;

@@ -28,7 +28,7 @@ class MoveScheduler {
 
   // Appends the releases, switches and switches back that are due, also those of rebuilds. No new
   // switch starts in a group that involves one of `held_nodes`.
-  void append_commands(const NodeSet& held_nodes, std::vector<Command>& commands) const;
+  void append_commands(const NodeSet& held_nodes, std::vector<Command>& commands);
   // Returns the share of `node` in the throttle, or nothing if that is unlimited. While
   // clients' latency is high, an unlimited throttle counts as the default one.
   std::optional<std::uint64_t> get_move_rate(NodeId node, bool is_rebuild_running) const;
@@ -51,6 +51,7 @@ class MoveScheduler {
   const FailureDetector& detector_;
   const ClientLoadTracker& client_load_;
   std::deque<Sample> samples_;
+  TimePoint next_switch_time_;
 };
 
 // Returns the part `weight` / `total_weight` of `rate`, and at least 1. A node with no weight gets

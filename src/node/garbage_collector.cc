@@ -80,6 +80,15 @@ bool GarbageCollector::has_due_blobs(const ShardState& shard) const {
 
 void GarbageCollector::start_removals() {
   for (const auto& [group, shard] : table_.get_states()) start_collection(*shard);
+  start_bucket_drops();
+}
+
+void GarbageCollector::handle_role_update(const RoleUpdate& update) {
+  for (ShardState* shard : update.affected_states) start_collection(*shard);
+  start_bucket_drops();
+}
+
+void GarbageCollector::start_bucket_drops() {
   const MapPointer map = connection_.get_map();
   if (bucket_tasks_.empty() && dropped_bucket_epoch_ < map->epoch) {
     bucket_tasks_.spawn(drop_deleted_buckets());

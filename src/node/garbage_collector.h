@@ -18,8 +18,10 @@ class GarbageCollector {
                    RecordPuller& puller)
       : connection_(connection), store_(store), table_(table), puller_(puller) {}
 
-  // Starts the removals that are due. Runs after each change of the map and before each heartbeat.
+  // Starts the removals that are due. Runs before each heartbeat.
   void start_removals();
+  // Does the same for the shards that a map has affected.
+  void handle_role_update(const RoleUpdate& update);
   void start_attempts(const std::vector<CheckpointAttempt>& attempts);
   GarbageReport make_report() const;
 
@@ -30,6 +32,7 @@ class GarbageCollector {
  private:
   bool has_due_records(const ShardState& shard) const;
   bool has_due_blobs(const ShardState& shard) const;
+  void start_bucket_drops();
   void start_collection(ShardState& shard);
   Task<> collect_shard(ShardState& shard);
   Task<> run_attempt(ShardState& shard, Epoch epoch);

@@ -74,8 +74,9 @@ void MonitorSession::handle_map_change(const MapChange& change) {
   }
   settings_ = parse_settings(map->header);
   apply_settings_(settings_);
-  reconciler_.handle_role_update(table_.update_roles(*id, change));
-  collector_.start_removals();
+  const RoleUpdate update = table_.update_roles(*id, change);
+  reconciler_.handle_role_update(update);
+  collector_.handle_role_update(update);
 }
 
 Task<> MonitorSession::run_session() {

@@ -96,24 +96,25 @@ Task<> Reconciler::run_required_passes(ShardState& shard) {
   Duration retry_delay = kMinRetryDelay;
   while (true) {
     while (!is_pass_due(shard)) co_await shard.map_changed.wait();
-    Status status;
-    if (shard.role == ShardRole::kDestination) {
-      status = co_await run_copy_pass(shard);
-    } else if (table_.is_catch_up_due(shard)) {
-      status = co_await run_catch_up_pass(shard);
-    } else {
-      status = co_await run_barrier_pass(shard);
-    }
+    const Status status = co_await (shard.role == ShardRole::kDestination ? run_copy_pass(shard)
+                                                                          : run_owner_pass(shard));
     if (status) {
       retry_delay = kMinRetryDelay;
       shard.contents_changed.notify_all();
-      observer_();
+      // Each report of a partial catch-up would become a map. The next heartbeat carries it.
+      if (owner_pass_token_.use_count() == 1) observer_();
       continue;
     }
     log_debug("pass of group={} failed: {}", to_integer(shard.id.group), status.error().message);
     co_await shard.map_changed.wait_until(runtime_, runtime_.get_time() + retry_delay);
     retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
   }
+}
+
+Task<Status> Reconciler::run_owner_pass(ShardState& shard) {
+  const std::shared_ptr<int> token = owner_pass_token_;
+  co_return co_await (table_.is_catch_up_due(shard) ? run_catch_up_pass(shard)
+                                                    : run_barrier_pass(shard));
 }
 
 Task<Status> Reconciler::run_catch_up_pass(ShardState& shard) {

@@ -24,6 +24,7 @@ class Reconciler {
   bool is_pass_due(const ShardState& shard) const;
 
   Task<> run_required_passes(ShardState& shard);
+  Task<Status> run_owner_pass(ShardState& shard);
   Task<Status> run_catch_up_pass(ShardState& shard);
   Task<Status> run_barrier_pass(ShardState& shard);
   Task<Status> run_copy_pass(ShardState& shard);
@@ -40,7 +41,9 @@ class Reconciler {
   RecordPuller& puller_;
   PieceRepairer& repairer_;
   AntiEntropy anti_entropy_;
-  Semaphore concurrent_copies_{2};
+  Semaphore concurrent_copies_{4};
+  // Each running pass of an owner holds a copy, which also its cancellation releases.
+  std::shared_ptr<int> owner_pass_token_ = std::make_shared<int>();
   Epoch barrier_epoch_ = 0;
   // When the shards that the exchange has left open start to pull. Empty during the exchange.
   std::optional<TimePoint> barrier_pull_time_;

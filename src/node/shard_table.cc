@@ -54,6 +54,7 @@ RoleUpdate ShardTable::update_roles(NodeId self, const MapChange& change) {
   for (std::size_t index = 0; is_snapshot && index < map->groups.size(); ++index) {
     groups.push_back(GroupId(index));
   }
+  states_by_group_.resize(std::max(states_by_group_.size(), map->groups.size()));
   RoleUpdate update;
   for (const GroupId group : groups) {
     // The change also names the groups of a delta that was rejected.
@@ -87,7 +88,7 @@ ShardState* ShardTable::update_role(const ClusterMap& map, GroupId group) {
   state.id = {group, assignment->slot};
   state.role = assignment->role;
   state.tenure_epoch = assignment->tenure_epoch;
-  return &state;
+  return states_by_group_[to_integer(group)] = &state;
 }
 
 void ShardTable::close_table() {
@@ -102,14 +103,10 @@ void ShardTable::cancel_tasks() {
 }
 
 void ShardTable::retire_state(GroupId group) {
+  states_by_group_[to_integer(group)] = nullptr;
   retired_states_.push_back(std::move(states_.extract(group).mapped()));
   Runtime& runtime = connection_.get_runtime();
   runtime.start_timer(retirement_timer_, runtime.get_time(), [this] { retired_states_.clear(); });
-}
-
-ShardState* ShardTable::find_state(GroupId group) {
-  const auto entry = states_.find(group);
-  return entry == states_.end() ? nullptr : entry->second.get();
 }
 
 Task<Status> ShardTable::fetch_sender_epoch(Epoch epoch) {

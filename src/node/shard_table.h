@@ -78,7 +78,10 @@ class ShardTable {
   void cancel_tasks();
 
   // Pointers to states are valid until a suspension, and within the state's own tasks.
-  ShardState* find_state(GroupId group);
+  ShardState* find_state(GroupId group) {
+    return to_integer(group) < states_by_group_.size() ? states_by_group_[to_integer(group)]
+                                                       : nullptr;
+  }
   const std::map<GroupId, std::unique_ptr<ShardState>>& get_states() const { return states_; }
   // Requires: update_roles was called.
   NodeId get_node_id() const { return self_; }
@@ -129,6 +132,7 @@ class ShardTable {
   NodeId self_ = kNoNode;
   bool is_closed_ = false;
   std::map<GroupId, std::unique_ptr<ShardState>> states_;
+  std::vector<ShardState*> states_by_group_;  // For the lookup of every request.
   // The map observer can run inside a task of a replaced state, so it must not destroy that state.
   std::vector<std::unique_ptr<ShardState>> retired_states_;
   std::optional<GroupId> group_being_removed_;

@@ -138,8 +138,7 @@ Task<Status> SegmentStore::remove_shard(ShardId shard) {
     if (is_closed_) co_return make_error(ErrorCode::kUnavailable, "the store is closed");
     co_await removal_finished_.wait();
   }
-  // Without the flush, a restart would list the shard again until it has repeated the removal.
-  co_return co_await tables_.flush();
+  co_return context_.failure.get_status();
 }
 
 Task<Result<PutWriteResult>> SegmentStore::put_write(ShardId shard, WriteRecord record,

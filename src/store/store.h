@@ -156,7 +156,8 @@ class Store {
   // `observer` runs inside each put_write that changes a root hash. It must not call the store.
   virtual void set_hash_observer(std::function<void(GroupId, const HashChange&)> observer) = 0;
   virtual Task<Status> set_marks(ShardId shard, ShardMarks marks) = 0;
-  // Removes the shard in bounded steps, also across a restart. Waits for a running removal.
+  // Removes the shard in bounded steps, also across a restart. Waits for a running removal. Until
+  // the next flush of the index, a restart lists the shard as being removed, and repeats the steps.
   virtual Task<Status> remove_shard(ShardId shard) = 0;
 
   // Completes when the mutations that precede the call have taken effect or failed.

@@ -42,7 +42,8 @@ TEST(MapDeltaTest, CarriesOnlyTheChanges) {
   next.buckets = {{"added", {}}};
   const MapDelta delta = compute_map_delta(previous, next);
   EXPECT_EQ(delta.nodes.size(), 1);
-  EXPECT_EQ(delta.groups.size(), 1);
+  ASSERT_EQ(delta.groups.size(), 1);
+  EXPECT_EQ(delta.groups.at(kShard.group).slots.size(), 1);
   EXPECT_FALSE(delta.header);
   ASSERT_TRUE(apply_map_delta(previous, deserialize<MapDelta>(serialize(delta)).value()));
   EXPECT_EQ(previous, next);
@@ -50,12 +51,14 @@ TEST(MapDeltaTest, CarriesOnlyTheChanges) {
 
 TEST(MapDeltaTest, RejectsAnInvalidDeltaWithoutChangingTheMap) {
   const ClusterMap original = make_test_map(12, 1);
-  PlacementGroup group = original.groups[0];
-  group.slots[5].destination = NodeId{12};
+  const SlotAssignment slot = original.groups[0].slots[5];
   const MapDelta deltas[] = {
       {.epoch = 3},
       {.epoch = 2, .nodes = {{NodeId{13}, {}}}},
-      {.epoch = 2, .groups = {{GroupId{0}, group}}},
+      {.epoch = 2,
+       .groups = {{GroupId{0}, {{{5, {.owner = slot.owner, .destination = NodeId{12}}}}}}}},
+      {.epoch = 2, .groups = {{GroupId{0}, {{{kSlotCount, slot}}}}}},
+      {.epoch = 2, .groups = {{GroupId{1}, {{{5, slot}}}}}},
       {.epoch = 2, .barrier = std::optional(Barrier{2, {SlotSet{}, SlotSet{}}})},
   };
   for (const MapDelta& delta : deltas) {
