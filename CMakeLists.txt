@@ -72,7 +72,10 @@ endif()
 
 file(GLOB store_bench_sources CONFIGURE_DEPENDS bench/store/*.cc)
 add_executable(store_bench ${store_bench_sources})
-target_link_libraries(store_bench PRIVATE dodeca_store $<$<NOT:$<BOOL:${DODECA_SANITIZERS}>>:jemalloc>)
+target_link_libraries(store_bench PRIVATE dodeca_store)
+if(NOT DODECA_SANITIZERS)
+  target_link_libraries(store_bench PRIVATE jemalloc)
+endif()
 
 enable_testing()
 add_subdirectory(tests)
