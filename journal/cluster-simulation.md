@@ -113,24 +113,33 @@ With the fixes above, a stricter availability check and full disks as a fault, 3
 
 | Seeds | Cause | Change |
 |---|---|---|
-| 213589, 297510 | Checker error. Bits were flipped on a previous holder just after the switch, and the replay after a power loss skipped the shard's records. The damage tracker forgets a previous holder at the release, before the check asks it. | A flip counts like a disk replacement for that check. Both seeds pass on replay. A model-made review found it could be stricter still: it need only exempt a holder that has restarted since. |
-| 212160 | A disk had received records only by reconciliation, so its map journal predated the placement. It was replaced and later put back, and the node refused to start. Nothing was lost. | **Open.** The fix that was tried is reverted; see below. |
+| 213589, 297510 | Checker error. Bits were flipped on a previous holder just after the switch, and the replay after a power loss skipped the shard's records. The damage tracker forgets a previous holder at the release, before the check asks it. | A flip exempts the holder from that check, but only if it hit a segment and the holder's log has been replayed since. |
+| 212160 | A disk had received records only by reconciliation, so its map journal predated the placement. It was replaced and later put back, and the node refused to start. Nothing was lost. | A disk without records makes the placement durable before its first pass; see below. |
 
 The first guess for 212160 was a missing journal. A test for that passed without any fix, which exposed it.
 
-Commit edc7ff6 made pulled records wait for a durable map, as a client's do, and has a directed test that
-fails without it. But records then waited in the map journal, where the node watches neither stalls nor
-failures. Commit 882f3e8 added the stall detection. Two tests in `test_disks.py` still failed: a node on a file
-system that another program had filled never caught up, and one without file descriptors never exited. A safe
-refusal to start is the smaller fault, so both commits are reverted. A better fix makes the journal durable
-once, when the placement first appears, and leaves the pull alone.
+| Option | Verdict |
+|---|---|
+| Pulled records wait for a durable map of their epoch, as a client's do (edc7ff6, reverted) | Each new epoch needs a journal write. A node on a file system that another program had filled never caught up, and one without file descriptors never exited. |
+| Write the journal in the background when the placement appears | A disk that joins later has the placement in its first map, which is written at once already. If that write fails, the next is 15 to 30 s later, and the pull comes first. |
+| **A catch-up or copy waits for a durable placement, but only on a disk without records** | Once per disk, and the pull is unchanged. Three directed tests (`*IsAcceptedAfterItWasReplaced*`) fail without it. |
 
-## The third run: one seed is open
+A pending write of the map journal counts as a disk stall. The first records of a bucket and every sync
+wait for it, so the log can stay idle on a disk that serves no write
+(`StalledMapJournalWriteIsReportedAsDiskStall`).
 
-At commit edc7ff6, which is now reverted, 102,399 of the same seeds passed, with 112 million operations and 5.4 million faults. In
-seed 267886 a PUT failed with "disk is full" although the checker saw a healthy quorum, 5.6 s after the seed's
-only full-disk fault began. No data was at risk. The cause is not established; the guess is that a node keeps
-its last measurement of the free space for some seconds after space has returned.
+## The third run of 102,400 seeds
+
+At commit edc7ff6, 102,399 of the same seeds passed, with 112 million operations and 5.4 million faults. In
+seed 267886 a PUT failed with "disk is full" although the checker saw a healthy quorum.
+
+The guess was a stale measurement of the free space. The trace showed that the disk was still full. It was
+one of exactly 10 barrier owners, and the barrier had been withdrawn 2.5 ms before the PUT began. The gateway
+and the full node still had the previous map, and that node's refusal ended the round before any other owner's
+fence could. A round that a full or failed disk has made hopeless now asks the leader for the latest map first,
+for at most 500 ms (`FullDiskFailsNoWriteUnderSupersededMap`). Concurrent refusals share that request.
+
+A full node still counts as available for a lease. If it is one of the last 10, writes fail until the lease ends.
 
 ## The simulator can fail
 

@@ -29,6 +29,18 @@ enough by itself: the budget demanded a sixth of the reserve (16 MiB at a 1 GiB 
 a compaction that fails midway consumes the released space. Both now account for the file. RocksDB's
 automatic recovery from `ENOSPC` is off, and a flush calls `Resume`, so that the store decides when to retry.
 
+**The reserve is no guarantee, so there is a last resort.** In one run of
+`test_cluster_with_full_file_systems_recovers` on a loaded machine, a node stayed at 0 free bytes for 80 s,
+until the test failed. Its log was not kept, and 20 further runs did not repeat it. Two unit tests then showed a
+way into that state and the lack of a way out. Compaction spent the reserve on segments whose retained blobs
+kept them for another 30 s; it now leaves those alone. And without room for a flush, no segment was ever deleted.
+Now the dead segments below the last flushed position are: a restart treats them as missing, and replays the
+mutations that made them dead.
+
+**Doubtful files are renamed, not deleted.** A segment unknown to the index used to be deleted, because a crash
+could undo a deletion. A directory sync after each deletion removes that case, so what remains is never routine.
+Temporary files and a corrupt index are still replaced, since they hold nothing of their own.
+
 **Isolation is decided greedily.** "Peers in two racks cannot reach it" is true of every node as soon as
 two isolated nodes report. The leader therefore takes the most reported node first and discards its reports.
 Ordinary traffic reaches few peers, so one report makes all nodes ping the suspect. They keep doing so while

@@ -15,7 +15,7 @@ work was in the places where the real steps are not.
 | A request is applied when it is admitted | A commit admitted before the horizon can still wait for its sync when the others pull. It then exists on one owner, and 11 free its pieces. | A checkpoint's source first drains its log queue. |
 | A pull is one message | A descent can copy a version and miss the tombstone above it, if the source collects meanwhile. | An owner serves no pull until it has collected. |
 | A pulled record is fenced at its destination | Only the source checked the fence. | The puller checks `changed_epoch` before it stores. |
-| A disk is a set of records | The index can be rebuilt from a log that has lost the tombstone's segment and kept the version's. | A rebuild resets the mark. |
+| A disk is a set of records | The index can be rebuilt from a log that has lost the tombstone's segment and kept the version's. | A rebuild resets the mark until the records are verified. |
 | Stored means stored | A replay skips a corrupt record, so the mark could outlive a tombstone that it vouches for. | The index is flushed before the mark is written. |
 | A lower mark discards at once | With indexes rebuilt on most owners, that would erase the group. | The discard waits until enough sources answer for a sync. |
 
@@ -29,7 +29,20 @@ collects it again without a new checkpoint. Only pulls have to wait.
 
 **Logging the removals.** A log record per removal would have to stay live until every segment with the
 removed versions is gone, which for cold data is never. Collection is repeatable, so it changes only the
-index. The price is the rule for rebuilds, and its limit: 5 indexes lost together close the group.
+index. The price is the rule for rebuilds.
+
+**Rebuilt indexes.** At first such a shard was treated like an old disk, which needs 7 or 8 sources, so 5
+lost indexes and a restart closed the group for good. But its log lacks nothing; it only has too much. And
+each owner with the mark has every live record begun before the horizon, so one of them can tell which records
+were collected. The owner now removes those and keeps its tenure. This is the only path for a rebuilt index,
+not a fallback, so that the random runs exercise it: 27 times in 400 seeds, 21 of them with a collected record.
+
+Revisions are the exception to "begun before the horizon": one can begin later and still lie below a collected
+tombstone. The source may also have missed a live one, so it is asked for the key instead of the write.
+
+With all 12 indexes lost, a vote among the logs does not help: the owners write and delete nearly the same
+segments, so in the test all 12 have the deleted version and none has its tombstone. That decision is the
+operator's (`accept_unverified_indexes`).
 
 **Finding garbage.** An exact minimum epoch needs an index seek per shard and heartbeat; a count per epoch
 grows with the epochs. The store keeps a count and two loose bounds, reset when the count reaches 0. Writes

@@ -133,7 +133,10 @@ Task<Status> IndexTables::flush() {
     status = write_back();
   }
   DODECA_CO_RETURN_IF_ERROR(status);
-  co_return latch_fatal_error(co_await index_->flush());
+  const SegmentId segment = checkpoint.position.segment;
+  DODECA_CO_RETURN_IF_ERROR(latch_fatal_error(co_await index_->flush()));
+  flushed_segment_ = segment;
+  co_return Status();
 }
 
 bool IndexTables::is_flush_due(std::uint64_t max_log_bytes) const {

@@ -38,6 +38,8 @@ class IndexTables {
   void advance_position(const RecordLocation& location, std::uint64_t end_offset);
   // Makes all changes so far durable. An error other than kNoSpace stops the store.
   Task<Status> flush();
+  // No restart replays a segment below this one.
+  SegmentId get_flushed_segment() const { return flushed_segment_; }
   // Whether the records since the last flush exceed `max_log_bytes` or are slow to replay.
   bool is_flush_due(std::uint64_t max_log_bytes) const;
   std::uint64_t get_index_size() { return index_->get_disk_bytes(); }
@@ -58,6 +60,7 @@ class IndexTables {
   std::unique_ptr<Index> index_;
   FailureLatch& failure_;
   Semaphore flush_mutex_{1};
+  SegmentId flushed_segment_ = checkpoint.position.segment;
   std::uint64_t max_entry_timestamp_us_ = checkpoint.max_entry_timestamp_us;
   std::uint64_t total_segment_size_ = 0;
   std::uint64_t dirty_metadata_bytes_ = 0;

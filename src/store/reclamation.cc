@@ -1,6 +1,7 @@
 #include "store/reclamation.h"
 
 #include "common/log.h"
+#include "common/rare_path.h"
 #include "store/compaction.h"
 
 namespace dodeca::store {
@@ -32,7 +33,8 @@ ReclamationPlan plan_reclamation(const StoreContext& context) {
     total_garbage_bytes += segment.size - used_bytes;
     const double fraction = static_cast<double>(used_bytes) / static_cast<double>(segment.size);
     if (fraction >= lowest_fraction ||
-        !context.budget.can_compact(context.tables.get_total_segment_size(), segment.live_bytes)) {
+        !context.budget.can_compact(context.tables.get_total_segment_size(), segment.live_bytes,
+                                    /*is_pinned=*/used_bytes > segment.live_bytes)) {
       continue;
     }
     lowest_fraction = fraction;
@@ -47,9 +49,17 @@ ReclamationPlan plan_reclamation(const StoreContext& context) {
   return plan;
 }
 
-Task<Status> delete_segments(StoreContext& context, const std::vector<SegmentId>& segments) {
+Task<Status> delete_segments(StoreContext& context, std::vector<SegmentId> segments) {
   // After the flush, no restart references these segments or replays them.
-  DODECA_CO_RETURN_IF_ERROR(co_await context.tables.flush());
+  const Status status = co_await context.tables.flush();
+  if (!status) {
+    // The flush may need the very space of these segments. A restart would find them missing, and
+    // then repeat the mutations that made them dead.
+    std::erase_if(segments,
+                  [&](SegmentId id) { return id >= context.tables.get_flushed_segment(); });
+    if (!has_error_code(status, ErrorCode::kNoSpace) || segments.empty()) co_return status;
+    count_rare_path("segments are deleted without an index flush");
+  }
   for (const SegmentId segment : segments) {
     DODECA_CO_RETURN_IF_ERROR(co_await context.files.remove_segment(segment));
     context.tables.erase_segment(segment);
@@ -61,12 +71,12 @@ Task<Status> delete_segments(StoreContext& context, const std::vector<SegmentId>
 // Returns whether it has made progress.
 Task<Result<bool>> run_pass(StoreContext& context, LogWriter& log) {
   DODECA_CO_RETURN_IF_ERROR(co_await context.measure_space());
-  if (context.tables.is_write_back_blocked()) {
-    DODECA_CO_RETURN_IF_ERROR(co_await context.tables.flush());
-  }
   const ReclamationPlan plan = plan_reclamation(context);
   if (!plan.dead_segments.empty()) {
     DODECA_CO_RETURN_IF_ERROR(co_await delete_segments(context, plan.dead_segments));
+  }
+  if (context.tables.is_write_back_blocked()) {
+    DODECA_CO_RETURN_IF_ERROR(co_await context.tables.flush());
   }
   if (!plan.sparse_segment) co_return !plan.dead_segments.empty();
   DODECA_CO_RETURN_IF_ERROR(co_await compact_segment(context, log, *plan.sparse_segment));

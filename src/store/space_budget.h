@@ -50,10 +50,12 @@ class SpaceBudget {
                     file_system_bytes_ - std::min(margin, reserve_file_bytes_ / 4 * part_count));
   }
   // Whether the file system has room for copies of `live_bytes`, and then for an index flush. A
-  // compaction that ends midway consumes space and frees none.
-  bool can_compact(std::uint64_t log_size, std::uint64_t live_bytes) const {
+  // compaction that ends midway consumes space and frees none. That of a pinned segment frees none
+  // until its blobs expire, so it must not use the space of the reserve file.
+  bool can_compact(std::uint64_t log_size, std::uint64_t live_bytes, bool is_pinned) const {
+    const std::uint64_t margin = is_pinned ? reserve_file_bytes_ : reserve_file_bytes_ / 8;
     return reserve_file_bytes_ == 0 ||
-           log_size + index_size_ + live_bytes + reserve_file_bytes_ / 8 <= file_system_bytes_;
+           log_size + index_size_ + live_bytes + margin <= file_system_bytes_;
   }
   // Whether client blocks are refused, or will be soon.
   bool is_nearly_full(std::uint64_t log_size) const {

@@ -96,6 +96,41 @@ TEST_F(StoreDiskTest, FileSystemThatAnotherProgramFillsAllowsDeletionAndRecovers
   put_versions(50);
 }
 
+TEST_F(StoreDiskTest, DeadSegmentsAreDeletedIfTheIndexCannotBeFlushed) {
+  put_versions(400);
+  ASSERT_TRUE(restart_store());
+  for (int index = 0; index < 300; ++index) ASSERT_TRUE(put_version(index, 0));
+  const std::uint64_t used_bytes = disk.get_used_bytes();
+  disk.get_options().capacity_bytes = 0;
+  ASSERT_TRUE(has_error_code(run_task(store->flush_index()), ErrorCode::kNoSpace));
+  run_disk_checks(40s);
+  EXPECT_LT(disk.get_used_bytes(), used_bytes / 2);
+
+  // The durable index still references the deleted segments.
+  disk.get_options().capacity_bytes = used_bytes;
+  ASSERT_TRUE(restart_store());
+  EXPECT_EQ(store->find_shard(kShard.group)->incomplete_write_count, 0);
+  EXPECT_EQ(store->find_shard(kShard.group)->piece_bytes, 100 * kBlockSize);
+}
+
+TEST_F(StoreDiskTest, CompactionSpendsNoReserveOnSegmentsWithRetainedBlobs) {
+  options.reserve_file_bytes = 128 << 10;
+  options.blob_retention = 0s;
+  ASSERT_TRUE(restart_store());
+  put_versions(400);
+  for (int index = 0; index < 400; index += 4) ASSERT_TRUE(put_version(index, 0));
+  ASSERT_TRUE(run_task(store->flush_index()));
+  options.blob_retention = 30s;
+  ASSERT_TRUE(restart_store());
+  for (int index = 1; index < 400; index += 4) ASSERT_TRUE(put_version(index, 0));
+  run_disk_checks(1s);
+  const std::uint64_t capacity_bytes = disk.get_options().capacity_bytes = disk.get_used_bytes();
+  run_disk_checks(20s);
+  EXPECT_GT(capacity_bytes - disk.get_used_bytes(), options.reserve_file_bytes * 3 / 4);
+  run_disk_checks(40s);
+  EXPECT_TRUE(has_file("reserve"));
+}
+
 TEST_F(StoreDiskTest, ReadsOfAStalledDiskAreBoundedAndReported) {
   const WriteRecord record = make_write(1, "key", kSaved, 16);
   ASSERT_TRUE(put_write(record, kMaxBlockSize));
