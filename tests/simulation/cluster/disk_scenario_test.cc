@@ -239,6 +239,8 @@ TEST_F(DiskScenarioTest, ScrubAdvancesAcrossFrequentRestarts) {
 
 TEST_F(DiskScenarioTest, LostObjectIsNamedAndBlocksNoSyncLeaseOrMove) {
   put_objects(2);
+  restart_node(get_node(0));  // Otherwise the write journal repairs its piece at the next restart.
+  run_for(3s);
   for (int index = 0; index < 5; ++index) corrupt_piece(get_node(index), 0);
   const AuditReport audit = run_audit();
   ASSERT_EQ(audit.lost_keys.size(), 1);
@@ -314,7 +316,11 @@ TEST_F(DiskScenarioTest, SourcesEnforceABudgetThatTheDestinationHasNotLearned) {
   put_objects();
   set_setting("rebuild_bytes_per_second", "2MiB/s");
   replace_disk(get_node(0));
-  const auto get_written_bytes = [&] { return get_node(0).disk->get_counters().written_bytes; };
+  ASSERT_TRUE(cluster_.simulator.run_until([&] { return get_node(0).node != nullptr; }, 10s));
+  // The disk's own counter includes the copies in the write journal.
+  const auto get_written_bytes = [&] {
+    return get_node(0).node->get_store().get_usage().used_bytes;
+  };
   const std::uint64_t initial_bytes = get_written_bytes();
   ASSERT_TRUE(
       cluster_.wait_until([&] { return get_written_bytes() > initial_bytes + (1 << 20); }, 30s));
