@@ -172,9 +172,11 @@ def test_empty_truncated_or_missing_file_costs_no_piece(
     assert cluster.get_traffic("rebuilt_bytes") == cluster.get_traffic("scrub_repaired_bytes") == 0
 
 
-def test_running_node_rebuilds_a_corrupt_index(cluster: ObservedCluster) -> None:
+def test_running_node_rebuilds_a_corrupt_index(start_cluster: ClusterFactory) -> None:
+    # A start reads the whole index unless that exceeds 1/32 of the capacity.
+    cluster = start_cluster("--node-capacity=8MiB")
     objects = cluster.create_objects()
-    objects.put_objects("key", [100] * 500)
+    objects.put_objects("key", [100] * 1500)
     cluster.control_processes("stop", NODE)
     # A start reads the ends of the table, and only requests read its middle.
     path = max((cluster.get_data_directory(NODE) / "index").glob("*.sst"), key=os.path.getsize)
