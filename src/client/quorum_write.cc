@@ -1,6 +1,5 @@
 #include "client/quorum_write.h"
 
-#include "codec/parked_block.h"
 #include "common/index_name.h"
 
 namespace dodeca {
@@ -171,16 +170,6 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
     }
     return response.is_synced && response.has_pieces ? Verdict::kAccepted : Verdict::kRetry;
   };
-  for (SlotIndex slot = 0; !record.version && slot < kSlotCount; ++slot) {
-    if (route.holders[slot].is_up || last_batch_[slot].empty()) continue;
-    const SlotIndex parking_slot = get_parking_slot(slot);
-    PutBlocksRequest parking{route.make_header(parking_slot), get_parked_blob_id(record.id, slot),
-                             record.begin_epoch};
-    for (const Block& block : last_batch_[slot])
-      parking.blocks.push_back(park_block(record.id, slot, block));
-    std::ignore = connection_.get_rpc_client().call(route.holders[parking_slot].address, parking,
-                                                    kWriteRequestTimeout);
-  }
   const Status status =
       co_await run_owner_round(connection_, route, make_round_options(route), send, handle);
   // The fenced owners have discarded their blocks.

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "codec/checksum.h"
-#include "codec/parked_block.h"
 
 namespace dodeca {
 namespace {
@@ -117,20 +116,6 @@ std::array<Block, kSlotCount> encode_row(const BlobId& blob, RowIndex row, const
 bool verify_block(const BlobId& blob, SlotIndex slot, const Block& block) {
   return slot < kSlotCount && !block.data.empty() && block.data.size() <= kMaxBlockSize &&
          compute_block_checksum(blob, slot, block.row, block.data) == block.checksums[slot];
-}
-
-Block park_block(const BlobId& blob, SlotIndex slot, Block block) {
-  const SlotIndex parking_slot = get_parking_slot(slot);
-  block.checksums[slot] = std::exchange(
-      block.checksums[parking_slot],
-      compute_block_checksum(get_parked_blob_id(blob, slot), parking_slot, block.row, block.data));
-  return block;
-}
-
-Block unpark_block(const BlobId& blob, SlotIndex slot, Block block) {
-  block.checksums[get_parking_slot(slot)] = std::exchange(
-      block.checksums[slot], compute_block_checksum(blob, slot, block.row, block.data));
-  return block;
 }
 
 Status reconstruct_blocks(const BlobId& blob, RowBlocks& blocks, SlotSet required_slots) {

@@ -2,7 +2,6 @@
 
 #include <numeric>
 
-#include "codec/parked_block.h"
 #include "node/reconciliation_protocol.h"
 #include "node/reply_queue.h"
 #include "node/request_validation.h"
@@ -230,30 +229,8 @@ Task<BatchBlocks> copy_blocks_from_owner(ClusterConnection& connection, const Bl
 }
 
 Task<BatchBlocks> recover_blocks(ClusterConnection& connection, const BlockBatch& batch) {
-  const SlotIndex slot = batch.shard.slot;
-  BlockBatch parked_batch{
-      {batch.shard.group, get_parking_slot(slot)}, batch.ranges, batch.is_rebuild};
-  for (BlockRange& range : parked_batch.ranges)
-    range.blob.id = get_parked_blob_id(range.blob.id, slot);
-  BatchBlocks blocks = co_await copy_blocks_from_owner(connection, parked_batch);
-  BlockBatch remainder{batch.shard, {}, batch.is_rebuild};
-  RangeIndexes indexes;
-  for (std::size_t index = 0; index < blocks.size(); ++index) {
-    const BlockRange& range = batch.ranges[index];
-    if (blocks[index] && blocks[index]->size() == range.row_count) {
-      for (Block& block : *blocks[index]) block = unpark_block(range.blob.id, slot, block);
-    } else {
-      remainder.ranges.push_back(range);
-      indexes.push_back(index);
-    }
-  }
-  if (indexes.empty()) co_return blocks;
-  BlockRecovery recovery(connection, remainder);
-  BatchBlocks decoded_blocks = co_await recovery.recover_batch();
-  for (std::size_t position = 0; position < indexes.size(); ++position) {
-    blocks[indexes[position]] = std::move(decoded_blocks[position]);
-  }
-  co_return blocks;
+  BlockRecovery recovery(connection, batch);
+  co_return co_await recovery.recover_batch();
 }
 
 }  // namespace dodeca
