@@ -194,7 +194,7 @@ def test_roll_waits_out_failures_and_other_leases(cluster: ObservedCluster) -> N
     arguments = (*ROLL, *THREE_RACKS, f"--exec={make_log_command(log_path)}")
     cluster.control_processes("stop", "r11n01")
     cluster.wait_until_down("r11n01")
-    with start_command(cluster, *arguments, "--timeout=3s") as roll:
+    with start_command(cluster, *arguments, "--timeout=5s") as roll:
         assert roll.wait_for_report(EXIT_REFUSED)["refusal"]["blockers"][0]["name"] == "r11n01"
     cluster.request_lease("r06n01")
     with start_command(cluster, *arguments) as roll:

@@ -346,7 +346,7 @@ Commands make_roll_commands() {
        .validate = validate_command},
       {"expect-restart", ValueType::kFlag, "Wait for a restart that follows the command's end"},
       {"dry-run", ValueType::kFlag, "Show the waves, and change nothing"}};
-  return {
+  Commands commands = {
       make_admin_command("maintenance roll", "Run a command on many nodes, in safe waves",
                          "--all --exec 'ssh {host} systemctl restart dodeca-node@{node}'",
                          add_shared_parameters(roll_parameters, "1h"), run_roll),
@@ -357,6 +357,11 @@ Commands make_roll_commands() {
                                 "4h"),
           run_replace_disk),
   };
+  for (Command& command : commands) {
+    std::ranges::find(command.parameters, "timeout", &Parameter::name)->description =
+        "Limit of the first contact, and if given, of each later wait";
+  }
+  return commands;
 }
 
 }  // namespace dodeca
