@@ -76,3 +76,5 @@ Leases carry the roll's id in their reason, so a roll never uses or releases ano
 With 240 nodes at 500 requests/s a wave took 2.4 to 3.2 s: 0.3 to 0.5 s for the lease, about 2 s for 20 concurrent
 `local stop` and `local start` commands, and 0.3 to 0.5 s until the release. Nothing was tuned, since 15 s were
 available. The p99 of 459 ms in that run was measured beside other jobs, and its cause was not investigated.
+A second run had waves of 2.7 to 3.5 s. It was cut off by a time limit before its verification had ended, so it has no
+count of failed requests.
