@@ -58,8 +58,8 @@ add_module(node dodeca_client dodeca_store)
 add_module(monitor dodeca_raft dodeca_client dodeca_http)
 add_module(s3 dodeca_client dodeca_http pugixml)
 add_module(cli dodeca_monitor dodeca_node dodeca_s3)
-set_source_files_properties(src/cli/command_line.cc PROPERTIES
-                            COMPILE_DEFINITIONS DODECA_VERSION="${PROJECT_VERSION}")
+set_source_files_properties(src/cli/command_line.cc src/cli/monitoring/monitoring_server.cc
+                            PROPERTIES COMPILE_DEFINITIONS DODECA_VERSION="${PROJECT_VERSION}")
 
 if(EXISTS ${CMAKE_SOURCE_DIR}/src/cli/main.cc)
   add_executable(dodeca src/cli/main.cc)

@@ -9,6 +9,8 @@
 
 #include "cli/config_file.h"
 #include "cli/files.h"
+#include "http/text.h"
+#include "s3/digest.h"
 
 namespace dodeca {
 namespace {
@@ -142,7 +144,8 @@ Result<ClusterFile> load_cluster_file(const std::filesystem::path& path) {
               .validate = validate_by_parsing<parse_monitor>},
              {.name = "added-monitors",
               .occurrence = Occurrence::kRepeated,
-              .validate = validate_peer_address}});
+              .validate = validate_peer_address},
+             {.name = "viewer-token-version", .type = ValueType::kCount}});
   DODECA_RETURN_IF_ERROR(values);
   const auto monitors = parse_monitors(values->get_list("founding-monitors"));
   if (!monitors) {
@@ -154,6 +157,10 @@ Result<ClusterFile> load_cluster_file(const std::filesystem::path& path) {
 
   ClusterFile file{.founding_monitors = *monitors};
   file.connection.credentials = {*parse_cluster_id(values->get_text("cluster-id")), *secret};
+  const std::uint32_t token_version =
+      values->is_specified("viewer-token-version") ? values->get_count("viewer-token-version") : 1;
+  file.viewer_token = encode_hex(
+      s3::HmacSha256(*secret).sign(fmt::format("dodeca viewer token {}", token_version)));
   for (const RaftMember& monitor : *monitors) {
     file.connection.monitor_addresses.push_back(monitor.address);
   }

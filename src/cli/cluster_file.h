@@ -17,6 +17,8 @@ inline constexpr std::string_view kAdminFileName = "admin.toml";
 struct ClusterFile {
   ConnectionOptions connection;
   std::vector<RaftMember> founding_monitors;
+  // Permits reading metrics and the dashboard. Derived from the secret, which it does not reveal.
+  std::string viewer_token;
 };
 
 // Parses "NAME,RACK,ADDRESS" values and numbers them from 1. Names and addresses must be distinct.

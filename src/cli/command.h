@@ -20,7 +20,7 @@ struct Command {
 using Commands = std::vector<Command>;
 
 Commands make_status_commands();
-Commands make_event_commands();
+Commands make_monitoring_commands();
 Commands make_maintenance_commands();
 Commands make_roll_commands();
 Commands make_rebalance_commands();

@@ -1,21 +1,17 @@
 #include <sys/resource.h>
 
 #include <csignal>
-#include <future>
-#include <list>
-#include <thread>
 
 #include "cli/cluster_file.h"
 #include "cli/cluster_setup.h"
+#include "cli/gateway_process.h"
 #include "cli/memory_limit.h"
+#include "cli/monitoring/dashboard.h"
 #include "common/log.h"
 #include "common/units.h"
 #include "monitor/monitor.h"
 #include "node/storage_node.h"
-#include "rpc/shared_connections.h"
-#include "runtime/linux/tls_stream.h"
 #include "s3/addressing.h"
-#include "s3/gateway.h"
 
 namespace dodeca {
 namespace {
@@ -34,6 +30,11 @@ Status validate_log_level(const std::string& name) {
                     fmt::join(kLogLevelNames, ", "));
 }
 
+Status validate_log_format(const std::string& name) {
+  if (name == "text" || name == "json") return {};
+  return make_error(ErrorCode::kInvalidArgument, "\"{}\" must be text or json", name);
+}
+
 Status validate_domain(const std::string& name) {
   if (s3::is_valid_host_name(name)) return {};
   return make_error(ErrorCode::kInvalidArgument,
@@ -44,7 +45,19 @@ Result<ClusterFile> prepare_daemon(const Arguments& arguments) {
   std::signal(SIGPIPE, SIG_IGN);  // A closed log pipe must not end a daemon.
   set_log_level(static_cast<LogLevel>(
       std::ranges::find(kLogLevelNames, arguments.get_text("log-level")) - kLogLevelNames.begin()));
+  set_log_format(arguments.get_text("log-format") == "json" ? LogFormat::kJson : LogFormat::kText);
   return load_cluster_file(arguments.get_path("cluster-file"));
+}
+
+Result<MonitoringOptions> make_monitoring_options(const Arguments& arguments,
+                                                  const ClusterFile& cluster, std::string role,
+                                                  std::string name) {
+  return parse_monitoring_options(arguments).map([&](MonitoringOptions options) {
+    options.viewer_token = cluster.viewer_token;
+    options.role = std::move(role);
+    options.name = std::move(name);
+    return options;
+  });
 }
 
 // Whatever its cause, a daemon's failure has exit status 1.
@@ -66,20 +79,45 @@ Task<> forward_failure(Task<Error> failure, Future<Status> outcome) {
   outcome.set_value(Failure(std::move(error)));
 }
 
+Task<Status> make_finished_task(Status status) { co_return status; }
+
+Task<std::string> fetch_dashboard(Monitor& monitor, std::string name) {
+  co_return render_dashboard(co_await monitor.fetch_overview(), name);
+}
+
 // `Service` is Monitor or StorageNode.
+template <class Service>
+MonitoringSources make_monitoring_sources(Service& service, const std::string& name) {
+  MonitoringSources sources;
+  sources.check_readiness = [&] { return make_finished_task(service.check_readiness()); };
+  sources.write_metrics = [&](MetricsWriter& writer) {
+    service.write_metrics(writer);
+    return make_finished_task({});
+  };
+  if constexpr (std::is_same_v<Service, Monitor>) {
+    sources.render_dashboard = [&service, name] { return fetch_dashboard(service, name); };
+  }
+  return sources;
+}
+
 template <class Service, class Options>
 Task<Status> serve_until_signal(LinuxRuntime& runtime, std::filesystem::path data_directory,
-                                Options options, std::string label) {
+                                Options options, MonitoringOptions monitoring_options) {
   // Installs the handler, so that a signal during the start also leads to a clean stop.
   Task<> signal = runtime.wait_for_termination_signal();
   const Result<std::unique_ptr<Directory>> directory = runtime.open_directory(data_directory);
   DODECA_CO_RETURN_IF_ERROR(directory);
+  auto monitoring = MonitoringServer::start(runtime, monitoring_options);
+  DODECA_CO_RETURN_IF_ERROR(monitoring);
   const auto service = co_await Service::start(runtime, **directory, options);
   if (!service) {
     co_return make_error(service.error().code, "cannot start on data_directory={}: {}",
                          data_directory.native(), service.error().message);
   }
-  log_info("{} listens on {}", label, format_address(options.listen_address));
+  if (*monitoring)
+    (*monitoring)->set_sources(make_monitoring_sources(**service, monitoring_options.name));
+  log_info("{} {} listens on {}", monitoring_options.role, monitoring_options.name,
+           format_address(options.listen_address));
 
   const Future<Status> outcome;
   TaskScope scope;
@@ -87,17 +125,22 @@ Task<Status> serve_until_signal(LinuxRuntime& runtime, std::filesystem::path dat
   scope.spawn(forward_signal(std::move(signal), outcome));
   const Status status = co_await outcome;
   scope.cancel_all();
+  monitoring->reset();
   const Status stop_status = co_await (*service)->stop();
   co_return status ? stop_status : status;
 }
 
 template <class Service, class Options>
-Result<Report> run_service(const Arguments& arguments, std::string_view role, Options options) {
+Result<Report> run_service(const Arguments& arguments, const ClusterFile& cluster,
+                           const std::string& role, Options options) {
   const std::string label = fmt::format("{} {}", role, arguments.get_text("name"));
+  const auto monitoring =
+      make_monitoring_options(arguments, cluster, role, arguments.get_text("name"));
+  DODECA_RETURN_IF_ERROR(monitoring);
   const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create();
   for (TimePoint min_restart_time = runtime->get_time();;) {
     const Status status = runtime->run_task(serve_until_signal<Service>(
-        *runtime, arguments.get_path("data-directory"), options, label));
+        *runtime, arguments.get_path("data-directory"), options, *monitoring));
     if (!std::is_same_v<Service, StorageNode> || !has_error_code(status, ErrorCode::kCorruption) ||
         runtime->get_time() < min_restart_time) {
       return report_exit(label, status);
@@ -137,7 +180,7 @@ Result<Report> run_monitor(const Arguments& arguments) {
     options.id = founder->id;
     options.listen_address = founder->address;
   }
-  return run_service<Monitor>(arguments, "monitor", std::move(options));
+  return run_service<Monitor>(arguments, *cluster, "monitor", std::move(options));
 }
 
 Result<Report> run_node(const Arguments& arguments) {
@@ -151,7 +194,7 @@ Result<Report> run_node(const Arguments& arguments) {
   }
   const std::uint64_t capacity_bytes = arguments.get_size("capacity");
   return run_service<StorageNode>(
-      arguments, "node",
+      arguments, *cluster, "node",
       NodeOptions{.name = arguments.get_text("name"),
                   .rack = arguments.get_text("rack"),
                   .listen_address = arguments.get_address("listen"),
@@ -174,73 +217,6 @@ Result<Report> run_format(const Arguments& arguments) {
   return report;
 }
 
-// Runs a Gateway until it is destroyed.
-class GatewayThread {
- public:
-  // Serves HTTPS unless `certificate` is null.
-  GatewayThread(int socket_descriptor, GatewayOptions options,
-                std::shared_ptr<ServerCertificate> certificate, SharedConnections& connections)
-      : certificate_(std::move(certificate)), connections_(connections) {
-    std::promise<LinuxRuntime*> promise;
-    std::future<LinuxRuntime*> future = promise.get_future();
-    thread_ = std::jthread(&GatewayThread::run_gateway, this, socket_descriptor, std::move(options),
-                           std::move(promise));
-    runtime_ = future.get();
-  }
-
-  // Must be called once before the destructor, which waits for the running requests.
-  void request_stop() {
-    // The mutex keeps the runtime alive until post_callback has returned.
-    const std::lock_guard lock(runtime_mutex_);
-    runtime_->post_callback([this] { stop_requested_.notify_all(); });
-  }
-
- private:
-  void run_gateway(int socket_descriptor, GatewayOptions options,
-                   std::promise<LinuxRuntime*> promise) {
-    const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create();
-    std::unique_ptr<Listener> listener = runtime->adopt_listener(socket_descriptor);
-    if (certificate_) listener = create_tls_listener(*runtime, std::move(listener), certificate_);
-    const std::unique_ptr<CallRelay> relay = connections_.create_relay(*runtime);
-    options.connection.relay = relay.get();
-    Gateway gateway(*runtime, std::move(listener), std::move(options));
-    promise.set_value(runtime.get());
-    runtime->run_task(stop_on_request(gateway));
-    const std::lock_guard lock(runtime_mutex_);
-  }
-
-  Task<> stop_on_request(Gateway& gateway) {
-    co_await stop_requested_.wait();
-    co_await gateway.stop();
-  }
-
-  std::shared_ptr<ServerCertificate> certificate_;
-  SharedConnections& connections_;
-  std::mutex runtime_mutex_;
-  LinuxRuntime* runtime_ = nullptr;
-  Notifier stop_requested_;
-  std::jthread thread_;
-};
-
-Status serve_gateway(Address address, int thread_count, const GatewayOptions& options,
-                     const std::shared_ptr<ServerCertificate>& certificate) {
-  const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create();
-  Task<> signal = runtime->wait_for_termination_signal();
-  const Result<std::vector<int>> sockets = runtime->open_shared_sockets(address, thread_count);
-  DODECA_RETURN_IF_ERROR(sockets);
-  SharedConnections connections(options.connection.credentials, address.host,
-                                (thread_count + 1) / 2);
-  std::list<GatewayThread> threads;
-  for (const int socket_descriptor : *sockets) {
-    threads.emplace_back(socket_descriptor, options, certificate, connections);
-  }
-  log_info("gateway listens on {} with {}", format_address(address),
-           format_count(thread_count, "thread"));
-  runtime->run_task(std::move(signal));
-  for (GatewayThread& thread : threads) thread.request_stop();
-  return {};
-}
-
 std::uint32_t get_default_thread_count() {
   cpu_set_t cores;
   const int core_count = sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
@@ -250,6 +226,14 @@ std::uint32_t get_default_thread_count() {
 Status validate_cache_size(const std::string& text) {
   if (text != "0") DODECA_RETURN_IF_ERROR(parse_size(text));
   return {};
+}
+
+// Unlike ValueType::kDuration, it accepts "0s".
+Status validate_drain_delay(const std::string& text) {
+  const Result<Duration> delay = parse_duration(text);
+  DODECA_RETURN_IF_ERROR(delay);
+  if (*delay <= 1h) return {};
+  return make_error(ErrorCode::kInvalidArgument, "duration \"{}\" must be at most 1h", text);
 }
 
 // The result is null if the cache is off.
@@ -294,8 +278,21 @@ Result<Report> run_gateway(const Arguments& arguments) {
         ErrorCode::kInvalidArgument, "buffer-memory={} must be at least {} for each of threads={}",
         arguments.get_text("buffer-memory"), format_size(kMinBufferBytesPerThread), thread_count);
   }
+  const auto monitoring =
+      make_monitoring_options(arguments, *cluster, "gateway", format_address(address));
+  DODECA_RETURN_IF_ERROR(monitoring);
   options.cache = create_cache(arguments);
-  return report_exit("gateway", serve_gateway(address, thread_count, options, *certificate));
+  // Without a health endpoint, no load balancer can notice the drain.
+  const bool has_delay = monitoring->listen_address || arguments.is_specified("drain-delay");
+  return report_exit(
+      "gateway",
+      run_gateway_process({.listen_address = address,
+                           .thread_count = thread_count,
+                           .certificate = *certificate,
+                           .gateway = std::move(options),
+                           .monitoring = *monitoring,
+                           .drain_delay = has_delay ? arguments.get_duration("drain-delay") : 0s,
+                           .drain_timeout = arguments.get_duration("drain-timeout")}));
 }
 
 Command make_daemon_command(std::string path, std::string summary, std::string example,
@@ -308,6 +305,11 @@ Command make_daemon_command(std::string path, std::string summary, std::string e
                         .description = "debug, info, warning or error",
                         .default_value = "info",
                         .validate = validate_log_level});
+  parameters.push_back({.name = "log-format",
+                        .description = "text or json",
+                        .default_value = "text",
+                        .validate = validate_log_format});
+  std::ranges::copy(make_monitoring_parameters(), std::back_inserter(parameters));
   return {
       std::move(path),         std::move(summary), std::move(example), std::move(parameters), run,
       /*has_config_file=*/true};
@@ -367,6 +369,12 @@ Commands make_daemon_commands() {
             .description = "Bound on the object cache; 0 turns it off (default: 1/8 of the memory, "
                            "at most 8GiB)",
             .validate = validate_cache_size},
+           {.name = "drain-delay",
+            .description = "After SIGTERM, fail /health/ready but serve for this time",
+            .default_value = "5s",
+            .validate = validate_drain_delay},
+           {"drain-timeout", ValueType::kDuration, "Then wait this long for the running requests",
+            Occurrence::kOptional, "20s"},
            {"region", ValueType::kName, "The S3 region", Occurrence::kOptional, "us-east-1"}},
           run_gateway),
   };

@@ -14,6 +14,15 @@ std::string_view get_placement_state_name(PlacementState state) {
   return state == PlacementState::kActive ? "active" : "initializing";
 }
 
+std::uint64_t get_usable_bytes(std::uint64_t raw_bytes) {
+  return raw_bytes / kSlotCount * kDataSlotCount;
+}
+
+std::string get_leader_name(const ClusterStatus& status) {
+  const auto leader = std::ranges::find(status.monitors, true, &MonitorStatus::is_leader);
+  return leader == status.monitors.end() ? "" : leader->name;
+}
+
 std::ptrdiff_t count_monitors_in_quorum(const ClusterStatus& status) {
   return std::ranges::count(status.monitors, true, &MonitorStatus::is_in_quorum);
 }
@@ -108,7 +117,7 @@ Json convert_status(const ClusterStatus& status) {
 std::string format_health(const ClusterStatus& status) {
   std::vector<std::string> codes(status.health_checks.size());
   std::ranges::transform(status.health_checks, codes.begin(), &HealthCheck::code);
-  return fmt::format("{}{}: {}", boost::to_upper_copy(get_health_name(status.health)),
+  return fmt::format("{}{}: {}", boost::to_upper_copy(std::string(get_health_name(status.health))),
                      codes.empty() ? "" : " (" + format_names(codes) + ")", status.summary);
 }
 
@@ -167,18 +176,11 @@ TableRows list_abnormal_nodes(const ClusterStatus& status) {
 
 }  // namespace
 
-std::string get_health_name(Health health) {
-  if (health == Health::kOk) return "ok";
-  return health == Health::kWarning ? "warning" : "critical";
-}
-
-std::uint64_t get_usable_bytes(std::uint64_t raw_bytes) {
-  return raw_bytes / kSlotCount * kDataSlotCount;
-}
-
-std::string get_leader_name(const ClusterStatus& status) {
-  const auto leader = std::ranges::find(status.monitors, true, &MonitorStatus::is_leader);
-  return leader == status.monitors.end() ? "" : leader->name;
+std::string format_capacity(const ClusterStatus& status) {
+  return fmt::format("{}/{} usable, {}/{} raw",
+                     format_size(get_usable_bytes(status.raw_used_bytes)),
+                     format_size(get_usable_bytes(status.raw_capacity_bytes)),
+                     format_size(status.raw_used_bytes), format_size(status.raw_capacity_bytes));
 }
 
 std::string format_node_state(const NodeStatus& node) {
@@ -229,10 +231,7 @@ Report make_status_report(const ClusterStatus& status) {
   report.add_line("Nodes      {0}/{3} up, {1}/{3} in, {2} in maintenance",
                   count_nodes(&NodeStatus::is_up), count_nodes(&NodeStatus::is_in),
                   count_nodes(&NodeStatus::is_leased), status.nodes.size());
-  report.add_line("Capacity   {}/{} usable, {}/{} raw",
-                  format_size(get_usable_bytes(status.raw_used_bytes)),
-                  format_size(get_usable_bytes(status.raw_capacity_bytes)),
-                  format_size(status.raw_used_bytes), format_size(status.raw_capacity_bytes));
+  report.add_line("Capacity   {}", format_capacity(status));
   report.add_line("Groups     {}", format_groups(status));
   report.add_line("Rebalance  {}", format_rebalance(status.rebalance));
   report.add_line("Clients    {}", format_clients(status.clients));

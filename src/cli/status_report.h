@@ -7,12 +7,9 @@ namespace dodeca {
 
 Report make_status_report(const ClusterStatus& status);
 
-// The parts that the dashboard and the metrics share with the CLI.
+// The parts that the dashboard shares with the CLI.
 
-// Returns "ok", "warning" or "critical".
-std::string get_health_name(Health health);
-std::string get_leader_name(const ClusterStatus& status);
-std::uint64_t get_usable_bytes(std::uint64_t raw_bytes);
+std::string format_capacity(const ClusterStatus& status);
 // Returns the state, and for a leased node also whether it is down or catching up.
 std::string format_node_state(const NodeStatus& node);
 std::string format_next_action(const HealthCheck& check, WallTime now);

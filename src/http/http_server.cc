@@ -19,11 +19,17 @@ HttpServer::HttpServer(Runtime& runtime, std::unique_ptr<Listener> listener, Htt
   accept_task_.spawn(accept_connections());
 }
 
+void HttpServer::disable_keep_alive() {
+  for (UnlinkingList<Session>* sessions : {&idle_sessions_, &busy_sessions_}) {
+    for (Session& session : *sessions) session.connection.disable_keep_alive();
+  }
+}
+
 Task<> HttpServer::stop(Duration timeout) {
   accept_task_.cancel_all();
   listener_.reset();
   while (!idle_sessions_.empty()) idle_sessions_.front().close();
-  for (Session& session : busy_sessions_) session.connection.disable_keep_alive();
+  disable_keep_alive();
   const TimePoint deadline = runtime_.get_time() + timeout;
   while (connection_count_ > 0) {
     if (!co_await session_changed_.wait_until(runtime_, deadline)) break;

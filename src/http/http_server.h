@@ -14,6 +14,9 @@ class HttpServer {
   HttpServer(Runtime& runtime, std::unique_ptr<Listener> listener, HttpHandler& handler,
              std::size_t max_connection_count);
 
+  std::size_t get_connection_count() const { return connection_count_; }
+  // Makes the next response of each open connection its last.
+  void disable_keep_alive();
   // Closes the listener and the idle connections, and the others after their response or after
   // `timeout`.
   Task<> stop(Duration timeout);

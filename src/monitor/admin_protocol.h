@@ -15,6 +15,11 @@ namespace dodeca {
 
 enum class Health : std::uint8_t { kOk, kWarning, kCritical };
 
+constexpr std::string_view get_health_name(Health health) {
+  if (health == Health::kOk) return "ok";
+  return health == Health::kWarning ? "warning" : "critical";
+}
+
 struct HealthCheck {
   std::string code;
   Health severity = Health::kWarning;
@@ -33,6 +38,8 @@ enum class NodeState : std::uint8_t {
   kDraining,
   kUp,
 };
+
+inline constexpr std::uint8_t kNodeStateCount = to_integer(NodeState::kUp) + 1;
 
 // Returns "maintenance", "out", "down", "catching-up", "draining" or "up".
 constexpr std::string_view get_node_state_name(NodeState state) {

@@ -6,12 +6,14 @@
 #include "monitor/catalog_service.h"
 #include "monitor/leader.h"
 #include "monitor/monitor_identity.h"
+#include "monitor/monitor_metrics.h"
 #include "monitor/topology_service.h"
 
 namespace dodeca {
 namespace {
 
 constexpr Duration kMaxMapWait = 60s;
+constexpr Duration kOverviewTimeout = 3s;
 // A restart replays this many entries at most, each of which can copy the map.
 constexpr std::uint64_t kEntriesPerSnapshot = 256;
 
@@ -34,6 +36,22 @@ class MonitorServer {
   }
   ~MonitorServer() { map_history_.set_observer(nullptr); }
 
+  std::optional<Address> find_leader() const {
+    const std::optional<MonitorId> leader = context_.raft.get_status().leader;
+    std::optional<Address> address;
+    const auto find_address = [&](const auto& members) {
+      for (const auto& member : members) {
+        if (member.id == leader) address = member.address;
+      }
+    };
+    find_address(options_.initial_members);
+    find_address(context_.map.header.monitors);
+    return address;
+  }
+  void write_metrics(MetricsWriter& writer) const {
+    write_monitor_metrics(context_, leader_, writer);
+  }
+
  private:
   void register_handlers() {
     server_.register_handler<GetMapRequest>(
@@ -41,6 +59,8 @@ class MonitorServer {
     server_.register_handler<ProbeRequest>(scope_, [this](ProbeRequest) { return serve_probe(); });
     server_.register_handler<GetBackupRequest>(scope_,
                                                [this](GetBackupRequest) { return serve_backup(); });
+    server_.register_handler<GetOverviewRequest>(
+        scope_, [this](GetOverviewRequest) { return serve_overview(); });
     server_.register_handler<HeartbeatRequest>(scope_, [this](HeartbeatRequest request) {
       return leader_.handle_heartbeat(std::move(request));
     });
@@ -95,19 +115,14 @@ class MonitorServer {
         context_.map.epoch, Buffer(encode_backup(options_.credentials.cluster_id, context_.state))};
   }
 
+  Task<Result<ClusterOverview>> serve_overview() {
+    DODECA_CO_RETURN_IF_ERROR(co_await leader_.confirm_leadership());
+    co_return co_await make_cluster_overview(context_, leader_, map_history_.get_map());
+  }
+
   Task<Result<ProbeResponse>> serve_probe() {
-    const RaftStatus status = context_.raft.get_status();
-    ProbeResponse response{options_.id, status.is_recovered, context_.map.epoch};
-    response.placement_id = context_.map.header.placement_id;
-    response.has_unapplied_entries = !status.is_log_applied;
-    const auto find_leader = [&](const auto& members) {
-      for (const auto& member : members) {
-        if (member.id == status.leader) response.leader = member.address;
-      }
-    };
-    find_leader(options_.initial_members);
-    find_leader(context_.map.header.monitors);
-    co_return response;
+    co_return ProbeResponse{options_.id, context_.raft.get_status().is_recovered,
+                            context_.map.epoch, find_leader(), context_.map.header.placement_id};
   }
 
   const MonitorOptions& options_;
@@ -155,6 +170,21 @@ class MonitorProcess final : public Monitor {
     raft_.reset();
     rpc_server_.reset();
     co_return Status{};
+  }
+
+  Status check_readiness() const override {
+    const RaftStatus status = raft_->get_status();
+    if (!status.leader) return make_error(ErrorCode::kNoMajority, "no leader");
+    if (!status.is_recovered) return make_error(ErrorCode::kUnavailable, "catching up");
+    return {};
+  }
+
+  void write_metrics(MetricsWriter& writer) const override { server_->write_metrics(writer); }
+
+  Task<Result<ClusterOverview>> fetch_overview() override {
+    const std::optional<Address> leader = server_->find_leader();
+    if (!leader) co_return make_error(ErrorCode::kNoMajority, "no election has succeeded");
+    co_return co_await rpc_client_.call(*leader, GetOverviewRequest{}, kOverviewTimeout);
   }
 
  private:

@@ -4,7 +4,8 @@
 #include <memory>
 #include <vector>
 
-#include "map/cluster_map.h"
+#include "common/metrics_writer.h"
+#include "monitor/cluster_overview.h"
 #include "raft/raft_node.h"
 #include "runtime/disk.h"
 
@@ -35,6 +36,14 @@ class Monitor {
   virtual Task<Error> wait_for_failure() = 0;
   // Stops serving requests. Everything that it has acknowledged is already durable.
   virtual Task<Status> stop() = 0;
+
+  // The following methods require that stop has not been called.
+
+  // Succeeds if this monitor has caught up and knows a leader.
+  virtual Status check_readiness() const = 0;
+  virtual void write_metrics(MetricsWriter& writer) const = 0;
+  // Asks the leader, which may be this monitor.
+  virtual Task<Result<ClusterOverview>> fetch_overview() = 0;
 };
 
 }  // namespace dodeca

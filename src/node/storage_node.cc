@@ -4,6 +4,7 @@
 #include "node/digest_exchange.h"
 #include "node/disk_ownership.h"
 #include "node/monitor_session.h"
+#include "node/node_metrics.h"
 #include "node/piece_service.h"
 #include "node/piece_source.h"
 #include "node/record_service.h"
@@ -62,6 +63,12 @@ class StorageNodeImplementation : public StorageNode {
     co_return co_await store_->close();
   }
 
+  Status check_readiness() const override {
+    return check_node_readiness(*connection_.get_map(), table_);
+  }
+  void write_metrics(MetricsWriter& writer) const override {
+    write_node_metrics(*connection_.get_map(), *store_, repairer_.get_traffic(), writer);
+  }
   Store& get_store() override { return *store_; }
 
  private:

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "client/cluster_connection.h"
+#include "common/metrics_writer.h"
 #include "runtime/disk.h"
 
 namespace dodeca {
@@ -34,6 +35,9 @@ class StorageNode {
   // Tells the leader, if one answers promptly, and closes the store. After a failure of the disk,
   // this is how the leader learns the cause.
   virtual Task<Status> stop() = 0;
+  // Succeeds if the node is up and has caught up.
+  virtual Status check_readiness() const = 0;
+  virtual void write_metrics(MetricsWriter& writer) const = 0;
   // For inspection by tests.
   virtual Store& get_store() = 0;
 };

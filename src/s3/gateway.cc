@@ -10,7 +10,7 @@ namespace {
 
 // Longer than a leader election.
 constexpr Duration kMonitorTimeout = 5s;
-constexpr Duration kDrainTimeout = 10s;
+constexpr Duration kHealthProbeTimeout = 1s;
 
 class ClusterBackend final : public s3::Backend {
  public:
@@ -74,6 +74,27 @@ Gateway::Gateway(Runtime& runtime, std::unique_ptr<Listener> listener, GatewayOp
 
 Gateway::~Gateway() = default;
 
-Task<> Gateway::stop() { return components_->server.stop(kDrainTimeout); }
+GatewayMetrics Gateway::get_metrics() const {
+  return {components_->service.get_traffic_meter().get_total_traffic(),
+          components_->server.get_connection_count(), components_->backend.get_map()->epoch};
+}
+
+Status Gateway::check_readiness() const {
+  if (components_->backend.get_map()->header.placement_state == PlacementState::kActive) return {};
+  return make_error(ErrorCode::kUnavailable, "no map with an active placement");
+}
+
+Task<Status> Gateway::check_majority() {
+  ClusterConnection& connection = components_->backend.get_connection();
+  if (co_await connection.probe_majority(connection.get_runtime().get_time() +
+                                         kHealthProbeTimeout)) {
+    co_return Status{};
+  }
+  co_return make_error(ErrorCode::kNoMajority, "no monitor majority");
+}
+
+void Gateway::disable_keep_alive() { components_->server.disable_keep_alive(); }
+
+Task<> Gateway::stop(Duration timeout) { return components_->server.stop(timeout); }
 
 }  // namespace dodeca

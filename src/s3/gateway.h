@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "client/cluster_connection.h"
+#include "client/client_traffic.h"
 #include "client/object_cache.h"
 #include "runtime/network.h"
 
@@ -19,6 +19,12 @@ struct GatewayOptions {
   std::size_t max_buffered_bytes = 1 << 30;
 };
 
+struct GatewayMetrics {
+  ClientTraffic traffic;  // Since the start.
+  std::size_t connection_count = 0;
+  Epoch map_epoch = 0;
+};
+
 // One thread's S3 server. It owns its ClusterConnection and ObjectClient. A process runs one per
 // thread, on listeners that share an address. Destroying it closes its connections at once.
 class Gateway {
@@ -27,9 +33,17 @@ class Gateway {
   Gateway(Runtime& runtime, std::unique_ptr<Listener> listener, GatewayOptions options);
   ~Gateway();
 
-  // Closes the listener and the idle connections, and waits for the running requests, for at most
-  // 10 s.
-  Task<> stop();
+  GatewayMetrics get_metrics() const;
+  // Succeeds once it has a map with an active placement. Reads need no monitor after that.
+  Status check_readiness() const;
+  // Succeeds if it reaches a majority of the monitors, as every write must.
+  Task<Status> check_majority();
+
+  // Makes the next response of each open connection its last.
+  void disable_keep_alive();
+  // Closes the listener and the idle connections, and waits up to `timeout` for the running
+  // requests.
+  Task<> stop(Duration timeout);
 
  private:
   struct Components;

@@ -104,7 +104,9 @@ Task<> LogWriter::run_commit_loop() {
       if (status) listener_.set_segment_size(appender_.get_segment(), 0);
     }
     const std::size_t record_count = status ? count_batch_records() : queue_.size();
+    const TimePoint write_time = runtime_.get_time();
     if (status) status = co_await write_batch(record_count);
+    commit_latency_.add_sample(runtime_.get_time() - write_time);
     complete_batch(record_count, status);
   }
 }

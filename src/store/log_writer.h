@@ -47,6 +47,7 @@ class LogWriter {
   }
   bool has_queued_shard_mutation(GroupId group) const;
   Duration get_stall_duration() const;
+  const LatencyHistogram& get_commit_latency() const { return commit_latency_; }
 
  private:
   struct QueuedRecord {
@@ -73,6 +74,7 @@ class LogWriter {
   FailureLatch& failure_;
   SegmentAppender appender_;
   CommitPacer pacer_;
+  LatencyHistogram commit_latency_;
   std::deque<QueuedRecord> queue_;       // In log order, from the batch that is being written.
   std::deque<QueuedRecord> bulk_queue_;  // Background blocks, which other records overtake.
   std::array<std::uint64_t, 2> queued_bytes_{};

@@ -21,6 +21,7 @@ class SegmentStore final : public Store, private LogListener {
   Task<Error> wait_for_failure() override { return reported_failure_.wait_for_error(); }
   DiskIdentity get_identity() const override { return context_.files.get_identity(); }
   StoreUsage get_usage() const override;
+  const LatencyHistogram& get_commit_latency() const override { return log_->get_commit_latency(); }
   Status check_disk() override;
 
   const ShardStatus* find_shard(GroupId group) const override { return tables_.find_shard(group); }

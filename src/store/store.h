@@ -18,6 +18,7 @@
 #include <memory>
 
 #include "codec/erasure_code.h"
+#include "common/latency_histogram.h"
 #include "common/summary_tree.h"
 #include "common/write_record.h"
 #include "runtime/disk.h"
@@ -143,6 +144,8 @@ class Store {
 
   virtual DiskIdentity get_identity() const = 0;
   virtual StoreUsage get_usage() const = 0;
+  // The durations of the log's durable writes, one per batch.
+  virtual const LatencyHistogram& get_commit_latency() const = 0;
   // Call periodically. Stops the store if its directory was emptied, replaced or unmounted, and
   // starts a measurement of the free space. Returns the error that has stopped the store, if any.
   virtual Status check_disk() = 0;

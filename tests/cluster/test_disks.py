@@ -216,7 +216,8 @@ def test_only_one_clone_of_a_disk_serves(cluster: ObservedCluster, scratch_direc
     cluster.control_processes("start", NODE)
     objects.change_objects("after-copy")
     original = cluster.get_process(NODE)
-    flags = (f"--data-directory={clone}", f"--listen={original['host']}:7999")
+    flags = (f"--data-directory={clone}", f"--listen={original['host']}:7999",
+             f"--monitoring-listen={original['host']}:7998")
     result = run_dodeca(*make_node_command(cluster, *flags, name="r08n01"), check=False)
     assert result.returncode == EXIT_FAILURE and f"pieces of node={NODE}" in result.stderr
 

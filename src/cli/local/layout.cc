@@ -37,6 +37,9 @@ void append_nodes(Manifest& manifest, std::uint32_t rack_number, std::uint32_t n
 std::string format_config(const LocalProcess& process, const ClusterShape& shape) {
   std::string text = fmt::format("cluster_file = \"../{}\"\nlisten = \"{}\"\n", kClusterFileName,
                                  format_address(process.address));
+  text +=
+      fmt::format("monitoring_listen = \"{}\"\n", format_address(process.get_monitoring_address()));
+  if (process.role == Role::kGateway) text += "drain_delay = \"0s\"\n";  // It has no load balancer.
   if (process.role != Role::kGateway) {
     text += fmt::format("name = \"{0}\"\ndata_directory = \"../{0}\"\n", process.name);
   } else if (shape.at("gateway-threads") != 0) {

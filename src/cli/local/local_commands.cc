@@ -87,6 +87,8 @@ Result<Report> run_up(const Arguments& arguments) {
   }
   report.add_line("S3 keys      access_key and secret_key in {}",
                   (options.directory / kManifestFileName).native());
+  report.add_line("Dashboard    http://{}/ with the password from `dodeca viewer-token`",
+                  format_address(manifest->processes.front().get_monitoring_address()));
   report.add_line("Next         dodeca status --config {}",
                   (options.directory / kAdminFileName).native());
   return report;

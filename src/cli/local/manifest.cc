@@ -32,7 +32,8 @@ Json convert_to_json(const LocalProcess& process, const std::filesystem::path& d
                {"role", get_role_name(process.role)},
                {"rack", is_gateway ? Json() : Json(process.rack)},
                {"host", format_host(process.address)},
-               {"port", process.address.port}};
+               {"port", process.address.port},
+               {"monitoring_url", "http://" + format_address(process.get_monitoring_address())}};
   write_identity(process.identity, json);
   json["data_directory"] = is_gateway ? Json() : Json((directory / process.name).native());
   json["config_file"] = get_config_path(directory, process).native();

@@ -20,6 +20,8 @@ enum class Role { kMonitor, kNode, kGateway };
 std::string get_role_name(Role role);
 
 struct LocalProcess {
+  Address get_monitoring_address() const { return {address.host, 7200}; }
+
   std::string name;
   Role role = Role::kNode;
   std::string rack;  // Empty for a gateway.

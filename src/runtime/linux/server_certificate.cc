@@ -32,10 +32,12 @@ Failure make_load_error(std::string_view parameter, const std::filesystem::path&
 }
 
 Result<ServerCertificate::Context> create_context(const std::filesystem::path& chain_path,
-                                                  const std::filesystem::path& key_path) {
+                                                  const std::filesystem::path& key_path,
+                                                  TlsVersion min_version) {
   ServerCertificate::Context context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
   SSL_CTX* const handle = context.get();
-  DODECA_CHECK(handle != nullptr && SSL_CTX_set_min_proto_version(handle, TLS1_2_VERSION) == 1 &&
+  const int version = min_version == TlsVersion::k12 ? TLS1_2_VERSION : TLS1_3_VERSION;
+  DODECA_CHECK(handle != nullptr && SSL_CTX_set_min_proto_version(handle, version) == 1 &&
                SSL_CTX_set_cipher_list(handle, "ECDHE+AESGCM:ECDHE+CHACHA20") == 1);
   SSL_CTX_set_options(handle, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_CTX_set_num_tickets(handle, 0);
@@ -64,10 +66,12 @@ Result<ServerCertificate::Context> create_context(const std::filesystem::path& c
 }  // namespace
 
 Result<std::shared_ptr<ServerCertificate>> ServerCertificate::load(std::filesystem::path chain_path,
-                                                                   std::filesystem::path key_path) {
+                                                                   std::filesystem::path key_path,
+                                                                   TlsVersion min_version) {
   auto certificate = std::make_shared<ServerCertificate>();
   certificate->chain_path_ = std::move(chain_path);
   certificate->key_path_ = std::move(key_path);
+  certificate->min_version_ = min_version;
   DODECA_RETURN_IF_ERROR(certificate->reload_if_changed());
   return certificate;
 }
@@ -86,7 +90,7 @@ ServerCertificate::Context ServerCertificate::get_context(TimePoint now) {
 Status ServerCertificate::reload_if_changed() {
   const std::string versions = get_file_version(chain_path_) + get_file_version(key_path_);
   if (std::exchange(file_versions_, versions) == versions) return {};
-  Result<Context> context = create_context(chain_path_, key_path_);
+  Result<Context> context = create_context(chain_path_, key_path_, min_version_);
   DODECA_RETURN_IF_ERROR(context);
   context_ = std::move(*context);
   log_info("loaded tls_certificate={}", chain_path_.native());

@@ -11,13 +11,16 @@
 
 namespace dodeca {
 
+enum class TlsVersion { k12, k13 };
+
 // A certificate chain and its private key, from PEM files that may be replaced. Thread-safe.
 class ServerCertificate {
  public:
   using Context = std::shared_ptr<SSL_CTX>;
 
   static Result<std::shared_ptr<ServerCertificate>> load(std::filesystem::path chain_path,
-                                                         std::filesystem::path key_path);
+                                                         std::filesystem::path key_path,
+                                                         TlsVersion min_version = TlsVersion::k12);
 
   // Returns the context for a new connection. At most once per second, it first reloads the files
   // if they have changed. While they are invalid, the previous certificate stays in use.
@@ -28,6 +31,7 @@ class ServerCertificate {
 
   std::filesystem::path chain_path_;
   std::filesystem::path key_path_;
+  TlsVersion min_version_ = TlsVersion::k12;
   std::mutex mutex_;
   Context context_;
   std::string file_versions_;  // At the last attempt to load.

@@ -2,6 +2,7 @@
 
 #include "cli/admin_client.h"
 #include "cli/admin_reports.h"
+#include "cli/cluster_file.h"
 #include "cli/status_report.h"
 
 namespace dodeca {
@@ -37,16 +38,29 @@ Result<Report> run_events(AdminClient& client, const Arguments& arguments) {
   return report;
 }
 
+Result<Report> run_viewer_token(AdminClient& /*client*/, const Arguments& arguments) {
+  const Result<ClusterFile> cluster = load_admin_file(get_admin_file_path(arguments));
+  DODECA_RETURN_IF_ERROR(cluster);
+  Report report{.json = {{"viewer_token", cluster->viewer_token}}};
+  report.add_text_line(cluster->viewer_token);
+  return report;
+}
+
 }  // namespace
 
-Commands make_event_commands() {
-  return {make_admin_command(
-      "events", "Show the history of map changes: who, what and why", "--name r03n07 --code LEASE",
-      {{"limit", ValueType::kCount, "Show this many of the latest events", Occurrence::kOptional,
-        "50"},
-       {"name", ValueType::kText, "Only those of this node, monitor, bucket, key or setting"},
-       {"code", ValueType::kName, "Only those whose code starts with this text"}},
-      run_events)};
+Commands make_monitoring_commands() {
+  return {
+      make_admin_command(
+          "events", "Show the history of map changes: who, what and why",
+          "--name r03n07 --code LEASE",
+          {{"limit", ValueType::kCount, "Show this many of the latest events",
+            Occurrence::kOptional, "50"},
+           {"name", ValueType::kText, "Only those of this node, monitor, bucket, key or setting"},
+           {"code", ValueType::kName, "Only those whose code starts with this text"}},
+          run_events),
+      make_admin_command("viewer-token",
+                         "Print the read-only password of the dashboard and the metrics",
+                         "--config cluster/admin.toml", {}, run_viewer_token)};
 }
 
 }  // namespace dodeca

@@ -1,0 +1,123 @@
+#include "cli/monitoring/dashboard.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "map/availability.h"
+#include "map/id_ranges.h"
+#include "map/planner.h"
+#include "monitor/health_codes.h"
+#include "support/simulator.h"
+#include "unit/map/test_maps.h"
+
+namespace dodeca {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr int kRackCount = 50;
+constexpr int kNodesPerRack = 20;
+constexpr std::string_view kMarkup = "<img src=x> & 'quoted' \"text\"";
+
+// 1,000 nodes. Rack r03 is leased and down, and 14 nodes of r07 are down.
+ClusterMap make_large_map() {
+  ClusterMap map = make_test_map(kRackCount * kNodesPerRack, 0);
+  for (const NodeId id : get_node_ids(map)) {
+    NodeInfo& node = map.get_node(id);
+    node.rack = fmt::format("r{:02}", to_integer(id) / kNodesPerRack + 1);
+    node.name = fmt::format("{}n{:02}", node.rack, to_integer(id) % kNodesPerRack + 1);
+    node.capacity_bytes = 16'000'000'000'000;
+  }
+  map.groups = plan_initial_placement(map.nodes, 16384).value();
+  for (NodeInfo& node : map.nodes) {
+    if (node.rack == "r03") node.lease = Lease{LeaseState::kGranted};
+    node.is_up = node.rack != "r03" && (node.rack != "r07" || node.name > "r07n14");
+  }
+  return map;
+}
+
+std::vector<RackSafety> run_evaluation(const ClusterMap& map, std::set<MonitorId> down_monitors) {
+  Simulator simulator(1);
+  SimulatedProcess process(simulator, "monitor", make_host(1));
+  return simulator.run_task(process, evaluate_racks(process, std::make_shared<ClusterMap>(map),
+                                                    std::move(down_monitors)));
+}
+
+ClusterOverview make_overview(const ClusterMap& map) {
+  const WallTime now(1'800'000'000s);
+  ClusterOverview overview{.status = {.epoch = 48211, .time = now},
+                           .racks = run_evaluation(map, {})};
+  ClusterStatus& status = overview.status;
+  std::vector<std::string> down_names;
+  for (const NodeInfo& node : map.nodes) {
+    NodeStatus& entry =
+        status.nodes.emplace_back(NodeStatus{.name = node.name,
+                                             .rack = node.rack,
+                                             .is_up = node.is_up,
+                                             .used_bytes = node.capacity_bytes / 2,
+                                             .capacity_bytes = node.capacity_bytes});
+    if (node.lease) {
+      entry.state = NodeState::kMaintenance;
+      overview.leases.push_back({node.name, node.rack, LeaseState::kGranted,
+                                 fmt::format("{} {}", kMarkup, std::string(200, 'x')), true, false,
+                                 false, 2h, now + 95min, now + 110min});
+    } else if (!node.is_up) {
+      entry.state = NodeState::kDown;
+      entry.transitions = {{"marked out and rebuilt", now + 24min}};
+      down_names.push_back(node.name);
+    }
+  }
+  status.group_count = map.groups.size();
+  for (const GroupId group : get_group_ids(map)) {
+    ++status.group_count_by_available_pieces[get_available_slots(map, group).size()];
+  }
+  HealthChecks checks;
+  checks.add_list_check(HealthCode::kNodeDown, down_names);
+  checks.fill_status(status);
+  overview.events = {{1, now, "KEY_CREATED", {std::string(kMarkup), std::string(kMarkup)}}};
+  return overview;
+}
+
+// The browser test of tests/cluster/test_dashboard.py displays the page of this one.
+TEST(DashboardTest, SummarizesAThousandNodes) {
+  const std::string page = render_dashboard(make_overview(make_large_map()), "mon1");
+  for (const char* text : {"50 with 1000 nodes", "20 nodes of r03", "in 1h35m", "4 more",
+                           "r50n20: up", "&#60;img src=x&#62; &#38; &#39;quoted&#39; &#34;text"}) {
+    EXPECT_THAT(page, HasSubstr(text));
+  }
+  EXPECT_THAT(page, Not(HasSubstr("<img")));
+  if (const char* path = std::getenv("DODECA_DASHBOARD_OUTPUT")) std::ofstream(path) << page;
+}
+
+TEST(DashboardTest, RendersAnEmptyClusterAndAMissingLeader) {
+  EXPECT_THAT(render_dashboard(ClusterOverview{}, "mon1"),
+              Not(testing::ContainsRegex("[^a-z]nan")));
+  const std::string page = render_dashboard(make_error(ErrorCode::kTimeout, "{}", kMarkup), "mon1");
+  EXPECT_THAT(page, HasSubstr("Monitor mon1 reaches no leader: &#60;img"));
+}
+
+TEST(RackSafetyTest, CountsFailuresLeasesAndMonitors) {
+  ClusterMap map = make_test_map(13, 13);
+  for (int index = 0; index < 3; ++index) {
+    map.header.monitors.push_back({MonitorId(index + 1), "monitor", map.nodes[index].rack});
+  }
+  const auto evaluate_rack = [&](const std::string& rack, std::set<MonitorId> down_monitors = {}) {
+    const std::vector<RackSafety> racks = run_evaluation(map, std::move(down_monitors));
+    return *std::ranges::find(racks, rack, &RackSafety::rack);
+  };
+  EXPECT_TRUE(evaluate_rack("r0").is_safe() && evaluate_rack("r0").leaves_spare_piece);
+  EXPECT_FALSE(evaluate_rack("r0", {MonitorId{2}}).is_safe());
+  EXPECT_THAT(evaluate_rack("r0", {MonitorId{2}}).safe_nodes, testing::ElementsAre("n0"));
+  map.nodes[5].is_up = false;
+  EXPECT_TRUE(evaluate_rack("r0").is_safe() && !evaluate_rack("r0").leaves_spare_piece);
+  map.nodes[6].lease = Lease{LeaseState::kGranted};
+  EXPECT_FALSE(evaluate_rack("r0").is_safe());
+  EXPECT_THAT(evaluate_rack("r0").safe_nodes, testing::IsEmpty());
+  EXPECT_TRUE(evaluate_rack("r5").is_safe());
+  EXPECT_TRUE(evaluate_rack("r6").is_leased);
+}
+
+}  // namespace
+}  // namespace dodeca
