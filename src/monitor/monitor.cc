@@ -121,8 +121,13 @@ class MonitorServer {
   }
 
   Task<Result<ProbeResponse>> serve_probe() {
-    co_return ProbeResponse{options_.id, context_.raft.get_status().is_recovered,
-                            context_.map.epoch, find_leader(), context_.map.header.placement_id};
+    const RaftStatus status = context_.raft.get_status();
+    co_return ProbeResponse{.monitor = options_.id,
+                            .is_recovered = status.is_recovered,
+                            .epoch = context_.map.epoch,
+                            .leader = find_leader(),
+                            .placement_id = context_.map.header.placement_id,
+                            .has_unapplied_entries = !status.is_log_applied};
   }
 
   const MonitorOptions& options_;
