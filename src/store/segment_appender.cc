@@ -21,7 +21,7 @@ Task<Status> SegmentAppender::start_segment() {
   if (!file) co_return latch_fatal_error(Failure(file.error()));
   if (file_) start_background_sync();
   file_ = std::move(*file);
-  segment_ = SegmentId{to_integer(unused_segment_) - 1};
+  segment_ = get_last_created_segment();
   size_ = 0;
   co_return Status();
 }
@@ -47,6 +47,10 @@ Task<Result<bool>> SegmentAppender::append_batch(BufferChain bytes) {
 Task<Status> SegmentAppender::close() {
   co_await creation_.join_all();
   DODECA_CO_RETURN_IF_ERROR(co_await sync_segments());
+  if (const auto file = std::exchange(next_file_, std::nullopt); file && *file) {
+    // The index does not know this segment, and its position will be beyond it.
+    DODECA_CO_RETURN_IF_ERROR(co_await files_.remove_segment(get_last_created_segment()));
+  }
   co_return latch_fatal_error(co_await journal_.close());
 }
 

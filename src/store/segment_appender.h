@@ -31,6 +31,7 @@ class SegmentAppender {
   Task<Status> close();
 
  private:
+  SegmentId get_last_created_segment() const { return SegmentId{to_integer(unused_segment_) - 1}; }
   Task<Result<bool>> write_batch(BufferChain bytes);
   Task<Status> roll_back_batch();
   // Syncs every written segment, and releases the journal entries that this covers.

@@ -95,5 +95,15 @@ TEST_F(GroupCommitTest, ClientRecordOvertakesBackgroundBlocksButMarksDoNot) {
   EXPECT_TRUE(block_results.back());
 }
 
+TEST_F(StoreTest, CreatesTheNextSegmentAheadAndRemovesItAtClose) {
+  ASSERT_TRUE(put_write(make_write(1, "key", kSaved), 55'000));
+  simulator.run_for(1s);
+  std::vector<std::string> names = disk.list_file_names();
+  ASSERT_EQ(std::erase(names, "segment-000000000002"), 1);
+  ASSERT_TRUE(run_task(store->close()));
+  ASSERT_TRUE(restart_store());
+  EXPECT_EQ(disk.list_file_names(), names);
+}
+
 }  // namespace
 }  // namespace dodeca
