@@ -45,6 +45,8 @@ class File {
   virtual Task<Result<std::uint64_t>> get_size() = 0;
   // Extends the file to at least `size` bytes that occupy space on the disk.
   virtual Task<Status> allocate_space(std::uint64_t size) = 0;
+  // A hint: frees the memory that caches the synced content.
+  virtual Task<> evict_cached_pages() = 0;
   // Fails if the path by which the file was opened no longer leads to it, because the file or its
   // directory was removed, replaced or unmounted.
   virtual Status verify_path() = 0;

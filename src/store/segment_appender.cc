@@ -1,6 +1,13 @@
 #include "store/segment_appender.h"
 
 namespace dodeca::store {
+namespace {
+
+// Once the appends are this far ahead of the reads, sealed segments leave the page cache. A bulk
+// upload then reuses its pages, which is faster than taking new ones and displaces nothing.
+constexpr std::uint64_t kMaxUnreadBytes = 384 << 20;
+
+}  // namespace
 
 SegmentAppender::SegmentAppender(Directory& directory, SegmentFiles& files, WriteJournal& journal,
                                  FailureLatch& failure, SegmentId first_segment,
@@ -19,7 +26,7 @@ Task<Status> SegmentAppender::start_segment() {
   }
   Result<std::shared_ptr<File>> file = *std::exchange(next_file_, std::nullopt);
   if (!file) co_return latch_fatal_error(Failure(file.error()));
-  if (file_) start_background_sync();
+  if (file_) sealing_.spawn(seal_segment(file_, size_));
   file_ = std::move(*file);
   segment_ = get_last_created_segment();
   size_ = 0;
@@ -102,6 +109,11 @@ void SegmentAppender::start_background_sync() {
 }
 
 Task<> SegmentAppender::run_background_sync() { std::ignore = co_await sync_segments(); }
+
+Task<> SegmentAppender::seal_segment(std::shared_ptr<File> file, std::uint64_t size) {
+  const bool is_bulk_upload = files_.add_unread_bytes(size, 2 * kMaxUnreadBytes) > kMaxUnreadBytes;
+  if (co_await sync_segments() && is_bulk_upload) co_await file->evict_cached_pages();
+}
 
 Task<> SegmentAppender::create_next_segment() {
   const SegmentId segment = std::exchange(unused_segment_, get_next_segment(unused_segment_));

@@ -61,6 +61,10 @@ class SimulatedDisk::SimulatedFile final : public File {
   Task<Status> allocate_space(std::uint64_t size) override {
     return truncate(std::max(size, content_->get_size()));
   }
+  Task<> evict_cached_pages() override {
+    ++disk_.counters_.eviction_count;
+    co_return;
+  }
   Status verify_path() override {
     const auto is_this_file = [this](const auto& entry) { return entry.second == content_; };
     if (std::ranges::any_of(disk_.files_, is_this_file)) return {};

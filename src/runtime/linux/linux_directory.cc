@@ -176,6 +176,12 @@ class LinuxFile final : public File {
       return error_number == 0 ? Status() : make_disk_error("allocate", file->path, error_number);
     });
   }
+  Task<> evict_cached_pages() override {
+    const auto evict = [file = file_] {
+      return posix_fadvise(file->descriptor.get(), 0, 0, POSIX_FADV_DONTNEED);
+    };
+    std::ignore = co_await workers_.writers.run_function(evict);
+  }
   Status verify_path() override {
     struct stat opened{};
     struct stat named{};
