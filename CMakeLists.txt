@@ -46,6 +46,8 @@ function(add_module name)
 endfunction()
 
 add_module(common fmt::fmt Boost::headers OpenSSL::Crypto)
+set_source_files_properties(src/common/version.cc PROPERTIES
+                            COMPILE_DEFINITIONS DODECA_VERSION="${PROJECT_VERSION}")
 add_module(runtime dodeca_common OpenSSL::SSL Threads::Threads rocksdb)
 add_module(rpc dodeca_runtime)
 add_module(http dodeca_runtime)
@@ -58,8 +60,6 @@ add_module(node dodeca_client dodeca_store)
 add_module(monitor dodeca_raft dodeca_client dodeca_http)
 add_module(s3 dodeca_client dodeca_http pugixml)
 add_module(cli dodeca_monitor dodeca_node dodeca_s3)
-set_source_files_properties(src/cli/command_line.cc src/cli/monitoring/monitoring_server.cc
-                            PROPERTIES COMPILE_DEFINITIONS DODECA_VERSION="${PROJECT_VERSION}")
 
 if(EXISTS ${CMAKE_SOURCE_DIR}/src/cli/main.cc)
   add_executable(dodeca src/cli/main.cc)

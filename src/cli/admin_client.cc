@@ -14,10 +14,8 @@ namespace {
 std::string get_operator_name() {
   const char* sudo_user = std::getenv("SUDO_USER");
   const passwd* account = getpwuid(geteuid());
-  std::array<char, 256> host{};
-  gethostname(host.data(), host.size() - 1);
   const std::string user = account != nullptr ? account->pw_name : std::to_string(geteuid());
-  return fmt::format("{}@{}", sudo_user != nullptr ? sudo_user : user, host.data());
+  return fmt::format("{}@{}", sudo_user != nullptr ? sudo_user : user, get_host_name());
 }
 
 Result<Report> connect_and_run(const AdminHandler& handler, const Arguments& arguments) {
@@ -81,6 +79,12 @@ Command make_admin_command(std::string path, std::string summary, std::string ex
       {"timeout", ValueType::kDuration, "Fail after this time", Occurrence::kOptional, "30s"});
   return {std::move(path), std::move(summary), std::move(example), std::move(parameters),
           std::bind_front(connect_and_run, std::move(handler))};
+}
+
+std::string get_host_name() {
+  std::array<char, 256> host{};
+  gethostname(host.data(), host.size() - 1);
+  return host.data();
 }
 
 Parameter make_reason_parameter() {

@@ -52,6 +52,8 @@ class AdminClient {
 // Returns the value of --config, or else of DODECA_CONFIG, or else the empty path.
 std::filesystem::path get_admin_file_path(const Arguments& arguments);
 
+std::string get_host_name();
+
 using AdminHandler = std::function<Result<Report>(AdminClient&, const Arguments&)>;
 
 // Returns a command that also takes --config and --timeout, and connects before it runs `handler`.

@@ -19,6 +19,14 @@ struct Command {
 
 using Commands = std::vector<Command>;
 
+inline constexpr std::string_view kExitStatusSummary =
+    "0 success, 1 failure, 2 usage error, 3 refused for safety, 4 no monitor majority";
+
+// Returns `command.parameters`, and the flags that concern the config file if there is one.
+std::vector<Parameter> list_parameters(const Command& command);
+// Returns the whole command line of the example.
+std::string get_example(const Command& command);
+
 Commands make_status_commands();
 Commands make_monitoring_commands();
 Commands make_maintenance_commands();
@@ -32,6 +40,7 @@ Commands make_inspection_commands();
 Commands make_cluster_commands();
 Commands make_daemon_commands();
 Commands make_local_commands();
+Commands make_reference_commands();
 
 Commands make_all_commands();
 

@@ -5,7 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/config_file.h"
-#include "common/ids.h"
+#include "common/version.h"
 
 namespace dodeca {
 namespace {
@@ -21,28 +21,21 @@ std::string get_group_summary(const std::string& group) {
       {"key", "Manage S3 access keys"},
       {"object", "Inspect an object"},
       {"cluster", "Create a cluster"},
+      {"generate", "Print the manual page, the completion or the reference"},
       {"local", "Run a whole cluster on this machine"}};
   return summaries.contains(group) ? summaries.at(group) : "";
 }
 
-std::string format_example(const Command& command) {
-  return fmt::format("Example:\n  dodeca {}{}{}", command.path, command.example.empty() ? "" : " ",
-                     command.example);
-}
+std::string format_example(const Command& command) { return "Example:\n  " + get_example(command); }
 
 void add_parameter(CLI::App& app, const Parameter& parameter) {
-  constexpr std::array kTypeNames = {"",  "TEXT", "NAME",     "PATH",
-                                     "N", "SIZE", "DURATION", "IP:PORT"};
-  std::string description = parameter.description;
-  if (parameter.occurrence == Occurrence::kRequired) description += " (required)";
-  if (parameter.occurrence == Occurrence::kRepeated) description += " (repeatable)";
-  if (!parameter.default_value.empty()) description += " (default " + parameter.default_value + ")";
+  const std::string description = describe_parameter(parameter);
   if (parameter.type == ValueType::kFlag) {
     app.add_flag(get_flag_name(parameter))->description(description)->disable_flag_override();
     return;
   }
   CLI::Option* option = app.add_option(get_flag_name(parameter))->description(description);
-  if (!parameter.is_positional) option->type_name(kTypeNames.at(to_integer(parameter.type)));
+  if (!parameter.is_positional) option->type_name(get_type_name(parameter.type));
   if (parameter.occurrence == Occurrence::kRepeated) option->take_all();
 }
 
@@ -66,11 +59,7 @@ const CLI::App* add_command(CLI::App& root, const Command& command) {
                          ? root
                          : get_or_add_group(root, command.path.substr(0, separator), command);
   CLI::App& app = *parent.add_subcommand(command.path.substr(separator + 1), command.summary);
-  if (command.has_config_file) {
-    add_parameter(app, {"config", ValueType::kPath,
-                        "TOML file whose keys are the other flags, with '_' for '-'"});
-  }
-  for (const Parameter& parameter : command.parameters) add_parameter(app, parameter);
+  for (const Parameter& parameter : list_parameters(command)) add_parameter(app, parameter);
   add_json_flag(app);
   app.footer(format_example(command));
   return &app;
@@ -117,10 +106,24 @@ Result<Arguments> collect_arguments(const CLI::App& app, const Command& command)
   return arguments;
 }
 
+Report make_config_report(const Command& command, const Arguments& arguments) {
+  Report report;
+  for (const Parameter& parameter : command.parameters) {
+    if (!arguments.is_specified(parameter.name)) continue;
+    const std::string key = get_config_key(parameter);
+    report.json[key] = parameter.occurrence == Occurrence::kRepeated
+                           ? Json(arguments.get_list(parameter.name))
+                           : Json(arguments.get_text(parameter.name));
+    report.add_line("{}: {}", key, fmt::join(arguments.get_list(parameter.name), ", "));
+  }
+  return report;
+}
+
 Result<Report> run_command(const CLI::App& app, const Command& command) {
   try {
     const Result<Arguments> arguments = collect_arguments(app, command);
     DODECA_RETURN_IF_ERROR(arguments);
+    if (!get_values(&app, "--check-config").empty()) return make_config_report(command, *arguments);
     return command.run(*arguments);
   } catch (const std::filesystem::filesystem_error& error) {
     return make_error(ErrorCode::kIoError, "{}", error.what());
@@ -140,16 +143,16 @@ Result<Report> parse_and_run(const Commands& commands, std::vector<std::string> 
   CLI::App root("Dodeca: an S3-compatible storage cluster with 8+4 erasure coding", "dodeca");
   root.require_subcommand(0, 1);
   root.get_formatter()->column_width(32);
-  root.set_version_flag("--version", "dodeca " DODECA_VERSION);
+  root.set_version_flag("--version", "dodeca " + get_release_version());
   add_parameter(root, {"config", ValueType::kPath, "The same as after the command"});
   add_parameter(root, {"timeout", ValueType::kDuration, "The same as after the command"});
   add_json_flag(root);
   std::vector<const CLI::App*> apps;
   for (const Command& command : commands) apps.push_back(add_command(root, command));
   root.footer(
-      "Exit status: 0 success, 1 failure, 2 usage error, 3 refused for safety, 4 no monitor "
-      "majority.\n\nExample:\n  dodeca local up --dir cluster\n"
-      "  dodeca status --config cluster/admin.toml");
+      fmt::format("Exit status: {}.\n\nExample:\n  dodeca local up --dir cluster\n  dodeca status "
+                  "--config cluster/admin.toml",
+                  kExitStatusSummary));
   try {
     std::ranges::reverse(words);
     root.parse(words);
@@ -159,7 +162,7 @@ Result<Report> parse_and_run(const Commands& commands, std::vector<std::string> 
         is_nested ? root.get_subcommands().front()->help(root.get_name()) : root.help();
     return Report{{{"help", help}}, help};
   } catch (const CLI::CallForVersion&) {
-    return Report{{{"version", DODECA_VERSION}}, root.version() + '\n'};
+    return Report{{{"version", get_release_version()}}, root.version() + '\n'};
   } catch (const CLI::ParseError& error) {
     return make_usage_error(root, error.what());
   }

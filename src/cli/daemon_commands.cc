@@ -268,10 +268,14 @@ Result<Report> run_gateway(const Arguments& arguments) {
   const Address address = arguments.get_address("listen");
   GatewayOptions options{.connection = cluster->connection, .region = arguments.get_text("region")};
   options.connection.source_host = address.host;
+  options.name = address.host == 0 ? fmt::format("{}:{}", get_host_name(), address.port)
+                                   : format_address(address);
   options.domains = arguments.get_list("domain");
   const Result<std::shared_ptr<ServerCertificate>> certificate = load_certificate(arguments);
   DODECA_RETURN_IF_ERROR(certificate);
-  const std::uint32_t thread_count = arguments.get_count("threads");
+  const std::uint32_t thread_count = arguments.is_specified("threads")
+                                         ? arguments.get_count("threads")
+                                         : get_default_thread_count();
   options.max_buffered_bytes = arguments.get_size("buffer-memory") / thread_count;
   if (options.max_buffered_bytes < kMinBufferBytesPerThread) {
     return make_error(
@@ -354,8 +358,8 @@ Commands make_daemon_commands() {
           "gateway run", "Run an S3 gateway in the foreground",
           "--cluster-file /etc/dodeca/cluster.toml --listen 10.0.0.5:9000",
           {{"listen", ValueType::kAddress, "The address of the S3 endpoint", Occurrence::kRequired},
-           {"threads", ValueType::kCount, "Event loops", Occurrence::kOptional,
-            std::to_string(get_default_thread_count()), 256},
+           {"threads", ValueType::kCount, "Event loops (default: 1/4 of the cores, from 1 to 8)",
+            Occurrence::kOptional, "", 256},
            {"tls-certificate", ValueType::kPath,
             "Serve HTTPS with this PEM chain; reloaded when it changes"},
            {"tls-key", ValueType::kPath, "The PEM private key of the certificate"},

@@ -66,6 +66,19 @@ std::string get_flag_name(const Parameter& parameter) {
   return parameter.is_positional ? boost::to_upper_copy(parameter.name) : "--" + parameter.name;
 }
 
+std::string get_type_name(ValueType type) {
+  constexpr std::array kNames = {"", "TEXT", "NAME", "PATH", "N", "SIZE", "DURATION", "IP:PORT"};
+  return kNames.at(static_cast<std::size_t>(type));
+}
+
+std::string describe_parameter(const Parameter& parameter) {
+  std::string description = parameter.description;
+  if (parameter.occurrence == Occurrence::kRequired) description += " (required)";
+  if (parameter.occurrence == Occurrence::kRepeated) description += " (repeatable)";
+  if (!parameter.default_value.empty()) description += " (default " + parameter.default_value + ")";
+  return description;
+}
+
 std::string get_config_key(const Parameter& parameter) {
   std::string key = parameter.name;
   std::ranges::replace(key, '-', '_');

@@ -41,6 +41,10 @@ struct Parameter {
 // Returns "--name", or "NAME" for a positional parameter.
 std::string get_flag_name(const Parameter& parameter);
 std::string get_config_key(const Parameter& parameter);
+// Returns the placeholder of a value, such as "DURATION".
+std::string get_type_name(ValueType type);
+// Returns the description, followed by the occurrence and the default.
+std::string describe_parameter(const Parameter& parameter);
 
 // The error describes the value. The caller adds where the value came from.
 Status validate_value(const Parameter& parameter, const std::string& value);

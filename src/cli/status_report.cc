@@ -4,6 +4,7 @@
 
 #include "cli/admin_client.h"
 #include "cli/admin_reports.h"
+#include "cli/process_versions.h"
 #include "common/units.h"
 
 namespace dodeca {
@@ -31,6 +32,14 @@ Json convert_time(std::optional<WallTime> time) {
   return time ? Json(format_timestamp(*time)) : Json();
 }
 
+Json convert_version(const std::string& version) {
+  return version.empty() ? Json() : Json(version);
+}
+
+Json convert_gateway(const GatewayStatus& gateway) {
+  return {{"name", gateway.name}, {"version", gateway.version}};
+}
+
 Json convert_health_check(const HealthCheck& check) {
   return {{"code", check.code},
           {"severity", get_health_name(check.severity)},
@@ -52,7 +61,7 @@ Json convert_monitor(const MonitorStatus& monitor) {
   return {{"name", monitor.name},        {"id", monitor.id},
           {"rack", monitor.rack},        {"address", format_address(monitor.address)},
           {"leader", monitor.is_leader}, {"in_quorum", monitor.is_in_quorum},
-          {"voter", monitor.is_voter}};
+          {"voter", monitor.is_voter},   {"version", convert_version(monitor.version)}};
 }
 
 Json convert_node(const NodeStatus& node) {
@@ -69,6 +78,7 @@ Json convert_node(const NodeStatus& node) {
           {"slot_count", node.slot_count},
           {"backlog_pieces", node.backlog_pieces},
           {"garbage_items", node.garbage_items},
+          {"version", convert_version(node.version)},
           {"since", convert_time(node.state_time)},
           {"transitions", convert_list_to_json<Transition>(node.transitions, convert_to_json)}};
 }
@@ -89,6 +99,7 @@ Json convert_status(const ClusterStatus& status) {
             {"total", status.monitors.size()},
             {"members", convert_list_to_json(status.monitors, convert_monitor)}}},
           {"nodes", convert_list_to_json(status.nodes, convert_node)},
+          {"gateways", convert_list_to_json(status.gateways, convert_gateway)},
           {"capacity",
            {{"raw_used_bytes", status.raw_used_bytes},
             {"raw_capacity_bytes", status.raw_capacity_bytes},
@@ -235,6 +246,7 @@ Report make_status_report(const ClusterStatus& status) {
   report.add_line("Groups     {}", format_groups(status));
   report.add_line("Rebalance  {}", format_rebalance(status.rebalance));
   report.add_line("Clients    {}", format_clients(status.clients));
+  report.add_line("Versions   {}", format_versions(status));
   if (const std::string text = format_slowdown(status); !text.empty()) {
     report.add_line("Slowdown   {}", text);
   }
@@ -249,11 +261,14 @@ Report make_status_report(const ClusterStatus& status) {
 }
 
 Commands make_status_commands() {
-  return {
-      make_admin_command("status", "Show the cluster's health", "--config cluster/admin.toml", {},
-                         [](AdminClient& client, const Arguments&) {
-                           return client.call_leader(GetStatusRequest{}).map(make_status_report);
-                         })};
+  return {make_admin_command(
+      "status", "Show the cluster's health", "--config cluster/admin.toml", {},
+      [](AdminClient& client, const Arguments&) {
+        return client.call_leader(GetStatusRequest{}).map([&](ClusterStatus status) {
+          fetch_monitor_versions(client, status.monitors);
+          return make_status_report(status);
+        });
+      })};
 }
 
 }  // namespace dodeca

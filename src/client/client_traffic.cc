@@ -1,5 +1,7 @@
 #include "client/client_traffic.h"
 
+#include "common/version.h"
+
 namespace dodeca {
 
 void RequestStatistics::add_statistics(const RequestStatistics& other) {
@@ -21,7 +23,7 @@ ClientTraffic TrafficMeter::get_total_traffic() const {
   return traffic;
 }
 
-Task<> TrafficMeter::send_reports(ClusterConnection& connection) {
+Task<> TrafficMeter::send_reports(ClusterConnection& connection, std::string gateway_name) {
   Runtime& runtime = connection.get_runtime();
   while (true) {
     while (!has_requests_) co_await request_finished_.wait();
@@ -31,9 +33,10 @@ Task<> TrafficMeter::send_reports(ClusterConnection& connection) {
                                  now.time_since_epoch() % kTrafficReportInterval);
     has_requests_ = false;
     reported_traffic_.add_traffic(unreported_traffic_);
-    std::ignore = co_await connection.call_leader(
-        ReportTrafficRequest{std::exchange(unreported_traffic_, {})},
-        runtime.get_time() + kTrafficReportInterval / 2);
+    std::ignore =
+        co_await connection.call_leader(ReportTrafficRequest{std::exchange(unreported_traffic_, {}),
+                                                             gateway_name, get_release_version()},
+                                        runtime.get_time() + kTrafficReportInterval / 2);
   }
 }
 

@@ -49,6 +49,8 @@ struct ReportTrafficRequest {
   using Response = EmptyResponse;
 
   ClientTraffic traffic;
+  std::string gateway_name;
+  std::string version;  // Of the release.
 };
 
 // Counts the requests of one event loop. It sets no timer while there are none.
@@ -61,7 +63,7 @@ class TrafficMeter {
   }
   ClientTraffic get_total_traffic() const;
   // Never completes.
-  Task<> send_reports(ClusterConnection& connection);
+  Task<> send_reports(ClusterConnection& connection, std::string gateway_name);
 
  private:
   ClientTraffic reported_traffic_;

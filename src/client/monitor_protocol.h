@@ -33,6 +33,7 @@ struct ProbeResponse {
   std::optional<Address> leader;
   PlacementId placement_id = kNoPlacement;
   bool has_unapplied_entries = false;  // One of them may be a committed map above `epoch`.
+  std::string version;                 // Of the release.
 };
 
 // Served by every monitor from memory: the majority probe, and the discovery of the leader.
@@ -152,6 +153,7 @@ struct HeartbeatRequest {
   bool is_disk_full = false;
   bool is_disk_stalled = false;
   std::string disk_failure;  // The error that has stopped the store, or empty.
+  std::string version;       // Of the release.
 };
 
 // For the leader. Replaces the rules of a bucket. Returns kNotFound unless `name` has `bucket_id`,

@@ -71,6 +71,7 @@ struct NodeStatus {
   std::optional<WallTime> state_time;   // When it went down or got its lease.
   std::vector<Transition> transitions;  // In order of time.
   std::uint64_t garbage_items = 0;
+  std::string version;  // Empty if the leader has no heartbeat.
 };
 
 struct MonitorStatus {
@@ -81,6 +82,12 @@ struct MonitorStatus {
   bool is_in_quorum = false;
   bool is_voter = true;
   MonitorId id{};
+  std::string version;  // Not set by the leader; see ProbeResponse.
+};
+
+struct GatewayStatus {
+  std::string name;
+  std::string version;
 };
 
 struct RebalanceStatus {
@@ -141,6 +148,7 @@ struct ClusterStatus {
   ClientLoad clients;
   Duration client_latency_target{};
   std::uint32_t rebuild_rate_percent = 100;  // Like RebalanceStatus::rate_percent.
+  std::vector<GatewayStatus> gateways;       // Those that served requests in the last minute.
 };
 
 struct GetStatusRequest {

@@ -103,6 +103,7 @@ Task<Result<HeartbeatResponse>> Leader::handle_heartbeat(HeartbeatRequest reques
 Task<Result<EmptyResponse>> Leader::handle_traffic_report(ReportTrafficRequest request) {
   if (!update_leadership()) co_return Failure(context_.check_leadership().error());
   client_load_.add_report(request.traffic);
+  gateways_.record_report({request.gateway_name, request.version}, context_.get_time());
   co_return EmptyResponse{};
 }
 
@@ -132,6 +133,7 @@ Task<Result<ListEventsRequest::Response>> Leader::handle_request(ListEventsReque
 ClusterStatus Leader::make_status() const {
   ClusterStatus status =
       make_cluster_status(context_, detector_, move_scheduler_, rebuild_scheduler_);
+  status.gateways = gateways_.list_gateways(context_.get_time());
   status.clients = client_load_.get_load();
   status.client_latency_target = context_.get_settings().client_latency_target;
   status.rebuild_rate_percent = client_load_.get_rebuild_percent();

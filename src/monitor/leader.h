@@ -1,6 +1,7 @@
 #pragma once
 
 #include "monitor/collection_scheduler.h"
+#include "monitor/gateway_registry.h"
 #include "monitor/maintenance_service.h"
 #include "monitor/rebuild_scheduler.h"
 
@@ -46,6 +47,7 @@ class Leader {
   RebuildScheduler rebuild_scheduler_{context_, detector_, move_scheduler_, client_load_};
   MaintenanceService maintenance_service_{context_, detector_, [this] { request_scheduling(); }};
   CollectionScheduler collection_scheduler_{context_, detector_};
+  GatewayRegistry gateways_;
   RaftStatus last_status_;
   TimePoint last_update_time_;
   TimePoint next_usage_time_;

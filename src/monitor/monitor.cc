@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/version.h"
 #include "monitor/backup.h"
 #include "monitor/catalog_service.h"
 #include "monitor/leader.h"
@@ -127,7 +128,8 @@ class MonitorServer {
                             .epoch = context_.map.epoch,
                             .leader = find_leader(),
                             .placement_id = context_.map.header.placement_id,
-                            .has_unapplied_entries = !status.is_log_applied};
+                            .has_unapplied_entries = !status.is_log_applied,
+                            .version = get_release_version()};
   }
 
   const MonitorOptions& options_;

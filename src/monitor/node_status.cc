@@ -78,7 +78,8 @@ NodeStatus make_node_status(const LeaderContext& context, const FailureDetector&
       .slot_count = roles.slot_count,
       .backlog_pieces = heartbeat != nullptr && node.is_up ? heartbeat->backlog_pieces : 0,
       .transitions = make_transitions(context, id),
-      .garbage_items = heartbeat != nullptr ? heartbeat->garbage.item_count : 0};
+      .garbage_items = heartbeat != nullptr ? heartbeat->garbage.item_count : 0,
+      .version = heartbeat != nullptr ? heartbeat->version : ""};
   status.state = get_node_state(node, status.is_catching_up);
   if (node.lease) {
     status.state_time = context.state.get_record(id).lease_time;

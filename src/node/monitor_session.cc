@@ -1,6 +1,7 @@
 #include "node/monitor_session.h"
 
 #include "common/log.h"
+#include "common/version.h"
 #include "node/disk_ownership.h"
 #include "node/lost_objects.h"
 
@@ -131,6 +132,7 @@ Task<> MonitorSession::send_heartbeat(bool is_stopping) {
                            .traffic = repairer_.get_traffic()};
   request.unreachable_nodes = peer_watcher_.check_peers(request.node, settings_.heartbeat_timeout);
   request.lost_keys = list_lost_keys(table_, store_, runtime_.get_time());
+  request.version = get_release_version();
   request.is_disk_full = usage.is_full;
   request.is_disk_stalled =
       std::max(usage.stall_duration, table_.get_map_journal().get_stall_duration()) >=

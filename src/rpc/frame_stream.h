@@ -45,6 +45,9 @@ class FrameStream {
 
   // Includes the bytes of an incomplete frame.
   std::uint64_t get_received_bytes() const { return received_bytes_; }
+  // The version that the handshake has negotiated, or 0.
+  std::uint32_t get_wire_version() const { return wire_version_; }
+  void set_wire_version(std::uint32_t version) { wire_version_ = version; }
 
  private:
   // Copies only if the bytes span several reads. Requires: `size` is positive.
@@ -56,6 +59,7 @@ class FrameStream {
   std::unique_ptr<Stream> stream_;
   Buffer input_;  // Received and not yet parsed. Holds no allocation when it is empty.
   std::uint64_t received_bytes_ = 0;
+  std::uint32_t wire_version_ = 0;
 };
 
 }  // namespace dodeca

@@ -27,7 +27,7 @@ class Handshake {
       : secret_(credentials.secret),
         stream_(stream),
         deadline_(deadline),
-        local_{kWireVersion, credentials.cluster_id} {
+        local_{credentials.wire_versions, credentials.cluster_id} {
     runtime.fill_secure_random({reinterpret_cast<char*>(local_.nonce.data()), local_.nonce.size()});
   }
 
@@ -48,9 +48,14 @@ class Handshake {
   }
 
   Status check_identity(const HandshakeMessage& remote) const {
-    if (remote.wire_version != local_.wire_version) {
-      return make_error(ErrorCode::kPermissionDenied, "the peer has wire_version={}, expected {}",
-                        remote.wire_version, local_.wire_version);
+    const auto [local_min, local_max] = local_.wire_versions;
+    const auto [remote_min, remote_max] = remote.wire_versions;
+    if (std::max(local_min, remote_min) > std::min(local_max, remote_max)) {
+      return make_error(ErrorCode::kPermissionDenied,
+                        "no common wire version: the peer supports [{}, {}] and this process "
+                        "[{}, {}]; upgrade {}",
+                        remote_min, remote_max, local_min, local_max,
+                        remote_max < local_min ? "the peer" : "this process");
     }
     if (remote.cluster_id != local_.cluster_id) {
       return make_error(ErrorCode::kPermissionDenied,
@@ -61,24 +66,30 @@ class Handshake {
   }
 
   void add_proof(std::string_view label, const HandshakeMessage& remote) {
-    local_.proof = compute_proof(label, local_.nonce, remote.nonce);
+    local_.proof = compute_proof(label, local_, remote);
   }
 
-  Status check_proof(std::string_view label, const HandshakeMessage& remote) const {
-    const HandshakeMessage::Bytes expected = compute_proof(label, remote.nonce, local_.nonce);
-    if (CRYPTO_memcmp(expected.data(), remote.proof.data(), expected.size()) == 0) return {};
-    return make_error(ErrorCode::kPermissionDenied,
-                      "the peer has a different secret for cluster_id={:016x}",
-                      to_integer(local_.cluster_id));
+  // Requires: `remote` has passed check_identity.
+  Status accept_peer(std::string_view label, const HandshakeMessage& remote) {
+    const HandshakeMessage::Bytes expected = compute_proof(label, remote, local_);
+    if (CRYPTO_memcmp(expected.data(), remote.proof.data(), expected.size()) != 0) {
+      return make_error(ErrorCode::kPermissionDenied,
+                        "the peer has a different secret for cluster_id={:016x}",
+                        to_integer(local_.cluster_id));
+    }
+    stream_.set_wire_version(
+        std::min(local_.wire_versions.max_version, remote.wire_versions.max_version));
+    return {};
   }
 
  private:
-  HandshakeMessage::Bytes compute_proof(std::string_view label,
-                                        const HandshakeMessage::Bytes& prover_nonce,
-                                        const HandshakeMessage::Bytes& verifier_nonce) const {
-    return compute_hmac(secret_, std::string(label) + serialize(local_.wire_version) +
-                                     serialize(local_.cluster_id) + serialize(prover_nonce) +
-                                     serialize(verifier_nonce));
+  // It covers both ranges, so that an altered range cannot select an older version.
+  HandshakeMessage::Bytes compute_proof(std::string_view label, const HandshakeMessage& prover,
+                                        const HandshakeMessage& verifier) const {
+    return compute_hmac(secret_, std::string(label) + serialize(prover.wire_versions) +
+                                     serialize(verifier.wire_versions) +
+                                     serialize(local_.cluster_id) + serialize(prover.nonce) +
+                                     serialize(verifier.nonce));
   }
 
   const std::string& secret_;
@@ -106,7 +117,7 @@ Task<Status> run_client_handshake_until(Runtime& runtime, const ClusterCredentia
   const Result<HandshakeMessage> challenge = co_await handshake.receive_message();
   DODECA_CO_RETURN_IF_ERROR(challenge);
   DODECA_CO_RETURN_IF_ERROR(handshake.check_identity(*challenge));
-  DODECA_CO_RETURN_IF_ERROR(handshake.check_proof(kServerLabel, *challenge));
+  DODECA_CO_RETURN_IF_ERROR(handshake.accept_peer(kServerLabel, *challenge));
   handshake.add_proof(kClientLabel, *challenge);
   co_return co_await handshake.send_message();
 }
@@ -123,7 +134,8 @@ Task<Status> run_server_handshake(Runtime& runtime, const ClusterCredentials& cr
   DODECA_CO_RETURN_IF_ERROR(identity);
   const Result<HandshakeMessage> response = co_await handshake.receive_message();
   DODECA_CO_RETURN_IF_ERROR(response);
-  co_return handshake.check_proof(kClientLabel, *response);
+  DODECA_CO_RETURN_IF_ERROR(handshake.check_identity(*response));
+  co_return handshake.accept_peer(kClientLabel, *response);
 }
 
 }  // namespace dodeca

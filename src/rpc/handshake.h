@@ -1,6 +1,7 @@
 #pragma once
 
-// Mutual authentication at the start of a connection; docs/wire-protocol.md specifies it.
+// Version negotiation and mutual authentication at the start of a connection;
+// docs/wire-protocol.md specifies it.
 
 #include <array>
 
@@ -9,7 +10,6 @@
 
 namespace dodeca {
 
-inline constexpr std::uint32_t kWireVersion = 1;
 // Limits what an unauthenticated peer can make the receiver allocate.
 inline constexpr std::size_t kMaxHandshakeSize = 1024;
 inline constexpr Duration kHandshakeTimeout = 5s;
@@ -17,7 +17,7 @@ inline constexpr Duration kHandshakeTimeout = 5s;
 struct HandshakeMessage {
   using Bytes = std::array<std::uint8_t, 32>;
 
-  std::uint32_t wire_version = 0;
+  WireVersionRange wire_versions;
   ClusterId cluster_id{};
   Bytes nonce{};
   Bytes proof{};  // Zero in the first message and in a rejection.
@@ -26,7 +26,8 @@ struct HandshakeMessage {
 // Derives the TLS key from the secret.
 StreamOptions make_stream_options(const ClusterCredentials& credentials);
 
-// All return kPermissionDenied if the peer has another wire version, cluster id or secret.
+// All set the wire version of `stream` to the highest one that both ends support. They return
+// kPermissionDenied if there is none, or if the peer has another cluster id or secret.
 Task<Status> run_client_handshake(Runtime& runtime, const ClusterCredentials& credentials,
                                   FrameStream& stream);
 Task<Status> run_client_handshake_until(Runtime& runtime, const ClusterCredentials& credentials,

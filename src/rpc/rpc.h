@@ -15,6 +15,7 @@
 #include "common/address.h"
 #include "common/ids.h"
 #include "common/serialization.h"
+#include "rpc/wire_version.h"
 #include "runtime/synchronization.h"
 
 namespace dodeca {
@@ -32,6 +33,7 @@ class CallRelay;
 struct ClusterCredentials {
   ClusterId cluster_id{};
   std::string secret;
+  WireVersionRange wire_versions = kSupportedWireVersions;
 };
 
 class RpcClient {

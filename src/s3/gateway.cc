@@ -60,7 +60,7 @@ struct Gateway::Components {
         service(runtime, backend, std::move(options.region), options.max_buffered_bytes),
         server(runtime, std::move(listener), service, options.max_connection_count) {
     service.set_domains(std::move(options.domains));
-    tasks.spawn(service.get_traffic_meter().send_reports(backend.get_connection()));
+    tasks.spawn(service.get_traffic_meter().send_reports(backend.get_connection(), options.name));
   }
 
   ClusterBackend backend;

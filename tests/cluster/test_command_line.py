@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import JsonObject, run_dodeca
+from harness.cluster import JsonObject, run_dodeca, wait_until
 from support.disk_faults import hash_tree
 from support.objects import KIB, ObjectSet, capture_error
 from support.observed_cluster import EXIT_FAILURE, EXIT_NO_MAJORITY, EXIT_USAGE, ObservedCluster
@@ -141,6 +141,16 @@ def test_status_has_the_documented_fields(shared_cluster: ObservedCluster) -> No
     assert expected_rebalance.items() <= status["rebalance"].items()
     counters = {"rebuilt_bytes", "catch_up_bytes", "moved_bytes", "scrub_repaired_bytes"}
     assert counters <= status["traffic"].keys()
+
+
+def test_status_has_the_version_of_each_process(shared_cluster: ObservedCluster) -> None:
+    version = json.loads(run_dodeca("--version", "--json").stdout)["version"]
+    shared_cluster.create_objects("versions").put_object("key", KIB)
+    wait_until(lambda: shared_cluster.query_json("status")["gateways"], "a gateway's report")
+    status = shared_cluster.wait_until_healthy()
+    processes = status["monitors"]["members"] + status["nodes"] + status["gateways"]
+    assert [process["version"] for process in processes] == [version] * (5 + 12 + 1)
+    assert shared_cluster.read_description()["endpoints"][0].endswith(status["gateways"][0]["name"])
 
 
 @pytest.mark.parametrize("command, exit_status, text", BAD_COMMANDS)

@@ -89,8 +89,9 @@ void run_stream_input(std::string_view input) {
 }
 
 Inputs make_stream_seeds() {
-  const std::string hello = encode_frame(
-      FrameType::kHandshake, 0, serialize(HandshakeMessage{kWireVersion, kSimulatedClusterId}));
+  const std::string hello =
+      encode_frame(FrameType::kHandshake, 0,
+                   serialize(HandshakeMessage{kSupportedWireVersions, kSimulatedClusterId}));
   return {hello + hello,
           encode_frame(FrameType::kRequest, GetMapRequest::kMethod, serialize(GetMapRequest{})),
           encode_frame(FrameType::kResponse, 0, serialize(MapUpdate{Buffer("map")})),

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "common/log.h"
+#include "common/version.h"
 #include "http/text.h"
 #include "runtime/linux/tls_stream.h"
 #include "s3/digest.h"
@@ -161,8 +162,9 @@ std::optional<HttpResponse> MonitoringServer::refuse_viewer(const HttpRequest& r
 
 Task<HttpResponse> MonitoringServer::serve_metrics() {
   MetricsWriter writer;
-  writer.add_gauge("dodeca_process_info", "The role, name and version of the process.", 1,
-                   {{"role", options_.role}, {"name", options_.name}, {"version", DODECA_VERSION}});
+  writer.add_gauge(
+      "dodeca_process_info", "The role, name and version of the process.", 1,
+      {{"role", options_.role}, {"name", options_.name}, {"version", get_release_version()}});
   write_process_metrics(start_time_, writer);
   writer.add_gauge("dodeca_ready", "Whether /health/ready succeeds.",
                    (co_await check_readiness()).has_value(), {{"role", options_.role}});

@@ -73,5 +73,15 @@ TEST(StatusReportTest, HasDocumentedFieldsAndListsOnlyAbnormalNodes) {
   EXPECT_THAT(report.text, Not(HasSubstr("r03n07")));
 }
 
+TEST(StatusReportTest, CountsTheProcessesOfEachVersion) {
+  const Report report =
+      make_status_report({.monitors = {{.version = "0.2.0"}, {.version = "0.2.0"}, {}},
+                          .nodes = {{.version = "0.1.0"}, {.version = "0.2.0"}},
+                          .gateways = {{"10.0.0.5:9000", "0.1.0"}}});
+  EXPECT_THAT(report.text, HasSubstr("0.1.0 (1 node, 1 gateway), 0.2.0 (2 monitors, 1 node)\n"));
+  EXPECT_EQ(report.json["nodes"][1]["version"], "0.2.0");
+  EXPECT_TRUE(report.json["monitors"]["members"][2]["version"].is_null());
+}
+
 }  // namespace
 }  // namespace dodeca

@@ -4,6 +4,12 @@
 namespace dodeca {
 namespace {
 
+constexpr WireVersionRange kFutureVersions{100, 101};
+
+ClusterCredentials make_credentials(WireVersionRange wire_versions) {
+  return {kTestCredentials.cluster_id, kTestCredentials.secret, wire_versions};
+}
+
 // Speaks the wire protocol directly, as a client or as a server.
 class WireProtocolTest : public testing::Test, public SimulatedRpcPair {
  protected:
@@ -64,12 +70,77 @@ TEST_F(WireProtocolTest, ClientNamesWrongCluster) {
 }
 
 TEST_F(WireProtocolTest, ClientRejectsServerWithOtherVersionOrWithoutProof) {
-  for (const auto& [version, text] : {std::pair{2U, "wire_version=2"}, {1U, "different secret"}}) {
+  for (const auto& [versions, text] : {std::pair{kFutureVersions, "no common wire version"},
+                                       {kSupportedWireVersions, "different secret"}}) {
     const EchoFuture future = accept_call();
-    send_handshake({version, kTestCredentials.cluster_id});
+    send_handshake({versions, kTestCredentials.cluster_id});
     EXPECT_THAT(wait_for_reply(future), FailsWith(ErrorCode::kPermissionDenied, text));
     simulator.run_for(1s);
   }
+}
+
+TEST_F(WireProtocolTest, PeersSelectTheHighestCommonVersion) {
+  const struct {
+    const char* name;
+    WireVersionRange client_versions;
+    WireVersionRange server_versions;
+    std::uint32_t expected_version;
+    const char* expected_error;
+  } cases[] = {
+      {"equal ranges", {1, 2}, {1, 2}, 2},
+      {"newer client", {2, 3}, {1, 2}, 2},
+      {"newer server", {1, 2}, {2, 3}, 2},
+      {"nested ranges", {1, 9}, {3, 4}, 4},
+      {"client too old",
+       {1, 2},
+       {3, 4},
+       0,
+       "the peer supports [3, 4] and this process [1, 2]; upgrade this process"},
+      {"server too old",
+       {3, 4},
+       {1, 2},
+       0,
+       "the peer supports [1, 2] and this process [3, 4]; upgrade the peer"},
+      {"empty range", {1, 4}, {3, 2}, 0, "no common wire version"},
+  };
+  for (const auto& test_case : cases) {
+    SCOPED_TRACE(test_case.name);
+    client.emplace(client_process, make_credentials(test_case.client_versions), 0);
+    const EchoFuture future = accept_call();
+    const ClusterCredentials credentials = make_credentials(test_case.server_versions);
+    const Status status = run_task(run_server_handshake(client_process, credentials, *stream_));
+    EXPECT_EQ(stream_->get_wire_version(), test_case.expected_version);
+    if (test_case.expected_error == nullptr) {
+      EXPECT_EQ(receive_frame().value().header.type, FrameType::kRequest);
+    } else {
+      EXPECT_THAT(status, FailsWith(ErrorCode::kPermissionDenied, "no common wire version"));
+      EXPECT_THAT(wait_for_reply(future),
+                  FailsWith(ErrorCode::kPermissionDenied, test_case.expected_error));
+    }
+  }
+}
+
+TEST_F(WireProtocolTest, ClientOfTheNextReleaseCallsThisServer) {
+  const std::uint32_t version = kSupportedWireVersions.max_version;
+  const ClusterCredentials credentials = make_credentials({version, version + 1});
+  client.emplace(client_process, credentials, 0);
+  EXPECT_TRUE(run_call());
+  connect_to_server();
+  ASSERT_TRUE(run_task(run_client_handshake(client_process, credentials, *stream_)));
+  EXPECT_EQ(stream_->get_wire_version(), version);
+}
+
+TEST_F(WireProtocolTest, ProofCoversTheVersionRange) {
+  const EchoFuture future = accept_call();
+  HandshakeMessage hello = receive_handshake();
+  std::optional<FrameStream> client_stream = std::move(stream_);
+  connect_to_server();
+  ++hello.wire_versions.max_version;
+  send_handshake(hello);
+  const HandshakeMessage challenge = receive_handshake();
+  stream_ = std::move(client_stream);
+  send_handshake(challenge);
+  EXPECT_THAT(wait_for_reply(future), FailsWith(ErrorCode::kPermissionDenied, "different secret"));
 }
 
 TEST_F(WireProtocolTest, ClientAbandonsSilentHandshake) {
@@ -90,16 +161,16 @@ TEST_F(WireProtocolTest, ClientClosesConnectionOnMalformedReply) {
 
 TEST_F(WireProtocolTest, ServerRejectsReflectedProof) {
   connect_to_server();
-  send_handshake({kWireVersion, kTestCredentials.cluster_id});
+  send_handshake({kSupportedWireVersions, kTestCredentials.cluster_id});
   send_handshake(receive_handshake());
   expect_closed_by_server();
 }
 
 TEST_F(WireProtocolTest, ServerSendsNoProofToOtherVersion) {
   connect_to_server();
-  send_handshake({kWireVersion + 1, kTestCredentials.cluster_id});
+  send_handshake({kFutureVersions, kTestCredentials.cluster_id});
   const HandshakeMessage reply = receive_handshake();
-  EXPECT_EQ(reply.wire_version, kWireVersion);
+  EXPECT_EQ(reply.wire_versions.max_version, kSupportedWireVersions.max_version);
   EXPECT_THAT(reply.proof, testing::Each(0));
   expect_closed_by_server();
 }
