@@ -7,9 +7,6 @@
 namespace dodeca {
 namespace {
 
-// Rounds begin at the multiples of this on the wall clock. A node whose clock is wrong misses them,
-// and compares directly.
-constexpr Duration kRoundInterval = 2s;
 // A round ignores younger writes.
 constexpr Duration kMinWriteAge = 1500ms;
 // Direct comparisons are spread at this mean distance, within half a round.

@@ -25,6 +25,15 @@ std::optional<Address> find_relay(const ClusterMap& map, ExchangeRound round) {
   return std::nullopt;
 }
 
+// A node whose clock is ahead must not end a round before the others have begun it. One that is
+// further ahead opens a round that has expired by then.
+Duration get_start_delay(Runtime& runtime, ExchangeRound round) {
+  const Duration wall_time = runtime.get_wall_time().time_since_epoch();
+  const std::uint64_t lead = round.number - wall_time / kRoundInterval;
+  if (round.kind != ExchangeKind::kAntiEntropy || lead < 1 || lead > 2) return 0s;
+  return static_cast<int>(lead) * kRoundInterval - wall_time % kRoundInterval;
+}
+
 }  // namespace
 
 Task<Result<std::vector<DigestClasses>>> exchange_digests(ClusterConnection& connection,
@@ -89,7 +98,7 @@ Result<std::shared_ptr<DigestRelay::Round>> DigestRelay::open_round(ExchangeRoun
   }
   const MapPointer map = connection_.get_map();
   const auto round = std::make_shared<Round>();
-  round->reply_time = now + kCollectionWindow;
+  round->reply_time = now + get_start_delay(runtime_, id) + kCollectionWindow;
   round->entries_by_group.resize(map->groups.size());
   for (const NodeId node : get_node_ids(*map)) {
     const NodeInfo& info = map->get_node(node);

@@ -11,6 +11,10 @@
 
 namespace dodeca {
 
+// Round n of anti-entropy begins at n times this on the wall clock. A node whose clock is wrong
+// misses the rounds, and compares directly.
+inline constexpr Duration kRoundInterval = 2s;
+
 // Returns, for each of `digests`, what the owners of its group have sent in `round` under the same
 // changed_epoch.
 Task<Result<std::vector<DigestClasses>>> exchange_digests(ClusterConnection& connection,

@@ -68,6 +68,22 @@ TEST_F(ReconciliationTest, MissedWriteIsPulledWithinFiveSecondsUnderLoad) {
   }
 }
 
+TEST_F(ReconciliationTest, FastClockCausesDirectComparisonsInItsOwnGroupsOnly) {
+  constexpr int kRoundCount = 15;
+  cluster_.get_nodes()[0]->process->shift_wall_clock(1s);
+  cluster_.simulator.run_for(kRoundCount * 2s);
+  // The node has 4 shards. A round whose relay it is may fail for all.
+  EXPECT_LT(counts_[kDirectComparison], kRoundCount * kGroupCount * kSlotCount / 5);
+}
+
+TEST_F(ReconciliationTest, MissedWriteIsPulledAlthoughNoTwoClocksAgree) {
+  Duration offset{};
+  for (Machine* node : cluster_.get_nodes()) node->process->shift_wall_clock(offset += 7300ms);
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+    EXPECT_TRUE(cluster_.wait_until(stage_missed_write(slot), 10s)) << "slot=" << int{slot};
+  }
+}
+
 TEST_F(ReconciliationTest, BarrierOfEqualShardsPullsNothing) {
   cluster_.workload.set_enabled(false);
   cluster_.simulator.run_for(1s);
