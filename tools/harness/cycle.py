@@ -82,6 +82,8 @@ class MaintenanceCycle:
             result.load_report = load.wait_for_report()
 
         self._report_step("Waiting for the rebalance to finish, then auditing every piece.")
+        # The writes of the load have added to the planned bytes.
+        cluster.run_command("rebalance", "throttle", "unlimited")
         wait_until(
             lambda: bool(cluster.get_status()["rebalance"]["state"] == "idle"),
             "the rebalance has finished",

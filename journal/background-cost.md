@@ -1,0 +1,102 @@
+# The cost of background work
+
+## Problem
+
+With 260 nodes and 4,096 groups on one 32-core machine, clients need about two thirds of the
+processors, and a message costs mostly its wake-up. By arithmetic, anti-entropy sent 16,000 requests/s,
+a rack's barrier 450,000, and a catch-up 8 for each of 200,000 missed writes.
+
+## Method
+
+All figures are measured unless marked. They are the CPU time of all node processes in core-seconds,
+from `/proc`, and the voluntary context switches of their event loops. The machine had a load average
+of 100 to 350 from other work, which makes CPU times noisy and latencies meaningless. Writes have the
+sizes of `documents.json`.
+
+- **Full size:** 240 nodes and 4,096 groups, one run per build.
+- **Quarter size:** 60 nodes and 1,024 groups, so a node has the same 205 shards. A rack misses 50,000
+  writes, 49 per shard as in the main job, and returns to an idle cluster.
+
+## Anti-entropy and the barrier: a relay
+
+| Option | Messages per round (arithmetic) | Verdict |
+|---|---|---|
+| Batch per peer | 49,152 comparisons still fall on about 35,000 node pairs | A node's 205 successors are nearly all different nodes. This was the first plan. |
+| One coordinator per group | 41,000 requests for a barrier, and as many verdicts | Hardly fewer pairs than all 52,800. |
+| A longer interval | Half at 6 s | Delays every repair. |
+| The monitor leader compares | 260 | Repairs would need a leader, whose load would follow the writes. |
+| **One node relays all hashes** | 260 | Chosen. The direct comparison remains for whatever it leaves open. |
+
+Writes in flight would still make hashes differ. Leaving out the writes with young ids is not enough,
+because a young overwrite removes an old version. So an owner records each change of its root hash under
+the timestamp of the write that caused it, and subtracts the young ones. A barrier cannot ignore anything.
+It uses the same history differently: a hash that this shard once had needs no pull.
+
+| Full size, 1,100 writes/s | Before | With the relay (c13c60b) |
+|---|---|---|
+| 8 s of load, clients included | 61.8 core-s, 365,000 wake-ups | 46.9 core-s, 205,000 |
+| A rack's lease, clients included | 2.1 s, 21.4 core-s, 69,000 wake-ups | 0.9 s, 4.6 core-s, 18,000 |
+
+In a later profile of that load, the rounds took 0.01 cores and the history 0.03. Heartbeats took 0.07;
+peer pings and the scrub did not appear. An idle cluster of 240 nodes uses 0.25 cores.
+
+A round first ended 300 ms after its first request, so one fast clock would have ended it for everyone.
+It now ends by the relay's clock.
+
+## Catch-up
+
+| Quarter size | Core-s, each run | Wake-ups |
+|---|---|---|
+| 8 requests per write | 25.5, 24.7 | 69,000, 67,000 |
+| Batches of 64 rows, and one listing per outage (f270e78) | 15.4, 11.6 | 35,000, 17,000 |
+| Also the relay, fewer maps and a faster index and log | 7.0, 6.1, 6.2, 6.7 | 11,000 to 14,000 |
+| The same with parked pieces (eac1599) | 3.2, 3.2, 3.4, 3.0 | 5,500 to 8,800 |
+
+The last two ran alternately. Decoding took 0.8 to 2.6 s from the start of the processes, and parking 0.8
+to 1.4 s. Extrapolated, a full rack costs 26 core-s by decoding: under 3 s of the 10 spare cores, against
+a limit of 10 s.
+
+Batching alone gained nothing at 6 missed writes per shard (21.9 and 21.0 core-s at full size), where the
+fixed cost dominates: 4,800 new connections, about 25 requests per shard, and 55 maps. The changes to the
+maps and the store brought that to 13.4.
+
+### Decoding or parking
+
+In eac1599, the gateway sends the piece of a down owner to the next slot as an unlinked blob, and the
+returning owner tries that copy first. It halves the catch-up, not more, because records and the log cost
+the same. **Decoding is kept,** and the commit is reverted:
+
+- Parking moves work rather than saving it: one more durable record per write during the absence, about
+  4 core-s at quarter size by arithmetic. The runs were too noisy to resolve that.
+- Parked pieces stay until the write horizon, 6 to 12 h, on nodes whose quota does not plan for them.
+  Freeing them sooner is a third record per write.
+- Decoding is needed anyway: for a stall before the node is marked down, for streamed batches, and
+  for a parking node that fails.
+
+On hard disks, 8 reads per piece would be the limit, and the choice should be measured again.
+
+A record and its piece are still two log records, in shared batches. One record would delay the sync,
+after which an owner counts again, until the pieces have been decoded.
+
+## Moves and maps
+
+| Full size: 3,780 moves of nearly empty shards, no load | Nodes | Monitors | Maps |
+|---|---|---|---|
+| Before | 65.5 core-s | 2.9 core-s | 96 |
+| With batches and the relay | 62.5 core-s | 2.9 core-s | 79 |
+| With ad87933, and the log's ring | 18.7 core-s | 1.1 core-s | 36 |
+
+The parts of ad87933 were not run separately. Their shares in the profile of the second row and the third:
+
+| Change | Before | After |
+|---|---|---|
+| No flush of the index after the removal of a shard | 13 core-s in RocksDB's threads, and their syncs | Not visible |
+| A delta lists slots, not groups; the plan names nearly every group | 2.1 core-s | 0.5 |
+| Fewer maps, and only affected shards are visited | 2.8 core-s in the rest of a map update | 0.8 |
+
+A throttled rebalance moved 100% of its plan in a cycle of 30 s on 48 + 4 nodes.
+
+## Not done
+
+The fan-out of a repair was not merged with the client's `OwnerRound`. That ends on a quorum of
+responses; a repair ends on a proof for each row, which may be that 5 slots lack it.
