@@ -34,7 +34,12 @@ std::uint64_t scale_rate(std::uint64_t rate, std::uint32_t percent) {
   return static_cast<unsigned __int128>(rate) * percent / 100;
 }
 
-void ClientLoadTracker::advance_time(TimePoint now, Duration latency_target) {
+void ClientLoadTracker::advance_time(TimePoint now, Duration latency_target,
+                                     bool has_background_work) {
+  if (!has_background_work) {
+    rate_percent_ = 100;
+    was_above_target_ = false;
+  }
   if (now < window_end_time_) return;
   // After a pause of this process, the reports of several windows arrive together.
   if (now >= window_end_time_ + kClientLoadWindow) {
@@ -42,7 +47,7 @@ void ClientLoadTracker::advance_time(TimePoint now, Duration latency_target) {
   } else {
     if (history_.size() == kMaxHistorySize) history_.pop_front();
     history_.push_back(summarize_traffic(traffic_));
-    adjust_rate(latency_target);
+    if (has_background_work) adjust_rate(latency_target);
   }
   window_end_time_ += kClientLoadWindow;
   traffic_ = {};

@@ -17,8 +17,9 @@ class ClientLoadTracker {
   explicit ClientLoadTracker(TimePoint now) : window_end_time_(now + kClientLoadWindow) {}
 
   void add_report(const ClientTraffic& traffic) { traffic_.add_traffic(traffic); }
-  // Call much more often than once per kClientLoadWindow.
-  void advance_time(TimePoint now, Duration latency_target);
+  // Call much more often than once per kClientLoadWindow. Latency that arises without background
+  // work has another cause, so new work starts at the full rate.
+  void advance_time(TimePoint now, Duration latency_target, bool has_background_work);
 
   // The parts of the configured rates that apply now.
   std::uint32_t get_rebalance_percent() const { return rate_percent_; }

@@ -57,12 +57,16 @@ class StatusBuilder {
   void add_monitors() {
     const std::optional<MonitorId> leader = context_.raft.get_status().leader;
     const std::set<MonitorId> down_monitors = context_.get_down_monitors();
+    const std::set<std::string> leased_racks = get_leased_racks(map_);
     std::vector<std::string> down_names;
     for (const MonitorInfo& monitor : map_.header.monitors) {
       const bool is_in_quorum = monitor.is_voter && !down_monitors.contains(monitor.id);
       status_.monitors.push_back({monitor.name, monitor.rack, monitor.address, monitor.id == leader,
                                   is_in_quorum, monitor.is_voter, monitor.id});
-      if (!is_in_quorum) down_names.push_back(monitor.name);
+      if (is_in_quorum) continue;
+      down_names.push_back(monitor.name + (leased_racks.contains(monitor.rack)
+                                               ? " (its rack is in maintenance)"
+                                               : ""));
     }
     checks_.add_list_check(HealthCode::kMonitorDown, down_names);
   }

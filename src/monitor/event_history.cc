@@ -43,6 +43,7 @@ void append_event(std::vector<ClusterEvent>& events, ClusterEvent event) {
   }
   if (ClusterEvent* target = find_merge_target(events, event)) {
     std::ranges::move(event.subjects, std::back_inserter(target->subjects));
+    std::ranges::sort(target->subjects);
     target->slot_count += event.slot_count;
     return;
   }

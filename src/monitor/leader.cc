@@ -36,7 +36,9 @@ bool Leader::update_leadership() {
 
 std::vector<Command> Leader::collect_commands() {
   std::vector<Command> commands;
-  client_load_.advance_time(context_.get_time(), context_.get_settings().client_latency_target);
+  client_load_.advance_time(context_.get_time(), context_.get_settings().client_latency_target,
+                            rebuild_scheduler_.is_rebuild_running() ||
+                                context_.map.header.rebalance_state == RebalanceState::kRunning);
   detector_.update_isolation();
   detector_.append_liveness_commands(commands);
   if (const auto command = maintenance_service_.decide_pending_leases()) {

@@ -15,7 +15,7 @@ from support.observed_cluster import EXIT_FAILURE, EXIT_NO_MAJORITY, EXIT_USAGE,
 from support.s3_client import create_boto_client
 
 DOCUMENTED_COMMANDS = {
-    "": "status audit",
+    "": "status audit events viewer-token",
     "maintenance": "check request extend release list",
     "rebalance": "plan start pause resume cancel status throttle",
     "node": "run format drain remove declare-lost",

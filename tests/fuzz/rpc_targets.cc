@@ -1,3 +1,4 @@
+#include "client/client_traffic.h"
 #include "client/list_protocol.h"
 #include "client/recovery_protocol.h"
 #include "fuzz/fuzz_target.h"
@@ -187,7 +188,8 @@ Inputs make_monitor_seeds() {
       AddMonitorRequest{MonitorId{2}, "mon2", "r02", address}, RemoveMonitorRequest{"mon2"},
       GetSettingsRequest{"barrier_timeout"}, SetSettingRequest{"barrier_timeout", "1h30m"},
       CreateKeyRequest{1, "description"}, ListKeysRequest{}, RevokeKeyRequest{"KEY"},
-      GetBackupRequest{},
+      GetBackupRequest{}, ListEventsRequest{10, node.name, "NODE"}, GetOverviewRequest{},
+      ReportTrafficRequest{},
       RaftRequest{address,
                   {MonitorId{2}, MonitorId{1}, 1, BootId{2}, false, raft::AppendReply{true, 3, 1}}},
       RaftRequest{address,

@@ -96,7 +96,10 @@ class DashboardWriter {
   }
 
   void write_clients() {
-    begin_section("clients", "Clients");
+    begin_section(
+        "clients", "Clients",
+        fmt::format("last {}; charts: last {}", format_duration(kClientLoadWindow),
+                    format_duration(overview_.client_history.size() * kClientLoadWindow)));
     begin_table({"", "Requests/s", "Data", "p50", "p99", "Errors/s"});
     const ClientLoad& clients = status_.clients;
     for (const auto& [name, load] : {std::pair("reads", clients.reads),
@@ -122,10 +125,9 @@ class DashboardWriter {
       max_value = std::max({max_value, get_value(load.reads), get_value(load.writes)});
     }
     html_.add_markup(
-        "<div><small>{}, last {}, peak {:.0f}</small>"
+        "<div><small>{}, peak {:.0f}</small>"
         "<svg viewBox='0 -2 {} 104' preserveAspectRatio=none>",
-        title, format_duration(history.size() * kClientLoadWindow), max_value,
-        std::max<std::size_t>(history.size(), 2) - 1);
+        title, max_value, std::max<std::size_t>(history.size(), 2) - 1);
     for (const auto& [name, field] :
          {std::pair("reads", &ClientLoad::reads), {"writes", &ClientLoad::writes}}) {
       html_.add_markup("<polyline class={} points='", name);

@@ -43,7 +43,8 @@ th { color: var(--muted); font-size: 12px; font-weight: 400; text-align: left; }
 th, td { padding: 3px 12px 3px 0; vertical-align: top; }
 td { border-top: 1px solid var(--line); }
 td.text { min-width: 110px; overflow-wrap: anywhere; }
-td.wide { width: 55%; }
+td.wide { width: 45%; }
+#checks td:nth-child(3) { width: 36%; }
 .nowrap { white-space: nowrap; }
 .bar { height: 10px; margin: 4px 0; overflow: hidden; border-radius: 3px; background: var(--line); }
 .bar div { height: 100%; background: var(--color); }

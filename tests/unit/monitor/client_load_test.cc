@@ -22,7 +22,7 @@ std::vector<std::uint32_t> list_rate_percents(RequestClass id, int count,
     add_requests(traffic, RequestClass::kRead, 1000, 2ms);
     add_requests(traffic, id, count, latency);
     tracker.add_report(traffic);
-    tracker.advance_time(now += kClientLoadWindow, 100ms);
+    tracker.advance_time(now += kClientLoadWindow, 100ms, /*has_background_work=*/true);
     percents.push_back(tracker.get_rebalance_percent());
   }
   return percents;
@@ -61,9 +61,10 @@ TEST(ClientLoadTrackerTest, DiscardsTheReportsOfAPauseAndBoundsItsHistory) {
   ClientTraffic traffic;
   add_requests(traffic, RequestClass::kRead, 1000, 2ms);
   tracker.add_report(traffic);
-  tracker.advance_time(now += 1min, 100ms);
+  tracker.advance_time(now += 1min, 100ms, /*has_background_work=*/true);
   EXPECT_EQ(tracker.get_load().reads.request_count, 0);
-  for (int index = 0; index < 1000; ++index) tracker.advance_time(now += kClientLoadWindow, 100ms);
+  for (int index = 0; index < 1000; ++index)
+    tracker.advance_time(now += kClientLoadWindow, 100ms, /*has_background_work=*/true);
   EXPECT_EQ(tracker.get_history().size(), 120);
 }
 
@@ -87,8 +88,12 @@ TEST_F(LatencyFeedbackTest, RebalanceKeepsItsThrottleUpToTheTargetAndRecovers) {
   ScriptedNode& destination = nodes_["r12n0"];
   destination.completes_copies = false;
   call_leader(ThrottleRebalanceRequest{1000});
+  run_clients(30s, 1s);  // Before the rebalance, such as a bulk upload.
   call_leader(ControlRebalanceRequest{RebalanceAction::kStart});
-  run_clients(30s, 50ms);
+  for (int second = 0; second < 30; ++second) {
+    run_clients(1s, 50ms);
+    ASSERT_EQ(get_status().rebalance.rate_percent, 100);
+  }
   EXPECT_EQ(destination.last_response.move_bytes_per_second, 1000);
   const RequestLoad writes = get_status().clients.writes;
   EXPECT_NEAR(writes.get_request_rate(), 500, 100);
