@@ -64,7 +64,7 @@ add_module(cli dodeca_monitor dodeca_node dodeca_s3)
 if(EXISTS ${CMAKE_SOURCE_DIR}/src/cli/main.cc)
   add_executable(dodeca src/cli/main.cc)
   target_link_libraries(dodeca PRIVATE dodeca_cli)
-  target_link_options(dodeca PRIVATE LINKER:--as-needed)
+  target_link_options(dodeca PRIVATE LINKER:--as-needed LINKER:-z,now)
   if(NOT DODECA_SANITIZERS)  # A sanitizer replaces the allocator itself.
     target_link_libraries(dodeca PRIVATE jemalloc)
   endif()
@@ -76,6 +76,8 @@ target_link_libraries(store_bench PRIVATE dodeca_store)
 if(NOT DODECA_SANITIZERS)
   target_link_libraries(store_bench PRIVATE jemalloc)
 endif()
+
+add_subdirectory(packaging)
 
 enable_testing()
 add_subdirectory(tests)

@@ -146,7 +146,7 @@ def test_status_has_the_documented_fields(shared_cluster: ObservedCluster) -> No
 def test_status_has_the_version_of_each_process(shared_cluster: ObservedCluster) -> None:
     version = json.loads(run_dodeca("--version", "--json").stdout)["version"]
     shared_cluster.create_objects("versions").put_object("key", KIB)
-    wait_until(lambda: shared_cluster.query_json("status")["gateways"], "a gateway's report")
+    wait_until(lambda: len(shared_cluster.query_json("status")["gateways"]), "a gateway report")
     status = shared_cluster.wait_until_healthy()
     processes = status["monitors"]["members"] + status["nodes"] + status["gateways"]
     assert [process["version"] for process in processes] == [version] * (5 + 12 + 1)
