@@ -358,7 +358,7 @@ Commands make_daemon_commands() {
           "gateway run", "Run an S3 gateway in the foreground",
           "--cluster-file /etc/dodeca/cluster.toml --listen 10.0.0.5:9000",
           {{"listen", ValueType::kAddress, "The address of the S3 endpoint", Occurrence::kRequired},
-           {"threads", ValueType::kCount, "Event loops (default: 1/4 of the cores, from 1 to 8)",
+           {"threads", ValueType::kCount, "Event loops (default: 3/8 of the cores, from 1 to 12)",
             Occurrence::kOptional, "", 256},
            {"tls-certificate", ValueType::kPath,
             "Serve HTTPS with this PEM chain; reloaded when it changes"},
