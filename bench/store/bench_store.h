@@ -67,6 +67,7 @@ double read_clock_us(clockid_t clock);
 double get_peak_memory_mib();
 
 void run_cpu_benchmark(const BenchOptions& options);
-void run_scale_benchmark(const BenchOptions& options, Duration max_fill_duration);
+// `fill_rate` is in pieces/s, and 0 for no limit.
+void run_scale_benchmark(const BenchOptions& options, std::uint64_t fill_rate);
 
 }  // namespace dodeca::bench

@@ -30,15 +30,14 @@ int run_command(int argument_count, char** arguments) {
   BenchOptions cpu_options{.write_count = 40'000, .capacity_bytes = 1 << 30, .block_size = 512};
   BenchOptions scale_options{
       .write_count = 2'000'000, .capacity_bytes = 16ULL << 40, .block_size = 16};
-  unsigned max_fill_seconds = 3600;
+  std::uint64_t fill_rate = 0;
   const CLI::App* cpu = add_benchmark(root, "store", "CPU per small write and read", cpu_options);
   CLI::App* scale =
       add_benchmark(root, "node-scale", "Memory, restart and reconciliation time", scale_options);
-  CLI::Option* directory =
-      scale->add_option("--directory", scale_options.directory, "Keep the store here, and reuse it")
-          ->check(CLI::ExistingDirectory);
-  scale->add_option("--max-fill-seconds", max_fill_seconds, "Stop an unfinished fill after this")
-      ->needs(directory);
+  scale->add_option("--directory", scale_options.directory, "Keep the store here, and reuse it")
+      ->check(CLI::ExistingDirectory);
+  scale->add_option("--fill-rate", fill_rate, "Pieces/s, or 0 for no limit")
+      ->check(CLI::Range(0, 100'000'000));
   CLI11_PARSE(root, argument_count, arguments);
 
   BenchOptions& options = cpu->parsed() ? cpu_options : scale_options;
@@ -47,7 +46,7 @@ int run_command(int argument_count, char** arguments) {
   if (cpu->parsed()) {
     run_cpu_benchmark(options);
   } else {
-    run_scale_benchmark(options, std::chrono::seconds(max_fill_seconds));
+    run_scale_benchmark(options, fill_rate);
   }
   if (uses_scratch_directory) std::filesystem::remove_all(options.directory);
   return 0;

@@ -11,9 +11,10 @@
 namespace dodeca::bench {
 namespace {
 
-constexpr std::uint64_t kFillStepSize = 65'536;
+constexpr std::uint64_t kFillStepSize = 4096;
 constexpr std::uint64_t kMissedWriteCount = 10'000;
-constexpr std::uint64_t kReadCount = 10'000;
+constexpr std::uint64_t kReaderCount = 16;
+constexpr std::uint64_t kReadCount = 16'000;
 // Just below the number of records that causes an index flush, so the replay is the longest.
 constexpr std::uint64_t kUnflushedWriteCount = 49'000;
 constexpr std::size_t kPageSize = 1024;
@@ -96,6 +97,22 @@ Task<> catch_up(BenchStore& bench) {
   co_await repairs.join_all();
 }
 
+Task<> run_reader(BenchStore& bench, std::uint64_t write_count) {
+  for (std::uint64_t index = 0; index < kReadCount / kReaderCount; ++index) {
+    co_await read_numbered_object(bench, bench.runtime->draw_random() % write_count);
+  }
+}
+
+Task<> measure_reads(BenchStore& bench) {
+  const Stopwatch stopwatch;
+  TaskScope readers;
+  for (std::uint64_t index = 0; index < kReaderCount; ++index) {
+    readers.spawn(run_reader(bench, count_writes(*bench.store)));
+  }
+  co_await readers.join_all();
+  stopwatch.print_elapsed(fmt::format("{} uniform reads, {} at a time", kReadCount, kReaderCount));
+}
+
 Task<> measure_operations(BenchStore& bench) {
   Stopwatch stopwatch;
   reconcile_last_writes(*bench.store, kMissedWriteCount);
@@ -106,32 +123,28 @@ Task<> measure_operations(BenchStore& bench) {
   stopwatch = {};
   reconcile_last_writes(*bench.store, kShardCount);
   stopwatch.print_elapsed(fmt::format("barrier with {} writes in flight", kShardCount));
-  stopwatch = {};
-  const std::uint64_t write_count = count_writes(*bench.store);
-  for (std::uint64_t index = 0; index < kReadCount; ++index) {
-    co_await read_numbered_object(bench, bench.runtime->draw_random() % write_count);
-  }
-  stopwatch.print_elapsed(fmt::format("{} uniform reads, one at a time", kReadCount));
+  co_await measure_reads(bench);
   print_peak_memory("serving");
 
   get_value(co_await bench.store->flush_index());
+  const std::uint64_t write_count = count_writes(*bench.store);
   co_await bench.fill_range(write_count, write_count + kUnflushedWriteCount);
 }
 
-// Returns whether the store has reached its size.
-Task<bool> fill_store(BenchStore& bench, Duration max_duration) {
-  const TimePoint deadline = bench.runtime->get_time() + max_duration;
+Task<> fill_store(BenchStore& bench, std::uint64_t fill_rate) {
   const Stopwatch stopwatch;
   const std::uint64_t first = count_writes(*bench.store);
   std::uint64_t count = first;
-  while (count < bench.options.write_count && bench.runtime->get_time() < deadline) {
+  while (count < bench.options.write_count) {
+    const TimePoint start_time = bench.runtime->get_time();
     const std::uint64_t end = std::min(count + kFillStepSize, bench.options.write_count);
     co_await bench.fill_range(std::exchange(count, end), end);
+    if (fill_rate == 0) continue;
+    co_await bench.runtime->sleep_until(start_time + Duration(1s) * kFillStepSize / fill_rate);
   }
   stopwatch.print_elapsed(fmt::format("fill from {} to {} pieces", first, count));
   print_peak_memory("filling");
   get_value(co_await bench.store->close());
-  co_return count >= bench.options.write_count;
 }
 
 // Returns the bytes of the files.
@@ -147,12 +160,15 @@ std::uint64_t drop_page_cache(const std::filesystem::path& directory) {
   return size;
 }
 
-// Runs `phase`, which returns an exit code, in a child process. Returns its wait status.
-int run_process(const std::function<int()>& phase) {
+// Runs `phase` in a child process. Returns its wait status.
+int run_process(const std::function<void()>& phase) {
   std::fflush(stdout);
   const pid_t process = fork();
   DODECA_CHECK(process >= 0);
-  if (process == 0) std::exit(phase());
+  if (process == 0) {
+    phase();
+    std::exit(0);
+  }
   int status = 0;
   DODECA_CHECK(waitpid(process, &status, 0) == process);
   return status;
@@ -168,16 +184,11 @@ std::unique_ptr<BenchStore> measure_restart(const BenchOptions& options, std::st
 
 }  // namespace
 
-void run_scale_benchmark(const BenchOptions& options, Duration max_fill_duration) {
-  constexpr int kUnfinishedCode = 3;
+void run_scale_benchmark(const BenchOptions& options, std::uint64_t fill_rate) {
   const int fill_status = run_process([&] {
     BenchStore bench(options);
-    return bench.runtime->run_task(fill_store(bench, max_fill_duration)) ? 0 : kUnfinishedCode;
+    bench.runtime->run_task(fill_store(bench, fill_rate));
   });
-  if (WIFEXITED(fill_status) && WEXITSTATUS(fill_status) == kUnfinishedCode) {
-    fmt::print("The store is not full yet. Repeat the command with the same --directory.\n");
-    return;
-  }
   DODECA_CHECK(fill_status == 0);
   const std::uint64_t index_size = drop_page_cache(options.directory / "index");
   fmt::print("{:<52}{:>10} MiB\n{:<52}{:>10} MiB\n", "index on disk", index_size >> 20,
@@ -187,14 +198,13 @@ void run_scale_benchmark(const BenchOptions& options, Duration max_fill_duration
     const auto bench = measure_restart(options, "clean restart");
     bench->runtime->run_task(measure_operations(*bench));
     std::fflush(stdout);
-    return std::raise(SIGKILL);
+    std::raise(SIGKILL);
   });
   DODECA_CHECK(WIFSIGNALED(serving_status) && WTERMSIG(serving_status) == SIGKILL);
   drop_page_cache(options.directory);
   const int restart_status = run_process([&] {
     const auto bench = measure_restart(options, "restart after SIGKILL");
     get_value(bench->runtime->run_task(bench->store->close()));
-    return 0;
   });
   DODECA_CHECK(restart_status == 0);
 }

@@ -117,6 +117,7 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest requ
 }
 
 Task<Result<GetTagResponse>> PieceService::handle_request(GetTagRequest request) {
+  if (store_.is_index_slow()) co_await store_.prefetch_key(request.header.shard, request.key);
   const Result<ShardState*> shard = co_await table_.admit_request(request.header);
   DODECA_CO_RETURN_IF_ERROR(shard);
   Result<KeyState> state = store_.find_key_state(request.header.shard, request.key);
@@ -126,6 +127,7 @@ Task<Result<GetTagResponse>> PieceService::handle_request(GetTagRequest request)
 }
 
 Task<Result<ReadResponse>> PieceService::handle_request(ReadRequest request) {
+  if (store_.is_index_slow()) co_await store_.prefetch_key(request.header.shard, request.key);
   const Result<ShardState*> shard = co_await table_.admit_request(request.header);
   DODECA_CO_RETURN_IF_ERROR(shard);
   auto write = store_.find_highest_version(request.header.shard, request.key);

@@ -93,6 +93,10 @@ class Index {
   virtual ~Index() = default;
 
   virtual Result<std::optional<std::string>> get(std::string_view key) = 0;
+  // Whether recent lookups have waited for the disk, which blocks the event loop in get.
+  virtual bool is_slow() const = 0;
+  // Makes it likely that a following get of `key` does not wait for the disk.
+  virtual Task<> prefetch_key(std::string key) = 0;
   // Applies the updates atomically.
   virtual Status apply(IndexBatch batch) = 0;
   // The cursor returns only keys below `end_key`. It is invalid until the first seek.

@@ -37,6 +37,10 @@ class CachedTable {
     }
   }
 
+  // Whether a lookup of `key` would read the index.
+  bool needs_read(std::string_view key) const {
+    return !is_complete_ && !slots_.contains(hash_key(key));
+  }
   // A caller that knows that the index lacks `key` passes may_be_stored=false.
   const Value& get_value(std::string_view key, bool may_be_stored = true) {
     Slot& slot = load_slot(key, may_be_stored);

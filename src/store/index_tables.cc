@@ -59,6 +59,15 @@ IdEntry& IndexTables::modify_entry(GroupId group, const WriteId& id) {
                               id.timestamp_us <= checkpoint.max_entry_timestamp_us);
 }
 
+Task<> IndexTables::prefetch_key(GroupId group, ObjectKey key) {
+  const std::string object_key = make_object_key(key, group);
+  if (object_keys.needs_read(object_key)) co_await index_->prefetch_key(object_key);
+  const ObjectKeyEntry& key_entry = object_keys.get_value(object_key);
+  if (key_entry.versions.empty()) co_return;
+  const NumericKey entry_key = make_id_key(KeyPrefix::kEntry, group, key_entry.versions.back().id);
+  if (entries.needs_read(entry_key)) co_await index_->prefetch_key(std::string(entry_key));
+}
+
 WriteRecord IndexTables::decode_record(const WriteEntry& write) {
   return decode_value<WriteRecord>(write.encoded_record, failure_);
 }

@@ -18,6 +18,9 @@ class IndexTables {
   const IdEntry& get_entry(GroupId group, const WriteId& id);
   IdEntry& modify_entry(GroupId group, const WriteId& id);
   WriteRecord decode_record(const WriteEntry& write);
+  bool is_index_slow() const { return index_->is_slow(); }
+  // Waits for the disk reads that the lookups of `key` and of its highest version need.
+  Task<> prefetch_key(GroupId group, ObjectKey key);
   const ShardStatus* find_shard(GroupId group) const;
   // Returns kFailedPrecondition if the group's shard has another slot or is being removed.
   Status check_shard(ShardId shard) const;

@@ -145,6 +145,8 @@ Task<Result<PutWriteResult>> SegmentStore::put_write(ShardId shard, WriteRecord 
                                                      std::vector<Block> blocks,
                                                      WritePriority priority) {
   DODECA_CO_RETURN_IF_ERROR(validate_write(record));
+  // Runs during the log write, which must not wait for it.
+  if (is_index_slow()) tasks_.spawn(prefetch_key(shard, record.key));
   const Result<MutationResult> result = co_await submit_record(
       {.shard = shard, .mutation = WriteMutation{std::move(record)}}, std::move(blocks), priority);
   DODECA_CO_RETURN_IF_ERROR(result);
@@ -226,6 +228,12 @@ Result<std::vector<RowIndex>> SegmentStore::find_missing_rows(ShardId shard,
                                                               const BlobReference& blob) {
   DODECA_RETURN_IF_ERROR(validate_blob(blob));
   return run_query(shard, query_missing_rows, blob);
+}
+
+Task<> SegmentStore::prefetch_key(ShardId shard, ObjectKey key) {
+  if (!tables_.check_shard(shard)) co_return;
+  co_await tables_.prefetch_key(shard.group, std::move(key));
+  tables_.trim_caches();
 }
 
 Result<KeyState> SegmentStore::find_key_state(ShardId shard, const ObjectKey& key) {

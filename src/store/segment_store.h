@@ -56,6 +56,8 @@ class SegmentStore final : public Store, private LogListener {
   bool has_discarded_rows(ShardId shard, const BlobId& blob) override;
   Result<std::vector<RowIndex>> find_missing_rows(ShardId shard,
                                                   const BlobReference& blob) override;
+  bool is_index_slow() const override { return tables_.is_index_slow(); }
+  Task<> prefetch_key(ShardId shard, ObjectKey key) override;
   Result<KeyState> find_key_state(ShardId shard, const ObjectKey& key) override;
   Result<std::optional<StoredWrite>> find_highest_version(ShardId shard,
                                                           const ObjectKey& key) override;

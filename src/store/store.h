@@ -215,6 +215,10 @@ class Store {
   virtual Result<std::vector<RowIndex>> find_missing_rows(ShardId shard,
                                                           const BlobReference& blob) = 0;
 
+  // The lookups below block the event loop while they read the index. If that has recently waited
+  // for the disk, a caller should first await prefetch_key, which reads on another thread.
+  virtual bool is_index_slow() const = 0;
+  virtual Task<> prefetch_key(ShardId shard, ObjectKey key) = 0;
   // One lookup, which reads no record.
   virtual Result<KeyState> find_key_state(ShardId shard, const ObjectKey& key) = 0;
   virtual Result<std::optional<StoredWrite>> find_highest_version(ShardId shard,

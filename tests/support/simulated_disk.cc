@@ -141,7 +141,13 @@ class SimulatedDisk::SimulatedIndex final : public Index {
 
   Result<std::optional<std::string>> get(std::string_view key) override {
     DODECA_RETURN_IF_ERROR(disk_.inject_failure(disk_.options_.read_failure_probability, "get"));
+    ++disk_.counters_.index_get_count;
     return content_->find_value(key);
+  }
+  bool is_slow() const override { return disk_.options_.is_index_slow; }
+  Task<> prefetch_key(std::string /*key*/) override {
+    ++disk_.counters_.index_prefetch_count;
+    std::ignore = co_await disk_.run_operation(runtime_, [] { return Status(); });
   }
   Status apply(IndexBatch batch) override {
     content_->apply_batch(batch);

@@ -22,6 +22,7 @@ struct SimulatedDiskOptions {
   double write_failure_probability = 0;       // File::write returns kIoError after a partial write.
   double sync_failure_probability = 0;        // Syncs and Index::flush return kIoError.
   bool is_stalled = false;                    // Holds every asynchronous operation.
+  bool is_index_slow = false;                 // The result of Index::is_slow.
 };
 
 struct SimulatedDiskCounters {
@@ -32,6 +33,8 @@ struct SimulatedDiskCounters {
   std::uint64_t sync_count = 0;  // Of files, including synced writes.
   std::uint64_t directory_sync_count = 0;
   std::uint64_t eviction_count = 0;
+  std::uint64_t index_get_count = 0;
+  std::uint64_t index_prefetch_count = 0;
   std::uint64_t index_flush_count = 0;
   std::uint64_t injected_failure_count = 0;
 };

@@ -12,6 +12,16 @@
 namespace dodeca {
 namespace {
 
+constexpr std::size_t kMaxPrefetchThreadCount = 4;
+constexpr int kMaxPendingPrefetchCount = 1024;
+// Several times the duration of a lookup in the page cache, or of the hand-off to a thread.
+constexpr auto kSlowLookupDuration = std::chrono::microseconds(100);
+// A slow lookup adds the penalty to a score, and a fast one subtracts 1. A single slow one, which
+// may be a preemption, stays below the threshold.
+constexpr int kSlowLookupPenalty = 16;
+constexpr int kSlowScore = 2 * kSlowLookupPenalty;
+constexpr int kMaxScore = 16 * kSlowLookupPenalty;
+
 Status convert_status(const rocksdb::Status& status, std::string_view operation,
                       const std::string& path) {
   if (status.ok()) return {};
@@ -158,7 +168,9 @@ class RocksdbCursor final : public IndexCursor {
 class RocksdbIndex final : public Index {
  public:
   RocksdbIndex(std::unique_ptr<rocksdb::DB> database, CallbackQueue& completions)
-      : database_(std::move(database)), workers_(completions, 2) {}
+      : database_(std::move(database)),
+        workers_(completions, 2),
+        prefetchers_(completions, kMaxPrefetchThreadCount) {}
 
   Result<std::optional<std::string>> get(std::string_view key) override {
     if (pending_batch_) {
@@ -168,10 +180,22 @@ class RocksdbIndex final : public Index {
       }
     }
     std::string value;
-    const rocksdb::Status status = database_->Get(rocksdb::ReadOptions(), key, &value);
+    const rocksdb::Status status = read_value(key, value);
     if (status.IsNotFound()) return std::nullopt;
     DODECA_RETURN_IF_ERROR(convert_status(status, "read", database_->GetName()));
     return value;
+  }
+
+  bool is_slow() const override { return slowness_score_.load() >= kSlowScore; }
+
+  Task<> prefetch_key(std::string key) override {
+    if (pending_prefetch_count_ >= kMaxPendingPrefetchCount) co_return;
+    ++pending_prefetch_count_;
+    co_await prefetchers_.run_function([this, key] {
+      std::string value;
+      read_value(key, value).PermitUncheckedError();  // The get reports it.
+      return --pending_prefetch_count_;
+    });
   }
 
   Status apply(IndexBatch batch) override {
@@ -205,6 +229,16 @@ class RocksdbIndex final : public Index {
   }
 
  private:
+  // Thread-safe. A race only loses an update of the score.
+  rocksdb::Status read_value(std::string_view key, std::string& value) {
+    const auto start_time = std::chrono::steady_clock::now();
+    rocksdb::Status status = database_->Get(rocksdb::ReadOptions(), key, &value);
+    const bool was_slow = std::chrono::steady_clock::now() - start_time >= kSlowLookupDuration;
+    slowness_score_.store(
+        std::clamp(slowness_score_.load() + (was_slow ? kSlowLookupPenalty : -1), 0, kMaxScore),
+        std::memory_order_relaxed);
+    return status;
+  }
   // Thread-safe. A batch expires only after it is written.
   rocksdb::Status write_batch(const std::weak_ptr<PendingBatch>& weak_batch) {
     const std::shared_ptr<PendingBatch> batch = weak_batch.lock();
@@ -218,7 +252,11 @@ class RocksdbIndex final : public Index {
 
   std::unique_ptr<rocksdb::DB> database_;
   std::shared_ptr<PendingBatch> pending_batch_;
-  WorkerPool workers_;  // Its jobs use the members above.
+  std::atomic<int> slowness_score_ = 0;
+  std::atomic<int> pending_prefetch_count_ = 0;
+  // Their jobs use the members above.
+  WorkerPool workers_;
+  WorkerPool prefetchers_;
   TaskScope tasks_;
 };
 

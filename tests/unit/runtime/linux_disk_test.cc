@@ -183,6 +183,7 @@ TEST_F(LinuxDiskTest, IndexMatchesAMapWhetherOrNotItsLastBatchIsWritten) {
     if (random.draw_bool(0.02)) ASSERT_TRUE(run_task(index->flush()));
 
     const auto [first_key, end_key] = std::minmax({draw_key(), draw_key()});
+    if (random.draw_bool(0.2)) run_task(index->prefetch_key(first_key));
     EXPECT_EQ(index->get(first_key).value(),
               rows.contains(first_key) ? std::optional(rows[first_key]) : std::nullopt);
     std::vector<std::pair<const std::string, std::string>> scanned_rows;

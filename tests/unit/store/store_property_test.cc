@@ -95,6 +95,7 @@ class StorePropertyTest : public testing::TestWithParam<int>, public SimulatedSt
     options.blob_retention = 100ms;
     // Most entries are evicted, some are, or none is.
     options.index_cache_bytes = std::array{4 << 10, 64 << 10, 16 << 20}.at(GetParam() % 3);
+    disk.get_options().is_index_slow = GetParam() % 2 == 1;
     format_and_open();
   }
 
