@@ -9,6 +9,12 @@
 
 #include "runtime/linux/worker_pool.h"
 
+#if __has_feature(thread_sanitizer)
+// Debian's RocksDB is not instrumented, so the sanitizer sees its memcpy and memcmp calls, but not
+// the atomic operations that order them.
+extern "C" const char* __tsan_default_suppressions() { return "race:librocksdb.so\n"; }
+#endif
+
 namespace dodeca {
 namespace {
 
