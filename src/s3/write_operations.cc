@@ -6,6 +6,9 @@
 namespace dodeca::s3 {
 namespace {
 
+// MD5 takes about 0.4 ms for this size, during which the other requests of the thread wait.
+constexpr std::size_t kMaxHashedSizePerTurn = 256 << 10;
+
 // The data, its parity and a partial row.
 std::uint64_t get_upload_window_size(std::uint64_t object_size) {
   return std::min(2 * object_size, kUploadWindowSize);
@@ -65,12 +68,18 @@ S3Status validate_self_copy(const S3Request& request, const Resource& source) {
 }
 
 // `writer` may be null.
-Task<Status> copy_bytes(ObjectReader& reader, ObjectWriter* writer, ObjectHasher& hasher) {
-  while (true) {
+Task<Status> copy_bytes(Runtime& runtime, ObjectReader& reader, ObjectWriter* writer,
+                        ObjectHasher& hasher) {
+  for (std::size_t hashed_size = 0;;) {
     Result<BufferChain> buffers = co_await reader.read_next();
     DODECA_CO_RETURN_IF_ERROR(buffers);
     if (buffers->empty()) co_return {};
     for (Buffer& buffer : *buffers) {
+      if (hashed_size >= kMaxHashedSizePerTurn) {
+        hashed_size = 0;
+        co_await runtime.yield_to_event_loop();
+      }
+      hashed_size += buffer.size();
       hasher.update(buffer.get_view());
       if (writer != nullptr) DODECA_CO_RETURN_IF_ERROR(co_await writer->append(std::move(buffer)));
     }
@@ -141,7 +150,7 @@ OperationTask revise_metadata(OperationContext& context, ObjectReader& reader, M
   std::optional<Checksum> checksum = find_checksum(attributes.metadata);
   if (checksum.value_or(Checksum()).algorithm != algorithm) {
     ObjectHasher hasher(algorithm);
-    DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(reader, nullptr, hasher));
+    DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(context.runtime, reader, nullptr, hasher));
     checksum = hasher.finish().checksum;
   }
   if (checksum) metadata[std::string(checksum->algorithm->header_name)] = checksum->value;
@@ -159,7 +168,7 @@ OperationTask store_copy(OperationContext& context, ObjectReader& reader, Object
   const std::unique_ptr<ObjectWriter> writer =
       context.get_object_client().begin_write(std::move(key));
   ObjectHasher hasher(algorithm);
-  DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(reader, writer.get(), hasher));
+  DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(context.runtime, reader, writer.get(), hasher));
   const ObjectAttributes attributes =
       make_attributes(hasher.finish(), std::move(metadata), context.runtime.get_wall_time());
   DODECA_CO_RETURN_IF_ERROR(co_await writer->commit(attributes));
