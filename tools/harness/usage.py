@@ -18,7 +18,7 @@ DISK_COUNTERS = {
 
 
 def measure_usage(cluster: LocalCluster) -> "Counter[str]":
-    """Returns cumulative counters: CPU microseconds by role, DISK_COUNTERS and the loopback traffic.
+    """Returns cumulative counters: CPU microseconds by role, DISK_COUNTERS and loopback traffic.
 
     The disk and network counters include the other users of the machine. The disk counters are 0 if
     the cluster's file system is not on one block device.
@@ -42,7 +42,7 @@ def measure_usage(cluster: LocalCluster) -> "Counter[str]":
 
 
 def restart_with_cold_caches(cluster: LocalCluster) -> None:
-    """Restarts every process, and evicts the cluster's files, and no others, from the page cache."""
+    """Restarts every process, and evicts only the cluster's files from the page cache."""
     cluster.run_local("down")
     for path in cluster.directory.rglob("*"):
         if path.is_file():

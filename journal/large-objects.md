@@ -1,0 +1,121 @@
+# The byte path of large objects
+
+## Problem
+
+Reads of 1 MiB and 16 MiB objects ran at about 6 GB/s on 12 nodes, against targets of 10.5 and 26 GB/s.
+Each byte was copied six times and checksummed twice: the node read, verified and sent it, the gateway
+received, reassembled, verified and sent it, and the client received it.
+
+All figures are measured with the gateway's cache absent or off and the data in the page cache, on an
+otherwise idle 32-vCPU AMD EPYC virtual machine that also runs the load generator, over loopback. Runs are
+closed loops of 2.5 s unless marked. The switches and the driver, `bench/experiment.py`, are in the commit
+tagged `byte-path-experiments`. In its runs `video` has 30 objects and no overwrites.
+
+## Roofline
+
+CPU in microseconds per MB of `large-get`, with 12 gateway threads:
+
+| Process | Work | Before | After |
+|---|---|---|---|
+| Node | One TCP send | 1,120 | 435 |
+| Gateway | A TCP receive, CRC-32C and a TCP send | 1,320 | 880 |
+| Load generator | A TCP receive, and the comparison of every byte | 530 | 475 |
+
+26 GB/s on 32 vCPUs allows 1,230 in all. The generator against a server that only sends from memory reaches
+34 GB/s, which is 940. That leaves 290 for the second TCP hop, whose receive side alone costs about that
+much: a quarter of the gateway's profile. So **26 GB/s is out of reach** while each byte crosses loopback
+twice on this machine. At the present 1,790 the bound is 17.9 GB/s. The runs reach 13, with about 24 vCPUs
+charged to these processes; more threads raise the cost per byte instead of the rate.
+
+In the gateway's profile, the two kernel copies are 31%, the CRC is 4%, zeroing new socket pages is 4%, and
+most of the rest is TCP, at one packet per 64 KiB. In the node's, `sendfile` is 57% and `mincore` 5%.
+
+## Each change by itself
+
+One run each, with one change turned off at a time and 16 gateway threads. The first row was run at the
+start and at the end of the series, and shows the drift. GB/s:
+
+| Variant | medium-get | large-get | video | Node us/MB of large-get |
+|---|---|---|---|---|
+| All changes | 10.2, 10.8 | 11.6, 12.9 | 10.4, 11.7 | 489, 456 |
+| Node reads and verifies, instead of `sendfile` | 6.8 | 7.3 | 6.4 | 1,237 |
+| The system's BBR instead of Reno on loopback | 8.9 | 10.2 | 8.2 | 779 |
+| Frames reassembled by a copy | 9.5 | 10.7 | 9.6 | 499 |
+| Connections spread by the kernel's hash | 9.9 | 11.9 | 10.0 | 477 |
+| 8 threads | 8.6 | 9.8 | 8.1 | 416 |
+| **12 threads (chosen)** | 11.3 | 13.5 | 11.9 | 436 |
+| 24 threads | 9.4 | 11.4 | 9.8 | 482 |
+| No change, 8 threads | 6.1 | 5.8 | 5.6 | 1,118 |
+
+- **`sendfile`.** The node sends the stored form of the blocks, prefixes included, so one call covers an
+  extent. It does so only if `mincore` finds the range cached, so the event loop does not wait for the disk,
+  and a block that comes from the disk is still verified there. The mapping is never touched, so a disk error
+  cannot raise SIGBUS. If the file fails in mid-frame, zeros complete the frame and fail the reader's check.
+  The reader reports a corrupt block by asking for it again with verification. A page that is evicted between
+  the check and the send does block the event loop for one read. With TLS the node still copies.
+- **Reno.** This kernel defaults to BBR, which paces with timers. The choice is per socket and for loopback
+  only, so it does nothing for separate machines.
+- **Threads.** In three runs each, 12 threads gave 10.6-11.2 GB/s of `medium-get` and 8 gave 8.0-9.5. They cost
+  `small-get` 2-5%: 70,400-79,900 requests/s against 72,100-82,700.
+- **Balancing** is within the drift here, where the machine is saturated either way. It stays because the hash
+  can put two of a few large transfers on one thread while others idle. That case was not timed.
+
+## No gain
+
+`large-get`, against 11.6-12.9 GB/s, one run each unless marked:
+
+| Attempt | GB/s |
+|---|---|
+| Read-ahead of 1 MiB in batches of 512 KiB or 1 MiB, to stay in L2 | 10.2, 11.4 |
+| Batches of 4 MiB instead of 2 MiB | 12.5 |
+| Extents of 512 KiB instead of 128 KiB (larger upload batches), three runs, 12 threads | 12.2-13.5, against 12.6-13.3 |
+| jemalloc: `tcache_max:1048576`, `thp:always`, `dirty_decay_ms:-1` | 12.8, 12.8, 12.5 |
+| `TCP_NOTSENT_LOWAT` of 64 KiB or 4 MiB instead of 256 KiB; `SO_SNDBUF` of 4 MiB | 12.6, 12.3; 12.7 |
+
+We had guessed that cache misses and the allocator were the large costs. They are TCP's.
+
+Rejected without building: `vmsplice` from the gateway, because nothing says when the client has read the pages,
+and an early reuse would send wrong bytes; `splice` from node to client, which sends bytes that were not
+verified; Unix sockets between local processes, which help only on one machine.
+
+## Stripe unit
+
+Batches and read-ahead are equal in bytes, except that a row of 256 KiB units is 2 MiB. Ranges of three
+alternating runs. The last two columns are for random ranges of 4 KiB in objects of 16 MiB.
+
+| Unit | medium-get GB/s | large-get GB/s | video GB/s | Ranges/s | Network kB per range |
+|---|---|---|---|---|---|
+| 32 KiB | 10.2-11.3 | 11.1-13.4 | 9.7-11.7 | 30,900-34,600 | 275 |
+| **64 KiB** | 11.0-11.3 | 12.6-13.3 | 11.2-11.4 | 28,300-30,300 | 537 |
+| 128 KiB | 11.0-11.5 | 12.2-13.3 | 9.8-11.2 | 20,400-22,000 | 1,058 |
+| 256 KiB | 10.6-11.2 | 11.9-13.7 | 9.5-11.0 | 12,500-15,300 | 2,107 |
+
+A larger unit gains nothing, since consecutive blocks travel together anyway, and it costs small ranges.
+32 KiB is about 10% better for those, and doubles the blocks and prefixes of everything else. 64 KiB stays.
+
+## Hedging
+
+Three runs each. The last column is an open loop of 3,000 `medium-get`/s on 64 connections, in which one node is
+frozen after 0.5 s of 2.5 s, just after a restart of the cluster.
+
+| Policy | Saturated medium-get GB/s | Network bytes per byte | Frozen node: p99, maximum in ms |
+|---|---|---|---|
+| **Adaptive delay, one hedge per round** | 10.6-11.2 | 2.01 | 53-67, 84-104 |
+| Fixed 3 ms, unlimited | 10.1-10.2 | 2.13-2.15 | 39-47, 91-105 |
+| Fixed 1 s, almost none | 10.8-11.6 | 2.01 | 52-68, 1,004-1,005 |
+
+The adaptive policy sends almost no needless hedge under saturation, and still bounds the wait for a frozen
+node. The eager one costs 7% of the throughput for a lower p99. A delay of 0, meant to ask all 12 owners, sent no
+extra request: a round decides only when it wakes.
+
+## Uploads
+
+`medium-put` reached 1.2-1.3 GB/s and `large-put` 1.5-1.6 GB/s (three runs of 3 s), with 3,700 us/MB in the
+gateway and 2,000-2,800 in the nodes: about 9 of 32 vCPUs. The CPU is not the limit, so there is no multi-buffer
+MD5. At that cost, 8 threads would stop at 2.2 GB/s and 12 stop at 3.2 GB/s. An upload hashes at most one
+receive buffer, 256 KiB, per turn of the event loop, and a copy yields at the same interval.
+
+## Not done
+
+- TLS still stages each record in a copy, and its throughput was not measured.
+- The first round of a small range still fetches a block from 8 owners.
