@@ -349,10 +349,10 @@ Commands make_daemon_commands() {
            make_listen_parameter("For an added monitor: its address", Occurrence::kOptional)},
           run_monitor),
       make_daemon_command("node format", "Prepare an empty directory as a node's disk",
-                          "--config /etc/dodeca/node.toml",
+                          "--config /etc/dodeca/nodes/r03n07.toml",
                           make_node_parameters(Occurrence::kOptional), run_format),
       make_daemon_command("node run", "Run a storage node in the foreground",
-                          "--config /etc/dodeca/node.toml",
+                          "--config /etc/dodeca/nodes/r03n07.toml --name r03n07",
                           make_node_parameters(Occurrence::kRequired), run_node),
       make_daemon_command(
           "gateway run", "Run an S3 gateway in the foreground",

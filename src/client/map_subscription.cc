@@ -115,12 +115,12 @@ Task<> MapSubscription::fetch_requested_epoch() {
 }
 
 Status MapSubscription::apply_reply(Address source, const Result<MapUpdate>& reply) {
-  DODECA_RETURN_IF_ERROR(reply);
-  Status status = history_.apply_update(*reply);
+  // A wrong secret or wire version needs an operator, unlike a monitor that is down.
+  if (!reply && reply.error().code != ErrorCode::kPermissionDenied) return Failure(reply.error());
+  Status status = reply ? history_.apply_update(*reply) : Failure(reply.error());
   if (!status && runtime_.get_time() >= next_warning_time_) {
     next_warning_time_ = runtime_.get_time() + kWarningInterval;
-    log_warning("rejected a map update from source={}: {}", format_address(source),
-                status.error().message);
+    log_warning("no map update from source={}: {}", format_address(source), status.error().message);
   }
   return status;
 }

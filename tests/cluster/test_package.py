@@ -109,7 +109,7 @@ def test_manual_uses_only_existing_commands_and_flags() -> None:
 
 def test_links_of_the_manual_resolve() -> None:
     for path in DOCS_DIRECTORY.glob("*.md"):
-        for name, anchor in re.findall(r"\]\(([\w-]+\.md|)(?:#([\w-]+))?\)", path.read_text()):
+        for name, anchor in re.findall(r"\]\(([\w./-]*)(?:#([\w-]+))?\)", path.read_text()):
             target = path.parent / name if name else path
             assert target.exists(), f"{path.name}: {name}"
             if anchor:
