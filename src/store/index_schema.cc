@@ -54,7 +54,7 @@ void WriteEntry::set_record(const WriteRecord& record) {
 
 std::size_t IdEntry::get_heap_size() const {
   return (write ? write->encoded_record.capacity() : 0) + get_spilled_size(blob.extents) +
-         get_spilled_size(blob.links) + blob.inline_block.size();
+         get_spilled_size(blob.links);
 }
 
 std::size_t ObjectKeyEntry::get_heap_size() const { return get_spilled_size(versions); }

@@ -73,7 +73,6 @@ struct BlobEntry {
   Epoch begin_epoch = 0;
   bool was_released = false;  // Only in an index rebuild, which frees it unless a link follows.
   bool has_discarded_rows = false;
-  std::string inline_block;  // The encoded Block of a small piece, or empty.
 
   bool is_unlinked() const { return links.empty() && !extents.empty(); }
 };

@@ -145,20 +145,11 @@ Task<Result<PutWriteResult>> SegmentStore::put_write(ShardId shard, WriteRecord 
                                                      std::vector<Block> blocks,
                                                      WritePriority priority) {
   DODECA_CO_RETURN_IF_ERROR(validate_write(record));
-  constexpr std::size_t kMaxInlineBlockSize = 4096;
-  const bool is_small = blocks.size() == 1 && blocks[0].data.size() <= kMaxInlineBlockSize &&
-                        record.get_object_size() <= kRowSize;
-  std::string inline_block = is_small ? serialize(blocks[0]) : "";
-  const WriteId id = record.id;
   // Runs during the log write, which must not wait for it.
   if (is_index_slow()) tasks_.spawn(prefetch_key(shard, record.key));
   const Result<MutationResult> result = co_await submit_record(
       {.shard = shard, .mutation = WriteMutation{std::move(record)}}, std::move(blocks), priority);
   DODECA_CO_RETURN_IF_ERROR(result);
-  // A replay does not restore the copy, so such a piece is read from its segment.
-  if (!inline_block.empty() && result->write.has_pieces) {
-    tables_.modify_entry(shard.group, id).blob.inline_block = std::move(inline_block);
-  }
   co_return result->write;
 }
 
@@ -182,12 +173,8 @@ Result<ExtentList> SegmentStore::begin_read(ShardId shard, BlobId blob, RowIndex
   ++context_.request_count;
   const std::uint64_t end_row = std::uint64_t{first_row} + row_count;
   tables_.trim_caches();
-  const BlobEntry& entry = tables_.get_entry(shard.group, blob).blob;
-  ExtentList extents = clip_extents(entry.extents, first_row, end_row);
-  if (!extents.empty() && !entry.inline_block.empty()) {
-    Block block = decode_value<Block>(entry.inline_block, context_.failure);
-    if (verify_block(blob, shard.slot, block)) co_return std::vector{std::move(block)};
-  }
+  ExtentList extents =
+      clip_extents(tables_.get_entry(shard.group, blob).blob.extents, first_row, end_row);
   DODECA_RETURN_IF_ERROR(context_.failure.get_status());
   if (retained_extents != nullptr) {
     for (const Extent& extent :
