@@ -94,7 +94,16 @@ The parts of ad87933 were not run separately. Their shares in the profile of the
 | A delta lists slots, not groups; the plan names nearly every group | 2.1 core-s | 0.5 |
 | Fewer maps, and only affected shards are visited | 2.8 core-s in the rest of a map update | 0.8 |
 
-A throttled rebalance moved 100% of its plan in a cycle of 30 s on 48 + 4 nodes.
+| Run, on a machine that other work saturated | Result |
+|---|---|
+| `./dev bench rebalance --nodes-per-rack 5 --data-size 5 --rate 1000 --duration 20` | 50.0 MB/s per new node, p99 35 ms |
+| The same with 3 GB and 2,000 requests/s | 18.8 MB/s; p99 162 ms, and 92 ms before the rebalance |
+| A cycle of 30 s on 48 + 4 nodes, 2,000 requests/s | 100% of the plan moved; leases in 0.3 s |
+| A cycle of 30 s on 240 + 20 nodes, 5,000 requests/s, twice | 64% and 49% moved; leases in 0.6 to 1.6 s; 12 pieces after 3.7 and 4.4 s; p99 0.9 and 1.9 s |
+
+All preloaded only 6,000 objects for their load. In the last run the cluster got 7 of the 32 cores. Its
+shortfall may be the monitors' slow-down by client latency, or the round trips of 126 tiny shards per second;
+the two were not separated.
 
 ## Not done
 
