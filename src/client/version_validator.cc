@@ -10,7 +10,8 @@ namespace {
 // A probe costs 5 requests and saves 3 per validation, so several validations must share it.
 constexpr int kMinProbeConcurrency = 4;
 constexpr Duration kMinProbeInterval = 2ms;
-// In a smaller cluster, requests share their messages, and 3 cost about as much as 6.
+// In a smaller cluster, the short quorum saves about 3% of the CPU, which does not justify the wait
+// for the probe. See journal/gateway-cache.md.
 constexpr std::size_t kMinProbeNodeCount = 64;
 // From the replies of the owners, so that a load that delays both does not disable the short
 // quorum.
