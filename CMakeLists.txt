@@ -81,3 +81,4 @@ add_subdirectory(packaging)
 
 enable_testing()
 add_subdirectory(tests)
+target_link_libraries(dodeca_runtime PUBLIC uring)
