@@ -81,4 +81,3 @@ add_subdirectory(packaging)
 
 enable_testing()
 add_subdirectory(tests)
-target_link_libraries(dodeca_runtime PUBLIC uring)

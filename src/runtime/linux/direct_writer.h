@@ -19,11 +19,6 @@ class DirectWriter {
   // Writes `data`, padded with zeros to a multiple of kPageSize, without a sync. Returns -1 and
   // sets errno on failure, or else the descriptor whose fdatasync makes the data durable.
   int write_pages(std::uint64_t offset, const BufferChain& data);
-  int get_direct_descriptor() const { return direct_descriptor_.get(); }
-  // Returns -1 unless a flush of the device's cache makes a write that ends there durable.
-  int find_flush_descriptor(std::uint64_t end_offset) const {
-    return end_offset <= synced_size_ ? flush_descriptor_.get() : -1;
-  }
   // Call after that fdatasync has succeeded.
   void record_sync(std::uint64_t offset, std::uint64_t size);
   // Call before the file is truncated.

@@ -10,7 +10,6 @@
 #include "runtime/linux/file_mapping.h"
 #include "runtime/linux/gather_list.h"
 #include "runtime/linux/rocksdb_index.h"
-#include "runtime/linux/uring_writer.h"
 #include "runtime/linux/worker_pool.h"
 
 namespace dodeca {
@@ -227,9 +226,7 @@ class LinuxDirectory final : public Directory {
  public:
   LinuxDirectory(Runtime& runtime, Poller& poller, OpenFile directory,
                  FileDescriptor event_descriptor)
-      : directory_(std::move(directory)),
-        uring_(poller),
-        workers_(runtime, poller, std::move(event_descriptor)) {}
+      : directory_(std::move(directory)), workers_(runtime, poller, std::move(event_descriptor)) {}
 
   Task<Result<std::shared_ptr<File>>> open_file(std::string name, OpenMode mode) override {
     const bool creates = mode == OpenMode::kCreateNew;
@@ -245,14 +242,6 @@ class LinuxDirectory final : public Directory {
         });
   }
   Task<WriteProgress> write_files(std::vector<FileWrite> writes) override {
-    static const bool uses_uring = std::getenv("DODECA_IO_URING") != nullptr;
-    const FileWrite& last = writes.back();
-    if (uses_uring && writes.size() == 2 && last.durability == Durability::kDirect &&
-        writes[0].data.size() <= IOV_MAX && !uring_.is_running()) {
-      const int flush_descriptor = get_open_file(last).direct_writer->find_flush_descriptor(
-          last.offset + round_up_to_page(get_total_size(last.data)));
-      if (flush_descriptor >= 0) return write_through_uring(std::move(writes), flush_descriptor);
-    }
     return workers_.writers.run_function([writes = std::move(writes)] {
       WriteProgress progress;
       for (const FileWrite& write : writes) {
@@ -316,29 +305,6 @@ class LinuxDirectory final : public Directory {
   }
 
  private:
-  static const OpenFile& get_open_file(const FileWrite& write) {
-    return static_cast<const LinuxFile&>(*write.file).get_open_file();
-  }
-  Task<WriteProgress> write_through_uring(std::vector<FileWrite> writes, int flush_descriptor) {
-    const std::size_t size = round_up_to_page(get_total_size(writes[1].data));
-    Buffer pages = Buffer::allocate(size + kPageSize);
-    pages = pages.get_slice(-reinterpret_cast<std::uintptr_t>(pages.data()) % kPageSize, size);
-    char* output = pages.get_mutable_data();
-    for (const Buffer& part : writes[1].data)
-      output = std::copy_n(part.data(), part.size(), output);
-    std::fill(output, pages.get_mutable_data() + size, '\0');
-    std::vector<UringWriter::Write> chain = {
-        {get_open_file(writes[0]).descriptor.get(), writes[0].offset, writes[0].data},
-        {get_open_file(writes[1]).direct_writer->get_direct_descriptor(),
-         writes[1].offset,
-         {pages}}};
-    const auto [index, result] = co_await uring_.run_chain(std::move(chain), flush_descriptor);
-    if (index == writes.size() && result == 0) co_return WriteProgress{writes.size()};
-    // A short write has run out of space.
-    const int error_number = index == writes.size() ? EIO : result < 0 ? -result : ENOSPC;
-    co_return WriteProgress{std::min<std::size_t>(index, 1),
-                            make_disk_error("write", directory_.path, error_number)};
-  }
   int get_descriptor() const { return directory_.descriptor.get(); }
   // RocksDB opens its files by path. This one stays on the opened directory if another replaces it.
   std::filesystem::path get_index_path(const std::string& name) const {
@@ -346,7 +312,6 @@ class LinuxDirectory final : public Directory {
   }
 
   const OpenFile directory_;
-  UringWriter uring_;
   DiskWorkers workers_;  // Destroyed first, because its jobs use `directory_`.
 };
 
