@@ -25,6 +25,8 @@ constexpr std::uint64_t round_up_to_page(std::uint64_t size) {
 
 enum class Durability {
   kBuffered,
+  // Like kBuffered, but the whole pages bypass the page cache if the file system can.
+  kUncached,
   kSynced,  // A write followed by sync.
   // Makes only this write durable, and bypasses the page cache if the file system can. It is
   // cheapest as an overwrite. The offset must be a multiple of kPageSize, and the data is padded
@@ -52,8 +54,6 @@ class File {
   virtual Task<Result<std::uint64_t>> get_size() = 0;
   // Extends the file to at least `size` bytes that occupy space on the disk.
   virtual Task<Status> allocate_space(std::uint64_t size) = 0;
-  // A hint: frees the memory that caches the synced content.
-  virtual Task<> evict_cached_pages() = 0;
   // Fails if the path by which the file was opened no longer leads to it, because the file or its
   // directory was removed, replaced or unmounted.
   virtual Status verify_path() = 0;

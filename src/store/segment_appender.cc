@@ -3,8 +3,7 @@
 namespace dodeca::store {
 namespace {
 
-// Once the appends are this far ahead of the reads, sealed segments leave the page cache. A bulk
-// upload then reuses its pages, which is faster than taking new ones and displaces nothing.
+// Once the appends are this far ahead of the reads, large batches bypass the page cache.
 constexpr std::uint64_t kMaxUnreadBytes = 384 << 20;
 
 }  // namespace
@@ -26,7 +25,7 @@ Task<Status> SegmentAppender::start_segment() {
   }
   Result<std::shared_ptr<File>> file = *std::exchange(next_file_, std::nullopt);
   if (!file) co_return latch_fatal_error(Failure(file.error()));
-  if (file_) sealing_.spawn(seal_segment(file_, size_));
+  if (file_) start_background_sync();
   file_ = std::move(*file);
   segment_ = get_last_created_segment();
   size_ = 0;
@@ -62,11 +61,15 @@ Task<Status> SegmentAppender::close() {
 }
 
 Task<Result<bool>> SegmentAppender::write_batch(BufferChain bytes) {
+  const std::uint64_t size = get_total_size(bytes);
+  const bool is_bulk_upload = files_.add_unread_bytes(size, 2 * kMaxUnreadBytes) > kMaxUnreadBytes;
   std::vector<FileWrite> writes;
   writes.push_back({file_, size_, std::move(bytes), Durability::kBuffered});
   // The segment comes first, so that a batch that is refused for lack of space leaves no entry.
-  if (journal_.accepts_batch(get_total_size(writes[0].data))) {
+  if (journal_.accepts_batch(size)) {
     writes.push_back(journal_.prepare_entry(segment_, size_, writes[0].data));
+  } else if (is_bulk_upload && size > WriteJournal::kMaxBatchSize) {
+    writes[0].durability = Durability::kUncached;
   }
   const WriteProgress progress = co_await directory_.write_files(writes);
   if (progress.completed_count == 0) co_return Failure(progress.status.error());
@@ -109,11 +112,6 @@ void SegmentAppender::start_background_sync() {
 }
 
 Task<> SegmentAppender::run_background_sync() { std::ignore = co_await sync_segments(); }
-
-Task<> SegmentAppender::seal_segment(std::shared_ptr<File> file, std::uint64_t size) {
-  const bool is_bulk_upload = files_.add_unread_bytes(size, 2 * kMaxUnreadBytes) > kMaxUnreadBytes;
-  if (co_await sync_segments() && is_bulk_upload) co_await file->evict_cached_pages();
-}
 
 Task<> SegmentAppender::create_next_segment() {
   const SegmentId segment = std::exchange(unused_segment_, get_next_segment(unused_segment_));

@@ -38,7 +38,6 @@ class SegmentAppender {
   Task<Status> sync_segments();
   void start_background_sync();
   Task<> run_background_sync();
-  Task<> seal_segment(std::shared_ptr<File> file, std::uint64_t size);
   Task<> create_next_segment();
   Status latch_fatal_error(Status status);
 
@@ -54,7 +53,6 @@ class SegmentAppender {
   // The segment before `unused_segment_`, which is created ahead so that no batch waits for it.
   std::optional<Result<std::shared_ptr<File>>> next_file_;
   TaskScope creation_;
-  TaskScope sealing_;
   TaskScope background_sync_;
 };
 

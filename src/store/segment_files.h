@@ -31,7 +31,7 @@ class SegmentFiles {
   }
   // Syncs the segments that were marked before the call. After one failure, every call fails.
   Task<Status> sync_segments();
-  // The bytes by which the appends have exceeded the block reads, up to `max_bytes`.
+  // Returns the bytes by which the appends have exceeded the block reads, up to `max_bytes`.
   std::uint64_t add_unread_bytes(std::uint64_t bytes, std::uint64_t max_bytes) {
     return unread_bytes_ = std::min(unread_bytes_ + bytes, max_bytes);
   }

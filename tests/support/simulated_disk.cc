@@ -69,10 +69,6 @@ class SimulatedDisk::SimulatedFile final : public File {
   Task<Status> allocate_space(std::uint64_t size) override {
     return truncate(std::max(size, content_->get_size()));
   }
-  Task<> evict_cached_pages() override {
-    ++disk_.counters_.eviction_count;
-    co_return;
-  }
   Status verify_path() override {
     const auto is_this_file = [this](const auto& entry) { return entry.second == content_; };
     if (std::ranges::any_of(disk_.files_, is_this_file)) return {};
@@ -84,7 +80,9 @@ class SimulatedDisk::SimulatedFile final : public File {
                                 Durability durability) {
     const Status status = co_await file.disk_.run_operation(
         file.runtime_, [&] { return file.apply_write(offset, data.get_view()); });
-    if (!status || durability == Durability::kBuffered) co_return status;
+    if (!status || durability == Durability::kBuffered || durability == Durability::kUncached) {
+      co_return status;
+    }
     if (durability == Durability::kSynced) co_return co_await run_sync(file);
     const std::uint64_t version = file.content_->get_version();
     co_return co_await file.disk_.run_operation(file.runtime_, [&] {

@@ -32,7 +32,6 @@ struct SimulatedDiskCounters {
   std::uint64_t written_bytes = 0;
   std::uint64_t sync_count = 0;  // Of files, including synced writes.
   std::uint64_t directory_sync_count = 0;
-  std::uint64_t eviction_count = 0;
   std::uint64_t index_get_count = 0;
   std::uint64_t index_prefetch_count = 0;
   std::uint64_t index_flush_count = 0;

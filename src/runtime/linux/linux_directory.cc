@@ -80,6 +80,9 @@ struct OpenFile {
   }
 
   Status write_data(std::uint64_t offset, const BufferChain& data, Durability durability) const {
+    if (durability == Durability::kUncached) {
+      return check_result(direct_writer->write_uncached(offset, data), "write");
+    }
     if (durability != Durability::kDirect) {
       DODECA_RETURN_IF_ERROR(write_chain(offset, data));
       return durability == Durability::kSynced ? sync_data() : Status{};
@@ -179,12 +182,6 @@ class LinuxFile final : public File {
       const int error_number = posix_fallocate(file->descriptor.get(), 0, size);
       return error_number == 0 ? Status() : make_disk_error("allocate", file->path, error_number);
     });
-  }
-  Task<> evict_cached_pages() override {
-    const auto evict = [file = file_] {
-      return posix_fadvise(file->descriptor.get(), 0, 0, POSIX_FADV_DONTNEED);
-    };
-    std::ignore = co_await workers_.writers.run_function(evict);
   }
   Status verify_path() override {
     struct stat opened{};
