@@ -25,8 +25,6 @@ constexpr std::uint64_t round_up_to_page(std::uint64_t size) {
 
 enum class Durability {
   kBuffered,
-  // Like kBuffered, but the whole pages bypass the page cache if the file system can.
-  kUncached,
   kSynced,  // A write followed by sync.
   // Makes only this write durable, and bypasses the page cache if the file system can. It is
   // cheapest as an overwrite. The offset must be a multiple of kPageSize, and the data is padded

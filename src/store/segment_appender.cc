@@ -1,12 +1,6 @@
 #include "store/segment_appender.h"
 
 namespace dodeca::store {
-namespace {
-
-// Once the appends are this far ahead of the reads, large batches bypass the page cache.
-constexpr std::uint64_t kMaxUnreadBytes = 384 << 20;
-
-}  // namespace
 
 SegmentAppender::SegmentAppender(Directory& directory, SegmentFiles& files, WriteJournal& journal,
                                  FailureLatch& failure, SegmentId first_segment,
@@ -61,15 +55,11 @@ Task<Status> SegmentAppender::close() {
 }
 
 Task<Result<bool>> SegmentAppender::write_batch(BufferChain bytes) {
-  const std::uint64_t size = get_total_size(bytes);
-  const bool is_bulk_upload = files_.add_unread_bytes(size, 2 * kMaxUnreadBytes) > kMaxUnreadBytes;
   std::vector<FileWrite> writes;
   writes.push_back({file_, size_, std::move(bytes), Durability::kBuffered});
   // The segment comes first, so that a batch that is refused for lack of space leaves no entry.
-  if (journal_.accepts_batch(size)) {
+  if (journal_.accepts_batch(get_total_size(writes[0].data))) {
     writes.push_back(journal_.prepare_entry(segment_, size_, writes[0].data));
-  } else if (is_bulk_upload && size > WriteJournal::kMaxBatchSize) {
-    writes[0].durability = Durability::kUncached;
   }
   const WriteProgress progress = co_await directory_.write_files(writes);
   if (progress.completed_count == 0) co_return Failure(progress.status.error());

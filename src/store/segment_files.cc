@@ -108,7 +108,6 @@ Task<Result<DecodedExtent>> SegmentFiles::read_extent(BlobId blob, SlotIndex slo
     auto content = co_await (*file)->read(extent.offset, extent.rows.get_stored_size());
     if (content) bytes = std::move(*content);
   }
-  unread_bytes_ -= std::min<std::uint64_t>(unread_bytes_, bytes.size());
   DecodedExtent decoded = decode_extent(blob, slot, extent, bytes);
   if (!decoded.damaged_extents.empty()) {
     // The files of a missing disk may be intact elsewhere.

@@ -31,10 +31,6 @@ class SegmentFiles {
   }
   // Syncs the segments that were marked before the call. After one failure, every call fails.
   Task<Status> sync_segments();
-  // Returns the bytes by which the appends have exceeded the block reads, up to `max_bytes`.
-  std::uint64_t add_unread_bytes(std::uint64_t bytes, std::uint64_t max_bytes) {
-    return unread_bytes_ = std::min(unread_bytes_ + bytes, max_bytes);
-  }
   // The removal is durable. Succeeds if the file does not exist.
   Task<Status> remove_segment(SegmentId segment);
   // See set_file_aside.
@@ -58,7 +54,6 @@ class SegmentFiles {
   std::shared_ptr<File> identity_file_;
   std::map<SegmentId, OpenFile> open_files_;
   std::uint64_t use_count_ = 0;
-  std::uint64_t unread_bytes_ = 0;
   std::map<SegmentId, std::shared_ptr<File>> unsynced_files_;
   // Of two concurrent syncs of a file, only one would report a failure.
   Semaphore sync_mutex_{1};

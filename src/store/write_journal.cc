@@ -10,6 +10,8 @@ namespace {
 
 using EntryHeader = WriteJournal::EntryHeader;
 
+// A larger batch costs less with a sync of its segment than with a second copy.
+constexpr std::uint64_t kMaxBatchSize = 256 << 10;
 // Bounds the memory of a recovery if the file has a wrong size.
 constexpr std::uint64_t kMaxFileSize = 64 << 20;
 constexpr std::size_t kHeaderCopyOffset = kPageSize / 2;

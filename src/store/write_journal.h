@@ -10,8 +10,6 @@ namespace dodeca::store {
 class WriteJournal {
  public:
   static constexpr const char* kFileName = "log.journal";
-  // A larger batch costs less with a sync of its segment than with a second copy.
-  static constexpr std::uint64_t kMaxBatchSize = 256 << 10;
 
   struct EntryHeader {
     std::uint64_t marker = 0;    // See compute_entry_marker.

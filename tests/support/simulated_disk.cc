@@ -80,9 +80,7 @@ class SimulatedDisk::SimulatedFile final : public File {
                                 Durability durability) {
     const Status status = co_await file.disk_.run_operation(
         file.runtime_, [&] { return file.apply_write(offset, data.get_view()); });
-    if (!status || durability == Durability::kBuffered || durability == Durability::kUncached) {
-      co_return status;
-    }
+    if (!status || durability == Durability::kBuffered) co_return status;
     if (durability == Durability::kSynced) co_return co_await run_sync(file);
     const std::uint64_t version = file.content_->get_version();
     co_return co_await file.disk_.run_operation(file.runtime_, [&] {

@@ -1,7 +1,6 @@
 #include "runtime/linux/direct_writer.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
@@ -9,7 +8,6 @@
 #include <fstream>
 
 #include "runtime/disk.h"
-#include "runtime/linux/gather_list.h"
 
 namespace dodeca {
 namespace {
@@ -17,40 +15,6 @@ namespace {
 struct alignas(kPageSize) Page {
   std::array<char, kPageSize> bytes;
 };
-
-constexpr std::size_t kHugePageSize = 2 << 20;
-
-struct alignas(kHugePageSize) HugePage {
-  std::array<char, kHugePageSize> bytes;
-};
-
-// A device takes physically contiguous memory as one segment instead of one for each page.
-std::unique_ptr<HugePage> allocate_huge_page() {
-  auto page = std::make_unique_for_overwrite<HugePage>();
-  madvise(page.get(), kHugePageSize, MADV_HUGEPAGE);
-  return page;
-}
-
-// Fills `buffer` with the next bytes of `unwritten`, or with zeros after its end, and writes it.
-bool copy_and_write(GatherList& unwritten, std::span<char> buffer, int descriptor,
-                    std::uint64_t offset) {
-  std::span<char> unfilled = buffer;
-  while (!unfilled.empty() && !unwritten.empty()) {
-    const iovec vector = unwritten.get_vectors().front();
-    const std::size_t size = std::min(vector.iov_len, unfilled.size());
-    std::memcpy(unfilled.data(), vector.iov_base, size);
-    unfilled = unfilled.subspan(size);
-    unwritten.consume_bytes(size);
-  }
-  std::ranges::fill(unfilled, '\0');
-  while (!buffer.empty()) {
-    const ssize_t size = pwrite(descriptor, buffer.data(), buffer.size(), offset);
-    if (size < 0) return false;
-    buffer = buffer.subspan(size);
-    offset += size;
-  }
-  return true;
-}
 
 bool is_ext4_without_journal(const struct statx& attributes) {
   std::error_code error;
@@ -103,30 +67,23 @@ FileDescriptor open_flush_descriptor(int file_descriptor, int directory_descript
 }  // namespace
 
 int DirectWriter::write_pages(std::uint64_t offset, const BufferChain& data) {
-  const int descriptor = get_write_descriptor();
-  std::call_once(overwrite_flag_, [this] { prepare_overwrites(); });
+  std::call_once(open_flag_, [this] { open_descriptors(); });
   const std::size_t size = round_up_to_page(get_total_size(data));
   const auto pages = std::make_unique_for_overwrite<Page[]>(size / kPageSize);
-  GatherList unwritten(data);
-  if (!copy_and_write(unwritten, {pages[0].bytes.data(), size}, descriptor, offset)) return -1;
+  char* const bytes = reinterpret_cast<char*>(pages.get());
+  char* output = bytes;
+  for (const Buffer& buffer : data) output = std::copy_n(buffer.data(), buffer.size(), output);
+  std::fill(output, bytes + size, '\0');
+
+  const int descriptor =
+      direct_descriptor_.is_valid() ? direct_descriptor_.get() : file_descriptor_;
+  for (std::size_t position = 0; position < size;) {
+    const ssize_t count = pwrite(descriptor, bytes + position, size - position, offset + position);
+    if (count < 0) return -1;
+    position += count;
+  }
   const bool needs_only_flush = flush_descriptor_.is_valid() && offset + size <= synced_size_;
   return needs_only_flush ? flush_descriptor_.get() : descriptor;
-}
-
-int DirectWriter::write_uncached(std::uint64_t offset, const BufferChain& data) {
-  thread_local const std::unique_ptr<HugePage> buffer = allocate_huge_page();
-  const std::uint64_t end_offset = offset + get_total_size(data);
-  for (GatherList unwritten(data); offset < end_offset;) {
-    const std::uint64_t remainder = end_offset - offset;
-    const bool is_partial_page = offset % kPageSize != 0 || remainder < kPageSize;
-    const std::size_t size = is_partial_page
-                                 ? std::min(remainder, kPageSize - offset % kPageSize)
-                                 : std::min(remainder - remainder % kPageSize, kHugePageSize);
-    const int descriptor = is_partial_page ? file_descriptor_ : get_write_descriptor();
-    if (!copy_and_write(unwritten, {buffer->bytes.data(), size}, descriptor, offset)) return -1;
-    offset += size;
-  }
-  return 0;
 }
 
 void DirectWriter::record_sync(std::uint64_t offset, std::uint64_t size) {
@@ -136,15 +93,9 @@ void DirectWriter::record_sync(std::uint64_t offset, std::uint64_t size) {
 
 void DirectWriter::forget_synced_range() { synced_size_ = 0; }
 
-int DirectWriter::get_write_descriptor() {
-  std::call_once(direct_open_flag_, [this] {
-    const std::string path = fmt::format("/proc/self/fd/{}", file_descriptor_);
-    direct_descriptor_ = FileDescriptor(open(path.c_str(), O_WRONLY | O_DIRECT | O_CLOEXEC));
-  });
-  return direct_descriptor_.is_valid() ? direct_descriptor_.get() : file_descriptor_;
-}
-
-void DirectWriter::prepare_overwrites() {
+void DirectWriter::open_descriptors() {
+  const std::string path = fmt::format("/proc/self/fd/{}", file_descriptor_);
+  direct_descriptor_ = FileDescriptor(open(path.c_str(), O_WRONLY | O_DIRECT | O_CLOEXEC));
   if (!direct_descriptor_.is_valid()) return;
   // Otherwise each write would have to invalidate the pages that were read.
   posix_fadvise(file_descriptor_, 0, 0, POSIX_FADV_DONTNEED);

@@ -8,8 +8,8 @@
 
 namespace dodeca {
 
-// The system calls of Durability::kDirect and kUncached for one file. They block; any thread may
-// make them. journal/group-commit.md has the measurements.
+// The system calls of Durability::kDirect for one file. They block; any thread may make them.
+// journal/group-commit.md has the measurements.
 class DirectWriter {
  public:
   // `file_descriptor` and `directory_descriptor`, which contains the file, must outlive the object.
@@ -19,22 +19,17 @@ class DirectWriter {
   // Writes `data`, padded with zeros to a multiple of kPageSize, without a sync. Returns -1 and
   // sets errno on failure, or else the descriptor whose fdatasync makes the data durable.
   int write_pages(std::uint64_t offset, const BufferChain& data);
-  // Writes `data` without a sync, and only its partial pages through the page cache. Returns -1 and
-  // sets errno on failure.
-  int write_uncached(std::uint64_t offset, const BufferChain& data);
-  // Call after the fdatasync that follows write_pages has succeeded.
+  // Call after that fdatasync has succeeded.
   void record_sync(std::uint64_t offset, std::uint64_t size);
   // Call before the file is truncated.
   void forget_synced_range();
 
  private:
-  int get_write_descriptor();
-  void prepare_overwrites();
+  void open_descriptors();
 
   const int file_descriptor_;
   const int directory_descriptor_;
-  std::once_flag direct_open_flag_;
-  std::once_flag overwrite_flag_;
+  std::once_flag open_flag_;
   FileDescriptor direct_descriptor_{-1};  // Invalid if the file system has no O_DIRECT.
   FileDescriptor flush_descriptor_{-1};   // See open_flush_descriptor.
   // The file's first bytes up to this size are allocated, and the allocation is durable.

@@ -80,9 +80,6 @@ struct OpenFile {
   }
 
   Status write_data(std::uint64_t offset, const BufferChain& data, Durability durability) const {
-    if (durability == Durability::kUncached) {
-      return check_result(direct_writer->write_uncached(offset, data), "write");
-    }
     if (durability != Durability::kDirect) {
       DODECA_RETURN_IF_ERROR(write_chain(offset, data));
       return durability == Durability::kSynced ? sync_data() : Status{};

@@ -89,25 +89,6 @@ TEST_F(LinuxDiskTest, DirectWritesArePaddedAndVisibleToReads) {
   EXPECT_EQ(run_task(read_whole_file(*directory_, "file"))->get_view(), expected);
 }
 
-TEST_F(LinuxDiskTest, UncachedAndBufferedAppendsOfAnySizeKeepEveryByte) {
-  Random random(1);
-  const auto file = create_file("file");
-  std::string expected;
-  for (const std::size_t size : {4096, 8192, 1, 100, 5000, 300'000, 5 << 20, 12'345, 4095}) {
-    for (const Durability durability : {Durability::kUncached, Durability::kBuffered}) {
-      const Buffer bytes(random.draw_bytes(size));
-      ASSERT_TRUE(run_task(file->write(expected.size(),
-                                       {bytes.get_slice(0, size / 3), bytes.get_suffix(size / 3)},
-                                       durability)));
-      expected += bytes.get_view();
-      ASSERT_TRUE(run_task(read_whole_file(*directory_, "file"))->get_view() == expected) << size;
-    }
-  }
-  ASSERT_TRUE(run_task(file->sync()));
-  evict_from_page_cache("file", 0);
-  EXPECT_TRUE(run_task(read_whole_file(*directory_, "file"))->get_view() == expected);
-}
-
 TEST_F(LinuxDiskTest, SequenceOfWritesEndsAtADeletedFile) {
   const auto file = create_file("file");
   const auto deleted_file = create_file("deleted");
