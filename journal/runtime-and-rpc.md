@@ -45,7 +45,7 @@ tell a long poll from a half-open connection, so a timeout sends a ping, which n
 limit: a peer whose disk is stalled answers pings, so callers still have to hedge.
 
 **Threads for blocking disk calls, not io_uring,** which some kernels and containers disable. A
-directory starts up to 3 write threads and 2 read threads on demand, and an index one flush thread.
+directory starts up to 6 write threads and 2 read threads on demand, and an index one flush thread.
 Cached reads run inline with `RWF_NOWAIT`. Closing a directory joins its threads before it releases
 the lock, so a cancelled write cannot land after the next open.
 

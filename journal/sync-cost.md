@@ -48,6 +48,6 @@ index was 12%.
 
 - One durable round for a small object. A record could then be durable where fewer than 8 pieces are, so a
   read would need a proof that lets it ignore such a record, and reconciliation must not spread it.
-- `O_DIRECT` with recycled segments. Fresh pieces would then need a cache of our own.
-- A "saved" notice that rides on the next sync instead of causing one.
+- `O_DIRECT` with recycled segments. Fresh pieces would then need a cache of our own. A direct journal
+  beside buffered segments was built instead; see [group-commit.md](group-commit.md).
 - Validating a cached object with 5 replies: they intersect the 8 that a read has already seen.
