@@ -16,6 +16,7 @@ bool affects_all_groups(const ClusterMap& map, const MapDelta& delta) {
            NodeInfo node = map.get_node(entry.first);
            node.has_reported = entry.second.has_reported;
            node.incomplete_groups = entry.second.incomplete_groups;
+           node.is_disk_full = entry.second.is_disk_full;
            return node != entry.second;
          });
 }

@@ -9,7 +9,8 @@ namespace dodeca {
 // What may differ between two maps.
 struct MapChange {
   bool is_snapshot = false;  // Anything.
-  // The header, the barrier, or a node in more than has_reported and incomplete_groups.
+  // The header, the barrier, or a node in more than has_reported, incomplete_groups and
+  // is_disk_full.
   bool affects_all_groups = false;
   std::vector<GroupId> changed_groups;  // May repeat a group.
 };

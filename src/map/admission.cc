@@ -16,6 +16,10 @@ bool can_receive_slot(const NodeInfo& node) {
   return is_usable(node) && node.membership == NodeMembership::kIn;
 }
 
+bool serves_after_lease(const NodeInfo& node) {
+  return (node.is_up || node.lease) && node.membership != NodeMembership::kOut;
+}
+
 bool is_switch_running(const SlotAssignment& slot, const NodeInfo& owner) {
   return slot.previous_holder != kNoNode && !slot.is_rebuild && owner.is_up;
 }
@@ -80,17 +84,22 @@ class MaintenanceEvaluator {
     ++decision_.affected_group_count;
     decision_.min_available_count = std::min(decision_.min_available_count, available.size());
     decision_.slots_by_group[to_integer(group)] = available;
-    if (available.size() >= required_count) return;
+    const SlotSet full = get_full_slots(map_, group);
+    const auto is_sufficient = [&](SlotSet slots) {
+      return (slots - full).size() >= required_count;
+    };
+    if (is_sufficient(available)) return;
 
     MaintenanceVerdict verdict = MaintenanceVerdict::kUnsafe;
-    if ((available | switching).size() >= required_count) {
+    if (is_sufficient(available | switching)) {
       verdict = MaintenanceVerdict::kAwaitsSwitches;
-    } else if ((available | switching | unreported).size() >= required_count) {
+    } else if (is_sufficient(available | switching | unreported)) {
       verdict = MaintenanceVerdict::kAwaitsReports;
     }
     decision_.verdict = std::max(decision_.verdict, verdict);
     decision_.required_count = std::max(decision_.required_count, required_count);
-    record_unsafe_group(group, available);
+    decision_.full_group_count += available.size() >= required_count;
+    record_unsafe_group(group, available - full);
   }
 
   void record_unsafe_group(GroupId group, SlotSet available) {
@@ -111,19 +120,19 @@ class MaintenanceEvaluator {
 
 // Returns the slots that `request` would leave in `group` once all leases have ended and their
 // nodes have caught up, or nothing if the group is not affected.
-std::optional<SlotSet> find_slots_after_leases(const ClusterMap& map, const PlacementGroup& group,
+std::optional<SlotSet> find_slots_after_leases(const ClusterMap& map, GroupId group,
                                                const QueuedRequest& request) {
   SlotSet slots;
   bool is_affected = false;
   for (int index = 0; index < kSlotCount; ++index) {
-    const NodeInfo& owner = map.get_node(group.slots[index].owner);
-    if (request.nodes.contains(group.slots[index].owner)) {
+    const NodeId owner = map.get_group(group).slots[index].owner;
+    if (request.nodes.contains(owner)) {
       is_affected = true;
-    } else if ((owner.is_up || owner.lease) && owner.membership != NodeMembership::kOut) {
+    } else if (serves_after_lease(map.get_node(owner))) {
       slots.insert(index);
     }
   }
-  return is_affected ? std::optional(slots) : std::nullopt;
+  return is_affected ? std::optional(slots - get_full_slots(map, group)) : std::nullopt;
 }
 
 }  // namespace
@@ -148,6 +157,17 @@ MaintenanceDecision evaluate_maintenance(const ClusterMap& map, const NodeSet& r
   return MaintenanceEvaluator(map, requested_nodes, min_piece_count).evaluate_groups();
 }
 
+SlotSet get_full_slots(const ClusterMap& map, GroupId group) {
+  SlotSet full;
+  SlotSet serving;
+  for (int index = 0; index < kSlotCount; ++index) {
+    const NodeInfo& owner = map.get_node(map.get_group(group).slots[index].owner);
+    if (owner.is_disk_full) full.insert(index);
+    if (serves_after_lease(owner)) serving.insert(index);
+  }
+  return (serving - full).size() >= kWriteQuorum ? full : SlotSet{};
+}
+
 SlotSet get_expected_slots(const ClusterMap& map, GroupId group) {
   SlotSet slots = get_available_slots(map, group);
   for (int index = 0; index < kSlotCount; ++index) {
@@ -159,7 +179,7 @@ SlotSet get_expected_slots(const ClusterMap& map, GroupId group) {
 }
 
 bool is_safe_after_leases(const ClusterMap& map, const QueuedRequest& request) {
-  return std::ranges::all_of(map.groups, [&](const PlacementGroup& group) {
+  return std::ranges::all_of(get_group_ids(map), [&](GroupId group) {
     const std::optional<SlotSet> slots = find_slots_after_leases(map, group, request);
     return !slots || slots->size() >= request.min_piece_count;
   });
@@ -167,13 +187,13 @@ bool is_safe_after_leases(const ClusterMap& map, const QueuedRequest& request) {
 
 bool would_delay_request(const ClusterMap& map, const NodeSet& nodes,
                          const QueuedRequest& request) {
-  return std::ranges::any_of(map.groups, [&](const PlacementGroup& group) {
+  return std::ranges::any_of(get_group_ids(map), [&](GroupId group) {
     const SlotSet slots = find_slots_after_leases(map, group, request).value_or(SlotSet{});
     int remaining_count = 0;
     bool is_reduced = false;
     for (int index = 0; index < kSlotCount; ++index) {
       if (!slots.contains(index)) continue;
-      const NodeId owner = group.slots[index].owner;
+      const NodeId owner = map.get_group(group).slots[index].owner;
       if (nodes.contains(owner)) {
         is_reduced = true;
       } else if (!map.get_node(owner).lease || request.earlier_leased_nodes.contains(owner)) {

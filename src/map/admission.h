@@ -37,13 +37,19 @@ struct MaintenanceDecision {
   // The other nodes that are unavailable in an unsafe group, and the number of these groups.
   std::map<NodeId, std::uint32_t> group_count_by_blocking_node;
   int required_count = kWriteQuorum;  // The highest minimum that an unsafe group misses.
+  // The unsafe groups that reach their minimum only with the slots of get_full_slots.
+  std::uint32_t full_group_count = 0;
 };
 
 // Decides whether every group in which one of `requested_nodes` is an owner or a previous holder
 // keeps kWriteQuorum available slots without them, and `min_piece_count` if it loses one through
-// them. Requires: the nodes exist.
+// them. The slots of get_full_slots do not count. Requires: the nodes exist.
 MaintenanceDecision evaluate_maintenance(const ClusterMap& map, const NodeSet& requested_nodes,
                                          int min_piece_count = kWriteQuorum);
+
+// Returns the slots of `group` whose owners have a full disk, and so cannot keep it writable during
+// a lease. Returns the empty set if the group would accept no writes even without any lease.
+SlotSet get_full_slots(const ClusterMap& map, GroupId group);
 
 // Returns the slots of `group` that are available, or will be once a running switch has finished.
 SlotSet get_expected_slots(const ClusterMap& map, GroupId group);

@@ -55,6 +55,7 @@ struct NodeInfo {
   // Sorted. The groups in which the node owns a slot that is unsynced or has a backlog.
   std::vector<GroupId> incomplete_groups;
   std::optional<Lease> lease;
+  bool is_disk_full = false;  // It has recently reported that it may refuse new pieces.
 
   bool operator==(const NodeInfo&) const = default;
 };

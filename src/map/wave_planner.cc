@@ -102,6 +102,11 @@ std::vector<NodeList> reduce_wave_count(const Wave& empty_wave, std::vector<Node
   return best_waves;
 }
 
+// At least 1, so that every node gets a wave, whose lease then waits for free space.
+int count_spare_pieces(const ClusterMap& map, GroupId group, int min_piece_count) {
+  return std::max(1, kSlotCount - min_piece_count - get_full_slots(map, group).size());
+}
+
 }  // namespace
 
 std::vector<NodeSet> plan_waves(const ClusterMap& map, const NodeSet& nodes, int min_piece_count) {
@@ -109,8 +114,11 @@ std::vector<NodeSet> plan_waves(const ClusterMap& map, const NodeSet& nodes, int
   for (const ShardId shard : get_shard_ids(map)) {
     groups_by_node[to_integer(map.get_slot(shard).owner)].push_back(shard.group);
   }
-  const Wave empty_wave(groups_by_node,
-                        std::vector<std::int8_t>(map.groups.size(), kSlotCount - min_piece_count));
+  std::vector<std::int8_t> spare_counts;
+  for (const GroupId group : get_group_ids(map)) {
+    spare_counts.push_back(count_spare_pieces(map, group, min_piece_count));
+  }
+  const Wave empty_wave(groups_by_node, std::move(spare_counts));
   std::vector<NodeSet> waves;
   for (const NodeList& wave : reduce_wave_count(
            empty_wave,
@@ -122,27 +130,30 @@ std::vector<NodeSet> plan_waves(const ClusterMap& map, const NodeSet& nodes, int
 }
 
 std::size_t get_min_wave_count(const ClusterMap& map, const NodeSet& nodes, int min_piece_count) {
-  std::ptrdiff_t max_owner_count = nodes.empty() ? 0 : 1;
-  for (const PlacementGroup& group : map.groups) {
-    max_owner_count = std::max(max_owner_count,
-                               std::ranges::count_if(group.slots, [&](const SlotAssignment& slot) {
-                                 return nodes.contains(slot.owner);
-                               }));
+  std::ptrdiff_t wave_count = nodes.empty() ? 0 : 1;
+  for (const GroupId group : get_group_ids(map)) {
+    const std::ptrdiff_t owner_count = std::ranges::count_if(
+        map.get_group(group).slots,
+        [&](const SlotAssignment& slot) { return nodes.contains(slot.owner); });
+    const int spare_count = count_spare_pieces(map, group, min_piece_count);
+    wave_count = std::max(wave_count, (owner_count + spare_count - 1) / spare_count);
   }
-  const int spare_count = kSlotCount - min_piece_count;
-  return (max_owner_count + spare_count - 1) / spare_count;
+  return wave_count;
 }
 
 NodeSet find_largest_safe_subset(const ClusterMap& map, const NodeSet& nodes, int min_piece_count) {
   GroupsByNode groups_by_node(map.nodes.size());
   std::vector<std::int8_t> spare_counts;
   for (const GroupId group : get_group_ids(map)) {
-    const SlotSet slots = get_expected_slots(map, group);
+    const SlotSet expected_slots = get_expected_slots(map, group);
+    const SlotSet slots = expected_slots - get_full_slots(map, group);
+    // A full owner uses no spare piece, but is refused if the group is below its minimum.
+    const SlotSet limited_slots = slots.size() < min_piece_count ? expected_slots : slots;
     const bool is_below_quorum = slots.size() < kWriteQuorum;
     spare_counts.push_back(slots.size() - min_piece_count);
     for (int index = 0; index < kSlotCount; ++index) {
       const SlotAssignment& slot = map.get_group(group).slots[index];
-      if (slots.contains(index) || (is_below_quorum && !map.get_node(slot.owner).lease)) {
+      if (limited_slots.contains(index) || (is_below_quorum && !map.get_node(slot.owner).lease)) {
         groups_by_node[to_integer(slot.owner)].push_back(group);
       }
       const NodeId holder = slot.previous_holder;

@@ -9,8 +9,8 @@
 namespace dodeca {
 
 // Partitions `nodes` into few waves, each of which leaves `min_piece_count` owners in every group.
-// Ignores failures and leases. A wave consists of whole racks, in the order of their names, unless
-// that is unsafe or takes more waves.
+// Ignores failures and leases, but not full disks. A wave consists of whole racks, in the order of
+// their names, unless that is unsafe or takes more waves.
 std::vector<NodeSet> plan_waves(const ClusterMap& map, const NodeSet& nodes, int min_piece_count);
 
 // Returns a lower bound of the number of waves of any plan.

@@ -196,8 +196,9 @@ struct Blocker {
 };
 
 struct Refusal {
-  // "TOO_FEW_PIECES", "MONITOR_MAJORITY", "BARRIER_TIMEOUT", "WAIT_TIMEOUT", "LEASE_WITHDRAWN" or
-  // "NODE_HAS_SLOTS". If several apply, this is the first, and `message` covers all.
+  // "TOO_FEW_PIECES", "DISK_FULL", "MONITOR_MAJORITY", "BARRIER_TIMEOUT", "WAIT_TIMEOUT",
+  // "LEASE_WITHDRAWN" or "NODE_HAS_SLOTS". If several apply, this is the first, and `message`
+  // covers all.
   std::string code;
   std::string message;
   std::uint32_t unsafe_group_count = 0;

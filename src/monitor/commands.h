@@ -38,6 +38,7 @@ struct ReportGroups {
   NodeProcess process;
   Epoch map_epoch = 0;
   std::vector<GroupId> incomplete_groups;
+  bool is_disk_full = false;
 };
 struct ReportUsage {
   NodeProcess process;

@@ -8,6 +8,9 @@ namespace dodeca {
 namespace {
 
 constexpr Duration kRecentHeartbeatAge = 2 * kHeartbeatInterval + 250ms;
+// A disk at its limit alternates between full and not full. Each change would cost an epoch, and
+// could admit a lease.
+constexpr Duration kFullDiskHoldTime = 10s;
 
 }  // namespace
 
@@ -25,7 +28,12 @@ bool FailureDetector::record_heartbeat(HeartbeatRequest heartbeat) {
       previous->completed_barrier_epoch != heartbeat.completed_barrier_epoch ||
       previous->copied_shards != heartbeat.copied_shards ||
       previous->verified_shards != heartbeat.verified_shards;
-  observations_[id] = {std::move(heartbeat), context_.get_time()};
+  Observation& observation = observations_[id];
+  observation.heartbeat = std::move(heartbeat);
+  observation.time = context_.get_time();
+  if (observation.heartbeat.is_disk_full) {
+    observation.full_disk_deadline = observation.time + kFullDiskHoldTime;
+  }
   return has_progress || is_alive(id) != context_.map.get_node(id).is_up || make_group_report(id);
 }
 
@@ -114,10 +122,14 @@ std::optional<command::ReportGroups> FailureDetector::make_group_report(NodeId i
   std::vector<GroupId> groups = select_owned_groups(context_.map, id, heartbeat->incomplete_groups);
   const Epoch lease_end_epoch = context_.state.get_record(id).lease_end_epoch;
   const bool ends_lease_grace = lease_end_epoch != 0 && heartbeat->map_epoch >= lease_end_epoch;
-  if (node.has_reported && groups == node.incomplete_groups && !ends_lease_grace) {
+  const Observation& observation = *find_observation(id);
+  const bool is_disk_full = observation.time < observation.full_disk_deadline;
+  if (node.has_reported && groups == node.incomplete_groups && is_disk_full == node.is_disk_full &&
+      !ends_lease_grace) {
     return std::nullopt;
   }
-  return command::ReportGroups{{id, node.boot_id}, heartbeat->map_epoch, std::move(groups)};
+  return command::ReportGroups{
+      {id, node.boot_id}, heartbeat->map_epoch, std::move(groups), is_disk_full};
 }
 
 void FailureDetector::append_liveness_commands(std::vector<Command>& commands) const {

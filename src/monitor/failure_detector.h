@@ -47,6 +47,7 @@ class FailureDetector {
   struct Observation {
     HeartbeatRequest heartbeat;
     TimePoint time;
+    TimePoint full_disk_deadline = TimePoint::min();  // The disk counts as full until then.
   };
 
   const Observation* find_observation(NodeId node) const;

@@ -201,12 +201,22 @@ MaintenanceResponse MaintenanceService::make_response(const Selection& selection
       .affected_group_count = decision.affected_group_count,
       .min_available_pieces = static_cast<std::uint32_t>(decision.min_available_count),
       .leases = make_lease_statuses(context_, selection.nodes)};
-  const auto count = std::ranges::count(decision.slots_by_group, kWriteQuorum, &SlotSet::size);
+  int count = 0;
+  bool has_full_disk = false;
+  for (const GroupId group : get_group_ids(context_.map)) {
+    const SlotSet slots = decision.slots_by_group[to_integer(group)];
+    if (slots.empty()) continue;
+    const SlotSet writable_slots = slots - get_full_slots(context_.map, group);
+    if (writable_slots.size() != kWriteQuorum) continue;
+    ++count;
+    has_full_disk |= writable_slots != slots;
+  }
   if (count > 0) {
-    response.warnings.push_back(fmt::format(
-        "{} placement groups have exactly {} available pieces under this lease, so writes have no "
-        "slack: one more stalled or failed node stops them.",
-        count, kWriteQuorum));
+    response.warnings.push_back(
+        fmt::format("{} placement groups have exactly {} available pieces{} under this lease, so "
+                    "writes have no "
+                    "slack: one more stalled or failed node stops them.",
+                    count, kWriteQuorum, has_full_disk ? " on disks that are not full" : ""));
   }
   return response;
 }

@@ -230,6 +230,7 @@ Status execute_command(CommandContext context, const command::ReportGroups& comm
                       node.name, command.map_epoch, node.catch_up_epoch);
   }
   node.has_reported = true;
+  node.is_disk_full = command.is_disk_full;
   node.incomplete_groups = select_owned_groups(context.map, id, command.incomplete_groups);
   NodeRecord& record = context.state.get_record(id);
   if (node.incomplete_groups.empty()) record.is_refilling = false;

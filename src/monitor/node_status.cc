@@ -138,6 +138,10 @@ Blocker make_node_blocker(const LeaderContext& context, const FailureDetector& d
   Blocker blocker{node.name,
                   std::string(is_switching ? "switching" : get_node_state_name(status.state)),
                   group_count, get_node_action(node, status.state)};
+  if (is_switching && node.is_disk_full) {
+    blocker.state = "full";
+    blocker.action = fmt::format("free space on it, or run: dodeca node drain {}", node.name);
+  }
   if (!status.transitions.empty()) blocker.transition = status.transitions.front();
   if (node.lease) blocker.lease_reason = node.lease->reason;
   return blocker;
@@ -146,12 +150,20 @@ Blocker make_node_blocker(const LeaderContext& context, const FailureDetector& d
 void add_piece_refusal(const LeaderContext& context, const FailureDetector& detector,
                        const MaintenanceDecision& decision, Refusal& refusal) {
   const std::vector<GroupId>& groups = decision.unsafe_groups;
-  add_cause(
-      refusal, "TOO_FEW_PIECES",
-      fmt::format("{} placement groups would have {}{} available pieces; the minimum is {}.",
-                  groups.size(),
-                  decision.min_available_count < decision.required_count - 1 ? "as few as " : "",
-                  decision.min_available_count, decision.required_count));
+  if (groups.size() > decision.full_group_count) {
+    add_cause(
+        refusal, "TOO_FEW_PIECES",
+        fmt::format("{} placement groups would have {}{} available pieces; the minimum is {}.",
+                    groups.size() - decision.full_group_count,
+                    decision.min_available_count < decision.required_count - 1 ? "as few as " : "",
+                    decision.min_available_count, decision.required_count));
+  }
+  if (decision.full_group_count > 0) {
+    add_cause(refusal, "DISK_FULL",
+              fmt::format("{} placement groups would have fewer than {} available nodes with free "
+                          "space for writes.",
+                          decision.full_group_count, decision.required_count));
+  }
   refusal.unsafe_group_count = groups.size();
   refusal.unsafe_groups.assign(groups.begin(),
                                groups.begin() + std::min(groups.size(), kMaxListedGroups));

@@ -372,6 +372,19 @@ TEST_F(DiskScenarioTest, StalledMapJournalWriteIsReportedAsDiskStall) {
   EXPECT_TRUE(cluster_.wait_until([&] { return has_all_slots(); }, 30s));
 }
 
+TEST_F(DiskScenarioTest, LeaseIsRefusedIfWritesWouldNeedAFullDisk) {
+  cluster_.set_free_bytes(get_node(0), 0);
+  run_for(5s);
+  const auto request_lease = [&](const char* rack) {
+    return cluster_.call_leader(RequestMaintenanceRequest{{.racks = {rack}}, 1h}).value().refusal;
+  };
+  ASSERT_FALSE(request_lease("r11"));
+  EXPECT_EQ(request_lease("r12").value_or(Refusal{}).code, "DISK_FULL");
+  EXPECT_TRUE(run_operation(OperationKind::kPut, 0)) << cluster_.workload.get_last_error();
+  cluster_.set_free_bytes(get_node(0), std::nullopt);
+  ASSERT_TRUE(cluster_.call_leader(ReleaseMaintenanceRequest{{.racks = {"r11"}}}));
+}
+
 // Under the map of the gateway and of the full node, only 10 owners count.
 TEST_F(DiskScenarioTest, FullDiskFailsNoWriteUnderSupersededMap) {
   put_objects(2);

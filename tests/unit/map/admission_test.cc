@@ -31,6 +31,9 @@ Change mark_unreported(int node) {
 Change mark_incomplete(int node) {
   return [=](ClusterMap& map) { map.nodes[node].incomplete_groups = {GroupId{0}}; };
 }
+Change mark_full(int node) {
+  return [=](ClusterMap& map) { map.nodes[node].is_disk_full = true; };
+}
 Change add_lease(int node, LeaseState state = LeaseState::kGranted) {
   return [=](ClusterMap& map) { map.nodes[node].lease = Lease{.state = state}; };
 }
@@ -93,6 +96,16 @@ TEST(EvaluateMaintenanceTest, RequiresTenAvailablePieces) {
       {"rebuild leaves 9", {mark_down(1), add_switch(2, true)}, 0, kUnsafe},
       {"switch to a down node", {mark_down(1), add_switch(2), mark_down(2)}, 0, kUnsafe},
       {"first report is missing", {mark_down(1), mark_unreported(2)}, 0, kAwaitsReports},
+      {"10 with space remain", {mark_full(1)}, 0, kSafe},
+      {"9 with space remain", {mark_full(1), mark_full(2)}, 0, kUnsafe},
+      {"full and down", {mark_full(1), mark_down(2)}, 0, kUnsafe},
+      {"full and leased", {mark_full(1), add_lease(2)}, 0, kUnsafe},
+      {"full and switching", {mark_full(1), add_switch(2)}, 0, kAwaitsSwitches},
+      {"requested node is full", {mark_full(0), mark_full(1)}, 0, kSafe},
+      {"unwritable with 3 full", {mark_full(1), mark_full(2), mark_full(3)}, 0, kSafe},
+      {"unwritable with 1 down", {mark_full(1), mark_full(2), mark_down(3)}, 0, kSafe},
+      {"unwritable, 9 remain", {mark_full(1), mark_down(2), mark_down(3)}, 0, kUnsafe},
+      {"writable after a lease", {mark_full(1), mark_full(2), add_lease(3)}, 0, kUnsafe},
       {"previous holder", {mark_down(1), mark_down(2), add_switch(3, true)}, 13, kUnsafe},
       {"destination", {mark_down(1), mark_down(2), mark_down(3)}, 12, kSafe},
   };

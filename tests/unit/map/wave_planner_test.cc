@@ -77,6 +77,18 @@ TEST(PlanWavesTest, NodesWithoutACommonGroupShareAWave) {
   EXPECT_TRUE(plan_waves(map, {}, 11).empty());
 }
 
+TEST(PlanWavesTest, FullDiskUsesASparePiece) {
+  ClusterMap map = make_test_map(12, 1);
+  const NodeSet nodes = make_node_range(0, 12);
+  map.nodes[0].is_disk_full = true;
+  expect_safe_partition(map, plan_waves(map, nodes, 10), nodes, 10);
+  EXPECT_EQ(get_min_wave_count(map, make_node_range(1, 2), 10), 2);
+  map.nodes[1].is_disk_full = true;
+  EXPECT_EQ(plan_waves(map, nodes, 10).size(), 12) << "no node is omitted";
+  map.nodes[2].is_disk_full = true;
+  EXPECT_EQ(plan_waves(map, nodes, 10).size(), 6) << "the group accepts no writes anyway";
+}
+
 TEST(PlanWavesTest, ImprovesOnFirstFit) {
   // The conflicts form the path 0, 8, 16, 24, and the racks' names order it as 0, 24, 8, 16.
   ClusterMap map = make_test_map(48, 48);
@@ -106,6 +118,9 @@ TEST(WavePlannerTest, RandomPlansAreSafeAndSubsetsAreMaximal) {
 
     for (int count = draw_between(0, 4); count > 0; --count) {
       map.nodes[random.draw_below(map.nodes.size())].is_up = false;
+    }
+    for (int count = draw_between(0, 4); count > 0; --count) {
+      map.nodes[random.draw_below(map.nodes.size())].is_disk_full = true;
     }
     const NodeSet subset = find_largest_safe_subset(map, nodes, min_piece_count);
     EXPECT_TRUE(std::ranges::includes(nodes, subset));

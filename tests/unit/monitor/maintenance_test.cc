@@ -82,6 +82,43 @@ TEST_F(MaintenanceTest, TwoOfSeveralConcurrentRackRequestsAreGranted) {
   EXPECT_EQ(list_leases().size(), 4);
 }
 
+TEST_F(MaintenanceTest, LeaseThatNeedsAFullDiskForWritesWaitsForFreeSpace) {
+  nodes_["r9n0"].is_disk_full = true;
+  ASSERT_TRUE(wait_until([&] { return get_node("r9n0").is_disk_full; }));
+  const MaintenanceResponse first_response = call_leader(make_request(5));
+  ASSERT_FALSE(first_response.refusal);
+  EXPECT_NE(first_response.warnings.at(0).find("not full"), std::string::npos);
+
+  const Refusal refusal =
+      call_leader(CheckMaintenanceRequest{make_request(6).selector, 1h}).refusal.value();
+  EXPECT_EQ(refusal.code, "DISK_FULL");
+  EXPECT_EQ(refusal.blockers.at(0).name, "r9n0");
+  EXPECT_EQ(refusal.blockers.at(0).state, "full");
+  EXPECT_EQ(get_refusal_code(make_request(6)), "DISK_FULL");
+
+  const auto call = enqueue_request(make_request(6).selector);
+  nodes_["r9n0"].is_disk_full = false;
+  simulator_.run_for(5s);
+  EXPECT_FALSE(call.is_ready()) << "the disk may be full again at its next report";
+  EXPECT_FALSE(wait_for_result(call).value().refusal);
+}
+
+TEST_F(MaintenanceTest, RequestThatWaitsForFreeSpaceDelaysNoLeaseOfAFullNode) {
+  for (const char* name : {"r8n0", "r8n1", "r9n0", "r9n1"}) nodes_[name].is_disk_full = true;
+  simulator_.run_for(2s);
+  const auto blocked_call = enqueue_request(make_request(5).selector);
+  EXPECT_TRUE(enqueue_request({.racks = {"r8", "r9"}}).is_ready());
+  EXPECT_TRUE(get_node("r8n0").lease);
+  EXPECT_FALSE(blocked_call.is_ready());
+}
+
+TEST_F(MaintenanceTest, FullClusterGrantsLeases) {
+  for (auto& [name, node] : nodes_) node.is_disk_full = true;
+  simulator_.run_for(2s);
+  for (const int rack : {5, 6}) EXPECT_EQ(get_refusal_code(make_request(rack)), "");
+  EXPECT_EQ(get_refusal_code(make_request(7)), "TOO_FEW_PIECES");
+}
+
 TEST_F(MaintenanceTest, QueuedRequestsAreGrantedInOrder) {
   call_leader(make_request(5));
   call_leader(make_request(6));

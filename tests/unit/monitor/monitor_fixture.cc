@@ -87,7 +87,8 @@ HeartbeatRequest MonitorTest::make_heartbeat(ScriptedNode& node) const {
                              .boot_id = BootId(to_integer(node.id)),
                              .sequence_number = ++node.sequence_number,
                              .map_epoch = map.epoch,
-                             .traffic = node.traffic};
+                             .traffic = node.traffic,
+                             .is_disk_full = node.is_disk_full};
   if (map.barrier && node.completes_barriers)
     heartbeat.completed_barrier_epoch = map.barrier->epoch;
   for (const ShardId shard : get_shard_ids(map)) {

@@ -17,6 +17,7 @@ struct ScriptedNode {
   bool completes_barriers = true;
   bool completes_copies = true;
   bool verifies_slots = true;
+  bool is_disk_full = false;
   TrafficCounters traffic;
   std::uint64_t sequence_number = 0;
   HeartbeatResponse last_response;
