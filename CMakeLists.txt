@@ -70,12 +70,17 @@ if(EXISTS ${CMAKE_SOURCE_DIR}/src/cli/main.cc)
   endif()
 endif()
 
-file(GLOB store_bench_sources CONFIGURE_DEPENDS bench/store/*.cc)
-add_executable(store_bench ${store_bench_sources})
-target_link_libraries(store_bench PRIVATE dodeca_store)
-if(NOT DODECA_SANITIZERS)
-  target_link_libraries(store_bench PRIVATE jemalloc)
-endif()
+function(add_benchmark name directory library)
+  file(GLOB sources CONFIGURE_DEPENDS bench/${directory}/*.cc)
+  add_executable(${name} ${sources})
+  target_link_libraries(${name} PRIVATE ${library})
+  if(NOT DODECA_SANITIZERS)
+    target_link_libraries(${name} PRIVATE jemalloc)
+  endif()
+endfunction()
+
+add_benchmark(store_bench store dodeca_store)
+add_benchmark(stand_in_nodes stand_in_nodes dodeca_cli)
 
 add_subdirectory(packaging)
 

@@ -17,6 +17,11 @@ DISK_COUNTERS = {
 }
 
 
+def read_cpu_microseconds(pid: int) -> int:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) * 10**6 // os.sysconf("SC_CLK_TCK")
+
+
 def measure_usage(cluster: LocalCluster) -> "Counter[str]":
     """Returns cumulative counters: CPU microseconds by role, DISK_COUNTERS and loopback traffic.
 
@@ -25,11 +30,8 @@ def measure_usage(cluster: LocalCluster) -> "Counter[str]":
     """
     usage: Counter[str] = Counter()
     for process in cluster.read_description()["processes"]:
-        stat_path = Path(f"/proc/{process['pid']}/stat")
-        if stat_path.exists():
-            fields = stat_path.read_text().rpartition(")")[2].split()
-            tick_count = int(fields[11]) + int(fields[12])
-            usage[process["role"]] += tick_count * 10**6 // os.sysconf("SC_CLK_TCK")
+        if Path(f"/proc/{process['pid']}").exists():
+            usage[process["role"]] += read_cpu_microseconds(process["pid"])
     device = cluster.directory.stat().st_dev
     disk_path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
     if disk_path.exists():
