@@ -21,8 +21,8 @@ CPU in microseconds per MB of `large-get`, with 12 gateway threads:
 | Gateway | A TCP receive, CRC-32C and a TCP send | 1,320 | 880 |
 | Load generator | A TCP receive, and the comparison of every byte | 530 | 475 |
 
-26 GB/s on 32 vCPUs allows 1,230 in all. The generator against a server that only sends from memory reaches
-34 GB/s, which is 940. That leaves 290 for the second TCP hop, whose receive side alone costs about that
+26 GB/s on 32 vCPUs allows 1,230 in all. The generator against a server that only sends from memory reached
+34 GB/s in an earlier measurement, which is 940. That leaves 290 for the second TCP hop, whose receive side alone costs about that
 much: a quarter of the gateway's profile. So **26 GB/s is out of reach** while each byte crosses loopback
 twice on this machine. At the present 1,790 the bound is 17.9 GB/s. The runs reach 13, with about 24 vCPUs
 charged to these processes; more threads raise the cost per byte instead of the rate.
@@ -115,7 +115,29 @@ gateway and 2,000-2,800 in the nodes: about 9 of 32 vCPUs. The CPU is not the li
 MD5. At that cost, 8 threads would stop at 2.2 GB/s and 12 stop at 3.2 GB/s. An upload hashes at most one
 receive buffer, 256 KiB, per turn of the event loop, and a copy yields at the same interval.
 
+## A later series, on a noisy host
+
+`./dev bench throughput --no-gateway-cache --duration 4`, after the write journal was added. The host was
+contended: the vCPUs waited 23 to 273 s per series of 65 s. MinIO ran once, starting 4 s after its launch, far
+below its earlier figures (3.5 and 12.9 GB/s for the two reads), so these ratios prove nothing. The runs had a
+time limit, which Ceph reached after one workload, and Dodeca before `video`.
+
+| Workload | Dodeca, three runs | MinIO | Ceph |
+|---|---|---|---|
+| small-get, requests/s | 58,950, 67,969, 35,997 | | |
+| small-put, requests/s | 15,403, 18,334, 15,467 | 372 | |
+| archive-mix, requests/s | 13,358, 21,413, 24,760 | 928 | |
+| medium-get, GB/s | 7.2, 9.4, 11.3 | 0.6 | 1.9 |
+| large-get, GB/s | 8.1, 11.1, 12.4 | 4.9 | |
+| medium-put, GB/s | 0.97, 1.14, 1.19 | 0.30 | |
+| large-put, GB/s | 1.15, 1.38, 1.49 | 0.87 | |
+
+One run of 3 s each: `large-get` reached 5.9 GB/s with 4 nodes down, and 1.5 GB/s in its first second with cold
+caches. The nodes' CPU per uploaded MB was 3,700-5,500 us, twice that of the series above. The cause was not
+isolated; in a profile, 17% of the nodes' time is the kernel's zeroing of new pages.
+
 ## Not done
 
 - TLS still stages each record in a copy, and its throughput was not measured.
+- The time to the first byte of `video` at half load, and `video` with its overwrites, were not measured.
 - The first round of a small range still fetches a block from 8 owners.
