@@ -53,3 +53,5 @@ say nothing.
 
 - With only the package, Python and a copy of the harness, an unprivileged user ran the demo-sized
   maintenance cycle on `/usr/bin/dodeca`: 60,000 requests, no error, nothing rebuilt, and the audit passed.
+- From a clone of a local git URL, an unprivileged user with `sudo` ran `./dev demo` (48,000 requests, the
+  same outcome) and `./dev package`. So their package lists are complete. `./dev test` was not run there.
