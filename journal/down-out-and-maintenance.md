@@ -55,3 +55,18 @@ deleted only under a committed map that follows a verified copy.
 At first only heartbeats decided, so a node that reached the leader but none of its peers stayed up in
 the map, and a barrier that needed it timed out. Peers now report such a node; see
 [disk-faults.md](disk-faults.md).
+
+## Full disks and leases
+
+A full node serves its pieces, so it counted as available. If it was one of a group's last 10, writes failed
+until the lease ended. The options, compared by reasoning:
+
+| Option | Outcome |
+|---|---|
+| Only warn | Scripts and `roll` go on, and clients see the errors. |
+| A full node is unavailable | A full cluster could get no lease, and no switch of the rebalance that relieves it. |
+| It does not count for a lease, unless the group has fewer than 10 running owners with room anyway | Chosen. |
+
+"Running" includes leased owners: otherwise a second lease would pass because the first has stopped the writes,
+and would keep them stopped. The flag is in the map, so that the state machine, the queue and the wave planner
+decide alike. It clears only after 10 s without a full report, because a disk at its limit alternates.

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import shlex
 import signal
 import subprocess
@@ -120,6 +121,26 @@ def test_roll_restarts_every_process_under_load(start_cluster: ClusterFactory) -
     assert cluster.get_traffic("rebuilt_bytes") == 0
     cluster.verify_full_redundancy()
     objects.verify_objects()
+
+
+def test_roll_and_check_do_not_count_on_a_full_disk(cluster: ObservedCluster) -> None:
+    full_node = "r12n01"
+    cluster.control_processes("stop", full_node)
+    config_path = cluster.directory / "config" / f"{full_node}.toml"
+    config_path.write_text(re.sub("capacity = .*", 'capacity = "200KiB"', config_path.read_text()))
+    cluster.control_processes("start", full_node)
+    check = ("maintenance", "check", "--rack=r06", "--rack=r07", "--duration=1h")
+    wait_until(
+        lambda: "Refused (DISK_FULL)" in cluster.run_command(*check, check=False).stdout,
+        "the check is refused",
+    )
+    blocked_roll = cluster.run_command(
+        *ROLL, *THREE_RACKS, "--exec=true {node}", "--timeout=2s", check=False
+    )
+    assert blocked_roll.returncode == EXIT_REFUSED and full_node in blocked_roll.stdout
+
+    report = cluster.query_json(*ROLL, *THREE_RACKS, "--exec=true {node}", "--min-pieces=10")
+    assert [wave["racks"] for wave in report["waves"]] == [["r06"], ["r07"], ["r08"]]
 
 
 def test_dry_run_and_bad_arguments_change_nothing(cluster: ObservedCluster) -> None:
