@@ -4,6 +4,7 @@
 
 #include "cli/cluster_file.h"
 #include "cli/cluster_setup.h"
+#include "cli/code_mapping.h"
 #include "cli/gateway_process.h"
 #include "cli/memory_limit.h"
 #include "cli/monitoring/dashboard.h"
@@ -43,6 +44,7 @@ Status validate_domain(const std::string& name) {
 
 Result<ClusterFile> prepare_daemon(const Arguments& arguments) {
   std::signal(SIGPIPE, SIG_IGN);  // A closed log pipe must not end a daemon.
+  request_huge_code_pages();
   set_log_level(static_cast<LogLevel>(
       std::ranges::find(kLogLevelNames, arguments.get_text("log-level")) - kLogLevelNames.begin()));
   set_log_format(arguments.get_text("log-format") == "json" ? LogFormat::kJson : LogFormat::kText);
