@@ -40,6 +40,8 @@ Future<Result<MutationResult>> LogWriter::append_record(LogRecord record, Encode
   const bool is_bulk = is_background && std::holds_alternative<BlocksMutation>(record.mutation);
   std::deque<QueuedRecord>& queue = is_bulk ? bulk_queue_ : queue_;
   queue.push_back({std::move(record), std::move(encoded), priority, now});
+  // Records arrive in bursts. A batch that starts with one needs no wake-up of its own.
+  if (now >= earliest_paced_time_) paced_time_ = std::min(paced_time_, now);
   if (get_next_batch_time() < scheduled_time_) batch_due_.notify_all();
   return queue.back().result;
 }
@@ -139,7 +141,9 @@ Task<Status> LogWriter::write_batch(std::size_t record_count) {
   const Result<bool> is_journaled = co_await appender_.append_batch(std::move(bytes));
   DODECA_CO_RETURN_IF_ERROR(is_journaled);
   if (*is_journaled) pacer_.record_batch(runtime_.get_time() - start_time, awaited_count);
-  paced_time_ = takes_all_records ? start_time + pacer_.get_interval() : start_time;
+  const Duration interval = takes_all_records ? pacer_.get_interval() : 0ns;
+  earliest_paced_time_ = start_time + interval * 7 / 10;
+  paced_time_ = start_time + interval * 12 / 10;
   listener_.set_segment_size(segment, offset);
   co_return Status();
 }

@@ -80,7 +80,9 @@ class LogWriter {
   std::array<std::uint64_t, 2> queued_bytes_{};
   std::size_t awaited_record_count_ = 0;  // The records of both queues that are not kDeferred.
   TimePoint last_client_time_;
-  TimePoint paced_time_;      // No small batch starts earlier.
+  // The next small batch starts with the first record after the first time, or else at the second.
+  TimePoint earliest_paced_time_;
+  TimePoint paced_time_;
   TimePoint scheduled_time_;  // When the waiting commit loop resumes by itself.
   Notifier batch_due_;
   std::uint64_t completed_record_count_ = 0;
