@@ -44,7 +44,7 @@ Result<Report> run_init(const Arguments& arguments) {
   }
   report.add_line("Copy {} and {} (mode 0600) to every machine, and start the monitors and nodes.",
                   kClusterFileName, kSecretFileName);
-  report.add_line("Then run: dodeca cluster activate --config {}",
+  report.add_line("Then run: dodeca cluster activate --nodes NODE_COUNT --config {}",
                   (directory / kAdminFileName).native());
   return report;
 }
@@ -113,7 +113,7 @@ Commands make_cluster_commands() {
   return {
       {"cluster init",
        "Create a cluster's identity and secret, offline",
-       "--dir /etc/dodeca --monitor mon1,r01,10.0.1.2:7000 \\\n"
+       "--dir ~/dodeca --monitor mon1,r01,10.0.1.2:7000 \\\n"
        "    --monitor mon2,r02,10.0.2.2:7000 --monitor mon3,r03,10.0.3.2:7000",
        {{"dir", ValueType::kPath, "Where to write the files", Occurrence::kRequired},
         {"monitor", ValueType::kText, "A founding monitor: NAME,RACK,IP:PORT",

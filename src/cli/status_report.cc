@@ -169,6 +169,16 @@ std::string format_clients(const ClientLoad& clients) {
   return parts.empty() ? "no requests" : fmt::to_string(fmt::join(parts, ", "));
 }
 
+std::vector<std::string> list_nodes_awaiting_rebalance(const ClusterStatus& status) {
+  std::vector<std::string> names;
+  if (status.placement_state != PlacementState::kActive) return names;
+  if (status.rebalance.state != RebalanceState::kIdle) return names;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.state == NodeState::kUp && node.slot_count == 0) names.push_back(node.name);
+  }
+  return names;
+}
+
 TableRows list_abnormal_nodes(const ClusterStatus& status) {
   TableRows rows;
   for (const NodeStatus& node : status.nodes) {
@@ -209,7 +219,8 @@ std::string format_next_action(const HealthCheck& check, WallTime now) {
 
 std::string format_latency(std::optional<Duration> latency) {
   if (!latency) return "-";
-  return fmt::format("{:.{}f}ms", *latency / 1.0ms, *latency < 10ms ? 1 : 0);
+  // fmt 9 prints a long double of 9.96 as "10.".
+  return fmt::format("{:.{}f}ms", static_cast<double>(*latency / 1.0ms), *latency < 10ms ? 1 : 0);
 }
 
 std::string format_slowdown(const ClusterStatus& status) {
@@ -245,6 +256,14 @@ Report make_status_report(const ClusterStatus& status) {
   report.add_line("Capacity   {}", format_capacity(status));
   report.add_line("Groups     {}", format_groups(status));
   report.add_line("Rebalance  {}", format_rebalance(status.rebalance));
+  if (const auto names = list_nodes_awaiting_rebalance(status); !names.empty()) {
+    report.add_line("Empty      {}; to assign slots, run: dodeca rebalance start --wait",
+                    format_names(names, 3));
+  }
+  report.add_line(
+      "Traffic    in total {} rebuilt, {} caught up, {} moved, {} repaired",
+      format_size(status.traffic.rebuilt_bytes), format_size(status.traffic.catch_up_bytes),
+      format_size(status.traffic.moved_bytes), format_size(status.traffic.scrub_repaired_bytes));
   report.add_line("Clients    {}", format_clients(status.clients));
   report.add_line("Versions   {}", format_versions(status));
   if (const std::string text = format_slowdown(status); !text.empty()) {

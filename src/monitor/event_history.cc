@@ -139,7 +139,8 @@ class EventRecorder {
                   {batch_.origin.actor, node.lease->reason});
       }
       if (!was_granted && node.lease->state == LeaseState::kGranted) {
-        add_event("LEASE_GRANTED", node.name, duration, {"", "other nodes hold 10 pieces"});
+        add_event("LEASE_GRANTED", node.name, duration,
+                  {"", "other nodes hold at least 10 pieces"});
       } else if (was_granted && node.lease->epoch != previous->epoch) {
         add_event("LEASE_EXTENDED", node.name, duration, batch_.origin);
       }

@@ -23,7 +23,7 @@ constexpr HealthDefinition kDefinitions[] = {
     {kWritesAtRisk, "WRITES_AT_RISK", kCritical,
      "placement groups with fewer than 10 available pieces", kRestorePieces, kRepairPieces},
     {kPlacementMissing, "PLACEMENT_MISSING", kCritical, "the cluster has no placement table",
-     "start at least 12 nodes, then initialize the placement"},
+     "start at least 12 nodes, then, if the cluster is new, run: dodeca cluster activate"},
     {kPlacementInitializing, "PLACEMENT_INITIALIZING", kCritical,
      "nodes that have not initialized their slots", "wait, and start the nodes that are down",
      "writes are accepted when the last of them has reported"},

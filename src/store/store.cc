@@ -12,7 +12,8 @@ Task<Result<DiskIdentity>> read_identity(Directory& directory, ClusterId expecte
   const Result<Buffer> bytes = co_await read_whole_file(directory, store::kIdentityFileName);
   if (has_error_code(bytes, ErrorCode::kNotFound)) {
     co_return make_error(ErrorCode::kFailedPrecondition,
-                         "the data directory is not formatted: file={} does not exist",
+                         "the data directory is not formatted: file={} does not exist; "
+                         "mount the disk, or if it is new, run: dodeca node format",
                          store::kIdentityFileName);
   }
   DODECA_CO_RETURN_IF_ERROR(bytes);

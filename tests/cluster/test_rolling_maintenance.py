@@ -277,6 +277,19 @@ def test_node_timeout_stops_the_roll(
     assert len(report["waves"]) == 1 and cluster.list_leased_nodes() == {"r06n01"}
 
 
+def test_restarted_roll_keeps_a_rack_in_one_wave(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster("--nodes-per-rack=2")
+    arguments = (*ROLL, "--rack=r06", "--rack=r07")
+    with start_command(cluster, *arguments, "--exec=test {node} = r06n01") as roll:
+        roll.wait_for_report(EXIT_FAILURE)
+    assert cluster.list_leased_nodes() == {"r06n02"}
+    with start_command(cluster, *arguments, "--exec=true", "--restart") as roll:
+        report = roll.wait_for_report()
+    waves = [sorted(wave["nodes"]) for wave in report["waves"]]
+    assert waves == [["r06n01", "r06n02"], ["r07n01", "r07n02"]]
+    assert not cluster.list_leased_nodes()
+
+
 def test_roll_refills_each_new_disk_before_the_next_wave(cluster: ObservedCluster) -> None:
     objects = cluster.create_objects()
     objects.put_objects("object", [200_000] * 40)

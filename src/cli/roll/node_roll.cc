@@ -31,6 +31,22 @@ void print_wave_end(const RollContext& context, const std::vector<WaveRecord>& r
   context.operation.print_line("{}: {}", context.step_label, text);
 }
 
+// Keeps the nodes of a rack, and so those of a machine, in one wave when a roll begins again. It
+// changes nothing if that would take a second wave, which `started_nodes` could block.
+void add_nodes_of_started_racks(const ClusterMap& map, int min_piece_count, NodeSet& started_nodes,
+                                NodeSet& new_nodes) {
+  std::set<std::string> racks;
+  for (const NodeId id : started_nodes) racks.insert(map.get_node(id).rack);
+  NodeSet wave = started_nodes;
+  for (const NodeId id : new_nodes) {
+    const NodeInfo& node = map.get_node(id);
+    if (racks.contains(node.rack) && node.is_up && !node.lease) wave.insert(id);
+  }
+  if (get_min_wave_count(map, wave, min_piece_count) != 1) return;
+  std::erase_if(new_nodes, [&](NodeId id) { return wave.contains(id); });
+  started_nodes = std::move(wave);
+}
+
 }  // namespace
 
 Result<NodeSet> resolve_selection(const ClusterMap& map, const RollOptions& options) {
@@ -64,6 +80,7 @@ std::vector<NodeSet> plan_remaining_waves(const ClusterMap& map, const RollOptio
     (state.nodes.contains(node.name) || state.owns_lease(node) ? started_nodes : new_nodes)
         .insert(id);
   }
+  add_nodes_of_started_racks(map, options.min_piece_count, started_nodes, new_nodes);
   std::vector<NodeSet> waves = plan_waves(map, started_nodes, options.min_piece_count);
   auto urgent_wave_count = std::ssize(waves);
   for (NodeSet& wave : plan_waves(map, new_nodes, options.min_piece_count)) {
@@ -74,6 +91,23 @@ std::vector<NodeSet> plan_remaining_waves(const ClusterMap& map, const RollOptio
                  std::move(wave));
   }
   return waves;
+}
+
+std::string describe_shared_hosts(const ClusterMap& map, const RollOptions& options,
+                                  const NodeSet& wave) {
+  if (options.expected_change != ExpectedChange::kRestart) return "";
+  std::set<std::uint32_t> hosts;
+  for (const NodeId id : wave) hosts.insert(map.get_node(id).address.host);
+  std::vector<std::string> names;
+  for (const NodeId id : get_node_ids(map)) {
+    const NodeInfo& node = map.get_node(id);
+    if (node.is_up && !wave.contains(id) && hosts.contains(node.address.host)) {
+      names.push_back(node.name);
+    }
+  }
+  if (names.empty()) return "";
+  return fmt::format("warning: a reboot would also stop {}, which this wave does not lease",
+                     format_names(names));
 }
 
 Status roll_nodes(RollContext& context, const NodeSet& nodes, std::vector<WaveRecord>& records) {
@@ -89,6 +123,10 @@ Status roll_nodes(RollContext& context, const NodeSet& nodes, std::vector<WaveRe
     waves.erase(waves.begin());
     context.step_label =
         fmt::format("Wave {}/{}", records.size() + 1, records.size() + 1 + waves.size());
+
+    if (const auto text = describe_shared_hosts(**map, context.options, wave); !text.empty()) {
+      operation.print_line("{}: {}", context.step_label, text);
+    }
 
     const TimePoint start_time = operation.get_time();
     NodeSet nodes_to_lease = wave;

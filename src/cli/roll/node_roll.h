@@ -17,6 +17,11 @@ Result<NodeSet> resolve_selection(const ClusterMap& map, const RollOptions& opti
 std::vector<NodeSet> plan_remaining_waves(const ClusterMap& map, const RollOptions& options,
                                           const RollState& state, const NodeSet& nodes);
 
+// With --expect-restart, whose command may reboot a machine: returns a warning that names the nodes
+// outside `wave` that have the IP address of one inside. Otherwise returns the empty string.
+std::string describe_shared_hosts(const ClusterMap& map, const RollOptions& options,
+                                  const NodeSet& wave);
+
 // Runs the remaining waves, and adds a record for each one that began. Stops after a wave that adds
 // to the context's failures.
 Status roll_nodes(RollContext& context, const NodeSet& nodes, std::vector<WaveRecord>& records);

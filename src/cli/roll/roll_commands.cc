@@ -132,6 +132,7 @@ Result<Report> make_plan_report(const Roll& roll, const RollState& state,
                          {"waves", Json::array()}}};
   NodeSet nodes;
   TableRows rows;
+  std::vector<std::string> warnings;
   for (const NodeSet& wave : plan_remaining_waves(map, options, state, roll.nodes)) {
     const NodeSelector selector = make_wave_selector(map, options, wave);
     const Result<MaintenanceResponse> check = operation.call_leader(CheckMaintenanceRequest{
@@ -142,6 +143,9 @@ Result<Report> make_plan_report(const Roll& roll, const RollState& state,
                     format_wave(selector),
                     check->refusal ? "waits: " + format_blockers(*check->refusal) : "safe"});
     nodes.insert(wave.begin(), wave.end());
+    if (const std::string text = describe_shared_hosts(map, options, wave); !text.empty()) {
+      warnings.push_back(fmt::format("Wave {}: {}", rows.size(), text));
+    }
   }
   const std::size_t min_wave_count = get_min_wave_count(map, nodes, options.min_piece_count);
   report.json["min_wave_count"] = min_wave_count;
@@ -151,8 +155,11 @@ Result<Report> make_plan_report(const Roll& roll, const RollState& state,
                       ? "the fewest possible"
                       : fmt::format("no plan has fewer than {}", min_wave_count),
                   options.min_piece_count);
+  if (options.node_command.empty()) report.add_line("Without --exec, no node is restarted.");
   if (!monitors.empty()) report.add_line("First, one at a time: {}.", format_names(monitors, 9));
   add_skipped_nodes(report, get_node_names(map, select_skipped_nodes(roll, map, state)));
+  report.json["warnings"] = warnings;
+  for (const std::string& warning : warnings) report.add_line("{}", warning);
   report.add_line("Nothing was changed. To begin, run the command without --dry-run.");
   report.add_table({"WAVE", "NODES", "LEASE", "NOW"}, std::move(rows));
   return report;
@@ -348,7 +355,7 @@ Commands make_roll_commands() {
       {"dry-run", ValueType::kFlag, "Show the waves, and change nothing"}};
   Commands commands = {
       make_admin_command("maintenance roll", "Run a command on many nodes, in safe waves",
-                         "--all --exec 'ssh {host} systemctl restart dodeca-node@{node}'",
+                         "--all --exec 'ssh root@{host} systemctl restart dodeca-node@{node}'",
                          add_shared_parameters(roll_parameters, "1h"), run_roll),
       make_admin_command(
           "node replace-disk", "Hold a lease while a disk is swapped, then follow the refill",

@@ -34,6 +34,10 @@ class WaveRunner {
       wait_for_commands();
       return status;
     }
+    Duration return_duration{};
+    const Status return_status = wait_for_step(Step::kReturn, return_duration);
+    times.commands += return_duration;
+    DODECA_RETURN_IF_ERROR(return_status);
     DODECA_RETURN_IF_ERROR(wait_for_step(Step::kCatchUp, times.catch_up));
     DODECA_RETURN_IF_ERROR(context_.release_leases(select_nodes(Step::kRefill, Step::kDone)));
     DODECA_RETURN_IF_ERROR(finish_nodes());

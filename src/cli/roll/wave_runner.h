@@ -6,8 +6,8 @@ namespace dodeca {
 
 struct WaveTimes {
   Duration lease{};
-  Duration commands{};
-  Duration catch_up{};  // From the end of the last command until the release.
+  Duration commands{};  // Until every command has ended and its node is up again.
+  Duration catch_up{};  // From then until the release.
   Duration refill{};
 };
 

@@ -73,6 +73,22 @@ TEST(StatusReportTest, HasDocumentedFieldsAndListsOnlyAbnormalNodes) {
   EXPECT_THAT(report.text, Not(HasSubstr("r03n07")));
 }
 
+TEST(StatusReportTest, ShowsTrafficAndNodesThatAwaitARebalance) {
+  ClusterStatus status{.nodes = {{.name = "old", .slot_count = 1}, {.name = "new"}},
+                       .traffic = {1, 2, 3, 4}};
+  EXPECT_THAT(make_status_report(status).text, Not(HasSubstr("Empty")));
+  status.placement_state = PlacementState::kActive;
+  const std::string text = make_status_report(status).text;
+  EXPECT_THAT(text, HasSubstr("Empty      new; "));
+  EXPECT_THAT(text, HasSubstr("1B rebuilt, 2B caught up, 3B moved, 4B repaired"));
+  status.rebalance.state = RebalanceState::kRunning;
+  EXPECT_THAT(make_status_report(status).text, Not(HasSubstr("Empty")));
+}
+
+TEST(StatusReportTest, FormatsALatencyThatRoundsUpToTen) {
+  EXPECT_EQ(format_latency(9960us), "10.0ms");
+}
+
 TEST(StatusReportTest, CountsTheProcessesOfEachVersion) {
   const Report report =
       make_status_report({.monitors = {{.version = "0.2.0"}, {.version = "0.2.0"}, {}},

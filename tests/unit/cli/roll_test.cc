@@ -88,6 +88,15 @@ TEST(PlanRemainingWavesTest, StartedAndDownNodesGoFirst) {
   EXPECT_EQ(plan_remaining_waves(map, options, state, nodes).size(), 4);
 }
 
+TEST(DescribeSharedHostsTest, NamesNodesThatARebootStopsWithoutALease) {
+  ClusterMap map = make_test_map(12, 1);
+  for (std::uint32_t index = 0; index < 12; ++index) map.nodes[index].address.host = index / 2;
+  const RollOptions options{.expected_change = ExpectedChange::kRestart};
+  EXPECT_THAT(describe_shared_hosts(map, options, {NodeId{2}}), HasSubstr("stop n3, which"));
+  EXPECT_EQ(describe_shared_hosts(map, options, {NodeId{2}, NodeId{3}}), "");
+  EXPECT_EQ(describe_shared_hosts(map, {}, {NodeId{2}}), "");
+}
+
 TEST(MakeWaveSelectorTest, NamesAWholeRackIfItsMonitorCanBeSpared) {
   ClusterMap map = make_test_map(12, 1);
   for (int index = 0; index < 3; ++index) {
