@@ -116,15 +116,21 @@ def start_cluster(
 ) -> Iterator[ClusterFactory]:
     """A function of the flags of `dodeca local up`. A crash of a daemon fails the test.
 
-    The gateways have no cache unless `uses_cache` is set, so that each read observes the nodes.
+    Unless `uses_cache` or --no-gateway-cache decides for all gateways, gw1 has no cache, so that
+    each of its reads observes the nodes, and any further gateway has the default one.
     """
     with contextlib.ExitStack() as stack:
 
         def start_next_cluster(*arguments: str, uses_cache: bool = False) -> ObservedCluster:
-            if not uses_cache:
+            has_both_kinds = not uses_cache and "--no-gateway-cache" not in arguments
+            if has_both_kinds:
                 arguments += ("--no-gateway-cache",)
             directory = scratch_directory / f"cluster{len(list(scratch_directory.iterdir()))}"
-            return stack.enter_context(run_cluster(directory, request.node, *arguments))
+            cluster = stack.enter_context(run_cluster(directory, request.node, *arguments))
+            if has_both_kinds:
+                for gateway in cluster.list_processes("gateway")[1:]:
+                    cluster.restart_with_default_cache(gateway["name"])
+            return cluster
 
         yield start_next_cluster
 

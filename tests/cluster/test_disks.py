@@ -201,8 +201,11 @@ def test_lack_of_file_descriptors_costs_no_piece(cluster: ObservedCluster) -> No
     cluster.control_processes("start", NODE)
     cluster.wait_until_caught_up()
     pid = cluster.get_process(NODE)["pid"]
+    # The node cannot accept a connection afterwards, and without one it would receive no request.
+    objects.verify_objects()
     resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, 3))
     objects.verify_objects()
+    objects.put_objects("small", [KIB] * 10)  # Uses the gateway's shared connection.
     objects.put_objects("later", [16 * MIB] * 9)  # More than a segment on each node.
     wait_until_exited(cluster, pid)
     cluster.control_processes("start", NODE)

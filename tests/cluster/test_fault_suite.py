@@ -1,5 +1,6 @@
 """Failures at scale, under clients whose history is checked for linearizability.
 
+Half of the clients use gw1, which has no cache, and the others gw2, which has the default one.
 DODECA_TEST_NODES_PER_RACK sets the size of the 12 racks, and DODECA_TEST_SEED the random faults.
 """
 
@@ -11,6 +12,7 @@ import pytest
 
 from harness.cluster import JsonObject
 from support.firewall import Firewall
+from support.monitoring import MonitoringClient
 from support.objects import KIB, ObjectSet, capture_error
 from support.observed_cluster import (
     EXIT_REFUSED,
@@ -102,6 +104,9 @@ def test_stalls_and_reboots_fail_no_request_and_cause_no_rebuild(
             cluster.control_processes("start", *rebooted_nodes)
             cluster.wait_until_caught_up()
     finish_without_rebuild(cluster)
+    monitoring = MonitoringClient(cluster)
+    assert monitoring.fetch_metrics("gw1")["dodeca_gateway_cache_bytes"] == 0
+    assert monitoring.fetch_metrics("gw2")["dodeca_gateway_cache_bytes"] > 0
 
 
 @pytest.mark.parametrize("direction", ["both", "inbound", "outbound"])

@@ -31,8 +31,9 @@ def get_blocker_names(refusal: JsonObject) -> set[str]:
 
 @pytest.mark.parametrize("disturbance", ["none", "leader-killed", "rebalance"])
 def test_only_two_of_six_concurrent_rack_requests_are_granted(
-    cluster: ObservedCluster, disturbance: str
+    start_cluster: ClusterFactory, disturbance: str
 ) -> None:
+    cluster = start_cluster("--gateways=2")
     racks = ["r07", "r08", "r09", "r10", "r11", "r12"]
     with record_load(cluster) as load:
         if disturbance == "rebalance":

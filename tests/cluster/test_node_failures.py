@@ -16,7 +16,7 @@ from support.observed_cluster import (
 from support.recorded_load import record_load
 
 # A lost node is rebuilt on the other node of its rack.
-CLUSTER_FLAGS = ("--nodes-per-rack=2", "--groups=64")
+CLUSTER_FLAGS = ("--nodes-per-rack=2", "--groups=64", "--gateways=2")
 NODE = "r07n01"
 RACK_PEER = "r07n02"
 OBJECT_COUNT = 200

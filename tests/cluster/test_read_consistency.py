@@ -151,7 +151,7 @@ def commit_on_three_nodes(
 def test_failed_write_that_was_read_once_stays_visible(
     firewall: Firewall, start_cluster: ClusterFactory
 ) -> None:
-    cluster = start_cluster("--gateways=2")
+    cluster = start_cluster("--gateways=2", "--no-gateway-cache")
     objects = cluster.create_objects()
     keys = (f"key{index}" for index in range(5))
     key = next(key for key in keys if commit_on_three_nodes(cluster, firewall, objects, key))

@@ -76,7 +76,10 @@ def test_rebalance_can_be_throttled_paused_and_cancelled(cluster: ObservedCluste
     objects.verify_objects()
 
 
-def test_rebalance_finishes_under_load_with_the_minimum_of_moves(cluster: ObservedCluster) -> None:
+def test_rebalance_finishes_under_load_with_the_minimum_of_moves(
+    start_cluster: ClusterFactory,
+) -> None:
+    cluster = start_cluster("--gateways=2")
     objects = prepare_rebalance(cluster, object_count=300, size=64 * KIB)
     with record_load(cluster) as load:
         cluster.run_command("rebalance", "start")

@@ -96,7 +96,7 @@ def list_pids(cluster: ObservedCluster, role: str) -> set[int]:
 
 
 def test_roll_restarts_every_process_under_load(start_cluster: ClusterFactory) -> None:
-    cluster = start_cluster("--nodes-per-rack=2")
+    cluster = start_cluster("--nodes-per-rack=2", "--gateways=2")
     objects = cluster.create_objects()
     objects.put_mixed_objects("before")
     old_pids = list_pids(cluster, "node") | list_pids(cluster, "monitor")

@@ -65,6 +65,15 @@ class ObservedCluster(LocalCluster):
         """Runs `dodeca local COMMAND` on the named processes and racks, or on all processes."""
         self.run_local(command, *make_selector(*names))
 
+    def restart_with_default_cache(self, gateway: str) -> None:
+        """Undoes --no-gateway-cache for one gateway."""
+        path = self.directory / "config" / f"{gateway}.toml"
+        config, match_count = re.subn(r"^cache_size = .*\n", "", path.read_text(), flags=re.M)
+        assert match_count == 1
+        path.write_text(config)
+        self.control_processes("stop", gateway)
+        self.control_processes("start", gateway)
+
     def create_objects(self, bucket: str = BUCKET) -> ObjectSet:
         """Creates an empty bucket."""
         client = create_boto_client(self.read_description())
