@@ -111,7 +111,8 @@ class Directory {
  public:
   virtual ~Directory() = default;
 
-  // A new file is accessible to its owner only. Its name is durable after Directory::sync.
+  // A new file is accessible to its owner only. It is durable after File::sync and Directory::sync:
+  // on a file system without a journal, the latter does not write its inode.
   virtual Task<Result<std::shared_ptr<File>>> open_file(std::string name, OpenMode mode) = 0;
   // Runs the writes in order until one fails, at the cost of one asynchronous operation. A write to
   // a removed file may fail. Requires: the files were opened through this directory.

@@ -62,8 +62,12 @@ Task<Result<std::shared_ptr<File>>> SegmentFiles::create_file(std::string name) 
   DODECA_CO_RETURN_IF_ERROR(verify_directory());
   auto file = co_await directory_.open_file(std::move(name), OpenMode::kCreateNew);
   DODECA_CO_RETURN_IF_ERROR(file);
-  if (const Status status = co_await directory_.sync(); !status) {
-    co_return make_error(ErrorCode::kIoError, "directory sync failed: {}", status.error().message);
+  // The journal can restore the bytes of a segment, but not its inode.
+  Status status = co_await (*file)->sync();
+  if (status) status = co_await directory_.sync();
+  if (!status) {
+    co_return make_error(ErrorCode::kIoError, "cannot make a new file durable: {}",
+                         status.error().message);
   }
   co_return file;
 }

@@ -22,7 +22,7 @@ class SegmentFiles {
   // Returns the ids in ascending order.
   Task<Result<std::vector<SegmentId>>> list_segments();
   Task<Result<std::shared_ptr<File>>> open_segment(SegmentId segment);
-  // Each creates an empty file with a durable name.
+  // Each creates an empty file that survives a power loss.
   Task<Result<std::shared_ptr<File>>> create_file(std::string name);
   Task<Result<std::shared_ptr<File>>> create_segment(SegmentId segment);
   // Call after a write or a truncation has completed.

@@ -271,6 +271,10 @@ void SimulatedDisk::lose_power(std::optional<double> loss_probability) {
   for (const DirectoryChange& change : std::exchange(unsynced_changes_, {})) {
     if (!random.draw_bool(change_loss_probability)) change.apply_to(durable_files_);
   }
+  if (options_.loses_unsynced_inodes) {
+    std::erase_if(durable_files_,
+                  [](const auto& entry) { return !entry.second->was_ever_synced(); });
+  }
   for (auto& [name, file] : durable_files_) {
     // A partly lost chain of renames leaves one file under two names, which must not be aliases.
     file = std::make_shared<SimulatedFileContent>(*file);

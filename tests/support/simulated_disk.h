@@ -23,6 +23,7 @@ struct SimulatedDiskOptions {
   double sync_failure_probability = 0;        // Syncs and Index::flush return kIoError.
   bool is_stalled = false;                    // Holds every asynchronous operation.
   bool is_index_slow = false;                 // The result of Index::is_slow.
+  bool loses_unsynced_inodes = false;  // A power loss removes the files that were never synced.
 };
 
 struct SimulatedDiskCounters {

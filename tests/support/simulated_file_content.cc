@@ -78,6 +78,7 @@ void SimulatedFileContent::flip_bit(std::uint64_t offset, int bit_index) {
 }
 
 void SimulatedFileContent::complete_sync(std::uint64_t version) {
+  was_ever_synced_ = true;
   erase_synced_entries(size_undo_log_, version);
   for (auto& [index, log] : page_undo_logs_) erase_synced_entries(log, version);
   std::erase_if(page_undo_logs_, [](const auto& entry) { return entry.second.empty(); });
@@ -85,6 +86,7 @@ void SimulatedFileContent::complete_sync(std::uint64_t version) {
 
 void SimulatedFileContent::complete_range_sync(std::uint64_t version, std::uint64_t offset,
                                                std::uint64_t size) {
+  was_ever_synced_ = true;
   erase_synced_entries(size_undo_log_, version);
   auto log = page_undo_logs_.lower_bound(offset / kPageSize);
   while (log != page_undo_logs_.end() && log->first * kPageSize < offset + size) {

@@ -25,6 +25,7 @@ class SimulatedFileContent {
   // Identifies the changes so far. A sync covers only the changes that preceded its start.
   std::uint64_t get_version() const { return version_; }
   void complete_sync(std::uint64_t version);
+  bool was_ever_synced() const { return was_ever_synced_; }
   // Like complete_sync, but only for the size and the pages of one range.
   void complete_range_sync(std::uint64_t version, std::uint64_t offset, std::uint64_t size);
   // As on Linux, the pages stay readable, but no later sync writes them unless they change again.
@@ -49,6 +50,7 @@ class SimulatedFileContent {
 
   std::uint64_t size_ = 0;
   std::uint64_t version_ = 0;
+  bool was_ever_synced_ = false;
   std::vector<PagePointer> pages_;  // The bytes from size_ on are zero.
   std::map<std::size_t, std::vector<Undo<PagePointer>>> page_undo_logs_;
   std::vector<Undo<std::uint64_t>> size_undo_log_;

@@ -45,6 +45,14 @@ TEST_F(WriteJournalTest, RestoresTheSegmentBelowAFlushedIndex) {
   EXPECT_EQ(count_lost_writes(), 0);
 }
 
+TEST_F(WriteJournalTest, KeepsANewSegmentIfTheDirectorySyncOmitsItsInode) {
+  disk.get_options().loses_unsynced_inodes = true;
+  put_writes(3);
+  lose_all_unsynced_data();
+  ASSERT_TRUE(open_store());
+  EXPECT_EQ(count_lost_writes(), 0);
+}
+
 TEST_F(WriteJournalTest, LosesNothingAtAnyPointOfTheRingWhileSyncsAreSlow) {
   Random& random = simulator.get_random();
   for (int round = 0; round < 12; ++round) {
