@@ -196,11 +196,14 @@ TEST_F(DiskScenarioTest, DiskOfMoveDestinationIsAcceptedAfterItWasReplaced) {
 TEST_F(DiskScenarioTest, ScrubReadsEachPieceOncePerPeriodAndRepairsCorruption) {
   set_setting("scrub_period", "2m");
   const SimulatedDiskCounters& counters = get_node(0).disk->get_counters();
-  run_for(35s);  // The map journal writes the setting within 30 s.
+  run_for(5s);
   const SimulatedDiskCounters empty_counters = counters;
+  run_for(30s);
+  const std::uint64_t write_count = counters.write_count;
+  EXPECT_LE(write_count, empty_counters.write_count + 1);  // The setting, in the map journal.
   run_for(3min);
   EXPECT_EQ(counters.read_count, empty_counters.read_count);
-  EXPECT_EQ(counters.write_count, empty_counters.write_count);
+  EXPECT_EQ(counters.write_count, write_count);
 
   put_objects();
   corrupt_piece(get_node(1), 3);
