@@ -69,6 +69,7 @@ Task<Status> QuorumWrite::commit_revision(const WriteRecord& base, RevisionKind 
 WriteRecord QuorumWrite::get_committed_record() const {
   WriteRecord record = record_;
   record.version = version_;
+  record.is_staged_deletion = false;
   return record;
 }
 
@@ -89,6 +90,7 @@ Task<Status> QuorumWrite::save_version(Version version) {
   }
   DODECA_CO_RETURN_IF_ERROR(upload_.get_status());
   version_ = std::move(version);
+  record_.is_staged_deletion = version_.is_tombstone;
   last_batch_ = upload_.take_last_batch();
   if (upload_.get_size() > 0) record_.blobs = {{record_.id, upload_.get_size()}};
   scope_.spawn(run_probe());

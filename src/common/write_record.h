@@ -103,6 +103,8 @@ struct WriteRecord {
   std::vector<BlobReference> blobs;
   std::optional<Version> version;
   bool is_saved = false;  // Requires `version`.
+  // Set in the stage step of a deletion, which may use the space that is reserved for tombstones.
+  bool is_staged_deletion = false;
 
   WriteState get_state() const {
     if (!version) return WriteState::kStaged;

@@ -48,8 +48,9 @@ std::optional<SpaceClass> classify_record(const LogRecord& record, WritePriority
                                                   : SpaceClass::kClientBlocks;
   }
   const auto* mutation = std::get_if<WriteMutation>(&record.mutation);
-  const bool is_deletion =
-      mutation != nullptr && mutation->write.version && mutation->write.version->is_tombstone;
+  if (mutation == nullptr) return SpaceClass::kMetadata;
+  const WriteRecord& write = mutation->write;
+  const bool is_deletion = write.version ? write.version->is_tombstone : write.is_staged_deletion;
   return is_deletion ? SpaceClass::kDeletion : SpaceClass::kMetadata;
 }
 

@@ -164,6 +164,31 @@ TEST(FullClusterScenarioTest, AbortOfUploadsFreesSpaceAndWritesResume) {
   EXPECT_EQ(cluster.report.violation, "");
 }
 
+TEST(FullClusterScenarioTest, DeleteSucceedsWhereOtherRecordsAreRefused) {
+  CheckedCluster cluster(1, {.node_capacity_bytes = 4 << 20}, {.key_count = kKeyCount});
+  Machine& gateway = *cluster.get_gateways()[0];
+  for (int index = 0; index < kKeyCount; ++index) {
+    ASSERT_TRUE(cluster.run_operation({OperationKind::kPut, &gateway, index, kRowSize}));
+  }
+  cluster.simulator.run_for(40s);
+  // Of the reserve of 384 KiB, a deletion must leave 64 KiB free, and any other record 128 KiB.
+  for (Machine* node : cluster.get_nodes()) cluster.set_free_bytes(*node, 96 << 10);
+  cluster.simulator.run_for(5s);
+
+  const Store& store = cluster.get_nodes()[0]->node->get_store();
+  const std::uint64_t used_bytes = store.get_usage().used_bytes;
+  const Result<UploadId> upload = run_on_machine(
+      cluster, gateway, gateway.client->create_upload({cluster.get_bucket(), "a"}, {}));
+  EXPECT_TRUE(has_error_code(upload, ErrorCode::kNoSpace));
+  EXPECT_EQ(store.get_usage().used_bytes, used_bytes);
+  EXPECT_TRUE(cluster.run_operation({OperationKind::kDelete, &gateway, 0}))
+      << cluster.workload.get_last_error();
+  for (Machine* node : cluster.get_nodes()) cluster.set_free_bytes(*node, std::nullopt);
+  cluster.simulator.run_for(5s);
+  cluster.check_final_state();
+  EXPECT_EQ(cluster.report.violation, "");
+}
+
 TEST(FullClusterScenarioTest, NodeStopsWithoutErrorIfItsIndexCannotBeFlushed) {
   CheckedCluster cluster(1, {});
   ASSERT_TRUE(cluster.run_operation({OperationKind::kPut, cluster.get_gateways()[0], 0, kRowSize}));
