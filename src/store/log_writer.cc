@@ -142,8 +142,10 @@ Task<Status> LogWriter::write_batch(std::size_t record_count) {
   DODECA_CO_RETURN_IF_ERROR(is_journaled);
   if (*is_journaled) pacer_.record_batch(runtime_.get_time() - start_time, awaited_count);
   const Duration interval = takes_all_records ? pacer_.get_interval() : 0ns;
-  earliest_paced_time_ = start_time + interval * 7 / 10;
-  paced_time_ = start_time + interval * 12 / 10;
+  // An early start does not move the schedule, so the mean interval stays.
+  nominal_time_ = std::clamp(nominal_time_, start_time, start_time + interval * 3 / 10) + interval;
+  earliest_paced_time_ = nominal_time_ - interval * 3 / 10;
+  paced_time_ = nominal_time_ + interval / 10;
   listener_.set_segment_size(segment, offset);
   co_return Status();
 }

@@ -80,7 +80,9 @@ class LogWriter {
   std::array<std::uint64_t, 2> queued_bytes_{};
   std::size_t awaited_record_count_ = 0;  // The records of both queues that are not kDeferred.
   TimePoint last_client_time_;
-  // The next small batch starts with the first record after the first time, or else at the second.
+  // The next small batch is due at nominal_time_. It starts with the first record that arrives
+  // after earliest_paced_time_, or else at paced_time_.
+  TimePoint nominal_time_;
   TimePoint earliest_paced_time_;
   TimePoint paced_time_;
   TimePoint scheduled_time_;  // When the waiting commit loop resumes by itself.
