@@ -5,6 +5,7 @@
 #include "cli/cluster_file.h"
 #include "cli/cluster_setup.h"
 #include "cli/code_mapping.h"
+#include "cli/cpu_affinity.h"
 #include "cli/gateway_process.h"
 #include "cli/memory_limit.h"
 #include "cli/monitoring/dashboard.h"
@@ -45,6 +46,9 @@ Status validate_domain(const std::string& name) {
 Result<ClusterFile> prepare_daemon(const Arguments& arguments) {
   std::signal(SIGPIPE, SIG_IGN);  // A closed log pipe must not end a daemon.
   request_huge_code_pages();
+  if (arguments.is_specified("cpus")) {
+    DODECA_RETURN_IF_ERROR(restrict_to_cpus(arguments.get_text("cpus")));
+  }
   set_log_level(static_cast<LogLevel>(
       std::ranges::find(kLogLevelNames, arguments.get_text("log-level")) - kLogLevelNames.begin()));
   set_log_format(arguments.get_text("log-format") == "json" ? LogFormat::kJson : LogFormat::kText);
@@ -220,9 +224,7 @@ Result<Report> run_format(const Arguments& arguments) {
 }
 
 std::uint32_t get_default_thread_count() {
-  cpu_set_t cores;
-  const int core_count = sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
-  return std::clamp(core_count * 3 / 8, 1, 12);
+  return std::clamp<std::uint32_t>(list_allowed_cpus().size() * 3 / 8, 1, 12);
 }
 
 Status validate_cache_size(const std::string& text) {
@@ -315,6 +317,9 @@ Command make_daemon_command(std::string path, std::string summary, std::string e
                         .description = "text or json",
                         .default_value = "text",
                         .validate = validate_log_format});
+  parameters.push_back({.name = "cpus",
+                        .description = "Run only on these CPUs, such as 0-11,14",
+                        .validate = validate_cpu_list});
   std::ranges::copy(make_monitoring_parameters(), std::back_inserter(parameters));
   return {
       std::move(path),         std::move(summary), std::move(example), std::move(parameters), run,

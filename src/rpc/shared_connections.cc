@@ -78,7 +78,8 @@ class SharedConnections::Relay final : public CallRelay {
       co_await call_queued_.wait();
       co_await wait_for_ready_tasks();
       for (std::size_t index = 0; index < outboxes_.size(); ++index) {
-        if (!outboxes_[index].empty()) owner_.threads_[index].post_calls(mailbox_, outboxes_[index]);
+        if (!outboxes_[index].empty())
+          owner_.threads_[index].post_calls(mailbox_, outboxes_[index]);
       }
     }
   }

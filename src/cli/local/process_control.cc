@@ -6,7 +6,9 @@
 #include <set>
 #include <thread>
 
+#include "cli/cpu_affinity.h"
 #include "cli/files.h"
+#include "cli/local/cpu_assignment.h"
 
 namespace dodeca {
 namespace {
@@ -98,6 +100,7 @@ std::vector<std::string> get_names(const Processes& processes) {
 Result<Processes> spawn_processes(Manifest& manifest, const Processes& processes,
                                   LauncherConnection launcher) {
   manifest.launcher = launcher.get_launcher();
+  const std::vector<int> allowed_cpus = list_allowed_cpus();
   Processes spawned;
   for (LocalProcess& process : manifest.processes) {
     if (process.identity ||
@@ -106,10 +109,14 @@ Result<Processes> spawn_processes(Manifest& manifest, const Processes& processes
     }
     const std::filesystem::path log_path = get_log_path(manifest.directory, process);
     DODECA_RETURN_IF_ERROR(create_private_directory(log_path.parent_path()));
-    const Result<ProcessIdentity> identity = launcher.spawn_process(
-        {get_role_name(process.role), "run", "--config",
-         get_config_path(manifest.directory, process)},
-        log_path, find_process_group(manifest, process, manifest.launcher->pid));
+    std::vector<std::string> arguments = {get_role_name(process.role), "run", "--config",
+                                          get_config_path(manifest.directory, process)};
+    const std::vector<int> cpus =
+        assign_cpus(manifest.processes, &process - manifest.processes.data(), allowed_cpus);
+    if (!cpus.empty()) arguments.push_back(fmt::format("--cpus={}", fmt::join(cpus, ",")));
+    const Result<ProcessIdentity> identity =
+        launcher.spawn_process(std::move(arguments), log_path,
+                               find_process_group(manifest, process, manifest.launcher->pid));
     DODECA_RETURN_IF_ERROR(identity);
     process.identity = *identity;
     spawned.push_back(process);

@@ -95,7 +95,8 @@ TEST_F(LinuxSharedConnectionsTest, ReturnsEachReplyToItsThread) {
 }
 
 TEST_F(LinuxSharedConnectionsTest, SmallCallDoesNotOvertakeLargeRequest) {
-  std::ignore = caller_.client.call(address_, RelayedEchoRequest{make_payload(8 << 20), {}, 1}, 60s);
+  std::ignore =
+      caller_.client.call(address_, RelayedEchoRequest{make_payload(8 << 20), {}, 1}, 60s);
   ASSERT_TRUE(caller_.run_call(address_, {make_payload(1)}));
   EXPECT_THAT(service_->request_sizes, testing::ElementsAre(8 << 20, 1));
   EXPECT_EQ(caller_.relay.call_count, 0);
