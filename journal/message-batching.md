@@ -45,7 +45,7 @@ At 20,000 reads/s without a cache (one run each, 8 s):
 | Connections per thread | 319,000 | 109,000 | 11.8 + 5.5 | 29 ms, falling behind |
 | Shared connections | 188,000 | 61,000 | 9.3 + 5.0 | 14 ms |
 
-## Wrong guess: address translation
+## Address translation
 
 The first instructions after each system call were expensive, which looked like page walks. Racks of one
 cluster ran different builds under the same uniform load, which removes the machine's noise (cores per rack):
@@ -57,4 +57,40 @@ cluster ran different builds under the same uniform load, which removes the mach
 | ThinLTO, static RocksDB and jemalloc, text in huge pages | 0.521, 0.522 |
 | Both | 0.509, 0.511 |
 
-Huge pages for the heap gain 2%, and the link options 8%.
+I guessed that ThinLTO had made the difference, and was wrong. Separately, at 25,000 requests/s with writes,
+in cores per rack against the unchanged racks of the same run:
+
+| Change | Unchanged | Changed | Kept |
+|---|---|---|---|
+| Static RocksDB and jemalloc | 1.20 | 1.19 | Yes: it puts their code into the same huge pages |
+| And ThinLTO | 1.20 | 1.18 | No: every test would link slowly |
+| Static, and a paced log batch starts with an arriving record instead of a timer | 1.20; 1.28 | 1.17; 1.23 | Yes |
+| That, and code in huge pages (`MADV_COLLAPSE`) | 1.28 | 1.17 | Yes |
+| That, and the heap in huge pages | 1.28 | 1.15 | No |
+
+## Where the threads run
+
+With all of this, the machine saturated while 8 of its 32 CPUs were idle, and the gateway's threads waited for a
+CPU as long as they ran. A node that a relay thread wakes tends to run on that thread's CPU, and preempts it.
+
+Commit 02512c3 (tag `scheduling-trial`) changes affinities and parameters in a running cluster. `documents` at
+28,000 requests/s for 5 s per variant, on an otherwise idle machine; the ranges are of three runs with 12 gateway
+threads. Times are in ms.
+
+| Variant | Read p99 | Write p99 | Node cores |
+|---|---|---|---|
+| Unchanged | 38 to 45 | 58 to 72 | 14.4 to 15.2 |
+| Nodes at nice 5 | 29 to 32 | 46 to 55 | 14.4 to 14.9 |
+| Nodes at nice 10 | 28 to 33 | 55 to 60 | 14.6 to 15.3 |
+| Gateway on 12 CPUs, nodes on the other 20 | 23 to 31 | 37 to 50 | 13.8 to 14.8 |
+| **And each node on one CPU (chosen)** | 23 to 27 | 35 to 42 | 12.2 to 13.2 |
+| And each gateway thread on one CPU | 19 to 24 | 32 to 45 | 12.0 to 13.4 |
+| Chosen, with 35,000 messages/s and up to 6 ms | 24 to 28 | 38 to 51 | 11.1 to 12.0 |
+| Chosen, with majority probes outside the relay | 35 to 47 | 56 to 81 | 11.6 to 11.9 |
+| Nice 5, validating with 6 replies instead of 3 | 28 to 32 | 58 | 14.7 to 15.4 |
+
+In a closed loop the chosen variant reached 39,200 to 40,000 requests/s, against 31,700 to 32,500. Eight gateway
+threads gave the same picture; one of those runs had write p99s of 80 to 200 ms in four consecutive variants, for
+an unknown reason. `SCHED_BATCH`, nice 19 and other time slices gained nothing or lost on a busy machine.
+
+`dodeca local` applies the chosen variant to large clusters only. Nodes on separate machines do not need it.
