@@ -89,7 +89,8 @@ threads. Times are in ms.
 | Chosen, with majority probes outside the relay | 35 to 47 | 56 to 81 | 11.6 to 11.9 |
 | Nice 5, validating with 6 replies instead of 3 | 28 to 32 | 58 | 14.7 to 15.4 |
 
-In a closed loop the chosen variant reached 39,200 to 40,000 requests/s, against 31,700 to 32,500. Eight gateway
+In a closed loop the chosen variant reached 39,200 to 40,000 requests/s, against 31,700 to 32,500. (The
+variants share one data set, so about 9% of the replies differ from the preload and are not counted.) Eight gateway
 threads gave the same picture; one of those runs had write p99s of 80 to 200 ms in four consecutive variants, for
 an unknown reason. `SCHED_BATCH`, nice 19 and other time slices gained nothing or lost on a busy machine.
 
