@@ -45,18 +45,10 @@ function(add_module name)
   target_link_libraries(dodeca_${name} ${scope} ${ARGN})
 endfunction()
 
-# A node that shares its cores starts each wake-up with cold CPU caches, and every further mapping
-# of code costs it page walks (journal/message-batching.md).
-if(DODECA_SANITIZERS)
-  set(rocksdb_libraries rocksdb)
-else()
-  set(rocksdb_libraries librocksdb.a snappy z bz2 lz4 zstd)
-endif()
-
 add_module(common fmt::fmt Boost::headers OpenSSL::Crypto)
 set_source_files_properties(src/common/version.cc PROPERTIES
                             COMPILE_DEFINITIONS DODECA_VERSION="${PROJECT_VERSION}")
-add_module(runtime dodeca_common OpenSSL::SSL Threads::Threads ${rocksdb_libraries})
+add_module(runtime dodeca_common OpenSSL::SSL Threads::Threads rocksdb)
 add_module(rpc dodeca_runtime)
 add_module(http dodeca_runtime)
 add_module(codec dodeca_common isal)
@@ -75,7 +67,7 @@ if(EXISTS ${CMAKE_SOURCE_DIR}/src/cli/main.cc)
   target_link_options(dodeca PRIVATE LINKER:--as-needed LINKER:-z,now)
   if(NOT DODECA_SANITIZERS)  # A sanitizer replaces the allocator itself.
     target_link_libraries(dodeca PRIVATE libjemalloc_pic.a)
-    # With this alignment, the kernel can map the code with huge pages.
+    # With this alignment, the kernel can map the code, the allocator's included, with huge pages.
     target_link_options(dodeca PRIVATE LINKER:-z,max-page-size=0x200000 LINKER:-z,separate-code)
   endif()
 endif()

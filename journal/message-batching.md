@@ -62,7 +62,7 @@ in cores per rack against the unchanged racks of the same run:
 
 | Change | Unchanged | Changed | Kept |
 |---|---|---|---|
-| Static RocksDB and jemalloc | 1.20 | 1.19 | Yes: it puts their code into the same huge pages |
+| Static RocksDB and jemalloc | 1.20 | 1.19 | Only jemalloc; RocksDB should get Debian's updates |
 | And ThinLTO | 1.20 | 1.18 | No: every test would link slowly |
 | Static, and a paced log batch starts with an arriving record instead of a timer | 1.20; 1.28 | 1.17; 1.23 | Yes |
 | That, and code in huge pages (`MADV_COLLAPSE`) | 1.28 | 1.17 | Yes |
