@@ -57,7 +57,8 @@ def start_command(cluster: ObservedCluster, *arguments: str) -> Iterator[Backgro
     config_flag = f"--config={cluster.read_description()['config']}"
     with tempfile.NamedTemporaryFile(dir=cluster.directory) as progress:
         process = subprocess.Popen(
-            [DODECA_PATH, *arguments, config_flag, "--json"],
+            # A shell starts a background job, which the test run may be, with SIGINT ignored.
+            ["env", "--default-signal=INT", DODECA_PATH, *arguments, config_flag, "--json"],
             stdout=subprocess.PIPE,
             stderr=progress,
             text=True,
