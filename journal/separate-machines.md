@@ -1,6 +1,6 @@
-# Power loss and a partition on separate machines
+# Faults and speed on separate machines
 
-## Setup
+## Setup of the first run
 
 240 nodes in 12 racks on 25 virtual machines: 10 nodes per 4-core machine, and one node alone on a 1-core
 machine. 5 monitors shared the machines of 5 racks. The gateway and the clients had an 8-core machine. The
@@ -22,7 +22,7 @@ The daemons now choose X25519 themselves. The same restart then reached 12 piece
 The feedback loop itself remains: handshakes have no admission limit, and a timeout discards their work. A much
 larger cluster or much slower machines could meet it again.
 
-## Result
+## Power loss and a partition
 
 One run at commit 6eb9061, measured. For 105 s, `s3load` sent 500 requests/s of the demo workload, and the
 fault suite's recorder ran 12 clients through that gateway and through one in the leader's rack.
@@ -37,3 +37,141 @@ fault suite's recorder ran 12 clients through that gateway and through one in th
 The cluster reopened without an operator. `s3load` saw no wrong or stale response in 52,500 requests, and read
 all 15,646 keys back. The recorder's 38,158 operations, with 11,723 acknowledged writes, were linearizable.
 Nothing was rebuilt, and the audit of 24.2 million records passed.
+
+## Setup of the later runs
+
+Everything below is measured, with default settings unless noted, and TLS between the daemons. There were up
+to 96 virtual machines with 4 AMD EPYC vCPUs, 16 GiB and a virtual ext4 disk (a sync took 0.3 to 0.7 ms), and
+a small one for the operator's commands. Each gateway machine ran one gateway, which has one thread on 4
+cores, and its own `s3load`, over loopback and on its own bucket.
+
+- The network was a user-space tunnel on the same cores. The idle round trip was 2 ms or more.
+- The hosts were shared. In most runs a few machines lost 1 to 2 of their 4 cores to steal time, and which
+  machines did so changed within minutes.
+- A commit with a `+` includes the change of [the log queue](#a-lagging-node-never-recovered).
+
+## The maintenance cycle
+
+240 + 20 nodes, 5 per machine, so a rack had 4 machines. The 5 monitors shared those of 5 racks. The schedule
+is that of `./dev bench maintenance-cycle`, by the clock, except that the rack stops 2 s after the lease request.
+
+The 200,000 objects and the rate of `documents` were divided equally among the generators, each with its own
+Zipf distribution and 128 connections (32 in run 1). So the hottest key is less hot than in one bucket, and a
+gateway caches only its own share, which gives more hits than a load balancer would. Caches started empty.
+
+`s3load` reports percentiles, which cannot be merged. "Worst" is the highest p99 of any generator in any 10 s
+window, an upper bound on the p99 of all requests. "Median" is the median generator in its worst window, and is
+no bound. Runs 3 to 5 chose the gateway machines with the least steal time beforehand, and runs 6 to 9 all
+machines. Latencies are in ms, reads before writes.
+
+| Run | Commit | Requests/s | Gateways | Median p99 | Worst p99 | Longest wait | Plan moved | Leases, s | Refusal, ms | 12 pieces, s | Most steal of a gateway, cores |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 4 | 466ab90+ | 15,000 | 25 | 27, 74 | 397, 573 | 692 | 23% | 0.90, 0.58 | 39 | 3.1 | 2.1 |
+| 7, leader's rack | 293be42+ | 15,000 | 20 | 25, 39 | 49, 103 | 124 | 100% | 0.57, 0.63 | 79 | 3.9 | 0.3 |
+| 8 | 293be42+ | 15,000 | 20 | 25, 39 | 158, 250 | 287 | 35% | 1.11, 0.61 | 64 | 3.9 | 1.4 |
+| 9 | 293be42+ | 15,000 | 20 | 25, 34 | 67, 108 | 148 | 99% | 0.61, 0.61 | 74 | 3.3 | 0.5 |
+| 2 | 5e33651 | 20,000 | 32 | 28, 42 | 455, 614 | 767 | 24% | 0.61, 0.57 | 64 | 4.8 | 1.9 |
+| 1 | 1ed7c21 | 35,000 | 32 | 41, 84 | 2,196, 2,228 | 2,231 | 100% | 0.61, 1.12 | 48 | 9.2 | 0.9 |
+| 3, leader's rack | 5e33651 | 35,000 | 32 | 42, 63 | 125, 201 | 286 | 99% | 0.65, 0.59 | 58 | 8.1 | 0.5 |
+| 6 | 293be42+ | 35,000 | 35 | 42, 73 | 125, 190 | 238 | 100% | 0.59, 0.86 | 78 | 7.4 | 1.0 |
+| 5 | 466ab90+ | 70,000 | 40 | 97, 168 | 2,982, 3,047 | 3,134 | 20% | 1.42, 1.43 | 65 | 17.2 | 1.2 |
+
+Every run delivered its rate with no error and no wrong or stale response, rebuilt nothing, read every key back
+and passed the audit. Runs 2, 4, 5 and 8 do not count, because they moved too little.
+
+**No run shows that the goal of 50 ms holds, and 35,000 requests/s misses it.** At 15,000 the median generator
+met it in three runs of four. In run 7, 2 of the 180 pairs of a generator and a window missed it, and 14 in run 9.
+
+- The tail follows steal time. In run 2, the 16 gateways that lost at most 0.21 cores kept every p99 within
+  48 ms, and the three that lost over 1.7 cores had 324 to 614 ms.
+- At 35,000, the machines were half idle: 2.1 busy cores of 4 for storage and 2.0 for a gateway, of which the
+  tunnel's process took 0.45 and the daemons 0.9 and 0.7. But TCP's smoothed round trip between gateways and nodes
+  was 5.6 ms at the median and 20 ms at p99, and a write needs several in sequence. The median write took 21 to
+  32 ms. At 70,000 the round trip was 12 ms and 55 ms, and a gateway's one thread was 83% busy.
+- The worst window of the median generator is usually that of the rack's return.
+- **One starved gateway slows the whole rebalance.** In runs 2, 4 and 8 the others were fast, but it had 3 to 5%
+  of the requests. The rate of moves ended near 10% of the throttle, or 30% in run 8, which fits
+  [the latency feedback](latency-feedback.md): it sees a p99 above its target, which a slower rebalance cannot
+  lower. Comparing the gateways with each other would avoid that, and is not built.
+
+## Scaling
+
+One node per machine, and 2 gateway machines per 3 storage machines, with the cache off. `small-get` and
+`small-put` ran alternately on one cluster per size, three times for 10 s, with 256 connections per gateway and
+no error. The ratio compares medians with linear growth from 12 machines.
+
+| Machines | Reads/s, 466ab90+ | Ratio | Writes/s, 466ab90+ | Ratio | Writes/s, 1ed7c21 |
+|---|---|---|---|---|---|
+| 12 | 67,901; 62,774; 62,246 | | 20,501; 18,454; 16,639 | | 16,991 |
+| 24 | 132,595; 127,156; 125,450 | 1.01 | 33,028; 25,073; 23,289 | 0.68 | 20,292; 21,977; 22,756 |
+| 48 | 229,668; 224,118; 217,383 | 0.89 | 59,293; 48,868; 48,957 | 0.66 | 41,754; 31,195; 32,546 |
+
+At 1ed7c21, reads were 71,649; 131,570 to 149,742; and 229,744 to 246,865. Its later runs on 12 machines are
+left out, because another cluster was started on them by mistake.
+
+Reads are bound by the gateways' threads. **Writes miss the goal of 0.8.** With 12 nodes every write goes to the
+same nodes, and messages share packets: a storage machine handled 9,000 TCP segments/s, against 42,000 and
+58,000. Its CPU time per write, summed over the machines, was 1.1, 2.0 and 2.2 ms. From 24 to 48 machines the
+ratio is 0.98.
+
+### A lagging node never recovered
+
+At 1ed7c21, writes on 24 and 48 machines had a p99 of 2 to 6 s, and nodes were marked down for a stalled disk.
+The first guess was the disk, but a loop of writes and syncs on the same machines never waited over 12 ms.
+A stalled node wrote a few times per second, while it spent its time in page faults for new requests. The first
+touch of a page costs about 16 us on these machines.
+
+Writers wait for 10 owners, so nothing slows them for the other two. At most one batch of 512 records completed
+per iteration of the event loop, while an iteration can receive thousands. The queue's only bound, 64 MiB of
+encoded bytes, admits about 100,000 small records, each with its suspended request.
+
+A batch now takes up to 4,096 records, and the queue at most 16,384 of clients. The two were not measured apart,
+and the commits differ in other ways too. No node was marked down for a stalled disk afterwards, and the longest
+wait on 48 machines fell from 8.0 s to 2.1 s. The worst p99 is still 0.5 to 1.3 s at 24 and 48 machines, against
+0.2 s at 12, so nodes still lag.
+
+## Disks with the rates of a hard disk
+
+One run at 1ed7c21: 12 machines with one node each, and each disk capped to 150 MiB/s and 150 operations/s.
+The counters show that reads and writes each got 150, and the cap adds no seek time, so **a real disk would do
+worse.** Each step sent `documents` for 12 s, with 1,000 objects per gateway and a timeout of 5 s.
+
+| Reads served by | Requests/s | Worst p99 of reads, writes, ms | Timeouts | Reads/s, writes/s per disk |
+|---|---|---|---|---|
+| Caches; 12 gateways | 500 | 26, 109 | 0 | 0, 150 |
+| | 2,000 | 38, 109 | 0 | 1, 150 |
+| | 4,000 | 36, 128 | 0 | 42, 150 |
+| | 8,000 | 5,000 | 36% | 126, 63 |
+| | 12,000 | 5,000 | 39% | 117, 78 |
+| | 16,000 | 4,784, 5,000 | 2% | 58, 108 |
+| Disks: one gateway without a cache, uniform keys, page cache evicted every second | 25 | 174, 19 | 0 | 14, 23 |
+| | 50 | 22, 40 | 0 | 25, 43 |
+| | 100 | 16, 52 | 0 | 48, 74 |
+| | 150 | 100, 25 | 0 | 68, 103 |
+| | 200 | 21, 56 | 0 | 90, 128 |
+| | 300 | 5,000, 4,539 | 35% | 145, 102 |
+
+Twelve such disks hold 4,000 requests/s from caches, of which 570 are writes, at a write p99 above the goal.
+From 8,000 on, reads reached the disks; why the preloaded data had left the page cache was not found. When every
+read needs the disks, they hold 200 requests/s, or 17 per disk. Extrapolated, 240 hold 4,000.
+
+Overload is not graceful. The queues outlast 5 s, and nodes are marked down for a stalled disk: 6 of the 12 at
+the end of the last step. No response was wrong.
+
+## Power loss with the write journal
+
+48 nodes, a rack of 4 per machine, on ext4 with a journal. The load was 3,000 requests/s of `documents` through
+gateways without a cache, and the recorder's 12 clients. In each run, a rack with a monitor lost power, and then
+every node and monitor three times. The last loss came 3 to 5 s after a restart.
+
+| Commit | Requests | 503s | Longest wait | Keys read back | Recorded operations, acknowledged writes | Audited records |
+|---|---|---|---|---|---|---|
+| 1ed7c21 | 300,000 | 4,250 | 7.1 s | 46,948 | 32,282; 9,170 | 572,052 |
+| 466ab90+ | 225,000 | 4,181 | 4.9 s | 40,124 | 27,600; 6,808 | 491,028 |
+
+No acknowledged write was lost, both histories were linearizable, nothing was rebuilt and the audits passed.
+The rack's loss failed no request. The cluster reopened without an operator, and the 503s ended within about 2 s
+of the start of the processes.
+
+This power loss drops unsynced buffered writes, but keeps direct ones. So it tests the restoration of segments
+from the write journal, but not the flush after a journal write, nor the flush through the top directory.
