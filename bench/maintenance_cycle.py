@@ -102,7 +102,7 @@ def run_benchmark() -> int:
         load=LoadOptions(
             arguments.workload,
             seed=arguments.seed,
-            setup_connection_count=max(64, arguments.rate // 64),
+            setup_connection_count=max(64, arguments.rate // 16),
         ),
         rate=arguments.rate,
         duration_s=arguments.duration,
