@@ -5,8 +5,9 @@
 namespace dodeca::store {
 namespace {
 
-// A batch is applied to the index without a suspension.
-constexpr std::size_t kMaxBatchRecordCount = 512;
+// A batch is applied to the index without a suspension. But at most one completes per iteration of
+// the event loop, so the queue grows without end if one iteration receives more records than this.
+constexpr std::size_t kMaxBatchRecordCount = 4096;
 // A batch of either size amortizes its sync, so it starts without a delay.
 constexpr std::size_t kUnpacedRecordCount = 16;
 constexpr std::uint64_t kUnpacedBytes = 256 << 10;
@@ -33,6 +34,7 @@ Future<Result<MutationResult>> LogWriter::append_record(LogRecord record, Encode
   const TimePoint now = runtime_.get_time();
   const bool is_background = priority == WritePriority::kBackground;
   queued_bytes_.at(is_background) += encoded.total_size;
+  queued_client_record_count_ += !is_background;
   awaited_record_count_ += priority != WritePriority::kDeferred;
   if (priority == WritePriority::kClient) last_client_time_ = now;
   // Nothing is overtaken by a shard's marks, which can vouch for it, or by the shard's removal.
@@ -156,6 +158,7 @@ void LogWriter::complete_batch(std::size_t record_count, const Status& status) {
     queue_.pop_front();
     ++completed_record_count_;
     queued_bytes_.at(queued.priority == WritePriority::kBackground) -= queued.encoded.total_size;
+    queued_client_record_count_ -= queued.priority != WritePriority::kBackground;
     awaited_record_count_ -= queued.priority != WritePriority::kDeferred;
     queued.result.set_value(status.and_then([&] {
       return listener_.apply_record(std::move(queued.record), queued.location,

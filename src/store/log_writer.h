@@ -45,6 +45,8 @@ class LogWriter {
   std::uint64_t get_queued_bytes(WritePriority priority) const {
     return queued_bytes_.at(priority == WritePriority::kBackground);
   }
+  // Of kClient and kDeferred.
+  std::size_t get_queued_client_record_count() const { return queued_client_record_count_; }
   bool has_queued_shard_mutation(GroupId group) const;
   Duration get_stall_duration() const;
   const LatencyHistogram& get_commit_latency() const { return commit_latency_; }
@@ -78,6 +80,7 @@ class LogWriter {
   std::deque<QueuedRecord> queue_;       // In log order, from the batch that is being written.
   std::deque<QueuedRecord> bulk_queue_;  // Background blocks, which other records overtake.
   std::array<std::uint64_t, 2> queued_bytes_{};
+  std::size_t queued_client_record_count_ = 0;
   std::size_t awaited_record_count_ = 0;  // The records of both queues that are not kDeferred.
   TimePoint last_client_time_;
   // The next small batch is due at nominal_time_. It starts with the first record that arrives

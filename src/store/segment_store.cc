@@ -10,6 +10,8 @@ namespace dodeca::store {
 namespace {
 
 constexpr std::uint64_t kMaxQueuedClientBytes = 64 << 20;
+// A small record's request occupies several times its encoded size while it waits.
+constexpr std::size_t kMaxQueuedClientRecordCount = 16384;
 constexpr std::uint64_t kMaxQueuedBackgroundBytes = 16 << 20;
 // Bounds the replay after a crash.
 constexpr std::uint64_t kMaxUnflushedLogBytes = 256 << 20;
@@ -340,6 +342,11 @@ Status SegmentStore::admit_record(const LogRecord& record, const EncodedRecord& 
   if (log_->get_queued_bytes(priority) >= max_queued_bytes) {
     return make_error(ErrorCode::kOverloaded, "log queue is full: queued_bytes={} limit={}",
                       log_->get_queued_bytes(priority), max_queued_bytes);
+  }
+  if (priority != WritePriority::kBackground &&
+      log_->get_queued_client_record_count() >= kMaxQueuedClientRecordCount) {
+    return make_error(ErrorCode::kOverloaded, "log queue is full: record_count={}",
+                      kMaxQueuedClientRecordCount);
   }
   const std::optional<SpaceClass> space_class = classify_record(record, priority);
   if (!space_class) return {};

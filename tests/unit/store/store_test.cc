@@ -155,6 +155,30 @@ TEST_F(StoreTest, BoundsTheQueueAndLimitsBackgroundWritesFirst) {
   EXPECT_EQ(count_admitted_mebibytes(WritePriority::kClient), 64);
 }
 
+TEST_F(StoreTest, BoundsTheCountOfQueuedClientRecords) {
+  options.capacity_bytes = 1ULL << 30;
+  ASSERT_TRUE(restart_store());
+  disk.get_options().is_stalled = true;
+  std::deque<std::optional<Result<std::uint64_t>>> results;
+  const auto submit_record = [&](WritePriority priority) -> const auto& {
+    const std::vector<Block> blocks{make_block({}, kShard.slot, 0, 16)};
+    process->spawn(
+        capture_result(store->put_blocks(kShard, {}, blocks, {priority}), results.emplace_back()));
+    return results.back();
+  };
+  for (int count = 0; count < 16384; ++count) ASSERT_FALSE(submit_record(WritePriority::kClient));
+  EXPECT_TRUE(
+      has_error_code(submit_record(WritePriority::kClient).value(), ErrorCode::kOverloaded));
+  const auto& background_result = submit_record(WritePriority::kBackground);
+  disk.get_options().is_stalled = false;
+  const auto has_succeeded = [](const auto& result) { return result && *result; };
+  simulator.run_for(1s);
+  EXPECT_TRUE(has_succeeded(background_result));
+  const auto& later_result = submit_record(WritePriority::kClient);
+  simulator.run_for(1s);
+  EXPECT_TRUE(has_succeeded(later_result));
+}
+
 TEST_F(StoreTest, ReadsRenewTheRetentionOfASupersededBlob) {
   const WriteRecord old_record = make_write(1, "key", kSaved, 3);
   ASSERT_TRUE(put_write(old_record, kMaxBlockSize));
