@@ -15,7 +15,7 @@ sizes of `documents.json`.
 
 - **Full size:** 240 nodes and 4,096 groups, one run per build.
 - **Quarter size:** 60 nodes and 1,024 groups, so a node has the same 205 shards. A rack misses 50,000
-  writes, 49 per shard as in the main job, and returns to an idle cluster.
+  writes, 49 per shard as in the full-size maintenance cycle, and returns to an idle cluster.
 
 ## Anti-entropy and the barrier: a relay
 

@@ -77,7 +77,7 @@ so these single runs of 8 s show an overload:
 | 3 replies and the probe | 7,886 | 69% | 7% | 8.0 | 655 | 247 |
 
 Probes still timed out, so only a third of the hits used the short quorum. Hedges add to the counts: a
-round of 3 earns a token as a round of 8 does. The main job's size and rate were not measured.
+round of 3 earns a token as a round of 8 does. The maintenance cycle's size and rate were not measured.
 
 12 nodes, 2 or 3 runs:
 
@@ -100,7 +100,7 @@ The large reads were measured before nodes sent blocks with `sendfile`.
   connections. It is off below 64 nodes, a threshold that was not measured.
 - **Coalescing** was dropped. A read may join only a round that starts after its arrival, and the hottest
   key has few reads per round trip and thread. It saved 2.3% of the rounds, 1.6% without the cache, over
-  50 times fewer keys than the main job has.
+  50 times fewer keys than the maintenance cycle has.
 - **Spreading** uncached reads over the parity slots gained nothing on 12 nodes, and was dropped.
 
 ## The gateway's profile

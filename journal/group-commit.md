@@ -30,7 +30,7 @@ That `fdatasync` ends with a flush of the whole device, whichever inode it is ca
 it on the file system's top directory, but only on ext4 without a journal, if the kernel reports real direct
 I/O, and for a range that this process has already written and synced in the ordinary way. This relies on ext4's
 implementation, not on POSIX. With one writer, the device counted 463 flushes/s for 463 syncs/s. No real power
-loss was tested.
+loss was tested, and the [later runs](separate-machines.md#power-loss-with-the-write-journal) did not test this flush.
 
 ## In the product
 

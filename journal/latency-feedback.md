@@ -37,3 +37,6 @@ recovering from latency that it never caused. Now the rate is 100% whenever no r
 | Moved, KiB/s | 344 | 180 | 72 | 46 | 32 | 63 | 104 | 191 | 241 | 273 | 289 |
 
 This shows that the rate follows. How much latency a slowdown recovers is not measured.
+
+On [separate machines](separate-machines.md#the-maintenance-cycle), one gateway that lacked CPU time slowed the whole
+rebalance. That is not fixed.

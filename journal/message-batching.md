@@ -15,7 +15,7 @@ gave these costs per request to a node:
 | Node: fence, index and block | about 35 us |
 
 With 12 busy nodes, the same code needs 25 us in a node. The profile is flat: each node starts every wake-up
-with cold CPU caches. So about 100 us belong to the message and not to the request, and the main job's
+with cold CPU caches. So about 100 us belong to the message and not to the request, and the maintenance cycle's
 265,000 requests/s to nodes would need 26 cores for their messages alone.
 
 Requests did share messages, but only within one iteration of one gateway thread. Eight threads had 1,920

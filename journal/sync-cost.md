@@ -50,4 +50,5 @@ index was 12%.
   read would need a proof that lets it ignore such a record, and reconciliation must not spread it.
 - `O_DIRECT` with recycled segments. Fresh pieces would then need a cache of our own. A direct journal
   beside buffered segments was built instead; see [group-commit.md](group-commit.md).
-- Validating a cached object with 5 replies: they intersect the 8 that a read has already seen.
+- Validating a cached object with 5 replies: they intersect the 8 that a read has already seen. This rule
+  proved wrong; [gateway-cache.md](gateway-cache.md) has the rules that were built.
