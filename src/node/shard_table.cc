@@ -206,12 +206,12 @@ void ShardTable::request_removals() {
 
 void ShardTable::handle_store_change(GroupId group) {
   ShardState* state = find_state(group);
-  if (state == nullptr) {
-    // A write that was queued before the release has created the shard again.
+  const ShardStatus* status = store_.find_shard(group);
+  if (state == nullptr || (status != nullptr && status->id != state->id)) {
+    // A write that was queued before its slot was released or reassigned has created the shard.
     if (self_ != kNoNode) request_removals();
   } else if (state->role == ShardRole::kOwner) {
     request_comparisons(*state);
-    const ShardStatus* status = store_.find_shard(group);
     if (status != nullptr && status->incomplete_write_count > 0)
       state->contents_changed.notify_all();
   }

@@ -85,7 +85,7 @@ Result<MutationResult> Catalog::apply_mutation(LogRecord& record, const RecordLo
     advance_removal(record.shard.group);
   }
   DODECA_RETURN_IF_ERROR(tables_.check_shard(record.shard));
-  if (!group.shard) group.shard = ShardStatus{.id = record.shard};
+  if (!group.shard) mark_changed(group.shard.emplace(ShardStatus{.id = record.shard}));
   ShardStatus& shard = modify_shard(record.shard.group);
 
   if (auto* write = std::get_if<WriteMutation>(&record.mutation)) {

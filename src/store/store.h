@@ -153,8 +153,8 @@ class Store {
   // Served from memory. The pointer is null for an absent shard, and valid until a suspension.
   virtual const ShardStatus* find_shard(GroupId group) const = 0;
   virtual std::vector<ShardId> list_shards() const = 0;
-  // `observer` runs after a mutation has changed the root hash of a shard, or has made a write
-  // incomplete. It must not call the store's mutations.
+  // `observer` runs after a mutation has created a shard, has changed its root hash, or has made a
+  // write incomplete. It must not call the store's mutations.
   virtual void set_observer(std::function<void(GroupId)> observer) = 0;
   // `observer` runs inside each put_write that changes a root hash. It must not call the store.
   virtual void set_hash_observer(std::function<void(GroupId, const HashChange&)> observer) = 0;
