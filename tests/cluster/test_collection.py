@@ -46,6 +46,7 @@ def test_deleted_keys_stay_deleted_after_stopped_nodes_and_old_disks_return(
     # The old disk replaces all its records, and the rebuilt index drops just the collected ones.
     assert "discarding write_count=" in cluster.read_log(NODES[0])
     assert "that were collected before horizon=" in cluster.read_log(NODES[1])
+    assert "discarding write_count=" not in cluster.read_log(NODES[1])
     cluster.control_processes("kill", "r09n01", "r10n01", "r11n01", "r12n01")
     objects.verify_objects()
 
