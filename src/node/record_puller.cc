@@ -10,6 +10,9 @@
 namespace dodeca {
 namespace {
 
+// Of the source's hash tree, so that a key that is overwritten all the time cannot block a pull.
+constexpr int kMaxWalkCount = 4;
+
 // Requires: both are sorted by id.
 std::vector<WriteId> find_newer_writes(const std::vector<WriteSummary>& remote_writes,
                                        const std::vector<WriteSummary>& local_writes) {
@@ -139,15 +142,24 @@ Task<Result<bool>> RecordPuller::offer_summary(ShardId shard, SlotIndex slot) {
   co_return false;
 }
 
-Task<Status> RecordPuller::pull_differences(ShardId shard, const Source& source) {
+Task<Status> RecordPuller::pull_differences(ShardId shard, Source source) {
   const Result<ShardStatus> status = table_.get_stored_status(shard);
   DODECA_CO_RETURN_IF_ERROR(status);
   if (status->root_hash == source.root_hash) co_return {};
   const Semaphore::Permit permit = co_await concurrent_pulls_.acquire();
-  co_return co_await pull_range(shard, source, {});
+  // A write that is superseded between its listing and its fetch would leave this node with neither
+  // it nor its successor. That is safe, since the successor is saved on 10 other owners, but it may
+  // link a blob whose piece a move is about to release.
+  for (int walk_count = 1;; ++walk_count) {
+    DODECA_CO_RETURN_IF_ERROR(co_await pull_range(shard, source, {}));
+    if (!std::exchange(source.has_removed_listed_write, false) || walk_count == kMaxWalkCount) {
+      co_return {};
+    }
+    count_rare_path("pull repeats after a listed write was removed");
+  }
 }
 
-Task<Status> RecordPuller::pull_range(ShardId shard, const Source& source, SummaryRange range) {
+Task<Status> RecordPuller::pull_range(ShardId shard, Source& source, SummaryRange range) {
   auto children = co_await connection_.get_rpc_client().call(
       source.address, ListChildrenRequest{source.header, range}, kPullTimeout);
   DODECA_CO_RETURN_IF_ERROR(children);
@@ -175,7 +187,7 @@ Task<Status> RecordPuller::pull_range(ShardId shard, const Source& source, Summa
   co_return {};
 }
 
-Task<Status> RecordPuller::pull_interval(ShardId shard, const Source& source, SummaryRange first,
+Task<Status> RecordPuller::pull_interval(ShardId shard, Source& source, SummaryRange first,
                                          SummaryRange last) {
   const int shift = kSummaryShifts.at(first.level - 1);
   const std::uint64_t last_timestamp_us = ((last.prefix + 1) << shift) - 1;
@@ -209,11 +221,12 @@ Task<Result<std::vector<WriteRecord>>> RecordPuller::fetch_next_records(const So
   co_return std::move(response->records);
 }
 
-Task<Status> RecordPuller::pull_writes(ShardId shard, const Source& source,
-                                       std::vector<WriteId> ids) {
+Task<Status> RecordPuller::pull_writes(ShardId shard, Source& source, std::vector<WriteId> ids) {
   while (!ids.empty()) {
+    const std::size_t id_count = ids.size();
     auto records = co_await fetch_next_records(source, ids);
     DODECA_CO_RETURN_IF_ERROR(records);
+    source.has_removed_listed_write |= records->size() < id_count - ids.size();
     Status status;
     TaskScope writes;
     for (WriteRecord& record : *records) {

@@ -57,17 +57,17 @@ class RecordPuller {
     Address address;
     ShardHeader header;
     std::uint64_t root_hash = 0;
+    bool has_removed_listed_write = false;  // During the present walk.
   };
 
   // Returns one source for each distinct root hash.
   Task<Result<std::vector<Source>>> find_sources(
       ShardId shard, SlotSet slots, std::function<bool(const PulledSources&)> is_sufficient,
       Epoch checkpoint_epoch, bool requires_tenure = true);
-  Task<Status> pull_differences(ShardId shard, const Source& source);
-  Task<Status> pull_range(ShardId shard, const Source& source, SummaryRange range);
-  Task<Status> pull_interval(ShardId shard, const Source& source, SummaryRange first,
-                             SummaryRange last);
-  Task<Status> pull_writes(ShardId shard, const Source& source, std::vector<WriteId> ids);
+  Task<Status> pull_differences(ShardId shard, Source source);
+  Task<Status> pull_range(ShardId shard, Source& source, SummaryRange range);
+  Task<Status> pull_interval(ShardId shard, Source& source, SummaryRange first, SummaryRange last);
+  Task<Status> pull_writes(ShardId shard, Source& source, std::vector<WriteId> ids);
   Task<> store_write(ShardId shard, Epoch changed_epoch, WriteRecord record, Status& status);
   // Returns the records that `source` has of some leading `ids`, and erases those ids.
   Task<Result<std::vector<WriteRecord>>> fetch_next_records(const Source& source,
