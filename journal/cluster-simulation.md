@@ -139,7 +139,22 @@ and the full node still had the previous map, and that node's refusal ended the 
 fence could. A round that a full or failed disk has made hopeless now asks the leader for the latest map first,
 for at most 500 ms (`FullDiskFailsNoWriteUnderSupersededMap`). Concurrent refusals share that request.
 
-A full node still counts as available for a lease. If it is one of the last 10, writes fail until the lease ends.
+A full node also counted as available for a lease, so writes failed if it was one of the last 10. Such a lease
+is now refused.
+
+## The fourth run of 102,400 seeds
+
+After the speed work, at commit 439b192, 6 of the seeds 400000 to 502399 failed. Up to 100 were still running on
+two machines when the run ended.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 404415, 443965, 451607, 473861, 490436 | A node became the destination of another slot of the same group while a write for the first slot was queued. The write created the old shard after the removal scan, and the move stalled. | The creation of a shard with the wrong slot starts another scan (`shard_removal_test.cc`). |
+| 468115 | A revision superseded a write at the source between the new owner's listing and its fetch, and the revision's gateway could not reach the new owner. That owner got neither, and the move released a piece that the revision links. The revision was on 10 other owners. | A pull walks the tree again, up to 4 times in all, if a listed write has gone (`PullGetsAMissedWriteOrTheSuccessorThatRemovesItMeanwhile`). |
+
+The second change narrows the race and does not close it: the repetitions are bounded, and a write can also go
+before it is listed. The new owner then misses a write that 10 others hold, as it can miss any write, and
+anti-entropy repairs that. Pulling from the previous holder would close it, but could restore collected records.
 
 ## The simulator can fail
 
