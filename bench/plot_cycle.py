@@ -19,9 +19,11 @@ def create_figure(result: JsonObject) -> Figure:
     for field, label in (("max_ms", "longest wait"), ("p99_ms", "p99"), ("p50_ms", "median")):
         axes.plot(seconds, [entry[field] for entry in timeline], label=label)
     axes.axhline(50, color="gray", linestyle=":", label="p99 goal")
-    for name, time_s in result["step_times_s"].items():
+    for index, (name, time_s) in enumerate(result["step_times_s"].items()):
         axes.axvline(time_s, color="gray", linewidth=0.5)
-        axes.text(time_s, 0.98, name, rotation=90, ha="right", va="top", fontsize=8,
+        # The second step follows the first at once.
+        alignment = "left" if index > 0 else "right"
+        axes.text(time_s, 0.98, name, rotation=90, ha=alignment, va="top", fontsize=8,
                   transform=axes.get_xaxis_transform())
     axes.set(
         title=f"All requests by second, at {report['total']['ops_per_s']:,.0f} requests/s",
