@@ -114,6 +114,8 @@ void MoveScheduler::append_commands(const NodeSet& held_nodes, std::vector<Comma
       commands.emplace_back(release);
       --switch_count;
     }
+    // The copies in an older report belong to a cancelled plan, and the node will remove them.
+    if (heartbeat->map_epoch < context_.state.rebalance.start_epoch) continue;
     if (!is_switch_due && heartbeat->runnable_copy_count > 0 &&
         heartbeat->copied_shards.size() < kMaxSwitchesPerNode) {
       continue;

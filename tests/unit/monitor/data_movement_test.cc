@@ -82,6 +82,21 @@ TEST_F(DataMovementTest, LateHeartbeatHoldsTheSwitchesOfItsGroups) {
   EXPECT_TRUE(wait_for_idle_rebalance());
 }
 
+TEST_F(DataMovementTest, CopiesOfACancelledPlanStartNoSwitch) {
+  add_slow_rack();
+  control_rebalance(RebalanceAction::kStart);
+  control_rebalance(RebalanceAction::kPause);
+  ScriptedNode& node = nodes_["r12n0"];
+  node.completes_copies = true;
+  simulator_.run_for(3s);
+  node.is_running = false;
+  control_rebalance(RebalanceAction::kCancel);
+  control_rebalance(RebalanceAction::kStart);
+  EXPECT_FALSE(wait_until([&] { return count_slots("r12n0") > 0; }, 1s));
+  node.is_running = true;
+  EXPECT_TRUE(wait_until([&] { return count_slots("r12n0") > 0; }));
+}
+
 TEST_F(DataMovementTest, PauseAndCancelStartNoSwitch) {
   add_slow_rack();
   const std::vector<PlacementGroup> groups = get_map().groups;
