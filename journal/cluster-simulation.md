@@ -156,6 +156,15 @@ The second change narrows the race and does not close it: the repetitions are bo
 before it is listed. The new owner then misses a write that 10 others hold, as it can miss any write, and
 anti-entropy repairs that. Pulling from the previous holder would close it, but could restore collected records.
 
+## The fifth run of 102,400 seeds
+
+At commit 55a2a9c, 102,399 of the same seeds passed. In seed 465946 a rebalance was cancelled and planned again
+while a destination was paused. The leader switched a slot on that node's last report, which listed the copy of
+the cancelled plan, and then switched it back. On waking, the node acted on the cancellation and removed the
+copy, although the latest map named it as the previous holder. It had never served as the owner, so nothing was
+lost. A report from before the present plan now starts no switch (`CopiesOfACancelledPlanStartNoSwitch`). The
+long run was not repeated after this change.
+
 ## The simulator can fail
 
 Each rule was removed alone in a scratch copy. Measured, as seeds with a violation:
