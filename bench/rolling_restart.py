@@ -57,7 +57,11 @@ def roll_nodes(cluster: LocalCluster, timeout_s: int) -> JsonObject:
 
 
 def measure_roll(cluster: LocalCluster, arguments: argparse.Namespace) -> JsonObject:
-    options = LoadOptions(arguments.workload, seed=arguments.seed)
+    options = LoadOptions(
+        arguments.workload,
+        seed=arguments.seed,
+        setup_connection_count=max(64, arguments.rate // 16),
+    )
     print("Writing the initial objects through the S3 API.", flush=True)
     preload_objects(cluster, options)
     old_pids = {node["pid"] for node in cluster.list_processes("node")}
