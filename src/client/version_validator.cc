@@ -1,3 +1,4 @@
+#include "common/tune.h"
 #include "client/version_validator.h"
 
 #include "client/owner_round.h"
@@ -48,7 +49,7 @@ Task<Result<bool>> VersionValidator::validate_version(const GroupRoute& route,
 }
 
 bool VersionValidator::should_probe() const {
-  return concurrency_token_.use_count() > min_probe_concurrency_.value_or(kMinProbeConcurrency) &&
+  return !tune(3,0) && concurrency_token_.use_count() > min_probe_concurrency_.value_or(kMinProbeConcurrency) &&
          (min_probe_concurrency_ || connection_.get_map()->nodes.size() >= kMinProbeNodeCount) &&
          connection_.get_runtime().get_time() >= probe_resume_time_;
 }

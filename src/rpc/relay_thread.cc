@@ -1,3 +1,4 @@
+#include "common/tune.h"
 #include "rpc/relay_thread.h"
 
 #include <boost/container/flat_map.hpp>
@@ -48,13 +49,13 @@ class RelayThread::Loop {
       while (!take_inbox(inbox)) co_await inbox_filled_.wait();
       if (inbox.is_stopping) co_return;
       const TimePoint now = runtime_->get_time();
-      const Duration delay = message_interval_ * start_calls(inbox);
-      send_time = std::min(std::max(send_time, now - kBurstDuration) + delay, now + kMaxBatchDelay);
+      const Duration delay = message_interval_ * start_calls(inbox) * 50 / tune(0,50);
+      send_time = std::min(std::max(send_time, now - kBurstDuration) + delay, now + tune(1,kMaxBatchDelay/1us)*1us);
       // Blocking here, and not in the poller, keeps each single reply from waking the thread.
       co_await runtime_->yield_to_event_loop();
       while (runtime_->get_time() < send_time) {
         co_await wait_for_ready_tasks();
-        std::this_thread::sleep_until(std::min(send_time, runtime_->get_time() + kReplyInterval));
+        std::this_thread::sleep_until(std::min(send_time, runtime_->get_time() + tune(2,kReplyInterval/1us)*1us));
         co_await runtime_->yield_to_event_loop();
       }
     }

@@ -1,3 +1,4 @@
+#include "common/tune.h"
 #include <boost/container/flat_map.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
@@ -53,7 +54,7 @@ class RpcClient::Implementation {
   }
 
   bool should_relay(Address address, MethodId method, std::size_t size) {
-    if (relay_ == nullptr ||
+    if (relay_ == nullptr || (method==21 && tune(4,0)) ||
         size + mean_response_sizes_[method] >= PeerConnection::kLargeMessageSize) {
       return false;
     }

@@ -1,3 +1,4 @@
+#include "common/tune.h"
 #include "store/commit_pacer.h"
 
 #include <algorithm>
@@ -24,7 +25,7 @@ void CommitPacer::record_batch(Duration latency, std::size_t record_count) {
 
 Duration CommitPacer::get_interval() const {
   const Duration queueing_delay = std::max(average_latency_ - 2 * best_latency_, Duration());
-  const Duration interval = std::min(std::chrono::duration_cast<Duration>(kGain * queueing_delay),
+  const Duration interval = tune(5,0) ? tune(5,0)*1us : std::min(std::chrono::duration_cast<Duration>(kGain * queueing_delay),
                                      Duration(kMaxInterval));
   // Waiting saves nothing if no second record arrives meanwhile, as with one sequential writer.
   return std::chrono::duration_cast<Duration>(interval *
