@@ -2,7 +2,7 @@
 
 // The requests that storage nodes serve.
 
-#include "codec/erasure_code.h"
+#include "codec/stored_block.h"
 #include "common/summary_tree.h"
 #include "common/write_record.h"
 #include "rpc/rpc.h"
@@ -109,7 +109,8 @@ struct ReadResponse {
   bool has_pieces = false;            // The owner holds every block of the record's blobs.
   // Intact blocks, by ascending row, of the blob that contains the first byte of the range.
   std::vector<Block> blocks;
-  bool omits_blob_list = false;  // Of `record`, because of ReadRequest::max_blob_count.
+  bool omits_blob_list = false;        // Of `record`, because of ReadRequest::max_blob_count.
+  std::vector<StoredRun> stored_runs;  // May replace `blocks`. Keep it last, to save a send.
 };
 
 // Step 1 of a read. Returns the blocks of up to `max_row_count` rows from the start of `range`.
@@ -123,10 +124,12 @@ struct ReadRequest {
   ByteRange range;
   RowIndex max_row_count = 0;
   std::uint32_t max_blob_count = UINT32_MAX;  // A longer blob list is omitted.
+  bool accepts_stored_runs = false;           // See GetBlocksRequest.
 };
 
 struct GetBlocksResponse {
   std::vector<Block> blocks;  // The requested blocks that are present and intact, by ascending row.
+  std::vector<StoredRun> stored_runs;  // May replace `blocks`. Keep it last, to save a send.
 };
 
 // Served by the owner and the previous holder of the slot. Blocks are immutable and verified, so
@@ -140,6 +143,9 @@ struct GetBlocksRequest {
   BlobId blob;
   RowIndex first_row = 0;
   RowIndex row_count = 0;
+  // The holder may send cached blocks without reading them. If one is corrupt, the requester asks
+  // for it again without this flag, which makes the holder discard and repair it.
+  bool accepts_stored_runs = false;
 };
 
 inline constexpr Duration kBlobRetention = 30s;

@@ -108,14 +108,15 @@ Task<Status> ReadAttempt::collect_records() {
   auto send = [this, request = ReadRequest{.key = key_,
                                            .range = range_,
                                            .max_row_count = get_first_row_count(range_),
-                                           .max_blob_count = BlobListCache::kMaxUncachedBlobCount}](
-                  HolderIndex slot) mutable {
+                                           .max_blob_count = BlobListCache::kMaxUncachedBlobCount,
+                                           .accepts_stored_runs = true}](HolderIndex slot) mutable {
     request.header = route_.make_header(slot);
     return context_.connection.get_rpc_client().call(route_.holders[slot].address, request,
                                                      kReadRequestTimeout);
   };
   const auto handle = [this](HolderIndex slot, ReadResponse& response) {
     if (response.record && !is_valid_version(*response.record, key_)) return Verdict::kExhausted;
+    append_stored_blocks(response.stored_runs, response.blocks);
     responses_[slot] = std::move(response);
     return responses_[slot].is_synced ? Verdict::kAccepted : Verdict::kRetry;
   };
@@ -177,7 +178,8 @@ Task<Result<BufferChain>> ReadAttempt::fetch_first_bytes(ByteInterval interval,
                                                          bool requires_full_stripe) {
   const RowIndex row_count = std::max<RowIndex>(get_first_row_count(range_), 1);
   RowFetch fetch(context_, find_first_extent(*record_, interval, row_count), requires_full_stripe);
-  for (int slot = 0; slot < kSlotCount; ++slot) fetch.add_blocks(slot, responses_[slot].blocks);
+  for (int slot = 0; slot < kSlotCount; ++slot)
+    fetch.add_blocks(route_, slot, responses_[slot].blocks);
   if (!fetch.is_complete()) {
     DODECA_CO_RETURN_IF_ERROR(co_await fetch.fetch_missing_blocks(key_, true));
   }

@@ -1,6 +1,7 @@
 #include "client/row_fetch.h"
 
 #include "client/owner_round.h"
+#include "common/rare_path.h"
 
 namespace dodeca {
 
@@ -34,18 +35,36 @@ RowFetch::RowFetch(ReadContext& context, BlobExtent extent, bool requires_full_s
   }
 }
 
-void RowFetch::add_blocks(SlotIndex slot, std::vector<Block>& blocks) {
+void RowFetch::add_blocks(const GroupRoute& route, HolderIndex holder, std::vector<Block>& blocks) {
+  const SlotIndex slot = get_holder_slot(holder);
+  bool has_corrupt_block = false;
   for (Block& block : blocks) {
     const RowIndex position = block.row - rows_.front().index;
     if (position >= rows_.size()) continue;
     Row& row = rows_[position];
-    if (row.present_slots.contains(slot) || block.data.size() != row.block_size ||
-        !verify_block(blob_, slot, block)) {
+    if (row.present_slots.contains(slot)) continue;
+    if (block.data.size() != row.block_size || !verify_block(blob_, slot, block)) {
+      has_corrupt_block = true;
       continue;
     }
     row.present_slots.insert(slot);
     row.blocks[slot] = std::move(block);
   }
+  if (!has_corrupt_block) return;
+  count_rare_path("reader reports a corrupt block");
+  std::ignore = request_blocks(route, holder, /*accepts_stored_runs=*/false);
+}
+
+Future<Result<GetBlocksResponse>> RowFetch::request_blocks(const GroupRoute& route,
+                                                           HolderIndex holder,
+                                                           bool accepts_stored_runs) {
+  const GetBlocksRequest request{.header = route.make_header(holder),
+                                 .blob = blob_,
+                                 .first_row = rows_.front().index,
+                                 .row_count = static_cast<RowIndex>(rows_.size()),
+                                 .accepts_stored_runs = accepts_stored_runs};
+  return context_.connection.get_rpc_client().call(route.holders[holder].address, request,
+                                                   kReadRequestTimeout);
 }
 
 Task<Status> RowFetch::fetch_missing_blocks(const ObjectKey& key, bool asks_all_holders) {
@@ -73,15 +92,13 @@ Task<Status> RowFetch::run_round(const GroupRoute& route, bool asks_all_holders,
   options.get_missing_count = [this, is_direct](bool is_degraded) {
     return get_missing_count(is_degraded || !is_direct);
   };
-  const auto send = [this, &route](HolderIndex holder) {
-    const GetBlocksRequest request{route.make_header(holder), blob_, rows_.front().index,
-                                   static_cast<RowIndex>(rows_.size())};
-    return context_.connection.get_rpc_client().call(route.holders[holder].address, request,
-                                                     kReadRequestTimeout);
+  const auto send = [this, &route, asks_all_holders](HolderIndex holder) {
+    return request_blocks(route, holder, /*accepts_stored_runs=*/!asks_all_holders);
   };
-  const auto handle = [this](HolderIndex holder, GetBlocksResponse& response) {
+  const auto handle = [this, &route](HolderIndex holder, GetBlocksResponse& response) {
     const SlotIndex slot = get_holder_slot(holder);
-    add_blocks(slot, response.blocks);
+    append_stored_blocks(response.stored_runs, response.blocks);
+    add_blocks(route, holder, response.blocks);
     return get_complete_slots().contains(slot) ? Verdict::kAccepted : Verdict::kExhausted;
   };
   return run_owner_round(connection, route, std::move(options), send, handle);

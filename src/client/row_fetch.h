@@ -39,12 +39,14 @@ class RowFetch {
   // If `requires_full_stripe` is set, each row needs 8 blocks even if fewer hold the extent.
   RowFetch(ReadContext& context, BlobExtent extent, bool requires_full_stripe = false);
 
-  // Keeps those of `blocks` that belong to the extent's rows and are intact.
-  void add_blocks(SlotIndex slot, std::vector<Block>& blocks);
+  // Keeps those of `blocks` that belong to the extent's rows and are intact. Reports the corrupt
+  // ones to `holder`, which has sent them.
+  void add_blocks(const GroupRoute& route, HolderIndex holder, std::vector<Block>& blocks);
   bool is_complete() const { return get_missing_count(true) == 0; }
 
   // Fetches the missing blocks from the holders of `key`. If `asks_all_holders` is set, that takes
-  // one round trip whichever of them lack blocks; otherwise it asks as few as possible.
+  // one round trip whichever of them lack blocks; otherwise it asks as few as possible, and
+  // accepts blocks that their holders have not verified.
   Task<Status> fetch_missing_blocks(const ObjectKey& key, bool asks_all_holders);
   // Requires: is_complete().
   Result<BufferChain> decode_extent();
@@ -61,6 +63,8 @@ class RowFetch {
     RowBlocks blocks;
   };
 
+  Future<Result<GetBlocksResponse>> request_blocks(const GroupRoute& route, HolderIndex holder,
+                                                   bool accepts_stored_runs);
   Task<Status> run_round(const GroupRoute& route, bool asks_all_holders, TimePoint deadline);
   bool is_row_complete(const Row& row) const;
   // Returns how many more slots are needed: to decode, or else to read the bytes directly.

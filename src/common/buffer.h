@@ -22,6 +22,8 @@ class Buffer {
   // occupy the allocator's next size class.
   static Buffer allocate_exactly(std::size_t size);
   static Buffer copy_from(std::string_view bytes);
+  // Refers to memory that the deleter of `data` releases.
+  Buffer(std::shared_ptr<char> data, std::size_t size) : data_(std::move(data)), size_(size) {}
 
   const char* data() const { return data_.get(); }
   std::size_t size() const { return data_ ? size_ : 0; }
@@ -35,12 +37,15 @@ class Buffer {
     return Buffer({data_, data_.get() + offset}, length);
   }
   Buffer get_suffix(std::size_t offset) const { return get_slice(offset, size() - offset); }
+  // Returns null unless the memory was adopted with a deleter of this type.
+  template <class Deleter>
+  const Deleter* find_deleter() const {
+    return std::get_deleter<Deleter>(data_);
+  }
 
   bool operator==(const Buffer& other) const { return get_view() == other.get_view(); }
 
  private:
-  Buffer(std::shared_ptr<char> data, std::size_t size) : data_(std::move(data)), size_(size) {}
-
   std::shared_ptr<char> data_;
   std::size_t size_ = 0;
 };

@@ -6,6 +6,7 @@
 #include "node/multipart_service.h"
 #include "node/piece_verification.h"
 #include "node/request_validation.h"
+#include "runtime/disk.h"
 
 namespace dodeca {
 namespace {
@@ -133,7 +134,12 @@ Task<Result<ReadResponse>> PieceService::handle_request(ReadRequest request) {
   if (!*write) co_return response;
   response.has_pieces = (*write)->has_pieces;
   response.record = std::move((*write)->record);
-  if (const std::optional<BlockRange> rows = find_first_rows(*response.record, request)) {
+  const std::optional<BlockRange> rows = find_first_rows(*response.record, request);
+  if (rows && request.accepts_stored_runs && get_piece_size(rows->blob.size) >= kMinMappedSize) {
+    response.stored_runs = store_.map_cached_blocks(request.header.shard, rows->blob.id,
+                                                    rows->first_row, rows->row_count);
+  }
+  if (rows && response.stored_runs.empty()) {
     auto blocks = co_await store_.read_blocks(request.header.shard, rows->blob.id, rows->first_row,
                                               rows->row_count);
     if (blocks) response.blocks = std::move(*blocks);
@@ -151,6 +157,11 @@ Task<Result<GetBlocksResponse>> PieceService::handle_request(GetBlocksRequest re
   }
   DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
   DODECA_CO_RETURN_IF_ERROR(table_.check_holder(request.header, /*is_fenced=*/false));
+  if (request.accepts_stored_runs) {
+    std::vector<StoredRun> runs = store_.map_cached_blocks(request.header.shard, request.blob,
+                                                           request.first_row, request.row_count);
+    if (!runs.empty()) co_return GetBlocksResponse{.stored_runs = std::move(runs)};
+  }
   auto blocks = co_await store_.read_blocks(request.header.shard, request.blob, request.first_row,
                                             request.row_count);
   DODECA_CO_RETURN_IF_ERROR(blocks);

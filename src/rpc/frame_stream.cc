@@ -5,6 +5,13 @@
 namespace dodeca {
 namespace {
 
+// A remainder of this size is received straight into the buffer of its frame.
+constexpr std::size_t kMinDirectReadSize = 8 << 10;
+// After a frame of this size, only kLookaheadSize bytes of the next one are read before its size is
+// known, so that a series of large frames is not copied.
+constexpr std::size_t kMinLargeFrameSize = 32 << 10;
+constexpr std::size_t kLookaheadSize = 256;
+
 template <class Sink>
 void put_frames(Sink& sink, std::span<const OutgoingFrame> frames) {
   for (const OutgoingFrame& frame : frames) {
@@ -56,20 +63,31 @@ Task<Result<Buffer>> FrameStream::receive_bytes(std::size_t size, TimePoint dead
     DODECA_CO_RETURN_IF_ERROR(co_await refill_input(deadline));
   }
   if (input_.size() >= size) co_return take_input(size);
-  Buffer bytes = Buffer::allocate(size);
+  Buffer bytes = Buffer::allocate(size + kLookaheadSize);
   for (std::size_t offset = 0; offset < size;) {
     if (input_.empty()) {
-      DODECA_CO_RETURN_IF_ERROR(co_await refill_input(deadline));
+      const bool is_direct = size - offset >= kMinDirectReadSize;
+      DODECA_CO_RETURN_IF_ERROR(
+          co_await refill_input(deadline, is_direct ? bytes.get_suffix(offset) : Buffer()));
     }
     const Buffer part = take_input(std::min(input_.size(), size - offset));
-    std::memcpy(bytes.get_mutable_data() + offset, part.data(), part.size());
+    if (part.data() != bytes.data() + offset) {
+      std::memcpy(bytes.get_mutable_data() + offset, part.data(), part.size());
+    } else if (!input_.empty()) {
+      input_ = Buffer::copy_from(input_.get_view());  // A small frame must not retain `bytes`.
+    }
     offset += part.size();
   }
-  co_return bytes;
+  expects_large_frame_ = size >= kMinLargeFrameSize;
+  co_return bytes.get_slice(0, size);
 }
 
-Task<Status> FrameStream::refill_input(TimePoint deadline) {
-  Result<Buffer> bytes = co_await stream_->read(deadline);
+Task<Status> FrameStream::refill_input(TimePoint deadline, Buffer destination) {
+  if (std::exchange(expects_large_frame_, false) && destination.empty()) {
+    destination = Buffer::allocate(kLookaheadSize);
+  }
+  Result<Buffer> bytes = co_await (destination.empty() ? stream_->read(deadline)
+                                                       : stream_->read_into(destination, deadline));
   DODECA_CO_RETURN_IF_ERROR(bytes);
   if (bytes->empty()) co_return make_error(ErrorCode::kUnavailable, "closed by the peer");
   input_ = std::move(*bytes);

@@ -49,13 +49,15 @@ class FrameStream {
  private:
   // Copies only if the bytes span several reads. Requires: `size` is positive.
   Task<Result<Buffer>> receive_bytes(std::size_t size, TimePoint deadline);
-  Task<Status> refill_input(TimePoint deadline);
+  // Passes `destination`, unless it is empty, to Stream::read_into.
+  Task<Status> refill_input(TimePoint deadline, Buffer destination = {});
   // Requires: `input_` has at least `size` bytes.
   Buffer take_input(std::size_t size);
 
   std::unique_ptr<Stream> stream_;
   Buffer input_;  // Received and not yet parsed. Holds no allocation when it is empty.
   std::uint64_t received_bytes_ = 0;
+  bool expects_large_frame_ = false;
 };
 
 }  // namespace dodeca

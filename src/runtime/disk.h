@@ -32,12 +32,19 @@ enum class Durability {
   kDirect,
 };
 
+// Below this size, a copy is cheaper than the system calls of File::map_cached_range.
+inline constexpr std::size_t kMinMappedSize = 32 << 10;
+
 class File {
  public:
   virtual ~File() = default;
 
   // Returns fewer than `size` bytes only at the end of the file.
   virtual Task<Result<Buffer>> read(std::uint64_t offset, std::size_t size) = 0;
+  // Returns a buffer that Stream::write sends from the page cache, or an empty one if the range is
+  // not cached or is below kMinMappedSize. Nothing else may access its bytes. They are read when
+  // they are sent, and zeros replace unreadable ones, so the receiver must verify them.
+  virtual Buffer map_cached_range(std::uint64_t offset, std::size_t size) = 0;
   virtual Task<Status> write(std::uint64_t offset, BufferChain data, Durability durability) = 0;
   // Makes the completed writes and the size durable. A failed sync must not be retried.
   virtual Task<Status> sync() = 0;

@@ -20,6 +20,11 @@ class Stream {
   // Returns the next bytes that arrive, or an empty buffer at the end of the stream. After
   // kTimeout the stream remains usable.
   virtual Task<Result<Buffer>> read(TimePoint deadline) = 0;
+  // Like read, but the stream may receive into `destination`, and then returns a prefix of it.
+  // Requires: `destination` is not empty, and no other holder reads it.
+  virtual Task<Result<Buffer>> read_into(const Buffer& /*destination*/, TimePoint deadline) {
+    return read(deadline);
+  }
   // Completes when the transport has accepted all of `data`. After an error or a cancellation the
   // stream is unusable.
   virtual Task<Status> write(BufferChain data, TimePoint deadline) = 0;

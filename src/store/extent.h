@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 
-#include "codec/erasure_code.h"
+#include "codec/stored_block.h"
 
 namespace dodeca::store {
 
@@ -13,9 +13,6 @@ enum class SegmentId : std::uint64_t {};
 constexpr SegmentId get_next_segment(SegmentId segment) {
   return SegmentId{to_integer(segment) + 1};
 }
-
-// The row's checksums and their own checksum, which precede the data of a stored block.
-inline constexpr std::size_t kBlockPrefixSize = sizeof(Block::checksums) + sizeof(std::uint32_t);
 
 // Consecutive rows of one blob whose blocks have equal size.
 struct RowRun {

@@ -33,27 +33,12 @@ std::vector<RowRun> find_runs(const std::vector<Block>& blocks) {
   return runs;
 }
 
-// verify_block checks only the checksum of its own slot, so the other 11 need their own checksum.
 template <class Sink>
 void write_blocks(Sink& sink, const std::vector<Block>& blocks) {
   for (const Block& block : blocks) {
-    const std::uint32_t checksum = compute_crc32c(view_bytes(block.checksums));
-    sink.put_bytes(block.checksums.data(), sizeof(block.checksums));
-    sink.put_bytes(&checksum, sizeof(checksum));
+    sink.put_bytes(make_block_prefix(block).data(), kBlockPrefixSize);
     sink.put_buffer(block.data);
   }
-}
-
-std::optional<Block> decode_block(const BlobId& blob, SlotIndex slot, RowIndex row,
-                                  const Buffer& bytes) {
-  Block block{.row = row, .data = bytes.get_suffix(kBlockPrefixSize)};
-  std::uint32_t checksum = 0;
-  std::memcpy(block.checksums.data(), bytes.data(), sizeof(block.checksums));
-  std::memcpy(&checksum, bytes.data() + sizeof(block.checksums), sizeof(checksum));
-  if (checksum != compute_crc32c(view_bytes(block.checksums)) || !verify_block(blob, slot, block)) {
-    return std::nullopt;
-  }
-  return block;
 }
 
 void append_row(ExtentList& extents, const Extent& row) {
@@ -138,7 +123,8 @@ DecodedExtent decode_extent(const BlobId& blob, SlotIndex slot, const Extent& ex
     const std::uint64_t offset = slice.offset - extent.offset;
     std::optional<Block> block;
     if (offset + stride <= bytes.size()) {
-      block = decode_block(blob, slot, row, bytes.get_slice(offset, stride));
+      block = parse_stored_block(row, bytes.get_slice(offset, stride));
+      if (!verify_block(blob, slot, *block)) block.reset();
     }
     append_row(block ? result.intact_extents : result.damaged_extents, slice);
     if (block) result.blocks.push_back(std::move(*block));

@@ -119,6 +119,13 @@ Task<Result<DecodedExtent>> SegmentFiles::read_extent(BlobId blob, SlotIndex slo
   co_return decoded;
 }
 
+Buffer SegmentFiles::map_cached_extent(const Extent& extent) {
+  const auto cached = open_files_.find(extent.segment);
+  if (cached == open_files_.end()) return {};
+  cached->second.last_use = ++use_count_;
+  return cached->second.file->map_cached_range(extent.offset, extent.rows.get_stored_size());
+}
+
 void SegmentFiles::cache_file(SegmentId segment, std::shared_ptr<File> file) {
   open_files_[segment] = {std::move(file), ++use_count_};
   if (open_files_.size() <= kMaxOpenFileCount) return;

@@ -38,6 +38,8 @@ class SegmentFiles {
   // Reads and verifies blocks. A missing file or an unreadable range counts as damage. A failure
   // to open the file, which may be a lack of descriptors, is an error.
   Task<Result<DecodedExtent>> read_extent(BlobId blob, SlotIndex slot, Extent extent);
+  // See File::map_cached_range. The result is also empty if the segment is not open.
+  Buffer map_cached_extent(const Extent& extent);
 
  private:
   struct OpenFile {

@@ -162,25 +162,47 @@ Task<Result<std::uint64_t>> SegmentStore::put_blocks(ShardId shard, BlobId blob,
   co_return result->added_bytes;
 }
 
-Task<Result<std::vector<Block>>> SegmentStore::read_blocks(ShardId shard, BlobId blob,
-                                                           RowIndex first_row, RowIndex row_count) {
-  DODECA_CO_RETURN_IF_ERROR(tables_.check_shard(shard));
+Result<ExtentList> SegmentStore::begin_read(ShardId shard, BlobId blob, RowIndex first_row,
+                                            RowIndex row_count) {
+  DODECA_RETURN_IF_ERROR(tables_.check_shard(shard));
   const ExtentList* retained_extents = context_.retained_blobs.renew_blob(shard.group, blob);
-  if (row_count == 0) co_return std::vector<Block>();
-  DODECA_CO_RETURN_IF_ERROR(context_.reads.check_admission());
+  if (row_count == 0) return ExtentList();
+  DODECA_RETURN_IF_ERROR(context_.reads.check_admission());
   ++context_.request_count;
   const std::uint64_t end_row = std::uint64_t{first_row} + row_count;
   tables_.trim_caches();
   ExtentList extents =
       clip_extents(tables_.get_entry(shard.group, blob).blob.extents, first_row, end_row);
-  DODECA_CO_RETURN_IF_ERROR(context_.failure.get_status());
+  DODECA_RETURN_IF_ERROR(context_.failure.get_status());
   if (retained_extents != nullptr) {
     for (const Extent& extent :
          std::exchange(extents, clip_extents(*retained_extents, first_row, end_row))) {
       insert_extent(extents, extent);
     }
   }
-  co_return co_await context_.read_extents(shard, blob, std::move(extents));
+  return extents;
+}
+
+Task<Result<std::vector<Block>>> SegmentStore::read_blocks(ShardId shard, BlobId blob,
+                                                           RowIndex first_row, RowIndex row_count) {
+  Result<ExtentList> extents = begin_read(shard, blob, first_row, row_count);
+  DODECA_CO_RETURN_IF_ERROR(extents);
+  co_return co_await context_.read_extents(shard, blob, std::move(*extents));
+}
+
+std::vector<StoredRun> SegmentStore::map_cached_blocks(ShardId shard, BlobId blob,
+                                                       RowIndex first_row, RowIndex row_count) {
+  std::vector<StoredRun> runs;
+  RowIndex missing_row_count = row_count;
+  for (const Extent& extent :
+       begin_read(shard, blob, first_row, row_count).value_or(ExtentList())) {
+    Buffer bytes = context_.files.map_cached_extent(extent);
+    if (bytes.empty()) break;
+    runs.push_back({extent.rows.first_row, extent.rows.block_size, std::move(bytes)});
+    missing_row_count -= extent.rows.row_count;
+  }
+  if (missing_row_count > 0) runs.clear();
+  return runs;
 }
 
 template <class Query, class... Args>

@@ -51,6 +51,8 @@ class SegmentStore final : public Store, private LogListener {
   Task<Result<std::vector<Block>>> read_blocks(ShardId shard, BlobId blob, RowIndex first_row,
                                                RowIndex row_count) override;
 
+  std::vector<StoredRun> map_cached_blocks(ShardId shard, BlobId blob, RowIndex first_row,
+                                           RowIndex row_count) override;
   bool has_discarded_rows(ShardId shard, const BlobId& blob) override;
   Result<std::vector<RowIndex>> find_missing_rows(ShardId shard,
                                                   const BlobReference& blob) override;
@@ -70,6 +72,9 @@ class SegmentStore final : public Store, private LogListener {
                        const std::function<bool(GroupId, const StoredWrite&)>& visitor) override;
 
  private:
+  // Admits a read of the rows, and renews the retention of `blob`.
+  Result<store::ExtentList> begin_read(ShardId shard, BlobId blob, RowIndex first_row,
+                                       RowIndex row_count);
   void set_segment_size(SegmentId segment, std::uint64_t size) override;
   Result<MutationResult> apply_record(LogRecord record, const RecordLocation& location,
                                       std::uint64_t end_offset) override;

@@ -17,7 +17,7 @@
 #include <functional>
 #include <memory>
 
-#include "codec/erasure_code.h"
+#include "codec/stored_block.h"
 #include "common/latency_histogram.h"
 #include "common/summary_tree.h"
 #include "common/write_record.h"
@@ -205,6 +205,10 @@ class Store {
   // kOverloaded if too many bytes are being read.
   virtual Task<Result<std::vector<Block>>> read_blocks(ShardId shard, BlobId blob,
                                                        RowIndex first_row, RowIndex row_count) = 0;
+  // Like read_blocks, but returns the blocks unverified, as results of File::map_cached_range. The
+  // result is empty unless all requested rows are present and cached.
+  virtual std::vector<StoredRun> map_cached_blocks(ShardId shard, BlobId blob, RowIndex first_row,
+                                                   RowIndex row_count) = 0;
   // Returns whether a block of `blob` was ever discarded as corrupt or unreadable.
   virtual bool has_discarded_rows(ShardId shard, const BlobId& blob) = 0;
   // Returns the rows of `blob` that are absent, in ascending order.

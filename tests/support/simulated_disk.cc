@@ -40,6 +40,14 @@ class SimulatedDisk::SimulatedFile final : public File {
     return disk_.run_operation(
         runtime_, [file = *this, offset, size] { return file.apply_read(offset, size); });
   }
+  // One range in four is not cached. A failed read is a page that was evicted before its send.
+  Buffer map_cached_range(std::uint64_t offset, std::size_t size) override {
+    if (size < kMinMappedSize || offset + size > content_->get_size() ||
+        disk_.options_.is_stalled || disk_.simulator_.get_random().draw_below(4) == 0) {
+      return {};
+    }
+    return apply_read(offset, size).value_or(Buffer(std::string(size, '\0')));
+  }
   Task<Status> write(std::uint64_t offset, BufferChain data, Durability durability) override {
     if (durability == Durability::kDirect) {
       DODECA_CHECK(offset % kPageSize == 0);

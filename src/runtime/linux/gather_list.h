@@ -14,7 +14,7 @@ namespace dodeca {
 // this object.
 class GatherList {
  public:
-  explicit GatherList(const BufferChain& chain) {
+  explicit GatherList(std::span<const Buffer> chain) {
     for (const Buffer& buffer : chain) {
       if (!buffer.empty()) vectors_.push_back({const_cast<char*>(buffer.data()), buffer.size()});
     }

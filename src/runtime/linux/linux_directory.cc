@@ -7,6 +7,7 @@
 #include <sys/statvfs.h>
 
 #include "runtime/linux/direct_writer.h"
+#include "runtime/linux/file_mapping.h"
 #include "runtime/linux/gather_list.h"
 #include "runtime/linux/rocksdb_index.h"
 #include "runtime/linux/worker_pool.h"
@@ -149,6 +150,9 @@ class LinuxFile final : public File {
   Task<Result<Buffer>> read(std::uint64_t offset, std::size_t size) override {
     return read_range(workers_, file_, offset, size);
   }
+  Buffer map_cached_range(std::uint64_t offset, std::size_t size) override {
+    return mapping_.map_cached_range({file_, &file_->descriptor}, offset, size);
+  }
   Task<Status> write(std::uint64_t offset, BufferChain data, Durability durability) override {
     return workers_.writers.run_function(
         [file = file_, offset, data = std::move(data), durability] {
@@ -209,6 +213,7 @@ class LinuxFile final : public File {
 
   DiskWorkers& workers_;
   std::shared_ptr<const OpenFile> file_;  // Shared with the operations in progress.
+  FileMapping mapping_;
 };
 
 class LinuxDirectory final : public Directory {

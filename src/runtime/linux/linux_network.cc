@@ -2,11 +2,13 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/sendfile.h>
 #include <sys/socket.h>
 
 #include <system_error>
 
 #include "common/log.h"
+#include "runtime/linux/file_mapping.h"
 #include "runtime/linux/gather_list.h"
 #include "runtime/linux/tls_stream.h"
 
@@ -19,6 +21,7 @@ constexpr Duration kAcceptRetryDelay = 50ms;
 // Of a gateway's connections. Without it, the kernel takes megabytes of a download that the client
 // has paused, and the read-ahead grows as if they had been consumed.
 constexpr int kMaxUnsentSize = 256 << 10;
+constexpr std::size_t kMaxUninterruptedReadSize = 64 << 10;
 
 Failure make_socket_error(std::string_view operation, Address address, int error_number) {
   return make_error(ErrorCode::kUnavailable, "{} address={}: {}", operation,
@@ -98,38 +101,32 @@ class TcpStream final : public Stream {
     co_return {};
   }
 
-  Task<Result<Buffer>> read(TimePoint deadline) override {
-    // A fast sender must not starve the other streams and the timers.
-    if (std::exchange(was_last_read_full_, false)) co_await context_.runtime.yield_to_event_loop();
-    while (co_await wait_until_ready(socket_.input, deadline)) {
-      const std::span<char> space = context_.receive_buffer.get_free_space();
-      const ssize_t size = recv(socket_.get(), space.data(), space.size(), 0);
-      if (size < 0 && errno != EAGAIN) {
-        co_return make_socket_error("read from", remote_address_, errno);
-      }
-      // A short read has drained the socket, which saves the read that would return EAGAIN.
-      was_last_read_full_ = size == std::ssize(space);
-      socket_.input.is_ready =
-          was_last_read_full_ || (size >= 0 && socket_.has_hung_up) || size == 0;
-      if (size >= 0) co_return context_.receive_buffer.take_bytes(size);
-    }
-    co_return make_timeout_error("read from", remote_address_);
+  Task<Result<Buffer>> read(TimePoint deadline) override { return receive_bytes({}, deadline); }
+  Task<Result<Buffer>> read_into(const Buffer& destination, TimePoint deadline) override {
+    return receive_bytes(destination, deadline);
   }
 
   Task<Status> write(BufferChain data, TimePoint deadline) override {
-    for (GatherList unwritten(data); !unwritten.empty();) {
-      const std::span<iovec> vectors = unwritten.get_vectors();
-      const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-      const ssize_t size = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
-      if (size >= 0) {
-        unwritten.consume_bytes(size);
-        continue;
+    for (std::span<const Buffer> remainder = data; !remainder.empty();) {
+      const auto mapped = std::ranges::find_if(
+          remainder, [](const Buffer& buffer) { return find_file_position(buffer).has_value(); });
+      const bool has_mapped_buffer = mapped != remainder.end();
+      for (GatherList unwritten({remainder.begin(), mapped}); !unwritten.empty();) {
+        const std::span<iovec> vectors = unwritten.get_vectors();
+        const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+        const ssize_t size =
+            sendmsg(socket_.get(), &message, MSG_NOSIGNAL | (has_mapped_buffer ? MSG_MORE : 0));
+        if (size >= 0) {
+          unwritten.consume_bytes(size);
+          continue;
+        }
+        if (errno != EAGAIN) co_return make_socket_error("write to", remote_address_, errno);
+        DODECA_CO_RETURN_IF_ERROR(co_await wait_until_writable(deadline));
       }
-      if (errno != EAGAIN) co_return make_socket_error("write to", remote_address_, errno);
-      socket_.output.is_ready = false;
-      if (!co_await wait_until_ready(socket_.output, deadline)) {
-        co_return make_timeout_error("write to", remote_address_);
-      }
+      if (!has_mapped_buffer) break;
+      DODECA_CO_RETURN_IF_ERROR(
+          co_await send_file_range(*find_file_position(*mapped), mapped->size(), deadline));
+      remainder = {mapped + 1, remainder.end()};
     }
     co_return {};
   }
@@ -138,6 +135,56 @@ class TcpStream final : public Stream {
   Address get_remote_address() const override { return remote_address_; }
 
  private:
+  // Uses the thread's receive buffer if `destination` is empty.
+  Task<Result<Buffer>> receive_bytes(Buffer destination, TimePoint deadline) {
+    // A fast sender must not starve the other streams and the timers.
+    if (socket_.input.is_ready && uninterrupted_read_size_ >= kMaxUninterruptedReadSize) {
+      uninterrupted_read_size_ = 0;
+      co_await context_.runtime.yield_to_event_loop();
+    }
+    while (co_await wait_until_ready(socket_.input, deadline)) {
+      const std::span<char> space =
+          destination.empty() ? context_.receive_buffer.get_free_space()
+                              : std::span(destination.get_mutable_data(), destination.size());
+      const ssize_t size = recv(socket_.get(), space.data(), space.size(), 0);
+      if (size < 0 && errno != EAGAIN) {
+        co_return make_socket_error("read from", remote_address_, errno);
+      }
+      // A short read has drained the socket, which saves the read that would return EAGAIN.
+      const bool is_full = size == std::ssize(space);
+      uninterrupted_read_size_ = is_full ? uninterrupted_read_size_ + size : 0;
+      socket_.input.is_ready = is_full || (size >= 0 && socket_.has_hung_up) || size == 0;
+      if (size < 0) continue;
+      co_return destination.empty() ? context_.receive_buffer.take_bytes(size)
+                                    : destination.get_slice(0, size);
+    }
+    co_return make_timeout_error("read from", remote_address_);
+  }
+
+  // Unlike sendmsg, sendfile can raise SIGPIPE, which the daemons ignore.
+  Task<Status> send_file_range(FilePosition position, std::size_t size, TimePoint deadline) {
+    while (size > 0) {
+      const ssize_t sent_size =
+          sendfile(socket_.get(), position.descriptor, &position.offset, size);
+      if (sent_size > 0) {
+        size -= sent_size;
+      } else if (sent_size < 0 && errno == EAGAIN) {
+        DODECA_CO_RETURN_IF_ERROR(co_await wait_until_writable(deadline));
+      } else {
+        // An error of the file leaves the stream usable. One of the socket also fails this write.
+        co_return co_await write({read_or_zero_fill(position, size)}, deadline);
+      }
+    }
+    co_return {};
+  }
+
+  // Call after EAGAIN.
+  Task<Status> wait_until_writable(TimePoint deadline) {
+    socket_.output.is_ready = false;
+    if (co_await wait_until_ready(socket_.output, deadline)) co_return {};
+    co_return make_timeout_error("write to", remote_address_);
+  }
+
   // Readiness takes precedence over an expired deadline.
   Task<bool> wait_until_ready(PolledDescriptor::Readiness& readiness, TimePoint deadline) {
     if (!readiness.is_ready) co_await readiness.became_ready.wait_until(context_.runtime, deadline);
@@ -147,7 +194,7 @@ class TcpStream final : public Stream {
   Context& context_;
   PolledDescriptor socket_;
   Address remote_address_;
-  bool was_last_read_full_ = false;
+  std::size_t uninterrupted_read_size_ = 0;  // Since the event loop last ran.
 };
 
 // Both ends see the same pair of addresses, so they take the same decision.

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 
+#include "runtime/linux/file_mapping.h"
 #include "runtime/synchronization.h"
 
 namespace dodeca {
@@ -126,7 +127,10 @@ class TlsStream final : public Stream {
   Task<Status> write(BufferChain data, TimePoint deadline) override {
     DODECA_CO_RETURN_IF_ERROR(co_await complete_handshake(deadline));
     std::string record;
-    for (const Buffer& buffer : data) {
+    for (Buffer& buffer : data) {
+      if (const auto position = find_file_position(buffer)) {
+        buffer = read_or_zero_fill(*position, buffer.size());
+      }
       for (std::string_view bytes = buffer.get_view(); !bytes.empty();) {
         const std::string_view part = bytes.substr(0, kRecordSize - record.size());
         record += part;
