@@ -42,6 +42,9 @@ def create_argument_parser(name: str, description: str, example: str) -> argpars
     add("--nodes-per-rack", type=make_integer_parser(1), default=1, help="nodes in each rack")
     add("--node-capacity", default="1GiB", help="disk quota of each node")
     add("--gateways", type=make_integer_parser(1), default=1, help="gateway processes")
+    add("--gateway-threads", type=make_integer_parser(1), help="instead of the gateway's default")
+    add("--set", action="append", default=[], metavar="KEY=VALUE", dest="settings",
+        help="a cluster setting, as for `dodeca config set`; repeatable")
     add("--parent-directory", type=Path, default=REPOSITORY_ROOT / "build",
         help="where the cluster's temporary directory is created")
     add("--keep", action="store_true", help="keep the cluster's data and logs")
@@ -62,7 +65,10 @@ def start_benchmark_cluster(
         f"--nodes-per-rack={arguments.nodes_per_rack}",
         f"--node-capacity={arguments.node_capacity}",
         f"--gateways={arguments.gateways}",
+        *(f"--set={setting}" for setting in arguments.settings),
     ]
+    if arguments.gateway_threads:
+        up_arguments.append(f"--gateway-threads={arguments.gateway_threads}")
     return start_cluster(directory, up_arguments, arguments.keep)
 
 

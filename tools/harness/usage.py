@@ -1,0 +1,52 @@
+"""The resources that a cluster consumes."""
+
+import os
+from collections import Counter
+from pathlib import Path
+
+from harness.cluster import LocalCluster
+
+SECTOR_SIZE = 512
+# The indexes and units of the fields of a block device's stat file.
+DISK_COUNTERS = {
+    "disk_reads": (0, 1),
+    "disk_read_bytes": (2, SECTOR_SIZE),
+    "disk_writes": (4, 1),
+    "disk_written_bytes": (6, SECTOR_SIZE),
+    "disk_flushes": (15, 1),
+}
+
+
+def measure_usage(cluster: LocalCluster) -> "Counter[str]":
+    """Returns cumulative counters: CPU microseconds by role, DISK_COUNTERS and the loopback traffic.
+
+    The disk and network counters include the other users of the machine. The disk counters are 0 if
+    the cluster's file system is not on one block device.
+    """
+    usage: Counter[str] = Counter()
+    for process in cluster.read_description()["processes"]:
+        stat_path = Path(f"/proc/{process['pid']}/stat")
+        if stat_path.exists():
+            fields = stat_path.read_text().rpartition(")")[2].split()
+            tick_count = int(fields[11]) + int(fields[12])
+            usage[process["role"]] += tick_count * 10**6 // os.sysconf("SC_CLK_TCK")
+    device = cluster.directory.stat().st_dev
+    disk_path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+    if disk_path.exists():
+        fields = disk_path.read_text().split()
+        for name, (index, unit) in DISK_COUNTERS.items():
+            usage[name] = int(fields[index]) * unit
+    for name in ("bytes", "packets"):
+        usage[f"network_{name}"] = int(Path(f"/sys/class/net/lo/statistics/tx_{name}").read_text())
+    return usage
+
+
+def restart_with_cold_caches(cluster: LocalCluster) -> None:
+    """Restarts every process, and evicts the cluster's files, and no others, from the page cache."""
+    cluster.run_local("down")
+    for path in cluster.directory.rglob("*"):
+        if path.is_file():
+            with path.open("rb") as file:
+                os.fsync(file.fileno())  # Dirty pages are not evicted.
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    cluster.run_local("up")
