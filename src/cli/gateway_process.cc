@@ -19,13 +19,13 @@ namespace {
 class GatewayThread {
  public:
   // `owner` is the runtime of the calling thread.
-  GatewayThread(LinuxRuntime& owner, int socket_descriptor, const GatewayProcessOptions& options,
+  GatewayThread(LinuxRuntime& owner, SharedSocket socket, const GatewayProcessOptions& options,
                 SharedConnections& connections)
       : owner_(owner), options_(options), connections_(connections) {
     std::promise<LinuxRuntime*> promise;
     std::future<LinuxRuntime*> future = promise.get_future();
     thread_ =
-        std::jthread(&GatewayThread::run_gateway, this, socket_descriptor, std::move(promise));
+        std::jthread(&GatewayThread::run_gateway, this, std::move(socket), std::move(promise));
     runtime_ = future.get();
   }
 
@@ -59,9 +59,9 @@ class GatewayThread {
         [future, result = co_await function(*gateway_)] { future.set_value(result); });
   }
 
-  void run_gateway(int socket_descriptor, std::promise<LinuxRuntime*> promise) {
+  void run_gateway(SharedSocket socket, std::promise<LinuxRuntime*> promise) {
     const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create();
-    std::unique_ptr<Listener> listener = runtime->adopt_listener(socket_descriptor);
+    std::unique_ptr<Listener> listener = runtime->adopt_listener(std::move(socket));
     if (options_.certificate) {
       listener = create_tls_listener(*runtime, std::move(listener), options_.certificate);
     }

@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "common/log.h"
+#include "runtime/linux/connection_balancer.h"
 #include "runtime/linux/file_mapping.h"
 #include "runtime/linux/gather_list.h"
 #include "runtime/linux/tls_stream.h"
@@ -15,6 +16,7 @@
 namespace dodeca {
 namespace {
 
+using Connection = ConnectionBalancer::Connection;
 using Context = LinuxNetwork::Context;
 
 constexpr Duration kAcceptRetryDelay = 50ms;
@@ -64,17 +66,19 @@ bool bind_socket(const FileDescriptor& socket, Address address) {
 }
 
 // Accepted sockets inherit these options. Keepalive frees the connections of a lost machine.
-FileDescriptor create_socket() {
+FileDescriptor create_socket(Address address) {
   FileDescriptor result(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (result.is_valid()) {
     enable_option(result, IPPROTO_TCP, TCP_NODELAY);
     enable_option(result, SOL_SOCKET, SO_KEEPALIVE);
+    // Loopback has no congestion, and the pacing of a default such as BBR only costs timers there.
+    if (address.is_loopback()) setsockopt(result.get(), IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
   }
   return result;
 }
 
 Result<FileDescriptor> open_listening_socket(Address address, bool joins_shared_port) {
-  FileDescriptor socket = create_socket();
+  FileDescriptor socket = create_socket(address);
   if (!socket.is_valid() || !enable_option(socket, SOL_SOCKET, SO_REUSEADDR) ||
       (joins_shared_port && !enable_option(socket, SOL_SOCKET, SO_REUSEPORT)) ||
       !bind_socket(socket, address) || listen(socket.get(), SOMAXCONN) != 0) {
@@ -85,10 +89,11 @@ Result<FileDescriptor> open_listening_socket(Address address, bool joins_shared_
 
 class TcpStream final : public Stream {
  public:
-  TcpStream(Context& context, FileDescriptor socket, Address remote_address)
+  TcpStream(Context& context, Connection connection)
       : context_(context),
-        socket_(context.poller, std::move(socket)),
-        remote_address_(remote_address) {}
+        socket_(context.poller, std::move(connection.socket)),
+        remote_address_(connection.remote_address),
+        charge_(std::move(connection.charge)) {}
 
   Task<Status> wait_until_connected(TimePoint deadline) {
     if (!co_await wait_until_ready(socket_.output, deadline)) {
@@ -194,6 +199,7 @@ class TcpStream final : public Stream {
   Context& context_;
   PolledDescriptor socket_;
   Address remote_address_;
+  std::shared_ptr<const void> charge_;
   std::size_t uninterrupted_read_size_ = 0;  // Since the event loop last ran.
 };
 
@@ -211,22 +217,29 @@ std::unique_ptr<Stream> apply_options(Context& context, std::unique_ptr<Stream> 
 
 class TcpListener final : public Listener {
  public:
-  TcpListener(Context& context, FileDescriptor socket, StreamOptions options)
+  // `balancer` may be null.
+  TcpListener(Context& context, FileDescriptor socket, StreamOptions options,
+              std::shared_ptr<ConnectionBalancer> balancer)
       : context_(context),
         socket_(context.poller, std::move(socket)),
-        options_(std::move(options)) {}
+        options_(std::move(options)) {
+    if (balancer) member_.emplace(std::move(balancer), context.poller, socket_.input.became_ready);
+  }
 
   Task<Result<std::unique_ptr<Stream>>> accept() override {
     bool has_logged_error = false;
     while (true) {
+      if (auto connection = member_ ? member_->take_connection() : std::nullopt) {
+        co_return create_stream(std::move(*connection));
+      }
       SocketAddress remote;
       const int socket =
           accept4(socket_.get(), remote.get_pointer(), &remote.size, SOCK_NONBLOCK | SOCK_CLOEXEC);
       if (socket >= 0) {
-        co_return apply_options(
-            context_,
-            std::make_unique<TcpStream>(context_, FileDescriptor(socket), remote.get_address()),
-            socket, options_, TlsRole::kServer);
+        Connection connection{FileDescriptor(socket), remote.get_address()};
+        if (!member_) co_return create_stream(std::move(connection));
+        member_->assign_connection(std::move(connection));
+        continue;
       }
       const int error_number = errno;
       if (error_number == EAGAIN) {
@@ -245,9 +258,16 @@ class TcpListener final : public Listener {
   Address get_address() const override { return get_local_address(socket_.get()); }
 
  private:
+  std::unique_ptr<Stream> create_stream(Connection connection) {
+    const int socket = connection.socket.get();
+    return apply_options(context_, std::make_unique<TcpStream>(context_, std::move(connection)),
+                         socket, options_, TlsRole::kServer);
+  }
+
   Context& context_;
   PolledDescriptor socket_;
   StreamOptions options_;
+  std::optional<ConnectionBalancer::Member> member_;
 };
 
 }  // namespace
@@ -255,14 +275,14 @@ class TcpListener final : public Listener {
 Result<std::unique_ptr<Listener>> LinuxNetwork::listen(Address address, StreamOptions options) {
   Result<FileDescriptor> socket = open_listening_socket(address, /*joins_shared_port=*/false);
   DODECA_RETURN_IF_ERROR(socket);
-  return adopt_listener(std::move(*socket), std::move(options));
+  return std::make_unique<TcpListener>(context_, std::move(*socket), std::move(options), nullptr);
 }
 
 Task<Result<std::unique_ptr<Stream>>> LinuxNetwork::connect(Address address,
                                                             std::uint32_t source_host,
                                                             StreamOptions options,
                                                             TimePoint deadline) {
-  FileDescriptor socket = create_socket();
+  FileDescriptor socket = create_socket(address);
   if (!socket.is_valid()) co_return make_socket_error("connect to", address, errno);
   // Without IP_BIND_ADDRESS_NO_PORT, bind would reserve a source port for all destinations.
   if (source_host != 0 && !(enable_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT) &&
@@ -274,12 +294,12 @@ Task<Result<std::unique_ptr<Stream>>> LinuxNetwork::connect(Address address,
   if (::connect(descriptor, remote.get_pointer(), remote.size) != 0 && errno != EINPROGRESS) {
     co_return make_socket_error("connect to", address, errno);
   }
-  auto stream = std::make_unique<TcpStream>(context_, std::move(socket), address);
+  auto stream = std::make_unique<TcpStream>(context_, Connection{std::move(socket), address});
   DODECA_CO_RETURN_IF_ERROR(co_await stream->wait_until_connected(deadline));
   co_return apply_options(context_, std::move(stream), descriptor, options, TlsRole::kClient);
 }
 
-Result<std::vector<int>> LinuxNetwork::open_shared_sockets(Address address, int count) {
+Result<std::vector<SharedSocket>> LinuxNetwork::open_shared_sockets(Address address, int count) {
   std::vector<FileDescriptor> sockets;
   for (int index = 0; index < count; ++index) {
     // The first socket binds exclusively, so it cannot join the sockets of another process.
@@ -290,14 +310,16 @@ Result<std::vector<int>> LinuxNetwork::open_shared_sockets(Address address, int 
     address = get_local_address(socket->get());
     sockets.push_back(std::move(*socket));
   }
-  std::vector<int> descriptors(sockets.size());
-  std::ranges::transform(sockets, descriptors.begin(), &FileDescriptor::release);
-  return descriptors;
+  const auto balancer = std::make_shared<ConnectionBalancer>();
+  std::vector<SharedSocket> shared_sockets;
+  shared_sockets.reserve(sockets.size());
+  for (FileDescriptor& socket : sockets) shared_sockets.push_back({socket.release(), balancer});
+  return shared_sockets;
 }
 
-std::unique_ptr<Listener> LinuxNetwork::adopt_listener(FileDescriptor socket,
-                                                       StreamOptions options) {
-  return std::make_unique<TcpListener>(context_, std::move(socket), std::move(options));
+std::unique_ptr<Listener> LinuxNetwork::adopt_listener(SharedSocket socket) {
+  return std::make_unique<TcpListener>(context_, FileDescriptor(socket.descriptor), StreamOptions(),
+                                       std::move(socket.balancer));
 }
 
 }  // namespace dodeca

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "runtime/linux/linux_runtime.h"
 #include "runtime/linux/poller.h"
 #include "runtime/linux/receive_buffer.h"
 #include "runtime/network.h"
@@ -25,8 +26,8 @@ class LinuxNetwork final : public Network {
                                                 StreamOptions options, TimePoint deadline) override;
 
   // See LinuxRuntime.
-  static Result<std::vector<int>> open_shared_sockets(Address address, int count);
-  std::unique_ptr<Listener> adopt_listener(FileDescriptor socket, StreamOptions options);
+  static Result<std::vector<SharedSocket>> open_shared_sockets(Address address, int count);
+  std::unique_ptr<Listener> adopt_listener(SharedSocket socket);
 
  private:
   Context context_;

@@ -75,11 +75,11 @@ class EpollRuntime final : public LinuxRuntime {
   void post_callback(std::function<void()> callback) override {
     callbacks_.post_callback(std::move(callback));
   }
-  Result<std::vector<int>> open_shared_sockets(Address address, int count) override {
+  Result<std::vector<SharedSocket>> open_shared_sockets(Address address, int count) override {
     return LinuxNetwork::open_shared_sockets(address, count);
   }
-  std::unique_ptr<Listener> adopt_listener(int socket_descriptor) override {
-    return network_.adopt_listener(FileDescriptor(socket_descriptor), {});
+  std::unique_ptr<Listener> adopt_listener(SharedSocket socket) override {
+    return network_.adopt_listener(std::move(socket));
   }
 
  private:

@@ -10,6 +10,14 @@
 
 namespace dodeca {
 
+class ConnectionBalancer;
+
+// One of several listening sockets that share the connections to an address evenly.
+struct SharedSocket {
+  int descriptor = -1;
+  std::shared_ptr<ConnectionBalancer> balancer;
+};
+
 struct LinuxRuntimeOptions {
   // Uses TLS also between loopback addresses. Off because loopback traffic never leaves the
   // machine; tests turn it on to cover the encrypted path (journal/runtime-and-rpc.md).
@@ -41,10 +49,10 @@ class LinuxRuntime : public Runtime {
   virtual Task<> wait_for_termination_signal() = 0;
   // Runs `callback` on the thread of this runtime. This is the only thread-safe method.
   virtual void post_callback(std::function<void()> callback) = 0;
-  // Like Network::listen, but returns `count` socket descriptors that share the connections to
+  // Like Network::listen, but returns `count` sockets that share the connections to
   // `address`, for adopt_listener. Fails if another process listens on `address`.
-  virtual Result<std::vector<int>> open_shared_sockets(Address address, int count) = 0;
-  virtual std::unique_ptr<Listener> adopt_listener(int socket_descriptor) = 0;
+  virtual Result<std::vector<SharedSocket>> open_shared_sockets(Address address, int count) = 0;
+  virtual std::unique_ptr<Listener> adopt_listener(SharedSocket socket) = 0;
 
  private:
   template <class T>

@@ -40,7 +40,11 @@ Task<> read_and_destroy(std::unique_ptr<Stream> stream, Result<Buffer>& result) 
 }
 
 Task<> count_connections(std::unique_ptr<Listener> listener, int& count) {
-  while (co_await listener->accept()) ++count;
+  std::vector<std::unique_ptr<Stream>> streams;
+  while (auto stream = co_await listener->accept()) {
+    streams.push_back(std::move(*stream));
+    ++count;
+  }
 }
 
 class LinuxNetworkTest : public testing::Test {
@@ -210,9 +214,9 @@ TEST_F(LinuxNetworkTest, AcceptSurvivesDescriptorExhaustion) {
   EXPECT_EQ(accepted_count, 1);
 }
 
-TEST_F(LinuxNetworkTest, SharedSocketsDivideTheConnectionsAndExcludeOthers) {
+TEST_F(LinuxNetworkTest, SharedSocketsDivideTheConnectionsEvenlyAndExcludeOthers) {
   std::array<int, 2> counts{};
-  const std::vector<int> sockets = runtime_->open_shared_sockets(kLoopback, 2).value();
+  const std::vector<SharedSocket> sockets = runtime_->open_shared_sockets(kLoopback, 2).value();
   Address address;
   for (int index = 0; index < 2; ++index) {
     std::unique_ptr<Listener> listener = runtime_->adopt_listener(sockets[index]);
@@ -220,9 +224,11 @@ TEST_F(LinuxNetworkTest, SharedSocketsDivideTheConnectionsAndExcludeOthers) {
     scope_.spawn(count_connections(std::move(listener), counts[index]));
   }
   EXPECT_FALSE(runtime_->open_shared_sockets(address, 2));
-  for (int index = 0; index < 64; ++index) ASSERT_TRUE(connect_to(address));
-  while (counts[0] + counts[1] < 64) runtime_->run_task(runtime_->sleep_for(1ms));
-  EXPECT_THAT(counts, testing::Each(testing::Gt(0)));
+  for (int index = 0; index < 64; ++index) {
+    ASSERT_TRUE(connect_to(address));
+    while (counts[0] + counts[1] <= index) runtime_->run_task(runtime_->sleep_for(1ms));
+  }
+  EXPECT_THAT(counts, testing::Each(32));
 }
 
 }  // namespace
