@@ -9,7 +9,7 @@ import pytest
 
 from harness.cluster import JsonObject, wait_until
 from support.daemon import run_daemon
-from support.disk_faults import corrupt_data_block, put_single_row_object, roll_back_disks
+from support.disk_faults import ROW_SIZE, corrupt_data_block, put_single_row_object, roll_back_disks
 from support.objects import KIB, capture_error
 from support.observed_cluster import (
     EXIT_FAILURE,
@@ -32,6 +32,25 @@ def test_audit_fails_for_a_corrupt_piece_which_is_then_repaired(cluster: Observe
     corrupt_data_block(cluster, owners[3], objects.bodies["key"] or b"", slot=3)
     [piece] = run_failing_audit(cluster)["damaged_pieces"]
     assert (piece["node"], piece["bucket"], piece["key"]) == (owners[3], objects.bucket, "key")
+    cluster.verify_full_redundancy()
+
+
+@pytest.mark.parametrize("row", [0, 3])
+def test_read_reports_a_corrupt_cached_block_to_its_owner(
+    cluster: ObservedCluster, row: int
+) -> None:
+    objects = cluster.create_objects()
+    objects.put_object("key", 4 * ROW_SIZE)
+    cluster.verify_full_redundancy()
+    owner = cluster.query_json("object", "locate", objects.bucket, "key")["pieces"][3]["node"]
+    body = objects.bodies["key"] or b""
+    corrupt_data_block(cluster, owner, body[row * ROW_SIZE:], slot=3)
+
+    def read_and_check_log() -> bool:
+        assert objects.read_object("key") == body
+        return "corrupt" in cluster.read_log(owner)
+
+    wait_until(read_and_check_log, "the owner has discarded the block")
     cluster.verify_full_redundancy()
 
 

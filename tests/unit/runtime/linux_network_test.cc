@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 
+#include "runtime/linux/file_mapping.h"
 #include "runtime/linux/linux_runtime.h"
 #include "runtime/synchronization.h"
 #include "support/random.h"
@@ -94,6 +96,26 @@ TEST_P(LinuxStreamTest, TransfersLargeChainsInBothDirectionsAtOnce) {
     scope_.spawn(expect_content(**receiver, std::string(join_buffers(data).get_view())));
     scope_.spawn(send_and_close(**sender, data));
   }
+  runtime_->run_task(scope_.join_all());
+}
+
+TEST_P(LinuxStreamTest, SendsMappedRangesWithZerosForUnreadableBytes) {
+  constexpr std::size_t kFileSize = 8 << 20;
+  constexpr std::size_t kTruncatedSize = kFileSize - 100'000;
+  std::string content = Random(1).draw_bytes(kFileSize);
+  const auto file = std::make_shared<FileDescriptor>(memfd_create("segment", MFD_CLOEXEC));
+  ASSERT_EQ(write(file->get(), content.data(), kFileSize), kFileSize);
+  FileMapping mapping;
+  EXPECT_TRUE(mapping.map_cached_range(file, 0, kMinMappedSize - 1).empty());
+  EXPECT_TRUE(mapping.map_cached_range(file, kFileSize - 1, kMinMappedSize).empty());
+  const BufferChain data = {Buffer("first"), mapping.map_cached_range(file, 7, kMinMappedSize),
+                            mapping.map_cached_range(file, 1, kFileSize - 1), Buffer("last")};
+
+  ASSERT_EQ(ftruncate(file->get(), kTruncatedSize), 0);
+  std::fill(content.begin() + kTruncatedSize, content.end(), 0);
+  scope_.spawn(expect_content(
+      *server_, "first" + content.substr(7, kMinMappedSize) + content.substr(1) + "last"));
+  scope_.spawn(send_and_close(*client_, data));
   runtime_->run_task(scope_.join_all());
 }
 
