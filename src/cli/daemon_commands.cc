@@ -220,7 +220,7 @@ Result<Report> run_format(const Arguments& arguments) {
 std::uint32_t get_default_thread_count() {
   cpu_set_t cores;
   const int core_count = sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
-  return std::clamp(core_count / 4, 1, 8);
+  return std::clamp(core_count * 3 / 8, 1, 12);
 }
 
 Status validate_cache_size(const std::string& text) {

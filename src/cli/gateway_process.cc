@@ -124,7 +124,7 @@ class GatewayProcess {
       : runtime_(runtime),
         options_(options),
         connections_(options.gateway.connection.credentials, options.listen_address.host,
-                     (options.thread_count + 1) / 2) {}
+                     (options.thread_count + 2) / 3) {}
 
   Task<Status> serve_until_signal() {
     Task<> signal = runtime_.wait_for_termination_signal();

@@ -178,8 +178,9 @@ Task<Result<BufferChain>> ReadAttempt::fetch_first_bytes(ByteInterval interval,
                                                          bool requires_full_stripe) {
   const RowIndex row_count = std::max<RowIndex>(get_first_row_count(range_), 1);
   RowFetch fetch(context_, find_first_extent(*record_, interval, row_count), requires_full_stripe);
-  for (int slot = 0; slot < kSlotCount; ++slot)
+  for (int slot = 0; slot < kSlotCount; ++slot) {
     fetch.add_blocks(route_, slot, responses_[slot].blocks);
+  }
   if (!fetch.is_complete()) {
     DODECA_CO_RETURN_IF_ERROR(co_await fetch.fetch_missing_blocks(key_, true));
   }

@@ -43,6 +43,7 @@ def create_argument_parser(name: str, description: str, example: str) -> argpars
     add("--node-capacity", default="1GiB", help="disk quota of each node")
     add("--gateways", type=make_integer_parser(1), default=1, help="gateway processes")
     add("--gateway-threads", type=make_integer_parser(1), help="instead of the gateway's default")
+    add("--no-gateway-cache", action="store_true", help="turn the gateways' object cache off")
     add("--set", action="append", default=[], metavar="KEY=VALUE", dest="settings",
         help="a cluster setting, as for `dodeca config set`; repeatable")
     add("--parent-directory", type=Path, default=REPOSITORY_ROOT / "build",
@@ -67,6 +68,8 @@ def start_benchmark_cluster(
         f"--gateways={arguments.gateways}",
         *(f"--set={setting}" for setting in arguments.settings),
     ]
+    if arguments.no_gateway_cache:
+        up_arguments.append("--no-gateway-cache")
     if arguments.gateway_threads:
         up_arguments.append(f"--gateway-threads={arguments.gateway_threads}")
     return start_cluster(directory, up_arguments, arguments.keep)
