@@ -5,7 +5,7 @@
 namespace dodeca {
 namespace {
 
-constexpr std::size_t kRowsPerBatch = 2;  // 1 MiB.
+const std::size_t kRowsPerBatch = EXPERIMENT(WBATCH, 2);  // 1 MiB.
 constexpr int kWindowBatchCount = 4;
 // An owner with this many unanswered batches misses the next ones, and repairs them later.
 constexpr int kMaxLagBatchCount = 10;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/check.h"
 #include "common/time.h"
 
 namespace dodeca {
@@ -14,7 +15,7 @@ class HedgePolicy {
   HedgePolicy(Duration min_delay, Duration max_delay)
       : min_delay_(min_delay), max_delay_(max_delay), delay_(max_delay) {}
 
-  Duration get_delay() const { return delay_; }
+  Duration get_delay() const { return EXPERIMENT(HEDGE_US, -1) >= 0 ? Duration(EXPERIMENT(HEDGE_US, -1) * 1us) : delay_; }
 
   // The steps balance when one round in 20 takes more than two thirds of the delay.
   void record_round(Duration latency) {
@@ -25,6 +26,7 @@ class HedgePolicy {
   }
 
   bool try_take_token() {
+    if (EXPERIMENT(UNLIMITED, 0)) return true;
     if (token_count_ == 0) return false;
     --token_count_;
     return true;

@@ -7,7 +7,7 @@ namespace dodeca {
 namespace {
 
 // An object of up to 1 MiB takes one round trip.
-constexpr RowIndex kFirstRowCount = 2;
+const RowIndex kFirstRowCount = EXPERIMENT(FIRST, 2);
 constexpr std::uint64_t kMaxBlobSize = 1ULL << 42;
 
 RowIndex get_first_row_count(const ByteRange& range) {
@@ -122,7 +122,7 @@ Task<Status> ReadAttempt::collect_records() {
   };
   return run_owner_round(
       context_.connection, route_,
-      {.hedge_policy = &context_.first_round_policy, .retry_deadline = deadline_}, std::move(send),
+      {.initial_slots = EXPERIMENT(ALL, 0) ? SlotSet::make_full() : SlotSet(), .hedge_policy = &context_.first_round_policy, .retry_deadline = deadline_}, std::move(send),
       handle);
 }
 

@@ -3,9 +3,9 @@
 namespace dodeca {
 namespace {
 
-constexpr std::uint64_t kMinReadAhead = 2 * kRowSize;
-constexpr std::uint64_t kMaxReadAhead = 16 * kRowSize;
-constexpr RowIndex kMaxBatchRowCount = 4;
+const std::uint64_t kMinReadAhead = EXPERIMENT(MINAHEAD, 2) * kRowSize;
+const std::uint64_t kMaxReadAhead = EXPERIMENT(AHEAD, 16) * kRowSize;
+const RowIndex kMaxBatchRowCount = EXPERIMENT(BATCH, 4);
 constexpr std::size_t kMaxBatchCount = 8;
 // With more blobs than this, asking whether a renewal is needed is cheaper than the renewal.
 constexpr std::size_t kMaxUncheckedRenewalCount = 16;

@@ -14,7 +14,10 @@
 
 namespace dodeca {
 
-inline constexpr std::size_t kMaxBlockSize = 64 << 10;
+#ifndef UNIT_KIB
+#define UNIT_KIB 64
+#endif
+inline constexpr std::size_t kMaxBlockSize = UNIT_KIB << 10;
 inline constexpr std::size_t kRowSize = kMaxBlockSize * kDataSlotCount;
 
 using RowIndex = std::uint32_t;

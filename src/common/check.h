@@ -1,4 +1,6 @@
 #pragma once
+#include <cstdlib>
+#define EXPERIMENT(name, fallback) ([] { static const long value = std::getenv("X_" #name) ? std::atol(std::getenv("X_" #name)) : long(fallback); return value; }())
 
 #include <string_view>
 

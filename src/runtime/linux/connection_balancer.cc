@@ -1,5 +1,6 @@
 #include "runtime/linux/connection_balancer.h"
 
+#include "common/check.h"
 namespace dodeca {
 namespace {
 
@@ -26,7 +27,7 @@ void ConnectionBalancer::Member::assign_connection(Connection connection) {
   const std::lock_guard lock(balancer_->mutex_);
   Member* target = this;
   for (Member* member : balancer_->members_) {
-    if (member->charge_.use_count() < target->charge_.use_count() &&
+    if (EXPERIMENT(BALANCE, 1) && member->charge_.use_count() < target->charge_.use_count() &&
         member->queue_.size() < kMaxQueueLength) {
       target = member;
     }

@@ -35,7 +35,7 @@ bool is_resident(char* mapping, std::uint64_t offset, std::size_t size) {
 
 Buffer FileMapping::map_cached_range(const std::shared_ptr<const FileDescriptor>& file,
                                      std::uint64_t offset, std::size_t size) {
-  if (size < kMinMappedSize) return {};
+  if (size < kMinMappedSize || !EXPERIMENT(SENDFILE, 1)) return {};
   if (offset + size > mapping_.size()) {
     const std::size_t mapping_size = std::max(std::bit_ceil(offset + size), kMinMappingSize);
     auto* address =

@@ -71,8 +71,9 @@ FileDescriptor create_socket(Address address) {
   if (result.is_valid()) {
     enable_option(result, IPPROTO_TCP, TCP_NODELAY);
     enable_option(result, SOL_SOCKET, SO_KEEPALIVE);
+    if (const int size = EXPERIMENT(SNDBUF, 0) << 10) setsockopt(result.get(), SOL_SOCKET, SO_SNDBUF, &size, sizeof(size));
     // Loopback has no congestion, and the pacing of a default such as BBR only costs timers there.
-    if (address.is_loopback()) setsockopt(result.get(), IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
+    if (EXPERIMENT(RENO, 1) && address.is_loopback()) setsockopt(result.get(), IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
   }
   return result;
 }
@@ -108,7 +109,7 @@ class TcpStream final : public Stream {
 
   Task<Result<Buffer>> read(TimePoint deadline) override { return receive_bytes({}, deadline); }
   Task<Result<Buffer>> read_into(const Buffer& destination, TimePoint deadline) override {
-    return receive_bytes(destination, deadline);
+    return receive_bytes(EXPERIMENT(DIRECT, 1) ? destination : Buffer(), deadline);
   }
 
   Task<Status> write(BufferChain data, TimePoint deadline) override {
@@ -306,7 +307,8 @@ Result<std::vector<SharedSocket>> LinuxNetwork::open_shared_sockets(Address addr
     Result<FileDescriptor> socket = open_listening_socket(address, /*joins_shared_port=*/index > 0);
     DODECA_RETURN_IF_ERROR(socket);
     enable_option(*socket, SOL_SOCKET, SO_REUSEPORT);
-    setsockopt(socket->get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentSize, sizeof(int));
+    const int lowat = EXPERIMENT(LOWAT, kMaxUnsentSize >> 10) << 10;
+    setsockopt(socket->get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &lowat, sizeof(int));
     address = get_local_address(socket->get());
     sockets.push_back(std::move(*socket));
   }
