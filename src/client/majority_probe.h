@@ -21,6 +21,8 @@ class MajorityProbe {
   Task<Status> wait_for_majority(TimePoint deadline);
   // The two steps of wait_for_majority. The first returns the sequence number, and requires a map.
   std::uint64_t start_probe(TimePoint deadline);
+  // No probe that was sent before this call answers for the result.
+  std::uint64_t get_next_sequence_number() const { return last_sequence_number_ + 1; }
   Task<bool> wait_for_probe(std::uint64_t sequence_number, TimePoint deadline);
   // Returns an upper bound of the epochs that were committed before start_probe, if the replies
   // prove one. Requires: wait_for_probe has returned true for `sequence_number`.

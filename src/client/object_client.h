@@ -10,7 +10,6 @@
 #include "client/cluster_connection.h"
 #include "client/multipart_protocol.h"
 #include "client/object_cache.h"
-#include "client/version_validator.h"
 
 namespace dodeca {
 
@@ -45,8 +44,8 @@ enum class DeletionMarkPolicy : std::uint8_t {
 
 struct ObjectClientOptions {
   DeletionMarkPolicy mark_policy = DeletionMarkPolicy::kWait;
-  std::shared_ptr<ObjectCache> cache;  // May be null. Clients of one cluster can share it.
-  int min_probe_concurrency = kDefaultMinProbeConcurrency;  // See VersionValidator.
+  std::shared_ptr<ObjectCache> cache;        // May be null. Clients of one cluster can share it.
+  std::optional<int> min_probe_concurrency;  // See VersionValidator.
 };
 
 // Thread-confined. It must outlive its readers and writers.

@@ -7,6 +7,13 @@
 namespace dodeca {
 namespace {
 
+// A probe costs 5 requests and saves 3 per validation, so several validations must share it.
+constexpr int kMinProbeConcurrency = 4;
+constexpr Duration kMinProbeInterval = 2ms;
+// In a smaller cluster, requests share their messages, and 3 cost about as much as 6.
+constexpr std::size_t kMinProbeNodeCount = 64;
+// From the replies of the owners, so that a load that delays both does not disable the short
+// quorum.
 constexpr Duration kProbeTimeout = 25ms;
 // Reads do not need the monitors, so they stop waiting for them after a timeout.
 constexpr Duration kProbeSuspension = 250ms;
@@ -17,17 +24,17 @@ Task<Result<bool>> VersionValidator::validate_version(const GroupRoute& route,
                                                       const WriteRecord& record,
                                                       TimePoint deadline) {
   const std::shared_ptr<int> token = concurrency_token_;
-  const TimePoint now = connection_.get_runtime().get_time();
   Replies replies;
-  if (token.use_count() > min_probe_concurrency_ && now >= probe_resume_time_) {
+  if (should_probe()) {
     const std::uint64_t sequence_number =
-        connection_.get_majority_probe().start_probe(now + kProbeTimeout);
+        connection_.get_majority_probe().get_next_sequence_number();
+    schedule_probe(sequence_number);
     DODECA_CO_RETURN_IF_ERROR(
         co_await collect_replies(route, record, kShortValidationQuorum, deadline, replies));
     if (replies.has_higher_version) co_return false;
     if (replies.has_staged_writes) {
       count_rare_path("validation is extended after a staged write");
-    } else if (co_await confirm_route(route, sequence_number, now + kProbeTimeout)) {
+    } else if (co_await confirm_route(route, sequence_number)) {
       count_rare_path("validation uses the short quorum");
       co_return replies.has_version;
     } else {
@@ -37,6 +44,26 @@ Task<Result<bool>> VersionValidator::validate_version(const GroupRoute& route,
   DODECA_CO_RETURN_IF_ERROR(
       co_await collect_replies(route, record, kValidationQuorum, deadline, replies));
   co_return replies.has_version && !replies.has_higher_version;
+}
+
+bool VersionValidator::should_probe() const {
+  return concurrency_token_.use_count() > min_probe_concurrency_.value_or(kMinProbeConcurrency) &&
+         (min_probe_concurrency_ || connection_.get_map()->nodes.size() >= kMinProbeNodeCount) &&
+         connection_.get_runtime().get_time() >= probe_resume_time_;
+}
+
+// The probe of a write serves as well, and then the timer sends none.
+void VersionValidator::schedule_probe(std::uint64_t sequence_number) {
+  required_sequence_number_ = sequence_number;
+  if (probe_timer_.is_pending()) return;
+  Runtime& runtime = connection_.get_runtime();
+  runtime.start_timer(probe_timer_, std::max(runtime.get_time(), next_probe_time_),
+                      [this, &runtime] {
+                        MajorityProbe& probe = connection_.get_majority_probe();
+                        next_probe_time_ = runtime.get_time() + kMinProbeInterval;
+                        if (probe.get_next_sequence_number() > required_sequence_number_) return;
+                        probe.start_probe(runtime.get_time() + kProbeSuspension);
+                      });
 }
 
 Task<Status> VersionValidator::collect_replies(const GroupRoute& route, const WriteRecord& record,
@@ -82,8 +109,8 @@ SlotSet VersionValidator::choose_slots(const GroupRoute& route, SlotSet candidat
 
 // Returns whether the route had the latest changed_epoch at some time after the probe began.
 Task<bool> VersionValidator::confirm_route(const GroupRoute& route,
-                                           std::uint64_t probe_sequence_number,
-                                           TimePoint probe_deadline) {
+                                           std::uint64_t probe_sequence_number) {
+  const TimePoint probe_deadline = connection_.get_runtime().get_time() + kProbeTimeout;
   MajorityProbe& probe = connection_.get_majority_probe();
   if (!co_await probe.wait_for_probe(probe_sequence_number, probe_deadline)) {
     probe_resume_time_ = connection_.get_runtime().get_time() + kProbeSuspension;

@@ -37,8 +37,7 @@ class CacheScenarioTest : public testing::TestWithParam<int> {
   Machine& writer_ = *cluster_.get_gateways()[1];
 };
 
-INSTANTIATE_TEST_SUITE_P(ProbeConcurrency, CacheScenarioTest,
-                         testing::Values(1, kDefaultMinProbeConcurrency));
+INSTANTIATE_TEST_SUITE_P(ProbeConcurrency, CacheScenarioTest, testing::Values(1, 100));
 
 // They never learn that they were replaced, and still report the cached version as synced owners.
 TEST_P(CacheScenarioTest, ReplacedOwnersBehindAPartitionValidateNothing) {

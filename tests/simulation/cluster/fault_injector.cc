@@ -44,6 +44,7 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"gateway crashes", 1, &FaultInjector::crash_gateway},
       {"gateway interrupted in a write", 6, &FaultInjector::interrupt_write},
       {"commit delayed across a map change", 4, &FaultInjector::delay_commit},
+      {"cached read reaches only outdated owners", 5, &FaultInjector::read_from_outdated_owners},
       {"old disk", 4, &FaultInjector::install_old_disk},
       {"empty disk", 3, &FaultInjector::install_empty_disk},
       {"index lost", 2, &FaultInjector::remove_index},
@@ -386,6 +387,47 @@ bool FaultInjector::delay_commit() {
   schedule_step(commit_delay + step, [=, this] {
     hold_partition_for(duration + 2 * step, {{write.gateway}, cluster_.get_monitors()});
     change_group_map(*random_.draw_element(reached));
+  });
+  return true;
+}
+
+// One gateway caches a key. Another one stages a write on only 10 owners, possibly commits it on
+// only 8, and reads it. The first one then reaches only the owners that have missed the most.
+bool FaultInjector::read_from_outdated_owners() {
+  const Operation write = draw_write();
+  const MachineList readers = subtract_machines(cluster_.get_gateways(), {write.gateway});
+  const Operation read{draw_choice(random_, {OperationKind::kGet, OperationKind::kHead}),
+                       random_.draw_element(readers), write.key_index};
+  if (cluster_.get_options().cache_bytes == 0 || !write.gateway->is_running()) return false;
+  MachineList owners = cluster_.list_owners(cluster_.workload.get_key(write.key_index));
+  random_.shuffle_elements(owners);
+  const auto take_owners = [&](int count) {
+    return MachineList(owners.begin(), owners.begin() + count);
+  };
+  const MachineList unstaged = take_owners(kSlotCount - kWriteQuorum);
+  const MachineList uncommitted =
+      take_owners(kSlotCount - draw_choice(random_, {kWriteQuorum, kReadQuorum}));
+  const MachineList unreachable =
+      subtract_machines(owners, take_owners(random_.draw_between(2, 5)));
+  const Duration step = 4 * cluster_.get_options().get_max_step_latency() + 40ms;
+
+  // Enough for the cache to regard a frequently written key as stable.
+  for (int count = 0; count < 10; ++count) cluster_.workload.start_operation(read);
+  const Duration commit_delay = start_write_with_delayed_commit(write);
+  const Duration read_delay = commit_delay + 3 * step;
+  cluster_.workload.suspend_bursts(read_delay);
+  hold_partition_for(read_delay + step, {{write.gateway}, unstaged});
+  schedule_step(commit_delay,
+                [=, this] { hold_partition_for(4 * step, {{write.gateway}, uncommitted}); });
+  schedule_step(commit_delay + step, [=, this] {
+    cluster_.workload.start_operation({OperationKind::kHead, write.gateway, write.key_index});
+  });
+  if (random_.draw_bool(0.3)) {
+    schedule_step(commit_delay + 2 * step, [=, this] { change_group_map(*owners.back()); });
+  }
+  schedule_step(read_delay, [=, this] {
+    hold_partition_for(3 * step, {{read.gateway}, unreachable});
+    cluster_.workload.start_operation(read);
   });
   return true;
 }

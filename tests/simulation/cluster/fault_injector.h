@@ -61,6 +61,7 @@ class FaultInjector {
   bool crash_gateway();
   bool interrupt_write();
   bool delay_commit();
+  bool read_from_outdated_owners();
   bool install_old_disk();
   bool install_empty_disk();
   bool remove_index();

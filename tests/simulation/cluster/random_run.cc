@@ -39,7 +39,7 @@ ClusterOptions draw_cluster_options(Random& random) {
     options.settings["max_write_duration"] = draw_choice(random, {"2s", "2s", "3s", "6s"});
   }
   options.cache_bytes = draw_choice(random, {0, 16 << 10, 2 << 20, 16 << 20});
-  options.min_probe_concurrency = draw_choice(random, {1, 1, 2, kDefaultMinProbeConcurrency});
+  options.min_probe_concurrency = draw_choice(random, {1, 1, 2, 100});
   return options;
 }
 

@@ -32,7 +32,7 @@ struct ClusterOptions {
   LatencyDistribution disk_latency;
   std::uint64_t reserve_file_bytes = 0;  // Of each node.
   std::size_t cache_bytes = 0;           // Of each gateway.
-  int min_probe_concurrency = kDefaultMinProbeConcurrency;
+  std::optional<int> min_probe_concurrency;
 };
 
 enum class MachineKind { kMonitor, kNode, kGateway };

@@ -1,3 +1,4 @@
+#include "client/version_validator.h"
 #include "fake_cluster.h"
 
 namespace dodeca {
@@ -5,7 +6,7 @@ namespace {
 
 class CachedReadTest : public testing::Test, public FakeCluster {
  protected:
-  explicit CachedReadTest(int min_probe_concurrency = kDefaultMinProbeConcurrency) {
+  explicit CachedReadTest(std::optional<int> min_probe_concurrency = {}) {
     client = &gateway.adopt_object(ObjectClient::create(
         *connection, {.cache = cache_, .min_probe_concurrency = min_probe_concurrency}));
   }
@@ -47,8 +48,7 @@ class AnyQuorumTest : public CachedReadTest, public testing::WithParamInterface<
   AnyQuorumTest() : CachedReadTest(GetParam()) {}
 };
 
-INSTANTIATE_TEST_SUITE_P(ProbeConcurrency, AnyQuorumTest,
-                         testing::Values(1, kDefaultMinProbeConcurrency));
+INSTANTIATE_TEST_SUITE_P(ProbeConcurrency, AnyQuorumTest, testing::Values(1, 100));
 
 TEST_P(AnyQuorumTest, HitsAskAllOwnersEquallyAndOnlyForTags) {
   const WriteRecord record = cache_version("content");
@@ -130,6 +130,28 @@ TEST_F(ShortQuorumTest, StopsWaitingForFrozenMonitors) {
   EXPECT_EQ(run_read(), "content");
   EXPECT_EQ(run_read(), "content");
   EXPECT_LT(elapsed_time, 5ms);
+}
+
+TEST_F(CachedReadTest, ConcurrentHitsShareProbesOnlyInALargeCluster) {
+  constexpr int kReadCount = 400;
+  cache_version("content");
+  const auto run_reads = [&] {
+    reset_counts();
+    for (int index = 0; index < kReadCount; ++index) {
+      gateway.spawn([](Task<Result<std::string>> read) -> Task<> {
+        const Result<std::string> content = co_await read;
+        EXPECT_EQ(content, "content");
+      }(read_object(kKey)));
+      simulator.run_for(50us);
+    }
+    simulator.run_for(100ms);
+    return count_requests<GetTagRequest>();
+  };
+  EXPECT_EQ(run_reads(), kReadCount * kValidationQuorum);
+  map.nodes.resize(240, map.nodes.back());
+  commit_map();
+  EXPECT_LT(run_reads(), kReadCount * (kShortValidationQuorum + 0.5));
+  EXPECT_LT(monitors[1].probe_count, kReadCount / 20);
 }
 
 TEST_F(CachedReadTest, DeletesAndEmptyWritesStageARecord) {
