@@ -15,6 +15,12 @@ Duration get_max_transfer_time(std::size_t size) {
   return size * (Duration(1s) / kMinBytesPerSecond);
 }
 
+std::string_view get_date_text(WallSeconds now) {
+  thread_local std::pair<WallSeconds, std::string> date{now, format_http_date(now)};
+  if (date.first != now) date = {now, format_http_date(now)};
+  return date.second;
+}
+
 }  // namespace
 
 Task<HttpResult<void>> HttpConnection::receive_input(TimePoint deadline) {
@@ -109,7 +115,7 @@ Buffer HttpConnection::format_header(const HttpResponse& response) {
   fmt::memory_buffer text;
   fmt::format_to(fmt::appender(text), FMT_COMPILE("HTTP/1.1 {} {}\r\nDate: {}\r\n{}"),
                  response.status, get_reason_phrase(response.status),
-                 format_http_date(truncate_to_seconds(runtime_.get_wall_time())),
+                 get_date_text(truncate_to_seconds(runtime_.get_wall_time())),
                  response.header_lines);
   if (response.status != 204 && response.status != 304) {
     fmt::format_to(fmt::appender(text), FMT_COMPILE("Content-Length: {}\r\n"),

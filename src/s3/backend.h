@@ -22,21 +22,20 @@ class Backend {
   virtual ObjectClient& get_object_client() = 0;
 };
 
-// Returns the entry `name` of the buckets or the access keys. It reports an entry as missing only
-// after the monitors have confirmed that.
+// Returns the entry `name` of the buckets or the access keys, which keeps its map alive. It returns
+// null only after the monitors have confirmed that the entry is missing.
 template <class Value>
-Task<Result<std::optional<Value>>> find_map_entry(Backend& backend,
-                                                  std::map<std::string, Value> ClusterMap::* table,
-                                                  std::string name) {
-  const auto find_locally = [&]() -> std::optional<Value> {
-    const MapPointer map = backend.get_map();
+Task<Result<std::shared_ptr<const Value>>> find_map_entry(
+    Backend& backend, std::map<std::string, Value> ClusterMap::* table, const std::string& name) {
+  const auto find_locally = [&]() -> std::shared_ptr<const Value> {
+    MapPointer map = backend.get_map();
     const auto entry = ((*map).*table).find(name);
-    if (entry == ((*map).*table).end()) return std::nullopt;
-    return entry->second;
+    if (entry == ((*map).*table).end()) return nullptr;
+    return {std::move(map), &entry->second};
   };
-  if (std::optional<Value> value = find_locally()) co_return std::move(value);
+  if (std::shared_ptr<const Value> value = find_locally()) co_return std::move(value);
   const Status refreshed = co_await backend.refresh_map();
-  std::optional<Value> value = find_locally();
+  std::shared_ptr<const Value> value = find_locally();
   if (!value && !refreshed) co_return Failure(refreshed.error());
   co_return std::move(value);
 }

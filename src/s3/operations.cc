@@ -36,7 +36,7 @@ Task<S3Result<BucketId>> find_bucket(Backend& backend, std::string name) {
   };
   // The deletion may have finished since the local map.
   if (is_marked()) DODECA_CO_RETURN_IF_ERROR(co_await backend.refresh_map());
-  const Result<std::optional<Bucket>> bucket =
+  const Result<std::shared_ptr<const Bucket>> bucket =
       co_await find_map_entry(backend, &ClusterMap::buckets, name);
   DODECA_CO_RETURN_IF_ERROR(bucket);
   if (!*bucket) co_return make_s3_error(kNoSuchBucket, "bucket={} does not exist", name);

@@ -74,14 +74,14 @@ Task<S3Result<S3Service::Identity>> S3Service::authenticate_request(const S3Requ
   S3Result<Authorization> authorization =
       parse_authorization(request, region_, runtime_.get_wall_time());
   DODECA_CO_RETURN_IF_ERROR(authorization);
-  Result<std::optional<AccessKey>> key = co_await find_map_entry(
+  const Result<std::shared_ptr<const AccessKey>> key = co_await find_map_entry(
       backend_, &ClusterMap::access_keys, std::string(authorization->access_key_id));
   DODECA_CO_RETURN_IF_ERROR(key);
   if (!*key) co_return make_s3_error(kInvalidAccessKeyId, "the access key id does not exist");
   S3Result<SignatureChain> signatures =
       verifier_.verify_request(request, std::move(*authorization), (*key)->secret);
   DODECA_CO_RETURN_IF_ERROR(signatures);
-  co_return Identity{std::move(*signatures), std::move((*key)->scope)};
+  co_return Identity{std::move(*signatures), (*key)->scope};
 }
 
 HttpResponse S3Service::finish_response(S3Result<HttpResponse> result, std::string_view path) {
