@@ -65,5 +65,28 @@ TEST_P(CacheScenarioTest, CollectedTombstoneDoesNotReviveTheCachedVersion) {
   EXPECT_TRUE(run_operation(OperationKind::kGet, reader_));
 }
 
+// The followers hold the new map in their logs, but have not learned that it is committed.
+TEST(MapConfirmationTest, ProbeProvesNoBoundBelowACommittedMap) {
+  CheckedCluster cluster(1, {});
+  cluster.simulator.run_for(5s);
+  Machine& gateway = *cluster.get_gateways()[0];
+  MajorityProbe& probe = gateway.connection->get_majority_probe();
+  const auto find_max_epoch = [&] {
+    const TimePoint deadline = gateway.process->get_time() + 1s;
+    const std::uint64_t sequence_number = probe.get_next_sequence_number();
+    EXPECT_TRUE(cluster.simulator.run_task(*gateway.process, probe.wait_for_majority(deadline)));
+    return probe.find_max_committed_epoch(sequence_number);
+  };
+  const Epoch epoch = cluster.get_map().epoch;
+  EXPECT_EQ(find_max_epoch(), epoch);
+  cluster.crash_machine(*cluster.get_nodes()[0], CrashMode::kKill);
+  cluster.add_map_observer([&](const ClusterMap& previous, const ClusterMap& /*next*/) {
+    if (previous.epoch == epoch) cluster.add_partition({{&cluster.get_leader()}});
+  });
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_map().epoch > epoch; }, 60s));
+  EXPECT_EQ(find_max_epoch(), std::nullopt);
+  EXPECT_EQ(probe.get_highest_epoch(), epoch);
+}
+
 }  // namespace
 }  // namespace dodeca

@@ -391,14 +391,27 @@ bool FaultInjector::delay_commit() {
   return true;
 }
 
-// One gateway caches a key. Another one stages a write on only 10 owners, possibly commits it on
-// only 8, and reads it. The first one then reaches only the owners that have missed the most.
 bool FaultInjector::read_from_outdated_owners() {
   const Operation write = draw_write();
   const MachineList readers = subtract_machines(cluster_.get_gateways(), {write.gateway});
   const Operation read{draw_choice(random_, {OperationKind::kGet, OperationKind::kHead}),
                        random_.draw_element(readers), write.key_index};
-  if (cluster_.get_options().cache_bytes == 0 || !write.gateway->is_running()) return false;
+  if (cluster_.get_options().cache_bytes == 0) return false;
+  const Duration step = 4 * cluster_.get_options().get_max_step_latency();
+  cluster_.workload.suspend_bursts(3 * step);
+  schedule_step(step, [=, this] { cluster_.workload.start_operation(read); });
+  // Enough for the cache to regard a frequently written key as stable.
+  schedule_step(2 * step, [=, this] {
+    for (int count = 0; count < 10; ++count) cluster_.workload.start_operation(read);
+  });
+  schedule_step(3 * step, [=, this] { hide_write_from_read(write, read); });
+  return true;
+}
+
+// Stages `write` on only 10 owners, possibly commits it on only 8, and reads it on its gateway.
+// `read` then reaches only the owners that have missed the most.
+void FaultInjector::hide_write_from_read(const Operation& write, const Operation& read) {
+  if (!write.gateway->is_running()) return;
   MachineList owners = cluster_.list_owners(cluster_.workload.get_key(write.key_index));
   random_.shuffle_elements(owners);
   const auto take_owners = [&](int count) {
@@ -408,17 +421,14 @@ bool FaultInjector::read_from_outdated_owners() {
   const MachineList uncommitted =
       take_owners(kSlotCount - draw_choice(random_, {kWriteQuorum, kReadQuorum}));
   const MachineList unreachable =
-      subtract_machines(owners, take_owners(random_.draw_between(2, 5)));
+      subtract_machines(owners, take_owners(draw_choice(random_, {2, 2, 3, 3, 4, 6})));
   const Duration step = 4 * cluster_.get_options().get_max_step_latency() + 40ms;
-
-  // Enough for the cache to regard a frequently written key as stable.
-  for (int count = 0; count < 10; ++count) cluster_.workload.start_operation(read);
   const Duration commit_delay = start_write_with_delayed_commit(write);
   const Duration read_delay = commit_delay + 3 * step;
   cluster_.workload.suspend_bursts(read_delay);
-  hold_partition_for(read_delay + step, {{write.gateway}, unstaged});
+  hold_partition_for(read_delay + 4 * step, {{write.gateway}, unstaged});
   schedule_step(commit_delay,
-                [=, this] { hold_partition_for(4 * step, {{write.gateway}, uncommitted}); });
+                [=, this] { hold_partition_for(7 * step, {{write.gateway}, uncommitted}); });
   schedule_step(commit_delay + step, [=, this] {
     cluster_.workload.start_operation({OperationKind::kHead, write.gateway, write.key_index});
   });
@@ -426,10 +436,9 @@ bool FaultInjector::read_from_outdated_owners() {
     schedule_step(commit_delay + 2 * step, [=, this] { change_group_map(*owners.back()); });
   }
   schedule_step(read_delay, [=, this] {
-    hold_partition_for(3 * step, {{read.gateway}, unreachable});
+    hold_partition_for(4 * step, {{read.gateway}, unreachable});
     cluster_.workload.start_operation(read);
   });
-  return true;
 }
 
 void FaultInjector::change_group_map(Machine& owner) {

@@ -44,6 +44,7 @@ class FaultInjector {
   // Returns the delay after which the write is staged and its commit is about to be sent.
   Duration start_write_with_delayed_commit(const Operation& write);
   void start_read(int key_index);
+  void hide_write_from_read(const Operation& write, const Operation& read);
   // Leases or restarts `owner`.
   void change_group_map(Machine& owner);
   Task<> request_lease(std::string node_name);
