@@ -1,10 +1,19 @@
 #include "client/quorum_read.h"
 
+#include "client/experiment.h"
 #include "client/owner_round.h"
 #include "common/rare_path.h"
 
 namespace dodeca {
 namespace {
+
+const bool kCoalescesReads = get_experiment_value("DODECA_COALESCE") != 0;
+const bool kSpreadsReads = get_experiment_value("DODECA_SPREAD") != 0;
+ExperimentCounter reads{"reads"};
+ExperimentCounter read_requests{"read_requests"};
+ExperimentCounter hits{"hits"};
+ExperimentCounter rejections{"rejections"};
+ExperimentCounter coalesced_reads{"coalesced_reads"};
 
 // An object of up to 1 MiB takes one round trip.
 constexpr RowIndex kFirstRowCount = 2;
@@ -110,6 +119,7 @@ Task<Status> ReadAttempt::collect_records() {
                                            .max_row_count = get_first_row_count(range_),
                                            .max_blob_count = BlobListCache::kMaxUncachedBlobCount,
                                            .accepts_stored_runs = true}](HolderIndex slot) mutable {
+    read_requests.increment();
     request.header = route_.make_header(slot);
     return context_.connection.get_rpc_client().call(route_.holders[slot].address, request,
                                                      kReadRequestTimeout);
@@ -120,10 +130,17 @@ Task<Status> ReadAttempt::collect_records() {
     responses_[slot] = std::move(response);
     return responses_[slot].is_synced ? Verdict::kAccepted : Verdict::kRetry;
   };
-  return run_owner_round(
-      context_.connection, route_,
-      {.hedge_policy = &context_.first_round_policy, .retry_deadline = deadline_}, std::move(send),
-      handle);
+  SlotSet initial_slots;
+  if (kSpreadsReads) {
+    const auto first_slot = context_.connection.get_runtime().draw_random() % kSlotCount;
+    for (int offset = 0; offset < kReadQuorum; ++offset)
+      initial_slots.insert((first_slot + offset) % kSlotCount);
+  }
+  return run_owner_round(context_.connection, route_,
+                         {.initial_slots = initial_slots & route_.available_slots,
+                          .hedge_policy = &context_.first_round_policy,
+                          .retry_deadline = deadline_},
+                         std::move(send), handle);
 }
 
 void ReadAttempt::choose_record() {
@@ -261,10 +278,12 @@ Task<Result<ReadResult>> read_through_cache(ReadContext& context, const GroupRou
         co_await context.validator.validate_version(route, *record, parameters.deadline);
     DODECA_CO_RETURN_IF_ERROR(is_latest);
     if (*is_latest) {
+      hits.increment();
       count_rare_path("cache serves a read");
       cached_result->record = *record;
       co_return std::move(*cached_result);
     }
+    rejections.increment();
     count_rare_path("validation rejects a cached version");
   }
   if (!is_stable) count_rare_path("read bypasses the cache for a changing key");
@@ -277,10 +296,8 @@ Task<Result<ReadResult>> read_through_cache(ReadContext& context, const GroupRou
   co_return result;
 }
 
-}  // namespace
-
-Task<Result<ReadResult>> read_latest_version(ReadContext& context, const ObjectKey& key,
-                                             ByteRange range) {
+Task<Result<ReadResult>> read_without_coalescing(ReadContext& context, const ObjectKey& key,
+                                                 ByteRange range) {
   const TimePoint deadline = context.connection.get_runtime().get_time() + kRetryTimeout;
   // Parts disappear without a tombstone of their own, and uploads are short-lived.
   const bool uses_cache = context.cache && key.kind == KeyKind::kObject;
@@ -291,6 +308,41 @@ Task<Result<ReadResult>> read_latest_version(ReadContext& context, const ObjectK
         return uses_cache ? read_through_cache(context, route, parameters)
                           : read_under_route(context, route, parameters);
       });
+}
+
+// The whole-object reads that wait for the next round, by the key of each running round.
+thread_local std::map<ObjectKey, std::vector<Future<Result<ReadResult>>>> waiting_reads;
+thread_local TaskScope coalesced_rounds;
+
+Task<> run_coalesced_rounds(ReadContext& context, ObjectKey key) {
+  const auto position = waiting_reads.find(key);
+  while (!position->second.empty()) {
+    const auto futures = std::exchange(position->second, {});
+    Result<ReadResult> result = co_await read_without_coalescing(context, key, {});
+    for (std::size_t index = 1; index < futures.size(); ++index) {
+      coalesced_reads.increment();
+      futures[index].set_value(result);
+    }
+    futures.front().set_value(std::move(result));
+  }
+  waiting_reads.erase(position);
+}
+
+Task<Result<ReadResult>> read_with_coalescing(ReadContext& context, const ObjectKey& key) {
+  const auto [position, is_first] = waiting_reads.try_emplace(key);
+  const Future<Result<ReadResult>> future = position->second.emplace_back();
+  if (is_first) coalesced_rounds.spawn(run_coalesced_rounds(context, key));
+  co_return co_await future;
+}
+
+}  // namespace
+
+Task<Result<ReadResult>> read_latest_version(ReadContext& context, const ObjectKey& key,
+                                             ByteRange range) {
+  reads.increment();
+  const bool is_whole_object = range.offset == 0 && range.length == UINT64_MAX;
+  return kCoalescesReads && is_whole_object ? read_with_coalescing(context, key)
+                                            : read_without_coalescing(context, key, range);
 }
 
 }  // namespace dodeca

@@ -1,5 +1,6 @@
 #include "client/version_validator.h"
 
+#include "client/experiment.h"
 #include "client/owner_round.h"
 #include "client/row_fetch.h"
 #include "common/rare_path.h"
@@ -18,6 +19,15 @@ constexpr Duration kProbeTimeout = 25ms;
 // Reads do not need the monitors, so they stop waiting for them after a timeout.
 constexpr Duration kProbeSuspension = 250ms;
 
+const int kProbeConcurrency = get_experiment_value("DODECA_PROBE_CONCURRENCY");
+// 1: two replies; 2: ignores staged writes; 3: does not require the version; 4: ignores the probe;
+// 5: four replies instead of six.
+const int kBrokenRule = get_experiment_value("DODECA_BROKEN_RULE");
+ExperimentCounter tag_requests{"tag_requests"};
+ExperimentCounter short_quorums{"short_quorums"};
+ExperimentCounter probe_timeouts{"probe_timeouts"};
+ExperimentCounter probed_validations{"probed_validations"};
+
 }  // namespace
 
 Task<Result<bool>> VersionValidator::validate_version(const GroupRoute& route,
@@ -28,25 +38,30 @@ Task<Result<bool>> VersionValidator::validate_version(const GroupRoute& route,
   if (should_probe()) {
     const std::uint64_t sequence_number =
         connection_.get_majority_probe().get_next_sequence_number();
+    probed_validations.increment();
     schedule_probe(sequence_number);
-    DODECA_CO_RETURN_IF_ERROR(
-        co_await collect_replies(route, record, kShortValidationQuorum, deadline, replies));
+    DODECA_CO_RETURN_IF_ERROR(co_await collect_replies(
+        route, record, kShortValidationQuorum - (kBrokenRule == 1), deadline, replies));
     if (replies.has_higher_version) co_return false;
-    if (replies.has_staged_writes) {
+    if (replies.has_staged_writes && kBrokenRule != 2) {
       count_rare_path("validation is extended after a staged write");
-    } else if (co_await confirm_route(route, sequence_number)) {
+    } else if (kBrokenRule == 4 || co_await confirm_route(route, sequence_number)) {
       count_rare_path("validation uses the short quorum");
+      short_quorums.increment();
       co_return replies.has_version;
     } else {
       count_rare_path("validation is extended after an unconfirmed map");
     }
   }
-  DODECA_CO_RETURN_IF_ERROR(
-      co_await collect_replies(route, record, kValidationQuorum, deadline, replies));
+  DODECA_CO_RETURN_IF_ERROR(co_await collect_replies(
+      route, record, kBrokenRule == 5 ? 4 : kValidationQuorum, deadline, replies));
   co_return replies.has_version && !replies.has_higher_version;
 }
 
 bool VersionValidator::should_probe() const {
+  if (kProbeConcurrency > 0)
+    return concurrency_token_.use_count() > kProbeConcurrency &&
+           connection_.get_runtime().get_time() >= probe_resume_time_;
   return concurrency_token_.use_count() > min_probe_concurrency_.value_or(kMinProbeConcurrency) &&
          (min_probe_concurrency_ || connection_.get_map()->nodes.size() >= kMinProbeNodeCount) &&
          connection_.get_runtime().get_time() >= probe_resume_time_;
@@ -70,6 +85,7 @@ Task<Status> VersionValidator::collect_replies(const GroupRoute& route, const Wr
                                                int quorum_size, TimePoint deadline,
                                                Replies& replies) {
   auto send = [this, &route, request = GetTagRequest{.key = record.key}](HolderIndex slot) mutable {
+    tag_requests.increment();
     request.header = route.make_header(slot);
     return connection_.get_rpc_client().call(route.holders[slot].address, request,
                                              kReadRequestTimeout);
@@ -77,7 +93,7 @@ Task<Status> VersionValidator::collect_replies(const GroupRoute& route, const Wr
   const auto handle = [&record, &replies](HolderIndex slot, const GetTagResponse& response) {
     if (!response.is_synced) return Verdict::kRetry;
     replies.slots.insert(slot);
-    replies.has_version |= response.highest_tag == record.version->tag;
+    replies.has_version |= kBrokenRule == 3 || response.highest_tag == record.version->tag;
     replies.has_higher_version |= response.highest_tag > record.version->tag;
     replies.has_staged_writes |= response.has_staged_writes;
     return Verdict::kAccepted;
@@ -113,6 +129,7 @@ Task<bool> VersionValidator::confirm_route(const GroupRoute& route,
   const TimePoint probe_deadline = connection_.get_runtime().get_time() + kProbeTimeout;
   MajorityProbe& probe = connection_.get_majority_probe();
   if (!co_await probe.wait_for_probe(probe_sequence_number, probe_deadline)) {
+    probe_timeouts.increment();
     probe_resume_time_ = connection_.get_runtime().get_time() + kProbeSuspension;
     co_return false;
   }
