@@ -47,7 +47,7 @@ def find_free_address(host: str) -> str:
         return f"{host}:{server.getsockname()[1]}"
 
 
-class StandInCluster:
+class MockCluster:
     """Monitors and stand-in nodes, which run until `stack` is closed."""
 
     def __init__(self, stack: contextlib.ExitStack, arguments: argparse.Namespace) -> None:
@@ -89,7 +89,7 @@ class StandInCluster:
         """Returns once the new nodes are up."""
         self._fleet_names.append(f"fleet{len(self._fleet_names)}")
         self._start_process(
-            self._fleet_names[-1], str(BUILD_DIRECTORY / "stand_in_nodes"),
+            self._fleet_names[-1], str(BUILD_DIRECTORY / "mock_nodes"),
             f"--first-rack={self._rack_count + 1}", f"--racks={rack_count}",
             f"--nodes-per-rack={self._arguments.nodes_per_rack}",
             f"--threads={self._arguments.threads}",
@@ -161,7 +161,7 @@ class StandInCluster:
         return max_count / duration_s / 1e6
 
 
-def run_trial(cluster: StandInCluster, trial_index: int, idle_s: float) -> dict[str, float]:
+def run_trial(cluster: MockCluster, trial_index: int, idle_s: float) -> dict[str, float]:
     racks = [f"--rack=r{(trial_index + offset) % 12 + 1:02}" for offset in (0, 5, 6)]
     time_change, time_command = cluster.time_map_change, cluster.time_command
     return {
@@ -188,7 +188,7 @@ def run_benchmark() -> int:
     samples = defaultdict(list)
     with contextlib.ExitStack() as stack:
         start_time = time.monotonic()
-        cluster = StandInCluster(stack, arguments)
+        cluster = MockCluster(stack, arguments)
         cluster.add_racks(arguments.racks)
         print(f"{arguments.racks * arguments.nodes_per_rack} stand-in nodes in {arguments.racks}"
               f" racks registered in {time.monotonic() - start_time:.1f} s.", flush=True)

@@ -23,13 +23,14 @@ function(add_test_directory name directory)
   endif()
 endfunction()
 
-foreach(module common runtime rpc codec map raft store client node monitor s3 cli)
+foreach(module common runtime rpc codec map raft store cluster object node monitor s3 cli)
   add_test_directory(${module}_test unit/${module} dodeca_${module})
 endforeach()
 add_test_directory(raft_simulation simulation/raft dodeca_raft)
-add_test_directory(cluster_simulation simulation/cluster dodeca_monitor dodeca_node)
+add_test_directory(cluster_simulation simulation/cluster dodeca_monitor dodeca_node dodeca_object)
 add_test_directory(week_simulation simulation/week dodeca_monitor)
 
+target_link_libraries(object_test PRIVATE dodeca_node)  # Its fake node scans like a real one.
 add_dependencies(cli_test dodeca)  # The tests of `dodeca local` run the executable.
 if(NOT DODECA_SANITIZERS)
   target_link_libraries(cluster_simulation PRIVATE jemalloc)

@@ -28,20 +28,20 @@ REMOVALS = {
         "src/node/shard_table.cc", "changed_epoch == header.changed_epoch", "changed_epoch > 0"
     ),
     "barrier": Removal(
-        "src/node/reconciler.cc",
+        "src/node/reconciliation/reconciler.cc",
         "if (const SlotSet slots = find_barrier_sources(shard);",
         "shard.completed_barrier_epoch = epoch; co_return Status(); {}",
     ),
     "probe": Removal(
-        "src/client/quorum_write.cc", "DODECA_CO_RETURN_IF_ERROR(co_await probe_result_);", ""
+        "src/object/write/quorum_write.cc", "DODECA_CO_RETURN_IF_ERROR(co_await probe_result_);", ""
     ),
-    "write-back": Removal("src/client/quorum_read.cc", "if (needs_write_back)", "if (false)"),
+    "write-back": Removal("src/object/read/quorum_read.cc", "if (needs_write_back)", "if (false)"),
     "sync": Removal(
-        "src/node/reconciler.cc",
+        "src/node/reconciliation/reconciler.cc",
         "DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_records(",
-        "if (!table_.is_tenured(shard)) {}",
+        "if (!table_.has_synced_as_owner(shard)) {}",
     ),
-    "verification": Removal("src/node/reconciler.cc", "else if (is_complete)", "else"),
+    "verification": Removal("src/node/reconciliation/reconciler.cc", "else if (is_complete)", "else"),
 }
 
 

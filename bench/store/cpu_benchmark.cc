@@ -113,7 +113,7 @@ class CpuBenchmark {
   std::vector<std::uint64_t> draw_key_numbers(std::uint64_t count) {
     std::vector<std::uint64_t> key_numbers(count);
     for (std::uint64_t& number : key_numbers) {
-      number = bench_.runtime->draw_random() % latest_writes_.size();
+      number = bench_.runtime->generate_random() % latest_writes_.size();
     }
     return key_numbers;
   }

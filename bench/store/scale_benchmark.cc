@@ -99,7 +99,7 @@ Task<> catch_up(BenchStore& bench) {
 
 Task<> run_reader(BenchStore& bench, std::uint64_t write_count) {
   for (std::uint64_t index = 0; index < kReadCount / kReaderCount; ++index) {
-    co_await read_numbered_object(bench, bench.runtime->draw_random() % write_count);
+    co_await read_numbered_object(bench, bench.runtime->generate_random() % write_count);
   }
 }
 

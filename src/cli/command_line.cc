@@ -4,8 +4,8 @@
 
 #include <CLI/CLI.hpp>
 
-#include "cli/config_file.h"
 #include "common/version.h"
+#include "config/config_file.h"
 
 namespace dodeca {
 namespace {

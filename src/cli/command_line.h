@@ -2,7 +2,7 @@
 
 #include <iosfwd>
 
-#include "cli/command.h"
+#include "command/command.h"
 
 namespace dodeca {
 

@@ -1,5 +1,5 @@
-#include "cli/admin_client.h"
-#include "client/inspection.h"
+#include "cluster/inspection.h"
+#include "command/admin_client.h"
 #include "common/units.h"
 
 namespace dodeca {

@@ -1,6 +1,6 @@
-#include "cli/admin_client.h"
-#include "cli/admin_reports.h"
-#include "cli/secure_random.h"
+#include "command/admin_client.h"
+#include "config/secure_random.h"
+#include "report/admin_reports.h"
 
 namespace dodeca {
 namespace {
@@ -17,7 +17,7 @@ Result<Report> run_create(AdminClient& client, const Arguments& arguments) {
   const std::vector<std::string> buckets = arguments.get_list("bucket");
   const KeyScope scope{arguments.is_specified("read-only"), {buckets.begin(), buckets.end()}};
   const auto key = client.call_leader(
-      CreateKeyRequest{draw_secure_integer(), arguments.get_text("description"), scope});
+      CreateKeyRequest{generate_secure_integer(), arguments.get_text("description"), scope});
   DODECA_RETURN_IF_ERROR(key);
   Report report{.json = {{"epoch", key->epoch},
                          {"access_key", key->access_key},

@@ -39,7 +39,7 @@ Task<Result<MaintenanceResponse>> request_leases(ClusterConnection& connection,
                                                  TimePoint deadline) {
   Runtime& runtime = connection.get_runtime();
   TaskScope renewals;
-  request.renewal_id = runtime.draw_random() | 1;
+  request.renewal_id = runtime.generate_random() | 1;
   renewals.spawn(send_renewals(connection, request.renewal_id));
   const TimePoint decision_deadline = runtime.get_time() + request.timeout;
   co_return co_await connection.call_leader(

@@ -2,9 +2,9 @@
 
 // What the commands that take leases share.
 
-#include "cli/parameters.h"
-#include "client/cluster_connection.h"
-#include "monitor/admin_protocol.h"
+#include "cluster/cluster_connection.h"
+#include "config/parameters.h"
+#include "protocol/admin_protocol.h"
 
 namespace dodeca {
 

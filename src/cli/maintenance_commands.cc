@@ -1,7 +1,7 @@
-#include "cli/admin_client.h"
-#include "cli/admin_reports.h"
 #include "cli/lease_request.h"
+#include "command/admin_client.h"
 #include "common/units.h"
+#include "report/admin_reports.h"
 
 namespace dodeca {
 namespace {
@@ -55,10 +55,10 @@ void add_lease_table(Report& report, const std::vector<LeaseStatus>& leases) {
                    std::move(rows));
 }
 
-// `verdict_key` is "safe" or "granted". The caller adds the text of a success.
-Report make_decision_report(const MaintenanceResponse& response, const char* verdict_key,
+// `decision_key` is "safe" or "granted". The caller adds the text of a success.
+Report make_decision_report(const MaintenanceResponse& response, const char* decision_key,
                             const NodeSelector& selector, const Arguments& arguments) {
-  Report report{.json = {{verdict_key, !response.refusal},
+  Report report{.json = {{decision_key, !response.refusal},
                          {"epoch", response.epoch},
                          {"nodes", response.nodes},
                          {"affected_group_count", response.affected_group_count},
@@ -81,9 +81,9 @@ Report make_decision_report(const MaintenanceResponse& response, const char* ver
   return report;
 }
 
-void add_verdict(Report& report, std::string_view verdict, const MaintenanceResponse& response) {
+void add_decision(Report& report, std::string_view decision, const MaintenanceResponse& response) {
   report.add_line("{} at map version {}: {}, {} affected, at least {} of 12 pieces stay available.",
-                  verdict, response.epoch, format_count(response.nodes.size(), "node"),
+                  decision, response.epoch, format_count(response.nodes.size(), "node"),
                   format_count(response.affected_group_count, "placement group"),
                   response.min_available_pieces);
   for (const std::string& warning : response.warnings) report.add_line("Warning: {}", warning);
@@ -110,7 +110,7 @@ Result<Report> run_check(AdminClient& client, const Arguments& arguments) {
   DODECA_RETURN_IF_ERROR(response);
   Report report = make_decision_report(*response, "safe", *selector, arguments);
   if (response->refusal) return report;
-  add_verdict(report, "Safe", *response);
+  add_decision(report, "Safe", *response);
   report.add_line("No lease was taken. To take it, run: dodeca maintenance request {}",
                   format_lease_flags(*selector, arguments));
   return report;
@@ -139,7 +139,7 @@ Result<Report> run_request(AdminClient& client, const Arguments& arguments) {
   DODECA_RETURN_IF_ERROR(response);
   Report report = make_decision_report(*response, "granted", *selector, arguments);
   if (response->refusal) return report;
-  add_verdict(report, response->was_already_granted ? "Already granted" : "Granted", *response);
+  add_decision(report, response->was_already_granted ? "Already granted" : "Granted", *response);
   report.add_line("When the work is done, run: dodeca maintenance release {}",
                   format_selector(*selector));
   add_lease_table(report, response->leases);

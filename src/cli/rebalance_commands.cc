@@ -1,7 +1,7 @@
-#include "cli/admin_client.h"
-#include "cli/admin_reports.h"
 #include "cli/rebalance_progress.h"
+#include "command/admin_client.h"
 #include "common/units.h"
+#include "report/admin_reports.h"
 
 namespace dodeca {
 namespace {

@@ -1,6 +1,6 @@
 #include "cli/rebalance_progress.h"
 
-#include "cli/admin_reports.h"
+#include "report/admin_reports.h"
 
 namespace dodeca {
 

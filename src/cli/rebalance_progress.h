@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cli/long_operation.h"
-#include "monitor/admin_protocol.h"
+#include "command/long_operation.h"
+#include "protocol/admin_protocol.h"
 
 namespace dodeca {
 

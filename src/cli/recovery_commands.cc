@@ -1,9 +1,9 @@
-#include "cli/admin_client.h"
-#include "cli/cluster_file.h"
-#include "cli/files.h"
+#include "command/admin_client.h"
 #include "common/log.h"
-#include "monitor/backup.h"
-#include "monitor/recovery.h"
+#include "config/cluster_file.h"
+#include "config/files.h"
+#include "monitor/recovery/backup.h"
+#include "monitor/recovery/recovery.h"
 
 namespace dodeca {
 namespace {

@@ -2,7 +2,7 @@
 
 // The documents that are generated from the command table and the setting definitions.
 
-#include "cli/command.h"
+#include "command/command.h"
 
 namespace dodeca {
 

@@ -1,9 +1,9 @@
 #include <sys/resource.h>
 
-#include "cli/cluster_setup.h"
-#include "cli/daemon.h"
-#include "cli/service_process.h"
+#include "command/cluster_setup.h"
 #include "common/log.h"
+#include "daemon/daemon.h"
+#include "daemon/service_process.h"
 #include "runtime/linux/file_system.h"
 #include "store/store.h"
 

@@ -1,5 +1,5 @@
-#include "cli/admin_client.h"
-#include "cli/admin_reports.h"
+#include "command/admin_client.h"
+#include "report/admin_reports.h"
 
 namespace dodeca {
 namespace {

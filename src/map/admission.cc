@@ -90,13 +90,13 @@ class MaintenanceEvaluator {
     };
     if (is_sufficient(available)) return;
 
-    MaintenanceVerdict verdict = MaintenanceVerdict::kUnsafe;
+    AdmissionOutcome outcome = AdmissionOutcome::kUnsafe;
     if (is_sufficient(available | switching)) {
-      verdict = MaintenanceVerdict::kAwaitsSwitches;
+      outcome = AdmissionOutcome::kAwaitsSwitches;
     } else if (is_sufficient(available | switching | unreported)) {
-      verdict = MaintenanceVerdict::kAwaitsReports;
+      outcome = AdmissionOutcome::kAwaitsReports;
     }
-    decision_.verdict = std::max(decision_.verdict, verdict);
+    decision_.outcome = std::max(decision_.outcome, outcome);
     decision_.required_count = std::max(decision_.required_count, required_count);
     decision_.full_group_count += available.size() >= required_count;
     record_unsafe_group(group, available - full);

@@ -19,7 +19,7 @@ std::vector<std::string> get_node_names(const ClusterMap& map, const NodeSet& no
 Status validate_lease_duration(const ClusterMap& map, Duration duration);
 
 // In ascending order of severity.
-enum class MaintenanceVerdict : std::uint8_t {
+enum class AdmissionOutcome : std::uint8_t {
   kSafe,
   kAwaitsSwitches,  // Safe once the running switches of a rebalance have finished.
   kAwaitsReports,   // Depends on the first report of a node that has just been marked up.
@@ -27,7 +27,7 @@ enum class MaintenanceVerdict : std::uint8_t {
 };
 
 struct MaintenanceDecision {
-  MaintenanceVerdict verdict = MaintenanceVerdict::kSafe;
+  AdmissionOutcome outcome = AdmissionOutcome::kSafe;
   std::uint32_t affected_group_count = 0;
   int min_available_count = kSlotCount;
   bool has_running_switch = false;  // In an affected group.

@@ -69,7 +69,7 @@ struct SlotAssignment {
   NodeId destination = kNoNode;
   // Set with previous_holder if the switch replaced a lost node.
   bool is_rebuild = false;
-  Epoch tenure_epoch = 0;  // Gave the slot to `owner`.
+  Epoch ownership_epoch = 0;  // Gave the slot to `owner`.
 
   bool operator==(const SlotAssignment&) const = default;
 };

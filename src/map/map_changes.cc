@@ -26,7 +26,7 @@ void switch_slot(ClusterMap& map, ShardId shard, NodeId owner, NodeId previous_h
           .previous_holder = previous_holder,
           .destination = slot.destination == owner ? kNoNode : slot.destination,
           .is_rebuild = is_rebuild,
-          .tenure_epoch = map.epoch};
+          .ownership_epoch = map.epoch};
   map.get_group(shard.group).min_changed_epoch = map.epoch;
 }
 

@@ -7,7 +7,7 @@
 
 namespace dodeca {
 
-// Gives `shard` a new tenure under `owner`. A destination equal to `owner` is cleared.
+// Gives `shard` a new ownership under `owner`. A destination equal to `owner` is cleared.
 void switch_slot(ClusterMap& map, ShardId shard, NodeId owner, NodeId previous_holder,
                  bool is_rebuild);
 void drop_previous_holder(ClusterMap& map, ShardId shard);

@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include "common/version.h"
-#include "monitor/backup.h"
-#include "monitor/catalog_service.h"
-#include "monitor/leader.h"
-#include "monitor/monitor_group_service.h"
+#include "monitor/leader/leader.h"
 #include "monitor/monitor_identity.h"
-#include "monitor/monitor_metrics.h"
-#include "monitor/topology_service.h"
+#include "monitor/recovery/backup.h"
+#include "monitor/services/catalog_service.h"
+#include "monitor/services/monitor_group_service.h"
+#include "monitor/services/topology_service.h"
+#include "monitor/status/monitor_metrics.h"
 #include "rpc/handler_registration.h"
 
 namespace dodeca {

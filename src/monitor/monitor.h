@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "common/metrics_writer.h"
-#include "monitor/cluster_overview.h"
+#include "monitor/status/cluster_overview.h"
 #include "raft/raft_node.h"
 #include "runtime/disk.h"
 
@@ -22,7 +22,7 @@ struct MonitorOptions {
   std::function<void(const ClusterMap&)> map_observer;
 };
 
-// The monitor process. It serves client/monitor_protocol.h and monitor/admin_protocol.h.
+// The monitor process. It serves protocol/monitor_protocol.h and protocol/admin_protocol.h.
 // Destroying it without stop is a crash.
 class Monitor {
  public:

@@ -1,6 +1,6 @@
 #include "monitor/monitor_identity.h"
 
-#include "client/checksummed_record.h"
+#include "cluster/checksummed_record.h"
 
 namespace dodeca {
 namespace {

@@ -1,7 +1,7 @@
 #include "monitor/state_machine.h"
 
 #include "map/map_delta.h"
-#include "monitor/event_history.h"
+#include "monitor/state/event_history.h"
 
 namespace dodeca {
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "client/map_history.h"
+#include "cluster/map_history.h"
 #include "map/role_index.h"
-#include "monitor/commands.h"
-#include "monitor/map_timers.h"
+#include "monitor/state/commands.h"
+#include "monitor/state/map_timers.h"
 #include "raft/raft_node.h"
 
 namespace dodeca {

@@ -2,8 +2,8 @@
 
 #include "common/log.h"
 #include "common/version.h"
+#include "node/background/lost_objects.h"
 #include "node/disk_ownership.h"
-#include "node/lost_objects.h"
 
 namespace dodeca {
 namespace {
@@ -42,7 +42,7 @@ MonitorSession::MonitorSession(ClusterConnection& connection, Store& store, Shar
                     .address = options.listen_address,
                     .capacity_bytes = options.capacity_bytes,
                     .disk_id = store.get_identity().disk_id,
-                    .boot_id = BootId(runtime_.draw_random()),
+                    .boot_id = BootId(runtime_.generate_random()),
                     .placement_id = connection.get_map()->header.placement_id} {
   connection_.get_map_history().set_observer(
       [this](const MapChange& change) { handle_map_change(change); });
@@ -106,12 +106,12 @@ Task<Status> MonitorSession::register_start() {
   const TimePoint deadline = runtime_.get_time() + kRegistrationTimeout;
   DODECA_CO_RETURN_IF_ERROR(co_await connection_.refresh_map(deadline));
   const std::optional<NodeId> id = find_node_by_name(*connection_.get_map(), registration_.name);
-  // Without a map journal, only the disk id shows that these monitors placed the stored data.
+  // Without a map archive, only the disk id shows that these monitors placed the stored data.
   if (registration_.placement_id == kNoPlacement && has_stored_writes(store_) &&
       (!id || connection_.get_map()->get_node(*id).disk_id != registration_.disk_id)) {
     co_return make_error(
         ErrorCode::kFailedPrecondition,
-        "the disk holds objects, but no map journal, and the monitors do not know "
+        "the disk holds objects, but no map archive, and the monitors do not know "
         "disk_id={:016x}; if they have lost their state, run: dodeca monitor recover",
         to_integer(registration_.disk_id));
   }
@@ -136,7 +136,7 @@ Task<> MonitorSession::send_heartbeat(bool is_stopping) {
   request.version = get_release_version();
   request.is_disk_full = usage.is_full;
   request.is_disk_stalled =
-      std::max(usage.stall_duration, table_.get_map_journal().get_stall_duration()) >=
+      std::max(usage.stall_duration, table_.get_map_archive().get_stall_duration()) >=
       kDiskStallThreshold;
   if (!disk_status) request.disk_failure = disk_status.error().message;
   request.is_serving = !is_stopping && !request.is_disk_stalled && disk_status;
@@ -144,7 +144,7 @@ Task<> MonitorSession::send_heartbeat(bool is_stopping) {
   // Clients avoid a node that is catching up or stopping, and both keep its CPU busy.
   const bool is_avoided =
       is_stopping || request.incomplete_groups.size() > table_.get_states().size() / 8;
-  runtime_.set_urgency(is_avoided ? Urgency::kBackground : Urgency::kService);
+  runtime_.set_priority(is_avoided ? ThreadPriority::kBackground : ThreadPriority::kService);
   collector_.start_removals();
   request.garbage = collector_.make_report();
   const Result<HeartbeatResponse> response =

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "map/settings.h"
-#include "node/garbage_collector.h"
-#include "node/peer_watcher.h"
-#include "node/reconciler.h"
+#include "node/background/garbage_collector.h"
+#include "node/background/peer_watcher.h"
+#include "node/reconciliation/reconciler.h"
 #include "node/storage_node.h"
 
 namespace dodeca {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/common_metrics.h"
+#include "cluster/common_metrics.h"
 #include "node/shard_table.h"
 
 namespace dodeca {

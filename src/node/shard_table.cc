@@ -4,8 +4,8 @@
 
 #include "common/log.h"
 #include "common/rare_path.h"
-#include "node/digest_exchange.h"
 #include "node/disk_ownership.h"
+#include "node/reconciliation/digest_exchange.h"
 
 namespace dodeca {
 namespace {
@@ -18,7 +18,7 @@ constexpr int kMapSyncDelayFactor = 2;
 struct Assignment {
   SlotIndex slot = 0;
   ShardRole role = ShardRole::kOwner;
-  Epoch tenure_epoch = 0;
+  Epoch ownership_epoch = 0;
 
   bool operator==(const Assignment&) const = default;
 };
@@ -26,18 +26,18 @@ struct Assignment {
 std::optional<Assignment> find_assignment(const PlacementGroup& group, NodeId node) {
   for (SlotIndex index = 0; index < kSlotCount; ++index) {
     const SlotAssignment& slot = group.slots[index];
-    if (slot.owner == node) return {{index, ShardRole::kOwner, slot.tenure_epoch}};
+    if (slot.owner == node) return {{index, ShardRole::kOwner, slot.ownership_epoch}};
     if (slot.previous_holder == node)
-      return {{index, ShardRole::kPreviousHolder, slot.tenure_epoch}};
-    if (slot.destination == node) return {{index, ShardRole::kDestination, slot.tenure_epoch}};
+      return {{index, ShardRole::kPreviousHolder, slot.ownership_epoch}};
+    if (slot.destination == node) return {{index, ShardRole::kDestination, slot.ownership_epoch}};
   }
   return std::nullopt;
 }
 
 }  // namespace
 
-ShardTable::ShardTable(ClusterConnection& connection, Store& store, MapJournal& journal)
-    : connection_(connection), store_(store), journal_(journal) {
+ShardTable::ShardTable(ClusterConnection& connection, Store& store, MapArchive& map_archive)
+    : connection_(connection), store_(store), map_archive_(map_archive) {
   store_.set_observer([this](GroupId group) { handle_store_change(group); });
   store_.set_hash_observer([this](GroupId group, const HashChange& change) {
     ShardState* state = find_state(group);
@@ -84,7 +84,8 @@ RoleUpdate ShardTable::update_roles(NodeId self, const MapChange& change) {
 ShardState* ShardTable::update_role(const ClusterMap& map, GroupId group) {
   const std::optional<Assignment> assignment = find_assignment(map.get_group(group), self_);
   if (const ShardState* state = find_state(group)) {
-    if (assignment == Assignment{state->id.slot, state->role, state->tenure_epoch}) return nullptr;
+    if (assignment == Assignment{state->id.slot, state->role, state->ownership_epoch})
+      return nullptr;
     retire_state(group);
     release_epoch_ = map.epoch;
     request_removals();
@@ -93,7 +94,7 @@ ShardState* ShardTable::update_role(const ClusterMap& map, GroupId group) {
   ShardState& state = *(states_[group] = std::make_unique<ShardState>());
   state.id = {group, assignment->slot};
   state.role = assignment->role;
-  state.tenure_epoch = assignment->tenure_epoch;
+  state.ownership_epoch = assignment->ownership_epoch;
   return states_by_group_[to_integer(group)] = &state;
 }
 
@@ -159,20 +160,21 @@ Task<Result<ShardState*>> ShardTable::admit_request(const ShardHeader& header) {
   co_return check_fence(header);
 }
 
-Task<Status> ShardTable::persist_tenures(GroupId group) {
+Task<Status> ShardTable::persist_ownership_epochs(GroupId group) {
   const SlotAssignment slot = std::ranges::max(connection_.get_map()->get_group(group).slots, {},
-                                               &SlotAssignment::tenure_epoch);
-  if (!journal_.is_durable(slot.tenure_epoch) && slot.previous_holder != kNoNode &&
+                                               &SlotAssignment::ownership_epoch);
+  if (!map_archive_.is_durable(slot.ownership_epoch) && slot.previous_holder != kNoNode &&
       !slot.is_rebuild) {
     co_await connection_.get_runtime().sleep_until(map_sync_time_);
   }
-  co_return co_await journal_.persist_epoch(slot.tenure_epoch);
+  co_return co_await map_archive_.persist_epoch(slot.ownership_epoch);
 }
 
 Task<Status> ShardTable::persist_placement(const ShardState& shard) {
-  // A disk with records must not depend on a journal write, which fails on a full file system.
-  if (journal_.is_durable(shard.tenure_epoch) || has_stored_writes(store_)) co_return {};
-  co_return co_await journal_.persist_epoch(shard.tenure_epoch);
+  // A disk with records must not depend on a write of the map archive, which fails on a full file
+  // system.
+  if (map_archive_.is_durable(shard.ownership_epoch) || has_stored_writes(store_)) co_return {};
+  co_return co_await map_archive_.persist_epoch(shard.ownership_epoch);
 }
 
 Result<ShardStatus> ShardTable::get_stored_status(ShardId shard) const {
@@ -185,10 +187,10 @@ Result<ShardStatus> ShardTable::get_stored_status(ShardId shard) const {
   return status != nullptr ? *status : ShardStatus{.id = shard};
 }
 
-bool ShardTable::is_tenured(const ShardState& shard) const {
+bool ShardTable::has_synced_as_owner(const ShardState& shard) const {
   const Result<ShardStatus> status = get_stored_status(shard.id);
   return status && shard.role == ShardRole::kOwner &&
-         status->marks.synced_tenure_epoch == shard.tenure_epoch &&
+         status->marks.synced_ownership_epoch == shard.ownership_epoch &&
          status->marks.checkpoint_epoch >=
              connection_.get_map()->get_group(shard.id.group).checkpoint.epoch;
 }
@@ -239,9 +241,9 @@ Task<> ShardTable::remove_released_shards() {
           (state != nullptr && state->id == shard && !status->is_being_removed)) {
         continue;
       }
-      if (!journal_.is_durable(release_epoch_)) {
+      if (!map_archive_.is_durable(release_epoch_)) {
         co_await connection_.get_runtime().sleep_until(map_sync_time_);
-        if (!co_await journal_.persist_epoch(release_epoch_)) {
+        if (!co_await map_archive_.persist_epoch(release_epoch_)) {
           co_await connection_.get_runtime().sleep_for(kRemovalRetryInterval);
         }
         is_removal_due_ = true;

@@ -2,10 +2,10 @@
 
 #include <map>
 
-#include "client/cluster_connection.h"
-#include "node/hash_history.h"
-#include "node/map_journal.h"
-#include "node/reconciliation_protocol.h"
+#include "cluster/cluster_connection.h"
+#include "node/map_archive.h"
+#include "node/reconciliation/hash_history.h"
+#include "protocol/reconciliation_protocol.h"
 #include "store/store.h"
 
 namespace dodeca {
@@ -19,11 +19,11 @@ struct SkippedWrite {
   TimePoint first_proof_time;
 };
 
-// The volatile state of one role of this node. A change of role or tenure replaces it.
+// The volatile state of one role of this node. A change of role or ownership replaces it.
 struct ShardState {
   ShardId id;
   ShardRole role = ShardRole::kOwner;
-  Epoch tenure_epoch = 0;
+  Epoch ownership_epoch = 0;
   Epoch changed_epoch = 0;  // Of the group, under the present map.
 
   bool is_synced = false;
@@ -67,7 +67,7 @@ struct RoleUpdate {
 // newer than any that an earlier process saw, so the fence needs no durable state.
 class ShardTable {
  public:
-  ShardTable(ClusterConnection& connection, Store& store, MapJournal& journal);
+  ShardTable(ClusterConnection& connection, Store& store, MapArchive& map_archive);
 
   // Adopts the present map. Runs in the map observer, for every change from the first call on.
   RoleUpdate update_roles(NodeId self, const MapChange& change);
@@ -86,7 +86,7 @@ class ShardTable {
   // Requires: update_roles was called.
   NodeId get_node_id() const { return self_; }
 
-  MapJournal& get_map_journal() { return journal_; }
+  MapArchive& get_map_archive() { return map_archive_; }
 
   // Waits, if necessary, for the map that a sender has seen.
   Task<Status> fetch_sender_epoch(Epoch epoch);
@@ -98,7 +98,7 @@ class ShardTable {
   Task<Result<ShardState*>> admit_request(const ShardHeader& header);
 
   // Makes durable the map that gave the slots of `group` to their owners. Requires: it exists.
-  Task<Status> persist_tenures(GroupId group);
+  Task<Status> persist_ownership_epochs(GroupId group);
   // Makes a map with the placement durable if the disk has no record yet. Without one, a start
   // accepts records only on a disk that the monitors know, which a replaced disk is not.
   Task<Status> persist_placement(const ShardState& shard);
@@ -107,8 +107,9 @@ class ShardTable {
   // holds a shard of the group that has to be removed.
   Result<ShardStatus> get_stored_status(ShardId shard) const;
 
-  // Returns whether an owner has completed a sync during its tenure and has the checkpoint's mark.
-  bool is_tenured(const ShardState& shard) const;
+  // Returns whether an owner has completed a sync during its ownership and has the checkpoint's
+  // mark.
+  bool has_synced_as_owner(const ShardState& shard) const;
   // Both require that the node owns the shard.
   bool is_catch_up_due(const ShardState& shard) const;
   std::uint64_t count_backlog_pieces(const ShardState& shard) const;
@@ -127,7 +128,7 @@ class ShardTable {
 
   ClusterConnection& connection_;
   Store& store_;
-  MapJournal& journal_;
+  MapArchive& map_archive_;
   // A map with switches or releases is synced at this random time after its arrival, so that the
   // nodes' syncs do not delay clients all at once.
   TimePoint map_sync_time_;

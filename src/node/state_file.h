@@ -2,7 +2,7 @@
 
 // Small checksummed files in which a node keeps what does not belong to a shard.
 
-#include "client/checksummed_record.h"
+#include "cluster/checksummed_record.h"
 #include "runtime/disk.h"
 
 namespace dodeca {

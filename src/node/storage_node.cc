@@ -1,14 +1,14 @@
 #include "node/storage_node.h"
 
-#include "node/digest_exchange.h"
+#include "node/background/scrubber.h"
 #include "node/disk_ownership.h"
 #include "node/monitor_session.h"
 #include "node/node_metrics.h"
-#include "node/piece_service.h"
-#include "node/piece_source.h"
-#include "node/record_service.h"
-#include "node/recovery_service.h"
-#include "node/scrubber.h"
+#include "node/reconciliation/digest_exchange.h"
+#include "node/services/piece_service.h"
+#include "node/services/piece_source.h"
+#include "node/services/record_service.h"
+#include "node/services/recovery_service.h"
 
 namespace dodeca {
 namespace {
@@ -17,22 +17,22 @@ class StorageNodeImplementation : public StorageNode {
  public:
   StorageNodeImplementation(Runtime& runtime, Directory& directory, std::unique_ptr<Store> store,
                             std::unique_ptr<RpcServer> server, const NodeOptions& options,
-                            std::string_view journal_content)
+                            std::string_view archive_content)
       : store_(std::move(store)),
         server_(std::move(server)),
         connection_(runtime,
                     {options.credentials, options.monitor_addresses, options.listen_address.host}),
-        journal_(connection_, directory, journal_content),
-        recovery_service_(*server_, connection_.get_map_history(), journal_, options.name,
+        map_archive_(connection_, directory, archive_content),
+        recovery_service_(*server_, connection_.get_map_history(), map_archive_, options.name,
                           store_->get_identity().disk_id),
-        table_(connection_, *store_, journal_),
+        table_(connection_, *store_, map_archive_),
         puller_(connection_, *store_, table_),
         repairer_(connection_, *store_, table_),
         reconciler_(connection_, *store_, table_, puller_, repairer_),
         collector_(connection_, *store_, table_, puller_),
         piece_service_(*server_, connection_, *store_, table_, puller_, repairer_),
         piece_source_(*server_, runtime, *store_, table_),
-        relay_(*server_, connection_),
+        digest_collector_(*server_, connection_),
         record_service_(*server_, runtime, *store_, table_, collector_),
         scrubber_(runtime, directory, *store_),
         session_(
@@ -57,7 +57,7 @@ class StorageNodeImplementation : public StorageNode {
     co_await session_.announce_stop();
     table_.close_table();
     table_.cancel_tasks();
-    std::ignore = co_await journal_.persist_epoch(connection_.get_map()->epoch);
+    std::ignore = co_await map_archive_.persist_epoch(connection_.get_map()->epoch);
     co_return co_await store_->close();
   }
 
@@ -87,7 +87,7 @@ class StorageNodeImplementation : public StorageNode {
   std::unique_ptr<Store> store_;
   std::unique_ptr<RpcServer> server_;
   ClusterConnection connection_;
-  MapJournal journal_;
+  MapArchive map_archive_;
   RecoveryService recovery_service_;
   ShardTable table_;
   RecordPuller puller_;
@@ -96,7 +96,7 @@ class StorageNodeImplementation : public StorageNode {
   GarbageCollector collector_;
   PieceService piece_service_;
   PieceSource piece_source_;
-  DigestRelay relay_;
+  DigestCollector digest_collector_;
   RecordService record_service_;
   Scrubber scrubber_;
   MonitorSession session_;
@@ -113,12 +113,12 @@ Task<Result<std::unique_ptr<StorageNode>>> StorageNode::start(Runtime& runtime,
                                      kBlobRetention, options.reserve_file_bytes});
   DODECA_CO_RETURN_IF_ERROR(store);
   DODECA_CO_RETURN_IF_ERROR(co_await claim_disk(directory, **store, options.name));
-  const Result<Buffer> journal = co_await MapJournal::read_content(directory);
-  DODECA_CO_RETURN_IF_ERROR(journal);
+  const Result<Buffer> archive = co_await MapArchive::read_content(directory);
+  DODECA_CO_RETURN_IF_ERROR(archive);
   auto server = RpcServer::create(runtime, options.credentials, options.listen_address);
   DODECA_CO_RETURN_IF_ERROR(server);
   co_return std::make_unique<StorageNodeImplementation>(
-      runtime, directory, std::move(*store), std::move(*server), options, journal->get_view());
+      runtime, directory, std::move(*store), std::move(*server), options, archive->get_view());
 }
 
 }  // namespace dodeca

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "client/cluster_connection.h"
+#include "cluster/cluster_connection.h"
 #include "common/metrics_writer.h"
 #include "runtime/disk.h"
 

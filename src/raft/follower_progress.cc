@@ -13,12 +13,12 @@ constexpr std::size_t kTargetBatchBytes = 256 << 10;
 }  // namespace
 
 void FollowerProgress::handle_tick() {
-  silent_ticks_ = std::min(silent_ticks_ + 1, kMaxElectionTicks);
+  missed_ticks_ = std::min(missed_ticks_ + 1, kMaxElectionTicks);
   snapshot_retry_ticks_ = std::max(snapshot_retry_ticks_ - 1, 0);
 }
 
 void FollowerProgress::handle_reply(const AppendReply& reply, bool is_recovering, const Log& log) {
-  silent_ticks_ = 0;
+  missed_ticks_ = 0;
   is_recovering_ = is_recovering;
   acknowledged_round_.raise_to(reply.round, is_recovering);
   if (reply.is_accepted) {

@@ -26,7 +26,7 @@ class FollowerProgress {
   Acknowledgement get_match_index() const { return match_index_; }
   Acknowledgement get_acknowledged_round() const { return acknowledged_round_; }
   // The follower is recovered and has replied within an election timeout.
-  bool is_active() const { return !is_recovering_ && silent_ticks_ < kMaxElectionTicks; }
+  bool is_active() const { return !is_recovering_ && missed_ticks_ < kMaxElectionTicks; }
 
  private:
   void start_probing(LogIndex next_index);
@@ -40,7 +40,7 @@ class FollowerProgress {
   std::uint64_t sent_round_ = 0;
   std::optional<BootId> started_boot_id_;
   LogIndex start_entry_index_ = 0;
-  int silent_ticks_ = 0;
+  int missed_ticks_ = 0;
   int snapshot_retry_ticks_ = 0;
   bool is_recovering_ = true;
   bool is_probing_ = true;

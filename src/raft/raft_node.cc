@@ -16,7 +16,7 @@ constexpr std::size_t kMaxPeerAddresses = 1024;
 
 // Carries one message. The reply to the message is a separate request in the other direction.
 struct DeliverMessageRequest {
-  static constexpr MethodId kMethod = 1;
+  static constexpr MethodId kMethod = MethodId::kDeliverMessage;
   using Response = EmptyResponse;
 
   Address source_address;  // The log of a new or rolled-back member may not list the sender.
@@ -34,7 +34,7 @@ class Driver final : public RaftNode {
         id_(options.id),
         entries_per_snapshot_(options.entries_per_snapshot),
         storage_(std::move(storage)),
-        core_(id_, BootId{runtime.draw_random()}, std::move(state), options.initial_members) {}
+        core_(id_, BootId{runtime.generate_random()}, std::move(state), options.initial_members) {}
 
   Status join_group(RpcServer& server) {
     DODECA_RETURN_IF_ERROR(apply_committed_entries());
@@ -116,7 +116,7 @@ class Driver final : public RaftNode {
   // Each interval starts when the previous tick has run, so a pause of any length is one tick.
   Task<> run_tick_loop() {
     // A random phase keeps members that start together from campaigning at the same instant.
-    co_await runtime_.sleep_for(Duration(runtime_.draw_random() % kTickInterval.count()));
+    co_await runtime_.sleep_for(Duration(runtime_.generate_random() % kTickInterval.count()));
     while (!failure_) {
       core_.handle_tick();
       input_notifier_.notify_all();
@@ -290,7 +290,7 @@ Task<Result<std::unique_ptr<RaftNode>>> RaftNode::start(Runtime& runtime, Direct
                                                         RaftStateMachine& state_machine,
                                                         RaftOptions options) {
   DODECA_CO_RETURN_IF_ERROR(raft::validate_options(options));
-  raft::Storage storage(directory, static_cast<std::uint32_t>(runtime.draw_random()));
+  raft::Storage storage(directory, static_cast<std::uint32_t>(runtime.generate_random()));
   Result<raft::PersistentState> state = co_await storage.load_state();
   DODECA_CO_RETURN_IF_ERROR(state);
   auto driver = std::make_unique<raft::Driver>(runtime, client, state_machine, options,

@@ -2,6 +2,7 @@
 
 // The framing of an RPC connection; docs/wire-protocol.md specifies it.
 
+#include "protocol/method_id.h"
 #include "runtime/network.h"
 
 namespace dodeca {
@@ -12,7 +13,7 @@ enum class FrameType : std::uint16_t { kHandshake, kRequest, kResponse, kError, 
 struct FrameHeader {
   std::uint32_t payload_size = 0;
   FrameType type = FrameType::kHandshake;
-  std::uint16_t method = 0;
+  MethodId method{};
   std::uint64_t call_id = 0;
 };
 static_assert(sizeof(FrameHeader) == 16);

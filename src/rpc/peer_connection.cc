@@ -13,7 +13,7 @@ constexpr Duration kFirstHandshakeTimeout = 500ms;
 constexpr Duration kMinBackoff = 50ms;
 constexpr Duration kMaxBackoff = 500ms;
 // A shorter silence is ordinary latency and not worth a ping.
-constexpr Duration kMinProbedSilence = 200ms;
+constexpr Duration kIdlePingDelay = 200ms;
 constexpr Duration kPingTimeout = 5s;
 // Keeps the computation of a deadline from overflowing.
 constexpr Duration kMaxCallTimeout = 24h * 365;
@@ -43,34 +43,34 @@ void PeerConnection::start_call(OutgoingFrame request, Duration timeout, ReplyCa
   unsent_bytes_ += request.get_queued_size();
   unsent_requests_.push_back(std::move(request));
   schedule_expiry(deadline);
-  mark_silence_start();
+  mark_unresponsive();
   output_queued_.notify_all();
   ensure_connection();
 }
 
 Duration PeerConnection::probe_responsiveness() {
-  if (!is_silent()) return {};
+  if (!is_unresponsive()) return {};
   const TimePoint now = get_time();
-  const Duration silence = now - *silence_start_;
-  if (silence >= kMinProbedSilence) send_ping();
+  const Duration silence = now - *unresponsive_since_;
+  if (silence >= kIdlePingDelay) send_ping();
   if (now >= reconnect_time_) ensure_connection();
   return silence;
 }
 
-bool PeerConnection::is_silent() const {
-  return silence_start_ && (!stream_ || stream_->get_received_bytes() == bytes_before_silence_);
+bool PeerConnection::is_unresponsive() const {
+  return unresponsive_since_ && (!stream_ || stream_->get_received_bytes() == acknowledged_bytes_);
 }
 
-void PeerConnection::mark_silence_start() {
-  if (is_silent()) return;
-  clear_silence();
-  silence_start_ = get_time();
-  if (stream_) bytes_before_silence_ = stream_->get_received_bytes();
+void PeerConnection::mark_unresponsive() {
+  if (is_unresponsive()) return;
+  mark_responsive();
+  unresponsive_since_ = get_time();
+  if (stream_) acknowledged_bytes_ = stream_->get_received_bytes();
 }
 
-void PeerConnection::clear_silence() {
-  silence_start_.reset();
-  has_timed_out_in_silence_ = false;
+void PeerConnection::mark_responsive() {
+  unresponsive_since_.reset();
+  has_timed_out_unanswered_ = false;
   ping_timer_.cancel();
 }
 
@@ -101,8 +101,8 @@ void PeerConnection::expire_calls() {
   const TimePoint now = get_time();
   const std::vector<std::uint64_t> ids = list_call_ids(now);
   if (!ids.empty()) {
-    mark_silence_start();
-    has_timed_out_in_silence_ = true;
+    mark_unresponsive();
+    has_timed_out_unanswered_ = true;
     send_ping();
     std::erase_if(unsent_requests_, [&](const OutgoingFrame& request) {
       const bool has_expired = std::ranges::binary_search(ids, request.header.call_id);
@@ -128,7 +128,7 @@ void PeerConnection::send_ping() {
   output_queued_.notify_all();
   context_.runtime.start_timer(ping_timer_, get_time() + kPingTimeout, [this] {
     // Calls that are all within their timeouts may still survive a pause of the peer.
-    if (is_silent() && (has_timed_out_in_silence_ || calls_.empty())) {
+    if (is_unresponsive() && (has_timed_out_unanswered_ || calls_.empty())) {
       report_failure({ErrorCode::kTimeout,
                       fmt::format("no reply to a ping within timeout={}s", kPingTimeout / 1s)});
     }
@@ -170,8 +170,8 @@ Task<Status> PeerConnection::open_connection() {
     stream_ = std::move(stream);
   }
   backoff_ = {};
-  clear_silence();
-  if (!calls_.empty()) mark_silence_start();
+  mark_responsive();
+  if (!calls_.empty()) mark_unresponsive();
   co_return {};
 }
 
@@ -182,12 +182,12 @@ void PeerConnection::report_failure(const Error& cause) {
 }
 
 void PeerConnection::close_connection() {
-  if (!calls_.empty()) mark_silence_start();
-  if (is_silent()) {
+  if (!calls_.empty()) mark_unresponsive();
+  if (is_unresponsive()) {
     backoff_ = std::clamp(2 * backoff_, kMinBackoff, kMaxBackoff);
     reconnect_time_ = get_time() + backoff_;
   } else {
-    clear_silence();  // The peer closed an idle connection, so the next call reconnects at once.
+    mark_responsive();  // The peer closed an idle connection, so the next call reconnects at once.
   }
   stream_.reset();
   ping_timer_.cancel();
@@ -235,7 +235,7 @@ Task<> PeerConnection::read_replies() {
 }
 
 Status PeerConnection::handle_reply(IncomingFrame frame) {
-  clear_silence();
+  mark_responsive();
   Result<Buffer> reply = std::move(frame.payload);
   if (frame.header.type == FrameType::kPong) return {};
   if (frame.header.type == FrameType::kError) {

@@ -38,15 +38,15 @@ class PeerConnection {
     ReplyCallback callback;
     TimePoint deadline;
     Duration timeout{};
-    MethodId method = 0;
+    MethodId method{};
     bool is_large = false;
   };
   using CallMap = boost::unordered_flat_map<std::uint64_t, Call>;
 
   TimePoint get_time() const { return context_.runtime.get_time(); }
-  bool is_silent() const;
-  void mark_silence_start();
-  void clear_silence();
+  bool is_unresponsive() const;
+  void mark_unresponsive();
+  void mark_responsive();
 
   void complete_call(CallMap::iterator call, Result<Buffer> reply);
   std::vector<std::uint64_t> list_call_ids(TimePoint max_deadline) const;
@@ -82,9 +82,9 @@ class PeerConnection {
   Notifier output_queued_;
 
   // When a call first waited for the peer after its last bytes. Obsolete once more bytes arrive.
-  std::optional<TimePoint> silence_start_;
-  std::uint64_t bytes_before_silence_ = 0;
-  bool has_timed_out_in_silence_ = false;
+  std::optional<TimePoint> unresponsive_since_;
+  std::uint64_t acknowledged_bytes_ = 0;
+  bool has_timed_out_unanswered_ = false;
   Timer ping_timer_;
 
   bool is_active_ = false;        // Connecting or connected.

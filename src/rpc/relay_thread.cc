@@ -15,7 +15,7 @@ constexpr Duration kBurstDuration = 1ms;
 // While calls are held back, replies are collected at this interval.
 constexpr Duration kReplyInterval = 1ms;
 // Also the shortest silence that is published: each change costs the calling threads a cache miss.
-constexpr Duration kSilenceInterval = 5ms;
+constexpr Duration kResponsivenessInterval = 5ms;
 // How long a silent peer is probed after a calling thread has last asked about it.
 constexpr Duration kWatchDuration = 10s;
 
@@ -92,8 +92,8 @@ class RelayThread::Loop {
   void complete_call(ReplySink& sink, RelayPeer& peer, RelayReply reply) {
     --peers_[&peer].pending_count;
     // Before the reply, so that its receiver decides on the present state.
-    if (!reply.payload || peer.silence_start.load() != RelayPeer::kResponsive) {
-      publish_silence(peer, runtime_->get_time());
+    if (!reply.payload || peer.unresponsive_since.load() != RelayPeer::kResponsive) {
+      publish_unresponsive_time(peer, runtime_->get_time());
     }
     replies_[&sink].push_back(std::move(reply));
     reply_queued_.notify_all();
@@ -111,30 +111,32 @@ class RelayThread::Loop {
 
   void schedule_publication() {
     if (publication_timer_.is_pending() || peers_.empty()) return;
-    runtime_->start_timer(publication_timer_, runtime_->get_time() + kSilenceInterval, [this] {
-      const TimePoint now = runtime_->get_time();
-      for (auto entry = peers_.begin(); entry != peers_.end();) {
-        auto& [peer, state] = *entry;
-        if (peer->is_watched.load() && peer->is_watched.exchange(false)) {
-          state.watch_end_time = now + kWatchDuration;
-        }
-        const bool is_watched =
-            now < state.watch_end_time && peer->silence_start.load() != RelayPeer::kResponsive;
-        if (is_watched || state.pending_count > 0) {
-          publish_silence(*peer, now);
-          ++entry;
-        } else {
-          peers_.erase(entry++);
-        }
-      }
-      schedule_publication();
-    });
+    runtime_->start_timer(
+        publication_timer_, runtime_->get_time() + kResponsivenessInterval, [this] {
+          const TimePoint now = runtime_->get_time();
+          for (auto entry = peers_.begin(); entry != peers_.end();) {
+            auto& [peer, state] = *entry;
+            if (peer->is_watched.load() && peer->is_watched.exchange(false)) {
+              state.watch_end_time = now + kWatchDuration;
+            }
+            const bool is_watched = now < state.watch_end_time &&
+                                    peer->unresponsive_since.load() != RelayPeer::kResponsive;
+            if (is_watched || state.pending_count > 0) {
+              publish_unresponsive_time(*peer, now);
+              ++entry;
+            } else {
+              peers_.erase(entry++);
+            }
+          }
+          schedule_publication();
+        });
   }
 
-  void publish_silence(RelayPeer& peer, TimePoint now) {
+  void publish_unresponsive_time(RelayPeer& peer, TimePoint now) {
     const Duration silence = client_.get_unresponsive_duration(peer.address);
-    const TimePoint start = silence < kSilenceInterval ? RelayPeer::kResponsive : now - silence;
-    if (peer.silence_start.load() != start) peer.silence_start = start;
+    const TimePoint start =
+        silence < kResponsivenessInterval ? RelayPeer::kResponsive : now - silence;
+    if (peer.unresponsive_since.load() != start) peer.unresponsive_since = start;
   }
 
   RelayThread& owner_;

@@ -15,7 +15,7 @@ struct RelayPeer {
 
   const Address address;
   const std::size_t thread_index;
-  std::atomic<TimePoint> silence_start = kResponsive;
+  std::atomic<TimePoint> unresponsive_since = kResponsive;
   // Set by a caller that has found the peer silent, which makes the relay thread probe it.
   std::atomic<bool> is_watched = false;
 };
@@ -35,7 +35,7 @@ class ReplySink {
 
 struct RelayCall {
   RelayPeer* peer = nullptr;
-  MethodId method = 0;
+  MethodId method{};
   std::uint32_t call_index = 0;  // Chosen by the calling thread, and returned in the reply.
   Duration timeout{};
   BufferChain payload;

@@ -6,7 +6,6 @@
 //   static constexpr MethodId kMethod = ...;
 //   using Response = ...;
 // It may also declare `static constexpr bool kIsRelayed = true`; see the RpcClient constructor.
-// Method ids: [1, 20) Raft, [20, 40) monitor, [40, 80) administration, [80, 120) storage node.
 
 #include <functional>
 #include <memory>
@@ -15,16 +14,13 @@
 #include "common/address.h"
 #include "common/ids.h"
 #include "common/serialization.h"
+#include "protocol/method_id.h"
 #include "rpc/wire_version.h"
 #include "runtime/synchronization.h"
 
 namespace dodeca {
 
-using MethodId = std::uint16_t;
-
 inline constexpr std::size_t kMaxMessageSize = 64 << 20;
-
-struct EmptyResponse {};
 
 using ReplyCallback = std::function<void(Result<Buffer>)>;
 class CallRelay;

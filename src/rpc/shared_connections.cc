@@ -60,10 +60,10 @@ class SharedConnections::Relay final : public CallRelay {
 
   Duration get_unresponsive_duration(Address address) override {
     RelayPeer& peer = get_peer(address);
-    const TimePoint silence_start = peer.silence_start.load();
-    if (silence_start == RelayPeer::kResponsive) return {};
+    const TimePoint unresponsive_since = peer.unresponsive_since.load();
+    if (unresponsive_since == RelayPeer::kResponsive) return {};
     owner_.threads_[peer.thread_index].watch_peer(peer);
-    return runtime_.get_time() - silence_start;
+    return runtime_.get_time() - unresponsive_since;
   }
 
  private:

@@ -27,7 +27,7 @@ class Timer : public boost::intrusive::set_base_hook<
 };
 
 // A more urgent thread preempts a less urgent one when it wakes.
-enum class Urgency : std::uint8_t {
+enum class ThreadPriority : std::uint8_t {
   kBackground,
   kService,
   kGateway,   // A node must not preempt the gateway thread that has woken it.
@@ -46,12 +46,12 @@ class Runtime {
   virtual TimePoint get_time() const = 0;
   virtual WallTime get_wall_time() const = 0;
   // Fast, and unique across processes with overwhelming probability. Not for secrets.
-  virtual std::uint64_t draw_random() = 0;
+  virtual std::uint64_t generate_random() = 0;
   // Cryptographically secure, except in the simulator.
   virtual void fill_secure_random(std::span<char> output) = 0;
   virtual Network& get_network() = 0;
   // Tells the operating system whether clients wait for this thread. It changes only latencies.
-  virtual void set_urgency(Urgency /*urgency*/) {}
+  virtual void set_priority(ThreadPriority /*priority*/) {}
 
   // Starts or restarts `timer`. Timers with equal deadlines run in the order of their start.
   void start_timer(Timer& timer, TimePoint deadline, std::function<void()> callback);

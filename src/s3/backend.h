@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/listing.h"
+#include "object/list/listing.h"
 
 namespace dodeca::s3 {
 

@@ -2,7 +2,7 @@
 
 // The meaning of a CompleteMultipartUpload request, without I/O.
 
-#include "client/multipart.h"
+#include "object/multipart/multipart.h"
 #include "s3/checksum.h"
 #include "s3/s3_request.h"
 #include "s3/xml.h"

@@ -1,8 +1,8 @@
 #include "s3/gateway.h"
 
-#include "client/bucket_deletion.h"
-#include "client/upload_expiry.h"
 #include "http/http_server.h"
+#include "object/bucket_deletion.h"
+#include "object/multipart/upload_expiry.h"
 #include "s3/s3_service.h"
 
 namespace dodeca {
@@ -26,7 +26,7 @@ class ClusterBackend final : public s3::Backend {
   ObjectClient& get_object_client() override { return *client_; }
 
   Task<Status> create_bucket(std::string name) override {
-    CreateBucketRequest request{std::move(name), connection_.get_runtime().draw_random()};
+    CreateBucketRequest request{std::move(name), connection_.get_runtime().generate_random()};
     DODECA_CO_RETURN_IF_ERROR(co_await connection_.call_leader(std::move(request), get_deadline()));
     co_return {};
   }

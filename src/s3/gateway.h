@@ -3,8 +3,8 @@
 #include <memory>
 #include <string>
 
-#include "client/client_traffic.h"
-#include "client/object_cache.h"
+#include "cluster/client_traffic.h"
+#include "object/cache/object_cache.h"
 #include "runtime/network.h"
 
 namespace dodeca {

@@ -2,7 +2,7 @@
 
 // The uploadId and partNumber parameters.
 
-#include "client/multipart.h"
+#include "object/multipart/multipart.h"
 #include "s3/operations.h"
 
 namespace dodeca::s3 {
@@ -12,7 +12,7 @@ std::optional<UploadId> parse_upload_id(std::string_view text);
 
 // Returns the key of the upload that the request names. A malformed id is NoSuchUpload.
 S3Result<ObjectKey> parse_upload_key(const OperationContext& context);
-// Converts an error of a function in client/multipart.h.
+// Converts an error of a function in object/multipart/multipart.h.
 S3Failure convert_upload_error(const Error& error, const S3Request& request);
 
 // Returns nothing if the request has no partNumber.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/node_protocol.h"
+#include "protocol/node_protocol.h"
 #include "s3/s3_request.h"
 
 namespace dodeca::s3 {

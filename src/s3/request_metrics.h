@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/client_traffic.h"
+#include "cluster/client_traffic.h"
 #include "s3/s3_request.h"
 
 namespace dodeca::s3 {

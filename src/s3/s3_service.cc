@@ -85,7 +85,7 @@ Task<S3Result<S3Service::Identity>> S3Service::authenticate_request(const S3Requ
 }
 
 HttpResponse S3Service::finish_response(S3Result<HttpResponse> result, std::string_view path) {
-  const std::string request_id = fmt::format(FMT_COMPILE("{:016X}"), runtime_.draw_random());
+  const std::string request_id = fmt::format(FMT_COMPILE("{:016X}"), runtime_.generate_random());
   HttpResponse response =
       result ? std::move(*result) : make_error_response(result.error(), path, request_id);
   response.add_header("x-amz-request-id", request_id);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/client_traffic.h"
+#include "cluster/client_traffic.h"
 #include "s3/backend.h"
 #include "s3/memory_budget.h"
 #include "s3/signature.h"

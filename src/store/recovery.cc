@@ -2,7 +2,7 @@
 
 #include "common/log.h"
 #include "common/rare_path.h"
-#include "store/segment_scanner.h"
+#include "store/log/segment_scanner.h"
 
 namespace dodeca::store {
 namespace {
@@ -41,9 +41,9 @@ Task<Status> persist_last_batch(SegmentFiles& files, std::vector<SegmentId> segm
 }
 
 // A full file system can refuse the new name. The next start tries again.
-Task<Status> set_segment_aside(SegmentFiles& files, SegmentId segment, std::string reason) {
+Task<Status> quarantine_segment(SegmentFiles& files, SegmentId segment, std::string reason) {
   count_rare_path("start sets a segment aside");
-  const Status status = co_await files.set_segment_aside(segment, std::move(reason));
+  const Status status = co_await files.quarantine_segment(segment, std::move(reason));
   co_return has_error_code(status, ErrorCode::kNoSpace) ? Status() : status;
 }
 
@@ -71,14 +71,14 @@ Task<Status> replay_segment(SegmentFiles& files, IndexTables& tables, Catalog& c
               format_segment_name(start.segment), scanner->get_skipped_bytes());
   if (has_record) co_return Status();
   tables.erase_segment(start.segment);
-  co_return co_await set_segment_aside(files, start.segment,
-                                       "it has no intact record of this disk");
+  co_return co_await quarantine_segment(files, start.segment,
+                                        "it has no intact record of this disk");
 }
 
 // The index forgets a segment only after its deletion is durable, so no crash leaves such a file.
 Task<Status> handle_unknown_segment(SegmentFiles& files, SegmentId segment) {
   DODECA_CO_RETURN_IF_ERROR(co_await SegmentScanner::open(files, segment, 0));
-  co_return co_await set_segment_aside(files, segment, "the index has no reference to it");
+  co_return co_await quarantine_segment(files, segment, "the index has no reference to it");
 }
 
 }  // namespace
@@ -112,10 +112,10 @@ Task<Result<std::vector<SegmentId>>> mark_damaged_segments(SegmentFiles& files,
 Task<Status> replay_log(SegmentFiles& files, IndexTables& tables, Catalog& catalog) {
   const auto segments = co_await files.list_segments();
   DODECA_CO_RETURN_IF_ERROR(segments);
-  if (tables.checkpoint.is_rebuilding && !segments->empty()) {
+  if (tables.index_header.is_rebuilding && !segments->empty()) {
     log_warning("rebuilding the index from the log: segment_count={}", segments->size());
   }
-  const LogPosition start = tables.checkpoint.position;
+  const LogPosition start = tables.index_header.position;
   DODECA_CO_RETURN_IF_ERROR(co_await persist_last_batch(files, *segments, start));
   SegmentId unused_segment = start.offset == 0 ? start.segment : get_next_segment(start.segment);
   for (const SegmentId segment : *segments) {
@@ -127,8 +127,8 @@ Task<Status> replay_log(SegmentFiles& files, IndexTables& tables, Catalog& catal
       DODECA_CO_RETURN_IF_ERROR(co_await handle_unknown_segment(files, segment));
     }
   }
-  tables.checkpoint.position = {unused_segment, 0};
-  if (tables.checkpoint.is_rebuilding) catalog.finish_rebuild();
+  tables.index_header.position = {unused_segment, 0};
+  if (tables.index_header.is_rebuilding) catalog.finish_rebuild();
   co_return Status();
 }
 

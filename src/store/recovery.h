@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/catalog.h"
+#include "store/index/catalog.h"
 
 namespace dodeca::store {
 

@@ -1,10 +1,10 @@
 #include "store/segment_store.h"
 
 #include "common/log.h"
-#include "store/compaction.h"
-#include "store/index_queries.h"
-#include "store/reclamation.h"
+#include "store/index/index_queries.h"
 #include "store/recovery.h"
+#include "store/space/compaction.h"
+#include "store/space/reclamation.h"
 
 namespace dodeca::store {
 namespace {
@@ -88,7 +88,7 @@ Task<Status> SegmentStore::start() {
   DODECA_CO_RETURN_IF_ERROR(co_await context_.measure_space());
   log_.emplace(context_.runtime, context_.directory, context_.files, journal_,
                static_cast<LogListener&>(*this), context_.failure,
-               tables_.checkpoint.position.segment, context_.budget.get_segment_size());
+               tables_.index_header.position.segment, context_.budget.get_segment_size());
   for (const SegmentId segment : *damaged_segments) {
     // Either call discards the lost blocks before they can count. Only the first needs space.
     if (!co_await compact_segment(context_, *log_, segment)) {
@@ -110,9 +110,9 @@ Task<Status> SegmentStore::close() {
   tasks_.spawn(report_failure());
   removal_finished_.notify_all();
   DODECA_CO_RETURN_IF_ERROR(co_await log_->close());
-  tables_.checkpoint.position = {log_->get_unused_segment(), 0};
+  tables_.index_header.position = {log_->get_unused_segment(), 0};
   const Status status = co_await tables_.flush();
-  // After kNoSpace, the next start replays the log from the last durable checkpoint.
+  // After kNoSpace, the next start replays the log from the position of the flushed index.
   co_return has_error_code(status, ErrorCode::kNoSpace) ? Status() : status;
 }
 

@@ -63,8 +63,8 @@ enum class WritePriority {
 
 // Durable facts about a shard that the node records.
 struct ShardMarks {
-  Epoch synced_tenure_epoch = 0;  // The tenure during which it has completed a sync.
-  Epoch filled_tenure_epoch = 0;  // The tenure during which it has held every piece.
+  Epoch synced_ownership_epoch = 0;  // The ownership during which it has completed a sync.
+  Epoch filled_ownership_epoch = 0;  // The ownership during which it has held every piece.
   // The shard has no record that a checkpoint up to this epoch has made obsolete, except together
   // with the record that supersedes it. An index rebuild resets it.
   Epoch checkpoint_epoch = 0;

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "store/catalog.h"
-#include "store/read_tracker.h"
-#include "store/reserve_file.h"
-#include "store/space_budget.h"
+#include "store/index/catalog.h"
+#include "store/log/read_tracker.h"
+#include "store/space/reserve_file.h"
+#include "store/space/space_budget.h"
 
 namespace dodeca::store {
 

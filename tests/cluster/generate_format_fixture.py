@@ -141,7 +141,7 @@ def populate_cluster(cluster: ObservedCluster, backup_path: Path) -> JsonObject:
     synced_segments = set(cluster.directory.glob("*/segment-*"))
     cluster.run_local("up")
     wait_until(cluster.has_all_pieces, "every group has 12 pieces")
-    # Only the Raft log and the map journals have this bucket.
+    # Only the Raft log and the map archives have this bucket.
     late = BucketWriter(create_boto_client(cluster.read_description()), "late")
     late.put_object("journaled/new", 20 * KIB)
     archive.client = late.client

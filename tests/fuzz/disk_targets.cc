@@ -3,18 +3,18 @@
 
 #include <ranges>
 
-#include "client/checksummed_record.h"
+#include "cluster/checksummed_record.h"
 #include "codec/checksum.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/sample_data.h"
-#include "monitor/backup.h"
 #include "monitor/monitor_identity.h"
-#include "monitor/recovered_state.h"
-#include "node/map_journal.h"
+#include "monitor/recovery/backup.h"
+#include "monitor/recovery/recovered_state.h"
+#include "node/map_archive.h"
 #include "raft/storage.h"
-#include "store/log_format.h"
-#include "store/segment_files.h"
-#include "store/write_journal.h"
+#include "store/log/log_format.h"
+#include "store/log/segment_files.h"
+#include "store/log/write_journal.h"
 #include "support/simulated_disk.h"
 
 namespace dodeca::fuzz {
@@ -190,20 +190,20 @@ Inputs make_backup_seeds() {
 
 // Each part is one record. What the journal loads must survive a rewrite.
 void run_journal_input(std::string_view input) {
-  std::string content = encode_format_header(MapJournal::kFormat);
+  std::string content = encode_format_header(MapArchive::kFormat);
   for (const std::string_view part : split_parts(input))
     content += encode_checksummed_record(add_length(part));
   DiskFixture fixture;
   const auto load_journal = [&](std::string_view bytes) {
     auto& connection =
         fixture.process.create_object<ClusterConnection>(fixture.process, ConnectionOptions{});
-    auto& journal = fixture.process.create_object<MapJournal>(connection, fixture.directory, bytes);
+    auto& journal = fixture.process.create_object<MapArchive>(connection, fixture.directory, bytes);
     DODECA_CHECK(fixture.run_task(journal.persist_epoch(connection.get_map()->epoch)));
     return connection.get_map();
   };
   const MapPointer map = load_journal(content + std::string(input));
   if (map->epoch == 0) return;
-  DODECA_CHECK(*load_journal(fixture.disk.read_file(MapJournal::kFileName).get_view()) == *map);
+  DODECA_CHECK(*load_journal(fixture.disk.read_file(MapArchive::kFileName).get_view()) == *map);
 }
 
 Inputs make_journal_seeds() {

@@ -1,4 +1,4 @@
-#include "client/map_history.h"
+#include "cluster/map_history.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/sample_data.h"
 #include "map/availability.h"

@@ -1,10 +1,10 @@
-#include "client/client_traffic.h"
-#include "client/list_protocol.h"
-#include "client/recovery_protocol.h"
+#include "cluster/client_traffic.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/sample_data.h"
-#include "monitor/backup.h"
-#include "node/reconciliation_protocol.h"
+#include "monitor/recovery/backup.h"
+#include "protocol/list_protocol.h"
+#include "protocol/reconciliation_protocol.h"
+#include "protocol/recovery_protocol.h"
 #include "raft/message.h"
 #include "rpc/handshake.h"
 #include "simulation/cluster/simulated_cluster.h"
@@ -91,13 +91,13 @@ void run_stream_input(std::string_view input) {
 
 Inputs make_stream_seeds() {
   const std::string hello =
-      encode_frame(FrameType::kHandshake, 0,
+      encode_frame(FrameType::kHandshake, {},
                    serialize(HandshakeMessage{kSupportedWireVersions, kSimulatedClusterId}));
   return {hello + hello,
           encode_frame(FrameType::kRequest, GetMapRequest::kMethod, serialize(GetMapRequest{})),
-          encode_frame(FrameType::kResponse, 0, serialize(MapUpdate{Buffer("map")})),
-          encode_frame(FrameType::kError, 0, serialize(Error{ErrorCode::kNotLeader, "message"})),
-          encode_frame(FrameType::kPing, 0, "") + encode_frame(FrameType::kPong, 0, "")};
+          encode_frame(FrameType::kResponse, {}, serialize(MapUpdate{Buffer("map")})),
+          encode_frame(FrameType::kError, {}, serialize(Error{ErrorCode::kNotLeader, "message"})),
+          encode_frame(FrameType::kPing, {}, "") + encode_frame(FrameType::kPong, {}, "")};
 }
 
 // Every instance has the same ids and epochs, so the seeds stay valid.
@@ -125,7 +125,7 @@ void run_request_input(std::string_view input) {
   std::string frames;
   for (const std::string_view part : split_parts(input)) {
     if (part.empty()) continue;
-    frames += encode_frame(FrameType::kRequest, static_cast<std::uint8_t>(part[0]),
+    frames += encode_frame(FrameType::kRequest, MethodId{static_cast<std::uint8_t>(part[0])},
                            add_length(part.substr(1)));
   }
   SimulatedProcess& process = *cluster->get_operator().process;
@@ -251,7 +251,7 @@ Inputs make_reply_seeds() {
 }
 
 struct RaftRequest {
-  static constexpr MethodId kMethod = 1;
+  static constexpr MethodId kMethod = MethodId::kDeliverMessage;
 
   Address source_address;
   raft::Message message;

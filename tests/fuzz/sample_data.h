@@ -1,7 +1,7 @@
 #pragma once
 
 #include "codec/erasure_code.h"
-#include "monitor/commands.h"
+#include "monitor/state/commands.h"
 
 namespace dodeca::fuzz {
 

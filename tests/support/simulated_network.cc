@@ -68,7 +68,7 @@ struct SimulatedNetwork::Endpoint : EndpointHook {
   std::deque<Segment> input;  // In order of arrival. Only data segments are consumed.
   std::size_t input_size = 0;
   bool is_output_closed = false;
-  bool is_silent = false;  // Its host has lost power and has not restarted.
+  bool is_unresponsive = false;  // Its host has lost power and has not restarted.
 };
 
 struct SimulatedNetwork::Connection {
@@ -161,7 +161,7 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
       if (random.draw_bool(options.reset_probability)) network_.reset_connection(*endpoint_);
       network_.counters_.sent_bytes += size;
       network_.send_segment(peer_, {SegmentKind::kData, unsent.get_slice(0, size)});
-      if (!peer_.is_open() && !peer_.is_silent) {
+      if (!peer_.is_open() && !peer_.is_unresponsive) {
         network_.send_segment(*endpoint_, {SegmentKind::kReset});
       }
       unsent = unsent.get_suffix(size);
@@ -312,8 +312,8 @@ void SimulatedNetwork::detach_process(SimulatedProcess& process, CrashMode mode)
     endpoint.wakeup.detach_process();
     // A random prefix of the data in flight has left the host.
     endpoint.peer->drop_segments_after(simulator_.get_time() + draw_latency());
-    endpoint.is_silent = mode == CrashMode::kPowerLoss;
-    if (!endpoint.is_silent) send_segment(*endpoint.peer, {SegmentKind::kReset});
+    endpoint.is_unresponsive = mode == CrashMode::kPowerLoss;
+    if (!endpoint.is_unresponsive) send_segment(*endpoint.peer, {SegmentKind::kReset});
   }
 }
 
@@ -321,7 +321,7 @@ void SimulatedNetwork::power_on_host(std::uint32_t host) {
   if (unpowered_hosts_.erase(host) == 0) return;
   for (EndpointHook& hook : endpoints_) {
     auto& endpoint = static_cast<Endpoint&>(hook);
-    if (endpoint.address.host != host || !std::exchange(endpoint.is_silent, false)) continue;
+    if (endpoint.address.host != host || !std::exchange(endpoint.is_unresponsive, false)) continue;
     // Only a retransmission provokes the reset. An idle peer learns nothing.
     if (!endpoint.input.empty()) send_segment(*endpoint.peer, {SegmentKind::kReset});
   }

@@ -111,7 +111,7 @@ class SimulatedProcess final : public Runtime, private Network {
 
   TimePoint get_time() const override { return simulator_.get_time() + clock_offset_; }
   WallTime get_wall_time() const override;
-  std::uint64_t draw_random() override { return random_.draw_bits(); }
+  std::uint64_t generate_random() override { return random_.draw_bits(); }
   void fill_secure_random(std::span<char> output) override;
   Network& get_network() override { return *this; }
 

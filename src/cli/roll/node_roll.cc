@@ -3,7 +3,7 @@
 #include "cli/roll/wave_lease.h"
 #include "map/id_ranges.h"
 #include "map/wave_planner.h"
-#include "monitor/node_selector.h"
+#include "monitor/services/node_selector.h"
 
 namespace dodeca {
 namespace {

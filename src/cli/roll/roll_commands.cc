@@ -1,4 +1,3 @@
-#include "cli/admin_reports.h"
 #include "cli/lease_request.h"
 #include "cli/roll/monitor_roll.h"
 #include "cli/roll/node_roll.h"
@@ -6,6 +5,7 @@
 #include "common/units.h"
 #include "map/role_index.h"
 #include "map/wave_planner.h"
+#include "report/admin_reports.h"
 
 namespace dodeca {
 namespace {
@@ -72,7 +72,7 @@ Result<RollState> load_state(const Roll& roll, const Arguments& arguments,
       compute_digest({roll.options.node_command, roll.options.monitor_command});
   const std::string now = format_timestamp(operation.get_runtime().get_wall_time());
   if (!*saved) {
-    return RollState{static_cast<std::uint32_t>(operation.get_runtime().draw_random()), now,
+    return RollState{static_cast<std::uint32_t>(operation.get_runtime().generate_random()), now,
                      digest};
   }
   RollState state = **saved;

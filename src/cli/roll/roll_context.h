@@ -4,11 +4,11 @@
 
 #include <deque>
 
-#include "cli/long_operation.h"
 #include "cli/roll/roll_state.h"
 #include "cli/roll/shell_command.h"
+#include "command/long_operation.h"
 #include "map/admission.h"
-#include "monitor/admin_protocol.h"
+#include "protocol/admin_protocol.h"
 
 namespace dodeca {
 

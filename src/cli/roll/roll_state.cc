@@ -6,7 +6,7 @@
 
 #include <span>
 
-#include "cli/report.h"
+#include "report/report.h"
 
 namespace dodeca {
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "cli/files.h"
+#include "config/files.h"
 #include "map/cluster_map.h"
 
 namespace dodeca {

@@ -10,9 +10,9 @@
 #include <ranges>
 #include <thread>
 
-#include "cli/files.h"
 #include "common/time.h"
-#include "monitor/limits.h"
+#include "config/files.h"
+#include "protocol/limits.h"
 
 namespace dodeca {
 namespace {

@@ -1,9 +1,9 @@
 #include "cli/roll/wave_lease.h"
 
-#include "cli/admin_reports.h"
 #include "cli/lease_request.h"
 #include "map/id_ranges.h"
 #include "map/wave_planner.h"
+#include "report/admin_reports.h"
 
 namespace dodeca {
 namespace {

@@ -60,13 +60,13 @@ class EpollRuntime final : public LinuxRuntime {
 
   TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
   WallTime get_wall_time() const override { return std::chrono::system_clock::now(); }
-  std::uint64_t draw_random() override { return random_(); }
+  std::uint64_t generate_random() override { return random_(); }
   void fill_secure_random(std::span<char> output) override {
     DODECA_CHECK(RAND_bytes(reinterpret_cast<std::uint8_t*>(output.data()), output.size()) == 1);
   }
   Network& get_network() override { return network_; }
-  void set_urgency(Urgency urgency) override {
-    if (std::exchange(urgency_, urgency) != urgency) set_thread_urgency(urgency);
+  void set_priority(ThreadPriority priority) override {
+    if (std::exchange(priority_, priority) != priority) set_thread_priority(priority);
   }
 
   Result<std::unique_ptr<Directory>> open_directory(const std::filesystem::path& path) override {
@@ -107,7 +107,7 @@ class EpollRuntime final : public LinuxRuntime {
   CallbackQueue callbacks_;
   std::optional<TerminationSignal> termination_signal_;
   std::mt19937_64 random_;
-  std::optional<Urgency> urgency_;
+  std::optional<ThreadPriority> priority_;
 };
 
 }  // namespace

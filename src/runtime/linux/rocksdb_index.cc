@@ -48,15 +48,15 @@ class ManualRecoveryListener final : public rocksdb::EventListener {
   }
 };
 
-// RocksDB's threads would otherwise keep the urgency of the thread that started them.
-class UrgencyListener final : public rocksdb::EventListener {
+// RocksDB's threads would otherwise keep the priority of the thread that started them.
+class ThreadPriorityListener final : public rocksdb::EventListener {
  public:
   void OnFlushBegin(rocksdb::DB* /*database*/, const rocksdb::FlushJobInfo& /*job*/) override {
-    set_thread_urgency(Urgency::kBackground);
+    set_thread_priority(ThreadPriority::kBackground);
   }
   void OnCompactionBegin(rocksdb::DB* /*database*/,
                          const rocksdb::CompactionJobInfo& /*job*/) override {
-    set_thread_urgency(Urgency::kBackground);
+    set_thread_priority(ThreadPriority::kBackground);
   }
 };
 
@@ -69,7 +69,7 @@ rocksdb::Options make_options() {
   rocksdb::Options options;
   options.create_if_missing = true;
   options.listeners.push_back(std::make_shared<ManualRecoveryListener>());
-  options.listeners.push_back(std::make_shared<UrgencyListener>());
+  options.listeners.push_back(std::make_shared<ThreadPriorityListener>());
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
   options.compression = rocksdb::kNoCompression;
   options.write_buffer_size = 16 << 20;
@@ -191,7 +191,7 @@ class RocksdbIndex final : public Index {
  public:
   RocksdbIndex(std::unique_ptr<rocksdb::DB> database, CallbackQueue& completions)
       : database_(std::move(database)),
-        workers_(completions, 2, Urgency::kBackground),
+        workers_(completions, 2, ThreadPriority::kBackground),
         prefetchers_(completions, kMaxPrefetchThreadCount) {}
 
   Result<std::optional<std::string>> get(std::string_view key) override {

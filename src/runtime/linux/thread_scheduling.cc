@@ -12,7 +12,7 @@
 namespace dodeca {
 namespace {
 
-// By Urgency. The first is about the default of Linux.
+// By ThreadPriority. The first is about the default of Linux.
 constexpr std::array<Duration, 4> kTimeSlices = {3ms, 500us, 200us, 100us};
 
 // The struct sched_attr of sched_setattr(2). Its kernel header conflicts with <sched.h>.
@@ -29,10 +29,10 @@ struct SchedulingAttributes {
 
 }  // namespace
 
-void set_thread_urgency(Urgency urgency) {
+void set_thread_priority(ThreadPriority priority) {
   SchedulingAttributes attributes{};
   if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0) return;
-  attributes.runtime_ns = kTimeSlices.at(to_integer(urgency)) / 1ns;
+  attributes.runtime_ns = kTimeSlices.at(to_integer(priority)) / 1ns;
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 

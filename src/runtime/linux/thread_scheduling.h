@@ -6,10 +6,10 @@
 
 namespace dodeca {
 
-// Asks for a time slice that is the shorter the higher `urgency` is. The threads that the calling
+// Asks for a time slice that is the shorter the higher `priority` is. The threads that the calling
 // thread starts later inherit it. Its share of the CPU stays the same. Linux before 6.12 ignores
 // the request (journal/thread-scheduling.md).
-void set_thread_urgency(Urgency urgency);
+void set_thread_priority(ThreadPriority priority);
 
 // Keeps the calling thread on `cpu`. Has no effect if `cpu` is empty or not available.
 void pin_thread(std::optional<int> cpu);

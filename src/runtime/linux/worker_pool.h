@@ -14,8 +14,8 @@ class WorkerPool {
  public:
   // `completions` must outlive the pool.
   WorkerPool(CallbackQueue& completions, std::size_t max_thread_count,
-             Urgency urgency = Urgency::kDiskWait)
-      : completions_(completions), max_thread_count_(max_thread_count), urgency_(urgency) {}
+             ThreadPriority priority = ThreadPriority::kDiskWait)
+      : completions_(completions), max_thread_count_(max_thread_count), priority_(priority) {}
   // Blocks until all submitted functions have run.
   ~WorkerPool();
 
@@ -45,7 +45,7 @@ class WorkerPool {
 
   CallbackQueue& completions_;
   std::size_t max_thread_count_;
-  Urgency urgency_;
+  ThreadPriority priority_;
   std::vector<std::thread> threads_;
 
   std::mutex mutex_;  // Guards the members below.

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "client/group_route.h"
+#include "cluster/group_route.h"
 #include "simulation/cluster/simulated_cluster.h"
 
 namespace dodeca {

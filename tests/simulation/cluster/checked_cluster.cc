@@ -1,6 +1,6 @@
 #include "simulation/cluster/checked_cluster.h"
 
-#include "client/inspection.h"
+#include "cluster/inspection.h"
 #include "simulation/cluster/convergence.h"
 #include "simulation/cluster/garbage_checker.h"
 

@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
-#include "client/bucket_deletion.h"
-#include "client/group_route.h"
-#include "client/listing.h"
-#include "client/multipart.h"
+#include "cluster/group_route.h"
+#include "object/bucket_deletion.h"
+#include "object/list/listing.h"
+#include "object/multipart/multipart.h"
 #include "simulation/cluster/checked_cluster.h"
 #include "simulation/cluster/garbage_checker.h"
 

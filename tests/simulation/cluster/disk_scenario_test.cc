@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
-#include "client/inspection.h"
+#include "cluster/inspection.h"
 #include "map/availability.h"
 #include "node/disk_ownership.h"
-#include "node/map_journal.h"
+#include "node/map_archive.h"
 #include "simulation/cluster/checked_cluster.h"
 
 namespace dodeca {
@@ -154,17 +154,17 @@ TEST_F(DiskScenarioTest, MapJournalRecordOfFailedSyncIsDurableAfterRestart) {
   put_objects(2);
   Machine& node = get_node(0);
   run_for(40s);
-  const std::size_t synced_size = node.disk->read_file(MapJournal::kFileName).size();
+  const std::size_t synced_size = node.disk->read_file(MapArchive::kFileName).size();
   // The record spans pages that no later append writes again.
   for (int index = 0; index < 200; ++index) {
     ASSERT_TRUE(cluster_.call_leader(
         CreateBucketRequest{fmt::format("{:063}", index), std::uint64_t(index + 2)}));
   }
   restart_after_failed_sync(node);
-  ASSERT_GT(node.disk->read_file(MapJournal::kFileName).size(), synced_size + 8192);
+  ASSERT_GT(node.disk->read_file(MapArchive::kFileName).size(), synced_size + 8192);
   run_for(5s);
-  EXPECT_TRUE(read_durable_content(node, MapJournal::kFileName) ==
-              node.disk->read_file(MapJournal::kFileName));
+  EXPECT_TRUE(read_durable_content(node, MapArchive::kFileName) ==
+              node.disk->read_file(MapArchive::kFileName));
 }
 
 TEST_F(DiskScenarioTest, DiskThatOnlyPulledRecordsIsAcceptedAfterItWasReplaced) {
@@ -200,7 +200,7 @@ TEST_F(DiskScenarioTest, ScrubReadsEachPieceOncePerPeriodAndRepairsCorruption) {
   const SimulatedDiskCounters empty_counters = counters;
   run_for(30s);
   const std::uint64_t write_count = counters.write_count;
-  EXPECT_LE(write_count, empty_counters.write_count + 1);  // The setting, in the map journal.
+  EXPECT_LE(write_count, empty_counters.write_count + 1);  // The setting, in the map archive.
   run_for(3min);
   EXPECT_EQ(counters.read_count, empty_counters.read_count);
   EXPECT_EQ(counters.write_count, write_count);
@@ -364,7 +364,7 @@ TEST_F(DiskScenarioTest, StalledDiskIsMarkedDownAndFailsNoRequest) {
   EXPECT_EQ(cluster_.workload.get_failure_count(), 0) << cluster_.workload.get_last_error();
 }
 
-// The first write of a bucket waits for the map journal, so the log of the store stays idle.
+// The first write of a bucket waits for the map archive, so the log of the store stays idle.
 TEST_F(DiskScenarioTest, StalledMapJournalWriteIsReportedAsDiskStall) {
   run_for(40s);
   cluster_.set_disk_stalled(get_node(0), true);

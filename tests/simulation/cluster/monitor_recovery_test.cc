@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "monitor/backup.h"
-#include "monitor/recovered_state.h"
-#include "monitor/recovery.h"
+#include "monitor/recovery/backup.h"
+#include "monitor/recovery/recovered_state.h"
+#include "monitor/recovery/recovery.h"
 #include "simulation/cluster/convergence.h"
 #include "simulation/cluster/workload.h"
 
@@ -127,13 +127,13 @@ TEST_P(MonitorRecoveryTest, OtherOwnersRememberANewOwnerThatIsDown) {
   ASSERT_TRUE(
       cluster_.simulator.run_until([&] { return std::ranges::any_of(shards, is_released); }, 1min));
   const ShardId shard = *std::ranges::find_if(shards, is_released);
-  const Epoch tenure_epoch = cluster_.get_map().get_slot(shard).tenure_epoch;
+  const Epoch ownership_epoch = cluster_.get_map().get_slot(shard).ownership_epoch;
   const MachineList new_nodes(cluster_.get_nodes().end() - 4, cluster_.get_nodes().end());
   destroy_monitors();
   restart_machines(cluster_.get_nodes());
   cut_power(new_nodes);
 
-  EXPECT_GE(recover_from_backup().value().found_epoch, tenure_epoch);
+  EXPECT_GE(recover_from_backup().value().found_epoch, ownership_epoch);
   start_machines(new_nodes);
   ASSERT_TRUE(cluster_.call_leader(ControlRebalanceRequest{RebalanceAction::kResume}));
 }

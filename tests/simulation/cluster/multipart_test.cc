@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "client/listing.h"
-#include "client/upload_expiry.h"
+#include "object/list/listing.h"
+#include "object/multipart/upload_expiry.h"
 #include "simulation/cluster/convergence.h"
 #include "simulation/cluster/garbage_checker.h"
 #include "simulation/cluster/multipart_workload.h"

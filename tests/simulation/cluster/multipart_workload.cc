@@ -1,6 +1,6 @@
 #include "simulation/cluster/multipart_workload.h"
 
-#include "client/listing.h"
+#include "object/list/listing.h"
 #include "simulation/cluster/convergence.h"
 #include "simulation/cluster/garbage_checker.h"
 

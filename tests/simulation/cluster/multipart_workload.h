@@ -2,7 +2,7 @@
 
 // Overlapping multipart operations on a few keys of a bucket of their own.
 
-#include "client/multipart.h"
+#include "object/multipart/multipart.h"
 #include "simulation/cluster/linearizability_checker.h"
 #include "simulation/cluster/simulated_cluster.h"
 

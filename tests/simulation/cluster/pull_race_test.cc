@@ -2,11 +2,11 @@
 
 #include <gtest/gtest.h>
 
-#include "client/group_route.h"
+#include "cluster/group_route.h"
 #include "common/index_name.h"
 #include "common/rare_path.h"
-#include "node/reconciliation_protocol.h"
-#include "node/saved_key_log.h"
+#include "node/reconciliation/saved_key_log.h"
+#include "protocol/reconciliation_protocol.h"
 #include "simulation/cluster/checked_cluster.h"
 
 namespace dodeca {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "client/group_route.h"
+#include "cluster/group_route.h"
 #include "common/rare_path.h"
 #include "simulation/cluster/checked_cluster.h"
 

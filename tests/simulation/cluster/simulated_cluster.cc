@@ -149,7 +149,7 @@ Task<> SimulatedCluster::run_node(Machine& machine) {
   Directory& directory = process.adopt_object(machine.disk->open_directory(process));
   // Fails, and changes nothing, unless the disk is empty.
   std::ignore =
-      co_await format_store(directory, {kSimulatedClusterId, DiskId(process.draw_random())});
+      co_await format_store(directory, {kSimulatedClusterId, DiskId(process.generate_random())});
   auto node = co_await StorageNode::start(
       process, directory,
       {machine.name, machine.rack, machine.address, options_.node_capacity_bytes,

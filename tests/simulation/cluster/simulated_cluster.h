@@ -5,10 +5,10 @@
 #include <deque>
 #include <list>
 
-#include "client/object_client.h"
-#include "monitor/admin_protocol.h"
 #include "monitor/monitor.h"
 #include "node/storage_node.h"
+#include "object/object_client.h"
+#include "protocol/admin_protocol.h"
 #include "simulation/cluster/run_report.h"
 #include "store/store.h"
 #include "support/simulated_disk.h"

@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
-#include "client/checksummed_record.h"
+#include "cluster/checksummed_record.h"
 #include "simulation/cluster/checked_cluster.h"
 #include "simulation/cluster/multipart_workload.h"
-#include "store/log_format.h"
+#include "store/log/log_format.h"
 
 namespace dodeca {
 namespace {

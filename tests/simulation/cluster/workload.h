@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "client/listing.h"
+#include "object/list/listing.h"
 #include "simulation/cluster/linearizability_checker.h"
 #include "simulation/cluster/simulated_cluster.h"
 

@@ -209,7 +209,7 @@ void CustomerWeek::observe_group(GroupId group, const NodeSet& newly_leased_node
     const SlotAssignment& slot = map_.get_slot({group, index});
     const SlotAssignment& previous = previous_map_->get_slot({group, index});
     is_voluntary |= newly_leased_nodes.contains(slot.owner);
-    if (slot.tenure_epoch == previous.tenure_epoch) continue;
+    if (slot.ownership_epoch == previous.ownership_epoch) continue;
     if (!slot.is_rebuild) {
       is_voluntary |= slot.owner == previous.destination;  // Otherwise it is a switch back.
     } else if (previous.owner != lost_node_) {

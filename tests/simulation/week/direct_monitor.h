@@ -1,7 +1,7 @@
 #pragma once
 
-#include "monitor/leader.h"
-#include "monitor/topology_service.h"
+#include "monitor/leader/leader.h"
+#include "monitor/services/topology_service.h"
 #include "support/simulator.h"
 
 namespace dodeca {

@@ -37,7 +37,7 @@ Task<> NodeFleet::add_node(std::string name, std::string rack, std::uint64_t cap
 
 Task<> NodeFleet::restart_node(NodeId id) {
   ModelledNode& node = get_node(id);
-  node.registration.boot_id = BootId{monitor_.process.draw_random()};
+  node.registration.boot_id = BootId{monitor_.process.generate_random()};
   if (contains_node(map_, id))
     node.registration.previous_start_epoch = map_.get_node(id).start_epoch;
   while (!co_await monitor_.leader.get_registration_service().handle_request(node.registration)) {
@@ -58,7 +58,7 @@ void NodeFleet::adopt_map() {
   for (const ShardId shard : get_shard_ids(map_)) {
     const SlotAssignment& slot = map_.get_slot(shard);
     SlotTransfer& transfer = get_transfer(shard);
-    if (std::exchange(transfer.tenure_epoch, slot.tenure_epoch) != slot.tenure_epoch) {
+    if (std::exchange(transfer.ownership_epoch, slot.ownership_epoch) != slot.ownership_epoch) {
       const std::uint64_t held_bytes =
           slot.owner == transfer.destination ? transfer.copied_bytes : 0;
       transfer.missing_bytes = slot.is_rebuild ? bytes_per_slot_ - held_bytes : 0;
@@ -133,7 +133,7 @@ HeartbeatRequest NodeFleet::make_heartbeat(NodeId id) {
     heartbeat.piece_bytes -= transfer.missing_bytes;
     heartbeat.used_bytes -= transfer.missing_bytes;
     if (transfer.missing_bytes == 0 && node.backlog_bytes == 0) {
-      heartbeat.verified_shards.push_back({shard, transfer.tenure_epoch});
+      heartbeat.verified_shards.push_back({shard, transfer.ownership_epoch});
     }
   }
   for (const ShardId shard : node.incoming_shards) {
@@ -141,7 +141,7 @@ HeartbeatRequest NodeFleet::make_heartbeat(NodeId id) {
     heartbeat.used_bytes += transfer.copied_bytes;
     heartbeat.runnable_copy_count += is_copy_runnable(shard);
     if (transfer.copied_bytes == bytes_per_slot_) {
-      heartbeat.copied_shards.push_back({shard, transfer.tenure_epoch});
+      heartbeat.copied_shards.push_back({shard, transfer.ownership_epoch});
     }
   }
   return heartbeat;

@@ -45,7 +45,7 @@ class NodeFleet {
 
  private:
   struct SlotTransfer {
-    Epoch tenure_epoch = 0;
+    Epoch ownership_epoch = 0;
     NodeId destination = kNoNode;
     std::uint64_t copied_bytes = 0;   // By `destination`.
     std::uint64_t missing_bytes = 0;  // On the owner.

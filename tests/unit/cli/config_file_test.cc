@@ -1,9 +1,9 @@
-#include "cli/config_file.h"
+#include "config/config_file.h"
 
 #include <gmock/gmock.h>
 
-#include "cli/cluster_file.h"
-#include "cli/files.h"
+#include "config/cluster_file.h"
+#include "config/files.h"
 #include "scratch_directory.h"
 
 namespace dodeca {

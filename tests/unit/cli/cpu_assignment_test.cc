@@ -1,11 +1,11 @@
-#include "cli/local/cpu_assignment.h"
+#include "local/cpu_assignment.h"
 
 #include <gmock/gmock.h>
 
 #include <numeric>
 #include <thread>
 
-#include "cli/cpu_affinity.h"
+#include "config/cpu_affinity.h"
 
 namespace dodeca {
 namespace {

@@ -1,4 +1,4 @@
-#include "cli/monitoring/dashboard.h"
+#include "daemon/monitoring/dashboard.h"
 
 #include <gmock/gmock.h>
 
@@ -7,7 +7,7 @@
 #include "map/availability.h"
 #include "map/id_ranges.h"
 #include "map/planner.h"
-#include "monitor/health_codes.h"
+#include "monitor/status/health_codes.h"
 #include "support/simulator.h"
 #include "unit/map/test_maps.h"
 

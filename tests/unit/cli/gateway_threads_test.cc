@@ -1,4 +1,4 @@
-#include "cli/gateway_threads.h"
+#include "daemon/gateway_threads.h"
 
 #include <gmock/gmock.h>
 

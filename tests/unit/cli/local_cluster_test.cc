@@ -6,7 +6,7 @@
 #include <future>
 #include <set>
 
-#include "cli/local/process_control.h"
+#include "local/process_control.h"
 #include "scratch_directory.h"
 
 namespace dodeca {

@@ -3,8 +3,8 @@
 
 #include <csignal>
 
-#include "cli/local/address_layout.h"
-#include "cli/local/process_control.h"
+#include "local/address_layout.h"
+#include "local/process_control.h"
 #include "runtime/linux/linux_runtime.h"
 #include "scratch_directory.h"
 

@@ -1,4 +1,4 @@
-#include "cli/memory_limit.h"
+#include "daemon/memory_limit.h"
 
 #include "scratch_directory.h"
 

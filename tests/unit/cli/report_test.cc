@@ -1,9 +1,9 @@
-#include "cli/report.h"
+#include "report/report.h"
 
 #include <gmock/gmock.h>
 
-#include "cli/admin_reports.h"
-#include "cli/status_report.h"
+#include "report/admin_reports.h"
+#include "report/status_report.h"
 
 namespace dodeca {
 namespace {

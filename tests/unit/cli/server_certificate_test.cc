@@ -2,7 +2,7 @@
 
 #include <sys/resource.h>
 
-#include "cli/local/self_signed_certificate.h"
+#include "local/self_signed_certificate.h"
 #include "scratch_directory.h"
 
 namespace dodeca {

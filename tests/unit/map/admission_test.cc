@@ -11,7 +11,7 @@ namespace dodeca {
 namespace {
 
 using Change = std::function<void(ClusterMap&)>;
-using enum MaintenanceVerdict;
+using enum AdmissionOutcome;
 
 constexpr ShardId kShard{GroupId{0}, 0};
 constexpr NodeId kSpareNode{12};
@@ -84,7 +84,7 @@ TEST(EvaluateMaintenanceTest, RequiresTenAvailablePieces) {
     const char* name;
     std::vector<Change> changes;
     int requested_node;
-    MaintenanceVerdict expected_verdict;
+    AdmissionOutcome expected_outcome;
   } cases[] = {
       {"10 remain", {mark_down(1)}, 0, kSafe},
       {"9 remain", {mark_down(1), mark_down(2)}, 0, kUnsafe},
@@ -109,9 +109,9 @@ TEST(EvaluateMaintenanceTest, RequiresTenAvailablePieces) {
       {"previous holder", {mark_down(1), mark_down(2), add_switch(3, true)}, 13, kUnsafe},
       {"destination", {mark_down(1), mark_down(2), mark_down(3)}, 12, kSafe},
   };
-  for (const auto& [name, changes, requested_node, expected_verdict] : cases) {
-    EXPECT_EQ(evaluate_maintenance(make_map(changes), {NodeId(requested_node)}).verdict,
-              expected_verdict)
+  for (const auto& [name, changes, requested_node, expected_outcome] : cases) {
+    EXPECT_EQ(evaluate_maintenance(make_map(changes), {NodeId(requested_node)}).outcome,
+              expected_outcome)
         << name;
   }
 }

@@ -26,7 +26,7 @@ inline ClusterMap make_test_map(int node_count, int group_count) {
   for (int index = 0; index < group_count; ++index) {
     PlacementGroup& group = map.groups.emplace_back();
     for (int slot = 0; slot < kSlotCount; ++slot) {
-      group.slots[slot] = {.owner = NodeId((index + slot) % node_count), .tenure_epoch = 1};
+      group.slots[slot] = {.owner = NodeId((index + slot) % node_count), .ownership_epoch = 1};
     }
   }
   return map;

@@ -26,7 +26,7 @@ NodeSet make_node_range(int first_id, int count) {
 }
 
 bool is_safe(const ClusterMap& map, const NodeSet& nodes, int min_piece_count) {
-  return evaluate_maintenance(map, nodes, min_piece_count).verdict == MaintenanceVerdict::kSafe;
+  return evaluate_maintenance(map, nodes, min_piece_count).outcome == AdmissionOutcome::kSafe;
 }
 
 void expect_safe_partition(const ClusterMap& map, const std::vector<NodeSet>& waves,

@@ -1,4 +1,4 @@
-#include "monitor/backup.h"
+#include "monitor/recovery/backup.h"
 
 #include <gtest/gtest.h>
 

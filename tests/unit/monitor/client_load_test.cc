@@ -1,4 +1,4 @@
-#include "monitor/client_load.h"
+#include "monitor/leader/client_load.h"
 
 #include "unit/monitor/monitor_fixture.h"
 

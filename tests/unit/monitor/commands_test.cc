@@ -3,8 +3,8 @@
 #include <functional>
 
 #include "map/availability.h"
-#include "monitor/map_timers.h"
-#include "monitor/topology_service.h"
+#include "monitor/services/topology_service.h"
+#include "monitor/state/map_timers.h"
 #include "unit/monitor/test_states.h"
 
 namespace dodeca {
@@ -54,10 +54,11 @@ class CommandsTest : public testing::Test {
   }
   void switch_to_destination() {
     apply_command(command::PlanMoves{{{kShard, kSource, kDestination}}});
-    apply_command(command::SwitchSlot{get_process(map_, kDestination), get_tenure(map_, kShard)});
+    apply_command(
+        command::SwitchSlot{get_process(map_, kDestination), get_ownership(map_, kShard)});
   }
   command::ReleaseSlot make_release() const {
-    return {get_process(map_, slot_.owner), map_.epoch, get_tenure(map_, kShard)};
+    return {get_process(map_, slot_.owner), map_.epoch, get_ownership(map_, kShard)};
   }
   int count_available_slots() const { return get_available_slots(map_, kShard.group).size(); }
   NodeDeadlines get_deadlines(int node) const {
@@ -173,12 +174,13 @@ TEST_F(CommandsTest, ExtensionInvalidatesAnExpiryInFlight) {
   expect_rejection(command::ExtendLeases{{kSource, NodeId{1}}, 2h}, ErrorCode::kFailedPrecondition);
 }
 
-TEST_F(CommandsTest, SlotIsReleasedOnlyByTheRegisteredOwnerOfThePresentTenure) {
-  const ShardTenure old_tenure = get_tenure(map_, kShard);
+TEST_F(CommandsTest, SlotIsReleasedOnlyByTheRegisteredOwnerOfThePresentOwnershipEpoch) {
+  const ShardOwnership old_ownership = get_ownership(map_, kShard);
   switch_to_destination();
   EXPECT_EQ(slot_, (SlotAssignment{kDestination, kSource, kNoNode, false, map_.epoch}));
   command::ReleaseSlot release = make_release();
-  expect_rejection(command::ReleaseSlot{release.owner, map_.epoch, old_tenure}, ErrorCode::kUnsafe);
+  expect_rejection(command::ReleaseSlot{release.owner, map_.epoch, old_ownership},
+                   ErrorCode::kUnsafe);
   restart_node(12);
   expect_rejection(release, ErrorCode::kUnsafe);
   apply_command(make_release());
@@ -189,7 +191,7 @@ TEST_F(CommandsTest, SlotIsReleasedOnlyByTheRegisteredOwnerOfThePresentTenure) {
 TEST_F(CommandsTest, SwitchBackKeepsThePiecesOfTheFailedOwnerAndRepeatsTheMove) {
   switch_to_destination();
   set_liveness(12, false);
-  apply_command(command::SwitchBack{get_tenure(map_, kShard)});
+  apply_command(command::SwitchBack{get_ownership(map_, kShard)});
   EXPECT_EQ(slot_, (SlotAssignment{kSource, kDestination, kNoNode, false, map_.epoch}));
   EXPECT_EQ(count_available_slots(), 11);
   apply_command(make_release());

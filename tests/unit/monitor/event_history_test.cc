@@ -1,4 +1,4 @@
-#include "monitor/event_history.h"
+#include "monitor/state/event_history.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "monitor/gateway_registry.h"
+#include "monitor/leader/gateway_registry.h"
 
 #include <gtest/gtest.h>
 

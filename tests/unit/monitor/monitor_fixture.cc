@@ -97,10 +97,10 @@ HeartbeatRequest MonitorTest::make_heartbeat(ScriptedNode& node) const {
     if (slot.owner == node.id) {
       heartbeat.used_bytes = heartbeat.piece_bytes += kBytesPerSlot;
       if (slot.previous_holder != kNoNode && node.verifies_slots) {
-        heartbeat.verified_shards.push_back({shard, slot.tenure_epoch});
+        heartbeat.verified_shards.push_back({shard, slot.ownership_epoch});
       }
     } else if (slot.destination == node.id && is_move_runnable(map, slot)) {
-      if (node.completes_copies) heartbeat.copied_shards.push_back({shard, slot.tenure_epoch});
+      if (node.completes_copies) heartbeat.copied_shards.push_back({shard, slot.ownership_epoch});
       heartbeat.runnable_copy_count += !node.completes_copies;
     }
   }

@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "client/cluster_connection.h"
-#include "monitor/admin_protocol.h"
+#include "cluster/cluster_connection.h"
 #include "monitor/monitor.h"
+#include "protocol/admin_protocol.h"
 #include "support/simulated_disk.h"
 #include "support/simulator.h"
 

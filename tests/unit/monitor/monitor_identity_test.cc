@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "client/checksummed_record.h"
+#include "cluster/checksummed_record.h"
 #include "support/simulated_disk.h"
 
 namespace dodeca {

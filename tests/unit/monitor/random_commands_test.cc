@@ -5,7 +5,7 @@
 #include "map/availability.h"
 #include "map/id_ranges.h"
 #include "map/map_delta.h"
-#include "monitor/command_handlers.h"
+#include "monitor/state/command_handlers.h"
 #include "monitor/state_machine.h"
 #include "support/simulator.h"
 #include "unit/monitor/test_states.h"
@@ -131,25 +131,25 @@ class CommandGenerator {
         if (random_.draw_bool(0.5)) return draw_plan();
         return command::SetRebalanceState{RebalanceState(random_.draw_below(3))};
       case 1:
-        return command::SwitchBack{get_tenure(map_, draw_switching_shard())};
+        return command::SwitchBack{get_ownership(map_, draw_switching_shard())};
       case 2:
       case 3: {
         const ShardId shard = draw_shard(has_down_owner);
-        return command::RebuildSlot{get_tenure(map_, shard),
+        return command::RebuildSlot{get_ownership(map_, shard),
                                     get_version(map_.get_slot(shard).owner), draw_node()};
       }
       case 4:
       case 5: {
         const ShardId shard = draw_switching_shard();
         return command::ReleaseSlot{get_process(map_, map_.get_slot(shard).owner), map_.epoch,
-                                    get_tenure(map_, shard)};
+                                    get_ownership(map_, shard)};
       }
       default: {
         const ShardId shard =
             draw_shard([](const SlotAssignment& slot) { return slot.destination != kNoNode; });
         const NodeId node = map_.get_slot(shard).destination;
         return command::SwitchSlot{get_process(map_, node == kNoNode ? draw_node() : node),
-                                   get_tenure(map_, shard)};
+                                   get_ownership(map_, shard)};
       }
     }
   }

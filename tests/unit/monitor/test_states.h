@@ -1,6 +1,6 @@
 #pragma once
 
-#include "monitor/commands.h"
+#include "monitor/state/commands.h"
 #include "unit/map/test_maps.h"
 
 namespace dodeca {
@@ -21,8 +21,8 @@ inline NodeProcess get_process(const ClusterMap& map, NodeId node) {
   return {node, map.get_node(node).boot_id};
 }
 
-inline ShardTenure get_tenure(const ClusterMap& map, ShardId shard) {
-  return {shard, map.get_slot(shard).tenure_epoch};
+inline ShardOwnership get_ownership(const ClusterMap& map, ShardId shard) {
+  return {shard, map.get_slot(shard).ownership_epoch};
 }
 
 }  // namespace dodeca

@@ -14,7 +14,7 @@ struct StorageHost {
     process.reset();
     process = std::make_unique<SimulatedProcess>(simulator, "monitor", make_host(1));
     Directory& directory = process->adopt_object(disk.open_directory(*process));
-    storage = &process->create_object<Storage>(directory, process->draw_random());
+    storage = &process->create_object<Storage>(directory, process->generate_random());
     return simulator.run_task(*process, storage->load_state());
   }
   Status store_write(Write write) {

@@ -10,9 +10,9 @@ struct EchoResponse {
   Buffer payload;
 };
 
-template <MethodId kId>
+template <std::uint16_t kId>
 struct BasicEchoRequest {
-  static constexpr MethodId kMethod = kId;
+  static constexpr MethodId kMethod{kId};
   using Response = EchoResponse;
 
   Buffer payload;

@@ -51,7 +51,7 @@ struct Caller {
 
 class LinuxSharedConnectionsTest : public testing::Test {
  protected:
-  bool is_silent() { return caller_.client.get_unresponsive_duration(address_) > 0ns; }
+  bool is_unresponsive() { return caller_.client.get_unresponsive_duration(address_) > 0ns; }
 
   SharedConnections connections_{kTestCredentials, 0, std::array<std::optional<int>, 2>()};
   Caller caller_{connections_};
@@ -124,13 +124,14 @@ TEST_F(LinuxSharedConnectionsTest, ReturnsTimeout) {
 TEST_F(LinuxSharedConnectionsTest, SilenceEndsWithoutFurtherCalls) {
   ASSERT_TRUE(caller_.run_call(address_, {}));
   service_.reset();
-  while (!is_silent()) {
+  while (!is_unresponsive()) {
     ASSERT_THAT(caller_.run_call(address_, {}), FailsWith(ErrorCode::kUnavailable, ""));
   }
   service_.emplace(runtime_, address_);
   const TimePoint deadline = runtime_.get_time() + 60s;
-  while (is_silent() && runtime_.get_time() < deadline) runtime_.run_task(runtime_.sleep_for(5ms));
-  EXPECT_FALSE(is_silent());
+  while (is_unresponsive() && runtime_.get_time() < deadline)
+    runtime_.run_task(runtime_.sleep_for(5ms));
+  EXPECT_FALSE(is_unresponsive());
   EXPECT_TRUE(service_->request_sizes.empty());
 }
 

@@ -48,7 +48,7 @@ class LinuxDiskTest : public testing::Test {
 
   std::unique_ptr<LinuxRuntime> runtime_ = LinuxRuntime::create();
   std::filesystem::path path_ = std::filesystem::temp_directory_path() /
-                                fmt::format("dodeca-disk-{:x}", runtime_->draw_random());
+                                fmt::format("dodeca-disk-{:x}", runtime_->generate_random());
   std::unique_ptr<Directory> directory_;
 };
 

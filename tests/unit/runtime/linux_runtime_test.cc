@@ -20,7 +20,7 @@ TEST(LinuxRuntimeTest, SleepLastsAtLeastItsDuration) {
 }
 
 TEST(LinuxRuntimeTest, RuntimesDrawDifferentRandomValues) {
-  EXPECT_NE(LinuxRuntime::create()->draw_random(), LinuxRuntime::create()->draw_random());
+  EXPECT_NE(LinuxRuntime::create()->generate_random(), LinuxRuntime::create()->generate_random());
 }
 
 TEST(LinuxRuntimeTest, RunsCallbacksOfAnotherThreadInOrder) {

@@ -1,5 +1,5 @@
 #include "simulated_store.h"
-#include "store/commit_pacer.h"
+#include "store/log/commit_pacer.h"
 
 namespace dodeca {
 namespace {

@@ -1,5 +1,5 @@
 #include "simulated_store.h"
-#include "store/read_tracker.h"
+#include "store/log/read_tracker.h"
 
 namespace dodeca {
 namespace {

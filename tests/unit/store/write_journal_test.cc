@@ -1,4 +1,4 @@
-#include "store/write_journal.h"
+#include "store/log/write_journal.h"
 
 #include <gmock/gmock.h>
 

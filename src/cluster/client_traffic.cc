@@ -1,0 +1,43 @@
+#include "cluster/client_traffic.h"
+
+#include "common/version.h"
+
+namespace dodeca {
+
+void RequestStatistics::add_statistics(const RequestStatistics& other) {
+  latency.add_histogram(other.latency);
+  client_error_count += other.client_error_count;
+  server_error_count += other.server_error_count;
+  body_bytes += other.body_bytes;
+}
+
+void ClientTraffic::add_traffic(const ClientTraffic& other) {
+  for (std::size_t index = 0; index < by_class.size(); ++index) {
+    by_class[index].add_statistics(other.by_class[index]);
+  }
+}
+
+ClientTraffic TrafficMeter::get_total_traffic() const {
+  ClientTraffic traffic = reported_traffic_;
+  traffic.add_traffic(unreported_traffic_);
+  return traffic;
+}
+
+Task<> TrafficMeter::send_reports(ClusterConnection& connection, std::string gateway_name) {
+  Runtime& runtime = connection.get_runtime();
+  while (true) {
+    while (!has_requests_) co_await request_finished_.wait();
+    // A fixed period puts the same number of reports in each of the leader's windows.
+    const TimePoint now = runtime.get_time();
+    co_await runtime.sleep_until(now + kTrafficReportInterval -
+                                 now.time_since_epoch() % kTrafficReportInterval);
+    has_requests_ = false;
+    reported_traffic_.add_traffic(unreported_traffic_);
+    std::ignore =
+        co_await connection.call_leader(ReportTrafficRequest{std::exchange(unreported_traffic_, {}),
+                                                             gateway_name, get_release_version()},
+                                        runtime.get_time() + kTrafficReportInterval / 2);
+  }
+}
+
+}  // namespace dodeca

@@ -1,0 +1,85 @@
+#pragma once
+
+#include "cluster/leader_client.h"
+#include "cluster/majority_probe.h"
+
+namespace dodeca {
+
+struct ConnectionOptions {
+  ClusterCredentials credentials;
+  // Where to look for monitors until a map names the present ones.
+  std::vector<Address> monitor_addresses;
+  std::uint32_t source_host = 0;
+  CallRelay* relay = nullptr;  // See RpcClient.
+};
+
+// One thread's access to a cluster: RPC, the subscription to the map, and the monitor leader.
+class ClusterConnection {
+ public:
+  // Subscribes to the map in the background. `runtime` must outlive the connection.
+  ClusterConnection(Runtime& runtime, ConnectionOptions options);
+
+  Runtime& get_runtime() { return runtime_; }
+  RpcClient& get_rpc_client() { return rpc_client_; }
+  MapHistory& get_map_history() { return map_history_; }
+  MajorityProbe& get_majority_probe() { return majority_probe_; }
+  MapPointer get_map() const { return map_history_.get_map(); }
+
+  // Waits for a map of at least `epoch`, which is known to be committed. If the subscription does
+  // not deliver it within a few milliseconds, asks `peer` and the other monitors. Concurrent calls
+  // share their requests.
+  Task<Status> fetch_epoch(Epoch epoch, TimePoint deadline, std::optional<Address> peer = {});
+  // Waits for a map that includes every change committed before the call.
+  Task<Status> refresh_map(TimePoint deadline);
+  // Waits for a map that a quorum of the monitors had within the last second. Needs no leader, and
+  // no request while writes keep the majority probe running.
+  Task<Status> fetch_recent_map(TimePoint deadline);
+
+  // Succeeds when a quorum of the monitors has answered a probe that was sent after the call.
+  // Concurrent calls share a probe. Returns kNoMajority at `deadline`.
+  Task<Status> probe_majority(TimePoint deadline);
+
+  // Sends `request` to the leader, and repeats it after kNotLeader or a lost connection, so it must
+  // be idempotent. Abandons a leader that has been replaced, also while a call is pending. Returns
+  // kNoMajority if no leader with a quorum was found before `deadline`, and kPermissionDenied at
+  // once. Returns kTimeout if such a leader answers probes but not the request. A handler's
+  // kUnavailable is returned after one repetition. `update_request` runs before each attempt.
+  template <class Request>
+  Task<Result<typename Request::Response>> call_leader(
+      Request request, TimePoint deadline,
+      std::function<void(std::type_identity_t<Request>&)> update_request = nullptr) {
+    using Response = typename Request::Response;
+    const auto response = std::make_shared<Response>();
+    const Status status = co_await leader_client_.call_leader(
+        [&](Address leader, Duration timeout, std::function<void(Status)> callback) {
+          if (update_request) update_request(request);
+          rpc_client_.call(leader, request, timeout)
+              .set_callback([response, callback = std::move(callback)](Result<Response> reply) {
+                callback(reply.map([&](Response& value) { *response = std::move(value); }));
+              });
+        },
+        deadline);
+    DODECA_CO_RETURN_IF_ERROR(status);
+    co_return std::move(*response);
+  }
+
+ private:
+  struct RefreshRound {
+    TimePoint deadline;
+    std::optional<Status> status;
+    Notifier finished;
+  };
+
+  Task<> run_refresh_rounds();
+
+  Runtime& runtime_;
+  RpcClient rpc_client_;
+  MapHistory map_history_;
+  MapSubscription subscription_;
+  MajorityProbe majority_probe_;
+  LeaderClient leader_client_;
+  std::shared_ptr<RefreshRound> next_refresh_;  // Has callers, and has not started.
+  TaskScope refresh_scope_;
+};
+
+}  // namespace dodeca

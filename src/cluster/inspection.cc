@@ -1,0 +1,206 @@
+#include "cluster/inspection.h"
+
+#include "cluster/backoff.h"
+#include "cluster/group_route.h"
+
+namespace dodeca {
+namespace {
+
+constexpr Duration kLocateTimeout = 20s;
+constexpr Duration kAuditPageTimeout = 120s;
+constexpr Duration kMapFetchTimeout = 1s;
+// A node that is silent this long, although it is pinged, is frozen and not just reading its disk.
+constexpr Duration kMaxUnresponsiveDuration = 3s;
+
+// Like RpcClient::call, but gives up on a silent owner, and fetches the map after a rejection.
+template <class Request>
+Task<Result<typename Request::Response>> call_owner(ClusterConnection& connection, GroupRoute route,
+                                                    SlotIndex slot, Request request,
+                                                    Duration timeout) {
+  using Reply = Result<typename Request::Response>;
+  struct State {
+    std::optional<Reply> reply;
+    Notifier changed;
+  };
+  Runtime& runtime = connection.get_runtime();
+  const Holder& owner = route.holders[slot];
+  const auto state = std::make_shared<State>();
+  request.header = route.make_header(slot);
+  connection.get_rpc_client()
+      .call(owner.address, request, timeout)
+      .set_callback([state](Reply reply) {
+        state->reply = std::move(reply);
+        state->changed.notify_all();
+      });
+  while (!state->reply) {
+    co_await state->changed.wait_until(runtime, runtime.get_time() + kUnreachableDuration);
+    if (!state->reply && connection.get_rpc_client().get_unresponsive_duration(owner.address) >=
+                             kMaxUnresponsiveDuration) {
+      co_return make_error(ErrorCode::kTimeout, "owner={} is silent",
+                           format_address(owner.address));
+    }
+  }
+  if (has_error_code(*state->reply, ErrorCode::kStaleEpoch) && !is_route_stale(connection, route)) {
+    const Epoch next_epoch = connection.get_map()->epoch + 1;
+    std::ignore = co_await connection.fetch_epoch(next_epoch, runtime.get_time() + kMapFetchTimeout,
+                                                  owner.address);
+  }
+  co_return std::move(*state->reply);
+}
+
+Task<> locate_piece(ClusterConnection& connection, GroupRoute route, SlotIndex slot, ObjectKey key,
+                    Duration timeout, Result<LocateResponse>& reply) {
+  reply =
+      co_await call_owner(connection, route, slot, LocateRequest{.key = std::move(key)}, timeout);
+}
+
+void merge_replies(const std::array<Result<LocateResponse>, kSlotCount>& replies,
+                   ObjectLocation& location) {
+  for (int slot = 0; slot < kSlotCount; ++slot) {
+    const Result<LocateResponse>& reply = replies[slot];
+    PieceLocation& piece = location.pieces[slot];
+    piece.owner = location.map->get_group(location.group).slots[slot].owner;
+    if (!reply) {
+      piece.error = reply.error();
+      continue;
+    }
+    piece.is_synced = reply->is_synced;
+    if (!reply->record || !reply->record->version) continue;
+    piece.highest_tag = reply->record->version->tag;
+    if (!location.record || piece.highest_tag > location.record->version->tag) {
+      location.record = reply->record;
+    }
+  }
+  for (int slot = 0; slot < kSlotCount && location.record; ++slot) {
+    PieceLocation& piece = location.pieces[slot];
+    piece.has_verified_piece =
+        piece.highest_tag == location.record->version->tag && replies[slot]->has_verified_pieces;
+  }
+}
+
+class ClusterAudit {
+ public:
+  ClusterAudit(ClusterConnection& connection, AuditOptions options)
+      : connection_(connection), options_(options) {}
+
+  Task<AuditReport> run() {
+    report_.shard_count = connection_.get_map()->groups.size() * kSlotCount;
+    TaskScope scope;
+    for (std::size_t index = 0; index < std::max<std::size_t>(options_.max_concurrent_shards, 1);
+         ++index) {
+      scope.spawn(run_worker());
+    }
+    co_await scope.join_all();
+    report_.map = connection_.get_map();
+    co_return std::move(report_);
+  }
+
+ private:
+  Task<> run_worker() {
+    while (next_shard_index_ < report_.shard_count) {
+      const std::uint64_t index = next_shard_index_++;
+      co_await audit_shard({GroupId(index / kSlotCount), SlotIndex(index % kSlotCount)});
+    }
+  }
+
+  Task<> audit_shard(ShardId shard) {
+    Runtime& runtime = connection_.get_runtime();
+    AuditRequest request;
+    NodeId owner = kNoNode;
+    Backoff backoff(5ms, 500ms);
+    TimePoint progress_time = runtime.get_time();
+    while (true) {
+      const GroupRoute route = make_route(*connection_.get_map(), shard.group);
+      // The pages of the previous owner say nothing about the pieces of a new one.
+      if (owner != route.holders[shard.slot].node) request.cursor.reset();
+      owner = route.holders[shard.slot].node;
+      request.allows_missing_sources |= has_unreachable_owner(route);
+      const Result<AuditResponse> page =
+          co_await call_owner(connection_, route, shard.slot, request, kAuditPageTimeout);
+      if (page) {
+        add_page(shard, owner, *page);
+        if (page->next_cursor <= request.cursor) co_return;
+        request.cursor = page->next_cursor;
+        progress_time = runtime.get_time();
+      } else if (runtime.get_time() - progress_time >= options_.retry_timeout ||
+                 (has_unreachable_owner(route) && page.error().code != ErrorCode::kStaleEpoch)) {
+        if (!std::exchange(request.allows_missing_sources, true) &&
+            get_responsive_slots(connection_, route, kMaxUnresponsiveDuration)
+                .contains(shard.slot)) {
+          continue;
+        }
+        add_failure({shard, owner, page.error()}, route.holders[shard.slot].address);
+        co_return;
+      } else {
+        co_await runtime.sleep_for(backoff.take_delay());
+      }
+    }
+  }
+
+  // A clean audit needs all 12 owners. Without this, each shard of a dead node's groups would wait.
+  bool has_unreachable_owner(const GroupRoute& route) const {
+    // A call that failed before the audit is no evidence. The query makes the client probe again.
+    return get_responsive_slots(connection_, route, options_.retry_timeout).size() < kSlotCount &&
+           connection_.get_runtime().get_time() - start_time_ >= options_.retry_timeout;
+  }
+
+  void add_page(ShardId shard, NodeId owner, const AuditResponse& page) {
+    report_.record_count += page.record_count;
+    report_.verified_bytes += page.verified_bytes;
+    report_.partial_shard_count += page.has_missing_sources;
+    for (const ObjectKey& key : page.lost_keys) {
+      if (report_.lost_keys.size() < kMaxAuditListSize) report_.lost_keys.insert(key);
+    }
+    for (const ObjectKey& key : page.damaged_keys) {
+      if (report_.damaged_piece_count++ < kMaxAuditListSize) {
+        report_.damaged_pieces.push_back({key, shard, owner});
+      }
+    }
+  }
+
+  void add_failure(FailedShard failure, Address address) {
+    if (connection_.get_rpc_client().get_unresponsive_duration(address) >= kUnreachableDuration) {
+      report_.unreachable_owners.insert(failure.owner);
+    }
+    if (report_.failed_shard_count++ < kMaxAuditListSize) {
+      report_.failed_shards.push_back(std::move(failure));
+    }
+  }
+
+  ClusterConnection& connection_;
+  AuditOptions options_;
+  TimePoint start_time_ = connection_.get_runtime().get_time();
+  AuditReport report_;
+  std::uint64_t next_shard_index_ = 0;
+};
+
+}  // namespace
+
+Task<Result<ObjectLocation>> locate_object(ClusterConnection& connection, ObjectKey key,
+                                           TimePoint deadline) {
+  DODECA_CO_RETURN_IF_ERROR(check_placement(*connection.get_map()));
+  Runtime& runtime = connection.get_runtime();
+  while (true) {
+    const GroupRoute route = make_route(connection, key);
+    ObjectLocation location{connection.get_map(), route.group};
+    const Duration timeout =
+        std::clamp<Duration>(deadline - runtime.get_time(), 1ms, kLocateTimeout);
+    std::array<Result<LocateResponse>, kSlotCount> replies;
+    TaskScope scope;
+    for (int slot = 0; slot < kSlotCount; ++slot) {
+      scope.spawn(locate_piece(connection, route, slot, key, timeout, replies[slot]));
+    }
+    co_await scope.join_all();
+    if (is_route_stale(connection, route) && runtime.get_time() < deadline) continue;
+    merge_replies(replies, location);
+    co_return location;
+  }
+}
+
+Task<Result<AuditReport>> audit_cluster(ClusterConnection& connection, AuditOptions options) {
+  DODECA_CO_RETURN_IF_ERROR(check_placement(*connection.get_map()));
+  ClusterAudit audit(connection, options);
+  co_return co_await audit.run();
+}
+
+}  // namespace dodeca

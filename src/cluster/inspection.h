@@ -1,0 +1,74 @@
+#pragma once
+
+// Diagnostics that read the owners' disks. Both require a map with an active placement, and return
+// kUnavailable otherwise; call ClusterConnection::refresh_map first.
+
+#include "cluster/cluster_connection.h"
+
+namespace dodeca {
+
+struct PieceLocation {
+  NodeId owner = kNoNode;
+  std::optional<Error> error;  // Set if the owner did not answer.
+  bool is_synced = false;
+  std::optional<Tag> highest_tag;
+  bool has_verified_piece = false;  // Of ObjectLocation::record.
+};
+
+struct ObjectLocation {
+  MapPointer map;  // Resolves the node ids.
+  GroupId group{};
+  // The highest version on any owner that answered. It may be a tombstone.
+  std::optional<WriteRecord> record;
+  std::array<PieceLocation, kSlotCount> pieces;  // By slot.
+};
+
+// Asks the 12 owners of `key` to verify their pieces of its highest version.
+Task<Result<ObjectLocation>> locate_object(ClusterConnection& connection, ObjectKey key,
+                                           TimePoint deadline);
+
+struct AuditOptions {
+  std::size_t max_concurrent_shards = 64;
+  // How long a shard that is fenced, syncing or unreachable is retried without progress.
+  Duration retry_timeout = 10s;
+};
+
+struct FailedShard {
+  ShardId shard;
+  NodeId owner = kNoNode;
+  Error error;
+};
+
+struct DamagedPiece {
+  ObjectKey key;
+  ShardId shard;
+  NodeId owner = kNoNode;
+};
+
+// The longest list in an AuditReport. The counts are exact.
+inline constexpr std::size_t kMaxAuditListSize = 1000;
+
+struct AuditReport {
+  MapPointer map;  // Resolves the node ids.
+  std::uint64_t shard_count = 0;
+  std::uint64_t record_count = 0;  // Summed over the shards, so 12 for each version.
+  std::uint64_t verified_bytes = 0;
+  std::uint64_t failed_shard_count = 0;  // Shards that could not be audited to their end.
+  std::uint64_t damaged_piece_count = 0;
+  // Shards that were verified without the records of some other owner.
+  std::uint64_t partial_shard_count = 0;
+  std::set<ObjectKey> lost_keys;  // They cannot be decoded.
+  std::set<NodeId> unreachable_owners;
+  std::vector<FailedShard> failed_shards;
+  std::vector<DamagedPiece> damaged_pieces;
+
+  // True if every stripe saved before the audit began has 12 verified pieces.
+  bool is_clean() const {
+    return failed_shard_count == 0 && partial_shard_count == 0 && damaged_piece_count == 0;
+  }
+};
+
+// Has the owner of every shard verify all of its pieces.
+Task<Result<AuditReport>> audit_cluster(ClusterConnection& connection, AuditOptions options = {});
+
+}  // namespace dodeca

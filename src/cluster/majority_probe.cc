@@ -1,0 +1,105 @@
+#include "cluster/majority_probe.h"
+
+#include "common/monitor_quorum.h"
+
+namespace dodeca {
+namespace {
+
+constexpr Duration kProbeTimeout = 1s;
+constexpr Duration kRetryDelay = 20ms;
+
+}  // namespace
+
+Task<Status> MajorityProbe::wait_for_majority(TimePoint deadline) {
+  if (history_.get_map()->epoch == 0) co_await history_.wait_for_epoch(1, deadline);
+  const TimePoint start_time = runtime_.get_time();
+  if (!co_await wait_for_probe(start_probe(deadline), deadline)) {
+    co_return make_error(ErrorCode::kNoMajority,
+                         "no quorum of monitor_count={} answered the majority probe",
+                         subscription_.get_monitor_addresses().size());
+  }
+  confirmed_time_ = std::max(confirmed_time_.value_or(start_time), start_time);
+  co_return Status{};
+}
+
+std::uint64_t MajorityProbe::start_probe(TimePoint deadline) {
+  ++last_sequence_number_;
+  last_deadline_ = std::max(last_deadline_, deadline);
+  send_probes();
+  return last_sequence_number_;
+}
+
+Task<bool> MajorityProbe::wait_for_probe(std::uint64_t sequence_number, TimePoint deadline) {
+  while (confirmed_sequence_number_ < sequence_number && runtime_.get_time() < deadline) {
+    co_await confirmed_.wait_until(runtime_, deadline);
+  }
+  co_return confirmed_sequence_number_ >= sequence_number;
+}
+
+void MajorityProbe::send_probes() {
+  const std::uint64_t sequence_number = last_sequence_number_;
+  if (confirmed_sequence_number_ == sequence_number || runtime_.get_time() >= last_deadline_)
+    return;
+  for (const MonitorInfo& monitor : history_.get_map()->header.monitors) {
+    VoterState& voter = voters_[monitor.id];
+    if (!monitor.is_voter || voter.is_busy || voter.answered_sequence_number == sequence_number) {
+      continue;
+    }
+    voter.is_busy = true;
+    rpc_client_.call(monitor.address, ProbeRequest{}, kProbeTimeout)
+        .set_callback([this, id = monitor.id, address = monitor.address,
+                       sequence_number](Result<ProbeResponse> reply) {
+          handle_reply(id, sequence_number, reply);
+          if (reply) {
+            subscription_.request_epoch(reply->epoch, runtime_.get_time() + kProbeTimeout, address);
+          }
+        });
+  }
+}
+
+void MajorityProbe::handle_reply(MonitorId id, std::uint64_t sequence_number,
+                                 const Result<ProbeResponse>& reply) {
+  VoterState& voter = voters_[id];
+  const PlacementId placement_id = history_.get_map()->header.placement_id;
+  // Monitors that have all started on empty disks are another group under the same ids.
+  if (!reply || reply->monitor != id ||
+      (reply->is_recovered && placement_id != kNoPlacement &&
+       reply->placement_id != placement_id)) {
+    runtime_.start_timer(voter.retry_timer, runtime_.get_time() + kRetryDelay, [this, &voter] {
+      voter.is_busy = false;
+      send_probes();
+    });
+    return;
+  }
+  voter.is_busy = false;
+  voter.answered_sequence_number = sequence_number;
+  voter.is_recovered = reply->is_recovered;
+  highest_epoch_ = std::max(highest_epoch_, reply->epoch);
+  if (reply->has_unapplied_entries) {
+    unapplied_sequence_number_ = std::max(unapplied_sequence_number_, sequence_number);
+  }
+  for (const auto& [other_id, other] : voters_) {
+    const std::uint64_t candidate = other.answered_sequence_number;
+    if (candidate <= confirmed_sequence_number_ || !has_quorum(candidate)) continue;
+    confirmed_sequence_number_ = candidate;
+    confirmed_.notify_all();
+  }
+  send_probes();
+}
+
+bool MajorityProbe::has_quorum(std::uint64_t sequence_number) {
+  int member_count = 0;
+  int recovered_count = 0;
+  int reply_count = 0;
+  for (const MonitorInfo& monitor : history_.get_map()->header.monitors) {
+    if (!monitor.is_voter) continue;
+    ++member_count;
+    const VoterState& voter = voters_[monitor.id];
+    if (voter.answered_sequence_number < sequence_number) continue;
+    ++reply_count;
+    recovered_count += voter.is_recovered;
+  }
+  return reply_count > 0 && is_monitor_quorum(member_count, recovered_count, reply_count);
+}
+
+}  // namespace dodeca

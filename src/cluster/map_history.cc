@@ -1,0 +1,121 @@
+#include "cluster/map_history.h"
+
+#include "map/map_delta.h"
+
+namespace dodeca {
+namespace {
+
+constexpr std::size_t kMaxDeltaCount = 1024;
+constexpr std::size_t kMaxDeltaBytes = 1 << 20;
+constexpr Duration kMaxWait = 60s;
+
+// A catch-up commits many maps that only shorten NodeInfo::incomplete_groups.
+bool affects_all_groups(const ClusterMap& map, const MapDelta& delta) {
+  return delta.header || delta.barrier || std::ranges::any_of(delta.nodes, [&](const auto& entry) {
+           if (to_integer(entry.first) >= map.nodes.size()) return true;
+           NodeInfo node = map.get_node(entry.first);
+           node.has_reported = entry.second.has_reported;
+           node.incomplete_groups = entry.second.incomplete_groups;
+           node.is_disk_full = entry.second.is_disk_full;
+           return node != entry.second;
+         });
+}
+
+}  // namespace
+
+void MapHistory::publish_map(ClusterMap map) {
+  if (map.epoch <= map_->epoch) return;
+  if (map.epoch == map_->epoch + 1) {
+    append_delta(Buffer(serialize(compute_map_delta(*map_, map))));
+  } else {
+    deltas_.clear();
+    delta_bytes_ = 0;
+  }
+  map_ = std::make_shared<ClusterMap>(std::move(map));
+  notify_change({.is_snapshot = true});
+}
+
+Status MapHistory::check_seal(Epoch epoch) const {
+  if (epoch >= seal_epoch_) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "epoch={} is below seal_epoch={} of a monitor recovery", epoch, seal_epoch_);
+}
+
+Status MapHistory::apply_update(const MapUpdate& update) {
+  if (update.snapshot.empty() && update.deltas.empty()) return {};
+  const PlacementId placement_id = map_->header.placement_id;
+  if (placement_id != kNoPlacement && update.placement_id != placement_id) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the map has placement_id={:016x}, expected {:016x}",
+                      to_integer(update.placement_id), to_integer(placement_id));
+  }
+  if (!update.snapshot.empty()) {
+    Result<ClusterMap> map = deserialize<ClusterMap>(update.snapshot);
+    DODECA_RETURN_IF_ERROR(map);
+    DODECA_RETURN_IF_ERROR(validate_map(*map));
+    DODECA_RETURN_IF_ERROR(check_seal(map->epoch));
+    publish_map(std::move(*map));
+  }
+  const Epoch initial_epoch = map_->epoch;
+  Status status;
+  MapChange change;
+  for (const Buffer& bytes : update.deltas) {
+    status = deserialize<MapDelta>(bytes).and_then([&](MapDelta delta) -> Status {
+      if (delta.epoch <= map_->epoch) return {};
+      DODECA_RETURN_IF_ERROR(check_seal(delta.epoch));
+      change.affects_all_groups |= affects_all_groups(*map_, delta);
+      for (const auto& [group, group_delta] : delta.groups) change.changed_groups.push_back(group);
+      if (map_.use_count() > 1) map_ = std::make_shared<ClusterMap>(*map_);
+      DODECA_RETURN_IF_ERROR(apply_map_delta(*map_, std::move(delta)));
+      // A slice would keep the whole receive buffer allocated.
+      append_delta(Buffer::copy_from(bytes.get_view()));
+      return {};
+    });
+    if (!status) break;
+  }
+  if (map_->epoch != initial_epoch) notify_change(change);
+  return status;
+}
+
+Task<bool> MapHistory::wait_for_epoch(Epoch epoch, TimePoint deadline) {
+  while (map_->epoch < epoch && runtime_.get_time() < deadline) {
+    co_await changed_.wait_until(runtime_, deadline);
+  }
+  co_return map_->epoch >= epoch;
+}
+
+Task<Result<MapUpdate>> MapHistory::serve_request(GetMapRequest request) {
+  co_await wait_for_epoch(request.known_epoch + 1,
+                          runtime_.get_time() + std::clamp(request.max_wait, 0ns, kMaxWait));
+  co_return make_update(request.known_epoch);
+}
+
+MapUpdate MapHistory::make_update(Epoch known_epoch) {
+  MapUpdate update{.placement_id = map_->header.placement_id};
+  if (map_->epoch <= known_epoch) return update;
+  const Epoch missing_count = map_->epoch - known_epoch;
+  if (known_epoch > 0 && missing_count <= deltas_.size()) {
+    update.deltas.assign(deltas_.end() - missing_count, deltas_.end());
+  } else {
+    if (snapshot_.empty()) snapshot_ = Buffer(serialize(*map_));
+    update.snapshot = snapshot_;
+  }
+  return update;
+}
+
+void MapHistory::append_delta(Buffer delta) {
+  delta_bytes_ += delta.size();
+  deltas_.push_back(std::move(delta));
+  while (deltas_.size() > kMaxDeltaCount || delta_bytes_ > kMaxDeltaBytes) {
+    delta_bytes_ -= deltas_.front().size();
+    deltas_.pop_front();
+  }
+}
+
+void MapHistory::notify_change(const MapChange& change) {
+  snapshot_ = {};
+  if (observer_) observer_(change);
+  changed_.notify_all();
+}
+
+}  // namespace dodeca

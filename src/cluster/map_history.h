@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/monitor_protocol.h"
+#include "rpc/rpc.h"
+
+namespace dodeca {
+
+// What may differ between two maps.
+struct MapChange {
+  bool is_snapshot = false;  // Anything.
+  // The header, the barrier, or a node in more than has_reported, incomplete_groups and
+  // is_disk_full.
+  bool affects_all_groups = false;
+  std::vector<GroupId> changed_groups;  // May repeat a group.
+};
+
+// The latest committed map that a process knows, and the recent deltas that it can pass on.
+class MapHistory {
+ public:
+  explicit MapHistory(Runtime& runtime) : runtime_(runtime) {}
+
+  // Never null. A map does not change while a pointer to it is held, which costs a copy at the next
+  // update; a node therefore should not hold one across a suspension.
+  MapPointer get_map() const { return map_; }
+
+  // Replaces the map, if `map` is newer. Monitors use it for each epoch and for snapshots.
+  void publish_map(ClusterMap map);
+  // Applies the part of `update` that is newer than the map. Returns kFailedPrecondition if it is
+  // of another placement, or leads to an epoch below the seal.
+  Status apply_update(const MapUpdate& update);
+  // Returns what brings a map of `known_epoch` up to date.
+  MapUpdate make_update(Epoch known_epoch);
+  // A recovery seals the history against the maps of the monitors that it replaces.
+  void set_seal_epoch(Epoch epoch) { seal_epoch_ = epoch; }
+  Epoch get_seal_epoch() const { return seal_epoch_; }
+  // `observer` runs synchronously after each change, before any other code sees the new map. One
+  // change can span several epochs.
+  void set_observer(std::function<void(const MapChange&)> observer) {
+    observer_ = std::move(observer);
+  }
+
+  // Returns false if the epoch is still below `epoch` at `deadline`.
+  Task<bool> wait_for_epoch(Epoch epoch, TimePoint deadline);
+  Task<Result<MapUpdate>> serve_request(GetMapRequest request);
+
+ private:
+  Status check_seal(Epoch epoch) const;
+  void append_delta(Buffer delta);
+  void notify_change(const MapChange& change);
+
+  Runtime& runtime_;
+  std::shared_ptr<ClusterMap> map_ = std::make_shared<ClusterMap>();
+  std::deque<Buffer> deltas_;  // The last one leads to map_.
+  std::size_t delta_bytes_ = 0;
+  Buffer snapshot_;  // map_, serialized on demand.
+  Epoch seal_epoch_ = 0;
+  std::function<void(const MapChange&)> observer_;
+  Notifier changed_;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,137 @@
+#include "cluster/map_subscription.h"
+
+#include "cluster/backoff.h"
+#include "common/log.h"
+
+namespace dodeca {
+namespace {
+
+// A frozen monitor is noticed after kPollTimeout, and 1,000 idle subscribers send 667 polls/s.
+constexpr Duration kPollWait = 1500ms;
+constexpr Duration kPollTimeout = 2s;
+// Subscribers would otherwise accumulate on the monitors that were restarted least recently.
+constexpr int kPollsPerMonitor = 256;
+constexpr Duration kSubscriptionGracePeriod = 2ms;
+constexpr Duration kFetchTimeout = 5s;
+// Monitors that lack a committed epoch for this long may have been replaced.
+constexpr Duration kSearchDelay = 100ms;
+// A rebalance plan takes milliseconds to apply, and all processes of a machine must not do so at
+// once. One that needs the epoch meanwhile fetches it.
+constexpr std::size_t kLargeUpdateSize = 32 << 10;
+constexpr Duration kMaxLargeUpdateDelay = 250ms;
+constexpr Duration kWarningInterval = 10s;
+
+Backoff make_poll_backoff() { return {5ms, 400ms}; }
+
+}  // namespace
+
+MapSubscription::MapSubscription(Runtime& runtime, RpcClient& rpc_client, MapHistory& history,
+                                 std::vector<Address> initial_monitors)
+    : runtime_(runtime),
+      rpc_client_(rpc_client),
+      history_(history),
+      initial_monitors_(std::move(initial_monitors)),
+      monitor_index_(runtime.generate_random() >> 32) {
+  scope_.spawn(poll_monitors());
+}
+
+std::vector<Address> MapSubscription::get_monitor_addresses() const {
+  std::vector<Address> addresses;
+  for (const MonitorInfo& monitor : history_.get_map()->header.monitors) {
+    addresses.push_back(monitor.address);
+  }
+  return addresses.empty() ? initial_monitors_ : addresses;
+}
+
+Task<> MapSubscription::poll_monitors() {
+  Backoff backoff = make_poll_backoff();
+  std::size_t failure_count = 0;
+  for (std::uint64_t poll_count = 1;; ++poll_count) {
+    const Epoch known_epoch = history_.get_map()->epoch;
+    const std::vector<Address> monitors = get_monitor_addresses();
+    if (monitors.empty()) {
+      co_await history_.wait_for_epoch(known_epoch + 1, kNoDeadline);
+      continue;
+    }
+    const Address monitor = monitors[monitor_index_ % monitors.size()];
+    const TimePoint start_time = runtime_.get_time();
+    const Result<MapUpdate> reply =
+        co_await rpc_client_.call(monitor, GetMapRequest{known_epoch, kPollWait}, kPollTimeout);
+    if (reply && get_total_size(reply->deltas) >= kLargeUpdateSize) {
+      co_await runtime_.sleep_for(
+          Duration(runtime_.generate_random() % kMaxLargeUpdateDelay.count()));
+    }
+    const Status status = apply_reply(monitor, reply);
+    const bool is_premature = history_.get_map()->epoch == known_epoch &&
+                              runtime_.get_time() - start_time < kPollWait / 2;
+    if (status && !is_premature) {
+      backoff = make_poll_backoff();
+      failure_count = 0;
+      if (poll_count % kPollsPerMonitor == 0) monitor_index_ = runtime_.generate_random() >> 32;
+    } else {
+      ++monitor_index_;
+      if (++failure_count > monitors.size()) search_newer_map();
+      co_await runtime_.sleep_for(backoff.take_delay());
+    }
+  }
+}
+
+// Every monitor of the map may have been replaced. The configured ones or the nodes know by whom.
+void MapSubscription::search_newer_map() {
+  const MapPointer map = history_.get_map();
+  if (map->nodes.empty()) return;
+  std::vector<Address> sources = {
+      map->nodes[runtime_.generate_random() % map->nodes.size()].address};
+  for (const Address address : initial_monitors_) {
+    if (std::ranges::count(map->header.monitors, address, &MonitorInfo::address) == 0) {
+      sources.push_back(address);
+    }
+  }
+  for (const Address source : sources) {
+    rpc_client_.call(source, GetMapRequest{map->epoch}, kPollTimeout)
+        .set_callback([this, source](Result<MapUpdate> reply) { apply_reply(source, reply); });
+  }
+}
+
+void MapSubscription::request_epoch(Epoch epoch, TimePoint deadline, std::optional<Address> peer) {
+  if (epoch <= history_.get_map()->epoch) return;
+  const bool is_running = requested_epoch_ != 0;
+  requested_epoch_ = std::max(requested_epoch_, epoch);
+  fetch_deadline_ = std::max(fetch_deadline_, deadline);
+  if (peer) fetch_peer_ = peer;
+  if (!is_running) scope_.spawn(fetch_requested_epoch());
+}
+
+Task<> MapSubscription::fetch_requested_epoch() {
+  Backoff backoff(10ms, 500ms);
+  Duration delay = kSubscriptionGracePeriod;
+  // Starts after the polled monitor, which has not delivered the epoch.
+  for (std::size_t index = monitor_index_ + 1;; delay = backoff.take_delay()) {
+    co_await history_.wait_for_epoch(requested_epoch_, runtime_.get_time() + delay);
+    const Epoch known_epoch = history_.get_map()->epoch;
+    if (known_epoch >= requested_epoch_ || runtime_.get_time() >= fetch_deadline_) break;
+    const std::vector<Address> monitors = get_monitor_addresses();
+    if (!fetch_peer_ && monitors.empty()) continue;
+    const Address source = fetch_peer_ ? *fetch_peer_ : monitors[index++ % monitors.size()];
+    fetch_peer_.reset();
+    if (delay >= kSearchDelay) search_newer_map();
+    rpc_client_.call(source, GetMapRequest{known_epoch}, kFetchTimeout)
+        .set_callback([this, source](Result<MapUpdate> reply) { apply_reply(source, reply); });
+  }
+  requested_epoch_ = 0;
+  fetch_deadline_ = {};
+  fetch_peer_.reset();
+}
+
+Status MapSubscription::apply_reply(Address source, const Result<MapUpdate>& reply) {
+  // A wrong secret or wire version needs an operator, unlike a monitor that is down.
+  if (!reply && reply.error().code != ErrorCode::kPermissionDenied) return Failure(reply.error());
+  Status status = reply ? history_.apply_update(*reply) : Failure(reply.error());
+  if (!status && runtime_.get_time() >= next_warning_time_) {
+    next_warning_time_ = runtime_.get_time() + kWarningInterval;
+    log_warning("no map update from source={}: {}", format_address(source), status.error().message);
+  }
+  return status;
+}
+
+}  // namespace dodeca

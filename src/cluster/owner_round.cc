@@ -1,0 +1,246 @@
+#include "cluster/owner_round.h"
+
+#include <boost/container/static_vector.hpp>
+
+namespace dodeca {
+namespace {
+
+// A waiting round looks at the map and at the health of its holders at least this often.
+constexpr Duration kMaxWakeInterval = 20ms;
+// A request that is pending this long is hedged regardless of the budget.
+constexpr Duration kUnconditionalHedgeDelay = 200ms;
+// How long a holder that refuses connections may be restarting, if the map has it up or down.
+constexpr Duration kRestartGracePeriod = 1s;
+constexpr Duration kDownGracePeriod = 100ms;
+constexpr Duration kMapRefreshTimeout = 500ms;
+
+bool is_transient(ErrorCode code) {
+  return code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout ||
+         code == ErrorCode::kOverloaded || code == ErrorCode::kStaleEpoch ||
+         code == ErrorCode::kFailedPrecondition;
+}
+
+bool is_disk_error(ErrorCode code) {
+  return code == ErrorCode::kNoSpace || code == ErrorCode::kIoError;
+}
+
+// These codes are passed on to the caller of the client.
+bool is_capacity_error(ErrorCode code) {
+  return code == ErrorCode::kNoSpace || code == ErrorCode::kOverloaded;
+}
+
+}  // namespace
+
+OwnerRound::OwnerRound(ClusterConnection& connection, const GroupRoute& route, RoundOptions options)
+    : connection_(connection),
+      runtime_(connection.get_runtime()),
+      route_(route),
+      options_(std::move(options)),
+      hedge_delay_(options_.hedge_policy != nullptr ? options_.hedge_policy->get_delay()
+                                                    : options_.fixed_hedge_delay) {
+  const int holder_count = options_.includes_previous_holders ? kHolderCount : kSlotCount;
+  for (HolderIndex holder = 0; holder < holder_count; ++holder) {
+    if (route.holders[holder].node != kNoNode) holders_[holder].phase = Phase::kIdle;
+  }
+}
+
+Task<Status> OwnerRound::run_until_quorum() {
+  const TimePoint start_time = runtime_.get_time();
+  for (HolderIndex holder = 0; holder < kHolderCount; ++holder) {
+    if (holders_[holder].phase == Phase::kIdle &&
+        options_.initial_slots.contains(get_holder_slot(holder))) {
+      send_request(holder);
+    }
+  }
+  bool is_map_refreshed = false;
+  while (get_missing_count(true) > 0) {
+    if (is_route_stale(connection_, route_)) {
+      co_return make_error(ErrorCode::kStaleEpoch, "changed_epoch={} of group={} is superseded",
+                           route_.changed_epoch, to_integer(route_.group));
+    }
+    send_missing_requests();
+    if (can_reach_quorum()) {
+      co_await changed_.wait_until(runtime_, get_wake_time());
+    } else if (error_ && is_disk_error(error_->code) && !std::exchange(is_map_refreshed, true)) {
+      // Such an error can precede every fence, and a newer map may count other owners.
+      std::ignore = co_await connection_.refresh_map(runtime_.get_time() + kMapRefreshTimeout);
+    } else {
+      co_return make_quorum_error();
+    }
+  }
+  if (options_.hedge_policy != nullptr) {
+    options_.hedge_policy->record_round(runtime_.get_time() - start_time);
+  }
+  co_return Status{};
+}
+
+void OwnerRound::send_request(HolderIndex holder) {
+  HolderState& state = holders_[holder];
+  state.phase = Phase::kPending;
+  state.event_time = runtime_.get_time();
+  if (!state.first_send_time) state.first_send_time = state.event_time;
+  send_(holder);
+}
+
+void OwnerRound::send_missing_requests() {
+  PendingSlots pending = classify_pending_slots();
+  is_degraded_ |= pending.progressing != pending.all;
+  const int missing_count = get_missing_count(is_degraded_);
+  const int hedged_count = get_missing_count(is_degraded_ || pending.timely != pending.all);
+  if (pending.timely.size() >= hedged_count) return;
+
+  struct Candidate {
+    int rank = 0;
+    HolderIndex holder = 0;
+    Duration silence;
+    auto operator<=>(const Candidate&) const = default;
+  };
+  boost::container::static_vector<Candidate, kHolderCount> candidates;
+  const TimePoint now = runtime_.get_time();
+  for (HolderIndex holder = 0; holder < kHolderCount; ++holder) {
+    const HolderState& state = holders_[holder];
+    if (!is_needed(holder, Phase::kIdle)) continue;
+    if (state.first_send_time && (now < state.event_time || now >= options_.retry_deadline))
+      continue;
+    const Duration silence = get_unresponsive_duration(holder);
+    candidates.push_back({get_rank(holder, silence), holder, silence});
+  }
+  std::ranges::sort(candidates);
+
+  for (const Candidate& candidate : candidates) {
+    const SlotIndex slot = get_holder_slot(candidate.holder);
+    if (pending.timely.size() >= hedged_count) break;
+    if (pending.timely.contains(slot)) continue;
+    if (candidate.silence >= kUnreachableDuration) {
+      if (pending.reachable.size() >= missing_count) continue;
+    } else if (pending.progressing.size() >= missing_count && options_.hedge_policy != nullptr &&
+               !options_.hedge_policy->try_take_token()) {
+      break;
+    }
+    send_request(candidate.holder);
+    for (SlotSet* slots : {&pending.timely, &pending.progressing, &pending.reachable}) {
+      slots->insert(slot);
+    }
+  }
+}
+
+OwnerRound::PendingSlots OwnerRound::classify_pending_slots() const {
+  PendingSlots pending;
+  const TimePoint now = runtime_.get_time();
+  for (HolderIndex holder = 0; holder < kHolderCount; ++holder) {
+    if (!is_needed(holder, Phase::kPending)) continue;
+    const SlotIndex slot = get_holder_slot(holder);
+    const Duration age = now - holders_[holder].event_time;
+    const bool is_timely = age < hedge_delay_;
+    const Duration silence = is_timely ? 0ns : get_unresponsive_duration(holder);
+    if (is_timely) pending.timely.insert(slot);
+    if (is_timely || (silence < kStalledDuration && age < kUnconditionalHedgeDelay)) {
+      pending.progressing.insert(slot);
+    }
+    if (silence < kUnreachableDuration) pending.reachable.insert(slot);
+    pending.all.insert(slot);
+  }
+  return pending;
+}
+
+// Lower is better. Within a rank, the order of the holders prefers the data slots.
+int OwnerRound::get_rank(HolderIndex holder, Duration silence) const {
+  if (silence >= kUnreachableDuration) return 5;
+  if (silence >= kStalledDuration) return 4;
+  if (!route_.holders[holder].is_up) return 3;
+  if (holders_[holder].first_send_time) return 2;
+  return holder < kSlotCount && route_.available_slots.contains(holder) ? 0 : 1;
+}
+
+// Returns whether waiting for `holder` is worthwhile.
+bool OwnerRound::is_viable(HolderIndex holder) const {
+  const HolderState& state = holders_[holder];
+  const bool is_pending = is_needed(holder, Phase::kPending);
+  if (!is_pending && !is_needed(holder, Phase::kIdle)) return false;
+  if (!state.first_send_time) return true;
+  const TimePoint now = runtime_.get_time();
+  if (!is_pending && now >= options_.retry_deadline) return false;
+  const bool is_down = state.has_failed && !route_.holders[holder].is_up;
+  return now - *state.first_send_time < (is_down ? kDownGracePeriod : kRestartGracePeriod) ||
+         get_unresponsive_duration(holder) <
+             (state.has_failed ? kRestartGracePeriod : kRetryTimeout);
+}
+
+bool OwnerRound::can_reach_quorum() const {
+  SlotSet viable_slots;
+  for (HolderIndex holder = 0; holder < kHolderCount; ++holder) {
+    if (is_viable(holder)) viable_slots.insert(get_holder_slot(holder));
+  }
+  return viable_slots.size() >= get_missing_count(is_degraded_);
+}
+
+TimePoint OwnerRound::get_wake_time() const {
+  const TimePoint now = runtime_.get_time();
+  TimePoint wake_time = now + kMaxWakeInterval;
+  for (const HolderState& state : holders_) {
+    if (state.phase == Phase::kFinished) continue;
+    const TimePoint time = state.event_time + (state.phase == Phase::kPending ? hedge_delay_ : 0ns);
+    if (time > now) wake_time = std::min(wake_time, time);
+  }
+  return wake_time;
+}
+
+int OwnerRound::get_missing_count(bool is_degraded) const {
+  if (options_.get_missing_count) return options_.get_missing_count(is_degraded);
+  return options_.quorum_size - (options_.accepted_slots & options_.eligible_slots).size();
+}
+
+bool OwnerRound::is_needed(HolderIndex holder, Phase phase) const {
+  return holders_[holder].phase == phase &&
+         (options_.eligible_slots - options_.accepted_slots).contains(get_holder_slot(holder));
+}
+
+Duration OwnerRound::get_unresponsive_duration(HolderIndex holder) const {
+  return connection_.get_rpc_client().get_unresponsive_duration(route_.holders[holder].address);
+}
+
+Failure OwnerRound::make_quorum_error() const {
+  return make_error(
+      error_ && is_capacity_error(error_->code) ? error_->code : ErrorCode::kUnavailable,
+      "group={} at changed_epoch={} has accepted_count={} owners and needs missing_count={} more: "
+      "{}",
+      to_integer(route_.group), route_.changed_epoch,
+      (options_.accepted_slots & options_.eligible_slots).size(), get_missing_count(true),
+      error_ ? error_->message : "the others are silent, unsynced or leased, or lack pieces");
+}
+
+void OwnerRound::handle_outcome(HolderIndex holder, ReplyOutcome outcome) {
+  HolderState& state = holders_[holder];
+  state.has_failed = false;
+  state.phase = outcome == ReplyOutcome::kRetry ? Phase::kIdle : Phase::kFinished;
+  if (outcome == ReplyOutcome::kAccepted) {
+    options_.accepted_slots.insert(get_holder_slot(holder));
+    // One response fewer is missing and one fewer is pending, which calls for no decision.
+    if (!is_degraded_ && get_missing_count(true) > 0) return;
+  } else {
+    is_degraded_ = true;
+    state.event_time = runtime_.get_time() + state.backoff.take_delay();
+  }
+  changed_.notify_all();
+}
+
+void OwnerRound::handle_error(HolderIndex holder, Error error) {
+  handle_outcome(holder,
+                 is_transient(error.code) ? ReplyOutcome::kRetry : ReplyOutcome::kExhausted);
+  holders_[holder].has_failed = true;
+  if (error.code == ErrorCode::kStaleEpoch && scope_.empty()) {
+    scope_.spawn(fetch_newer_map(route_.holders[holder].address));
+  }
+  if (!error_ || !is_capacity_error(error_->code)) error_ = std::move(error);
+}
+
+Task<> OwnerRound::fetch_newer_map(Address peer) {
+  if (is_route_stale(connection_, route_)) co_return;
+  const Epoch next_epoch = connection_.get_map()->epoch + 1;
+  if (co_await connection_.fetch_epoch(next_epoch, runtime_.get_time() + kRestartGracePeriod,
+                                       peer)) {
+    changed_.notify_all();
+  }
+}
+
+}  // namespace dodeca

@@ -1,0 +1,118 @@
+#pragma once
+
+#include "cluster/backoff.h"
+#include "cluster/group_route.h"
+#include "cluster/hedge_policy.h"
+
+namespace dodeca {
+
+// What a response means for its round.
+enum class ReplyOutcome {
+  kAccepted,   // Counts toward the quorum.
+  kRetry,      // Does not count, but a later one from this holder may.
+  kExhausted,  // Does not count, and the holder is not asked again.
+};
+
+struct RoundOptions {
+  int quorum_size = kReadQuorum;
+  SlotSet eligible_slots = SlotSet::make_full();  // Those that can count.
+  SlotSet accepted_slots;                         // Those that count before the round.
+  SlotSet initial_slots;  // Asked at once, also if they are not needed or not eligible.
+  bool includes_previous_holders = false;
+  // If null, a request is overdue after `fixed_hedge_delay`, and hedges are not limited.
+  HedgePolicy* hedge_policy = nullptr;
+  Duration fixed_hedge_delay = kStalledDuration;
+  TimePoint retry_deadline;  // Afterwards, the round only waits for its pending requests.
+  // Replaces `quorum_size`: returns how many more slots must answer. `is_degraded` is set if a
+  // holder that was asked has failed or is overdue.
+  std::function<int(bool is_degraded)> get_missing_count;
+};
+
+// Collects a quorum of responses from the holders of one group under one changed_epoch. It keeps as
+// many timely requests pending as responses are missing: a holder that fails or is overdue is
+// replaced by the healthiest other one, or is asked again after a backoff. Requests that are
+// pending at the end continue, and their replies are ignored.
+class OwnerRound {
+ public:
+  // The references must outlive the round.
+  OwnerRound(ClusterConnection& connection, const GroupRoute& route, RoundOptions options);
+  OwnerRound(const OwnerRound&) = delete;
+  OwnerRound& operator=(const OwnerRound&) = delete;
+  ~OwnerRound() { *self_ = nullptr; }
+
+  // send(HolderIndex) returns a Future<Result<Response>> or a PreparedCall, and `handle` is a
+  // ReplyOutcome(HolderIndex, Response&). Returns kStaleEpoch only once the connection has a map
+  // that supersedes the route.
+  template <class Send, class Handle>
+  Task<Status> run(Send& send, Handle& handle) {
+    send_ = [&](HolderIndex holder) {
+      send(holder).set_callback([self = self_, &handle, holder](auto reply) {
+        if (*self == nullptr) return;
+        if (reply) {
+          (*self)->handle_outcome(holder, handle(holder, *reply));
+        } else {
+          (*self)->handle_error(holder, std::move(reply.error()));
+        }
+      });
+    };
+    return run_until_quorum();
+  }
+
+ private:
+  enum class Phase : std::uint8_t { kIdle, kPending, kFinished };
+
+  struct HolderState {
+    Phase phase = Phase::kFinished;
+    bool has_failed = false;  // The last reply was an error.
+    std::optional<TimePoint> first_send_time;
+    TimePoint event_time;  // When the pending request was sent, or when the next one may be.
+    Backoff backoff{2ms, 50ms};
+  };
+
+  // The eligible slots with a pending request. Each set includes the one before it.
+  struct PendingSlots {
+    SlotSet timely;
+    SlotSet progressing;  // Overdue at worst, on a holder that is not stalled.
+    SlotSet reachable;
+    SlotSet all;
+  };
+
+  Task<Status> run_until_quorum();
+  void send_request(HolderIndex holder);
+  void send_missing_requests();
+  PendingSlots classify_pending_slots() const;
+  int get_rank(HolderIndex holder, Duration silence) const;
+  bool is_viable(HolderIndex holder) const;
+  bool can_reach_quorum() const;
+  TimePoint get_wake_time() const;
+  int get_missing_count(bool is_degraded) const;
+  bool is_needed(HolderIndex holder, Phase phase) const;
+  Duration get_unresponsive_duration(HolderIndex holder) const;
+  Failure make_quorum_error() const;
+
+  void handle_outcome(HolderIndex holder, ReplyOutcome outcome);
+  void handle_error(HolderIndex holder, Error error);
+  Task<> fetch_newer_map(Address peer);
+
+  ClusterConnection& connection_;
+  Runtime& runtime_;
+  const GroupRoute& route_;
+  RoundOptions options_;
+  Duration hedge_delay_;
+  std::function<void(HolderIndex)> send_;
+  std::array<HolderState, kHolderCount> holders_;
+  bool is_degraded_ = false;
+  std::optional<Error> error_;  // The most informative one.
+  Notifier changed_;
+  std::shared_ptr<OwnerRound*> self_ = std::make_shared<OwnerRound*>(this);  // Null after the end.
+  TaskScope scope_;
+};
+
+template <class Send, class Handle>
+Task<Status> run_owner_round(ClusterConnection& connection, const GroupRoute& route,
+                             RoundOptions options, Send send, Handle handle) {
+  OwnerRound round(connection, route, std::move(options));
+  co_return co_await round.run(send, handle);
+}
+
+}  // namespace dodeca

@@ -1,0 +1,178 @@
+#include "daemon/monitoring/monitoring_server.h"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "common/log.h"
+#include "common/version.h"
+#include "http/text.h"
+#include "runtime/linux/tls_stream.h"
+#include "s3/digest.h"
+
+namespace dodeca {
+namespace {
+
+constexpr std::size_t kMaxConnectionCount = 64;
+
+HttpResponse make_response(int status, std::string body,
+                           std::string_view content_type = "text/plain; charset=utf-8") {
+  HttpResponse response(status);
+  response.add_header("Content-Type", content_type);
+  response.add_header("Cache-Control", "no-store");
+  response.add_header("X-Content-Type-Options", "nosniff");
+  response.add_header("Content-Security-Policy",
+                      "default-src 'none'; style-src 'unsafe-inline'; img-src data:; "
+                      "frame-ancestors 'none'");
+  response.content_length = body.size();
+  response.body = {Buffer(std::move(body))};
+  return response;
+}
+
+HttpResponse make_health_response(const Status& status) {
+  return status ? make_response(200, "ok\n") : make_response(503, status.error().message + '\n');
+}
+
+// Accepts a bearer token, or the password of basic authentication with any user name.
+std::string parse_token(std::string_view authorization) {
+  const std::string scheme = convert_to_lowercase(take_token(authorization, ' '));
+  if (scheme == "bearer") return std::string(authorization);
+  const std::string credentials = decode_base64(authorization).value_or("");
+  const std::size_t separator = credentials.find(':');
+  return scheme == "basic" && separator != credentials.npos ? credentials.substr(separator + 1)
+                                                            : "";
+}
+
+void write_process_metrics(WallTime start_time, MetricsWriter& writer) {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  writer.add_counter("process_cpu_seconds_total", "User and system CPU time.",
+                     usage.ru_utime.tv_sec + usage.ru_stime.tv_sec +
+                         (usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6);
+  std::uint64_t page_count = 0;
+  std::uint64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> page_count >> resident_page_count;
+  writer.add_gauge("process_resident_memory_bytes", "Resident memory.",
+                   resident_page_count * getpagesize());
+  writer.add_gauge("process_start_time_seconds", "Start time, in seconds since 1970.",
+                   convert_to_float_seconds(start_time.time_since_epoch()));
+}
+
+}  // namespace
+
+std::vector<Parameter> make_monitoring_parameters() {
+  return {{"monitoring-listen", ValueType::kAddress,
+           "Serve health checks and metrics here; a monitor also serves the dashboard"},
+          {"monitoring-certificate", ValueType::kPath,
+           "Serve them over TLS 1.3 with this PEM chain; metrics need it beyond loopback"},
+          {"monitoring-key", ValueType::kPath, "The PEM private key of that certificate"}};
+}
+
+Result<MonitoringOptions> parse_monitoring_options(const Arguments& arguments) {
+  MonitoringOptions options;
+  const bool has_key = arguments.is_specified("monitoring-key");
+  if (arguments.is_specified("monitoring-listen")) {
+    options.listen_address = arguments.get_address("monitoring-listen");
+  }
+  if (has_key != arguments.is_specified("monitoring-certificate") ||
+      (has_key && !options.listen_address)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "monitoring over TLS needs monitoring_listen, monitoring_certificate and "
+                      "monitoring_key");
+  }
+  if (!has_key) return options;
+  const auto certificate =
+      ServerCertificate::load(arguments.get_path("monitoring-certificate"),
+                              arguments.get_path("monitoring-key"), TlsVersion::k13);
+  DODECA_RETURN_IF_ERROR(certificate);
+  options.certificate = *certificate;
+  return options;
+}
+
+Result<std::unique_ptr<MonitoringServer>> MonitoringServer::start(Runtime& runtime,
+                                                                  MonitoringOptions options) {
+  if (!options.listen_address) return nullptr;
+  const std::string address = format_address(*options.listen_address);
+  auto listener = runtime.get_network().listen(*options.listen_address, {});
+  if (!listener) {
+    return make_error(listener.error().code, "monitoring_listen={}: {}", address,
+                      listener.error().message);
+  }
+  if (options.certificate) {
+    *listener = create_tls_listener(runtime, std::move(*listener), options.certificate);
+  } else if (!options.listen_address->is_loopback()) {
+    log_warning("monitoring_listen={} serves only health checks without monitoring_certificate",
+                address);
+  }
+  return std::make_unique<MonitoringServer>(runtime, std::move(*listener), std::move(options));
+}
+
+MonitoringServer::MonitoringServer(Runtime& runtime, std::unique_ptr<Listener> listener,
+                                   MonitoringOptions options)
+    : options_(std::move(options)),
+      start_time_(runtime.get_wall_time()),
+      server_(runtime, std::move(listener), *this, kMaxConnectionCount) {}
+
+Task<HttpResponse> MonitoringServer::handle_request(const HttpRequest& request,
+                                                    RequestBody& /*body*/) {
+  // OPTIONS is the default method of HAProxy's health checks.
+  if (request.method != "GET" && request.method != "HEAD" && request.method != "OPTIONS") {
+    HttpResponse response = make_response(405, "this endpoint is read-only\n");
+    response.add_header("Allow", "GET, HEAD, OPTIONS");
+    co_return response;
+  }
+  const std::string_view path = request.target.substr(0, request.target.find('?'));
+  if (path == "/health/live") co_return make_health_response({});
+  if (path == "/health/ready") co_return make_health_response(co_await check_readiness());
+  if (path == "/health/writable" && sources_.check_writes) {
+    Status status = co_await check_readiness();
+    if (status) status = co_await sources_.check_writes();
+    co_return make_health_response(status);
+  }
+  if (path != "/metrics" && (path != "/" || !sources_.render_dashboard)) {
+    co_return make_response(404, "try /health/ready or /metrics; monitors serve the dashboard\n");
+  }
+  if (std::optional<HttpResponse> refusal = refuse_viewer(request)) co_return std::move(*refusal);
+  if (path == "/metrics") co_return co_await serve_metrics();
+  co_return make_response(200, co_await sources_.render_dashboard(), "text/html; charset=utf-8");
+}
+
+HttpResponse MonitoringServer::handle_error(HttpError /*error*/) {
+  return make_response(400, "malformed request\n");
+}
+
+Task<Status> MonitoringServer::check_readiness() {
+  if (!sources_.check_readiness) co_return make_error(ErrorCode::kUnavailable, "starting");
+  co_return co_await sources_.check_readiness();
+}
+
+std::optional<HttpResponse> MonitoringServer::refuse_viewer(const HttpRequest& request) const {
+  // This precedes the challenge, so that a browser never sends the token unencrypted.
+  if (!options_.certificate && !options_.listen_address->is_loopback()) {
+    return make_response(403, "beyond loopback, this path needs monitoring_certificate\n");
+  }
+  const std::string token = parse_token(request.find_header("authorization").value_or(""));
+  if (s3::is_equal_in_constant_time(token, options_.viewer_token)) return std::nullopt;
+  HttpResponse response =
+      make_response(401, "the password or bearer token is the output of: dodeca viewer-token\n");
+  response.add_header("WWW-Authenticate", "Basic realm=\"Dodeca\"");
+  return response;
+}
+
+Task<HttpResponse> MonitoringServer::serve_metrics() {
+  MetricsWriter writer;
+  writer.add_gauge(
+      "dodeca_process_info", "The role, name and version of the process.", 1,
+      {{"role", options_.role}, {"name", options_.name}, {"version", get_release_version()}});
+  write_process_metrics(start_time_, writer);
+  writer.add_gauge("dodeca_ready", "Whether /health/ready succeeds.",
+                   (co_await check_readiness()).has_value(), {{"role", options_.role}});
+  if (sources_.write_metrics) {
+    const Status status = co_await sources_.write_metrics(writer);
+    if (!status) co_return make_health_response(status);
+  }
+  co_return make_response(200, writer.format_text(), "text/plain; version=0.0.4; charset=utf-8");
+}
+
+}  // namespace dodeca

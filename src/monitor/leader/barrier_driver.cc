@@ -1,0 +1,84 @@
+#include "monitor/leader/barrier_driver.h"
+
+#include <algorithm>
+
+#include "map/availability.h"
+#include "map/id_ranges.h"
+#include "monitor/state/command_handlers.h"
+
+namespace dodeca {
+namespace {
+
+using command::BarrierOutcome;
+
+// The barrier itself can uncover a short backlog, which is no reason to start it again.
+constexpr Duration kBacklogTimeout = 1s;
+
+std::optional<BarrierOutcome> decide_after_failure(const LeaderContext& context,
+                                                   const NodeSet& failed_owners) {
+  const ClusterMap& map = context.map;
+  const bool has_lost_owner = std::ranges::any_of(failed_owners, [&](NodeId id) {
+    return !map.get_node(id).is_up || map.get_node(id).start_epoch >= map.barrier->epoch;
+  });
+  if (!has_lost_owner && context.get_time() < context.timers.get_barrier_time() + kBacklogTimeout) {
+    return std::nullopt;
+  }
+  const AdmissionOutcome outcome = evaluate_maintenance(map, get_pending_nodes(map)).outcome;
+  if (outcome == AdmissionOutcome::kSafe) return BarrierOutcome::kRetry;
+  // Only barrier owners count toward writes, so a barrier that has lost one must not be kept.
+  if (has_lost_owner) return BarrierOutcome::kWithdraw;
+  return std::nullopt;
+}
+
+std::optional<BarrierOutcome> decide_outcome(const LeaderContext& context,
+                                             const FailureDetector& detector,
+                                             const std::function<bool()>& confirm_caller) {
+  const ClusterMap& map = context.map;
+  const NodeSet pending_nodes = get_pending_nodes(map);
+  const NodeSet failed_owners = find_failed_barrier_owners(map);
+  std::set<std::string> racks;
+  for (const NodeId id : pending_nodes) {
+    if (map.get_node(id).lease->covers_rack) racks.insert(map.get_node(id).rack);
+  }
+  if (failed_owners.empty() && find_incomplete_barrier_owners(map, detector).empty() &&
+      evaluate_rack_maintenance(map, context.get_down_monitors(), racks).is_safe &&
+      confirm_caller()) {
+    return BarrierOutcome::kGrant;
+  }
+  const TimePoint request_time = context.timers.get_lease_time(*pending_nodes.begin());
+  if (context.get_time() >= request_time + context.get_settings().barrier_timeout) {
+    return BarrierOutcome::kWithdraw;
+  }
+  return failed_owners.empty() ? std::nullopt : decide_after_failure(context, failed_owners);
+}
+
+}  // namespace
+
+NodeSet find_incomplete_barrier_owners(const ClusterMap& map, const FailureDetector& detector) {
+  std::vector<bool> is_barrier_owner(map.nodes.size());
+  for (const ShardId shard : get_shard_ids(map)) {
+    if (get_barrier_slots(map, shard.group).contains(shard.slot)) {
+      is_barrier_owner[to_integer(map.get_slot(shard).owner)] = true;
+    }
+  }
+  NodeSet nodes;
+  for (const NodeId id : get_node_ids(map)) {
+    const HeartbeatRequest* heartbeat = detector.find_recent_heartbeat(id);
+    if (is_barrier_owner[to_integer(id)] &&
+        (heartbeat == nullptr || heartbeat->completed_barrier_epoch != map.barrier->epoch)) {
+      nodes.insert(id);
+    }
+  }
+  return nodes;
+}
+
+std::optional<command::FinishBarrier> decide_barrier(const LeaderContext& context,
+                                                     const FailureDetector& detector,
+                                                     const std::function<bool()>& confirm_caller) {
+  if (!context.map.barrier) return std::nullopt;
+  const std::optional<BarrierOutcome> outcome = decide_outcome(context, detector, confirm_caller);
+  if (!outcome) return std::nullopt;
+  return command::FinishBarrier{context.map.barrier->epoch, *outcome};
+}
+
+}  // namespace dodeca

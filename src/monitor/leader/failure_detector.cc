@@ -1,0 +1,193 @@
+#include "monitor/leader/failure_detector.h"
+
+#include "common/log.h"
+#include "map/id_ranges.h"
+#include "monitor/state/command_handlers.h"
+
+namespace dodeca {
+namespace {
+
+// Each map wakes every process, so the progress of unfinished catch-ups is committed this rarely.
+constexpr Duration kProgressInterval = 1s;
+constexpr Duration kRecentHeartbeatAge = 2 * kHeartbeatInterval + 250ms;
+// A disk at its limit alternates between full and not full. Each change would cost an epoch, and
+// could admit a lease.
+constexpr Duration kFullDiskHoldTime = 10s;
+
+}  // namespace
+
+bool FailureDetector::is_grace_period_over() const {
+  return context_.get_time() >= grace_start_time_ + context_.get_settings().heartbeat_timeout;
+}
+
+bool FailureDetector::record_heartbeat(HeartbeatRequest heartbeat) {
+  const NodeId id = heartbeat.node;
+  if (!check_process(context_.map, {id, heartbeat.boot_id})) return false;
+  const HeartbeatRequest* previous = find_heartbeat(id);
+  if (previous != nullptr && previous->sequence_number >= heartbeat.sequence_number) return false;
+  const bool has_progress =
+      previous == nullptr ||
+      previous->completed_barrier_epoch != heartbeat.completed_barrier_epoch ||
+      previous->copied_shards != heartbeat.copied_shards ||
+      previous->verified_shards != heartbeat.verified_shards;
+  Observation& observation = observations_[id];
+  observation.heartbeat = std::move(heartbeat);
+  observation.time = context_.get_time();
+  if (observation.heartbeat.is_disk_full) {
+    observation.full_disk_deadline = observation.time + kFullDiskHoldTime;
+  }
+  return has_progress || is_alive(id) != context_.map.get_node(id).is_up || make_group_report(id);
+}
+
+const FailureDetector::Observation* FailureDetector::find_observation(NodeId node) const {
+  const auto entry = observations_.find(node);
+  if (entry == observations_.end() || !contains_node(context_.map, node) ||
+      entry->second.heartbeat.boot_id != context_.map.get_node(node).boot_id) {
+    return nullptr;
+  }
+  return &entry->second;
+}
+
+const HeartbeatRequest* FailureDetector::find_heartbeat(NodeId node) const {
+  const Observation* observation = find_observation(node);
+  return observation == nullptr ? nullptr : &observation->heartbeat;
+}
+
+const HeartbeatRequest* FailureDetector::find_recent_heartbeat(NodeId node) const {
+  const Observation* observation = find_observation(node);
+  const bool is_recent = observation != nullptr && observation->heartbeat.is_serving &&
+                         context_.map.get_node(node).is_up &&
+                         context_.get_time() - observation->time <= kRecentHeartbeatAge;
+  return is_recent ? &observation->heartbeat : nullptr;
+}
+
+NodeSet FailureDetector::find_unresponsive_nodes(TimePoint time) const {
+  NodeSet nodes;
+  for (const NodeId id : get_node_ids(context_.map)) {
+    const Observation* observation = find_observation(id);
+    if (context_.map.get_node(id).is_up && (observation == nullptr || observation->time < time ||
+                                            !observation->heartbeat.is_serving)) {
+      nodes.insert(id);
+    }
+  }
+  return nodes;
+}
+
+NodeUsage FailureDetector::get_usage(NodeId node) const {
+  NodeUsage usage = context_.state.get_record(node).usage;
+  if (const HeartbeatRequest* heartbeat = find_heartbeat(node)) {
+    usage.used_bytes = heartbeat->used_bytes;
+    usage.piece_bytes = heartbeat->piece_bytes;
+    add_traffic_increase(usage.traffic, TrafficCounters(usage.traffic), heartbeat->traffic);
+  }
+  return usage;
+}
+
+std::uint64_t FailureDetector::estimate_bytes_per_slot(bool (*is_included)(const NodeInfo&)) const {
+  std::uint64_t piece_bytes = 0;
+  std::uint64_t slot_count = 0;
+  for (const NodeId id : get_node_ids(context_.map)) {
+    if (!is_included(context_.map.get_node(id))) continue;
+    piece_bytes += get_usage(id).piece_bytes;
+    slot_count += context_.role_index.get_roles(id).slot_count;
+  }
+  return piece_bytes / std::max<std::uint64_t>(slot_count, 1);
+}
+
+TrafficCounters FailureDetector::get_uncommitted_traffic() const {
+  TrafficCounters traffic;
+  for (const NodeId id : get_node_ids(context_.map)) {
+    add_traffic_increase(traffic, context_.state.get_record(id).usage.traffic,
+                         get_usage(id).traffic);
+  }
+  return traffic;
+}
+
+bool FailureDetector::is_new_leader() const {
+  return context_.get_time() < context_.election_time + kRecentHeartbeatAge;
+}
+
+void FailureDetector::update_isolation() {
+  IsolationDetector::Reports reports;
+  for (const auto& [node, observation] : observations_) {
+    if (context_.get_time() - observation.time <= kRecentHeartbeatAge &&
+        observation.heartbeat.is_serving && find_observation(node) != nullptr) {
+      reports.emplace(node, &observation.heartbeat.unreachable_nodes);
+    }
+  }
+  isolation_.update_isolation(context_.map, reports, context_.get_time(), is_new_leader());
+}
+
+bool FailureDetector::is_alive(NodeId node) const {
+  if (is_isolated(node)) return false;
+  const TimePoint min_time = context_.get_time() - context_.get_settings().heartbeat_timeout;
+  const Observation* observation = find_observation(node);
+  if (observation != nullptr && !observation->heartbeat.is_serving) return false;
+  const TimePoint liveness_time = context_.timers.get_liveness_time(node);
+  const bool has_heartbeat = observation != nullptr && observation->time > min_time;
+  // The previous leader may have found the node isolated, which its peers have yet to repeat.
+  if (!context_.map.get_node(node).is_up) return has_heartbeat && !is_new_leader();
+  return has_heartbeat || std::max(liveness_time, grace_start_time_) > min_time;
+}
+
+const char* FailureDetector::get_down_reason(NodeId node) const {
+  const HeartbeatRequest* heartbeat = find_heartbeat(node);
+  if (is_isolated(node)) return "its peers cannot reach it";
+  if (heartbeat == nullptr || heartbeat->is_serving) return "no heartbeat within heartbeat_timeout";
+  if (!heartbeat->disk_failure.empty()) return "its disk has failed";
+  return heartbeat->is_disk_stalled ? "its disk is stalled" : "its process was stopped";
+}
+
+std::optional<command::ReportGroups> FailureDetector::make_group_report(NodeId id) const {
+  const NodeInfo& node = context_.map.get_node(id);
+  const HeartbeatRequest* heartbeat = find_heartbeat(id);
+  if (heartbeat == nullptr || !node.is_up || heartbeat->map_epoch < node.catch_up_epoch) {
+    return std::nullopt;
+  }
+  std::vector<GroupId> groups = select_owned_groups(context_.map, id, heartbeat->incomplete_groups);
+  const Epoch lease_end_epoch = context_.state.get_record(id).lease_end_epoch;
+  const bool ends_lease_grace = lease_end_epoch != 0 && heartbeat->map_epoch >= lease_end_epoch;
+  const Observation& observation = *find_observation(id);
+  const bool is_disk_full = observation.time < observation.full_disk_deadline;
+  if (is_disk_full == node.is_disk_full && !ends_lease_grace) {
+    if (node.has_reported && groups == node.incomplete_groups) return std::nullopt;
+    const bool is_partial_progress =
+        !groups.empty() &&
+        (!node.has_reported || std::ranges::includes(node.incomplete_groups, groups));
+    if (is_partial_progress && context_.get_time() < next_progress_time_) return std::nullopt;
+  }
+  return command::ReportGroups{
+      {id, node.boot_id}, heartbeat->map_epoch, std::move(groups), is_disk_full};
+}
+
+void FailureDetector::append_liveness_commands(std::vector<Command>& commands) {
+  bool has_partial_report = false;
+  for (const NodeId id : get_node_ids(context_.map)) {
+    const NodeInfo& node = context_.map.get_node(id);
+    if (is_alive(id) != node.is_up) {
+      log_info("marking node={} {}", node.name, node.is_up ? "down" : "up");
+      commands.emplace_back(command::SetLiveness{
+          {id, node.boot_id}, !node.is_up, node.is_up ? get_down_reason(id) : ""});
+    } else if (auto report = make_group_report(id)) {
+      has_partial_report |= !report->incomplete_groups.empty();
+      commands.emplace_back(std::move(*report));
+    }
+  }
+  if (has_partial_report && context_.get_time() >= next_progress_time_) {
+    next_progress_time_ = context_.get_time() + kProgressInterval;
+  }
+}
+
+std::vector<Command> FailureDetector::make_usage_commands(bool includes_sizes) const {
+  std::vector<Command> commands;
+  for (const NodeId id : get_node_ids(context_.map)) {
+    const NodeUsage& committed = context_.state.get_record(id).usage;
+    const NodeUsage usage = get_usage(id);
+    if (includes_sizes ? usage != committed : usage.traffic != committed.traffic) {
+      commands.emplace_back(command::ReportUsage{{id, context_.map.get_node(id).boot_id}, usage});
+    }
+  }
+  return commands;
+}
+
+}  // namespace dodeca

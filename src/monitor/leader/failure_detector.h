@@ -1,0 +1,71 @@
+#pragma once
+
+#include "monitor/leader/isolation_detector.h"
+#include "monitor/leader/leader_context.h"
+
+namespace dodeca {
+
+// The leader's record of the last heartbeat of each node, and the commands that follow from it.
+class FailureDetector {
+ public:
+  explicit FailureDetector(const LeaderContext& context) : context_(context) {}
+
+  // Gives every node a whole heartbeat_timeout, because heartbeats could not arrive before now.
+  void restart_grace_period() { grace_start_time_ = context_.get_time(); }
+  void clear_heartbeats() {
+    observations_.clear();
+    isolation_ = {};
+  }
+  // Returns whether every running node has had the time to be marked up by this leader.
+  bool is_grace_period_over() const;
+
+  // Ignores a heartbeat that is out of order or from a process that is not registered. Returns
+  // whether the schedulers have something new to consider.
+  bool record_heartbeat(HeartbeatRequest heartbeat);
+
+  // Returns the last heartbeat of the registered process of `node`, or null.
+  const HeartbeatRequest* find_heartbeat(NodeId node) const;
+  // The same, if the node is up and serving and has missed at most one heartbeat.
+  const HeartbeatRequest* find_recent_heartbeat(NodeId node) const;
+  // Returns the nodes that the map shows as up, but that have not reported as serving since `time`.
+  NodeSet find_unresponsive_nodes(TimePoint time) const;
+  // Returns the usage of the last heartbeat, or else the committed one.
+  NodeUsage get_usage(NodeId node) const;
+  // Returns the average piece bytes of the slots of the nodes that satisfy `is_included`.
+  std::uint64_t estimate_bytes_per_slot(bool (*is_included)(const NodeInfo&)) const;
+  // Returns the traffic that heartbeats have reported and that is not yet committed.
+  TrafficCounters get_uncommitted_traffic() const;
+
+  // Call before append_liveness_commands.
+  void update_isolation();
+  bool is_isolated(NodeId node) const { return isolation_.is_isolated(node); }
+  const std::vector<NodeId>& get_suspects() const { return isolation_.get_suspects(); }
+
+  // Appends the commands that mark nodes up or down and record their incomplete groups.
+  void append_liveness_commands(std::vector<Command>& commands);
+  // Returns the commands that commit the changed traffic, and also the changed sizes if
+  // `includes_sizes` is set.
+  std::vector<Command> make_usage_commands(bool includes_sizes) const;
+
+ private:
+  struct Observation {
+    HeartbeatRequest heartbeat;
+    TimePoint time;
+    TimePoint full_disk_deadline = TimePoint::min();  // The disk counts as full until then.
+  };
+
+  const Observation* find_observation(NodeId node) const;
+  // Whether some running nodes may not have sent a heartbeat to this leader yet.
+  bool is_new_leader() const;
+  bool is_alive(NodeId node) const;
+  const char* get_down_reason(NodeId node) const;
+  std::optional<command::ReportGroups> make_group_report(NodeId node) const;
+
+  const LeaderContext& context_;
+  std::map<NodeId, Observation> observations_;
+  IsolationDetector isolation_;
+  TimePoint next_progress_time_;
+  TimePoint grace_start_time_;
+};
+
+}  // namespace dodeca

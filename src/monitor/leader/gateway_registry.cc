@@ -1,0 +1,22 @@
+#include "monitor/leader/gateway_registry.h"
+
+namespace dodeca {
+
+void GatewayRegistry::record_report(const GatewayStatus& gateway, TimePoint now) {
+  if (std::max(gateway.name.size(), gateway.version.size()) > kMaxFieldSize) return;
+  if (!entries_.contains(gateway.name)) {
+    std::erase_if(entries_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
+    if (entries_.size() == kMaxGatewayCount) return;
+  }
+  entries_[gateway.name] = {gateway.version, now + kRetention};
+}
+
+std::vector<GatewayStatus> GatewayRegistry::list_gateways(TimePoint now) const {
+  std::vector<GatewayStatus> gateways;
+  for (const auto& [name, entry] : entries_) {
+    if (now < entry.expiry_time) gateways.push_back({name, entry.version});
+  }
+  return gateways;
+}
+
+}  // namespace dodeca

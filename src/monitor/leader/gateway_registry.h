@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/admin_protocol.h"
+
+namespace dodeca {
+
+// The gateways that have recently reported requests to the leader. They are not in the map.
+class GatewayRegistry {
+ public:
+  static constexpr Duration kRetention = 1min;
+  static constexpr std::size_t kMaxGatewayCount = 1024;
+  static constexpr std::size_t kMaxFieldSize = 128;
+
+  // Ignores a gateway that exceeds one of the limits.
+  void record_report(const GatewayStatus& gateway, TimePoint now);
+  // Sorted by name.
+  std::vector<GatewayStatus> list_gateways(TimePoint now) const;
+
+ private:
+  struct Entry {
+    std::string version;
+    TimePoint expiry_time;
+  };
+
+  std::map<std::string, Entry> entries_;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,134 @@
+#include "monitor/leader/leader.h"
+
+#include "common/log.h"
+#include "monitor/state/command_handlers.h"
+#include "monitor/state/event_history.h"
+#include "monitor/status/cluster_status.h"
+
+namespace dodeca {
+namespace {
+
+// Every epoch wakes every process of the cluster, so decisions are batched.
+constexpr Duration kMinSchedulingInterval = 50ms;
+// The resolution of the timers.
+constexpr Duration kMaxSchedulingInterval = 250ms;
+constexpr Duration kUsageInterval = 2s;
+// A longer gap in the execution of this process may have kept heartbeats from being received.
+constexpr Duration kMaxExecutionGap = 3 * kMaxSchedulingInterval;
+
+}  // namespace
+
+bool Leader::update_leadership() {
+  const TimePoint now = context_.get_time();
+  const RaftStatus previous = std::exchange(last_status_, context_.raft.get_status());
+  const bool was_paused = now - std::exchange(last_update_time_, now) > kMaxExecutionGap;
+  const bool has_changed =
+      previous.term != last_status_.term || previous.is_leader != last_status_.is_leader;
+  if (has_changed) {
+    detector_.clear_heartbeats();
+    client_load_ = ClientLoadTracker(now);
+    context_.election_time = now;
+  }
+  if (has_changed || was_paused) detector_.restart_grace_period();
+  if (has_changed || previous.leader != last_status_.leader) context_.changed.notify_all();
+  return last_status_.is_leader;
+}
+
+std::vector<Command> Leader::collect_commands() {
+  std::vector<Command> commands;
+  client_load_.advance_time(context_.get_time(), context_.get_settings().client_latency_target,
+                            rebuild_scheduler_.is_rebuild_running() ||
+                                context_.map.header.rebalance_state == RebalanceState::kRunning);
+  detector_.update_isolation();
+  detector_.append_liveness_commands(commands);
+  if (const auto command = lease_queue_.decide_pending_leases()) {
+    commands.emplace_back(*command);
+  }
+  rebuild_scheduler_.append_commands(commands);
+  move_scheduler_.append_commands(lease_queue_.get_held_nodes(), commands);
+  move_scheduler_.sample_progress();
+  collection_scheduler_.append_commands(commands);
+
+  const bool is_usage_due = context_.get_time() >= next_usage_time_;
+  if (is_usage_due) next_usage_time_ = context_.get_time() + kUsageInterval;
+  if (is_usage_due || !commands.empty()) {
+    std::ranges::move(detector_.make_usage_commands(is_usage_due), std::back_inserter(commands));
+  }
+  return commands;
+}
+
+Task<> Leader::run_schedulers() {
+  while (true) {
+    const TimePoint start_time = context_.get_time();
+    if (update_leadership()) {
+      if (std::vector<Command> commands = collect_commands(); !commands.empty()) {
+        // A rejected command was based on an outdated map; the next iteration decides again.
+        const Result<Epoch> epoch = co_await context_.commit_commands(std::move(commands));
+        if (!epoch) log_debug("scheduled command rejected: {}", epoch.error().message);
+        co_await context_.runtime.sleep_until(start_time + kMinSchedulingInterval);
+        continue;
+      }
+    }
+    co_await scheduling_requested_.wait_until(context_.runtime,
+                                              start_time + kMaxSchedulingInterval);
+    co_await context_.runtime.sleep_until(start_time + kMinSchedulingInterval);
+  }
+}
+
+void Leader::request_scheduling() {
+  if (last_status_.is_leader) scheduling_requested_.notify_all();
+}
+
+Task<Status> Leader::confirm_leadership() {
+  const Status status = co_await context_.raft.confirm_leadership();
+  update_leadership();
+  co_return status;
+}
+
+Task<Result<HeartbeatResponse>> Leader::handle_heartbeat(HeartbeatRequest request) {
+  if (!update_leadership()) co_return Failure(context_.check_leadership().error());
+  if (request.map_epoch > context_.map.epoch) {
+    co_return make_error(ErrorCode::kNotLeader, "map_epoch={} is above this monitor's epoch={}",
+                         request.map_epoch, context_.map.epoch);
+  }
+  const NodeProcess process{request.node, request.boot_id};
+  if (detector_.record_heartbeat(std::move(request))) request_scheduling();
+  // A process that has been replaced or removed learns that from the map of this epoch.
+  if (!check_process(context_.map, process)) co_return HeartbeatResponse{context_.map.epoch, 1, 1};
+  co_return HeartbeatResponse{
+      context_.map.epoch,
+      move_scheduler_.get_move_rate(process.node, rebuild_scheduler_.is_rebuild_running()),
+      rebuild_scheduler_.get_rebuild_rate(process.node),
+      collection_scheduler_.get_attempts(process.node), detector_.get_suspects()};
+}
+
+Task<Result<EmptyResponse>> Leader::handle_traffic_report(ReportTrafficRequest request) {
+  if (!update_leadership()) co_return Failure(context_.check_leadership().error());
+  client_load_.add_report(request.traffic, request.gateway_name);
+  gateways_.record_report({request.gateway_name, request.version}, context_.get_time());
+  co_return EmptyResponse{};
+}
+
+Task<Result<EpochResponse>> Leader::handle_request(GetEpochRequest /*request*/) {
+  co_return EpochResponse{context_.map.epoch};
+}
+
+Task<Result<ClusterStatus>> Leader::handle_request(GetStatusRequest /*request*/) {
+  co_return make_status();
+}
+
+Task<Result<ListEventsRequest::Response>> Leader::handle_request(ListEventsRequest request) {
+  co_return list_events(context_.state, request);
+}
+
+ClusterStatus Leader::make_status() const {
+  ClusterStatus status =
+      make_cluster_status(context_, detector_, move_scheduler_, rebuild_scheduler_);
+  status.gateways = gateways_.list_gateways(context_.get_time());
+  status.clients = client_load_.get_load();
+  status.client_latency_target = context_.get_settings().client_latency_target;
+  status.rebuild_rate_percent = client_load_.get_rebuild_percent();
+  return status;
+}
+
+}  // namespace dodeca

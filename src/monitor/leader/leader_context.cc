@@ -1,0 +1,42 @@
+#include "monitor/leader/leader_context.h"
+
+namespace dodeca {
+
+LeaderContext::LeaderContext(Runtime& runtime, MonitorStateMachine& state_machine, RaftNode& raft)
+    : runtime(runtime),
+      raft(raft),
+      state(state_machine.get_state()),
+      map(state.map),
+      timers(state_machine.get_timers()),
+      role_index(state_machine.get_role_index()) {}
+
+Status LeaderContext::check_leadership() const {
+  const RaftStatus status = raft.get_status();
+  if (status.is_leader) return {};
+  return make_error(ErrorCode::kNotLeader, "this monitor is not the leader of term={}",
+                    status.term);
+}
+
+std::set<MonitorId> LeaderContext::get_down_monitors(std::uint64_t min_round) const {
+  std::set<MonitorId> monitors;
+  for (const MonitorInfo& monitor : map.header.monitors) monitors.insert(monitor.id);
+  for (const MonitorId id : raft.list_active_members(min_round)) monitors.erase(id);
+  return monitors;
+}
+
+Task<Result<Epoch>> LeaderContext::commit_commands(std::vector<Command> commands,
+                                                   ChangeOrigin origin) {
+  const Result<Buffer> reply = co_await raft.propose_command(Buffer(
+      serialize(CommandBatch{runtime.get_wall_time(), std::move(commands), std::move(origin)})));
+  DODECA_CO_RETURN_IF_ERROR(reply);
+  const Result<BatchResult> result = deserialize<BatchResult>(*reply);
+  DODECA_CO_RETURN_IF_ERROR(result);
+  if (result->error) co_return Failure(*result->error);
+  co_return result->epoch;
+}
+
+Task<Result<Epoch>> LeaderContext::commit_command(Command command, ChangeOrigin origin) {
+  return commit_commands({std::move(command)}, std::move(origin));
+}
+
+}  // namespace dodeca

@@ -1,0 +1,35 @@
+#pragma once
+
+// Whether a lease is safe now, and the answer to the operator. Nothing here changes the state.
+
+#include "monitor/leader/failure_detector.h"
+
+namespace dodeca {
+
+struct LeaseSelection {
+  NodeSet nodes;
+  std::set<std::string> racks;
+  int min_piece_count = kWriteQuorum;
+};
+
+struct LeaseEvaluation {
+  NodeSet new_nodes;  // The selected nodes that have no lease.
+  MaintenanceDecision pieces;
+  MonitorDecision monitors;
+  bool is_pending = false;  // A selected node has a pending lease.
+  bool is_granted = false;  // Leases cover the whole selection.
+};
+
+Result<LeaseSelection> resolve_lease_selection(const ClusterMap& map, const NodeSelector& selector,
+                                               std::uint32_t min_piece_count = kWriteQuorum);
+LeaseEvaluation evaluate_leases(const LeaderContext& context, const LeaseSelection& selection);
+
+MaintenanceResponse make_lease_response(const LeaderContext& context,
+                                        const LeaseSelection& selection);
+// `default_refusal` is used if the evaluation shows no cause.
+MaintenanceResponse make_lease_refusal(const LeaderContext& context,
+                                       const FailureDetector& detector,
+                                       const LeaseSelection& selection,
+                                       const LeaseEvaluation& evaluation, Refusal default_refusal);
+
+}  // namespace dodeca

@@ -1,0 +1,364 @@
+#include "monitor/leader/lease_queue.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "common/units.h"
+#include "map/id_ranges.h"
+#include "monitor/leader/barrier_driver.h"
+#include "monitor/state/command_handlers.h"
+#include "monitor/status/node_status.h"
+
+namespace dodeca {
+namespace {
+
+constexpr std::size_t kMaxQueueSize = 256;
+constexpr std::size_t kMaxReasonSize = 255;
+constexpr Duration kMaxRequestTimeout = 24h;
+// A barrier that begins during a switch has one owner less, and so less slack for writes. A safe
+// request therefore lets running switches finish, but not for longer than this.
+constexpr Duration kSwitchDrainTimeout = 500ms;
+// How long a request waits for switches or first reports without which it is unsafe.
+constexpr Duration kTransientTimeout = 10s;
+// A new leader learns within this time which monitors are running.
+constexpr Duration kMonitorDiscoveryTimeout = 1s;
+// The queue position and the monitors' liveness change without a new map.
+constexpr Duration kRecheckInterval = 50ms;
+// A request can wait long for its turn, so a heartbeat after its arrival is not evidence enough.
+constexpr Duration kMaxHeartbeatAge = kHeartbeatInterval + 250ms;
+constexpr Duration kRenewalTimeout = 5s;
+// Bounds the cost of one evaluation. Each request advances into this prefix of the queue.
+constexpr int kMaxReservationCount = 8;
+
+}  // namespace
+
+bool LeaseQueue::is_ready(const QueueEntry& entry, const LeaseEvaluation& evaluation) const {
+  const TimePoint now = context_.get_time();
+  if (!evaluation.monitors.is_safe &&
+      (now >= context_.election_time + kMonitorDiscoveryTimeout ||
+       !evaluate_rack_maintenance(context_.map, {}, entry.selection.racks).is_safe)) {
+    return false;
+  }
+  const AdmissionOutcome outcome = evaluation.pieces.outcome;
+  return outcome == AdmissionOutcome::kSafe ||
+         (outcome != AdmissionOutcome::kUnsafe &&
+          now < entry.ready_time.value_or(now) + kTransientTimeout);
+}
+
+std::optional<QueuedRequest> LeaseQueue::make_reservation(const QueueEntry& entry) const {
+  const ClusterMap& map = context_.map;
+  QueuedRequest request{entry.selection.nodes, entry.selection.min_piece_count};
+  for (const auto& [node, lease_time] : entry.earlier_lease_times) {
+    if (context_.state.get_record(node).lease_time == lease_time) {
+      request.earlier_leased_nodes.insert(node);
+    }
+  }
+  std::set<MonitorId> failed_monitors = context_.get_down_monitors();
+  const std::set<std::string> leased_racks = get_leased_racks(map);
+  bool includes_monitor = false;
+  for (const MonitorInfo& monitor : map.header.monitors) {
+    if (leased_racks.contains(monitor.rack)) failed_monitors.erase(monitor.id);
+    includes_monitor |= entry.selection.racks.contains(monitor.rack);
+  }
+  const MonitorDecision monitors =
+      evaluate_monitor_majority(map.header.monitors, failed_monitors, {}, entry.selection.racks);
+  if ((includes_monitor && !monitors.is_safe) || !is_safe_after_leases(map, request)) {
+    return std::nullopt;
+  }
+  return request;
+}
+
+const LeaseQueue::QueueEntry* LeaseQueue::find_delayed_request(const QueueEntry& entry,
+                                                               const NodeSet& nodes) const {
+  int reservation_count = 0;
+  for (const QueueEntry& earlier : queue_) {
+    if (&earlier == &entry || reservation_count == kMaxReservationCount) break;
+    if (!earlier.reservation) continue;
+    ++reservation_count;
+    if (would_delay_request(context_.map, nodes, *earlier.reservation)) return &earlier;
+  }
+  return nullptr;
+}
+
+// A request that does not wait is granted whenever it is safe, so it ignores the reservations.
+void LeaseQueue::update_queue_entry(QueueEntry& entry, const LeaseEvaluation& evaluation) const {
+  const bool should_wait = entry.request.should_wait;
+  const bool has_turn = is_ready(entry, evaluation) &&
+                        (!should_wait || !find_delayed_request(entry, evaluation.new_nodes));
+  entry.evaluated_epoch = context_.map.epoch;
+  if (!entry.ready_time || context_.map.barrier) {
+    entry.min_reply_round = context_.raft.get_status().next_round;
+  }
+  entry.ready_time =
+      has_turn ? entry.ready_time.value_or(context_.get_time()) : std::optional<TimePoint>();
+  entry.reservation = should_wait && !has_turn ? make_reservation(entry) : std::nullopt;
+}
+
+Refusal LeaseQueue::make_timeout_refusal(const QueueEntry& entry,
+                                         const LeaseEvaluation& evaluation) const {
+  const std::string timeout =
+      format_duration(std::chrono::round<std::chrono::seconds>(entry.request.timeout));
+  const QueueEntry* earlier = find_delayed_request(entry, evaluation.new_nodes);
+  if (earlier == nullptr) {
+    return {"WAIT_TIMEOUT",
+            fmt::format("Earlier requests were still in progress after timeout={}.", timeout)};
+  }
+  return {
+      "WAIT_TIMEOUT",
+      fmt::format("An earlier request, for {}, was still queued after timeout={} and needs the "
+                  "same placement groups.",
+                  format_names(get_node_names(context_.map, earlier->selection.nodes)), timeout)};
+}
+
+// A pending lease already stops its nodes from counting toward writes. Beside a failure that is not
+// yet detected, it would make writes fail until it is withdrawn.
+NodeSet LeaseQueue::find_unconfirmed_nodes(const QueueEntry& entry,
+                                           const LeaseEvaluation& evaluation) const {
+  if (!entry.ready_time || evaluation.pieces.outcome != AdmissionOutcome::kSafe) return {};
+  const TimePoint min_time = std::max(*entry.ready_time, context_.get_time() - kMaxHeartbeatAge);
+  NodeSet unresponsive_nodes =
+      select_unleased_nodes(context_.map, detector_.find_unresponsive_nodes(min_time));
+  std::erase_if(unresponsive_nodes, [&](NodeId id) { return evaluation.new_nodes.contains(id); });
+  if (unresponsive_nodes.empty() || evaluation.new_nodes.empty()) return {};
+  NodeSet nodes = evaluation.new_nodes;
+  nodes.insert(unresponsive_nodes.begin(), unresponsive_nodes.end());
+  if (evaluate_maintenance(context_.map, nodes).outcome == AdmissionOutcome::kSafe) return {};
+  return unresponsive_nodes;
+}
+
+// A failed monitor stays in the quorum for an election timeout, which can outlast the barrier.
+bool LeaseQueue::awaits_monitor_replies(const QueueEntry& entry) const {
+  return entry.ready_time && !context_.map.barrier &&
+         !evaluate_rack_maintenance(context_.map, context_.get_down_monitors(entry.min_reply_round),
+                                    entry.selection.racks)
+              .is_safe;
+}
+
+Refusal LeaseQueue::make_barrier_refusal(const NodeSet& blocking_nodes, Duration duration) const {
+  Refusal refusal{"BARRIER_TIMEOUT",
+                  fmt::format("{} nodes did not confirm within {} that they hold every piece.",
+                              blocking_nodes.size(),
+                              format_duration(std::chrono::round<std::chrono::seconds>(duration)))};
+  for (const NodeId id : blocking_nodes) {
+    refusal.blockers.push_back({context_.map.get_node(id).name,
+                                std::string(get_node_state_name(NodeState::kCatchingUp)),
+                                context_.role_index.get_roles(id).slot_count,
+                                "check the node's log and disk, then repeat the request"});
+  }
+  return refusal;
+}
+
+// Only a renewal that arrives after the barrier has completed confirms the caller, so a process
+// that was killed during the barrier gets no lease.
+bool LeaseQueue::confirm_caller() {
+  bool is_confirmed = false;
+  for (QueueEntry& entry : queue_) {
+    if (!entry.is_in_barrier) continue;
+    const Epoch epoch = context_.map.barrier->epoch;
+    if (std::exchange(entry.completed_barrier_epoch, epoch) != epoch) {
+      entry.is_caller_confirmed = entry.request.renewal_id == 0;
+    }
+    is_confirmed |= entry.is_caller_confirmed;
+  }
+  return is_confirmed;
+}
+
+std::optional<command::FinishBarrier> LeaseQueue::decide_pending_leases() {
+  return decide_barrier(context_, detector_, [this] { return confirm_caller(); });
+}
+
+bool LeaseQueue::can_begin_lease(const QueueEntry& entry, const LeaseEvaluation& evaluation) const {
+  if (!entry.ready_time || !entry.is_caller_confirmed ||
+      evaluation.pieces.outcome != AdmissionOutcome::kSafe || !evaluation.monitors.is_safe ||
+      context_.map.barrier || context_.monitor_change_count > 0) {
+    return false;
+  }
+  if (evaluation.pieces.has_running_switch &&
+      context_.get_time() < *entry.ready_time + kSwitchDrainTimeout) {
+    return false;
+  }
+  return std::none_of(queue_.begin(), queue_.iterator_to(entry), [&](const QueueEntry& earlier) {
+    return earlier.ready_time || earlier.evaluated_epoch != context_.map.epoch;
+  });
+}
+
+NodeSet LeaseQueue::get_held_nodes() const {
+  NodeSet nodes;
+  for (const QueueEntry& entry : queue_) {
+    if (entry.ready_time) nodes.insert(entry.selection.nodes.begin(), entry.selection.nodes.end());
+  }
+  return nodes;
+}
+
+std::vector<QueuedRequestStatus> LeaseQueue::list_waiting_requests() const {
+  std::vector<QueuedRequestStatus> requests;
+  for (const QueueEntry& entry : queue_) {
+    if (entry.is_in_barrier) continue;
+    requests.push_back({get_node_names(context_.map, entry.selection.nodes), entry.request.reason,
+                        context_.get_wall_time(entry.start_time)});
+  }
+  return requests;
+}
+
+Task<Result<MaintenanceResponse>> LeaseQueue::request_leases(RequestMaintenanceRequest request) {
+  DODECA_CO_RETURN_IF_ERROR(validate_lease_duration(context_.map, request.duration));
+  if (request.reason.size() > kMaxReasonSize) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "reason has size={}, which must be at most {}", request.reason.size(),
+                         kMaxReasonSize);
+  }
+  if (queue_.size() >= kMaxQueueSize) {
+    co_return make_error(ErrorCode::kOverloaded, "max_queue_size={} lease requests are waiting",
+                         kMaxQueueSize);
+  }
+  QueueEntry entry;
+  entry.start_time = context_.get_time();
+  entry.deadline = entry.start_time + std::clamp(request.timeout, 0ns, kMaxRequestTimeout);
+  if (request.renewal_id != 0) entry.renewal_deadline = entry.start_time + kRenewalTimeout;
+  entry.request = std::move(request);
+  for (const NodeId id : get_node_ids(context_.map)) {
+    if (context_.map.get_node(id).lease) {
+      entry.earlier_lease_times[id] = context_.state.get_record(id).lease_time;
+    }
+  }
+  queue_.push_back(entry);
+  Result<MaintenanceResponse> response = co_await acquire_leases(entry);
+  if (response) {
+    log_info("lease request for nodes {}: {}", format_names(response->nodes),
+             response->refusal ? response->refusal->message : "granted");
+  }
+  co_return response;
+}
+
+void LeaseQueue::renew_request(std::uint64_t renewal_id) {
+  for (QueueEntry& entry : queue_) {
+    if (renewal_id == 0 || entry.request.renewal_id != renewal_id) continue;
+    entry.renewal_deadline = context_.get_time() + kRenewalTimeout;
+    entry.is_caller_confirmed |= entry.ready_time || entry.is_in_barrier;
+    if (entry.is_in_barrier) request_scheduling_();
+  }
+}
+
+Task<Result<MaintenanceResponse>> LeaseQueue::acquire_leases(QueueEntry& entry) {
+  const RequestMaintenanceRequest& request = entry.request;
+  bool has_new_lease = false;
+  std::optional<Refusal> withdrawal;
+  std::optional<TimePoint> unresponsive_start_time;  // Since when there are unconfirmed nodes.
+  while (true) {
+    DODECA_CO_RETURN_IF_ERROR(context_.check_leadership());
+    Result<LeaseSelection> selection =
+        resolve_lease_selection(context_.map, request.selector, request.min_piece_count);
+    DODECA_CO_RETURN_IF_ERROR(selection);
+    entry.selection = std::move(*selection);
+    const LeaseEvaluation evaluation = evaluate_leases(context_, entry.selection);
+    if (evaluation.is_granted) co_return co_await complete_request(entry, has_new_lease);
+
+    const TimePoint now = context_.get_time();
+    if (now >= entry.renewal_deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "the request was not renewed within timeout={}",
+                           format_duration(kRenewalTimeout));
+    }
+    update_queue_entry(entry, evaluation);
+    if (evaluation.is_pending && evaluation.new_nodes.empty()) {
+      has_new_lease = entry.is_in_barrier = true;
+      const Result<std::optional<Refusal>> outcome = co_await wait_for_barrier(entry);
+      entry.is_in_barrier = false;
+      DODECA_CO_RETURN_IF_ERROR(outcome);
+      withdrawal = *outcome;
+      continue;
+    }
+    const NodeSet unconfirmed_nodes = find_unconfirmed_nodes(entry, evaluation);
+    unresponsive_start_time = unconfirmed_nodes.empty() ? std::optional<TimePoint>()
+                                                        : unresponsive_start_time.value_or(now);
+    if (!withdrawal && unresponsive_start_time &&
+        now >= std::min(entry.deadline,
+                        *unresponsive_start_time + context_.get_settings().barrier_timeout)) {
+      withdrawal = make_barrier_refusal(unconfirmed_nodes, now - *unresponsive_start_time);
+    }
+    // A release by an operator also ends a queued request.
+    const bool is_final = !request.should_wait ||
+                          (withdrawal && withdrawal->code == "LEASE_WITHDRAWN" && entry.ready_time);
+    if (now >= entry.deadline || (is_final && (withdrawal || !entry.ready_time))) {
+      co_return make_lease_refusal(
+          context_, detector_, entry.selection, evaluation,
+          withdrawal ? *withdrawal : make_timeout_refusal(entry, evaluation));
+    }
+    withdrawal.reset();
+    const bool awaits_liveness = !unconfirmed_nodes.empty() || awaits_monitor_replies(entry);
+    const bool can_begin = !awaits_liveness && can_begin_lease(entry, evaluation);
+    if (!awaits_liveness) entry.is_caller_confirmed = request.renewal_id == 0;
+    if (can_begin) {
+      const Result<Epoch> epoch = co_await context_.commit_command(
+          command::BeginLease{entry.selection.nodes, entry.selection.racks, request.duration,
+                              request.reason, context_.get_down_monitors()},
+          request.origin);
+      if (!epoch && epoch.error().code != ErrorCode::kUnsafe) co_return Failure(epoch.error());
+      has_new_lease |= epoch.has_value();
+    } else {
+      co_await context_.changed.wait_until(
+          context_.runtime,
+          std::min(entry.deadline, now + (entry.ready_time ? kRecheckInterval : 1s)));
+    }
+  }
+}
+
+Task<Result<std::optional<Refusal>>> LeaseQueue::wait_for_barrier(const QueueEntry& entry) {
+  const ClusterMap& map = context_.map;
+  const NodeId node = *std::ranges::find_if(entry.selection.nodes, [&](NodeId id) {
+    return map.get_node(id).lease->state == LeaseState::kPending;
+  });
+  const Lease pending_lease = *map.get_node(node).lease;
+  const TimePoint start_time = context_.timers.get_lease_time(node);
+  NodeSet incomplete_owners;
+  while (map.get_node(node).lease == pending_lease) {
+    DODECA_CO_RETURN_IF_ERROR(context_.check_leadership());
+    incomplete_owners = find_incomplete_barrier_owners(map, detector_);
+    if (context_.get_time() < std::min(entry.deadline, entry.renewal_deadline)) {
+      co_await context_.changed.wait_until(context_.runtime,
+                                           std::min(entry.deadline, context_.get_time() + 250ms));
+      continue;
+    }
+    const Result<Epoch> epoch = co_await context_.commit_command(
+        command::FinishBarrier{map.barrier->epoch, command::BarrierOutcome::kWithdraw});
+    if (!epoch && epoch.error().code != ErrorCode::kStaleEpoch) co_return Failure(epoch.error());
+  }
+  if (map.get_node(node).lease) co_return std::nullopt;
+  const TimePoint now = context_.get_time();
+  if (now < std::min(entry.deadline, start_time + context_.get_settings().barrier_timeout)) {
+    co_return Refusal{"LEASE_WITHDRAWN",
+                      "The pending lease was released, or a node failed before it was granted."};
+  }
+  co_return make_barrier_refusal(incomplete_owners, now - start_time);
+}
+
+// A repeated request reports the existing leases. Any other request must not succeed with a lease
+// that ends before the requested duration.
+Task<Result<MaintenanceResponse>> LeaseQueue::complete_request(const QueueEntry& entry,
+                                                               bool has_new_lease) {
+  const Duration duration = entry.request.duration;
+  NodeSet short_nodes = entry.selection.nodes;
+  std::erase_if(short_nodes, [&](NodeId id) {
+    const TimePoint expiry = *context_.timers.get_deadlines(context_.state, id).lease_expiry;
+    if (has_new_lease) return expiry >= entry.start_time + duration;
+    return context_.map.get_node(id).lease->duration >= duration && expiry > context_.get_time();
+  });
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await extend_leases(context_, std::move(short_nodes), duration, entry.request.origin));
+  MaintenanceResponse response = make_lease_response(context_, entry.selection);
+  response.was_already_granted = !has_new_lease;
+  co_return response;
+}
+
+Task<Status> extend_leases(LeaderContext& context, NodeSet nodes, Duration duration,
+                           ChangeOrigin origin) {
+  std::erase_if(nodes, [&](NodeId id) {
+    return context.timers.get_deadlines(context.state, id).lease_expiry >=
+           context.get_time() + duration;
+  });
+  if (nodes.empty()) co_return Status{};
+  DODECA_CO_RETURN_IF_ERROR(co_await context.commit_command(
+      command::ExtendLeases{std::move(nodes), duration}, std::move(origin)));
+  co_return Status{};
+}
+
+}  // namespace dodeca

@@ -1,0 +1,80 @@
+#pragma once
+
+#include "monitor/leader/lease_evaluation.h"
+
+namespace dodeca {
+
+// The lease requests in progress on the leader: their order, their barriers, and whether their
+// callers are still running.
+class LeaseQueue {
+ public:
+  // `request_scheduling` must cause a call of decide_pending_leases soon.
+  LeaseQueue(LeaderContext& context, const FailureDetector& detector,
+             std::function<void()> request_scheduling)
+      : context_(context),
+        detector_(detector),
+        request_scheduling_(std::move(request_scheduling)) {}
+
+  Task<Result<MaintenanceResponse>> request_leases(RequestMaintenanceRequest request);
+  void renew_request(std::uint64_t renewal_id);
+  // In order of arrival, without those whose leases are pending.
+  std::vector<QueuedRequestStatus> list_waiting_requests() const;
+
+  // Like decide_barrier. Grants only while the caller of a request waits for the pending leases.
+  std::optional<command::FinishBarrier> decide_pending_leases();
+
+  // Returns the nodes that are about to get a lease. Their groups must start no switch.
+  NodeSet get_held_nodes() const;
+
+ private:
+  // A lease request in progress.
+  struct QueueEntry : UnlinkingListHook {
+    RequestMaintenanceRequest request;
+    TimePoint start_time;
+    TimePoint deadline;
+    LeaseSelection selection;
+    Epoch evaluated_epoch = 0;
+    // Since when nothing but its turn or a transient state delays the request.
+    std::optional<TimePoint> ready_time;
+    // The first Raft round after `ready_time` and after the barrier of any other request.
+    std::uint64_t min_reply_round = 0;
+    TimePoint renewal_deadline = kNoDeadline;  // From then on, the caller counts as gone.
+    // The caller was running after the request became ready, or after the barrier completed.
+    bool is_caller_confirmed = true;
+    bool is_in_barrier = false;
+    Epoch completed_barrier_epoch = 0;
+    std::map<NodeId, WallTime> earlier_lease_times;  // Of the leases that existed at its arrival.
+    // Set while only leases delay the request. Later queued requests must not delay it further.
+    std::optional<QueuedRequest> reservation;
+  };
+
+  bool is_ready(const QueueEntry& entry, const LeaseEvaluation& evaluation) const;
+  std::optional<QueuedRequest> make_reservation(const QueueEntry& entry) const;
+  // Returns an earlier request that new leases on `nodes` would delay, or null.
+  const QueueEntry* find_delayed_request(const QueueEntry& entry, const NodeSet& nodes) const;
+  void update_queue_entry(QueueEntry& entry, const LeaseEvaluation& evaluation) const;
+  Refusal make_timeout_refusal(const QueueEntry& entry, const LeaseEvaluation& evaluation) const;
+  // Returns the nodes without a heartbeat that is recent and later than `ready_time`, or none if
+  // the request is safe even if they have all failed.
+  NodeSet find_unconfirmed_nodes(const QueueEntry& entry, const LeaseEvaluation& evaluation) const;
+  bool awaits_monitor_replies(const QueueEntry& entry) const;
+  Refusal make_barrier_refusal(const NodeSet& blocking_nodes, Duration duration) const;
+  bool confirm_caller();
+  bool can_begin_lease(const QueueEntry& entry, const LeaseEvaluation& evaluation) const;
+
+  Task<Result<MaintenanceResponse>> acquire_leases(QueueEntry& entry);
+  // Returns the reason if the pending lease ends without a grant.
+  Task<Result<std::optional<Refusal>>> wait_for_barrier(const QueueEntry& entry);
+  Task<Result<MaintenanceResponse>> complete_request(const QueueEntry& entry, bool has_new_lease);
+
+  LeaderContext& context_;
+  const FailureDetector& detector_;
+  std::function<void()> request_scheduling_;
+  UnlinkingList<QueueEntry> queue_;  // In order of arrival.
+};
+
+// Makes the granted leases of `nodes` end `duration` from now, except those that end later.
+Task<Status> extend_leases(LeaderContext& context, NodeSet nodes, Duration duration,
+                           ChangeOrigin origin);
+
+}  // namespace dodeca

@@ -1,0 +1,225 @@
+#include "monitor/leader/move_scheduler.h"
+
+#include <algorithm>
+
+#include "map/id_ranges.h"
+#include "monitor/state/command_handlers.h"
+
+namespace dodeca {
+namespace {
+
+// A switching slot is unavailable, so a destination gets no more than it can verify promptly.
+constexpr std::uint32_t kMaxSwitchesPerNode = 64;
+// A destination with this many finished copies does not wait for kSwitchInterval.
+constexpr std::size_t kUrgentSwitchCount = 16;
+// Every switch is followed by a release, and each map wakes every process, so the switches of
+// destinations that are still copying are collected for this long.
+constexpr Duration kSwitchInterval = 2s;
+// Nearly every node syncs each map with switches or releases, so the commands of all destinations
+// share maps, at a minimum interval that grows with the cluster.
+constexpr Duration kBatchIntervalPerNode = 2ms;
+constexpr Duration kMaxBatchInterval = 500ms;
+// Divides the rate of moves during a rebuild. They do not stop, because a rebuild can be blocked by
+// the full disk that they relieve.
+constexpr std::uint64_t kRebuildYieldDivisor = 16;
+
+}  // namespace
+
+std::optional<Duration> estimate_duration(std::uint64_t bytes, std::uint64_t bytes_per_second) {
+  constexpr std::uint64_t kMaxSeconds = Duration::max() / 1s - 1;
+  if (bytes_per_second == 0) return std::nullopt;
+  return std::chrono::seconds(std::min(bytes / bytes_per_second, kMaxSeconds) +
+                              (bytes % bytes_per_second > 0));
+}
+
+std::uint64_t divide_rate(std::uint64_t rate, std::uint64_t weight, std::uint64_t total_weight,
+                          std::size_t node_count) {
+  const std::uint64_t share = weight == 0
+                                  ? rate / std::max<std::size_t>(node_count, 1)
+                                  : static_cast<unsigned __int128>(rate) * weight / total_weight;
+  return std::max<std::uint64_t>(share, 1);
+}
+
+PlannerLimits MoveScheduler::get_planner_limits() const {
+  return {.bytes_per_slot =
+              detector_.estimate_bytes_per_slot([](const NodeInfo& node) { return node.is_up; })};
+}
+
+Result<MovePlan> MoveScheduler::plan_moves(const ClusterMap& map) const {
+  if (map.header.placement_state != PlacementState::kActive) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the placement is not active; dodeca status names the reason");
+  }
+  std::map<std::string, RackPlan> racks;
+  for (const NodeId id : get_node_ids(map)) {
+    if (!contains_node(map, id)) continue;
+    const NodeInfo& node = map.get_node(id);
+    RackPlan& rack = racks[node.rack];
+    rack.rack = node.rack;
+    rack.planned_slot_count = rack.slot_count += context_.role_index.get_roles(id).slot_count;
+    rack.planned_used_bytes = rack.used_bytes += detector_.get_usage(id).used_bytes;
+    rack.capacity_bytes += node.capacity_bytes;
+    ++rack.node_count;
+  }
+  command::PlanMoves command{plan_rebalance(map, get_planner_limits())};
+  for (const PlannedMove& move : command.moves) {
+    const std::uint64_t bytes = detector_.get_usage(move.source).piece_bytes /
+                                context_.role_index.get_roles(move.source).slot_count;
+    command.total_bytes += bytes;
+    RackPlan& source = racks[map.get_node(move.source).rack];
+    RackPlan& destination = racks[map.get_node(move.destination).rack];
+    ++destination.planned_slot_count;
+    --source.planned_slot_count;
+    destination.planned_used_bytes += bytes;
+    source.planned_used_bytes -= std::min(bytes, source.planned_used_bytes);
+  }
+  const std::uint64_t throttle = context_.state.throttle_bytes_per_second;
+  RebalancePlan summary{map.epoch, static_cast<std::uint32_t>(command.moves.size()),
+                        command.total_bytes, throttle,
+                        estimate_duration(command.total_bytes, throttle)};
+  for (auto& [name, rack] : racks) summary.racks.push_back(std::move(rack));
+  return MovePlan{std::move(command), std::move(summary)};
+}
+
+// The map counts a stalled owner as available until heartbeat_timeout. A switch meanwhile could
+// leave its group without a write quorum.
+bool MoveScheduler::is_switch_held(ShardId shard, const NodeSet& held_nodes) const {
+  const ClusterMap& map = context_.map;
+  return held_nodes.contains(map.get_slot(shard).destination) ||
+         std::ranges::any_of(map.get_group(shard.group).slots, [&](const SlotAssignment& slot) {
+           const NodeInfo& owner = map.get_node(slot.owner);
+           return held_nodes.contains(slot.owner) ||
+                  (owner.is_up && !owner.lease && !detector_.find_recent_heartbeat(slot.owner));
+         });
+}
+
+void MoveScheduler::add_node_commands(const HeartbeatRequest& heartbeat, const NodeSet& held_nodes,
+                                      CommandBatch& batch) const {
+  const ClusterMap& map = context_.map;
+  const NodeProcess process{heartbeat.node, heartbeat.boot_id};
+  std::int64_t switch_count = context_.role_index.get_roles(process.node).switching_slot_count;
+  for (const ShardOwnership& ownership : heartbeat.verified_shards) {
+    const command::ReleaseSlot release{process, heartbeat.map_epoch, ownership};
+    if (!can_release_slot(map, release)) continue;
+    batch.releases.emplace_back(release);
+    batch.has_rebuild_release |= map.get_slot(ownership.shard).is_rebuild;
+    --switch_count;
+  }
+  // The copies in an older report belong to a cancelled plan, and the node will remove them.
+  if (heartbeat.map_epoch < context_.state.rebalance.start_epoch) return;
+  for (const ShardOwnership& ownership : heartbeat.copied_shards) {
+    if (switch_count >= kMaxSwitchesPerNode) break;
+    if (is_present_ownership(map, ownership) &&
+        map.get_slot(ownership.shard).destination == process.node &&
+        can_switch_to_destination(map, ownership.shard) &&
+        !is_switch_held(ownership.shard, held_nodes)) {
+      batch.switches.emplace_back(command::SwitchSlot{process, ownership});
+      batch.has_urgent_switch |= heartbeat.runnable_copy_count == 0 ||
+                                 heartbeat.copied_shards.size() >= kUrgentSwitchCount;
+      ++switch_count;
+    }
+  }
+}
+
+void MoveScheduler::append_commands(const NodeSet& held_nodes, std::vector<Command>& commands) {
+  const ClusterMap& map = context_.map;
+  for (const ShardId shard : context_.role_index.switching_shards) {
+    if (can_switch_back(map, shard)) {
+      commands.emplace_back(command::SwitchBack{{shard, map.get_slot(shard).ownership_epoch}});
+    }
+  }
+  CommandBatch batch;
+  for (const NodeId id : get_node_ids(map)) {
+    if (const HeartbeatRequest* heartbeat = detector_.find_recent_heartbeat(id)) {
+      add_node_commands(*heartbeat, held_nodes, batch);
+    }
+  }
+  const TimePoint now = context_.get_time();
+  const bool is_last_batch =
+      batch.releases.size() + batch.switches.size() == context_.role_index.moving_shards.size();
+  const bool is_batch_due = now >= next_batch_time_ || is_last_batch;
+  const bool should_switch = is_batch_due && (batch.has_urgent_switch || now >= next_switch_time_);
+  // Lease requests and rebuilds do not wait for the interval.
+  const bool should_release = is_batch_due || !held_nodes.empty() || batch.has_rebuild_release;
+  if (should_switch) next_switch_time_ = now + kSwitchInterval;
+  if (!should_switch) batch.switches.clear();
+  if (!should_release || (batch.releases.empty() && batch.switches.empty())) return;
+  next_batch_time_ =
+      now + std::min<Duration>(kBatchIntervalPerNode * map.nodes.size(), kMaxBatchInterval);
+  std::ranges::move(batch.releases, std::back_inserter(commands));
+  std::ranges::move(batch.switches, std::back_inserter(commands));
+}
+
+std::uint64_t MoveScheduler::get_runnable_copy_count(NodeId node) const {
+  const std::uint32_t planned_count = context_.role_index.get_roles(node).runnable_move_count;
+  if (planned_count == 0) return 0;
+  // The plan stands in for a missing report, or else the first destination to report would get the
+  // whole throttle.
+  const HeartbeatRequest* heartbeat = detector_.find_heartbeat(node);
+  if (heartbeat == nullptr || heartbeat->map_epoch < context_.state.rebalance.start_epoch) {
+    return planned_count;
+  }
+  return detector_.find_recent_heartbeat(node) ? heartbeat->runnable_copy_count : 0;
+}
+
+std::optional<std::uint64_t> MoveScheduler::get_move_rate(NodeId node,
+                                                          bool is_rebuild_running) const {
+  std::uint64_t throttle = context_.state.throttle_bytes_per_second;
+  const bool is_unlimited = throttle == RebalanceStatus::kUnlimitedRate;
+  const std::uint32_t percent = client_load_.get_rebalance_percent();
+  if (is_rebuild_running) {
+    const std::uint64_t budget = context_.get_settings().rebuild_bytes_per_second;
+    throttle = (is_unlimited ? budget : std::min(throttle, budget)) / kRebuildYieldDivisor;
+  } else if (is_unlimited) {
+    if (percent == 100) return std::nullopt;
+    throttle = kDefaultThrottle;
+  }
+  const std::uint64_t weight = get_runnable_copy_count(node);
+  std::uint64_t total_weight = 0;
+  if (weight > 0) {
+    for (const NodeId id : get_node_ids(context_.map)) total_weight += get_runnable_copy_count(id);
+  }
+  return divide_rate(scale_rate(throttle, percent), weight, total_weight,
+                     context_.map.nodes.size());
+}
+
+std::uint64_t MoveScheduler::get_moved_bytes() const {
+  const bool is_idle = context_.map.header.rebalance_state == RebalanceState::kIdle;
+  return context_.state.rebalance.moved_bytes +
+         (is_idle ? 0 : detector_.get_uncommitted_traffic().moved_bytes);
+}
+
+void MoveScheduler::sample_progress() {
+  if (context_.map.header.rebalance_state != RebalanceState::kRunning) {
+    move_rate_.clear_samples();
+    return;
+  }
+  move_rate_.add_sample(context_.get_time(), get_moved_bytes());
+}
+
+RebalanceStatus MoveScheduler::get_status() const {
+  const ClusterMap& map = context_.map;
+  const RebalanceProgress& progress = context_.state.rebalance;
+  RebalanceStatus status{.state = map.header.rebalance_state,
+                         .moved_bytes = get_moved_bytes(),
+                         .total_move_count = progress.total_move_count,
+                         .throttle_bytes_per_second = context_.state.throttle_bytes_per_second};
+  status.rate_percent = client_load_.get_rebalance_percent();
+  status.total_bytes = std::max(progress.total_bytes, status.moved_bytes);
+  std::set<std::string> racks;
+  for (const ShardId shard : context_.role_index.moving_shards) {
+    const SlotAssignment& slot = map.get_slot(shard);
+    ++status.remaining_move_count;
+    if (slot.destination == kNoNode) continue;
+    status.waiting_move_count += !is_move_runnable(map, slot);
+    racks.insert(map.get_node(slot.destination).rack);
+  }
+  status.destination_racks.assign(racks.begin(), racks.end());
+  if (status.state != RebalanceState::kRunning) return status;
+  status.measured_bytes_per_second = static_cast<std::uint64_t>(move_rate_.get_rate_per_second());
+  status.remaining_duration =
+      estimate_duration(status.total_bytes - status.moved_bytes, status.measured_bytes_per_second);
+  return status;
+}
+
+}  // namespace dodeca

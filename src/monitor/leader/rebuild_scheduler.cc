@@ -1,0 +1,141 @@
+#include "monitor/leader/rebuild_scheduler.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "map/availability.h"
+#include "map/id_ranges.h"
+
+namespace dodeca {
+namespace {
+
+// Few at a time, so that the order by risk holds and a returning node keeps most of its slots.
+constexpr std::uint32_t kMaxRebuildsPerNode = 4;
+constexpr Duration kPlanInterval = 200ms;
+
+}  // namespace
+
+NodeSet RebuildScheduler::append_timer_commands(std::vector<Command>& commands) const {
+  const auto has_passed = [&](std::optional<TimePoint> deadline) {
+    return deadline && *deadline <= context_.get_time();
+  };
+  NodeSet lost_nodes;
+  for (const NodeId id : get_node_ids(context_.map)) {
+    const NodeInfo& node = context_.map.get_node(id);
+    const NodeDeadlines deadlines = context_.timers.get_deadlines(context_.state, id);
+    const bool is_out = node.membership == NodeMembership::kOut;
+    // A node that is up in the map may have been stopped just before the expiry.
+    if (has_passed(deadlines.lease_expiry) && (is_out || detector_.find_recent_heartbeat(id))) {
+      log_info("the lease of node={} has expired", node.name);
+      commands.emplace_back(command::ExpireLease{{id, node.fence_epoch}});
+    } else if (has_passed(deadlines.mark_out)) {
+      log_warning("marking node={} out; its slots will be rebuilt", node.name);
+      commands.emplace_back(command::MarkOut{{id, node.fence_epoch}});
+    } else if ((is_out || has_passed(deadlines.urgent_rebuild)) &&
+               context_.role_index.get_roles(id).slot_count > 0) {
+      lost_nodes.insert(id);
+    }
+  }
+  return lost_nodes;
+}
+
+std::vector<PlannedMove> RebuildScheduler::plan_rebuilds(const NodeSet& lost_nodes) {
+  const ClusterMap& map = context_.map;
+  const auto get_priority = [&](ShardId shard) {
+    return std::pair(get_available_slots(map, shard.group).size(), shard);
+  };
+  std::vector<PlannedMove> moves;
+  std::map<bool, std::vector<ShardId>> shards_by_rack_sharing;
+  std::size_t shard_count = 0;
+  for (const ShardId shard : get_shard_ids(map)) {
+    const SlotAssignment& slot = map.get_slot(shard);
+    if (!lost_nodes.contains(slot.owner) || !can_rebuild_shard(map, shard)) continue;
+    ++shard_count;
+    // The destination of a planned move may already hold most of the pieces.
+    if (slot.destination != kNoNode && can_receive_rebuild(map, shard, slot.destination)) {
+      moves.push_back({shard, slot.owner, slot.destination});
+    } else {
+      shards_by_rack_sharing[context_.state.get_record(slot.owner).may_share_rack].push_back(shard);
+    }
+  }
+  for (auto& [may_share_rack, shards] : shards_by_rack_sharing) {
+    std::ranges::sort(shards, {}, get_priority);
+    std::ranges::copy(
+        plan_rebuild(map, shards, move_scheduler_.get_planner_limits(), may_share_rack),
+        std::back_inserter(moves));
+  }
+  std::ranges::sort(moves, {}, [&](const PlannedMove& move) { return get_priority(move.shard); });
+  blocked_slot_count_ = shard_count - moves.size();
+  return moves;
+}
+
+void RebuildScheduler::append_commands(std::vector<Command>& commands) {
+  is_rebuild_running_ = get_total_rebuild_weight() > 0;
+  const bool is_slowed = is_rebuild_running_ && client_load_.get_rebuild_percent() < 100;
+  urgent_nodes_ = is_slowed ? find_urgent_nodes() : NodeSet();
+  if (!detector_.is_grace_period_over()) return;
+  const NodeSet lost_nodes = append_timer_commands(commands);
+  if (lost_nodes.empty()) blocked_slot_count_ = 0;
+  if (lost_nodes.empty() || context_.get_time() < next_plan_time_) return;
+  next_plan_time_ = context_.get_time() + kPlanInterval;
+
+  const ClusterMap& map = context_.map;
+  std::map<NodeId, std::uint32_t> new_count_by_node;
+  // Each choice of a rack assumes the present owners, so a group starts one rebuild per plan.
+  std::set<GroupId> started_groups;
+  for (const auto& [shard, source, destination] : plan_rebuilds(lost_nodes)) {
+    std::uint32_t& new_count = new_count_by_node[destination];
+    if (context_.role_index.get_roles(destination).rebuilding_slot_count + new_count >=
+            kMaxRebuildsPerNode ||
+        !started_groups.insert(shard.group).second) {
+      continue;
+    }
+    ++new_count;
+    commands.emplace_back(command::RebuildSlot{{shard, map.get_slot(shard).ownership_epoch},
+                                               {source, map.get_node(source).fence_epoch},
+                                               destination});
+  }
+}
+
+NodeSet RebuildScheduler::find_urgent_nodes() const {
+  const ClusterMap& map = context_.map;
+  const auto is_at_risk = [&](GroupId group) {
+    return get_available_slots(map, group).size() <= kWriteQuorum;
+  };
+  NodeSet nodes;
+  for (const ShardId shard : context_.role_index.switching_shards) {
+    const SlotAssignment& slot = map.get_slot(shard);
+    if (slot.is_rebuild && is_at_risk(shard.group)) nodes.insert(slot.owner);
+  }
+  for (const NodeId id : get_node_ids(map)) {
+    if (context_.state.get_record(id).is_refilling &&
+        std::ranges::any_of(map.get_node(id).incomplete_groups, is_at_risk)) {
+      nodes.insert(id);
+    }
+  }
+  return nodes;
+}
+
+std::uint64_t RebuildScheduler::get_rebuild_weight(NodeId node) const {
+  if (!context_.map.get_node(node).is_up || context_.map.get_node(node).lease) return 0;
+  return context_.state.get_record(node).is_refilling
+             ? kMaxRebuildsPerNode
+             : context_.role_index.get_roles(node).rebuilding_slot_count;
+}
+
+std::uint64_t RebuildScheduler::get_total_rebuild_weight() const {
+  std::uint64_t weight = 0;
+  for (const NodeId id : get_node_ids(context_.map)) weight += get_rebuild_weight(id);
+  return weight;
+}
+
+std::uint64_t RebuildScheduler::get_rebuild_rate(NodeId node) const {
+  const std::uint64_t weight = get_rebuild_weight(node);
+  const std::uint64_t total_weight = weight > 0 ? get_total_rebuild_weight() : 0;
+  const std::uint32_t percent =
+      urgent_nodes_.contains(node) ? 100 : client_load_.get_rebuild_percent();
+  return divide_rate(scale_rate(context_.get_settings().rebuild_bytes_per_second, percent), weight,
+                     total_weight, context_.map.nodes.size());
+}
+
+}  // namespace dodeca

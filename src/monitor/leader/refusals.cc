@@ -1,0 +1,101 @@
+#include "monitor/leader/refusals.h"
+
+#include "monitor/status/node_status.h"
+
+namespace dodeca {
+namespace {
+
+constexpr std::size_t kMaxListedGroups = 32;
+
+std::string get_release_action(std::string_view flag, const std::string& name) {
+  return fmt::format("finish the work, then: dodeca maintenance release --{} {}", flag, name);
+}
+
+std::string get_node_action(const NodeInfo& node, NodeState state) {
+  switch (state) {
+    case NodeState::kMaintenance:
+      return node.lease->covers_rack ? get_release_action("rack", node.rack)
+                                     : get_release_action("node", node.name);
+    case NodeState::kOut:
+      return "wait for its rebuild, or restart the node";
+    case NodeState::kDown:
+      return "restart the node, or wait for its rebuild";
+    case NodeState::kCatchingUp:
+      return "wait until it has caught up";
+    case NodeState::kDraining:
+    case NodeState::kUp:
+      break;
+  }
+  return "wait until it has verified its new slots";
+}
+
+void add_cause(Refusal& refusal, std::string_view code, const std::string& message) {
+  if (refusal.code.empty()) refusal.code = code;
+  refusal.message += (refusal.message.empty() ? "" : " ") + message;
+}
+
+// Describes why the node is unavailable in `group_count` groups.
+Blocker make_node_blocker(const LeaderContext& context, const FailureDetector& detector, NodeId id,
+                          std::uint32_t group_count) {
+  const NodeInfo& node = context.map.get_node(id);
+  const NodeStatus status = make_node_status(context, detector, id);
+  const bool is_switching = status.state == NodeState::kUp || status.state == NodeState::kDraining;
+  Blocker blocker{node.name,
+                  std::string(is_switching ? "switching" : get_node_state_name(status.state)),
+                  group_count, get_node_action(node, status.state)};
+  if (is_switching && node.is_disk_full) {
+    blocker.state = "full";
+    blocker.action = fmt::format("free space on it, or run: dodeca node drain {}", node.name);
+  }
+  if (!status.transitions.empty()) blocker.transition = status.transitions.front();
+  if (node.lease) blocker.lease_reason = node.lease->reason;
+  return blocker;
+}
+
+}  // namespace
+
+void add_piece_refusal(const LeaderContext& context, const FailureDetector& detector,
+                       const MaintenanceDecision& decision, Refusal& refusal) {
+  const std::vector<GroupId>& groups = decision.unsafe_groups;
+  if (groups.size() > decision.full_group_count) {
+    add_cause(
+        refusal, "TOO_FEW_PIECES",
+        fmt::format("{} placement groups would have {}{} available pieces; the minimum is {}.",
+                    groups.size() - decision.full_group_count,
+                    decision.min_available_count < decision.required_count - 1 ? "as few as " : "",
+                    decision.min_available_count, decision.required_count));
+  }
+  if (decision.full_group_count > 0) {
+    add_cause(refusal, "DISK_FULL",
+              fmt::format("{} placement groups would have fewer than {} available nodes with free "
+                          "space for writes.",
+                          decision.full_group_count, decision.required_count));
+  }
+  refusal.unsafe_group_count = groups.size();
+  refusal.unsafe_groups.assign(groups.begin(),
+                               groups.begin() + std::min(groups.size(), kMaxListedGroups));
+  for (const auto& [node, group_count] : decision.group_count_by_blocking_node) {
+    refusal.blockers.push_back(make_node_blocker(context, detector, node, group_count));
+  }
+  std::ranges::sort(refusal.blockers, [](const Blocker& left, const Blocker& right) {
+    return std::tie(right.group_count, left.name) < std::tie(left.group_count, right.name);
+  });
+}
+
+void add_monitor_refusal(const LeaderContext& context, const MonitorDecision& decision,
+                         Refusal& refusal) {
+  add_cause(
+      refusal, "MONITOR_MAJORITY",
+      fmt::format("{} of {} monitors would be available; a majority is {}.",
+                  decision.available_count, decision.voter_count, decision.voter_count / 2 + 1));
+  const std::set<std::string> leased_racks = get_leased_racks(context.map);
+  for (const MonitorInfo& monitor : decision.blocking_monitors) {
+    const bool is_leased = leased_racks.contains(monitor.rack);
+    refusal.blockers.push_back(
+        {monitor.name,
+         std::string(get_node_state_name(is_leased ? NodeState::kMaintenance : NodeState::kDown)),
+         0, is_leased ? get_release_action("rack", monitor.rack) : "restart the monitor"});
+  }
+}
+
+}  // namespace dodeca

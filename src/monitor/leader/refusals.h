@@ -1,0 +1,13 @@
+#pragma once
+
+#include "monitor/leader/failure_detector.h"
+
+namespace dodeca {
+
+// Add a cause and its blockers to `refusal`. Require: the decision is not safe.
+void add_piece_refusal(const LeaderContext& context, const FailureDetector& detector,
+                       const MaintenanceDecision& decision, Refusal& refusal);
+void add_monitor_refusal(const LeaderContext& context, const MonitorDecision& decision,
+                         Refusal& refusal);
+
+}  // namespace dodeca

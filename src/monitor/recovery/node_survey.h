@@ -1,0 +1,43 @@
+#pragma once
+
+#include "cluster/map_history.h"
+#include "protocol/recovery_protocol.h"
+
+namespace dodeca {
+
+// Finds the newest committed map that the nodes hold, and whether that is enough to recover from.
+class NodeSurvey {
+ public:
+  // The references must outlive the survey.
+  NodeSurvey(Runtime& runtime, RpcClient& rpc_client)
+      : rpc_client_(rpc_client), history_(runtime) {}
+
+  // Without a committed map, the first node that has a placement decides which one is recovered.
+  void add_committed_map(ClusterMap map) { history_.publish_map(std::move(map)); }
+  void add_node_address(Address address) { addresses_.insert(address); }
+  // Adopts the map of the monitor or node at `address`, if it is newer and of the same placement.
+  Task<Status> fetch_map(Address address);
+
+  // Asks the added nodes and those of every map that this finds. With `seal_epoch`, seals them.
+  Task<Status> survey_nodes(std::optional<Epoch> seal_epoch);
+  // Returns kUnsafe unless the last survey proves that no later map has been acted upon.
+  Status check_witnesses() const;
+
+  MapPointer get_map() const { return history_.get_map(); }
+  // Returns the highest epoch or seal that the last survey has seen.
+  Epoch get_highest_epoch() const;
+  // Returns the names of the nodes in the map that are no witnesses of the last survey.
+  std::vector<std::string> list_missing_nodes() const;
+  std::vector<Address> list_witness_addresses() const;
+
+ private:
+  bool is_witness(const NodeInfo& node) const;
+  Task<Status> survey_addresses(std::vector<Address> addresses, std::optional<Epoch> seal_epoch);
+
+  RpcClient& rpc_client_;
+  MapHistory history_;
+  std::set<Address> addresses_;
+  std::map<Address, SurveyResponse> responses_;
+};
+
+}  // namespace dodeca

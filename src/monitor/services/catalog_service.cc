@@ -1,0 +1,107 @@
+#include "monitor/services/catalog_service.h"
+
+#include <fmt/format.h>
+
+#include "common/log.h"
+
+namespace dodeca {
+namespace {
+
+// Returns 160 random bits as 40 hexadecimal digits, the length of an AWS secret key.
+std::string generate_secret(Runtime& runtime) {
+  std::array<unsigned char, 20> bytes{};
+  runtime.fill_secure_random({reinterpret_cast<char*>(bytes.data()), bytes.size()});
+  return fmt::format("{:02x}", fmt::join(bytes, ""));
+}
+
+}  // namespace
+
+Task<Result<EpochResponse>> CatalogService::handle_request(CreateBucketRequest request) {
+  const Result<Epoch> epoch = co_await context_.commit_command(
+      command::CreateBucket{std::move(request.name), BucketId{request.request_id}});
+  DODECA_CO_RETURN_IF_ERROR(epoch);
+  co_return EpochResponse{*epoch};
+}
+
+Task<Result<DeleteBucketResponse>> CatalogService::handle_request(DeleteBucketRequest request) {
+  DODECA_CO_RETURN_IF_ERROR(co_await context_.commit_command(command::DeleteBucket{request}));
+  const ClusterMap& map = context_.map;
+  const auto mark = map.header.deleting_buckets.find(request.bucket);
+  if (mark != map.header.deleting_buckets.end())
+    co_return DeleteBucketResponse{map.epoch, mark->second};
+  const bool exists = std::ranges::any_of(
+      map.buckets, [&](const auto& entry) { return entry.second.id == request.bucket; });
+  if (exists && request.step == BucketDeletionStep::kMark) {
+    co_return make_error(ErrorCode::kUnavailable, "bucket_id={} has lost its deletion mark",
+                         to_integer(request.bucket));
+  }
+  co_return DeleteBucketResponse{map.epoch};
+}
+
+Task<Result<EpochResponse>> CatalogService::handle_request(SetBucketCorsRequest request) {
+  const Result<Epoch> epoch = co_await context_.commit_command(
+      command::SetBucketCors{std::move(request.name), request.bucket_id, std::move(request.rules)});
+  co_return epoch.map([](Epoch value) { return EpochResponse{value}; });
+}
+
+Task<Result<CreateKeyRequest::Response>> CatalogService::handle_request(CreateKeyRequest request) {
+  const std::string access_key = fmt::format("DKEY{:016X}", request.request_id);
+  const Result<Epoch> epoch = co_await context_.commit_command(
+      command::CreateKey{access_key, generate_secret(context_.runtime),
+                         std::move(request.description), std::move(request.scope)},
+      request.origin);
+  DODECA_CO_RETURN_IF_ERROR(epoch);
+  const auto entry = context_.map.access_keys.find(access_key);
+  if (entry == context_.map.access_keys.end()) {
+    co_return make_error(ErrorCode::kNotFound, "access_key={} has been revoked", access_key);
+  }
+  log_info("created access_key={}", access_key);
+  co_return CreateKeyRequest::Response{*epoch, access_key, entry->second.secret};
+}
+
+Task<Result<ListKeysRequest::Response>> CatalogService::handle_request(
+    ListKeysRequest /*request*/) {
+  ListKeysRequest::Response response;
+  for (const auto& [access_key, key] : context_.map.access_keys) {
+    response.keys.push_back({access_key, key.description, key.creation_time, key.scope});
+  }
+  co_return response;
+}
+
+Task<Result<ChangeResponse>> CatalogService::handle_request(RevokeKeyRequest request) {
+  if (!context_.map.access_keys.contains(request.access_key)) {
+    co_return ChangeResponse{
+        .epoch = context_.map.epoch,
+        .message = fmt::format("The cluster has no access key {}.", request.access_key)};
+  }
+  const Result<Epoch> epoch =
+      co_await context_.commit_command(command::RevokeKey{request.access_key}, request.origin);
+  DODECA_CO_RETURN_IF_ERROR(epoch);
+  log_info("revoked access_key={}", request.access_key);
+  co_return ChangeResponse{.epoch = *epoch,
+                           .message = fmt::format("Access key {} is revoked.", request.access_key)};
+}
+
+Task<Result<SettingsResponse>> CatalogService::handle_request(GetSettingsRequest request) {
+  if (!request.name.empty()) {
+    DODECA_CO_RETURN_IF_ERROR(find_setting_definition(request.name));
+  }
+  SettingsResponse response{context_.map.epoch};
+  for (const SettingDefinition& definition : get_setting_definitions()) {
+    if (!request.name.empty() && request.name != definition.name) continue;
+    response.settings.push_back({std::string(definition.name),
+                                 std::string(get_setting_value(context_.map.header, definition)),
+                                 std::string(definition.default_value),
+                                 std::string(definition.description)});
+  }
+  co_return response;
+}
+
+Task<Result<SettingsResponse>> CatalogService::handle_request(SetSettingRequest request) {
+  DODECA_CO_RETURN_IF_ERROR(co_await context_.commit_command(
+      command::SetSetting{request.name, request.value}, request.origin));
+  log_info("set {}={}", request.name, request.value);
+  co_return co_await handle_request(GetSettingsRequest{request.name});
+}
+
+}  // namespace dodeca

@@ -1,0 +1,94 @@
+#include "monitor/services/maintenance_service.h"
+
+#include "common/log.h"
+#include "map/id_ranges.h"
+#include "monitor/status/node_status.h"
+
+namespace dodeca {
+
+Task<Result<MaintenanceResponse>> MaintenanceService::handle_request(
+    CheckMaintenanceRequest request) {
+  DODECA_CO_RETURN_IF_ERROR(validate_lease_duration(context_.map, request.duration));
+  const Result<LeaseSelection> selection =
+      resolve_lease_selection(context_.map, request.selector, request.min_piece_count);
+  DODECA_CO_RETURN_IF_ERROR(selection);
+  const LeaseEvaluation evaluation = evaluate_leases(context_, *selection);
+  if (evaluation.pieces.outcome > AdmissionOutcome::kAwaitsSwitches ||
+      !evaluation.monitors.is_safe) {
+    co_return make_lease_refusal(context_, detector_, *selection, evaluation, {});
+  }
+  MaintenanceResponse response = make_lease_response(context_, *selection);
+  response.was_already_granted = evaluation.is_granted;
+  if (evaluation.pieces.outcome == AdmissionOutcome::kAwaitsSwitches) {
+    response.min_available_pieces = evaluation.pieces.required_count;
+    response.warnings.emplace_back("A request would wait for running switches of the rebalance.");
+  }
+  co_return response;
+}
+
+Task<Result<MaintenanceResponse>> MaintenanceService::handle_request(
+    RequestMaintenanceRequest request) {
+  return queue_.request_leases(std::move(request));
+}
+
+Task<Result<EmptyResponse>> MaintenanceService::handle_request(RenewMaintenanceRequest request) {
+  queue_.renew_request(request.renewal_id);
+  co_return EmptyResponse{};
+}
+
+Task<Result<LeaseListResponse>> MaintenanceService::handle_request(
+    ExtendMaintenanceRequest request) {
+  DODECA_CO_RETURN_IF_ERROR(validate_lease_duration(context_.map, request.duration));
+  const Result<LeaseSelection> selection = resolve_lease_selection(context_.map, request.selector);
+  DODECA_CO_RETURN_IF_ERROR(selection);
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await extend_leases(context_, selection->nodes, request.duration, request.origin));
+  co_return LeaseListResponse{context_.map.epoch, make_lease_statuses(context_, selection->nodes)};
+}
+
+Task<Result<LeaseListResponse>> MaintenanceService::handle_request(
+    ReleaseMaintenanceRequest request) {
+  const Result<LeaseSelection> selection = resolve_lease_selection(context_.map, request.selector);
+  DODECA_CO_RETURN_IF_ERROR(selection);
+  std::vector<LeaseStatus> leases = make_lease_statuses(context_, selection->nodes);
+  const Result<Epoch> epoch =
+      co_await context_.commit_command(command::ReleaseLeases{selection->nodes}, request.origin);
+  DODECA_CO_RETURN_IF_ERROR(epoch);
+  log_info("released the leases of nodes {}",
+           format_names(get_node_names(context_.map, selection->nodes)));
+  co_return LeaseListResponse{*epoch, std::move(leases)};
+}
+
+Task<Result<LeaseListResponse>> MaintenanceService::handle_request(
+    ListMaintenanceRequest /*request*/) {
+  const auto ids = get_node_ids(context_.map);
+  co_return LeaseListResponse{context_.map.epoch,
+                              make_lease_statuses(context_, {ids.begin(), ids.end()}),
+                              queue_.list_waiting_requests()};
+}
+
+Task<Result<GetNodeProgressRequest::Response>> MaintenanceService::handle_request(
+    GetNodeProgressRequest request) {
+  const ClusterMap& map = context_.map;
+  const std::uint64_t bytes_per_slot = detector_.estimate_bytes_per_slot(has_caught_up);
+  GetNodeProgressRequest::Response response;
+  for (const NodeId id : request.nodes) {
+    if (to_integer(id) >= map.nodes.size()) {
+      co_return make_error(ErrorCode::kNotFound, "node_id={} does not exist", to_integer(id));
+    }
+    NodeProgress& progress = response.progress_by_node[id];
+    progress = {.info = map.get_node(id),
+                .is_serving = detector_.find_recent_heartbeat(id) != nullptr,
+                .is_refilling = context_.state.get_record(id).is_refilling,
+                .slot_count = context_.role_index.get_roles(id).slot_count,
+                .piece_bytes = detector_.get_usage(id).piece_bytes};
+    progress.expected_piece_bytes = bytes_per_slot * progress.slot_count;
+    if (const HeartbeatRequest* heartbeat = detector_.find_heartbeat(id)) {
+      progress.heartbeat_sequence_number = heartbeat->sequence_number;
+      progress.backlog_pieces = heartbeat->backlog_pieces;
+    }
+  }
+  co_return response;
+}
+
+}  // namespace dodeca

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "monitor/leader/leader_context.h"
+
+namespace dodeca {
+
+// The leader's handlers of the requests that add or remove a monitor. The caller has confirmed the
+// leadership.
+class MonitorGroupService {
+ public:
+  explicit MonitorGroupService(LeaderContext& context) : context_(context) {}
+
+  Task<Result<ChangeResponse>> handle_request(AddMonitorRequest request);
+  Task<Result<ChangeResponse>> handle_request(RemoveMonitorRequest request);
+
+ private:
+  Task<Result<ChangeResponse>> change_monitors(Task<Status> change, ChangeOrigin origin,
+                                               std::string message);
+  Status validate_new_monitor(const AddMonitorRequest& request) const;
+
+  LeaderContext& context_;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,225 @@
+#include "monitor/services/topology_service.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "common/log.h"
+#include "monitor/services/node_selector.h"
+#include "monitor/state/command_handlers.h"
+#include "monitor/status/node_status.h"
+#include "protocol/limits.h"
+
+namespace dodeca {
+namespace {
+
+constexpr std::uint32_t kMinDefaultGroupCount = 256;
+
+Result<command::InitializePlacement> plan_placement(const ClusterMap& map,
+                                                    std::optional<std::uint32_t> group_count) {
+  const auto node_count = std::ranges::count(map.nodes, NodeMembership::kIn, &NodeInfo::membership);
+  const std::uint32_t count = group_count.value_or(get_default_group_count(node_count));
+  if (!std::has_single_bit(count) || count > kMaxGroupCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "group_count={} must be a power of two of at most {}", count, kMaxGroupCount);
+  }
+  const Result<std::vector<PlacementGroup>> groups = plan_initial_placement(map.nodes, count);
+  DODECA_RETURN_IF_ERROR(groups);
+  command::InitializePlacement command;
+  for (const PlacementGroup& group : *groups) {
+    std::ranges::transform(group.slots, command.owners_by_group.emplace_back().begin(),
+                           &SlotAssignment::owner);
+  }
+  return command;
+}
+
+}  // namespace
+
+std::uint32_t get_default_group_count(std::size_t node_count) {
+  const std::size_t target_count = node_count * 200 / kSlotCount;
+  // Scaling by the square root of 2 makes bit_floor round to the nearest power of two.
+  return std::clamp<std::size_t>(std::bit_floor(target_count * 1414 / 1000), kMinDefaultGroupCount,
+                                 kMaxGroupCount);
+}
+
+Task<Result<InitializePlacementRequest::Response>> TopologyService::handle_request(
+    InitializePlacementRequest request) {
+  const ClusterMap& map = context_.map;
+  if (map.groups.empty()) {
+    Result<command::InitializePlacement> command = plan_placement(map, request.group_count);
+    DODECA_CO_RETURN_IF_ERROR(command);
+    command->placement_id = PlacementId{context_.runtime.generate_random() | 1};
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await context_.commit_command(std::move(*command), request.origin));
+  }
+  const auto group_count = static_cast<std::uint32_t>(map.groups.size());
+  if (request.group_count.value_or(group_count) != group_count) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the placement exists with group_count={}, not {}", group_count,
+                         *request.group_count);
+  }
+  co_return InitializePlacementRequest::Response{map.epoch, group_count};
+}
+
+Task<Result<RebalancePlan>> TopologyService::handle_request(PlanRebalanceRequest request) {
+  Result<MovePlan> plan = move_scheduler_.plan_moves(context_.map);
+  DODECA_CO_RETURN_IF_ERROR(plan);
+  RebalancePlan& summary = plan->summary;
+  if (const std::optional<std::uint64_t> throttle = request.throttle_bytes_per_second) {
+    summary.throttle_bytes_per_second = *throttle;
+    summary.estimated_duration = estimate_duration(summary.total_bytes, *throttle);
+  }
+  co_return std::move(summary);
+}
+
+Task<Result<RebalanceStatus>> TopologyService::commit_rebalance_command(Command command,
+                                                                        ChangeOrigin origin) {
+  // The traffic so far belongs to the rebalance that the command may end, not to the next one.
+  std::vector<Command> commands = detector_.make_usage_commands(false);
+  commands.push_back(std::move(command));
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await context_.commit_commands(std::move(commands), std::move(origin)));
+  co_return move_scheduler_.get_status();
+}
+
+Task<Result<RebalanceStatus>> TopologyService::handle_request(ControlRebalanceRequest request) {
+  const auto set_state = [&](RebalanceState state) {
+    return commit_rebalance_command(command::SetRebalanceState{state}, request.origin);
+  };
+  switch (request.action) {
+    case RebalanceAction::kPause:
+      co_return co_await set_state(RebalanceState::kPaused);
+    case RebalanceAction::kResume:
+      co_return co_await set_state(RebalanceState::kRunning);
+    case RebalanceAction::kCancel:
+      co_return co_await set_state(RebalanceState::kIdle);
+    case RebalanceAction::kStart: {
+      // A new plan for the same nodes could discard finished copies.
+      if (context_.map.header.rebalance_state != RebalanceState::kIdle &&
+          context_.state.rebalance.planned_capacities == get_placement_capacities(context_.map)) {
+        co_return move_scheduler_.get_status();
+      }
+      Result<MovePlan> plan = move_scheduler_.plan_moves(context_.map);
+      DODECA_CO_RETURN_IF_ERROR(plan);
+      log_info("starting a rebalance of move_count={} total_bytes={}", plan->summary.move_count,
+               plan->summary.total_bytes);
+      co_return co_await commit_rebalance_command(std::move(plan->command), request.origin);
+    }
+  }
+  co_return make_error(ErrorCode::kInvalidArgument, "unknown action={}",
+                       to_integer(request.action));
+}
+
+Task<Result<RebalanceStatus>> TopologyService::handle_request(ThrottleRebalanceRequest request) {
+  return commit_rebalance_command(command::SetThrottle{request.bytes_per_second},
+                                  std::move(request.origin));
+}
+
+Task<Result<RebalanceStatus>> TopologyService::handle_request(
+    GetRebalanceStatusRequest /*request*/) {
+  co_return move_scheduler_.get_status();
+}
+
+Task<Result<ChangeResponse>> TopologyService::commit_change(std::vector<Command> commands,
+                                                            ChangeOrigin origin,
+                                                            std::string message) {
+  const Result<Epoch> epoch =
+      co_await context_.commit_commands(std::move(commands), std::move(origin));
+  DODECA_CO_RETURN_IF_ERROR(epoch);
+  log_info("{}", message);
+  co_return ChangeResponse{.epoch = *epoch, .message = std::move(message)};
+}
+
+Task<Result<ChangeResponse>> TopologyService::handle_request(ChangeNodeRequest request) {
+  const Result<NodeId> node = resolve_node_name(context_.map, request.name);
+  if (!node && request.action == NodeAction::kRemove) {
+    co_return ChangeResponse{.epoch = context_.map.epoch,
+                             .message = fmt::format("The cluster has no node {}.", request.name)};
+  }
+  DODECA_CO_RETURN_IF_ERROR(node);
+  switch (request.action) {
+    case NodeAction::kDrain:
+    case NodeAction::kUndrain:
+      co_return co_await drain_node(*node, request.action == NodeAction::kDrain, request.origin);
+    case NodeAction::kRemove:
+      co_return co_await remove_node(*node, request.origin);
+    case NodeAction::kDeclareLost:
+      co_return co_await declare_node_lost(*node, request.may_share_rack, request.origin);
+  }
+  co_return make_error(ErrorCode::kInvalidArgument, "unknown action={}",
+                       to_integer(request.action));
+}
+
+Task<Result<ChangeResponse>> TopologyService::drain_node(NodeId id, bool is_draining,
+                                                         ChangeOrigin origin) {
+  ClusterMap map = context_.map;
+  NodeInfo& node = map.get_node(id);
+  if (node.membership == NodeMembership::kOut) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "node={} is out and is being rebuilt",
+                         node.name);
+  }
+  node.membership = is_draining ? NodeMembership::kDraining : NodeMembership::kIn;
+  const std::uint32_t slot_count = context_.role_index.get_roles(id).slot_count;
+  std::vector<Command> commands = {
+      command::ChangeNode{id, is_draining ? NodeAction::kDrain : NodeAction::kUndrain}};
+  const bool needs_plan =
+      map.header.rebalance_state == RebalanceState::kIdle
+          ? is_draining && slot_count > 0
+          : context_.state.rebalance.planned_capacities != get_placement_capacities(map);
+  if (needs_plan) {
+    Result<MovePlan> plan = move_scheduler_.plan_moves(map);
+    DODECA_CO_RETURN_IF_ERROR(plan);
+    const auto move_count = std::ranges::count(plan->command.moves, id, &PlannedMove::source);
+    if (is_draining && move_count < slot_count) {
+      co_return make_error(
+          ErrorCode::kFailedPrecondition,
+          "only {} of the {} slots of node={} have a destination; add a node first", move_count,
+          slot_count, node.name);
+    }
+    commands.emplace_back(std::move(plan->command));
+  }
+  const bool is_paused = map.header.rebalance_state == RebalanceState::kPaused;
+  co_return co_await commit_change(
+      std::move(commands), std::move(origin),
+      is_draining ? fmt::format("Node {} is draining: {} slots remain. {}: dodeca rebalance {}",
+                                node.name, slot_count, is_paused ? "To continue" : "For progress",
+                                is_paused ? "resume" : "status")
+                  : fmt::format("Node {} is not draining.", node.name));
+}
+
+Task<Result<ChangeResponse>> TopologyService::remove_node(NodeId id, ChangeOrigin origin) {
+  const std::string name = context_.map.get_node(id).name;
+  Result<ChangeResponse> response =
+      co_await commit_change({command::ChangeNode{id, NodeAction::kRemove}}, std::move(origin),
+                             fmt::format("Node {} is removed.", name));
+  if (!has_error_code(response, ErrorCode::kUnsafe)) co_return response;
+  const NodeRoles& roles = context_.role_index.get_roles(id);
+  const std::uint32_t slot_count = roles.slot_count + roles.previous_slot_count;
+  const NodeStatus status = make_node_status(context_, detector_, id);
+  const Blocker blocker{name, std::string(get_node_state_name(status.state)), slot_count,
+                        fmt::format("wait until it holds no slot after: dodeca node {} {}",
+                                    status.is_up ? "drain" : "declare-lost", name)};
+  co_return ChangeResponse{
+      context_.map.epoch,
+      Refusal{.code = "NODE_HAS_SLOTS",
+              .message = fmt::format("Node {} still holds {} slots.", name, slot_count),
+              .blockers = {blocker}}};
+}
+
+Task<Result<ChangeResponse>> TopologyService::declare_node_lost(NodeId id, bool may_share_rack,
+                                                                ChangeOrigin origin) {
+  // A node that has just been stopped is up in the map until its heartbeats time out.
+  const TimePoint start_time = context_.get_time();
+  const TimePoint deadline = start_time + 2 * context_.get_settings().heartbeat_timeout;
+  while (context_.map.get_node(id).is_up && context_.get_time() < deadline &&
+         (context_.get_time() < start_time + 3 * kHeartbeatInterval ||
+          !detector_.find_recent_heartbeat(id))) {
+    co_await context_.changed.wait_until(context_.runtime,
+                                         context_.get_time() + kHeartbeatInterval);
+  }
+  co_return co_await commit_change(
+      {command::ChangeNode{id, NodeAction::kDeclareLost, may_share_rack}}, std::move(origin),
+      fmt::format("Node {} is out; its {} slots are being rebuilt. For progress: dodeca status",
+                  context_.map.get_node(id).name, context_.role_index.get_roles(id).slot_count));
+}
+
+}  // namespace dodeca

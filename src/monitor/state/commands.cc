@@ -1,0 +1,36 @@
+#include "monitor/state/commands.h"
+
+#include "monitor/state/command_handlers.h"
+#include "monitor/state/event_history.h"
+
+namespace dodeca {
+namespace {
+
+Status execute_command(CommandContext context, const command::AnnounceMonitorChange& command) {
+  context.state.monitor_change = {context.time, command.origin};
+  return {};
+}
+
+}  // namespace
+
+BatchResult apply_batch(MonitorState& state, const CommandBatch& batch) {
+  // Comparing with a copy costs under a millisecond, and no handler can forget to advance the
+  // epoch.
+  ++state.map.epoch;
+  const ClusterMap unchanged_map = state.map;
+  const std::uint64_t previous_throttle = state.throttle_bytes_per_second;
+  const CommandContext context{state, state.map, batch.time};
+  Status status;
+  for (const Command& command : batch.commands) {
+    status =
+        std::visit([&](const auto& value) { return execute_command(context, value); }, command);
+  }
+  advance_placement(state);
+  if (state.map == unchanged_map) --state.map.epoch;
+  // A plan with the same moves creates no map, so no node would ever report the next epoch.
+  state.rebalance.start_epoch = std::min(state.rebalance.start_epoch, state.map.epoch);
+  record_batch_events(unchanged_map, previous_throttle, batch, state);
+  return {state.map.epoch, status ? std::nullopt : std::optional(status.error())};
+}
+
+}  // namespace dodeca

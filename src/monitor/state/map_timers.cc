@@ -1,0 +1,93 @@
+#include "monitor/state/map_timers.h"
+
+#include "map/id_ranges.h"
+
+namespace dodeca {
+namespace {
+
+bool is_in(const NodeInfo& node) {
+  return node.membership == NodeMembership::kIn || node.membership == NodeMembership::kDraining;
+}
+
+}  // namespace
+
+void MapTimers::observe_state(const MonitorState& state, TimePoint now) {
+  const ClusterMap& map = state.map;
+  settings_ = parse_settings(map.header);
+  nodes_.resize(map.nodes.size());
+  for (const NodeId id : get_node_ids(map)) {
+    const NodeInfo& node = map.get_node(id);
+    NodeTimers& timers = nodes_[to_integer(id)];
+    // catch_up_epoch reveals a period of being up that lies inside a snapshot.
+    timers.liveness.observe_value(node.catch_up_epoch * 2 + node.is_up, now);
+    timers.lease.observe_value(node.lease ? node.lease->epoch : 0, now);
+    timers.lease_end.observe_value(state.get_record(id).lease_end_epoch, now);
+  }
+  barrier_.observe_value(map.barrier ? map.barrier->epoch : 0, now);
+  write_horizon_.observe_value(map.header.next_write_horizon, now);
+  epoch_ages_.observe_value(map.header.get_last_aged_epoch(), now);
+  observe_racks(map, now);
+}
+
+void MapTimers::observe_racks(const ClusterMap& map, TimePoint now) {
+  struct RackCounts {
+    int node_count = 0;
+    int down_count = 0;
+  };
+  std::map<std::string, RackCounts> counts_by_rack;
+  for (const auto& [rack, recovery_time] : rack_recovery_times_) counts_by_rack[rack] = {};
+  for (const NodeInfo& node : map.nodes) {
+    if (!is_in(node)) continue;
+    RackCounts& counts = counts_by_rack[node.rack];
+    ++counts.node_count;
+    counts.down_count += !node.is_up;
+  }
+  for (const auto& [rack, counts] : counts_by_rack) {
+    if (counts.down_count >= 2 && counts.down_count * 2 > counts.node_count) {
+      rack_recovery_times_[rack] = std::nullopt;
+    } else if (is_rack_down(rack)) {
+      rack_recovery_times_[rack] = now;
+    }
+  }
+}
+
+bool MapTimers::is_rack_down(const std::string& rack) const {
+  const auto entry = rack_recovery_times_.find(rack);
+  return entry != rack_recovery_times_.end() && !entry->second;
+}
+
+// The nodes of a rack return one by one, so the last ones get a whole `timeout` from the moment at
+// which the rack stops being down.
+TimePoint MapTimers::get_rack_deadline(const std::string& rack, TimePoint down_time,
+                                       Duration timeout) const {
+  const auto entry = rack_recovery_times_.find(rack);
+  if (entry == rack_recovery_times_.end()) return down_time;
+  const TimePoint deadline = down_time + settings_.rack_down_out_timeout;
+  return entry->second ? std::min(deadline, *entry->second + timeout) : deadline;
+}
+
+NodeDeadlines MapTimers::get_deadlines(const MonitorState& state, NodeId id) const {
+  const NodeInfo& node = state.map.get_node(id);
+  const NodeTimers& timers = get_timers(id);
+  NodeDeadlines deadlines;
+  if (node.lease && node.lease->state == LeaseState::kPending) return deadlines;
+  if (node.lease) {
+    deadlines.lease_expiry = timers.lease.start_time + node.lease->duration;
+    deadlines.lease_grace_end = *deadlines.lease_expiry + settings_.lease_grace_period;
+  } else if (state.get_record(id).lease_end_epoch != 0) {
+    deadlines.lease_grace_end = timers.lease_end.start_time + settings_.lease_grace_period;
+  }
+  if (node.is_up || !is_in(node)) return deadlines;
+
+  const TimePoint down_time = timers.liveness.start_time;
+  const auto get_deadline = [&](Duration timeout) {
+    return std::max({node.lease ? down_time : down_time + timeout,
+                     deadlines.lease_grace_end.value_or(down_time),
+                     get_rack_deadline(node.rack, down_time, timeout)});
+  };
+  deadlines.mark_out = get_deadline(settings_.down_out_timeout);
+  if (!node.lease) deadlines.urgent_rebuild = get_deadline(settings_.urgent_down_out_timeout);
+  return deadlines;
+}
+
+}  // namespace dodeca

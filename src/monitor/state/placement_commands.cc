@@ -1,0 +1,237 @@
+#include <algorithm>
+#include <bit>
+
+#include "map/id_ranges.h"
+#include "map/map_changes.h"
+#include "map/role_index.h"
+#include "monitor/state/command_handlers.h"
+
+namespace dodeca {
+namespace {
+
+Failure make_shard_error(std::string_view action, ShardId shard) {
+  return make_error(ErrorCode::kUnsafe, "cannot {} group={} slot={} now", action,
+                    to_integer(shard.group), shard.slot);
+}
+
+Status validate_owners(const ClusterMap& map, const std::array<NodeId, kSlotCount>& owners) {
+  for (const NodeId id : owners) {
+    DODECA_RETURN_IF_ERROR(check_node(map, id));
+    const NodeInfo& node = map.get_node(id);
+    if (node.lease || node.membership != NodeMembership::kIn ||
+        std::ranges::count(owners, id) > 1) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "node={} cannot receive a slot: it has a lease, is not in, or is repeated",
+                        node.name);
+    }
+  }
+  return {};
+}
+
+bool can_become_destination(const ClusterMap& map, ShardId shard, NodeId node) {
+  return contains_node(map, node) && map.get_node(node).membership == NodeMembership::kIn &&
+         map.get_slot(shard).destination == kNoNode && !has_role(map.get_group(shard.group), node);
+}
+
+void cancel_moves(MonitorState& state) {
+  for (const ShardId shard : get_shard_ids(state.map)) {
+    state.map.get_slot(shard).destination = kNoNode;
+  }
+  state.rebalance.interrupted_shards.clear();
+}
+
+// Cancels the moves that would bring a further piece into the rack that has just received one.
+void cancel_moves_into_rack(ClusterMap& map, GroupId group, const std::string& rack) {
+  for (SlotAssignment& slot : map.get_group(group).slots) {
+    if (slot.destination != kNoNode && map.get_node(slot.destination).rack == rack &&
+        map.get_node(slot.owner).rack != rack) {
+      slot.destination = kNoNode;
+    }
+  }
+}
+
+bool has_every_owner_reported(const ClusterMap& map) {
+  const RoleIndex index = build_role_index(map);
+  for (const NodeId id : get_node_ids(map)) {
+    const NodeInfo& node = map.get_node(id);
+    if (index.get_roles(id).slot_count > 0 &&
+        (!node.has_reported || !node.incomplete_groups.empty())) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+void cancel_moves_to_node(ClusterMap& map, NodeId node) {
+  for (const ShardId shard : get_shard_ids(map)) {
+    if (map.get_slot(shard).destination == node) map.get_slot(shard).destination = kNoNode;
+  }
+}
+
+void advance_placement(MonitorState& state) {
+  MapHeader& header = state.map.header;
+  if (header.placement_state == PlacementState::kInitializing &&
+      has_every_owner_reported(state.map)) {
+    header.placement_state = PlacementState::kActive;
+  }
+  if (header.rebalance_state != RebalanceState::kIdle &&
+      std::ranges::none_of(state.map.groups, [](const PlacementGroup& group) {
+        return std::ranges::any_of(group.slots, is_slot_moving);
+      })) {
+    header.rebalance_state = RebalanceState::kIdle;
+  }
+}
+
+bool is_present_ownership(const ClusterMap& map, const ShardOwnership& ownership) {
+  return map.contains_shard(ownership.shard) &&
+         map.get_slot(ownership.shard).ownership_epoch == ownership.ownership_epoch;
+}
+
+bool can_release_slot(const ClusterMap& map, const command::ReleaseSlot& command) {
+  if (!check_process(map, command.owner) || !is_present_ownership(map, command.ownership))
+    return false;
+  const SlotAssignment& slot = map.get_slot(command.ownership.shard);
+  const NodeInfo& owner = map.get_node(command.owner.node);
+  return slot.owner == command.owner.node && slot.previous_holder != kNoNode && owner.is_up &&
+         command.map_epoch >= owner.catch_up_epoch;
+}
+
+Status execute_command(CommandContext context, const command::InitializePlacement& command) {
+  ClusterMap& map = context.map;
+  if (map.header.placement_state != PlacementState::kNone) return {};
+  if (!std::has_single_bit(command.owners_by_group.size())) {
+    return make_error(ErrorCode::kInvalidArgument, "group_count={} must be a power of two",
+                      command.owners_by_group.size());
+  }
+  for (const auto& owners : command.owners_by_group) {
+    DODECA_RETURN_IF_ERROR(validate_owners(map, owners));
+  }
+  for (const auto& owners : command.owners_by_group) {
+    PlacementGroup& group = map.groups.emplace_back();
+    group.min_changed_epoch = map.epoch;
+    for (int slot = 0; slot < kSlotCount; ++slot) {
+      group.slots[slot] = {.owner = owners[slot], .ownership_epoch = map.epoch};
+    }
+  }
+  for (NodeInfo& node : map.nodes) {
+    node.catch_up_epoch = map.epoch;
+    node.has_reported = false;
+  }
+  map.header.placement_state = PlacementState::kInitializing;
+  map.header.placement_id = command.placement_id;
+  return {};
+}
+
+Status execute_command(CommandContext context, const command::PlanMoves& command) {
+  ClusterMap& map = context.map;
+  if (map.header.placement_state != PlacementState::kActive) {
+    return make_error(ErrorCode::kFailedPrecondition, "the placement is not active");
+  }
+  RebalanceProgress& progress = context.state.rebalance;
+  if (map.header.rebalance_state == RebalanceState::kIdle) {
+    progress = {};
+    map.header.rebalance_state = RebalanceState::kRunning;
+  } else {
+    const auto is_moving = [&](ShardId shard) {
+      return map.get_slot(shard).destination != kNoNode;
+    };
+    progress.total_move_count -= std::min<std::uint32_t>(
+        progress.total_move_count,
+        std::ranges::count_if(build_role_index(map).moving_shards, is_moving));
+  }
+  cancel_moves(context.state);
+  for (const auto& [shard, source, destination] : command.moves) {
+    if (map.contains_shard(shard) && map.get_slot(shard).owner == source &&
+        can_become_destination(map, shard, destination)) {
+      map.get_slot(shard).destination = destination;
+      ++progress.total_move_count;
+    }
+  }
+  progress.start_epoch = map.epoch;
+  progress.total_bytes = progress.moved_bytes + command.total_bytes;
+  progress.planned_capacities = get_placement_capacities(map);
+  return {};
+}
+
+Status execute_command(CommandContext context, const command::SetRebalanceState& command) {
+  const RebalanceState state = context.map.header.rebalance_state;
+  if (state == RebalanceState::kIdle || state == command.state) return {};
+  context.state.rebalance.start_epoch = context.map.epoch;
+  if (command.state == RebalanceState::kIdle) cancel_moves(context.state);
+  context.map.header.rebalance_state = command.state;
+  return {};
+}
+
+Status execute_command(CommandContext context, const command::SetThrottle& command) {
+  context.state.throttle_bytes_per_second = command.bytes_per_second;
+  return {};
+}
+
+Status execute_command(CommandContext context, const command::SwitchSlot& command) {
+  ClusterMap& map = context.map;
+  const ShardId shard = command.ownership.shard;
+  DODECA_RETURN_IF_ERROR(check_process(map, command.destination));
+  if (!is_present_ownership(map, command.ownership) ||
+      map.get_slot(shard).destination != command.destination.node ||
+      !can_switch_to_destination(map, shard)) {
+    return make_shard_error("switch", shard);
+  }
+  switch_slot(map, shard, command.destination.node, map.get_slot(shard).owner, false);
+  return {};
+}
+
+// The failed owner becomes the previous holder: it may have acknowledged writes, so its pieces must
+// stay until the returning owner has verified its own.
+Status execute_command(CommandContext context, const command::SwitchBack& command) {
+  ClusterMap& map = context.map;
+  const ShardId shard = command.ownership.shard;
+  if (!is_present_ownership(map, command.ownership) || !can_switch_back(map, shard)) {
+    return make_shard_error("switch back", shard);
+  }
+  const SlotAssignment slot = map.get_slot(shard);
+  std::set<ShardId>& interrupted_shards = context.state.rebalance.interrupted_shards;
+  // A second switch back returns the slot to the destination of the move.
+  if (interrupted_shards.erase(shard) == 0 && !slot.is_rebuild &&
+      map.header.rebalance_state != RebalanceState::kIdle) {
+    interrupted_shards.insert(shard);
+  }
+  switch_slot(map, shard, slot.previous_holder, slot.owner, false);
+  return {};
+}
+
+Status execute_command(CommandContext context, const command::RebuildSlot& command) {
+  ClusterMap& map = context.map;
+  const ShardId shard = command.ownership.shard;
+  DODECA_RETURN_IF_ERROR(check_version(map, command.owner));
+  DODECA_RETURN_IF_ERROR(check_node(map, command.destination));
+  if (!is_present_ownership(map, command.ownership) || !can_rebuild_shard(map, shard) ||
+      !can_receive_rebuild(map, shard, command.destination)) {
+    return make_shard_error("rebuild", shard);
+  }
+  SlotAssignment& slot = map.get_slot(shard);
+  // An owner that failed before its verification holds fewer pieces than its previous holder.
+  const bool was_switched_back = context.state.rebalance.interrupted_shards.erase(shard) > 0;
+  const NodeId previous_holder =
+      slot.previous_holder == kNoNode || was_switched_back ? slot.owner : slot.previous_holder;
+  slot.destination = kNoNode;
+  switch_slot(map, shard, command.destination, previous_holder, true);
+  cancel_moves_into_rack(map, shard.group, map.get_node(command.destination).rack);
+  return {};
+}
+
+Status execute_command(CommandContext context, const command::ReleaseSlot& command) {
+  ClusterMap& map = context.map;
+  const ShardId shard = command.ownership.shard;
+  if (!can_release_slot(map, command)) return make_shard_error("release", shard);
+  const NodeId previous_holder = map.get_slot(shard).previous_holder;
+  drop_previous_holder(map, shard);
+  if (context.state.rebalance.interrupted_shards.erase(shard) > 0 &&
+      can_become_destination(map, shard, previous_holder)) {
+    map.get_slot(shard).destination = previous_holder;
+  }
+  return {};
+}
+
+}  // namespace dodeca

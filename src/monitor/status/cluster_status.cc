@@ -1,0 +1,205 @@
+#include "monitor/status/cluster_status.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "map/availability.h"
+#include "map/id_ranges.h"
+#include "monitor/status/node_reports.h"
+#include "monitor/status/node_status.h"
+
+namespace dodeca {
+namespace {
+
+constexpr double kNearlyFullRatio = 0.85;
+
+class StatusBuilder {
+ public:
+  StatusBuilder(const LeaderContext& context, const FailureDetector& detector)
+      : context_(context), map_(context.map), detector_(detector) {}
+
+  ClusterStatus build_status(RebalanceStatus rebalance, std::size_t blocked_slot_count) && {
+    status_ = {.epoch = map_.epoch,
+               .time = context_.runtime.get_wall_time(),
+               .summary = "reads and writes are available",
+               .placement_state = map_.header.placement_state,
+               .rebalance = std::move(rebalance),
+               .traffic = context_.state.traffic};
+    add_traffic_increase(status_.traffic, {}, detector_.get_uncommitted_traffic());
+    add_monitors();
+    add_nodes();
+    add_groups();
+    check_nodes();
+    check_node_reports(context_, detector_, checks_);
+    if (blocked_slot_count > 0) {
+      checks_.add_check(HealthCode::kRebuildBlocked, std::to_string(blocked_slot_count));
+    }
+    checks_.fill_status(status_);
+    return std::move(status_);
+  }
+
+ private:
+  template <class Predicate>
+  NodeSet select_nodes(Predicate predicate) const {
+    NodeSet nodes;
+    for (const NodeId id : get_node_ids(map_)) {
+      if (contains_node(map_, id) && predicate(id, map_.get_node(id))) nodes.insert(id);
+    }
+    return nodes;
+  }
+
+  // For a condition that no timer ends.
+  template <class Predicate>
+  void add_untimed_check(HealthCode code, Predicate predicate) {
+    checks_.add_list_check(code, get_node_names(map_, select_nodes(predicate)));
+  }
+
+  void add_monitors() {
+    const std::optional<MonitorId> leader = context_.raft.get_status().leader;
+    const std::set<MonitorId> down_monitors = context_.get_down_monitors();
+    const std::set<std::string> leased_racks = get_leased_racks(map_);
+    std::vector<std::string> down_names;
+    for (const MonitorInfo& monitor : map_.header.monitors) {
+      const bool is_in_quorum = monitor.is_voter && !down_monitors.contains(monitor.id);
+      status_.monitors.push_back({monitor.name, monitor.rack, monitor.address, monitor.id == leader,
+                                  is_in_quorum, monitor.is_voter, monitor.id});
+      if (is_in_quorum) continue;
+      down_names.push_back(monitor.name + (leased_racks.contains(monitor.rack)
+                                               ? " (its rack is in maintenance)"
+                                               : ""));
+    }
+    checks_.add_list_check(HealthCode::kMonitorDown, down_names);
+  }
+
+  void add_nodes() {
+    for (const NodeId id : get_node_ids(map_)) {
+      if (!contains_node(map_, id)) continue;
+      const NodeStatus& node =
+          status_.nodes.emplace_back(make_node_status(context_, detector_, id));
+      if (node.is_in) {
+        status_.raw_used_bytes += node.used_bytes;
+        status_.raw_capacity_bytes += node.capacity_bytes;
+      }
+      status_.rebuilding_slot_count +=
+          node.is_in ? context_.role_index.get_roles(id).rebuilding_slot_count : node.slot_count;
+    }
+    std::ranges::sort(status_.nodes, {}, &NodeStatus::name);
+  }
+
+  void add_groups() {
+    status_.group_count = map_.groups.size();
+    // For health, the brief switch of a rebalance is no degradation.
+    std::array<std::uint32_t, kSlotCount + 1> counts{};
+    NodeSet unavailable_owners;
+    NodeSet urgent_owners;  // Unavailable in a group that has no write quorum.
+    for (const GroupId group : get_group_ids(map_)) {
+      const SlotSet available_slots = get_available_slots(map_, group);
+      const int available_count = available_slots.size();
+      for (int slot = 0; available_count < kSlotCount && slot < kSlotCount; ++slot) {
+        if (available_slots.contains(slot)) continue;
+        const NodeId owner = map_.get_group(group).slots[slot].owner;
+        unavailable_owners.insert(owner);
+        if (available_count < kWriteQuorum) urgent_owners.insert(owner);
+      }
+      ++status_.group_count_by_available_pieces[available_count];
+      const bool is_switching =
+          std::ranges::any_of(map_.get_group(group).slots, [&](const SlotAssignment& slot) {
+            return slot.previous_holder != kNoNode && !slot.is_rebuild &&
+                   map_.get_node(slot.owner).is_up;
+          });
+      ++counts[is_switching && available_count == kSlotCount - 1 ? kSlotCount : available_count];
+    }
+    if (map_.header.placement_state != PlacementState::kActive) {
+      check_inactive_placement();
+      return;
+    }
+    const auto check_minimum = [&](int minimum, HealthCode code, std::optional<Transition> action) {
+      const std::uint32_t count = std::reduce(counts.begin(), counts.begin() + minimum);
+      if (count > 0) checks_.add_check(code, std::to_string(count), std::move(action));
+      return count > 0;
+    };
+    // Fewer than kReadQuorum pieces are no source for a rebuild.
+    if (check_minimum(kReadQuorum, HealthCode::kReadsAtRisk, std::nullopt)) {
+      status_.summary = "reads and writes of some objects may fail";
+    } else if (check_minimum(kWriteQuorum, HealthCode::kWritesAtRisk,
+                             find_urgent_action(urgent_owners))) {
+      status_.summary = "reads are available; writes of some objects may fail";
+    }
+    check_minimum(kSlotCount, HealthCode::kGroupsDegraded,
+                  find_next_transition(context_, unavailable_owners));
+  }
+
+  std::optional<Transition> find_urgent_action(const NodeSet& nodes) const {
+    std::optional<Transition> action = find_next_transition(context_, nodes);
+    for (const NodeId id : nodes) {
+      const auto deadline = context_.timers.get_deadlines(context_.state, id).urgent_rebuild;
+      if (!deadline) continue;
+      if (*deadline <= context_.get_time()) return std::nullopt;
+      if (const WallTime time = context_.get_wall_time(*deadline); !action || time < action->time) {
+        action = {map_.get_node(id).name + ": its slots in these groups are rebuilt", time};
+      }
+    }
+    return action;
+  }
+
+  void check_inactive_placement() {
+    status_.summary = "reads and writes are not available yet";
+    if (map_.header.placement_state == PlacementState::kNone) {
+      checks_.add_check(HealthCode::kPlacementMissing, "");
+      return;
+    }
+    const NodeSet nodes = select_nodes([&](NodeId id, const NodeInfo& node) {
+      return context_.role_index.get_roles(id).slot_count > 0 &&
+             (!node.has_reported || !node.incomplete_groups.empty());
+    });
+    checks_.add_check(HealthCode::kPlacementInitializing,
+                      format_names(get_node_names(map_, nodes)));
+  }
+
+  void check_nodes() {
+    const auto is_out = [](NodeId, const NodeInfo& node) {
+      return node.membership == NodeMembership::kOut;
+    };
+    NodeSet down_nodes = select_nodes([&](NodeId id, const NodeInfo& node) {
+      return !node.is_up && !node.lease && !is_out(id, node);
+    });
+    add_node_check(context_, HealthCode::kNodeDown, down_nodes, checks_);
+    std::erase_if(down_nodes,
+                  [&](NodeId id) { return !context_.timers.is_rack_down(map_.get_node(id).rack); });
+    std::set<std::string> racks;
+    for (const NodeId id : down_nodes) racks.insert(map_.get_node(id).rack);
+    checks_.add_list_check(HealthCode::kRackDown, {racks.begin(), racks.end()},
+                           find_next_transition(context_, down_nodes));
+    const NodeSet overrun_nodes = select_nodes([&](NodeId id, const NodeInfo& node) {
+      return node.lease && make_lease_statuses(context_, {id}).front().is_overrun;
+    });
+    add_node_check(context_, HealthCode::kLeaseOverrun, overrun_nodes, checks_);
+    add_untimed_check(HealthCode::kNodeOut, is_out);
+    add_untimed_check(HealthCode::kNodeNearlyFull, [&](NodeId id, const NodeInfo& node) {
+      return !is_out(id, node) &&
+             detector_.get_usage(id).used_bytes > kNearlyFullRatio * node.capacity_bytes;
+    });
+    add_untimed_check(HealthCode::kDrainStalled, [&](NodeId id, const NodeInfo& node) {
+      return node.membership == NodeMembership::kDraining &&
+             map_.header.rebalance_state == RebalanceState::kIdle &&
+             context_.role_index.get_roles(id).slot_count > 0;
+    });
+  }
+
+  const LeaderContext& context_;
+  const ClusterMap& map_;
+  const FailureDetector& detector_;
+  ClusterStatus status_;
+  HealthChecks checks_;
+};
+
+}  // namespace
+
+ClusterStatus make_cluster_status(const LeaderContext& context, const FailureDetector& detector,
+                                  const MoveScheduler& move_scheduler,
+                                  const RebuildScheduler& rebuild_scheduler) {
+  return StatusBuilder(context, detector)
+      .build_status(move_scheduler.get_status(), rebuild_scheduler.get_blocked_slot_count());
+}
+
+}  // namespace dodeca

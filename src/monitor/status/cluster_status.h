@@ -1,0 +1,12 @@
+#pragma once
+
+#include "monitor/leader/rebuild_scheduler.h"
+
+namespace dodeca {
+
+// Combines the committed state with the latest heartbeats. Requires: this monitor is the leader.
+ClusterStatus make_cluster_status(const LeaderContext& context, const FailureDetector& detector,
+                                  const MoveScheduler& move_scheduler,
+                                  const RebuildScheduler& rebuild_scheduler);
+
+}  // namespace dodeca

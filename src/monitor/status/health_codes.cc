@@ -1,0 +1,99 @@
+#include "monitor/status/health_codes.h"
+
+#include "common/name_list.h"
+
+namespace dodeca {
+namespace {
+
+using enum HealthCode;
+using enum Health;
+
+constexpr std::string_view kRestorePieces =
+    "restart the nodes that are down, release finished leases, and wait for catch-up";
+constexpr std::string_view kRepairPieces = "running nodes catch up and rebuild without delay";
+constexpr std::string_view kFreeSpace =
+    "delete objects or foreign files, or add nodes and run: dodeca rebalance start";
+
+constexpr HealthDefinition kDefinitions[] = {
+    {kObjectsLost, "OBJECTS_LOST", kCritical, "objects with fewer than 8 intact pieces",
+     "list them with: dodeca audit; then upload them again or delete them"},
+    {kReadsAtRisk, "READS_AT_RISK", kCritical,
+     "placement groups with fewer than 8 available pieces", kRestorePieces,
+     "nodes catch up when they return; a rebuild needs 8 pieces"},
+    {kWritesAtRisk, "WRITES_AT_RISK", kCritical,
+     "placement groups with fewer than 10 available pieces", kRestorePieces, kRepairPieces},
+    {kPlacementMissing, "PLACEMENT_MISSING", kCritical, "the cluster has no placement table",
+     "start at least 12 nodes, then, if the cluster is new, run: dodeca cluster activate"},
+    {kPlacementInitializing, "PLACEMENT_INITIALIZING", kCritical,
+     "nodes that have not initialized their slots", "wait, and start the nodes that are down",
+     "writes are accepted when the last of them has reported"},
+    {kMonitorDown, "MONITOR_DOWN", kWarning, "monitors outside the quorum",
+     "restart them, or replace them with: dodeca monitor add, dodeca monitor remove"},
+    {kRackDown, "RACK_DOWN", kWarning, "racks with more than half of their nodes down",
+     "restore their power or network; rebuilds wait for rack_down_out_timeout"},
+    {kNodeDown, "NODE_DOWN", kWarning, "nodes that are down",
+     "restart them, or rebuild them now with: dodeca node declare-lost NAME"},
+    {kNodeIsolated, "NODE_ISOLATED", kWarning, "nodes that reach the leader but not their peers",
+     "check their network links and firewall rules"},
+    {kDiskFailed, "DISK_FAILED", kWarning, "nodes whose disk is missing or has failed",
+     "mount or replace the disk, then start the node"},
+    {kDiskStalled, "DISK_STALLED", kWarning, "nodes whose disk does not answer",
+     "check the kernel log; replace the disk if this recurs"},
+    {kDiskFull, "DISK_FULL", kWarning, "nodes that refuse new pieces for lack of space",
+     kFreeSpace},
+    {kNodeNearlyFull, "NODE_NEARLY_FULL", kWarning, "nodes that are over 85% full", kFreeSpace},
+    {kLeaseOverrun, "LEASE_OVERRUN", kWarning,
+     "nodes that are still down after their lease expired",
+     "restart them, or postpone their rebuild with: dodeca maintenance extend"},
+    {kNodeOut, "NODE_OUT", kWarning, "nodes that are out",
+     "restart them, or after their rebuild run: dodeca node remove NAME",
+     "their remaining slots are rebuilt without delay"},
+    {kRebuildBlocked, "REBUILD_BLOCKED", kWarning,
+     "slots of lost nodes that have no node to be rebuilt on",
+     "restart the nodes, replace their disks or add nodes to their racks; for a rack that is lost "
+     "for good, declare its nodes lost and allow rack sharing",
+     "their rebuild starts when a node can receive them"},
+    {kDrainStalled, "DRAIN_STALLED", kWarning,
+     "draining nodes that hold slots while no rebalance runs", "dodeca rebalance start"},
+    {kGroupsDegraded, "GROUPS_DEGRADED", kWarning,
+     "placement groups with fewer than 12 available pieces", kRestorePieces, kRepairPieces},
+};
+
+static_assert(std::ranges::all_of(kDefinitions, [](const HealthDefinition& definition) {
+  return &definition - kDefinitions == to_integer(definition.code);
+}));
+
+}  // namespace
+
+std::span<const HealthDefinition> get_health_definitions() { return kDefinitions; }
+
+const HealthDefinition& get_health_definition(HealthCode code) {
+  return kDefinitions[to_integer(code)];
+}
+
+void HealthChecks::add_check(HealthCode code, std::string_view detail,
+                             std::optional<Transition> next_action) {
+  const HealthDefinition& definition = get_health_definition(code);
+  checks_[code] = {
+      .code = std::string(definition.name),
+      .severity = definition.severity,
+      .message = fmt::format("{}{}{}", definition.cause, detail.empty() ? "" : ": ", detail),
+      .remedy = std::string(definition.remedy),
+      .next_action =
+          next_action ? next_action->description : std::string(definition.automatic_action),
+      .next_action_time = next_action ? std::optional(next_action->time) : std::nullopt};
+}
+
+void HealthChecks::add_list_check(HealthCode code, const std::vector<std::string>& names,
+                                  std::optional<Transition> next_action) {
+  if (!names.empty()) add_check(code, format_names(names), std::move(next_action));
+}
+
+void HealthChecks::fill_status(ClusterStatus& status) const {
+  for (const auto& [code, check] : checks_) {
+    status.health = std::max(status.health, check.severity);
+    status.health_checks.push_back(check);
+  }
+}
+
+}  // namespace dodeca

@@ -1,0 +1,230 @@
+#include "node/background/garbage_collector.h"
+
+#include "common/log.h"
+
+namespace dodeca {
+namespace {
+
+constexpr Duration kCollectionWaitTimeout = 1s;
+constexpr Duration kRetryDelay = 1s;
+
+GroupCheckpoint get_checkpoint(const ClusterConnection& connection, const ShardState& shard) {
+  return connection.get_map()->get_group(shard.id.group).checkpoint;
+}
+
+Task<Status> restore_mark(Store& store, ShardTable& table, RecordPuller& puller, ShardId shard,
+                          GroupCheckpoint checkpoint) {
+  DODECA_CO_RETURN_IF_ERROR(co_await puller.verify_rebuilt_records(shard, checkpoint.horizon));
+  const Result<ShardStatus> status = table.get_stored_status(shard);
+  DODECA_CO_RETURN_IF_ERROR(status);
+  ShardMarks marks = status->marks;
+  marks.checkpoint_epoch = checkpoint.epoch;
+  marks.unverified_checkpoint_epoch = 0;
+  co_return co_await store.set_marks(shard, marks);
+}
+
+}  // namespace
+
+Task<Status> discard_unmarked_records(ClusterConnection& connection, Store& store,
+                                      ShardTable& table, RecordPuller& puller, ShardState& shard) {
+  const GroupCheckpoint checkpoint = get_checkpoint(connection, shard);
+  const Epoch checkpoint_epoch = checkpoint.epoch;
+  if (checkpoint_epoch == 0) co_return {};
+  co_await store.wait_for_mutations();
+  const Result<ShardStatus> status = table.get_stored_status(shard.id);
+  DODECA_CO_RETURN_IF_ERROR(status);
+  if (status->marks.checkpoint_epoch >= checkpoint_epoch) co_return {};
+  shard.is_synced = false;
+  if (status->write_count > 0) {
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await table.get_map_archive().persist_epoch(connection.get_map()->epoch));
+  }
+  if (shard.role == ShardRole::kOwner &&
+      status->marks.unverified_checkpoint_epoch >= checkpoint_epoch) {
+    co_return co_await restore_mark(store, table, puller, shard.id, checkpoint);
+  }
+  if (status->write_count > 0) {
+    // The records are kept for as long as the other owners cannot replace them.
+    DODECA_CO_RETURN_IF_ERROR(co_await puller.check_sync_sources(
+        shard.id, shard.role == ShardRole::kOwner ? SlotSet::make_all_except(shard.id.slot)
+                                                  : SlotSet::make_full()));
+    log_info("discarding write_count={} records of group={}: mark={} is below checkpoint_epoch={}",
+             status->write_count, to_integer(shard.id.group), status->marks.checkpoint_epoch,
+             checkpoint_epoch);
+  }
+  // An empty shard can be the result of a discard that is not durable yet.
+  if (store.find_shard(shard.id.group) != nullptr) {
+    DODECA_CO_RETURN_IF_ERROR(co_await store.discard_records(shard.id));
+  }
+  ShardMarks marks = status->marks;
+  marks.synced_ownership_epoch = 0;
+  marks.checkpoint_epoch = checkpoint_epoch;
+  marks.unverified_checkpoint_epoch = 0;
+  co_return co_await store.set_marks(shard.id, marks);
+}
+
+bool GarbageCollector::has_due_records(const ShardState& shard) const {
+  const ShardStatus* status = store_.find_shard(shard.id.group);
+  return status != nullptr &&
+         status->garbage_records.has_items_before(get_checkpoint(connection_, shard).horizon) &&
+         table_.has_synced_as_owner(shard);
+}
+
+// A synced owner links every blob that a quorum has counted, so these need no checkpoint.
+bool GarbageCollector::has_due_blobs(const ShardState& shard) const {
+  const ShardStatus* status = store_.find_shard(shard.id.group);
+  return status != nullptr && shard.is_synced &&
+         status->unlinked_blobs.has_items_before(connection_.get_map()->header.write_horizon) &&
+         table_.has_synced_as_owner(shard);
+}
+
+void GarbageCollector::start_removals() {
+  for (const auto& [group, shard] : table_.get_states()) start_collection(*shard);
+  start_bucket_drops();
+}
+
+void GarbageCollector::handle_role_update(const RoleUpdate& update) {
+  for (ShardState* shard : update.affected_states) start_collection(*shard);
+  start_bucket_drops();
+}
+
+void GarbageCollector::start_bucket_drops() {
+  const MapPointer map = connection_.get_map();
+  if (bucket_tasks_.empty() && dropped_bucket_epoch_ < map->epoch) {
+    bucket_tasks_.spawn(drop_deleted_buckets());
+  }
+}
+
+void GarbageCollector::start_collection(ShardState& shard) {
+  if (shard.is_collecting || !(has_due_records(shard) || has_due_blobs(shard))) return;
+  shard.is_collecting = true;
+  shard.tasks.spawn(collect_shard(shard));
+}
+
+Task<> GarbageCollector::collect_shard(ShardState& shard) {
+  Runtime& runtime = connection_.get_runtime();
+  co_await runtime.yield_to_event_loop();  // Leaves the map observer.
+  // A recovery of the monitors must find the horizons under which something was removed.
+  const Epoch record_horizon = get_checkpoint(connection_, shard).horizon;
+  const Epoch blob_horizon = connection_.get_map()->header.write_horizon;
+  Status status = co_await table_.get_map_archive().persist_epoch(connection_.get_map()->epoch);
+  if (status && has_due_records(shard)) {
+    log_info("removing the garbage records of group={}: checkpoint with horizon={}",
+             to_integer(shard.id.group), record_horizon);
+    status = co_await store_.collect_records(shard.id, record_horizon);
+  } else if (status && has_due_blobs(shard)) {
+    log_info("removing the unlinked blobs of group={}: begun before write_horizon={}",
+             to_integer(shard.id.group), blob_horizon);
+    status = co_await store_.collect_unlinked_blobs(shard.id, blob_horizon);
+  }
+  if (!status) {
+    log_warning("cannot collect group={}: {}", to_integer(shard.id.group), status.error().message);
+    co_await runtime.sleep_for(kRetryDelay);
+  }
+  shard.is_collecting = false;
+  collection_finished_.notify_all();
+}
+
+Task<> GarbageCollector::drop_deleted_buckets() {
+  const Epoch epoch = connection_.get_map()->epoch;
+  std::vector<BucketId> buckets;
+  for (const auto& [bucket, deletion_epoch] : connection_.get_map()->deleted_buckets) {
+    if (deletion_epoch > dropped_bucket_epoch_) buckets.push_back(bucket);
+  }
+  if (!buckets.empty()) {
+    log_info("removing any records of bucket_count={} buckets: deleted at or before epoch={}",
+             buckets.size(), epoch);
+  }
+  for (const BucketId bucket : buckets) {
+    co_await connection_.get_runtime().yield_to_event_loop();
+    if (!co_await table_.get_map_archive().persist_epoch(epoch) ||
+        !co_await store_.drop_bucket(bucket))
+      co_return;
+  }
+  dropped_bucket_epoch_ = epoch;
+}
+
+GarbageReport GarbageCollector::make_report() const {
+  const Epoch write_horizon = connection_.get_map()->header.write_horizon;
+  GarbageReport report;
+  for (const auto& [group, shard] : table_.get_states()) {
+    const ShardStatus* status = store_.find_shard(group);
+    if (status == nullptr || !shard->is_synced) continue;
+    const GroupCheckpoint checkpoint = get_checkpoint(connection_, *shard);
+    report.item_count += status->garbage_records.count + status->unlinked_blobs.count;
+    report.needs_horizon |= status->garbage_records.has_items_from(write_horizon) ||
+                            status->unlinked_blobs.has_items_from(write_horizon);
+    if (status->garbage_records.has_items_before(write_horizon) &&
+        checkpoint.horizon < write_horizon) {
+      report.checkpoint_groups.push_back(group);
+    }
+    if (shard->marked_checkpoint_epoch >= std::max<Epoch>(shard->changed_epoch, 1)) {
+      report.marked_attempts.push_back({group, shard->marked_checkpoint_epoch});
+    }
+  }
+  return report;
+}
+
+void GarbageCollector::start_attempts(const std::vector<CheckpointAttempt>& attempts) {
+  for (const auto& [group, epoch] : attempts) {
+    ShardState* shard = table_.find_state(group);
+    // After its first complete pass, the reconciler no longer writes the marks.
+    if (shard == nullptr || shard->role != ShardRole::kOwner || shard->complete_epoch == 0 ||
+        shard->is_checkpoint_running || epoch <= shard->marked_checkpoint_epoch) {
+      continue;
+    }
+    shard->is_checkpoint_running = true;
+    shard->tasks.spawn(run_attempt(*shard, epoch));
+  }
+}
+
+// After a failure, the next heartbeat starts the attempt again if the leader still lists it.
+Task<> GarbageCollector::run_attempt(ShardState& shard, Epoch epoch) {
+  if (const Status status = co_await store_checkpoint(shard, epoch)) {
+    shard.marked_checkpoint_epoch = epoch;
+  } else {
+    log_debug("checkpoint of group={} failed: {}", to_integer(shard.id.group),
+              status.error().message);
+  }
+  shard.is_checkpoint_running = false;
+}
+
+Task<Status> GarbageCollector::store_checkpoint(ShardState& shard, Epoch epoch) {
+  const auto check_attempt = [&]() -> Status {
+    if (get_changed_epoch(*connection_.get_map(), shard.id.group) <= epoch &&
+        table_.has_synced_as_owner(shard)) {
+      return {};
+    }
+    return make_error(ErrorCode::kStaleEpoch, "the attempt of epoch={} is superseded", epoch);
+  };
+  DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(epoch));
+  DODECA_CO_RETURN_IF_ERROR(check_attempt());
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await puller_.pull_from_all(shard.id, SlotSet::make_all_except(shard.id.slot), epoch));
+  co_await store_.wait_for_mutations();
+  DODECA_CO_RETURN_IF_ERROR(co_await store_.flush_index());
+  DODECA_CO_RETURN_IF_ERROR(check_attempt());
+  ShardMarks marks = store_.find_shard(shard.id.group)->marks;
+  marks.checkpoint_epoch = std::max(marks.checkpoint_epoch, epoch);
+  co_return co_await store_.set_marks(shard.id, marks);
+}
+
+Task<Status> GarbageCollector::prepare_summary(const GetSummaryRequest& request) {
+  if (request.checkpoint_epoch > 0) {
+    DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.checkpoint_epoch));
+    co_await store_.wait_for_mutations();
+  }
+  Runtime& runtime = connection_.get_runtime();
+  const TimePoint deadline = runtime.get_time() + kCollectionWaitTimeout;
+  do {
+    const Result<ShardState*> shard = co_await table_.admit_request(request.header);
+    DODECA_CO_RETURN_IF_ERROR(shard);
+    // A pull is not atomic: it could copy a version, and miss the tombstone above it.
+    if (!has_due_records(**shard)) co_return {};
+    start_collection(**shard);
+  } while (co_await collection_finished_.wait_until(runtime, deadline));
+  co_return make_error(ErrorCode::kUnavailable, "group={} is collecting garbage",
+                       to_integer(request.header.shard.group));
+}
+
+}  // namespace dodeca

@@ -1,0 +1,18 @@
+#pragma once
+
+// An object is lost if the fenced holders of 5 slots lack one of its rows.
+
+#include "node/reconciliation/piece_repairer.h"
+
+namespace dodeca {
+
+// Returns up to kMaxReportedLostKeys keys whose highest version is known to be lost.
+std::vector<ObjectKey> list_lost_keys(const ShardTable& table, Store& store, TimePoint now);
+
+// Returns those of `damaged_keys` whose highest version is lost. To find out, it repairs the pieces
+// that the store has found corrupt.
+Task<std::vector<ObjectKey>> select_lost_keys(ShardTable& table, Store& store,
+                                              PieceRepairer& repairer, ShardId shard,
+                                              const std::vector<ObjectKey>& damaged_keys);
+
+}  // namespace dodeca

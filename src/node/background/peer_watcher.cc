@@ -1,0 +1,47 @@
+#include "node/background/peer_watcher.h"
+
+#include "map/id_ranges.h"
+#include "protocol/node_protocol.h"
+
+namespace dodeca {
+namespace {
+
+constexpr Duration kCheckInterval = 1s;
+// Outlasts an election, so that the new leader receives the reports too.
+constexpr Duration kSuspicionDuration = 10s;
+
+}  // namespace
+
+void PeerWatcher::add_suspects(const std::vector<NodeId>& nodes) {
+  const TimePoint end_time = connection_.get_runtime().get_time() + kSuspicionDuration;
+  for (const NodeId node : nodes) suspicion_end_times_[node] = end_time;
+}
+
+std::vector<NodeId> PeerWatcher::check_peers(NodeId self, Duration timeout) {
+  const TimePoint now = connection_.get_runtime().get_time();
+  if (now >= next_check_time_) {
+    next_check_time_ = now + kCheckInterval - kHeartbeatInterval / 4;
+    std::erase_if(suspicion_end_times_, [now](const auto& entry) { return entry.second <= now; });
+    const MapPointer map = connection_.get_map();
+    RpcClient& client = connection_.get_rpc_client();
+    for (const NodeId id : get_node_ids(*map)) {
+      const NodeInfo& node = map->get_node(id);
+      const bool is_suspect = id != self && suspicion_end_times_.contains(id);
+      const Duration silence =
+          node.is_up || is_suspect ? client.get_unresponsive_duration(node.address) : 0s;
+      if (silence >= kCheckInterval / 2) {
+        ++missed_check_counts_[id];
+        continue;
+      }
+      missed_check_counts_.erase(id);
+      if (is_suspect) std::ignore = client.call(node.address, PingRequest{}, timeout);
+    }
+  }
+  std::vector<NodeId> unresponsive_nodes;
+  for (const auto& [id, count] : missed_check_counts_) {
+    if (count * kCheckInterval > timeout) unresponsive_nodes.push_back(id);
+  }
+  return unresponsive_nodes;
+}
+
+}  // namespace dodeca

@@ -1,0 +1,236 @@
+#include "node/reconciliation/block_recovery.h"
+
+#include <numeric>
+
+#include "node/reconciliation/reply_queue.h"
+#include "node/services/request_validation.h"
+#include "protocol/reconciliation_protocol.h"
+
+namespace dodeca {
+namespace {
+
+constexpr Duration kFetchTimeout = 5s;
+// Longer than a client's hedge delay: nobody waits for most repairs, and a hedge adds load.
+constexpr Duration kHedgeDelay = 200ms;
+
+using RangeIndexes = std::vector<std::size_t>;
+
+Future<Result<GetPiecesResponse>> request_ranges(ClusterConnection& connection, Address address,
+                                                 const ShardHeader& header, const BlockBatch& batch,
+                                                 const RangeIndexes& indexes) {
+  GetPiecesRequest request{header};
+  for (const std::size_t index : indexes) {
+    const BlockRange& range = batch.ranges[index];
+    request.ranges.push_back({range.blob.id, range.first_row, range.row_count});
+    if (batch.is_rebuild) request.rebuild_bytes += range.get_byte_count();
+  }
+  return connection.get_rpc_client().call(address, request, kFetchTimeout);
+}
+
+Status validate_response(const BlockBatch& batch, const RangeIndexes& indexes, SlotIndex slot,
+                         const Result<GetPiecesResponse>& response) {
+  DODECA_RETURN_IF_ERROR(response);
+  if (response->blocks.size() != indexes.size()) {
+    return make_error(ErrorCode::kCorruption, "the response has range_count={}, expected {}",
+                      response->blocks.size(), indexes.size());
+  }
+  for (std::size_t position = 0; position < indexes.size(); ++position) {
+    const BlockRange& range = batch.ranges[indexes[position]];
+    for (const Block& block : response->blocks[position]) {
+      if (block.row - range.first_row >= range.row_count || !has_expected_size(range.blob, block)) {
+        return make_error(ErrorCode::kCorruption, "unexpected block with row={} size={}", block.row,
+                          block.data.size());
+      }
+    }
+    DODECA_RETURN_IF_ERROR(validate_blocks(range.blob.id, slot, response->blocks[position]));
+  }
+  return {};
+}
+
+int count_blocks(const RowBlocks& row) {
+  return std::ranges::count_if(row, &std::optional<Block>::has_value);
+}
+
+// Asks holders in order of preference, and no more of them than could be needed.
+class BlockRecovery {
+ public:
+  BlockRecovery(ClusterConnection& connection, const BlockBatch& batch)
+      : connection_(connection),
+        batch_(batch),
+        view_(make_group_view(*connection.get_map(), batch.shard.group)) {
+    for (const BlockRange& range : batch.ranges) rows_.emplace_back(range.row_count);
+    // The rotation spreads the reads over all sources.
+    const std::uint64_t rotation = batch.ranges[0].blob.id.random + batch.ranges[0].first_row;
+    for (int offset = 0; offset < kSlotCount; ++offset) {
+      const SlotIndex slot = (rotation % kSlotCount + offset) % kSlotCount;
+      if (slot != batch.shard.slot) {
+        add_holder(slot, view_.owners[slot], view_.available_slots.contains(slot));
+      }
+      if (view_.previous_holders[slot]) add_holder(slot, *view_.previous_holders[slot], false);
+    }
+  }
+
+  Task<BatchBlocks> recover_batch() {
+    const Status status = co_await collect_blocks();
+    BatchBlocks blocks;
+    for (std::size_t index = 0; index < rows_.size(); ++index) {
+      blocks.push_back(count_needed_blocks(index) == 0 ? decode_range(index)
+                                                       : Failure(status.error()));
+    }
+    co_return blocks;
+  }
+
+ private:
+  enum class Rank { kSameSlot, kAvailable, kResponsive, kUnresponsive };
+  struct Holder {
+    SlotIndex slot = 0;
+    Address address;
+    Rank rank = Rank::kAvailable;
+    bool is_counted_as_down = false;
+    RangeIndexes requested_ranges;
+  };
+
+  // Succeeds when every row is decided.
+  Task<Status> collect_blocks() {
+    Runtime& runtime = connection_.get_runtime();
+    ask_holders(holders_.front().rank == Rank::kSameSlot ? 1 : kDataSlotCount);
+    while (replies_.get_pending_count() > 0) {
+      const TimePoint hedge_time =
+          asked_count_ < holders_.size() ? runtime.get_time() + kHedgeDelay : kNoDeadline;
+      auto reply = co_await replies_.receive_reply(runtime, hedge_time);
+      if (!reply) {
+        ask_holders(holders_.size());
+        continue;
+      }
+      auto& [holder_index, response] = *reply;
+      if (has_error_code(response, ErrorCode::kStaleEpoch)) co_return Failure(response.error());
+      store_response(holders_[holder_index], response);
+      int needed_count = 0;
+      for (std::size_t index = 0; index < rows_.size(); ++index) {
+        needed_count = std::max(needed_count, count_needed_blocks(index));
+      }
+      if (needed_count == 0) co_return {};
+      ask_holders(needed_count);
+    }
+    co_return make_error(ErrorCode::kUnavailable, "too few holders of group={} answered",
+                         to_integer(view_.group));
+  }
+
+  void add_holder(SlotIndex slot, const PeerView& peer, bool is_available) {
+    Rank rank = is_available ? Rank::kAvailable : Rank::kResponsive;
+    if (slot == batch_.shard.slot) rank = Rank::kSameSlot;
+    if (!peer.is_up ||
+        connection_.get_rpc_client().get_unresponsive_duration(peer.address) > kHedgeDelay) {
+      rank = Rank::kUnresponsive;
+    }
+    // The source of a move is deleted after a skip, so it is awaited until it is lost.
+    const bool is_counted_as_down = !peer.is_up && (slot != batch_.shard.slot || peer.is_lost);
+    holders_.insert(std::ranges::upper_bound(holders_, rank, {}, &Holder::rank),
+                    {slot, peer.address, rank, is_counted_as_down});
+    ++unanswered_counts_[slot];
+    down_counts_[slot] += is_counted_as_down;
+  }
+
+  // Asks further holders until `pending_count` calls are pending.
+  void ask_holders(int pending_count) {
+    for (; replies_.get_pending_count() < pending_count && asked_count_ < holders_.size();
+         ++asked_count_) {
+      Holder& holder = holders_[asked_count_];
+      // The reply is evidence for every row, so it may omit only the ranges that need none.
+      for (std::size_t index = 0; index < rows_.size(); ++index) {
+        if (!std::ranges::all_of(rows_[index],
+                                 [&](const RowBlocks& row) { return is_recoverable(row); })) {
+          holder.requested_ranges.push_back(index);
+        }
+      }
+      replies_.add_call(asked_count_,
+                        request_ranges(connection_, holder.address, view_.make_header(holder.slot),
+                                       batch_, holder.requested_ranges));
+    }
+  }
+
+  void store_response(const Holder& holder, Result<GetPiecesResponse>& response) {
+    if (!validate_response(batch_, holder.requested_ranges, holder.slot, response)) return;
+    --unanswered_counts_[holder.slot];
+    down_counts_[holder.slot] -= holder.is_counted_as_down;
+    for (std::size_t position = 0; position < response->blocks.size(); ++position) {
+      const std::size_t index = holder.requested_ranges[position];
+      for (Block& block : response->blocks[position]) {
+        rows_[index][block.row - batch_.ranges[index].first_row][holder.slot] = std::move(block);
+      }
+    }
+  }
+
+  // Returns the most blocks that an undecided row of the range lacks for its decoding.
+  int count_needed_blocks(std::size_t index) const {
+    int needed_count = 0;
+    for (const RowBlocks& row : rows_[index]) {
+      if (is_recoverable(row) || is_proven_lost(row, batch_.ranges[index].is_staged)) continue;
+      needed_count = std::max(needed_count, kDataSlotCount - count_blocks(row));
+    }
+    return needed_count;
+  }
+
+  bool is_recoverable(const RowBlocks& row) const {
+    return row[batch_.shard.slot] || count_blocks(row) >= kDataSlotCount;
+  }
+
+  bool is_proven_lost(const RowBlocks& row, bool is_staged) const {
+    int lacking_count = 0;
+    int down_count = 0;
+    for (int slot = 0; slot < kSlotCount; ++slot) {
+      if (row[slot]) continue;
+      lacking_count += unanswered_counts_[slot] == 0;
+      down_count += unanswered_counts_[slot] > 0 && unanswered_counts_[slot] == down_counts_[slot];
+    }
+    // A write that 3 slots lack was never staged on 10, unless a disk was lost besides the holders
+    // that are down. Waiting for those would let a crashed writer block a rebuild forever.
+    const bool is_abandoned = is_staged && lacking_count > kSlotCount - kWriteQuorum;
+    return lacking_count + (is_abandoned ? down_count : 0) > kParitySlotCount;
+  }
+
+  Result<std::vector<Block>> decode_range(std::size_t index) {
+    SlotSet own_slot;
+    own_slot.insert(batch_.shard.slot);
+    std::vector<Block> blocks;
+    for (RowBlocks& row : rows_[index]) {
+      if (!is_recoverable(row)) continue;
+      DODECA_RETURN_IF_ERROR(reconstruct_blocks(batch_.ranges[index].blob.id, row, own_slot));
+      blocks.push_back(std::move(*row[batch_.shard.slot]));
+    }
+    return blocks;
+  }
+
+  ClusterConnection& connection_;
+  const BlockBatch& batch_;
+  GroupView view_;
+  std::vector<Holder> holders_;
+  std::size_t asked_count_ = 0;
+  std::array<int, kSlotCount> unanswered_counts_{};
+  std::array<int, kSlotCount> down_counts_{};  // Among the unanswered holders.
+  std::vector<std::vector<RowBlocks>> rows_;   // By range.
+  ReplyQueue<std::size_t, Result<GetPiecesResponse>> replies_;
+};
+
+}  // namespace
+
+Task<BatchBlocks> copy_blocks_from_owner(ClusterConnection& connection, const BlockBatch& batch) {
+  const SlotIndex slot = batch.shard.slot;
+  const GroupView view = make_group_view(*connection.get_map(), batch.shard.group);
+  RangeIndexes indexes(batch.ranges.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  Result<GetPiecesResponse> response = co_await request_ranges(
+      connection, view.owners[slot].address, view.make_header(slot), batch, indexes);
+  if (const Status status = validate_response(batch, indexes, slot, response); !status) {
+    co_return BatchBlocks(indexes.size(), Failure(status.error()));
+  }
+  co_return BatchBlocks(std::make_move_iterator(response->blocks.begin()),
+                        std::make_move_iterator(response->blocks.end()));
+}
+
+Task<BatchBlocks> recover_blocks(ClusterConnection& connection, const BlockBatch& batch) {
+  BlockRecovery recovery(connection, batch);
+  co_return co_await recovery.recover_batch();
+}
+
+}  // namespace dodeca

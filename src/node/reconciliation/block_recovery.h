@@ -1,0 +1,40 @@
+#pragma once
+
+#include "cluster/cluster_connection.h"
+#include "node/reconciliation/group_view.h"
+
+namespace dodeca {
+
+// Consecutive rows of a piece.
+struct BlockRange {
+  std::uint64_t get_byte_count() const {
+    return std::min<std::uint64_t>(row_count * kMaxBlockSize,
+                                   get_piece_size(blob.size) - first_row * kMaxBlockSize);
+  }
+
+  BlobReference blob;
+  RowIndex first_row = 0;
+  RowIndex row_count = 0;  // In [1, kMaxBlocksPerMessage].
+  bool is_staged = false;  // The write that links the blob has no known version.
+};
+
+// The ranges of one shard that share their requests: at most kMaxRowsPerFetch rows.
+struct BlockBatch {
+  ShardId shard;
+  std::vector<BlockRange> ranges;
+  bool is_rebuild = false;  // The sources charge the reads to the rebuild budget.
+};
+
+// For each range of a batch, blocks that match the writer's checksums, by ascending row.
+using BatchBlocks = std::vector<Result<std::vector<Block>>>;
+
+// Copies the blocks from the owner of the slot, and omits those that it lacks.
+Task<BatchBlocks> copy_blocks_from_owner(ClusterConnection& connection, const BlockBatch& batch);
+
+// For the owner of the slot: copies the blocks from the previous holder, or else decodes them from
+// 8 other slots. Omits a block only on proof that it cannot be decoded: the fenced holders of 5
+// slots lack it. For a staged write, 3 such slots suffice if the rest of the 5 are down. A range
+// fails if too few holders answer for either outcome.
+Task<BatchBlocks> recover_blocks(ClusterConnection& connection, const BlockBatch& batch);
+
+}  // namespace dodeca

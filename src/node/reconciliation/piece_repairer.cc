@@ -1,0 +1,271 @@
+#include "node/reconciliation/piece_repairer.h"
+
+#include "common/log.h"
+#include "common/rare_path.h"
+#include "protocol/reconciliation_protocol.h"
+
+namespace dodeca {
+namespace {
+
+constexpr std::size_t kListPageSize = 256;
+constexpr std::size_t kConcurrentPageCount = 16;
+constexpr RowIndex kRowsPerRange = 4;
+constexpr std::uint64_t kMaxBatchBytes = kRowsPerRange * kMaxBlockSize;
+constexpr std::size_t kMaxBufferedBytes = 16 << 20;
+// What the lookup of a range on a source counts toward kMaxBufferedBytes. It limits a node to two
+// full batches of small pieces, which would otherwise take the processors from the clients.
+constexpr std::uint64_t kRangeOverheadBytes = 12 << 10;
+// While clients keep the disk congested, a catch-up writes this many times as fast as they do. At a
+// steady load, it then takes a sixth of the node's absence.
+constexpr std::uint64_t kCatchUpRateFactor = 6;
+constexpr std::uint64_t kMinBusyClientRate = 128 << 10;  // In bytes per second.
+
+std::vector<BlockRange> split_into_ranges(const BlobReference& blob,
+                                          const std::vector<RowIndex>& rows, bool is_staged) {
+  std::vector<BlockRange> ranges;
+  for (const RowIndex row : rows) {
+    if (ranges.empty() || ranges.back().first_row + ranges.back().row_count != row ||
+        ranges.back().row_count == kRowsPerRange) {
+      ranges.push_back({blob, row, 0, is_staged});
+    }
+    ++ranges.back().row_count;
+  }
+  return ranges;
+}
+
+}  // namespace
+
+bool is_copy_runnable(const ClusterMap& map, ShardId shard) {
+  const NodeInfo& source = map.get_node(map.get_slot(shard).owner);
+  return map.header.rebalance_state == RebalanceState::kRunning && source.is_up && !source.lease;
+}
+
+PieceRepairer::PieceRepairer(ClusterConnection& connection, Store& store, ShardTable& table)
+    : connection_(connection),
+      store_(store),
+      table_(table),
+      move_limiter_(connection.get_runtime()),
+      rebuild_limiter_(connection.get_runtime()),
+      catch_up_limiter_(connection.get_runtime()),
+      concurrent_pages_{Semaphore(kConcurrentPageCount), Semaphore(kConcurrentPageCount),
+                        Semaphore(kConcurrentPageCount), Semaphore(kConcurrentPageCount)},
+      buffered_bytes_(kMaxBufferedBytes) {
+  catch_up_limiter_.set_rate(std::nullopt);
+}
+
+void PieceRepairer::set_budgets(const HeartbeatResponse& response) {
+  move_limiter_.set_rate(response.move_bytes_per_second);
+  rebuild_limiter_.set_rate(response.rebuild_bytes_per_second);
+}
+
+void PieceRepairer::update_catch_up_rate(const StoreUsage& usage) {
+  client_rate_.add_sample(connection_.get_runtime().get_time(), usage.client_bytes);
+  const auto client_rate = static_cast<std::uint64_t>(client_rate_.get_rate_per_second());
+  catch_up_limiter_.set_rate(usage.is_congested && client_rate >= kMinBusyClientRate
+                                 ? std::optional(kCatchUpRateFactor * client_rate)
+                                 : std::nullopt);
+}
+
+Task<Status> PieceRepairer::repair_shard(ShardState& shard, TimePoint min_proof_time) {
+  std::erase_if(shard.skipped_writes, [&](const auto& entry) {
+    const auto write = store_.find_write(shard.id, entry.first);
+    return !write || !*write || (*write)->has_pieces;
+  });
+  Status status;
+  for (WriteId cursor;;) {
+    const auto ids = store_.list_incomplete_writes(shard.id, cursor, kListPageSize);
+    DODECA_CO_RETURN_IF_ERROR(ids);
+    if (ids->empty()) co_return status;
+    DODECA_CO_RETURN_IF_ERROR(find_cause(shard.id));
+    // A write that cannot be repaired yet does not delay the later ones.
+    if (const Status result = co_await repair_page(shard, *ids, min_proof_time); !result) {
+      status = result;
+    }
+    if (ids->size() < kListPageSize) co_return status;
+    cursor = ids->back();
+    if (++cursor.random == 0) ++cursor.timestamp_us;
+    co_await connection_.get_runtime().yield_to_event_loop();
+  }
+}
+
+Task<Result<bool>> PieceRepairer::repair_write_now(ShardId shard, WriteRecord record) {
+  count_rare_path("owner repairs for a waiting client");
+  RepairRun run{.shard = shard, .is_urgent = true, .max_batch_bytes = kMaxBatchBytes};
+  co_await add_write(run, record);
+  co_await finish_run(run);
+  DODECA_CO_RETURN_IF_ERROR(run.writes[0].status);
+  co_return run.writes[0].is_complete;
+}
+
+Result<PieceRepairer::Cause> PieceRepairer::find_cause(ShardId shard) {
+  const MapPointer map = connection_.get_map();
+  const SlotAssignment& slot = map->get_slot(shard);
+  const NodeId self = table_.get_node_id();
+  if (slot.destination == self && is_copy_runnable(*map, shard)) return Cause::kMoveCopy;
+  if (slot.owner != self) {
+    return make_error(ErrorCode::kUnavailable, "group={} slot={} may not be filled at epoch={}",
+                      to_integer(shard.group), shard.slot, map->epoch);
+  }
+  if (slot.previous_holder != kNoNode && !slot.is_rebuild) return Cause::kMoveRemainder;
+  const Result<ShardStatus> status = table_.get_stored_status(shard);
+  DODECA_RETURN_IF_ERROR(status);
+  if (!slot.is_rebuild && status->marks.filled_ownership_epoch != 0) return Cause::kCatchUp;
+  if (map->get_node(self).lease) {
+    return make_error(ErrorCode::kUnavailable, "a rebuild waits for the release of the lease");
+  }
+  return Cause::kRebuild;
+}
+
+RateLimiter* PieceRepairer::find_limiter(Cause cause) {
+  if (cause == Cause::kMoveCopy) return &move_limiter_;
+  if (cause == Cause::kCatchUp) return &catch_up_limiter_;
+  return cause == Cause::kRebuild ? &rebuild_limiter_ : nullptr;
+}
+
+Task<Status> PieceRepairer::repair_page(ShardState& shard, const std::vector<WriteId>& ids,
+                                        TimePoint min_proof_time) {
+  const Result<Cause> cause = find_cause(shard.id);
+  DODECA_CO_RETURN_IF_ERROR(cause);
+  const Semaphore::Permit permit = co_await concurrent_pages_.at(to_integer(*cause)).acquire();
+  RepairRun run{.shard = shard.id, .max_batch_bytes = kMaxBatchBytes};
+  for (const WriteId& id : ids) {
+    const auto write = store_.find_write(shard.id, id);
+    DODECA_CO_RETURN_IF_ERROR(write);
+    if (!*write || (*write)->has_pieces) continue;
+    const auto skipped = shard.skipped_writes.find(id);
+    if (skipped != shard.skipped_writes.end() && skipped->second.proof_time > min_proof_time &&
+        skipped->second.state == (*write)->record.get_state()) {
+      continue;
+    }
+    if (const RateLimiter* limiter = find_limiter(*cause)) {
+      run.max_batch_bytes = std::min(kMaxBatchBytes, limiter->get_burst_bytes());
+    }
+    co_await add_write(run, (*write)->record);
+  }
+  co_await finish_run(run);
+  Status status;
+  for (const WriteRepair& repair : run.writes) {
+    if (repair.status) {
+      record_outcome(shard, repair);
+    } else {
+      status = repair.status;
+    }
+  }
+  co_return status;
+}
+
+Task<> PieceRepairer::add_write(RepairRun& run, const WriteRecord& record) {
+  WriteRepair& repair = run.writes.emplace_back(WriteSummary{record.id, record.get_state()},
+                                                record.key, connection_.get_runtime().get_time());
+  for (const BlobReference& blob : record.blobs) {
+    const Result<std::vector<RowIndex>> rows = store_.find_missing_rows(run.shard, blob);
+    if (!rows) {
+      repair.status = Failure(rows.error());
+      co_return;
+    }
+    for (const BlockRange& range : split_into_ranges(blob, *rows, !record.version)) {
+      PendingBatch& batch = run.batch;
+      batch.blocks.ranges.push_back(range);
+      batch.writes.push_back(&repair);
+      batch.byte_count += range.get_byte_count();
+      batch.row_count += range.row_count;
+      if (batch.byte_count >= run.max_batch_bytes ||
+          batch.row_count + kRowsPerRange > kMaxRowsPerFetch) {
+        co_await start_batch(run);
+      }
+      if (!repair.status || repair.is_abandoned) co_return;
+    }
+  }
+}
+
+Task<> PieceRepairer::finish_run(RepairRun& run) {
+  if (run.batch.row_count > 0) co_await start_batch(run);
+  co_await run.fetches.join_all();
+}
+
+Task<> PieceRepairer::start_batch(RepairRun& run) {
+  PendingBatch batch = std::exchange(run.batch, {});
+  batch.blocks.shard = run.shard;
+  Result<Cause> cause = find_cause(run.shard);
+  Semaphore::Permit permit;
+  if (cause && !run.is_urgent) {
+    if (*cause == Cause::kCatchUp) update_catch_up_rate(store_.get_usage());
+    if (RateLimiter* limiter = find_limiter(*cause))
+      co_await limiter->acquire_bytes(batch.byte_count);
+    // The slot is unavailable until the remainder has arrived, so it is charged without waiting.
+    if (*cause == Cause::kMoveRemainder) move_limiter_.charge_bytes(batch.byte_count);
+    const std::uint64_t cost = batch.byte_count + batch.writes.size() * kRangeOverheadBytes;
+    permit =
+        co_await buffered_bytes_.acquire(*cause == Cause::kMoveCopy ? cost : cost * kDataSlotCount);
+    cause = find_cause(run.shard);
+    batch.blocks.is_rebuild = cause == Cause::kRebuild;
+  }
+  if (!cause) {
+    for (WriteRepair* repair : batch.writes) repair->status = Failure(cause.error());
+    co_return;
+  }
+  run.fetches.spawn(fetch_batch(std::move(batch), *cause, std::move(permit)));
+  // No permit bounds the memory of an urgent repair.
+  if (run.is_urgent) co_await run.fetches.join_all();
+}
+
+Task<> PieceRepairer::fetch_batch(PendingBatch batch, Cause cause, Semaphore::Permit /*permit*/) {
+  BatchBlocks blocks =
+      co_await (cause == Cause::kMoveCopy ? copy_blocks_from_owner(connection_, batch.blocks)
+                                          : recover_blocks(connection_, batch.blocks));
+  TaskScope writes;
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    writes.spawn(store_range(batch.blocks.shard, batch.blocks.ranges[index],
+                             std::move(blocks[index]), cause, *batch.writes[index]));
+  }
+  co_await writes.join_all();
+}
+
+Task<> PieceRepairer::store_range(ShardId shard, BlockRange range,
+                                  Result<std::vector<Block>> blocks, Cause cause,
+                                  WriteRepair& repair) {
+  if (!blocks) {
+    repair.status = Failure(blocks.error());
+    co_return;
+  }
+  if (blocks->size() < range.row_count) {
+    repair.is_complete = false;
+    // The decodable rows of a damaged version are still worth keeping.
+    const auto write = store_.find_write(shard, repair.write.id);
+    repair.is_abandoned = range.is_staged || !write || !*write;
+    if (blocks->empty()) co_return;
+  }
+  const bool is_damaged = store_.has_discarded_rows(shard, range.blob.id);
+  const Result<std::uint64_t> written_bytes =
+      co_await store_.put_blocks(shard, range.blob.id, std::move(*blocks),
+                                 {.priority = WritePriority::kBackground, .requires_link = true});
+  if (!written_bytes) {
+    repair.status = Failure(written_bytes.error());
+    co_return;
+  }
+  (is_damaged                 ? traffic_.scrub_repaired_bytes
+   : cause == Cause::kCatchUp ? traffic_.catch_up_bytes
+   : cause == Cause::kRebuild ? traffic_.rebuilt_bytes
+                              : traffic_.moved_bytes) += *written_bytes;
+}
+
+void PieceRepairer::record_outcome(ShardState& shard, const WriteRepair& repair) {
+  if (repair.is_complete) {
+    shard.skipped_writes.erase(repair.write.id);
+    return;
+  }
+  count_rare_path("repair skips an undecodable write");
+  // The first proof is usually a write that the other owners have already superseded.
+  const auto [skipped, is_first_proof] = shard.skipped_writes.try_emplace(
+      repair.write.id, SkippedWrite{.first_proof_time = repair.start_time});
+  skipped->second.state = repair.write.state;
+  skipped->second.proof_time = repair.start_time;
+  if (!is_first_proof && repair.write.state != WriteState::kStaged &&
+      shard.role == ShardRole::kOwner) {
+    log_error("bucket_id={} key=\"{}\" in group={} has fewer than {} pieces",
+              to_integer(repair.key.bucket), repair.key.name, to_integer(shard.id.group),
+              kDataSlotCount);
+  }
+}
+
+}  // namespace dodeca

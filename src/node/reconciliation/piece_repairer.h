@@ -1,0 +1,85 @@
+#pragma once
+
+#include <deque>
+
+#include "common/rate_meter.h"
+#include "node/background/rate_limiter.h"
+#include "node/reconciliation/block_recovery.h"
+#include "node/shard_table.h"
+
+namespace dodeca {
+
+// Returns whether the background copy of `shard` may run: the rebalance is not paused, and the
+// source is up and has no lease. A move waits for its source; it never turns into a rebuild.
+bool is_copy_runnable(const ClusterMap& map, ShardId shard);
+
+// Fetches the missing pieces of stored writes, within the bandwidth budgets, and counts the bytes.
+class PieceRepairer {
+ public:
+  PieceRepairer(ClusterConnection& connection, Store& store, ShardTable& table);
+
+  // Succeeds when each write of the shard that was incomplete at the call has its pieces or is in
+  // shard.skipped_writes. A skip whose proof is older than `min_proof_time` is checked again.
+  Task<Status> repair_shard(ShardState& shard, TimePoint min_proof_time);
+  // Repairs a write that a client waits for, ignoring the budgets. Returns whether it is complete.
+  Task<Result<bool>> repair_write_now(ShardId shard, WriteRecord record);
+
+  void set_budgets(const HeartbeatResponse& response);
+  // Call at least once per second.
+  void update_catch_up_rate(const StoreUsage& usage);
+  const TrafficCounters& get_traffic() const { return traffic_; }
+
+ private:
+  enum class Cause { kCatchUp, kRebuild, kMoveCopy, kMoveRemainder };
+
+  // The progress of the repair of one write.
+  struct WriteRepair {
+    WriteSummary write;
+    ObjectKey key;
+    TimePoint start_time;
+    Status status;
+    bool is_complete = true;
+    bool is_abandoned = false;  // Its further rows are not worth fetching.
+  };
+  struct PendingBatch {
+    BlockBatch blocks;
+    std::vector<WriteRepair*> writes;  // By range.
+    std::uint64_t byte_count = 0;
+    RowIndex row_count = 0;
+  };
+  // The repairs of several writes of one shard, whose ranges share batches.
+  struct RepairRun {
+    ShardId shard;
+    bool is_urgent = false;
+    std::uint64_t max_batch_bytes = 0;
+    std::deque<WriteRepair> writes;
+    PendingBatch batch;
+    TaskScope fetches;
+  };
+
+  Result<Cause> find_cause(ShardId shard);
+  RateLimiter* find_limiter(Cause cause);
+  Task<Status> repair_page(ShardState& shard, const std::vector<WriteId>& ids,
+                           TimePoint min_proof_time);
+  Task<> add_write(RepairRun& run, const WriteRecord& record);
+  Task<> finish_run(RepairRun& run);
+  Task<> start_batch(RepairRun& run);
+  Task<> fetch_batch(PendingBatch batch, Cause cause, Semaphore::Permit permit);
+  Task<> store_range(ShardId shard, BlockRange range, Result<std::vector<Block>> blocks,
+                     Cause cause, WriteRepair& repair);
+  static void record_outcome(ShardState& shard, const WriteRepair& repair);
+
+  ClusterConnection& connection_;
+  Store& store_;
+  ShardTable& table_;
+  RateLimiter move_limiter_;
+  RateLimiter rebuild_limiter_;
+  RateLimiter catch_up_limiter_;
+  RateMeter client_rate_{3s};
+  // Each cause has its own limit, so that a throttled one cannot block the others.
+  std::array<Semaphore, 4> concurrent_pages_;
+  Semaphore buffered_bytes_;
+  TrafficCounters traffic_;
+};
+
+}  // namespace dodeca

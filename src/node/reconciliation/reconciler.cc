@@ -1,0 +1,250 @@
+#include "node/reconciliation/reconciler.h"
+
+#include "cluster/backoff.h"
+#include "common/log.h"
+#include "common/rare_path.h"
+#include "map/availability.h"
+#include "node/background/garbage_collector.h"
+#include "node/reconciliation/digest_exchange.h"
+#include "node/reconciliation/piece_verification.h"
+#include "node/reconciliation/staggering.h"
+
+namespace dodeca {
+namespace {
+
+// Staggers the direct pulls of a barrier whose exchange has failed.
+constexpr Duration kBarrierPullWindow = 500ms;
+// Lets the writes that were in flight during the exchange arrive.
+constexpr Duration kBarrierSettleDelay = 50ms;
+// The cost of a sync grows with the absence, so a leased node staggers its syncs over this part of
+// the lease's age.
+constexpr int kLeaseAgeDivisor = 7;
+constexpr Duration kMinLeasedSyncWindow = 2s;
+constexpr Duration kMaxLeasedSyncWindow = 6s;
+constexpr Duration kSwitchSyncWindow = 240ms;
+constexpr Duration kBacklogThreshold = 5s;
+
+Backoff make_pass_backoff() { return {10ms, 1s}; }
+
+}  // namespace
+
+Reconciler::Reconciler(ClusterConnection& connection, Store& store, ShardTable& table,
+                       RecordPuller& puller, PieceRepairer& repairer)
+    : connection_(connection),
+      runtime_(connection.get_runtime()),
+      store_(store),
+      table_(table),
+      puller_(puller),
+      repairer_(repairer),
+      anti_entropy_(connection, table, puller, repairer) {}
+
+void Reconciler::handle_role_update(const RoleUpdate& update) {
+  const MapPointer map = connection_.get_map();
+  if (map->barrier && map->barrier->epoch != barrier_epoch_) {
+    barrier_epoch_ = map->barrier->epoch;
+    barrier_pull_time_.reset();
+    barrier_exchange_.cancel_all();
+    barrier_exchange_.spawn(exchange_barrier_digests(barrier_epoch_));
+  }
+  for (ShardState* shard : update.affected_states) {
+    if (is_pass_due(*shard)) shard->map_changed.notify_all();
+  }
+  for (ShardState* shard : update.created_states) {
+    if (shard->role != ShardRole::kPreviousHolder) shard->tasks.spawn(run_required_passes(*shard));
+  }
+  anti_entropy_.handle_role_update(update);
+  if (!update.created_states.empty()) observer_();
+}
+
+void Reconciler::fill_report(HeartbeatRequest& request) const {
+  const MapPointer map = connection_.get_map();
+  bool is_barrier_complete = map->barrier.has_value();
+  for (const auto& [group, shard] : table_.get_states()) {
+    const ShardOwnership ownership{shard->id, shard->ownership_epoch};
+    if (shard->role == ShardRole::kDestination) {
+      if (shard->complete_epoch > 0) request.copied_shards.push_back(ownership);
+      request.runnable_copy_count += is_pass_due(*shard);
+    }
+    if (shard->role != ShardRole::kOwner) continue;
+
+    request.piece_bytes += table_.get_stored_status(shard->id).value_or(ShardStatus{}).piece_bytes;
+    request.backlog_pieces += table_.count_backlog_pieces(*shard);
+    is_barrier_complete = is_barrier_complete && !is_barrier_due(*shard, *map);
+    const bool is_complete = !table_.is_catch_up_due(*shard) &&
+                             (!shard->backlog_start_time ||
+                              runtime_.get_time() - *shard->backlog_start_time < kBacklogThreshold);
+    if (map->get_slot(shard->id).previous_holder == kNoNode) {
+      if (!is_complete) request.incomplete_groups.push_back(group);
+    } else if (is_complete) {
+      request.verified_shards.push_back(ownership);
+    }
+  }
+  if (is_barrier_complete) request.completed_barrier_epoch = map->barrier->epoch;
+}
+
+bool Reconciler::is_barrier_due(const ShardState& shard, const ClusterMap& map) {
+  return get_barrier_slots(map, shard.id.group).contains(shard.id.slot) &&
+         shard.completed_barrier_epoch != map.barrier->epoch;
+}
+
+bool Reconciler::is_pass_due(const ShardState& shard) const {
+  const MapPointer map = connection_.get_map();
+  if (shard.role == ShardRole::kDestination) {
+    return shard.complete_epoch == 0 && is_copy_runnable(*map, shard.id);
+  }
+  return shard.role == ShardRole::kOwner &&
+         (table_.is_catch_up_due(shard) || is_barrier_due(shard, *map));
+}
+
+// A rack's return or a batch of switches starts thousands of syncs, which clients would notice if
+// they ran at once. No write waits for either: both were admitted with 10 other owners.
+Duration Reconciler::draw_sync_delay(const ShardState& shard) {
+  const MapPointer map = connection_.get_map();
+  const SlotAssignment& slot = map->get_slot(shard.id);
+  if (shard.role != ShardRole::kOwner || slot.is_rebuild) return 0s;
+  if (const std::optional<Lease>& lease = map->get_node(slot.owner).lease) {
+    const Duration age = runtime_.get_wall_time() - (lease->expiry_time - lease->duration);
+    return draw_staggering_delay(
+        connection_,
+        std::clamp(age / kLeaseAgeDivisor, kMinLeasedSyncWindow, kMaxLeasedSyncWindow));
+  }
+  return slot.previous_holder == kNoNode ? 0s
+                                         : draw_staggering_delay(connection_, kSwitchSyncWindow);
+}
+
+Task<> Reconciler::run_required_passes(ShardState& shard) {
+  // Leaves the map observer, and lets the requests of all new shards share their messages.
+  co_await runtime_.sleep_for(1ns + draw_sync_delay(shard));
+  Backoff backoff = make_pass_backoff();
+  while (true) {
+    while (!is_pass_due(shard)) co_await shard.map_changed.wait();
+    const Status status = co_await (shard.role == ShardRole::kDestination ? run_copy_pass(shard)
+                                                                          : run_owner_pass(shard));
+    if (status) {
+      backoff = make_pass_backoff();
+      shard.contents_changed.notify_all();
+      // Each report of a partial catch-up would become a map. The next heartbeat carries it.
+      if (owner_pass_token_.use_count() == 1) observer_();
+      continue;
+    }
+    log_debug("pass of group={} failed: {}", to_integer(shard.id.group), status.error().message);
+    co_await shard.map_changed.wait_until(runtime_, runtime_.get_time() + backoff.take_delay());
+  }
+}
+
+Task<Status> Reconciler::run_owner_pass(ShardState& shard) {
+  const std::shared_ptr<int> token = owner_pass_token_;
+  co_return co_await (table_.is_catch_up_due(shard) ? run_catch_up_pass(shard)
+                                                    : run_barrier_pass(shard));
+}
+
+Task<Status> Reconciler::run_catch_up_pass(ShardState& shard) {
+  DODECA_CO_RETURN_IF_ERROR(co_await table_.persist_placement(shard));
+  const Epoch epoch = connection_.get_map()->epoch;
+  if (connection_.get_map()->header.placement_state == PlacementState::kActive) {
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await discard_unmarked_records(connection_, store_, table_, puller_, shard));
+    DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_for_sync(shard.id));
+    const TimePoint pull_time = runtime_.get_time();
+    DODECA_CO_RETURN_IF_ERROR(co_await advance_marks(shard, /*is_filled=*/false));
+    // Earlier hashes may be those of discarded records, or of a removed shard of the group.
+    if (!shard.is_synced) shard.hash_history.clear_changes();
+    shard.is_synced = true;
+    DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, pull_time));
+  }
+  DODECA_CO_RETURN_IF_ERROR(co_await advance_marks(shard, /*is_filled=*/true));
+  shard.is_synced = true;
+  shard.complete_epoch = epoch;
+  shard.backlog_start_time.reset();
+  table_.request_comparisons(shard);
+  co_return {};
+}
+
+Task<Status> Reconciler::run_barrier_pass(ShardState& shard) {
+  while (!barrier_pull_time_) co_await barrier_exchanged_.wait();
+  if (!find_barrier_sources(shard).empty()) co_await runtime_.sleep_until(*barrier_pull_time_);
+  if (!is_barrier_due(shard, *connection_.get_map())) co_return {};
+  const Epoch epoch = connection_.get_map()->barrier->epoch;
+  if (const SlotSet slots = find_barrier_sources(shard); !slots.empty()) {
+    count_rare_path("barrier pulls directly");
+    DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_from_all(shard.id, slots));
+  }
+  DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, runtime_.get_time()));
+  shard.completed_barrier_epoch = epoch;
+  co_return {};
+}
+
+Task<Status> Reconciler::run_copy_pass(ShardState& shard) {
+  const Semaphore::Permit permit = co_await concurrent_copies_.acquire();
+  if (!is_pass_due(shard)) co_return {};
+  DODECA_CO_RETURN_IF_ERROR(co_await table_.persist_placement(shard));
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await discard_unmarked_records(connection_, store_, table_, puller_, shard));
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await puller_.pull_from_all(shard.id, SlotSet::make_single(shard.id.slot)));
+  DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, runtime_.get_time()));
+  // Reads the copy back. What this discards, and what the source lacked, is fetched after the
+  // switch.
+  for (std::optional<WriteId> cursor = WriteId{}; cursor;) {
+    const auto page = co_await verify_shard_page(runtime_, store_, shard.id, *cursor, 0s);
+    DODECA_CO_RETURN_IF_ERROR(page);
+    cursor = page->next_cursor;
+  }
+  shard.complete_epoch = connection_.get_map()->epoch;
+  log_info("copied group={} slot={}: ready to switch at epoch={}", to_integer(shard.id.group),
+           shard.id.slot, shard.complete_epoch);
+  co_return {};
+}
+
+Task<Status> Reconciler::advance_marks(ShardState& shard, bool is_filled) {
+  const Result<ShardStatus> status = table_.get_stored_status(shard.id);
+  DODECA_CO_RETURN_IF_ERROR(status);
+  ShardMarks marks = status->marks;
+  marks.synced_ownership_epoch = shard.ownership_epoch;
+  if (is_filled) marks.filled_ownership_epoch = shard.ownership_epoch;
+  if (marks == status->marks) co_return {};
+  co_return co_await store_.set_marks(shard.id, marks);
+}
+
+Task<> Reconciler::exchange_barrier_digests(Epoch epoch) {
+  co_await runtime_.sleep_for(draw_exchange_delay(connection_));
+  std::vector<ShardDigest> digests;
+  for (const auto& [group, shard] : table_.get_states()) {
+    shard->barrier_digests.clear();
+    const Result<ShardStatus> status = table_.get_stored_status(shard->id);
+    if (status && shard->is_synced && table_.has_synced_as_owner(*shard) &&
+        is_barrier_due(*shard, *connection_.get_map())) {
+      digests.push_back({shard->id, shard->changed_epoch, status->root_hash});
+    }
+  }
+  auto classes = co_await exchange_digests(connection_, table_.get_node_id(),
+                                           {ExchangeKind::kBarrier, epoch}, digests);
+  co_await runtime_.sleep_for(draw_exchange_delay(connection_));
+  for (std::size_t index = 0; classes && index < digests.size(); ++index) {
+    ShardState* shard = table_.find_state(digests[index].shard.group);
+    if (shard == nullptr) continue;
+    shard->barrier_digests = std::move((*classes)[index]);
+    shard->barrier_digest_epoch = digests[index].changed_epoch;
+  }
+  barrier_pull_time_ =
+      runtime_.get_time() +
+      (classes ? kBarrierSettleDelay : draw_staggering_delay(connection_, kBarrierPullWindow));
+  barrier_exchanged_.notify_all();
+}
+
+// A digest stands for a summary that was requested under its changed_epoch. If this shard has or
+// had that hash, a pull at that time would have copied nothing.
+SlotSet Reconciler::find_barrier_sources(const ShardState& shard) const {
+  SlotSet slots = get_barrier_slots(*connection_.get_map(), shard.id.group);
+  slots.erase(shard.id.slot);
+  const Result<ShardStatus> status = table_.get_stored_status(shard.id);
+  if (!status || shard.barrier_digest_epoch != shard.changed_epoch) return slots;
+  for (const auto& [hash, equal_slots] : shard.barrier_digests) {
+    if (hash == status->root_hash || shard.hash_history.contains_hash(hash)) {
+      slots = slots - equal_slots;
+    }
+  }
+  return slots;
+}
+
+}  // namespace dodeca

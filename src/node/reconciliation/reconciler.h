@@ -1,0 +1,56 @@
+#pragma once
+
+#include "node/reconciliation/anti_entropy.h"
+
+namespace dodeca {
+
+// Brings each shard to the state that the map requires. Every case (a start, a new slot, an old or
+// empty disk, a lease barrier, missed writes) is the same two steps: pull the records, then repair
+// the pieces. Only the required sources differ.
+class Reconciler {
+ public:
+  Reconciler(ClusterConnection& connection, Store& store, ShardTable& table, RecordPuller& puller,
+             PieceRepairer& repairer);
+
+  // Runs in the map observer, after ShardTable::update_roles.
+  void handle_role_update(const RoleUpdate& update);
+  // Sets the fields of `request` that describe the shards, under the present map.
+  void fill_report(HeartbeatRequest& request) const;
+  // `observer` runs when a shard has made progress that the leader waits for.
+  void set_observer(std::function<void()> observer) { observer_ = std::move(observer); }
+
+ private:
+  static bool is_barrier_due(const ShardState& shard, const ClusterMap& map);
+  bool is_pass_due(const ShardState& shard) const;
+
+  Duration draw_sync_delay(const ShardState& shard);
+  Task<> run_required_passes(ShardState& shard);
+  Task<Status> run_owner_pass(ShardState& shard);
+  Task<Status> run_catch_up_pass(ShardState& shard);
+  Task<Status> run_barrier_pass(ShardState& shard);
+  Task<Status> run_copy_pass(ShardState& shard);
+  Task<Status> advance_marks(ShardState& shard, bool is_filled);
+
+  Task<> exchange_barrier_digests(Epoch epoch);
+  // Returns the barrier owners that may have had a record, after the fence, that this one lacks.
+  SlotSet find_barrier_sources(const ShardState& shard) const;
+
+  ClusterConnection& connection_;
+  Runtime& runtime_;
+  Store& store_;
+  ShardTable& table_;
+  RecordPuller& puller_;
+  PieceRepairer& repairer_;
+  AntiEntropy anti_entropy_;
+  Semaphore concurrent_copies_{4};
+  // Each running pass of an owner holds a copy, which also its cancellation releases.
+  std::shared_ptr<int> owner_pass_token_ = std::make_shared<int>();
+  Epoch barrier_epoch_ = 0;
+  // When the shards that the exchange has left open start to pull. Empty during the exchange.
+  std::optional<TimePoint> barrier_pull_time_;
+  Notifier barrier_exchanged_;
+  std::function<void()> observer_;
+  TaskScope barrier_exchange_;
+};
+
+}  // namespace dodeca

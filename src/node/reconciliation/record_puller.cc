@@ -1,0 +1,286 @@
+#include "node/reconciliation/record_puller.h"
+
+#include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
+
+#include "common/rare_path.h"
+#include "node/reconciliation/reply_queue.h"
+#include "node/services/request_validation.h"
+
+namespace dodeca {
+namespace {
+
+// Requires: both are sorted by id.
+std::vector<WriteId> find_newer_writes(const std::vector<WriteSummary>& remote_writes,
+                                       const std::vector<WriteSummary>& local_writes) {
+  std::vector<WriteId> ids;
+  for (const WriteSummary& remote : remote_writes) {
+    const auto local = std::ranges::lower_bound(local_writes, remote.id, {}, &WriteSummary::id);
+    if (local == local_writes.end() || local->id != remote.id || local->state < remote.state) {
+      ids.push_back(remote.id);
+    }
+  }
+  return ids;
+}
+
+const RangeSummary* find_summary(const std::vector<RangeSummary>& summaries, SummaryRange range) {
+  const auto entry = std::ranges::lower_bound(summaries, range, {}, &RangeSummary::range);
+  return entry != summaries.end() && entry->range == range ? &*entry : nullptr;
+}
+
+// Returns how many of the last `remote_children` one listing should cover. It takes the ranges that
+// are empty here, and the differing leaves at both ends of them: the shape of an outage.
+std::size_t count_listed_children(const std::vector<RangeSummary>& remote_children,
+                                  const std::vector<RangeSummary>& local_children) {
+  std::size_t count = 0;
+  int shared_leaf_count = 0;
+  for (const RangeSummary& child : boost::adaptors::reverse(remote_children)) {
+    const RangeSummary* local = find_summary(local_children, child.range);
+    if (local != nullptr &&
+        (*local == child || child.range.level < kLeafLevel || ++shared_leaf_count > 2)) {
+      break;
+    }
+    ++count;
+  }
+  return count;
+}
+
+}  // namespace
+
+Result<std::vector<WriteSummary>> list_write_interval(Store& store, ShardId shard, WriteId first_id,
+                                                      std::uint64_t last_timestamp_us,
+                                                      std::size_t max_count) {
+  const bool is_within_leaf = get_summary_range(first_id, kLeafLevel) ==
+                              get_summary_range({last_timestamp_us, 0}, kLeafLevel);
+  auto writes = is_within_leaf ? store.list_leaf_writes(shard, first_id, max_count)
+                               : store.list_writes(shard, first_id, max_count);
+  DODECA_RETURN_IF_ERROR(writes);
+  std::erase_if(*writes, [&](const WriteSummary& write) {
+    return write.id.timestamp_us > last_timestamp_us;
+  });
+  return writes;
+}
+
+bool is_sync_quorum(const PulledSources& sources) {
+  return sources.slots.size() >=
+         (sources.synced_slots.size() > kParitySlotCount ? kReadQuorum - 1 : kReadQuorum);
+}
+
+Task<Result<std::vector<RecordPuller::Source>>> RecordPuller::find_sources(
+    ShardId shard, SlotSet slots, std::function<bool(const PulledSources&)> is_sufficient,
+    Epoch checkpoint_epoch, bool requires_owner_sync) {
+  DODECA_CO_RETURN_IF_ERROR(table_.get_stored_status(shard));
+  const GroupView view = make_group_view(*connection_.get_map(), shard.group);
+  ReplyQueue<SlotIndex, Result<ShardSummary>> replies;
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+    if (!slots.contains(slot)) continue;
+    const GetSummaryRequest request{view.make_header(slot), std::nullopt, checkpoint_epoch};
+    replies.add_call(
+        slot, connection_.get_rpc_client().call(view.owners[slot].address, request, kPullTimeout));
+  }
+
+  PulledSources pulled;
+  std::vector<Source> sources;
+  while (!is_sufficient(pulled)) {
+    const auto reply = co_await replies.receive_reply(connection_.get_runtime());
+    if (!reply) {
+      co_return make_error(ErrorCode::kUnavailable, "group={} has too few sources: count={}",
+                           to_integer(shard.group), pulled.slots.size());
+    }
+    const auto& [slot, summary] = *reply;
+    if (has_error_code(summary, ErrorCode::kStaleEpoch)) co_return Failure(summary.error());
+    if (!summary || (requires_owner_sync && !summary->has_synced_as_owner)) continue;
+    pulled.slots.insert(slot);
+    if (summary->is_synced) pulled.synced_slots.insert(slot);
+    if (std::ranges::find(sources, summary->root_hash, &Source::root_hash) == sources.end()) {
+      sources.push_back({view.owners[slot].address, view.make_header(slot), summary->root_hash});
+    }
+  }
+  if (pulled.slots != pulled.synced_slots) count_rare_path("sync uses an unsynced source");
+  co_return sources;
+}
+
+Task<Status> RecordPuller::check_sync_sources(ShardId shard, SlotSet slots) {
+  DODECA_CO_RETURN_IF_ERROR(co_await find_sources(shard, slots, is_sync_quorum, 0));
+  co_return {};
+}
+
+Task<Status> RecordPuller::pull_records(ShardId shard, SlotSet slots,
+                                        std::function<bool(const PulledSources&)> is_sufficient,
+                                        Epoch checkpoint_epoch, Duration timeout) {
+  const auto sources =
+      co_await find_sources(shard, slots, std::move(is_sufficient), checkpoint_epoch);
+  DODECA_CO_RETURN_IF_ERROR(sources);
+  for (Source source : *sources) {
+    source.timeout = timeout;
+    DODECA_CO_RETURN_IF_ERROR(co_await pull_differences(shard, source));
+  }
+  co_return {};
+}
+
+// Writes may be waiting for an owner without a lease, so it gives up early on a source that has
+// frozen during the pull. That source sends no summary in the second attempt; a slow one does.
+Task<Status> RecordPuller::pull_for_sync(ShardId shard) {
+  const SlotSet slots = SlotSet::make_all_except(shard.slot);
+  if (!connection_.get_map()->get_node(table_.get_node_id()).lease) {
+    const Status status = co_await pull_records(shard, slots, is_sync_quorum, 0, kFirstSyncTimeout);
+    if (!has_error_code(status, ErrorCode::kTimeout)) co_return status;
+    count_rare_path("sync replaces a silent source");
+  }
+  co_return co_await pull_records(shard, slots, is_sync_quorum);
+}
+
+Task<Status> RecordPuller::pull_from_all(ShardId shard, SlotSet slots, Epoch checkpoint_epoch) {
+  return pull_records(
+      shard, slots, [slots](const PulledSources& pulled) { return pulled.synced_slots == slots; },
+      checkpoint_epoch);
+}
+
+Task<Result<bool>> RecordPuller::offer_summary(ShardId shard, SlotIndex slot) {
+  const Result<ShardStatus> status = table_.get_stored_status(shard);
+  DODECA_CO_RETURN_IF_ERROR(status);
+  const GroupView view = make_group_view(*connection_.get_map(), shard.group);
+  const GetSummaryRequest request{view.make_header(slot), {{shard.slot, status->root_hash}}};
+  const Result<ShardSummary> summary =
+      co_await connection_.get_rpc_client().call(view.owners[slot].address, request, kPullTimeout);
+  DODECA_CO_RETURN_IF_ERROR(summary);
+  if (!summary->is_synced)
+    co_return make_error(ErrorCode::kUnavailable, "slot={} is syncing", slot);
+  if (summary->root_hash == status->root_hash) co_return true;
+  const Source source{view.owners[slot].address, request.header, summary->root_hash};
+  DODECA_CO_RETURN_IF_ERROR(co_await pull_differences(shard, source));
+  co_return false;
+}
+
+Task<Status> RecordPuller::pull_differences(ShardId shard, Source source) {
+  const Result<ShardStatus> status = table_.get_stored_status(shard);
+  DODECA_CO_RETURN_IF_ERROR(status);
+  if (status->root_hash == source.root_hash) co_return {};
+  const Semaphore::Permit permit = co_await concurrent_pulls_.acquire();
+  const Result<std::uint64_t> log_position = co_await pull_range(shard, source, {});
+  DODECA_CO_RETURN_IF_ERROR(log_position);
+  co_return co_await pull_successors(shard, source, *log_position);
+}
+
+Task<Result<std::uint64_t>> RecordPuller::pull_range(ShardId shard, const Source& source,
+                                                     SummaryRange range) {
+  auto response = co_await connection_.get_rpc_client().call(
+      source.address, ListChildrenRequest{source.header, range}, source.timeout);
+  DODECA_CO_RETURN_IF_ERROR(response);
+  std::vector<RangeSummary>& children = response->children;
+  for (const RangeSummary& child : children) {
+    if (child.range.level == range.level + 1) continue;
+    co_return make_error(ErrorCode::kCorruption, "level={} is no child of level={}",
+                         child.range.level, range.level);
+  }
+  // Newest first: a missed overwrite removes its predecessor, whose range is then equal.
+  while (!children.empty()) {
+    const auto local_children = store_.list_child_summaries(shard, range);
+    DODECA_CO_RETURN_IF_ERROR(local_children);
+    while (std::ranges::binary_search(*local_children, children.back())) {
+      children.pop_back();
+      if (children.empty()) co_return response->log_position;
+    }
+    const SummaryRange last = children.back().range;
+    const std::size_t count = count_listed_children(children, *local_children);
+    const auto first = children.end() - std::max<std::size_t>(count, 1);
+    if (count == 0) {
+      DODECA_CO_RETURN_IF_ERROR(co_await pull_range(shard, source, last));
+    } else {
+      DODECA_CO_RETURN_IF_ERROR(co_await pull_interval(shard, source, first->range, last));
+    }
+    children.erase(first, children.end());
+  }
+  co_return response->log_position;
+}
+
+Task<Status> RecordPuller::pull_interval(ShardId shard, const Source& source, SummaryRange first,
+                                         SummaryRange last) {
+  const int shift = kSummaryShifts.at(first.level - 1);
+  const std::uint64_t last_timestamp_us = ((last.prefix + 1) << shift) - 1;
+  // Each page starts at the last write of the previous one.
+  for (WriteId first_id{first.prefix << shift, 0};;) {
+    const auto remote_writes = co_await connection_.get_rpc_client().call(
+        source.address, ListWritesRequest{source.header, first_id, last_timestamp_us},
+        source.timeout);
+    DODECA_CO_RETURN_IF_ERROR(remote_writes);
+    // A write past the end of the local page is fetched needlessly, which is harmless.
+    const auto local_writes =
+        list_write_interval(store_, shard, first_id, last_timestamp_us, 2 * kWritePageSize);
+    DODECA_CO_RETURN_IF_ERROR(local_writes);
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await pull_writes(shard, source, find_newer_writes(*remote_writes, *local_writes)));
+    if (remote_writes->size() < kWritePageSize) co_return {};
+    first_id = remote_writes->back().id;
+  }
+}
+
+Task<Result<std::vector<WriteRecord>>> RecordPuller::fetch_next_records(const Source& source,
+                                                                        std::vector<WriteId>& ids) {
+  Result<GetWritesResponse> response = co_await connection_.get_rpc_client().call(
+      source.address, GetWritesRequest{source.header, ids}, source.timeout);
+  DODECA_CO_RETURN_IF_ERROR(response);
+  if (response->processed_count == 0 || response->processed_count > ids.size()) {
+    co_return make_error(ErrorCode::kCorruption, "processed_count={} is not in [1, {}]",
+                         response->processed_count, ids.size());
+  }
+  ids.erase(ids.begin(), ids.begin() + response->processed_count);
+  co_return std::move(response->records);
+}
+
+Task<Status> RecordPuller::pull_writes(ShardId shard, const Source& source,
+                                       std::vector<WriteId> ids) {
+  while (!ids.empty()) {
+    auto records = co_await fetch_next_records(source, ids);
+    DODECA_CO_RETURN_IF_ERROR(records);
+    DODECA_CO_RETURN_IF_ERROR(co_await store_records(shard, source, std::move(*records)));
+  }
+  co_return {};
+}
+
+// The first response fixes the end of the interval, so further overwrites cannot prolong this.
+Task<Status> RecordPuller::pull_successors(ShardId shard, const Source& source,
+                                           std::uint64_t log_position) {
+  for (std::optional<LogInterval> interval = LogInterval{log_position}; interval;) {
+    auto response = co_await connection_.get_rpc_client().call(
+        source.address, GetSuccessorsRequest{source.header, *interval}, source.timeout);
+    DODECA_CO_RETURN_IF_ERROR(response);
+    // An owner has usually received them from their writers.
+    std::erase_if(response->records, [&](const WriteRecord& record) {
+      const auto write = store_.find_write(shard, record.id);
+      return write && *write && (*write)->record.is_saved;
+    });
+    if (!response->records.empty()) count_rare_path("pull gets a version that was saved during it");
+    DODECA_CO_RETURN_IF_ERROR(co_await store_records(shard, source, std::move(response->records)));
+    interval = response->remaining_interval;
+  }
+  co_return {};
+}
+
+Task<Status> RecordPuller::store_records(ShardId shard, const Source& source,
+                                         std::vector<WriteRecord> records) {
+  Status status;
+  TaskScope writes;
+  for (WriteRecord& record : records) {
+    DODECA_CO_RETURN_IF_ERROR(validate_record(*connection_.get_map(), shard.group, record));
+    writes.spawn(store_write(shard, source.header.changed_epoch, std::move(record), status));
+  }
+  co_await writes.join_all();
+  co_return status;
+}
+
+Task<> RecordPuller::store_write(ShardId shard, Epoch changed_epoch, WriteRecord record,
+                                 Status& status) {
+  // A record from before a fence may be one that a checkpoint has collected or has not seen.
+  if (get_changed_epoch(*connection_.get_map(), shard.group) != changed_epoch) {
+    status = make_error(ErrorCode::kStaleEpoch, "changed_epoch={} of group={} is superseded",
+                        changed_epoch, to_integer(shard.group));
+    co_return;
+  }
+  if (connection_.get_map()->deleted_buckets.contains(record.key.bucket)) co_return;
+  const auto result =
+      co_await store_.put_write(shard, std::move(record), {}, WritePriority::kBackground);
+  if (!result) status = Failure(result.error());
+}
+
+}  // namespace dodeca

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "node/reconciliation/group_view.h"
+#include "node/shard_table.h"
+#include "protocol/reconciliation_protocol.h"
+
+namespace dodeca {
+
+// The sources of a pull. Only previously synced owners are sources.
+struct PulledSources {
+  SlotSet slots;
+  SlotSet synced_slots;
+};
+
+// Returns whether `sources` hold every record that a sync must recover: 7 owners of which 5 are
+// synced, or any 8.
+bool is_sync_quorum(const PulledSources& sources);
+
+// Returns up to `max_count` writes, from `first_id` to the last with `last_timestamp_us`.
+Result<std::vector<WriteSummary>> list_write_interval(Store& store, ShardId shard, WriteId first_id,
+                                                      std::uint64_t last_timestamp_us,
+                                                      std::size_t max_count);
+
+// Copies the write records that this node lacks from the owners of a group. After a pull, the node
+// has every write that a source had when it answered, or a saved version that supersedes it. Equal
+// shards cost one round trip; otherwise the cost follows the number of differing leaves.
+//
+// The walk of the source's hash tree is not atomic, and misses the writes that the source removes
+// meanwhile. So a pull ends with the saved versions of the keys that were saved during the walk.
+class RecordPuller {
+ public:
+  RecordPuller(ClusterConnection& connection, Store& store, ShardTable& table)
+      : connection_(connection), store_(store), table_(table) {}
+
+  // Asks the owners of `slots`, and pulls from the first ones that satisfy `is_sufficient`. For
+  // `checkpoint_epoch`, see GetSummaryRequest. `timeout` is that of each later call to a source.
+  Task<Status> pull_records(ShardId shard, SlotSet slots,
+                            std::function<bool(const PulledSources&)> is_sufficient,
+                            Epoch checkpoint_epoch = 0, Duration timeout = kPullTimeout);
+  // Pulls from a sync quorum of the other owners.
+  Task<Status> pull_for_sync(ShardId shard);
+  // Pulls from the owners of all `slots`, which must be synced.
+  Task<Status> pull_from_all(ShardId shard, SlotSet slots, Epoch checkpoint_epoch = 0);
+  // Succeeds if the owners of `slots` could complete a sync now. Pulls nothing.
+  Task<Status> check_sync_sources(ShardId shard, SlotSet slots);
+  // Offers the root hash to the owner of `slot`, which pulls if its own differs. Returns whether
+  // the hashes were equal.
+  Task<Result<bool>> offer_summary(ShardId shard, SlotIndex slot);
+
+  // Makes the records of a rebuilt index fit for the mark of the checkpoint with `horizon`:
+  // discards the collected ones that the log has restored, and pulls the missing ones. One
+  // previously synced owner suffices, since each has every live record begun before `horizon`.
+  // Success is durable.
+  Task<Status> verify_rebuilt_records(ShardId shard, Epoch horizon);
+
+ private:
+  static constexpr Duration kPullTimeout = 2s;
+  static constexpr Duration kFirstSyncTimeout = 150ms;
+
+  struct Source {
+    Address address;
+    ShardHeader header;
+    std::uint64_t root_hash = 0;
+    Duration timeout = kPullTimeout;
+  };
+
+  // Returns one source for each distinct root hash.
+  Task<Result<std::vector<Source>>> find_sources(
+      ShardId shard, SlotSet slots, std::function<bool(const PulledSources&)> is_sufficient,
+      Epoch checkpoint_epoch, bool requires_owner_sync = true);
+  Task<Status> pull_differences(ShardId shard, Source source);
+  // Returns the position of the source's SavedKeyLog when it listed the children of `range`.
+  Task<Result<std::uint64_t>> pull_range(ShardId shard, const Source& source, SummaryRange range);
+  Task<Status> pull_interval(ShardId shard, const Source& source, SummaryRange first,
+                             SummaryRange last);
+  Task<Status> pull_writes(ShardId shard, const Source& source, std::vector<WriteId> ids);
+  Task<Status> pull_successors(ShardId shard, const Source& source, std::uint64_t log_position);
+  Task<Status> store_records(ShardId shard, const Source& source, std::vector<WriteRecord> records);
+  Task<> store_write(ShardId shard, Epoch changed_epoch, WriteRecord record, Status& status);
+  // Returns the records that `source` has of some leading `ids`, and erases those ids.
+  Task<Result<std::vector<WriteRecord>>> fetch_next_records(const Source& source,
+                                                            std::vector<WriteId>& ids);
+
+  Task<Status> discard_collected_writes(ShardId shard, const Source& source, Epoch horizon);
+  Task<Result<std::set<WriteId>>> find_absent_writes(const Source& source,
+                                                     std::vector<WriteId> ids);
+  Task<Result<bool>> is_absent_write_obsolete(ShardId shard, const Source& source, WriteId id,
+                                              Epoch horizon);
+
+  ClusterConnection& connection_;
+  Store& store_;
+  ShardTable& table_;
+  Semaphore concurrent_pulls_{16};
+  bool has_logged_missing_source_ = false;
+};
+
+}  // namespace dodeca

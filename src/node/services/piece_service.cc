@@ -1,0 +1,260 @@
+#include "node/services/piece_service.h"
+
+#include "common/rare_path.h"
+#include "map/availability.h"
+#include "node/background/lost_objects.h"
+#include "node/reconciliation/piece_verification.h"
+#include "node/services/list_service.h"
+#include "node/services/multipart_service.h"
+#include "node/services/request_validation.h"
+#include "rpc/handler_registration.h"
+#include "runtime/disk.h"
+
+namespace dodeca {
+namespace {
+
+constexpr Duration kAuditArrivalTimeout = 3s;
+
+// Returns the rows that hold the start of `range`, within one blob of `record`.
+std::optional<BlockRange> find_first_rows(const WriteRecord& record, const ReadRequest& request) {
+  ByteInterval interval = resolve_range(request.range, record.get_object_size());
+  if (interval.begin == interval.end || request.max_row_count == 0) return std::nullopt;
+  for (const BlobReference& blob : record.blobs) {
+    if (interval.begin < blob.size) {
+      const RowIndex first_row = interval.begin / kRowSize;
+      const RowIndex end_row = get_row_count(std::min(interval.end, blob.size));
+      return BlockRange{
+          blob, first_row,
+          std::min({end_row - first_row, request.max_row_count, kMaxBlocksPerMessage})};
+    }
+    interval = {interval.begin - blob.size, interval.end - blob.size};
+  }
+  return std::nullopt;
+}
+
+Status validate_write_request(const ClusterMap& map, const PutWriteRequest& request) {
+  const WriteRecord& record = request.record;
+  DODECA_RETURN_IF_ERROR(validate_record(map, request.header.shard.group, record));
+  const auto blob = std::ranges::find(record.blobs, record.id, &BlobReference::id);
+  for (const Block& block : request.blocks) {
+    if (blob == record.blobs.end() || !has_expected_size(*blob, block)) {
+      return make_error(ErrorCode::kInvalidArgument, "the write has no block with row={} size={}",
+                        block.row, block.data.size());
+    }
+  }
+  return validate_blocks(record.id, request.header.shard.slot, request.blocks);
+}
+
+// The store shows only what is durable.
+bool holds_complete_write(Store& store, ShardId shard, const WriteRecord& record) {
+  const auto write = store.find_write(shard, record.id);
+  return write && *write && (*write)->has_pieces &&
+         (*write)->record.get_state() >= record.get_state();
+}
+
+}  // namespace
+
+PieceService::PieceService(RpcServer& server, ClusterConnection& connection, Store& store,
+                           ShardTable& table, RecordPuller& puller, PieceRepairer& repairer)
+    : connection_(connection), store_(store), table_(table), puller_(puller), repairer_(repairer) {
+  register_handlers<PutBlocksRequest, PutWriteRequest, GetTagRequest, ReadRequest, GetBlocksRequest,
+                    LocateRequest, AuditRequest, PingRequest, ListRequest, ListPartsRequest>(
+      server, tasks_, [this]<class Request>(Request&& request) {
+        return handle_request(std::forward<Request>(request));
+      });
+}
+
+Task<Result<bool>> PieceService::pull_for_audit(const AuditRequest& request) {
+  const ShardId id = request.header.shard;
+  SlotSet slots = request.allows_missing_sources ? get_up_slots(*connection_.get_map(), id.group)
+                                                 : SlotSet::make_full();
+  slots.erase(id.slot);
+  const Status status = co_await puller_.pull_from_all(id, slots);
+  if (!request.allows_missing_sources || has_error_code(status, ErrorCode::kStaleEpoch)) {
+    DODECA_CO_RETURN_IF_ERROR(status);
+  }
+  co_return status&& slots.size() == kSlotCount - 1;
+}
+
+Task<Result<EmptyResponse>> PieceService::handle_request(PingRequest /*request*/) {
+  co_return EmptyResponse{};
+}
+
+Task<Result<EmptyResponse>> PieceService::handle_request(PutBlocksRequest request) {
+  const ShardId id = request.header.shard;
+  const Result<ShardState*> admitted = co_await table_.admit_request(request.header);
+  const ShardState* shard = table_.find_state(id.group);
+  if (!admitted && (shard == nullptr || shard->id != id || shard->role != ShardRole::kOwner)) {
+    co_return Failure(admitted.error());
+  }
+  DODECA_CO_RETURN_IF_ERROR(check_write_horizon(*connection_.get_map(), request.begin_epoch));
+  DODECA_CO_RETURN_IF_ERROR(validate_blocks(request.blob, id.slot, request.blocks));
+  // A short block ends its blob, so no later blocks can share its sync.
+  const bool may_continue =
+      !request.blocks.empty() && request.blocks.back().data.size() == kMaxBlockSize;
+  const WritePriority priority = may_continue ? WritePriority::kStreamed : WritePriority::kClient;
+  DODECA_CO_RETURN_IF_ERROR(co_await store_.put_blocks(id, request.blob, std::move(request.blocks),
+                                                       {priority, request.begin_epoch}));
+  co_return EmptyResponse{};
+}
+
+Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& request) {
+  if (MapArchive& map_archive = table_.get_map_archive();
+      !map_archive.covers_write(request.record)) {
+    DODECA_CO_RETURN_IF_ERROR(co_await table_.admit_request(request.header));
+    DODECA_CO_RETURN_IF_ERROR(co_await map_archive.cover_write(request.record));
+  }
+  const ShardId id = request.header.shard;
+  const Result<ShardState*> shard = co_await table_.admit_request(request.header);
+  DODECA_CO_RETURN_IF_ERROR(shard);
+  DODECA_CO_RETURN_IF_ERROR(validate_write_request(*connection_.get_map(), request));
+  DODECA_CO_RETURN_IF_ERROR(check_write_allowed(*connection_.get_map(), request));
+  // Sampled first: a sync that completes meanwhile may not be reflected in highest_tag.
+  const bool is_synced = (*shard)->is_synced;
+  if (request.is_repeated && holds_complete_write(store_, id, request.record)) {
+    count_rare_path("owner confirms a repeated write without a sync");
+    Result<KeyState> state = store_.find_key_state(id, request.record.key);
+    DODECA_CO_RETURN_IF_ERROR(state);
+    const bool has_other_versions = true;  // At worst, this costs a needless "saved" notice.
+    co_return PutWriteResponse{is_synced, true, std::move(state->highest_tag), has_other_versions};
+  }
+  const bool is_notice = request.record.is_saved && !request.is_write_back;
+  // In the expression that suspends, the arguments would be part of the frame.
+  Task<Result<PutWriteResult>> write = store_.put_write(
+      id, request.should_repair ? request.record : std::move(request.record),
+      std::move(request.blocks), is_notice ? WritePriority::kDeferred : WritePriority::kClient);
+  Result<PutWriteResult> result = co_await write;
+  DODECA_CO_RETURN_IF_ERROR(result);
+  PutWriteResponse response{is_synced, result->has_pieces || result->is_superseded,
+                            std::move(result->highest_tag), result->has_other_versions};
+  if (!response.has_pieces && request.should_repair) {
+    co_await repair_for_writer(id, std::move(request.record), response);
+  }
+  // A pull under a newer map may have run before this write became visible, and missed it.
+  DODECA_CO_RETURN_IF_ERROR(table_.check_fence(request.header));
+  co_return response;
+}
+
+Task<> PieceService::repair_for_writer(ShardId id, WriteRecord&& record,
+                                       PutWriteResponse& response) {
+  if (!has_linked_blobs(record)) {
+    response.has_pieces =
+        (co_await repairer_.repair_write_now(id, std::move(record))).value_or(false);
+    co_return;
+  }
+  const std::optional<RepairOutcome> outcome = co_await repair_linked_blobs(
+      connection_.get_runtime(), store_, repairer_, id, std::move(record));
+  response.has_pieces = !outcome;
+  response.repair_outcome = outcome.value_or(RepairOutcome::kNoProgress);
+}
+
+Task<Result<GetTagResponse>> PieceService::handle_request(const GetTagRequest& request) {
+  if (store_.is_index_slow()) co_await store_.prefetch_key(request.header.shard, request.key);
+  const Result<ShardState*> shard = co_await table_.admit_request(request.header);
+  DODECA_CO_RETURN_IF_ERROR(shard);
+  Result<KeyState> state = store_.find_key_state(request.header.shard, request.key);
+  DODECA_CO_RETURN_IF_ERROR(state);
+  co_return GetTagResponse{(*shard)->is_synced, std::move(state->highest_tag),
+                           state->has_staged_writes};
+}
+
+Task<Result<ReadResponse>> PieceService::handle_request(const ReadRequest& request) {
+  if (store_.is_index_slow()) co_await store_.prefetch_key(request.header.shard, request.key);
+  const Result<ShardState*> shard = co_await table_.admit_request(request.header);
+  DODECA_CO_RETURN_IF_ERROR(shard);
+  auto write = store_.find_highest_version(request.header.shard, request.key);
+  DODECA_CO_RETURN_IF_ERROR(write);
+  ReadResponse response{.is_synced = (*shard)->is_synced};
+  if (!*write) co_return response;
+  response.has_pieces = (*write)->has_pieces;
+  response.record = std::move((*write)->record);
+  const std::optional<BlockRange> rows = find_first_rows(*response.record, request);
+  if (rows && request.accepts_stored_runs && get_piece_size(rows->blob.size) >= kMinMappedSize) {
+    response.stored_runs = store_.map_cached_blocks(request.header.shard, rows->blob.id,
+                                                    rows->first_row, rows->row_count);
+  }
+  if (rows && response.stored_runs.empty()) {
+    auto blocks = co_await store_.read_blocks(request.header.shard, rows->blob.id, rows->first_row,
+                                              rows->row_count);
+    if (blocks) response.blocks = std::move(*blocks);
+    if (response.blocks.size() < rows->row_count) response.has_pieces = false;
+  }
+  response.omits_blob_list = response.record->blobs.size() > request.max_blob_count;
+  if (response.omits_blob_list) response.record->blobs.clear();
+  co_return response;
+}
+
+Task<Result<GetBlocksResponse>> PieceService::handle_request(GetBlocksRequest request) {
+  if (request.row_count > kMaxBlocksPerMessage) {
+    co_return make_error(ErrorCode::kInvalidArgument, "row_count={} exceeds {}", request.row_count,
+                         kMaxBlocksPerMessage);
+  }
+  DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
+  DODECA_CO_RETURN_IF_ERROR(table_.check_holder(request.header, /*is_fenced=*/false));
+  if (request.accepts_stored_runs) {
+    std::vector<StoredRun> runs = store_.map_cached_blocks(request.header.shard, request.blob,
+                                                           request.first_row, request.row_count);
+    if (!runs.empty()) co_return GetBlocksResponse{.stored_runs = std::move(runs)};
+  }
+  auto blocks = co_await store_.read_blocks(request.header.shard, request.blob, request.first_row,
+                                            request.row_count);
+  DODECA_CO_RETURN_IF_ERROR(blocks);
+  co_return GetBlocksResponse{std::move(*blocks)};
+}
+
+Task<Result<LocateResponse>> PieceService::handle_request(LocateRequest request) {
+  const Result<ShardState*> shard = co_await table_.admit_request(request.header);
+  DODECA_CO_RETURN_IF_ERROR(shard);
+  auto write = store_.find_highest_version(request.header.shard, request.key);
+  DODECA_CO_RETURN_IF_ERROR(write);
+  LocateResponse response{.is_synced = (*shard)->is_synced};
+  if (!*write) co_return response;
+  response.record = std::move((*write)->record);
+  const Result<bool> is_intact =
+      co_await verify_pieces(store_, request.header.shard, *response.record);
+  DODECA_CO_RETURN_IF_ERROR(is_intact);
+  response.has_verified_pieces = *is_intact;
+  co_return response;
+}
+
+Task<Result<AuditResponse>> PieceService::handle_request(AuditRequest request) {
+  const ShardId id = request.header.shard;
+  const Result<ShardState*> shard = co_await table_.admit_request(request.header);
+  DODECA_CO_RETURN_IF_ERROR(shard);
+  if (!(*shard)->is_synced) {
+    co_return make_error(ErrorCode::kUnavailable, "group={} slot={} is syncing",
+                         to_integer(id.group), id.slot);
+  }
+  Result<bool> has_all_sources = true;
+  if (!request.cursor) has_all_sources = co_await pull_for_audit(request);
+  DODECA_CO_RETURN_IF_ERROR(has_all_sources);
+  Result<AuditResponse> response =
+      co_await verify_shard_page(connection_.get_runtime(), store_, id,
+                                 request.cursor.value_or(WriteId{}), kAuditArrivalTimeout);
+  if (response) {
+    response->has_missing_sources = !*has_all_sources;
+    response->lost_keys =
+        co_await select_lost_keys(table_, store_, repairer_, id, response->damaged_keys);
+  }
+  DODECA_CO_RETURN_IF_ERROR(table_.check_fence(request.header));
+  co_return response;
+}
+
+Task<Result<ListPartsResponse>> PieceService::handle_request(ListPartsRequest request) {
+  const Result<ShardState*> shard = co_await table_.admit_request(request.header);
+  DODECA_CO_RETURN_IF_ERROR(shard);
+  Result<std::vector<PartVersion>> parts = list_local_parts(store_, request);
+  DODECA_CO_RETURN_IF_ERROR(parts);
+  co_return ListPartsResponse{(*shard)->is_synced, std::move(*parts)};
+}
+
+Task<Result<ListResponse>> PieceService::handle_request(ListRequest request) {
+  DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.epoch));
+  std::vector<GroupId> synced_groups;
+  for (const auto& [group, shard] : table_.get_states()) {
+    if (shard->role == ShardRole::kOwner && shard->is_synced) synced_groups.push_back(group);
+  }
+  co_return list_local_versions(store_, *connection_.get_map(), synced_groups, request);
+}
+
+}  // namespace dodeca

@@ -1,0 +1,72 @@
+#include "node/services/piece_source.h"
+
+namespace dodeca {
+namespace {
+
+// Below the timeout of a fetch, so that no budget is spent on a request that was given up.
+constexpr Duration kMaxRebuildDelay = 3s;
+
+Status validate_request(const GetPiecesRequest& request) {
+  std::uint64_t row_count = 0;
+  for (const BlobRows& rows : request.ranges) row_count += std::max<RowIndex>(rows.row_count, 1);
+  if (row_count <= kMaxRowsPerFetch) return {};
+  return make_error(ErrorCode::kInvalidArgument, "row_count={} exceeds {}", row_count,
+                    kMaxRowsPerFetch);
+}
+
+}  // namespace
+
+PieceSource::PieceSource(RpcServer& server, Runtime& runtime, Store& store, ShardTable& table)
+    : runtime_(runtime), store_(store), table_(table) {
+  server.register_handler<GetPiecesRequest>(
+      tasks_, [this](GetPiecesRequest request) { return handle_request(std::move(request)); });
+}
+
+Task<Result<GetPiecesResponse>> PieceSource::handle_request(GetPiecesRequest request) {
+  DODECA_CO_RETURN_IF_ERROR(validate_request(request));
+  DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
+  if (request.rebuild_bytes > 0) {
+    DODECA_CO_RETURN_IF_ERROR(co_await wait_for_rebuild_budget(request.rebuild_bytes));
+  }
+  {
+    // Cached blocks are read without a suspension, so a client waits for at most one request.
+    const Semaphore::Permit permit = co_await requests_per_iteration_.acquire();
+    co_await runtime_.yield_to_event_loop();
+  }
+  DODECA_CO_RETURN_IF_ERROR(table_.check_holder(request.header, /*is_fenced=*/true));
+  GetPiecesResponse response;
+  response.blocks.resize(request.ranges.size());
+  Status status;
+  TaskScope reads;
+  for (std::size_t index = 0; index < request.ranges.size(); ++index) {
+    reads.spawn(
+        read_rows(request.header.shard, request.ranges[index], response.blocks[index], status));
+  }
+  co_await reads.join_all();
+  DODECA_CO_RETURN_IF_ERROR(status);
+  DODECA_CO_RETURN_IF_ERROR(table_.check_holder(request.header, /*is_fenced=*/true));
+  co_return response;
+}
+
+Task<Status> PieceSource::wait_for_rebuild_budget(std::uint64_t byte_count) {
+  const std::optional<Duration> delay = rebuild_limiter_.reserve_bytes(
+      std::min<std::uint64_t>(byte_count, kMaxRowsPerFetch * kMaxBlockSize), kMaxRebuildDelay);
+  if (!delay) {
+    co_return make_error(ErrorCode::kOverloaded, "rebuild_bytes={} exceed the source's budget",
+                         byte_count);
+  }
+  if (*delay > 0s) co_await runtime_.sleep_for(*delay);
+  co_return {};
+}
+
+Task<> PieceSource::read_rows(ShardId shard, BlobRows rows, std::vector<Block>& blocks,
+                              Status& status) {
+  auto result = co_await store_.read_blocks(shard, rows.blob, rows.first_row, rows.row_count);
+  if (result) {
+    blocks = std::move(*result);
+  } else {
+    status = Failure(result.error());
+  }
+}
+
+}  // namespace dodeca

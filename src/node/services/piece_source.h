@@ -1,0 +1,33 @@
+#pragma once
+
+#include "node/background/rate_limiter.h"
+#include "node/shard_table.h"
+#include "protocol/reconciliation_protocol.h"
+
+namespace dodeca {
+
+// Serves the block reads of other nodes' repairs and copies.
+class PieceSource {
+ public:
+  PieceSource(RpcServer& server, Runtime& runtime, Store& store, ShardTable& table);
+
+  // A rebuild reads from one source at most what it writes, so no source serves more than the
+  // cluster's budget, whatever shares the destinations believe that they have.
+  void set_rebuild_rate(std::uint64_t bytes_per_second) {
+    rebuild_limiter_.set_rate(bytes_per_second);
+  }
+
+ private:
+  Task<Result<GetPiecesResponse>> handle_request(GetPiecesRequest request);
+  Task<Status> wait_for_rebuild_budget(std::uint64_t byte_count);
+  Task<> read_rows(ShardId shard, BlobRows rows, std::vector<Block>& blocks, Status& status);
+
+  Runtime& runtime_;
+  Store& store_;
+  ShardTable& table_;
+  RateLimiter rebuild_limiter_{runtime_};
+  Semaphore requests_per_iteration_{1};
+  TaskScope tasks_;
+};
+
+}  // namespace dodeca

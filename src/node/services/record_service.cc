@@ -1,0 +1,123 @@
+#include "node/services/record_service.h"
+
+#include <set>
+
+#include "common/index_name.h"
+#include "rpc/handler_registration.h"
+
+namespace dodeca {
+namespace {
+
+// Records of multipart objects can be large, so a response is bounded by their blobs too.
+constexpr std::size_t kMaxRecordsPerResponse = 256;
+constexpr std::size_t kMaxBlobsPerResponse = 32768;
+
+bool is_response_full(std::size_t lookup_count, std::size_t blob_count) {
+  return lookup_count >= kMaxRecordsPerResponse || blob_count >= kMaxBlobsPerResponse;
+}
+
+}  // namespace
+
+template <class Request>
+Task<Result<typename Request::Response>> RecordService::handle_request(Request request) {
+  if constexpr (std::same_as<Request, GetSummaryRequest>) {
+    // Every sync begins with this request, so 7 owners remember a new owner before it counts.
+    DODECA_CO_RETURN_IF_ERROR(co_await table_.admit_request(request.header));
+    DODECA_CO_RETURN_IF_ERROR(co_await table_.persist_ownership_epochs(request.header.shard.group));
+    DODECA_CO_RETURN_IF_ERROR(co_await collector_.prepare_summary(request));
+  }
+  const Result<ShardState*> shard = co_await table_.admit_request(request.header);
+  DODECA_CO_RETURN_IF_ERROR(shard);
+  co_return execute_request(**shard, request);
+}
+
+RecordService::RecordService(RpcServer& server, Runtime& runtime, Store& store, ShardTable& table,
+                             GarbageCollector& collector)
+    : store_(store), table_(table), collector_(collector) {
+  register_handlers<GetSummaryRequest, ListChildrenRequest, ListWritesRequest, GetWritesRequest,
+                    GetSuccessorsRequest>(
+      server, tasks_, [this](auto request) { return handle_request(std::move(request)); });
+  store_.set_saved_key_observer([this, &runtime](GroupId group, const ObjectKey& key) {
+    saved_keys_.append_key(group, key, runtime.get_time());
+  });
+}
+
+Result<ShardSummary> RecordService::execute_request(ShardState& shard,
+                                                    const GetSummaryRequest& request) {
+  const Result<ShardStatus> status = table_.get_stored_status(shard.id);
+  DODECA_RETURN_IF_ERROR(status);
+  if (request.offer && request.offer->slot < kSlotCount &&
+      request.offer->root_hash != status->root_hash) {
+    shard.offering_slots.insert(request.offer->slot);
+    shard.contents_changed.notify_all();
+  }
+  return ShardSummary{shard.is_synced, table_.has_synced_as_owner(shard), status->root_hash};
+}
+
+Result<ListChildrenResponse> RecordService::execute_request(ShardState& shard,
+                                                            const ListChildrenRequest& request) {
+  if (request.parent.level >= kLeafLevel) {
+    return make_error(ErrorCode::kInvalidArgument, "level={} has no children",
+                      request.parent.level);
+  }
+  auto children = store_.list_child_summaries(shard.id, request.parent);
+  DODECA_RETURN_IF_ERROR(children);
+  return ListChildrenResponse{std::move(*children), saved_keys_.get_end_position()};
+}
+
+Result<std::vector<WriteSummary>> RecordService::execute_request(ShardState& shard,
+                                                                 const ListWritesRequest& request) {
+  return list_write_interval(store_, shard.id, request.first_id, request.last_timestamp_us,
+                             kWritePageSize);
+}
+
+Result<GetWritesResponse> RecordService::execute_request(ShardState& shard,
+                                                         const GetWritesRequest& request) {
+  GetWritesResponse response;
+  std::size_t blob_count = 0;
+  for (const WriteId& id : request.ids) {
+    if (is_response_full(response.processed_count, blob_count)) break;
+    auto write = store_.find_write(shard.id, id);
+    DODECA_RETURN_IF_ERROR(write);
+    ++response.processed_count;
+    if (!*write) continue;
+    blob_count += (*write)->record.blobs.size();
+    response.records.push_back(std::move((*write)->record));
+  }
+  return response;
+}
+
+Result<GetSuccessorsResponse> RecordService::execute_request(ShardState& shard,
+                                                             const GetSuccessorsRequest& request) {
+  const std::uint64_t end_position =
+      request.interval.end_position.value_or(saved_keys_.get_end_position());
+  DODECA_RETURN_IF_ERROR(saved_keys_.check_interval(request.interval.first_position, end_position));
+  GetSuccessorsResponse response;
+  std::set<ObjectKey> visited_keys;
+  std::size_t blob_count = 0;
+  for (std::uint64_t position = request.interval.first_position; position < end_position;
+       ++position) {
+    if (is_response_full(visited_keys.size(), blob_count)) {
+      response.remaining_interval = {position, end_position};
+      break;
+    }
+    const ObjectKey* key = saved_keys_.find_key(shard.id.group, position);
+    if (key == nullptr || !visited_keys.insert(*key).second) continue;
+    auto write = find_successor(shard.id, *key);
+    DODECA_RETURN_IF_ERROR(write);
+    if (!*write) continue;
+    blob_count += (*write)->record.blobs.size();
+    response.records.push_back(std::move((*write)->record));
+  }
+  return response;
+}
+
+Result<std::optional<StoredWrite>> RecordService::find_successor(ShardId shard,
+                                                                 const ObjectKey& key) {
+  auto write = store_.find_saved_version(shard, key);
+  if (!write || *write || key.kind != KeyKind::kPart) return write;
+  // The tombstone that has removed the part may be logged after the end of the interval.
+  return store_.find_saved_version(shard, make_upload_key(key, key.upload_id));
+}
+
+}  // namespace dodeca

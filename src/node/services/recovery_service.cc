@@ -1,0 +1,37 @@
+#include "node/services/recovery_service.h"
+
+#include "common/log.h"
+#include "rpc/handler_registration.h"
+
+namespace dodeca {
+
+RecoveryService::RecoveryService(RpcServer& server, MapHistory& history, MapArchive& map_archive,
+                                 std::string name, DiskId disk_id)
+    : history_(history), map_archive_(map_archive), name_(std::move(name)), disk_id_(disk_id) {
+  register_handlers<SurveyNodeRequest, InstallMapRequest>(
+      server, tasks_, [this](auto request) { return handle_request(std::move(request)); });
+}
+
+Task<Result<SurveyResponse>> RecoveryService::handle_request(SurveyNodeRequest request) {
+  const SurveyResponse response{name_, disk_id_, history_.get_map()->header.placement_id,
+                                history_.get_map()->epoch, history_.get_seal_epoch()};
+  if (!request.seal_epoch || request.placement_id != response.placement_id) co_return response;
+  if (*request.seal_epoch <= std::max(response.epoch, response.seal_epoch)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "another recovery has reached node={}: it has epoch={} and seal_epoch={}",
+                         name_, response.epoch, response.seal_epoch);
+  }
+  log_warning("a monitor recovery has sealed this node: maps below epoch={} are refused",
+              *request.seal_epoch);
+  history_.set_seal_epoch(*request.seal_epoch);
+  DODECA_CO_RETURN_IF_ERROR(co_await map_archive_.persist_epoch(response.epoch));
+  co_return response;
+}
+
+Task<Result<EmptyResponse>> RecoveryService::handle_request(InstallMapRequest request) {
+  DODECA_CO_RETURN_IF_ERROR(history_.apply_update(request.update));
+  DODECA_CO_RETURN_IF_ERROR(co_await map_archive_.persist_epoch(history_.get_map()->epoch));
+  co_return EmptyResponse{};
+}
+
+}  // namespace dodeca

@@ -1,0 +1,57 @@
+#include "node/services/version_scan.h"
+
+namespace dodeca {
+namespace {
+
+// Bounds the time for which a run of tombstones or of unsynced keys blocks the event loop.
+constexpr std::size_t kMaxVisitCount = 2048;
+
+ListedVersion make_listed_version(const WriteRecord& record) {
+  const Version& version = *record.version;
+  return {make_index_name(record.key), version.tag,
+          version.is_tombstone,        record.get_object_size(),
+          version.attributes.etag,     version.attributes.modification_time};
+}
+
+}  // namespace
+
+Result<ListResponse> scan_index(const ClusterMap& map, const std::vector<GroupId>& synced_groups,
+                                const ListRequest& request, const IndexScanner& scanner) {
+  if (request.max_version_count == 0 || request.max_version_count > kMaxListedVersionCount) {
+    return make_error(ErrorCode::kInvalidArgument, "max_version_count={} must be in [1, {}]",
+                      request.max_version_count, kMaxListedVersionCount);
+  }
+  ListResponse response{.epoch = map.epoch};
+  std::ranges::copy_if(synced_groups, std::back_inserter(response.groups), [&](GroupId group) {
+    return get_changed_epoch(map, group) <= request.epoch;
+  });
+  if (response.groups.empty()) return response;
+
+  std::optional<std::string> seek_name = std::max(request.first_name, request.prefix);
+  std::size_t visit_count = 0;
+  const VersionVisitor visitor = [&](GroupId group, const WriteRecord& record) {
+    const std::string name = make_index_name(record.key);
+    if (!name.starts_with(request.prefix)) return false;
+    if (response.versions.size() == request.max_version_count || ++visit_count > kMaxVisitCount) {
+      response.next_name = name;
+      return false;
+    }
+    // An unsaved tombstone may hide a version that a later read still returns, so it is reported.
+    const bool is_tombstone = record.version->is_tombstone;
+    if ((is_tombstone && record.is_saved) || !std::ranges::binary_search(response.groups, group)) {
+      return true;
+    }
+    response.versions.push_back(make_listed_version(record));
+    const auto common_prefix =
+        find_common_prefix(record.key.name, request.prefix, request.delimiter);
+    if (is_tombstone || !common_prefix) return true;
+    seek_name = get_prefix_end(*common_prefix);
+    return false;
+  };
+  while (const std::optional<std::string> first_name = std::exchange(seek_name, std::nullopt)) {
+    DODECA_RETURN_IF_ERROR(scanner(*first_name, visitor));
+  }
+  return response;
+}
+
+}  // namespace dodeca

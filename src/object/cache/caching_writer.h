@@ -1,0 +1,24 @@
+#pragma once
+
+#include "object/cache/object_cache.h"
+#include "object/write/quorum_write.h"
+
+namespace dodeca {
+
+// Writes an object, and then caches its version and a single row if the cache admits them.
+class CachingWriter final : public ObjectWriter {
+ public:
+  CachingWriter(ClusterConnection& connection, ObjectCache& cache, ObjectKey key)
+      : cache_(cache), write_(connection, std::move(key)) {}
+
+  Task<Status> append(Buffer data) override;
+  Task<Status> commit(ObjectAttributes attributes) override;
+
+ private:
+  ObjectCache& cache_;
+  QuorumWrite write_;
+  BufferChain content_;  // All appended bytes, or none if the cache would refuse them.
+  std::uint64_t size_ = 0;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "cluster/cluster_connection.h"
+#include "protocol/list_protocol.h"
+
+namespace dodeca {
+
+struct ListRoundResult {
+  // The versions of all responses by ascending name, and by descending tag within a name.
+  std::vector<ListedVersion> versions;
+  // Each group has 8 synced owners that scanned up to this name, exclusive. Empty for the end.
+  std::optional<std::string> end_name;
+};
+
+// Sends `request` to every owner, under the latest map, and returns as soon as each group has 8
+// synced responses. `version_count` is how many versions a node that owns a slot of every group
+// should return; each node is asked for its share. After an error, a retry may succeed.
+// Requires: the placement is active.
+Task<Result<ListRoundResult>> run_list_round(ClusterConnection& connection, ListRequest request,
+                                             double version_count, TimePoint deadline);
+
+}  // namespace dodeca

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "common/index_name.h"
+#include "object/object_client.h"
+
+namespace dodeca {
+
+struct ListQuery {
+  BucketId bucket{};
+  std::string prefix;
+  std::string delimiter;  // Empty for none.
+  // Only entries whose name (a key or a common prefix) is greater than this are returned.
+  std::string start_after;
+  std::size_t max_entry_count = 1000;
+  // kObject or kUpload. `start_after` and the names of the keys are index names.
+  KeyKind kind = KeyKind::kObject;
+  DeletionMarkPolicy mark_policy = DeletionMarkPolicy::kWait;
+};
+
+struct ListEntry {
+  std::string name;
+  bool is_common_prefix = false;
+  // The remaining fields are set for a key only.
+  std::uint64_t size = 0;
+  std::string etag;
+  WallTime modification_time;
+
+  bool operator==(const ListEntry&) const = default;
+};
+
+struct ListPage {
+  std::vector<ListEntry> entries;  // By ascending name.
+  bool is_truncated = false;       // If set, continue after the name of the last entry.
+};
+
+// Merges the indexes of all nodes. The result is linearizable for each key.
+Task<Result<ListPage>> list_objects(ClusterConnection& connection, ObjectClient& client,
+                                    ListQuery query);
+
+}  // namespace dodeca

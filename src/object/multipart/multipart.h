@@ -1,0 +1,38 @@
+#pragma once
+
+// Multipart uploads. An upload is open while its key (make_upload_key) has a live version. A part
+// is an ordinary write of its key (make_part_key), which a writer starts only after it has read
+// that the upload is open. Each function returns kNotFound for an upload that is not open.
+
+#include "common/index_name.h"
+#include "object/object_client.h"
+
+namespace dodeca {
+
+struct OpenUpload {
+  ObjectAttributes attributes;     // Those given to create_upload.
+  std::vector<PartVersion> parts;  // By ascending number.
+};
+
+// Returns the upload with its parts in `range`.
+Task<Result<OpenUpload>> read_open_upload(ObjectClient& client, ObjectKey upload_key,
+                                          PartRange range);
+
+struct AssembledObject {
+  std::vector<BlobReference> blobs;
+  ObjectAttributes attributes;
+};
+
+// Selects the parts of the object. Its error ends the completion, which then has no effect.
+using ObjectAssembler = std::function<Result<AssembledObject>(const OpenUpload& upload)>;
+
+// Saves the object that `assembler` builds from the parts in `range`, closes the upload, and
+// returns the object's attributes. If the upload is closed, it writes nothing, and succeeds only if
+// the latest version of the object came from this upload.
+Task<Result<ObjectAttributes>> complete_upload(ObjectClient& client, ObjectKey upload_key,
+                                               PartRange range, ObjectAssembler assembler);
+
+// Closes the upload, which frees the parts that no object links.
+Task<Status> abort_upload(ObjectClient& client, ObjectKey upload_key);
+
+}  // namespace dodeca

@@ -1,0 +1,86 @@
+#pragma once
+
+// Linearizable reads and writes of objects, directly on the owners of their placement groups.
+//
+// Besides the errors named below, every operation can return kUnavailable (no quorum of owners),
+// kNoMajority, kOverloaded or kNoSpace. Epoch rejections are retried and never returned.
+
+#include <memory>
+
+#include "cluster/cluster_connection.h"
+#include "object/cache/object_cache.h"
+#include "protocol/multipart_protocol.h"
+
+namespace dodeca {
+
+// One upload. Destroying it before commit leaves the key unchanged.
+class ObjectWriter {
+ public:
+  virtual ~ObjectWriter() = default;
+
+  // Appends bytes to the object. Suspends while too many bytes are in flight.
+  virtual Task<Status> append(Buffer data) = 0;
+  // Saves the object. After an error, the write may still take effect, whole.
+  virtual Task<Status> commit(ObjectAttributes attributes) = 0;
+};
+
+// One version of an object, and a cursor over a range of its bytes.
+class ObjectReader {
+ public:
+  virtual ~ObjectReader() = default;
+
+  virtual const WriteRecord& get_record() const = 0;
+  // The requested range, clipped to the object.
+  virtual ByteInterval get_interval() const = 0;
+  // Returns the next verified bytes of the interval, or an empty chain at its end.
+  virtual Task<Result<BufferChain>> read_next() = 0;
+};
+
+// What a read does if it finds an object in a bucket that is marked for deletion.
+enum class DeletionMarkPolicy : std::uint8_t {
+  kWait,    // See wait_for_deletion_outcome.
+  kIgnore,  // For the deletion itself.
+};
+
+struct ObjectClientOptions {
+  DeletionMarkPolicy mark_policy = DeletionMarkPolicy::kWait;
+  std::shared_ptr<ObjectCache> cache;        // May be null. Clients of one cluster can share it.
+  std::optional<int> min_probe_concurrency;  // See VersionValidator.
+};
+
+// Thread-confined. It must outlive its readers and writers.
+class ObjectClient {
+ public:
+  static std::unique_ptr<ObjectClient> create(ClusterConnection& connection,
+                                              ObjectClientOptions options = {});
+  virtual ~ObjectClient() = default;
+
+  virtual std::unique_ptr<ObjectWriter> begin_write(ObjectKey key) = 0;
+  virtual Task<Status> delete_object(ObjectKey key) = 0;
+
+  // Returns the latest version, or kNotFound if the key is absent or deleted.
+  virtual Task<Result<WriteRecord>> get_record(ObjectKey key) = 0;
+  // Like get_record. On success the first bytes of the range are already decoded and verified, so a
+  // small object cannot fail after its response header was sent.
+  virtual Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectKey key,
+                                                                  ByteRange range) = 0;
+  // Replaces the attributes of `base`, which a read has returned since the operation began, and
+  // keeps its blobs. If another write has superseded `base`, it succeeds without an effect.
+  virtual Task<Status> revise_version(WriteRecord base, RevisionKind kind,
+                                      ObjectAttributes attributes) = 0;
+
+  // The primitives of multipart uploads, which object/multipart/multipart.h combines.
+
+  // Saves the open record of a new upload of the object `key`.
+  virtual Task<Result<UploadId>> create_upload(ObjectKey key, ObjectAttributes attributes) = 0;
+  // Returns the latest version of each part by ascending number. Parts may be missing unless the
+  // upload is still open afterwards. Requires: `range` is within [1, kMaxPartNumber].
+  virtual Task<Result<std::vector<PartVersion>>> list_parts(ObjectKey upload_key,
+                                                            PartRange range) = 0;
+  // Saves an object that consists of existing blobs of its placement group. Returns
+  // kFailedPrecondition, and never takes effect, if one of them has been freed.
+  virtual Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
+                                  ObjectAttributes attributes) = 0;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,334 @@
+#include "object/read/quorum_read.h"
+
+#include "cluster/owner_round.h"
+#include "common/rare_path.h"
+
+namespace dodeca {
+namespace {
+
+// An object of up to 1 MiB takes one round trip.
+constexpr RowIndex kFirstRowCount = 2;
+constexpr Duration kRunningWriteTimeout = 50ms;
+constexpr Duration kRunningWritePollInterval = 1ms;
+
+RowIndex get_first_row_count(const ByteRange& range) {
+  if (range.length == 0) return 0;
+  const bool is_in_one_row = range.offset && range.length <= kRowSize - *range.offset % kRowSize;
+  return is_in_one_row ? 1 : kFirstRowCount;
+}
+
+bool is_valid_version(const WriteRecord& record, const ObjectKey& key) {
+  return record.version && record.key == key &&
+         std::ranges::all_of(record.blobs, [](const BlobReference& blob) {
+           return blob.size > 0 && blob.size <= kMaxBlobSize &&
+                  blob.codec == BlobCodec::kReedSolomon8Plus4;
+         });
+}
+
+struct ReadParameters {
+  const ObjectKey& key;
+  ByteRange range;
+  TimePoint deadline;
+  bool should_cache_rows = true;
+};
+
+// One pass through the steps of a read, under one changed_epoch.
+class ReadAttempt {
+ public:
+  ReadAttempt(ReadContext& context, const GroupRoute& route, const ReadParameters& parameters)
+      : context_(context),
+        route_(route),
+        key_(parameters.key),
+        range_(parameters.range),
+        deadline_(parameters.deadline),
+        should_cache_rows_(parameters.should_cache_rows) {}
+
+  Task<Result<ReadResult>> run();
+  // Set if the attempt failed because the chosen version could not be decoded.
+  std::optional<Tag> get_undecodable_tag() const { return undecodable_tag_; }
+
+ private:
+  Task<Status> collect_records();
+  void choose_record();
+  Task<Status> restore_blob_list();
+  Task<Result<BufferChain>> fetch_first_bytes(ByteInterval interval, bool requires_full_stripe);
+  Task<Status> write_back();
+
+  ReadContext& context_;
+  const GroupRoute& route_;
+  const ObjectKey& key_;
+  ByteRange range_;
+  TimePoint deadline_;
+  bool should_cache_rows_;
+
+  std::array<ReadResponse, kSlotCount> responses_;
+  WriteRecord* record_ = nullptr;  // The highest one in a synced response.
+  SlotSet record_slots_;           // The synced owners that hold `record_`.
+  SlotSet piece_slots_;            // The owners that hold `record_` and its pieces.
+  bool is_saved_ = false;
+  bool lacks_blob_list_ = false;
+  std::optional<Tag> undecodable_tag_;
+};
+
+Task<Result<ReadResult>> ReadAttempt::run() {
+  DODECA_CO_RETURN_IF_ERROR(co_await collect_records());
+  choose_record();
+  if (lacks_blob_list_) {
+    const Status status = co_await restore_blob_list();
+    if (has_error_code(status, ErrorCode::kUnavailable)) undecodable_tag_ = record_->version->tag;
+    DODECA_CO_RETURN_IF_ERROR(status);
+  }
+  ReadResult result;
+  if (record_ != nullptr) {
+    // A saved record is known to be on a write quorum, whatever these responses show.
+    const bool needs_write_back = !is_saved_ && record_slots_.size() < kReadQuorum;
+    const bool needs_piece_check =
+        needs_write_back && !record_->blobs.empty() && piece_slots_.size() < kDataSlotCount;
+    result.interval = resolve_range(range_, record_->get_object_size());
+    const bool has_bytes = result.interval.begin < result.interval.end;
+    if (has_bytes || needs_piece_check) {
+      Result<BufferChain> bytes = co_await fetch_first_bytes(
+          has_bytes ? result.interval : ByteInterval{0, 1}, needs_piece_check);
+      if (!bytes) undecodable_tag_ = record_->version->tag;
+      DODECA_CO_RETURN_IF_ERROR(bytes);
+      if (has_bytes) result.first_bytes = std::move(*bytes);
+    }
+    if (needs_write_back) {
+      DODECA_CO_RETURN_IF_ERROR(co_await write_back());
+    }
+  }
+  if (record_ == nullptr || record_->version->is_tombstone) {
+    co_return make_error(ErrorCode::kNotFound, "the key has no live version in bucket_id={}",
+                         to_integer(key_.bucket));
+  }
+  result.record = std::move(*record_);
+  co_return result;
+}
+
+Task<Status> ReadAttempt::collect_records() {
+  auto send = [this, request = ReadRequest{.key = key_,
+                                           .range = range_,
+                                           .max_row_count = get_first_row_count(range_),
+                                           .max_blob_count = BlobListCache::kMaxUncachedBlobCount,
+                                           .accepts_stored_runs = true}](HolderIndex slot) mutable {
+    request.header = route_.make_header(slot);
+    return context_.connection.get_rpc_client().prepare_call(route_.holders[slot].address, request,
+                                                             kReadRequestTimeout);
+  };
+  const auto handle = [this](HolderIndex slot, ReadResponse& response) {
+    if (response.record && !is_valid_version(*response.record, key_))
+      return ReplyOutcome::kExhausted;
+    append_stored_blocks(response.stored_runs, response.blocks);
+    responses_[slot] = std::move(response);
+    return responses_[slot].is_synced ? ReplyOutcome::kAccepted : ReplyOutcome::kRetry;
+  };
+  return run_owner_round(
+      context_.connection, route_,
+      {.hedge_policy = &context_.first_round_policy, .retry_deadline = deadline_}, std::move(send),
+      handle);
+}
+
+void ReadAttempt::choose_record() {
+  for (ReadResponse& response : responses_) {
+    if (!response.is_synced || !response.record) continue;
+    if (record_ == nullptr || response.record->version->tag > record_->version->tag) {
+      record_ = &*response.record;
+      lacks_blob_list_ = response.omits_blob_list;
+    }
+  }
+  for (int slot = 0; slot < kSlotCount && record_ != nullptr; ++slot) {
+    ReadResponse& response = responses_[slot];
+    if (!response.record || response.record->version->tag != record_->version->tag) {
+      response.blocks.clear();
+      continue;
+    }
+    if (response.has_pieces) piece_slots_.insert(slot);
+    if (!response.is_synced) continue;
+    record_slots_.insert(slot);
+    is_saved_ |= response.record->is_saved;
+  }
+}
+
+Task<Status> ReadAttempt::restore_blob_list() {
+  if (const std::vector<BlobReference>* blobs = context_.blob_lists.find_blobs(record_->id)) {
+    record_->blobs = *blobs;
+    co_return Status{};
+  }
+  const auto send = [this](HolderIndex slot) {
+    return context_.connection.get_rpc_client().prepare_call(
+        route_.holders[slot].address, ReadRequest{route_.make_header(slot), key_, kEmptyRange},
+        kReadRequestTimeout);
+  };
+  // An owner that has a higher version by now makes the read start again.
+  const auto handle = [this](HolderIndex, ReadResponse& response) {
+    if (!response.record || response.record->id != record_->id ||
+        !is_valid_version(*response.record, key_)) {
+      return ReplyOutcome::kExhausted;
+    }
+    record_->blobs = std::move(response.record->blobs);
+    return ReplyOutcome::kAccepted;
+  };
+  DODECA_CO_RETURN_IF_ERROR(co_await run_owner_round(
+      context_.connection, route_,
+      {.quorum_size = 1, .eligible_slots = record_slots_, .retry_deadline = deadline_}, send,
+      handle));
+  context_.blob_lists.insert_blobs(record_->id, record_->blobs);
+  co_return Status{};
+}
+
+Task<Result<BufferChain>> ReadAttempt::fetch_first_bytes(ByteInterval interval,
+                                                         bool requires_full_stripe) {
+  const RowIndex row_count = std::max<RowIndex>(get_first_row_count(range_), 1);
+  RowFetch fetch(context_, find_first_extent(*record_, interval, row_count), requires_full_stripe);
+  for (int slot = 0; slot < kSlotCount; ++slot) {
+    fetch.add_blocks(route_, slot, responses_[slot].blocks);
+  }
+  if (!fetch.is_complete()) {
+    DODECA_CO_RETURN_IF_ERROR(co_await fetch.fetch_missing_blocks(key_, true));
+  }
+  if (should_cache_rows_) fetch.fill_cache();
+  co_return fetch.decode_extent();
+}
+
+// The 8 blocks of one row prove 8 pieces only for an object of one row. For a larger one, the
+// owners that count here must also report their whole pieces.
+Task<Status> ReadAttempt::write_back() {
+  count_rare_path("read writes a record back");
+  ClusterConnection& connection = context_.connection;
+  const bool has_confirmed_pieces =
+      piece_slots_.size() >= kDataSlotCount ||
+      (record_->blobs.size() <= 1 && record_->get_object_size() <= kRowSize);
+  const SlotSet accepted_slots =
+      has_confirmed_pieces ? record_slots_ : record_slots_ & piece_slots_;
+  PutWriteRequest request{.record = *record_, .is_write_back = true};
+  SlotSet incomplete_slots;
+  const auto send = [&](HolderIndex slot) {
+    request.header = route_.make_header(slot);
+    request.should_repair = incomplete_slots.contains(slot);
+    return connection.get_rpc_client().prepare_call(route_.holders[slot].address, request,
+                                                    kReadRequestTimeout);
+  };
+  const auto handle = [&](HolderIndex slot, const PutWriteResponse& response) {
+    const bool has_pieces = has_confirmed_pieces || response.has_pieces;
+    if (!has_pieces) incomplete_slots.insert(slot);
+    return response.is_synced && has_pieces ? ReplyOutcome::kAccepted : ReplyOutcome::kRetry;
+  };
+  co_return co_await run_owner_round(
+      connection, route_,
+      {.accepted_slots = accepted_slots,
+       .initial_slots = get_responsive_slots(connection, route_, kStalledDuration) - accepted_slots,
+       .retry_deadline = deadline_},
+      send, handle);
+}
+
+// A version that cannot be decoded may have been superseded and freed, or its pieces may be moving,
+// so the read starts again. It fails when the same version is undecodable twice.
+Task<Result<ReadResult>> read_under_route(ReadContext& context, const GroupRoute& route,
+                                          const ReadParameters& parameters) {
+  std::optional<Tag> previous_tag;
+  while (true) {
+    ReadAttempt attempt(context, route, parameters);
+    Result<ReadResult> result = co_await attempt.run();
+    const std::optional<Tag> tag = attempt.get_undecodable_tag();
+    if (!tag) co_return result;
+    if (tag == previous_tag || context.connection.get_runtime().get_time() >= parameters.deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "cannot decode the latest version: {}",
+                           result.error().message);
+    }
+    count_rare_path("read restarts after an undecodable version");
+    previous_tag = tag;
+  }
+}
+
+// Returns nothing unless the first bytes are cached too: fetching them after a validation would
+// cost more than a full read.
+std::optional<ReadResult> find_cached_bytes(ObjectCache& cache, const WriteRecord& record,
+                                            ByteRange range) {
+  const ByteInterval interval = resolve_range(range, record.get_object_size());
+  if (interval.begin == interval.end) return ReadResult{.interval = interval};
+  const BlobExtent extent = find_first_extent(record, interval, get_first_row_count(range));
+  std::optional<BufferChain> bytes = cache.find_bytes(extent.blob.id, extent.interval);
+  if (!bytes) return std::nullopt;
+  return ReadResult{.interval = interval, .first_bytes = std::move(*bytes)};
+}
+
+// Returns the cached version of `key` once it has reached `tag`, or null. Waiting for a write of
+// this gateway is faster than a full read, which would have to write the same record back.
+Task<std::shared_ptr<const WriteRecord>> wait_for_cached_version(ReadContext& context,
+                                                                 const ObjectKey& key,
+                                                                 const Tag& tag) {
+  Runtime& runtime = context.connection.get_runtime();
+  const TimePoint deadline = runtime.get_time() + kRunningWriteTimeout;
+  while (true) {
+    const CachedVersion cached = context.cache->peek_version(key, tag.write_id);
+    if (cached.record && cached.record->version->tag >= tag) co_return cached.record;
+    if (!cached.has_running_writes || runtime.get_time() >= deadline) co_return nullptr;
+    // The write may run on another thread.
+    co_await runtime.sleep_for(kRunningWritePollInterval);
+  }
+}
+
+// Returns nothing if the read needs the owners' records.
+Task<Result<std::optional<ReadResult>>> read_cached_version(ReadContext& context,
+                                                            const GroupRoute& route,
+                                                            const CachedVersion& cached,
+                                                            const ReadParameters& parameters) {
+  std::shared_ptr<const WriteRecord> record = cached.record;
+  std::optional<ReadResult> result = find_cached_bytes(*context.cache, *record, parameters.range);
+  if (!result) co_return std::nullopt;
+  const Result<std::optional<Tag>> tag =
+      co_await context.validator.find_latest_tag(route, cached, parameters.deadline);
+  DODECA_CO_RETURN_IF_ERROR(tag);
+  if (*tag != record->version->tag) {
+    record = *tag > record->version->tag
+                 ? co_await wait_for_cached_version(context, parameters.key, **tag)
+                 : nullptr;
+    result = record ? find_cached_bytes(*context.cache, *record, parameters.range) : std::nullopt;
+    if (!result) {
+      count_rare_path("validation rejects a cached version");
+      co_return std::nullopt;
+    }
+    count_rare_path("cache serves a version that it got during the read");
+  }
+  count_rare_path("cache serves a read");
+  result->record = *record;
+  co_return result;
+}
+
+Task<Result<ReadResult>> read_through_cache(ReadContext& context, const GroupRoute& route,
+                                            ReadParameters parameters) {
+  ObjectCache& cache = *context.cache;
+  const CachedVersion cached = cache.find_version(parameters.key);
+  const auto& [record, is_stable, has_running_writes] = cached;
+  if (record && is_stable) {
+    auto cached_result = co_await read_cached_version(context, route, cached, parameters);
+    DODECA_CO_RETURN_IF_ERROR(cached_result);
+    if (*cached_result) co_return std::move(**cached_result);
+  }
+  if (!is_stable) count_rare_path("read bypasses the cache for a changing key");
+  parameters.should_cache_rows = is_stable;
+  Result<ReadResult> result = co_await read_under_route(context, route, parameters);
+  if (!result && !has_error_code(result, ErrorCode::kNotFound)) co_return result;
+  if (record && result && result->record.id == record->id) co_return result;
+  if (record) cache.report_outdated_version(*record);
+  if (result) cache.insert_version(result->record);
+  co_return result;
+}
+
+}  // namespace
+
+Task<Result<ReadResult>> read_latest_version(ReadContext& context, const ObjectKey& key,
+                                             ByteRange range) {
+  const TimePoint deadline = context.connection.get_runtime().get_time() + kRetryTimeout;
+  // Parts disappear without a tombstone of their own, and uploads are short-lived.
+  const bool uses_cache = context.cache && key.kind == KeyKind::kObject;
+  return retry_while_fenced(
+      context.connection, key, deadline,
+      [&context, uses_cache,
+       parameters = ReadParameters{key, range, deadline, uses_cache}](const GroupRoute& route) {
+        return uses_cache ? read_through_cache(context, route, parameters)
+                          : read_under_route(context, route, parameters);
+      });
+}
+
+}  // namespace dodeca

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "object/read/row_fetch.h"
+
+namespace dodeca {
+
+struct ReadResult {
+  WriteRecord record;
+  ByteInterval interval;    // The requested range, clipped to the object.
+  BufferChain first_bytes;  // A prefix of `interval`, which is empty only if that is.
+};
+
+// Finds the latest version of `key`, makes sure that no later read returns an older one, and
+// decodes the first bytes of `range`. Returns kNotFound if the key is absent or deleted.
+Task<Result<ReadResult>> read_latest_version(ReadContext& context, const ObjectKey& key,
+                                             ByteRange range);
+
+inline constexpr ByteRange kEmptyRange{.length = 0};
+
+}  // namespace dodeca

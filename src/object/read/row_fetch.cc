@@ -1,0 +1,166 @@
+#include "object/read/row_fetch.h"
+
+#include "cluster/owner_round.h"
+#include "common/rare_path.h"
+
+namespace dodeca {
+
+BlobExtent find_first_extent(const WriteRecord& record, ByteInterval interval,
+                             RowIndex max_row_count) {
+  auto blob = record.blobs.begin();
+  for (; interval.begin >= blob->size; ++blob) {
+    interval = {interval.begin - blob->size, interval.end - blob->size};
+  }
+  const std::uint64_t rows_end = (interval.begin / kRowSize + max_row_count) * kRowSize;
+  return {*blob, {interval.begin, std::min({interval.end, blob->size, rows_end})}};
+}
+
+RowFetch::RowFetch(ReadContext& context, BlobExtent extent, bool requires_full_stripe)
+    : context_(context),
+      blob_(extent.blob.id),
+      blob_size_(extent.blob.size),
+      requires_full_stripe_(requires_full_stripe) {
+  const auto [begin, end] = extent.interval;
+  const RowIndex first_index = begin / kRowSize;
+  rows_.resize(get_row_count(end) - first_index);
+  for (RowIndex index = first_index; Row & row : rows_) {
+    const std::uint64_t offset = index * kRowSize;
+    row.index = index++;
+    row.block_size = get_block_size(get_row_size(extent.blob.size, row.index));
+    row.interval = {std::max(begin, offset) - offset, std::min(end - offset, kRowSize)};
+    for (auto slot = row.interval.begin / row.block_size; slot * row.block_size < row.interval.end;
+         ++slot) {
+      row.required_slots.insert(slot);
+    }
+  }
+}
+
+void RowFetch::add_blocks(const GroupRoute& route, HolderIndex holder, std::vector<Block>& blocks) {
+  const SlotIndex slot = get_holder_slot(holder);
+  bool has_corrupt_block = false;
+  for (Block& block : blocks) {
+    const RowIndex position = block.row - rows_.front().index;
+    if (position >= rows_.size()) continue;
+    Row& row = rows_[position];
+    if (row.present_slots.contains(slot)) continue;
+    if (block.data.size() != row.block_size || !verify_block(blob_, slot, block)) {
+      has_corrupt_block = true;
+      continue;
+    }
+    row.present_slots.insert(slot);
+    row.blocks[slot] = std::move(block);
+  }
+  if (!has_corrupt_block) return;
+  count_rare_path("reader reports a corrupt block");
+  std::ignore = request_blocks(route, holder, /*accepts_stored_runs=*/false);
+}
+
+Future<Result<GetBlocksResponse>> RowFetch::request_blocks(const GroupRoute& route,
+                                                           HolderIndex holder,
+                                                           bool accepts_stored_runs) {
+  const GetBlocksRequest request{.header = route.make_header(holder),
+                                 .blob = blob_,
+                                 .first_row = rows_.front().index,
+                                 .row_count = static_cast<RowIndex>(rows_.size()),
+                                 .accepts_stored_runs = accepts_stored_runs};
+  return context_.connection.get_rpc_client().call(route.holders[holder].address, request,
+                                                   kReadRequestTimeout);
+}
+
+Task<Status> RowFetch::fetch_missing_blocks(const ObjectKey& key, bool asks_all_holders) {
+  const TimePoint deadline = context_.connection.get_runtime().get_time() + kRetryTimeout;
+  return retry_while_fenced(context_.connection, key, deadline,
+                            [this, asks_all_holders, deadline](const GroupRoute& route) {
+                              return run_round(route, asks_all_holders, deadline);
+                            });
+}
+
+Task<Status> RowFetch::run_round(const GroupRoute& route, bool asks_all_holders,
+                                 TimePoint deadline) {
+  ClusterConnection& connection = context_.connection;
+  RoundOptions options{
+      .accepted_slots = get_complete_slots(),
+      .includes_previous_holders = true,
+      .hedge_policy = asks_all_holders ? &context_.first_round_policy : &context_.batch_policy,
+      .retry_deadline = deadline};
+  const SlotSet responsive_slots = get_responsive_slots(connection, route, kStalledDuration);
+  const SlotSet direct_slots = get_missing_required_slots();
+  const bool is_direct = !asks_all_holders && !requires_full_stripe_ &&
+                         (direct_slots - (route.available_slots & responsive_slots)).empty();
+  if (is_direct) options.initial_slots = direct_slots;
+  if (asks_all_holders) options.initial_slots = responsive_slots - options.accepted_slots;
+  options.get_missing_count = [this, is_direct](bool is_degraded) {
+    return get_missing_count(is_degraded || !is_direct);
+  };
+  const auto send = [this, &route, asks_all_holders](HolderIndex holder) {
+    return request_blocks(route, holder, /*accepts_stored_runs=*/!asks_all_holders);
+  };
+  const auto handle = [this, &route](HolderIndex holder, GetBlocksResponse& response) {
+    const SlotIndex slot = get_holder_slot(holder);
+    append_stored_blocks(response.stored_runs, response.blocks);
+    add_blocks(route, holder, response.blocks);
+    return get_complete_slots().contains(slot) ? ReplyOutcome::kAccepted : ReplyOutcome::kExhausted;
+  };
+  return run_owner_round(connection, route, std::move(options), send, handle);
+}
+
+Result<BufferChain> RowFetch::decode_extent() {
+  BufferChain output;
+  output.reserve(rows_.size() * kDataSlotCount);
+  for (Row& row : rows_) {
+    DODECA_RETURN_IF_ERROR(reconstruct_blocks(blob_, row.blocks, row.required_slots));
+    for (std::size_t offset = row.interval.begin; offset < row.interval.end;) {
+      const std::size_t block_offset = offset % row.block_size;
+      const std::size_t length = std::min(row.block_size - block_offset, row.interval.end - offset);
+      output.push_back(row.blocks[offset / row.block_size]->data.get_slice(block_offset, length));
+      offset += length;
+    }
+  }
+  return output;
+}
+
+void RowFetch::fill_cache() {
+  constexpr SlotSet kDataSlots{(1 << kDataSlotCount) - 1};
+  for (Row& row : rows_) {
+    if (!context_.cache || row.present_slots.size() < kDataSlotCount ||
+        !context_.cache->admit_row({blob_, blob_size_}, row.index) ||
+        !reconstruct_blocks(blob_, row.blocks, kDataSlots)) {
+      continue;
+    }
+    std::array<Buffer, kDataSlotCount> parts;
+    for (int slot = 0; slot < kDataSlotCount; ++slot) parts[slot] = row.blocks[slot]->data;
+    context_.cache->insert_row({blob_, blob_size_}, row.index, parts);
+  }
+}
+
+bool RowFetch::is_row_complete(const Row& row) const {
+  return row.present_slots.size() >= kDataSlotCount ||
+         (!requires_full_stripe_ && (row.required_slots - row.present_slots).empty());
+}
+
+int RowFetch::get_missing_count(bool should_decode) const {
+  int count = 0;
+  for (const Row& row : rows_) {
+    if (!is_row_complete(row)) count = std::max(count, kDataSlotCount - row.present_slots.size());
+  }
+  return should_decode ? count : std::min(count, get_missing_required_slots().size());
+}
+
+SlotSet RowFetch::get_missing_required_slots() const {
+  SlotSet slots;
+  for (const Row& row : rows_) {
+    if (!is_row_complete(row)) slots = slots | (row.required_slots - row.present_slots);
+  }
+  return slots;
+}
+
+// Returns the slots that have nothing more to contribute.
+SlotSet RowFetch::get_complete_slots() const {
+  SlotSet slots = SlotSet::make_full();
+  for (const Row& row : rows_) {
+    if (!is_row_complete(row)) slots = slots & row.present_slots;
+  }
+  return slots;
+}
+
+}  // namespace dodeca

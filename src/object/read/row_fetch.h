@@ -1,0 +1,82 @@
+#pragma once
+
+#include "cluster/group_route.h"
+#include "cluster/hedge_policy.h"
+#include "object/cache/blob_list_cache.h"
+#include "object/cache/object_cache.h"
+#include "object/cache/version_validator.h"
+
+namespace dodeca {
+
+inline constexpr Duration kReadRequestTimeout = 10s;
+
+// What the reads of one client share.
+struct ReadContext {
+  ClusterConnection& connection;
+  std::shared_ptr<ObjectCache> cache;  // May be null.
+  VersionValidator validator;
+  HedgePolicy first_round_policy{3ms, 15ms};
+  HedgePolicy batch_policy{10ms, 100ms};
+  BlobListCache blob_lists;
+};
+
+// A non-empty byte interval of one blob.
+struct BlobExtent {
+  BlobReference blob;
+  ByteInterval interval;
+
+  std::uint64_t get_size() const { return interval.end - interval.begin; }
+};
+
+// Returns the longest prefix of `interval`, in object offsets, that lies in `max_row_count` rows of
+// one blob. Requires: `interval` is not empty and lies in the object.
+BlobExtent find_first_extent(const WriteRecord& record, ByteInterval interval,
+                             RowIndex max_row_count);
+
+// Collects verified blocks until the bytes of one extent can be decoded.
+class RowFetch {
+ public:
+  // If `requires_full_stripe` is set, each row needs 8 blocks even if fewer hold the extent.
+  RowFetch(ReadContext& context, BlobExtent extent, bool requires_full_stripe = false);
+
+  // Keeps those of `blocks` that belong to the extent's rows and are intact. Reports the corrupt
+  // ones to `holder`, which has sent them.
+  void add_blocks(const GroupRoute& route, HolderIndex holder, std::vector<Block>& blocks);
+  bool is_complete() const { return get_missing_count(true) == 0; }
+
+  // Fetches the missing blocks from the holders of `key`. If `asks_all_holders` is set, that takes
+  // one round trip whichever of them lack blocks; otherwise it asks as few as possible, and
+  // accepts blocks that their holders have not verified.
+  Task<Status> fetch_missing_blocks(const ObjectKey& key, bool asks_all_holders);
+  // Requires: is_complete().
+  Result<BufferChain> decode_extent();
+  // Offers the rows of which it has 8 blocks to the context's cache.
+  void fill_cache();
+
+ private:
+  struct Row {
+    RowIndex index = 0;
+    std::size_t block_size = 0;
+    ByteInterval interval;   // Of the extent, in offsets within the row.
+    SlotSet required_slots;  // Hold the bytes of `interval`.
+    SlotSet present_slots;
+    RowBlocks blocks;
+  };
+
+  Future<Result<GetBlocksResponse>> request_blocks(const GroupRoute& route, HolderIndex holder,
+                                                   bool accepts_stored_runs);
+  Task<Status> run_round(const GroupRoute& route, bool asks_all_holders, TimePoint deadline);
+  bool is_row_complete(const Row& row) const;
+  // Returns how many more slots are needed: to decode, or else to read the bytes directly.
+  int get_missing_count(bool should_decode) const;
+  SlotSet get_missing_required_slots() const;
+  SlotSet get_complete_slots() const;
+
+  ReadContext& context_;
+  BlobId blob_;
+  std::uint64_t blob_size_;
+  bool requires_full_stripe_;
+  std::vector<Row> rows_;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,131 @@
+#include "object/read/streaming_reader.h"
+
+namespace dodeca {
+namespace {
+
+constexpr std::uint64_t kMinReadAhead = 2 * kRowSize;
+constexpr std::uint64_t kMaxReadAhead = 16 * kRowSize;
+constexpr RowIndex kMaxBatchRowCount = 4;
+constexpr std::size_t kMaxBatchCount = 8;
+// With more blobs than this, asking whether a renewal is needed is cheaper than the renewal.
+constexpr std::size_t kMaxUncheckedRenewalCount = 16;
+
+// A partial row gets a batch of its own, so that only its required blocks are fetched.
+BlobExtent trim_to_uniform_rows(BlobExtent extent) {
+  auto& [begin, end] = extent.interval;
+  if (begin % kRowSize != 0) {
+    end = std::min(end, (begin / kRowSize + 1) * kRowSize);
+  } else if (end != extent.blob.size && end - begin > kRowSize) {
+    end -= end % kRowSize;
+  }
+  return extent;
+}
+
+}  // namespace
+
+StreamingReader::StreamingReader(ReadContext& context, ReadResult result)
+    : context_(context),
+      record_(std::move(result.record)),
+      interval_(result.interval),
+      first_bytes_(std::move(result.first_bytes)),
+      consumed_offset_(interval_.begin),
+      requested_offset_(interval_.begin + get_total_size(first_bytes_)),
+      read_ahead_(kMinReadAhead) {
+  if (requested_offset_ == interval_.end) return;
+  batches_.emplace();
+  scope_.spawn(renew_retention());
+}
+
+Task<Result<BufferChain>> StreamingReader::read_next() {
+  DODECA_CO_RETURN_IF_ERROR(status_);
+  if (consumed_offset_ == interval_.end) co_return BufferChain{};
+  if (!first_bytes_.empty()) {
+    consumed_offset_ += get_total_size(first_bytes_);
+    co_return std::exchange(first_bytes_, {});
+  }
+  if (batches_->empty()) start_batches();
+  adapt_read_ahead();
+  Result<BufferChain> bytes = co_await batches_->front();
+  batches_->pop_front();
+  if (bytes) {
+    consumed_offset_ += get_total_size(*bytes);
+    start_batches();
+  } else {
+    status_ = Failure(bytes.error());
+  }
+  co_return bytes;
+}
+
+// More read-ahead helps only a caller that waits for the nodes.
+void StreamingReader::adapt_read_ahead() {
+  if (!batches_->front().is_ready()) {
+    read_ahead_ = std::min(2 * read_ahead_, consumed_offset_ - interval_.begin);
+  } else if (batches_->back().is_ready()) {
+    read_ahead_ -= kRowSize;
+  }
+  read_ahead_ = std::clamp(read_ahead_, kMinReadAhead, kMaxReadAhead);
+}
+
+void StreamingReader::start_batches() {
+  const RowIndex row_count = std::min<RowIndex>(read_ahead_ / kRowSize, kMaxBatchRowCount);
+  while (requested_offset_ < interval_.end && batches_->size() < kMaxBatchCount) {
+    const BlobExtent extent = trim_to_uniform_rows(
+        find_first_extent(record_, {requested_offset_, interval_.end}, row_count));
+    if (requested_offset_ + extent.get_size() - consumed_offset_ > read_ahead_) break;
+    requested_offset_ += extent.get_size();
+    scope_.spawn(fetch_batch(extent, batches_->emplace_back()));
+  }
+}
+
+Task<> StreamingReader::fetch_batch(BlobExtent extent, Future<Result<BufferChain>> output) {
+  if (auto bytes = context_.cache ? context_.cache->find_bytes(extent.blob.id, extent.interval)
+                                  : std::nullopt) {
+    output.set_value(std::move(*bytes));
+    co_return;
+  }
+  RowFetch fetch(context_, extent);
+  Status status = co_await fetch.fetch_missing_blocks(record_.key, false);
+  // A block can be absent on an owner that is asked before its copy arrives, and then on a previous
+  // holder that is asked after its release.
+  if (!status) status = co_await fetch.fetch_missing_blocks(record_.key, true);
+  output.set_value(status.and_then([&] { return fetch.decode_extent(); }));
+  fetch.fill_cache();
+}
+
+Task<> StreamingReader::renew_retention() {
+  ClusterConnection& connection = context_.connection;
+  while (true) {
+    co_await connection.get_runtime().sleep_for(kBlobRetention / 4);
+    const std::vector<BlobId> blobs = list_unread_blobs();
+    if (blobs.empty()) co_return;
+    if (blobs.size() > kMaxUncheckedRenewalCount) {
+      const Result<ReadResult> latest =
+          co_await read_latest_version(context_, record_.key, kEmptyRange);
+      if (latest && latest->record.id == record_.id) continue;
+    }
+    for (const BlobId& blob : blobs) {
+      const GroupRoute route = make_route(connection, record_.key);
+      for (HolderIndex holder = 0; holder < kHolderCount; ++holder) {
+        if (route.holders[holder].node == kNoNode) continue;
+        std::ignore = connection.get_rpc_client().call(
+            route.holders[holder].address, GetBlocksRequest{route.make_header(holder), blob},
+            kReadRequestTimeout);
+      }
+      co_await connection.get_runtime().yield_to_event_loop();
+    }
+  }
+}
+
+std::vector<BlobId> StreamingReader::list_unread_blobs() const {
+  std::vector<BlobId> blobs;
+  std::uint64_t offset = 0;
+  for (const BlobReference& blob : record_.blobs) {
+    if (std::max(offset, consumed_offset_) < std::min(offset + blob.size, interval_.end)) {
+      blobs.push_back(blob.id);
+    }
+    offset += blob.size;
+  }
+  return blobs;
+}
+
+}  // namespace dodeca

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <deque>
+
+#include "object/object_client.h"
+#include "object/read/quorum_read.h"
+
+namespace dodeca {
+
+// Continues a read after its first bytes. The read-ahead starts with the second call of read_next.
+// It grows while the caller waits for the nodes, up to the bytes consumed, and shrinks while the
+// caller is the bottleneck. So an abandoned reader has fetched at most about twice what it
+// returned.
+class StreamingReader final : public ObjectReader {
+ public:
+  StreamingReader(ReadContext& context, ReadResult result);
+
+  const WriteRecord& get_record() const override { return record_; }
+  ByteInterval get_interval() const override { return interval_; }
+  Task<Result<BufferChain>> read_next() override;
+
+ private:
+  void adapt_read_ahead();
+  void start_batches();
+  Task<> fetch_batch(BlobExtent extent, Future<Result<BufferChain>> output);
+  Task<> renew_retention();
+  std::vector<BlobId> list_unread_blobs() const;
+
+  ReadContext& context_;
+  WriteRecord record_;
+  ByteInterval interval_;
+  BufferChain first_bytes_;
+  std::uint64_t consumed_offset_;   // In the object.
+  std::uint64_t requested_offset_;  // The end of the last batch that was started.
+  std::uint64_t read_ahead_;        // The limit of requested_offset_ - consumed_offset_.
+  std::optional<std::deque<Future<Result<BufferChain>>>> batches_;  // Absent for a small read.
+  Status status_;
+  TaskScope scope_;
+};
+
+}  // namespace dodeca

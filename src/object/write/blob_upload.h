@@ -1,0 +1,61 @@
+#pragma once
+
+#include "cluster/group_route.h"
+
+namespace dodeca {
+
+inline constexpr Duration kWriteRequestTimeout = 15s;
+
+// Consecutive encoded rows of a blob, by slot.
+using BlocksBySlot = std::array<std::vector<Block>, kSlotCount>;
+
+// Encodes one blob, and streams all but its last batch of rows to the owners. The last batch is
+// left for the stage request, so a small blob sends nothing here. Each batch stays in memory until
+// 10 counted owners have accepted it.
+class BlobUpload {
+ public:
+  // `record` names the key, the blob and the begin epoch. It must outlive the upload.
+  BlobUpload(ClusterConnection& connection, const WriteRecord& record)
+      : connection_(connection), record_(record) {}
+
+  // Suspends while the window is full.
+  Task<Status> append(Buffer data);
+  // Ends the blob and returns its last batch. Earlier batches may still be in flight.
+  BlocksBySlot take_last_batch();
+
+  std::uint64_t get_size() const { return size_; }
+  bool has_streamed_batches() const { return progress_ != nullptr; }
+  // The first failure of a batch.
+  const Status& get_status() const { return status_; }
+
+ private:
+  // Shared with the callbacks of the requests, which outlive their rounds.
+  struct Progress {
+    std::array<int, kSlotCount> pending_counts{};
+    SlotSet incomplete_slots;  // Have missed a batch.
+    int running_batch_count = 0;
+    Notifier changed;
+  };
+
+  void append_to_row(const Buffer& data);
+  void encode_current_row();
+  Task<Status> flush_batch();
+  SlotSet get_lagging_slots() const;
+  bool must_wait_for_lagging_owner() const;
+  Task<> upload_batch(BlocksBySlot batch);
+  Task<Status> run_batch_round(const GroupRoute& route, const BlocksBySlot& batch,
+                               TimePoint deadline);
+
+  ClusterConnection& connection_;
+  const WriteRecord& record_;
+  std::uint64_t size_ = 0;
+  Buffer row_;  // Its first row_size_ bytes are the current row.
+  std::size_t row_size_ = 0;
+  RowIndex row_index_ = 0;
+  BlocksBySlot batch_;
+  std::shared_ptr<Progress> progress_;
+  Status status_;
+  TaskScope scope_;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,211 @@
+#include "object/write/quorum_write.h"
+
+#include "common/index_name.h"
+
+namespace dodeca {
+namespace {
+
+constexpr Duration kProbeTimeout = 3s;
+// An owner may have to decode most of a large piece.
+constexpr Duration kRepairRequestTimeout = 120s;
+
+WriteId draw_write_id(Runtime& runtime) {
+  const auto timestamp_us = runtime.get_wall_time().time_since_epoch() / 1us;
+  return {static_cast<std::uint64_t>(std::max<std::int64_t>(timestamp_us, 0)),
+          runtime.generate_random()};
+}
+
+}  // namespace
+
+QuorumWrite::QuorumWrite(ClusterConnection& connection, ObjectKey key)
+    : connection_(connection),
+      record_{.id = draw_write_id(connection.get_runtime()), .key = std::move(key)} {
+  last_batch_receivers_.fill(kNoNode);
+}
+
+Task<Status> QuorumWrite::append(Buffer data) {
+  if (record_.begin_epoch == 0) {
+    DODECA_CO_RETURN_IF_ERROR(co_await begin_under_active_placement());
+  }
+  co_return co_await upload_.append(std::move(data));
+}
+
+Task<Status> QuorumWrite::commit(ObjectAttributes attributes) {
+  return save_version({.attributes = std::move(attributes)});
+}
+
+Task<Status> QuorumWrite::commit_tombstone() {
+  return save_version(
+      {.is_tombstone = true,
+       .attributes = {.modification_time = connection_.get_runtime().get_wall_time()}});
+}
+
+Task<Result<UploadId>> QuorumWrite::commit_new_upload(ObjectAttributes attributes) {
+  DODECA_CO_RETURN_IF_ERROR(co_await begin_under_active_placement());
+  record_.key = make_upload_key(record_.key, {record_.id, record_.begin_epoch});
+  DODECA_CO_RETURN_IF_ERROR(co_await commit(std::move(attributes)));
+  co_return record_.key.upload_id;
+}
+
+Task<Status> QuorumWrite::commit_links(std::vector<BlobReference> blobs,
+                                       ObjectAttributes attributes) {
+  record_.blobs = std::move(blobs);
+  has_links_ = true;
+  const Status status = co_await commit(std::move(attributes));
+  // Without a tag, no commit was sent.
+  if (status || has_tag_ || !has_lost_blob_) co_return status;
+  co_return make_error(ErrorCode::kFailedPrecondition, "a linked blob has fewer than {} pieces",
+                       kDataSlotCount);
+}
+
+Task<Status> QuorumWrite::commit_revision(const WriteRecord& base, RevisionKind kind,
+                                          ObjectAttributes attributes) {
+  std::vector<Revision>& revisions = revision_tag_.emplace(base.version->tag).revisions;
+  revisions.resize(to_integer(kind) + 1);
+  revisions.back() = {revisions.back().counter + 1, record_.id};
+  return commit_links(base.blobs, std::move(attributes));
+}
+
+WriteRecord QuorumWrite::get_committed_record() const {
+  WriteRecord record = record_;
+  record.version = version_;
+  record.is_staged_deletion = false;
+  return record;
+}
+
+Task<Status> QuorumWrite::begin_under_active_placement() {
+  const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
+  DODECA_CO_RETURN_IF_ERROR(co_await wait_for_placement(connection_, deadline));
+  // The epoch of an outdated map may already be below the write horizon.
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await connection_.fetch_recent_map(connection_.get_runtime().get_time() + kProbeTimeout));
+  record_.begin_epoch = connection_.get_map()->epoch;
+  co_return Status{};
+}
+
+Task<Status> QuorumWrite::save_version(Version version) {
+  DODECA_CHECK(retry_deadline_ == TimePoint{});  // A write is committed at most once.
+  if (record_.begin_epoch == 0) {
+    DODECA_CO_RETURN_IF_ERROR(co_await begin_under_active_placement());
+  }
+  DODECA_CO_RETURN_IF_ERROR(upload_.get_status());
+  version_ = std::move(version);
+  record_.is_staged_deletion = version_.is_tombstone;
+  last_batch_ = upload_.take_last_batch();
+  if (upload_.get_size() > 0) record_.blobs = {{record_.id, upload_.get_size()}};
+  scope_.spawn(run_probe());
+  Status status;
+  // The repair of linked blobs has no timeout while it advances.
+  do {
+    retry_deadline_ = connection_.get_runtime().get_time() + kRetryTimeout;
+    status =
+        co_await retry_while_fenced(connection_, record_.key, retry_deadline_,
+                                    [this](const GroupRoute& route) { return run_attempt(route); });
+  } while (!status && !has_lost_blob_ && std::exchange(has_repair_progressed_, false));
+  // A failed batch explains why the owners lack pieces.
+  co_return status || upload_.get_status() ? status : upload_.get_status();
+}
+
+Task<> QuorumWrite::run_probe() {
+  const TimePoint deadline = connection_.get_runtime().get_time() + kProbeTimeout;
+  probe_result_.set_value(co_await connection_.probe_majority(deadline));
+}
+
+// The stage and the commit of one attempt have the same changed_epoch.
+Task<Status> QuorumWrite::run_attempt(const GroupRoute& route) {
+  ++attempt_count_;
+  if (revision_tag_) highest_tag_ = {};
+  // Also without blobs: the short validation quorum relies on the staged record.
+  DODECA_CO_RETURN_IF_ERROR(co_await put_record(route, record_));
+  // A revision has an old tag, so it would revive a key whose tombstone was collected. A checkpoint
+  // advances changed_epoch, so this check holds until the commit of the same attempt.
+  if (revision_tag_ && highest_tag_.write_id != revision_tag_->write_id) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "a later write of the key has begun");
+  }
+  if (!has_tag_) {
+    DODECA_CO_RETURN_IF_ERROR(co_await probe_result_);
+    version_.tag =
+        revision_tag_.value_or(Tag{std::max(connection_.get_map()->epoch, highest_tag_.epoch),
+                                   highest_tag_.counter + 1, record_.id});
+    has_tag_ = true;
+  }
+  WriteRecord committed_record = get_committed_record();
+  DODECA_CO_RETURN_IF_ERROR(co_await put_record(route, committed_record));
+  if (has_other_versions_) send_saved_notice(route, std::move(committed_record));
+  co_return Status{};
+}
+
+Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord& record) {
+  PutWriteRequest request{.record = record, .is_repeated = attempt_count_ > 1};
+  SlotSet asked_slots;
+  SlotSet complete_slots;
+  const auto send = [&](HolderIndex slot) {
+    const Holder& owner = route.holders[slot];
+    // Requests to one owner are ordered, so blocks that are still in flight are not sent again.
+    const bool may_lack_blocks = (asked_slots - complete_slots).contains(slot);
+    asked_slots.insert(slot);
+    request.header = route.make_header(slot);
+    request.blocks.clear();
+    if (std::exchange(last_batch_receivers_[slot], owner.node) != owner.node || may_lack_blocks) {
+      request.blocks = last_batch_[slot];
+    }
+    request.should_repair = may_lack_blocks && incomplete_slots_.contains(slot) &&
+                            (has_links_ || upload_.has_streamed_batches());
+    return connection_.get_rpc_client().prepare_call(
+        owner.address, request,
+        request.should_repair ? kRepairRequestTimeout : kWriteRequestTimeout);
+  };
+  const auto handle = [&](HolderIndex slot, const PutWriteResponse& response) {
+    observe_tag(response.highest_tag, response.is_synced);
+    has_other_versions_ |= response.has_other_versions;
+    has_repair_progressed_ |= response.repair_outcome == RepairOutcome::kProgress;
+    if (response.repair_outcome == RepairOutcome::kBlobLost) {
+      has_lost_blob_ = true;
+      return ReplyOutcome::kExhausted;
+    }
+    if (response.has_pieces) {
+      complete_slots.insert(slot);
+      incomplete_slots_.erase(slot);
+    } else {
+      complete_slots.erase(slot);
+      incomplete_slots_.insert(slot);
+      last_batch_receivers_[slot] = kNoNode;
+    }
+    return response.is_synced && response.has_pieces ? ReplyOutcome::kAccepted
+                                                     : ReplyOutcome::kRetry;
+  };
+  const Status status =
+      co_await run_owner_round(connection_, route, make_round_options(route), send, handle);
+  // The fenced owners have discarded their blocks.
+  if (!status && !record.version) last_batch_receivers_.fill(kNoNode);
+  co_return status;
+}
+
+void QuorumWrite::observe_tag(const std::optional<Tag>& tag, bool is_synced) {
+  // An old disk may still hold the base of a revision after its deletion.
+  if (tag && (is_synced || !revision_tag_)) highest_tag_ = std::max(highest_tag_, *tag);
+}
+
+RoundOptions QuorumWrite::make_round_options(const GroupRoute& route) const {
+  return {.quorum_size = kWriteQuorum,
+          .eligible_slots = route.counted_slots,
+          .initial_slots = get_responsive_slots(connection_, route, kUnreachableDuration),
+          .retry_deadline = std::max(retry_deadline_, connection_.get_runtime().get_time() + 1s)};
+}
+
+// Best effort, and never repeated under a newer map: an owner that misses the notice only keeps the
+// lower versions for longer.
+void QuorumWrite::send_saved_notice(const GroupRoute& route, WriteRecord record) {
+  PutWriteRequest request{.record = std::move(record)};
+  request.record.is_saved = true;
+  const SlotSet slots = get_responsive_slots(connection_, route, kUnreachableDuration);
+  for (int slot = 0; slot < kSlotCount; ++slot) {
+    if (!slots.contains(slot)) continue;
+    request.header = route.make_header(slot);
+    connection_.get_rpc_client()
+        .prepare_call(route.holders[slot].address, request, kWriteRequestTimeout)
+        .set_callback([](const Result<PutWriteResponse>& /*reply*/) {});
+  }
+}
+
+}  // namespace dodeca

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "cluster/owner_round.h"
+#include "object/object_client.h"
+#include "object/write/blob_upload.h"
+
+namespace dodeca {
+
+// One write of one key: stage, majority probe, commit, and the "saved" notice.
+class QuorumWrite final : public ObjectWriter {
+ public:
+  QuorumWrite(ClusterConnection& connection, ObjectKey key);
+
+  Task<Status> append(Buffer data) override;
+  Task<Status> commit(ObjectAttributes attributes) override;
+  // The following require that nothing was appended.
+  Task<Status> commit_tombstone();
+  // Writes the open record of a new upload of the key, not the key itself.
+  Task<Result<UploadId>> commit_new_upload(ObjectAttributes attributes);
+  // See ObjectClient::link_blobs.
+  Task<Status> commit_links(std::vector<BlobReference> blobs, ObjectAttributes attributes);
+  // Returns kFailedPrecondition if an owner holds a later write, or has freed the blobs of `base`.
+  Task<Status> commit_revision(const WriteRecord& base, RevisionKind kind,
+                               ObjectAttributes attributes);
+  const ObjectKey& get_key() const { return record_.key; }
+  WriteId get_id() const { return record_.id; }
+  // Requires: the write has a tag, as it has after a successful commit.
+  WriteRecord get_committed_record() const;
+
+ private:
+  Task<Status> begin_under_active_placement();
+  Task<Status> save_version(Version version);
+  Task<> run_probe();
+  Task<Status> run_attempt(const GroupRoute& route);
+  Task<Status> put_record(const GroupRoute& route, const WriteRecord& record);
+  void observe_tag(const std::optional<Tag>& tag, bool is_synced);
+  RoundOptions make_round_options(const GroupRoute& route) const;
+  void send_saved_notice(const GroupRoute& route, WriteRecord record);
+
+  ClusterConnection& connection_;
+  WriteRecord record_;  // In the staged state.
+  BlobUpload upload_{connection_, record_};
+  BlocksBySlot last_batch_;
+  std::array<NodeId, kSlotCount> last_batch_receivers_;  // kNoNode if it must be sent.
+  SlotSet incomplete_slots_;                             // Have reported missing pieces.
+
+  Version version_;
+  bool has_tag_ = false;
+  Tag highest_tag_;
+  std::optional<Tag> revision_tag_;
+  int attempt_count_ = 0;
+  bool has_other_versions_ = false;
+  bool has_links_ = false;
+  bool has_repair_progressed_ = false;  // Of links, since retry_deadline_ was set.
+  bool has_lost_blob_ = false;
+  TimePoint retry_deadline_;
+  Future<Status> probe_result_;
+  TaskScope scope_;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,196 @@
+#pragma once
+
+// The requests that storage nodes serve.
+
+#include "codec/stored_block.h"
+#include "common/summary_tree.h"
+#include "common/write_record.h"
+#include "protocol/method_id.h"
+
+namespace dodeca {
+
+// The largest number of blocks in one request or response.
+inline constexpr RowIndex kMaxBlocksPerMessage = 16;
+
+// The epoch fence. A node whose changed_epoch for the group is lower first fetches the map. A node
+// whose changed_epoch is higher, before or after it executes the request, returns kStaleEpoch. So
+// all successful replies to one header were produced under the same changed_epoch.
+struct ShardHeader {
+  ShardId shard;
+  Epoch changed_epoch = 0;
+};
+
+// Stores blocks of a blob that is still being uploaded. Counts toward no quorum, and is fenced only
+// if the node does not own the slot. May return before the blocks are durable: only has_pieces of
+// the later stage vouches for them.
+struct PutBlocksRequest {
+  static constexpr MethodId kMethod = MethodId::kPutBlocks;
+  using Response = EmptyResponse;
+
+  ShardHeader header;
+  BlobId blob;
+  Epoch begin_epoch = 0;
+  std::vector<Block> blocks;
+};
+
+// The result of the repair that a writer has asked for, if pieces are still missing.
+enum class RepairOutcome : std::uint8_t {
+  kNoProgress,
+  kProgress,  // The owner has repaired some linked blobs, and continues in the next request.
+  kBlobLost,  // A linked blob has fewer than 8 pieces.
+};
+
+struct PutWriteResponse {
+  bool is_synced = false;
+  // Every block of the write's blobs is durable, or a saved higher version supersedes the write.
+  bool has_pieces = false;
+  std::optional<Tag> highest_tag;   // Of the key, after the request.
+  bool has_other_versions = false;  // The key has a version besides this write's.
+  RepairOutcome repair_outcome = RepairOutcome::kNoProgress;
+};
+
+// Merges `record` into the owner's durable state. By the state of the record this is a stage, a
+// commit or write-back, or a "saved" notice. It is idempotent. An owner that lacks pieces of the
+// record repairs them in the background.
+struct PutWriteRequest {
+  static constexpr MethodId kMethod = MethodId::kPutWrite;
+  static constexpr bool kIsRelayed = true;
+  using Response = PutWriteResponse;
+
+  ShardHeader header;
+  WriteRecord record;
+  std::vector<Block> blocks;  // Of the blob whose id is record.id.
+  // The writer waits for this owner: it tries to repair missing pieces before it replies.
+  bool should_repair = false;
+  // Distinguishes a write-back from a commit, which the write horizon and a bucket's deletion mark
+  // refuse. A write-back or notice must keep the changed_epoch at which its record was seen.
+  bool is_write_back = false;
+  // The owner may have stored the record under an earlier map. It then replies without a sync.
+  bool is_repeated = false;
+};
+
+struct GetTagResponse {
+  bool is_synced = false;
+  std::optional<Tag> highest_tag;
+  bool has_staged_writes = false;  // A write of the key is staged, and not known to be committed.
+};
+
+// Validates a cached version.
+struct GetTagRequest {
+  static constexpr MethodId kMethod = MethodId::kGetTag;
+  static constexpr bool kIsRelayed = true;
+  using Response = GetTagResponse;
+
+  ShardHeader header;
+  ObjectKey key;
+};
+
+// A byte range of an object whose size the requester may not know.
+struct ByteRange {
+  // If `offset` is empty, the range is the last `length` bytes. Both are clipped to the object.
+  std::optional<std::uint64_t> offset = 0;
+  std::uint64_t length = UINT64_MAX;
+};
+
+struct ByteInterval {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+
+  bool operator==(const ByteInterval&) const = default;
+};
+
+// The result is empty if `range` selects no byte.
+constexpr ByteInterval resolve_range(const ByteRange& range, std::uint64_t object_size) {
+  const std::uint64_t begin = range.offset ? std::min(*range.offset, object_size)
+                                           : object_size - std::min(range.length, object_size);
+  return {begin, begin + std::min(range.length, object_size - begin)};
+}
+
+struct ReadResponse {
+  bool is_synced = false;
+  std::optional<WriteRecord> record;  // The highest version of the key.
+  bool has_pieces = false;            // The owner holds every block of the record's blobs.
+  // Intact blocks, by ascending row, of the blob that contains the first byte of the range.
+  std::vector<Block> blocks;
+  bool omits_blob_list = false;        // Of `record`, because of ReadRequest::max_blob_count.
+  std::vector<StoredRun> stored_runs;  // May replace `blocks`. Keep it last, to save a send.
+};
+
+// Step 1 of a read. Returns the blocks of up to `max_row_count` rows from the start of `range`.
+struct ReadRequest {
+  static constexpr MethodId kMethod = MethodId::kRead;
+  static constexpr bool kIsRelayed = true;
+  using Response = ReadResponse;
+
+  ShardHeader header;
+  ObjectKey key;
+  ByteRange range;
+  RowIndex max_row_count = 0;
+  std::uint32_t max_blob_count = UINT32_MAX;  // A longer blob list is omitted.
+  bool accepts_stored_runs = false;           // See GetBlocksRequest.
+};
+
+struct GetBlocksResponse {
+  std::vector<Block> blocks;  // The requested blocks that are present and intact, by ascending row.
+  std::vector<StoredRun> stored_runs;  // May replace `blocks`. Keep it last, to save a send.
+};
+
+// Served by the owner and the previous holder of the slot. Blocks are immutable and verified, so
+// header.changed_epoch is only a lower bound. Any request, also one with no rows,
+// keeps a superseded blob readable for another kBlobRetention.
+struct GetBlocksRequest {
+  static constexpr MethodId kMethod = MethodId::kGetBlocks;
+  using Response = GetBlocksResponse;
+
+  ShardHeader header;
+  BlobId blob;
+  RowIndex first_row = 0;
+  RowIndex row_count = 0;
+  // The holder may send cached blocks without reading them. If one is corrupt, the requester asks
+  // for it again without this flag, which makes the holder discard and repair it.
+  bool accepts_stored_runs = false;
+};
+
+inline constexpr Duration kBlobRetention = 30s;
+
+struct LocateResponse {
+  bool is_synced = false;
+  std::optional<WriteRecord> record;  // The highest version of the key.
+  bool has_verified_pieces = false;   // Every block of the record was read and is intact.
+};
+
+struct LocateRequest {
+  static constexpr MethodId kMethod = MethodId::kLocate;
+  using Response = LocateResponse;
+
+  ShardHeader header;
+  ObjectKey key;
+};
+
+struct AuditResponse {
+  std::uint64_t record_count = 0;
+  std::uint64_t verified_bytes = 0;
+  std::vector<ObjectKey> damaged_keys;  // A block was missing or corrupt.
+  std::optional<WriteId> next_cursor;   // Empty after the last page.
+  std::vector<ObjectKey> lost_keys;     // The damaged keys that cannot be decoded.
+  bool has_missing_sources = false;     // It may not know the records of every other owner.
+};
+
+// Reads and verifies one page of the version records of an owner's shard. For the first page, the
+// owner first pulls the records of all 11 other owners, and fails if one does not reply.
+struct AuditRequest {
+  static constexpr MethodId kMethod = MethodId::kAudit;
+  using Response = AuditResponse;
+
+  ShardHeader header;
+  std::optional<WriteId> cursor;
+  bool allows_missing_sources = false;  // A failed pull is reported instead of returned.
+};
+
+// Tests the connection to a node.
+struct PingRequest {
+  static constexpr MethodId kMethod = MethodId::kPing;
+  using Response = EmptyResponse;
+};
+
+}  // namespace dodeca

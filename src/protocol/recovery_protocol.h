@@ -1,0 +1,37 @@
+#pragma once
+
+// The requests that storage nodes serve for the recovery of the monitors, also while they are not
+// registered. docs/monitor-recovery.md explains the procedure.
+
+#include "protocol/monitor_protocol.h"
+
+namespace dodeca {
+
+struct SurveyResponse {
+  std::string name;
+  DiskId disk_id{};
+  PlacementId placement_id{};  // Of the node's map.
+  Epoch epoch = 0;             // Of the node's map.
+  Epoch seal_epoch = 0;
+};
+
+// With a seal_epoch, the node durably stops accepting maps below it. It returns kFailedPrecondition
+// unless seal_epoch exceeds both its present one and the epoch of its map, so at most one recovery
+// can seal a node at one epoch. A node with another placement_id replies and is not sealed.
+struct SurveyNodeRequest {
+  static constexpr MethodId kMethod = MethodId::kSurveyNode;
+  using Response = SurveyResponse;
+
+  PlacementId placement_id{};
+  std::optional<Epoch> seal_epoch;
+};
+
+// Gives the node the recovered map, which names the new monitor. Returns when it is durable.
+struct InstallMapRequest {
+  static constexpr MethodId kMethod = MethodId::kInstallMap;
+  using Response = EmptyResponse;
+
+  MapUpdate update;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "protocol/admin_protocol.h"
+
+namespace dodeca {
+
+// Returns "0.1.0 (2 monitors, 240 nodes), 0.2.0 (3 monitors)", without the unknown versions.
+std::string format_versions(const ClusterStatus& status);
+
+}  // namespace dodeca

@@ -1,0 +1,228 @@
+#pragma once
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <set>
+
+#include "store/index/index_access.h"
+
+namespace dodeca::store {
+
+// A write-back cache of some key ranges of the Index, which evicts by second chance. A lookup
+// touches the hash table and one allocation, which holds both the key and the value. References
+// stay valid until trim_cache or mark_clean.
+template <class Value>
+class CachedTable {
+ public:
+  // Clients choose keys, so they must not know `hash_seed`.
+  CachedTable(Index& index, FailureLatch& failure, std::size_t max_clean_bytes,
+              std::uint64_t hash_seed)
+      : index_(index), failure_(failure), max_clean_bytes_(max_clean_bytes), seed_(hash_seed) {}
+
+  // Loads the table, which consists of the keys with `prefixes`, as far as it fits. If it does, no
+  // lookup reads the index until the first eviction. Requires: the cache is empty.
+  void load_table(std::initializer_list<KeyPrefix> prefixes) {
+    is_complete_ = true;
+    for (const KeyPrefix prefix : prefixes) {
+      scan_index(index_, failure_, make_table_range(prefix),
+                 [&](std::string_view key, std::string_view bytes) {
+                   Slot& slot = insert_slot(hash_key(key));
+                   decode_slot(slot, bytes);
+                   link_clean_slot(slot);
+                   trim_cache();
+                   return is_complete_;
+                 });
+    }
+  }
+
+  // Whether a lookup of `key` would read the index.
+  bool needs_read(std::string_view key) const {
+    return !is_complete_ && !slots_.contains(hash_key(key));
+  }
+  // A caller that knows that the index lacks `key` passes may_be_stored=false.
+  const Value& get_value(std::string_view key, bool may_be_stored = true) {
+    Slot& slot = load_slot(key, may_be_stored);
+    if (!slot.is_dirty && !slot.is_linked()) link_clean_slot(slot);
+    return slot.value;
+  }
+  Value& modify_value(std::string_view key, bool may_be_stored = true) {
+    Slot& slot = load_slot(key, may_be_stored);
+    if (!std::exchange(slot.is_dirty, true)) unsorted_dirty_slots_.push_back(&slot);
+    return slot.value;
+  }
+
+  // Calls visitor(key, value) for the non-empty values in `range` until it returns false. The
+  // visitor must not modify this table.
+  template <class Visitor>
+  void scan_range(const KeyRange& range, const Visitor& visitor) {
+    sorted_dirty_slots_.insert(unsorted_dirty_slots_.begin(), unsorted_dirty_slots_.end());
+    unsorted_dirty_slots_.clear();
+    const auto visit_value = [&](std::string_view key, const Value& value) {
+      return value.is_empty() || visitor(key, value);
+    };
+    scan_with_changes(
+        index_, failure_, range, sorted_dirty_slots_,
+        [](const Slot* slot) { return slot->get_key(); },
+        [&](const Slot* slot) { return visit_value(slot->get_key(), slot->value); },
+        [&](std::string_view key, std::string_view bytes) {
+          return visit_value(key, decode_value<Value>(bytes, failure_));
+        });
+  }
+
+  std::size_t get_dirty_count() const {
+    return unsorted_dirty_slots_.size() + sorted_dirty_slots_.size();
+  }
+  // Appends in key order. A value that was created and emptied
+  // since the last mark_clean leaves no tombstone.
+  void collect_updates(IndexBatch& batch) {
+    std::ranges::copy(sorted_dirty_slots_, std::back_inserter(unsorted_dirty_slots_));
+    sorted_dirty_slots_.clear();
+    std::sort(unsorted_dirty_slots_.begin(), unsorted_dirty_slots_.end(), KeyOrder());
+    for (const Slot* slot : unsorted_dirty_slots_) {
+      if (!slot->value.is_empty()) {
+        add_encoded_value(batch, slot->get_key(), slot->value);
+      } else if (slot->is_stored) {
+        batch.add_update({slot->get_key(), std::nullopt});
+      }
+    }
+  }
+  // Requires: the result of collect_updates was applied, and the table was not used since.
+  void mark_clean() {
+    for (Slot* slot : unsorted_dirty_slots_) {
+      if (slot->value.is_empty()) {
+        erase_slot(*slot);
+        continue;
+      }
+      slot->is_dirty = false;
+      slot->is_stored = true;
+      unlink_slot(*slot);
+      link_clean_slot(*slot);
+    }
+    unsorted_dirty_slots_.clear();
+  }
+  void trim_cache() {
+    while (clean_bytes_ > max_clean_bytes_) {
+      Slot& slot = clean_slots_.front();
+      unlink_slot(slot);
+      if (slot.is_dirty) continue;
+      if (slot.was_used) {
+        link_clean_slot(slot);
+      } else {
+        is_complete_ &= !slot.is_stored;
+        erase_slot(slot);
+      }
+    }
+  }
+
+ private:
+  // The key follows in the same allocation. A clean slot is linked into clean_slots_, and a dirty
+  // one may still be.
+  struct Slot : UnlinkingListHook {
+    std::string_view get_key() const { return {reinterpret_cast<const char*>(this + 1), key_size}; }
+
+    std::uint32_t key_size = 0;
+    std::uint32_t weight = 0;  // Its share of clean_bytes_.
+    bool is_stored = false;
+    bool is_dirty = false;
+    bool was_used = false;  // Since it was linked.
+    Value value;
+  };
+  struct SlotDeleter {
+    void operator()(Slot* slot) const {
+      std::destroy_at(slot);
+      ::operator delete(slot);
+    }
+  };
+  struct HashedKey {
+    std::uint64_t hash;
+    std::string_view key;
+
+    std::string_view get_key() const { return key; }
+  };
+  // The hash is beside the pointer, so that a rehash touches no slot.
+  struct HashedSlot {
+    std::uint64_t hash;
+    std::unique_ptr<Slot, SlotDeleter> slot;
+
+    std::string_view get_key() const { return slot->get_key(); }
+  };
+  struct StoredHash {
+    using is_transparent = void;
+    using is_avalanching = void;
+    std::size_t operator()(const auto& hashed) const { return hashed.hash; }
+  };
+  struct KeyEquality {
+    using is_transparent = void;
+    bool operator()(const auto& left, const auto& right) const {
+      return left.hash == right.hash && left.get_key() == right.get_key();
+    }
+  };
+  struct KeyOrder {
+    using is_transparent = void;
+    bool operator()(const Slot* left, const Slot* right) const {
+      return left->get_key() < right->get_key();
+    }
+    bool operator()(const Slot* left, std::string_view key) const { return left->get_key() < key; }
+  };
+  // The hash table at its lowest load, and the rounding of the allocator.
+  static constexpr std::size_t kSlotOverheadBytes = 64;
+
+  HashedKey hash_key(std::string_view key) const {
+    return {XXH3_64bits_withSeed(key.data(), key.size(), seed_), key};
+  }
+  Slot& load_slot(std::string_view key, bool may_be_stored) {
+    const HashedKey hashed_key = hash_key(key);
+    if (const auto position = slots_.find(hashed_key); position != slots_.end()) {
+      position->slot->was_used = true;
+      return *position->slot;
+    }
+    Slot& slot = insert_slot(hashed_key);
+    if (may_be_stored && !is_complete_) {
+      const auto bytes = index_.get(key);
+      if (!bytes) failure_.set_error(bytes.error());
+      if (bytes && *bytes) decode_slot(slot, **bytes);
+    }
+    return slot;
+  }
+  Slot& insert_slot(const HashedKey& hashed_key) {
+    Slot* slot = new (::operator new(sizeof(Slot) + hashed_key.key.size())) Slot;
+    slot->key_size = hashed_key.key.size();
+    std::ranges::copy(hashed_key.key, reinterpret_cast<char*>(slot + 1));
+    slots_.insert(HashedSlot{hashed_key.hash, {slot, {}}});
+    return *slot;
+  }
+  void decode_slot(Slot& slot, std::string_view bytes) {
+    slot.value = decode_value<Value>(bytes, failure_);
+    slot.is_stored = true;
+  }
+  void erase_slot(Slot& slot) {
+    unlink_slot(slot);
+    slots_.erase(slots_.find(hash_key(slot.get_key())));
+  }
+  void link_clean_slot(Slot& slot) {
+    slot.weight = sizeof(Slot) + slot.key_size + slot.value.get_heap_size() + kSlotOverheadBytes;
+    slot.was_used = false;
+    clean_bytes_ += slot.weight;
+    clean_slots_.push_back(slot);
+  }
+  void unlink_slot(Slot& slot) {
+    clean_bytes_ -= std::exchange(slot.weight, 0);
+    slot.unlink();
+  }
+
+  Index& index_;
+  FailureLatch& failure_;
+  const std::size_t max_clean_bytes_;
+  const std::uint64_t seed_;
+  std::size_t clean_bytes_ = 0;
+  bool is_complete_ = false;  // Every key of the index has a slot.
+  UnlinkingList<Slot> clean_slots_;
+  boost::unordered_flat_set<HashedSlot, StoredHash, KeyEquality> slots_;
+  // Only a scan needs the order, so it moves the dirty slots from the first to the second.
+  std::vector<Slot*> unsorted_dirty_slots_;
+  std::set<Slot*, KeyOrder> sorted_dirty_slots_;
+};
+
+}  // namespace dodeca::store

@@ -1,0 +1,427 @@
+#include "store/index/catalog.h"
+
+#include <boost/range/algorithm_ext/erase.hpp>
+
+#include "common/rare_path.h"
+#include "store/index/upload_parts.h"
+
+namespace dodeca::store {
+namespace {
+
+constexpr std::size_t kEntriesPerStep = 128;
+constexpr std::size_t kMaxChangedGroupCount = 1 << 18;
+
+KeyVersion get_key_version(const WriteRecord& record) { return {record.version->tag, record.id}; }
+
+Status check_same_write(const WriteRecord& stored, const WriteRecord& record) {
+  const bool has_other_tag =
+      stored.version && record.version && stored.version->tag != record.version->tag;
+  if (stored.key == record.key && stored.blobs == record.blobs && !has_other_tag) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "write_id={:x}-{:x} is stored with another key, blob list or tag",
+                    record.id.timestamp_us, record.id.random);
+}
+
+bool is_removal(const LogRecord& record) {
+  const auto* mutation = std::get_if<ShardMutation>(&record.mutation);
+  return mutation != nullptr && !mutation->marks;
+}
+
+}  // namespace
+
+template <class Change>
+void Catalog::update_blob(ShardStatus& shard, const BlobId& id, const Change& change) {
+  const GroupId group = shard.id.group;
+  BlobEntry& blob = tables_.modify_entry(group, id).blob;
+  const bool was_unlinked = blob.is_unlinked();
+  const std::uint64_t old_row_count = blob.links.empty() ? 0 : find_first_missing_row(blob.extents);
+  const std::size_t old_link_count = blob.links.size();
+  change(blob);
+  if (blob.is_unlinked() != was_unlinked) {
+    set_garbage(shard, KeyPrefix::kUnlinked, blob.begin_epoch, id, !was_unlinked);
+  }
+  // A change affects either the links or the extents.
+  if (blob.links.empty() || blob.links.size() != old_link_count) return;
+  const std::uint64_t row_count = find_first_missing_row(blob.extents);
+  for (const BlobLink& link : blob.links) {
+    const bool is_complete = row_count >= link.row_count;
+    if (is_complete == (old_row_count >= link.row_count)) continue;
+    std::optional<WriteEntry>& write = tables_.modify_entry(group, link.write).write;
+    if (!write) continue;  // The write is being inserted, or an index read has failed.
+    write->incomplete_blob_count += is_complete ? -1 : 1;
+    if (write->incomplete_blob_count == (is_complete ? 0 : 1)) {
+      set_incomplete(shard, link.write, !is_complete);
+    }
+  }
+}
+
+Result<MutationResult> Catalog::apply_record(const LogRecord& record,
+                                             const RecordLocation& location,
+                                             std::uint64_t end_offset,
+                                             const std::vector<Extent>& extents) {
+  DODECA_RETURN_IF_ERROR(failure_.get_status());
+  Result<MutationResult> result = apply_mutation(record, location, extents);
+  tables_.advance_position(location, end_offset);
+  tables_.limit_memory();
+  DODECA_RETURN_IF_ERROR(failure_.get_status());
+  return result;
+}
+
+Result<MutationResult> Catalog::apply_mutation(const LogRecord& record,
+                                               const RecordLocation& location,
+                                               const std::vector<Extent>& extents) {
+  MutationResult result;
+  if (record.is_relocation && !is_rebuilding()) {
+    count_rare_path("compaction relocates a record");
+    apply_relocation(record, location, extents);
+    return result;
+  }
+  DODECA_RETURN_IF_ERROR(advance_generation(record));
+  GroupEntry& group = tables_.groups.modify_value(record.shard.group);
+  if (is_removal(record)) {
+    tables_.move_record(group.location, location);
+    return result;
+  }
+  // Only in a replay: the removal finished before this record, but its steps are not logged.
+  while (group.shard && group.shard->is_being_removed && !failure_.has_failed()) {
+    advance_removal(record.shard.group);
+  }
+  DODECA_RETURN_IF_ERROR(tables_.check_shard(record.shard));
+  if (!group.shard) mark_changed(group.shard.emplace(ShardStatus{.id = record.shard}));
+  ShardStatus& shard = modify_shard(record.shard.group);
+
+  if (const auto* write = std::get_if<WriteMutation>(&record.mutation)) {
+    return apply_write(shard, write->write, location, extents)
+        .map([](const PutWriteResult& outcome) { return MutationResult{outcome}; });
+  }
+  if (const auto* blocks = std::get_if<BlocksMutation>(&record.mutation)) {
+    result.added_bytes = apply_blocks(shard, *blocks, extents);
+  } else {
+    shard.marks = *std::get<ShardMutation>(record.mutation).marks;
+    tables_.move_record(group.location, location);
+  }
+  return result;
+}
+
+Status Catalog::advance_generation(const LogRecord& record) {
+  const GroupId id = record.shard.group;
+  const std::uint64_t generation = tables_.groups.get_value(id).generation;
+  if (record.generation == generation) return {};
+  if (record.generation < generation) {
+    return make_error(ErrorCode::kFailedPrecondition, "group={} slot={} is being removed",
+                      to_integer(id), record.shard.slot);
+  }
+  if (is_removal(record) && !record.is_relocation && record.generation == generation + 1) {
+    const ShardStatus* shard = tables_.find_shard(id);
+    if (shard != nullptr && !shard->is_being_removed) {
+      DODECA_RETURN_IF_ERROR(tables_.check_shard(record.shard));
+    }
+  }
+  GroupEntry& group = tables_.groups.modify_value(id);
+  group.generation = record.generation;
+  if (group.shard) group.shard->is_being_removed = true;
+  retained_blobs_.release_group(id);
+  return {};
+}
+
+void Catalog::apply_relocation(const LogRecord& record, const RecordLocation& location,
+                               const std::vector<Extent>& extents) {
+  const GroupId group = record.shard.group;
+  if (record.generation != tables_.groups.get_value(group).generation) return;
+  if (const auto* mutation = std::get_if<ShardMutation>(&record.mutation)) {
+    const ShardStatus* shard = tables_.find_shard(group);
+    const bool has_marks = shard != nullptr && !shard->is_being_removed;
+    if (mutation->marks == (has_marks ? std::optional(shard->marks) : std::nullopt)) {
+      tables_.move_record(tables_.groups.modify_value(group).location, location);
+    }
+    return;
+  }
+  if (tables_.find_shard(group) == nullptr) return;
+  const WriteId& id = *record.find_id();
+  const IdEntry& entry = tables_.get_entry(group, id);
+  if (const auto* mutation = std::get_if<WriteMutation>(&record.mutation)) {
+    if (entry.write && entry.write->state == mutation->write.get_state()) {
+      tables_.move_record(tables_.modify_entry(group, id).write->location, location);
+    }
+  } else if (!entry.blob.extents.empty()) {
+    add_extents(modify_shard(group), id, entry.blob.begin_epoch, extents);
+  }
+}
+
+Result<PutWriteResult> Catalog::apply_write(ShardStatus& shard, const WriteRecord& record,
+                                            const RecordLocation& location,
+                                            const std::vector<Extent>& extents) {
+  const GroupId group = shard.id.group;
+  const WriteId id = record.id;
+  IdEntry& entry = tables_.modify_entry(group, id);
+  if (entry.write) {
+    DODECA_RETURN_IF_ERROR(check_same_write(tables_.decode_record(*entry.write), record));
+  }
+  ObjectKeyEntry& key = tables_.object_keys.modify_value(make_object_key(record.key, group));
+  PutWriteResult result{.is_superseded = record.version && key.is_lowest_saved &&
+                                         get_key_version(record) < key.versions.front()};
+  result.is_superseded |= is_part_of_closed_upload(tables_, group, record.key);
+  if (!entry.write && !result.is_superseded) {
+    insert_write(shard, key, record, location, extents);
+  } else {
+    add_extents(shard, id, record.begin_epoch, extents);
+    if (result.is_superseded) {
+      remove_write(shard, id);
+      for (const BlobReference& blob : record.blobs) release_blob_if_unlinked(shard, blob.id);
+    } else {
+      advance_write(shard, key, *entry.write, record, location);
+    }
+  }
+  update_garbage_epoch(shard, record.key, key, id);
+  update_lowest_versions(shard, record.key, key);
+  result.has_pieces = entry.write && entry.write->incomplete_blob_count == 0;
+  if (!key.versions.empty()) result.highest_tag = key.versions.back().tag;
+  result.has_other_versions =
+      key.versions.size() > 1 || (!key.versions.empty() && key.versions[0].id != id);
+  return result;
+}
+
+std::uint64_t Catalog::apply_blocks(ShardStatus& shard, const BlocksMutation& mutation,
+                                    const std::vector<Extent>& extents) {
+  const bool lacks_link =
+      mutation.requires_link && tables_.get_entry(shard.id.group, mutation.blob).blob.links.empty();
+  if (lacks_link && !is_rebuilding()) return 0;
+  const std::uint64_t added_bytes =
+      add_extents(shard, mutation.blob, mutation.begin_epoch, extents);
+  if (lacks_link) release_blob_if_unlinked(shard, mutation.blob);
+  return added_bytes;
+}
+
+void Catalog::insert_write(ShardStatus& shard, ObjectKeyEntry& key, const WriteRecord& record,
+                           const RecordLocation& location, const std::vector<Extent>& extents) {
+  const GroupId group = shard.id.group;
+  // In this order, a write that brings its blocks enters neither the unlinked nor the incomplete
+  // set, and a blob that it shares with a superseded version is not freed.
+  for (const BlobReference& reference : record.blobs) {
+    update_blob(shard, reference.id, [&](BlobEntry& blob) {
+      blob.links.push_back({record.id, get_row_count(reference.size)});
+    });
+  }
+  add_extents(shard, record.id, record.begin_epoch, extents);
+  if (record.version) {
+    register_version(shard, key, record);
+  } else {
+    ++key.staged_write_count;
+  }
+  set_part_write_present(tables_, group, record, true);
+
+  WriteEntry& write = tables_.modify_entry(group, record.id).write.emplace();
+  write.incomplete_blob_count = std::ranges::count_if(record.blobs, [&](const BlobReference& blob) {
+    return find_first_missing_row(tables_.get_entry(group, blob.id).blob.extents) <
+           get_row_count(blob.size);
+  });
+  if (write.incomplete_blob_count > 0) set_incomplete(shard, record.id, true);
+  update_summaries(shard, {record.id, record.get_state()}, 1);
+  tables_.move_record(write.location, location);
+  write.set_record(record);
+}
+
+void Catalog::advance_write(ShardStatus& shard, ObjectKeyEntry& key, WriteEntry& write,
+                            const WriteRecord& record, const RecordLocation& location) {
+  if (record.get_state() < write.state) return;
+  tables_.move_record(write.location, location);
+  if (record.get_state() == write.state) return;
+  update_summaries(shard, {record.id, write.state}, -1);
+  update_summaries(shard, {record.id, record.get_state()}, 1);
+  if (write.state == WriteState::kStaged) --key.staged_write_count;
+  register_version(shard, key, record);
+  write.set_record(record);
+}
+
+void Catalog::remove_write(ShardStatus& shard, WriteId id, bool keeps_blobs) {
+  const GroupId group = shard.id.group;
+  std::optional<WriteEntry> write = std::exchange(tables_.modify_entry(group, id).write, {});
+  if (!write) return;
+  const WriteRecord record = tables_.decode_record(*write);
+  tables_.move_record(write->location, {});
+  if (write->incomplete_blob_count > 0) set_incomplete(shard, id, false);
+  if (write->garbage_epoch)
+    set_garbage(shard, KeyPrefix::kGarbageWrite, *write->garbage_epoch, id, false);
+  update_summaries(shard, {id, record.get_state()}, -1);
+  set_part_write_present(tables_, group, record, false);
+  ObjectKeyEntry& key = tables_.object_keys.modify_value(make_object_key(record.key, group));
+  if (record.version) {
+    boost::remove_erase(key.versions, get_key_version(record));
+    if (record.is_saved) key.is_lowest_saved = false;
+    update_part_garbage_epochs(shard, record);
+  } else {
+    --key.staged_write_count;
+  }
+  for (const BlobReference& reference : record.blobs) {
+    update_blob(shard, reference.id, [&](BlobEntry& blob) {
+      boost::remove_erase_if(blob.links, [&](const BlobLink& link) { return link.write == id; });
+    });
+    if (!keeps_blobs) release_blob_if_unlinked(shard, reference.id);
+  }
+}
+
+void Catalog::register_version(ShardStatus& shard, ObjectKeyEntry& key, const WriteRecord& record) {
+  const KeyVersion version = get_key_version(record);
+  auto position = std::ranges::lower_bound(key.versions, version);
+  if (position == key.versions.end() || *position != version) {
+    position = key.versions.insert(position, version);
+    update_part_garbage_epochs(shard, record);
+  }
+  if (!record.is_saved) return;
+  if (record.key.kind == KeyKind::kUpload && record.version->is_tombstone) {
+    for (const WriteId& id : query_part_writes(tables_, shard.id.group, record.key.upload_id)) {
+      remove_write(shard, id);
+    }
+  }
+  for (const KeyVersion& lower : std::vector(key.versions.begin(), position)) {
+    remove_write(shard, lower.id);
+  }
+  key.is_lowest_saved = true;
+}
+
+void Catalog::update_summaries(ShardStatus& shard, const WriteSummary& write, int count_delta) {
+  const std::uint64_t hash_delta = hash_write_summary(write) * count_delta;
+  shard.root_hash += hash_delta;
+  shard.write_count += count_delta;
+  tables_.summaries.add_delta(shard.id.group, write.id, {hash_delta, std::uint64_t(count_delta)});
+  mark_changed(shard);
+}
+
+void Catalog::set_incomplete(ShardStatus& shard, const WriteId& id, bool is_incomplete) {
+  const GroupId group = shard.id.group;
+  tables_.id_sets.set_membership(make_id_key(KeyPrefix::kIncomplete, group, id), is_incomplete);
+  shard.incomplete_write_count += is_incomplete ? 1 : -1;
+  if (!is_incomplete) return;
+  WriteId& lower_bound = get_incomplete_lower_bound(group);
+  if (shard.incomplete_write_count == 1 || id < lower_bound) lower_bound = id;
+  mark_changed(shard);
+}
+
+void Catalog::mark_changed(const ShardStatus& shard) {
+  if (shard.is_being_removed) return;
+  // A replay takes the groups only at its end.
+  if (changed_groups_.size() >= kMaxChangedGroupCount) changed_groups_ = take_changed_groups();
+  if (changed_groups_.empty() || changed_groups_.back() != shard.id.group) {
+    changed_groups_.push_back(shard.id.group);
+  }
+}
+
+std::vector<GroupId> Catalog::take_changed_groups() {
+  std::ranges::sort(changed_groups_);
+  changed_groups_.erase(std::ranges::unique(changed_groups_).begin(), changed_groups_.end());
+  return std::exchange(changed_groups_, {});
+}
+
+void Catalog::account_extents(ShardStatus& shard, const ExtentChange& change) {
+  for (const Extent& extent : change.added) {
+    tables_.segments.modify_value(extent.segment).live_bytes += extent.get_live_bytes();
+    shard.piece_bytes += extent.rows.get_data_size();
+  }
+  for (const Extent& extent : change.removed) {
+    tables_.segments.modify_value(extent.segment).live_bytes -= extent.get_live_bytes();
+    shard.piece_bytes -= extent.rows.get_data_size();
+  }
+}
+
+std::uint64_t Catalog::add_extents(ShardStatus& shard, const BlobId& id, Epoch begin_epoch,
+                                   const std::vector<Extent>& extents) {
+  if (extents.empty()) return 0;
+  const std::uint64_t old_bytes = shard.piece_bytes;
+  update_blob(shard, id, [&](BlobEntry& blob) {
+    if (blob.extents.empty()) blob.begin_epoch = begin_epoch;
+    // The later copy of a row wins, since the earlier one may be corrupt or being compacted.
+    for (const Extent& extent : extents)
+      account_extents(shard, insert_extent(blob.extents, extent));
+  });
+  return std::max(shard.piece_bytes, old_bytes) - old_bytes;
+}
+
+void Catalog::release_blob_if_unlinked(ShardStatus& shard, const BlobId& id) {
+  if (!tables_.get_entry(shard.id.group, id).blob.is_unlinked()) return;
+  if (shard.is_being_removed) {
+    take_extents(shard, id);
+  } else if (is_rebuilding()) {
+    tables_.modify_entry(shard.id.group, id).blob.was_released = true;
+  } else {
+    retained_blobs_.retain_blob(shard.id.group, id, take_extents(shard, id));
+  }
+}
+
+ExtentList Catalog::take_extents(ShardStatus& shard, const BlobId& id) {
+  ExtentChange change;
+  update_blob(shard, id, [&](BlobEntry& blob) {
+    change.removed.swap(blob.extents);
+    blob.was_released = false;
+  });
+  account_extents(shard, change);
+  return std::move(change.removed);
+}
+
+void Catalog::discard_extent(GroupId group, const BlobId& blob, const Extent& damaged_extent) {
+  const RowRun& rows = damaged_extent.rows;
+  const ExtentList stored_extents =
+      clip_extents(tables_.get_entry(group, blob).blob.extents, rows.first_row, rows.get_end_row());
+  for (const Extent& extent : stored_extents) {
+    if (extent != damaged_extent.get_slice(extent.rows.first_row, extent.rows.get_end_row())) {
+      continue;
+    }
+    count_rare_path("store discards a corrupt block");
+    ShardStatus& shard = modify_shard(group);
+    update_blob(shard, blob, [&](BlobEntry& entry) {
+      account_extents(shard, erase_rows(entry.extents, extent.rows));
+      entry.has_discarded_rows = true;
+    });
+  }
+  tables_.limit_memory();
+}
+
+bool Catalog::advance_removal(GroupId group) {
+  WriteId& cursor = removal_cursors_[group];
+  std::vector<WriteId> ids;
+  tables_.entries.scan_range(make_id_range(KeyPrefix::kEntry, group, cursor),
+                             [&](std::string_view key, const IdEntry& /*entry*/) {
+                               ids.push_back(parse_trailing_id(key));
+                               return ids.size() < kEntriesPerStep;
+                             });
+  for (const WriteId& id : ids) {
+    remove_write(modify_shard(group), id);
+    take_extents(modify_shard(group), id);
+    cursor = id;
+  }
+  const bool is_finished = ids.size() < kEntriesPerStep;
+  if (is_finished) {
+    tables_.groups.modify_value(group).shard.reset();
+    removal_cursors_.erase(group);
+  }
+  tables_.limit_memory();
+  return is_finished;
+}
+
+void Catalog::finish_rebuild() {
+  KeyRange range = make_table_range(KeyPrefix::kUnlinked);
+  std::vector<std::string> keys;
+  do {
+    keys.clear();
+    tables_.id_sets.scan_range(range, [&](std::string_view key) {
+      keys.emplace_back(key);
+      return keys.size() < kEntriesPerStep;
+    });
+    for (const std::string& key : keys) {
+      const GroupId group = parse_leading_group(key);
+      const BlobId id = parse_trailing_id(key);
+      if (tables_.get_entry(group, id).blob.was_released) take_extents(modify_shard(group), id);
+      range.first = key + '\0';
+    }
+    tables_.limit_memory();
+  } while (!keys.empty());
+  // The log may hold a version whose collected tombstone it has lost.
+  for (const auto& [id, group] : tables_.groups.get_values()) {
+    if (!group.shard) continue;
+    ShardMarks& marks = modify_shard(id).marks;
+    marks.unverified_checkpoint_epoch =
+        std::max(marks.unverified_checkpoint_epoch, std::exchange(marks.checkpoint_epoch, 0));
+  }
+  tables_.index_header.is_rebuilding = false;
+}
+
+}  // namespace dodeca::store

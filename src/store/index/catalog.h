@@ -1,0 +1,103 @@
+#pragma once
+
+#include "store/index/index_tables.h"
+#include "store/log/log_writer.h"
+#include "store/space/retained_blobs.h"
+
+namespace dodeca::store {
+
+// The state machine that applies log records to the index tables. It does no log I/O.
+//
+// In an index rebuild, relocated records stand in for deleted originals and arrive out of their
+// original order. They then apply like originals, and blobs are freed only at the end.
+class Catalog {
+ public:
+  Catalog(IndexTables& tables, RetainedBlobs& retained_blobs, FailureLatch& failure)
+      : tables_(tables), retained_blobs_(retained_blobs), failure_(failure) {}
+
+  // Applies the record that ends at `end_offset`. `extents` are its intact blocks.
+  Result<MutationResult> apply_record(const LogRecord& record, const RecordLocation& location,
+                                      std::uint64_t end_offset, const std::vector<Extent>& extents);
+  // Removes the rows of a blob that are still stored at `damaged_extent`. This is not logged: after
+  // a crash the damage is detected again, and a repair replaces the rows in either case.
+  void discard_extent(GroupId group, const BlobId& blob, const Extent& damaged_extent);
+  // Removes a bounded part of a shard that is being removed. Returns whether it is gone.
+  bool advance_removal(GroupId group);
+  // Frees the blobs that an index rebuild has left without a link, and ends the rebuild.
+  void finish_rebuild();
+
+  // Each runs one bounded step of a removal that store.h describes, and returns whether that is
+  // finished. `cursor` starts empty. The first two require that the shard exists.
+  bool collect_garbage(GroupId group, KeyPrefix table, Epoch horizon, std::string& cursor);
+  bool discard_records(GroupId group, std::string& cursor);
+  bool drop_bucket(BucketId bucket, KeyKind kind, std::string& cursor);
+  void discard_record(GroupId group, const WriteId& id);
+
+  // No write of the group below this id is incomplete. A scan that starts here skips the index
+  // tombstones of the repaired writes.
+  WriteId& get_incomplete_lower_bound(GroupId group) { return incomplete_lower_bounds_[group]; }
+  // Returns the groups whose root hash changed or that got an incomplete write since the last call.
+  std::vector<GroupId> take_changed_groups();
+
+ private:
+  Result<MutationResult> apply_mutation(const LogRecord& record, const RecordLocation& location,
+                                        const std::vector<Extent>& extents);
+  Status advance_generation(const LogRecord& record);
+  void apply_relocation(const LogRecord& record, const RecordLocation& location,
+                        const std::vector<Extent>& extents);
+  Result<PutWriteResult> apply_write(ShardStatus& shard, const WriteRecord& record,
+                                     const RecordLocation& location,
+                                     const std::vector<Extent>& extents);
+  std::uint64_t apply_blocks(ShardStatus& shard, const BlocksMutation& mutation,
+                             const std::vector<Extent>& extents);
+
+  void insert_write(ShardStatus& shard, ObjectKeyEntry& key, const WriteRecord& record,
+                    const RecordLocation& location, const std::vector<Extent>& extents);
+  void advance_write(ShardStatus& shard, ObjectKeyEntry& key, WriteEntry& write,
+                     const WriteRecord& record, const RecordLocation& location);
+  void remove_write(ShardStatus& shard, WriteId id, bool keeps_blobs = false);
+  void register_version(ShardStatus& shard, ObjectKeyEntry& key, const WriteRecord& record);
+  void update_summaries(ShardStatus& shard, const WriteSummary& write, int count_delta);
+  void set_incomplete(ShardStatus& shard, const WriteId& id, bool is_incomplete);
+  void mark_changed(const ShardStatus& shard);
+
+  // Runs change(blob), and updates the unlinked set and the completeness of the linking writes.
+  template <class Change>
+  void update_blob(ShardStatus& shard, const BlobId& id, const Change& change);
+  void account_extents(ShardStatus& shard, const ExtentChange& change);
+  // Returns the data bytes of the rows that were absent.
+  std::uint64_t add_extents(ShardStatus& shard, const BlobId& id, Epoch begin_epoch,
+                            const std::vector<Extent>& extents);
+  void release_blob_if_unlinked(ShardStatus& shard, const BlobId& id);
+  ExtentList take_extents(ShardStatus& shard, const BlobId& id);
+
+  // catalog_collection.cc
+  void set_garbage(ShardStatus& shard, KeyPrefix table, Epoch epoch, const WriteId& id,
+                   bool is_member);
+  // `key_entry` is the entry of `key`, which is the key of the write `id`.
+  std::optional<Epoch> find_garbage_epoch(GroupId group, const ObjectKey& key,
+                                          const ObjectKeyEntry& key_entry, const WriteId& id,
+                                          const WriteEntry& write);
+  void update_garbage_epoch(ShardStatus& shard, const ObjectKey& key,
+                            const ObjectKeyEntry& key_entry, WriteId id);
+  void update_lowest_versions(ShardStatus& shard, const ObjectKey& key,
+                              const ObjectKeyEntry& key_entry);
+  // Does nothing unless `record` opens an upload.
+  void update_part_garbage_epochs(ShardStatus& shard, const WriteRecord& record);
+  void collect_write(ShardStatus& shard, const WriteId& id, Epoch horizon);
+
+  const ObjectKeyEntry& get_key_entry(GroupId group, const ObjectKey& key) {
+    return tables_.object_keys.get_value(make_object_key(key, group));
+  }
+  ShardStatus& modify_shard(GroupId group) { return *tables_.groups.modify_value(group).shard; }
+  bool is_rebuilding() const { return tables_.index_header.is_rebuilding; }
+
+  IndexTables& tables_;
+  RetainedBlobs& retained_blobs_;
+  FailureLatch& failure_;
+  std::vector<GroupId> changed_groups_;  // With duplicates.
+  std::map<GroupId, WriteId> incomplete_lower_bounds_;
+  std::map<GroupId, WriteId> removal_cursors_;
+};
+
+}  // namespace dodeca::store

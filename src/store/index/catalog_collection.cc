@@ -1,0 +1,171 @@
+// The part of Catalog that tracks and removes garbage.
+
+#include "store/index/catalog.h"
+#include "store/index/upload_parts.h"
+
+namespace dodeca::store {
+namespace {
+
+constexpr std::size_t kKeysPerStep = 128;
+
+GarbageSummary& get_summary(ShardStatus& shard, KeyPrefix table) {
+  return table == KeyPrefix::kUnlinked ? shard.unlinked_blobs : shard.garbage_records;
+}
+
+// Returns the next keys of `range`. The cursor skips the index tombstones of the earlier steps, and
+// is empty again at the end of the range.
+template <class Table>
+std::vector<std::string> take_keys(Table& table, KeyRange range, std::string& cursor) {
+  if (!cursor.empty()) range.first = cursor;
+  std::vector<std::string> keys;
+  table.scan_range(range, [&](std::string_view key, const auto&... /*value*/) {
+    keys.emplace_back(key);
+    return keys.size() < kKeysPerStep;
+  });
+  cursor = keys.size() < kKeysPerStep ? "" : keys.back() + '\0';
+  return keys;
+}
+
+std::optional<Epoch> find_version_garbage_epoch(const ObjectKeyEntry& key, const WriteId& id,
+                                                const WriteEntry& write) {
+  if (key.versions.empty() || key.versions.front().id != id) return write.begin_epoch;
+  // A write that has not seen the tombstone gets a higher tag only from its epoch.
+  if (write.is_tombstone) return std::max(write.begin_epoch, key.versions.front().tag.epoch);
+  return std::nullopt;
+}
+
+}  // namespace
+
+void Catalog::set_garbage(ShardStatus& shard, KeyPrefix table, Epoch epoch, const WriteId& id,
+                          bool is_member) {
+  tables_.id_sets.set_membership(make_garbage_key(table, shard.id.group, epoch, id), is_member);
+  GarbageSummary& summary = get_summary(shard, table);
+  if (!is_member) {
+    --summary.count;
+  } else if (summary.count == 0) {
+    summary = {1, epoch, epoch};
+  } else {
+    summary = {summary.count + 1, std::min(summary.min_epoch, epoch),
+               std::max(summary.max_epoch, epoch)};
+  }
+}
+
+// Returns the epoch that a horizon must exceed for collect_write to have an effect, if any does.
+std::optional<Epoch> Catalog::find_garbage_epoch(GroupId group, const ObjectKey& key,
+                                                 const ObjectKeyEntry& key_entry, const WriteId& id,
+                                                 const WriteEntry& write) {
+  const std::optional<Epoch> epoch = find_version_garbage_epoch(key_entry, id, write);
+  if (!is_orphaned_part(tables_, group, key)) return epoch;
+  // A checkpoint gives each owner the open records begun before its horizon.
+  return std::min(epoch.value_or(UINT64_MAX), key.upload_id.begin_epoch);
+}
+
+void Catalog::update_garbage_epoch(ShardStatus& shard, const ObjectKey& key,
+                                   const ObjectKeyEntry& key_entry, WriteId id) {
+  const std::optional<WriteEntry>& write = tables_.get_entry(shard.id.group, id).write;
+  if (!write) return;
+  const std::optional<Epoch> epoch = find_garbage_epoch(shard.id.group, key, key_entry, id, *write);
+  if (epoch == write->garbage_epoch) return;
+  const std::optional<Epoch> old_epoch =
+      std::exchange(tables_.modify_entry(shard.id.group, id).write->garbage_epoch, epoch);
+  if (old_epoch) set_garbage(shard, KeyPrefix::kGarbageWrite, *old_epoch, id, false);
+  if (epoch) set_garbage(shard, KeyPrefix::kGarbageWrite, *epoch, id, true);
+}
+
+// One insertion or removal changes whether a version is the lowest only for the lowest two.
+void Catalog::update_lowest_versions(ShardStatus& shard, const ObjectKey& key,
+                                     const ObjectKeyEntry& key_entry) {
+  for (std::size_t index = 0; index < std::min<std::size_t>(key_entry.versions.size(), 2);
+       ++index) {
+    update_garbage_epoch(shard, key, key_entry, key_entry.versions[index].id);
+  }
+}
+
+void Catalog::update_part_garbage_epochs(ShardStatus& shard, const WriteRecord& record) {
+  const ObjectKey& key = record.key;
+  if (key.kind != KeyKind::kUpload || record.id != key.upload_id.write_id) return;
+  for (const WriteId& id : query_part_writes(tables_, shard.id.group, key.upload_id)) {
+    const std::optional<WriteEntry>& write = tables_.get_entry(shard.id.group, id).write;
+    if (!write) continue;
+    const ObjectKey part_key = tables_.decode_record(*write).key;
+    update_garbage_epoch(shard, part_key, get_key_entry(shard.id.group, part_key), id);
+  }
+}
+
+void Catalog::collect_write(ShardStatus& shard, const WriteId& id, Epoch horizon) {
+  const GroupId group = shard.id.group;
+  const std::optional<WriteEntry>& write = tables_.get_entry(group, id).write;
+  if (!write) return;
+  if (write->state == WriteState::kStaged) {
+    remove_write(shard, id);
+    return;
+  }
+  const ObjectKey key = tables_.decode_record(*write).key;
+  const ObjectKeyEntry& key_entry = get_key_entry(group, key);
+  for (const KeyVersion& lower :
+       std::vector(key_entry.versions.begin(), key_entry.versions.end())) {
+    if (lower.id == id) break;
+    remove_write(shard, lower.id);
+  }
+  if (find_garbage_epoch(group, key, key_entry, id, *write).value_or(horizon) < horizon) {
+    remove_write(shard, id);
+  }
+  update_lowest_versions(shard, key, key_entry);
+}
+
+bool Catalog::collect_garbage(GroupId group, KeyPrefix table, Epoch horizon, std::string& cursor) {
+  ShardStatus& shard = modify_shard(group);
+  GarbageSummary& summary = get_summary(shard, table);
+  if (!summary.has_items_before(horizon)) return true;
+  const bool is_first_step = cursor.empty();
+  const std::vector<std::string> keys =
+      take_keys(tables_.id_sets,
+                {make_garbage_key(table, group, summary.min_epoch, {}),
+                 NumericKey(table, to_integer(group), horizon)},
+                cursor);
+  for (const std::string& key : keys) {
+    if (table == KeyPrefix::kUnlinked) {
+      release_blob_if_unlinked(shard, parse_trailing_id(key));
+    } else {
+      collect_write(shard, parse_trailing_id(key), horizon);
+    }
+  }
+  // Items can arrive behind the cursor, so only an empty scan of the whole range raises the bound.
+  const bool is_finished = is_first_step && keys.empty();
+  if (is_finished) summary.min_epoch = horizon;
+  tables_.limit_memory();
+  return is_finished;
+}
+
+void Catalog::discard_record(GroupId group, const WriteId& id) {
+  const std::optional<WriteEntry>& write = tables_.get_entry(group, id).write;
+  if (!write) return;
+  const ObjectKey object_key = tables_.decode_record(*write).key;
+  remove_write(modify_shard(group), id, /*keeps_blobs=*/true);
+  update_lowest_versions(modify_shard(group), object_key, get_key_entry(group, object_key));
+}
+
+bool Catalog::discard_records(GroupId group, std::string& cursor) {
+  for (const std::string& key :
+       take_keys(tables_.entries, make_id_range(KeyPrefix::kEntry, group, {}), cursor)) {
+    discard_record(group, parse_trailing_id(key));
+  }
+  tables_.limit_memory();
+  return cursor.empty();
+}
+
+bool Catalog::drop_bucket(BucketId bucket, KeyKind kind, std::string& cursor) {
+  for (const std::string& key :
+       take_keys(tables_.object_keys, make_object_key_range(bucket, kind, ""), cursor)) {
+    const auto group = GroupId(parse_trailing_number(key));
+    if (tables_.find_shard(group) == nullptr) continue;
+    const ObjectKeyEntry key_entry = tables_.object_keys.get_value(key);
+    for (const KeyVersion& version : key_entry.versions) {
+      remove_write(modify_shard(group), version.id);
+    }
+  }
+  tables_.limit_memory();
+  return cursor.empty();
+}
+
+}  // namespace dodeca::store

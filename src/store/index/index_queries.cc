@@ -1,0 +1,98 @@
+#include "store/index/index_queries.h"
+
+namespace dodeca::store {
+
+std::vector<RowIndex> query_missing_rows(IndexTables& tables, GroupId group,
+                                         const BlobReference& blob) {
+  const RowIndex row_count = get_row_count(blob.size);
+  std::vector<RowIndex> rows;
+  RowIndex row = 0;
+  for (const Extent& extent :
+       clip_extents(tables.get_entry(group, blob.id).blob.extents, 0, row_count)) {
+    while (row < extent.rows.first_row) rows.push_back(row++);
+    row = extent.rows.get_end_row();
+  }
+  while (row < row_count) rows.push_back(row++);
+  return rows;
+}
+
+std::optional<StoredWrite> query_write(IndexTables& tables, GroupId group, const WriteId& id) {
+  const std::optional<WriteEntry>& write = tables.get_entry(group, id).write;
+  if (!write) return std::nullopt;
+  return StoredWrite{tables.decode_record(*write), write->incomplete_blob_count == 0};
+}
+
+KeyState query_key_state(IndexTables& tables, GroupId group, const ObjectKey& key) {
+  const ObjectKeyEntry& entry = tables.object_keys.get_value(make_object_key(key, group));
+  KeyState state{.has_staged_writes = entry.staged_write_count > 0};
+  if (!entry.versions.empty()) state.highest_tag = entry.versions.back().tag;
+  return state;
+}
+
+std::optional<StoredWrite> query_highest_version(IndexTables& tables, GroupId group,
+                                                 const ObjectKey& key) {
+  const ObjectKeyEntry& entry = tables.object_keys.get_value(make_object_key(key, group));
+  if (entry.versions.empty()) return std::nullopt;
+  return query_write(tables, group, entry.versions.back().id);
+}
+
+std::optional<StoredWrite> query_saved_version(IndexTables& tables, GroupId group,
+                                               const ObjectKey& key) {
+  const ObjectKeyEntry& entry = tables.object_keys.get_value(make_object_key(key, group));
+  if (!entry.is_lowest_saved || entry.versions.empty()) return std::nullopt;
+  return query_write(tables, group, entry.versions.front().id);
+}
+
+std::vector<WriteSummary> query_writes(IndexTables& tables, GroupId group, const WriteId& first_id,
+                                       int level, std::size_t max_count) {
+  std::vector<WriteSummary> writes;
+  if (max_count == 0) return writes;
+  KeyRange range = make_id_range(KeyPrefix::kEntry, group, first_id);
+  if (level > 0) {
+    const std::uint64_t last_timestamp =
+        first_id.timestamp_us | ((1ULL << kSummaryShifts.at(level - 1)) - 1);
+    range.end = get_next_key(make_id_key(KeyPrefix::kEntry, group, {last_timestamp, UINT64_MAX}));
+  }
+  tables.entries.scan_range(range, [&](std::string_view key, const IdEntry& entry) {
+    if (entry.write) writes.push_back({parse_trailing_id(key), entry.write->state});
+    return writes.size() < max_count;
+  });
+  return writes;
+}
+
+std::vector<WriteId> query_incomplete_writes(IndexTables& tables, GroupId group,
+                                             const WriteId& first_id, std::size_t max_count,
+                                             WriteId& lower_bound) {
+  std::vector<WriteId> ids;
+  const ShardStatus* shard = tables.find_shard(group);
+  // Stopping at the counter avoids a scan of the tombstones after the last member.
+  max_count = std::min<std::size_t>(max_count, shard ? shard->incomplete_write_count : 0);
+  if (max_count == 0) return ids;
+  tables.id_sets.scan_range(
+      make_id_range(KeyPrefix::kIncomplete, group, std::max(first_id, lower_bound)),
+      [&](std::string_view key) {
+        ids.push_back(parse_trailing_id(key));
+        return ids.size() < max_count;
+      });
+  if (first_id <= lower_bound && !ids.empty()) lower_bound = ids.front();
+  return ids;
+}
+
+std::vector<RangeSummary> query_child_summaries(IndexTables& tables, GroupId group,
+                                                SummaryRange parent) {
+  return tables.summaries.list_children(group, parent);
+}
+
+void query_versions(IndexTables& tables, const KeyRange& range,
+                    const std::function<bool(GroupId, const StoredWrite&)>& visitor) {
+  tables.object_keys.scan_range(range, [&](std::string_view key, const ObjectKeyEntry& entry) {
+    const auto group = GroupId(parse_trailing_number(key));
+    const ShardStatus* shard = tables.find_shard(group);
+    if (shard == nullptr || shard->is_being_removed || entry.versions.empty()) return true;
+    const std::optional<StoredWrite> write = query_write(tables, group, entry.versions.back().id);
+    tables.entries.trim_cache();
+    return write && visitor(group, *write);
+  });
+}
+
+}  // namespace dodeca::store

@@ -1,0 +1,30 @@
+#pragma once
+
+// The read-only operations of Store on the index tables; store/store.h has their contracts. The
+// caller checks the shard before a query and the FailureLatch after it.
+
+#include "store/index/index_tables.h"
+
+namespace dodeca::store {
+
+std::vector<RowIndex> query_missing_rows(IndexTables& tables, GroupId group,
+                                         const BlobReference& blob);
+std::optional<StoredWrite> query_write(IndexTables& tables, GroupId group, const WriteId& id);
+KeyState query_key_state(IndexTables& tables, GroupId group, const ObjectKey& key);
+std::optional<StoredWrite> query_saved_version(IndexTables& tables, GroupId group,
+                                               const ObjectKey& key);
+std::optional<StoredWrite> query_highest_version(IndexTables& tables, GroupId group,
+                                                 const ObjectKey& key);
+// Lists the writes from `first_id` in the summary range of `level` that contains it.
+std::vector<WriteSummary> query_writes(IndexTables& tables, GroupId group, const WriteId& first_id,
+                                       int level, std::size_t max_count);
+// No write below `lower_bound` is incomplete. The query raises it where it can.
+std::vector<WriteId> query_incomplete_writes(IndexTables& tables, GroupId group,
+                                             const WriteId& first_id, std::size_t max_count,
+                                             WriteId& lower_bound);
+std::vector<RangeSummary> query_child_summaries(IndexTables& tables, GroupId group,
+                                                SummaryRange parent);
+void query_versions(IndexTables& tables, const KeyRange& range,
+                    const std::function<bool(GroupId, const StoredWrite&)>& visitor);
+
+}  // namespace dodeca::store

@@ -1,0 +1,177 @@
+#pragma once
+
+// The keys and values of the index; docs/storage-format.md lists them. A value whose is_empty is
+// true is not stored. get_heap_size estimates the memory that a value owns.
+
+#include <boost/endian/conversion.hpp>
+
+#include "store/log/log_format.h"
+
+namespace dodeca::store {
+
+enum class KeyPrefix : char {
+  kHeader = 'C',
+  kEntry = 'E',
+  kGroup = 'G',
+  kIncomplete = 'I',
+  kObjectKey = 'K',
+  kUploadKey = 'M',
+  kPartKey = 'P',
+  kPartWrite = 'Q',
+  kSegment = 'S',
+  kSummary = 'T',
+  kUnlinked = 'U',
+  kGarbageWrite = 'W',
+};
+
+struct LogPosition {
+  SegmentId segment{1};
+  std::uint64_t offset = 0;
+};
+
+struct IndexHeader {
+  std::uint32_t format_version = kFormatVersion;
+  DiskId disk_id{};
+  LogPosition position;  // The index reflects exactly the records before it.
+  bool is_rebuilding = true;
+  std::uint64_t max_entry_timestamp_us = 0;  // No kEntry key of the index has a later id.
+};
+
+struct SegmentEntry {
+  std::uint64_t size = 0;
+  std::uint64_t live_bytes = 0;  // An upper bound of the bytes that a compaction would write.
+  // The file has lost bytes. Each start compacts it until no live bytes remain.
+  bool is_damaged = false;
+};
+
+// Outlives the shards of its group.
+struct GroupEntry {
+  std::uint64_t generation = 0;
+  std::optional<ShardStatus> shard;
+  RecordLocation location;  // Of the latest ShardMutation. The size is 0 if there is none.
+};
+
+struct WriteEntry {
+  // One allocation, where a decoded WriteRecord has five or more. The next three repeat its fields.
+  std::string encoded_record;
+  Epoch begin_epoch = 0;
+  WriteState state = WriteState::kStaged;
+  bool is_tombstone = false;
+  std::uint32_t incomplete_blob_count = 0;
+  RecordLocation location;
+  std::optional<Epoch> garbage_epoch;  // Set while the write is in kGarbageWrite.
+
+  void set_record(const WriteRecord& record);
+};
+
+struct BlobLink {
+  WriteId write;
+  RowIndex row_count = 0;
+};
+
+struct BlobEntry {
+  ExtentList extents;
+  boost::container::small_vector<BlobLink, 1> links;
+  Epoch begin_epoch = 0;
+  bool was_released = false;  // Only in an index rebuild, which frees it unless a link follows.
+  bool has_discarded_rows = false;
+
+  bool is_unlinked() const { return links.empty() && !extents.empty(); }
+};
+
+// The write and the blob that have one id, so that a single-blob write needs one index entry.
+struct IdEntry {
+  std::optional<WriteEntry> write;
+  BlobEntry blob;
+
+  bool is_empty() const { return !write && blob.links.empty() && blob.extents.empty(); }
+  std::size_t get_heap_size() const;
+};
+
+struct KeyVersion {
+  Tag tag;
+  WriteId id;
+
+  auto operator<=>(const KeyVersion&) const = default;
+};
+
+struct ObjectKeyEntry {
+  // Ascending. Only the lowest can be saved.
+  boost::container::small_vector<KeyVersion, 1> versions;
+  bool is_lowest_saved = false;
+  std::uint32_t staged_write_count = 0;
+
+  bool is_empty() const { return versions.empty() && staged_write_count == 0; }
+  std::size_t get_heap_size() const;
+};
+
+struct SummaryEntry {
+  std::uint64_t hash = 0;
+  std::uint64_t write_count = 0;
+
+  SummaryEntry& operator+=(const SummaryEntry& delta) {
+    hash += delta.hash;
+    write_count += delta.write_count;
+    return *this;
+  }
+  bool is_empty() const { return write_count == 0; }
+  static std::size_t get_heap_size() { return 0; }
+};
+
+// A prefix and up to 6 big-endian 64-bit numbers.
+class NumericKey {
+ public:
+  template <std::convertible_to<std::uint64_t>... Numbers>
+    requires(sizeof...(Numbers) <= 6)
+  explicit NumericKey(KeyPrefix prefix, Numbers... numbers) {
+    bytes_[0] = to_integer(prefix);
+    (append_number(numbers), ...);
+  }
+
+  operator std::string_view() const {  // NOLINT(google-explicit-constructor)
+    return {reinterpret_cast<const char*>(bytes_.data()), size_};
+  }
+
+ private:
+  void append_number(std::uint64_t number) {
+    boost::endian::store_big_u64(&bytes_[size_], number);
+    size_ += sizeof(number);
+  }
+
+  std::uint8_t size_ = 1;
+  std::array<unsigned char, 1 + 6 * sizeof(std::uint64_t)> bytes_{};
+};
+
+// The keys in [first, end).
+struct KeyRange {
+  KeyRange(std::string_view first_key, std::string_view end_key) : first(first_key), end(end_key) {}
+
+  std::string first;
+  std::string end;
+};
+
+// Returns the lowest key above `key`.
+std::string get_next_key(std::string_view key);
+KeyRange make_table_range(KeyPrefix prefix);
+// For kEntry and kIncomplete.
+inline NumericKey make_id_key(KeyPrefix prefix, GroupId group, const WriteId& id) {
+  return NumericKey(prefix, to_integer(group), id.timestamp_us, id.random);
+}
+// Returns the keys of `group` from `first_id` to the end of the group.
+KeyRange make_id_range(KeyPrefix prefix, GroupId group, const WriteId& first_id);
+// For kUnlinked and kGarbageWrite.
+NumericKey make_garbage_key(KeyPrefix prefix, GroupId group, Epoch epoch, const WriteId& id);
+// The writes of one upload's parts, in any state, are adjacent.
+NumericKey make_part_write_key(GroupId group, const UploadId& upload, const WriteId& id);
+NumericKey make_summary_key(GroupId group, const SummaryRange& range);
+// Sorts by kind, bucket, index name and group.
+std::string make_object_key(const ObjectKey& key, GroupId group);
+// Returns the keys of one kind and bucket from `first_index_name` to the end of the bucket.
+KeyRange make_object_key_range(BucketId bucket, KeyKind kind, std::string_view first_index_name);
+
+// Each returns a zero for the part that a truncated key lacks.
+GroupId parse_leading_group(std::string_view key);
+std::uint64_t parse_trailing_number(std::string_view key);
+WriteId parse_trailing_id(std::string_view key);
+
+}  // namespace dodeca::store

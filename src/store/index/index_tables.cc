@@ -1,0 +1,195 @@
+#include "store/index/index_tables.h"
+
+namespace dodeca::store {
+namespace {
+
+// A write-back blocks the event loop, but a larger one amortizes the summaries and shard counters.
+constexpr std::size_t kMaxDirtyEntryCount = 4096;
+// A node that changes fewer entries than that per interval uses smaller write-backs.
+constexpr Duration kEarlyWriteBackInterval = 500ms;
+constexpr std::uint64_t kMaxDirtyMetadataBytes = 2 << 20;
+constexpr std::uint64_t kMaxUnflushedRecordCount = 50'000;
+constexpr std::uint64_t kMaxCacheBytes = 256 << 20;
+
+std::size_t get_cache_size(const StoreOptions& options) {
+  if (options.index_cache_bytes > 0) return options.index_cache_bytes;
+  return std::min(options.capacity_bytes / 16, kMaxCacheBytes);
+}
+
+IndexHeader load_header(Index& index, DiskId disk, FailureLatch& failure) {
+  const auto bytes = index.get(NumericKey(KeyPrefix::kHeader));
+  if (!bytes) failure.set_error(bytes.error());
+  if (!bytes || !*bytes) return {.disk_id = disk};
+  const auto index_header = decode_value<IndexHeader>(**bytes, failure);
+  if (index_header.format_version != kFormatVersion || index_header.disk_id != disk) {
+    failure.set_error({ErrorCode::kCorruption,
+                       fmt::format("index has format_version={} and disk_id={:016x}",
+                                   index_header.format_version, to_integer(index_header.disk_id))});
+  }
+  return index_header;
+}
+
+}  // namespace
+
+IndexTables::IndexTables(std::unique_ptr<Index> index, DiskId disk, const StoreOptions& options,
+                         FailureLatch& failure)
+    : index_header(load_header(*index, disk, failure)),
+      groups(*index, failure, KeyPrefix::kGroup),
+      segments(*index, failure, KeyPrefix::kSegment),
+      entries(*index, failure, get_cache_size(options) / 32 * 21, to_integer(disk)),
+      object_keys(*index, failure, get_cache_size(options) / 32 * 9, to_integer(disk)),
+      summaries(*index, failure, get_cache_size(options) / 32 * 2),
+      id_sets(*index, failure),
+      index_(std::move(index)),
+      failure_(failure) {
+  for (const auto& [id, segment] : segments.get_values()) total_segment_size_ += segment.size;
+  // An entry takes about twice as much memory as disk space.
+  if (failure.has_failed() || index_->get_disk_bytes() > get_cache_size(options) / 2) return;
+  entries.load_table({KeyPrefix::kEntry});
+  object_keys.load_table({KeyPrefix::kObjectKey, KeyPrefix::kUploadKey, KeyPrefix::kPartKey});
+  summaries.load_table();
+}
+
+const IdEntry& IndexTables::get_entry(GroupId group, const WriteId& id) {
+  return entries.get_value(make_id_key(KeyPrefix::kEntry, group, id),
+                           id.timestamp_us <= index_header.max_entry_timestamp_us);
+}
+
+IdEntry& IndexTables::modify_entry(GroupId group, const WriteId& id) {
+  max_entry_timestamp_us_ = std::max(max_entry_timestamp_us_, id.timestamp_us);
+  return entries.modify_value(make_id_key(KeyPrefix::kEntry, group, id),
+                              id.timestamp_us <= index_header.max_entry_timestamp_us);
+}
+
+Task<> IndexTables::prefetch_key(GroupId group, ObjectKey key) {
+  const std::string object_key = make_object_key(key, group);
+  if (object_keys.needs_read(object_key)) co_await index_->prefetch_key(object_key);
+  const ObjectKeyEntry& key_entry = object_keys.get_value(object_key);
+  if (key_entry.versions.empty()) co_return;
+  const NumericKey entry_key = make_id_key(KeyPrefix::kEntry, group, key_entry.versions.back().id);
+  if (entries.needs_read(entry_key)) co_await index_->prefetch_key(std::string(entry_key));
+}
+
+WriteRecord IndexTables::decode_record(const WriteEntry& write) {
+  return decode_value<WriteRecord>(write.encoded_record, failure_);
+}
+
+const ShardStatus* IndexTables::find_shard(GroupId group) const {
+  const std::optional<ShardStatus>& shard = groups.get_value(group).shard;
+  return shard ? &*shard : nullptr;
+}
+
+Status IndexTables::check_shard(ShardId shard) const {
+  DODECA_RETURN_IF_ERROR(failure_.get_status());
+  if (shard.slot >= kSlotCount) {
+    return make_error(ErrorCode::kInvalidArgument, "slot={} must be below {}", shard.slot,
+                      kSlotCount);
+  }
+  const ShardStatus* status = find_shard(shard.group);
+  if (status == nullptr || (status->id == shard && !status->is_being_removed)) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "group={} slot={} is not accessible: stored_slot={} is_being_removed={}",
+                    to_integer(shard.group), shard.slot, status->id.slot, status->is_being_removed);
+}
+
+void IndexTables::set_segment_size(SegmentId segment, std::uint64_t size) {
+  const std::uint64_t old_size = std::exchange(segments.modify_value(segment).size, size);
+  total_segment_size_ += size - old_size;
+  if (size > old_size) unflushed_log_bytes_ += size - old_size;
+}
+
+void IndexTables::erase_segment(SegmentId segment) {
+  set_segment_size(segment, 0);
+  segments.erase_value(segment);
+}
+
+void IndexTables::move_record(RecordLocation& location, const RecordLocation& new_location) {
+  if (location.size > 0) segments.modify_value(location.segment).live_bytes -= location.size;
+  location = new_location;
+  if (location.size > 0) segments.modify_value(location.segment).live_bytes += location.size;
+}
+
+void IndexTables::trim_caches() {
+  entries.trim_cache();
+  object_keys.trim_cache();
+  summaries.trim_cache();
+}
+
+void IndexTables::limit_memory() {
+  if (count_dirty_entries() >= kMaxDirtyEntryCount ||
+      dirty_metadata_bytes_ >= kMaxDirtyMetadataBytes) {
+    // After kNoSpace the changes stay dirty, and is_write_back_blocked bounds them.
+    std::ignore = write_back();
+  }
+  trim_caches();
+}
+
+void IndexTables::write_back_early(TimePoint now) {
+  // All nodes fill at the same rate, and must not write back at the same time.
+  const std::size_t threshold =
+      kMaxDirtyEntryCount / 4 + to_integer(index_header.disk_id) % (kMaxDirtyEntryCount / 2);
+  if (now < next_early_write_back_time_ || count_dirty_entries() < threshold) return;
+  next_early_write_back_time_ = now + kEarlyWriteBackInterval;
+  std::ignore = write_back();
+}
+
+bool IndexTables::is_write_back_blocked() const {
+  return count_dirty_entries() >= 4 * kMaxDirtyEntryCount;
+}
+
+void IndexTables::advance_position(const RecordLocation& location, std::uint64_t end_offset) {
+  index_header.position = {location.segment, end_offset};
+  dirty_metadata_bytes_ += location.size;
+  ++unflushed_record_count_;
+}
+
+Task<Status> IndexTables::flush() {
+  const Semaphore::Permit permit = co_await flush_mutex_.acquire();
+  unflushed_log_bytes_ = 0;
+  unflushed_record_count_ = 0;
+  Status status = write_back();
+  if (has_error_code(status, ErrorCode::kNoSpace)) {
+    DODECA_CO_RETURN_IF_ERROR(latch_fatal_error(co_await index_->flush()));
+    status = write_back();
+  }
+  DODECA_CO_RETURN_IF_ERROR(status);
+  const SegmentId segment = index_header.position.segment;
+  DODECA_CO_RETURN_IF_ERROR(latch_fatal_error(co_await index_->flush()));
+  flushed_segment_ = segment;
+  co_return Status();
+}
+
+bool IndexTables::is_flush_due(std::uint64_t max_log_bytes) const {
+  // All nodes fill at the same rate, and must not flush at the same time.
+  const std::uint64_t percent = 100 - to_integer(index_header.disk_id) % 50;
+  return unflushed_log_bytes_ * 100 >= max_log_bytes * percent ||
+         unflushed_record_count_ * 100 >= kMaxUnflushedRecordCount * percent;
+}
+
+std::size_t IndexTables::count_dirty_entries() const {
+  return entries.get_dirty_count() + object_keys.get_dirty_count();
+}
+
+Status IndexTables::write_back() {
+  // After a failed index read, the cached values may hold a part of a mutation.
+  DODECA_RETURN_IF_ERROR(failure_.get_status());
+  const auto for_each_table = [this](const auto& function) {
+    std::apply([&](auto&... tables) { (function(tables), ...); },
+               std::tie(entries, groups, object_keys, segments, summaries, id_sets));
+  };
+  index_header.max_entry_timestamp_us = max_entry_timestamp_us_;
+  IndexBatch batch;
+  add_encoded_value(batch, NumericKey(KeyPrefix::kHeader), index_header);
+  for_each_table([&](auto& table) { table.collect_updates(batch); });
+  DODECA_RETURN_IF_ERROR(latch_fatal_error(index_->apply(std::move(batch))));
+  for_each_table([](auto& table) { table.mark_clean(); });
+  dirty_metadata_bytes_ = 0;
+  return {};
+}
+
+Status IndexTables::latch_fatal_error(Status status) {
+  if (!status && !has_error_code(status, ErrorCode::kNoSpace)) failure_.set_error(status.error());
+  return status;
+}
+
+}  // namespace dodeca::store

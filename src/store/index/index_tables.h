@@ -1,0 +1,77 @@
+#pragma once
+
+#include "store/index/id_set_table.h"
+#include "store/index/resident_table.h"
+#include "store/index/summary_table.h"
+
+namespace dodeca::store {
+
+// All tables of the index. Their changes reach the Index in one atomic batch together with the log
+// position, so the Index always reflects a prefix of the log.
+class IndexTables {
+ public:
+  // Loads the resident tables, and the others if they fit in the cache. An index of another disk or
+  // format sets `failure` to kCorruption.
+  IndexTables(std::unique_ptr<Index> index, DiskId disk, const StoreOptions& options,
+              FailureLatch& failure);
+
+  const IdEntry& get_entry(GroupId group, const WriteId& id);
+  IdEntry& modify_entry(GroupId group, const WriteId& id);
+  WriteRecord decode_record(const WriteEntry& write);
+  bool is_index_slow() const { return index_->is_slow(); }
+  // Waits for the disk reads that the lookups of `key` and of its highest version need.
+  Task<> prefetch_key(GroupId group, ObjectKey key);
+  const ShardStatus* find_shard(GroupId group) const;
+  // Returns kFailedPrecondition if the group's shard has another slot or is being removed.
+  Status check_shard(ShardId shard) const;
+
+  std::uint64_t get_total_segment_size() const { return total_segment_size_; }
+  void set_segment_size(SegmentId segment, std::uint64_t size);
+  void erase_segment(SegmentId segment);
+  // Replaces `location` with `new_location` and updates the live bytes of both segments.
+  void move_record(RecordLocation& location, const RecordLocation& new_location);
+
+  // Call the following only between mutations: they invalidate references to cached values.
+  void trim_caches();
+  // Writes the changes back if there are many, and trims the caches.
+  void limit_memory();
+  // Writes fewer changes back than limit_memory does, unless the last such call was recent.
+  void write_back_early(TimePoint now);
+  // Whether a full disk has prevented the write-back of so many changes that more must be refused.
+  bool is_write_back_blocked() const;
+  // Advances the log position past a record of which `location` was applied.
+  void advance_position(const RecordLocation& location, std::uint64_t end_offset);
+  // Makes all changes so far durable. An error other than kNoSpace stops the store.
+  Task<Status> flush();
+  // No restart replays a segment below this one.
+  SegmentId get_flushed_segment() const { return flushed_segment_; }
+  // Whether the records since the last flush exceed `max_log_bytes` or are slow to replay.
+  bool is_flush_due(std::uint64_t max_log_bytes) const;
+  std::uint64_t get_index_size() { return index_->get_disk_bytes(); }
+
+  IndexHeader index_header;
+  ResidentTable<GroupId, GroupEntry> groups;
+  ResidentTable<SegmentId, SegmentEntry> segments;
+  CachedTable<IdEntry> entries;
+  CachedTable<ObjectKeyEntry> object_keys;
+  SummaryTable summaries;
+  IdSetTable id_sets;
+
+ private:
+  std::size_t count_dirty_entries() const;
+  Status write_back();
+  Status latch_fatal_error(Status status);
+
+  std::unique_ptr<Index> index_;
+  FailureLatch& failure_;
+  TimePoint next_early_write_back_time_;
+  Semaphore flush_mutex_{1};
+  SegmentId flushed_segment_ = index_header.position.segment;
+  std::uint64_t max_entry_timestamp_us_ = index_header.max_entry_timestamp_us;
+  std::uint64_t total_segment_size_ = 0;
+  std::uint64_t dirty_metadata_bytes_ = 0;
+  std::uint64_t unflushed_log_bytes_ = 0;
+  std::uint64_t unflushed_record_count_ = 0;
+};
+
+}  // namespace dodeca::store

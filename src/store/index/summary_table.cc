@@ -1,0 +1,54 @@
+#include "store/index/summary_table.h"
+
+namespace dodeca::store {
+namespace {
+
+constexpr std::size_t kMaxDeltaCount = 8192;
+
+}  // namespace
+
+void SummaryTable::add_delta(GroupId group, const WriteId& id, const SummaryEntry& delta) {
+  const std::pair leaf(group, id.timestamp_us >> kSummaryShifts.back() << kSummaryShifts.back());
+  if (deltas_.empty() || deltas_.back().leaf != leaf) {
+    if (deltas_.size() == kMaxDeltaCount) apply_deltas();
+    deltas_.push_back({leaf});
+  }
+  deltas_.back().delta += delta;
+}
+
+std::vector<RangeSummary> SummaryTable::list_children(GroupId group, SummaryRange parent) {
+  const std::uint8_t level = parent.level + 1;
+  const int parent_shift = parent.level == 0 ? 64 : kSummaryShifts.at(parent.level - 1);
+  const int child_bits = parent_shift - kSummaryShifts.at(parent.level);
+  std::vector<RangeSummary> children;
+  if (parent.prefix >> (64 - parent_shift) != 0) return children;
+  apply_deltas();
+  ranges_.scan_range({make_summary_key(group, {level, parent.prefix << child_bits}),
+                      make_summary_key(group, {level, (parent.prefix + 1) << child_bits})},
+                     [&](std::string_view key, const SummaryEntry& summary) {
+                       children.push_back({{level, parse_trailing_number(key)}, summary.hash});
+                       return true;
+                     });
+  return children;
+}
+
+void SummaryTable::collect_updates(IndexBatch& batch) {
+  apply_deltas();
+  ranges_.collect_updates(batch);
+}
+
+void SummaryTable::apply_deltas() {
+  std::ranges::sort(deltas_, {}, &LeafDelta::leaf);
+  for (auto next = deltas_.begin(); next != deltas_.end();) {
+    LeafDelta sum{next->leaf};
+    for (; next != deltas_.end() && next->leaf == sum.leaf; ++next) sum.delta += next->delta;
+    const auto [group, timestamp_us] = sum.leaf;
+    for (int level = 1; level <= kLeafLevel; ++level) {
+      ranges_.modify_value(make_summary_key(group, get_summary_range({timestamp_us}, level))) +=
+          sum.delta;
+    }
+  }
+  deltas_.clear();
+}
+
+}  // namespace dodeca::store

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "store/index/cached_table.h"
+
+namespace dodeca::store {
+
+// The ranges of the shards' summary trees (common/summary_tree.h), without their roots. Changes are
+// queued, so that those of one leaf update its three levels once.
+class SummaryTable {
+ public:
+  SummaryTable(Index& index, FailureLatch& failure, std::size_t max_clean_bytes)
+      : ranges_(index, failure, max_clean_bytes, /*hash_seed=*/0) {}
+
+  void load_table() { ranges_.load_table({KeyPrefix::kSummary}); }
+  // Adds `delta`, modulo 2^64, to the ranges that contain `id`.
+  void add_delta(GroupId group, const WriteId& id, const SummaryEntry& delta);
+  std::vector<RangeSummary> list_children(GroupId group, SummaryRange parent);
+
+  void collect_updates(IndexBatch& batch);
+  void mark_clean() { ranges_.mark_clean(); }
+  void trim_cache() { ranges_.trim_cache(); }
+
+ private:
+  struct LeafDelta {
+    std::pair<GroupId, std::uint64_t> leaf;  // With the first timestamp of the leaf.
+    SummaryEntry delta;
+  };
+
+  void apply_deltas();
+
+  std::vector<LeafDelta> deltas_;
+  CachedTable<SummaryEntry> ranges_;
+};
+
+}  // namespace dodeca::store

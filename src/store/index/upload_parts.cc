@@ -1,0 +1,49 @@
+#include "store/index/upload_parts.h"
+
+#include "common/index_name.h"
+
+namespace dodeca::store {
+namespace {
+
+const ObjectKeyEntry& get_upload_entry(IndexTables& tables, GroupId group, const ObjectKey& part) {
+  return tables.object_keys.get_value(
+      make_object_key(make_upload_key(part, part.upload_id), group));
+}
+
+}  // namespace
+
+void set_part_write_present(IndexTables& tables, GroupId group, const WriteRecord& record,
+                            bool is_present) {
+  if (record.key.kind != KeyKind::kPart) return;
+  tables.id_sets.set_membership(make_part_write_key(group, record.key.upload_id, record.id),
+                                is_present);
+}
+
+std::vector<WriteId> query_part_writes(IndexTables& tables, GroupId group, const UploadId& upload) {
+  std::vector<WriteId> ids;
+  tables.id_sets.scan_range(
+      {make_part_write_key(group, upload, {}),
+       get_next_key(make_part_write_key(group, upload, {UINT64_MAX, UINT64_MAX}))},
+      [&](std::string_view key) {
+        ids.push_back(parse_trailing_id(key));
+        return true;
+      });
+  return ids;
+}
+
+bool is_part_of_closed_upload(IndexTables& tables, GroupId group, const ObjectKey& key) {
+  if (key.kind != KeyKind::kPart) return false;
+  const ObjectKeyEntry& upload = get_upload_entry(tables, group, key);
+  if (!upload.is_lowest_saved) return false;
+  const std::optional<WriteEntry>& write =
+      tables.get_entry(group, upload.versions.front().id).write;
+  return write && write->is_tombstone;
+}
+
+bool is_orphaned_part(IndexTables& tables, GroupId group, const ObjectKey& key) {
+  return key.kind == KeyKind::kPart &&
+         std::ranges::count(get_upload_entry(tables, group, key).versions, key.upload_id.write_id,
+                            &KeyVersion::id) == 0;
+}
+
+}  // namespace dodeca::store

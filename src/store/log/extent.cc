@@ -1,0 +1,64 @@
+#include "store/log/extent.h"
+
+namespace dodeca::store {
+namespace {
+
+// Returns the first extent that contains `row` or a higher row.
+ExtentList::const_iterator find_extent_from(const ExtentList& extents, std::uint64_t row) {
+  return std::ranges::partition_point(
+      extents, [row](const Extent& extent) { return extent.rows.get_end_row() <= row; });
+}
+
+}  // namespace
+
+Extent Extent::get_slice(std::uint64_t first_row, std::uint64_t end_row) const {
+  return {{RowIndex(first_row), RowIndex(end_row - first_row), rows.block_size},
+          segment,
+          offset + (first_row - rows.first_row) * rows.get_stride()};
+}
+
+ExtentList clip_extents(const ExtentList& extents, std::uint64_t first_row, std::uint64_t end_row) {
+  ExtentList result;
+  if (first_row >= end_row) return result;
+  for (auto extent = find_extent_from(extents, first_row);
+       extent != extents.end() && extent->rows.first_row < end_row; ++extent) {
+    result.push_back(extent->get_slice(std::max<std::uint64_t>(first_row, extent->rows.first_row),
+                                       std::min(end_row, extent->rows.get_end_row())));
+  }
+  return result;
+}
+
+ExtentChange erase_rows(ExtentList& extents, const RowRun& rows) {
+  const auto begin = find_extent_from(extents, rows.first_row);
+  const auto end = std::find_if(begin, extents.cend(), [&](const Extent& extent) {
+    return extent.rows.first_row >= rows.get_end_row();
+  });
+  ExtentChange change{.removed = {begin, end}};
+  change.added = clip_extents(change.removed, 0, rows.first_row);
+  std::ranges::copy(clip_extents(change.removed, rows.get_end_row(), UINT64_MAX),
+                    std::back_inserter(change.added));
+  extents.insert(extents.erase(begin, end), change.added.begin(), change.added.end());
+  return change;
+}
+
+ExtentChange insert_extent(ExtentList& extents, const Extent& extent) {
+  if (extents.empty() || extents.back().rows.get_end_row() <= extent.rows.first_row) {
+    extents.push_back(extent);
+    return {.added = {extent}};
+  }
+  ExtentChange change = erase_rows(extents, extent.rows);
+  extents.insert(find_extent_from(extents, extent.rows.first_row), extent);
+  change.added.push_back(extent);
+  return change;
+}
+
+std::uint64_t find_first_missing_row(const ExtentList& extents) {
+  std::uint64_t row = 0;
+  for (const Extent& extent : extents) {
+    if (extent.rows.first_row != row) break;
+    row = extent.rows.get_end_row();
+  }
+  return row;
+}
+
+}  // namespace dodeca::store

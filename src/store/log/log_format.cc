@@ -1,0 +1,129 @@
+#include "store/log/log_format.h"
+
+#include "codec/checksum.h"
+#include "common/serialization.h"
+
+namespace dodeca::store {
+namespace {
+
+constexpr std::array<char, 8> kMagic = {'D', 'O', 'D', 'E', 'C', 'A', 'S', 'T'};
+
+struct RawFileHeader {
+  std::array<char, 8> magic = kMagic;
+  std::uint32_t format_version = kFormatVersion;
+  std::uint32_t checksum = 0;  // Of the header with a zero in this field.
+  FileHeader content;
+};
+static_assert(sizeof(RawFileHeader) == kFileHeaderSize);
+
+template <class T>
+std::string_view view_bytes(const T& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof(value)};
+}
+
+std::vector<RowRun> find_runs(const std::vector<Block>& blocks) {
+  std::vector<RowRun> runs;
+  for (const Block& block : blocks) {
+    if (runs.empty() || runs.back().get_end_row() != block.row ||
+        runs.back().block_size != block.data.size()) {
+      runs.push_back({block.row, 0, static_cast<std::uint32_t>(block.data.size())});
+    }
+    ++runs.back().row_count;
+  }
+  return runs;
+}
+
+template <class Sink>
+void write_blocks(Sink& sink, const std::vector<Block>& blocks) {
+  for (const Block& block : blocks) {
+    sink.put_bytes(make_block_prefix(block).data(), kBlockPrefixSize);
+    sink.put_buffer(block.data);
+  }
+}
+
+void append_row(ExtentList& extents, const Extent& row) {
+  if (!extents.empty() && extents.back().rows.get_end_row() == row.rows.first_row) {
+    ++extents.back().rows.row_count;
+  } else {
+    extents.push_back(row);
+  }
+}
+
+}  // namespace
+
+Buffer encode_file_header(const FileHeader& header) {
+  RawFileHeader raw{.content = header};
+  raw.checksum = compute_crc32c(view_bytes(raw));
+  return Buffer::copy_from(view_bytes(raw));
+}
+
+Result<FileHeader> decode_file_header(std::string_view bytes) {
+  RawFileHeader raw;
+  if (bytes.size() < sizeof(raw)) {
+    return make_error(ErrorCode::kCorruption, "file header is truncated: size={}", bytes.size());
+  }
+  std::memcpy(&raw, bytes.data(), sizeof(raw));
+  const std::uint32_t checksum = std::exchange(raw.checksum, 0);
+  if (raw.magic != kMagic || checksum != compute_crc32c(view_bytes(raw))) {
+    return make_error(ErrorCode::kCorruption, "file header has a wrong magic number or checksum");
+  }
+  if (raw.format_version != kFormatVersion) {
+    return make_error(ErrorCode::kFailedPrecondition, "format_version={} is not the supported {}",
+                      raw.format_version, kFormatVersion);
+  }
+  return raw.content;
+}
+
+const WriteId* LogRecord::find_id() const {
+  if (const auto* write = std::get_if<WriteMutation>(&mutation)) return &write->write.id;
+  if (const auto* blocks = std::get_if<BlocksMutation>(&mutation)) return &blocks->blob;
+  return nullptr;
+}
+
+void EncodedRecord::set_marker(std::uint64_t marker) {
+  std::memcpy(bytes.front().get_mutable_data(), &marker, sizeof(marker));
+}
+
+EncodedRecord encode_record(LogRecord& record, const std::vector<Block>& blocks) {
+  record.runs = find_runs(blocks);
+  const std::string metadata = serialize(record);
+  const RecordHeader header{0, compute_crc32c(metadata), std::uint32_t(metadata.size())};
+  EncodedRecord encoded{.head_size = std::uint32_t(sizeof(header) + metadata.size())};
+  serialization::write_to_chain(encoded.bytes, [&](auto& sink) {
+    sink.put_bytes(&header, sizeof(header));
+    sink.put_bytes(metadata.data(), metadata.size());
+    write_blocks(sink, blocks);
+  });
+  encoded.total_size = get_total_size(encoded.bytes);
+  return encoded;
+}
+
+std::vector<Extent> locate_blocks(const LogRecord& record, const RecordLocation& location) {
+  std::vector<Extent> extents;
+  std::uint64_t offset = location.offset + location.size;
+  for (const RowRun& run : record.runs) {
+    extents.push_back({run, location.segment, offset});
+    offset += run.get_stored_size();
+  }
+  return extents;
+}
+
+DecodedExtent decode_extent(const BlobId& blob, SlotIndex slot, const Extent& extent,
+                            const Buffer& bytes) {
+  DecodedExtent result;
+  const std::uint64_t stride = extent.rows.get_stride();
+  for (std::uint64_t row = extent.rows.first_row; row < extent.rows.get_end_row(); ++row) {
+    const Extent slice = extent.get_slice(row, row + 1);
+    const std::uint64_t offset = slice.offset - extent.offset;
+    std::optional<Block> block;
+    if (offset + stride <= bytes.size()) {
+      block = parse_stored_block(row, bytes.get_slice(offset, stride));
+      if (!verify_block(blob, slot, *block)) block.reset();
+    }
+    append_row(block ? result.intact_extents : result.damaged_extents, slice);
+    if (block) result.blocks.push_back(std::move(*block));
+  }
+  return result;
+}
+
+}  // namespace dodeca::store

@@ -1,0 +1,99 @@
+#pragma once
+
+// The encoding of the identity file and of the segment files; docs/storage-format.md specifies it.
+
+#include <variant>
+
+#include "store/log/extent.h"
+#include "store/store.h"
+
+namespace dodeca::store {
+
+inline constexpr std::uint32_t kFormatVersion = 1;
+inline constexpr std::size_t kFileHeaderSize = 40;
+inline constexpr std::size_t kMaxMetadataSize = 16 << 20;
+inline constexpr std::uint64_t kMaxRecordSize = 24 << 20;  // With its blocks.
+// A batch ends with the record that reaches this size.
+inline constexpr std::uint64_t kMaxBatchBytes = 8 << 20;
+inline constexpr const char* kIdentityFileName = "identity";
+
+struct FileHeader {
+  DiskIdentity identity;
+  SegmentId segment{};  // 0 in the identity file.
+};
+
+Buffer encode_file_header(const FileHeader& header);
+// Returns kCorruption for a damaged header, and kFailedPrecondition for another format version.
+Result<FileHeader> decode_file_header(std::string_view bytes);
+
+struct WriteMutation {
+  WriteRecord write;
+};
+
+struct BlocksMutation {
+  BlobId blob;
+  Epoch begin_epoch = 0;
+  bool requires_link = false;
+};
+
+struct ShardMutation {
+  std::optional<ShardMarks> marks;  // Empty for a removal, which only advances the generation.
+};
+
+struct LogRecord {
+  ShardId shard;
+  // The number of shards of the group that this disk has removed. A record with a higher generation
+  // removes the present shard, so a removal stays effective in whatever order records are replayed.
+  std::uint64_t generation = 0;
+  bool is_relocation = false;  // A copy made by compaction, which must not revive anything.
+  std::variant<WriteMutation, BlocksMutation, ShardMutation> mutation;
+  std::vector<RowRun> runs;  // The blocks that follow the metadata.
+
+  // Returns the id of the write or blob, or null for a ShardMutation.
+  const WriteId* find_id() const;
+};
+
+// The header and the metadata of a record, without its blocks.
+struct RecordLocation {
+  SegmentId segment{};
+  std::uint64_t offset = 0;
+  std::uint32_t size = 0;
+};
+
+struct RecordHeader {
+  std::uint64_t marker = 0;
+  std::uint32_t metadata_checksum = 0;
+  std::uint32_t metadata_size = 0;
+};
+
+// The marker depends on the disk and the position. A scanner can therefore search for the record
+// that follows a damaged range, and does not mistake an object's bytes for a record.
+constexpr std::uint64_t compute_record_marker(DiskId disk, SegmentId segment,
+                                              std::uint64_t offset) {
+  return mix_bits(mix_bits(mix_bits(to_integer(disk)) + to_integer(segment)) + offset + 1);
+}
+
+struct EncodedRecord {
+  BufferChain bytes;  // References large blocks without copying them.
+  std::uint64_t total_size = 0;
+  std::uint32_t head_size = 0;  // The header and the metadata.
+
+  void set_marker(std::uint64_t marker);
+};
+
+// Sets record.runs to describe `blocks`. The marker is left unset.
+EncodedRecord encode_record(LogRecord& record, const std::vector<Block>& blocks);
+// Returns the extents of the blocks of `record`, in stored order.
+std::vector<Extent> locate_blocks(const LogRecord& record, const RecordLocation& location);
+
+struct DecodedExtent {
+  std::vector<Block> blocks;  // The intact ones.
+  ExtentList intact_extents;
+  ExtentList damaged_extents;
+};
+
+// Verifies `bytes`, which were read at extent.offset and may be shorter than the extent.
+DecodedExtent decode_extent(const BlobId& blob, SlotIndex slot, const Extent& extent,
+                            const Buffer& bytes);
+
+}  // namespace dodeca::store

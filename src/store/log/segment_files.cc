@@ -1,0 +1,140 @@
+#include "store/log/segment_files.h"
+
+#include <charconv>
+
+#include "common/log.h"
+#include "store/log/quarantine.h"
+
+namespace dodeca::store {
+namespace {
+
+constexpr std::size_t kMaxOpenFileCount = 128;
+constexpr std::string_view kNamePrefix = "segment-";
+
+std::optional<SegmentId> parse_segment_name(std::string_view name) {
+  if (!name.starts_with(kNamePrefix)) return std::nullopt;
+  std::uint64_t number = 0;
+  std::from_chars(name.data() + kNamePrefix.size(), name.data() + name.size(), number, 16);
+  if (name != format_segment_name(SegmentId{number})) return std::nullopt;
+  return SegmentId{number};
+}
+
+}  // namespace
+
+std::string format_segment_name(SegmentId segment) {
+  return fmt::format("{}{:012x}", kNamePrefix, to_integer(segment));
+}
+
+Task<Status> SegmentFiles::open_identity_file() {
+  auto file = co_await directory_.open_file(kIdentityFileName, OpenMode::kExisting);
+  DODECA_CO_RETURN_IF_ERROR(file);
+  identity_file_ = std::move(*file);
+  co_return {};
+}
+
+Status SegmentFiles::verify_directory() {
+  const Status status = identity_file_->verify_path();
+  if (status) return {};
+  return make_error(ErrorCode::kIoError, "the disk is missing: {}", status.error().message);
+}
+
+Task<Result<std::vector<SegmentId>>> SegmentFiles::list_segments() {
+  const auto names = co_await directory_.list_names();
+  DODECA_CO_RETURN_IF_ERROR(names);
+  std::vector<SegmentId> segments;
+  for (const std::string& name : *names) {
+    if (const auto segment = parse_segment_name(name)) segments.push_back(*segment);
+  }
+  co_return segments;
+}
+
+Task<Result<std::shared_ptr<File>>> SegmentFiles::open_segment(SegmentId segment) {
+  if (const auto cached = open_files_.find(segment); cached != open_files_.end()) {
+    cached->second.last_use = ++use_count_;
+    co_return cached->second.file;
+  }
+  auto file = co_await directory_.open_file(format_segment_name(segment), OpenMode::kExisting);
+  if (file) cache_file(segment, *file);
+  co_return file;
+}
+
+Task<Result<std::shared_ptr<File>>> SegmentFiles::create_file(std::string name) {
+  DODECA_CO_RETURN_IF_ERROR(verify_directory());
+  auto file = co_await directory_.open_file(std::move(name), OpenMode::kCreateNew);
+  DODECA_CO_RETURN_IF_ERROR(file);
+  // The journal can restore the bytes of a segment, but not its inode.
+  Status status = co_await (*file)->sync();
+  if (status) status = co_await directory_.sync();
+  if (!status) {
+    co_return make_error(ErrorCode::kIoError, "cannot make a new file durable: {}",
+                         status.error().message);
+  }
+  co_return file;
+}
+
+Task<Result<std::shared_ptr<File>>> SegmentFiles::create_segment(SegmentId segment) {
+  auto file = co_await create_file(format_segment_name(segment));
+  if (file) cache_file(segment, *file);
+  co_return file;
+}
+
+Task<Status> SegmentFiles::sync_segments() {
+  const Semaphore::Permit permit = co_await sync_mutex_.acquire();
+  const auto files = std::exchange(unsynced_files_, {});
+  for (const auto& [segment, file] : files) {
+    if (sync_status_) sync_status_ = co_await file->sync();
+  }
+  co_return sync_status_;
+}
+
+Task<Status> SegmentFiles::remove_segment(SegmentId segment) {
+  {
+    // A sync fails if its file is deleted meanwhile.
+    const Semaphore::Permit permit = co_await sync_mutex_.acquire();
+    unsynced_files_.erase(segment);
+  }
+  open_files_.erase(segment);
+  const Status status = co_await directory_.remove_file(format_segment_name(segment));
+  if (!status && !has_error_code(status, ErrorCode::kNotFound)) co_return status;
+  co_return co_await directory_.sync();
+}
+
+Task<Status> SegmentFiles::quarantine_segment(SegmentId segment, std::string reason) {
+  open_files_.erase(segment);
+  return quarantine_file(directory_, format_segment_name(segment), std::move(reason));
+}
+
+Task<Result<DecodedExtent>> SegmentFiles::read_extent(BlobId blob, SlotIndex slot, Extent extent) {
+  const auto file = co_await open_segment(extent.segment);
+  if (!file && !has_error_code(file, ErrorCode::kNotFound)) co_return Failure(file.error());
+  Buffer bytes;
+  if (file) {
+    auto content = co_await (*file)->read(extent.offset, extent.rows.get_stored_size());
+    if (content) bytes = std::move(*content);
+  }
+  DecodedExtent decoded = decode_extent(blob, slot, extent, bytes);
+  if (!decoded.damaged_extents.empty()) {
+    // The files of a missing disk may be intact elsewhere.
+    DODECA_CO_RETURN_IF_ERROR(verify_directory());
+    log_warning("corrupt or unreadable blocks: file={} offset={} read_size={} block_count={}",
+                format_segment_name(extent.segment), extent.offset, bytes.size(),
+                extent.rows.row_count - decoded.blocks.size());
+  }
+  co_return decoded;
+}
+
+Buffer SegmentFiles::map_cached_extent(const Extent& extent) {
+  const auto cached = open_files_.find(extent.segment);
+  if (cached == open_files_.end()) return {};
+  cached->second.last_use = ++use_count_;
+  return cached->second.file->map_cached_range(extent.offset, extent.rows.get_stored_size());
+}
+
+void SegmentFiles::cache_file(SegmentId segment, std::shared_ptr<File> file) {
+  open_files_[segment] = {std::move(file), ++use_count_};
+  if (open_files_.size() <= kMaxOpenFileCount) return;
+  open_files_.erase(std::ranges::min_element(
+      open_files_, {}, [](const auto& entry) { return entry.second.last_use; }));
+}
+
+}  // namespace dodeca::store

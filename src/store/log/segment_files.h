@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+
+#include "runtime/disk.h"
+#include "runtime/synchronization.h"
+#include "store/log/log_format.h"
+
+namespace dodeca::store {
+
+// The segment files of a directory, of which a bounded number stay open.
+class SegmentFiles {
+ public:
+  SegmentFiles(Directory& directory, DiskIdentity identity)
+      : directory_(directory), identity_(identity) {}
+
+  const DiskIdentity& get_identity() const { return identity_; }
+  // Call first. The identity file stays open, as the reference of verify_directory.
+  Task<Status> open_identity_file();
+  // Fails if the directory was emptied, replaced or unmounted.
+  Status verify_directory();
+  // Returns the ids in ascending order.
+  Task<Result<std::vector<SegmentId>>> list_segments();
+  Task<Result<std::shared_ptr<File>>> open_segment(SegmentId segment);
+  // Each creates an empty file that survives a power loss.
+  Task<Result<std::shared_ptr<File>>> create_file(std::string name);
+  Task<Result<std::shared_ptr<File>>> create_segment(SegmentId segment);
+  // Call after a write or a truncation has completed.
+  void mark_unsynced(SegmentId segment, const std::shared_ptr<File>& file) {
+    unsynced_files_.try_emplace(segment, file);
+  }
+  // Syncs the segments that were marked before the call. After one failure, every call fails.
+  Task<Status> sync_segments();
+  // The removal is durable. Succeeds if the file does not exist.
+  Task<Status> remove_segment(SegmentId segment);
+  // See quarantine_file.
+  Task<Status> quarantine_segment(SegmentId segment, std::string reason);
+  // Reads and verifies blocks. A missing file or an unreadable range counts as damage. A failure
+  // to open the file, which may be a lack of descriptors, is an error.
+  Task<Result<DecodedExtent>> read_extent(BlobId blob, SlotIndex slot, Extent extent);
+  // See File::map_cached_range. The result is also empty if the segment is not open.
+  Buffer map_cached_extent(const Extent& extent);
+
+ private:
+  struct OpenFile {
+    std::shared_ptr<File> file;
+    std::uint64_t last_use = 0;
+  };
+
+  void cache_file(SegmentId segment, std::shared_ptr<File> file);
+
+  Directory& directory_;
+  DiskIdentity identity_;
+  std::shared_ptr<File> identity_file_;
+  std::map<SegmentId, OpenFile> open_files_;
+  std::uint64_t use_count_ = 0;
+  std::map<SegmentId, std::shared_ptr<File>> unsynced_files_;
+  // Of two concurrent syncs of a file, only one would report a failure.
+  Semaphore sync_mutex_{1};
+  Status sync_status_;
+};
+
+std::string format_segment_name(SegmentId segment);
+
+}  // namespace dodeca::store

@@ -1,0 +1,123 @@
+#include "store/log/segment_scanner.h"
+
+#include "codec/checksum.h"
+#include "common/serialization.h"
+
+namespace dodeca::store {
+namespace {
+
+constexpr std::uint64_t kWindowSize = 256 << 10;
+
+bool is_valid_record(const LogRecord& record) {
+  return record.shard.slot < kSlotCount && (record.runs.empty() || record.find_id() != nullptr) &&
+         std::ranges::all_of(
+             record.runs,
+             [](const RowRun& run) {
+               return run.row_count > 0 && run.block_size <= kMaxBlockSize &&
+                      run.get_end_row() <= get_row_count(kMaxBlobSize);
+             });
+}
+
+// A damaged header is tolerated, because the marker of each record also identifies the disk.
+Status check_file_header(std::string_view bytes, const FileHeader& expected) {
+  const Result<FileHeader> header = decode_file_header(bytes);
+  if (has_error_code(header, ErrorCode::kCorruption)) return {};
+  if (!header) {
+    return make_error(header.error().code, "file={}: {}", format_segment_name(expected.segment),
+                      header.error().message);
+  }
+  if (encode_file_header(*header) == encode_file_header(expected)) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "file={} is segment={:x} of disk_id={:016x}, but this is disk_id={:016x}",
+                    format_segment_name(expected.segment), to_integer(header->segment),
+                    to_integer(header->identity.disk_id), to_integer(expected.identity.disk_id));
+}
+
+}  // namespace
+
+Task<Result<SegmentScanner>> SegmentScanner::open(SegmentFiles& files, SegmentId segment,
+                                                  std::uint64_t first_offset) {
+  const auto file = co_await files.open_segment(segment);
+  DODECA_CO_RETURN_IF_ERROR(file);
+  const auto size = co_await (*file)->get_size();
+  DODECA_CO_RETURN_IF_ERROR(size);
+  SegmentScanner scanner;
+  scanner.file_ = *file;
+  scanner.disk_ = files.get_identity().disk_id;
+  scanner.segment_ = segment;
+  scanner.file_size_ = *size;
+  scanner.offset_ = std::max<std::uint64_t>(first_offset, kFileHeaderSize);
+  const auto header = co_await scanner.read_range(0, kFileHeaderSize);
+  DODECA_CO_RETURN_IF_ERROR(header);
+  DODECA_CO_RETURN_IF_ERROR(check_file_header(header->get_view(), {files.get_identity(), segment}));
+  co_return scanner;
+}
+
+Task<Result<std::optional<ScannedRecord>>> SegmentScanner::read_next_record() {
+  while (offset_ < file_size_) {
+    auto scanned = co_await parse_record();
+    DODECA_CO_RETURN_IF_ERROR(scanned);
+    if (*scanned) {
+      offset_ = (*scanned)->end_offset;
+      co_return scanned;
+    }
+    const std::uint64_t damage_offset = offset_;
+    DODECA_CO_RETURN_IF_ERROR(co_await skip_to_next_marker());
+    skipped_bytes_ += offset_ - damage_offset;
+  }
+  co_return std::nullopt;
+}
+
+Task<Result<Buffer>> SegmentScanner::read_range(std::uint64_t offset, std::uint64_t size) {
+  if (offset >= file_size_) co_return Buffer();
+  size = std::min(size, file_size_ - offset);
+  if (offset < window_offset_ || offset + size > window_offset_ + window_.size()) {
+    auto bytes =
+        co_await file_->read(offset, std::min(std::max(size, kWindowSize), file_size_ - offset));
+    DODECA_CO_RETURN_IF_ERROR(bytes);
+    window_ = std::move(*bytes);
+    window_offset_ = offset;
+  }
+  co_return window_.get_slice(offset - window_offset_, std::min(size, window_.size()));
+}
+
+Task<Result<std::optional<ScannedRecord>>> SegmentScanner::parse_record() {
+  RecordHeader header;
+  const auto header_bytes = co_await read_range(offset_, sizeof(header));
+  DODECA_CO_RETURN_IF_ERROR(header_bytes);
+  if (header_bytes->size() < sizeof(header)) co_return std::nullopt;
+  std::memcpy(&header, header_bytes->data(), sizeof(header));
+  if (header.marker != compute_record_marker(disk_, segment_, offset_) ||
+      header.metadata_size > kMaxMetadataSize) {
+    co_return std::nullopt;
+  }
+  const auto metadata = co_await read_range(offset_ + sizeof(header), header.metadata_size);
+  DODECA_CO_RETURN_IF_ERROR(metadata);
+  if (compute_crc32c(metadata->get_view()) != header.metadata_checksum) co_return std::nullopt;
+  Result<LogRecord> record = deserialize<LogRecord>(metadata->get_view());
+  if (!record || !is_valid_record(*record)) co_return std::nullopt;
+
+  const RecordLocation location{segment_, offset_,
+                                std::uint32_t(sizeof(header) + header.metadata_size)};
+  std::uint64_t end_offset = offset_ + location.size;
+  for (const RowRun& run : record->runs) end_offset += run.get_stored_size();
+  co_return ScannedRecord{std::move(*record), location, end_offset};
+}
+
+Task<Status> SegmentScanner::skip_to_next_marker() {
+  std::uint64_t marker = 0;
+  ++offset_;
+  while (true) {
+    const auto bytes = co_await read_range(offset_, kWindowSize);
+    DODECA_CO_RETURN_IF_ERROR(bytes);
+    if (bytes->size() < sizeof(marker)) break;
+    for (std::size_t index = 0; index + sizeof(marker) <= bytes->size(); ++index, ++offset_) {
+      std::memcpy(&marker, bytes->data() + index, sizeof(marker));
+      if (marker == compute_record_marker(disk_, segment_, offset_)) co_return Status();
+    }
+  }
+  offset_ = file_size_;
+  co_return Status();
+}
+
+}  // namespace dodeca::store

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "store/log/segment_files.h"
+
+namespace dodeca::store {
+
+struct ScannedRecord {
+  LogRecord record;
+  RecordLocation location;
+  std::uint64_t end_offset = 0;  // After the blocks, which the scanner does not verify.
+};
+
+// Reads the records of one segment in order, and skips torn or corrupt ranges.
+class SegmentScanner {
+ public:
+  // Fails if the file has an intact header of another disk or format version.
+  static Task<Result<SegmentScanner>> open(SegmentFiles& files, SegmentId segment,
+                                           std::uint64_t first_offset);
+
+  // The result is empty at the end of the file.
+  Task<Result<std::optional<ScannedRecord>>> read_next_record();
+  // Returns fewer than `size` bytes only at the end of the file.
+  Task<Result<Buffer>> read_range(std::uint64_t offset, std::uint64_t size);
+
+  File& get_file() const { return *file_; }
+  std::uint64_t get_file_size() const { return file_size_; }
+  std::uint64_t get_skipped_bytes() const { return skipped_bytes_; }
+
+ private:
+  Task<Result<std::optional<ScannedRecord>>> parse_record();
+  Task<Status> skip_to_next_marker();
+
+  std::shared_ptr<File> file_;
+  DiskId disk_{};
+  SegmentId segment_{};
+  std::uint64_t file_size_ = 0;
+  std::uint64_t offset_ = 0;
+  std::uint64_t skipped_bytes_ = 0;
+  Buffer window_;
+  std::uint64_t window_offset_ = 0;
+};
+
+}  // namespace dodeca::store

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <list>
+
+#include "runtime/runtime.h"
+#include "store/log/log_format.h"
+
+namespace dodeca::store {
+
+// The bytes per segment that a read may still access, whether or not the index references them.
+using PinnedBytes = boost::unordered_flat_map<SegmentId, std::uint64_t>;
+
+// Prevents the deletion of the segments of some extents while it exists.
+class PinnedExtents {
+ public:
+  PinnedExtents(std::shared_ptr<PinnedBytes> pinned_bytes, ExtentList extents);
+  PinnedExtents(const PinnedExtents&) = delete;
+  PinnedExtents& operator=(const PinnedExtents&) = delete;
+  ~PinnedExtents();
+
+  const ExtentList& get_extents() const { return extents_; }
+
+ private:
+  // Shared, because a read can be cancelled after the store is destroyed.
+  std::shared_ptr<PinnedBytes> pinned_bytes_;
+  ExtentList extents_;
+};
+
+// Keeps freed blobs readable for the retention period. They are not in the index, so a restart
+// ends the retention.
+class RetainedBlobs {
+ public:
+  // `on_expiry` runs after a timer has released blobs.
+  RetainedBlobs(Runtime& runtime, Duration retention, std::function<void()> on_expiry)
+      : runtime_(runtime), retention_(retention), on_expiry_(std::move(on_expiry)) {}
+
+  void retain_blob(GroupId group, const BlobId& blob, ExtentList extents);
+  // Restarts the retention of the blob. Returns null if it is not retained.
+  const ExtentList* renew_blob(GroupId group, const BlobId& blob);
+  void release_group(GroupId group);
+
+  PinnedExtents pin_extents(ExtentList extents) { return {pinned_bytes_, std::move(extents)}; }
+  std::uint64_t get_pinned_bytes(SegmentId segment) const;
+
+ private:
+  using Key = std::pair<GroupId, BlobId>;
+  struct KeyHash {
+    std::size_t operator()(const Key& key) const {
+      return mix_bits(key.second.timestamp_us) ^ key.second.random;
+    }
+  };
+  struct RetainedBlob {
+    RetainedBlob(Key blob_key, TimePoint expiry, std::shared_ptr<PinnedBytes> pinned_bytes,
+                 ExtentList extents)
+        : key(blob_key), deadline(expiry), pin(std::move(pinned_bytes), std::move(extents)) {}
+
+    Key key;
+    TimePoint deadline;
+    PinnedExtents pin;
+  };
+
+  void release_blob(Key key);
+  void release_expired_blobs();
+  void schedule_expiry();
+
+  Runtime& runtime_;
+  const Duration retention_;
+  std::function<void()> on_expiry_;
+  std::shared_ptr<PinnedBytes> pinned_bytes_ = std::make_shared<PinnedBytes>();
+  std::list<RetainedBlob> queue_;  // By ascending deadline.
+  boost::unordered_flat_map<Key, std::list<RetainedBlob>::iterator, KeyHash> positions_;
+  Timer timer_;
+};
+
+}  // namespace dodeca::store
