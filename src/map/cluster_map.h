@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/address.h"
+#include "common/feature_version.h"
 #include "common/ids.h"
 #include "common/time.h"
 #include "common/write_record.h"
@@ -145,6 +146,7 @@ struct MapHeader {
   // By ascending epoch. At most the first one has reached the abandoned_upload_timeout that applied
   // when the last one was added.
   std::vector<EpochAge> epoch_ages;
+  FeatureVersion feature_version = kFeatureVersion1;
 
   Epoch get_last_aged_epoch() const { return epoch_ages.empty() ? 0 : epoch_ages.back().epoch; }
   bool operator==(const MapHeader&) const = default;

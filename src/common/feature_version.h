@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstdint>
+
+namespace dodeca {
+
+// Selects the messages and stored formats that a cluster may use. A process sends or stores nothing
+// of a version above that of its map, so that the previous release can still replace it.
+using FeatureVersion = std::uint32_t;
+
+inline constexpr FeatureVersion kFeatureVersion1 = 1;  // Release 0.1.
+inline constexpr FeatureVersion kFeatureVersion2 = 2;
+inline constexpr FeatureVersion kLatestFeatureVersion = kFeatureVersion2;
+
+}  // namespace dodeca
