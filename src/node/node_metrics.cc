@@ -34,7 +34,7 @@ void write_node_metrics(const ClusterMap& map, const Store& store, const Traffic
   writer.add_gauge("dodeca_node_incomplete_records", "Stored write records that lack a piece.",
                    totals.incomplete_write_count);
   writer.add_gauge("dodeca_node_disk_full", "Whether new pieces may be refused.", usage.is_full);
-  writer.add_gauge("dodeca_node_disk_stall_seconds", "Age of the oldest pending disk operation.",
+  writer.add_gauge("dodeca_node_disk_stall_seconds", "Time without progress of the disk.",
                    convert_to_float_seconds(usage.stall_duration));
   writer.add_histogram("dodeca_node_commit_duration_seconds", "Durable writes of the log.",
                        store.get_commit_latency());

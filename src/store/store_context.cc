@@ -22,7 +22,9 @@ Task<Result<std::vector<Block>>> StoreContext::read_extents(ShardId shard, BlobI
   const ReadTracker::PendingRead pending_read(reads, runtime.get_time(), size);
   std::vector<Block> blocks;
   for (const Extent& extent : pin.get_extents()) {
+    const TimePoint start_time = runtime.get_time();
     auto decoded = co_await files.read_extent(blob, shard.slot, extent);
+    reads.record_completion(start_time, runtime.get_time());
     DODECA_CO_RETURN_IF_ERROR(decoded);
     std::ranges::move(decoded->blocks, std::back_inserter(blocks));
     for (const Extent& damaged_extent : decoded->damaged_extents) {

@@ -89,7 +89,7 @@ Duration LogWriter::get_stall_duration() const {
   for (const auto* queue : {&queue_, &bulk_queue_}) {
     if (!queue->empty()) oldest_time = std::min(oldest_time, queue->front().queue_time);
   }
-  return now - oldest_time;
+  return now - std::max(oldest_time, last_completion_time_);
 }
 
 void LogWriter::admit_bulk_records(std::uint64_t max_bytes) {
@@ -209,6 +209,7 @@ LogWriter::RecordQueue LogWriter::take_records(std::size_t record_count) {
         std::min(deferral_end_time_, get_deferral_end_time(queued.priority, queued.queue_time));
   }
   completed_record_count_ += record_count;
+  last_completion_time_ = runtime_.get_time();
   return records;
 }
 

@@ -53,6 +53,7 @@ class LogWriter {
   // Of all priorities but kBackground.
   std::size_t get_queued_client_record_count() const { return queued_client_record_count_; }
   bool has_queued_shard_mutation(GroupId group) const;
+  // How long records have been queued without the completion of any batch.
   Duration get_stall_duration() const;
   bool is_paced() const { return pacer_.get_interval() > 0ns; }
   std::uint64_t get_client_bytes() const { return client_bytes_; }
@@ -111,6 +112,7 @@ class LogWriter {
   TimePoint scheduled_time_;  // When the waiting commit loop resumes by itself.
   Notifier batch_due_;
   std::uint64_t completed_record_count_ = 0;
+  TimePoint last_completion_time_;
   // No record is deferred until completed_record_count_ has reached this.
   std::uint64_t undeferred_record_count_ = 0;
   Notifier batch_completed_;

@@ -34,11 +34,20 @@ class ReadTracker {
     return make_error(ErrorCode::kOverloaded, "read queue is full: pending_bytes={} limit={}",
                       pending_bytes_, kMaxPendingBytes);
   }
+  void record_completion(TimePoint start_time, TimePoint now) {
+    if (now - start_time >= kMinQueuedLatency) last_completion_time_ = now;
+  }
+  // How long reads have been pending without a completion by the device.
   Duration get_stall_duration(TimePoint now) const {
-    return reads_.empty() ? Duration() : now - reads_.front().start_time_;
+    if (reads_.empty()) return {};
+    return now - std::max(reads_.front().start_time_, last_completion_time_);
   }
 
  private:
+  // A faster read has not waited in a long queue. The page cache may have served it.
+  static constexpr Duration kMinQueuedLatency = 100ms;
+
+  TimePoint last_completion_time_;
   UnlinkingList<PendingRead> reads_;  // Oldest first.
   std::uint64_t pending_bytes_ = 0;
 };
