@@ -29,6 +29,7 @@ class MonitorServer {
         server_(server),
         map_history_(state_machine.get_map_history()),
         context_(runtime, state_machine, raft) {
+    context_.initial_feature_version = options.initial_feature_version;
     map_history_.set_observer([this](const MapChange& /*change*/) {
       if (options_.map_observer) options_.map_observer(context_.map);
       context_.changed.notify_all();

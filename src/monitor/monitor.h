@@ -20,6 +20,8 @@ struct MonitorOptions {
   std::vector<RaftMember> initial_members;
   // For tests: runs when this monitor has applied a committed map. May be empty.
   std::function<void(const ClusterMap&)> map_observer;
+  // For tests: the version at which a new cluster starts.
+  FeatureVersion initial_feature_version = kLatestFeatureVersion;
 };
 
 // The monitor process. It serves protocol/monitor_protocol.h and protocol/admin_protocol.h.

@@ -26,8 +26,9 @@ std::set<MonitorId> LeaderContext::get_down_monitors(std::uint64_t min_round) co
 
 Task<Result<Epoch>> LeaderContext::commit_commands(std::vector<Command> commands,
                                                    ChangeOrigin origin) {
-  const Result<Buffer> reply = co_await raft.propose_command(Buffer(
-      serialize(CommandBatch{runtime.get_wall_time(), std::move(commands), std::move(origin)})));
+  const CommandBatch batch{runtime.get_wall_time(), std::move(commands), std::move(origin),
+                           initial_feature_version};
+  const Result<Buffer> reply = co_await raft.propose_command(Buffer(serialize(batch)));
   DODECA_CO_RETURN_IF_ERROR(reply);
   const Result<BatchResult> result = deserialize<BatchResult>(*reply);
   DODECA_CO_RETURN_IF_ERROR(result);

@@ -39,6 +39,7 @@ class LeaderContext {
   TimePoint election_time;  // When this monitor became the leader.
   // Raft changes the membership outside of the state machine, so no lease begins meanwhile.
   int monitor_change_count = 0;
+  FeatureVersion initial_feature_version = kLatestFeatureVersion;
 };
 
 }  // namespace dodeca

@@ -6,6 +6,8 @@
 namespace dodeca {
 namespace {
 
+constexpr Epoch kFoundingEpoch = 1;  // Lists the founding monitors.
+
 Status execute_command(CommandContext context, const command::AnnounceMonitorChange& command) {
   context.state.monitor_change = {context.time, command.origin};
   return {};
@@ -14,12 +16,14 @@ Status execute_command(CommandContext context, const command::AnnounceMonitorCha
 }  // namespace
 
 BatchResult apply_batch(MonitorState& state, const CommandBatch& batch) {
+  const bool is_new_cluster = state.map.epoch == kFoundingEpoch && state.map.nodes.empty();
   // Comparing with a copy costs under a millisecond, and no handler can forget to advance the
   // epoch.
   ++state.map.epoch;
   const ClusterMap unchanged_map = state.map;
   const std::uint64_t previous_throttle = state.throttle_bytes_per_second;
   const CommandContext context{state, state.map, batch.time};
+  if (is_new_cluster) state.map.header.feature_version = batch.initial_feature_version;
   Status status;
   for (const Command& command : batch.commands) {
     status =

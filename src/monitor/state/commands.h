@@ -179,6 +179,8 @@ struct CommandBatch {
   WallTime time;  // For display only.
   std::vector<Command> commands;
   ChangeOrigin origin;
+  // Applies only to a map that holds nothing but the founding monitors.
+  FeatureVersion initial_feature_version = kFeatureVersion1;
 };
 
 struct BatchResult {

@@ -135,6 +135,7 @@ Task<> SimulatedCluster::run_monitor(Machine& machine) {
     options.initial_members.push_back({id, monitor->name, monitor->rack, monitor->address});
     if (monitor == &machine && options.id == MonitorId{}) options.id = id;
   }
+  options.initial_feature_version = options_.initial_feature_version;
   options.map_observer = [this, &machine](const ClusterMap& map) { observe_map(machine, map); };
   Directory& directory = process.adopt_object(machine.disk->open_directory(process));
   auto monitor = co_await Monitor::start(process, directory, std::move(options));

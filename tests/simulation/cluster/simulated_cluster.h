@@ -33,6 +33,7 @@ struct ClusterOptions {
   std::uint64_t reserve_file_bytes = 0;  // Of each node.
   std::size_t cache_bytes = 0;           // Of each gateway.
   std::optional<int> min_probe_concurrency;
+  FeatureVersion initial_feature_version = kLatestFeatureVersion;
 };
 
 enum class MachineKind { kMonitor, kNode, kGateway };

@@ -1,0 +1,18 @@
+#include <gtest/gtest.h>
+
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace dodeca {
+namespace {
+
+TEST(UpgradeTest, NewClusterRegistersItsFirstNodeAtTheLatestFeatureVersion) {
+  SimulatedCluster cluster(1, {});
+  cluster.add_map_observer([](const ClusterMap& /*previous*/, const ClusterMap& next) {
+    if (next.nodes.empty()) return;
+    EXPECT_EQ(next.header.feature_version, kLatestFeatureVersion);
+  });
+  ASSERT_TRUE(cluster.bootstrap_cluster());
+}
+
+}  // namespace
+}  // namespace dodeca
