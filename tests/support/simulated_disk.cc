@@ -1,6 +1,7 @@
 #include "support/simulated_disk.h"
 
 #include <algorithm>
+#include <set>
 
 namespace dodeca {
 namespace {
@@ -19,7 +20,11 @@ Failure make_not_found_error(const std::string& name) {
 }  // namespace
 
 template <class Effect>
-Task<std::invoke_result_t<Effect>> SimulatedDisk::run_operation(Runtime& runtime, Effect effect) {
+Task<std::invoke_result_t<Effect>> SimulatedDisk::run_operation(
+    Runtime& runtime, Effect effect, std::optional<DeviceRequest> request) {
+  if (options_.device && request) {
+    co_await runtime.sleep_for(enqueue_request(*request) - simulator_.get_time());
+  }
   const Duration latency = options_.latency.draw_latency(simulator_.get_random());
   const Duration effect_delay = simulator_.get_random().draw_duration(0s, latency);
   co_await runtime.sleep_for(effect_delay);
@@ -38,12 +43,14 @@ class SimulatedDisk::SimulatedFile final : public File {
 
   Task<Result<Buffer>> read(std::uint64_t offset, std::size_t size) override {
     return disk_.run_operation(
-        runtime_, [file = *this, offset, size] { return file.apply_read(offset, size); });
+        runtime_, [file = *this, offset, size] { return file.apply_read(offset, size); },
+        DeviceRequest{content_.get(), offset, size});
   }
   // One range in four is not cached. A failed read is a page that was evicted before its send.
   Buffer map_cached_range(std::uint64_t offset, std::size_t size) override {
     if (size < kMinMappedSize || offset + size > content_->get_size() ||
-        disk_.options_.is_stalled || disk_.simulator_.get_random().draw_below(4) == 0) {
+        disk_.options_.is_stalled || disk_.options_.device ||
+        disk_.simulator_.get_random().draw_below(4) == 0) {
       return {};
     }
     return apply_read(offset, size).value_or(Buffer(std::string(size, '\0')));
@@ -80,19 +87,26 @@ class SimulatedDisk::SimulatedFile final : public File {
                                 Durability durability) {
     const Status status = co_await file.disk_.run_operation(
         file.runtime_, [&] { return file.apply_write(offset, data.get_view()); });
+    if (durability != Durability::kDirect) file.content_->unwritten_bytes += data.size();
     if (!status || durability == Durability::kBuffered) co_return status;
     if (durability == Durability::kSynced) co_return co_await run_sync(file);
     const std::uint64_t version = file.content_->get_version();
-    co_return co_await file.disk_.run_operation(file.runtime_, [&] {
-      return file.attempt_sync(version).map(
-          [&] { file.content_->complete_range_sync(version, offset, data.size()); });
-    });
+    co_return co_await file.disk_.run_operation(
+        file.runtime_,
+        [&] {
+          return file.attempt_sync(version).map(
+              [&] { file.content_->complete_range_sync(version, offset, data.size()); });
+        },
+        DeviceRequest{file.content_.get(), offset, data.size()});
   }
   static Task<Status> run_sync(SimulatedFile file) {
     const std::uint64_t version = file.content_->get_version();
-    co_return co_await file.disk_.run_operation(file.runtime_, [&] {
-      return file.attempt_sync(version).map([&] { file.content_->complete_sync(version); });
-    });
+    co_return co_await file.disk_.run_operation(
+        file.runtime_,
+        [&] {
+          return file.attempt_sync(version).map([&] { file.content_->complete_sync(version); });
+        },
+        DeviceRequest{.size = std::exchange(file.content_->unwritten_bytes, 0)});
   }
 
   Result<Buffer> apply_read(std::uint64_t offset, std::size_t size) const {
@@ -138,29 +152,39 @@ class SimulatedDisk::SimulatedIndex final : public Index {
   Result<std::optional<std::string>> get(std::string_view key) override {
     DODECA_RETURN_IF_ERROR(disk_.inject_failure(disk_.options_.read_failure_probability, "get"));
     ++disk_.counters_.index_get_count;
+    if (prefetched_keys_.erase(std::string(key)) == 0) disk_.block_on_index_read(runtime_);
     return content_->find_value(key);
   }
-  bool is_slow() const override { return disk_.options_.is_index_slow; }
-  Task<> prefetch_key(std::string /*key*/) override {
+  bool is_slow() const override {
+    const SimulatedDiskOptions& options = disk_.options_;
+    return options.is_index_slow || (options.device && options.index_miss_probability > 0);
+  }
+  Task<> prefetch_key(std::string key) override {
     ++disk_.counters_.index_prefetch_count;
-    std::ignore = co_await disk_.run_operation(runtime_, [] { return Status(); });
+    std::ignore =
+        co_await disk_.run_operation(runtime_, [] { return Status(); }, disk_.draw_index_request());
+    if (disk_.options_.device) prefetched_keys_.insert(std::move(key));
   }
   Status apply(IndexBatch batch) override {
     content_->apply_batch(batch);
     return {};
   }
   std::unique_ptr<IndexCursor> create_cursor(std::string end_key) override {
-    return content_->create_cursor(std::move(end_key));
+    return content_->create_cursor(std::move(end_key),
+                                   [this] { disk_.block_on_index_read(runtime_); });
   }
   Task<Status> flush() override {
     const std::uint64_t version = content_->get_version();
-    co_return co_await disk_.run_operation(runtime_, [&]() -> Status {
-      ++disk_.counters_.index_flush_count;
-      DODECA_RETURN_IF_ERROR(disk_.check_free_space(0));
-      return disk_.inject_failure(disk_.options_.sync_failure_probability, "flush").map([&] {
-        content_->complete_flush(version);
-      });
-    });
+    co_return co_await disk_.run_operation(
+        runtime_,
+        [&]() -> Status {
+          ++disk_.counters_.index_flush_count;
+          DODECA_RETURN_IF_ERROR(disk_.check_free_space(0));
+          return disk_.inject_failure(disk_.options_.sync_failure_probability, "flush").map([&] {
+            content_->complete_flush(version);
+          });
+        },
+        DeviceRequest{.size = content_->take_unwritten_bytes()});
   }
   std::uint64_t get_disk_bytes() override { return content_->get_size_bytes(); }
 
@@ -168,6 +192,7 @@ class SimulatedDisk::SimulatedIndex final : public Index {
   SimulatedDisk& disk_;
   Runtime& runtime_;
   std::shared_ptr<SimulatedIndexContent> content_;
+  std::set<std::string> prefetched_keys_;
 };
 
 class SimulatedDisk::SimulatedDirectory final : public Directory {
@@ -214,15 +239,19 @@ class SimulatedDisk::SimulatedDirectory final : public Directory {
   }
   Task<Status> sync() override {
     const std::uint64_t version = disk_.directory_version_;
-    co_return co_await disk_.run_operation(runtime_, [&]() -> Status {
-      ++disk_.counters_.directory_sync_count;
-      DODECA_RETURN_IF_ERROR(disk_.inject_failure(disk_.options_.sync_failure_probability, "sync"));
-      for (auto& changes = disk_.unsynced_changes_;
-           !changes.empty() && changes.front().version <= version; changes.pop_front()) {
-        changes.front().apply_to(disk_.durable_files_);
-      }
-      return {};
-    });
+    co_return co_await disk_.run_operation(
+        runtime_,
+        [&]() -> Status {
+          ++disk_.counters_.directory_sync_count;
+          DODECA_RETURN_IF_ERROR(
+              disk_.inject_failure(disk_.options_.sync_failure_probability, "sync"));
+          for (auto& changes = disk_.unsynced_changes_;
+               !changes.empty() && changes.front().version <= version; changes.pop_front()) {
+            changes.front().apply_to(disk_.durable_files_);
+          }
+          return {};
+        },
+        DeviceRequest{});
   }
   Task<Result<std::uint64_t>> get_free_bytes() override {
     return disk_.run_operation(runtime_, [this]() -> Result<std::uint64_t> {
@@ -336,6 +365,24 @@ std::optional<std::string> SimulatedDisk::flip_random_bit(std::string_view name_
 void SimulatedDisk::DirectoryChange::apply_to(FileTable& files) const {
   files.erase(removed_name);
   if (!added_name.empty()) files[added_name] = file;
+}
+
+TimePoint SimulatedDisk::enqueue_request(const DeviceRequest& request) {
+  return device_.enqueue_request(options_.device.value(), simulator_.get_time(), request);
+}
+
+std::optional<DeviceRequest> SimulatedDisk::draw_index_request() {
+  if (!options_.device || !simulator_.get_random().draw_bool(options_.index_miss_probability)) {
+    return std::nullopt;
+  }
+  return DeviceRequest{.size = kPageSize};
+}
+
+void SimulatedDisk::block_on_index_read(Runtime& runtime) {
+  const std::optional<DeviceRequest> request = draw_index_request();
+  if (!request) return;
+  ++counters_.blocking_index_read_count;
+  dynamic_cast<SimulatedProcess&>(runtime).block_until(enqueue_request(*request));
 }
 
 Status SimulatedDisk::inject_failure(double probability, std::string_view operation_name) {

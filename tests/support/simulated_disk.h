@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "runtime/disk.h"
+#include "support/simulated_device.h"
 #include "support/simulated_file_content.h"
 #include "support/simulated_index_content.h"
 #include "support/simulator.h"
@@ -24,6 +25,12 @@ struct SimulatedDiskOptions {
   bool is_stalled = false;                    // Holds every asynchronous operation.
   bool is_index_slow = false;                 // The result of Index::is_slow.
   bool loses_unsynced_inodes = false;  // A power loss removes the files that were never synced.
+  // If set, requests also queue for one device, and there is no page cache: each read, sync, direct
+  // write and index flush is a request. A sync pays for the bytes of the buffered writes.
+  std::optional<DeviceModel> device;
+  // With a device, the fraction of the index's page reads that reach it. Index::get and a cursor
+  // block the whole process meanwhile, and Index::prefetch_key spares the next get of its key.
+  double index_miss_probability = 0;
 };
 
 struct SimulatedDiskCounters {
@@ -36,6 +43,7 @@ struct SimulatedDiskCounters {
   std::uint64_t index_get_count = 0;
   std::uint64_t index_prefetch_count = 0;
   std::uint64_t index_flush_count = 0;
+  std::uint64_t blocking_index_read_count = 0;  // Those that reached the device.
   std::uint64_t injected_failure_count = 0;
 };
 
@@ -59,7 +67,10 @@ class SimulatedDisk {
 
   SimulatedDiskOptions& get_options() { return options_; }
   const SimulatedDiskCounters& get_counters() const { return counters_; }
+  const SimulatedDevice& get_device() const { return device_; }
   std::uint64_t get_used_bytes() const;
+  // Queues a request of another program, and returns its completion time. Requires: a device.
+  TimePoint enqueue_request(const DeviceRequest& request);
 
   // Loses each unsynced page, file size and directory change with `loss_probability`; 1 leaves
   // exactly the synced state. Without the argument, it is drawn for each file and index.
@@ -94,9 +105,14 @@ class SimulatedDisk {
     std::uint64_t version = 0;
   };
 
-  // Calls `effect`, which returns a Result, during the latency of one operation.
+  // Calls `effect`, which returns a Result, during the latency of one operation, which starts when
+  // the device has served `request`.
   template <class Effect>
-  Task<std::invoke_result_t<Effect>> run_operation(Runtime& runtime, Effect effect);
+  Task<std::invoke_result_t<Effect>> run_operation(Runtime& runtime, Effect effect,
+                                                   std::optional<DeviceRequest> request = {});
+  // Returns the request for one page of the index, unless the page is cached.
+  std::optional<DeviceRequest> draw_index_request();
+  void block_on_index_read(Runtime& runtime);
   Status inject_failure(double probability, std::string_view operation_name);
   Status check_free_space(std::uint64_t additional_bytes) const;
   void change_directory(DirectoryChange change);
@@ -104,6 +120,7 @@ class SimulatedDisk {
   Simulator& simulator_;
   SimulatedDiskOptions options_;
   SimulatedDiskCounters counters_;
+  SimulatedDevice device_;
   FileTable files_;
   FileTable durable_files_;
   std::deque<DirectoryChange> unsynced_changes_;

@@ -33,6 +33,8 @@ class SimulatedFileContent {
   // Reverts each unsynced page, and the size, to an earlier state with `loss_probability`.
   void lose_unsynced_changes(Random& random, double loss_probability);
 
+  std::uint64_t unwritten_bytes = 0;  // Of buffered writes, which the next sync is charged for.
+
  private:
   using Page = std::array<char, kPageSize>;
   using PagePointer = std::shared_ptr<const Page>;  // Null for a page of zeros.

@@ -4,12 +4,17 @@ namespace dodeca {
 
 class SimulatedIndexContent::Cursor final : public IndexCursor {
  public:
-  Cursor(const SimulatedIndexContent& content, std::string end_key)
-      : content_(content), end_key_(std::move(end_key)) {}
+  Cursor(const SimulatedIndexContent& content, std::string end_key, std::function<void()> read_page)
+      : content_(content), end_key_(std::move(end_key)), read_page_(std::move(read_page)) {}
 
-  void seek(std::string_view key) override { position_ = content_.rows_.lower_bound(key); }
+  void seek(std::string_view key) override {
+    position_ = content_.rows_.lower_bound(key);
+    page_offset_ = 0;
+    read_page_();
+  }
   void advance() override {
-    DODECA_CHECK(is_valid());
+    page_offset_ += get_key().size() + get_value().size();
+    for (; page_offset_ >= kPageSize; page_offset_ -= kPageSize) read_page_();
     ++position_;
   }
   bool is_valid() const override {
@@ -29,6 +34,8 @@ class SimulatedIndexContent::Cursor final : public IndexCursor {
  private:
   const SimulatedIndexContent& content_;
   std::string end_key_;
+  std::function<void()> read_page_;
+  std::size_t page_offset_ = 0;
   std::uint64_t version_ = content_.version_;
   decltype(rows_)::const_iterator position_ = content_.rows_.end();
 };
@@ -38,13 +45,15 @@ std::optional<std::string> SimulatedIndexContent::find_value(std::string_view ke
   return row == rows_.end() ? std::nullopt : std::optional(row->second);
 }
 
-std::unique_ptr<IndexCursor> SimulatedIndexContent::create_cursor(std::string end_key) const {
-  return std::make_unique<Cursor>(*this, std::move(end_key));
+std::unique_ptr<IndexCursor> SimulatedIndexContent::create_cursor(
+    std::string end_key, std::function<void()> read_page) const {
+  return std::make_unique<Cursor>(*this, std::move(end_key), std::move(read_page));
 }
 
 void SimulatedIndexContent::apply_batch(const IndexBatch& batch) {
   ++version_;
   for (const IndexUpdate& update : batch.get_updates()) {
+    unwritten_bytes_ += update.key.size() + update.value.value_or("").size();
     undo_log_.push_back({version_, std::string(update.key), apply_update(update)});
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 
 #include "runtime/disk.h"
@@ -12,10 +13,14 @@ namespace dodeca {
 class SimulatedIndexContent {
  public:
   std::optional<std::string> find_value(std::string_view key) const;
-  // Use of the cursor after a change of the rows aborts.
-  std::unique_ptr<IndexCursor> create_cursor(std::string end_key) const;
+  // Use of the cursor after a change of the rows aborts. The cursor calls `read_page` at each seek,
+  // and after each kPageSize bytes of rows.
+  std::unique_ptr<IndexCursor> create_cursor(std::string end_key,
+                                             std::function<void()> read_page) const;
   std::uint64_t get_size_bytes() const { return size_bytes_; }
   void apply_batch(const IndexBatch& batch);
+  // Returns the bytes of the updates since the last call.
+  std::uint64_t take_unwritten_bytes() { return std::exchange(unwritten_bytes_, 0); }
 
   // Identifies the batches so far.
   std::uint64_t get_version() const { return version_; }
@@ -38,6 +43,7 @@ class SimulatedIndexContent {
   std::deque<Undo> undo_log_;
   std::uint64_t version_ = 0;
   std::uint64_t size_bytes_ = 0;
+  std::uint64_t unwritten_bytes_ = 0;
 };
 
 }  // namespace dodeca

@@ -86,7 +86,8 @@ bool Simulator::run_next_event(TimePoint end_time) {
   for (SimulatedProcess* process : processes_) {
     const TimePoint deadline = process->get_next_deadline();
     if (deadline == kNoDeadline || process->is_paused_) continue;
-    const TimePoint time = std::max(deadline, process->get_time()) - process->clock_offset_;
+    const TimePoint time =
+        std::max({deadline - process->clock_offset_, time_, process->block_end_time_});
     if (time >= next_time) continue;
     next_time = time;
     next_process = process;

@@ -137,6 +137,8 @@ class SimulatedProcess final : public Runtime, private Network {
   void pause() { is_paused_ = true; }
   void resume() { is_paused_ = false; }
   bool is_paused() const { return is_paused_; }
+  // Models a blocking system call: no timer of the process runs before the virtual time `end_time`.
+  void block_until(TimePoint end_time) { block_end_time_ = std::max(block_end_time_, end_time); }
   void shift_wall_clock(Duration change) { wall_clock_offset_ += change; }
 
   // Stops the timers, breaks the connections, cancels the spawned tasks and destroys the adopted
@@ -153,6 +155,7 @@ class SimulatedProcess final : public Runtime, private Network {
 
   Simulator& simulator_;
   Duration clock_offset_;
+  TimePoint block_end_time_;
   bool is_paused_ = false;
   bool has_crashed_ = false;
   std::uint32_t host_;

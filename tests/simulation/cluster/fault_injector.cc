@@ -52,6 +52,7 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"bit flips", 2, &FaultInjector::flip_bits},
       {"process paused", 4, &FaultInjector::pause_process},
       {"disk stalled", 3, &FaultInjector::stall_disk},
+      {"disk saturated", 2, &FaultInjector::saturate_disk},
       {"disk fails", 2, &FaultInjector::fail_disk},
       {"disk full", 3, &FaultInjector::fill_disk},
       {"wall clock jumps", 2, &FaultInjector::shift_wall_clock},
@@ -523,6 +524,15 @@ bool FaultInjector::stall_disk() {
       draw_victim(random_.draw_bool(0.8) ? MachineKind::kNode : MachineKind::kMonitor);
   cluster_.set_disk_stalled(machine, true);
   schedule_undo([this, &machine] { cluster_.set_disk_stalled(machine, false); });
+  return true;
+}
+
+bool FaultInjector::saturate_disk() {
+  Machine& machine = draw_victim(MachineKind::kNode);
+  if (machine.is_disk_saturated) return false;
+  cluster_.set_disk_saturated(machine,
+                              draw_choice(random_, {kHardDiskModel, DeviceModel{40ms, 4'000'000}}));
+  schedule_undo([this, &machine] { cluster_.set_disk_saturated(machine, std::nullopt); });
   return true;
 }
 

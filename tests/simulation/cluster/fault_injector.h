@@ -71,6 +71,7 @@ class FaultInjector {
   bool flip_bits();
   bool pause_process();
   bool stall_disk();
+  bool saturate_disk();
   bool fail_disk();
   bool fill_disk();
   bool shift_wall_clock();

@@ -79,6 +79,7 @@ Machine& SimulatedCluster::add_machine(MachineKind kind, std::string name, std::
 Machine& SimulatedCluster::add_node(const std::string& rack) {
   const auto index = std::ranges::count(nodes_, rack, &Machine::rack);
   Machine& machine = add_machine(MachineKind::kNode, fmt::format("{}n{}", rack, index + 1), rack);
+  machine.disk->get_options().device = options_.node_device;
   nodes_.push_back(&machine);
   nodes_by_name_[machine.name] = &machine;
   start_machine(machine);
@@ -205,6 +206,14 @@ void SimulatedCluster::set_disk_stalled(Machine& machine, bool is_stalled) {
   if (machine.is_disk_stalled == is_stalled) return;
   record_change(machine);
   machine.is_disk_stalled = machine.disk->get_options().is_stalled = is_stalled;
+}
+
+void SimulatedCluster::set_disk_saturated(Machine& machine,
+                                          std::optional<DeviceModel> remaining_capacity) {
+  record_change(machine);
+  machine.is_disk_saturated = remaining_capacity.has_value();
+  machine.disk->get_options().device =
+      remaining_capacity ? remaining_capacity : options_.node_device;
 }
 
 void SimulatedCluster::set_free_bytes(Machine& machine, std::optional<std::uint64_t> free_bytes) {

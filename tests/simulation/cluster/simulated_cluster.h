@@ -30,6 +30,7 @@ struct ClusterOptions {
   std::map<std::string, std::string> settings;
   SimulatedNetworkOptions network;
   LatencyDistribution disk_latency;
+  std::optional<DeviceModel> node_device;
   std::uint64_t reserve_file_bytes = 0;  // Of each node.
   std::size_t cache_bytes = 0;           // Of each gateway.
   std::optional<int> min_probe_concurrency;
@@ -44,7 +45,7 @@ struct Machine {
   // Returns whether no fault has affected the machine from `time` on.
   bool is_healthy_since(TimePoint time) const {
     return is_running() && !is_stopping && !is_disk_stalled && !has_disk_failed && !is_disk_full &&
-           partition_count == 0 && change_time < time;
+           !is_disk_saturated && partition_count == 0 && change_time < time;
   }
 
   MachineKind kind = MachineKind::kNode;
@@ -67,6 +68,7 @@ struct Machine {
   bool is_destroyed = false;
   bool is_stopping = false;
   bool is_disk_stalled = false;
+  bool is_disk_saturated = false;
   bool is_disk_full = false;
   bool has_disk_failed = false;  // Set it to let the process exit with an I/O error.
   int partition_count = 0;
@@ -107,6 +109,9 @@ class SimulatedCluster {
   void stop_node(Machine& machine);
   void set_paused(Machine& machine, bool is_paused);
   void set_disk_stalled(Machine& machine, bool is_stalled);
+  // Leaves the node only `remaining_capacity` of its disk, which keeps completing requests. An
+  // empty value ends the saturation.
+  void set_disk_saturated(Machine& machine, std::optional<DeviceModel> remaining_capacity);
   // Limits the file system to its present content plus `free_bytes`, or ends the limit.
   void set_free_bytes(Machine& machine, std::optional<std::uint64_t> free_bytes);
   void reset_connections(Machine& machine);

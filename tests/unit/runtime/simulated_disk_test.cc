@@ -165,5 +165,38 @@ TEST(SimulatedDiskTest, InjectsNoSpaceReadFailureAndStall) {
   EXPECT_EQ(fixture.disk.get_counters().written_bytes, 8);
 }
 
+TEST(SimulatedDiskTest, HardDiskChargesSeeksAndBytesInOneQueue) {
+  DiskFixture fixture;
+  const auto file = fixture.create_durable_file(std::string(4'000'000, 'a'));
+  fixture.disk.get_options() = {.latency = {0s, 0s}, .device = kHardDiskModel};
+  const auto measure_read = [&](std::uint64_t offset) {
+    const TimePoint start_time = fixture.simulator.get_time();
+    EXPECT_TRUE(fixture.run_task(file->read(offset, 1'000'000)));
+    return fixture.simulator.get_time() - start_time;
+  };
+  EXPECT_EQ(measure_read(0), 13ms);
+  EXPECT_EQ(measure_read(1'000'000), 5ms);
+  fixture.disk.enqueue_request({.size = 2'000'000});
+  EXPECT_EQ(measure_read(2'000'000), 18ms + 13ms);
+  ASSERT_TRUE(fixture.write_bytes(*file, 0, std::string(1'000'000, 'b')));
+  ASSERT_TRUE(fixture.run_task(file->sync()));
+  EXPECT_EQ(fixture.disk.get_device().get_busy_duration(), 49ms + 13ms);
+  EXPECT_EQ(fixture.disk.get_device().get_seek_count(), 4);
+}
+
+TEST(SimulatedDiskTest, IndexMissBlocksProcessUnlessPrefetched) {
+  DiskFixture fixture;
+  const auto index = *fixture.run_task(fixture.directory.open_index("index"));
+  fixture.disk.get_options().device = kHardDiskModel;
+  fixture.disk.get_options().index_miss_probability = 1;
+  fixture.run_task(index->prefetch_key("prefetched"));
+  const TimePoint start_time = fixture.simulator.get_time();
+  for (const char* key : {"a", "prefetched", "b"}) EXPECT_TRUE(index->get(key));
+  index->create_cursor("z")->seek("a");
+  EXPECT_EQ(fixture.disk.get_counters().blocking_index_read_count, 3);
+  EXPECT_TRUE(fixture.run_task(fixture.directory.get_free_bytes()));
+  EXPECT_GE(fixture.simulator.get_time() - start_time, 24ms);
+}
+
 }  // namespace
 }  // namespace dodeca
