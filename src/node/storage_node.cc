@@ -2,6 +2,7 @@
 
 #include "node/background/scrubber.h"
 #include "node/disk_ownership.h"
+#include "node/format_upgrade.h"
 #include "node/monitor_session.h"
 #include "node/node_metrics.h"
 #include "node/reconciliation/digest_exchange.h"
@@ -43,6 +44,7 @@ class StorageNodeImplementation : public StorageNode {
       return connection_.get_map_history().serve_request(request);
     });
     tasks_.spawn(watch_store());
+    tasks_.spawn(upgrade_store_format(connection_, *store_));
   }
 
   // The tasks of the shards hold permits of members that are declared after the table.

@@ -72,9 +72,9 @@ Task<Result<PutWriteResult>> wait_for_write(Future<Result<MutationResult>> mutat
 
 }  // namespace
 
-Task<Status> SegmentStore::start() {
+Task<Status> SegmentStore::start(FeatureVersion format_version) {
   DODECA_CO_RETURN_IF_ERROR(context_.failure.get_status());
-  DODECA_CO_RETURN_IF_ERROR(co_await context_.files.open_identity_file());
+  DODECA_CO_RETURN_IF_ERROR(co_await context_.files.open_identity_file(format_version));
   DODECA_CO_RETURN_IF_ERROR(co_await journal_.open(
       context_.runtime, context_.budget.get_journal_size(),
       [this](SegmentId segment) { return persist_segment_damage(tables_, segment); }));

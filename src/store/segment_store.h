@@ -15,11 +15,15 @@ class SegmentStore final : public Store, private LogListener {
       : context_(runtime, directory, std::move(index), identity, options) {}
 
   // Replays the log and starts the background tasks. Returns kCorruption for a corrupt index.
-  Task<Status> start();
+  Task<Status> start(FeatureVersion format_version);
 
   Task<Status> close() override;
   Task<Error> wait_for_failure() override { return reported_failure_.wait_for_error(); }
   DiskIdentity get_identity() const override { return context_.files.get_identity(); }
+  FeatureVersion get_format_version() const override { return context_.files.get_format_version(); }
+  Task<Status> raise_format_version(FeatureVersion version) override {
+    return context_.files.raise_format_version(version);
+  }
   StoreUsage get_usage() const override;
   const LatencyHistogram& get_commit_latency() const override { return log_->get_commit_latency(); }
   Status check_disk() override;

@@ -8,7 +8,12 @@ namespace {
 
 constexpr const char* kIndexName = "index";
 
-Task<Result<DiskIdentity>> read_identity(Directory& directory, ClusterId expected_cluster) {
+struct IdentityFile {
+  DiskIdentity disk;
+  FeatureVersion format_version = 0;
+};
+
+Task<Result<IdentityFile>> read_identity(Directory& directory, ClusterId expected_cluster) {
   const Result<Buffer> bytes = co_await read_whole_file(directory, store::kIdentityFileName);
   if (has_error_code(bytes, ErrorCode::kNotFound)) {
     co_return make_error(ErrorCode::kFailedPrecondition,
@@ -17,7 +22,8 @@ Task<Result<DiskIdentity>> read_identity(Directory& directory, ClusterId expecte
                          store::kIdentityFileName);
   }
   DODECA_CO_RETURN_IF_ERROR(bytes);
-  const Result<store::FileHeader> header = store::decode_file_header(bytes->get_view());
+  const Result<store::FileHeader> header =
+      store::decode_file_header(bytes->get_view(), kLatestFeatureVersion);
   if (!header) {
     co_return make_error(header.error().code, "file={}: {}", store::kIdentityFileName,
                          header.error().message);
@@ -27,7 +33,7 @@ Task<Result<DiskIdentity>> read_identity(Directory& directory, ClusterId expecte
                          "the data directory has cluster_id={:016x}, expected {:016x}",
                          to_integer(header->identity.cluster_id), to_integer(expected_cluster));
   }
-  co_return header->identity;
+  co_return IdentityFile{header->identity, store::get_file_header_version(bytes->get_view())};
 }
 
 Status ignore_not_found(Status status) {
@@ -41,14 +47,14 @@ Task<Status> discard_index(Directory& directory) {
 }
 
 Task<Result<std::unique_ptr<Store>>> start_store(Runtime& runtime, Directory& directory,
-                                                 DiskIdentity identity, StoreOptions options) {
+                                                 IdentityFile identity, StoreOptions options) {
   auto index = co_await directory.open_index(kIndexName);
   DODECA_CO_RETURN_IF_ERROR(index);
   // A killed process may have left names that are not durable.
   DODECA_CO_RETURN_IF_ERROR(co_await directory.sync());
   auto store = std::make_unique<store::SegmentStore>(runtime, directory, std::move(*index),
-                                                     identity, options);
-  DODECA_CO_RETURN_IF_ERROR(co_await store->start());
+                                                     identity.disk, options);
+  DODECA_CO_RETURN_IF_ERROR(co_await store->start(identity.format_version));
   co_return std::unique_ptr<Store>(std::move(store));
 }
 
@@ -72,7 +78,7 @@ Task<Result<std::unique_ptr<Store>>> Store::open(Runtime& runtime, Directory& di
   if (options.capacity_bytes == 0) {
     co_return make_error(ErrorCode::kInvalidArgument, "capacity_bytes=0 must be positive");
   }
-  const Result<DiskIdentity> identity = co_await read_identity(directory, options.cluster_id);
+  const Result<IdentityFile> identity = co_await read_identity(directory, options.cluster_id);
   DODECA_CO_RETURN_IF_ERROR(identity);
   // An interrupted format may have left the identity file unsynced. A power loss must not drop it
   // and keep a later file, because such a directory can be neither opened nor formatted.

@@ -18,6 +18,7 @@
 #include <memory>
 
 #include "codec/stored_block.h"
+#include "common/feature_version.h"
 #include "common/latency_histogram.h"
 #include "common/summary_tree.h"
 #include "common/write_record.h"
@@ -152,6 +153,11 @@ class Store {
   virtual Task<Error> wait_for_failure() = 0;
 
   virtual DiskIdentity get_identity() const = 0;
+  // The highest version whose formats the store may write. It is 1 on a newly formatted disk.
+  virtual FeatureVersion get_format_version() const = 0;
+  // Durably marks the disk, so that a release without `version` refuses to open it, and then raises
+  // get_format_version. It can be repeated after a failure. Calls must not overlap.
+  virtual Task<Status> raise_format_version(FeatureVersion version) = 0;
   virtual StoreUsage get_usage() const = 0;
   // The durations of the log's durable writes, one per batch.
   virtual const LatencyHistogram& get_commit_latency() const = 0;

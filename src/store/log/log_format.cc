@@ -51,13 +51,13 @@ void append_row(ExtentList& extents, const Extent& row) {
 
 }  // namespace
 
-Buffer encode_file_header(const FileHeader& header) {
-  RawFileHeader raw{.content = header};
+Buffer encode_file_header(const FileHeader& header, std::uint32_t version) {
+  RawFileHeader raw{.format_version = version, .content = header};
   raw.checksum = compute_crc32c(view_bytes(raw));
   return Buffer::copy_from(view_bytes(raw));
 }
 
-Result<FileHeader> decode_file_header(std::string_view bytes) {
+Result<FileHeader> decode_file_header(std::string_view bytes, std::uint32_t max_version) {
   RawFileHeader raw;
   if (bytes.size() < sizeof(raw)) {
     return make_error(ErrorCode::kCorruption, "file header is truncated: size={}", bytes.size());
@@ -67,11 +67,17 @@ Result<FileHeader> decode_file_header(std::string_view bytes) {
   if (raw.magic != kMagic || checksum != compute_crc32c(view_bytes(raw))) {
     return make_error(ErrorCode::kCorruption, "file header has a wrong magic number or checksum");
   }
-  if (raw.format_version != kFormatVersion) {
+  if (raw.format_version == 0 || raw.format_version > max_version) {
     return make_error(ErrorCode::kFailedPrecondition, "format_version={} is not the supported {}",
-                      raw.format_version, kFormatVersion);
+                      raw.format_version, max_version);
   }
   return raw.content;
+}
+
+std::uint32_t get_file_header_version(std::string_view bytes) {
+  RawFileHeader raw;
+  std::memcpy(&raw, bytes.data(), sizeof(raw));
+  return raw.format_version;
 }
 
 const WriteId* LogRecord::find_id() const {

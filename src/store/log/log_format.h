@@ -22,9 +22,12 @@ struct FileHeader {
   SegmentId segment{};  // 0 in the identity file.
 };
 
-Buffer encode_file_header(const FileHeader& header);
-// Returns kCorruption for a damaged header, and kFailedPrecondition for another format version.
-Result<FileHeader> decode_file_header(std::string_view bytes);
+Buffer encode_file_header(const FileHeader& header, std::uint32_t version = kFormatVersion);
+// Returns kCorruption for a damaged header, and kFailedPrecondition for a later format version.
+Result<FileHeader> decode_file_header(std::string_view bytes,
+                                      std::uint32_t max_version = kFormatVersion);
+// Requires: decode_file_header has accepted `bytes`.
+std::uint32_t get_file_header_version(std::string_view bytes);
 
 struct WriteMutation {
   WriteRecord write;

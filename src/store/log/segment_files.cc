@@ -25,14 +25,31 @@ std::string format_segment_name(SegmentId segment) {
   return fmt::format("{}{:012x}", kNamePrefix, to_integer(segment));
 }
 
-Task<Status> SegmentFiles::open_identity_file() {
+Task<Status> SegmentFiles::open_identity_file(FeatureVersion format_version) {
   auto file = co_await directory_.open_file(kIdentityFileName, OpenMode::kExisting);
   DODECA_CO_RETURN_IF_ERROR(file);
+  format_version_ = format_version;
   identity_file_ = std::move(*file);
   co_return {};
 }
 
+Task<Status> SegmentFiles::raise_format_version(FeatureVersion version) {
+  if (version <= format_version_) co_return {};
+  DODECA_CO_RETURN_IF_ERROR(verify_directory());
+  is_replacing_identity_ = true;
+  const Status status = co_await replace_file(directory_, kIdentityFileName,
+                                              {encode_file_header({identity_}, version)});
+  // A failed replacement may also have renamed the file.
+  auto file = co_await directory_.open_file(kIdentityFileName, OpenMode::kExisting);
+  is_replacing_identity_ = false;
+  DODECA_CO_RETURN_IF_ERROR(file);
+  identity_file_ = std::move(*file);
+  if (status) format_version_ = version;
+  co_return status;
+}
+
 Status SegmentFiles::verify_directory() {
+  if (is_replacing_identity_) return {};
   const Status status = identity_file_->verify_path();
   if (status) return {};
   return make_error(ErrorCode::kIoError, "the disk is missing: {}", status.error().message);

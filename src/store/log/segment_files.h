@@ -16,7 +16,10 @@ class SegmentFiles {
 
   const DiskIdentity& get_identity() const { return identity_; }
   // Call first. The identity file stays open, as the reference of verify_directory.
-  Task<Status> open_identity_file();
+  Task<Status> open_identity_file(FeatureVersion format_version);
+  // See Store.
+  FeatureVersion get_format_version() const { return format_version_; }
+  Task<Status> raise_format_version(FeatureVersion version);
   // Fails if the directory was emptied, replaced or unmounted.
   Status verify_directory();
   // Returns the ids in ascending order.
@@ -52,6 +55,8 @@ class SegmentFiles {
   Directory& directory_;
   DiskIdentity identity_;
   std::shared_ptr<File> identity_file_;
+  FeatureVersion format_version_ = kFeatureVersion1;  // Of the identity file.
+  bool is_replacing_identity_ = false;
   std::map<SegmentId, OpenFile> open_files_;
   std::uint64_t use_count_ = 0;
   std::map<SegmentId, std::shared_ptr<File>> unsynced_files_;

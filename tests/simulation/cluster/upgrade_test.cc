@@ -12,6 +12,9 @@ TEST(UpgradeTest, NewClusterRegistersItsFirstNodeAtTheLatestFeatureVersion) {
     EXPECT_EQ(next.header.feature_version, kLatestFeatureVersion);
   });
   ASSERT_TRUE(cluster.bootstrap_cluster());
+  for (const Machine* machine : cluster.get_nodes()) {
+    EXPECT_EQ(machine->node->get_store().get_format_version(), kLatestFeatureVersion);
+  }
 }
 
 }  // namespace
