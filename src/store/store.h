@@ -133,6 +133,15 @@ struct StoreUsage {
   bool is_full = false;            // A client's block may be refused with kNoSpace.
   bool is_congested = false;       // Syncs queue, so the log delays small batches.
   std::uint64_t client_bytes = 0;  // Of all clients' records since the start.
+  // The part of used_bytes that compaction can return: removed, superseded and retained data. It
+  // is as old as the last check_disk.
+  std::uint64_t reclaimable_bytes = 0;
+  // The quota, or the space that the file system offers if that is less.
+  std::uint64_t capacity_bytes = 0;
+  // Client blocks are refused when the live bytes reach this: capacity_bytes without the reserve.
+  std::uint64_t writable_capacity_bytes = 0;
+
+  std::uint64_t get_live_bytes() const { return used_bytes - reclaimable_bytes; }
 };
 
 // Writes the identity file. Fails, and changes nothing, unless `directory` is empty.

@@ -39,6 +39,10 @@ Task<Status> StoreContext::measure_space() {
   const Result<std::uint64_t> free_bytes = co_await directory.get_free_bytes();
   DODECA_CO_RETURN_IF_ERROR(free_bytes);
   budget.update_measurements(tables.get_total_segment_size(), tables.get_index_size(), *free_bytes);
+  reclaimable_bytes = 0;
+  for (const auto& [id, segment] : tables.segments.get_values()) {
+    reclaimable_bytes += segment.size - std::min(segment.size, segment.live_bytes);
+  }
   co_return Status();
 }
 

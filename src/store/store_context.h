@@ -28,6 +28,7 @@ struct StoreContext {
   SpaceBudget budget;
   ReserveFile reserve_file;
   ReadTracker reads;
+  std::uint64_t reclaimable_bytes = 0;  // At the last measure_space.
   std::uint64_t request_count = 0;  // Client mutations and block reads; compaction yields to them.
   std::function<void(GroupId)> observer;
   std::function<void(GroupId, const HashChange&)> hash_observer;

@@ -30,6 +30,7 @@ class SpaceBudget {
   std::uint64_t get_journal_size() const {
     return std::clamp<std::uint64_t>(std::bit_floor(quota_bytes_ / 256), 32 << 10, 4 << 20);
   }
+  std::uint64_t get_capacity() const { return capacity_bytes_; }
   std::uint64_t get_index_size() const { return index_size_; }
   void update_measurements(std::uint64_t log_size, std::uint64_t index_size,
                            std::uint64_t free_bytes) {

@@ -58,6 +58,19 @@ TEST_F(StoreSpaceTest, FileSystemSmallerThanTheQuotaKeepsAReserve) {
   check_full_disk(3 << 20);
 }
 
+TEST_F(StoreSpaceTest, ReportsDeletedBytesAsReclaimableDuringTheirRetention) {
+  for (int index = 0; index < 100; ++index) ASSERT_TRUE(put_version(std::to_string(index)));
+  delete_keys(100, 2);
+  disk.get_options().capacity_bytes = 3 << 20;
+  ASSERT_TRUE(store->check_disk());
+  simulator.run_for(1s);
+  const StoreUsage usage = store->get_usage();
+  EXPECT_NEAR(usage.reclaimable_bytes, 50 * kBlockSize, 5 * kBlockSize);
+  EXPECT_NEAR(usage.get_live_bytes(), 60 * kBlockSize, 10 * kBlockSize);
+  EXPECT_NEAR(usage.capacity_bytes, 3 << 20, 64 << 10);
+  EXPECT_LT(usage.writable_capacity_bytes, usage.capacity_bytes);
+}
+
 TEST_F(StoreSpaceTest, DiskUseStaysBoundedUnderOverwritesAndCrashes) {
   constexpr std::uint64_t kKeyCount = 200;
   options.blob_retention = 0s;
