@@ -82,8 +82,8 @@ Task<> BenchStore::fill_range(std::uint64_t first, std::uint64_t end) {
 }
 
 Task<> BenchStore::read_object(ShardId shard, const ObjectKey& key, WriteId expected_id) {
-  if (store->is_index_slow()) co_await store->prefetch_key(shard, key);
-  const std::optional<StoredWrite> write = get_value(store->find_highest_version(shard, key));
+  const std::optional<StoredWrite> write =
+      get_value(co_await store->fetch_highest_version(shard, key));
   DODECA_CHECK(write && write->has_pieces && write->record.id == expected_id);
   // The store verifies the block's checksum, which covers the id.
   const std::vector<Block> blocks =

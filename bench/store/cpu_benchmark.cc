@@ -103,10 +103,11 @@ class CpuBenchmark {
     for (const auto& [shard, key, id] : lookups) co_await bench_.read_object(shard, key, id);
   }
   Task<> run_key_state_lookups(std::vector<Lookup> lookups) {
-    for (const auto& [shard, key, id] : lookups) {
-      DODECA_CHECK(get_value(bench_.store->find_key_state(shard, key)).highest_tag->write_id == id);
+    for (const Lookup& lookup : lookups) {
+      const KeyState state = get_value(co_await bench_.store->run_lookups(
+          [&] { return bench_.store->find_key_state(lookup.shard, lookup.key); }));
+      DODECA_CHECK(state.highest_tag->write_id == lookup.expected_id);
     }
-    co_return;
   }
 
   // Uniform, which is the worst case of the caches.

@@ -132,7 +132,8 @@ Task<> MonitorSession::send_heartbeat(bool is_stopping) {
                            .used_bytes = usage.used_bytes,
                            .traffic = repairer_.get_traffic()};
   request.unreachable_nodes = peer_watcher_.check_peers(request.node, settings_.heartbeat_timeout);
-  request.lost_keys = list_lost_keys(table_, store_, runtime_.get_time());
+  if (lost_key_lookups_.empty()) lost_key_lookups_.spawn(update_lost_keys());
+  request.lost_keys = lost_keys_;
   request.version = get_release_version();
   request.is_disk_full = usage.is_full;
   request.is_disk_stalled =
@@ -159,6 +160,12 @@ Task<> MonitorSession::send_heartbeat(bool is_stopping) {
 }
 
 // Bounds the lag of a node whose subscription is on a monitor that has fallen behind.
+// A heartbeat does not wait for the index. After a miss, it reports the previous list.
+Task<> MonitorSession::update_lost_keys() {
+  lost_keys_ = co_await store_.run_lookups(
+      [this] { return list_lost_keys(table_, store_, runtime_.get_time()); });
+}
+
 Task<> MonitorSession::fetch_leader_epoch(Epoch epoch) {
   std::ignore = co_await connection_.fetch_epoch(epoch, runtime_.get_time() + kHeartbeatTimeout);
 }

@@ -26,6 +26,7 @@ class MonitorSession {
   Task<> run_session();
   Task<Status> register_start();
   Task<> send_heartbeat(bool is_stopping);
+  Task<> update_lost_keys();
   Task<> fetch_leader_epoch(Epoch epoch);
 
   ClusterConnection& connection_;
@@ -44,6 +45,8 @@ class MonitorSession {
   std::uint64_t sequence_number_ = 0;
   bool has_progress_ = false;
   Notifier progress_made_;
+  std::vector<ObjectKey> lost_keys_;
+  TaskScope lost_key_lookups_;
   TaskScope map_fetches_;
   TaskScope tasks_;
 };

@@ -110,9 +110,10 @@ class StorageNodeImplementation : public StorageNode {
 Task<Result<std::unique_ptr<StorageNode>>> StorageNode::start(Runtime& runtime,
                                                               Directory& directory,
                                                               NodeOptions options) {
-  auto store = co_await Store::open(runtime, directory,
-                                    {options.credentials.cluster_id, options.capacity_bytes,
-                                     kBlobRetention, options.reserve_file_bytes});
+  auto store =
+      co_await Store::open(runtime, directory,
+                           {options.credentials.cluster_id, options.capacity_bytes, kBlobRetention,
+                            options.reserve_file_bytes, options.index_cache_bytes});
   DODECA_CO_RETURN_IF_ERROR(store);
   DODECA_CO_RETURN_IF_ERROR(co_await claim_disk(directory, **store, options.name));
   const Result<Buffer> archive = co_await MapArchive::read_content(directory);

@@ -18,6 +18,7 @@ struct NodeOptions {
   ClusterCredentials credentials;
   std::vector<Address> monitor_addresses;
   std::uint64_t reserve_file_bytes = 0;  // See StoreOptions.
+  std::size_t index_cache_bytes = 0;     // Likewise.
 };
 
 // The storage node process. Destroying it without stop is a crash.

@@ -4,6 +4,23 @@
 
 namespace dodeca {
 
+Result<IndexPage> read_cursor_page(IndexCursor& cursor, std::string_view first_key,
+                                   std::string_view end_key, std::size_t max_row_count) {
+  constexpr std::size_t kMaxPageBytes = 1 << 20;
+  IndexPage page{.end_key = std::string(end_key)};
+  std::size_t byte_count = 0;
+  for (cursor.seek(first_key); cursor.is_valid(); cursor.advance()) {
+    if (page.rows.size() == max_row_count || byte_count >= kMaxPageBytes) {
+      page.end_key = cursor.get_key();
+      break;
+    }
+    page.rows.emplace_hint(page.rows.end(), cursor.get_key(), cursor.get_value());
+    byte_count += cursor.get_key().size() + cursor.get_value().size();
+  }
+  DODECA_RETURN_IF_ERROR(cursor.get_status());
+  return page;
+}
+
 Task<Result<Buffer>> read_whole_file(Directory& directory, std::string name) {
   const auto file = co_await directory.open_file(std::move(name), OpenMode::kExisting);
   DODECA_CO_RETURN_IF_ERROR(file);

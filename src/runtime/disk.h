@@ -5,6 +5,7 @@
 // Concurrent operations complete in any order, and a cancelled operation may still take effect.
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -84,21 +85,47 @@ class IndexCursor {
   virtual std::string_view get_value() const = 0;
 };
 
+enum class IndexAccess {
+  kCached,    // Fails with kUnavailable instead of waiting for the disk, or of a long computation.
+  kBlocking,  // Blocks the event loop.
+};
+
+// All rows from some key up to `end_key`, which is exclusive.
+struct IndexPage {
+  std::map<std::string, std::string, std::less<>> rows;
+  std::string end_key;
+};
+
+// Reads the rows of `cursor`, which ends at `end_key`, from `first_key` on. The page has at most
+// `max_row_count` rows, and fewer if they are large.
+Result<IndexPage> read_cursor_page(IndexCursor& cursor, std::string_view first_key,
+                                   std::string_view end_key, std::size_t max_row_count);
+
 // An ordered key-value table without a write-ahead log. After a crash it contains a prefix of the
 // applied batches that includes every batch applied before the start of the last completed flush.
 class Index {
  public:
   virtual ~Index() = default;
 
-  virtual Result<std::optional<std::string>> get(std::string_view key) = 0;
-  // Whether recent lookups have waited for the disk, which blocks the event loop in get.
-  virtual bool is_slow() const = 0;
-  // Makes it likely that a following get of `key` does not wait for the disk.
-  virtual Task<> prefetch_key(std::string key) = 0;
-  // Applies the updates atomically.
-  virtual Status apply(IndexBatch batch) = 0;
+  // With kCached, an empty value may be reported as kUnavailable.
+  virtual Result<std::optional<std::string>> get(std::string_view key, IndexAccess access) = 0;
   // The cursor returns only keys below `end_key`. It is invalid until the first seek.
-  virtual std::unique_ptr<IndexCursor> create_cursor(std::string end_key) = 0;
+  virtual std::unique_ptr<IndexCursor> create_cursor(std::string end_key, IndexAccess access) = 0;
+  // The next two read on another thread. They see every batch that was applied before they are
+  // awaited, and any part of the later ones.
+  virtual Task<Result<std::vector<std::optional<std::string>>>> read_values(
+      std::vector<std::string> keys) = 0;
+  virtual Task<Result<IndexPage>> read_page(std::string first_key, std::string end_key,
+                                            std::size_t max_row_count) = 0;
+  // Bounds the memory for the blocks of the index's files, their filters included.
+  virtual void set_cache_size(std::size_t byte_count) = 0;
+
+  // Applies the updates atomically. While is_busy, it blocks the event loop.
+  virtual Status apply(IndexBatch batch) = 0;
+  // Whether the last batch is still being stored.
+  virtual bool is_busy() const = 0;
+  // Completes when the batch that makes the index busy is stored or has failed.
+  virtual Task<> wait_for_batch() = 0;
   // After kNoSpace from apply or flush, apply may fail until a flush succeeds.
   virtual Task<Status> flush() = 0;
   virtual std::uint64_t get_disk_bytes() = 0;

@@ -64,6 +64,7 @@ Task<Status> replay_segment(SegmentFiles& files, IndexTables& tables, Catalog& c
     // A mutation that was refused when it was first applied is refused again.
     std::ignore =
         catalog.apply_record(scanned.record, scanned.location, scanned.end_offset, *extents);
+    tables.limit_memory();
   }
   if (scanner->get_skipped_bytes() == 0) co_return Status();
   count_rare_path("replay skips a torn or corrupt record");

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "store/index/index_queries.h"
+#include "store/index/mutation_reads.h"
 #include "store/recovery.h"
 #include "store/space/compaction.h"
 #include "store/space/reclamation.h"
@@ -171,8 +172,6 @@ Task<Result<PutWriteResult>> SegmentStore::put_write(ShardId shard, WriteRecord 
   if (const Status status = validate_write(record); !status) {
     return wait_for_write(make_completed_mutation(Failure(status.error())));
   }
-  // Runs during the log write, which must not wait for it.
-  if (is_index_slow()) tasks_.spawn(prefetch_key(shard, record.key));
   // Not a coroutine, whose frame would hold two more copies of the record.
   return wait_for_write(submit_record(
       {.shard = shard, .mutation = WriteMutation{std::move(record)}}, blocks, priority));
@@ -212,7 +211,8 @@ Result<ExtentList> SegmentStore::begin_read(ShardId shard, BlobId blob, RowIndex
 
 Task<Result<std::vector<Block>>> SegmentStore::read_blocks(ShardId shard, BlobId blob,
                                                            RowIndex first_row, RowIndex row_count) {
-  Result<ExtentList> extents = begin_read(shard, blob, first_row, row_count);
+  Result<ExtentList> extents =
+      co_await tables_.run_step([&] { return begin_read(shard, blob, first_row, row_count); });
   DODECA_CO_RETURN_IF_ERROR(extents);
   co_return co_await context_.read_extents(shard, blob, std::move(*extents));
 }
@@ -221,8 +221,12 @@ std::vector<StoredRun> SegmentStore::map_cached_blocks(ShardId shard, BlobId blo
                                                        RowIndex first_row, RowIndex row_count) {
   std::vector<StoredRun> runs;
   RowIndex missing_row_count = row_count;
-  for (const Extent& extent :
-       begin_read(shard, blob, first_row, row_count).value_or(ExtentList())) {
+  ExtentList extents;
+  const auto find_extents = [&] {
+    extents = begin_read(shard, blob, first_row, row_count).value_or(ExtentList());
+  };
+  if (!tables_.reader.try_step(std::ref(find_extents))) return runs;
+  for (const Extent& extent : extents) {
     Buffer bytes = context_.files.map_cached_extent(extent);
     if (bytes.empty()) break;
     runs.push_back({extent.rows.first_row, extent.rows.block_size, std::move(bytes)});
@@ -255,10 +259,9 @@ Result<std::vector<RowIndex>> SegmentStore::find_missing_rows(ShardId shard,
   return run_query(shard, query_missing_rows, blob);
 }
 
-Task<> SegmentStore::prefetch_key(ShardId shard, ObjectKey key) {
-  if (!tables_.check_shard(shard)) co_return;
-  co_await tables_.prefetch_key(shard.group, std::move(key));
+void SegmentStore::look_up_write_effects(ShardId shard, const WriteRecord& record) {
   tables_.trim_caches();
+  load_write(tables_, shard.group, record);
 }
 
 Result<KeyState> SegmentStore::find_key_state(ShardId shard, const ObjectKey& key) {
@@ -310,7 +313,17 @@ Status SegmentStore::scan_versions(
     BucketId bucket, KeyKind kind, std::string_view first_name,
     const std::function<bool(GroupId, const StoredWrite&)>& visitor) {
   query_versions(tables_, make_object_key_range(bucket, kind, first_name), visitor);
+  tables_.trim_caches();
   return context_.failure.get_status();
+}
+
+Task<> SegmentStore::prepare_batch(std::vector<const LogRecord*> records) {
+  if (tables_.is_write_back_late()) co_await tables_.wait_for_write_back();
+  const auto load_records = [&] {
+    for (const LogRecord* record : records) load_log_record(tables_, *record);
+  };
+  if (tables_.reader.try_step(load_records)) co_return;
+  co_await tables_.reader.finish_urgent_step(load_records, [this] { log_->record_progress(); });
 }
 
 void SegmentStore::set_segment_size(SegmentId segment, std::uint64_t size) {
@@ -347,6 +360,7 @@ Result<MutationResult> SegmentStore::apply_record(const LogRecord& record,
 void SegmentStore::finish_batch(bool is_disk_full) {
   if (is_disk_full) context_.request_reclamation();
   if (is_flush_due()) flush_due_.notify_all();
+  tables_.limit_memory();
   tables_.write_back_early(context_.runtime.get_time());
   context_.notify_observer();
 }
@@ -453,9 +467,8 @@ Task<> SegmentStore::run_removals() {
       co_await removal_started_.wait();
       continue;
     }
-    while (!context_.catalog.advance_removal(shard->group)) {
-      co_await context_.runtime.sleep_for(tables_.is_write_back_blocked() ? Duration(1s) : 1ns);
-    }
+    const auto step = [&] { return context_.catalog.advance_removal(shard->group); };
+    while (!co_await tables_.run_step(step)) co_await wait_for_next_removal_step();
     removal_finished_.notify_all();
     context_.request_reclamation();
   }

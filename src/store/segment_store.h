@@ -63,8 +63,7 @@ class SegmentStore final : public Store, private LogListener {
   bool has_discarded_rows(ShardId shard, const BlobId& blob) override;
   Result<std::vector<RowIndex>> find_missing_rows(ShardId shard,
                                                   const BlobReference& blob) override;
-  bool is_index_slow() const override { return tables_.is_index_slow(); }
-  Task<> prefetch_key(ShardId shard, ObjectKey key) override;
+  void look_up_write_effects(ShardId shard, const WriteRecord& record) override;
   Result<KeyState> find_key_state(ShardId shard, const ObjectKey& key) override;
   Result<std::optional<StoredWrite>> find_highest_version(ShardId shard,
                                                           const ObjectKey& key) override;
@@ -83,9 +82,11 @@ class SegmentStore final : public Store, private LogListener {
                        const std::function<bool(GroupId, const StoredWrite&)>& visitor) override;
 
  private:
+  IndexStepRunner& get_step_runner() override { return tables_.reader; }
   // Admits a read of the rows, and renews the retention of `blob`.
   Result<store::ExtentList> begin_read(ShardId shard, BlobId blob, RowIndex first_row,
                                        RowIndex row_count);
+  Task<> prepare_batch(std::vector<const LogRecord*> records) override;
   void set_segment_size(SegmentId segment, std::uint64_t size) override;
   Result<MutationResult> apply_record(const LogRecord& record, const RecordLocation& location,
                                       std::uint64_t end_offset) override;
@@ -103,9 +104,11 @@ class SegmentStore final : public Store, private LogListener {
   template <class Query, class... Args>
   auto run_query(ShardId shard, Query query, Args&&... arguments)
       -> Result<std::invoke_result_t<Query, IndexTables&, GroupId, Args...>>;
-  // Calls step(cursor) until it returns true. Fails if `shard` is removed meanwhile.
+  // Runs step(cursor) as an index step until it returns true. Fails if `shard` is removed
+  // meanwhile.
   Task<Status> run_removal_steps(std::optional<ShardId> shard,
                                  std::function<bool(std::string& cursor)> step);
+  Task<> wait_for_next_removal_step();
   std::uint64_t get_used_bytes() const;
   bool is_flush_due() const;
   bool is_being_removed(GroupId group) const;

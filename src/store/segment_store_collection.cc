@@ -25,9 +25,7 @@ Task<Status> SegmentStore::discard_records(ShardId shard) {
 
 Task<Status> SegmentStore::discard_record(ShardId shard, WriteId id) {
   return run_removal_steps(shard, [this, shard, id](std::string& /*cursor*/) {
-    context_.catalog.discard_record(shard.group, id);
-    tables_.limit_memory();
-    return true;
+    return context_.catalog.discard_record(shard.group, id);
   });
 }
 
@@ -47,21 +45,31 @@ Task<Status> SegmentStore::run_removal_steps(std::optional<ShardId> shard,
   };
   const std::uint64_t generation = get_generation();
   co_await wait_for_mutations();
-  for (std::string cursor;;) {
+  std::string cursor;
+  const auto run_checked_step = [&]() -> Result<bool> {
     if (is_closed_ || get_generation() != generation) {
-      co_return make_error(ErrorCode::kUnavailable, "the store is closed or the shard was removed");
+      return make_error(ErrorCode::kUnavailable, "the store is closed or the shard was removed");
     }
     if (shard) {
-      DODECA_CO_RETURN_IF_ERROR(tables_.check_shard(*shard));
-      if (find_shard(shard->group) == nullptr) co_return Status();
+      DODECA_RETURN_IF_ERROR(tables_.check_shard(*shard));
+      if (find_shard(shard->group) == nullptr) return true;
     }
-    const bool is_finished = step(cursor);
+    return step(cursor);
+  };
+  while (true) {
+    const Result<bool> is_finished = co_await tables_.run_step(run_checked_step);
+    DODECA_CO_RETURN_IF_ERROR(is_finished);
     DODECA_CO_RETURN_IF_ERROR(context_.failure.get_status());
     context_.notify_observer();
     context_.request_reclamation();
-    if (is_finished) co_return Status();
-    co_await context_.runtime.sleep_for(tables_.is_write_back_blocked() ? Duration(1s) : 1ns);
+    if (*is_finished) co_return Status();
+    co_await wait_for_next_removal_step();
   }
+}
+
+Task<> SegmentStore::wait_for_next_removal_step() {
+  co_await context_.runtime.sleep_for(tables_.is_write_back_blocked() ? Duration(1s) : 1ns);
+  co_await tables_.wait_for_write_back();
 }
 
 }  // namespace dodeca::store

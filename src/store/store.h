@@ -24,6 +24,7 @@
 #include "common/write_record.h"
 #include "runtime/disk.h"
 #include "runtime/runtime.h"
+#include "store/index_step.h"
 
 namespace dodeca {
 
@@ -41,7 +42,8 @@ struct StoreOptions {
   // The size of a file that is deleted when the file system is full, so that the store can still
   // delete objects and flush its index. 0 for none.
   std::uint64_t reserve_file_bytes = 0;
-  // The memory for cached index entries. 0 selects 1/16 of the capacity, and at most 256 MiB.
+  // The memory for cached index entries, and also for the blocks of the index's files. 0 selects
+  // 1/16 of the capacity, and at most 256 MiB.
   std::size_t index_cache_bytes = 0;
 };
 
@@ -235,16 +237,30 @@ class Store {
   // result is empty unless all requested rows are present and cached.
   virtual std::vector<StoredRun> map_cached_blocks(ShardId shard, BlobId blob, RowIndex first_row,
                                                    RowIndex row_count) = 0;
+
+  // Runs `step`, which calls the lookups below and changes nothing, without blocking the event
+  // loop; see store/index_step.h. It may run several times, and should make a bounded number of
+  // lookups. A node calls them only in a step, because they otherwise wait for the disk.
+  template <class Step>
+  IndexStep<Step> run_lookups(Step step) {
+    return {get_step_runner(), std::move(step)};
+  }
+  // Each runs one lookup as a step.
+  auto fetch_write(ShardId shard, WriteId id) {
+    return run_lookups([=, this] { return find_write(shard, id); });
+  }
+  auto fetch_highest_version(ShardId shard, const ObjectKey& key) {
+    return run_lookups([this, shard, &key] { return find_highest_version(shard, key); });
+  }
+  // Looks up what put_write(shard, record) will read. Otherwise later mutations wait for that.
+  virtual void look_up_write_effects(ShardId shard, const WriteRecord& record) = 0;
+
   // Returns whether a block of `blob` was ever discarded as corrupt or unreadable.
   virtual bool has_discarded_rows(ShardId shard, const BlobId& blob) = 0;
   // Returns the rows of `blob` that are absent, in ascending order.
   virtual Result<std::vector<RowIndex>> find_missing_rows(ShardId shard,
                                                           const BlobReference& blob) = 0;
 
-  // The lookups below block the event loop while they read the index. If that has recently waited
-  // for the disk, a caller should first await prefetch_key, which reads on another thread.
-  virtual bool is_index_slow() const = 0;
-  virtual Task<> prefetch_key(ShardId shard, ObjectKey key) = 0;
   // One lookup, which reads no record.
   virtual Result<KeyState> find_key_state(ShardId shard, const ObjectKey& key) = 0;
   virtual Result<std::optional<StoredWrite>> find_highest_version(ShardId shard,
@@ -273,6 +289,9 @@ class Store {
   // inclusive, until it returns false.
   virtual Status scan_versions(BucketId bucket, KeyKind kind, std::string_view first_name,
                                const std::function<bool(GroupId, const StoredWrite&)>& visitor) = 0;
+
+ private:
+  virtual IndexStepRunner& get_step_runner() = 0;
 };
 
 }  // namespace dodeca

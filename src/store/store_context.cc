@@ -1,5 +1,7 @@
 #include "store/store_context.h"
 
+#include "store/index/mutation_reads.h"
+
 namespace dodeca::store {
 
 StoreContext::StoreContext(Runtime& store_runtime, Directory& store_directory,
@@ -28,6 +30,7 @@ Task<Result<std::vector<Block>>> StoreContext::read_extents(ShardId shard, BlobI
     DODECA_CO_RETURN_IF_ERROR(decoded);
     std::ranges::move(decoded->blocks, std::back_inserter(blocks));
     for (const Extent& damaged_extent : decoded->damaged_extents) {
+      co_await tables.run_step([&] { load_blob(tables, shard.group, blob); });
       catalog.discard_extent(shard.group, blob, damaged_extent);
       notify_observer();
     }

@@ -1,7 +1,6 @@
 #include "support/simulated_disk.h"
 
 #include <algorithm>
-#include <set>
 
 namespace dodeca {
 namespace {
@@ -149,30 +148,53 @@ class SimulatedDisk::SimulatedIndex final : public Index {
                  std::shared_ptr<SimulatedIndexContent> content)
       : disk_(disk), runtime_(runtime), content_(std::move(content)) {}
 
-  Result<std::optional<std::string>> get(std::string_view key) override {
+  Result<std::optional<std::string>> get(std::string_view key, IndexAccess access) override {
     DODECA_RETURN_IF_ERROR(disk_.inject_failure(disk_.options_.read_failure_probability, "get"));
     ++disk_.counters_.index_get_count;
-    if (prefetched_keys_.erase(std::string(key)) == 0) disk_.block_on_index_read(runtime_);
-    return content_->find_value(key);
+    std::optional<std::string> value = content_->find_value(key);
+    DODECA_RETURN_IF_ERROR(access_page(key, value.has_value(), access));
+    return value;
   }
-  bool is_slow() const override {
-    const SimulatedDiskOptions& options = disk_.options_;
-    return options.is_index_slow || (options.device && options.index_miss_probability > 0);
+  std::unique_ptr<IndexCursor> create_cursor(std::string end_key, IndexAccess access) override {
+    return content_->create_cursor(std::move(end_key), [this, access](std::string_view key) {
+      return access_page(key, /*is_present=*/true, access);
+    });
   }
-  Task<> prefetch_key(std::string key) override {
-    ++disk_.counters_.index_prefetch_count;
-    std::ignore =
-        co_await disk_.run_operation(runtime_, [] { return Status(); }, disk_.draw_index_request());
-    if (disk_.options_.device) prefetched_keys_.insert(std::move(key));
+  Task<Result<std::vector<std::optional<std::string>>>> read_values(
+      std::vector<std::string> keys) override {
+    std::vector<std::optional<std::string>> values;
+    for (const std::string& key : keys) {
+      DODECA_CO_RETURN_IF_ERROR(
+          co_await read_from_disk(1, [&] { values.push_back(content_->find_value(key)); }));
+    }
+    co_return values;
   }
+  Task<Result<IndexPage>> read_page(std::string first_key, std::string end_key,
+                                    std::size_t max_row_count) override {
+    // Short pages make a scan cross many of their boundaries.
+    Random& random = disk_.simulator_.get_random();
+    if (!disk_.options_.device && random.draw_bool(0.5)) max_row_count = random.draw_between(1, 8);
+    Result<IndexPage> page;
+    DODECA_CO_RETURN_IF_ERROR(co_await read_from_disk(max_row_count, [&] {
+      const auto cursor =
+          content_->create_cursor(end_key, [](std::string_view /*key*/) { return Status(); });
+      page = read_cursor_page(*cursor, first_key, end_key, max_row_count);
+    }));
+    co_return page;
+  }
+  void set_cache_size(std::size_t /*byte_count*/) override {}
+
   Status apply(IndexBatch batch) override {
+    if (is_busy()) check_blocking_is_allowed();
     content_->apply_batch(batch);
+    if (disk_.options_.index_miss_probability > 0) {
+      idle_time_ =
+          runtime_.get_time() + disk_.options_.latency.draw_latency(disk_.simulator_.get_random());
+    }
     return {};
   }
-  std::unique_ptr<IndexCursor> create_cursor(std::string end_key) override {
-    return content_->create_cursor(std::move(end_key),
-                                   [this] { disk_.block_on_index_read(runtime_); });
-  }
+  bool is_busy() const override { return runtime_.get_time() < idle_time_; }
+  Task<> wait_for_batch() override { return runtime_.sleep_until(idle_time_); }
   Task<Status> flush() override {
     const std::uint64_t version = content_->get_version();
     co_return co_await disk_.run_operation(
@@ -189,10 +211,45 @@ class SimulatedDisk::SimulatedIndex final : public Index {
   std::uint64_t get_disk_bytes() override { return content_->get_size_bytes(); }
 
  private:
+  // Whether a page is cached changes with the time, so a read can be repeated at once.
+  Status access_page(std::string_view key, bool is_present, IndexAccess access) {
+    const SimulatedDiskOptions& options = disk_.options_;
+    const double probability =
+        is_present ? options.index_miss_probability : options.index_filter_miss_probability;
+    const std::uint64_t time = runtime_.get_time().time_since_epoch().count();
+    if (probability == 0 ||
+        !Random(std::hash<std::string_view>()(key) ^ mix_bits(time)).draw_bool(probability)) {
+      return {};
+    }
+    if (access == IndexAccess::kCached) return make_error(ErrorCode::kUnavailable, "not cached");
+    if (disk_.simulator_.get_current_process() != &runtime_) return {};  // A check reads it.
+    check_blocking_is_allowed();
+    ++disk_.counters_.blocking_index_read_count;
+    if (options.device) {
+      dynamic_cast<SimulatedProcess&>(runtime_).block_until(
+          disk_.enqueue_request({.size = kPageSize}));
+    }
+    return {};
+  }
+  void check_blocking_is_allowed() const {
+    DODECA_CHECK(!disk_.options_.forbids_blocking_index_access &&
+                 "an event loop waits for the index; see Store::run_lookups");
+  }
+  Task<Status> read_from_disk(std::size_t row_count, std::function<void()> read) {
+    constexpr std::size_t kTypicalRowSize = 128;
+    ++disk_.counters_.index_read_count;
+    return disk_.run_operation(
+        runtime_,
+        [&disk = disk_, read = std::move(read)] {
+          return disk.inject_failure(disk.options_.read_failure_probability, "get").map(read);
+        },
+        DeviceRequest{.size = round_up_to_page(row_count * kTypicalRowSize)});
+  }
+
   SimulatedDisk& disk_;
   Runtime& runtime_;
   std::shared_ptr<SimulatedIndexContent> content_;
-  std::set<std::string> prefetched_keys_;
+  TimePoint idle_time_;
 };
 
 class SimulatedDisk::SimulatedDirectory final : public Directory {
@@ -369,20 +426,6 @@ void SimulatedDisk::DirectoryChange::apply_to(FileTable& files) const {
 
 TimePoint SimulatedDisk::enqueue_request(const DeviceRequest& request) {
   return device_.enqueue_request(options_.device.value(), simulator_.get_time(), request);
-}
-
-std::optional<DeviceRequest> SimulatedDisk::draw_index_request() {
-  if (!options_.device || !simulator_.get_random().draw_bool(options_.index_miss_probability)) {
-    return std::nullopt;
-  }
-  return DeviceRequest{.size = kPageSize};
-}
-
-void SimulatedDisk::block_on_index_read(Runtime& runtime) {
-  const std::optional<DeviceRequest> request = draw_index_request();
-  if (!request) return;
-  ++counters_.blocking_index_read_count;
-  dynamic_cast<SimulatedProcess&>(runtime).block_until(enqueue_request(*request));
 }
 
 Status SimulatedDisk::inject_failure(double probability, std::string_view operation_name) {

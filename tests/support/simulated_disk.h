@@ -23,14 +23,16 @@ struct SimulatedDiskOptions {
   double write_failure_probability = 0;       // File::write returns kIoError after a partial write.
   double sync_failure_probability = 0;        // Syncs and Index::flush return kIoError.
   bool is_stalled = false;                    // Holds every asynchronous operation.
-  bool is_index_slow = false;                 // The result of Index::is_slow.
   bool loses_unsynced_inodes = false;  // A power loss removes the files that were never synced.
   // If set, requests also queue for one device, and there is no page cache: each read, sync, direct
   // write and index flush is a request. A sync pays for the bytes of the buffered writes.
   std::optional<DeviceModel> device;
-  // With a device, the fraction of the index's page reads that reach it. Index::get and a cursor
-  // block the whole process meanwhile, and Index::prefetch_key spares the next get of its key.
+  // The fraction of the index's reads that are not cached. Each of their pages is a disk operation,
+  // and with a device, IndexAccess::kBlocking blocks the whole process meanwhile.
   double index_miss_probability = 0;
+  double index_filter_miss_probability = 0;  // The same for the lookup of an absent key.
+  // Aborts if the process that has opened the index makes a call that would block its event loop.
+  bool forbids_blocking_index_access = false;
 };
 
 struct SimulatedDiskCounters {
@@ -41,9 +43,9 @@ struct SimulatedDiskCounters {
   std::uint64_t sync_count = 0;  // Of files, including synced writes.
   std::uint64_t directory_sync_count = 0;
   std::uint64_t index_get_count = 0;
-  std::uint64_t index_prefetch_count = 0;
+  std::uint64_t index_read_count = 0;  // Asynchronous reads of one key or of one page of a range.
   std::uint64_t index_flush_count = 0;
-  std::uint64_t blocking_index_read_count = 0;  // Those that reached the device.
+  std::uint64_t blocking_index_read_count = 0;  // Those that were not cached.
   std::uint64_t injected_failure_count = 0;
 };
 
@@ -110,9 +112,6 @@ class SimulatedDisk {
   template <class Effect>
   Task<std::invoke_result_t<Effect>> run_operation(Runtime& runtime, Effect effect,
                                                    std::optional<DeviceRequest> request = {});
-  // Returns the request for one page of the index, unless the page is cached.
-  std::optional<DeviceRequest> draw_index_request();
-  void block_on_index_read(Runtime& runtime);
   Status inject_failure(double probability, std::string_view operation_name);
   Status check_free_space(std::uint64_t additional_bytes) const;
   void change_directory(DirectoryChange change);

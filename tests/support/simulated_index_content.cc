@@ -4,24 +4,25 @@ namespace dodeca {
 
 class SimulatedIndexContent::Cursor final : public IndexCursor {
  public:
-  Cursor(const SimulatedIndexContent& content, std::string end_key, std::function<void()> read_page)
+  Cursor(const SimulatedIndexContent& content, std::string end_key, PageReader read_page)
       : content_(content), end_key_(std::move(end_key)), read_page_(std::move(read_page)) {}
 
   void seek(std::string_view key) override {
     position_ = content_.rows_.lower_bound(key);
     page_offset_ = 0;
-    read_page_();
+    status_ = read_page_(key);
   }
   void advance() override {
     page_offset_ += get_key().size() + get_value().size();
-    for (; page_offset_ >= kPageSize; page_offset_ -= kPageSize) read_page_();
+    if (page_offset_ >= kPageSize) status_ = read_page_(get_key());
+    page_offset_ %= kPageSize;
     ++position_;
   }
   bool is_valid() const override {
     DODECA_CHECK(version_ == content_.version_ && "IndexCursor used after Index::apply");
-    return position_ != content_.rows_.end() && position_->first < end_key_;
+    return status_ && position_ != content_.rows_.end() && position_->first < end_key_;
   }
-  Status get_status() const override { return {}; }
+  Status get_status() const override { return status_; }
   std::string_view get_key() const override {
     DODECA_CHECK(is_valid());
     return position_->first;
@@ -34,7 +35,8 @@ class SimulatedIndexContent::Cursor final : public IndexCursor {
  private:
   const SimulatedIndexContent& content_;
   std::string end_key_;
-  std::function<void()> read_page_;
+  PageReader read_page_;
+  Status status_;
   std::size_t page_offset_ = 0;
   std::uint64_t version_ = content_.version_;
   decltype(rows_)::const_iterator position_ = content_.rows_.end();
@@ -45,8 +47,8 @@ std::optional<std::string> SimulatedIndexContent::find_value(std::string_view ke
   return row == rows_.end() ? std::nullopt : std::optional(row->second);
 }
 
-std::unique_ptr<IndexCursor> SimulatedIndexContent::create_cursor(
-    std::string end_key, std::function<void()> read_page) const {
+std::unique_ptr<IndexCursor> SimulatedIndexContent::create_cursor(std::string end_key,
+                                                                  PageReader read_page) const {
   return std::make_unique<Cursor>(*this, std::move(end_key), std::move(read_page));
 }
 

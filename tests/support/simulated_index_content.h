@@ -12,11 +12,12 @@ namespace dodeca {
 // The rows of a simulated Index, with an undo log of the batches that are not flushed.
 class SimulatedIndexContent {
  public:
+  using PageReader = std::function<Status(std::string_view key)>;
+
   std::optional<std::string> find_value(std::string_view key) const;
   // Use of the cursor after a change of the rows aborts. The cursor calls `read_page` at each seek,
-  // and after each kPageSize bytes of rows.
-  std::unique_ptr<IndexCursor> create_cursor(std::string end_key,
-                                             std::function<void()> read_page) const;
+  // and after each kPageSize bytes of rows, and ends if that fails.
+  std::unique_ptr<IndexCursor> create_cursor(std::string end_key, PageReader read_page) const;
   std::uint64_t get_size_bytes() const { return size_bytes_; }
   void apply_batch(const IndexBatch& batch);
   // Returns the bytes of the updates since the last call.

@@ -44,6 +44,8 @@ class Simulator {
 
   // Virtual time, from 0. The clock of each process has its own offset from it.
   TimePoint get_time() const { return time_; }
+  // The process whose event or task is running, if any.
+  const SimulatedProcess* get_current_process() const { return current_process_; }
   Random& get_random() { return random_; }
   SimulatedNetwork& get_network() { return network_; }
 

@@ -42,14 +42,17 @@ Task<std::vector<ObjectKey>> select_lost_keys(ShardTable& table, Store& store,
                                               const std::vector<ObjectKey>& damaged_keys) {
   std::vector<ObjectKey> keys;
   for (const ObjectKey& key : damaged_keys) {
-    std::optional<WriteRecord> version = find_incomplete_version(store, shard, key);
-    const ShardState* state = table.find_state(shard.group);
-    if (!version || state == nullptr) continue;
-    // Any other missing piece belongs to a catch-up or a refill, which has a budget.
-    const bool is_suspect = state->skipped_writes.contains(version->id) ||
-                            std::ranges::any_of(version->blobs, [&](const BlobReference& blob) {
-                              return store.has_discarded_rows(shard, blob.id);
-                            });
+    std::optional<WriteRecord> version;
+    const bool is_suspect = co_await store.run_lookups([&] {
+      version = find_incomplete_version(store, shard, key);
+      const ShardState* state = table.find_state(shard.group);
+      if (!version || state == nullptr) return false;
+      // Any other missing piece belongs to a catch-up or a refill, which has a budget.
+      return state->skipped_writes.contains(version->id) ||
+             std::ranges::any_of(version->blobs, [&](const BlobReference& blob) {
+               return store.has_discarded_rows(shard, blob.id);
+             });
+    });
     if (!is_suspect) continue;
     const Result<bool> is_complete = co_await repairer.repair_write_now(shard, std::move(*version));
     if (is_complete && !*is_complete) keys.push_back(key);

@@ -111,7 +111,8 @@ Task<Status> Scrubber::run_step(std::uint64_t max_cost) {
 Task<Status> Scrubber::scrub_shard(ShardId shard, std::uint64_t max_cost) {
   Cursor& cursor = progress_.cursor;
   while (true) {
-    const auto writes = store_.list_writes(shard, cursor.write, kListPageSize);
+    const auto writes = co_await store_.run_lookups(
+        [&] { return store_.list_writes(shard, cursor.write, kListPageSize); });
     DODECA_CO_RETURN_IF_ERROR(writes);
     for (const WriteSummary& write : *writes) {
       if (write.id != cursor.write) cursor = {shard.group, write.id};
@@ -125,7 +126,7 @@ Task<Status> Scrubber::scrub_shard(ShardId shard, std::uint64_t max_cost) {
 
 Task<Status> Scrubber::scrub_write(ShardId shard, std::uint64_t max_cost) {
   Cursor& cursor = progress_.cursor;
-  const auto write = store_.find_write(shard, cursor.write);
+  const auto write = co_await store_.fetch_write(shard, cursor.write);
   DODECA_CO_RETURN_IF_ERROR(write);
   if (!*write) co_return {};
   const std::vector<BlobReference>& blobs = (*write)->record.blobs;

@@ -66,14 +66,24 @@ void PieceRepairer::update_catch_up_rate(const StoreUsage& usage) {
                                  : std::nullopt);
 }
 
+Task<> PieceRepairer::forget_resolved_writes(ShardState& shard) {
+  std::size_t lookup_count = 0;
+  for (auto entry = shard.skipped_writes.begin(); entry != shard.skipped_writes.end();) {
+    const WriteId id = entry->first;
+    const auto write = co_await store_.fetch_write(shard.id, id);
+    if (!write || !*write || (*write)->has_pieces) shard.skipped_writes.erase(id);
+    if (++lookup_count % kListPageSize == 0)
+      co_await connection_.get_runtime().yield_to_event_loop();
+    entry = shard.skipped_writes.upper_bound(id);
+  }
+}
+
 Task<Status> PieceRepairer::repair_shard(ShardState& shard, TimePoint min_proof_time) {
-  std::erase_if(shard.skipped_writes, [&](const auto& entry) {
-    const auto write = store_.find_write(shard.id, entry.first);
-    return !write || !*write || (*write)->has_pieces;
-  });
+  co_await forget_resolved_writes(shard);
   Status status;
   for (WriteId cursor;;) {
-    const auto ids = store_.list_incomplete_writes(shard.id, cursor, kListPageSize);
+    const auto ids = co_await store_.run_lookups(
+        [&] { return store_.list_incomplete_writes(shard.id, cursor, kListPageSize); });
     DODECA_CO_RETURN_IF_ERROR(ids);
     if (ids->empty()) co_return status;
     DODECA_CO_RETURN_IF_ERROR(find_cause(shard.id));
@@ -129,7 +139,7 @@ Task<Status> PieceRepairer::repair_page(ShardState& shard, const std::vector<Wri
   const Semaphore::Permit permit = co_await concurrent_pages_.at(to_integer(*cause)).acquire();
   RepairRun run{.shard = shard.id, .max_batch_bytes = kMaxBatchBytes};
   for (const WriteId& id : ids) {
-    const auto write = store_.find_write(shard.id, id);
+    const auto write = co_await store_.fetch_write(shard.id, id);
     DODECA_CO_RETURN_IF_ERROR(write);
     if (!*write || (*write)->has_pieces) continue;
     const auto skipped = shard.skipped_writes.find(id);
@@ -158,7 +168,8 @@ Task<> PieceRepairer::add_write(RepairRun& run, const WriteRecord& record) {
   WriteRepair& repair = run.writes.emplace_back(WriteSummary{record.id, record.get_state()},
                                                 record.key, connection_.get_runtime().get_time());
   for (const BlobReference& blob : record.blobs) {
-    const Result<std::vector<RowIndex>> rows = store_.find_missing_rows(run.shard, blob);
+    const Result<std::vector<RowIndex>> rows =
+        co_await store_.run_lookups([&] { return store_.find_missing_rows(run.shard, blob); });
     if (!rows) {
       repair.status = Failure(rows.error());
       co_return;
@@ -231,11 +242,12 @@ Task<> PieceRepairer::store_range(ShardId shard, BlockRange range,
   if (blocks->size() < range.row_count) {
     repair.is_complete = false;
     // The decodable rows of a damaged version are still worth keeping.
-    const auto write = store_.find_write(shard, repair.write.id);
+    const auto write = co_await store_.fetch_write(shard, repair.write.id);
     repair.is_abandoned = range.is_staged || !write || !*write;
     if (blocks->empty()) co_return;
   }
-  const bool is_damaged = store_.has_discarded_rows(shard, range.blob.id);
+  const bool is_damaged =
+      co_await store_.run_lookups([&] { return store_.has_discarded_rows(shard, range.blob.id); });
   const Result<std::uint64_t> written_bytes =
       co_await store_.put_blocks(shard, range.blob.id, std::move(*blocks),
                                  {.priority = WritePriority::kBackground, .requires_link = true});

@@ -59,6 +59,8 @@ class PieceRepairer {
 
   Result<Cause> find_cause(ShardId shard);
   RateLimiter* find_limiter(Cause cause);
+  // Removes the skipped writes that are gone or complete.
+  Task<> forget_resolved_writes(ShardState& shard);
   Task<Status> repair_page(ShardState& shard, const std::vector<WriteId>& ids,
                            TimePoint min_proof_time);
   Task<> add_write(RepairRun& run, const WriteRecord& record);

@@ -12,7 +12,7 @@ Task<Result<std::optional<StoredWrite>>> wait_for_pieces(Runtime& runtime, Store
                                                          ShardId shard, WriteId id,
                                                          TimePoint deadline) {
   while (true) {
-    auto write = store.find_write(shard, id);
+    auto write = co_await store.fetch_write(shard, id);
     if (!write || !*write || (*write)->has_pieces || runtime.get_time() >= deadline)
       co_return write;
     co_await runtime.sleep_for(kArrivalPollInterval);
@@ -37,7 +37,8 @@ Task<Result<bool>> verify_pieces(Store& store, ShardId shard, const WriteRecord&
 
 Task<Result<AuditResponse>> verify_shard_page(Runtime& runtime, Store& store, ShardId shard,
                                               WriteId first_id, Duration arrival_timeout) {
-  const auto writes = store.list_writes(shard, first_id, kPageRecordCount + 1);
+  const auto writes = co_await store.run_lookups(
+      [&] { return store.list_writes(shard, first_id, kPageRecordCount + 1); });
   DODECA_CO_RETURN_IF_ERROR(writes);
   const TimePoint arrival_deadline = runtime.get_time() + arrival_timeout;
   AuditResponse response;
@@ -60,7 +61,7 @@ Task<Result<AuditResponse>> verify_shard_page(Runtime& runtime, Store& store, Sh
       for (const BlobReference& blob : record.blobs) {
         response.verified_bytes += get_piece_size(blob.size);
       }
-    } else if (const auto current = store.find_write(shard, id); !current || *current) {
+    } else if (const auto current = co_await store.fetch_write(shard, id); !current || *current) {
       response.damaged_keys.push_back(record.key);
     }
   }

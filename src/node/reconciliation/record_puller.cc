@@ -175,7 +175,8 @@ Task<Result<std::uint64_t>> RecordPuller::pull_range(ShardId shard, const Source
   }
   // Newest first: a missed overwrite removes its predecessor, whose range is then equal.
   while (!children.empty()) {
-    const auto local_children = store_.list_child_summaries(shard, range);
+    const auto local_children =
+        co_await store_.run_lookups([&] { return store_.list_child_summaries(shard, range); });
     DODECA_CO_RETURN_IF_ERROR(local_children);
     while (std::ranges::binary_search(*local_children, children.back())) {
       children.pop_back();
@@ -205,8 +206,9 @@ Task<Status> RecordPuller::pull_interval(ShardId shard, const Source& source, Su
         source.timeout);
     DODECA_CO_RETURN_IF_ERROR(remote_writes);
     // A write past the end of the local page is fetched needlessly, which is harmless.
-    const auto local_writes =
-        list_write_interval(store_, shard, first_id, last_timestamp_us, 2 * kWritePageSize);
+    const auto local_writes = co_await store_.run_lookups([&] {
+      return list_write_interval(store_, shard, first_id, last_timestamp_us, 2 * kWritePageSize);
+    });
     DODECA_CO_RETURN_IF_ERROR(local_writes);
     DODECA_CO_RETURN_IF_ERROR(
         co_await pull_writes(shard, source, find_newer_writes(*remote_writes, *local_writes)));
@@ -246,9 +248,13 @@ Task<Status> RecordPuller::pull_successors(ShardId shard, const Source& source,
         source.address, GetSuccessorsRequest{source.header, *interval}, source.timeout);
     DODECA_CO_RETURN_IF_ERROR(response);
     // An owner has usually received them from their writers.
-    std::erase_if(response->records, [&](const WriteRecord& record) {
-      const auto write = store_.find_write(shard, record.id);
-      return write && *write && (*write)->record.is_saved;
+    response->records = co_await store_.run_lookups([&] {
+      std::vector<WriteRecord> records = response->records;
+      std::erase_if(records, [&](const WriteRecord& record) {
+        const auto write = store_.find_write(shard, record.id);
+        return write && *write && (*write)->record.is_saved;
+      });
+      return records;
     });
     if (!response->records.empty()) count_rare_path("pull gets a version that was saved during it");
     DODECA_CO_RETURN_IF_ERROR(co_await store_records(shard, source, std::move(response->records)));
@@ -259,6 +265,9 @@ Task<Status> RecordPuller::pull_successors(ShardId shard, const Source& source,
 
 Task<Status> RecordPuller::store_records(ShardId shard, const Source& source,
                                          std::vector<WriteRecord> records) {
+  co_await store_.run_lookups([&] {
+    for (const WriteRecord& record : records) store_.look_up_write_effects(shard, record);
+  });
   Status status;
   TaskScope writes;
   for (WriteRecord& record : records) {

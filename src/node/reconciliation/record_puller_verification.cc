@@ -57,7 +57,8 @@ Task<Status> RecordPuller::discard_collected_writes(ShardId shard, const Source&
   std::uint64_t discarded_count = 0;
   // Each page starts at the last write of the previous one.
   for (std::optional<WriteId> first_id = WriteId{}; first_id;) {
-    const auto page = store_.list_writes(shard, *first_id, kListPageSize);
+    const auto page = co_await store_.run_lookups(
+        [&] { return store_.list_writes(shard, *first_id, kListPageSize); });
     DODECA_CO_RETURN_IF_ERROR(page);
     first_id = page->size() < kListPageSize ? std::nullopt : std::optional(page->back().id);
     std::vector<WriteId> ids;
@@ -94,7 +95,7 @@ Task<Result<std::set<WriteId>>> RecordPuller::find_absent_writes(const Source& s
 
 Task<Result<bool>> RecordPuller::is_absent_write_obsolete(ShardId shard, const Source& source,
                                                           WriteId id, Epoch horizon) {
-  const auto write = store_.find_write(shard, id);
+  const auto write = co_await store_.fetch_write(shard, id);
   DODECA_CO_RETURN_IF_ERROR(write);
   if (!*write) co_return false;
   const WriteRecord& record = (*write)->record;

@@ -3,16 +3,43 @@
 #include "node/services/version_scan.h"
 
 namespace dodeca {
+namespace {
 
-Result<ListResponse> list_local_versions(Store& store, const ClusterMap& map,
-                                         const std::vector<GroupId>& synced_groups,
-                                         const ListRequest& request) {
+// No step starts after this time, so that a slow disk gives a short page instead of a timeout.
+constexpr Duration kMaxScanDuration = 500ms;
+
+Result<ListResponse> scan_store(Store& store, const ClusterMap& map, const ShardTable& table,
+                                const ListRequest& request) {
+  std::vector<GroupId> synced_groups;
+  for (const auto& [group, shard] : table.get_states()) {
+    if (shard->role == ShardRole::kOwner && shard->is_synced) synced_groups.push_back(group);
+  }
   return scan_index(
       map, synced_groups, request, [&](std::string_view first_name, const VersionVisitor& visitor) {
         return store.scan_versions(
             request.bucket, request.kind, first_name,
             [&](GroupId group, const StoredWrite& write) { return visitor(group, write.record); });
       });
+}
+
+}  // namespace
+
+Task<Result<ListResponse>> list_local_versions(ClusterConnection& connection, Store& store,
+                                               const ShardTable& table, ListRequest request) {
+  Runtime& runtime = connection.get_runtime();
+  const TimePoint end_time = runtime.get_time() + kMaxScanDuration;
+  std::optional<ListRequest> part_request = request;
+  const auto step = [&] { return scan_store(store, *connection.get_map(), table, *part_request); };
+  Result<ListResponse> response = co_await store.run_lookups(step);
+  while (response && runtime.get_time() < end_time) {
+    part_request = find_remaining_request(request, *response);
+    if (!part_request) break;
+    co_await runtime.yield_to_event_loop();
+    Result<ListResponse> part = co_await store.run_lookups(step);
+    DODECA_CO_RETURN_IF_ERROR(part);
+    if (!append_response_part(*response, std::move(*part))) break;
+  }
+  co_return response;
 }
 
 }  // namespace dodeca

@@ -1,15 +1,12 @@
 #pragma once
 
-#include "map/cluster_map.h"
+#include "node/shard_table.h"
 #include "protocol/list_protocol.h"
-#include "store/store.h"
 
 namespace dodeca {
 
-// Scans a bounded part of the index for `request`. `synced_groups` are the groups in which this
-// node is a synced owner under `map`, in ascending order. Requires: map.epoch >= request.epoch.
-Result<ListResponse> list_local_versions(Store& store, const ClusterMap& map,
-                                         const std::vector<GroupId>& synced_groups,
-                                         const ListRequest& request);
+// Answers `request` for the groups that the node owns and has synced, in bounded steps.
+Task<Result<ListResponse>> list_local_versions(ClusterConnection& connection, Store& store,
+                                               const ShardTable& table, ListRequest request);
 
 }  // namespace dodeca

@@ -14,7 +14,8 @@ struct LinkRepair {
     while (next_index < record.blobs.size() && runtime.get_time() < end_time && !has_lost_blob &&
            !has_failed) {
       const BlobReference blob = record.blobs[next_index++];
-      const Result<std::vector<RowIndex>> rows = store.find_missing_rows(shard, blob);
+      const Result<std::vector<RowIndex>> rows =
+          co_await store.run_lookups([&] { return store.find_missing_rows(shard, blob); });
       if (rows && rows->empty()) continue;
       const Result<bool> is_complete = co_await repairer.repair_write_now(
           shard, {.id = record.id, .blobs = {blob}, .version = record.version});
@@ -72,7 +73,7 @@ Task<std::optional<RepairOutcome>> repair_linked_blobs(Runtime& runtime, Store& 
   for (int index = 0; index < kConcurrentBlobCount; ++index)
     scope.spawn(repair.repair_next_blobs());
   co_await scope.join_all();
-  const auto write = store.find_write(shard, repair.record.id);
+  const auto write = co_await store.fetch_write(shard, repair.record.id);
   // The write is absent if a saved version has superseded it, which the next request reports.
   if (!write || !*write) co_return RepairOutcome::kNoProgress;
   if ((*write)->has_pieces) co_return std::nullopt;

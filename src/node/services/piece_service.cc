@@ -45,11 +45,16 @@ Status validate_write_request(const ClusterMap& map, const PutWriteRequest& requ
   return validate_blocks(record.id, request.header.shard.slot, request.blocks);
 }
 
-// The store shows only what is durable.
-bool holds_complete_write(Store& store, ShardId shard, const WriteRecord& record) {
+// Returns the state of the key if the store holds the complete write. It shows only what is
+// durable.
+std::optional<KeyState> confirm_write(Store& store, ShardId shard, const WriteRecord& record) {
   const auto write = store.find_write(shard, record.id);
-  return write && *write && (*write)->has_pieces &&
-         (*write)->record.get_state() >= record.get_state();
+  if (!write || !*write || !(*write)->has_pieces ||
+      (*write)->record.get_state() < record.get_state()) {
+    return std::nullopt;
+  }
+  Result<KeyState> state = store.find_key_state(shard, record.key);
+  return state ? std::optional(std::move(*state)) : std::nullopt;
 }
 
 }  // namespace
@@ -105,18 +110,22 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& re
     DODECA_CO_RETURN_IF_ERROR(co_await map_archive.cover_write(request.record));
   }
   const ShardId id = request.header.shard;
-  const Result<ShardState*> shard = co_await table_.admit_request(request.header);
+  DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
+  std::optional<KeyState> confirmed_state = co_await store_.run_lookups([&] {
+    store_.look_up_write_effects(id, request.record);
+    return request.is_repeated ? confirm_write(store_, id, request.record) : std::nullopt;
+  });
+  const Result<ShardState*> shard = table_.check_fence(request.header);
   DODECA_CO_RETURN_IF_ERROR(shard);
   DODECA_CO_RETURN_IF_ERROR(validate_write_request(*connection_.get_map(), request));
   DODECA_CO_RETURN_IF_ERROR(check_write_allowed(*connection_.get_map(), request));
   // Sampled first: a sync that completes meanwhile may not be reflected in highest_tag.
   const bool is_synced = (*shard)->is_synced;
-  if (request.is_repeated && holds_complete_write(store_, id, request.record)) {
+  if (confirmed_state) {
     count_rare_path("owner confirms a repeated write without a sync");
-    Result<KeyState> state = store_.find_key_state(id, request.record.key);
-    DODECA_CO_RETURN_IF_ERROR(state);
     const bool has_other_versions = true;  // At worst, this costs a needless "saved" notice.
-    co_return PutWriteResponse{is_synced, true, std::move(state->highest_tag), has_other_versions};
+    co_return PutWriteResponse{is_synced, true, std::move(confirmed_state->highest_tag),
+                               has_other_versions};
   }
   const bool is_notice = request.record.is_saved && !request.is_write_back;
   // In the expression that suspends, the arguments would be part of the frame.
@@ -149,20 +158,21 @@ Task<> PieceService::repair_for_writer(ShardId id, WriteRecord&& record,
 }
 
 Task<Result<GetTagResponse>> PieceService::handle_request(const GetTagRequest& request) {
-  if (store_.is_index_slow()) co_await store_.prefetch_key(request.header.shard, request.key);
-  const Result<ShardState*> shard = co_await table_.admit_request(request.header);
+  DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
+  Result<KeyState> state = co_await store_.run_lookups(
+      [&] { return store_.find_key_state(request.header.shard, request.key); });
+  const Result<ShardState*> shard = table_.check_fence(request.header);
   DODECA_CO_RETURN_IF_ERROR(shard);
-  Result<KeyState> state = store_.find_key_state(request.header.shard, request.key);
   DODECA_CO_RETURN_IF_ERROR(state);
   co_return GetTagResponse{(*shard)->is_synced, std::move(state->highest_tag),
                            state->has_staged_writes};
 }
 
 Task<Result<ReadResponse>> PieceService::handle_request(const ReadRequest& request) {
-  if (store_.is_index_slow()) co_await store_.prefetch_key(request.header.shard, request.key);
-  const Result<ShardState*> shard = co_await table_.admit_request(request.header);
+  DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
+  auto write = co_await store_.fetch_highest_version(request.header.shard, request.key);
+  const Result<ShardState*> shard = table_.check_fence(request.header);
   DODECA_CO_RETURN_IF_ERROR(shard);
-  auto write = store_.find_highest_version(request.header.shard, request.key);
   DODECA_CO_RETURN_IF_ERROR(write);
   ReadResponse response{.is_synced = (*shard)->is_synced};
   if (!*write) co_return response;
@@ -203,9 +213,10 @@ Task<Result<GetBlocksResponse>> PieceService::handle_request(GetBlocksRequest re
 }
 
 Task<Result<LocateResponse>> PieceService::handle_request(LocateRequest request) {
-  const Result<ShardState*> shard = co_await table_.admit_request(request.header);
+  DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
+  auto write = co_await store_.fetch_highest_version(request.header.shard, request.key);
+  const Result<ShardState*> shard = table_.check_fence(request.header);
   DODECA_CO_RETURN_IF_ERROR(shard);
-  auto write = store_.find_highest_version(request.header.shard, request.key);
   DODECA_CO_RETURN_IF_ERROR(write);
   LocateResponse response{.is_synced = (*shard)->is_synced};
   if (!*write) co_return response;
@@ -241,20 +252,17 @@ Task<Result<AuditResponse>> PieceService::handle_request(AuditRequest request) {
 }
 
 Task<Result<ListPartsResponse>> PieceService::handle_request(ListPartsRequest request) {
-  const Result<ShardState*> shard = co_await table_.admit_request(request.header);
+  DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
+  auto parts = co_await store_.run_lookups([&] { return list_local_parts(store_, request); });
+  const Result<ShardState*> shard = table_.check_fence(request.header);
   DODECA_CO_RETURN_IF_ERROR(shard);
-  Result<std::vector<PartVersion>> parts = list_local_parts(store_, request);
   DODECA_CO_RETURN_IF_ERROR(parts);
   co_return ListPartsResponse{(*shard)->is_synced, std::move(*parts)};
 }
 
 Task<Result<ListResponse>> PieceService::handle_request(ListRequest request) {
   DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.epoch));
-  std::vector<GroupId> synced_groups;
-  for (const auto& [group, shard] : table_.get_states()) {
-    if (shard->role == ShardRole::kOwner && shard->is_synced) synced_groups.push_back(group);
-  }
-  co_return list_local_versions(store_, *connection_.get_map(), synced_groups, request);
+  co_return co_await list_local_versions(connection_, store_, table_, std::move(request));
 }
 
 }  // namespace dodeca

@@ -26,9 +26,12 @@ Task<Result<typename Request::Response>> RecordService::handle_request(Request r
     DODECA_CO_RETURN_IF_ERROR(co_await table_.persist_ownership_epochs(request.header.shard.group));
     DODECA_CO_RETURN_IF_ERROR(co_await collector_.prepare_summary(request));
   }
-  const Result<ShardState*> shard = co_await table_.admit_request(request.header);
-  DODECA_CO_RETURN_IF_ERROR(shard);
-  co_return execute_request(**shard, request);
+  DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
+  co_return co_await store_.run_lookups([&] {
+    return table_.check_fence(request.header).and_then([&](ShardState* shard) {
+      return execute_request(*shard, request);
+    });
+  });
 }
 
 RecordService::RecordService(RpcServer& server, Runtime& runtime, Store& store, ShardTable& table,

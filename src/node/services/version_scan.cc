@@ -3,8 +3,10 @@
 namespace dodeca {
 namespace {
 
-// Bounds the time for which a run of tombstones or of unsynced keys blocks the event loop.
-constexpr std::size_t kMaxVisitCount = 2048;
+// Bounds the time for which a scan blocks the event loop.
+constexpr std::size_t kMaxVisitCount = 512;
+// A seek costs as much as this many visits. After an index miss, the earlier seeks are repeated.
+constexpr std::size_t kSeekVisitCount = 32;
 
 ListedVersion make_listed_version(const WriteRecord& record) {
   const Version& version = *record.version;
@@ -49,9 +51,31 @@ Result<ListResponse> scan_index(const ClusterMap& map, const std::vector<GroupId
     return false;
   };
   while (const std::optional<std::string> first_name = std::exchange(seek_name, std::nullopt)) {
+    if (visit_count >= kMaxVisitCount && first_name->starts_with(request.prefix)) {
+      response.next_name = first_name;
+      break;
+    }
     DODECA_RETURN_IF_ERROR(scanner(*first_name, visitor));
+    visit_count += kSeekVisitCount;
   }
   return response;
+}
+
+std::optional<ListRequest> find_remaining_request(ListRequest request,
+                                                  const ListResponse& response) {
+  if (!response.next_name || response.versions.size() >= request.max_version_count) {
+    return std::nullopt;
+  }
+  request.first_name = *response.next_name;
+  request.max_version_count -= response.versions.size();
+  return request;
+}
+
+bool append_response_part(ListResponse& response, ListResponse part) {
+  if (part.groups != response.groups) return false;
+  std::ranges::move(part.versions, std::back_inserter(response.versions));
+  response.next_name = std::move(part.next_name);
+  return true;
 }
 
 }  // namespace dodeca

@@ -19,19 +19,17 @@ extern "C" const char* __tsan_default_suppressions() { return "race:rocksdb::Mem
 namespace dodeca {
 namespace {
 
-constexpr std::size_t kMaxPrefetchThreadCount = 4;
-constexpr int kMaxPendingPrefetchCount = 1024;
-// Several times the duration of a lookup in the page cache, or of the hand-off to a thread.
-constexpr auto kSlowLookupDuration = std::chrono::microseconds(100);
-// A slow lookup adds the penalty to a score, and a fast one subtracts 1. A single slow one, which
-// may be a preemption, stays below the threshold.
-constexpr int kSlowLookupPenalty = 16;
-constexpr int kSlowScore = 2 * kSlowLookupPenalty;
-constexpr int kMaxScore = 16 * kSlowLookupPenalty;
+using ValueList = std::vector<std::optional<std::string>>;
+
+constexpr std::size_t kMaxReadThreadCount = 16;
+constexpr std::size_t kMinCacheBytes = 8 << 20;
+// A cursor on the event loop passes at most this many deletion markers per row.
+constexpr std::uint64_t kMaxSkippedKeyCount = 1024;
 
 Status convert_status(const rocksdb::Status& status, std::string_view operation,
                       const std::string& path) {
   if (status.ok()) return {};
+  if (status.IsIncomplete()) return Failure(Error{ErrorCode::kUnavailable, "not cached"});
   const ErrorCode code = status.IsNoSpace()                                 ? ErrorCode::kNoSpace
                          : status.IsCorruption() || status.IsPathNotFound() ? ErrorCode::kCorruption
                                                                             : ErrorCode::kIoError;
@@ -60,11 +58,26 @@ class ThreadPriorityListener final : public rocksdb::EventListener {
   }
 };
 
+rocksdb::ReadOptions make_read_options(IndexAccess access) {
+  rocksdb::ReadOptions options;
+  if (access == IndexAccess::kCached) {
+    options.read_tier = rocksdb::kBlockCacheTier;
+    options.max_skippable_internal_keys = kMaxSkippedKeyCount;
+  }
+  return options;
+}
+
 // Sized so that hundreds of node processes fit on one machine.
-rocksdb::Options make_options() {
+rocksdb::Options make_options(std::shared_ptr<rocksdb::Cache> cache) {
   rocksdb::BlockBasedTableOptions table_options;
-  table_options.block_cache = rocksdb::NewLRUCache(8 << 20, /*num_shard_bits=*/0);
+  table_options.block_cache = std::move(cache);
   table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  // Filters and block indexes are read in parts, which the cache bounds, and evicts last.
+  table_options.cache_index_and_filter_blocks = true;
+  table_options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table_options.partition_filters = true;
+  table_options.metadata_block_size = 16 << 10;
+  table_options.optimize_filters_for_memory = true;
 
   rocksdb::Options options;
   options.create_if_missing = true;
@@ -86,8 +99,9 @@ rocksdb::Options make_options() {
   options.level_compaction_dynamic_level_bytes = true;
   options.max_background_jobs = 2;
   options.max_file_opening_threads = 1;
-  // For 128 GiB of index. A file is opened at its first use, and then holds its index and filter
-  // blocks in memory.
+  // Otherwise the destruction of a cursor can delete files on the event loop.
+  options.avoid_unnecessary_blocking_io = true;
+  // For 128 GiB of index. A file is opened at its first use.
   options.max_open_files = 2048;
   options.table_cache_numshardbits = 0;
   options.allow_fallocate = false;
@@ -105,14 +119,20 @@ class PendingBatch {
  public:
   explicit PendingBatch(IndexBatch batch) : batch_(std::move(batch)) { batch_.sort_updates(); }
 
-  std::span<const IndexUpdate> get_updates_from(std::string_view first_key) const {
-    const std::span<const IndexUpdate> updates = batch_.get_updates();
-    return {std::ranges::lower_bound(updates, first_key, {}, &IndexUpdate::key), updates.end()};
-  }
+  const IndexBatch& get_batch() const { return batch_; }
+  // Thread-safe. Whether a call of write_once has ended.
+  bool was_attempted() const { return was_attempted_.load(); }
   // Thread-safe. Does nothing once a call has succeeded.
   rocksdb::Status write_once(rocksdb::DB& database) {
     const std::lock_guard lock(mutex_);
-    if (is_written_) return rocksdb::Status::OK();
+    rocksdb::Status status = is_written_ ? rocksdb::Status::OK() : write_updates(database);
+    is_written_ = status.ok();
+    was_attempted_.store(true);
+    return status;
+  }
+
+ private:
+  rocksdb::Status write_updates(rocksdb::DB& database) const {
     rocksdb::WriteBatch updates;
     for (const auto& [key, value] : batch_.get_updates()) {
       rocksdb::Status status = value ? updates.Put(key, *value) : updates.Delete(key);
@@ -120,33 +140,32 @@ class PendingBatch {
     }
     rocksdb::WriteOptions options;
     options.disableWAL = true;
-    rocksdb::Status status = database.Write(options, &updates);
-    is_written_ = status.ok();
-    return status;
+    return database.Write(options, &updates);
   }
 
- private:
   IndexBatch batch_;
   std::mutex mutex_;
   bool is_written_ = false;
+  std::atomic<bool> was_attempted_ = false;
 };
 
 class RocksdbCursor final : public IndexCursor {
  public:
   // `pending_batch` may be null.
-  RocksdbCursor(rocksdb::DB& database, const PendingBatch* pending_batch, std::string end_key)
+  RocksdbCursor(rocksdb::DB& database, const PendingBatch* pending_batch, std::string end_key,
+                IndexAccess access)
       : path_(database.GetName()),
         pending_batch_(pending_batch),
         end_key_(std::move(end_key)),
         upper_bound_(end_key_) {
-    rocksdb::ReadOptions options;
+    rocksdb::ReadOptions options = make_read_options(access);
     options.iterate_upper_bound = &upper_bound_;
     iterator_.reset(database.NewIterator(options));
   }
 
   void seek(std::string_view key) override {
     iterator_->Seek(key);
-    if (pending_batch_ != nullptr) updates_ = pending_batch_->get_updates_from(key);
+    if (pending_batch_ != nullptr) updates_ = pending_batch_->get_batch().get_updates_from(key);
     skip_removed_keys();
   }
   void advance() override {
@@ -185,39 +204,46 @@ class RocksdbCursor final : public IndexCursor {
   std::unique_ptr<rocksdb::Iterator> iterator_;
 };
 
-// Inserting into the memtable is two thirds of the cost of a write-back, so a thread does it. If
-// that is late or fails, the next apply or flush does it.
+// Inserting into the memtable is two thirds of the cost of a write-back, and can wait for a flush,
+// so a thread does it. If that fails, the next apply or flush repeats it.
 class RocksdbIndex final : public Index {
  public:
-  RocksdbIndex(std::unique_ptr<rocksdb::DB> database, CallbackQueue& completions)
+  RocksdbIndex(std::unique_ptr<rocksdb::DB> database, std::shared_ptr<rocksdb::Cache> cache,
+               CallbackQueue& completions)
       : database_(std::move(database)),
+        cache_(std::move(cache)),
         workers_(completions, 2, ThreadPriority::kBackground),
-        prefetchers_(completions, kMaxPrefetchThreadCount) {}
+        readers_(completions, kMaxReadThreadCount) {}
 
-  Result<std::optional<std::string>> get(std::string_view key) override {
-    if (pending_batch_) {
-      const std::span<const IndexUpdate> updates = pending_batch_->get_updates_from(key);
-      if (!updates.empty() && updates[0].key == key) {
-        return std::optional<std::string>(updates[0].value);
-      }
-    }
-    std::string value;
-    const rocksdb::Status status = read_value(key, value);
-    if (status.IsNotFound()) return std::nullopt;
-    DODECA_RETURN_IF_ERROR(convert_status(status, "read", database_->GetName()));
-    return value;
+  Result<std::optional<std::string>> get(std::string_view key, IndexAccess access) override {
+    return read_value(pending_batch_.get(), key, access);
+  }
+  std::unique_ptr<IndexCursor> create_cursor(std::string end_key, IndexAccess access) override {
+    return std::make_unique<RocksdbCursor>(*database_, pending_batch_.get(), std::move(end_key),
+                                           access);
   }
 
-  bool is_slow() const override { return slowness_score_.load() >= kSlowScore; }
-
-  Task<> prefetch_key(std::string key) override {
-    if (pending_prefetch_count_ >= kMaxPendingPrefetchCount) co_return;
-    ++pending_prefetch_count_;
-    co_await prefetchers_.run_function([this, key] {
-      std::string value;
-      read_value(key, value).PermitUncheckedError();  // The get reports it.
-      return --pending_prefetch_count_;
+  Task<Result<ValueList>> read_values(std::vector<std::string> keys) override {
+    auto read = [this, batch = pending_batch_, keys = std::move(keys)]() -> Result<ValueList> {
+      ValueList values;
+      for (const std::string& key : keys) {
+        auto value = read_value(batch.get(), key, IndexAccess::kBlocking);
+        DODECA_RETURN_IF_ERROR(value);
+        values.push_back(std::move(*value));
+      }
+      return values;
+    };
+    co_return co_await readers_.run_function(std::move(read));
+  }
+  Task<Result<IndexPage>> read_page(std::string first_key, std::string end_key,
+                                    std::size_t max_row_count) override {
+    co_return co_await readers_.run_function([=, this, batch = pending_batch_] {
+      RocksdbCursor cursor(*database_, batch.get(), end_key, IndexAccess::kBlocking);
+      return read_cursor_page(cursor, first_key, end_key, max_row_count);
     });
+  }
+  void set_cache_size(std::size_t byte_count) override {
+    cache_->SetCapacity(std::max(byte_count, kMinCacheBytes));
   }
 
   Status apply(IndexBatch batch) override {
@@ -228,8 +254,9 @@ class RocksdbIndex final : public Index {
     return {};
   }
 
-  std::unique_ptr<IndexCursor> create_cursor(std::string end_key) override {
-    return std::make_unique<RocksdbCursor>(*database_, pending_batch_.get(), std::move(end_key));
+  bool is_busy() const override { return pending_batch_ && !pending_batch_->was_attempted(); }
+  Task<> wait_for_batch() override {
+    if (is_busy()) co_await batch_attempted_.wait();
   }
 
   Task<Status> flush() override {
@@ -251,15 +278,21 @@ class RocksdbIndex final : public Index {
   }
 
  private:
-  // Thread-safe. A race only loses an update of the score.
-  rocksdb::Status read_value(std::string_view key, std::string& value) {
-    const auto start_time = std::chrono::steady_clock::now();
-    rocksdb::Status status = database_->Get(rocksdb::ReadOptions(), key, &value);
-    const bool was_slow = std::chrono::steady_clock::now() - start_time >= kSlowLookupDuration;
-    slowness_score_.store(
-        std::clamp(slowness_score_.load() + (was_slow ? kSlowLookupPenalty : -1), 0, kMaxScore),
-        std::memory_order_relaxed);
-    return status;
+  // Thread-safe. `batch` may be null.
+  Result<std::optional<std::string>> read_value(const PendingBatch* batch, std::string_view key,
+                                                IndexAccess access) const {
+    if (const IndexUpdate* update = batch ? batch->get_batch().find_update(key) : nullptr) {
+      return std::optional<std::string>(update->value);
+    }
+    std::string value;
+    rocksdb::Status status = database_->Get(make_read_options(access), key, &value);
+    if (status.IsNotFound()) return std::nullopt;
+    // RocksDB reports a file that is not open yet as a success with an empty value.
+    if (status.ok() && value.empty() && access == IndexAccess::kCached) {
+      status = rocksdb::Status::Incomplete();
+    }
+    DODECA_RETURN_IF_ERROR(convert_status(status, "read", database_->GetName()));
+    return value;
   }
   // Thread-safe. A batch expires only after it is written.
   rocksdb::Status write_batch(const std::weak_ptr<PendingBatch>& weak_batch) {
@@ -270,15 +303,16 @@ class RocksdbIndex final : public Index {
     const bool is_written =
         co_await workers_.run_function([this, batch] { return write_batch(batch).ok(); });
     if (is_written && batch.lock() == pending_batch_) pending_batch_.reset();
+    batch_attempted_.notify_all();
   }
 
   std::unique_ptr<rocksdb::DB> database_;
+  std::shared_ptr<rocksdb::Cache> cache_;
   std::shared_ptr<PendingBatch> pending_batch_;
-  std::atomic<int> slowness_score_ = 0;
-  std::atomic<int> pending_prefetch_count_ = 0;
+  Notifier batch_attempted_;
   // Their jobs use the members above.
   WorkerPool workers_;
-  WorkerPool prefetchers_;
+  WorkerPool readers_;
   TaskScope tasks_;
 };
 
@@ -286,10 +320,13 @@ class RocksdbIndex final : public Index {
 
 Result<std::unique_ptr<Index>> open_rocksdb_index(const std::filesystem::path& path,
                                                   CallbackQueue& completions) {
+  const std::shared_ptr<rocksdb::Cache> cache =
+      rocksdb::NewLRUCache(kMinCacheBytes, /*num_shard_bits=*/0, /*strict_capacity_limit=*/false,
+                           /*high_pri_pool_ratio=*/0.8);
   rocksdb::DB* database = nullptr;
   DODECA_RETURN_IF_ERROR(
-      convert_status(rocksdb::DB::Open(make_options(), path, &database), "open", path));
-  return std::make_unique<RocksdbIndex>(std::unique_ptr<rocksdb::DB>(database), completions);
+      convert_status(rocksdb::DB::Open(make_options(cache), path, &database), "open", path));
+  return std::make_unique<RocksdbIndex>(std::unique_ptr<rocksdb::DB>(database), cache, completions);
 }
 
 }  // namespace dodeca

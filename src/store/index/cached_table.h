@@ -17,16 +17,15 @@ template <class Value>
 class CachedTable {
  public:
   // Clients choose keys, so they must not know `hash_seed`.
-  CachedTable(Index& index, FailureLatch& failure, std::size_t max_clean_bytes,
-              std::uint64_t hash_seed)
-      : index_(index), failure_(failure), max_clean_bytes_(max_clean_bytes), seed_(hash_seed) {}
+  CachedTable(IndexReader& reader, std::size_t max_clean_bytes, std::uint64_t hash_seed)
+      : reader_(reader), max_clean_bytes_(max_clean_bytes), seed_(hash_seed) {}
 
   // Loads the table, which consists of the keys with `prefixes`, as far as it fits. If it does, no
   // lookup reads the index until the first eviction. Requires: the cache is empty.
   void load_table(std::initializer_list<KeyPrefix> prefixes) {
     is_complete_ = true;
     for (const KeyPrefix prefix : prefixes) {
-      scan_index(index_, failure_, make_table_range(prefix),
+      scan_index(reader_, make_table_range(prefix),
                  [&](std::string_view key, std::string_view bytes) {
                    Slot& slot = insert_slot(hash_key(key));
                    decode_slot(slot, bytes);
@@ -37,18 +36,19 @@ class CachedTable {
     }
   }
 
-  // Whether a lookup of `key` would read the index.
-  bool needs_read(std::string_view key) const {
-    return !is_complete_ && !slots_.contains(hash_key(key));
-  }
-  // A caller that knows that the index lacks `key` passes may_be_stored=false.
+  // Whether no lookup reads the index until the next trim_cache.
+  bool is_complete() const { return is_complete_; }
+  bool needs_trim() const { return clean_bytes_ > max_clean_bytes_; }
+  // A caller that knows that the index lacks `key` passes may_be_stored=false. The value is empty
+  // after a miss.
   const Value& get_value(std::string_view key, bool may_be_stored = true) {
-    Slot& slot = load_slot(key, may_be_stored);
-    if (!slot.is_dirty && !slot.is_linked()) link_clean_slot(slot);
-    return slot.value;
+    Slot* slot = load_slot(key, may_be_stored, /*may_miss=*/true);
+    if (slot == nullptr) return empty_value_;
+    if (!slot->is_dirty && !slot->is_linked()) link_clean_slot(*slot);
+    return slot->value;
   }
   Value& modify_value(std::string_view key, bool may_be_stored = true) {
-    Slot& slot = load_slot(key, may_be_stored);
+    Slot& slot = *load_slot(key, may_be_stored, /*may_miss=*/false);
     if (!std::exchange(slot.is_dirty, true)) unsorted_dirty_slots_.push_back(&slot);
     return slot.value;
   }
@@ -63,11 +63,10 @@ class CachedTable {
       return value.is_empty() || visitor(key, value);
     };
     scan_with_changes(
-        index_, failure_, range, sorted_dirty_slots_,
-        [](const Slot* slot) { return slot->get_key(); },
+        reader_, range, sorted_dirty_slots_, [](const Slot* slot) { return slot->get_key(); },
         [&](const Slot* slot) { return visit_value(slot->get_key(), slot->value); },
         [&](std::string_view key, std::string_view bytes) {
-          return visit_value(key, decode_value<Value>(bytes, failure_));
+          return visit_value(key, decode_value<Value>(bytes, reader_.get_failure()));
         });
   }
 
@@ -103,7 +102,7 @@ class CachedTable {
     unsorted_dirty_slots_.clear();
   }
   void trim_cache() {
-    while (clean_bytes_ > max_clean_bytes_) {
+    while (needs_trim()) {
       Slot& slot = clean_slots_.front();
       unlink_slot(slot);
       if (slot.is_dirty) continue;
@@ -172,19 +171,18 @@ class CachedTable {
   HashedKey hash_key(std::string_view key) const {
     return {XXH3_64bits_withSeed(key.data(), key.size(), seed_), key};
   }
-  Slot& load_slot(std::string_view key, bool may_be_stored) {
+  // Returns null after a miss.
+  Slot* load_slot(std::string_view key, bool may_be_stored, bool may_miss) {
     const HashedKey hashed_key = hash_key(key);
     if (const auto position = slots_.find(hashed_key); position != slots_.end()) {
       position->slot->was_used = true;
-      return *position->slot;
+      return position->slot.get();
     }
+    std::optional<std::string> bytes;
+    if (may_be_stored && !is_complete_ && !reader_.read_value(key, bytes, may_miss)) return nullptr;
     Slot& slot = insert_slot(hashed_key);
-    if (may_be_stored && !is_complete_) {
-      const auto bytes = index_.get(key);
-      if (!bytes) failure_.set_error(bytes.error());
-      if (bytes && *bytes) decode_slot(slot, **bytes);
-    }
-    return slot;
+    if (bytes) decode_slot(slot, *bytes);
+    return &slot;
   }
   Slot& insert_slot(const HashedKey& hashed_key) {
     Slot* slot = new (::operator new(sizeof(Slot) + hashed_key.key.size())) Slot;
@@ -194,7 +192,7 @@ class CachedTable {
     return *slot;
   }
   void decode_slot(Slot& slot, std::string_view bytes) {
-    slot.value = decode_value<Value>(bytes, failure_);
+    slot.value = decode_value<Value>(bytes, reader_.get_failure());
     slot.is_stored = true;
   }
   void erase_slot(Slot& slot) {
@@ -212,8 +210,8 @@ class CachedTable {
     slot.unlink();
   }
 
-  Index& index_;
-  FailureLatch& failure_;
+  IndexReader& reader_;
+  const Value empty_value_{};
   const std::size_t max_clean_bytes_;
   const std::uint64_t seed_;
   std::size_t clean_bytes_ = 0;

@@ -3,6 +3,7 @@
 #include <boost/range/algorithm_ext/erase.hpp>
 
 #include "common/rare_path.h"
+#include "store/index/mutation_reads.h"
 #include "store/index/upload_parts.h"
 
 namespace dodeca::store {
@@ -62,7 +63,6 @@ Result<MutationResult> Catalog::apply_record(const LogRecord& record,
   DODECA_RETURN_IF_ERROR(failure_.get_status());
   Result<MutationResult> result = apply_mutation(record, location, extents);
   tables_.advance_position(location, end_offset);
-  tables_.limit_memory();
   DODECA_RETURN_IF_ERROR(failure_.get_status());
   return result;
 }
@@ -228,7 +228,9 @@ void Catalog::advance_write(ShardStatus& shard, ObjectKeyEntry& key, WriteEntry&
   if (record.get_state() == write.state) return;
   update_summaries(shard, {record.id, write.state}, -1);
   update_summaries(shard, {record.id, record.get_state()}, 1);
-  if (write.state == WriteState::kStaged) --key.staged_write_count;
+  if (write.state == WriteState::kStaged) {
+    tables_.decrease_counter(key.staged_write_count, 1, "staged_write_count");
+  }
   register_version(shard, key, record);
   write.set_record(record);
 }
@@ -250,7 +252,7 @@ void Catalog::remove_write(ShardStatus& shard, WriteId id, bool keeps_blobs) {
     if (record.is_saved) key.is_lowest_saved = false;
     update_part_garbage_epochs(shard, record);
   } else {
-    --key.staged_write_count;
+    tables_.decrease_counter(key.staged_write_count, 1, "staged_write_count");
   }
   for (const BlobReference& reference : record.blobs) {
     update_blob(shard, reference.id, [&](BlobEntry& blob) {
@@ -282,7 +284,11 @@ void Catalog::register_version(ShardStatus& shard, ObjectKeyEntry& key, const Wr
 void Catalog::update_summaries(ShardStatus& shard, const WriteSummary& write, int count_delta) {
   const std::uint64_t hash_delta = hash_write_summary(write) * count_delta;
   shard.root_hash += hash_delta;
-  shard.write_count += count_delta;
+  if (count_delta > 0) {
+    ++shard.write_count;
+  } else {
+    tables_.decrease_counter(shard.write_count, 1, "write_count");
+  }
   tables_.summaries.add_delta(shard.id.group, write.id, {hash_delta, std::uint64_t(count_delta)});
   mark_changed(shard);
 }
@@ -290,8 +296,11 @@ void Catalog::update_summaries(ShardStatus& shard, const WriteSummary& write, in
 void Catalog::set_incomplete(ShardStatus& shard, const WriteId& id, bool is_incomplete) {
   const GroupId group = shard.id.group;
   tables_.id_sets.set_membership(make_id_key(KeyPrefix::kIncomplete, group, id), is_incomplete);
-  shard.incomplete_write_count += is_incomplete ? 1 : -1;
-  if (!is_incomplete) return;
+  if (!is_incomplete) {
+    tables_.decrease_counter(shard.incomplete_write_count, 1, "incomplete_write_count");
+    return;
+  }
+  ++shard.incomplete_write_count;
   WriteId& lower_bound = get_incomplete_lower_bound(group);
   if (shard.incomplete_write_count == 1 || id < lower_bound) lower_bound = id;
   mark_changed(shard);
@@ -314,12 +323,12 @@ std::vector<GroupId> Catalog::take_changed_groups() {
 
 void Catalog::account_extents(ShardStatus& shard, const ExtentChange& change) {
   for (const Extent& extent : change.added) {
-    tables_.segments.modify_value(extent.segment).live_bytes += extent.get_live_bytes();
+    tables_.add_live_bytes(extent.segment, extent.get_live_bytes());
     shard.piece_bytes += extent.rows.get_data_size();
   }
   for (const Extent& extent : change.removed) {
-    tables_.segments.modify_value(extent.segment).live_bytes -= extent.get_live_bytes();
-    shard.piece_bytes -= extent.rows.get_data_size();
+    tables_.subtract_live_bytes(extent.segment, extent.get_live_bytes());
+    tables_.decrease_counter(shard.piece_bytes, extent.rows.get_data_size(), "piece_bytes");
   }
 }
 
@@ -383,6 +392,8 @@ bool Catalog::advance_removal(GroupId group) {
                                ids.push_back(parse_trailing_id(key));
                                return ids.size() < kEntriesPerStep;
                              });
+  for (const WriteId& id : ids) load_removal(tables_, group, id);
+  if (!tables_.reader.finish_reads()) return false;
   for (const WriteId& id : ids) {
     remove_write(modify_shard(group), id);
     take_extents(modify_shard(group), id);

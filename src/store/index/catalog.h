@@ -6,7 +6,9 @@
 
 namespace dodeca::store {
 
-// The state machine that applies log records to the index tables. It does no log I/O.
+// The state machine that applies log records to the index tables. It does no log I/O. To keep an
+// operation from waiting for the disk, run its function of mutation_reads.h in a step before it. A
+// removal that returns a bool does that itself, and is to be called in the step.
 //
 // In an index rebuild, relocated records stand in for deleted originals and arrive out of their
 // original order. They then apply like originals, and blobs are freed only at the end.
@@ -15,7 +17,8 @@ class Catalog {
   Catalog(IndexTables& tables, RetainedBlobs& retained_blobs, FailureLatch& failure)
       : tables_(tables), retained_blobs_(retained_blobs), failure_(failure) {}
 
-  // Applies the record that ends at `end_offset`. `extents` are its intact blocks.
+  // Applies the record that ends at `end_offset`. `extents` are its intact blocks. It trims no
+  // cache, so the caller must limit the tables' memory.
   Result<MutationResult> apply_record(const LogRecord& record, const RecordLocation& location,
                                       std::uint64_t end_offset, const std::vector<Extent>& extents);
   // Removes the rows of a blob that are still stored at `damaged_extent`. This is not logged: after
@@ -31,7 +34,7 @@ class Catalog {
   bool collect_garbage(GroupId group, KeyPrefix table, Epoch horizon, std::string& cursor);
   bool discard_records(GroupId group, std::string& cursor);
   bool drop_bucket(BucketId bucket, KeyKind kind, std::string& cursor);
-  void discard_record(GroupId group, const WriteId& id);
+  bool discard_record(GroupId group, const WriteId& id);
 
   // No write of the group below this id is incomplete. A scan that starts here skips the index
   // tombstones of the repaired writes.
@@ -84,6 +87,7 @@ class Catalog {
                               const ObjectKeyEntry& key_entry);
   // Does nothing unless `record` opens an upload.
   void update_part_garbage_epochs(ShardStatus& shard, const WriteRecord& record);
+  void discard_write(GroupId group, const WriteId& id);
   void collect_write(ShardStatus& shard, const WriteId& id, Epoch horizon);
 
   const ObjectKeyEntry& get_key_entry(GroupId group, const ObjectKey& key) {

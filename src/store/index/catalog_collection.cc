@@ -1,6 +1,7 @@
 // The part of Catalog that tracks and removes garbage.
 
 #include "store/index/catalog.h"
+#include "store/index/mutation_reads.h"
 #include "store/index/upload_parts.h"
 
 namespace dodeca::store {
@@ -12,16 +13,20 @@ GarbageSummary& get_summary(ShardStatus& shard, KeyPrefix table) {
   return table == KeyPrefix::kUnlinked ? shard.unlinked_blobs : shard.garbage_records;
 }
 
-// Returns the next keys of `range`. The cursor skips the index tombstones of the earlier steps, and
+// Finds the next keys of `range`, and calls load(key) for each. Returns nothing after a miss, and
+// otherwise ends the step's reads. The cursor skips the index tombstones of the earlier steps, and
 // is empty again at the end of the range.
-template <class Table>
-std::vector<std::string> take_keys(Table& table, KeyRange range, std::string& cursor) {
+template <class Table, class Load>
+std::optional<std::vector<std::string>> take_keys(IndexReader& reader, Table& table, KeyRange range,
+                                                  std::string& cursor, const Load& load) {
   if (!cursor.empty()) range.first = cursor;
   std::vector<std::string> keys;
   table.scan_range(range, [&](std::string_view key, const auto&... /*value*/) {
     keys.emplace_back(key);
     return keys.size() < kKeysPerStep;
   });
+  std::ranges::for_each(keys, load);
+  if (!reader.finish_reads()) return std::nullopt;
   cursor = keys.size() < kKeysPerStep ? "" : keys.back() + '\0';
   return keys;
 }
@@ -41,7 +46,7 @@ void Catalog::set_garbage(ShardStatus& shard, KeyPrefix table, Epoch epoch, cons
   tables_.id_sets.set_membership(make_garbage_key(table, shard.id.group, epoch, id), is_member);
   GarbageSummary& summary = get_summary(shard, table);
   if (!is_member) {
-    --summary.count;
+    tables_.decrease_counter(summary.count, 1, "garbage_count");
   } else if (summary.count == 0) {
     summary = {1, epoch, epoch};
   } else {
@@ -118,12 +123,13 @@ bool Catalog::collect_garbage(GroupId group, KeyPrefix table, Epoch horizon, std
   GarbageSummary& summary = get_summary(shard, table);
   if (!summary.has_items_before(horizon)) return true;
   const bool is_first_step = cursor.empty();
-  const std::vector<std::string> keys =
-      take_keys(tables_.id_sets,
-                {make_garbage_key(table, group, summary.min_epoch, {}),
-                 NumericKey(table, to_integer(group), horizon)},
-                cursor);
-  for (const std::string& key : keys) {
+  const auto keys = take_keys(
+      tables_.reader, tables_.id_sets,
+      {make_garbage_key(table, group, summary.min_epoch, {}),
+       NumericKey(table, to_integer(group), horizon)},
+      cursor, [&](std::string_view key) { load_removal(tables_, group, parse_trailing_id(key)); });
+  if (!keys) return false;
+  for (const std::string& key : *keys) {
     if (table == KeyPrefix::kUnlinked) {
       release_blob_if_unlinked(shard, parse_trailing_id(key));
     } else {
@@ -131,13 +137,13 @@ bool Catalog::collect_garbage(GroupId group, KeyPrefix table, Epoch horizon, std
     }
   }
   // Items can arrive behind the cursor, so only an empty scan of the whole range raises the bound.
-  const bool is_finished = is_first_step && keys.empty();
+  const bool is_finished = is_first_step && keys->empty();
   if (is_finished) summary.min_epoch = horizon;
   tables_.limit_memory();
   return is_finished;
 }
 
-void Catalog::discard_record(GroupId group, const WriteId& id) {
+void Catalog::discard_write(GroupId group, const WriteId& id) {
   const std::optional<WriteEntry>& write = tables_.get_entry(group, id).write;
   if (!write) return;
   const ObjectKey object_key = tables_.decode_record(*write).key;
@@ -145,18 +151,34 @@ void Catalog::discard_record(GroupId group, const WriteId& id) {
   update_lowest_versions(modify_shard(group), object_key, get_key_entry(group, object_key));
 }
 
+bool Catalog::discard_record(GroupId group, const WriteId& id) {
+  load_removal(tables_, group, id);
+  if (!tables_.reader.finish_reads()) return false;
+  discard_write(group, id);
+  tables_.limit_memory();
+  return true;
+}
+
 bool Catalog::discard_records(GroupId group, std::string& cursor) {
-  for (const std::string& key :
-       take_keys(tables_.entries, make_id_range(KeyPrefix::kEntry, group, {}), cursor)) {
-    discard_record(group, parse_trailing_id(key));
-  }
+  const auto keys = take_keys(
+      tables_.reader, tables_.entries, make_id_range(KeyPrefix::kEntry, group, {}), cursor,
+      [&](std::string_view key) { load_removal(tables_, group, parse_trailing_id(key)); });
+  if (!keys) return false;
+  for (const std::string& key : *keys) discard_write(group, parse_trailing_id(key));
   tables_.limit_memory();
   return cursor.empty();
 }
 
 bool Catalog::drop_bucket(BucketId bucket, KeyKind kind, std::string& cursor) {
-  for (const std::string& key :
-       take_keys(tables_.object_keys, make_object_key_range(bucket, kind, ""), cursor)) {
+  const auto load_versions = [&](std::string_view key) {
+    for (const KeyVersion& version : tables_.object_keys.get_value(key).versions) {
+      load_removal(tables_, GroupId(parse_trailing_number(key)), version.id);
+    }
+  };
+  const auto keys = take_keys(tables_.reader, tables_.object_keys,
+                              make_object_key_range(bucket, kind, ""), cursor, load_versions);
+  if (!keys) return false;
+  for (const std::string& key : *keys) {
     const auto group = GroupId(parse_trailing_number(key));
     if (tables_.find_shard(group) == nullptr) continue;
     const ObjectKeyEntry key_entry = tables_.object_keys.get_value(key);

@@ -20,8 +20,7 @@ void IdSetTable::scan_range(const KeyRange& range,
                             const std::function<bool(std::string_view)>& visitor) {
   merge_recent_changes();
   scan_with_changes(
-      index_, failure_, range, changes_,
-      [](const auto& change) { return std::string_view(change.first); },
+      reader_, range, changes_, [](const auto& change) { return std::string_view(change.first); },
       [&](const auto& change) { return !change.second || visitor(change.first); },
       [&](std::string_view key, std::string_view /*bytes*/) { return visitor(key); });
 }

@@ -12,7 +12,7 @@ namespace dodeca::store {
 // A change never reads the index, and one that is undone before the write-back never reaches it.
 class IdSetTable {
  public:
-  IdSetTable(Index& index, FailureLatch& failure) : index_(index), failure_(failure) {}
+  explicit IdSetTable(IndexReader& reader) : reader_(reader) {}
 
   // Requires: `is_member` differs from the present membership of `key`.
   void set_membership(const NumericKey& key, bool is_member);
@@ -31,8 +31,7 @@ class IdSetTable {
 
   void merge_recent_changes();
 
-  Index& index_;
-  FailureLatch& failure_;
+  IndexReader& reader_;
   // Only a scan or a write-back needs the order, and most changes are undone before either.
   boost::unordered_flat_map<NumericKey, bool, KeyHash, std::equal_to<std::string_view>>
       recent_changes_;

@@ -4,9 +4,7 @@
 // yields an empty value, so a caller checks the latch once after its operation.
 
 #include "common/serialization.h"
-#include "runtime/disk.h"
-#include "store/failure_latch.h"
-#include "store/index/index_schema.h"
+#include "store/index/index_reader.h"
 
 namespace dodeca::store {
 
@@ -26,29 +24,25 @@ void add_encoded_value(IndexBatch& batch, std::string_view key, const Value& val
   serialization::write_value(writer, value);
 }
 
-// Visits the keys of `range` in ascending order until a visitor returns false: visit_stored(key,
-// bytes) for those of the index, and visit_change(element) for those of `changes`, which override
-// them. `changes` is an ordered container, and get_key(element) is the key of an element.
+// Visits the keys of `range` in ascending order until a miss, or a visitor returns false:
+// visit_stored(key, bytes) for those of the index, and visit_change(element) for those of
+// `changes`, which override them. `changes` is an ordered container, and get_key(element) is the
+// key of an element.
 template <class Changes, class GetKey, class ChangeVisitor, class StoredVisitor>
-void scan_with_changes(Index& index, FailureLatch& failure, const KeyRange& range,
-                       const Changes& changes, const GetKey& get_key,
-                       const ChangeVisitor& visit_change, const StoredVisitor& visit_stored) {
-  const std::unique_ptr<IndexCursor> cursor = index.create_cursor(range.end);
-  cursor->seek(range.first);
+void scan_with_changes(IndexReader& reader, const KeyRange& range, const Changes& changes,
+                       const GetKey& get_key, const ChangeVisitor& visit_change,
+                       const StoredVisitor& visit_stored) {
+  IndexReader::Cursor cursor(reader, range);
   auto change = changes.lower_bound(std::string_view(range.first));
-  while (true) {
-    const bool has_stored = cursor->is_valid();
-    if (const Status status = has_stored ? Status() : cursor->get_status(); !status) {
-      failure.set_error(status.error());
-    }
-    if (failure.has_failed()) return;
+  while (!cursor.is_interrupted() && !reader.get_failure().has_failed()) {
+    const bool has_stored = cursor.is_valid();
     const bool has_change = change != changes.end() && get_key(*change) < range.end;
-    if (has_change && (!has_stored || get_key(*change) <= cursor->get_key())) {
+    if (has_change && (!has_stored || get_key(*change) <= cursor.get_key())) {
       if (!visit_change(*change)) return;
-      if (has_stored && cursor->get_key() == get_key(*change)) cursor->advance();
+      if (has_stored && cursor.get_key() == get_key(*change)) cursor.advance();
       ++change;
-    } else if (has_stored && visit_stored(cursor->get_key(), cursor->get_value())) {
-      cursor->advance();
+    } else if (has_stored && visit_stored(cursor.get_key(), cursor.get_value())) {
+      cursor.advance();
     } else {
       return;
     }
@@ -57,12 +51,9 @@ void scan_with_changes(Index& index, FailureLatch& failure, const KeyRange& rang
 
 // Calls visitor(key, bytes) for the keys of the index in `range` until it returns false.
 template <class Visitor>
-void scan_index(Index& index, FailureLatch& failure, const KeyRange& range,
-                const Visitor& visitor) {
-  const std::unique_ptr<IndexCursor> cursor = index.create_cursor(range.end);
-  cursor->seek(range.first);
-  while (cursor->is_valid() && visitor(cursor->get_key(), cursor->get_value())) cursor->advance();
-  if (const Status status = cursor->get_status(); !status) failure.set_error(status.error());
+void scan_index(IndexReader& reader, const KeyRange& range, const Visitor& visitor) {
+  IndexReader::Cursor cursor(reader, range);
+  while (cursor.is_valid() && visitor(cursor.get_key(), cursor.get_value())) cursor.advance();
 }
 
 }  // namespace dodeca::store

@@ -85,12 +85,16 @@ std::vector<RangeSummary> query_child_summaries(IndexTables& tables, GroupId gro
 
 void query_versions(IndexTables& tables, const KeyRange& range,
                     const std::function<bool(GroupId, const StoredWrite&)>& visitor) {
+  constexpr std::size_t kMaxScanMissCount = 64;
+  const std::size_t old_miss_count = tables.reader.get_miss_count();
   tables.object_keys.scan_range(range, [&](std::string_view key, const ObjectKeyEntry& entry) {
     const auto group = GroupId(parse_trailing_number(key));
     const ShardStatus* shard = tables.find_shard(group);
     if (shard == nullptr || shard->is_being_removed || entry.versions.empty()) return true;
     const std::optional<StoredWrite> write = query_write(tables, group, entry.versions.back().id);
-    tables.entries.trim_cache();
+    // After a miss, the scan continues only to collect further ones.
+    const std::size_t miss_count = tables.reader.get_miss_count() - old_miss_count;
+    if (miss_count > 0) return miss_count < kMaxScanMissCount;
     return write && visitor(group, *write);
   });
 }

@@ -99,7 +99,7 @@ struct ObjectKeyEntry {
   // Ascending. Only the lowest can be saved.
   boost::container::small_vector<KeyVersion, 1> versions;
   bool is_lowest_saved = false;
-  std::uint32_t staged_write_count = 0;
+  std::uint64_t staged_write_count = 0;
 
   bool is_empty() const { return versions.empty() && staged_write_count == 0; }
   std::size_t get_heap_size() const;

@@ -16,11 +16,11 @@ std::size_t get_cache_size(const StoreOptions& options) {
   return std::min(options.capacity_bytes / 16, kMaxCacheBytes);
 }
 
-IndexHeader load_header(Index& index, DiskId disk, FailureLatch& failure) {
-  const auto bytes = index.get(NumericKey(KeyPrefix::kHeader));
-  if (!bytes) failure.set_error(bytes.error());
-  if (!bytes || !*bytes) return {.disk_id = disk};
-  const auto index_header = decode_value<IndexHeader>(**bytes, failure);
+IndexHeader load_header(IndexReader& reader, DiskId disk, FailureLatch& failure) {
+  std::optional<std::string> bytes;
+  reader.read_value(NumericKey(KeyPrefix::kHeader), bytes);
+  if (!bytes) return {.disk_id = disk};
+  const auto index_header = decode_value<IndexHeader>(*bytes, failure);
   if (index_header.format_version != kFormatVersion || index_header.disk_id != disk) {
     failure.set_error({ErrorCode::kCorruption,
                        fmt::format("index has format_version={} and disk_id={:016x}",
@@ -33,15 +33,17 @@ IndexHeader load_header(Index& index, DiskId disk, FailureLatch& failure) {
 
 IndexTables::IndexTables(std::unique_ptr<Index> index, DiskId disk, const StoreOptions& options,
                          FailureLatch& failure)
-    : index_header(load_header(*index, disk, failure)),
-      groups(*index, failure, KeyPrefix::kGroup),
-      segments(*index, failure, KeyPrefix::kSegment),
-      entries(*index, failure, get_cache_size(options) / 32 * 21, to_integer(disk)),
-      object_keys(*index, failure, get_cache_size(options) / 32 * 9, to_integer(disk)),
-      summaries(*index, failure, get_cache_size(options) / 32 * 2),
-      id_sets(*index, failure),
+    : reader(*index, failure),
+      index_header(load_header(reader, disk, failure)),
+      groups(reader, KeyPrefix::kGroup),
+      segments(reader, KeyPrefix::kSegment),
+      entries(reader, get_cache_size(options) / 32 * 21, to_integer(disk)),
+      object_keys(reader, get_cache_size(options) / 32 * 9, to_integer(disk)),
+      summaries(reader, get_cache_size(options) / 32 * 2),
+      id_sets(reader),
       index_(std::move(index)),
       failure_(failure) {
+  index_->set_cache_size(get_cache_size(options));
   for (const auto& [id, segment] : segments.get_values()) total_segment_size_ += segment.size;
   // An entry takes about twice as much memory as disk space.
   if (failure.has_failed() || index_->get_disk_bytes() > get_cache_size(options) / 2) return;
@@ -59,15 +61,6 @@ IdEntry& IndexTables::modify_entry(GroupId group, const WriteId& id) {
   max_entry_timestamp_us_ = std::max(max_entry_timestamp_us_, id.timestamp_us);
   return entries.modify_value(make_id_key(KeyPrefix::kEntry, group, id),
                               id.timestamp_us <= index_header.max_entry_timestamp_us);
-}
-
-Task<> IndexTables::prefetch_key(GroupId group, ObjectKey key) {
-  const std::string object_key = make_object_key(key, group);
-  if (object_keys.needs_read(object_key)) co_await index_->prefetch_key(object_key);
-  const ObjectKeyEntry& key_entry = object_keys.get_value(object_key);
-  if (key_entry.versions.empty()) co_return;
-  const NumericKey entry_key = make_id_key(KeyPrefix::kEntry, group, key_entry.versions.back().id);
-  if (entries.needs_read(entry_key)) co_await index_->prefetch_key(std::string(entry_key));
 }
 
 WriteRecord IndexTables::decode_record(const WriteEntry& write) {
@@ -103,10 +96,28 @@ void IndexTables::erase_segment(SegmentId segment) {
   segments.erase_value(segment);
 }
 
+void IndexTables::add_live_bytes(SegmentId segment, std::uint64_t byte_count) {
+  segments.modify_value(segment).live_bytes += byte_count;
+}
+
+void IndexTables::subtract_live_bytes(SegmentId segment, std::uint64_t byte_count) {
+  decrease_counter(segments.modify_value(segment).live_bytes, byte_count, "live_bytes");
+}
+
+void IndexTables::decrease_counter(std::uint64_t& counter, std::uint64_t amount,
+                                   std::string_view name) {
+  if (amount <= counter) {
+    counter -= amount;
+    return;
+  }
+  failure_.set_error({ErrorCode::kCorruption,
+                      fmt::format("index has {}={}, below amount={}", name, counter, amount)});
+}
+
 void IndexTables::move_record(RecordLocation& location, const RecordLocation& new_location) {
-  if (location.size > 0) segments.modify_value(location.segment).live_bytes -= location.size;
+  if (location.size > 0) subtract_live_bytes(location.segment, location.size);
   location = new_location;
-  if (location.size > 0) segments.modify_value(location.segment).live_bytes += location.size;
+  if (location.size > 0) add_live_bytes(location.segment, location.size);
 }
 
 void IndexTables::trim_caches() {
@@ -116,8 +127,7 @@ void IndexTables::trim_caches() {
 }
 
 void IndexTables::limit_memory() {
-  if (count_dirty_entries() >= kMaxDirtyEntryCount ||
-      dirty_metadata_bytes_ >= kMaxDirtyMetadataBytes) {
+  if (is_write_back_due(1) && !index_->is_busy()) {
     // After kNoSpace the changes stay dirty, and is_write_back_blocked bounds them.
     std::ignore = write_back();
   }
@@ -128,13 +138,21 @@ void IndexTables::write_back_early(TimePoint now) {
   // All nodes fill at the same rate, and must not write back at the same time.
   const std::size_t threshold =
       kMaxDirtyEntryCount / 4 + to_integer(index_header.disk_id) % (kMaxDirtyEntryCount / 2);
-  if (now < next_early_write_back_time_ || count_dirty_entries() < threshold) return;
+  if (now < next_early_write_back_time_ || count_dirty_entries() < threshold || index_->is_busy())
+    return;
   next_early_write_back_time_ = now + kEarlyWriteBackInterval;
   std::ignore = write_back();
 }
 
+bool IndexTables::is_write_back_late() const { return is_write_back_due(2) && index_->is_busy(); }
+
+Task<> IndexTables::wait_for_write_back() {
+  while (is_write_back_late()) co_await index_->wait_for_batch();
+  limit_memory();
+}
+
 bool IndexTables::is_write_back_blocked() const {
-  return count_dirty_entries() >= 4 * kMaxDirtyEntryCount;
+  return has_write_back_failed_ && count_dirty_entries() >= 4 * kMaxDirtyEntryCount;
 }
 
 void IndexTables::advance_position(const RecordLocation& location, std::uint64_t end_offset) {
@@ -145,11 +163,13 @@ void IndexTables::advance_position(const RecordLocation& location, std::uint64_t
 
 Task<Status> IndexTables::flush() {
   const Semaphore::Permit permit = co_await flush_mutex_.acquire();
+  while (index_->is_busy()) co_await index_->wait_for_batch();
   unflushed_log_bytes_ = 0;
   unflushed_record_count_ = 0;
   Status status = write_back();
   if (has_error_code(status, ErrorCode::kNoSpace)) {
     DODECA_CO_RETURN_IF_ERROR(latch_fatal_error(co_await index_->flush()));
+    while (index_->is_busy()) co_await index_->wait_for_batch();
     status = write_back();
   }
   DODECA_CO_RETURN_IF_ERROR(status);
@@ -170,6 +190,11 @@ std::size_t IndexTables::count_dirty_entries() const {
   return entries.get_dirty_count() + object_keys.get_dirty_count();
 }
 
+bool IndexTables::is_write_back_due(std::size_t factor) const {
+  return count_dirty_entries() >= factor * kMaxDirtyEntryCount ||
+         dirty_metadata_bytes_ >= factor * kMaxDirtyMetadataBytes;
+}
+
 Status IndexTables::write_back() {
   // After a failed index read, the cached values may hold a part of a mutation.
   DODECA_RETURN_IF_ERROR(failure_.get_status());
@@ -181,7 +206,9 @@ Status IndexTables::write_back() {
   IndexBatch batch;
   add_encoded_value(batch, NumericKey(KeyPrefix::kHeader), index_header);
   for_each_table([&](auto& table) { table.collect_updates(batch); });
-  DODECA_RETURN_IF_ERROR(latch_fatal_error(index_->apply(std::move(batch))));
+  const Status status = latch_fatal_error(reader.apply_batch(std::move(batch)));
+  has_write_back_failed_ = !status;
+  DODECA_RETURN_IF_ERROR(status);
   for_each_table([](auto& table) { table.mark_clean(); });
   dirty_metadata_bytes_ = 0;
   return {};

@@ -18,9 +18,15 @@ class IndexTables {
   const IdEntry& get_entry(GroupId group, const WriteId& id);
   IdEntry& modify_entry(GroupId group, const WriteId& id);
   WriteRecord decode_record(const WriteEntry& write);
-  bool is_index_slow() const { return index_->is_slow(); }
-  // Waits for the disk reads that the lookups of `key` and of its highest version need.
-  Task<> prefetch_key(GroupId group, ObjectKey key);
+  // Whether every lookup is answered from the caches until they are trimmed.
+  bool is_fully_cached() const {
+    return entries.is_complete() && object_keys.is_complete() && summaries.is_complete();
+  }
+  // See store/index_step.h.
+  template <class Step>
+  IndexStep<Step> run_step(Step step) {
+    return {reader, std::move(step)};
+  }
   const ShardStatus* find_shard(GroupId group) const;
   // Returns kFailedPrecondition if the group's shard has another slot or is being removed.
   Status check_shard(ShardId shard) const;
@@ -28,15 +34,24 @@ class IndexTables {
   std::uint64_t get_total_segment_size() const { return total_segment_size_; }
   void set_segment_size(SegmentId segment, std::uint64_t size);
   void erase_segment(SegmentId segment);
+  void add_live_bytes(SegmentId segment, std::uint64_t byte_count);
+  void subtract_live_bytes(SegmentId segment, std::uint64_t byte_count);
+  // Subtracts from a counter of the index. An underflow stops the store with kCorruption, so that
+  // the index is rebuilt before it can cause the deletion of live data.
+  void decrease_counter(std::uint64_t& counter, std::uint64_t amount, std::string_view name);
   // Replaces `location` with `new_location` and updates the live bytes of both segments.
   void move_record(RecordLocation& location, const RecordLocation& new_location);
 
   // Call the following only between mutations: they invalidate references to cached values.
   void trim_caches();
-  // Writes the changes back if there are many, and trims the caches.
+  // Writes the changes back if there are many and the Index is not busy, and trims the caches.
   void limit_memory();
   // Writes fewer changes back than limit_memory does, unless the last such call was recent.
   void write_back_early(TimePoint now);
+  // Whether the changes have outrun the Index, so that the next ones must await
+  // wait_for_write_back.
+  bool is_write_back_late() const;
+  Task<> wait_for_write_back();
   // Whether a full disk has prevented the write-back of so many changes that more must be refused.
   bool is_write_back_blocked() const;
   // Advances the log position past a record of which `location` was applied.
@@ -49,6 +64,7 @@ class IndexTables {
   bool is_flush_due(std::uint64_t max_log_bytes) const;
   std::uint64_t get_index_size() { return index_->get_disk_bytes(); }
 
+  IndexReader reader;
   IndexHeader index_header;
   ResidentTable<GroupId, GroupEntry> groups;
   ResidentTable<SegmentId, SegmentEntry> segments;
@@ -59,11 +75,13 @@ class IndexTables {
 
  private:
   std::size_t count_dirty_entries() const;
+  bool is_write_back_due(std::size_t factor) const;
   Status write_back();
   Status latch_fatal_error(Status status);
 
   std::unique_ptr<Index> index_;
   FailureLatch& failure_;
+  bool has_write_back_failed_ = false;
   TimePoint next_early_write_back_time_;
   Semaphore flush_mutex_{1};
   SegmentId flushed_segment_ = index_header.position.segment;

@@ -11,12 +11,12 @@ namespace dodeca::store {
 template <class Id, class Value>
 class ResidentTable {
  public:
-  ResidentTable(Index& index, FailureLatch& failure, KeyPrefix prefix) : prefix_(prefix) {
-    scan_index(index, failure, make_table_range(prefix),
-               [&](std::string_view key, std::string_view bytes) {
-                 modify_value(Id(parse_trailing_number(key))) = decode_value<Value>(bytes, failure);
-                 return true;
-               });
+  ResidentTable(IndexReader& reader, KeyPrefix prefix) : prefix_(prefix) {
+    scan_index(reader, make_table_range(prefix), [&](std::string_view key, std::string_view bytes) {
+      modify_value(Id(parse_trailing_number(key))) =
+          decode_value<Value>(bytes, reader.get_failure());
+      return true;
+    });
     mark_clean();
   }
 

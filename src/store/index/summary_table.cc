@@ -7,6 +7,13 @@ constexpr std::size_t kMaxDeltaCount = 8192;
 
 }  // namespace
 
+void SummaryTable::load_ranges(GroupId group, const WriteId& id) {
+  if (ranges_.is_complete()) return;
+  for (int level = 1; level <= kLeafLevel; ++level) {
+    ranges_.get_value(make_summary_key(group, get_summary_range(id, level)));
+  }
+}
+
 void SummaryTable::add_delta(GroupId group, const WriteId& id, const SummaryEntry& delta) {
   const std::pair leaf(group, id.timestamp_us >> kSummaryShifts.back() << kSummaryShifts.back());
   if (deltas_.empty() || deltas_.back().leaf != leaf) {
@@ -35,6 +42,12 @@ std::vector<RangeSummary> SummaryTable::list_children(GroupId group, SummaryRang
 void SummaryTable::collect_updates(IndexBatch& batch) {
   apply_deltas();
   ranges_.collect_updates(batch);
+}
+
+void SummaryTable::trim_cache() {
+  if (!ranges_.needs_trim()) return;
+  apply_deltas();  // Their ranges must not be evicted first.
+  ranges_.trim_cache();
 }
 
 void SummaryTable::apply_deltas() {

@@ -8,17 +8,20 @@ namespace dodeca::store {
 // queued, so that those of one leaf update its three levels once.
 class SummaryTable {
  public:
-  SummaryTable(Index& index, FailureLatch& failure, std::size_t max_clean_bytes)
-      : ranges_(index, failure, max_clean_bytes, /*hash_seed=*/0) {}
+  SummaryTable(IndexReader& reader, std::size_t max_clean_bytes)
+      : ranges_(reader, max_clean_bytes, /*hash_seed=*/0) {}
 
   void load_table() { ranges_.load_table({KeyPrefix::kSummary}); }
+  bool is_complete() const { return ranges_.is_complete(); }
+  // Looks up the ranges that contain `id`, so that add_delta needs no disk until trim_cache.
+  void load_ranges(GroupId group, const WriteId& id);
   // Adds `delta`, modulo 2^64, to the ranges that contain `id`.
   void add_delta(GroupId group, const WriteId& id, const SummaryEntry& delta);
   std::vector<RangeSummary> list_children(GroupId group, SummaryRange parent);
 
   void collect_updates(IndexBatch& batch);
   void mark_clean() { ranges_.mark_clean(); }
-  void trim_cache() { ranges_.trim_cache(); }
+  void trim_cache();
 
  private:
   struct LeafDelta {

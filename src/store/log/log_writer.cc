@@ -130,6 +130,7 @@ Task<> LogWriter::commit_batches() {
   scope.spawn(write_next_batch(write));
   for (bool is_writing = true; is_writing;) {
     const WriteOutcome outcome = co_await std::exchange(write, {});
+    if (outcome.status) co_await listener_.prepare_batch(list_records(outcome.record_count));
     // Nothing suspends from here to the end of complete_batch, so no other task finds a record
     // that is neither queued nor applied.
     if (outcome.status) listener_.set_segment_size(appender_.get_segment(), appender_.get_size());
@@ -192,6 +193,15 @@ Task<Status> LogWriter::write_batch(std::size_t record_count) {
   earliest_paced_time_ = nominal_time_ - interval * 3 / 10;
   paced_time_ = nominal_time_ + interval / 10;
   co_return Status();
+}
+
+std::vector<const LogRecord*> LogWriter::list_records(std::size_t record_count) const {
+  std::vector<const LogRecord*> records;
+  records.reserve(record_count);
+  for (const QueuedRecord& queued : queue_ | std::views::take(record_count)) {
+    records.push_back(&queued.record);
+  }
+  return records;
 }
 
 LogWriter::RecordQueue LogWriter::take_records(std::size_t record_count) {

@@ -21,6 +21,9 @@ class LogListener {
  public:
   virtual ~LogListener() = default;
 
+  // The records are durable and still queued. They are applied when this completes, without a
+  // suspension.
+  virtual Task<> prepare_batch(std::vector<const LogRecord*> records) = 0;
   virtual void set_segment_size(SegmentId segment, std::uint64_t size) = 0;
   // The record is durable and ends at `end_offset`.
   virtual Result<MutationResult> apply_record(const LogRecord& record,
@@ -55,6 +58,8 @@ class LogWriter {
   bool has_queued_shard_mutation(GroupId group) const;
   // How long records have been queued without the completion of any batch.
   Duration get_stall_duration() const;
+  // Ends a stall: the disk has completed a read that the present batch waits for.
+  void record_progress() { last_completion_time_ = runtime_.get_time(); }
   bool is_paced() const { return pacer_.get_interval() > 0ns; }
   std::uint64_t get_client_bytes() const { return client_bytes_; }
   const LatencyHistogram& get_commit_latency() const { return commit_latency_; }
@@ -86,6 +91,7 @@ class LogWriter {
   Task<> write_next_batch(Future<WriteOutcome> outcome);
   std::size_t count_batch_records() const;
   Task<Status> write_batch(std::size_t record_count);
+  std::vector<const LogRecord*> list_records(std::size_t record_count) const;
   RecordQueue take_records(std::size_t record_count);
   void complete_batch(RecordQueue batch, const Status& status);
 

@@ -69,9 +69,12 @@ class Compaction {
     KeyRange range = make_table_range(KeyPrefix::kEntry);
     while (has_work()) {
       std::vector<std::string> keys;
-      tables_.entries.scan_range(range, [&](std::string_view key, const IdEntry& /*entry*/) {
-        keys.emplace_back(key);
-        return keys.size() < kEntriesPerStep;
+      co_await tables_.run_step([&] {
+        keys.clear();
+        tables_.entries.scan_range(range, [&](std::string_view key, const IdEntry& /*entry*/) {
+          keys.emplace_back(key);
+          return keys.size() < kEntriesPerStep;
+        });
       });
       if (keys.empty()) break;
       range.first = keys.back() + '\0';
@@ -85,12 +88,13 @@ class Compaction {
     if (step_bytes_ >= kBytesPerStep || ++step_entry_count_ > kEntriesPerStep) {
       std::ignore = co_await finish_step();
     }
+    tables_.trim_caches();
+    co_await tables_.run_step([&] { tables_.get_entry(group, id); });
     const ShardStatus* status = tables_.find_shard(group);
     if (status == nullptr || status->is_being_removed) co_return;
     if (!step_ids_.emplace(group, id).second) co_return;
     const ShardId shard = status->id;
     const std::uint64_t generation = tables_.groups.get_value(group).generation;
-    tables_.trim_caches();
     const IdEntry& entry = tables_.get_entry(group, id);
     if (entry.write && entry.write->location.segment == segment_) {
       append_copy({shard, generation, true, WriteMutation{tables_.decode_record(*entry.write)}},

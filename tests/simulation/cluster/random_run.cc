@@ -40,6 +40,13 @@ ClusterOptions draw_cluster_options(Random& random) {
   }
   options.cache_bytes = draw_choice(random, {0, 16 << 10, 2 << 20, 16 << 20});
   options.min_probe_concurrency = draw_choice(random, {1, 1, 2, 100});
+  // A generator of its own leaves the other draws of a seed independent of these.
+  Random index_random = random;
+  if (index_random.draw_bool(0.4)) {
+    options.index_cache_bytes = draw_choice(index_random, {2 << 10, 16 << 10, 1 << 20});
+    options.index_miss_probability = draw_choice(index_random, {0.1, 0.5, 1.0});
+    options.index_filter_miss_probability = draw_choice(index_random, {0.0, 0.2});
+  }
   return options;
 }
 

@@ -152,10 +152,16 @@ Task<> SimulatedCluster::run_node(Machine& machine) {
   // Fails, and changes nothing, unless the disk is empty.
   std::ignore =
       co_await format_store(directory, {kSimulatedClusterId, DiskId(process.generate_random())});
+  SimulatedDiskOptions& disk_options = machine.disk->get_options();
+  disk_options.index_miss_probability = options_.index_miss_probability;
+  disk_options.index_filter_miss_probability = options_.index_filter_miss_probability;
+  disk_options.forbids_blocking_index_access = false;
   auto node = co_await StorageNode::start(
       process, directory,
       {machine.name, machine.rack, machine.address, options_.node_capacity_bytes,
-       make_credentials(), list_monitor_addresses(), options_.reserve_file_bytes});
+       make_credentials(), list_monitor_addresses(), options_.reserve_file_bytes,
+       options_.index_cache_bytes});
+  disk_options.forbids_blocking_index_access = true;
   if (node) machine.node = &process.adopt_object(std::move(*node));
   const Error error = node ? co_await machine.node->wait_for_failure() : node.error();
   exit_process(machine, Failure(error));

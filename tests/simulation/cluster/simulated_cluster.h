@@ -31,7 +31,11 @@ struct ClusterOptions {
   SimulatedNetworkOptions network;
   LatencyDistribution disk_latency;
   std::optional<DeviceModel> node_device;
+  // See SimulatedDiskOptions. A node that has started must not wait for such a read.
+  double index_miss_probability = 0;
+  double index_filter_miss_probability = 0;
   std::uint64_t reserve_file_bytes = 0;  // Of each node.
+  std::size_t index_cache_bytes = 0;     // Of each node. 0 for the default.
   std::size_t cache_bytes = 0;           // Of each gateway.
   std::optional<int> min_probe_concurrency;
   FeatureVersion initial_feature_version = kLatestFeatureVersion;

@@ -175,16 +175,22 @@ Result<ListResponse> FakeNode::handle_request(const ListRequest& request) {
       groups.push_back(GroupId(index));
     }
   }
-  return scan_index(
-      map_, groups, request, [&](std::string_view first_name, const VersionVisitor& visitor) {
-        for (auto entry = records.lower_bound({request.bucket, std::string(first_name)});
-             entry != records.end() && entry->first.bucket == request.bucket; ++entry) {
-          ++scanned_key_count;
-          const WriteRecord* highest = find_highest_version(entry->first);
-          if (highest != nullptr && !visitor(get_group_of_key(map_, entry->first), *highest)) break;
-        }
-        return Status{};
-      });
+  const IndexScanner scanner = [&](std::string_view first_name, const VersionVisitor& visitor) {
+    for (auto entry = records.lower_bound({request.bucket, std::string(first_name)});
+         entry != records.end() && entry->first.bucket == request.bucket; ++entry) {
+      ++scanned_key_count;
+      const WriteRecord* highest = find_highest_version(entry->first);
+      if (highest != nullptr && !visitor(get_group_of_key(map_, entry->first), *highest)) break;
+    }
+    return Status{};
+  };
+  Result<ListResponse> response = scan_index(map_, groups, request, scanner);
+  while (response) {
+    const std::optional<ListRequest> remaining = find_remaining_request(request, *response);
+    if (!remaining) break;
+    append_response_part(*response, scan_index(map_, groups, *remaining, scanner).value());
+  }
+  return response;
 }
 
 }  // namespace dodeca

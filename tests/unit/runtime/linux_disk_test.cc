@@ -142,7 +142,7 @@ TEST_F(LinuxDiskTest, CancelledOperationsFinishBeforeTheLockIsReleased) {
   start_and_cancel(directory_->open_index("index"));
   reopen_directory();
   EXPECT_EQ(run_task(read_whole_file(*directory_, "file")).value().get_view(), "data");
-  EXPECT_EQ(open_index()->get("key").value(), "value");
+  EXPECT_EQ(open_index()->get("key", IndexAccess::kBlocking).value(), "value");
 }
 
 TEST_F(LinuxDiskTest, IndexAppliesBatchesInOrderAndBoundsItsCursor) {
@@ -150,11 +150,11 @@ TEST_F(LinuxDiskTest, IndexAppliesBatchesInOrderAndBoundsItsCursor) {
   ASSERT_TRUE(index->apply({{"a", "1"}, {"b", "2"}, {"c", "3"}, {"d", ""}, {"e", "5"}}));
   ASSERT_TRUE(run_task(index->flush()));
   ASSERT_TRUE(index->apply({{"c", std::nullopt}, {"b", "y"}}));
-  EXPECT_EQ(index->get("c").value(), std::nullopt);
-  EXPECT_EQ(index->get("d").value(), "");
+  EXPECT_EQ(index->get("c", IndexAccess::kBlocking).value(), std::nullopt);
+  EXPECT_EQ(index->get("d", IndexAccess::kBlocking).value(), "");
   EXPECT_GT(index->get_disk_bytes(), 0);
   std::vector<std::string> rows;
-  const auto cursor = index->create_cursor("e");
+  const auto cursor = index->create_cursor("e", IndexAccess::kBlocking);
   EXPECT_FALSE(cursor->is_valid());
   for (cursor->seek("aa"); cursor->is_valid(); cursor->advance()) {
     rows.push_back(fmt::format("{}={}", cursor->get_key(), cursor->get_value()));
@@ -184,11 +184,17 @@ TEST_F(LinuxDiskTest, IndexMatchesAMapWhetherOrNotItsLastBatchIsWritten) {
     if (random.draw_bool(0.02)) ASSERT_TRUE(run_task(index->flush()));
 
     const auto [first_key, end_key] = std::minmax({draw_key(), draw_key()});
-    if (random.draw_bool(0.2)) run_task(index->prefetch_key(first_key));
-    EXPECT_EQ(index->get(first_key).value(),
+    if (random.draw_bool(0.2)) {
+      const IndexPage page = run_task(index->read_page(first_key, end_key, 5)).value();
+      EXPECT_TRUE(page.rows.size() == 5 || page.end_key == end_key);
+      EXPECT_EQ(std::vector(page.rows.begin(), page.rows.end()),
+                std::vector(rows.lower_bound(first_key), rows.lower_bound(page.end_key)));
+      EXPECT_EQ(run_task(index->read_values({end_key}))->at(0).has_value(), rows.contains(end_key));
+    }
+    EXPECT_EQ(index->get(first_key, IndexAccess::kBlocking).value(),
               rows.contains(first_key) ? std::optional(rows[first_key]) : std::nullopt);
     std::vector<std::pair<const std::string, std::string>> scanned_rows;
-    const auto cursor = index->create_cursor(end_key);
+    const auto cursor = index->create_cursor(end_key, IndexAccess::kBlocking);
     for (cursor->seek(first_key); cursor->is_valid(); cursor->advance()) {
       scanned_rows.emplace_back(cursor->get_key(), cursor->get_value());
     }
@@ -196,12 +202,57 @@ TEST_F(LinuxDiskTest, IndexMatchesAMapWhetherOrNotItsLastBatchIsWritten) {
   }
 }
 
+// Files that are not open, uncached blocks and long runs of deletion markers all end a cached read.
+TEST_F(LinuxDiskTest, CachedIndexReadIsRightOrUnavailable) {
+  constexpr int kKeyCount = 30'000;
+  const auto make_key = [](int number) { return fmt::format("{:08}", number); };
+  const auto is_removed = [](int number) { return number >= 10'000 && number < 15'000; };
+  auto index = open_index();
+  for (const std::string_view value : {"old", "new"}) {
+    IndexBatch batch;
+    for (int number = 0; number < kKeyCount; ++number) {
+      const bool removes = value == "new" && is_removed(number);
+      batch.add_update({make_key(number), removes ? std::nullopt : std::optional(value)});
+    }
+    ASSERT_TRUE(index->apply(std::move(batch)));
+    ASSERT_TRUE(run_task(index->flush()));
+  }
+  index.reset();
+  index = open_index();
+  Random random(1);
+  int hit_count = 0;
+  for (int round = 0; round < 1000; ++round) {
+    int number = static_cast<int>(random.draw_below(kKeyCount));
+    const auto value = index->get(make_key(number), IndexAccess::kCached);
+    hit_count += value.has_value();
+    if (value) {
+      EXPECT_EQ(*value, is_removed(number) ? std::nullopt : std::optional("new"));
+    } else {
+      EXPECT_EQ(value.error().code, ErrorCode::kUnavailable);
+      ASSERT_TRUE(run_task(index->read_values({make_key(number)})));
+    }
+    if (round % 20 != 0) continue;
+    const auto cursor = index->create_cursor("z", IndexAccess::kCached);
+    for (cursor->seek(make_key(number)); cursor->is_valid(); cursor->advance()) {
+      while (is_removed(number)) ++number;
+      ASSERT_EQ(cursor->get_key(), make_key(number++));
+      ASSERT_EQ(cursor->get_value(), "new");
+    }
+    EXPECT_TRUE(number == kKeyCount ||
+                has_error_code(cursor->get_status(), ErrorCode::kUnavailable));
+  }
+  EXPECT_GT(hit_count, 0);
+  EXPECT_LT(hit_count, 1000);
+}
+
 TEST_F(LinuxDiskTest, FlushedIndexIsCompleteWithoutACleanClose) {
   const auto index = open_index();
   ASSERT_TRUE(index->apply({{"key", "value"}}));
   ASSERT_TRUE(run_task(index->flush()));
   std::filesystem::copy(path_ / "index", path_ / "copy");
-  EXPECT_EQ(run_task(directory_->open_index("copy")).value()->get("key").value(), "value");
+  EXPECT_EQ(
+      run_task(directory_->open_index("copy")).value()->get("key", IndexAccess::kBlocking).value(),
+      "value");
 }
 
 // RocksDB suspends its compactions while the file system lacks room for them.
@@ -212,7 +263,7 @@ TEST_F(LinuxDiskTest, IndexFlushDoesNotWaitForCompactions) {
     EXPECT_TRUE(index->apply({{"key", std::to_string(round)}}));
     EXPECT_TRUE(run_task(index->flush()));
   }
-  EXPECT_EQ(index->get("key").value(), "69");
+  EXPECT_EQ(index->get("key", IndexAccess::kBlocking).value(), "69");
   rocksdb::Env::Default()->SetBackgroundThreads(1, rocksdb::Env::LOW);
 }
 
@@ -223,7 +274,7 @@ TEST_F(LinuxDiskTest, CorruptIndexIsReportedAndRemovable) {
   EXPECT_TRUE(has_error_code(run_task(directory_->open_index("index")), ErrorCode::kCorruption));
   ASSERT_TRUE(run_task(directory_->remove_index("index")));
   EXPECT_TRUE(has_error_code(run_task(directory_->remove_index("index")), ErrorCode::kNotFound));
-  EXPECT_EQ(open_index()->get("key").value(), std::nullopt);
+  EXPECT_EQ(open_index()->get("key", IndexAccess::kBlocking).value(), std::nullopt);
 }
 
 Task<> meet_on_worker(WorkerPool& pool, std::latch& latch) {

@@ -116,7 +116,7 @@ TEST(SimulatedDiskTest, ReopenedIndexKeepsPrefixThatIncludesFlush) {
     ASSERT_TRUE(index->apply({{"a", std::nullopt}, {"c", "3"}}));
     index = *fixture.run_task(fixture.directory.open_index("index"));
     std::string rows;
-    const auto cursor = index->create_cursor("z");
+    const auto cursor = index->create_cursor("z", IndexAccess::kBlocking);
     for (cursor->seek(""); cursor->is_valid(); cursor->advance()) {
       rows.append(cursor->get_key()).append(cursor->get_value());
     }
@@ -184,18 +184,28 @@ TEST(SimulatedDiskTest, HardDiskChargesSeeksAndBytesInOneQueue) {
   EXPECT_EQ(fixture.disk.get_device().get_seek_count(), 4);
 }
 
-TEST(SimulatedDiskTest, IndexMissBlocksProcessUnlessPrefetched) {
+Task<> read_index_synchronously(Index& index) {
+  EXPECT_TRUE(has_error_code(index.get("a", IndexAccess::kCached), ErrorCode::kUnavailable));
+  EXPECT_EQ(index.get("absent", IndexAccess::kCached).value(), std::nullopt);
+  for (const char* key : {"a", "b"}) EXPECT_TRUE(index.get(key, IndexAccess::kBlocking));
+  index.create_cursor("z", IndexAccess::kBlocking)->seek("a");
+  co_return;
+}
+
+TEST(SimulatedDiskTest, IndexMissBlocksProcessUnlessAsynchronous) {
   DiskFixture fixture;
   const auto index = *fixture.run_task(fixture.directory.open_index("index"));
+  ASSERT_TRUE(index->apply({{"a", "1"}, {"b", "2"}}));
   fixture.disk.get_options().device = kHardDiskModel;
   fixture.disk.get_options().index_miss_probability = 1;
-  fixture.run_task(index->prefetch_key("prefetched"));
+  EXPECT_EQ(fixture.run_task(index->read_values({"a"}))->at(0), "1");
   const TimePoint start_time = fixture.simulator.get_time();
-  for (const char* key : {"a", "prefetched", "b"}) EXPECT_TRUE(index->get(key));
-  index->create_cursor("z")->seek("a");
+  fixture.run_task(read_index_synchronously(*index));
   EXPECT_EQ(fixture.disk.get_counters().blocking_index_read_count, 3);
   EXPECT_TRUE(fixture.run_task(fixture.directory.get_free_bytes()));
   EXPECT_GE(fixture.simulator.get_time() - start_time, 24ms);
+  fixture.disk.get_options().forbids_blocking_index_access = true;
+  EXPECT_DEATH(fixture.run_task(read_index_synchronously(*index)), "");
 }
 
 }  // namespace

@@ -19,6 +19,7 @@ class SimulatedStore {
   }
   Status open_store() {
     auto result = run_task(Store::open(*process, *directory, options));
+    disk.get_options().forbids_blocking_index_access = true;
     DODECA_RETURN_IF_ERROR(result);
     store = &process->adopt_object(std::move(*result));
     return {};
@@ -78,6 +79,7 @@ class SimulatedStore {
 
  private:
   void start_process() {
+    disk.get_options().forbids_blocking_index_access = false;
     process.reset();
     process = std::make_unique<SimulatedProcess>(simulator, "node", make_host(1));
     directory = &process->adopt_object(disk.open_directory(*process));

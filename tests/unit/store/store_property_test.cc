@@ -95,7 +95,8 @@ class StorePropertyTest : public testing::TestWithParam<int>, public SimulatedSt
     options.blob_retention = 100ms;
     // Most entries are evicted, some are, or none is.
     options.index_cache_bytes = std::array{4 << 10, 64 << 10, 16 << 20}.at(GetParam() % 3);
-    disk.get_options().is_index_slow = GetParam() % 2 == 1;
+    disk.get_options().index_miss_probability = GetParam() % 2 * 0.7;
+    disk.get_options().index_filter_miss_probability = GetParam() % 2 * 0.3;
     format_and_open();
   }
 

@@ -1,0 +1,67 @@
+#include "store/index/mutation_reads.h"
+
+#include "common/index_name.h"
+#include "store/index/upload_parts.h"
+
+namespace dodeca::store {
+namespace {
+
+// Loads what the insertion or removal of `record` reads, apart from other writes of its key.
+const ObjectKeyEntry& load_own_rows(IndexTables& tables, GroupId group, const WriteRecord& record) {
+  tables.summaries.load_ranges(group, record.id);
+  for (const BlobReference& blob : record.blobs) tables.get_entry(group, blob.id);
+  if (record.key.kind == KeyKind::kPart) is_part_of_closed_upload(tables, group, record.key);
+  return tables.object_keys.get_value(make_object_key(record.key, group));
+}
+
+void load_stored_write(IndexTables& tables, GroupId group, const WriteId& id) {
+  const std::optional<WriteEntry>& write = tables.get_entry(group, id).write;
+  if (write) load_own_rows(tables, group, tables.decode_record(*write));
+}
+
+void load_record(IndexTables& tables, GroupId group, const WriteRecord& record,
+                 bool removes_versions) {
+  const ObjectKeyEntry& key = load_own_rows(tables, group, record);
+  for (std::size_t index = 0; index < key.versions.size(); ++index) {
+    if (removes_versions) {
+      load_stored_write(tables, group, key.versions[index].id);
+    } else if (index < 2) {
+      tables.get_entry(group, key.versions[index].id);
+    }
+  }
+  if (record.key.kind != KeyKind::kUpload || !record.version) return;
+  for (const WriteId& id : query_part_writes(tables, group, record.key.upload_id)) {
+    load_stored_write(tables, group, id);
+  }
+}
+
+}  // namespace
+
+void load_blob(IndexTables& tables, GroupId group, const BlobId& id) {
+  for (const BlobLink& link : tables.get_entry(group, id).blob.links) {
+    if (link.write != id) tables.get_entry(group, link.write);
+  }
+}
+
+void load_removal(IndexTables& tables, GroupId group, const WriteId& id) {
+  load_blob(tables, group, id);
+  const std::optional<WriteEntry>& write = tables.get_entry(group, id).write;
+  if (write) load_record(tables, group, tables.decode_record(*write), /*removes_versions=*/true);
+}
+
+void load_write(IndexTables& tables, GroupId group, const WriteRecord& record) {
+  if (tables.is_fully_cached() && record.key.kind != KeyKind::kUpload) return;
+  load_blob(tables, group, record.id);
+  load_record(tables, group, record, record.is_saved);
+}
+
+void load_log_record(IndexTables& tables, const LogRecord& record) {
+  const auto* mutation = std::get_if<WriteMutation>(&record.mutation);
+  if (mutation != nullptr && !record.is_relocation) {
+    load_write(tables, record.shard.group, mutation->write);
+  } else if (const WriteId* id = record.find_id(); id != nullptr && !tables.is_fully_cached()) {
+    load_blob(tables, record.shard.group, *id);
+  }
+}
+
+}  // namespace dodeca::store
