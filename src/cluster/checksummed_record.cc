@@ -31,7 +31,7 @@ std::string encode_format_header(FileFormat format) {
   return fields + encode_integer(compute_crc32c(fields));
 }
 
-Status take_format_header(FileFormat format, std::string_view& input) {
+Result<std::uint32_t> take_format_header(FileFormat format, std::string_view& input) {
   FileFormat stored_format = format;
   if (input.size() >= format.magic.size() + sizeof(format.version)) {
     std::memcpy(&stored_format.version, input.data() + format.magic.size(), sizeof(format.version));
@@ -41,12 +41,12 @@ Status take_format_header(FileFormat format, std::string_view& input) {
     return make_error(ErrorCode::kCorruption, "it has no intact header with magic={}",
                       format.magic);
   }
-  if (stored_format.version != format.version) {
+  if (stored_format.version == 0 || stored_format.version > format.version) {
     return make_error(ErrorCode::kFailedPrecondition, "format_version={} is not the supported {}",
                       stored_format.version, format.version);
   }
   input.remove_prefix(header.size());
-  return {};
+  return stored_format.version;
 }
 
 std::string encode_checksummed_record(std::string_view payload) {

@@ -18,9 +18,10 @@ struct FileFormat {
 
 std::string encode_format_header(FileFormat format);
 
-// Removes the header from the start of `input`. Returns kFailedPrecondition for an intact header of
-// another version, and kCorruption for any other mismatch. An error leaves `input` unchanged.
-Status take_format_header(FileFormat format, std::string_view& input);
+// Removes the header from the start of `input`, and returns its version. Returns
+// kFailedPrecondition for an intact header of a version above that of `format`, and kCorruption for
+// any other mismatch. An error leaves `input` unchanged.
+Result<std::uint32_t> take_format_header(FileFormat format, std::string_view& input);
 
 std::string encode_checksummed_record(std::string_view payload);
 
@@ -34,7 +35,7 @@ std::string encode_record_file(FileFormat format, const Value& value) {
   return encode_format_header(format) + encode_checksummed_record(serialize(value));
 }
 
-// Returns kFailedPrecondition for another format version, and otherwise only kCorruption.
+// Returns kFailedPrecondition for a later format version, and otherwise only kCorruption.
 template <class Value>
 Result<Value> decode_record_file(FileFormat format, std::string_view content) {
   DODECA_RETURN_IF_ERROR(take_format_header(format, content));

@@ -53,8 +53,10 @@ class ClusterConnection {
     const Status status = co_await leader_client_.call_leader(
         [&](Address leader, Duration timeout, std::function<void(Status)> callback) {
           if (update_request) update_request(request);
-          rpc_client_.call(leader, request, timeout)
-              .set_callback([response, callback = std::move(callback)](Result<Response> reply) {
+          auto call = rpc_client_.prepare_call(leader, request, timeout);
+          call.reports_connection_loss = true;
+          std::move(call).set_callback(
+              [response, callback = std::move(callback)](Result<Response> reply) {
                 callback(reply.map([&](Response& value) { *response = std::move(value); }));
               });
         },

@@ -2,7 +2,6 @@
 
 #include "cluster/backoff.h"
 #include "common/monitor_quorum.h"
-#include "rpc/connection_error.h"
 
 namespace dodeca {
 namespace {
@@ -21,7 +20,8 @@ Task<Status> LeaderClient::call_leader(Sender sender, TimePoint deadline) {
     const Result<Address> leader = co_await find_leader(deadline);
     DODECA_CO_RETURN_IF_ERROR(leader);
     const Status status = co_await run_attempt(sender, *leader, deadline);
-    if (has_error_code(status, ErrorCode::kNotLeader) || is_connection_lost(*leader, status)) {
+    if (has_error_code(status, ErrorCode::kNotLeader) ||
+        has_error_code(status, ErrorCode::kConnectionLost)) {
       unavailable_leader.reset();
     } else if (!has_error_code(status, ErrorCode::kUnavailable) ||
                std::exchange(unavailable_leader, *leader) == *leader) {

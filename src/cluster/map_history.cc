@@ -84,9 +84,13 @@ Task<bool> MapHistory::wait_for_epoch(Epoch epoch, TimePoint deadline) {
   co_return map_->epoch >= epoch;
 }
 
-Task<Result<MapUpdate>> MapHistory::serve_request(GetMapRequest request) {
-  co_await wait_for_epoch(request.known_epoch + 1,
-                          runtime_.get_time() + std::clamp(request.max_wait, 0ns, kMaxWait));
+Task<Result<MapUpdate>> MapHistory::serve_request(GetMapRequest request, Notifier& changed,
+                                                  std::function<Status()> check_freshness) {
+  const TimePoint deadline = runtime_.get_time() + std::clamp(request.max_wait, 0ns, kMaxWait);
+  while (map_->epoch <= request.known_epoch) {
+    DODECA_CO_RETURN_IF_ERROR(check_freshness());
+    if (runtime_.get_time() >= deadline || !co_await changed.wait_until(runtime_, deadline)) break;
+  }
   co_return make_update(request.known_epoch);
 }
 
@@ -112,8 +116,18 @@ void MapHistory::append_delta(Buffer delta) {
   }
 }
 
+void MapHistory::set_feature_version_observer(std::function<void(FeatureVersion)> observer) {
+  feature_version_observer_ = std::move(observer);
+  observed_feature_version_ = map_->header.feature_version;
+  if (feature_version_observer_) feature_version_observer_(observed_feature_version_);
+}
+
 void MapHistory::notify_change(const MapChange& change) {
   snapshot_ = {};
+  if (feature_version_observer_ && map_->header.feature_version > observed_feature_version_) {
+    observed_feature_version_ = map_->header.feature_version;
+    feature_version_observer_(observed_feature_version_);
+  }
   if (observer_) observer_(change);
   changed_.notify_all();
 }

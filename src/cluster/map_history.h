@@ -40,10 +40,18 @@ class MapHistory {
   void set_observer(std::function<void(const MapChange&)> observer) {
     observer_ = std::move(observer);
   }
+  // `observer` runs at once, and before the other observer whenever the feature version rises.
+  void set_feature_version_observer(std::function<void(FeatureVersion)> observer);
 
   // Returns false if the epoch is still below `epoch` at `deadline`.
   Task<bool> wait_for_epoch(Epoch epoch, TimePoint deadline);
-  Task<Result<MapUpdate>> serve_request(GetMapRequest request);
+  Task<Result<MapUpdate>> serve_request(GetMapRequest request) {
+    return serve_request(request, changed_, [] { return Status(); });
+  }
+  // While it has no newer map, it returns an error of `check_freshness`. `changed` must be notified
+  // after each change of the map or of that result.
+  Task<Result<MapUpdate>> serve_request(GetMapRequest request, Notifier& changed,
+                                        std::function<Status()> check_freshness);
 
  private:
   Status check_seal(Epoch epoch) const;
@@ -57,6 +65,8 @@ class MapHistory {
   Buffer snapshot_;  // map_, serialized on demand.
   Epoch seal_epoch_ = 0;
   std::function<void(const MapChange&)> observer_;
+  std::function<void(FeatureVersion)> feature_version_observer_;
+  FeatureVersion observed_feature_version_ = kFeatureVersion1;
   Notifier changed_;
 };
 

@@ -1,11 +1,14 @@
 #include "command/cluster_setup.h"
 
+#include "common/version.h"
 #include "config/cluster_file.h"
 #include "config/files.h"
 #include "config/secure_random.h"
 #include "map/availability.h"
 #include "protocol/admin_protocol.h"
 #include "protocol/limits.h"
+#include "protocol/upgrade_protocol.h"
+#include "report/admin_reports.h"
 #include "store/store.h"
 
 namespace dodeca {
@@ -73,6 +76,13 @@ Result<Report> run_activate(AdminClient& client, const Arguments& arguments) {
   return report;
 }
 
+Result<Report> run_upgrade(AdminClient& client, const Arguments& /*arguments*/) {
+  const Result<ChangeResponse> response = client.call_leader(RaiseFeatureVersionRequest{});
+  if (!has_error_code(response, ErrorCode::kUnavailable)) return make_change_report(response);
+  return make_error(ErrorCode::kUnavailable, "{}\nCheck that every monitor runs release {}.",
+                    response.error().message, get_release_version());
+}
+
 }  // namespace
 
 Status format_node_directory(const std::filesystem::path& path, ClusterId cluster_id) {
@@ -125,6 +135,9 @@ Commands make_cluster_commands() {
                          {{"nodes", ValueType::kCount, "First wait until this many nodes are up"},
                           make_group_count_parameter()},
                          run_activate),
+      make_admin_command("cluster upgrade",
+                         "Enable this release's features, which ends the option to go back",
+                         "--reason 'release 0.2.0'", {make_reason_parameter()}, run_upgrade),
   };
 }
 

@@ -27,6 +27,7 @@ enum class ErrorCode : std::uint8_t {
   kStaleEpoch,  // The request is older than the changed_epoch of its placement group.
   kUnsafe,      // Refused because it would violate an availability guarantee.
   kInvalidRange,
+  kConnectionLost,  // Never sent. See RpcClient::PreparedCall::reports_connection_loss.
 };
 
 struct Error {

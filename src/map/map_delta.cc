@@ -112,6 +112,7 @@ MapDelta compute_map_delta(const ClusterMap& previous, const ClusterMap& next) {
 }
 
 Status apply_map_delta(ClusterMap& map, MapDelta delta) {
+  if (delta.header) DODECA_RETURN_IF_ERROR(check_feature_version(*delta.header));
   const auto node_count = get_new_size(map.nodes.size(), delta.nodes);
   const auto group_count = get_new_size(map.groups.size(), delta.groups);
   if (delta.epoch != map.epoch + 1 || !node_count || !group_count ||
@@ -135,7 +136,16 @@ Status apply_map_delta(ClusterMap& map, MapDelta delta) {
   return {};
 }
 
+Status check_feature_version(const MapHeader& header) {
+  if (header.feature_version <= kLatestFeatureVersion) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the cluster has feature_version={}, and this process supports only {}; "
+                    "upgrade this process",
+                    header.feature_version, kLatestFeatureVersion);
+}
+
 Status validate_map(const ClusterMap& map) {
+  DODECA_RETURN_IF_ERROR(check_feature_version(map.header));
   if (is_valid_barrier(map.barrier, map.groups.size()) &&
       std::ranges::all_of(map.groups, [&](const PlacementGroup& group) {
         return is_valid_group(group, map.nodes.size());

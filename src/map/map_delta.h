@@ -36,7 +36,10 @@ MapDelta compute_map_delta(const ClusterMap& previous, const ClusterMap& next);
 // Returns kCorruption, and leaves `map` unchanged, if `delta` is not a valid successor of it.
 Status apply_map_delta(ClusterMap& map, MapDelta delta);
 
-// Checks that every id in a received map is in range.
+// Returns kFailedPrecondition if this release lacks the feature version of `header`.
+Status check_feature_version(const MapHeader& header);
+
+// Checks the feature version of a received map, and that every id in it is in range.
 Status validate_map(const ClusterMap& map);
 
 }  // namespace dodeca

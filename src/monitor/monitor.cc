@@ -3,19 +3,21 @@
 #include <algorithm>
 
 #include "common/version.h"
+#include "monitor/feature_upgrade.h"
 #include "monitor/leader/leader.h"
 #include "monitor/monitor_identity.h"
 #include "monitor/recovery/backup.h"
 #include "monitor/services/catalog_service.h"
 #include "monitor/services/monitor_group_service.h"
 #include "monitor/services/topology_service.h"
+#include "monitor/services/upgrade_service.h"
+#include "monitor/state_comparison.h"
 #include "monitor/status/monitor_metrics.h"
 #include "rpc/handler_registration.h"
 
 namespace dodeca {
 namespace {
 
-constexpr Duration kMaxMapWait = 60s;
 constexpr Duration kOverviewTimeout = 3s;
 // A restart replays this many entries at most, each of which can copy the map.
 constexpr std::uint64_t kEntriesPerSnapshot = 256;
@@ -24,11 +26,12 @@ constexpr std::uint64_t kEntriesPerSnapshot = 256;
 class MonitorServer {
  public:
   MonitorServer(Runtime& runtime, MonitorStateMachine& state_machine, RaftNode& raft,
-                RpcServer& server, const MonitorOptions& options)
+                RpcServer& server, RpcClient& client, const MonitorOptions& options)
       : options_(options),
         server_(server),
         map_history_(state_machine.get_map_history()),
-        context_(runtime, state_machine, raft) {
+        context_(runtime, state_machine, raft),
+        upgrade_service_(context_, client) {
     context_.initial_feature_version = options.initial_feature_version;
     map_history_.set_observer([this](const MapChange& /*change*/) {
       if (options_.map_observer) options_.map_observer(context_.map);
@@ -58,8 +61,10 @@ class MonitorServer {
 
  private:
   void register_all_handlers() {
-    server_.register_handler<GetMapRequest>(
-        scope_, [this](GetMapRequest request) { return serve_map(request); });
+    server_.register_handler<GetMapRequest>(scope_, [this](GetMapRequest request) {
+      return map_history_.serve_request(request, context_.changed,
+                                        [this] { return check_leader_is_known(); });
+    });
     server_.register_handler<ProbeRequest>(scope_, [this](ProbeRequest) { return serve_probe(); });
     server_.register_handler<GetBackupRequest>(scope_,
                                                [this](GetBackupRequest) { return serve_backup(); });
@@ -84,6 +89,7 @@ class MonitorServer {
     register_leader_handlers<CreateBucketRequest, DeleteBucketRequest, CreateKeyRequest,
                              ListKeysRequest, RevokeKeyRequest, GetSettingsRequest,
                              SetSettingRequest, SetBucketCorsRequest>(catalog_service_);
+    register_leader_handlers<RaiseFeatureVersionRequest>(upgrade_service_);
   }
 
   template <class... Requests, class Service>
@@ -99,16 +105,10 @@ class MonitorServer {
     co_return co_await service.handle_request(std::move(request));
   }
 
-  Task<Result<MapUpdate>> serve_map(GetMapRequest request) {
-    const TimePoint deadline = context_.get_time() + std::clamp(request.max_wait, 0ns, kMaxMapWait);
-    while (context_.map.epoch <= request.known_epoch) {
-      if (!context_.raft.get_status().leader) {
-        co_return make_error(ErrorCode::kNoMajority, "monitor_id={} knows no leader at epoch={}",
-                             to_integer(options_.id), context_.map.epoch);
-      }
-      if (!co_await context_.changed.wait_until(context_.runtime, deadline)) break;
-    }
-    co_return co_await map_history_.serve_request({request.known_epoch, 0ns});
+  Status check_leader_is_known() const {
+    if (context_.raft.get_status().leader) return {};
+    return make_error(ErrorCode::kNoMajority, "monitor_id={} knows no leader at epoch={}",
+                      to_integer(options_.id), context_.map.epoch);
   }
 
   Task<Result<GetBackupRequest::Response>> serve_backup() {
@@ -141,6 +141,7 @@ class MonitorServer {
   TopologyService topology_service_{context_, leader_.get_detector(), leader_.get_move_scheduler()};
   MonitorGroupService monitor_group_service_{context_};
   CatalogService catalog_service_{context_};
+  UpgradeService upgrade_service_;
   TaskScope scope_;
 };
 
@@ -153,18 +154,25 @@ class MonitorProcess final : public Monitor {
         rpc_client_(runtime, options_.credentials, options_.listen_address.host) {}
 
   Task<Status> start_services(Directory& directory) {
-    DODECA_CO_RETURN_IF_ERROR(co_await claim_monitor_directory(
-        directory, {options_.credentials.cluster_id, options_.id}));
+    const MonitorIdentity identity{options_.credentials.cluster_id, options_.id};
+    DODECA_CO_RETURN_IF_ERROR(co_await claim_monitor_directory(directory, identity));
+    const auto directory_version = co_await read_monitor_directory_version(directory);
+    DODECA_CO_RETURN_IF_ERROR(directory_version);
     auto rpc_server = RpcServer::create(runtime_, options_.credentials, options_.listen_address);
     DODECA_CO_RETURN_IF_ERROR(rpc_server);
     rpc_server_ = std::move(*rpc_server);
+    feature_upgrade_.emplace(runtime_, *rpc_server_, rpc_client_, state_machine_.get_map_history(),
+                             directory, identity, *directory_version);
     auto raft =
         co_await RaftNode::start(runtime_, directory, rpc_client_, *rpc_server_, state_machine_,
                                  {options_.id, options_.initial_members, kEntriesPerSnapshot});
     DODECA_CO_RETURN_IF_ERROR(raft);
     raft_ = std::move(*raft);
-    server_.emplace(runtime_, state_machine_, *raft_, *rpc_server_, options_);
-    scope_.spawn(record_failure());
+    server_.emplace(runtime_, state_machine_, *raft_, *rpc_server_, rpc_client_, options_);
+    comparison_.emplace(runtime_, *rpc_server_, rpc_client_, *raft_, state_machine_.get_state(),
+                        options_.id);
+    scope_.spawn(record_failure(raft_->wait_for_failure()));
+    scope_.spawn(record_failure(comparison_->wait_for_divergence()));
     co_return Status{};
   }
 
@@ -175,8 +183,10 @@ class MonitorProcess final : public Monitor {
 
   Task<Status> stop() override {
     scope_.cancel_all();
+    comparison_.reset();
     server_.reset();
     raft_.reset();
+    feature_upgrade_.reset();
     rpc_server_.reset();
     co_return Status{};
   }
@@ -197,8 +207,8 @@ class MonitorProcess final : public Monitor {
   }
 
  private:
-  Task<> record_failure() {
-    failure_ = co_await raft_->wait_for_failure();
+  Task<> record_failure(Task<Error> failure) {
+    failure_ = co_await failure;
     failed_.notify_all();
   }
 
@@ -207,8 +217,10 @@ class MonitorProcess final : public Monitor {
   MonitorStateMachine state_machine_;
   RpcClient rpc_client_;
   std::unique_ptr<RpcServer> rpc_server_;
+  std::optional<MonitorFeatureUpgrade> feature_upgrade_;
   std::unique_ptr<RaftNode> raft_;
   std::optional<MonitorServer> server_;
+  std::optional<StateComparison> comparison_;
   std::optional<Error> failure_;
   Notifier failed_;
   TaskScope scope_;

@@ -34,7 +34,8 @@ class Monitor {
                                                       MonitorOptions options);
   virtual ~Monitor() = default;
 
-  // Completes when the monitor cannot continue because its disk failed.
+  // Completes when the monitor cannot continue: its disk failed, it cannot apply a log entry, or
+  // its state differs from that of the majority.
   virtual Task<Error> wait_for_failure() = 0;
   // Stops serving requests. Everything that it has acknowledged is already durable.
   virtual Task<Status> stop() = 0;

@@ -6,7 +6,11 @@ namespace dodeca {
 namespace {
 
 constexpr const char* kFileName = "monitor-identity";
-constexpr FileFormat kFormat{"DODEMNID", 1};
+constexpr FileFormat kFormat{"DODEMNID", kLatestFeatureVersion};
+
+BufferChain encode_identity(MonitorIdentity identity, FeatureVersion version) {
+  return {Buffer(encode_record_file({kFormat.magic, version}, identity))};
+}
 
 }  // namespace
 
@@ -23,7 +27,7 @@ Task<Status> claim_monitor_directory(Directory& directory, MonitorIdentity ident
   const Result<MonitorIdentity> stored = co_await read_monitor_identity(directory);
   if (has_error_code(stored, ErrorCode::kNotFound)) {
     co_return co_await create_first_file(directory, kFileName,
-                                         {Buffer(encode_record_file(kFormat, identity))});
+                                         encode_identity(identity, kFeatureVersion1));
   }
   DODECA_CO_RETURN_IF_ERROR(stored);
   // The process that created the file may have ended before its directory sync.
@@ -33,6 +37,18 @@ Task<Status> claim_monitor_directory(Directory& directory, MonitorIdentity ident
                        "monitor_id={} of cluster_id={:016x}",
                        to_integer(stored->id), to_integer(stored->cluster_id),
                        to_integer(identity.id), to_integer(identity.cluster_id));
+}
+
+Task<Result<FeatureVersion>> read_monitor_directory_version(Directory& directory) {
+  const Result<Buffer> content = co_await read_whole_file(directory, kFileName);
+  DODECA_CO_RETURN_IF_ERROR(content);
+  std::string_view input = content->get_view();
+  co_return take_format_header(kFormat, input);
+}
+
+Task<Status> write_monitor_directory_version(Directory& directory, MonitorIdentity identity,
+                                             FeatureVersion version) {
+  return replace_file(directory, kFileName, encode_identity(identity, version));
 }
 
 }  // namespace dodeca

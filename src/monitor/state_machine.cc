@@ -5,10 +5,16 @@
 
 namespace dodeca {
 
-Buffer MonitorStateMachine::apply_command(const Buffer& command) {
+Result<Buffer> MonitorStateMachine::apply_command(const Buffer& command) {
   const Result<CommandBatch> batch = deserialize<CommandBatch>(command);
-  if (!batch) return Buffer(serialize(BatchResult{state_.map.epoch, batch.error()}));
+  if (!batch) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "cannot decode the log entry after epoch={}; a later release may have "
+                      "written it, so upgrade this monitor",
+                      state_.map.epoch);
+  }
   const BatchResult result = apply_batch(state_, *batch);
+  DODECA_RETURN_IF_ERROR(check_feature_version(state_.map.header));
   publish_state();
   return Buffer(serialize(result));
 }

@@ -17,7 +17,7 @@ class MonitorStateMachine final : public RaftStateMachine {
   explicit MonitorStateMachine(Runtime& runtime) : runtime_(runtime), map_history_(runtime) {}
 
   // `command` is a serialized CommandBatch. Returns a serialized BatchResult.
-  Buffer apply_command(const Buffer& command) override;
+  Result<Buffer> apply_command(const Buffer& command) override;
   void apply_membership(const std::vector<RaftMember>& members) override;
   Buffer save_snapshot() override;
   Status load_snapshot(const Buffer& snapshot) override;

@@ -54,7 +54,7 @@ Task<Result<Buffer>> MapArchive::read_content(Directory& directory) {
     co_return Buffer();
   }
   std::string_view records = content->get_view();
-  const Status status = take_format_header(kFormat, records);
+  const auto status = take_format_header(kFormat, records);
   if (has_error_code(status, ErrorCode::kFailedPrecondition)) {
     co_return make_error(status.error().code, "file={}: {}", kFileName, status.error().message);
   }

@@ -2,7 +2,7 @@
 
 #include "node/background/scrubber.h"
 #include "node/disk_ownership.h"
-#include "node/format_upgrade.h"
+#include "node/feature_upgrade.h"
 #include "node/monitor_session.h"
 #include "node/node_metrics.h"
 #include "node/reconciliation/digest_exchange.h"
@@ -24,6 +24,7 @@ class StorageNodeImplementation : public StorageNode {
         connection_(runtime,
                     {options.credentials, options.monitor_addresses, options.listen_address.host}),
         map_archive_(connection_, directory, archive_content),
+        feature_upgrade_(*server_, connection_, *store_, map_archive_),
         recovery_service_(*server_, connection_.get_map_history(), map_archive_, options.name,
                           store_->get_identity().disk_id),
         table_(connection_, *store_, map_archive_),
@@ -44,7 +45,6 @@ class StorageNodeImplementation : public StorageNode {
       return connection_.get_map_history().serve_request(request);
     });
     tasks_.spawn(watch_store());
-    tasks_.spawn(upgrade_store_format(connection_, *store_));
   }
 
   // The tasks of the shards hold permits of members that are declared after the table.
@@ -90,6 +90,7 @@ class StorageNodeImplementation : public StorageNode {
   std::unique_ptr<RpcServer> server_;
   ClusterConnection connection_;
   MapArchive map_archive_;
+  NodeFeatureUpgrade feature_upgrade_;
   RecoveryService recovery_service_;
   ShardTable table_;
   RecordPuller puller_;

@@ -149,6 +149,7 @@ struct ClusterStatus {
   Duration client_latency_target{};
   std::uint32_t rebuild_rate_percent = 100;  // Like RebalanceStatus::rate_percent.
   std::vector<GatewayStatus> gateways;       // Those that served requests in the last minute.
+  FeatureVersion feature_version = kFeatureVersion1;
 };
 
 struct GetStatusRequest {

@@ -70,6 +70,12 @@ enum class MethodId : std::uint16_t {
   kSurveyNode = 115,
   kInstallMap = 116,
   kPing = 119,
+
+  // Upgrades and credentials.
+  kRaiseFeatureVersion = 120,
+  kGetFeatureSupport = 121,
+  kGetStateHash = 122,
+  kImportKey = 123,
 };
 
 // Lets fmt print the number.

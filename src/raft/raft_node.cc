@@ -86,7 +86,8 @@ class Driver final : public RaftNode {
             .is_recovered = !core_.is_recovering(),
             .active_members = core_.get_active_voters(),
             .is_log_applied = core_.get_applied_index() == core_.get_log().get_last_index(),
-            .next_round = core_.get_round() + 1};
+            .next_round = core_.get_round() + 1,
+            .applied_index = core_.get_applied_index()};
   }
 
   std::vector<MonitorId> list_active_members(std::uint64_t min_round) const override {
@@ -164,7 +165,8 @@ class Driver final : public RaftNode {
         state_machine_.apply_membership(*members);
       } else if (const auto* command = std::get_if<Buffer>(&entry.payload)) {
         command_bytes_since_snapshot_ += command->size();
-        Buffer result = state_machine_.apply_command(*command);
+        Result<Buffer> result = state_machine_.apply_command(*command);
+        DODECA_RETURN_IF_ERROR(result);
         if (const auto proposal = proposals_.extract({entry.term, committed->index})) {
           proposal.mapped().set_value(std::move(result));
         }

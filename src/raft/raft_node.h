@@ -16,8 +16,9 @@ class RaftStateMachine {
  public:
   virtual ~RaftStateMachine() = default;
 
-  // Applies a committed command, and returns the result for its proposer.
-  virtual Buffer apply_command(const Buffer& command) = 0;
+  // Applies a committed command, and returns the result for its proposer. An error stops the
+  // member, because skipping the command would make its state differ from that of the others.
+  virtual Result<Buffer> apply_command(const Buffer& command) = 0;
   // Applies a committed membership. The first log entry holds the initial membership.
   virtual void apply_membership(const std::vector<RaftMember>& members) = 0;
   virtual Buffer save_snapshot() = 0;
@@ -45,6 +46,7 @@ struct RaftStatus {
   bool is_log_applied = false;
   // On the leader: the number of a heartbeat round that has not yet begun.
   std::uint64_t next_round = 0;
+  std::uint64_t applied_index = 0;  // Of the last log entry that the state machine contains.
 };
 
 // One member of a Raft group: runs the I/O-free core on a Runtime, a Directory and RPC.
@@ -74,7 +76,7 @@ class RaftNode {
   virtual RaftStatus get_status() const = 0;
   // Returns the active members that have replied in `min_round` or later.
   virtual std::vector<MonitorId> list_active_members(std::uint64_t min_round) const = 0;
-  // Completes when a disk error has stopped this member.
+  // Completes when a disk error or a failed command has stopped this member.
   virtual Task<Error> wait_for_failure() = 0;
 };
 

@@ -1,6 +1,7 @@
 #include "report/process_versions.h"
 
 #include "common/units.h"
+#include "common/version.h"
 #include "report/report.h"
 
 namespace dodeca {
@@ -23,6 +24,12 @@ std::string format_versions(const ClusterStatus& status) {
     text += fmt::format("{}{} ({})", text.empty() ? "" : ", ", version, fmt::join(counts, ", "));
   }
   return text.empty() ? "unknown" : text;
+}
+
+std::string format_feature_version(FeatureVersion version) {
+  if (version >= kLatestFeatureVersion) return fmt::format("version {}", version);
+  return fmt::format("version {} of {}; when every process runs {}, run: dodeca cluster upgrade",
+                     version, kLatestFeatureVersion, get_release_version());
 }
 
 }  // namespace dodeca

@@ -73,6 +73,7 @@ Json convert_to_json(const ClusterStatus& status) {
     group_counts[std::to_string(piece_count)] = group_count;
   }
   return {{"epoch", status.epoch},
+          {"feature_version", status.feature_version},
           {"time", format_timestamp(status.time)},
           {"health", get_health_name(status.health)},
           {"summary", status.summary},

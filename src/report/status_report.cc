@@ -151,6 +151,7 @@ Report make_status_report(const ClusterStatus& status) {
       format_size(status.traffic.moved_bytes), format_size(status.traffic.scrub_repaired_bytes));
   report.add_line("Clients    {}", format_clients(status.clients));
   report.add_line("Versions   {}", format_versions(status));
+  report.add_line("Features   {}", format_feature_version(status.feature_version));
   if (const std::string text = format_slowdown(status); !text.empty()) {
     report.add_line("Slowdown   {}", text);
   }

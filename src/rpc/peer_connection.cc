@@ -1,6 +1,5 @@
 #include "rpc/peer_connection.h"
 
-#include "rpc/connection_error.h"
 #include "rpc/handshake.h"
 
 namespace dodeca {
@@ -177,7 +176,9 @@ Task<Status> PeerConnection::open_connection() {
 
 void PeerConnection::report_failure(const Error& cause) {
   if (failure_) return;
-  failure_ = make_connection_error(address_, cause);
+  failure_ = Error{
+      cause.code == ErrorCode::kPermissionDenied ? cause.code : ErrorCode::kConnectionLost,
+      fmt::format("connection to address={} failed: {}", format_address(address_), cause.message)};
   failure_reported_.notify_all();
 }
 

@@ -70,7 +70,11 @@ class RpcClient {
       constexpr bool kIsRelayed = requires { requires Request::kIsRelayed; };
       client->start_call(
           address, Request::kMethod, std::move(payload), timeout,
-          [client = client, callback = std::move(callback)](Result<Buffer> reply) {
+          [client = client, reports_loss = reports_connection_loss,
+           callback = std::move(callback)](Result<Buffer> reply) {
+            if (!reports_loss && has_error_code(reply, ErrorCode::kConnectionLost)) {
+              reply.error().code = ErrorCode::kUnavailable;
+            }
             if (kIsRelayed && reply) client->record_response_size(Request::kMethod, reply->size());
             callback(reply ? deserialize<typename Request::Response>(*reply)
                            : Failure(std::move(reply.error())));
@@ -82,6 +86,8 @@ class RpcClient {
     Address address;
     Duration timeout;
     BufferChain payload;
+    // Distinguishes a failed connection, as kConnectionLost, from a kUnavailable of the handler.
+    bool reports_connection_loss = false;
   };
   template <class Request>
   PreparedCall<Request> prepare_call(Address address, const Request& request, Duration timeout) {
@@ -90,7 +96,7 @@ class RpcClient {
     return prepared;
   }
 
-  // Like call, for a request that is already serialized.
+  // Like call, for a request that is already serialized. It reports kConnectionLost.
   void start_call(Address address, MethodId method, BufferChain payload, Duration timeout,
                   ReplyCallback callback, bool may_relay = false);
 
@@ -98,6 +104,9 @@ class RpcClient {
   // if it is responsive. Callers use it to route around a stalled or unreachable peer. A query
   // for an unresponsive peer also probes it, so the result recovers without further calls.
   Duration get_unresponsive_duration(Address address) const;
+
+  // Later connections are refused unless they use at least `version`.
+  void raise_min_wire_version(std::uint32_t version);
 
  private:
   void record_response_size(MethodId method, std::size_t size);
@@ -125,6 +134,13 @@ class RpcServer {
   }
 
   virtual Address get_address() const = 0;
+
+  // Clients below `version` get kPermissionDenied: for a new connection, for a request on an open
+  // one, and instead of the response to a request that is already running.
+  virtual void raise_min_wire_version(std::uint32_t version) = 0;
+  // Returns the hosts of the connected clients that lack the highest wire version and have sent a
+  // request in the last seconds.
+  virtual std::set<std::uint32_t> list_outdated_client_hosts() const = 0;
 
  protected:
   using MethodHandler = std::function<Task<Result<BufferChain>>(Buffer)>;

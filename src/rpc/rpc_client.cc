@@ -41,6 +41,10 @@ class RpcClient::Implementation {
                     relay_ != nullptr ? relay_->get_unresponsive_duration(address) : 0ns);
   }
 
+  void raise_min_wire_version(std::uint32_t version) {
+    context_.credentials.wire_versions.raise_min_version(version);
+  }
+
   void record_response_size(MethodId method, std::size_t size) {
     std::size_t& mean_size = mean_response_sizes_[method];
     mean_size = (63 * mean_size + size) / 64;
@@ -95,6 +99,10 @@ void RpcClient::start_call(Address address, MethodId method, BufferChain payload
                            ReplyCallback callback, bool may_relay) {
   implementation_->start_call(address, method, std::move(payload), timeout, std::move(callback),
                               may_relay);
+}
+
+void RpcClient::raise_min_wire_version(std::uint32_t version) {
+  implementation_->raise_min_wire_version(version);
 }
 
 void RpcClient::record_response_size(MethodId method, std::size_t size) {

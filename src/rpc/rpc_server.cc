@@ -18,6 +18,8 @@ constexpr std::size_t kReplyBackpressureBytes = 32 << 20;
 constexpr std::size_t kMaxReplyBytes = 128 << 20;
 
 constexpr Duration kAcceptRetryDelay = 100ms;
+// Every gateway polls a monitor more often. A silent connection may be that of a dead host.
+constexpr Duration kClientActivityWindow = 5s;
 
 // The part of a connection that its handlers share. They can outlive the socket.
 class Session {
@@ -40,7 +42,20 @@ class Session {
     std::size_t size_;
   };
 
+  // `accepted_versions` belongs to the server, which outlives the handlers.
+  Session(std::uint32_t wire_version, const WireVersionRange& accepted_versions)
+      : wire_version_(wire_version), accepted_versions_(accepted_versions) {}
+
+  Status check_wire_version() const {
+    if (wire_version_ >= accepted_versions_.min_version) return {};
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the cluster has feature_version={}, and this process supports only {}; "
+                      "upgrade this process",
+                      accepted_versions_.min_version, wire_version_);
+  }
+
   Status check_admission(MethodId method) {
+    DODECA_RETURN_IF_ERROR(check_wire_version());
     if (in_progress_bytes_[method] < kMaxInProgressBytes) return {};
     return make_error(ErrorCode::kOverloaded,
                       "in_progress_bytes={} of method={} reach the server's limit of {}",
@@ -48,7 +63,9 @@ class Session {
   }
 
   void send_reply(std::uint64_t call_id, Result<BufferChain> reply) {
-    if (reply && get_total_size(*reply) > kMaxMessageSize) {
+    if (const Status status = check_wire_version(); !status) {
+      reply = Failure(status.error());
+    } else if (reply && get_total_size(*reply) > kMaxMessageSize) {
       reply = make_error(ErrorCode::kInternal, "response size={} exceeds the maximum of {}",
                          get_total_size(*reply), kMaxMessageSize);
     } else if (reply && unsent_bytes_ >= kMaxReplyBytes) {
@@ -88,6 +105,8 @@ class Session {
   }
 
  private:
+  const std::uint32_t wire_version_;
+  const WireVersionRange& accepted_versions_;
   boost::container::flat_map<MethodId, std::size_t> in_progress_bytes_;
   std::vector<OutgoingFrame> queue_;
   std::size_t unsent_bytes_ = 0;  // Of `queue_` and of the write in progress.
@@ -105,6 +124,18 @@ class ListeningRpcServer final : public RpcServer {
   }
 
   Address get_address() const override { return listener_->get_address(); }
+
+  void raise_min_wire_version(std::uint32_t version) override {
+    credentials_.wire_versions.raise_min_version(version);
+  }
+
+  std::set<std::uint32_t> list_outdated_client_hosts() const override {
+    std::set<std::uint32_t> hosts;
+    for (const auto& [address, request_time] : outdated_clients_) {
+      if (runtime_.get_time() - request_time < kClientActivityWindow) hosts.insert(address.host);
+    }
+    return hosts;
+  }
 
  private:
   struct Method {
@@ -158,10 +189,12 @@ class ListeningRpcServer final : public RpcServer {
     FrameStream stream(std::move(transport));
     Status status = co_await authenticate_client(stream);
     if (status) {
-      const auto session = std::make_shared<Session>();
+      const auto session =
+          std::make_shared<Session>(stream.get_wire_version(), credentials_.wire_versions);
       TaskScope writer;
       writer.spawn(session->write_replies(stream));
-      status = co_await read_requests(stream, session);
+      status = co_await read_requests(address, stream, session);
+      outdated_clients_.erase(address);
       session->close();
     }
     if (status) co_return;
@@ -169,12 +202,16 @@ class ListeningRpcServer final : public RpcServer {
               status.error().message);
   }
 
-  Task<Status> read_requests(FrameStream& stream, const std::shared_ptr<Session>& session) {
+  Task<Status> read_requests(Address address, FrameStream& stream,
+                             const std::shared_ptr<Session>& session) {
     while (!session->is_closed()) {
       Result<IncomingFrame> frame = co_await stream.read_frame(kMaxMessageSize, kNoDeadline);
       DODECA_CO_RETURN_IF_ERROR(frame);
       while (session->is_congested()) co_await session->wait_for_write();
       if (frame->header.type == FrameType::kRequest) {
+        if (stream.get_wire_version() < credentials_.wire_versions.max_version) {
+          outdated_clients_[address] = runtime_.get_time();
+        }
         dispatch_request(session, std::move(*frame));
       } else if (frame->header.type == FrameType::kPing) {
         session->send_frame(OutgoingFrame::create(FrameType::kPong));
@@ -210,6 +247,7 @@ class ListeningRpcServer final : public RpcServer {
   // A running request refers to its entry, which a later registration must not move.
   boost::container::flat_map<MethodId, std::shared_ptr<Method>> methods_;
   std::map<std::uint64_t, Future<Status>> handshakes_;  // Pending, by order of arrival.
+  std::map<Address, TimePoint> outdated_clients_;       // With the time of the last request.
   std::uint64_t accepted_count_ = 0;
   TaskScope connections_;
 };

@@ -1,6 +1,8 @@
 #pragma once
 
-#include <cstdint>
+#include <algorithm>
+
+#include "common/feature_version.h"
 
 namespace dodeca {
 
@@ -8,9 +10,13 @@ namespace dodeca {
 struct WireVersionRange {
   std::uint32_t min_version = 0;
   std::uint32_t max_version = 0;
+
+  void raise_min_version(std::uint32_t version) { min_version = std::max(min_version, version); }
 };
 
-// docs/wire-protocol.md says when to raise each end.
-inline constexpr WireVersionRange kSupportedWireVersions{1, 1};
+// A process offers the wire versions that equal its feature versions. It raises the lower end to
+// the feature version of its map, which excludes the previous release.
+inline constexpr WireVersionRange kSupportedWireVersions{kLatestFeatureVersion - 1,
+                                                         kLatestFeatureVersion};
 
 }  // namespace dodeca

@@ -8,7 +8,7 @@
 namespace dodeca {
 namespace {
 
-constexpr FileFormat kFormat{"DODEBKUP", 1};
+constexpr FileFormat kFormat{"DODEBKUP", kLatestFeatureVersion};
 
 struct BackupRecord {
   ClusterId cluster_id{};
@@ -24,7 +24,8 @@ Status check_cluster_id(ClusterId stored_id, ClusterId expected_id) {
 }  // namespace
 
 std::string encode_backup(ClusterId cluster_id, const MonitorState& state) {
-  return encode_record_file(kFormat, BackupRecord{cluster_id, Buffer(serialize(state))});
+  return encode_record_file({kFormat.magic, state.map.header.feature_version},
+                            BackupRecord{cluster_id, Buffer(serialize(state))});
 }
 
 Result<MonitorState> decode_backup(ClusterId cluster_id, std::string_view content) {
@@ -51,7 +52,7 @@ Task<Result<MonitorState>> load_survivor_state(Runtime& runtime, Directory& dire
     if (const auto* members = std::get_if<raft::Membership>(&entry.payload)) {
       state_machine.apply_membership(*members);
     } else if (const auto* command = std::get_if<Buffer>(&entry.payload)) {
-      state_machine.apply_command(*command);
+      DODECA_CO_RETURN_IF_ERROR(state_machine.apply_command(*command));
     }
   }
   co_return state_machine.get_state();
@@ -61,6 +62,8 @@ Task<Status> restore_monitor_directory(Runtime& runtime, Directory& directory, C
                                        const MonitorState& state) {
   const MonitorInfo& monitor = state.map.header.monitors.at(0);
   DODECA_CO_RETURN_IF_ERROR(co_await claim_monitor_directory(directory, {cluster_id, monitor.id}));
+  DODECA_CO_RETURN_IF_ERROR(co_await write_monitor_directory_version(
+      directory, {cluster_id, monitor.id}, state.map.header.feature_version));
   raft::Storage storage(directory, static_cast<std::uint32_t>(runtime.generate_random()));
   DODECA_CO_RETURN_IF_ERROR(co_await storage.load_state());
   co_return co_await storage.store_write(raft::PersistentState{

@@ -98,8 +98,12 @@ Task<Result<SettingsResponse>> CatalogService::handle_request(GetSettingsRequest
 }
 
 Task<Result<SettingsResponse>> CatalogService::handle_request(SetSettingRequest request) {
-  DODECA_CO_RETURN_IF_ERROR(co_await context_.commit_command(
-      command::SetSetting{request.name, request.value}, request.origin));
+  DODECA_CO_RETURN_IF_ERROR(validate_setting(request.name, request.value));
+  command::SetSetting command{request.name, request.value};
+  if (context_.map.header.feature_version >= kFeatureVersion2) {
+    command.is_default = request.value == find_setting_definition(request.name)->default_value;
+  }
+  DODECA_CO_RETURN_IF_ERROR(co_await context_.commit_command(std::move(command), request.origin));
   log_info("set {}={}", request.name, request.value);
   co_return co_await handle_request(GetSettingsRequest{request.name});
 }

@@ -1,6 +1,6 @@
 #include "common/serialization.h"
-#include "map/settings.h"
 #include "monitor/state/command_handlers.h"
+#include "monitor/state/version1_settings.h"
 
 namespace dodeca {
 namespace {
@@ -123,8 +123,11 @@ Status execute_command(CommandContext context, const command::RevokeKey& command
 
 Status execute_command(CommandContext context, const command::SetSetting& command) {
   DODECA_RETURN_IF_ERROR(check_size("the setting value", command.value.size(), 0));
-  DODECA_RETURN_IF_ERROR(validate_setting(command.name, command.value));
-  if (command.value == find_setting_definition(command.name)->default_value) {
+  const Result<bool> is_default = command.is_default
+                                      ? *command.is_default
+                                      : check_version1_setting(command.name, command.value);
+  DODECA_RETURN_IF_ERROR(is_default);
+  if (*is_default) {
     context.map.header.settings.erase(command.name);
   } else {
     context.map.header.settings[command.name] = command.value;

@@ -13,6 +13,15 @@ Status execute_command(CommandContext context, const command::AnnounceMonitorCha
   return {};
 }
 
+Status execute_command(CommandContext context, const command::RaiseFeatureVersion& command) {
+  MapHeader& header = context.map.header;
+  if (command.version <= header.feature_version) return {};
+  header.feature_version = command.version;
+  // An owner then serves a sender of this map only after it has fetched the map itself.
+  header.fence_epoch = context.map.epoch;
+  return {};
+}
+
 }  // namespace
 
 BatchResult apply_batch(MonitorState& state, const CommandBatch& batch) {

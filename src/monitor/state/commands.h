@@ -136,6 +136,8 @@ struct RevokeKey {
 struct SetSetting {
   std::string name;
   std::string value;
+  // From feature version 2 on, the leader validates the value and sets this.
+  std::optional<bool> is_default;
 };
 
 // The map's next_write_horizon has been `horizon` for max_write_duration.
@@ -161,6 +163,10 @@ struct AnnounceMonitorChange {
   ChangeOrigin origin;
 };
 
+struct RaiseFeatureVersion {
+  FeatureVersion version = 0;
+};
+
 }  // namespace command
 
 using Command =
@@ -172,7 +178,8 @@ using Command =
                  command::SwitchBack, command::RebuildSlot, command::ReleaseSlot,
                  command::CreateBucket, command::CreateKey, command::RevokeKey, command::SetSetting,
                  command::AdvanceWriteHorizon, command::CommitCheckpoint, command::DeleteBucket,
-                 command::SetBucketCors, command::AdvanceEpochAges, command::AnnounceMonitorChange>;
+                 command::SetBucketCors, command::AdvanceEpochAges, command::AnnounceMonitorChange,
+                 command::RaiseFeatureVersion>;
 
 // One log entry. Its commands succeed or fail independently, and produce at most one epoch.
 struct CommandBatch {

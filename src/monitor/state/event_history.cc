@@ -199,6 +199,11 @@ class EventRecorder {
       add_event("SETTING_CHANGED", std::string(definition.name),
                 fmt::format("from {} to {}", previous_value, value), batch_.origin);
     }
+    if (previous.feature_version != map_.header.feature_version &&
+        has_command<command::RaiseFeatureVersion>()) {
+      add_event("CLUSTER_UPGRADED", "",
+                fmt::format("to feature version {}", map_.header.feature_version), batch_.origin);
+    }
     compare_rebalance(previous.rebalance_state, map_.header.rebalance_state);
   }
 

@@ -45,6 +45,8 @@ class RecordedLoad:
         self._seeds = itertools.count()
         self._lock = threading.Lock()
         self._should_stop = threading.Event()
+        self._gateway_indexes = list(range(len(description["endpoints"])))
+        self._used_gateway_indexes: dict[int, int] = {}  # By client index.
         self._executor = ThreadPoolExecutor(CLIENT_COUNT)
         self._clients = [
             self._executor.submit(self._run_client, index) for index in range(CLIENT_COUNT)
@@ -61,6 +63,14 @@ class RecordedLoad:
             return self._saved_write_count >= expected_count
 
         wait_until(has_enough_writes, f"count={count} further writes are acknowledged")
+
+    def select_gateways(self, indexes: list[int]) -> None:
+        """Moves the clients to these gateways between two requests, as a load balancer does."""
+        self._gateway_indexes = indexes
+        wait_until(
+            lambda: set(self._used_gateway_indexes.values()) == set(indexes),
+            f"the clients use gateway_indexes={indexes}",
+        )
 
     def stop_clients(self) -> None:
         self._should_stop.set()
@@ -89,16 +99,21 @@ class RecordedLoad:
 
     def _run_client(self, index: int) -> None:
         generator = random.Random(index)
-        gateway_index = index % len(self._description["endpoints"])
-        client = HttpClient(self._description, gateway_index)
-        with contextlib.closing(client.connection):
-            while not self._should_stop.wait(generator.uniform(0, 2 * THINK_TIME_S)):
-                try:
-                    self._send_random_request(client, generator)
-                except (RequestError, OSError, http.client.HTTPException) as error:
-                    self.errors.append(
-                        f"{time.strftime('%T')} gateway=gw{gateway_index + 1}: {error!r}"
-                    )
+        while not self._should_stop.is_set():
+            gateway_indexes = self._gateway_indexes
+            gateway_index = gateway_indexes[index % len(gateway_indexes)]
+            self._used_gateway_indexes[index] = gateway_index
+            client = HttpClient(self._description, gateway_index)
+            with contextlib.closing(client.connection):
+                while self._gateway_indexes is gateway_indexes and not self._should_stop.wait(
+                    generator.uniform(0, 2 * THINK_TIME_S)
+                ):
+                    try:
+                        self._send_random_request(client, generator)
+                    except (RequestError, OSError, http.client.HTTPException) as error:
+                        self.errors.append(
+                            f"{time.strftime('%T')} gateway=gw{gateway_index + 1}: {error!r}"
+                        )
 
     def _send_random_request(self, client: HttpClient, generator: random.Random) -> None:
         is_hot = generator.random() < HOT_DIRECTORY_PROBABILITY

@@ -233,6 +233,8 @@ TEST_F(CollectionTest, UploadBeyondMaxWriteDurationIsRefusedAndFreed) {
 
 TEST_F(CollectionTest, UploadWithinMaxWriteDurationSucceedsInEveryPhase) {
   create_other_bucket();
+  // The workload may overwrite each of its own tombstones before that needs a checkpoint.
+  ASSERT_TRUE(run_on_gateway(gateway_.client->delete_object({kOtherBucket, "deleted"})));
   cluster_.workload.set_enabled(true);
   for (int round = 0; round < 10; ++round) {
     const std::unique_ptr<ObjectWriter> writer = start_upload({kOtherBucket, "slow"});

@@ -1,5 +1,7 @@
 #include "simulation/cluster/random_operator.h"
 
+#include "protocol/upgrade_protocol.h"
+
 namespace dodeca {
 namespace {
 
@@ -44,6 +46,18 @@ void RandomOperator::start_commands() {
   is_enabled_ = true;
   if (random_.draw_bool(0.5)) throttle_rebalance();
   schedule_next_command();
+  if (cluster_.get_map().header.feature_version < kLatestFeatureVersion) {
+    cluster_.get_operator().process->spawn(run_upgrade(random_.draw_duration(0s, 15s)));
+  }
+}
+
+// The faults cause most attempts to be refused.
+Task<> RandomOperator::run_upgrade(Duration delay) {
+  Runtime& runtime = *cluster_.get_operator().process;
+  co_await runtime.sleep_for(delay);
+  while (is_enabled_ && !co_await call_leader("upgrade", RaiseFeatureVersionRequest{})) {
+    co_await runtime.sleep_for(200ms);
+  }
 }
 
 void RandomOperator::stop_commands() {

@@ -63,7 +63,8 @@ WorkloadOptions draw_workload_options(Random& random) {
 
 RunReport run_cluster(std::uint64_t seed) {
   Random random(~seed);
-  const ClusterOptions cluster_options = draw_cluster_options(random);
+  ClusterOptions cluster_options = draw_cluster_options(random);
+  if (seed % 4 == 0) cluster_options.initial_feature_version = kFeatureVersion1;
   CheckedCluster cluster(seed, cluster_options, draw_workload_options(random),
                          kDiskCopyProbability);
   if (!cluster.report.violation.empty()) return cluster.report;

@@ -6,7 +6,7 @@
 
 namespace dodeca::raft {
 
-Buffer HistoryStateMachine::apply_command(const Buffer& command) {
+Result<Buffer> HistoryStateMachine::apply_command(const Buffer& command) {
   history.emplace_back(command.get_view());
   return Buffer(serialize(history.size() - 1));
 }

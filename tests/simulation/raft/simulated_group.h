@@ -10,7 +10,7 @@ namespace dodeca::raft {
 // Records every command and membership. The result of a command is its position in the history.
 class HistoryStateMachine final : public RaftStateMachine {
  public:
-  Buffer apply_command(const Buffer& command) override;
+  Result<Buffer> apply_command(const Buffer& command) override;
   void apply_membership(const std::vector<RaftMember>& members) override;
   Buffer save_snapshot() override;
   Status load_snapshot(const Buffer& snapshot) override;

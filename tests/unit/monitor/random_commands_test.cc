@@ -260,7 +260,7 @@ TEST(RandomCommandsTest, BatchesAreReproducedByDeltasAndSnapshots) {
         EXPECT_FALSE(replica->load_snapshot(snapshot.get_slice(0, snapshot.size() / 2)));
         ASSERT_TRUE(replica->load_snapshot(snapshot));
       }
-      replica->apply_command(Buffer(serialize(batch)));
+      ASSERT_TRUE(replica->apply_command(Buffer(serialize(batch))));
       EXPECT_TRUE(replica->get_state() == state);
       EXPECT_TRUE(*replica->get_map_history().get_map() == state.map);
     }

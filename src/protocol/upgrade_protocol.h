@@ -1,0 +1,31 @@
+#pragma once
+
+// The requests that raise the feature version. docs/wire-protocol.md explains the procedure.
+
+#include "protocol/admin_protocol.h"
+
+namespace dodeca {
+
+// For the leader. Raises the feature version to the latest one of the leader's release. It is
+// refused with "OUTDATED_PROCESSES" unless every monitor and every node that is not out confirms
+// that it supports the version, and that no older client is using it.
+struct RaiseFeatureVersionRequest {
+  static constexpr MethodId kMethod = MethodId::kRaiseFeatureVersion;
+  using Response = ChangeResponse;
+
+  ChangeOrigin origin;
+};
+
+// Served by every monitor and node since feature version 2.
+struct GetFeatureSupportRequest {
+  static constexpr MethodId kMethod = MethodId::kGetFeatureSupport;
+  struct Response {
+    FeatureVersion max_version = 0;
+    std::set<std::uint32_t> outdated_client_hosts;
+  };
+
+  // A monitor first marks its directory, so that a release without this version refuses it.
+  FeatureVersion directory_version = kFeatureVersion1;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,106 @@
+"""A cluster of the previous release is upgraded online. `./dev previous-release` builds it."""
+
+import hashlib
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+import harness.cluster
+from harness.cluster import DODECA_PATH, REPOSITORY_ROOT, run_dodeca, wait_until
+from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, ClusterFactory, ObservedCluster
+from support.recorded_load import record_load
+
+PREVIOUS_PATH = REPOSITORY_ROOT / "build" / "previous-release" / "dodeca"
+RACKS = [f"r{number:02}" for number in range(1, 13)]
+
+pytestmark = pytest.mark.skipif(not PREVIOUS_PATH.exists(), reason="run ./dev previous-release")
+
+
+def select_binary(path: Path) -> None:
+    """Later commands, and the daemons that they start, run the binary at `path`."""
+    harness.cluster.DODECA_PATH = path
+
+
+@pytest.fixture
+def old_cluster(start_cluster: ClusterFactory) -> Iterator[ObservedCluster]:
+    """12 racks of one node, 5 monitors and 2 gateways with a cache, of the previous release."""
+    select_binary(PREVIOUS_PATH)
+    try:
+        yield start_cluster("--gateways=2", uses_cache=True)
+    finally:
+        select_binary(DODECA_PATH)
+
+
+def restart_processes(cluster: ObservedCluster, *names: str) -> None:
+    cluster.control_processes("stop", *names)
+    cluster.control_processes("start", *names)
+
+
+def restart_racks(cluster: ObservedCluster, racks: list[str]) -> None:
+    for rack in racks:
+        cluster.request_lease(rack)
+        restart_processes(cluster, rack)
+        cluster.release_lease(rack)
+        cluster.wait_until_caught_up()
+        cluster.wait_until_healthy()
+
+
+def expect_refused_upgrade(cluster: ObservedCluster, expected_text: str) -> None:
+    result = cluster.run_command("cluster", "upgrade", check=False)
+    assert result.returncode == EXIT_REFUSED and expected_text in result.stdout, result
+    assert cluster.get_status()["feature_version"] == 1
+
+
+def hash_files(directory: Path) -> dict[Path, bytes]:
+    paths = [path for path in directory.rglob("*") if path.is_file()]
+    return {path: hashlib.sha256(path.read_bytes()).digest() for path in paths}
+
+
+def expect_refused_start(cluster: ObservedCluster, role: str, name: str) -> None:
+    cluster.control_processes("stop", name)
+    expected_hashes = hash_files(cluster.get_data_directory(name))
+    command = [str(PREVIOUS_PATH), role, "run", f"--config={cluster.directory}/config/{name}.toml"]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert result.returncode == EXIT_FAILURE
+    assert "format_version=2 is not the supported 1" in result.stderr
+    assert hash_files(cluster.get_data_directory(name)) == expected_hashes
+    cluster.control_processes("start", name)
+
+
+def test_upgrade_under_load_with_one_downgrade(old_cluster: ObservedCluster) -> None:
+    cluster = old_cluster
+    with record_load(cluster) as load:
+        for path in (DODECA_PATH, PREVIOUS_PATH, DODECA_PATH):
+            select_binary(path)
+            for gateway_index in (1, 0):
+                restart_racks(cluster, RACKS[6 - 6 * gateway_index:][:6])
+                load.select_gateways([1 - gateway_index])
+                if path == DODECA_PATH:
+                    gateway = f"gw{gateway_index + 1}"
+                    blocker = "r07n01" if gateway_index else cluster.get_process(gateway)["host"]
+                    expect_refused_upgrade(cluster, blocker)
+                restart_processes(cluster, f"gw{gateway_index + 1}")
+                load.select_gateways([0, 1])
+                cluster.run_command("config", "set", "scrub_period", f"{20 + gateway_index}d")
+                load.wait_for_writes()
+
+        assert "run: dodeca cluster upgrade" in cluster.run_command("status").stdout
+        cluster.run_command("cluster", "upgrade")
+        assert cluster.get_status()["feature_version"] == 2
+        for node in cluster.list_processes("node"):
+            identity_path = cluster.get_data_directory(node["name"]) / "identity"
+            wait_until(lambda: identity_path.read_bytes()[8] == 2, "the disk has format 2")
+        load.wait_for_writes()
+
+        cluster.request_lease("r01")
+        expect_refused_start(cluster, "node", "r01n01")
+        expect_refused_start(cluster, "monitor", "mon1")
+        cluster.release_lease("r01")
+        select_binary(PREVIOUS_PATH)
+        result = run_dodeca("status", f"--config={cluster.directory}/admin.toml", check=False)
+        select_binary(DODECA_PATH)
+        assert result.returncode == EXIT_FAILURE and "upgrade this process" in result.stderr
+        load.wait_for_writes()
+    cluster.verify_full_redundancy()
