@@ -42,6 +42,9 @@ class File {
 
   // Returns fewer than `size` bytes only at the end of the file.
   virtual Task<Result<Buffer>> read(std::uint64_t offset, std::size_t size) = 0;
+  // Like read, but from the disk even if the page cache has the range, which it does not fill.
+  // Returns kUnavailable if it cannot open a further descriptor.
+  virtual Task<Result<Buffer>> read_uncached(std::uint64_t offset, std::size_t size) = 0;
   // Returns a buffer that Stream::write sends from the page cache, or an empty one if the range is
   // not cached or is below kMinMappedSize. Nothing else may access its bytes. They are read when
   // they are sent, and zeros replace unreadable ones, so the receiver must verify them.

@@ -7,20 +7,6 @@
 namespace dodeca::store {
 namespace {
 
-// A power loss can tear the blocks of a record whose metadata is intact.
-Task<Result<std::vector<Extent>>> find_intact_extents(SegmentScanner& scanner,
-                                                      const ScannedRecord& scanned) {
-  std::vector<Extent> intact_extents;
-  for (const Extent& extent : locate_blocks(scanned.record, scanned.location)) {
-    const auto bytes = co_await scanner.read_range(extent.offset, extent.rows.get_stored_size());
-    DODECA_CO_RETURN_IF_ERROR(bytes);
-    const DecodedExtent decoded =
-        decode_extent(*scanned.record.find_id(), scanned.record.shard.slot, extent, *bytes);
-    std::ranges::copy(decoded.intact_extents, std::back_inserter(intact_extents));
-  }
-  co_return intact_extents;
-}
-
 // A killed process may have left its last batch in the page cache, and only durable records may be
 // visible. Every earlier batch was synced: by its writer, by the journal's recovery, or by this
 // function in an earlier start. `segments` can end with empty ones that were created ahead.
@@ -59,11 +45,13 @@ Task<Status> replay_segment(SegmentFiles& files, IndexTables& tables, Catalog& c
     if (!*next) break;
     has_record = true;
     ScannedRecord& scanned = **next;
-    const auto extents = co_await find_intact_extents(*scanner, scanned);
-    DODECA_CO_RETURN_IF_ERROR(extents);
+    // A power loss can tear the blocks of a record whose metadata is intact.
+    const auto blocks = co_await scanner->verify_blocks(scanned);
+    DODECA_CO_RETURN_IF_ERROR(blocks);
     // A mutation that was refused when it was first applied is refused again.
     std::ignore =
-        catalog.apply_record(scanned.record, scanned.location, scanned.end_offset, *extents);
+        catalog.apply_record(scanned.record, scanned.location, scanned.end_offset,
+                             {blocks->intact_extents.begin(), blocks->intact_extents.end()});
     tables.limit_memory();
   }
   if (scanner->get_skipped_bytes() == 0) co_return Status();
@@ -91,9 +79,8 @@ Task<Status> persist_segment_damage(IndexTables& tables, SegmentId segment) {
   co_return co_await tables.flush();
 }
 
-Task<Result<std::vector<SegmentId>>> mark_damaged_segments(SegmentFiles& files,
-                                                           IndexTables& tables) {
-  std::vector<SegmentId> segments;
+Task<Result<std::set<SegmentId>>> mark_damaged_segments(SegmentFiles& files, IndexTables& tables) {
+  std::set<SegmentId> segments;
   for (const auto& [id, segment] : tables.segments.get_values()) {
     if (segment.live_bytes == 0) continue;
     const auto file = co_await files.open_segment(id);
@@ -104,9 +91,11 @@ Task<Result<std::vector<SegmentId>>> mark_damaged_segments(SegmentFiles& files,
     if (*size >= segment.size && !segment.is_damaged) continue;
     log_warning("file={} is missing or truncated: size={} expected_size={} is_damaged={}",
                 format_segment_name(id), *size, segment.size, segment.is_damaged);
-    segments.push_back(id);
+    segments.insert(id);
+    if (!file) files.mark_missing(id);
+    tables.segments.modify_value(id).is_damaged = true;
+    tables.set_segment_size(id, *size);
   }
-  for (const SegmentId id : segments) tables.segments.modify_value(id).is_damaged = true;
   co_return segments;
 }
 

@@ -9,8 +9,7 @@ Task<Status> persist_segment_damage(IndexTables& tables, SegmentId segment);
 
 // Returns the damaged segments with live bytes, after it has marked those whose file is missing or
 // shorter than the index records. Call it before replay_log, which adopts the present sizes.
-Task<Result<std::vector<SegmentId>>> mark_damaged_segments(SegmentFiles& files,
-                                                           IndexTables& tables);
+Task<Result<std::set<SegmentId>>> mark_damaged_segments(SegmentFiles& files, IndexTables& tables);
 
 // Applies the records after the position of the index, which is the whole log for a new index.
 // Afterwards the position is the start of a segment that does not exist yet.

@@ -45,26 +45,6 @@ Status validate_blocks(const std::vector<Block>& blocks) {
   return {};
 }
 
-// Empty for shard records, which are few and must succeed on a full disk.
-std::optional<SpaceClass> classify_record(const LogRecord& record, WritePriority priority) {
-  if (record.find_id() == nullptr) return std::nullopt;
-  if (!record.runs.empty()) {
-    return priority == WritePriority::kBackground ? SpaceClass::kRepairBlocks
-                                                  : SpaceClass::kClientBlocks;
-  }
-  const auto* mutation = std::get_if<WriteMutation>(&record.mutation);
-  if (mutation == nullptr) return SpaceClass::kMetadata;
-  const WriteRecord& write = mutation->write;
-  const bool is_deletion = write.version ? write.version->is_tombstone : write.is_staged_deletion;
-  return is_deletion ? SpaceClass::kDeletion : SpaceClass::kMetadata;
-}
-
-Future<Result<MutationResult>> make_completed_mutation(Result<MutationResult> result) {
-  Future<Result<MutationResult>> mutation;
-  mutation.set_value(std::move(result));
-  return mutation;
-}
-
 Task<Result<PutWriteResult>> wait_for_write(Future<Result<MutationResult>> mutation) {
   Result<MutationResult> result = co_await mutation;
   DODECA_CO_RETURN_IF_ERROR(result);
@@ -90,13 +70,9 @@ Task<Status> SegmentStore::start(FeatureVersion format_version) {
   log_.emplace(context_.runtime, context_.directory, context_.files, journal_,
                static_cast<LogListener&>(*this), context_.failure,
                tables_.index_header.position.segment, context_.budget.get_segment_size());
-  for (const SegmentId segment : *damaged_segments) {
-    // Either call discards the lost blocks before they can count. Only the first needs space.
-    if (!co_await compact_segment(context_, *log_, segment)) {
-      DODECA_CO_RETURN_IF_ERROR(co_await discard_lost_blocks(context_, *log_, segment));
-    }
-    DODECA_CO_RETURN_IF_ERROR(context_.failure.get_status());
-  }
+  admission_.emplace(context_, *log_);
+  if (!damaged_segments->empty())
+    tasks_.spawn(repair_damaged_segments(context_, *log_, *damaged_segments));
   tasks_.spawn(report_failure());
   tasks_.spawn(run_space_checks());
   tasks_.spawn(run_flushes());
@@ -110,6 +86,7 @@ Task<Status> SegmentStore::close() {
   tasks_.cancel_all();
   tasks_.spawn(report_failure());
   removal_finished_.notify_all();
+  admission_->close();
   DODECA_CO_RETURN_IF_ERROR(co_await log_->close());
   tables_.index_header.position = {log_->get_unused_segment(), 0};
   const Status status = co_await tables_.flush();
@@ -118,7 +95,7 @@ Task<Status> SegmentStore::close() {
 }
 
 StoreUsage SegmentStore::get_usage() const {
-  const std::uint64_t used_bytes = get_used_bytes();
+  const std::uint64_t used_bytes = context_.get_used_bytes();
   return {used_bytes,
           std::max(log_->get_stall_duration(),
                    context_.reads.get_stall_duration(context_.runtime.get_time())),
@@ -241,6 +218,10 @@ auto SegmentStore::run_query(ShardId shard, Query query, Args&&... arguments)
     -> Result<std::invoke_result_t<Query, IndexTables&, GroupId, Args...>> {
   DODECA_RETURN_IF_ERROR(tables_.check_shard(shard));
   auto result = query(tables_, shard.group, std::forward<Args>(arguments)...);
+  if constexpr (std::is_same_v<decltype(result), std::optional<StoredWrite>>) {
+    if (result && context_.has_suspect_rows(shard.group, result->record))
+      result->has_pieces = false;
+  }
   tables_.trim_caches();
   DODECA_RETURN_IF_ERROR(context_.failure.get_status());
   return result;
@@ -256,7 +237,12 @@ bool SegmentStore::has_discarded_rows(ShardId shard, const BlobId& blob) {
 Result<std::vector<RowIndex>> SegmentStore::find_missing_rows(ShardId shard,
                                                               const BlobReference& blob) {
   DODECA_RETURN_IF_ERROR(validate_blob(blob));
-  return run_query(shard, query_missing_rows, blob);
+  return run_query(shard, [&](IndexTables& tables, GroupId group) {
+    std::vector<RowIndex> rows;
+    std::ranges::merge(query_missing_rows(tables, group, blob),
+                       context_.find_suspect_rows(group, blob.id), std::back_inserter(rows));
+    return rows;
+  });
 }
 
 void SegmentStore::look_up_write_effects(ShardId shard, const WriteRecord& record) {
@@ -348,6 +334,11 @@ Result<MutationResult> SegmentStore::apply_record(const LogRecord& record,
     context_.saved_key_observer(group, mutation->write.key);
   }
   auto result = context_.catalog.apply_record(record, location, end_offset, extents);
+  if (record.is_relocation && !extents.empty()) {
+    context_.retained_blobs.relocate_blob(group, *record.find_id(), extents);
+  }
+  if (result && mutation != nullptr && context_.has_suspect_rows(group, mutation->write))
+    result->write.has_pieces = false;
   change.new_hash = get_root_hash();
   if (change.new_hash != change.old_hash && context_.hash_observer) {
     context_.hash_observer(group, change);
@@ -375,9 +366,7 @@ Future<Result<MutationResult>> SegmentStore::submit_record(LogRecord&& record,
     priority = WritePriority::kClient;
   }
   context_.request_count += is_client_write(priority);
-  auto mutation = log_->append_record(std::move(record), std::move(*encoded), priority);
-  if (priority == WritePriority::kStreamed) return make_completed_mutation(MutationResult());
-  return mutation;
+  return admission_->submit_record(std::move(record), std::move(*encoded), priority);
 }
 
 Result<EncodedRecord> SegmentStore::prepare_record(LogRecord& record,
@@ -387,12 +376,12 @@ Result<EncodedRecord> SegmentStore::prepare_record(LogRecord& record,
   DODECA_RETURN_IF_ERROR(validate_blocks(blocks));
   record.generation += tables_.groups.get_value(record.shard.group).generation;
   EncodedRecord encoded = encode_record(record, blocks);
-  DODECA_RETURN_IF_ERROR(admit_record(record, encoded, priority));
+  DODECA_RETURN_IF_ERROR(check_queue_bounds(encoded, priority));
   return encoded;
 }
 
-Status SegmentStore::admit_record(const LogRecord& record, const EncodedRecord& encoded,
-                                  WritePriority priority) {
+Status SegmentStore::check_queue_bounds(const EncodedRecord& encoded,
+                                        WritePriority priority) const {
   if (is_closed_) return make_error(ErrorCode::kUnavailable, "the store is closed");
   if (encoded.head_size > kMaxMetadataSize || encoded.total_size > kMaxRecordSize) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -401,29 +390,19 @@ Status SegmentStore::admit_record(const LogRecord& record, const EncodedRecord& 
   }
   const std::uint64_t max_queued_bytes =
       priority == WritePriority::kBackground ? kMaxQueuedBackgroundBytes : kMaxQueuedClientBytes;
-  if (log_->get_queued_bytes(priority) >= max_queued_bytes) {
+  const std::uint64_t queued_bytes =
+      log_->get_queued_bytes(priority) + admission_->get_waiting_bytes();
+  if (queued_bytes >= max_queued_bytes) {
     return make_error(ErrorCode::kOverloaded, "log queue is full: queued_bytes={} limit={}",
-                      log_->get_queued_bytes(priority), max_queued_bytes);
+                      queued_bytes, max_queued_bytes);
   }
   if (priority != WritePriority::kBackground &&
-      log_->get_queued_client_record_count() >= kMaxQueuedClientRecordCount) {
+      log_->get_queued_client_record_count() + admission_->get_waiting_count() >=
+          kMaxQueuedClientRecordCount) {
     return make_error(ErrorCode::kOverloaded, "log queue is full: record_count={}",
                       kMaxQueuedClientRecordCount);
   }
-  const std::optional<SpaceClass> space_class = classify_record(record, priority);
-  if (!space_class) return {};
-  const std::uint64_t used_bytes = get_used_bytes() +
-                                   log_->get_queued_bytes(WritePriority::kClient) +
-                                   log_->get_queued_bytes(WritePriority::kBackground);
-  const std::uint64_t limit = context_.budget.get_limit(*space_class);
-  if (used_bytes + encoded.total_size <= limit && !tables_.is_write_back_blocked()) return {};
-  context_.request_reclamation();
-  return make_error(ErrorCode::kNoSpace, "disk is full: used_bytes={} record_size={} limit={}",
-                    used_bytes, encoded.total_size, limit);
-}
-
-std::uint64_t SegmentStore::get_used_bytes() const {
-  return tables_.get_total_segment_size() + context_.budget.get_index_size();
+  return {};
 }
 
 bool SegmentStore::is_flush_due() const {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/store_context.h"
+#include "store/space/admission_queue.h"
 
 namespace dodeca::store {
 
@@ -42,7 +42,7 @@ class SegmentStore final : public Store, private LogListener {
   Task<Status> set_marks(ShardId shard, ShardMarks marks) override;
   Task<Status> remove_shard(ShardId shard) override;
 
-  Task<> wait_for_mutations() override { return log_->wait_for_queued_records(); }
+  Task<> wait_for_mutations() override { return admission_->wait_for_queued_records(); }
   Task<Status> flush_index() override { return tables_.flush(); }
   Task<Status> collect_records(ShardId shard, Epoch horizon) override;
   Task<Status> collect_unlinked_blobs(ShardId shard, Epoch horizon) override;
@@ -60,6 +60,10 @@ class SegmentStore final : public Store, private LogListener {
 
   std::vector<StoredRun> map_cached_blocks(ShardId shard, BlobId blob, RowIndex first_row,
                                            RowIndex row_count) override;
+  Task<Result<std::vector<bool>>> verify_blobs(ShardId shard,
+                                               std::vector<BlobReference> blobs) override;
+  Task<Result<std::uint64_t>> scrub_next_range(ScrubCursor& cursor, std::uint64_t size) override;
+  Task<> wait_for_damage_scan(GroupId group) override;
   bool has_discarded_rows(ShardId shard, const BlobId& blob) override;
   Result<std::vector<RowIndex>> find_missing_rows(ShardId shard,
                                                   const BlobReference& blob) override;
@@ -98,8 +102,7 @@ class SegmentStore final : public Store, private LogListener {
                                                WritePriority priority);
   Result<EncodedRecord> prepare_record(LogRecord& record, const std::vector<Block>& blocks,
                                        WritePriority priority);
-  Status admit_record(const LogRecord& record, const EncodedRecord& encoded,
-                      WritePriority priority);
+  Status check_queue_bounds(const EncodedRecord& encoded, WritePriority priority) const;
   // Returns query(tables_, shard.group, arguments...) if the shard and the index are accessible.
   template <class Query, class... Args>
   auto run_query(ShardId shard, Query query, Args&&... arguments)
@@ -109,7 +112,6 @@ class SegmentStore final : public Store, private LogListener {
   Task<Status> run_removal_steps(std::optional<ShardId> shard,
                                  std::function<bool(std::string& cursor)> step);
   Task<> wait_for_next_removal_step();
-  std::uint64_t get_used_bytes() const;
   bool is_flush_due() const;
   bool is_being_removed(GroupId group) const;
 
@@ -123,6 +125,7 @@ class SegmentStore final : public Store, private LogListener {
   FailureLatch reported_failure_;
   WriteJournal journal_{context_.directory, context_.files};
   std::optional<LogWriter> log_;
+  std::optional<AdmissionQueue> admission_;
   bool is_closed_ = false;
   Notifier flush_due_;
   Notifier space_check_due_;

@@ -12,7 +12,8 @@
 // removed, returns kFailedPrecondition.
 //
 // The queue of mutations is bounded. Beyond the bound, which is lower for kBackground, a mutation
-// returns kOverloaded and has no effect.
+// returns kOverloaded and has no effect. A mutation for which compaction is making room waits in
+// that queue, and returns kOverloaded after 3 s.
 
 #include <functional>
 #include <memory>
@@ -146,6 +147,14 @@ struct StoreUsage {
   std::uint64_t get_live_bytes() const { return used_bytes - reclaimable_bytes; }
 };
 
+// The position of a scrub. The default value starts a pass.
+struct ScrubCursor {
+  std::uint64_t segment = 0;
+  std::uint64_t offset = 0;
+  std::uint64_t last_log_segment = 0;  // At the start of the pass, which ignores later ones.
+  std::string index_key;               // The index follows the last segment.
+};
+
 // Writes the identity file. Fails, and changes nothing, unless `directory` is empty.
 Task<Status> format_store(Directory& directory, DiskIdentity identity);
 
@@ -237,6 +246,19 @@ class Store {
   // result is empty unless all requested rows are present and cached.
   virtual std::vector<StoredRun> map_cached_blocks(ShardId shard, BlobId blob, RowIndex first_row,
                                                    RowIndex row_count) = 0;
+  // The next two read the disk in its own order, not the page cache, and discard damaged blocks.
+  //
+  // Returns for each of `blobs` whether all of its blocks are present and intact.
+  virtual Task<Result<std::vector<bool>>> verify_blobs(ShardId shard,
+                                                       std::vector<BlobReference> blobs) = 0;
+  // Verifies about `size` bytes of one segment or of the index, advances `cursor`, and returns the
+  // bytes read. At the end of a pass, which reads about StoreUsage::used_bytes, it resets `cursor`
+  // and returns 0.
+  virtual Task<Result<std::uint64_t>> scrub_next_range(ScrubCursor& cursor, std::uint64_t size) = 0;
+  // After a start with a missing or truncated segment, the store searches its index for the lost
+  // blocks in the background. Until that has passed `group`, its incomplete writes are not all
+  // listed or counted, and each block that may be lost is reported as absent.
+  virtual Task<> wait_for_damage_scan(GroupId group) = 0;
 
   // Runs `step`, which calls the lookups below and changes nothing, without blocking the event
   // loop; see store/index_step.h. It may run several times, and should make a bounded number of

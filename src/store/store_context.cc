@@ -17,7 +17,7 @@ StoreContext::StoreContext(Runtime& store_runtime, Directory& store_directory,
       reserve_file(directory, options.reserve_file_bytes) {}
 
 Task<Result<std::vector<Block>>> StoreContext::read_extents(ShardId shard, BlobId blob,
-                                                            ExtentList extents) {
+                                                            ExtentList extents, ReadMode mode) {
   const PinnedExtents pin = retained_blobs.pin_extents(std::move(extents));
   std::uint64_t size = 0;
   for (const Extent& extent : pin.get_extents()) size += extent.rows.get_stored_size();
@@ -25,7 +25,7 @@ Task<Result<std::vector<Block>>> StoreContext::read_extents(ShardId shard, BlobI
   std::vector<Block> blocks;
   for (const Extent& extent : pin.get_extents()) {
     const TimePoint start_time = runtime.get_time();
-    auto decoded = co_await files.read_extent(blob, shard.slot, extent);
+    auto decoded = co_await files.read_extent(blob, shard.slot, extent, mode);
     reads.record_completion(start_time, runtime.get_time());
     DODECA_CO_RETURN_IF_ERROR(decoded);
     std::ranges::move(decoded->blocks, std::back_inserter(blocks));
@@ -36,6 +36,33 @@ Task<Result<std::vector<Block>>> StoreContext::read_extents(ShardId shard, BlobI
     }
   }
   co_return blocks;
+}
+
+Task<Result<Buffer>> StoreContext::read_uncached(SegmentId segment, std::uint64_t offset,
+                                                 std::size_t size) {
+  const TimePoint start_time = runtime.get_time();
+  const ReadTracker::PendingRead pending_read(reads, start_time, size);
+  Result<Buffer> bytes = co_await files.read_range(segment, offset, size, ReadMode::kUncached);
+  reads.record_completion(start_time, runtime.get_time());
+  co_return bytes;
+}
+
+std::vector<RowIndex> StoreContext::find_suspect_rows(GroupId group, const BlobId& blob) {
+  std::vector<RowIndex> rows;
+  if (!is_damage_scan_pending(group)) return rows;
+  for (const Extent& extent : tables.get_entry(group, blob).blob.extents) {
+    if (!tables.segments.get_value(extent.segment).is_damaged) continue;
+    for (RowIndex row = extent.rows.first_row; row < extent.rows.get_end_row(); ++row)
+      rows.push_back(row);
+  }
+  return rows;
+}
+
+bool StoreContext::has_suspect_rows(GroupId group, const WriteRecord& record) {
+  return is_damage_scan_pending(group) &&
+         std::ranges::any_of(record.blobs, [&](const BlobReference& blob) {
+           return !find_suspect_rows(group, blob.id).empty();
+         });
 }
 
 Task<Status> StoreContext::measure_space() {

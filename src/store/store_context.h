@@ -13,7 +13,20 @@ struct StoreContext {
                DiskIdentity identity, const StoreOptions& options);
 
   // Reads and verifies `extents` of a blob, and discards the damaged rows from the index.
-  Task<Result<std::vector<Block>>> read_extents(ShardId shard, BlobId blob, ExtentList extents);
+  Task<Result<std::vector<Block>>> read_extents(ShardId shard, BlobId blob, ExtentList extents,
+                                                ReadMode mode = ReadMode::kCached);
+  // See SegmentFiles::read_range.
+  Task<Result<Buffer>> read_uncached(SegmentId segment, std::uint64_t offset, std::size_t size);
+  // Whether the search for the lost blocks of the damaged segments has yet to pass `group`.
+  bool is_damage_scan_pending(GroupId group) const {
+    return damage_scan_group && group >= *damage_scan_group;
+  }
+  // Returns the rows of `blob` that are in the index, but may be lost.
+  std::vector<RowIndex> find_suspect_rows(GroupId group, const BlobId& blob);
+  bool has_suspect_rows(GroupId group, const WriteRecord& record);
+  std::uint64_t get_used_bytes() const {
+    return tables.get_total_segment_size() + budget.get_index_size();
+  }
   Task<Status> measure_space();
   void notify_observer();
   void request_reclamation();
@@ -35,6 +48,11 @@ struct StoreContext {
   std::function<void(GroupId, const ObjectKey&)> saved_key_observer;
   bool is_reclamation_requested = true;
   Notifier reclamation_requested;
+  bool is_reclaiming = true;  // Space is being freed, or the first pass has not yet run.
+  Notifier reclamation_advanced;
+  std::set<SegmentId> segments_to_rewrite;   // The scrub could not read all of their records.
+  std::optional<GroupId> damage_scan_group;  // Empty unless the search runs.
+  Notifier damage_scan_advanced;
 };
 
 }  // namespace dodeca::store

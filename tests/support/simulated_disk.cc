@@ -45,6 +45,16 @@ class SimulatedDisk::SimulatedFile final : public File {
         runtime_, [file = *this, offset, size] { return file.apply_read(offset, size); },
         DeviceRequest{content_.get(), offset, size});
   }
+  Task<Result<Buffer>> read_uncached(std::uint64_t offset, std::size_t size) override {
+    return disk_.run_operation(
+        runtime_,
+        [file = *this, offset, size] {
+          return file.apply_read(offset, size).map([&](const Buffer& data) {
+            return file.content_->add_hidden_damage(offset, data);
+          });
+        },
+        DeviceRequest{content_.get(), offset, size});
+  }
   // One range in four is not cached. A failed read is a page that was evicted before its send.
   Buffer map_cached_range(std::uint64_t offset, std::size_t size) override {
     if (size < kMinMappedSize || offset + size > content_->get_size() ||

@@ -87,6 +87,10 @@ class SimulatedDisk {
   std::vector<std::string> list_file_names() const;
   Buffer read_file(const std::string& name) const;
   void flip_bit(const std::string& name, std::uint64_t offset, int bit_index = 0);
+  // The page cache hides this flip from File::read until the next power loss.
+  void flip_bit_under_cache(const std::string& name, std::uint64_t offset) {
+    files_.at(name)->flip_bit_under_cache(offset);
+  }
   // Flips one bit of the files whose name starts with `name_prefix`. Returns the name of the file,
   // or nothing if they are all empty.
   std::optional<std::string> flip_random_bit(std::string_view name_prefix = "");

@@ -112,6 +112,18 @@ void SimulatedFileContent::lose_unsynced_changes(Random& random, double loss_pro
   resize_content(size);
   page_undo_logs_.clear();
   size_undo_log_.clear();
+  for (const std::uint64_t offset : std::exchange(hidden_damage_offsets_, {})) {
+    if (offset < size_) flip_bit(offset, 0);
+  }
+}
+
+Buffer SimulatedFileContent::add_hidden_damage(std::uint64_t offset, const Buffer& data) const {
+  if (hidden_damage_offsets_.empty()) return data;
+  std::string bytes(data.get_view());
+  for (const std::uint64_t position : hidden_damage_offsets_) {
+    if (position >= offset && position - offset < bytes.size()) bytes[position - offset] ^= 1;
+  }
+  return Buffer(std::move(bytes));
 }
 
 std::shared_ptr<SimulatedFileContent::Page> SimulatedFileContent::copy_page(

@@ -21,6 +21,10 @@ class SimulatedFileContent {
   void resize_content(std::uint64_t size);
   // Changes the durable state too. Requires: `offset` is below the size.
   void flip_bit(std::uint64_t offset, int bit_index);
+  // Changes only the durable state. The range must not be written again.
+  void flip_bit_under_cache(std::uint64_t offset) { hidden_damage_offsets_.push_back(offset); }
+  // Returns what the medium has where the page cache has `data`.
+  Buffer add_hidden_damage(std::uint64_t offset, const Buffer& data) const;
 
   // Identifies the changes so far. A sync covers only the changes that preceded its start.
   std::uint64_t get_version() const { return version_; }
@@ -56,6 +60,7 @@ class SimulatedFileContent {
   std::vector<PagePointer> pages_;  // The bytes from size_ on are zero.
   std::map<std::size_t, std::vector<Undo<PagePointer>>> page_undo_logs_;
   std::vector<Undo<std::uint64_t>> size_undo_log_;
+  std::vector<std::uint64_t> hidden_damage_offsets_;
 };
 
 }  // namespace dodeca

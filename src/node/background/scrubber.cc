@@ -1,6 +1,7 @@
 #include "node/background/scrubber.h"
 
 #include "common/log.h"
+#include "node/disk_ownership.h"
 #include "node/state_file.h"
 
 namespace dodeca {
@@ -8,12 +9,9 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-constexpr StateFile kProgressFile{"scrub-progress", {"DODESCRB", 1}};
-constexpr std::uint64_t kCostPerWrite = 4096;
-constexpr std::uint64_t kMinStepCost = 64 << 10;
+constexpr StateFile kProgressFile{"scrub-progress", {"DODESCRB", 2}};
+constexpr std::uint64_t kMinStepCost = 256 << 10;
 constexpr std::uint64_t kMaxStepCost = 8 << 20;
-constexpr RowIndex kRowsPerRead = 4;
-constexpr std::size_t kListPageSize = 64;
 // The pause after a step, in durations of that step. Competing clients lengthen the step, and so
 // the pause.
 constexpr int kPauseFactor = 3;
@@ -94,66 +92,19 @@ Task<> Scrubber::save_progress() {
 }
 
 Task<Status> Scrubber::run_step(std::uint64_t max_cost) {
-  Cursor& cursor = progress_.cursor;
-  for (const ShardId shard : store_.list_shards()) {
-    if (shard.group < cursor.group) continue;
-    if (shard.group > cursor.group) cursor = {shard.group};
-    const Status status = co_await scrub_shard(shard, max_cost);
-    // kFailedPrecondition: the shard is being removed.
-    if (!status && !has_error_code(status, ErrorCode::kFailedPrecondition)) co_return status;
-    if (progress_.step_cost >= max_cost) co_return {};
-  }
-  cursor = {};
-  progress_.step_cost += kCostPerWrite;  // A step without a cost would be repeated at once.
-  co_return {};
-}
-
-Task<Status> Scrubber::scrub_shard(ShardId shard, std::uint64_t max_cost) {
-  Cursor& cursor = progress_.cursor;
-  while (true) {
-    const auto writes = co_await store_.run_lookups(
-        [&] { return store_.list_writes(shard, cursor.write, kListPageSize); });
-    DODECA_CO_RETURN_IF_ERROR(writes);
-    for (const WriteSummary& write : *writes) {
-      if (write.id != cursor.write) cursor = {shard.group, write.id};
-      DODECA_CO_RETURN_IF_ERROR(co_await scrub_write(shard, max_cost));
-      if (progress_.step_cost >= max_cost) co_return {};
-    }
-    if (writes->size() < kListPageSize) co_return {};
-    co_await runtime_.yield_to_event_loop();
-  }
-}
-
-Task<Status> Scrubber::scrub_write(ShardId shard, std::uint64_t max_cost) {
-  Cursor& cursor = progress_.cursor;
-  const auto write = co_await store_.fetch_write(shard, cursor.write);
-  DODECA_CO_RETURN_IF_ERROR(write);
-  if (!*write) co_return {};
-  const std::vector<BlobReference>& blobs = (*write)->record.blobs;
-  for (; cursor.blob_index < blobs.size(); ++cursor.blob_index, cursor.row = 0) {
-    const BlobReference& blob = blobs[cursor.blob_index];
-    for (; cursor.row < get_row_count(blob.size); cursor.row += kRowsPerRead) {
-      if (progress_.step_cost >= max_cost) co_return {};
-      const auto blocks = co_await store_.read_blocks(shard, blob.id, cursor.row, kRowsPerRead);
-      DODECA_CO_RETURN_IF_ERROR(blocks);
-      for (const Block& block : *blocks) progress_.step_cost += block.data.size();
-    }
-  }
-  // The index after the last blob marks the write as finished.
-  if (cursor.blob_index == blobs.size()) {
-    ++cursor.blob_index;
-    progress_.step_cost += kCostPerWrite;
+  while (progress_.step_cost < max_cost) {
+    const auto size =
+        co_await store_.scrub_next_range(progress_.cursor, max_cost - progress_.step_cost);
+    DODECA_CO_RETURN_IF_ERROR(size);
+    // A step without a cost would be repeated at once.
+    progress_.step_cost += *size > 0 ? *size : kPageSize;
+    if (*size == 0) break;
   }
   co_return {};
 }
 
 std::uint64_t Scrubber::get_total_cost() const {
-  std::uint64_t cost = 0;
-  for (const ShardId shard : store_.list_shards()) {
-    const ShardStatus& status = *store_.find_shard(shard.group);
-    cost += status.piece_bytes + status.write_count * kCostPerWrite;
-  }
-  return cost;
+  return has_stored_writes(store_) ? store_.get_usage().used_bytes : 0;
 }
 
 }  // namespace dodeca

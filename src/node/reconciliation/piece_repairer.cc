@@ -79,6 +79,7 @@ Task<> PieceRepairer::forget_resolved_writes(ShardState& shard) {
 }
 
 Task<Status> PieceRepairer::repair_shard(ShardState& shard, TimePoint min_proof_time) {
+  co_await store_.wait_for_damage_scan(shard.id.group);
   co_await forget_resolved_writes(shard);
   Status status;
   for (WriteId cursor;;) {

@@ -22,17 +22,10 @@ Task<Result<std::optional<StoredWrite>>> wait_for_pieces(Runtime& runtime, Store
 }  // namespace
 
 Task<Result<bool>> verify_pieces(Store& store, ShardId shard, const WriteRecord& record) {
-  bool is_intact = true;
-  for (const BlobReference& blob : record.blobs) {
-    const RowIndex total_count = get_row_count(blob.size);
-    for (RowIndex row = 0; row < total_count; row += kMaxBlocksPerMessage) {
-      const RowIndex row_count = std::min(kMaxBlocksPerMessage, total_count - row);
-      const auto blocks = co_await store.read_blocks(shard, blob.id, row, row_count);
-      DODECA_CO_RETURN_IF_ERROR(blocks);
-      is_intact = is_intact && blocks->size() == row_count;
-    }
-  }
-  co_return is_intact;
+  const auto results =
+      co_await store.verify_blobs(shard, {record.blobs.begin(), record.blobs.end()});
+  DODECA_CO_RETURN_IF_ERROR(results);
+  co_return std::ranges::all_of(*results, std::identity());
 }
 
 Task<Result<AuditResponse>> verify_shard_page(Runtime& runtime, Store& store, ShardId shard,
@@ -42,9 +35,12 @@ Task<Result<AuditResponse>> verify_shard_page(Runtime& runtime, Store& store, Sh
   DODECA_CO_RETURN_IF_ERROR(writes);
   const TimePoint arrival_deadline = runtime.get_time() + arrival_timeout;
   AuditResponse response;
+  std::vector<WriteRecord> records;
+  std::vector<BlobReference> blobs;
+  std::uint64_t page_bytes = 0;
   for (std::size_t index = 0; index < writes->size(); ++index) {
     const auto [id, state] = (*writes)[index];
-    if (index == kPageRecordCount || response.verified_bytes >= kPageBytes) {
+    if (index == kPageRecordCount || page_bytes >= kPageBytes) {
       response.next_cursor = id;
       break;
     }
@@ -53,15 +49,24 @@ Task<Result<AuditResponse>> verify_shard_page(Runtime& runtime, Store& store, Sh
     const auto write = co_await wait_for_pieces(runtime, store, shard, id, arrival_deadline);
     DODECA_CO_RETURN_IF_ERROR(write);
     if (!*write) continue;
-    const WriteRecord& record = (*write)->record;
-    const Result<bool> is_intact = co_await verify_pieces(store, shard, record);
-    DODECA_CO_RETURN_IF_ERROR(is_intact);
+    for (const BlobReference& blob : records.emplace_back((*write)->record).blobs) {
+      blobs.push_back(blob);
+      page_bytes += get_piece_size(blob.size);
+    }
+  }
+  // One call for the page, so that the store can read in the order of the disk.
+  const auto results = co_await store.verify_blobs(shard, std::move(blobs));
+  DODECA_CO_RETURN_IF_ERROR(results);
+  auto result = results->begin();
+  for (const WriteRecord& record : records) {
+    const auto first_result = std::exchange(result, result + std::ssize(record.blobs));
     ++response.record_count;
-    if (*is_intact) {
+    if (std::all_of(first_result, result, std::identity())) {
       for (const BlobReference& blob : record.blobs) {
         response.verified_bytes += get_piece_size(blob.size);
       }
-    } else if (const auto current = co_await store.fetch_write(shard, id); !current || *current) {
+    } else if (const auto current = co_await store.fetch_write(shard, record.id);
+               !current || *current) {
       response.damaged_keys.push_back(record.key);
     }
   }

@@ -69,6 +69,28 @@ struct OpenFile {
     return buffer.get_slice(0, filled_size);
   }
 
+  Result<Buffer> read_uncached(std::uint64_t offset, std::size_t size) const {
+    const std::string link = fmt::format("/proc/self/fd/{}", descriptor.get());
+    const FileDescriptor direct_descriptor(open(link.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
+    const std::size_t head_size = offset % kPageSize;
+    const std::size_t aligned_size = round_up_to_page(head_size + size);
+    if (!direct_descriptor.is_valid() && errno == EINVAL) {
+      // The file system lacks O_DIRECT. It may keep dirty and mapped pages.
+      posix_fadvise(descriptor.get(), offset - head_size, aligned_size, POSIX_FADV_DONTNEED);
+      return read_remainder(offset, Buffer::allocate(size), 0);
+    }
+    if (const Status status = check_result(direct_descriptor.get(), "open"); !status) {
+      return Failure(Error{ErrorCode::kUnavailable, status.error().message});
+    }
+    Buffer buffer = Buffer::allocate(aligned_size + kPageSize);
+    const std::size_t padding = -reinterpret_cast<std::uintptr_t>(buffer.data()) % kPageSize;
+    const ssize_t count = pread(direct_descriptor.get(), buffer.get_mutable_data() + padding,
+                                aligned_size, offset - head_size);
+    DODECA_RETURN_IF_ERROR(check_result(count, "read"));
+    return buffer.get_slice(padding + head_size,
+                            std::min(size, count - std::min<std::size_t>(count, head_size)));
+  }
+
   Status write_chain(std::uint64_t offset, std::span<const Buffer> data) const {
     for (GatherList unwritten(data); !unwritten.empty();) {
       const std::span<iovec> vectors = unwritten.get_vectors();
@@ -156,6 +178,7 @@ struct DiskWorkers {
   Runtime& runtime;
   CallbackQueue completions;
   WorkerPool readers{completions, kMaxReadThreadCount};
+  WorkerPool verifiers{completions, kMaxReadThreadCount};  // No client waits for their reads.
   WorkerPool writers{completions, kMaxWriteThreadCount};
   std::size_t inline_read_bytes = 0;
 };
@@ -169,6 +192,10 @@ class LinuxFile final : public File {
 
   Task<Result<Buffer>> read(std::uint64_t offset, std::size_t size) override {
     return read_range(workers_, file_, offset, size);
+  }
+  Task<Result<Buffer>> read_uncached(std::uint64_t offset, std::size_t size) override {
+    return workers_.verifiers.run_function(
+        [file = file_, offset, size] { return file->read_uncached(offset, size); });
   }
   Buffer map_cached_range(std::uint64_t offset, std::size_t size) override {
     return mapping_.map_cached_range({file_, &file_->descriptor}, offset, size);

@@ -71,6 +71,7 @@ Result<MutationResult> Catalog::apply_mutation(const LogRecord& record,
                                                const RecordLocation& location,
                                                const std::vector<Extent>& extents) {
   MutationResult result;
+  if (record.is_retained_copy()) return result;
   if (record.is_relocation && !is_rebuilding()) {
     count_rare_path("compaction relocates a record");
     apply_relocation(record, location, extents);

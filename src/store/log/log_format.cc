@@ -86,6 +86,12 @@ const WriteId* LogRecord::find_id() const {
   return nullptr;
 }
 
+bool LogRecord::is_retained_copy() const {
+  const auto* blocks = std::get_if<BlocksMutation>(&mutation);
+  return is_relocation && blocks != nullptr &&
+         blocks->begin_epoch == BlocksMutation::kRetainedCopyEpoch;
+}
+
 void EncodedRecord::set_marker(std::uint64_t marker) {
   std::memcpy(bytes.front().get_mutable_data(), &marker, sizeof(marker));
 }

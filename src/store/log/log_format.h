@@ -34,6 +34,10 @@ struct WriteMutation {
 };
 
 struct BlocksMutation {
+  // The begin_epoch of a compaction's copy of a retained blob, which the index ignores. Such a copy
+  // also has requires_link, so that a rebuild by a release without this rule frees it.
+  static constexpr Epoch kRetainedCopyEpoch = std::numeric_limits<Epoch>::max();
+
   BlobId blob;
   Epoch begin_epoch = 0;
   bool requires_link = false;
@@ -54,6 +58,7 @@ struct LogRecord {
 
   // Returns the id of the write or blob, or null for a ShardMutation.
   const WriteId* find_id() const;
+  bool is_retained_copy() const;
 };
 
 // The header and the metadata of a record, without its blocks.

@@ -111,6 +111,7 @@ Task<Status> SegmentFiles::remove_segment(SegmentId segment) {
     unsynced_files_.erase(segment);
   }
   open_files_.erase(segment);
+  missing_segments_.erase(segment);
   const Status status = co_await directory_.remove_file(format_segment_name(segment));
   if (!status && !has_error_code(status, ErrorCode::kNotFound)) co_return status;
   co_return co_await directory_.sync();
@@ -121,20 +122,31 @@ Task<Status> SegmentFiles::quarantine_segment(SegmentId segment, std::string rea
   return quarantine_file(directory_, format_segment_name(segment), std::move(reason));
 }
 
-Task<Result<DecodedExtent>> SegmentFiles::read_extent(BlobId blob, SlotIndex slot, Extent extent) {
-  const auto file = co_await open_segment(extent.segment);
-  if (!file && !has_error_code(file, ErrorCode::kNotFound)) co_return Failure(file.error());
-  Buffer bytes;
-  if (file) {
-    auto content = co_await (*file)->read(extent.offset, extent.rows.get_stored_size());
-    if (content) bytes = std::move(*content);
-  }
-  DecodedExtent decoded = decode_extent(blob, slot, extent, bytes);
-  if (!decoded.damaged_extents.empty()) {
+Task<Result<Buffer>> SegmentFiles::read_range(SegmentId segment, std::uint64_t offset,
+                                              std::size_t size, ReadMode mode) {
+  if (missing_segments_.contains(segment)) co_return Buffer();
+  const auto file = co_await open_segment(segment);
+  if (has_error_code(file, ErrorCode::kNotFound)) co_return Buffer();
+  DODECA_CO_RETURN_IF_ERROR(file);
+  Result<Buffer> bytes =
+      co_await (mode == ReadMode::kCached ? (*file)->read(offset, size)
+                                          : (*file)->read_uncached(offset, size));
+  // An uncached read opens the file again, so a lack of descriptors can fail it.
+  if (has_error_code(bytes, ErrorCode::kUnavailable)) co_return bytes;
+  co_return std::move(bytes).value_or(Buffer());
+}
+
+Task<Result<DecodedExtent>> SegmentFiles::read_extent(BlobId blob, SlotIndex slot, Extent extent,
+                                                      ReadMode mode) {
+  const Result<Buffer> bytes =
+      co_await read_range(extent.segment, extent.offset, extent.rows.get_stored_size(), mode);
+  DODECA_CO_RETURN_IF_ERROR(bytes);
+  DecodedExtent decoded = decode_extent(blob, slot, extent, *bytes);
+  if (!decoded.damaged_extents.empty() && !missing_segments_.contains(extent.segment)) {
     // The files of a missing disk may be intact elsewhere.
     DODECA_CO_RETURN_IF_ERROR(verify_directory());
     log_warning("corrupt or unreadable blocks: file={} offset={} read_size={} block_count={}",
-                format_segment_name(extent.segment), extent.offset, bytes.size(),
+                format_segment_name(extent.segment), extent.offset, bytes->size(),
                 extent.rows.row_count - decoded.blocks.size());
   }
   co_return decoded;

@@ -1,12 +1,15 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "runtime/disk.h"
 #include "runtime/synchronization.h"
 #include "store/log/log_format.h"
 
 namespace dodeca::store {
+
+enum class ReadMode { kCached, kUncached };
 
 // The segment files of a directory, of which a bounded number stay open.
 class SegmentFiles {
@@ -38,9 +41,15 @@ class SegmentFiles {
   Task<Status> remove_segment(SegmentId segment);
   // See quarantine_file.
   Task<Status> quarantine_segment(SegmentId segment, std::string reason);
+  // Later reads of the segment report damage without an access to the disk or a warning.
+  void mark_missing(SegmentId segment) { missing_segments_.insert(segment); }
+  // Returns fewer than `size` bytes if the file is missing, short or unreadable.
+  Task<Result<Buffer>> read_range(SegmentId segment, std::uint64_t offset, std::size_t size,
+                                  ReadMode mode);
   // Reads and verifies blocks. A missing file or an unreadable range counts as damage. A failure
   // to open the file, which may be a lack of descriptors, is an error.
-  Task<Result<DecodedExtent>> read_extent(BlobId blob, SlotIndex slot, Extent extent);
+  Task<Result<DecodedExtent>> read_extent(BlobId blob, SlotIndex slot, Extent extent,
+                                          ReadMode mode);
   // See File::map_cached_range. The result is also empty if the segment is not open.
   Buffer map_cached_extent(const Extent& extent);
 
@@ -58,6 +67,7 @@ class SegmentFiles {
   FeatureVersion format_version_ = kFeatureVersion1;  // Of the identity file.
   bool is_replacing_identity_ = false;
   std::map<SegmentId, OpenFile> open_files_;
+  std::set<SegmentId> missing_segments_;
   std::uint64_t use_count_ = 0;
   std::map<SegmentId, std::shared_ptr<File>> unsynced_files_;
   // Of two concurrent syncs of a file, only one would report a failure.

@@ -6,7 +6,7 @@
 namespace dodeca::store {
 namespace {
 
-constexpr std::uint64_t kWindowSize = 256 << 10;
+constexpr std::uint64_t kSearchSize = 256 << 10;
 
 bool is_valid_record(const LogRecord& record) {
   return record.shard.slot < kSlotCount && (record.runs.empty() || record.find_id() != nullptr) &&
@@ -36,7 +36,7 @@ Status check_file_header(std::string_view bytes, const FileHeader& expected) {
 }  // namespace
 
 Task<Result<SegmentScanner>> SegmentScanner::open(SegmentFiles& files, SegmentId segment,
-                                                  std::uint64_t first_offset) {
+                                                  std::uint64_t first_offset, ScanOptions options) {
   const auto file = co_await files.open_segment(segment);
   DODECA_CO_RETURN_IF_ERROR(file);
   const auto size = co_await (*file)->get_size();
@@ -45,9 +45,11 @@ Task<Result<SegmentScanner>> SegmentScanner::open(SegmentFiles& files, SegmentId
   scanner.file_ = *file;
   scanner.disk_ = files.get_identity().disk_id;
   scanner.segment_ = segment;
-  scanner.file_size_ = *size;
+  scanner.options_ = options;
+  scanner.file_size_ = std::min(*size, options.max_file_size);
   scanner.offset_ = std::max<std::uint64_t>(first_offset, kFileHeaderSize);
-  const auto header = co_await scanner.read_range(0, kFileHeaderSize);
+  const auto header = co_await (first_offset == 0 ? scanner.read_range(0, kFileHeaderSize)
+                                                  : (*file)->read(0, kFileHeaderSize));
   DODECA_CO_RETURN_IF_ERROR(header);
   DODECA_CO_RETURN_IF_ERROR(check_file_header(header->get_view(), {files.get_identity(), segment}));
   co_return scanner;
@@ -71,14 +73,39 @@ Task<Result<std::optional<ScannedRecord>>> SegmentScanner::read_next_record() {
 Task<Result<Buffer>> SegmentScanner::read_range(std::uint64_t offset, std::uint64_t size) {
   if (offset >= file_size_) co_return Buffer();
   size = std::min(size, file_size_ - offset);
-  if (offset < window_offset_ || offset + size > window_offset_ + window_.size()) {
-    auto bytes =
-        co_await file_->read(offset, std::min(std::max(size, kWindowSize), file_size_ - offset));
+  const std::uint64_t window_end = window_offset_ + window_.size();
+  if (offset < window_offset_ || offset + size > window_end) {
+    // No byte is read twice, which would cost a hard disk a seek.
+    const bool overlaps = offset >= window_offset_ && offset < window_end;
+    const std::uint64_t read_offset = overlaps ? window_end : offset;
+    const std::uint64_t read_size =
+        std::max(offset + size, std::min({read_offset + options_.read_ahead_size,
+                                          options_.read_ahead_end_offset, file_size_})) -
+        read_offset;
+    auto bytes = co_await (options_.mode == ReadMode::kCached
+                               ? file_->read(read_offset, read_size)
+                               : file_->read_uncached(read_offset, read_size));
     DODECA_CO_RETURN_IF_ERROR(bytes);
-    window_ = std::move(*bytes);
+    window_ = overlaps
+                  ? join_buffers(BufferChain{
+                        window_.get_slice(offset - window_offset_, window_end - offset), *bytes})
+                  : std::move(*bytes);
     window_offset_ = offset;
   }
   co_return window_.get_slice(offset - window_offset_, std::min(size, window_.size()));
+}
+
+Task<Result<DecodedExtent>> SegmentScanner::verify_blocks(const ScannedRecord& scanned) {
+  DecodedExtent result;
+  for (const Extent& extent : locate_blocks(scanned.record, scanned.location)) {
+    const auto bytes = co_await read_range(extent.offset, extent.rows.get_stored_size());
+    DODECA_CO_RETURN_IF_ERROR(bytes);
+    const DecodedExtent decoded =
+        decode_extent(*scanned.record.find_id(), scanned.record.shard.slot, extent, *bytes);
+    std::ranges::copy(decoded.intact_extents, std::back_inserter(result.intact_extents));
+    std::ranges::copy(decoded.damaged_extents, std::back_inserter(result.damaged_extents));
+  }
+  co_return result;
 }
 
 Task<Result<std::optional<ScannedRecord>>> SegmentScanner::parse_record() {
@@ -108,7 +135,7 @@ Task<Status> SegmentScanner::skip_to_next_marker() {
   std::uint64_t marker = 0;
   ++offset_;
   while (true) {
-    const auto bytes = co_await read_range(offset_, kWindowSize);
+    const auto bytes = co_await read_range(offset_, kSearchSize);
     DODECA_CO_RETURN_IF_ERROR(bytes);
     if (bytes->size() < sizeof(marker)) break;
     for (std::size_t index = 0; index + sizeof(marker) <= bytes->size(); ++index, ++offset_) {

@@ -10,20 +10,31 @@ struct ScannedRecord {
   std::uint64_t end_offset = 0;  // After the blocks, which the scanner does not verify.
 };
 
+struct ScanOptions {
+  ReadMode mode = ReadMode::kCached;
+  std::uint64_t read_ahead_size = 256 << 10;
+  std::uint64_t read_ahead_end_offset = UINT64_MAX;
+  std::uint64_t max_file_size = UINT64_MAX;  // Later bytes are ignored.
+};
+
 // Reads the records of one segment in order, and skips torn or corrupt ranges.
 class SegmentScanner {
  public:
   // Fails if the file has an intact header of another disk or format version.
   static Task<Result<SegmentScanner>> open(SegmentFiles& files, SegmentId segment,
-                                           std::uint64_t first_offset);
+                                           std::uint64_t first_offset, ScanOptions options = {});
 
   // The result is empty at the end of the file.
   Task<Result<std::optional<ScannedRecord>>> read_next_record();
   // Returns fewer than `size` bytes only at the end of the file.
   Task<Result<Buffer>> read_range(std::uint64_t offset, std::uint64_t size);
 
+  // Returns the blocks of `scanned` by whether they are intact. The field `blocks` stays empty.
+  Task<Result<DecodedExtent>> verify_blocks(const ScannedRecord& scanned);
+
   File& get_file() const { return *file_; }
   std::uint64_t get_file_size() const { return file_size_; }
+  std::uint64_t get_offset() const { return offset_; }  // Of the next record.
   std::uint64_t get_skipped_bytes() const { return skipped_bytes_; }
 
  private:
@@ -31,6 +42,7 @@ class SegmentScanner {
   Task<Status> skip_to_next_marker();
 
   std::shared_ptr<File> file_;
+  ScanOptions options_;
   DiskId disk_{};
   SegmentId segment_{};
   std::uint64_t file_size_ = 0;

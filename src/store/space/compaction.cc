@@ -1,5 +1,6 @@
 #include "store/space/compaction.h"
 
+#include "common/log.h"
 #include "store/log/segment_scanner.h"
 
 namespace dodeca::store {
@@ -11,35 +12,47 @@ constexpr std::size_t kEntriesPerStep = 128;
 // While requests arrive, a compaction copies at most this much and uses at most half of the time.
 constexpr std::uint64_t kMaxBytesPerSecond = 64 << 20;
 
+enum class Purpose { kCompaction, kRepair, kVerification };
+
 class Compaction {
  public:
-  Compaction(StoreContext& context, LogWriter& log, SegmentId segment)
-      : context_(context), tables_(context.tables), log_(log), segment_(segment) {}
+  Compaction(StoreContext& context, LogWriter& log, std::set<SegmentId> segments, Purpose purpose)
+      : context_(context),
+        tables_(context.tables),
+        log_(log),
+        segments_(std::move(segments)),
+        purpose_(purpose) {}
 
   Task<Status> relocate_all() {
     relocate_shard_records();
-    const bool has_read_all_records = co_await relocate_by_segment_scan();
+    bool has_read_all_records = false;
+    if (purpose_ == Purpose::kCompaction) {
+      has_read_all_records = co_await relocate_by_segment_scan(*segments_.begin());
+    }
     DODECA_CO_RETURN_IF_ERROR(co_await finish_step());
     if (!has_read_all_records) co_await relocate_by_index_scan();
     co_return co_await finish_step();
   }
 
-  Task<Status> verify_blocks() {
-    should_copy_ = false;
-    co_await relocate_by_index_scan();
-    co_return status_;
-  }
-
  private:
-  bool has_work() const {
-    return status_ && !context_.failure.has_failed() &&
-           tables_.segments.get_value(segment_).live_bytes > 0;
+  bool is_running() const { return status_ && !context_.failure.has_failed(); }
+  bool has_live_bytes() {
+    while (first_live_segment_ != segments_.end() &&
+           tables_.segments.get_value(*first_live_segment_).live_bytes == 0) {
+      ++first_live_segment_;
+    }
+    return first_live_segment_ != segments_.end();
+  }
+  bool is_source(const Extent& extent) const { return segments_.contains(extent.segment); }
+  bool has_source_record(const IdEntry& entry) const {
+    return entry.write && segments_.contains(entry.write->location.segment);
   }
 
   void relocate_shard_records() {
     for (const auto& [id, group] : tables_.groups.get_values()) {
       // In an index rebuild, a copy would override the newer marks that are queued ahead of it.
-      if (group.location.segment != segment_ || log_.has_queued_shard_mutation(id)) continue;
+      if (!segments_.contains(group.location.segment) || log_.has_queued_shard_mutation(id))
+        continue;
       LogRecord record{{id}, group.generation, true, ShardMutation{}};
       if (group.shard && !group.shard->is_being_removed) {
         record.shard = group.shard->id;
@@ -50,37 +63,49 @@ class Compaction {
   }
 
   // Returns false if damage may have hidden a record.
-  Task<bool> relocate_by_segment_scan() {
-    auto scanner = co_await SegmentScanner::open(context_.files, segment_, 0);
+  Task<bool> relocate_by_segment_scan(SegmentId segment) {
+    auto scanner = co_await SegmentScanner::open(context_.files, segment, 0);
     if (!scanner) co_return false;
-    while (has_work()) {
+    while (is_running() &&
+           (has_live_bytes() || context_.retained_blobs.get_pinned_bytes(segment) > 0)) {
       const auto next = co_await scanner->read_next_record();
       if (!next) co_return false;
       if (!*next) break;
       const LogRecord& record = (*next)->record;
       if (const WriteId* id = record.find_id()) co_await relocate_entry(record.shard.group, *id);
     }
-    const SegmentEntry& entry = tables_.segments.get_value(segment_);
+    const SegmentEntry& entry = tables_.segments.get_value(segment);
     co_return !entry.is_damaged && scanner->get_skipped_bytes() == 0 &&
         scanner->get_file_size() >= entry.size;
   }
 
   Task<> relocate_by_index_scan() {
     KeyRange range = make_table_range(KeyPrefix::kEntry);
-    while (has_work()) {
-      std::vector<std::string> keys;
+    while (is_running() && has_live_bytes()) {
+      std::vector<std::pair<GroupId, WriteId>> ids;
+      std::size_t entry_count = 0;
+      std::string last_key;
+      const auto visit_entry = [&](std::string_view key, const IdEntry& entry) {
+        if (has_source_record(entry) ||
+            std::ranges::any_of(entry.blob.extents,
+                                std::bind_front(&Compaction::is_source, this))) {
+          ids.emplace_back(parse_leading_group(key), parse_trailing_id(key));
+        }
+        last_key = key;
+        return ++entry_count < kEntriesPerStep;
+      };
       co_await tables_.run_step([&] {
-        keys.clear();
-        tables_.entries.scan_range(range, [&](std::string_view key, const IdEntry& /*entry*/) {
-          keys.emplace_back(key);
-          return keys.size() < kEntriesPerStep;
-        });
+        ids.clear();
+        entry_count = 0;
+        tables_.entries.scan_range(range, visit_entry);
       });
-      if (keys.empty()) break;
-      range.first = keys.back() + '\0';
-      for (const std::string& key : keys) {
-        co_await relocate_entry(parse_leading_group(key), parse_trailing_id(key));
-      }
+      if (entry_count == 0) break;
+      range.first = last_key + '\0';
+      for (const auto& [group, id] : ids) co_await relocate_entry(group, id);
+      if (!co_await finish_step() || purpose_ != Purpose::kRepair) continue;
+      const GroupId group = parse_leading_group(last_key);
+      if (std::exchange(context_.damage_scan_group, group) != group)
+        context_.damage_scan_advanced.notify_all();
     }
   }
 
@@ -96,25 +121,39 @@ class Compaction {
     const ShardId shard = status->id;
     const std::uint64_t generation = tables_.groups.get_value(group).generation;
     const IdEntry& entry = tables_.get_entry(group, id);
-    if (entry.write && entry.write->location.segment == segment_) {
+    if (has_source_record(entry)) {
       append_copy({shard, generation, true, WriteMutation{tables_.decode_record(*entry.write)}},
                   {});
     }
     const BlocksMutation mutation{id, entry.blob.begin_epoch, !entry.blob.links.empty()};
-    ExtentList extents;
-    std::ranges::copy_if(entry.blob.extents, std::back_inserter(extents),
-                         [&](const Extent& extent) { return extent.segment == segment_; });
-    for (const Extent& extent : extents) {
-      if (step_bytes_ >= kBytesPerStep && !co_await finish_step()) co_return;
-      const auto blocks = co_await context_.read_extents(shard, id, {extent});
-      if (!blocks) status_ = Failure(blocks.error());
-      if (blocks && !blocks->empty()) append_copy({shard, generation, true, mutation}, *blocks);
+    co_await relocate_extents({shard, generation, true, mutation}, entry.blob.extents);
+    if (const ExtentList* extents = context_.retained_blobs.find_blob(group, id)) {
+      const BlocksMutation retained_mutation{id, BlocksMutation::kRetainedCopyEpoch, true};
+      co_await relocate_extents({shard, generation, true, retained_mutation}, *extents);
     }
   }
 
-  // Copies are exempt from the quota, because they free more than they take.
+  Task<> relocate_extents(LogRecord record, ExtentList extents) {
+    const ReadMode mode =
+        purpose_ == Purpose::kVerification ? ReadMode::kUncached : ReadMode::kCached;
+    for (const Extent& extent : extents) {
+      if (!is_source(extent)) continue;
+      if (step_bytes_ >= kBytesPerStep && !co_await finish_step()) co_return;
+      const auto blocks =
+          co_await context_.read_extents(record.shard, *record.find_id(), {extent}, mode);
+      if (!blocks) status_ = Failure(blocks.error());
+      if (blocks && !blocks->empty()) append_copy(record, *blocks);
+    }
+  }
+
+  // The copies of a compaction are exempt from the quota: the reserve has room for one segment. A
+  // repair frees nothing until its end, so it stops copying at the limit for repairs.
   void append_copy(LogRecord record, const std::vector<Block>& blocks) {
-    if (!should_copy_) return;
+    if (purpose_ == Purpose::kRepair && context_.get_used_bytes() + step_bytes_ >=
+                                            context_.budget.get_limit(SpaceClass::kRepairBlocks)) {
+      return;
+    }
+    if (purpose_ == Purpose::kVerification) return;
     EncodedRecord encoded = encode_record(record, blocks);
     step_bytes_ += encoded.total_size;
     step_results_.push_back(
@@ -124,7 +163,9 @@ class Compaction {
   Task<Status> finish_step() {
     for (const auto& future : step_results_) {
       const Result<MutationResult> result = co_await future;
-      if (!result) status_ = Failure(result.error());
+      const bool is_tolerated =
+          purpose_ == Purpose::kRepair && has_error_code(result, ErrorCode::kNoSpace);
+      if (!result && !is_tolerated) status_ = Failure(result.error());
     }
     step_results_.clear();
     step_ids_.clear();
@@ -149,8 +190,9 @@ class Compaction {
   StoreContext& context_;
   IndexTables& tables_;
   LogWriter& log_;
-  const SegmentId segment_;
-  bool should_copy_ = true;
+  const std::set<SegmentId> segments_;
+  const Purpose purpose_;
+  std::set<SegmentId>::const_iterator first_live_segment_ = segments_.begin();
   Status status_;
   std::vector<Future<Result<MutationResult>>> step_results_;
   std::set<std::pair<GroupId, WriteId>> step_ids_;  // Their copies are not yet in the index.
@@ -163,13 +205,27 @@ class Compaction {
 }  // namespace
 
 Task<Status> compact_segment(StoreContext& context, LogWriter& log, SegmentId segment) {
-  Compaction compaction(context, log, segment);
+  Compaction compaction(context, log, {segment}, Purpose::kCompaction);
   co_return co_await compaction.relocate_all();
 }
 
+Task<> repair_damaged_segments(StoreContext& context, LogWriter& log,
+                               std::set<SegmentId> segments) {
+  context.damage_scan_group = GroupId{};
+  Compaction compaction(context, log, std::move(segments), Purpose::kRepair);
+  if (const Status status = co_await compaction.relocate_all(); !status) {
+    context.failure.set_error(status.error());
+  }
+  if (context.failure.has_failed()) co_return;
+  log_info("discarded the lost blocks of the damaged segments");
+  context.damage_scan_group.reset();
+  context.damage_scan_advanced.notify_all();
+  context.request_reclamation();
+}
+
 Task<Status> discard_lost_blocks(StoreContext& context, LogWriter& log, SegmentId segment) {
-  Compaction compaction(context, log, segment);
-  co_return co_await compaction.verify_blocks();
+  Compaction compaction(context, log, {segment}, Purpose::kVerification);
+  co_return co_await compaction.relocate_all();
 }
 
 }  // namespace dodeca::store

@@ -18,6 +18,7 @@ PinnedExtents::PinnedExtents(std::shared_ptr<PinnedBytes> pinned_bytes, ExtentLi
 PinnedExtents::~PinnedExtents() {
   for (const Extent& extent : extents_) {
     const auto position = pinned_bytes_->find(extent.segment);
+    DODECA_CHECK(position != pinned_bytes_->end() && position->second >= extent.get_live_bytes());
     position->second -= extent.get_live_bytes();
     if (position->second == 0) pinned_bytes_->erase(position);
   }
@@ -41,6 +42,23 @@ const ExtentList* RetainedBlobs::renew_blob(GroupId group, const BlobId& blob) {
   queue_.splice(queue_.end(), queue_, position->second);
   queue_.back().deadline = runtime_.get_time() + retention_;
   return &queue_.back().pin.get_extents();
+}
+
+const ExtentList* RetainedBlobs::find_blob(GroupId group, const BlobId& blob) const {
+  const auto position = positions_.find({group, blob});
+  return position == positions_.end() ? nullptr : &position->second->pin.get_extents();
+}
+
+void RetainedBlobs::relocate_blob(GroupId group, const BlobId& blob,
+                                  const std::vector<Extent>& copies) {
+  const auto position = positions_.find({group, blob});
+  if (position == positions_.end()) return;
+  const auto old_blob = position->second;
+  ExtentList extents = old_blob->pin.get_extents();
+  for (const Extent& copy : copies) insert_extent(extents, copy);
+  position->second = queue_.emplace(old_blob, old_blob->key, old_blob->deadline, pinned_bytes_,
+                                    std::move(extents));
+  queue_.erase(old_blob);
 }
 
 void RetainedBlobs::release_group(GroupId group) {

@@ -15,7 +15,9 @@ using PinnedBytes = boost::unordered_flat_map<SegmentId, std::uint64_t>;
 class PinnedExtents {
  public:
   PinnedExtents(std::shared_ptr<PinnedBytes> pinned_bytes, ExtentList extents);
-  PinnedExtents(const PinnedExtents&) = delete;
+  PinnedExtents(PinnedExtents&& other) noexcept
+      : pinned_bytes_(std::move(other.pinned_bytes_)),
+        extents_(std::exchange(other.extents_, {})) {}
   PinnedExtents& operator=(const PinnedExtents&) = delete;
   ~PinnedExtents();
 
@@ -38,6 +40,10 @@ class RetainedBlobs {
   void retain_blob(GroupId group, const BlobId& blob, ExtentList extents);
   // Restarts the retention of the blob. Returns null if it is not retained.
   const ExtentList* renew_blob(GroupId group, const BlobId& blob);
+  // Returns null if the blob is not retained.
+  const ExtentList* find_blob(GroupId group, const BlobId& blob) const;
+  // Reads the rows of `copies` from there, if the blob is retained. Its deadline stays.
+  void relocate_blob(GroupId group, const BlobId& blob, const std::vector<Extent>& copies);
   void release_group(GroupId group);
 
   PinnedExtents pin_extents(ExtentList extents) { return {pinned_bytes_, std::move(extents)}; }

@@ -10,8 +10,9 @@ namespace dodeca::store {
 enum class SpaceClass {
   kClientBlocks = 6,
   kRepairBlocks = 4,
-  kMetadata = 2,
-  kDeletion = 1,  // The last sixth is for compaction and the index.
+  kMetadata = 3,
+  // The last two sixths are for one compaction, an index flush, the journal and the reserve file.
+  kDeletion = 2,
 };
 
 // Divides the quota, or the space of the file system if that is smaller, among the record classes.
@@ -43,24 +44,36 @@ class SpaceBudget {
   std::uint64_t get_limit(SpaceClass space_class) const {
     const int part_count = static_cast<int>(space_class);
     const std::uint64_t margin = get_reserve() / 6 * part_count;
-    if (reserve_file_bytes_ == 0 || space_class > SpaceClass::kMetadata) {
-      return capacity_bytes_ - margin;
+    if (space_class > SpaceClass::kMetadata) {
+      // Deletions grow the index until its own compaction has merged them with what they remove.
+      return capacity_bytes_ - margin - std::min(index_size_ / 2, capacity_bytes_ / 4);
     }
+    if (reserve_file_bytes_ == 0) return capacity_bytes_ - margin;
     // If another program has taken the reserve, records without blocks use that of the file.
+    const std::uint64_t file_margin = std::min(margin, reserve_file_bytes_ / 4 * (part_count - 1));
     return std::min(quota_bytes_ - margin,
-                    file_system_bytes_ - std::min(margin, reserve_file_bytes_ / 4 * part_count));
+                    file_system_bytes_ - std::min(file_margin, file_system_bytes_));
   }
-  // Whether the file system has room for copies of `live_bytes`, and then for an index flush. A
-  // compaction that ends midway consumes space and frees none. That of a pinned segment frees none
-  // until its blobs expire, so it must not use the space of the reserve file.
-  bool can_compact(std::uint64_t log_size, std::uint64_t live_bytes, bool is_pinned) const {
-    const std::uint64_t margin = is_pinned ? reserve_file_bytes_ : reserve_file_bytes_ / 8;
+  // The limit for a record that replaces another, which the quota never refuses.
+  std::uint64_t get_file_system_limit() const {
+    const std::uint64_t margin =
+        reserve_file_bytes_ > 0 ? reserve_file_bytes_ / 4 : get_reserve() / 6;
+    return file_system_bytes_ - std::min(margin, file_system_bytes_);
+  }
+  // Whether the file system has room for copies of `copied_bytes`, and then for an index flush. A
+  // compaction that ends midway consumes space and frees none.
+  bool can_compact(std::uint64_t log_size, std::uint64_t copied_bytes) const {
     return reserve_file_bytes_ == 0 ||
-           log_size + index_size_ + live_bytes + margin <= file_system_bytes_;
+           log_size + index_size_ + copied_bytes + reserve_file_bytes_ / 8 <= file_system_bytes_;
   }
   // Whether client blocks are refused, or will be soon.
   bool is_nearly_full(std::uint64_t log_size) const {
     return log_size + index_size_ + get_reserve() > get_limit(SpaceClass::kClientBlocks);
+  }
+  // Returns the space that clients could fill beside `live_bytes` of the log.
+  std::uint64_t get_headroom(std::uint64_t live_bytes) const {
+    const std::uint64_t limit = get_limit(SpaceClass::kClientBlocks);
+    return limit - std::min(limit, live_bytes + index_size_);
   }
 
  private:

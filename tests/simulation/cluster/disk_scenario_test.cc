@@ -216,6 +216,15 @@ TEST_F(DiskScenarioTest, ScrubReadsEachPieceOncePerPeriodAndRepairsCorruption) {
   EXPECT_TRUE(run_audit().is_clean());
 }
 
+TEST_F(DiskScenarioTest, ScrubRepairsCorruptionThatThePageCacheHides) {
+  put_objects();
+  cluster_.damage.record_damage(get_node(1), true);
+  get_node(1).disk->flip_bit_under_cache("segment-000000000001", kMaxBlockSize / 2);
+  set_setting("scrub_period", "1m");
+  run_for(150s);
+  EXPECT_EQ(get_status().traffic, (TrafficCounters{.scrub_repaired_bytes = kMaxBlockSize}));
+}
+
 TEST_F(DiskScenarioTest, ScrubKeepsItsBandwidthBound) {
   put_objects();
   set_setting("scrub_bytes_per_second", "100KiB/s");

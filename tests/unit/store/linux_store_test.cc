@@ -40,6 +40,14 @@ class LinuxStoreTest : public testing::Test {
       EXPECT_EQ(runtime_->run_task(store_->read_blocks(kShard, record.id, 0, 2)).value(),
                 SimulatedStore::make_blocks(record, kBlockSize));
     }
+    for (ScrubCursor cursor;
+         runtime_->run_task(store_->scrub_next_range(cursor, 50'000)).value() > 0;) {
+    }
+    EXPECT_EQ(
+        runtime_->run_task(store_->verify_blobs(kShard, {make_record(kWriteCount - 1).blobs[0]}))
+            .value(),
+        std::vector{true});
+    EXPECT_EQ(store_->find_shard(kShard.group)->incomplete_write_count, 0);
     EXPECT_EQ(store_->list_writes(kShard, {}, kWriteCount).value().size(), kKeyCount);
   }
   void truncate_index_tables() {

@@ -23,6 +23,10 @@ class StoreDiskTest : public StoreTest {
   bool has_file(const std::string& name) const {
     return std::ranges::count(disk.list_file_names(), name) > 0;
   }
+  ShardStatus get_status_after_damage_scan() {
+    run_task(store->wait_for_damage_scan(kShard.group));
+    return *store->find_shard(kShard.group);
+  }
   std::uint64_t count_unreadable_writes() {
     return std::ranges::count_if(
         store->list_writes(kShard, {}, 100).value(),
@@ -65,7 +69,7 @@ TEST_F(StoreDiskTest, BlocksOfAMissingOrTruncatedSegmentDoNotCountAfterAStart) {
     ASSERT_TRUE(
         run_task(is_removed ? directory->remove_file(kFirstSegment) : file->truncate(30'000)));
     ASSERT_TRUE(open_store());
-    const ShardStatus status = *store->find_shard(kShard.group);
+    const ShardStatus status = get_status_after_damage_scan();
     EXPECT_EQ(status.write_count, 40);
     std::uint64_t intact_count = 0;
     const std::vector<WriteSummary> writes = store->list_writes(kShard, {}, 100).value();
@@ -92,7 +96,7 @@ TEST_F(StoreDiskTest, TruncationIsDetectedAlthoughTheJournalRestoresTheEndOfTheS
   const auto file = run_task(directory->open_file(kSecondSegment, OpenMode::kExisting)).value();
   ASSERT_TRUE(run_task(file->truncate(run_task(file->get_size()).value() - 12 * kBlockSize)));
   ASSERT_TRUE(open_store());
-  const std::uint64_t incomplete_count = store->find_shard(kShard.group)->incomplete_write_count;
+  const std::uint64_t incomplete_count = get_status_after_damage_scan().incomplete_write_count;
   const std::uint64_t unreadable_count = count_unreadable_writes();
   EXPECT_GT(unreadable_count, 0);
   EXPECT_LT(unreadable_count, 12);
@@ -119,8 +123,7 @@ TEST_F(StoreDiskTest, TruncationIsDetectedAfterACrashAtAnyPointOfTheStart) {
       simulator.run_for(crash_delay);
       if (first_start) process->adopt_object(std::move(*first_start).value());
       ASSERT_TRUE(restart_store(CrashMode::kKill));
-      const std::uint64_t incomplete_count =
-          store->find_shard(kShard.group)->incomplete_write_count;
+      const std::uint64_t incomplete_count = get_status_after_damage_scan().incomplete_write_count;
       ASSERT_GT(incomplete_count, 0) << lost_size << " " << crash_delay / 1ms;
       ASSERT_EQ(incomplete_count, count_unreadable_writes())
           << lost_size << " " << crash_delay / 1ms;
@@ -138,7 +141,7 @@ TEST_F(StoreDiskTest, TruncationIsDetectedWithoutRoomToCompactTheSegment) {
   ASSERT_TRUE(run_task(file->truncate(run_task(file->get_size()).value() - 12 * kBlockSize)));
   disk.get_options().capacity_bytes = disk.get_used_bytes();
   ASSERT_TRUE(open_store());
-  const std::uint64_t incomplete_count = store->find_shard(kShard.group)->incomplete_write_count;
+  const std::uint64_t incomplete_count = get_status_after_damage_scan().incomplete_write_count;
   EXPECT_EQ(incomplete_count, 12);
   EXPECT_EQ(count_unreadable_writes(), 12);
 }

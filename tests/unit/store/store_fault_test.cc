@@ -95,6 +95,7 @@ TEST_F(StoreFaultTest, MissingSegmentMakesItsWritesIncomplete) {
   ASSERT_TRUE(run_task(directory->remove_file(kFirstSegment)));
   ASSERT_TRUE(restart_store(CrashMode::kKill));
   EXPECT_EQ(count_intact_writes(records), 0);
+  run_task(store->wait_for_damage_scan(kShard.group));
   EXPECT_EQ(store->find_shard(kShard.group)->incomplete_write_count, 3);
 }
 

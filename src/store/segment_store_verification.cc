@@ -1,0 +1,188 @@
+// The operations of SegmentStore that verify the disk.
+
+#include "store/log/segment_scanner.h"
+#include "store/segment_store.h"
+#include "store/space/compaction.h"
+
+namespace dodeca::store {
+namespace {
+
+// A hard disk needs 10 ms for this size, which is what a client's read may have to wait.
+constexpr std::uint64_t kMaxReadSize = 2 << 20;
+constexpr RowIndex kMaxRowsPerRead = kMaxReadSize / kMaxBlockSize;
+// One read covers two extents with less than this between them.
+constexpr std::uint64_t kMaxGapSize = 128 << 10;
+constexpr std::size_t kRowsPerStep = 128;  // Of the index, or records of the log.
+
+struct BlobExtent {
+  std::size_t blob_index = 0;
+  Extent extent;
+
+  std::uint64_t get_end_offset() const { return extent.offset + extent.rows.get_stored_size(); }
+};
+
+// Returns the first of the sorted `extents`, and those that one read covers with it.
+std::span<const BlobExtent> take_run(std::span<const BlobExtent> extents) {
+  const Extent& first = extents.front().extent;
+  std::size_t count = 1;
+  while (count < extents.size() && extents[count].extent.segment == first.segment &&
+         extents[count].extent.offset - extents[count - 1].get_end_offset() <= kMaxGapSize &&
+         extents[count].get_end_offset() <= first.offset + kMaxReadSize) {
+    ++count;
+  }
+  return extents.first(count);
+}
+
+// Reads again those rows of `damaged_extent` that are live, which discards them.
+Task<Status> confirm_damage(StoreContext& context, ShardId shard, BlobId blob,
+                            Extent damaged_extent) {
+  context.tables.trim_caches();
+  const ExtentList extents = co_await context.tables.run_step([&] {
+    return clip_extents(context.tables.get_entry(shard.group, blob).blob.extents,
+                        damaged_extent.rows.first_row, damaged_extent.rows.get_end_row());
+  });
+  if (!context.tables.check_shard(shard)) co_return Status();
+  for (const Extent& extent : extents) {
+    if (extent.segment != damaged_extent.segment) continue;
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await context.read_extents(shard, blob, {extent}, ReadMode::kUncached));
+  }
+  co_return Status();
+}
+
+// Advances `offset` past the records that start before `end_offset`. Returns false if damage may
+// have hidden one.
+Task<Result<bool>> verify_log_records(StoreContext& context, SegmentId segment,
+                                      std::uint64_t& offset, std::uint64_t end_offset) {
+  // Beyond the size in the index, a batch may be incomplete.
+  const std::uint64_t size = context.tables.segments.get_value(segment).size;
+  auto scanner = co_await SegmentScanner::open(
+      context.files, segment, offset, {ReadMode::kUncached, kMaxReadSize, end_offset, size});
+  DODECA_CO_RETURN_IF_ERROR(scanner);
+  for (std::size_t count = 1; offset < end_offset; ++count) {
+    const auto next = co_await scanner->read_next_record();
+    DODECA_CO_RETURN_IF_ERROR(next);
+    offset = *next ? scanner->get_offset() : size;
+    if (!*next) break;
+    const LogRecord& record = (*next)->record;
+    const auto blocks = co_await scanner->verify_blocks(**next);
+    DODECA_CO_RETURN_IF_ERROR(blocks);
+    for (const Extent& extent : blocks->damaged_extents) {
+      DODECA_CO_RETURN_IF_ERROR(
+          co_await confirm_damage(context, record.shard, *record.find_id(), extent));
+    }
+    if (count % kRowsPerStep == 0) co_await context.runtime.yield_to_event_loop();
+  }
+  co_return scanner->get_skipped_bytes() == 0 && scanner->get_file_size() == size;
+}
+
+// Reads rows of the index from `key` on, which verifies their checksums, and advances `key`.
+// Returns their bytes.
+Task<std::uint64_t> verify_index_rows(IndexTables& tables, std::string& key) {
+  const KeyRange range(key, "\xff");
+  co_return co_await tables.run_step([&] {
+    std::uint64_t size = 0;
+    IndexReader::Cursor cursor(tables.reader, range);
+    for (std::size_t count = 0; count < kRowsPerStep && cursor.is_valid();
+         ++count, cursor.advance()) {
+      size += cursor.get_key().size() + cursor.get_value().size();
+      key = get_next_key(cursor.get_key());
+    }
+    return size;
+  });
+}
+
+}  // namespace
+
+Task<Result<std::vector<bool>>> SegmentStore::verify_blobs(ShardId shard,
+                                                           std::vector<BlobReference> blobs) {
+  std::vector<BlobExtent> extents;
+  std::vector<PinnedExtents> pins;
+  for (std::size_t index = 0; index < blobs.size(); ++index) {
+    if (index % kRowsPerStep == kRowsPerStep - 1) co_await context_.runtime.yield_to_event_loop();
+    const auto stored_extents = co_await tables_.run_step(
+        [&] { return begin_read(shard, blobs[index].id, 0, get_row_count(blobs[index].size)); });
+    DODECA_CO_RETURN_IF_ERROR(stored_extents);
+    pins.push_back(context_.retained_blobs.pin_extents(*stored_extents));
+    for (const Extent& extent : *stored_extents) {
+      const std::uint64_t end_row = extent.rows.get_end_row();
+      for (std::uint64_t row = extent.rows.first_row; row < end_row; row += kMaxRowsPerRead) {
+        extents.push_back({index, extent.get_slice(row, std::min(end_row, row + kMaxRowsPerRead))});
+      }
+    }
+  }
+  std::ranges::sort(extents, {}, [](const BlobExtent& item) {
+    return std::pair(item.extent.segment, item.extent.offset);
+  });
+  std::vector<RowIndex> intact_row_counts(blobs.size());
+  for (std::span<const BlobExtent> remainder = extents; !remainder.empty();) {
+    const std::span<const BlobExtent> run = take_run(remainder);
+    remainder = remainder.subspan(run.size());
+    const Extent& first = run.front().extent;
+    const std::uint64_t size = run.back().get_end_offset() - first.offset;
+    const Result<Buffer> bytes = co_await context_.read_uncached(first.segment, first.offset, size);
+    DODECA_CO_RETURN_IF_ERROR(bytes);
+    for (const auto& [index, extent] : run) {
+      const BlobId& blob = blobs[index].id;
+      const std::uint64_t offset = std::min(extent.offset - first.offset, bytes->size());
+      Result<std::vector<Block>> blocks =
+          decode_extent(blob, shard.slot, extent, bytes->get_slice(offset, bytes->size() - offset))
+              .blocks;
+      // The failure of the run's read may belong to another extent.
+      if (blocks->size() < extent.rows.row_count)
+        blocks = co_await context_.read_extents(shard, blob, {extent}, ReadMode::kUncached);
+      DODECA_CO_RETURN_IF_ERROR(blocks);
+      intact_row_counts[index] += blocks->size();
+    }
+  }
+  std::vector<bool> results(blobs.size());
+  for (std::size_t index = 0; index < blobs.size(); ++index) {
+    results[index] = intact_row_counts[index] == get_row_count(blobs[index].size);
+  }
+  co_return results;
+}
+
+Task<Result<std::uint64_t>> SegmentStore::scrub_next_range(ScrubCursor& cursor,
+                                                           std::uint64_t size) {
+  DODECA_CO_RETURN_IF_ERROR(context_.failure.get_status());
+  if (cursor.segment == 0)
+    cursor.last_log_segment = to_integer(tables_.index_header.position.segment);
+  const auto& segments = tables_.segments.get_values();
+  auto position = segments.lower_bound(SegmentId{cursor.segment});
+  while (position != segments.end() &&
+         (position->first > SegmentId{cursor.last_log_segment} ||
+          position->second.live_bytes == 0 ||
+          position->second.size <=
+              (position->first == SegmentId{cursor.segment} ? cursor.offset : 0))) {
+    ++position;
+  }
+  if (position == segments.end()) {
+    cursor.segment = UINT64_MAX;
+    co_await context_.runtime.yield_to_event_loop();
+    const std::uint64_t index_bytes = co_await verify_index_rows(tables_, cursor.index_key);
+    if (index_bytes == 0) cursor = {};
+    co_return index_bytes;
+  }
+  const auto [segment, entry] = *position;
+  if (std::exchange(cursor.segment, to_integer(segment)) != to_integer(segment)) cursor.offset = 0;
+  const std::uint64_t first_offset = cursor.offset;
+  const auto is_readable = co_await verify_log_records(context_, segment, cursor.offset,
+                                                       std::min(entry.size, first_offset + size));
+  if (!is_readable.value_or(false) && tables_.segments.get_value(segment).live_bytes > 0) {
+    DODECA_CO_RETURN_IF_ERROR(context_.files.verify_directory());
+    if (has_error_code(is_readable, ErrorCode::kUnavailable))
+      co_return Failure(is_readable.error());
+    // Only the index knows all blocks of this segment. Its compaction restores the lost records.
+    context_.segments_to_rewrite.insert(segment);
+    DODECA_CO_RETURN_IF_ERROR(co_await discard_lost_blocks(context_, *log_, segment));
+    context_.request_reclamation();
+  }
+  if (!is_readable.value_or(false)) cursor.offset = std::max(cursor.offset, entry.size);
+  co_return cursor.offset - first_offset;
+}
+
+Task<> SegmentStore::wait_for_damage_scan(GroupId group) {
+  while (context_.is_damage_scan_pending(group)) co_await context_.damage_scan_advanced.wait();
+}
+
+}  // namespace dodeca::store

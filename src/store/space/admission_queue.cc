@@ -1,0 +1,143 @@
+#include "store/space/admission_queue.h"
+
+#include "common/rare_path.h"
+
+namespace dodeca::store {
+namespace {
+
+constexpr Duration kMaxWaitDuration = 3s;
+
+// Empty for shard records, which are few and must succeed on a full disk.
+std::optional<SpaceClass> classify_record(const LogRecord& record, WritePriority priority) {
+  if (record.find_id() == nullptr) return std::nullopt;
+  if (!record.runs.empty()) {
+    return priority == WritePriority::kBackground ? SpaceClass::kRepairBlocks
+                                                  : SpaceClass::kClientBlocks;
+  }
+  const auto* mutation = std::get_if<WriteMutation>(&record.mutation);
+  if (mutation == nullptr) return SpaceClass::kMetadata;
+  const WriteRecord& write = mutation->write;
+  if (write.version)
+    return write.version->is_tombstone ? SpaceClass::kDeletion : SpaceClass::kMetadata;
+  // An empty object starts here, so the stage is refused before any commit is.
+  return write.is_staged_deletion ? SpaceClass::kDeletion : SpaceClass::kRepairBlocks;
+}
+
+// Whether `record`, which has no blocks, supersedes or advances a stored write, so that it adds no
+// live bytes in the end. That covers the deletion of an object and a read's write-back.
+bool replaces_stored_write(IndexTables& tables, const LogRecord& record) {
+  const auto* mutation = std::get_if<WriteMutation>(&record.mutation);
+  return mutation != nullptr &&
+         !tables.object_keys.get_value(make_object_key(mutation->write.key, record.shard.group))
+              .is_empty();
+}
+
+}  // namespace
+
+Future<Result<MutationResult>> make_completed_mutation(Result<MutationResult> result) {
+  Future<Result<MutationResult>> mutation;
+  mutation.set_value(std::move(result));
+  return mutation;
+}
+
+AdmissionQueue::AdmissionQueue(StoreContext& context, LogWriter& log)
+    : context_(context), log_(log) {
+  tasks_.spawn(run_admissions());
+}
+
+Future<Result<MutationResult>> AdmissionQueue::submit_record(LogRecord&& record,
+                                                             EncodedRecord encoded,
+                                                             WritePriority priority) {
+  Status status;
+  const auto check = [&] { status = check_space(record, encoded.total_size, priority); };
+  const bool is_decided = context_.tables.reader.try_step(std::ref(check));
+  if (is_decided && has_error_code(status, ErrorCode::kNoSpace))
+    return make_completed_mutation(Failure(status.error()));
+  if (is_decided && status && queue_.empty()) {
+    auto mutation = log_.append_record(std::move(record), std::move(encoded), priority);
+    return priority == WritePriority::kStreamed ? make_completed_mutation(MutationResult())
+                                                : mutation;
+  }
+  count_rare_path("a record waits for reclamation");
+  waiting_bytes_ += encoded.total_size;
+  queue_.push_back({std::move(record),
+                    std::move(encoded),
+                    priority == WritePriority::kStreamed ? WritePriority::kClient : priority,
+                    context_.runtime.get_time() + kMaxWaitDuration,
+                    {}});
+  record_added_.notify_all();
+  return queue_.back().result;
+}
+
+Task<> AdmissionQueue::wait_for_queued_records() {
+  const std::uint64_t end_count = taken_count_ + queue_.size();
+  while (taken_count_ < end_count) co_await record_taken_.wait();
+  co_await log_.wait_for_queued_records();
+}
+
+void AdmissionQueue::close() {
+  tasks_.cancel_all();
+  while (!queue_.empty()) {
+    take_first_record().result.set_value(
+        make_error(ErrorCode::kUnavailable, "the store is closed"));
+  }
+}
+
+Status AdmissionQueue::check_space(const LogRecord& record, std::uint64_t size,
+                                   WritePriority priority) {
+  const std::optional<SpaceClass> space_class = classify_record(record, priority);
+  if (!space_class) return {};
+  const std::uint64_t used_bytes = context_.get_used_bytes() +
+                                   log_.get_queued_bytes(WritePriority::kClient) +
+                                   log_.get_queued_bytes(WritePriority::kBackground);
+  const auto has_room = [&](std::uint64_t limit) {
+    return used_bytes + size <= limit && !context_.tables.is_write_back_blocked();
+  };
+  const SpaceBudget& budget = context_.budget;
+  std::uint64_t limit = budget.get_limit(*space_class);
+  if (has_room(limit)) return {};
+  context_.request_reclamation();
+  if (*space_class <= SpaceClass::kMetadata && replaces_stored_write(context_.tables, record)) {
+    limit = context_.is_reclaiming ? budget.get_limit(SpaceClass::kDeletion)
+                                   : budget.get_file_system_limit();
+    if (has_room(limit)) return {};
+  }
+  return make_error(context_.is_reclaiming ? ErrorCode::kOverloaded : ErrorCode::kNoSpace,
+                    "disk is full: used_bytes={} record_size={} limit={} is_reclaiming={}",
+                    used_bytes, size, limit, context_.is_reclaiming);
+}
+
+AdmissionQueue::WaitingRecord AdmissionQueue::take_first_record() {
+  WaitingRecord waiting = std::move(queue_.front());
+  queue_.pop_front();
+  DODECA_CHECK(waiting_bytes_ >= waiting.encoded.total_size);
+  waiting_bytes_ -= waiting.encoded.total_size;
+  ++taken_count_;
+  record_taken_.notify_all();
+  return waiting;
+}
+
+Task<> AdmissionQueue::run_admissions() {
+  while (true) {
+    while (queue_.empty()) co_await record_added_.wait();
+    const WaitingRecord& first = queue_.front();
+    const Status status = co_await context_.tables.run_step(
+        [&] { return check_space(first.record, first.encoded.total_size, first.priority); });
+    if (has_error_code(status, ErrorCode::kOverloaded) &&
+        context_.runtime.get_time() < first.deadline) {
+      co_await context_.reclamation_advanced.wait_until(context_.runtime, first.deadline);
+      continue;
+    }
+    WaitingRecord waiting = take_first_record();
+    if (!status) {
+      waiting.result.set_value(Failure(status.error()));
+      continue;
+    }
+    log_.append_record(std::move(waiting.record), std::move(waiting.encoded), waiting.priority)
+        .set_callback([result = waiting.result](Result<MutationResult> outcome) {
+          result.set_value(std::move(outcome));
+        });
+  }
+}
+
+}  // namespace dodeca::store
