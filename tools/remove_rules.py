@@ -1,6 +1,6 @@
 """Removes one protocol rule at a time from a copy of the sources, and runs the cluster simulation.
 
-Exits with status 1 unless the random seeds detect every removal. The copy is in build/remove-rules.
+Exits with status 1 unless a test detects every removal. The copy is in build/remove-rules.
 """
 
 import argparse
@@ -21,7 +21,15 @@ class Removal:
     path: str
     old_text: str  # Every occurrence is replaced.
     new_text: str  # "{}" stands for `old_text`.
+    # The directed scenarios that must detect it, if the random seeds reach the rule too rarely.
+    scenario_filter: str = ""
 
+
+FEEDS = "src/object/cache/announcement_feeds.cc"
+WITNESS = "src/object/cache/witness_validator.cc"
+READ = "src/object/read/quorum_read.cc"
+WRITE = "src/object/write/quorum_write.cc"
+WITNESS_SERVICE = "src/monitor/services/witness_service.cc"
 
 REMOVALS = {
     "fence": Removal(
@@ -32,16 +40,59 @@ REMOVALS = {
         "if (const SlotSet slots = find_barrier_sources(shard);",
         "shard.completed_barrier_epoch = epoch; co_return Status(); {}",
     ),
-    "probe": Removal(
-        "src/object/write/quorum_write.cc", "DODECA_CO_RETURN_IF_ERROR(co_await probe_result_);", ""
-    ),
-    "write-back": Removal("src/object/read/quorum_read.cc", "if (needs_write_back)", "if (false)"),
+    "probe": Removal(WRITE, "DODECA_CO_RETURN_IF_ERROR(co_await probe_result_);", ""),
+    "write-back": Removal(READ, "if (needs_write_back)", "if (false)"),
     "sync": Removal(
         "src/node/reconciliation/reconciler.cc",
         "DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_records(",
         "if (!table_.has_synced_as_owner(shard)) {}",
     ),
     "verification": Removal("src/node/reconciliation/reconciler.cc", "else if (is_complete)", "else"),
+    "announcement": Removal(WRITE, "(deadline, compute_key_hash(record_.key))", "(deadline)"),
+    "announcement-order": Removal(
+        WRITE, "== kAnnouncementQuorum", "{} - 1", "*ValidationDuringTheStage*"
+    ),
+    "staged-write": Removal(READ, "if (!latest->has_staged_writes)", "", "*ValidationDuringTheStage*"),
+    "clean-mark": Removal(
+        READ,
+        "(*record, mark)",
+        "(*record, cache.get_feeds().make_clean_mark(*context.connection.get_map()))",
+        "*WriteDuringAValidation*",
+    ),
+    "dirty": Removal(FEEDS, "get_announcement_time(read.key_hash) >= read.mark.time", "false"),
+    "feed-start": Removal(
+        FEEDS, "if (feed.start_time > read.mark.time) continue;", "", "*RestartedMonitorDoesNot*"
+    ),
+    "feed-process": Removal(
+        FEEDS,
+        ".start_time = now",
+        ".start_time = std::min(feed->start_time, now)",
+        "*RestartedMonitorDoesNot*",
+    ),
+    "feed-gap": Removal(
+        FEEDS, " || first.position > feed->cursor.position", "", "*DroppedAnnouncement*"
+    ),
+    "feed-majority": Removal(
+        FEEDS, "feeds_.size() / 2 + 1", "feeds_.size() / 2", "*RestartedMonitorDoesNot*"
+    ),
+    "round-after-read": Removal(FEEDS, "= *read.start_time;", "= 0;"),
+    "voter-confirmation": Removal(
+        WITNESS_SERVICE,
+        "map->header.witness_epoch <= request.witness_epoch",
+        "true",
+        "*QuorumOfFormerVoters*",
+    ),
+    "unapplied-entries": Removal(
+        WITNESS_SERVICE, "if (commands->empty())", "", "*WitnessDoesNotConfirmReplacedOwners"
+    ),
+    "seal-check": Removal(WITNESS, "!state.is_unsealed ||", "", "*OldMajorityValidatesNo*"),
+    "seal": Removal(WITNESS, " && !response.is_sealed", "", "*SealedOwnersFail*"),
+    "witness-fence": Removal(
+        "src/map/map_changes.cc", "map.header.fence_epoch = ", "", "*CannotAnnounceToFormerVoters"
+    ),
+    "witness-upgrade": Removal(
+        "src/monitor/state/commands.cc", "advance_witness_epoch(state.map);", "", "*WitnessUpgrade*"
+    ),
 }
 
 
@@ -59,30 +110,36 @@ def apply_removal(removal: Removal, source: str) -> str:
     return source.replace(removal.old_text, removal.new_text.format(removal.old_text))
 
 
-def find_violations(seed_count: int, thread_count: int) -> list[str]:
-    """Builds the copy, and returns the message of each seed that fails."""
+def find_violations(scenario_filter: str, seed_count: int, thread_count: int) -> list[str]:
+    """Builds the copy, and returns the name of each scenario or the message of each seed that fails."""
     command = ["ninja", "--quiet", "-C", "build/release", f"-j{thread_count}", "cluster_simulation"]
     subprocess.run(command, cwd=COPY, check=True, stdout=sys.stderr)
     variables = {"DODECA_SEED_COUNT": str(seed_count), "DODECA_THREAD_COUNT": str(thread_count)}
     result = subprocess.run(
-        [COPY / "build/release/cluster_simulation", "--gtest_filter=*RandomRunTest*"],
+        [
+            COPY / "build/release/cluster_simulation",
+            f"--gtest_filter={scenario_filter or '*RandomRunTest*'}",
+        ],
         env=os.environ | variables,
         stdout=subprocess.PIPE,
         text=True,
     )
     if result.returncode < 0:
         sys.exit(f"the simulation ended with signal={-result.returncode}")
-    return re.findall(r"^seed=\d+: (.*)$", result.stdout, re.MULTILINE)
+    pattern = r"^\[  FAILED  \] ([^ ,]+).* ms\)$" if scenario_filter else r"^seed=\d+: (.*)$"
+    return re.findall(pattern, result.stdout, re.MULTILINE)
 
 
 def check_removal(name: str, seed_count: int, thread_count: int) -> bool:
     """Prints the violations by kind, and returns whether there are any."""
-    path = COPY / REMOVALS[name].path
+    removal = REMOVALS[name]
+    path = COPY / removal.path
     source = path.read_text()
-    path.write_text(apply_removal(REMOVALS[name], source))
-    violations = find_violations(seed_count, thread_count)
+    path.write_text(apply_removal(removal, source))
+    violations = find_violations(removal.scenario_filter, seed_count, thread_count)
     path.write_text(source)
-    print(f"{name}: {len(violations)} of {seed_count} seeds fail")
+    unit = "scenarios" if removal.scenario_filter else f"of {seed_count} seeds"
+    print(f"{name}: {len(violations)} {unit} fail", flush=True)
     kinds = collections.Counter(re.split(r"\w+=", message)[0] for message in violations)
     for kind, count in kinds.most_common():
         print(f"{count:8} {kind}", flush=True)

@@ -53,8 +53,9 @@ Task<> ClusterConnection::run_refresh_rounds() {
   }
 }
 
-Task<Status> ClusterConnection::probe_majority(TimePoint deadline) {
-  return majority_probe_.wait_for_majority(deadline);
+Task<Status> ClusterConnection::probe_majority(TimePoint deadline,
+                                               std::optional<KeyHash> announcement) {
+  return majority_probe_.wait_for_majority(deadline, announcement);
 }
 
 }  // namespace dodeca

@@ -22,7 +22,6 @@ class ClusterConnection {
   Runtime& get_runtime() { return runtime_; }
   RpcClient& get_rpc_client() { return rpc_client_; }
   MapHistory& get_map_history() { return map_history_; }
-  MajorityProbe& get_majority_probe() { return majority_probe_; }
   MapPointer get_map() const { return map_history_.get_map(); }
 
   // Waits for a map of at least `epoch`, which is known to be committed. If the subscription does
@@ -36,8 +35,9 @@ class ClusterConnection {
   Task<Status> fetch_recent_map(TimePoint deadline);
 
   // Succeeds when a quorum of the monitors has answered a probe that was sent after the call.
-  // Concurrent calls share a probe. Returns kNoMajority at `deadline`.
-  Task<Status> probe_majority(TimePoint deadline);
+  // Concurrent calls share a probe. Returns kNoMajority at `deadline`. The probe tells the caches
+  // of all gateways that the key of `announcement` is being written.
+  Task<Status> probe_majority(TimePoint deadline, std::optional<KeyHash> announcement = {});
 
   // Sends `request` to the leader, and repeats it after kNotLeader or a lost connection, so it must
   // be idempotent. Abandons a leader that has been replaced, also while a call is pending. Returns

@@ -13,6 +13,9 @@ inline constexpr Duration kStalledDuration = 20ms;
 // An owner that has been silent this long is no longer sent writes, which would pile up in memory.
 inline constexpr Duration kUnreachableDuration = 500ms;
 
+// A write is announced to the monitors once this many counted owners have staged it.
+inline constexpr int kAnnouncementQuorum = 7;
+
 // Holder i < kSlotCount is the owner of slot i; holder kSlotCount + i is its previous holder.
 using HolderIndex = int;
 inline constexpr int kHolderCount = 2 * kSlotCount;

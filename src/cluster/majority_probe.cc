@@ -7,13 +7,24 @@ namespace {
 
 constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kRetryDelay = 20ms;
+constexpr int kMaxPendingCount = 2;
 
 }  // namespace
 
-Task<Status> MajorityProbe::wait_for_majority(TimePoint deadline) {
+Task<Status> MajorityProbe::wait_for_majority(TimePoint deadline,
+                                              std::optional<KeyHash> announcement) {
   if (history_.get_map()->epoch == 0) co_await history_.wait_for_epoch(1, deadline);
   const TimePoint start_time = runtime_.get_time();
-  if (!co_await wait_for_probe(start_probe(deadline), deadline)) {
+  const std::uint64_t sequence_number = ++last_sequence_number_;
+  Announcement entry{{}, sequence_number, announcement.value_or(0)};
+  if (announcement) announcements_.push_back(entry);
+  last_deadline_ = std::max(last_deadline_, deadline);
+  co_await wait_for_ready_tasks();
+  send_probes();
+  while (confirmed_sequence_number_ < sequence_number && runtime_.get_time() < deadline) {
+    co_await confirmed_.wait_until(runtime_, deadline);
+  }
+  if (confirmed_sequence_number_ < sequence_number) {
     co_return make_error(ErrorCode::kNoMajority,
                          "no quorum of monitor_count={} answered the majority probe",
                          subscription_.get_monitor_addresses().size());
@@ -22,33 +33,24 @@ Task<Status> MajorityProbe::wait_for_majority(TimePoint deadline) {
   co_return Status{};
 }
 
-std::uint64_t MajorityProbe::start_probe(TimePoint deadline) {
-  ++last_sequence_number_;
-  last_deadline_ = std::max(last_deadline_, deadline);
-  send_probes();
-  return last_sequence_number_;
-}
-
-Task<bool> MajorityProbe::wait_for_probe(std::uint64_t sequence_number, TimePoint deadline) {
-  while (confirmed_sequence_number_ < sequence_number && runtime_.get_time() < deadline) {
-    co_await confirmed_.wait_until(runtime_, deadline);
-  }
-  co_return confirmed_sequence_number_ >= sequence_number;
-}
-
 void MajorityProbe::send_probes() {
   const std::uint64_t sequence_number = last_sequence_number_;
   if (confirmed_sequence_number_ == sequence_number || runtime_.get_time() >= last_deadline_)
     return;
   for (const MonitorInfo& monitor : history_.get_map()->header.monitors) {
     VoterState& voter = voters_[monitor.id];
-    if (!monitor.is_voter || voter.is_busy || voter.answered_sequence_number == sequence_number) {
+    // A voter that the quorum has overtaken must answer before it gets another probe.
+    const int max_pending_count =
+        voter.sent_sequence_number > confirmed_sequence_number_ ? kMaxPendingCount : 1;
+    if (!monitor.is_voter || voter.sent_sequence_number == sequence_number ||
+        voter.pending_count >= max_pending_count || voter.retry_timer.is_pending()) {
       continue;
     }
-    voter.is_busy = true;
-    rpc_client_.call(monitor.address, ProbeRequest{}, kProbeTimeout)
+    voter.sent_sequence_number = sequence_number;
+    ++voter.pending_count;
+    rpc_client_.prepare_call(monitor.address, make_request(voter), kProbeTimeout)
         .set_callback([this, id = monitor.id, address = monitor.address,
-                       sequence_number](Result<ProbeResponse> reply) {
+                       sequence_number](const Result<ProbeResponse>& reply) {
           handle_reply(id, sequence_number, reply);
           if (reply) {
             subscription_.request_epoch(reply->epoch, runtime_.get_time() + kProbeTimeout, address);
@@ -57,27 +59,34 @@ void MajorityProbe::send_probes() {
   }
 }
 
+// Repeats the announcements of a pending probe, because that probe may fail and this one succeed.
+ProbeRequest MajorityProbe::make_request(const VoterState& voter) const {
+  ProbeRequest request;
+  for (const Announcement& announcement : announcements_) {
+    if (announcement.sequence_number > voter.answered_sequence_number) {
+      request.announcements.push_back(announcement.key_hash);
+    }
+  }
+  return request;
+}
+
 void MajorityProbe::handle_reply(MonitorId id, std::uint64_t sequence_number,
                                  const Result<ProbeResponse>& reply) {
   VoterState& voter = voters_[id];
+  --voter.pending_count;
   const PlacementId placement_id = history_.get_map()->header.placement_id;
   // Monitors that have all started on empty disks are another group under the same ids.
   if (!reply || reply->monitor != id ||
       (reply->is_recovered && placement_id != kNoPlacement &&
        reply->placement_id != placement_id)) {
-    runtime_.start_timer(voter.retry_timer, runtime_.get_time() + kRetryDelay, [this, &voter] {
-      voter.is_busy = false;
-      send_probes();
-    });
+    voter.sent_sequence_number = 0;
+    runtime_.start_timer(voter.retry_timer, runtime_.get_time() + kRetryDelay,
+                         [this] { send_probes(); });
     return;
   }
-  voter.is_busy = false;
-  voter.answered_sequence_number = sequence_number;
+  voter.answered_sequence_number = std::max(voter.answered_sequence_number, sequence_number);
   voter.is_recovered = reply->is_recovered;
   highest_epoch_ = std::max(highest_epoch_, reply->epoch);
-  if (reply->has_unapplied_entries) {
-    unapplied_sequence_number_ = std::max(unapplied_sequence_number_, sequence_number);
-  }
   for (const auto& [other_id, other] : voters_) {
     const std::uint64_t candidate = other.answered_sequence_number;
     if (candidate <= confirmed_sequence_number_ || !has_quorum(candidate)) continue;

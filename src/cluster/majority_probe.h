@@ -4,10 +4,10 @@
 
 namespace dodeca {
 
-// Proves that a quorum of the monitors was reachable after a call began. Each call takes the next
-// sequence number, and a probe answers for the numbers taken before it was sent. Each voter has at
-// most one probe pending, so a call waits for at most two round trips to the fastest quorum, and a
-// frozen monitor accumulates no requests.
+// Proves that a quorum of the monitors was reachable after a call began, and has received its
+// announcement. Each call takes the next sequence number, and a probe answers for the numbers taken
+// before it was sent. The calls of one event-loop iteration share a probe. Each voter has only a
+// few probes pending, so a frozen monitor accumulates no requests.
 class MajorityProbe {
  public:
   // `rpc_client` must be destroyed together with the probe.
@@ -18,31 +18,27 @@ class MajorityProbe {
         history_(history),
         subscription_(subscription) {}
 
-  Task<Status> wait_for_majority(TimePoint deadline);
-  // The two steps of wait_for_majority. The first returns the sequence number, and requires a map.
-  std::uint64_t start_probe(TimePoint deadline);
-  // No probe that was sent before this call answers for the result.
-  std::uint64_t get_next_sequence_number() const { return last_sequence_number_ + 1; }
-  Task<bool> wait_for_probe(std::uint64_t sequence_number, TimePoint deadline);
-  // Returns an upper bound of the epochs that were committed before start_probe, if the replies
-  // prove one. Requires: wait_for_probe has returned true for `sequence_number`.
-  std::optional<Epoch> find_max_committed_epoch(std::uint64_t sequence_number) const {
-    if (unapplied_sequence_number_ >= sequence_number) return std::nullopt;
-    return highest_epoch_;
-  }
+  Task<Status> wait_for_majority(TimePoint deadline, std::optional<KeyHash> announcement);
   // Returns the latest time after which a quorum is known to have answered.
   std::optional<TimePoint> get_confirmed_time() const { return confirmed_time_; }
   Epoch get_highest_epoch() const { return highest_epoch_; }  // Of all replies.
 
  private:
   struct VoterState {
+    std::uint64_t sent_sequence_number = 0;  // 0 after a failure.
     std::uint64_t answered_sequence_number = 0;
     bool is_recovered = false;
-    bool is_busy = false;  // A probe or `retry_timer` is pending.
+    int pending_count = 0;
     Timer retry_timer;
+  };
+  // Lives in the frame of its call.
+  struct Announcement : UnlinkingListHook {
+    std::uint64_t sequence_number = 0;
+    KeyHash key_hash = 0;
   };
 
   void send_probes();
+  ProbeRequest make_request(const VoterState& voter) const;
   void handle_reply(MonitorId id, std::uint64_t sequence_number,
                     const Result<ProbeResponse>& reply);
   bool has_quorum(std::uint64_t sequence_number);
@@ -54,7 +50,7 @@ class MajorityProbe {
   std::map<MonitorId, VoterState> voters_;
   std::uint64_t last_sequence_number_ = 0;
   std::uint64_t confirmed_sequence_number_ = 0;
-  std::uint64_t unapplied_sequence_number_ = 0;  // The highest with has_unapplied_entries.
+  UnlinkingList<Announcement> announcements_;
   TimePoint last_deadline_;
   std::optional<TimePoint> confirmed_time_;
   Epoch highest_epoch_ = 0;

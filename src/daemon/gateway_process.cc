@@ -71,6 +71,7 @@ class GatewayThread {
     const std::unique_ptr<CallRelay> relay = connections_.create_relay(*runtime);
     GatewayOptions options = options_.gateway;
     options.connection.relay = relay.get();
+    options.post_callback = std::bind_front(&LinuxRuntime::post_callback, runtime.get());
     Gateway gateway(*runtime, std::move(listener), std::move(options));
     TaskScope tasks;
     gateway_ = &gateway;
@@ -193,6 +194,11 @@ class GatewayProcess {
     const std::shared_ptr<ObjectCache>& cache = options_.gateway.cache;
     writer.add_gauge("dodeca_gateway_cache_bytes", "Bytes in the object cache.",
                      cache ? cache->get_used_bytes() : 0);
+    for (std::size_t index = 0; index < kCacheOutcomeNames.size(); ++index) {
+      writer.add_counter("dodeca_gateway_cache_reads_total", "Reads that used the object cache.",
+                         cache ? cache->get_read_count(CacheOutcome(index)) : 0,
+                         {{"outcome", kCacheOutcomeNames[index]}});
+    }
     co_return Status{};
   }
 

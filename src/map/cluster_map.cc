@@ -6,6 +6,13 @@
 #include <algorithm>
 
 namespace dodeca {
+namespace {
+
+std::uint64_t compute_long_key_hash(const ObjectKey& key) {
+  return XXH3_64bits_withSeed(key.name.data(), key.name.size(), to_integer(key.bucket));
+}
+
+}  // namespace
 
 std::optional<NodeId> find_node_by_name(const ClusterMap& map, std::string_view name) {
   const auto node = std::ranges::find_if(map.nodes, [&](const NodeInfo& candidate) {
@@ -22,10 +29,12 @@ std::string find_bucket_name(const ClusterMap& map, BucketId id) {
   return "#" + std::to_string(to_integer(id));
 }
 
+KeyHash compute_key_hash(const ObjectKey& key) {
+  return static_cast<KeyHash>(compute_long_key_hash(key));
+}
+
 GroupId get_group_of_key(const ClusterMap& map, const ObjectKey& key) {
-  const std::uint64_t hash =
-      XXH3_64bits_withSeed(key.name.data(), key.name.size(), to_integer(key.bucket));
-  return GroupId((hash >> 32) * map.groups.size() >> 32);
+  return GroupId((compute_long_key_hash(key) >> 32) * map.groups.size() >> 32);
 }
 
 Epoch get_changed_epoch(const ClusterMap& map, GroupId group) {
@@ -37,6 +46,11 @@ Epoch get_changed_epoch(const ClusterMap& map, GroupId group) {
     }
   }
   return epoch;
+}
+
+Epoch get_ownership_epoch(const ClusterMap& map, GroupId group) {
+  return std::ranges::max(map.get_group(group).slots, {}, &SlotAssignment::ownership_epoch)
+      .ownership_epoch;
 }
 
 }  // namespace dodeca

@@ -147,6 +147,9 @@ struct MapHeader {
   // when the last one was added.
   std::vector<EpochAge> epoch_ages;
   FeatureVersion feature_version = kFeatureVersion1;
+  // The last epoch that changed the monitors to which writes are announced, or made announcements
+  // mandatory. See advance_witness_epoch.
+  Epoch witness_epoch = 0;
 
   Epoch get_last_aged_epoch() const { return epoch_ages.empty() ? 0 : epoch_ages.back().epoch; }
   bool operator==(const MapHeader&) const = default;
@@ -226,6 +229,10 @@ std::optional<NodeId> find_node_by_name(const ClusterMap& map, std::string_view 
 // Returns "#ID" for an unknown bucket.
 std::string find_bucket_name(const ClusterMap& map, BucketId id);
 
+// Identifies a key in the announcement of a write. Its value is part of the wire protocol.
+using KeyHash = std::uint32_t;
+KeyHash compute_key_hash(const ObjectKey& key);
+
 // Requires: the map has groups. Uses the high bits of the hash, so that a group can be split.
 GroupId get_group_of_key(const ClusterMap& map, const ObjectKey& key);
 
@@ -233,5 +240,8 @@ GroupId get_group_of_key(const ClusterMap& map, const ObjectKey& key);
 // registered the start of a holder. It never decreases. Deriving it from the nodes keeps the delta
 // of a restart or a lease proportional to the nodes involved, not to their groups.
 Epoch get_changed_epoch(const ClusterMap& map, GroupId group);
+
+// Returns the last epoch that changed an owner of `group`.
+Epoch get_ownership_epoch(const ClusterMap& map, GroupId group);
 
 }  // namespace dodeca

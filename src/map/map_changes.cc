@@ -48,4 +48,9 @@ void set_barrier(ClusterMap& map, std::optional<Barrier> barrier) {
   fence_barrier_groups(map);
 }
 
+void advance_witness_epoch(ClusterMap& map) {
+  if (map.header.feature_version < kFeatureVersion2) return;
+  map.header.witness_epoch = map.header.fence_epoch = map.epoch;
+}
+
 }  // namespace dodeca

@@ -18,4 +18,8 @@ void set_lease(ClusterMap& map, NodeId node, std::optional<Lease> lease);
 // groups that no fence_epoch covers.
 void set_barrier(ClusterMap& map, std::optional<Barrier> barrier);
 
+// Makes every cached version dirty, and fences the stages that were sent under earlier maps. Has no
+// effect below kFeatureVersion2.
+void advance_witness_epoch(ClusterMap& map);
+
 }  // namespace dodeca

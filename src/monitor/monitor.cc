@@ -11,6 +11,7 @@
 #include "monitor/services/monitor_group_service.h"
 #include "monitor/services/topology_service.h"
 #include "monitor/services/upgrade_service.h"
+#include "monitor/services/witness_service.h"
 #include "monitor/state_comparison.h"
 #include "monitor/status/monitor_metrics.h"
 #include "rpc/handler_registration.h"
@@ -65,7 +66,13 @@ class MonitorServer {
       return map_history_.serve_request(request, context_.changed,
                                         [this] { return check_leader_is_known(); });
     });
-    server_.register_handler<ProbeRequest>(scope_, [this](ProbeRequest) { return serve_probe(); });
+    server_.register_handler<ProbeRequest>(scope_, [this](const ProbeRequest& request) {
+      witness_service_.record_announcements(request.announcements);
+      return serve_probe();
+    });
+    server_.register_handler<PollFeedRequest>(scope_, [this](PollFeedRequest request) {
+      return witness_service_.handle_request(request);
+    });
     server_.register_handler<GetBackupRequest>(scope_,
                                                [this](GetBackupRequest) { return serve_backup(); });
     server_.register_handler<GetOverviewRequest>(
@@ -142,6 +149,7 @@ class MonitorServer {
   MonitorGroupService monitor_group_service_{context_};
   CatalogService catalog_service_{context_};
   UpgradeService upgrade_service_;
+  WitnessService witness_service_{context_, options_.id, options_.announcement_capacity};
   TaskScope scope_;
 };
 

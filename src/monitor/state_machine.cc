@@ -1,5 +1,6 @@
 #include "monitor/state_machine.h"
 
+#include "map/map_changes.h"
 #include "map/map_delta.h"
 #include "monitor/state/event_history.h"
 
@@ -28,6 +29,7 @@ void MonitorStateMachine::apply_membership(const std::vector<RaftMember>& member
   }
   if (monitors == state_.map.header.monitors) return;
   ++state_.map.epoch;
+  advance_witness_epoch(state_.map);
   record_monitor_events(std::exchange(state_.map.header.monitors, std::move(monitors)), state_);
   publish_state();
 }

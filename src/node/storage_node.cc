@@ -25,9 +25,9 @@ class StorageNodeImplementation : public StorageNode {
                     {options.credentials, options.monitor_addresses, options.listen_address.host}),
         map_archive_(connection_, directory, archive_content),
         feature_upgrade_(*server_, connection_, *store_, map_archive_),
-        recovery_service_(*server_, connection_.get_map_history(), map_archive_, options.name,
-                          store_->get_identity().disk_id),
         table_(connection_, *store_, map_archive_),
+        recovery_service_(*server_, connection_.get_map_history(), map_archive_, table_,
+                          options.name, store_->get_identity().disk_id),
         puller_(connection_, *store_, table_),
         repairer_(connection_, *store_, table_),
         reconciler_(connection_, *store_, table_, puller_, repairer_),
@@ -91,8 +91,8 @@ class StorageNodeImplementation : public StorageNode {
   ClusterConnection connection_;
   MapArchive map_archive_;
   NodeFeatureUpgrade feature_upgrade_;
-  RecoveryService recovery_service_;
   ShardTable table_;
+  RecoveryService recovery_service_;
   RecordPuller puller_;
   PieceRepairer repairer_;
   Reconciler reconciler_;

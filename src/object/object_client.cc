@@ -13,8 +13,11 @@ namespace {
 class QuorumClient final : public ObjectClient {
  public:
   QuorumClient(ClusterConnection& connection, ObjectClientOptions options)
-      : context_{connection, std::move(options.cache), {connection, options.min_probe_concurrency}},
-        mark_policy_(options.mark_policy) {}
+      : context_{connection, std::move(options.cache)}, mark_policy_(options.mark_policy) {
+    if (context_.cache) {
+      context_.witness.emplace(connection, context_.cache->get_feeds(), std::move(options.witness));
+    }
+  }
 
   std::unique_ptr<ObjectWriter> begin_write(ObjectKey key) override {
     if (context_.cache && key.kind == KeyKind::kObject) {

@@ -9,6 +9,7 @@
 
 #include "cluster/cluster_connection.h"
 #include "object/cache/object_cache.h"
+#include "object/cache/witness_validator.h"
 #include "protocol/multipart_protocol.h"
 
 namespace dodeca {
@@ -44,8 +45,8 @@ enum class DeletionMarkPolicy : std::uint8_t {
 
 struct ObjectClientOptions {
   DeletionMarkPolicy mark_policy = DeletionMarkPolicy::kWait;
-  std::shared_ptr<ObjectCache> cache;        // May be null. Clients of one cluster can share it.
-  std::optional<int> min_probe_concurrency;  // See VersionValidator.
+  std::shared_ptr<ObjectCache> cache;  // May be null. Clients of one cluster can share it.
+  WitnessOptions witness;
 };
 
 // Thread-confined. It must outlive its readers and writers.

@@ -76,6 +76,10 @@ enum class MethodId : std::uint16_t {
   kGetFeatureSupport = 121,
   kGetStateHash = 122,
   kImportKey = 123,
+
+  // Validation of cached reads.
+  kPollFeed = 190,
+  kCheckSeal = 191,
 };
 
 // Lets fmt print the number.

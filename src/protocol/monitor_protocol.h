@@ -32,15 +32,16 @@ struct ProbeResponse {
   Epoch epoch = 0;
   std::optional<Address> leader;
   PlacementId placement_id = kNoPlacement;
-  bool has_unapplied_entries = false;  // One of them may be a committed map above `epoch`.
+  bool has_unapplied_entries = false;  // Only gateways of release 0.1 read it.
   std::string version;                 // Of the release.
 };
 
 // Served by every monitor from memory: the majority probe, and the discovery of the leader.
 struct ProbeRequest {
   static constexpr MethodId kMethod = MethodId::kProbe;
-  static constexpr bool kIsRelayed = true;
   using Response = ProbeResponse;
+
+  std::vector<KeyHash> announcements;  // Of the writes that wait for this probe.
 };
 
 struct EpochResponse {

@@ -90,6 +90,23 @@ class Driver final : public RaftNode {
             .applied_index = core_.get_applied_index()};
   }
 
+  std::optional<std::vector<Buffer>> list_unapplied_commands(
+      std::size_t max_entry_count) const override {
+    const Log& log = core_.get_log();
+    const LogIndex applied_index = core_.get_applied_index();
+    if (failure_ || applied_index < log.get_snapshot_index() ||
+        applied_index < log.get_membership_index() ||
+        log.get_last_index() - applied_index > max_entry_count) {
+      return std::nullopt;
+    }
+    std::vector<Buffer> commands;
+    for (LogIndex index = applied_index + 1; index <= log.get_last_index(); ++index) {
+      const auto* command = std::get_if<Buffer>(&log.get_entry(index).payload);
+      if (command != nullptr) commands.push_back(*command);
+    }
+    return commands;
+  }
+
   std::vector<MonitorId> list_active_members(std::uint64_t min_round) const override {
     return failure_ ? std::vector<MonitorId>() : core_.get_active_voters(min_round);
   }

@@ -74,6 +74,10 @@ class RaftNode {
   virtual Task<Status> remove_member(MonitorId id) = 0;
 
   virtual RaftStatus get_status() const = 0;
+  // Returns the commands that the log holds and the state machine lacks. Returns nothing if it
+  // lacks more than `max_entry_count` entries, a membership or a snapshot.
+  virtual std::optional<std::vector<Buffer>> list_unapplied_commands(
+      std::size_t max_entry_count) const = 0;
   // Returns the active members that have replied in `min_round` or later.
   virtual std::vector<MonitorId> list_active_members(std::uint64_t min_round) const = 0;
   // Completes when a disk error or a failed command has stopped this member.

@@ -14,9 +14,9 @@ constexpr Duration kHealthProbeTimeout = 1s;
 
 class ClusterBackend final : public s3::Backend {
  public:
-  ClusterBackend(Runtime& runtime, ConnectionOptions options, std::shared_ptr<ObjectCache> cache)
+  ClusterBackend(Runtime& runtime, ConnectionOptions options, ObjectClientOptions client_options)
       : connection_(runtime, std::move(options)),
-        client_(ObjectClient::create(connection_, {.cache = std::move(cache)})) {
+        client_(ObjectClient::create(connection_, std::move(client_options))) {
     tasks_.spawn(run_upload_expiry(connection_, *client_));
   }
 
@@ -56,7 +56,9 @@ class ClusterBackend final : public s3::Backend {
 
 struct Gateway::Components {
   Components(Runtime& runtime, std::unique_ptr<Listener> listener, GatewayOptions options)
-      : backend(runtime, std::move(options.connection), std::move(options.cache)),
+      : backend(runtime, std::move(options.connection),
+                {.cache = std::move(options.cache),
+                 .witness = {.post_callback = std::move(options.post_callback)}}),
         service(runtime, backend, std::move(options.region), options.max_buffered_bytes),
         server(runtime, std::move(listener), service, options.max_connection_count) {
     service.set_domains(std::move(options.domains));

@@ -14,7 +14,9 @@ struct GatewayOptions {
   std::string region = "us-east-1";
   std::vector<std::string> domains;    // See parse_host_bucket.
   std::shared_ptr<ObjectCache> cache;  // Shared by the threads. May be null.
-  std::string name;                    // In `dodeca status`.
+  // See WitnessOptions. Required if threads share `cache`.
+  std::function<void(std::function<void()>)> post_callback;
+  std::string name;  // In `dodeca status`.
   // Both limits apply to one Gateway, that is, to one thread.
   std::size_t max_connection_count = 4096;
   std::size_t max_buffered_bytes = 1 << 30;

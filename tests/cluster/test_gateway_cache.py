@@ -1,5 +1,12 @@
 """Gateways with their caches on: a cached object is served only while it is the latest."""
 
+import itertools
+import json
+from pathlib import Path
+
+from harness.cluster import wait_until
+from harness.load import LoadOptions, count_failed_requests, start_load
+from support.monitoring import MonitoringClient
 from support.objects import KIB, MIB, ObjectSet, capture_error
 from support.observed_cluster import ClusterFactory
 from support.recorded_load import record_load
@@ -50,3 +57,33 @@ def test_caching_gateways_are_linearizable_during_faults_and_a_rebalance(
         cluster.wait_until_rebalanced()
         load.wait_for_writes(300)
     cluster.verify_full_redundancy()
+
+
+def test_threads_of_two_gateways_validate_concurrent_reads_at_the_monitors(
+    start_cluster: ClusterFactory, tmp_path: Path
+) -> None:
+    cluster = start_cluster("--gateways=2", "--gateway-threads=3", uses_cache=True)
+    workload_path = tmp_path / "hot-keys.json"
+    workload = {
+        "name": "hot-keys",
+        "object_count": 200,
+        "key_pattern": "{index}",
+        "sizes": [{"min": KIB, "max": 4 * KIB, "weight": 1}],
+        "zipf": 0.9,
+        "mix": {"get": 90, "head": 5, "overwrite": 4, "delete": 1},
+        "range_bytes": KIB,
+        "connections": 64,
+        "duration_s": 2,
+    }
+    workload_path.write_text(json.dumps(workload))
+    monitoring = MonitoringClient(cluster)
+    seeds = itertools.count(1)
+
+    def has_validated_at_monitors() -> bool:
+        seed = next(seeds)
+        with start_load(cluster, LoadOptions(workload_path, f"load{seed}", seed)) as load:
+            assert count_failed_requests(load.wait_for_report()) == 0
+        series = 'dodeca_gateway_cache_reads_total{outcome="validated_by_monitors"}'
+        return all(monitoring.fetch_metrics(name)[series] >= 100 for name in ("gw1", "gw2"))
+
+    wait_until(has_validated_at_monitors, "both gateways have validated reads at the monitors")

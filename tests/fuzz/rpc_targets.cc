@@ -5,6 +5,7 @@
 #include "protocol/list_protocol.h"
 #include "protocol/reconciliation_protocol.h"
 #include "protocol/recovery_protocol.h"
+#include "protocol/witness_protocol.h"
 #include "raft/message.h"
 #include "rpc/handshake.h"
 #include "simulation/cluster/simulated_cluster.h"
@@ -147,9 +148,10 @@ Inputs make_node_seeds() {
   return encode_requests(
       PutBlocksRequest{header, kSampleWriteId, map.epoch, {make_sample_block()}},
       PutWriteRequest{header, make_sample_record(map.epoch), {make_sample_block()}, true},
-      GetTagRequest{header, kSampleKey}, ReadRequest{header, kSampleKey, {}, 1},
-      GetBlocksRequest{header, kSampleWriteId, 0, 1}, LocateRequest{header, kSampleKey},
-      AuditRequest{header, kSampleWriteId}, ListRequest{map.epoch, BucketId{1}, "k", "/", "k", 10},
+      GetTagRequest{header, kSampleKey}, CheckSealRequest{header},
+      ReadRequest{header, kSampleKey, {}, 1}, GetBlocksRequest{header, kSampleWriteId, 0, 1},
+      LocateRequest{header, kSampleKey}, AuditRequest{header, kSampleWriteId},
+      ListRequest{map.epoch, BucketId{1}, "k", "/", "k", 10},
       GetSummaryRequest{header, SummaryOffer{1, 2}}, ListChildrenRequest{header},
       ListWritesRequest{header, kSampleWriteId, UINT64_MAX},
       GetPiecesRequest{header, {{kSampleWriteId, 0, 1}}, 1},
@@ -262,7 +264,8 @@ Inputs make_monitor_seeds() {
   const NodeSelector selector{{node.name}, {"r02"}};
   const Address address{make_host(99), 7000};
   return encode_requests(
-      GetMapRequest{1, 1ms}, ProbeRequest{}, GetEpochRequest{}, make_sample_registration(50),
+      GetMapRequest{1, 1ms}, ProbeRequest{{1, 2}}, PollFeedRequest{}, GetEpochRequest{},
+      make_sample_registration(50),
       HeartbeatRequest{.boot_id = node.boot_id,
                        .sequence_number = 100,
                        .map_epoch = node.catch_up_epoch,

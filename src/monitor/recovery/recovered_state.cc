@@ -1,6 +1,7 @@
 #include "monitor/recovery/recovered_state.h"
 
 #include "map/id_ranges.h"
+#include "map/map_changes.h"
 #include "map/role_index.h"
 #include "monitor/state/command_handlers.h"
 #include "protocol/limits.h"
@@ -67,6 +68,7 @@ Result<MonitorState> make_recovered_state(MonitorState base, const ClusterMap& m
   state.map.header.write_horizon = state.map.header.next_write_horizon = epoch;
   state.node_records.resize(map.nodes.size());
   DODECA_RETURN_IF_ERROR(replace_monitors(state, std::move(monitor)));
+  advance_witness_epoch(state.map);
   for (const NodeId id : get_node_ids(map)) fence_node(state, id);
   pause_rebalance(state);
   return state;

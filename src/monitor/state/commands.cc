@@ -1,5 +1,6 @@
 #include "monitor/state/commands.h"
 
+#include "map/map_changes.h"
 #include "monitor/state/command_handlers.h"
 #include "monitor/state/event_history.h"
 
@@ -37,6 +38,9 @@ BatchResult apply_batch(MonitorState& state, const CommandBatch& batch) {
   for (const Command& command : batch.commands) {
     status =
         std::visit([&](const auto& value) { return execute_command(context, value); }, command);
+  }
+  if (state.map.header.feature_version != unchanged_map.header.feature_version) {
+    advance_witness_epoch(state.map);
   }
   advance_placement(state);
   if (state.map == unchanged_map) --state.map.epoch;

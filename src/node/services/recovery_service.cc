@@ -6,9 +6,13 @@
 namespace dodeca {
 
 RecoveryService::RecoveryService(RpcServer& server, MapHistory& history, MapArchive& map_archive,
-                                 std::string name, DiskId disk_id)
-    : history_(history), map_archive_(map_archive), name_(std::move(name)), disk_id_(disk_id) {
-  register_handlers<SurveyNodeRequest, InstallMapRequest>(
+                                 ShardTable& table, std::string name, DiskId disk_id)
+    : history_(history),
+      map_archive_(map_archive),
+      table_(table),
+      name_(std::move(name)),
+      disk_id_(disk_id) {
+  register_handlers<SurveyNodeRequest, InstallMapRequest, CheckSealRequest>(
       server, tasks_, [this](auto request) { return handle_request(std::move(request)); });
 }
 
@@ -32,6 +36,14 @@ Task<Result<EmptyResponse>> RecoveryService::handle_request(InstallMapRequest re
   DODECA_CO_RETURN_IF_ERROR(history_.apply_update(request.update));
   DODECA_CO_RETURN_IF_ERROR(co_await map_archive_.persist_epoch(history_.get_map()->epoch));
   co_return EmptyResponse{};
+}
+
+Task<Result<CheckSealResponse>> RecoveryService::handle_request(CheckSealRequest request) {
+  const Result<ShardState*> shard = co_await table_.admit_request(request.header);
+  DODECA_CO_RETURN_IF_ERROR(shard);
+  // With the recovered map, the fence rejects the gateways of the old monitors.
+  co_return CheckSealResponse{.is_synced = (*shard)->is_synced,
+                              .is_sealed = history_.get_seal_epoch() > history_.get_map()->epoch};
 }
 
 }  // namespace dodeca

@@ -6,6 +6,7 @@
 
 #include "common/buffer.h"
 #include "common/write_record.h"
+#include "object/cache/announcement_feeds.h"
 
 namespace dodeca {
 
@@ -23,6 +24,7 @@ struct CacheValue {
   Buffer row;
   std::shared_ptr<const WriteRecord> record;
   int stability = 0;
+  CleanMark clean_mark;
 };
 
 // Remembers about `capacity` recent keys by a fingerprint.

@@ -9,6 +9,8 @@ constexpr std::size_t kMinPartitionBytes = 32 << 20;
 constexpr std::size_t kMaxPartitionCount = 64;
 constexpr std::uint64_t kMaxUnreadObjectSize = 64 << 10;
 constexpr RowIndex kMaxSmallBlobRowCount = 2;
+constexpr std::size_t kBytesPerAnnouncementSlot = 2 << 10;
+constexpr std::size_t kMaxAnnouncementSlotCount = 1 << 22;
 
 // Each read of a key adds 1 to its stability, and each change that a read finds subtracts
 // kChangePenalty. So a key that changes more often than every fourth read is not validated.
@@ -87,7 +89,9 @@ ObjectCache::LockedPartition::LockedPartition(std::size_t capacity_bytes)
     : table(capacity_bytes), fetched_rows(2 * capacity_bytes / kRowSize) {}
 
 ObjectCache::ObjectCache(std::size_t capacity_bytes, RowCopier copy_large_row)
-    : copy_large_row_(std::move(copy_large_row)) {
+    : copy_large_row_(std::move(copy_large_row)),
+      feeds_(
+          std::clamp(capacity_bytes / kBytesPerAnnouncementSlot, 1UL, kMaxAnnouncementSlotCount)) {
   const auto partition_count =
       std::clamp<std::size_t>(capacity_bytes / kMinPartitionBytes, 1, kMaxPartitionCount);
   while (partitions_.size() < partition_count)
@@ -101,8 +105,7 @@ CachedVersion ObjectCache::find_version(const ObjectKey& key) {
   CacheValue* value = find_version_value(partition.table, cache_key, key);
   if (value == nullptr) return {};
   value->stability = std::min(value->stability + 1, kMaxStability);
-  return {value->record, value->stability > 0,
-          partition.running_writes.contains(cache_key.get_hash())};
+  return {value->record, value->stability > 0, value->clean_mark};
 }
 
 CachedVersion ObjectCache::peek_version(const ObjectKey& key, WriteId id) {
@@ -111,7 +114,7 @@ CachedVersion ObjectCache::peek_version(const ObjectKey& key, WriteId id) {
   const std::lock_guard lock(partition.mutex);
   const CacheValue* value = find_version_value(partition.table, cache_key, key);
   if (value == nullptr) return {};
-  return {value->record, value->stability > 0,
+  return {value->record, value->stability > 0, value->clean_mark,
           find_write(partition.running_writes, cache_key, id) != partition.running_writes.end()};
 }
 
@@ -142,6 +145,17 @@ void ObjectCache::insert_version(const WriteRecord& record) {
   }
   if (old_value.record && old_value.record->blobs != record.blobs) {
     erase_first_rows(*old_value.record);
+  }
+}
+
+void ObjectCache::mark_version_clean(const WriteRecord& record, CleanMark mark) {
+  const CacheKey cache_key = make_version_key(record.key);
+  LockedPartition& partition = get_partition(cache_key);
+  const std::lock_guard lock(partition.mutex);
+  CacheValue* value = find_version_value(partition.table, cache_key, record.key);
+  if (value != nullptr && value->record->version->tag == record.version->tag &&
+      value->clean_mark.time < mark.time) {
+    value->clean_mark = mark;
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <mutex>
@@ -13,15 +14,21 @@ struct CachedVersion {
   std::shared_ptr<const WriteRecord> record;  // Null after a miss.
   // If false, the key changes so often that a validation is expected to cost more than it saves.
   bool is_stable = true;
-  bool has_running_writes = false;  // Of this gateway.
+  CleanMark clean_mark;
+  bool is_write_running = false;  // Set by peek_version only.
 };
 
+// Who has validated the cached version that a read has returned.
+enum class CacheOutcome : std::uint8_t { kMonitors, kOwners, kMiss };
+inline constexpr std::array kCacheOutcomeNames = {"validated_by_monitors", "validated_by_owners",
+                                                  "miss"};
+
 // The versions and decoded rows that the threads of one gateway share. Rows are immutable. A
-// version may be outdated, so a read must validate it: see object/cache/version_validator.h.
-// Thread-safe.
+// version may be outdated, so a read must validate it: see object/cache/version_validator.h and
+// object/cache/witness_validator.h. Thread-safe.
 class ObjectCache {
  public:
-  // Announces a write that will insert its version if it succeeds, for the lifetime of this object.
+  // Registers a write that will insert its version if it succeeds, for the lifetime of this object.
   class RunningWrite {
    public:
     RunningWrite(ObjectCache& cache, const ObjectKey& key, WriteId id);
@@ -53,6 +60,9 @@ class ObjectCache {
   // Has no effect if a higher version is cached. Requires: `record` is a live version of an object,
   // and was saved or returned by a read.
   void insert_version(const WriteRecord& record);
+  // Records that a validation, begun after `mark` was taken, has found `record` to be the latest
+  // version and no write to be staged.
+  void mark_version_clean(const WriteRecord& record, CleanMark mark);
   // Records that a read has found `record`, a result of find_version, to be outdated.
   void report_outdated_version(const WriteRecord& record);
 
@@ -66,6 +76,11 @@ class ObjectCache {
   void insert_row(const BlobReference& blob, RowIndex row, std::span<const Buffer> parts);
 
   std::size_t get_used_bytes();
+  void count_read(CacheOutcome outcome) { ++read_counts_[to_integer(outcome)]; }
+  std::uint64_t get_read_count(CacheOutcome outcome) const {
+    return read_counts_[to_integer(outcome)];
+  }
+  AnnouncementFeeds& get_feeds() { return feeds_; }
 
  private:
   struct alignas(64) LockedPartition {
@@ -84,6 +99,8 @@ class ObjectCache {
 
   const RowCopier copy_large_row_;
   std::deque<LockedPartition> partitions_;
+  AnnouncementFeeds feeds_;
+  std::array<std::atomic<std::uint64_t>, kCacheOutcomeNames.size()> read_counts_{};
 };
 
 }  // namespace dodeca

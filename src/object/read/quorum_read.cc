@@ -262,57 +262,87 @@ Task<std::shared_ptr<const WriteRecord>> wait_for_cached_version(ReadContext& co
   while (true) {
     const CachedVersion cached = context.cache->peek_version(key, tag.write_id);
     if (cached.record && cached.record->version->tag >= tag) co_return cached.record;
-    if (!cached.has_running_writes || runtime.get_time() >= deadline) co_return nullptr;
+    if (!cached.is_write_running || runtime.get_time() >= deadline) co_return nullptr;
     // The write may run on another thread.
     co_await runtime.sleep_for(kRunningWritePollInterval);
   }
 }
 
-// Returns nothing if the read needs the owners' records.
-Task<Result<std::optional<ReadResult>>> read_cached_version(ReadContext& context,
-                                                            const GroupRoute& route,
-                                                            const CachedVersion& cached,
-                                                            const ReadParameters& parameters) {
-  std::shared_ptr<const WriteRecord> record = cached.record;
-  std::optional<ReadResult> result = find_cached_bytes(*context.cache, *record, parameters.range);
-  if (!result) co_return std::nullopt;
-  const Result<std::optional<Tag>> tag =
-      co_await context.validator.find_latest_tag(route, cached, parameters.deadline);
-  DODECA_CO_RETURN_IF_ERROR(tag);
-  if (*tag != record->version->tag) {
-    record = *tag > record->version->tag
-                 ? co_await wait_for_cached_version(context, parameters.key, **tag)
+// Returns nothing if the read needs the owners' records. `result` has the bytes of `record`.
+Task<Result<std::optional<ReadResult>>> validate_at_owners(
+    ReadContext& context, const GroupRoute& route, const ReadParameters& parameters,
+    std::shared_ptr<const WriteRecord> record, std::optional<ReadResult> result) {
+  ObjectCache& cache = *context.cache;
+  const auto token = cache.get_feeds().acquire_validation_token();
+  // The validation fails if this map has another witness_epoch than that of the route.
+  const CleanMark mark = cache.get_feeds().make_clean_mark(*context.connection.get_map());
+  const Result<LatestTag> latest =
+      co_await context.validator.find_latest_tag(route, parameters.key, parameters.deadline);
+  DODECA_CO_RETURN_IF_ERROR(latest);
+  if (latest->tag != record->version->tag) {
+    record = latest->tag > record->version->tag
+                 ? co_await wait_for_cached_version(context, parameters.key, *latest->tag)
                  : nullptr;
-    result = record ? find_cached_bytes(*context.cache, *record, parameters.range) : std::nullopt;
+    result = record ? find_cached_bytes(cache, *record, parameters.range) : std::nullopt;
     if (!result) {
       count_rare_path("validation rejects a cached version");
       co_return std::nullopt;
     }
     count_rare_path("cache serves a version that it got during the read");
   }
+  if (!latest->has_staged_writes) cache.mark_version_clean(*record, mark);
   count_rare_path("cache serves a read");
+  cache.count_read(CacheOutcome::kOwners);
   result->record = *record;
   co_return result;
 }
 
-Task<Result<ReadResult>> read_through_cache(ReadContext& context, const GroupRoute& route,
-                                            ReadParameters parameters) {
+Task<Result<ReadResult>> read_and_fill_cache(ReadContext& context, const GroupRoute& route,
+                                             ReadParameters parameters,
+                                             const CachedVersion& cached) {
   ObjectCache& cache = *context.cache;
-  const CachedVersion cached = cache.find_version(parameters.key);
-  const auto& [record, is_stable, has_running_writes] = cached;
-  if (record && is_stable) {
-    auto cached_result = co_await read_cached_version(context, route, cached, parameters);
-    DODECA_CO_RETURN_IF_ERROR(cached_result);
-    if (*cached_result) co_return std::move(**cached_result);
+  const std::shared_ptr<const WriteRecord>& record = cached.record;
+  if (!cached.is_stable) {
+    count_rare_path("read bypasses the cache for a changing key");
+  } else if (auto bytes =
+                 record ? find_cached_bytes(cache, *record, parameters.range) : std::nullopt) {
+    auto result = co_await validate_at_owners(context, route, parameters, record, std::move(bytes));
+    DODECA_CO_RETURN_IF_ERROR(result);
+    if (*result) co_return std::move(**result);
   }
-  if (!is_stable) count_rare_path("read bypasses the cache for a changing key");
-  parameters.should_cache_rows = is_stable;
+  cache.count_read(CacheOutcome::kMiss);
+  parameters.should_cache_rows = cached.is_stable;
   Result<ReadResult> result = co_await read_under_route(context, route, parameters);
   if (!result && !has_error_code(result, ErrorCode::kNotFound)) co_return result;
   if (record && result && result->record.id == record->id) co_return result;
   if (record) cache.report_outdated_version(*record);
   if (result) cache.insert_version(result->record);
   co_return result;
+}
+
+Task<Result<ReadResult>> read_through_cache(ReadContext& context, ReadParameters parameters) {
+  ObjectCache& cache = *context.cache;
+  const CachedVersion cached = cache.find_version(parameters.key);
+  if (cached.is_stable && cached.clean_mark.time > 0) {
+    const auto token = cache.get_feeds().acquire_validation_token();
+    std::optional<ReadResult> result;
+    if (context.witness->has_enough_concurrency()) {
+      result = find_cached_bytes(cache, *cached.record, parameters.range);
+    }
+    if (result) {
+      if (co_await context.witness->confirm_version(compute_key_hash(parameters.key),
+                                                    cached.clean_mark)) {
+        count_rare_path("witness confirms a cached version");
+        cache.count_read(CacheOutcome::kMonitors);
+        result->record = *cached.record;
+        co_return std::move(*result);
+      }
+    }
+  }
+  co_return co_await retry_while_fenced(
+      context.connection, parameters.key, parameters.deadline, [&](const GroupRoute& route) {
+        return read_and_fill_cache(context, route, parameters, cached);
+      });
 }
 
 }  // namespace
@@ -322,13 +352,12 @@ Task<Result<ReadResult>> read_latest_version(ReadContext& context, const ObjectK
   const TimePoint deadline = context.connection.get_runtime().get_time() + kRetryTimeout;
   // Parts disappear without a tombstone of their own, and uploads are short-lived.
   const bool uses_cache = context.cache && key.kind == KeyKind::kObject;
-  return retry_while_fenced(
-      context.connection, key, deadline,
-      [&context, uses_cache,
-       parameters = ReadParameters{key, range, deadline, uses_cache}](const GroupRoute& route) {
-        return uses_cache ? read_through_cache(context, route, parameters)
-                          : read_under_route(context, route, parameters);
-      });
+  const ReadParameters parameters{key, range, deadline, uses_cache};
+  if (uses_cache) return read_through_cache(context, parameters);
+  return retry_while_fenced(context.connection, key, deadline,
+                            [&context, parameters](const GroupRoute& route) {
+                              return read_under_route(context, route, parameters);
+                            });
 }
 
 }  // namespace dodeca

@@ -5,6 +5,7 @@
 #include "object/cache/blob_list_cache.h"
 #include "object/cache/object_cache.h"
 #include "object/cache/version_validator.h"
+#include "object/cache/witness_validator.h"
 
 namespace dodeca {
 
@@ -13,8 +14,9 @@ inline constexpr Duration kReadRequestTimeout = 10s;
 // What the reads of one client share.
 struct ReadContext {
   ClusterConnection& connection;
-  std::shared_ptr<ObjectCache> cache;  // May be null.
-  VersionValidator validator;
+  std::shared_ptr<ObjectCache> cache;       // May be null.
+  std::optional<WitnessValidator> witness;  // Present with `cache`.
+  VersionValidator validator{connection};
   HedgePolicy first_round_policy{3ms, 15ms};
   HedgePolicy batch_policy{10ms, 100ms};
   BlobListCache blob_lists;

@@ -93,7 +93,6 @@ Task<Status> QuorumWrite::save_version(Version version) {
   record_.is_staged_deletion = version_.is_tombstone;
   last_batch_ = upload_.take_last_batch();
   if (upload_.get_size() > 0) record_.blobs = {{record_.id, upload_.get_size()}};
-  scope_.spawn(run_probe());
   Status status;
   // The repair of linked blobs has no timeout while it advances.
   do {
@@ -106,16 +105,22 @@ Task<Status> QuorumWrite::save_version(Version version) {
   co_return status || upload_.get_status() ? status : upload_.get_status();
 }
 
-Task<> QuorumWrite::run_probe() {
+// An earlier announcement could pass a gateway's cursor before the owners show the staged write.
+void QuorumWrite::count_staged_owner() {
+  if (++staged_owner_count_ == kAnnouncementQuorum) scope_.spawn(run_probe(probe_result_ = {}));
+}
+
+Task<> QuorumWrite::run_probe(Future<Status> result) {
   const TimePoint deadline = connection_.get_runtime().get_time() + kProbeTimeout;
-  probe_result_.set_value(co_await connection_.probe_majority(deadline));
+  result.set_value(co_await connection_.probe_majority(deadline, compute_key_hash(record_.key)));
 }
 
 // The stage and the commit of one attempt have the same changed_epoch.
 Task<Status> QuorumWrite::run_attempt(const GroupRoute& route) {
   ++attempt_count_;
+  staged_owner_count_ = 0;
   if (revision_tag_) highest_tag_ = {};
-  // Also without blobs: the short validation quorum relies on the staged record.
+  // Also without blobs: the validation of cached versions relies on the staged record.
   DODECA_CO_RETURN_IF_ERROR(co_await put_record(route, record_));
   // A revision has an old tag, so it would revive a key whose tombstone was collected. A checkpoint
   // advances changed_epoch, so this check holds until the commit of the same attempt.
@@ -171,8 +176,9 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
       incomplete_slots_.insert(slot);
       last_batch_receivers_[slot] = kNoNode;
     }
-    return response.is_synced && response.has_pieces ? ReplyOutcome::kAccepted
-                                                     : ReplyOutcome::kRetry;
+    if (!response.is_synced || !response.has_pieces) return ReplyOutcome::kRetry;
+    if (!has_tag_ && route.counted_slots.contains(slot)) count_staged_owner();
+    return ReplyOutcome::kAccepted;
   };
   const Status status =
       co_await run_owner_round(connection_, route, make_round_options(route), send, handle);

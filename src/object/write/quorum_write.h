@@ -30,7 +30,8 @@ class QuorumWrite final : public ObjectWriter {
  private:
   Task<Status> begin_under_active_placement();
   Task<Status> save_version(Version version);
-  Task<> run_probe();
+  void count_staged_owner();
+  Task<> run_probe(Future<Status> result);
   Task<Status> run_attempt(const GroupRoute& route);
   Task<Status> put_record(const GroupRoute& route, const WriteRecord& record);
   void observe_tag(const std::optional<Tag>& tag, bool is_synced);
@@ -49,6 +50,7 @@ class QuorumWrite final : public ObjectWriter {
   Tag highest_tag_;
   std::optional<Tag> revision_tag_;
   int attempt_count_ = 0;
+  int staged_owner_count_ = 0;  // In the present attempt.
   bool has_other_versions_ = false;
   bool has_links_ = false;
   bool has_repair_progressed_ = false;  // Of links, since retry_deadline_ was set.

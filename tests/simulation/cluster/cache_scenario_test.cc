@@ -6,13 +6,16 @@
 namespace dodeca {
 namespace {
 
-// The parameter is min_probe_concurrency. The check of the history finds a stale read.
+// The parameter is min_witness_concurrency. The check of the history finds a stale read.
 class CacheScenarioTest : public testing::TestWithParam<int> {
  protected:
   void SetUp() override {
     ASSERT_TRUE(run_operation(OperationKind::kPut, writer_));
     cluster_.simulator.run_for(1s);
-    ASSERT_TRUE(run_operation(OperationKind::kGet, reader_));
+    // The first reads fill the cache, start the feeds and make the version clean.
+    for (int index = 0; index < 5; ++index) {
+      ASSERT_TRUE(run_operation(OperationKind::kGet, reader_));
+    }
   }
   void TearDown() override {
     cluster_.check_final_state();
@@ -32,12 +35,12 @@ class CacheScenarioTest : public testing::TestWithParam<int> {
                                         {"rack_down_out_timeout", "10s"},
                                         {"max_write_duration", "3s"}},
                            .cache_bytes = 1 << 20,
-                           .min_probe_concurrency = GetParam()}};
+                           .min_witness_concurrency = GetParam()}};
   Machine& reader_ = *cluster_.get_gateways()[0];
   Machine& writer_ = *cluster_.get_gateways()[1];
 };
 
-INSTANTIATE_TEST_SUITE_P(ProbeConcurrency, CacheScenarioTest, testing::Values(1, 100));
+INSTANTIATE_TEST_SUITE_P(WitnessConcurrency, CacheScenarioTest, testing::Values(1, 100));
 
 // They never learn that they were replaced, and still report the cached version as synced owners.
 TEST_P(CacheScenarioTest, ReplacedOwnersBehindAPartitionValidateNothing) {
@@ -63,29 +66,6 @@ TEST_P(CacheScenarioTest, CollectedTombstoneDoesNotReviveTheCachedVersion) {
   cluster_.simulator.run_for(5s);
   ASSERT_TRUE(cluster_.wait_until([&] { return check_no_garbage(cluster_).has_value(); }, 60s));
   EXPECT_TRUE(run_operation(OperationKind::kGet, reader_));
-}
-
-// The followers hold the new map in their logs, but have not learned that it is committed.
-TEST(MapConfirmationTest, ProbeProvesNoBoundBelowACommittedMap) {
-  CheckedCluster cluster(1, {});
-  cluster.simulator.run_for(5s);
-  Machine& gateway = *cluster.get_gateways()[0];
-  MajorityProbe& probe = gateway.connection->get_majority_probe();
-  const auto find_max_epoch = [&] {
-    const TimePoint deadline = gateway.process->get_time() + 1s;
-    const std::uint64_t sequence_number = probe.get_next_sequence_number();
-    EXPECT_TRUE(cluster.simulator.run_task(*gateway.process, probe.wait_for_majority(deadline)));
-    return probe.find_max_committed_epoch(sequence_number);
-  };
-  const Epoch epoch = cluster.get_map().epoch;
-  EXPECT_EQ(find_max_epoch(), epoch);
-  cluster.crash_machine(*cluster.get_nodes()[0], CrashMode::kKill);
-  cluster.add_map_observer([&](const ClusterMap& previous, const ClusterMap& /*next*/) {
-    if (previous.epoch == epoch) cluster.add_partition({{&cluster.get_leader()}});
-  });
-  ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_map().epoch > epoch; }, 60s));
-  EXPECT_EQ(find_max_epoch(), std::nullopt);
-  EXPECT_EQ(probe.get_highest_epoch(), epoch);
 }
 
 }  // namespace

@@ -14,6 +14,9 @@ using testing::HasSubstr;
 // Each test runs under load, and ends by checking the history of every key and all pieces.
 class MonitorRecoveryTest : public testing::TestWithParam<int> {
  protected:
+  explicit MonitorRecoveryTest(ClusterOptions options = {.node_count = 24, .group_count = 8})
+      : cluster_(GetParam(), std::move(options)) {}
+
   void SetUp() override {
     ASSERT_TRUE(cluster_.bootstrap_cluster());
     backup_ = decode_backup(kSimulatedClusterId,
@@ -92,8 +95,7 @@ class MonitorRecoveryTest : public testing::TestWithParam<int> {
     return recover_on(*monitor_, {.backup = backup_});
   }
 
-  SimulatedCluster cluster_{static_cast<std::uint64_t>(GetParam()),
-                            {.node_count = 24, .group_count = 8}};
+  SimulatedCluster cluster_;
   Workload workload_{cluster_, {}, [](const Operation&, const Status&) {}};
   Machine* monitor_ = nullptr;
   MonitorState backup_;  // From before the first write.
@@ -297,6 +299,64 @@ TEST_P(MonitorRecoveryTest, MonitorsOnEmptyDisksCauseNoDeletion) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MonitorRecoveryTest, testing::Range(0, 4));
+
+class CachedRecoveryTest : public MonitorRecoveryTest {
+ protected:
+  CachedRecoveryTest()
+      : MonitorRecoveryTest({.node_count = 24,
+                             .group_count = 2,
+                             .settings = {{"down_out_timeout", "10s"},
+                                          {"urgent_down_out_timeout", "5s"},
+                                          {"rack_down_out_timeout", "10s"}},
+                             .cache_bytes = 1 << 20,
+                             .min_witness_concurrency = 1}) {}
+
+  bool run_operation(OperationKind kind, Machine& gateway) {
+    const std::uint64_t failure_count = workload_.get_failure_count();
+    workload_.start_operation({kind, &gateway, 0, 100});
+    cluster_.wait_until([&] { return workload_.get_pending_count() == 0; }, 1min);
+    return workload_.get_failure_count() == failure_count;
+  }
+};
+
+// The old monitors confirm the old map, and 4 unsealed owners still report the cached version.
+TEST_P(CachedRecoveryTest, OldMajorityValidatesNoCachedVersion) {
+  Machine& reader = *cluster_.get_gateways()[0];
+  Machine& writer = *cluster_.get_gateways()[1];
+  workload_.set_enabled(false);
+  run_for(1s);
+  ASSERT_TRUE(run_operation(OperationKind::kPut, writer));
+  run_for(1s);
+  for (int index = 0; index < 6; ++index) ASSERT_TRUE(run_operation(OperationKind::kGet, reader));
+
+  const MachineList old_monitors = cluster_.get_monitors();
+  const auto list_owners = [&] { return cluster_.list_owners(workload_.get_key(0)); };
+  const MachineList owners = list_owners();
+  Partition partition{old_monitors, cluster_.list_machines()};
+  partition.victims.insert(partition.victims.end(), owners.begin(), owners.begin() + 4);
+  partition.victims.push_back(&reader);
+  partition.peers.push_back(monitor_);
+  const auto handle = cluster_.add_partition(partition);
+  // Until the end of the recovery, the old side commits no map.
+  for (Machine* machine : partition.victims) cluster_.set_paused(*machine, true);
+  ASSERT_TRUE(recover_from_backup());
+  ASSERT_TRUE(cluster_.wait_until(
+      [&] {
+        return std::ranges::find_first_of(partition.victims, list_owners()) ==
+               partition.victims.end();
+      },
+      60s));
+  restart_machines({&writer});  // With the new monitor in its config file.
+  ASSERT_TRUE(run_operation(OperationKind::kPut, writer));
+
+  for (Machine* machine : partition.victims) cluster_.set_paused(*machine, false);
+  for (int index = 0; index < 4; ++index) EXPECT_FALSE(run_operation(OperationKind::kGet, reader));
+  cut_power(old_monitors);
+  cluster_.remove_partition(handle);
+  restart_machines({&reader, &cluster_.get_operator()});
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CachedRecoveryTest, testing::Range(0, 4));
 
 }  // namespace
 }  // namespace dodeca

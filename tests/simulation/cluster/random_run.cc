@@ -39,7 +39,9 @@ ClusterOptions draw_cluster_options(Random& random) {
     options.settings["max_write_duration"] = draw_choice(random, {"2s", "2s", "3s", "6s"});
   }
   options.cache_bytes = draw_choice(random, {0, 16 << 10, 2 << 20, 16 << 20});
-  options.min_probe_concurrency = draw_choice(random, {1, 1, 2, 100});
+  options.min_witness_concurrency = draw_choice(random, {1, 1, 2, 100});
+  options.shares_cache = random.draw_bool(0.3);
+  options.announcement_capacity = draw_choice(random, {2, 16, 1 << 16});
   // A generator of its own leaves the other draws of a seed independent of these.
   Random index_random = random;
   if (index_random.draw_bool(0.4)) {
@@ -54,7 +56,7 @@ WorkloadOptions draw_workload_options(Random& random) {
   WorkloadOptions options;
   options.key_count = draw_choice(random, {8, 20, 40});
   options.hot_key_count = random.draw_between(1, 4);
-  options.write_probability = draw_choice(random, {0.15, 0.3, 0.45});
+  options.write_probability = draw_choice(random, {0.05, 0.15, 0.3, 0.45});
   options.large_object_probability = draw_choice(random, {0.005, 0.005, 0.02});
   options.revision_probability = draw_choice(random, {0.0, 0.0, 0.2, 0.8});
   options.mean_burst_interval = draw_choice(random, {50ms, 100ms, 200ms});

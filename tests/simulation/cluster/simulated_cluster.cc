@@ -18,6 +18,11 @@ std::vector<std::uint32_t> list_hosts(const MachineList& machines) {
   return hosts;
 }
 
+Task<> run_in_event_loop(Runtime& runtime, std::function<void()> callback) {
+  co_await runtime.yield_to_event_loop();
+  callback();
+}
+
 }  // namespace
 
 ClusterCredentials make_credentials() { return {kSimulatedClusterId, "secret"}; }
@@ -114,12 +119,27 @@ void SimulatedCluster::start_machine(Machine& machine) {
   } else {
     machine.connection = &process.create_object<ClusterConnection>(
         process, ConnectionOptions{make_credentials(), list_monitor_addresses()});
-    ObjectClientOptions client_options{.min_probe_concurrency = options_.min_probe_concurrency};
-    if (options_.cache_bytes > 0 && &machine != operator_)
-      client_options.cache = std::make_shared<ObjectCache>(options_.cache_bytes);
-    machine.client =
-        &process.adopt_object(ObjectClient::create(*machine.connection, std::move(client_options)));
+    machine.client = &process.adopt_object(
+        ObjectClient::create(*machine.connection, make_client_options(machine)));
   }
+}
+
+ObjectClientOptions SimulatedCluster::make_client_options(Machine& gateway) {
+  if (options_.cache_bytes == 0 || &gateway == operator_) return {};
+  ObjectClientOptions options{.cache = std::make_shared<ObjectCache>(options_.cache_bytes),
+                              .witness = {options_.min_witness_concurrency}};
+  if (!options_.shares_cache || (&gateway != gateways_[0] && &gateway != gateways_[1])) {
+    return options;
+  }
+  if (!shared_cache_) shared_cache_ = options.cache;
+  options.cache = shared_cache_;
+  options.witness.post_callback = [this, &gateway](std::function<void()> callback) {
+    simulator.schedule_event(0s, [&gateway, stop_count = gateway.stop_count, callback] {
+      if (gateway.stop_count != stop_count) return;
+      gateway.process->spawn(run_in_event_loop(*gateway.process, callback));
+    });
+  };
+  return options;
 }
 
 std::vector<Address> SimulatedCluster::list_monitor_addresses() const {
@@ -137,6 +157,7 @@ Task<> SimulatedCluster::run_monitor(Machine& machine) {
     if (monitor == &machine && options.id == MonitorId{}) options.id = id;
   }
   options.initial_feature_version = options_.initial_feature_version;
+  options.announcement_capacity = options_.announcement_capacity;
   options.map_observer = [this, &machine](const ClusterMap& map) { observe_map(machine, map); };
   Directory& directory = process.adopt_object(machine.disk->open_directory(process));
   auto monitor = co_await Monitor::start(process, directory, std::move(options));

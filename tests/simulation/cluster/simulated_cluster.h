@@ -37,7 +37,10 @@ struct ClusterOptions {
   std::uint64_t reserve_file_bytes = 0;  // Of each node.
   std::size_t index_cache_bytes = 0;     // Of each node. 0 for the default.
   std::size_t cache_bytes = 0;           // Of each gateway.
-  std::optional<int> min_probe_concurrency;
+  // The first two gateways share their cache and its feeds, as the threads of one process do.
+  bool shares_cache = false;
+  int min_witness_concurrency = WitnessOptions{}.min_concurrency;
+  std::size_t announcement_capacity = MonitorOptions{}.announcement_capacity;
   FeatureVersion initial_feature_version = kLatestFeatureVersion;
 };
 
@@ -167,6 +170,7 @@ class SimulatedCluster {
  private:
   Machine& add_machine(MachineKind kind, std::string name, std::string rack);
   std::vector<Address> list_monitor_addresses() const;
+  ObjectClientOptions make_client_options(Machine& gateway);
   Task<> run_monitor(Machine& machine);
   Task<> run_node(Machine& machine);
   Task<> run_node_stop(Machine& machine);
@@ -185,6 +189,7 @@ class SimulatedCluster {
   MachineList nodes_;
   MachineList gateways_;
   std::map<std::string, Machine*> nodes_by_name_;
+  std::shared_ptr<ObjectCache> shared_cache_;
   Machine* operator_ = nullptr;
   Machine* leader_ = nullptr;
 };

@@ -19,6 +19,10 @@ class DirectLog final : public RaftNode {
   Task<Status> add_member(RaftMember /*member*/) override { return refuse_membership_change(); }
   Task<Status> remove_member(MonitorId /*id*/) override { return refuse_membership_change(); }
   RaftStatus get_status() const override;
+  std::optional<std::vector<Buffer>> list_unapplied_commands(
+      std::size_t /*max_entry_count*/) const override {
+    return std::vector<Buffer>();
+  }
   std::vector<MonitorId> list_active_members(std::uint64_t /*min_round*/) const override {
     return get_status().active_members;
   }

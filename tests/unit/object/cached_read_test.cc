@@ -6,9 +6,8 @@ namespace {
 
 class CachedReadTest : public testing::Test, public FakeCluster {
  protected:
-  explicit CachedReadTest(std::optional<int> min_probe_concurrency = {}) {
-    client = &gateway.adopt_object(ObjectClient::create(
-        *connection, {.cache = cache_, .min_probe_concurrency = min_probe_concurrency}));
+  CachedReadTest() {
+    client = &gateway.adopt_object(ObjectClient::create(*connection, {.cache = cache_}));
   }
 
   void reset_counts() {
@@ -38,19 +37,7 @@ class CachedReadTest : public testing::Test, public FakeCluster {
   std::shared_ptr<ObjectCache> cache_ = std::make_shared<ObjectCache>(16 << 20);
 };
 
-class ShortQuorumTest : public CachedReadTest {
- protected:
-  ShortQuorumTest() : CachedReadTest(1) {}
-};
-
-class AnyQuorumTest : public CachedReadTest, public testing::WithParamInterface<int> {
- protected:
-  AnyQuorumTest() : CachedReadTest(GetParam()) {}
-};
-
-INSTANTIATE_TEST_SUITE_P(ProbeConcurrency, AnyQuorumTest, testing::Values(1, 100));
-
-TEST_P(AnyQuorumTest, HitsAskAllOwnersEquallyAndOnlyForTags) {
+TEST_F(CachedReadTest, HitsAskAllOwnersEquallyAndOnlyForTags) {
   const WriteRecord record = cache_version("content");
   for (int index = 0; index < 4; ++index) {
     EXPECT_EQ(run_read(), "content");
@@ -59,11 +46,11 @@ TEST_P(AnyQuorumTest, HitsAskAllOwnersEquallyAndOnlyForTags) {
   }
   EXPECT_EQ(count_data_requests(), 0);
   for (int slot = 0; slot < kSlotCount; ++slot) {
-    EXPECT_EQ(nodes[slot].count_requests<GetTagRequest>(), GetParam() == 1 ? 3 : 6);
+    EXPECT_EQ(nodes[slot].count_requests<GetTagRequest>(), kValidationQuorum);
   }
 }
 
-TEST_P(AnyQuorumTest, FindsAVersionOnAnyEightOwners) {
+TEST_F(CachedReadTest, FindsAVersionOnAnyEightOwners) {
   for (int index = 0; index < 100; ++index) {
     const ObjectKey key{kBucket, std::to_string(index)};
     cache_version("old", key);
@@ -72,7 +59,7 @@ TEST_P(AnyQuorumTest, FindsAVersionOnAnyEightOwners) {
   }
 }
 
-TEST_P(AnyQuorumTest, FindsATombstoneAndItsCollection) {
+TEST_F(CachedReadTest, FindsATombstoneAndItsCollection) {
   cache_version("content");
   insert_version(kKey, {});
   EXPECT_THAT(run_read(), HasErrorCode(ErrorCode::kNotFound));
@@ -81,14 +68,14 @@ TEST_P(AnyQuorumTest, FindsATombstoneAndItsCollection) {
   EXPECT_THAT(run_task(read_object({kBucket, "other"})), HasErrorCode(ErrorCode::kNotFound));
 }
 
-TEST_P(AnyQuorumTest, IgnoresUnsyncedOwners) {
+TEST_F(CachedReadTest, IgnoresUnsyncedOwners) {
   cache_version("old");
   insert_version(kKey, {"new"}, make_slots(10, 12));
   for (int slot = 0; slot < 10; ++slot) nodes[slot].is_synced = false;
   EXPECT_THAT(run_read(), HasErrorCode(ErrorCode::kUnavailable));
 }
 
-TEST_P(AnyQuorumTest, HitsSurviveFrozenOwnersAndANewMap) {
+TEST_F(CachedReadTest, HitsSurviveFrozenOwnersAndANewMap) {
   cache_version("content");
   for (const int slot : {0, 4, 5, 11}) nodes[slot].process->pause();
   for (int index = 0; index < 50; ++index) {
@@ -100,7 +87,7 @@ TEST_P(AnyQuorumTest, HitsSurviveFrozenOwnersAndANewMap) {
 }
 
 // The other 7 suffice to sync new owners, which then accept writes.
-TEST_P(AnyQuorumTest, FiveOwnersDoNotSufficeWithoutTheMonitors) {
+TEST_F(CachedReadTest, FiveOwnersDoNotSufficeWithoutTheMonitors) {
   cache_version("content");
   for (FakeMonitor& monitor : monitors) monitor.process.pause();
   for (int slot = 6; slot < kSlotCount; ++slot) nodes[slot].kill_process();
@@ -109,49 +96,12 @@ TEST_P(AnyQuorumTest, FiveOwnersDoNotSufficeWithoutTheMonitors) {
   EXPECT_THAT(run_read(), HasErrorCode(ErrorCode::kUnavailable));
 }
 
-TEST_F(ShortQuorumTest, IsExtendedAfterAStagedWrite) {
+TEST_F(CachedReadTest, StagedWriteDoesNotPreventAHit) {
   cache_version("content");
   for (FakeNode& node : nodes) node.merge_record({.id = {99, 0}, .key = kKey});
   EXPECT_EQ(run_read(), "content");
   EXPECT_EQ(count_requests<GetTagRequest>(), kValidationQuorum);
   EXPECT_EQ(count_data_requests(), 0);
-}
-
-TEST_F(ShortQuorumTest, IsExtendedIfAMonitorMayHoldANewerMap) {
-  cache_version("content");
-  for (int index = 0; index < 3; ++index) monitors[index].has_unapplied_entries = true;
-  EXPECT_EQ(run_read(), "content");
-  EXPECT_EQ(count_requests<GetTagRequest>(), kValidationQuorum);
-}
-
-TEST_F(ShortQuorumTest, StopsWaitingForFrozenMonitors) {
-  cache_version("content");
-  for (FakeMonitor& monitor : monitors) monitor.process.pause();
-  EXPECT_EQ(run_read(), "content");
-  EXPECT_EQ(run_read(), "content");
-  EXPECT_LT(elapsed_time, 5ms);
-}
-
-TEST_F(CachedReadTest, ConcurrentHitsShareProbesOnlyInALargeCluster) {
-  constexpr int kReadCount = 400;
-  cache_version("content");
-  const auto run_reads = [&] {
-    reset_counts();
-    for (int index = 0; index < kReadCount; ++index) {
-      gateway.spawn([](Task<Result<std::string>> read) -> Task<> {
-        const Result<std::string> content = co_await read;
-        EXPECT_EQ(content, "content");
-      }(read_object(kKey)));
-      simulator.run_for(50us);
-    }
-    simulator.run_for(100ms);
-    return count_requests<GetTagRequest>();
-  };
-  EXPECT_EQ(run_reads(), kReadCount * kValidationQuorum);
-  map.nodes.resize(240, map.nodes.back());
-  commit_map();
-  EXPECT_LT(run_reads(), kReadCount * (kShortValidationQuorum + 0.5));
-  EXPECT_LT(monitors[1].probe_count, kReadCount / 20);
 }
 
 TEST_F(CachedReadTest, DeletesAndEmptyWritesStageARecord) {
@@ -208,7 +158,7 @@ TEST_F(CachedReadTest, KeyThatIsCachedDuringItsOverwriteGetsNoPartialRow) {
 }
 
 // The write's commit is on 8 owners and waits for the others, so every validation finds it.
-TEST_P(AnyQuorumTest, ReadWaitsForARunningWriteOfItsGateway) {
+TEST_F(CachedReadTest, ReadWaitsForARunningWriteOfItsGateway) {
   for (const bool does_write_succeed : {true, false}) {
     const ObjectKey key{kBucket, does_write_succeed ? "saved" : "stalled"};
     const WriteRecord old_record = cache_version("old", key);

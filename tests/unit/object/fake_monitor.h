@@ -34,7 +34,6 @@ class FakeMonitor {
   SimulatedProcess process;
   std::optional<Address> leader;
   bool is_recovered = true;
-  bool has_unapplied_entries = false;
   Duration leader_delay{};
   std::optional<Error> leader_error;
   int map_request_count = 0;
@@ -49,8 +48,7 @@ class FakeMonitor {
 
   Task<Result<ProbeResponse>> answer_probe() {
     ++probe_count;
-    co_return ProbeResponse{info_.id, is_recovered, history_.get_map()->epoch,
-                            leader,   kNoPlacement, has_unapplied_entries};
+    co_return ProbeResponse{info_.id, is_recovered, history_.get_map()->epoch, leader};
   }
 
   Task<Result<EpochResponse>> answer_as_leader() {

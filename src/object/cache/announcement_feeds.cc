@@ -1,0 +1,136 @@
+#include "object/cache/announcement_feeds.h"
+
+#include "common/rare_path.h"
+
+namespace dodeca {
+namespace {
+
+// Rounds begin at twice their mean duration, so a faster cluster delays its reads less, and a busy
+// one gets fewer requests.
+constexpr int kRoundIntervalFactor = 2;
+constexpr Duration kMaxRoundInterval = 2ms;
+
+}  // namespace
+
+AnnouncementFeeds::SubscriberHandle AnnouncementFeeds::add_subscriber(std::function<void()> wake) {
+  const std::lock_guard lock(mutex_);
+  return subscribers_.insert(subscribers_.end(), {std::move(wake)});
+}
+
+void AnnouncementFeeds::remove_subscriber(SubscriberHandle subscriber) {
+  const std::lock_guard lock(mutex_);
+  subscribers_.erase(subscriber);
+}
+
+CleanMark AnnouncementFeeds::make_clean_mark(const ClusterMap& map) {
+  // Gateways of the previous release do not announce their writes.
+  if (map.header.feature_version < kFeatureVersion2) return {};
+  const std::lock_guard lock(mutex_);
+  return {++time_, map.header.witness_epoch};
+}
+
+AnnouncementFeeds::ReadState AnnouncementFeeds::check_read(Read& read,
+                                                           SubscriberHandle subscriber) {
+  const std::lock_guard lock(mutex_);
+  if (!read.start_time) read.start_time = ++time_;
+  const LogicalTime start_time = *read.start_time;
+  if (get_announcement_time(read.key_hash) >= read.mark.time) return ReadState::kDirty;
+  if (read.mark.witness_epoch != witness_epoch_) return ReadState::kNoFeeds;
+
+  std::size_t answered_count = 0;
+  std::size_t expected_count = 0;
+  for (const Feed& feed : feeds_) {
+    if (feed.start_time > read.mark.time) continue;
+    answered_count += feed.answered_time > start_time;
+    expected_count += feed.answered_time > start_time || !feed.has_failed;
+  }
+  const std::size_t majority = feeds_.size() / 2 + 1;
+  if (answered_count >= majority && confirmed_time_ > start_time) return ReadState::kConfirmed;
+  if (expected_count < majority || is_suspended_) return ReadState::kNoFeeds;
+  subscriber->earliest_start_time =
+      std::min(subscriber->earliest_start_time.value_or(start_time), start_time);
+  return ReadState::kPending;
+}
+
+void AnnouncementFeeds::report_timeout(const Read& read) {
+  const std::lock_guard lock(mutex_);
+  is_suspended_ |= confirmed_time_ < read.start_time;
+}
+
+std::optional<TimePoint> AnnouncementFeeds::claim_round(TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  if (claimed_round_time_ && now < *claimed_round_time_ + kHedgeDelay) return std::nullopt;
+  const Duration interval =
+      is_suspended_ ? kHedgeDelay
+                    : std::min(kRoundIntervalFactor * mean_round_duration_, kMaxRoundInterval);
+  return claimed_round_time_ = std::max(now, last_round_time_ + interval);
+}
+
+std::optional<AnnouncementFeeds::Round> AnnouncementFeeds::begin_round(const ClusterMap& map,
+                                                                       TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  claimed_round_time_.reset();
+  last_round_time_ = now;
+  if (map.header.witness_epoch < witness_epoch_) return std::nullopt;
+  if (map.header.witness_epoch > witness_epoch_ || feeds_.empty()) {
+    witness_epoch_ = map.header.witness_epoch;
+    feeds_.clear();
+    for (const MonitorInfo& monitor : map.header.monitors) {
+      if (monitor.is_voter) feeds_.push_back({monitor.id});
+    }
+  }
+  return Round{++time_, witness_epoch_};
+}
+
+FeedCursor AnnouncementFeeds::get_cursor(MonitorId monitor) {
+  const std::lock_guard lock(mutex_);
+  const Feed* feed = find_feed(monitor);
+  return feed != nullptr ? feed->cursor : FeedCursor{};
+}
+
+// The polls of several rounds and threads overlap, and their responses arrive in any order.
+void AnnouncementFeeds::record_poll(const Round& round, MonitorId monitor,
+                                    const PollFeedResponse* response) {
+  const std::lock_guard lock(mutex_);
+  Feed* feed = find_feed(monitor);
+  if (feed == nullptr || round.witness_epoch != witness_epoch_) return;
+  feed->has_failed = response == nullptr;
+  if (response == nullptr) return;
+  const LogicalTime now = ++time_;
+  const FeedCursor& first = response->cursor;
+  if (first.process_id != feed->cursor.process_id || first.position > feed->cursor.position) {
+    count_rare_path(first.process_id == feed->cursor.process_id ? "feed restarts after a gap"
+                                                                : "feed starts with a new process");
+    *feed = {.monitor = monitor, .cursor = first, .start_time = now};
+  }
+  std::uint64_t& position = feed->cursor.position;
+  for (; position - first.position < response->key_hashes.size(); ++position) {
+    get_announcement_time(response->key_hashes[position - first.position]) = now;
+  }
+  feed->answered_time = std::max(feed->answered_time, round.start_time);
+  wake_subscribers();
+}
+
+void AnnouncementFeeds::confirm_round(const Round& round, Duration duration) {
+  const std::lock_guard lock(mutex_);
+  if (round.witness_epoch != witness_epoch_) return;
+  confirmed_time_ = std::max(confirmed_time_, round.start_time);
+  is_suspended_ = false;
+  mean_round_duration_ += (duration - mean_round_duration_) / 8;
+  wake_subscribers();
+}
+
+AnnouncementFeeds::Feed* AnnouncementFeeds::find_feed(MonitorId monitor) {
+  const auto feed = std::ranges::find(feeds_, monitor, &Feed::monitor);
+  return feed != feeds_.end() ? &*feed : nullptr;
+}
+
+void AnnouncementFeeds::wake_subscribers() {
+  for (Subscriber& subscriber : subscribers_) {
+    if (subscriber.earliest_start_time.value_or(UINT64_MAX) > confirmed_time_) continue;
+    subscriber.earliest_start_time.reset();
+    subscriber.wake();
+  }
+}
+
+}  // namespace dodeca
