@@ -23,6 +23,8 @@ class ObjectWriter {
   virtual Task<Status> append(Buffer data) = 0;
   // Saves the object. After an error, the write may still take effect, whole.
   virtual Task<Status> commit(ObjectAttributes attributes) = 0;
+  // After a commit, the date of the version, which is not before that of its predecessor.
+  virtual WallTime get_modification_time() const = 0;
 };
 
 // One version of an object, and a cursor over a range of its bytes.

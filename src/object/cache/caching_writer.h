@@ -13,6 +13,7 @@ class CachingWriter final : public ObjectWriter {
 
   Task<Status> append(Buffer data) override;
   Task<Status> commit(ObjectAttributes attributes) override;
+  WallTime get_modification_time() const override { return write_.get_modification_time(); }
 
  private:
   ObjectCache& cache_;

@@ -1,6 +1,7 @@
 #include "object/write/quorum_write.h"
 
 #include "common/index_name.h"
+#include "object/write/version_time.h"
 
 namespace dodeca {
 namespace {
@@ -63,6 +64,11 @@ Task<Status> QuorumWrite::commit_revision(const WriteRecord& base, RevisionKind 
   std::vector<Revision>& revisions = revision_tag_.emplace(base.version->tag).revisions;
   revisions.resize(to_integer(kind) + 1);
   revisions.back() = {revisions.back().counter + 1, record_.id};
+  if (kind == RevisionKind::kMetadata) {
+    const VersionTime time = get_revision_time(base.version->tag, attributes.modification_time);
+    revisions.back().counter = time.counter;
+    attributes.modification_time = time.modification_time;
+  }
   return commit_links(base.blobs, std::move(attributes));
 }
 
@@ -129,9 +135,11 @@ Task<Status> QuorumWrite::run_attempt(const GroupRoute& route) {
   }
   if (!has_tag_) {
     DODECA_CO_RETURN_IF_ERROR(co_await probe_result_);
-    version_.tag =
-        revision_tag_.value_or(Tag{std::max(connection_.get_map()->epoch, highest_tag_.epoch),
-                                   highest_tag_.counter + 1, record_.id});
+    const VersionTime time =
+        get_successor_time(highest_tag_, version_.attributes.modification_time);
+    if (!revision_tag_) version_.attributes.modification_time = time.modification_time;
+    version_.tag = revision_tag_.value_or(
+        Tag{std::max(connection_.get_map()->epoch, highest_tag_.epoch), time.counter, record_.id});
     has_tag_ = true;
   }
   WriteRecord committed_record = get_committed_record();

@@ -13,6 +13,7 @@ class QuorumWrite final : public ObjectWriter {
 
   Task<Status> append(Buffer data) override;
   Task<Status> commit(ObjectAttributes attributes) override;
+  WallTime get_modification_time() const override { return version_.attributes.modification_time; }
   // The following require that nothing was appended.
   Task<Status> commit_tombstone();
   // Writes the open record of a new upload of the key, not the key itself.

@@ -95,7 +95,8 @@ class CollectionTest : public testing::Test {
   GroupRoute commit_on_first_owner(const ObjectKey& key, bool is_tombstone) {
     const GroupRoute route = make_route(*gateway_.connection, key);
     WriteRecord record{{1, to_integer(key.bucket)}, cluster_.get_map().epoch, key};
-    record.version = Version{{record.begin_epoch, 1000, record.id}, is_tombstone};
+    constexpr std::uint64_t kCounter = 1ULL << 42;  // Above the time in milliseconds.
+    record.version = Version{{record.begin_epoch, kCounter, record.id}, is_tombstone};
     std::ignore = gateway_.connection->get_rpc_client().call(
         route.holders[0].address, PutWriteRequest{route.make_header(0), record}, 10s);
     run_for(20ms);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "simulation/cluster/date_checker.h"
+
 namespace dodeca {
 namespace {
 
@@ -181,7 +183,8 @@ Task<Status> Workload::upload_object(const Operation& operation, std::uint64_t v
     DODECA_CO_RETURN_IF_ERROR(co_await writer->append(content.get_slice(0, size)));
     content = content.get_suffix(size);
   }
-  co_return co_await writer->commit({.etag = std::to_string(value)});
+  co_return co_await writer->commit(
+      {std::to_string(value), operation.gateway->process->get_wall_time()});
 }
 
 Task<Status> Workload::run_head(const Operation& operation) {
@@ -192,7 +195,8 @@ Task<Status> Workload::run_head(const Operation& operation) {
     DODECA_CO_RETURN_IF_ERROR(record);
     version = {record->version->attributes.etag, record->get_object_size()};
   }
-  record_read(operation.key_index, version, start_time);
+  const std::uint64_t value = record_read(operation.key_index, version, start_time);
+  if (record) record_date(value, *record->version);
   if (record && options_.revision_probability > 0 &&
       random_.draw_bool(options_.revision_probability)) {
     operation.gateway->process->spawn(run_revision(*operation.gateway, *record));
@@ -227,6 +231,7 @@ Task<Status> Workload::run_get(const Operation& operation) {
   const std::uint64_t value =
       record_read(operation.key_index,
                   {{record.version->attributes.etag, record.get_object_size()}}, start_time);
+  record_date(value, *record.version);
 
   const Buffer content = get_object_content(value, object_sizes_[value]);
   std::string_view expected = content.get_view();
@@ -303,8 +308,13 @@ std::uint64_t Workload::record_read(int key_index, std::optional<ObservedVersion
   return value;
 }
 
+void Workload::record_date(std::uint64_t value, const Version& version) {
+  if (version.tag.revisions.empty()) dates_.emplace(value, version.attributes.modification_time);
+}
+
 void Workload::check_history() {
   for (int index = 0; index < options_.key_count; ++index) {
+    check_version_dates(histories_[index], dates_, cluster_.report);
     if (const auto access_index = find_nonlinearizable_access(histories_[index])) {
       cluster_.report.add_violation("P2: key={} is not linearizable at: {}", key_names_[index],
                                     format_access(histories_[index][*access_index]));

@@ -88,6 +88,7 @@ class Workload {
   // Returns the value that `version` identifies.
   std::uint64_t record_read(int key_index, std::optional<ObservedVersion> version,
                             std::uint64_t start_time);
+  void record_date(std::uint64_t value, const Version& version);
 
   SimulatedCluster& cluster_;
   Random& random_;
@@ -98,6 +99,7 @@ class Workload {
   std::vector<std::string> key_names_;             // Ascending.
   std::vector<std::vector<KeyAccess>> histories_;  // By key index.
   std::vector<std::size_t> object_sizes_ = {0};    // By value.
+  std::map<std::uint64_t, WallTime> dates_;        // By value, without revisions.
   std::set<std::int64_t> write_timestamps_;  // Unique, so that each identifies its write on disk.
   std::uint64_t sequence_number_ = 0;
   int pending_count_ = 0;

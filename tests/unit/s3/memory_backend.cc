@@ -32,11 +32,13 @@ class MemoryBackend::Writer final : public ObjectWriter {
   Writer(MemoryBackend& backend, ObjectKey key) : backend_(backend), key_(std::move(key)) {}
 
   Task<Status> append(Buffer data) override {
+    if (backend_.before_append) co_await backend_.before_append();
     content_ += data.get_view();
     co_return backend_.object_status;
   }
   Task<Status> commit(ObjectAttributes attributes) override {
     DODECA_CO_RETURN_IF_ERROR(backend_.object_status);
+    modification_time_ = attributes.modification_time;
     WriteRecord record{.key = key_, .version = Version{.attributes = std::move(attributes)}};
     const BlobId blob{++backend_.write_count_};
     if (!content_.empty()) record.blobs.push_back({blob, content_.size()});
@@ -44,10 +46,12 @@ class MemoryBackend::Writer final : public ObjectWriter {
     backend_.objects_[key_] = {std::move(record), backend_.blobs_[blob]};
     co_return {};
   }
+  WallTime get_modification_time() const override { return modification_time_; }
 
  private:
   MemoryBackend& backend_;
   ObjectKey key_;
+  WallTime modification_time_;
   std::string content_;
 };
 
@@ -156,6 +160,7 @@ Task<Result<std::vector<PartVersion>>> MemoryBackend::list_parts(ObjectKey uploa
 
 Task<Status> MemoryBackend::link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
                                        ObjectAttributes attributes) {
+  if (before_append) co_await before_append();
   DODECA_CO_RETURN_IF_ERROR(object_status);
   std::string content;
   for (const BlobReference& blob : blobs) content += blobs_.at(blob.id).get_view();

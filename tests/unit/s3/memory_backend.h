@@ -21,6 +21,7 @@ class MemoryBackend final : public Backend, private ObjectClient {
   Status monitor_status;                            // The result of each request to the monitors.
   Status object_status;                             // The result of each operation on an object.
   std::function<Task<>()> before_object_operation;  // Runs in each read and deletion, if set.
+  std::function<Task<>()> before_append;  // Runs before bytes are appended or linked, if set.
   int refresh_count = 0;
   std::uint64_t read_size = 0;  // Returned by all readers.
 

@@ -1,0 +1,25 @@
+#pragma once
+
+// Dates a version after the one that it replaces, whatever the gateways' clocks show. The counters
+// of a tag are hybrid logical clocks in milliseconds, so a writer learns the earlier date from the
+// tag that its stage returns.
+
+#include "common/write_record.h"
+
+namespace dodeca {
+
+struct VersionTime {
+  std::uint64_t counter = 0;  // For the tag.
+  WallTime modification_time;
+};
+
+// For a write that supersedes `previous`, which is Tag{} if the key has no version.
+VersionTime get_successor_time(const Tag& previous, WallTime now);
+// For a metadata revision of `base`. The counter is that of the revision.
+VersionTime get_revision_time(const Tag& base, WallTime now);
+
+// Evaluates If-Modified-Since. It is also true for an equal `date` if an earlier version has that
+// date too, because the client may hold that version.
+bool is_modified_since(WallTime modification_time, std::chrono::sys_seconds date);
+
+}  // namespace dodeca
