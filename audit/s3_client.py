@@ -197,10 +197,13 @@ class S3Client:
                 self._connection.close()
             request.end = time.monotonic()
             request.status = response.status
-            if response.status >= 300 and response_body and not request.error:
+            # A long copy or completion sends 200 early, and a later error in the body.
+            if method in ("PUT", "POST") and response.status == 200 and b"<Error>" in response_body:
+                request.status = 500
+            if request.status >= 300 and response_body and not request.error:
                 request.error = find_text(response_body, "Code")
                 request.message = find_text(response_body, "Message")
-            elif response.status < 300 and parse:
+            elif request.status < 300 and parse:
                 parse(response, response_body)
         except (OSError, http.client.HTTPException) as error:
             request.end = time.monotonic()

@@ -89,6 +89,10 @@ Result<Report> run_gateway(const Arguments& arguments) {
   const auto monitoring =
       make_monitoring_options(arguments, *cluster, "gateway", format_address(address));
   DODECA_RETURN_IF_ERROR(monitoring);
+  Result<std::shared_ptr<AccessLogFile>> access_log;
+  if (arguments.is_specified("access-log"))
+    access_log = AccessLogFile::open(arguments.get_path("access-log"));
+  DODECA_RETURN_IF_ERROR(access_log);
   options.cache = create_cache(arguments);
   // Without a health endpoint, no load balancer can notice the drain.
   const bool has_delay = monitoring->listen_address || arguments.is_specified("drain-delay");
@@ -100,7 +104,8 @@ Result<Report> run_gateway(const Arguments& arguments) {
                            .gateway = std::move(options),
                            .monitoring = *monitoring,
                            .drain_delay = has_delay ? arguments.get_duration("drain-delay") : 0s,
-                           .drain_timeout = arguments.get_duration("drain-timeout")}));
+                           .drain_timeout = arguments.get_duration("drain-timeout"),
+                           .access_log = *access_log}));
 }
 
 }  // namespace
@@ -121,6 +126,7 @@ Commands make_gateway_commands() {
             .description = "A host name of the endpoint; BUCKET.DOMAIN addresses a bucket",
             .occurrence = Occurrence::kRepeated,
             .validate = validate_domain},
+           {"access-log", ValueType::kPath, "Append a JSON line for each S3 request to this file"},
            {"buffer-memory", ValueType::kSize, "Bound on the request buffers of all threads",
             Occurrence::kOptional, "2GiB"},
            {.name = "cache-size",

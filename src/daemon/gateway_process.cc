@@ -72,6 +72,7 @@ class GatewayThread {
     GatewayOptions options = options_.gateway;
     options.connection.relay = relay.get();
     options.post_callback = std::bind_front(&LinuxRuntime::post_callback, runtime.get());
+    options.access_log = options_.access_log;
     Gateway gateway(*runtime, std::move(listener), std::move(options));
     TaskScope tasks;
     gateway_ = &gateway;
@@ -199,6 +200,9 @@ class GatewayProcess {
                          cache ? cache->get_read_count(CacheOutcome(index)) : 0,
                          {{"outcome", kCacheOutcomeNames[index]}});
     }
+    writer.add_counter("dodeca_gateway_access_log_dropped_lines_total",
+                       "Lines that the access log dropped because its file was too slow or failed.",
+                       options_.access_log ? options_.access_log->get_dropped_line_count() : 0);
     co_return Status{};
   }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "daemon/access_log_file.h"
 #include "daemon/gateway_threads.h"
 #include "daemon/monitoring/monitoring_server.h"
 #include "s3/gateway.h"
@@ -14,6 +15,7 @@ struct GatewayProcessOptions {
   MonitoringOptions monitoring;
   Duration drain_delay{};
   Duration drain_timeout{};
+  std::shared_ptr<AccessLogFile> access_log;  // May be null.
 };
 
 // Runs one Gateway per thread until SIGTERM. Then it reports that it is not ready, serves for

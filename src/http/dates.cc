@@ -78,10 +78,20 @@ std::optional<WallSeconds> parse_amz_date(std::string_view text) {
                    *clock / 100 % 100, *clock % 100);
 }
 
-std::string format_xml_date(WallTime time) {
-  const CivilTime civil(truncate_to_seconds(time));
+std::string format_xml_date(WallSeconds time) {
+  const CivilTime civil(time);
   return fmt::format(FMT_COMPILE("{}-{:02}-{:02}T{:02}:{:02}:{:02}.000Z"), civil.year, civil.month,
                      civil.day, civil.hour, civil.minute, civil.second);
+}
+
+std::optional<WallSeconds> parse_xml_date(std::string_view text) {
+  if (!text.ends_with('Z')) return std::nullopt;
+  text.remove_suffix(1);
+  std::string compact_text(take_token(text, '.'));
+  if (compact_text.size() != 19 || text.find_first_not_of("0123456789") != text.npos)
+    return std::nullopt;
+  std::erase_if(compact_text, [](char character) { return character == '-' || character == ':'; });
+  return parse_amz_date(compact_text + 'Z');
 }
 
 }  // namespace dodeca

@@ -25,6 +25,11 @@ std::string format_amz_date(WallSeconds time);
 std::optional<WallSeconds> parse_amz_date(std::string_view text);
 
 // "2013-05-24T00:00:00.000Z". It has whole seconds, because clients compare it with Last-Modified.
-std::string format_xml_date(WallTime time);
+std::string format_xml_date(WallSeconds time);
+inline std::string format_xml_date(WallTime time) {
+  return format_xml_date(truncate_to_seconds(time));
+}
+// Accepts any number of fractional digits, and ignores them.
+std::optional<WallSeconds> parse_xml_date(std::string_view text);
 
 }  // namespace dodeca

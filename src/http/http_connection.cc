@@ -21,6 +21,11 @@ std::string_view get_date_text(WallSeconds now) {
   return date.second;
 }
 
+// Requires: `bytes` is not empty.
+std::string format_chunk(std::string_view bytes) {
+  return fmt::format("{:x}\r\n{}\r\n", bytes.size(), bytes);
+}
+
 }  // namespace
 
 Task<HttpResult<void>> HttpConnection::receive_input(TimePoint deadline) {
@@ -70,7 +75,10 @@ Task<bool> HttpConnection::serve_request(const HttpResult<HttpRequest>& request)
       (is_continue_pending_ || request->content_length.value_or(UINT64_MAX) > kMaxDiscardedSize)) {
     is_keep_alive_ = false;
   }
-  if (!co_await send_response(std::move(response), request->method != "HEAD")) co_return false;
+  Task<bool> sending = early_body_size_
+                           ? finish_early_response(std::move(response))
+                           : send_response(std::move(response), request->method != "HEAD");
+  if (!co_await sending) co_return false;
   is_processing_request_ = false;
   if (is_keep_alive_) co_return parser_.is_body_complete() || co_await discard_body();
   if (!parser_.is_body_complete() || parser_.has_input()) co_await close_gracefully();
@@ -117,7 +125,9 @@ Buffer HttpConnection::format_header(const HttpResponse& response) {
                  response.status, get_reason_phrase(response.status),
                  get_date_text(truncate_to_seconds(runtime_.get_wall_time())),
                  response.header_lines);
-  if (response.status != 204 && response.status != 304) {
+  if (early_body_size_) {
+    text.append(std::string_view("Transfer-Encoding: chunked\r\n"));
+  } else if (response.status != 204 && response.status != 304) {
     fmt::format_to(fmt::appender(text), FMT_COMPILE("Content-Length: {}\r\n"),
                    response.content_length);
   }
@@ -138,6 +148,29 @@ Task<bool> HttpConnection::send_response(HttpResponse response, bool has_body) {
     sent_size += get_total_size(bytes);
   }
   co_return false;
+}
+
+Task<Status> HttpConnection::send_early_response(const HttpResponse& start,
+                                                 std::string_view padding) {
+  BufferChain bytes;
+  std::string text;
+  if (!early_body_size_) {
+    text = join_buffers(start.body).get_view();
+    early_body_size_ = text.size();
+    is_keep_alive_ &= parser_.is_body_complete();
+    bytes.push_back(format_header(start));
+  }
+  bytes.emplace_back(format_chunk(text.append(padding)));
+  const Status status = co_await send_bytes(std::move(bytes));
+  is_stream_broken_ = !status;
+  co_return status;
+}
+
+Task<bool> HttpConnection::finish_early_response(HttpResponse response) {
+  if (is_stream_broken_) co_return false;
+  const Buffer body = join_buffers(response.body).get_suffix(*std::exchange(early_body_size_, {}));
+  co_return (co_await send_bytes({Buffer(format_chunk(body.get_view()) + "0\r\n\r\n")}))
+      .has_value();
 }
 
 Task<bool> HttpConnection::discard_body() {

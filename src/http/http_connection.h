@@ -13,7 +13,7 @@ inline constexpr Duration kBodyTimeout = 60s;
 inline constexpr std::uint64_t kMinBytesPerSecond = 4096;
 
 // The server side of one HTTP/1.1 connection.
-class HttpConnection : private RequestBody {
+class HttpConnection : private HttpExchange {
  public:
   HttpConnection(Runtime& runtime, std::unique_ptr<Stream> stream, HttpHandler& handler)
       : runtime_(runtime), stream_(std::move(stream)), handler_(handler) {}
@@ -29,6 +29,10 @@ class HttpConnection : private RequestBody {
 
  private:
   Task<HttpResult<Buffer>> read_next() override;
+  Address get_remote_address() const override { return stream_->get_remote_address(); }
+  void set_replaceable(bool is_replaceable) override { is_processing_request_ = !is_replaceable; }
+  Task<Status> send_early_response(const HttpResponse& start, std::string_view padding) override;
+  Task<bool> finish_early_response(HttpResponse response);
   Task<HttpResult<void>> receive_input(TimePoint deadline);
   Task<Status> send_bytes(BufferChain bytes);
   Task<Status> send_continue();
@@ -42,8 +46,10 @@ class HttpConnection : private RequestBody {
   HttpHandler& handler_;
   HttpParser parser_;
   bool is_keep_alive_ = true;
+  bool is_stream_broken_ = false;
   bool is_continue_pending_ = false;
   bool is_processing_request_ = false;
+  std::optional<std::size_t> early_body_size_;  // Set while an early response is unfinished.
   Duration remaining_body_timeout_{};
 };
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "common/address.h"
 #include "common/buffer.h"
 #include "common/result.h"
 #include "common/time.h"
@@ -45,23 +46,13 @@ struct HttpRequest {
   std::vector<HttpHeader> headers;
   std::optional<std::uint64_t> content_length;
   bool is_chunked = false;
+  bool is_version_1_1 = false;
   bool is_keep_alive = false;
   bool expects_continue = false;
 
   // The storage of the views above.
   Buffer bytes;
   std::forward_list<Buffer> derived_values;
-};
-
-class RequestBody {
- public:
-  virtual ~RequestBody() = default;
-
-  // Returns the next bytes, or an empty buffer at the end. The first call sends 100 Continue if the
-  // client waits for it.
-  virtual Task<HttpResult<Buffer>> read_next() = 0;
-
-  TimePoint last_wait_end_time = TimePoint::min();  // When read_next last waited for the client.
 };
 
 class ResponseStream {
@@ -80,6 +71,9 @@ struct HttpResponse {
     header_lines.append(name).append(": ").append(value).append("\r\n");
   }
 
+  // `name` must have the case that add_header got.
+  std::optional<std::string_view> find_header(std::string_view name) const;
+
   int status;
   std::string header_lines;
   std::uint64_t content_length = 0;
@@ -89,12 +83,35 @@ struct HttpResponse {
   std::unique_ptr<ResponseStream> stream;
 };
 
+class RequestBody {
+ public:
+  virtual ~RequestBody() = default;
+
+  // Returns the next bytes, or an empty buffer at the end. The first call sends 100 Continue if the
+  // client waits for it.
+  virtual Task<HttpResult<Buffer>> read_next() = 0;
+
+  TimePoint last_wait_end_time = TimePoint::min();  // When read_next last waited for the client.
+};
+
+// The connection of a request, for its handler.
+class HttpExchange : public RequestBody {
+ public:
+  virtual Address get_remote_address() const = 0;
+  // While set, the server may cancel the handler to admit another connection.
+  virtual void set_replaceable(bool is_replaceable) = 0;
+  // Sends the header and the body of `start` at the first call, and `padding` at each call. Of the
+  // handler's response, which must begin with the same body, only the rest of the body is then
+  // sent. Fails if the client has disconnected. Requires: the request has version 1.1.
+  virtual Task<Status> send_early_response(const HttpResponse& start, std::string_view padding) = 0;
+};
+
 class HttpHandler {
  public:
   virtual ~HttpHandler() = default;
 
-  // The handler need not read all of `body`.
-  virtual Task<HttpResponse> handle_request(const HttpRequest& request, RequestBody& body) = 0;
+  // The handler need not read all of the body.
+  virtual Task<HttpResponse> handle_request(const HttpRequest& request, HttpExchange& exchange) = 0;
   // Returns the response to a request whose header could not be received.
   virtual HttpResponse handle_error(HttpError error) = 0;
 };

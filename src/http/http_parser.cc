@@ -72,9 +72,9 @@ class HttpParser::BeastParser final : public http::basic_parser<true> {
     }
     if (content_length()) request_.content_length = *content_length();
     request_.is_chunked = chunked();
-    request_.is_keep_alive = is_version_1_1_ && keep_alive();
+    request_.is_keep_alive = request_.is_version_1_1 && keep_alive();
     request_.expects_continue =
-        is_version_1_1_ &&
+        request_.is_version_1_1 &&
         is_equal_ignoring_case(request_.find_header("expect").value_or(""), "100-continue");
     return std::move(request_);
   }
@@ -86,7 +86,7 @@ class HttpParser::BeastParser final : public http::basic_parser<true> {
                        error_code& /*error*/) override {
     request_.method = method;
     request_.target = target;
-    is_version_1_1_ = version == 11;
+    request_.is_version_1_1 = version == 11;
   }
 
   void on_field_impl(http::field /*field*/, BeastView name, BeastView value,
@@ -120,7 +120,6 @@ class HttpParser::BeastParser final : public http::basic_parser<true> {
   void on_finish_impl(error_code&) override {}
 
   HttpRequest request_;
-  bool is_version_1_1_ = false;
   std::string_view body_bytes_;
 };
 

@@ -167,6 +167,8 @@ struct CorsRule {
   bool operator==(const CorsRule&) const = default;
 };
 
+inline constexpr std::size_t kMaxBucketCount = 10'000;
+
 struct Bucket {
   BucketId id{};
   WallTime creation_time;

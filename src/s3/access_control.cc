@@ -8,11 +8,22 @@ S3Status authorize_bucket(const std::string& bucket, const KeyScope& scope) {
   return make_s3_error(kAccessDenied, "the access key has no access to bucket={}", bucket);
 }
 
+// A checksum does not count: the holder can construct another body with the same CRC.
+bool is_body_signed(const S3Request& request) {
+  constexpr std::size_t kSha256HexSize = 64;
+  if (request.query_signature_v2) return request.http.find_header("content-md5").has_value();
+  for (std::string_view names = request.find_parameter("X-Amz-SignedHeaders").value_or("");
+       !names.empty();) {
+    if (take_token(names, ';') == "content-md5") return true;
+  }
+  return request.find_parameter("X-Amz-Content-Sha256").value_or("").size() == kSha256HexSize;
+}
+
 }  // namespace
 
 S3Status authorize_request(const S3Request& request, const KeyScope& scope) {
   const std::string_view method = request.http.method;
-  if (scope.is_read_only && method != "GET" && method != "HEAD") {
+  if (scope.is_read_only && !is_read_method(method)) {
     return make_s3_error(kAccessDenied, "the access key is read-only, and method={} writes",
                          method);
   }
@@ -22,6 +33,24 @@ S3Status authorize_request(const S3Request& request, const KeyScope& scope) {
   const S3Result<Resource> source = parse_copy_source(request);
   DODECA_RETURN_IF_ERROR(source);
   return authorize_bucket(source->bucket, scope);
+}
+
+S3Status authorize_presigned_request(const S3Request& request, const Route& route) {
+  if (!request.is_presigned()) return {};
+  // A URL without a prefix may have had one, so every listing is refused.
+  if (request.query_signature_v2 && std::ranges::count(route.parameters, "prefix") > 0) {
+    return make_s3_error(
+        kAccessDenied,
+        "Signature Version 2 does not sign the prefix of operation={}; presign it with "
+        "Signature Version 4, in boto3 with Config(signature_version='s3v4')",
+        route.name);
+  }
+  if (route.operation == delete_objects && !is_body_signed(request)) {
+    return make_s3_error(
+        kAccessDenied,
+        "a presigned DeleteObjects must sign Content-MD5, because its body selects the objects");
+  }
+  return {};
 }
 
 }  // namespace dodeca::s3

@@ -1,12 +1,15 @@
 #pragma once
 
 #include "map/cluster_map.h"
-#include "s3/s3_request.h"
+#include "s3/routes.h"
 
 namespace dodeca::s3 {
 
 // Returns AccessDenied unless `scope` covers the method, the bucket and the copy source. It depends
 // on neither the operation nor the map, so it covers every route and reveals no bucket name.
 S3Status authorize_request(const S3Request& request, const KeyScope& scope);
+
+// Returns AccessDenied if the holder of a presigned URL could select other objects than its signer.
+S3Status authorize_presigned_request(const S3Request& request, const Route& route);
 
 }  // namespace dodeca::s3

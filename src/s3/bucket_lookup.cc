@@ -13,7 +13,7 @@ Task<S3Result<BucketId>> find_bucket(Backend& backend, std::string name) {
   const Result<std::shared_ptr<const Bucket>> bucket =
       co_await find_map_entry(backend, &ClusterMap::buckets, name);
   DODECA_CO_RETURN_IF_ERROR(bucket);
-  if (!*bucket) co_return make_s3_error(kNoSuchBucket, "bucket={} does not exist", name);
+  if (!*bucket) co_return make_missing_bucket_error(name);
   co_return (*bucket)->id;
 }
 

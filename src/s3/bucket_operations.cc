@@ -5,9 +5,6 @@
 namespace dodeca::s3 {
 namespace {
 
-// S3 names this region with an empty location, and lets its owner create a bucket in it again.
-constexpr std::string_view kDefaultRegion = "us-east-1";
-
 S3Status validate_bucket_name(std::string_view name) {
   const auto is_separator = [](char character) { return character == '.' || character == '-'; };
   const auto contains = [&](std::string_view text) { return name.find(text) != name.npos; };
@@ -19,8 +16,10 @@ S3Status validate_bucket_name(std::string_view name) {
       !contains(".-") && !contains("-.") && !is_ip_address) {
     return {};
   }
-  return make_s3_error(kInvalidBucketName,
-                       "bucket={} must be a lowercase DNS name of 3 to 63 characters", name);
+  return add_elements(
+      make_s3_error(kInvalidBucketName,
+                    "bucket={} must be a lowercase DNS name of 3 to 63 characters", name),
+      {{"BucketName", name}});
 }
 
 S3Status validate_configuration(const XmlElement& configuration, std::string_view region) {
@@ -29,8 +28,9 @@ S3Status validate_configuration(const XmlElement& configuration, std::string_vie
       return make_s3_error(kNotImplemented, "element={} is not implemented", element.name);
     }
     if (!element.text.empty() && element.text != region) {
-      return make_s3_error(kInvalidLocationConstraint, "LocationConstraint={} must be {}",
-                           element.text, region);
+      return add_elements(make_s3_error(kInvalidLocationConstraint,
+                                        "LocationConstraint={} must be {}", element.text, region),
+                          {{"LocationConstraint", element.text}});
     }
   }
   return {};
@@ -51,7 +51,7 @@ OperationTask list_buckets(OperationContext& context) {
   const std::string_view max_count_text = request.find_parameter("max-buckets").value_or("10000");
   std::uint64_t remaining_count = parse_unsigned(max_count_text).value_or(0);
   if (remaining_count == 0) {
-    co_return make_s3_error(kInvalidArgument, "max-buckets={} must be positive", max_count_text);
+    co_return make_argument_error("max-buckets", max_count_text, "must be positive");
   }
   DODECA_CO_RETURN_IF_ERROR(co_await context.backend.refresh_map());
   XmlWriter xml("ListAllMyBucketsResult");
@@ -98,10 +98,17 @@ OperationTask create_bucket(OperationContext& context) {
   if (!is_existing) {
     const Status status = co_await context.backend.create_bucket(name);
     is_existing = has_error_code(status, ErrorCode::kAlreadyExists);
+    if (has_error_code(status, ErrorCode::kFailedPrecondition)) {
+      co_return add_elements(make_s3_error(kTooManyBuckets, "{}", status.error().message),
+                             {{"CurrentNumberOfBuckets", kMaxBucketCount},
+                              {"AllowedNumberOfBuckets", kMaxBucketCount}});
+    }
     if (!status && !is_existing) co_return S3Failure(status.error());
   }
   if (is_existing && context.region != kDefaultRegion) {
-    co_return make_s3_error(kBucketAlreadyOwnedByYou, "bucket={} exists already", name);
+    co_return add_elements(
+        make_s3_error(kBucketAlreadyOwnedByYou, "bucket={} exists already", name),
+        {{"BucketName", name}});
   }
   HttpResponse response;
   response.add_header("Location", "/" + name);
@@ -116,7 +123,9 @@ OperationTask delete_bucket(OperationContext& context) {
   context.bucket_id = *bucket;
   const Status status = co_await context.backend.delete_bucket(context.bucket_id);
   if (has_error_code(status, ErrorCode::kFailedPrecondition)) {
-    co_return make_s3_error(kBucketNotEmpty, "bucket={} has objects", context.request.bucket);
+    co_return add_elements(
+        make_s3_error(kBucketNotEmpty, "bucket={} has objects", context.request.bucket),
+        {{"BucketName", context.request.bucket}});
   }
   DODECA_CO_RETURN_IF_ERROR(status);
   co_return HttpResponse(204);

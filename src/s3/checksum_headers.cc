@@ -7,7 +7,8 @@ S3Result<const ChecksumAlgorithm*> parse_algorithm_header(const S3Request& reque
   const std::optional<std::string_view> value = request.find_header(name);
   if (!value) return nullptr;
   if (const ChecksumAlgorithm* algorithm = find_checksum_by_name(*value)) return algorithm;
-  return make_s3_error(kNotImplemented, "{}={} is not implemented", name, *value);
+  return add_elements(make_s3_error(kNotImplemented, "{}={} is not implemented", name, *value),
+                      {{"Header", name}});
 }
 
 S3Result<Checksum> parse_stated_checksum(const S3Request& request) {
@@ -15,7 +16,9 @@ S3Result<Checksum> parse_stated_checksum(const S3Request& request) {
   if (const auto trailer_name = request.find_header("x-amz-trailer")) {
     checksum.algorithm = find_checksum_by_header(*trailer_name);
     if (checksum.algorithm == nullptr) {
-      return make_s3_error(kNotImplemented, "x-amz-trailer={} is not implemented", *trailer_name);
+      return add_elements(
+          make_s3_error(kNotImplemented, "x-amz-trailer={} is not implemented", *trailer_name),
+          {{"Header", "x-amz-trailer"}});
     }
   }
   const bool has_trailer = checksum.algorithm != nullptr;

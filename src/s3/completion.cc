@@ -33,7 +33,9 @@ S3Result<RequestedPart> parse_part(const XmlElement& element) {
                          element.name);
   }
   if (*number == 0 || *number > kMaxPartNumber) {
-    return make_s3_error(kInvalidPart, "PartNumber={} must be in [1, {}]", *number, kMaxPartNumber);
+    return add_elements(
+        make_s3_error(kInvalidPart, "PartNumber={} must be in [1, {}]", *number, kMaxPartNumber),
+        {{"PartNumber", *number}, {"ETag", part.etag}});
   }
   part.number = *number;
   return part;
@@ -67,20 +69,32 @@ S3Result<std::vector<const PartVersion*>> select_parts(const CompletionRequest& 
         std::ranges::lower_bound(upload.parts, requested.number, {}, &PartVersion::number);
     if (part == upload.parts.end() || part->number != requested.number ||
         part->attributes.etag != requested.etag) {
-      return make_s3_error(kInvalidPart, "the upload has no part with PartNumber={} and ETag={}",
-                           requested.number, requested.etag);
+      return add_elements(
+          make_s3_error(kInvalidPart, "the upload has no part with PartNumber={} and ETag={}",
+                        requested.number, requested.etag),
+          {{"UploadId", request.upload_id},
+           {"PartNumber", requested.number},
+           {"ETag", requested.etag}});
     }
     for (const auto& [algorithm, value] : requested.checksums) {
       if (get_stored_checksum(*part, *algorithm) == value) continue;
-      return make_s3_error(kInvalidPart, "PartNumber={} does not have Checksum{}={}",
-                           requested.number, algorithm->name, value);
+      return add_elements(make_s3_error(kInvalidPart, "PartNumber={} does not have Checksum{}={}",
+                                        requested.number, algorithm->name, value),
+                          {{"UploadId", request.upload_id},
+                           {"PartNumber", requested.number},
+                           {"ETag", requested.etag}});
     }
     parts.push_back(&*part);
   }
   for (const PartVersion* part : std::span(parts).first(parts.size() - 1)) {
     if (part->get_size() >= kMinPartSize) continue;
-    return make_s3_error(kEntityTooSmall, "PartNumber={} has size={}, below min_size={}",
-                         part->number, part->get_size(), kMinPartSize);
+    return add_elements(
+        make_s3_error(kEntityTooSmall, "PartNumber={} has size={}, below min_size={}", part->number,
+                      part->get_size(), kMinPartSize),
+        {{"ProposedSize", part->get_size()},
+         {"MinSizeAllowed", kMinPartSize},
+         {"PartNumber", part->number},
+         {"ETag", part->attributes.etag}});
   }
   return parts;
 }
@@ -137,13 +151,15 @@ S3Status add_checksum(const CompletionRequest& request,
 }  // namespace
 
 S3Result<CompletionRequest> parse_completion(const S3Request& request, const XmlElement& body) {
-  CompletionRequest completion;
+  CompletionRequest completion{.upload_id = request.find_parameter("uploadId").value_or("")};
   for (const XmlElement& element : body.children) {
     S3Result<RequestedPart> part = parse_part(element);
     DODECA_RETURN_IF_ERROR(part);
     if (!completion.parts.empty() && part->number <= completion.parts.back().number) {
-      return make_s3_error(kInvalidPartOrder, "PartNumber={} must not follow PartNumber={}",
-                           part->number, completion.parts.back().number);
+      return add_elements(
+          make_s3_error(kInvalidPartOrder, "PartNumber={} must not follow PartNumber={}",
+                        part->number, completion.parts.back().number),
+          {{"UploadId", completion.upload_id}});
     }
     completion.parts.push_back(std::move(*part));
   }

@@ -19,6 +19,7 @@ struct RequestedPart {
 };
 
 struct CompletionRequest {
+  std::string_view upload_id;
   std::vector<RequestedPart> parts;  // Not empty, and by ascending number.
   // What the headers state about the whole object.
   std::optional<Checksum> checksum;

@@ -1,4 +1,6 @@
+#include "object/write/version_time.h"
 #include "s3/checksum_headers.h"
+#include "s3/keep_alive.h"
 #include "s3/multipart_request.h"
 #include "s3/object_metadata.h"
 #include "s3/operations.h"
@@ -15,7 +17,7 @@ constexpr std::size_t kMaxHashedSizePerTurn = 256 << 10;
 S3Result<bool> parse_directive(const S3Request& request, std::string_view name) {
   const std::string_view value = request.find_header(name).value_or("COPY");
   if (value == "COPY" || value == "REPLACE") return value == "REPLACE";
-  return make_s3_error(kInvalidArgument, "{}={} must be COPY or REPLACE", name, value);
+  return make_argument_error(name, value, "must be COPY or REPLACE");
 }
 
 // Returns the metadata of the copy, without a checksum.
@@ -96,8 +98,11 @@ Task<S3Result<std::unique_ptr<ObjectReader>>> open_copy_source(OperationContext&
   DODECA_CO_RETURN_IF_ERROR(validate_copy_conditions(request, record.version->attributes));
   const auto [begin, end] = (*reader)->get_interval();
   if (*range && (*range)->length != end - begin) {
-    co_return make_s3_error(kInvalidRange, "x-amz-copy-source-range exceeds the source's size={}",
-                            record.get_object_size());
+    co_return add_elements(
+        make_s3_error(kInvalidRange, "x-amz-copy-source-range exceeds the source's size={}",
+                      record.get_object_size()),
+        {{"RangeRequested", *request.find_header("x-amz-copy-source-range")},
+         {"ActualObjectSize", record.get_object_size()}});
   }
   if (end - begin > kMaxObjectSize) {
     co_return make_s3_error(kInvalidRequest, "copy source size={} exceeds max_size={}", end - begin,
@@ -111,7 +116,9 @@ HttpResponse make_copy_response(const ObjectAttributes& attributes, bool is_part
   xml.add_element("LastModified", format_xml_date(attributes.modification_time));
   xml.add_element("ETag", quote_etag(attributes.etag));
   add_checksum_element(attributes.metadata, /*has_type=*/!is_part, xml);
-  return xml.finish_response();
+  HttpResponse response = xml.finish_response();
+  response.add_header("ETag", quote_etag(attributes.etag));
+  return response;
 }
 
 // A copy to the same key is a revision: a new write could undo a concurrent overwrite or delete.
@@ -129,6 +136,9 @@ OperationTask revise_metadata(OperationContext& context, ObjectReader& reader, M
   attributes.modification_time = context.runtime.get_wall_time();
   DODECA_CO_RETURN_IF_ERROR(co_await context.get_object_client().revise_version(
       reader.get_record(), RevisionKind::kMetadata, attributes));
+  attributes.modification_time =
+      get_revision_time(reader.get_record().version->tag, attributes.modification_time)
+          .modification_time;
   co_return make_copy_response(attributes, /*is_part=*/false);
 }
 
@@ -140,9 +150,10 @@ OperationTask store_copy(OperationContext& context, ObjectReader& reader, Object
       context.get_object_client().begin_write(std::move(key));
   ObjectHasher hasher(algorithm);
   DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(context.runtime, reader, writer.get(), hasher));
-  const ObjectAttributes attributes =
+  ObjectAttributes attributes =
       make_attributes(hasher.finish(), std::move(metadata), context.runtime.get_wall_time());
   DODECA_CO_RETURN_IF_ERROR(co_await writer->commit(attributes));
+  attributes.modification_time = writer->get_modification_time();
   co_return make_copy_response(attributes, is_part);
 }
 
@@ -162,10 +173,12 @@ OperationTask copy_object(OperationContext& context) {
   const auto algorithm = select_copy_checksum(request, source_metadata);
   DODECA_CO_RETURN_IF_ERROR(algorithm);
   if ((*reader)->get_record().key == context.get_object_key()) {
-    co_return co_await revise_metadata(context, **reader, std::move(*metadata), *algorithm);
+    co_return co_await run_with_keep_alive(
+        context, revise_metadata(context, **reader, std::move(*metadata), *algorithm));
   }
-  co_return co_await store_copy(context, **reader, context.get_object_key(), std::move(*metadata),
-                                *algorithm);
+  co_return co_await run_with_keep_alive(
+      context,
+      store_copy(context, **reader, context.get_object_key(), std::move(*metadata), *algorithm));
 }
 
 OperationTask upload_part_copy(OperationContext& context) {
@@ -176,7 +189,8 @@ OperationTask upload_part_copy(OperationContext& context) {
   const S3Result<std::unique_ptr<ObjectReader>> reader =
       co_await open_copy_source(context, *source);
   DODECA_CO_RETURN_IF_ERROR(reader);
-  co_return co_await store_copy(context, **reader, std::move(target->key), {}, target->algorithm);
+  co_return co_await run_with_keep_alive(
+      context, store_copy(context, **reader, std::move(target->key), {}, target->algorithm));
 }
 
 }  // namespace dodeca::s3

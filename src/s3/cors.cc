@@ -101,9 +101,11 @@ Task<S3Result<HttpResponse>> answer_preflight(Backend& backend, const S3Request&
   if (apply_rules(*backend.get_map(), request.bucket, query, response)) co_return response;
   DODECA_CO_RETURN_IF_ERROR(co_await backend.refresh_map());
   if (apply_rules(*backend.get_map(), request.bucket, query, response)) co_return response;
-  co_return make_s3_error(kAccessForbidden,
-                          "no CORS rule of bucket={} allows origin={}, method={} and headers={}",
-                          request.bucket, query.origin, query.method, query.header_names);
+  co_return add_elements(
+      make_s3_error(kAccessForbidden,
+                    "no CORS rule of bucket={} allows origin={}, method={} and headers={}",
+                    request.bucket, query.origin, query.method, query.header_names),
+      {{"Method", query.method}, {"ResourceType", request.key.empty() ? "BUCKET" : "OBJECT"}});
 }
 
 void add_cors_headers(Backend& backend, const S3Request& request, HttpResponse& response) {

@@ -66,7 +66,7 @@ OperationTask store_rules(OperationContext& context, std::vector<CorsRule> rules
       {context.request.bucket, context.bucket_id, std::move(rules)});
   if (status) co_return HttpResponse(http_status);
   if (has_error_code(status, ErrorCode::kNotFound)) {
-    co_return S3Failure(S3Error(kNoSuchBucket, status.error().message));
+    co_return make_missing_bucket_error(context.request.bucket);
   }
   if (has_error_code(status, ErrorCode::kInvalidArgument)) {
     co_return S3Failure(S3Error(kInvalidRequest, status.error().message));
@@ -93,8 +93,10 @@ OperationTask get_bucket_cors(OperationContext& context) {
   const MapPointer map = context.backend.get_map();
   const auto bucket = map->buckets.find(context.request.bucket);
   if (bucket == map->buckets.end() || bucket->second.cors_rules.empty()) {
-    co_return make_s3_error(kNoSuchCorsConfiguration, "bucket={} has no CORS configuration",
-                            context.request.bucket);
+    co_return add_elements(
+        make_s3_error(kNoSuchCorsConfiguration, "bucket={} has no CORS configuration",
+                      context.request.bucket),
+        {{"BucketName", context.request.bucket}});
   }
   XmlWriter xml("CORSConfiguration");
   for (const CorsRule& rule : bucket->second.cors_rules) {

@@ -1,4 +1,4 @@
-#include "s3/operations.h"
+#include "s3/keep_alive.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -69,14 +69,18 @@ S3Result<DeletionBatch> parse_batch(const XmlElement& root) {
 Task<> run_deletions(OperationContext& context, DeletionBatch& batch) {
   while (batch.next_index < batch.deletions.size()) {
     Deletion& deletion = batch.deletions[batch.next_index++];
-    if (!deletion.status) continue;
+    if (!deletion.status) {
+      context.record.add_deletion(deletion.key, deletion.status);
+      continue;
+    }
     Status status = batch.cluster_status;
     if (status) {
       status =
           co_await context.get_object_client().delete_object({context.bucket_id, deletion.key});
     }
+    if (!status) deletion.status = S3Failure(status.error());
+    context.record.add_deletion(deletion.key, deletion.status);
     if (status) continue;
-    deletion.status = S3Failure(status.error());
     if (status.error().code == ErrorCode::kNoMajority ||
         context.runtime.get_time() >= batch.deadline) {
       batch.cluster_status = status;
@@ -100,6 +104,16 @@ HttpResponse make_batch_response(const DeletionBatch& batch) {
   return xml.finish_response();
 }
 
+OperationTask run_batch(OperationContext& context, DeletionBatch& batch) {
+  batch.deadline = context.runtime.get_time() + kBatchTimeout;
+  TaskScope workers;
+  for (int index = 0; index < kConcurrentDeletionCount; ++index) {
+    workers.spawn(run_deletions(context, batch));
+  }
+  co_await workers.join_all();
+  co_return make_batch_response(batch);
+}
+
 }  // namespace
 
 OperationTask delete_object(OperationContext& context) {
@@ -114,13 +128,7 @@ OperationTask delete_objects(OperationContext& context) {
   if (!*root) co_return make_s3_error(kMalformedXml, "the request must have a Delete element");
   S3Result<DeletionBatch> batch = parse_batch(**root);
   DODECA_CO_RETURN_IF_ERROR(batch);
-  batch->deadline = context.runtime.get_time() + kBatchTimeout;
-  TaskScope workers;
-  for (int index = 0; index < kConcurrentDeletionCount; ++index) {
-    workers.spawn(run_deletions(context, *batch));
-  }
-  co_await workers.join_all();
-  co_return make_batch_response(*batch);
+  co_return co_await run_with_keep_alive(context, run_batch(context, *batch));
 }
 
 }  // namespace dodeca::s3

@@ -6,6 +6,7 @@
 #include "cluster/client_traffic.h"
 #include "object/cache/object_cache.h"
 #include "runtime/network.h"
+#include "s3/access_log.h"
 
 namespace dodeca {
 
@@ -20,6 +21,7 @@ struct GatewayOptions {
   // Both limits apply to one Gateway, that is, to one thread.
   std::size_t max_connection_count = 4096;
   std::size_t max_buffered_bytes = 1 << 30;
+  std::shared_ptr<s3::AccessLog> access_log;  // Shared by the threads. May be null.
 };
 
 struct GatewayMetrics {

@@ -57,16 +57,16 @@ S3Result<ListQuery> parse_list_query(const OperationContext& context, std::strin
   const S3Request& request = context.request;
   for (const auto& [name, value] : request.parameters) {
     if (!count_code_points(value)) {
-      return make_s3_error(kInvalidArgument, "{}={} must be UTF-8", name, value);
+      return make_argument_error(name, value, "must be UTF-8");
     }
     // In the index name of an upload, NUL separates the key from the upload id.
     if (kind == KeyKind::kUpload && value.find('\0') != value.npos) {
-      return make_s3_error(kInvalidArgument, "{}={} must not contain NUL", name, value);
+      return make_argument_error(name, value, "must not contain NUL");
     }
   }
   const std::string_view encoding = request.find_parameter("encoding-type").value_or("url");
   if (encoding != "url") {
-    return make_s3_error(kInvalidArgument, "encoding-type={} must be url", encoding);
+    return make_argument_error("encoding-type", encoding, "must be url");
   }
   const S3Result<std::uint64_t> count = parse_count_parameter(
       request, kind == KeyKind::kUpload ? "max-uploads" : "max-keys", kMaxEntryCount);
@@ -111,7 +111,7 @@ S3Result<std::string> parse_upload_markers(std::string_view key_marker,
   constexpr UploadId kHighestUploadId{{UINT64_MAX, UINT64_MAX}, UINT64_MAX};
   const std::optional<UploadId> id =
       id_marker.empty() ? kHighestUploadId : parse_upload_id(id_marker);
-  if (!id) return make_s3_error(kInvalidArgument, "upload-id-marker={} is not valid", id_marker);
+  if (!id) return make_argument_error("upload-id-marker", id_marker, "is not valid");
   return make_index_name(make_upload_key({.name = std::string(key_marker)}, *id));
 }
 
@@ -130,13 +130,13 @@ OperationTask list_objects_v1(OperationContext& context) {
 OperationTask list_objects_v2(OperationContext& context) {
   const S3Request& request = context.request;
   if (const auto type = request.find_parameter("list-type"); type != "2") {
-    co_return make_s3_error(kInvalidArgument, "list-type={} must be 2", *type);
+    co_return make_argument_error("list-type", *type, "must be 2");
   }
   const std::optional<std::string_view> token = request.find_parameter("continuation-token");
   const std::optional<std::string_view> start_after = request.find_parameter("start-after");
   const std::optional<std::string> last_name = decode_base64(token.value_or(""));
   if (!last_name) {
-    co_return make_s3_error(kInvalidArgument, "continuation-token={} is not valid", *token);
+    co_return make_argument_error("continuation-token", *token, "is not valid");
   }
   S3Result<Listing> listing = co_await begin_listing(
       context, "ListBucketResult", last_name->empty() ? start_after.value_or("") : *last_name);

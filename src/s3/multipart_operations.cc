@@ -1,6 +1,7 @@
 #include "http/dates.h"
 #include "s3/checksum_headers.h"
 #include "s3/completion.h"
+#include "s3/keep_alive.h"
 #include "s3/multipart_checksum.h"
 #include "s3/multipart_request.h"
 
@@ -54,6 +55,42 @@ Task<S3Result<CompletionRequest>> read_completion(OperationContext& context) {
   co_return parse_completion(context.request, **body);
 }
 
+OperationTask run_completion(OperationContext& context, const ObjectKey& upload_key,
+                             const CompletionRequest& completion) {
+  const S3Request& request = context.request;
+  const PartRange range{completion.parts.front().number, completion.parts.back().number};
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await context.reserve_memory((range.last - range.first + 1) * kReservedSizePerPart));
+
+  std::optional<S3Error> rejection;
+  const auto assembler = [&](const OpenUpload& upload) {
+    return assemble_object(completion, upload, context.runtime.get_wall_time())
+        .map_error([&](const S3Error& error) {
+          rejection = error;
+          return Error{ErrorCode::kInvalidArgument, error.message};
+        });
+  };
+  const Result<ObjectAttributes> attributes =
+      co_await complete_upload(context.get_object_client(), upload_key, range, assembler);
+  if (rejection) co_return S3Failure(*rejection);
+  if (!attributes) co_return convert_upload_error(attributes.error(), request);
+  // If the upload was closed already, `assembler` has not seen this request.
+  if (attributes->etag != compute_object_etag(completion)) {
+    co_return add_elements(
+        make_s3_error(kNoSuchUpload, "uploadId={} was completed with other parts, as ETag={}",
+                      format_upload_id(upload_key.upload_id), attributes->etag),
+        {{"UploadId", format_upload_id(upload_key.upload_id)}});
+  }
+
+  XmlWriter xml = begin_response("CompleteMultipartUploadResult", request);
+  xml.add_element("Location", encode_uri_path(request.get_uri_path()));
+  xml.add_element("ETag", quote_etag(attributes->etag));
+  add_checksum_element(attributes->metadata, /*has_type=*/true, xml);
+  HttpResponse response = xml.finish_response();
+  response.add_header("ETag", quote_etag(attributes->etag));
+  co_return response;
+}
+
 }  // namespace
 
 OperationTask create_multipart_upload(OperationContext& context) {
@@ -80,38 +117,12 @@ OperationTask create_multipart_upload(OperationContext& context) {
 }
 
 OperationTask complete_multipart_upload(OperationContext& context) {
-  const S3Request& request = context.request;
   const S3Result<ObjectKey> upload_key = parse_upload_key(context);
   DODECA_CO_RETURN_IF_ERROR(upload_key);
   const S3Result<CompletionRequest> completion = co_await read_completion(context);
   DODECA_CO_RETURN_IF_ERROR(completion);
-  const PartRange range{completion->parts.front().number, completion->parts.back().number};
-  DODECA_CO_RETURN_IF_ERROR(
-      co_await context.reserve_memory((range.last - range.first + 1) * kReservedSizePerPart));
-
-  std::optional<S3Error> rejection;
-  const auto assembler = [&](const OpenUpload& upload) {
-    return assemble_object(*completion, upload, context.runtime.get_wall_time())
-        .map_error([&](const S3Error& error) {
-          rejection = error;
-          return Error{ErrorCode::kInvalidArgument, error.message};
-        });
-  };
-  const Result<ObjectAttributes> attributes =
-      co_await complete_upload(context.get_object_client(), *upload_key, range, assembler);
-  if (rejection) co_return S3Failure(*rejection);
-  if (!attributes) co_return convert_upload_error(attributes.error(), request);
-  // If the upload was closed already, `assembler` has not seen this request.
-  if (attributes->etag != compute_object_etag(*completion)) {
-    co_return make_s3_error(kNoSuchUpload, "uploadId={} was completed with other parts, as ETag={}",
-                            format_upload_id(upload_key->upload_id), attributes->etag);
-  }
-
-  XmlWriter xml = begin_response("CompleteMultipartUploadResult", request);
-  xml.add_element("Location", encode_uri_path(request.get_uri_path()));
-  xml.add_element("ETag", quote_etag(attributes->etag));
-  add_checksum_element(attributes->metadata, /*has_type=*/true, xml);
-  co_return xml.finish_response();
+  co_return co_await run_with_keep_alive(context,
+                                         run_completion(context, *upload_key, *completion));
 }
 
 OperationTask abort_multipart_upload(OperationContext& context) {

@@ -6,9 +6,12 @@ namespace dodeca::s3 {
 namespace {
 
 S3Failure make_missing_upload_error(const S3Request& request) {
-  return make_s3_error(kNoSuchUpload,
-                       "uploadId={} of key={} does not exist, or was completed or aborted",
-                       request.find_parameter("uploadId").value_or(""), request.key);
+  const std::string_view upload_id = request.find_parameter("uploadId").value_or("");
+  return add_elements(
+      make_s3_error(kNoSuchUpload,
+                    "uploadId={} of key={} does not exist, or was completed or aborted", upload_id,
+                    request.key),
+      {{"UploadId", upload_id}});
 }
 
 }  // namespace
@@ -37,14 +40,14 @@ S3Result<std::optional<std::uint32_t>> parse_part_number(const S3Request& reques
   if (!text) return std::nullopt;
   const std::uint64_t number = parse_unsigned(*text).value_or(0);
   if (number >= 1 && number <= kMaxPartNumber) return number;
-  return make_s3_error(kInvalidArgument, "partNumber={} must be an integer in [1, {}]", *text,
-                       kMaxPartNumber);
+  return make_argument_error("partNumber", *text,
+                             fmt::format("must be an integer in [1, {}]", kMaxPartNumber));
 }
 
 Task<S3Result<PartTarget>> find_part_target(OperationContext& context) {
   const S3Result<std::optional<std::uint32_t>> number = parse_part_number(context.request);
   DODECA_CO_RETURN_IF_ERROR(number);
-  if (!*number) co_return make_s3_error(kInvalidArgument, "the partNumber parameter is required");
+  if (!*number) co_return make_argument_error("partNumber", "", "is required");
   const S3Result<ObjectKey> upload_key = parse_upload_key(context);
   DODECA_CO_RETURN_IF_ERROR(upload_key);
   Result<WriteRecord> upload = co_await context.get_object_client().get_record(*upload_key);
@@ -63,8 +66,9 @@ std::optional<std::uint64_t> get_part_count(const ObjectAttributes& attributes) 
 S3Result<ByteRange> find_part_range(const WriteRecord& record, std::uint32_t part_number) {
   const std::uint64_t part_count = get_part_count(record.version->attributes).value_or(1);
   if (part_number > part_count) {
-    return make_s3_error(kInvalidPartNumber, "partNumber={} exceeds part_count={}", part_number,
-                         part_count);
+    return add_elements(make_s3_error(kInvalidPartNumber, "partNumber={} exceeds part_count={}",
+                                      part_number, part_count),
+                        {{"PartNumberRequested", part_number}, {"ActualPartCount", part_count}});
   }
   // Each part is one blob, except for an empty last one.
   const std::size_t index = part_number - 1;

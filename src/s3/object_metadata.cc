@@ -40,11 +40,15 @@ S3Result<Metadata> parse_metadata(const S3Request& request) {
     total_size += name.size() + value.size();
     metadata.emplace(name, std::move(stored_value));
   }
-  if (user_size > kMaxUserMetadataSize || total_size > kMaxMetadataSize) {
-    return make_s3_error(kMetadataTooLarge,
-                         "user metadata size={} must be at most {}, and size={} with the content "
-                         "headers at most {}",
-                         user_size, kMaxUserMetadataSize, total_size, kMaxMetadataSize);
+  const bool is_user_part_too_large = user_size > kMaxUserMetadataSize;
+  if (is_user_part_too_large || total_size > kMaxMetadataSize) {
+    return add_elements(
+        make_s3_error(kMetadataTooLarge,
+                      "user metadata size={} must be at most {}, and size={} with the content "
+                      "headers at most {}",
+                      user_size, kMaxUserMetadataSize, total_size, kMaxMetadataSize),
+        {{"Size", is_user_part_too_large ? user_size : total_size},
+         {"MaxSizeAllowed", is_user_part_too_large ? kMaxUserMetadataSize : kMaxMetadataSize}});
   }
   return metadata;
 }
@@ -62,15 +66,36 @@ S3Status set_tags(std::string_view text, Metadata& metadata) {
     if (name.empty() || !is_valid_tag_text(name, kMaxTagKeyLength) ||
         !is_valid_tag_text(value, kMaxTagValueLength) ||
         std::ranges::count(*tags, name, &QueryParameter::name) > 1) {
-      return make_s3_error(kInvalidTag,
-                           "tag={} must have a unique key of 1 to {} characters and a value of at "
-                           "most {}, in UTF-8 without control characters",
-                           name, kMaxTagKeyLength, kMaxTagValueLength);
+      return add_elements(
+          make_s3_error(kInvalidTag,
+                        "tag={} must have a unique key of 1 to {} characters and a value of at "
+                        "most {}, in UTF-8 without control characters",
+                        name, kMaxTagKeyLength, kMaxTagValueLength),
+          {{"TagKey", name}, {"TagValue", value}});
     }
   }
   metadata.erase(kTaggingHeader);
   if (!tags->empty()) metadata[kTaggingHeader] = text;
   return {};
+}
+
+S3Result<std::string> encode_tag_set(const XmlElement& tagging) {
+  if (tagging.children.size() != 1 || tagging.children[0].name != "TagSet") {
+    return make_s3_error(kMalformedXml, "Tagging must contain one TagSet");
+  }
+  std::string text;
+  for (const XmlElement& tag : tagging.children[0].children) {
+    std::map<std::string, std::string> fields;
+    for (const XmlElement& field : tag.children) fields[field.name] = field.text;
+    if (tag.name != "Tag" || tag.children.size() != 2 || !fields.contains("Key") ||
+        !fields.contains("Value")) {
+      return make_s3_error(kMalformedXml, "element={} must be a Tag with a Key and a Value",
+                           tag.name);
+    }
+    text += fmt::format("{}{}={}", text.empty() ? "" : "&", encode_uri_component(fields["Key"]),
+                        encode_uri_component(fields["Value"]));
+  }
+  return text;
 }
 
 std::vector<QueryParameter> get_tags(const Metadata& metadata) {

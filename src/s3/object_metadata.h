@@ -29,6 +29,8 @@ S3Result<Metadata> parse_metadata(const S3Request& request);
 S3Status add_tags(const S3Request& request, Metadata& metadata);
 // Replaces the tags by `text`, which has the form of that header.
 S3Status set_tags(std::string_view text, Metadata& metadata);
+// Converts a Tagging element into the form of that header.
+S3Result<std::string> encode_tag_set(const XmlElement& tagging);
 
 // By ascending name.
 std::vector<QueryParameter> get_tags(const Metadata& metadata);

@@ -13,7 +13,7 @@ Task<Status> OperationContext::reserve_memory(std::uint64_t size) {
 Task<S3Result<std::optional<XmlElement>>> OperationContext::read_xml_body(
     std::string_view root_name, XmlBodyOptions options) {
   S3Result<Payload> payload =
-      Payload::create(request, body, signatures, options.max_size, options.payload);
+      Payload::create(request, exchange, signatures, options.max_size, options.payload);
   DODECA_CO_RETURN_IF_ERROR(payload);
   // For the text, the elements and the response.
   DODECA_CO_RETURN_IF_ERROR(co_await reserve_memory(4 * payload->get_max_size()));
@@ -30,7 +30,7 @@ Task<S3Result<std::optional<XmlElement>>> OperationContext::read_xml_body(
 
 S3Failure convert_read_error(const Error& error, std::string_view key) {
   if (error.code != ErrorCode::kNotFound) return S3Failure(error);
-  return make_s3_error(kNoSuchKey, "key={} does not exist", key);
+  return add_elements(make_s3_error(kNoSuchKey, "key={} does not exist", key), {{"Key", key}});
 }
 
 Task<S3Result<WriteRecord>> read_record(OperationContext& context) {

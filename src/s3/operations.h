@@ -2,6 +2,7 @@
 
 // The S3 operations. To add one, declare it here and give it a row in routes.cc.
 
+#include "s3/access_log.h"
 #include "s3/bucket_lookup.h"
 #include "s3/memory_budget.h"
 #include "s3/payload.h"
@@ -22,6 +23,8 @@ struct XmlBodyOptions {
   PayloadOptions payload;
 };
 
+class FormUpload;
+
 // An authenticated request.
 struct OperationContext {
   ObjectKey get_object_key() const { return {bucket_id, request.key}; }
@@ -37,11 +40,13 @@ struct OperationContext {
   MemoryBudget& memory_budget;
   std::string_view region;
   const S3Request& request;
-  RequestBody& body;
+  HttpExchange& exchange;
+  AccessRecord& record;
   SignatureChain signatures;
   const KeyScope& key_scope;  // It covers the request.
   BucketId bucket_id{};       // Set if the route requires an existing bucket.
   MemoryBudget::Reservation reservation;
+  FormUpload* form = nullptr;  // Set if `request` stands for a form upload.
 };
 
 using OperationTask = Task<S3Result<HttpResponse>>;

@@ -34,6 +34,7 @@ S3Result<Payload> Payload::create(const S3Request& request, RequestBody& body,
       options.ignores_checksum_headers ? Checksum() : parse_expected_checksum(request);
   DODECA_RETURN_IF_ERROR(checksum);
   Payload payload(body, max_size, std::move(*checksum));
+  payload.min_size_ = options.min_size;
   if (const ChecksumAlgorithm* required = options.required_algorithm) {
     DODECA_RETURN_IF_ERROR(
         validate_upload_algorithm(payload.expected_checksum_.algorithm, *required));
@@ -44,7 +45,9 @@ S3Result<Payload> Payload::create(const S3Request& request, RequestBody& body,
   if (const auto md5 = request.find_header("content-md5")) {
     payload.expected_md5_ = decode_base64(*md5).value_or("");
     if (payload.expected_md5_->size() != 16) {
-      return make_s3_error(kInvalidDigest, "Content-MD5={} must be the base64 of 16 bytes", *md5);
+      return add_elements(
+          make_s3_error(kInvalidDigest, "Content-MD5={} must be the base64 of 16 bytes", *md5),
+          {{"Content-MD5", *md5}});
     }
   }
   return payload;
@@ -71,14 +74,12 @@ S3Status Payload::parse_encoding(const S3Request& request, SignatureChain& signa
     expected_sha256_ = convert_to_lowercase(mode);
     sha256_.emplace(DigestAlgorithm::kSha256);
   } else if (mode != kUnsignedPayload) {
-    return make_s3_error(kInvalidArgument,
-                         "x-amz-content-sha256={} must be a SHA-256, {} or a STREAMING mode", mode,
-                         kUnsignedPayload);
+    return make_argument_error("x-amz-content-sha256", mode,
+                               "must be a SHA-256, UNSIGNED-PAYLOAD or a STREAMING mode");
   } else if (remove_aws_chunked(request.find_header("content-encoding").value_or(""))) {
     // The chunk headers would become a part of the object, and no digest would reveal that.
-    return make_s3_error(kInvalidArgument,
-                         "Content-Encoding=aws-chunked requires a STREAMING mode in "
-                         "x-amz-content-sha256");
+    return make_argument_error("Content-Encoding", "aws-chunked",
+                               "requires a STREAMING mode in x-amz-content-sha256");
   }
   return {};
 }
@@ -87,8 +88,7 @@ S3Status Payload::parse_size(const S3Request& request) {
   if (const auto text = request.find_header("x-amz-decoded-content-length")) {
     expected_size_ = parse_unsigned(*text);
     if (!expected_size_) {
-      return make_s3_error(kInvalidArgument, "x-amz-decoded-content-length={} must be an integer",
-                           *text);
+      return make_argument_error("x-amz-decoded-content-length", *text, "must be an integer");
     }
   } else if (!decoder_ && !request.http.is_chunked) {
     expected_size_ = request.http.content_length.value_or(0);
@@ -98,10 +98,14 @@ S3Status Payload::parse_size(const S3Request& request) {
 
 S3Status Payload::validate_size(std::uint64_t size) const {
   if (size > max_size_) {
-    return make_s3_error(kEntityTooLarge, "body size={} exceeds max_size={}", size, max_size_);
+    return add_elements(
+        make_s3_error(kEntityTooLarge, "body size={} exceeds max_size={}", size, max_size_),
+        {{"ProposedSize", size}, {"MaxSizeAllowed", max_size_}});
   }
   if (size > get_max_size()) {
-    return make_s3_error(kIncompleteBody, "the body exceeds its stated size={}", get_max_size());
+    return add_elements(
+        make_s3_error(kIncompleteBody, "the body exceeds its stated size={}", get_max_size()),
+        {{"NumberBytesExpected", get_max_size()}, {"NumberBytesProvided", size}});
   }
   return {};
 }
@@ -135,17 +139,29 @@ S3Status Payload::verify_end() {
     if (expected_checksum_.value.empty()) expected_checksum_.value = std::move(*trailer);
   }
   if (size_ != expected_size_.value_or(size_)) {
-    return make_s3_error(kIncompleteBody, "body size={} is below its stated size={}", size_,
-                         *expected_size_);
+    return add_elements(make_s3_error(kIncompleteBody, "body size={} is below its stated size={}",
+                                      size_, *expected_size_),
+                        {{"NumberBytesExpected", *expected_size_}, {"NumberBytesProvided", size_}});
   }
-  if (sha256_ && encode_hex(sha256_->finish()) != expected_sha256_) {
-    return make_s3_error(kContentSha256Mismatch, "the body does not match x-amz-content-sha256={}",
-                         expected_sha256_);
+  if (size_ < min_size_) {
+    return add_elements(
+        make_s3_error(kEntityTooSmall, "body size={} is below min_size={}", size_, min_size_),
+        {{"ProposedSize", size_}, {"MinSizeAllowed", min_size_}});
+  }
+  if (const std::string sha256 = sha256_ ? encode_hex(sha256_->finish()) : "";
+      sha256 != expected_sha256_) {
+    return add_elements(
+        make_s3_error(kContentSha256Mismatch, "the body does not match x-amz-content-sha256={}",
+                      expected_sha256_),
+        {{"ClientComputedContentSHA256", expected_sha256_}, {"S3ComputedContentSHA256", sha256}});
   }
   hashes_ = hasher_.finish();
   if (expected_md5_ && hashes_.md5 != *expected_md5_) {
-    return make_s3_error(kBadDigest, "Content-MD5={} differs from the computed value={}",
-                         encode_base64(*expected_md5_), encode_base64(hashes_.md5));
+    return add_elements(
+        make_s3_error(kBadDigest, "Content-MD5={} differs from the computed value={}",
+                      encode_base64(*expected_md5_), encode_base64(hashes_.md5)),
+        {{"ExpectedDigest", encode_base64(*expected_md5_)},
+         {"CalculatedDigest", encode_base64(hashes_.md5)}});
   }
   if (expected_checksum_.algorithm != nullptr &&
       hashes_.checksum->value != expected_checksum_.value) {

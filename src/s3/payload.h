@@ -10,6 +10,7 @@ struct PayloadOptions {
   const ChecksumAlgorithm* required_algorithm = nullptr;
   // The checksum headers describe something other than the body.
   bool ignores_checksum_headers = false;
+  std::uint64_t min_size = 0;
 };
 
 // The decoded body of a request, verified against every length, signature, digest and checksum
@@ -42,6 +43,7 @@ class Payload {
   S3Status verify_end();
 
   RequestBody& body_;
+  std::uint64_t min_size_ = 0;
   std::uint64_t max_size_;
   std::optional<std::uint64_t> expected_size_;
   std::optional<std::string> expected_md5_;

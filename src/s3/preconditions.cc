@@ -1,6 +1,7 @@
 #include "s3/preconditions.h"
 
 #include "http/dates.h"
+#include "object/write/version_time.h"
 #include "s3/object_metadata.h"
 
 namespace dodeca::s3 {
@@ -34,33 +35,32 @@ PreconditionResult evaluate_preconditions(const S3Request& request, std::string_
 
   if (const auto tags = find_header("if-match")) {
     if (!contains_etag(*tags, attributes.etag, Comparison::kStrong)) {
-      return PreconditionResult::kFailed;
+      return {PreconditionOutcome::kFailed, "If-Match"};
     }
   } else if (const auto date = find_date("if-unmodified-since"); date && time > *date) {
-    return PreconditionResult::kFailed;
+    return {PreconditionOutcome::kFailed, "If-Unmodified-Since"};
   }
   if (const auto tags = find_header("if-none-match")) {
     if (contains_etag(*tags, attributes.etag, Comparison::kWeak)) {
-      return PreconditionResult::kNotModified;
+      return {PreconditionOutcome::kNotModified, "If-None-Match"};
     }
-  } else if (const auto date = find_date("if-modified-since"); date && time <= *date) {
-    return PreconditionResult::kNotModified;
+  } else if (const auto date = find_date("if-modified-since");
+             date && !is_modified_since(attributes.modification_time, *date)) {
+    return {PreconditionOutcome::kNotModified, "If-Modified-Since"};
   }
-  return PreconditionResult::kPassed;
+  return {};
 }
 
 S3Status validate_copy_conditions(const S3Request& request, const ObjectAttributes& source) {
   for (const std::string_view name :
        {"x-amz-copy-source-if-modified-since", "x-amz-copy-source-if-unmodified-since"}) {
     if (const auto text = request.find_header(name); text && !parse_http_date(*text)) {
-      return make_s3_error(kInvalidArgument, "{}={} must be an HTTP date", name, *text);
+      return make_argument_error(name, *text, "must be an HTTP date");
     }
   }
-  if (evaluate_preconditions(request, "x-amz-copy-source-", source) ==
-      PreconditionResult::kPassed) {
-    return {};
-  }
-  return make_s3_error(kPreconditionFailed, "an x-amz-copy-source-if-* condition does not hold");
+  const auto [outcome, condition] = evaluate_preconditions(request, "x-amz-copy-source-", source);
+  if (outcome == PreconditionOutcome::kPassed) return {};
+  return make_precondition_error(fmt::format("x-amz-copy-source-{}", condition));
 }
 
 bool is_range_applicable(const S3Request& request, const ObjectAttributes& attributes) {

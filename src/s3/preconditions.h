@@ -7,7 +7,12 @@
 
 namespace dodeca::s3 {
 
-enum class PreconditionResult { kPassed, kNotModified, kFailed };
+enum class PreconditionOutcome { kPassed, kNotModified, kFailed };
+
+struct PreconditionResult {
+  PreconditionOutcome outcome = PreconditionOutcome::kPassed;
+  std::string_view condition;  // The header that does not hold, without the prefix.
+};
 
 // Evaluates If-Match, If-Unmodified-Since, If-None-Match and If-Modified-Since, each with
 // `header_prefix` before its name. As HTTP requires, a date that does not parse is no condition.

@@ -32,11 +32,13 @@ S3Result<std::optional<ByteRange>> parse_range(const S3Request& request) {
   const std::optional<std::string_view> text = request.find_header("range");
   if (!text) return std::nullopt;
   if (text->find(',') != text->npos) {
-    return make_s3_error(kNotImplemented, "Range={}: multiple ranges are not implemented", *text);
+    return add_elements(
+        make_s3_error(kNotImplemented, "Range={}: multiple ranges are not implemented", *text),
+        {{"Header", "Range"}});
   }
   if (const std::optional<ByteRange> range = parse_byte_range(*text)) return range;
-  return make_s3_error(kInvalidArgument,
-                       "Range={} must be bytes=FIRST-LAST, bytes=FIRST- or bytes=-LENGTH", *text);
+  return make_argument_error("Range", *text,
+                             "must be bytes=FIRST-LAST, bytes=FIRST- or bytes=-LENGTH");
 }
 
 S3Result<std::optional<ByteRange>> parse_copy_range(const S3Request& request) {
@@ -44,8 +46,7 @@ S3Result<std::optional<ByteRange>> parse_copy_range(const S3Request& request) {
   if (!text) return std::nullopt;
   const std::optional<ByteRange> range = parse_byte_range(*text);
   if (range && range->offset && !text->ends_with('-')) return range;
-  return make_s3_error(kInvalidArgument, "x-amz-copy-source-range={} must be bytes=FIRST-LAST",
-                       *text);
+  return make_argument_error("x-amz-copy-source-range", *text, "must be bytes=FIRST-LAST");
 }
 
 }  // namespace dodeca::s3

@@ -40,8 +40,8 @@ S3Status add_content_headers(const S3Request& request, const Metadata& metadata,
     const std::optional<std::string_view> value = find_override(request, name);
     if (!value) continue;
     if (!is_valid_header_value(*value)) {
-      return make_s3_error(kInvalidArgument, "response-{}={} has a control character", name,
-                           *value);
+      return make_argument_error(fmt::format("response-{}", name), *value,
+                                 "has a control character");
     }
     add_header(name, *value);
   }
@@ -80,11 +80,9 @@ S3Result<Selection> parse_selection(const S3Request& request) {
 S3Result<HttpResponse> describe_object(const S3Request& request, const WriteRecord& record,
                                        const Selection& selection) {
   const ObjectAttributes& attributes = record.version->attributes;
-  const PreconditionResult precondition = evaluate_preconditions(request, "", attributes);
-  if (precondition == PreconditionResult::kFailed) {
-    return make_s3_error(kPreconditionFailed, "If-Match or If-Unmodified-Since does not hold");
-  }
-  HttpResponse response(precondition == PreconditionResult::kNotModified ? 304 : 200);
+  const auto [outcome, condition] = evaluate_preconditions(request, "", attributes);
+  if (outcome == PreconditionOutcome::kFailed) return make_precondition_error(condition);
+  HttpResponse response(outcome == PreconditionOutcome::kNotModified ? 304 : 200);
   response.add_header("ETag", quote_etag(attributes.etag));
   response.add_header("Last-Modified",
                       format_http_date(truncate_to_seconds(attributes.modification_time)));
@@ -104,8 +102,10 @@ S3Result<HttpResponse> describe_object(const S3Request& request, const WriteReco
   } else if (*range) {
     const auto [begin, end] = resolve_range(**range, size);
     if (begin == end) {
-      S3Failure failure =
-          make_s3_error(kInvalidRange, "the range selects no byte of object size={}", size);
+      S3Failure failure = add_elements(
+          make_s3_error(kInvalidRange, "the range selects no byte of object size={}", size),
+          {{"RangeRequested", request.find_header("range").value_or("")},
+           {"ActualObjectSize", size}});
       failure.value().headers = {{"Content-Range", fmt::format("bytes */{}", size)}};
       return failure;
     }

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "s3/features.h"
+
 namespace dodeca::s3 {
 namespace {
 
@@ -19,9 +21,6 @@ Names join_names(std::initializer_list<Names> lists) {
 // The first matching route applies, so one with a selector precedes the one without.
 std::vector<Route> make_routes() {
   using enum TargetKind;
-  // The cluster is one account, so these ACLs all mean the same.
-  const Names acl = {"x-amz-acl=private", "x-amz-acl=bucket-owner-full-control",
-                     "x-amz-acl=bucket-owner-read"};
   Names checksums;
   for (const ChecksumAlgorithm& algorithm : get_checksum_algorithms()) {
     checksums.push_back(algorithm.header_name);
@@ -30,12 +29,10 @@ std::vector<Route> make_routes() {
                                     {"x-amz-checksum-algorithm", "x-amz-decoded-content-length",
                                      "x-amz-sdk-checksum-algorithm", "x-amz-trailer"}});
   const Names new_bucket =
-      join_names({acl,
-                  payload,
+      join_names({payload,
                   {"x-amz-bucket-namespace=global", "x-amz-bucket-object-lock-enabled=false",
                    "x-amz-object-ownership=BucketOwnerEnforced"}});
-  const Names new_object =
-      join_names({acl, {"x-amz-meta-*", "x-amz-storage-class=STANDARD", "x-amz-tagging"}});
+  const Names new_object = {"x-amz-storage-class=STANDARD", "x-amz-tagging"};
   const Names copy_conditions = {
       "x-amz-copy-source-if-match", "x-amz-copy-source-if-modified-since",
       "x-amz-copy-source-if-none-match", "x-amz-copy-source-if-unmodified-since"};
@@ -43,11 +40,11 @@ std::vector<Route> make_routes() {
   const Names annotations = {"x-amz-object-annotation-directive=COPY",
                              "x-amz-object-annotation-directive=EXCLUDE"};
   const Names list_headers = {"x-amz-optional-object-attributes=RestoreStatus"};
-  const Names copy = join_names(
-      {new_object,
-       copy_conditions,
-       annotations,
-       {"x-amz-checksum-algorithm", "x-amz-metadata-directive", "x-amz-tagging-directive"}});
+  const Names copy = join_names({new_object,
+                                 copy_conditions,
+                                 annotations,
+                                 {"x-amz-checksum-algorithm", "x-amz-copy-source",
+                                  "x-amz-metadata-directive", "x-amz-tagging-directive"}});
   const Names new_upload =
       join_names({new_object, {"x-amz-checksum-algorithm", "x-amz-checksum-type"}});
   const Names completion = join_names(
@@ -68,45 +65,67 @@ std::vector<Route> make_routes() {
   const Names list = {"delimiter", "encoding-type", "max-keys", "prefix"};
 
   return {
-      {"GET", kObject, "tagging", get_object_tagging, {"versionId"}},
-      {"PUT", kObject, "tagging", put_object_tagging, {"versionId"}, payload},
-      {"DELETE", kObject, "tagging", delete_object_tagging, {"versionId"}},
-      {"GET", kObject, "uploadId", list_parts, {"max-parts", "part-number-marker"}},
-      {"GET", kObject, "", get_object, read_parameters, read},
-      {"HEAD", kObject, "", head_object, read_parameters, read},
-      {"POST", kObject, "uploads", create_multipart_upload, {}, new_upload},
-      {"POST", kObject, "uploadId", complete_multipart_upload, {}, completion},
-      {"PUT",
+      {"GetObjectTagging", "GET", kObject, "tagging", get_object_tagging, {"versionId"}},
+      {"PutObjectTagging", "PUT", kObject, "tagging", put_object_tagging, {"versionId"}, payload},
+      {"DeleteObjectTagging", "DELETE", kObject, "tagging", delete_object_tagging, {"versionId"}},
+      {"ListParts", "GET", kObject, "uploadId", list_parts, {"max-parts", "part-number-marker"}},
+      {"GetObject", "GET", kObject, "", get_object, read_parameters, read},
+      {"HeadObject", "HEAD", kObject, "", head_object, read_parameters, read},
+      {"CreateMultipartUpload",
+       "POST",
+       kObject,
+       "uploads",
+       create_multipart_upload,
+       {},
+       new_upload},
+      {"CompleteMultipartUpload",
+       "POST",
+       kObject,
+       "uploadId",
+       complete_multipart_upload,
+       {},
+       completion},
+      {"UploadPartCopy",
+       "PUT",
        kObject,
        "uploadId&x-amz-copy-source",
        upload_part_copy,
        {"partNumber", "uploadId"},
        join_names({copy_conditions, {"x-amz-copy-source", "x-amz-copy-source-range"}})},
-      {"PUT", kObject, "uploadId", upload_part, {"partNumber"}, payload},
-      {"DELETE", kObject, "uploadId", abort_multipart_upload},
-      {"PUT", kObject, "x-amz-copy-source", copy_object, {}, copy},
-      {"PUT", kObject, "", put_object, {}, join_names({new_object, payload})},
-      {"DELETE", kObject, "", delete_object, {"versionId"}, deletion},
-      {"GET", kBucket, "cors", get_bucket_cors},
-      {"PUT", kBucket, "cors", put_bucket_cors, {}, payload},
-      {"DELETE", kBucket, "cors", delete_bucket_cors},
-      {"GET", kBucket, "location", get_bucket_location},
-      {"GET", kBucket, "versioning", get_bucket_versioning},
-      {"GET",
+      {"UploadPart", "PUT", kObject, "uploadId", upload_part, {"partNumber"}, payload},
+      {"AbortMultipartUpload", "DELETE", kObject, "uploadId", abort_multipart_upload},
+      {"CopyObject", "PUT", kObject, "x-amz-copy-source", copy_object, {}, copy},
+      {"PutObject", "PUT", kObject, "", put_object, {}, join_names({new_object, payload})},
+      {"DeleteObject", "DELETE", kObject, "", delete_object, {"versionId"}, deletion},
+      {"GetBucketCors", "GET", kBucket, "cors", get_bucket_cors},
+      {"PutBucketCors", "PUT", kBucket, "cors", put_bucket_cors, {}, payload},
+      {"DeleteBucketCors", "DELETE", kBucket, "cors", delete_bucket_cors},
+      {"GetBucketLocation", "GET", kBucket, "location", get_bucket_location},
+      {"GetBucketVersioning", "GET", kBucket, "versioning", get_bucket_versioning},
+      {"ListMultipartUploads",
+       "GET",
        kBucket,
        "uploads",
        list_multipart_uploads,
        {"delimiter", "encoding-type", "key-marker", "max-uploads", "prefix", "upload-id-marker"}},
-      {"GET", kBucket, "versions", list_object_versions,
+      {"ListObjectVersions", "GET", kBucket, "versions", list_object_versions,
        join_names({list, {"key-marker", "version-id-marker"}}), list_headers},
-      {"GET", kBucket, "list-type", list_objects_v2,
+      {"ListObjectsV2", "GET", kBucket, "list-type", list_objects_v2,
        join_names({list, {"continuation-token", "fetch-owner", "start-after"}}), list_headers},
-      {"GET", kBucket, "", list_objects_v1, join_names({list, {"marker"}}), list_headers},
-      {"DELETE", kBucket, "", delete_bucket},
-      {"HEAD", kBucket, "", head_bucket},
-      {"POST", kBucket, "delete", delete_objects, {}, join_names({deletion, payload})},
-      {"PUT", kNewBucket, "", create_bucket, {}, new_bucket},
-      {"GET",
+      {"ListObjects", "GET", kBucket, "", list_objects_v1, join_names({list, {"marker"}}),
+       list_headers},
+      {"DeleteBucket", "DELETE", kBucket, "", delete_bucket},
+      {"HeadBucket", "HEAD", kBucket, "", head_bucket},
+      {"DeleteObjects",
+       "POST",
+       kBucket,
+       "delete",
+       delete_objects,
+       {},
+       join_names({deletion, payload})},
+      {"CreateBucket", "PUT", kNewBucket, "", create_bucket, {}, new_bucket},
+      {"ListBuckets",
+       "GET",
        kService,
        "",
        list_buckets,
@@ -114,11 +133,10 @@ std::vector<Route> make_routes() {
   };
 }
 
-// Those of the signature, and those that cannot change the result.
-constexpr std::array<std::string_view, 11> kCommonHeaders = {
-    "x-amz-content-sha256", "x-amz-date",      "x-amz-algorithm",     "x-amz-credential",
-    "x-amz-expires",        "x-amz-signature", "x-amz-signedheaders", "x-amz-api-version",
-    "x-amz-request-payer",  "x-amz-te",        "x-amz-user-agent"};
+const std::vector<Route>& get_routes() {
+  static const std::vector<Route> kRoutes = make_routes();
+  return kRoutes;
+}
 
 bool matches_target(TargetKind target, const S3Request& request) {
   if (request.bucket.empty()) return target == TargetKind::kService;
@@ -136,30 +154,37 @@ bool matches_selector(std::string_view selector, const S3Request& request) {
 }
 
 bool is_header_allowed(const Route& route, std::string_view name, std::string_view value) {
-  if (!name.starts_with(kAmzPrefix) && !name.starts_with("if-") && name != "range" &&
-      name != "content-range") {
+  if (!name.starts_with(kAmzPrefix) && !name.starts_with("if-") && name != "content-range")
     return true;
+  if (name == "x-amz-date" || name == "x-amz-content-sha256") return true;
+  bool is_value_restricted = false;
+  for (std::string_view pattern : route.headers) {
+    if (take_token(pattern, '=') != name) continue;
+    if (pattern.empty() || is_equal_ignoring_case(pattern, value)) return true;
+    is_value_restricted = true;
   }
-  const auto matches_pattern = [&](std::string_view pattern) {
-    if (pattern.ends_with('*')) return name.starts_with(take_token(pattern, '*'));
-    return take_token(pattern, '=') == name &&
-           (pattern.empty() || is_equal_ignoring_case(pattern, value));
-  };
-  return std::ranges::find(kCommonHeaders, name) != kCommonHeaders.end() ||
-         name == route.selector || std::ranges::any_of(route.headers, matches_pattern);
+  return !is_value_restricted && !is_feature_header(route.method, name, value);
 }
 
-bool is_parameter_allowed(const Route& route, std::string_view name) {
-  // SDKs name the operation in x-id.
-  return (name == route.selector && !name.empty()) || name == "x-id" ||
-         std::ranges::find(route.parameters, name) != route.parameters.end();
+bool is_parameter_allowed(const Route& route, const QueryParameter& parameter) {
+  const std::string& name = parameter.name;
+  const auto is_listed = [&](const Route& other) {
+    return std::ranges::count(other.parameters, name) > 0;
+  };
+  if (name == route.selector || is_listed(route)) return true;
+  const bool reads_object = route.target == TargetKind::kObject && is_read_method(route.method);
+  if (is_feature_parameter(name)) return false;
+  return reads_object || !has_subresource_form(parameter) ||
+         std::ranges::any_of(get_routes(), is_listed);
 }
 
 S3Status validate_features(const Route& route, const S3Request& request) {
   // A header value may be a secret, such as a customer encryption key, so messages omit it.
   const auto make_header_error = [](std::string_view name) {
-    return make_s3_error(kNotImplemented,
-                         "header={} or its value is not implemented for this operation", name);
+    return add_elements(
+        make_s3_error(kNotImplemented,
+                      "header={} or its value is not implemented for this operation", name),
+        {{"Header", name}});
   };
   for (const auto& [name, value] : request.http.headers) {
     if (!is_header_allowed(route, name, value)) return make_header_error(name);
@@ -167,8 +192,9 @@ S3Status validate_features(const Route& route, const S3Request& request) {
   for (const auto& [name, value] : request.query_headers) {
     if (!is_header_allowed(route, name, value)) return make_header_error(name);
   }
-  for (const auto& [name, value] : request.parameters) {
-    if (!is_parameter_allowed(route, name) && !convert_to_lowercase(name).starts_with(kAmzPrefix)) {
+  for (const QueryParameter& parameter : request.parameters) {
+    const auto& [name, value] = parameter;
+    if (!is_parameter_allowed(route, parameter)) {
       return make_s3_error(kNotImplemented, "parameter={} is not implemented for method={}", name,
                            route.method);
     }
@@ -182,8 +208,13 @@ S3Failure make_method_error(const std::vector<Route>& routes, const S3Request& r
   for (const Route& route : routes) {
     if (matches_target(route.target, request)) methods.insert(route.method);
   }
-  S3Failure failure = make_s3_error(kMethodNotAllowed, "method={} is not allowed for path={}",
-                                    request.http.method, request.path);
+  S3Failure failure =
+      add_elements(make_s3_error(kMethodNotAllowed, "method={} is not allowed for path={}",
+                                 request.http.method, request.path),
+                   {{"Method", request.http.method},
+                    {"ResourceType", request.bucket.empty() ? "SERVICE"
+                                     : request.key.empty()  ? "BUCKET"
+                                                            : "OBJECT"}});
   failure.value().headers = {{"Allow", fmt::to_string(fmt::join(methods, ", "))}};
   return failure;
 }
@@ -191,17 +222,17 @@ S3Failure make_method_error(const std::vector<Route>& routes, const S3Request& r
 }  // namespace
 
 S3Result<const Route*> find_route(const S3Request& request) {
-  static const std::vector<Route> kRoutes = make_routes();
+  const std::vector<Route>& routes = get_routes();
   const std::string_view method = request.http.method;
-  for (const Route& route : kRoutes) {
+  for (const Route& route : routes) {
     if (route.method == method && matches_target(route.target, request) &&
         matches_selector(route.selector, request)) {
       DODECA_RETURN_IF_ERROR(validate_features(route, request));
       return &route;
     }
   }
-  if (request.bucket.empty() || std::ranges::count(kRoutes, method, &Route::method) == 0) {
-    return make_method_error(kRoutes, request);
+  if (request.bucket.empty() || std::ranges::count(routes, method, &Route::method) == 0) {
+    return make_method_error(routes, request);
   }
   return make_s3_error(kNotImplemented, "this {} operation on path={} is not implemented", method,
                        request.path);

@@ -11,9 +11,10 @@ enum class TargetKind {
   kObject,
 };
 
-// A route lists what its operation honors. Any other query parameter, x-amz-* header, conditional
-// header or range header is rejected, so an unknown feature cannot be ignored.
+// A route lists what its operation honors. Any other query parameter or header is rejected if it
+// selects a feature of S3, and otherwise ignored.
 struct Route {
+  std::string_view name;  // Of the operation in S3.
   std::string_view method;
   TargetKind target = TargetKind::kService;
   // The query parameters and headers that must be present, separated by "&". A single one need not
@@ -21,12 +22,11 @@ struct Route {
   std::string_view selector;
   OperationTask (*operation)(OperationContext& context) = nullptr;
   std::vector<std::string_view> parameters;
-  // "name" allows any value, "name=value" one value in either case, and "prefix*" any name with
-  // that prefix.
+  // "name" allows any value, and "name=value" one value in either case.
   std::vector<std::string_view> headers;
 };
 
-// Returns NotImplemented unless an operation honors all of the request.
+// Returns NotImplemented unless an operation honors every feature that the request selects.
 S3Result<const Route*> find_route(const S3Request& request);
 
 }  // namespace dodeca::s3

@@ -1,6 +1,10 @@
 #include "s3/s3_error.h"
 
+#include <algorithm>
+
 #include "http/http_parser.h"
+#include "http/text.h"
+#include "s3/xml.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -22,10 +26,15 @@ S3ErrorCode convert_error_code(ErrorCode code) {
 S3Error convert_http_error(HttpError error) {
   switch (error) {
     case HttpError::kHeaderTooLarge:
-      return {kRequestHeaderSectionTooLarge,
-              fmt::format("the header section exceeds max_size={}", kMaxHeaderSize)};
+      return add_elements(make_s3_error(kRequestHeaderSectionTooLarge,
+                                        "the header section exceeds max_size={}", kMaxHeaderSize),
+                          {{"MaxSizeAllowed", kMaxHeaderSize}})
+          .value();
     case HttpError::kUnsupportedFeature:
-      return {kNotImplemented, "the value of Transfer-Encoding is not implemented"};
+      return add_elements(make_s3_error(kNotImplemented,
+                                        "the value of Transfer-Encoding is not implemented"),
+                          {{"Header", "Transfer-Encoding"}})
+          .value();
     case HttpError::kTimeout:
       return {kRequestTimeout, "the request did not arrive within the timeout"};
     case HttpError::kIncomplete:
@@ -36,9 +45,55 @@ S3Error convert_http_error(HttpError error) {
   return {kBadRequest, "the request is not valid HTTP/1.1"};
 }
 
+// XML 1.0 can express only UTF-8 without most control characters.
+std::string escape_element_text(const std::string& text) {
+  const auto is_forbidden = [](unsigned char byte) { return byte < ' ' && byte != '\n'; };
+  const bool is_valid = count_code_points(text) && std::ranges::none_of(text, is_forbidden) &&
+                        text.find("\uFFFE") == text.npos && text.find("\uFFFF") == text.npos;
+  return is_valid ? text : escape_unprintable(text);
+}
+
 }  // namespace
 
 S3Error::S3Error(const Error& error) : S3Error(convert_error_code(error.code), error.message) {}
 S3Error::S3Error(HttpError error) : S3Error(convert_http_error(error)) {}
+
+S3Failure add_elements(S3Failure failure, std::initializer_list<ErrorElement> elements) {
+  failure.value().elements.insert(failure.value().elements.end(), elements);
+  return failure;
+}
+
+S3Failure make_argument_error(std::string_view name, std::string_view value,
+                              std::string_view requirement) {
+  return add_elements(make_s3_error(kInvalidArgument, "{}={} {}", name, value, requirement),
+                      {{"ArgumentName", name}, {"ArgumentValue", value}});
+}
+
+// fsspec recognizes this error by the text of S3's message.
+S3Failure make_precondition_error(std::string_view condition) {
+  return add_elements(
+      make_s3_error(kPreconditionFailed,
+                    "At least one of the pre-conditions you specified did not hold"),
+      {{"Condition", condition}});
+}
+
+S3Failure make_missing_bucket_error(std::string_view bucket) {
+  return add_elements(make_s3_error(kNoSuchBucket, "bucket={} does not exist", bucket),
+                      {{"BucketName", bucket}});
+}
+
+HttpResponse format_error(const S3Error& error, std::string_view path, std::string_view request_id,
+                          std::string_view host_id) {
+  XmlWriter xml("Error", XmlWriter::Namespace::kNone);
+  xml.add_element("Code", error.code.name);
+  xml.add_element("Message", escape_unprintable(error.message));
+  for (const auto& [name, text] : error.elements) xml.add_element(name, escape_element_text(text));
+  xml.add_element("Resource", escape_unprintable(path));
+  xml.add_element("RequestId", request_id);
+  xml.add_element("HostId", host_id);
+  HttpResponse response = xml.finish_response(error.code.status);
+  for (const auto& [name, value] : error.headers) response.add_header(name, value);
+  return response;
+}
 
 }  // namespace dodeca::s3

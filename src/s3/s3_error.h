@@ -24,15 +24,20 @@ inline constexpr S3ErrorCode kInvalidDigest{400, "InvalidDigest"};
 inline constexpr S3ErrorCode kInvalidLocationConstraint{400, "InvalidLocationConstraint"};
 inline constexpr S3ErrorCode kInvalidPart{400, "InvalidPart"};
 inline constexpr S3ErrorCode kInvalidPartOrder{400, "InvalidPartOrder"};
+inline constexpr S3ErrorCode kInvalidPolicyDocument{400, "InvalidPolicyDocument"};
 inline constexpr S3ErrorCode kInvalidRequest{400, "InvalidRequest"};
 inline constexpr S3ErrorCode kInvalidTag{400, "InvalidTag"};
 inline constexpr S3ErrorCode kInvalidUri{400, "InvalidURI"};
 inline constexpr S3ErrorCode kKeyTooLong{400, "KeyTooLongError"};
+inline constexpr S3ErrorCode kMalformedPostRequest{400, "MalformedPOSTRequest"};
 inline constexpr S3ErrorCode kMalformedTrailer{400, "MalformedTrailerError"};
 inline constexpr S3ErrorCode kMalformedXml{400, "MalformedXML"};
+inline constexpr S3ErrorCode kMaxPostPreDataLengthExceeded{400,
+                                                           "MaxPostPreDataLengthExceededError"};
 inline constexpr S3ErrorCode kMetadataTooLarge{400, "MetadataTooLarge"};
 inline constexpr S3ErrorCode kRequestHeaderSectionTooLarge{400, "RequestHeaderSectionTooLarge"};
 inline constexpr S3ErrorCode kRequestTimeout{400, "RequestTimeout"};
+inline constexpr S3ErrorCode kTooManyBuckets{400, "TooManyBuckets"};
 inline constexpr S3ErrorCode kAccessDenied{403, "AccessDenied"};
 inline constexpr S3ErrorCode kAccessForbidden{403, "AccessForbidden"};
 inline constexpr S3ErrorCode kInvalidAccessKeyId{403, "InvalidAccessKeyId"};
@@ -55,6 +60,16 @@ inline constexpr S3ErrorCode kServiceUnavailable{503, "ServiceUnavailable"};
 inline constexpr S3ErrorCode kSlowDown{503, "SlowDown"};
 inline constexpr S3ErrorCode kInsufficientStorage{507, "InsufficientStorage"};
 
+// An element of an error document besides Code and Message. Clients read them by S3's names.
+struct ErrorElement {
+  template <class Value>
+  ErrorElement(std::string_view element_name, const Value& value)
+      : name(element_name), text(fmt::format("{}", value)) {}
+
+  std::string_view name;
+  std::string text;
+};
+
 // The conversions are implicit so that DODECA_RETURN_IF_ERROR applies them.
 struct S3Error {
   S3Error(S3ErrorCode error_code, std::string text) : code(error_code), message(std::move(text)) {}
@@ -64,6 +79,7 @@ struct S3Error {
 
   S3ErrorCode code;
   std::string message;
+  std::vector<ErrorElement> elements;
   std::vector<std::pair<std::string_view, std::string>> headers;  // Of the response.
 };
 
@@ -76,5 +92,17 @@ template <class... Args>
 S3Failure make_s3_error(S3ErrorCode code, fmt::format_string<Args...> format, Args&&... arguments) {
   return S3Failure(S3Error(code, fmt::vformat(format, fmt::make_format_args(arguments...))));
 }
+
+S3Failure add_elements(S3Failure failure, std::initializer_list<ErrorElement> elements);
+// Returns InvalidArgument with the message "NAME=VALUE REQUIREMENT".
+S3Failure make_argument_error(std::string_view name, std::string_view value,
+                              std::string_view requirement);
+// `condition` is the name of the header that does not hold.
+S3Failure make_precondition_error(std::string_view condition);
+S3Failure make_missing_bucket_error(std::string_view bucket);
+
+// Returns the error document with the status and the headers of `error`.
+HttpResponse format_error(const S3Error& error, std::string_view path, std::string_view request_id,
+                          std::string_view host_id);
 
 }  // namespace dodeca::s3

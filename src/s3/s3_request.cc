@@ -42,10 +42,13 @@ void remove_placeholder_checksum(std::vector<QueryParameter>& query_headers) {
 
 S3Status validate_key(std::string_view key) {
   if (key.size() > kMaxKeySize) {
-    return make_s3_error(kKeyTooLong, "key size={} exceeds max_size={}", key.size(), kMaxKeySize);
+    return add_elements(
+        make_s3_error(kKeyTooLong, "key size={} exceeds max_size={}", key.size(), kMaxKeySize),
+        {{"Size", key.size()}, {"MaxSizeAllowed", kMaxKeySize}});
   }
   if (key.find('\0') != key.npos || !count_code_points(key)) {
-    return make_s3_error(kInvalidUri, "key={} must be UTF-8 without NUL", key);
+    return add_elements(make_s3_error(kInvalidUri, "key={} must be UTF-8 without NUL", key),
+                        {{"URI", key}});
   }
   return {};
 }
@@ -57,17 +60,21 @@ S3Status validate_version_id(std::string_view version_id) {
 }
 
 S3Result<Resource> parse_resource(std::string_view target) {
-  std::optional<std::string> path = decode_uri_path(take_token(target, '?'));
+  const std::string_view encoded_path = take_token(target, '?');
+  std::optional<std::string> path = decode_uri_path(encoded_path);
   std::optional<std::vector<QueryParameter>> parameters = parse_query(target);
   if (!path || !parameters) {
-    return make_s3_error(kInvalidUri, "the URI has a malformed percent-encoding");
+    return add_elements(make_s3_error(kInvalidUri, "the URI has a malformed percent-encoding"),
+                        {{"URI", encoded_path}});
   }
   if (parameters->size() > kMaxParameterCount) {
     return make_s3_error(kInvalidUri, "parameter_count={} exceeds max_count={}", parameters->size(),
                          kMaxParameterCount);
   }
   if (!path->starts_with('/') || path->starts_with("//")) {
-    return make_s3_error(kInvalidUri, "path={} must be /, /BUCKET or /BUCKET/KEY", *path);
+    return add_elements(
+        make_s3_error(kInvalidUri, "path={} must be /, /BUCKET or /BUCKET/KEY", *path),
+        {{"URI", *path}});
   }
   Resource resource{.path = std::move(*path), .parameters = std::move(*parameters)};
   std::string_view segments = std::string_view(resource.path).substr(1);
@@ -97,7 +104,7 @@ S3Result<std::uint64_t> parse_count_parameter(const S3Request& request, std::str
   const std::optional<std::string_view> text = request.find_parameter(name);
   if (!text) return default_value;
   if (const std::optional<std::uint64_t> count = parse_unsigned(*text)) return *count;
-  return make_s3_error(kInvalidArgument, "{}={} must be a non-negative integer", name, *text);
+  return make_argument_error(name, *text, "must be a non-negative integer");
 }
 
 S3Result<Resource> parse_copy_source(const S3Request& request) {
@@ -107,12 +114,12 @@ S3Result<Resource> parse_copy_source(const S3Request& request) {
   S3Result<Resource> source =
       parse_resource("/" + boost::replace_all_copy(std::string(text), "+", "%20"));
   if (!source || source->key.empty()) {
-    return make_s3_error(kInvalidArgument, "x-amz-copy-source={} must be a URL-encoded BUCKET/KEY",
-                         text);
+    return make_argument_error("x-amz-copy-source", text, "must be a URL-encoded BUCKET/KEY");
   }
   for (const auto& [name, value] : source->parameters) {
     if (name != "versionId") {
-      return make_s3_error(kInvalidArgument, "x-amz-copy-source has unknown parameter={}", name);
+      return make_argument_error("x-amz-copy-source", text,
+                                 fmt::format("has unknown parameter={}", name));
     }
     DODECA_RETURN_IF_ERROR(validate_version_id(value));
   }
@@ -136,15 +143,17 @@ S3Result<S3Request> parse_s3_request(const HttpRequest& http,
   }
   for (const auto& [name, value] : request.parameters) {
     if (request.find_parameter(name) != value) {
-      return make_s3_error(kInvalidArgument, "parameter={} has conflicting values", name);
+      return make_argument_error(name, value, "conflicts with another value of the parameter");
     }
     std::string header_name = convert_to_lowercase(name);
     if (!header_name.starts_with(kAmzPrefix)) continue;
     const std::optional<std::string_view> header_value = request.find_header(header_name);
     if (encode_uri_component(name) != name || !is_valid_header_value(value) ||
         header_value.value_or(value) != value) {
-      return make_s3_error(kInvalidArgument,
-                           "parameter={} is not a valid header, or conflicts with one", name);
+      return add_elements(
+          make_s3_error(kInvalidArgument,
+                        "parameter={} is not a valid header, or conflicts with one", name),
+          {{"ArgumentName", name}});
     }
     if (!header_value) request.query_headers.push_back({std::move(header_name), value});
   }

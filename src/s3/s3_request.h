@@ -8,6 +8,8 @@
 namespace dodeca::s3 {
 
 inline constexpr std::size_t kMaxKeySize = 1024;
+// S3 names this region with an empty location, and lets its owner create a bucket in it again.
+inline constexpr std::string_view kDefaultRegion = "us-east-1";
 inline constexpr std::string_view kAmzPrefix = "x-amz-";
 
 // A path-style resource: "/", "/bucket" or "/bucket/key". Nothing is normalized.
@@ -24,6 +26,8 @@ S3Status validate_key(std::string_view key);
 // Accepts only "null", the version id of every object in a bucket without versioning.
 S3Status validate_version_id(std::string_view version_id);
 
+inline bool is_read_method(std::string_view method) { return method == "GET" || method == "HEAD"; }
+
 // The parameters of a presigned URL of Signature Version 2.
 struct QuerySignatureV2 {
   std::string access_key_id;
@@ -38,11 +42,13 @@ struct S3Request : Resource {
   std::optional<std::string_view> find_header(std::string_view name) const;
   // Returns the HTTP headers and query_headers.
   std::vector<HttpHeader> get_headers() const;
+  bool is_presigned() const { return query_signature_v2 || find_parameter("X-Amz-Algorithm"); }
   // Returns `path` without a bucket that the Host header names.
   std::string_view get_uri_path() const { return std::string_view(path).substr(uri_path_offset); }
 
   const HttpRequest& http;
   // The x-amz-* parameters, with lowercase names: a presigned URL carries headers in that form.
+  // For a form upload, the fields that stand for headers.
   std::vector<QueryParameter> query_headers;
   std::size_t uri_path_offset = 0;
   std::optional<QuerySignatureV2> query_signature_v2;  // Removed from `parameters`.

@@ -5,8 +5,8 @@
 #include "common/log.h"
 #include "s3/access_control.h"
 #include "s3/cors.h"
+#include "s3/form_upload.h"
 #include "s3/request_metrics.h"
-#include "s3/routes.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -15,40 +15,62 @@ constexpr Duration kMinLogInterval = 1s;
 
 }  // namespace
 
-Task<HttpResponse> S3Service::handle_request(const HttpRequest& request, RequestBody& body) {
+Task<HttpResponse> S3Service::handle_request(const HttpRequest& request, HttpExchange& exchange) {
   // The query is left out because it can hold a signature.
   const std::string_view path = request.target.substr(0, request.target.find('?'));
-  const TimePoint start_time = runtime_.get_time();
+  AccessRecord record{access_log_.get(),    runtime_, request, exchange, runtime_.get_time(),
+                      generate_request_id()};
   const S3Result<S3Request> s3_request = parse_s3_request(request, domains_);
-  if (!s3_request) co_return finish_response(S3Failure(s3_request.error()), path);
-  HttpResponse response = finish_response(co_await run_operation(*s3_request, body), path);
+  if (!s3_request) {
+    HttpResponse response = finish_response(S3Failure(s3_request.error()), path, record.request_id);
+    record.add_response(response, s3_request.error().code.name);
+    co_return response;
+  }
+  record.request = &*s3_request;
+  const std::unique_ptr<FormUpload> form =
+      is_form_upload(*s3_request) ? std::make_unique<FormUpload>(*s3_request, exchange) : nullptr;
+  S3Result<HttpResponse> result =
+      co_await (request.method == "OPTIONS" ? answer_preflight(backend_, *s3_request)
+                                            : run_operation(exchange, form.get(), record));
+  const std::string_view error_code = result ? "" : result.error().code.name;
+  HttpResponse response = finish_response(std::move(result), path, record.request_id);
   add_cors_headers(backend_, *s3_request, response);
   count_request(*s3_request, response,
-                runtime_.get_time() - std::max(start_time, body.last_wait_end_time),
+                runtime_.get_time() - std::max(record.start_time, exchange.last_wait_end_time),
                 traffic_meter_);
+  record.add_response(response, error_code);
   co_return response;
 }
 
 HttpResponse S3Service::handle_error(HttpError error) {
-  return finish_response(S3Failure(error), "");
+  return finish_response(S3Failure(error), "", generate_request_id());
 }
 
-Task<S3Result<HttpResponse>> S3Service::run_operation(const S3Request& request, RequestBody& body) {
-  if (request.http.method == "OPTIONS") co_return co_await answer_preflight(backend_, request);
-  S3Result<Identity> identity = co_await authenticate_request(request);
+OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
+                                       AccessRecord& record) {
+  if (form != nullptr) {
+    record.operation = "PostObject";
+    // The client has not shown a key yet, so it must not be able to hold a connection.
+    exchange.set_replaceable(true);
+    DODECA_CO_RETURN_IF_ERROR(co_await form->read_fields());
+    exchange.set_replaceable(false);
+  }
+  S3Result<const Route*> route = find_route(*record.request);
+  if (route) record.operation = (*route)->name;
+  // Before the signature, so that a URL that botocore has signed wrongly also gets the remedy.
+  if (route) DODECA_CO_RETURN_IF_ERROR(authorize_presigned_request(*record.request, **route));
+  S3Result<Identity> identity = co_await authenticate_request(form, record);
   DODECA_CO_RETURN_IF_ERROR(identity);
+  const S3Request& request = *record.request;
+  if (form != nullptr) route = find_route(request);
   DODECA_CO_RETURN_IF_ERROR(authorize_request(request, identity->scope));
-  const S3Result<const Route*> route = find_route(request);
   DODECA_CO_RETURN_IF_ERROR(route);
 
-  OperationContext context{runtime_,
-                           backend_,
-                           memory_budget_,
-                           region_,
-                           request,
-                           body,
-                           std::move(identity->signatures),
-                           identity->scope};
+  OperationContext context{
+      runtime_,       backend_, memory_budget_, region_,
+      request,        exchange, record,         std::move(identity->signatures),
+      identity->scope};
+  context.form = form;
   const bool has_bucket =
       (*route)->target == TargetKind::kBucket || (*route)->target == TargetKind::kObject;
   // A deletion of the bucket changes the map or is marked in it.
@@ -60,58 +82,70 @@ Task<S3Result<HttpResponse>> S3Service::run_operation(const S3Request& request, 
   }
   S3Result<HttpResponse> response = co_await (*route)->operation(context);
   // A successful write was saved before any deletion of its bucket.
-  const bool is_read = request.http.method == "GET" || request.http.method == "HEAD";
+  const bool is_read = is_read_method(request.http.method);
   const MapPointer map = backend_.get_map();
   const bool may_be_deleted = map->epoch != initial_epoch || !map->header.deleting_buckets.empty();
   if (has_bucket && may_be_deleted && (is_read || !response)) {
     DODECA_CO_RETURN_IF_ERROR(co_await confirm_bucket(backend_, request.bucket, context.bucket_id));
   }
+  if (response && form != nullptr) response = form->convert_response(*response);
   if (response) response->reservation = std::move(context.reservation);
   co_return response;
 }
 
-Task<S3Result<S3Service::Identity>> S3Service::authenticate_request(const S3Request& request) {
-  S3Result<Authorization> authorization =
-      parse_authorization(request, region_, runtime_.get_wall_time());
+Task<S3Result<S3Service::Identity>> S3Service::authenticate_request(FormUpload* form,
+                                                                    AccessRecord& record) {
+  const WallTime now = runtime_.get_wall_time();
+  S3Result<Authorization> authorization = form != nullptr
+                                              ? form->parse_authorization(region_)
+                                              : parse_authorization(*record.request, region_, now);
   DODECA_CO_RETURN_IF_ERROR(authorization);
+  record.access_key_id = authorization->access_key_id;
   const Result<std::shared_ptr<const AccessKey>> key = co_await find_map_entry(
       backend_, &ClusterMap::access_keys, std::string(authorization->access_key_id));
   DODECA_CO_RETURN_IF_ERROR(key);
-  if (!*key) co_return make_s3_error(kInvalidAccessKeyId, "the access key id does not exist");
+  if (!*key) {
+    co_return add_elements(make_s3_error(kInvalidAccessKeyId, "the access key id does not exist"),
+                           {{"AWSAccessKeyId", record.access_key_id}});
+  }
+  const std::string_view secret = (*key)->secret;
   S3Result<SignatureChain> signatures =
-      verifier_.verify_request(request, std::move(*authorization), (*key)->secret);
+      form != nullptr
+          ? verifier_.verify_policy(form->get_policy(), std::move(*authorization), secret)
+          : verifier_.verify_request(*record.request, std::move(*authorization), secret);
   DODECA_CO_RETURN_IF_ERROR(signatures);
+  record.is_authenticated = true;
+  if (form != nullptr) {
+    const S3Result<const S3Request*> request = form->convert_request(truncate_to_seconds(now));
+    DODECA_CO_RETURN_IF_ERROR(request);
+    record.request = *request;
+  }
   co_return Identity{std::move(*signatures), (*key)->scope};
 }
 
-HttpResponse S3Service::finish_response(S3Result<HttpResponse> result, std::string_view path) {
-  const std::string request_id = fmt::format(FMT_COMPILE("{:016X}"), runtime_.generate_random());
+std::string S3Service::generate_request_id() {
+  return fmt::format(FMT_COMPILE("{:016X}"), runtime_.generate_random());
+}
+
+HttpResponse S3Service::finish_response(S3Result<HttpResponse> result, std::string_view path,
+                                        std::string_view request_id) {
+  if (!result) log_server_error(result.error(), path, request_id);
   HttpResponse response =
-      result ? std::move(*result) : make_error_response(result.error(), path, request_id);
+      result ? std::move(*result) : format_error(result.error(), path, request_id, name_);
+  // pyarrow and the Go SDK find the region with an unsigned HeadBucket.
+  if (response.status == kAccessDenied.status) response.add_header("x-amz-bucket-region", region_);
   response.add_header("x-amz-request-id", request_id);
   return response;
 }
 
-HttpResponse S3Service::make_error_response(const S3Error& error, std::string_view path,
-                                            std::string_view request_id) {
+void S3Service::log_server_error(const S3Error& error, std::string_view path,
+                                 std::string_view request_id) {
   const int status = error.code.status;
-  if (status >= 500 && status != kNotImplemented.status && runtime_.get_time() >= next_log_time_) {
-    next_log_time_ = runtime_.get_time() + kMinLogInterval;
-    log_warning("S3 request_id={} for path={} failed with {}: {}", request_id, path,
-                error.code.name, error.message);
-  }
-  // Clients that signed for another region retry with this one.
-  const bool names_region = error.code.name == kAuthorizationHeaderMalformed.name;
-  XmlWriter xml("Error", XmlWriter::Namespace::kNone);
-  xml.add_element("Code", error.code.name);
-  xml.add_element("Message", escape_unprintable(error.message));
-  if (names_region) xml.add_element("Region", region_);
-  xml.add_element("Resource", escape_unprintable(path));
-  xml.add_element("RequestId", request_id);
-  HttpResponse response = xml.finish_response(status);
-  if (names_region) response.add_header("x-amz-bucket-region", region_);
-  for (const auto& [name, value] : error.headers) response.add_header(name, value);
-  return response;
+  if (status < 500 || status == kNotImplemented.status || runtime_.get_time() < next_log_time_)
+    return;
+  next_log_time_ = runtime_.get_time() + kMinLogInterval;
+  log_warning("S3 request_id={} for path={} failed with {}: {}", request_id, path, error.code.name,
+              error.message);
 }
 
 }  // namespace dodeca::s3

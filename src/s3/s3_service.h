@@ -1,9 +1,7 @@
 #pragma once
 
 #include "cluster/client_traffic.h"
-#include "s3/backend.h"
-#include "s3/memory_budget.h"
-#include "s3/signature.h"
+#include "s3/routes.h"
 
 namespace dodeca::s3 {
 
@@ -19,9 +17,12 @@ class S3Service final : public HttpHandler {
 
   // See parse_host_bucket.
   void set_domains(std::vector<std::string> domains) { domains_ = std::move(domains); }
+  // Errors state it as their HostId.
+  void set_name(std::string name) { name_ = std::move(name); }
+  void set_access_log(std::shared_ptr<AccessLog> log) { access_log_ = std::move(log); }
   TrafficMeter& get_traffic_meter() { return traffic_meter_; }
 
-  Task<HttpResponse> handle_request(const HttpRequest& request, RequestBody& body) override;
+  Task<HttpResponse> handle_request(const HttpRequest& request, HttpExchange& exchange) override;
   HttpResponse handle_error(HttpError error) override;
 
  private:
@@ -30,16 +31,21 @@ class S3Service final : public HttpHandler {
     KeyScope scope;
   };
 
-  Task<S3Result<HttpResponse>> run_operation(const S3Request& request, RequestBody& body);
-  Task<S3Result<Identity>> authenticate_request(const S3Request& request);
-  HttpResponse finish_response(S3Result<HttpResponse> result, std::string_view path);
-  HttpResponse make_error_response(const S3Error& error, std::string_view path,
-                                   std::string_view request_id);
+  // Both serve record.request. `form` is null unless that is a form upload, which
+  // authenticate_request replaces by the equivalent PutObject.
+  OperationTask run_operation(HttpExchange& exchange, FormUpload* form, AccessRecord& record);
+  Task<S3Result<Identity>> authenticate_request(FormUpload* form, AccessRecord& record);
+  std::string generate_request_id();
+  HttpResponse finish_response(S3Result<HttpResponse> result, std::string_view path,
+                               std::string_view request_id);
+  void log_server_error(const S3Error& error, std::string_view path, std::string_view request_id);
 
   Runtime& runtime_;
   Backend& backend_;
   std::string region_;
+  std::string name_;
   std::vector<std::string> domains_;
+  std::shared_ptr<AccessLog> access_log_;  // May be null.
   MemoryBudget memory_budget_;
   SignatureVerifier verifier_;
   TrafficMeter traffic_meter_;

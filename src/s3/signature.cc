@@ -7,7 +7,6 @@
 namespace dodeca::s3 {
 namespace {
 
-constexpr std::string_view kAlgorithm = "AWS4-HMAC-SHA256";
 constexpr std::string_view kEmptySha256 =
     "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
 constexpr std::size_t kMaxCachedKeyCount = 1024;
@@ -18,12 +17,12 @@ void set_credential(Authorization& authorization, std::string_view credential) {
 }
 
 S3Failure make_unsupported_scheme_error() {
-  return make_s3_error(kNotImplemented, "the signature algorithm must be {}", kAlgorithm);
+  return make_s3_error(kNotImplemented, "the signature algorithm must be {}", kSignatureAlgorithm);
 }
 
 S3Result<Authorization> parse_header_authorization(const HttpRequest& http, std::string_view fields,
                                                    WallSeconds now) {
-  if (take_token(fields, ' ') != kAlgorithm) return make_unsupported_scheme_error();
+  if (take_token(fields, ' ') != kSignatureAlgorithm) return make_unsupported_scheme_error();
   Authorization authorization;
   while (!fields.empty()) {
     std::string_view field = trim_whitespace(take_token(fields, ','));
@@ -44,9 +43,13 @@ S3Result<Authorization> parse_header_authorization(const HttpRequest& http, std:
   if (!time) return make_s3_error(kAccessDenied, "a valid x-amz-date or Date header is required");
   authorization.timestamp = amz_date ? std::string(*amz_date) : format_amz_date(*time);
   if (std::chrono::abs(*time - now) > kMaxClockSkew) {
-    return make_s3_error(kRequestTimeTooSkewed,
-                         "request_time={} differs from server_time={} by more than {}s",
-                         authorization.timestamp, format_amz_date(now), kMaxClockSkew.count());
+    return add_elements(
+        make_s3_error(kRequestTimeTooSkewed,
+                      "request_time={} differs from server_time={} by more than {}s",
+                      authorization.timestamp, format_amz_date(now), kMaxClockSkew.count()),
+        {{"RequestTime", authorization.timestamp},
+         {"ServerTime", format_xml_date(now)},
+         {"MaxAllowedSkewMilliseconds", kMaxClockSkew / 1ms}});
   }
 
   const std::optional<std::string_view> payload_hash = http.find_header("x-amz-content-sha256");
@@ -59,7 +62,8 @@ S3Result<Authorization> parse_query_authorization(const S3Request& request, Wall
   const auto get_parameter = [&](std::string_view name) {
     return request.find_parameter(name).value_or("");
   };
-  if (get_parameter("X-Amz-Algorithm") != kAlgorithm) return make_unsupported_scheme_error();
+  if (get_parameter("X-Amz-Algorithm") != kSignatureAlgorithm)
+    return make_unsupported_scheme_error();
   Authorization authorization{
       .is_presigned = true,
       .timestamp = std::string(get_parameter("X-Amz-Date")),
@@ -79,10 +83,13 @@ S3Result<Authorization> parse_query_authorization(const S3Request& request, Wall
                          kMaxPresignedLifetime.count());
   }
   if (now < *time - kMaxClockSkew || now >= *time + std::chrono::seconds(*lifetime)) {
-    return make_s3_error(kAccessDenied,
-                         "the URL has expired or is not valid yet: X-Amz-Date={}, "
-                         "X-Amz-Expires={}, server_time={}",
-                         authorization.timestamp, *lifetime, format_amz_date(now));
+    return add_elements(make_s3_error(kAccessDenied,
+                                      "Request has expired or is not valid yet: X-Amz-Date={}, "
+                                      "X-Amz-Expires={}, server_time={}",
+                                      authorization.timestamp, *lifetime, format_amz_date(now)),
+                        {{"X-Amz-Expires", *lifetime},
+                         {"Expires", format_xml_date(*time + std::chrono::seconds(*lifetime))},
+                         {"ServerTime", format_xml_date(now)}});
   }
   return authorization;
 }
@@ -94,14 +101,7 @@ S3Status validate_fields(const Authorization& authorization, std::string_view re
       authorization.signature.empty()) {
     return make_s3_error(code, "Credential, SignedHeaders and Signature are required");
   }
-  const std::string_view date = std::string_view(authorization.timestamp).substr(0, 8);
-  std::string_view scope = authorization.scope;
-  if (take_token(scope, '/') != date || take_token(scope, '/') != region ||
-      scope != "s3/aws4_request") {
-    return make_s3_error(code, "credential scope={} must be {}/{}/s3/aws4_request",
-                         authorization.scope, date, region);
-  }
-  return {};
+  return validate_scope(authorization, region, code);
 }
 
 // The canonical request has the value of x-amz-content-sha256 as its payload hash.
@@ -120,7 +120,8 @@ S3Status validate_signed_headers(const HttpRequest& http, std::string_view signe
     } else if (!signed_name.empty() && signed_name < header.name) {
       break;
     } else if (requires_signature(header.name)) {
-      return make_s3_error(kAccessDenied, "header={} must be signed", header.name);
+      return add_elements(make_s3_error(kAccessDenied, "header={} must be signed", header.name),
+                          {{"HeadersNotSigned", header.name}});
     }
   }
   if (signed_name.empty() && signed_headers.empty()) return {};
@@ -170,21 +171,68 @@ void append_canonical_request(std::string& text, const S3Request& request,
   text.append("\n").append(authorization.payload_hash);
 }
 
-S3Status verify_signature(HmacSha256& key, std::string_view text, std::string_view signature) {
+S3Status verify_signature(HmacSha256& key, std::string_view text,
+                          const Authorization& authorization, std::string_view signature) {
   if (is_equal_in_constant_time(encode_hex(key.sign(text)), signature)) return {};
-  return make_s3_error(kSignatureDoesNotMatch,
-                       "the signature does not match; check the secret key and the signing method");
+  return make_signature_error(authorization.access_key_id, text, signature);
+}
+
+std::string format_bytes(std::string_view text) {
+  std::string output;
+  for (const char byte : text) output += (output.empty() ? "" : " ") + encode_hex({&byte, 1});
+  return output;
 }
 
 }  // namespace
 
+S3Failure make_signature_error(std::string_view access_key_id, std::string_view signed_text,
+                               std::string_view signature) {
+  return add_elements(
+      make_s3_error(kSignatureDoesNotMatch,
+                    "the signature does not match; check the secret key and the signing method"),
+      {{"AWSAccessKeyId", access_key_id},
+       {"StringToSign", signed_text},
+       {"SignatureProvided", signature},
+       {"StringToSignBytes", format_bytes(signed_text)}});
+}
+
+S3Status validate_remaining_lifetime(std::uint64_t remaining_s) {
+  if (std::cmp_less_equal(remaining_s, (kMaxPresignedLifetime + kMaxClockSkew).count())) return {};
+  return make_s3_error(kAuthorizationQueryParametersError,
+                       "the signature expires in {}s, which exceeds max_lifetime={}s; sign it with "
+                       "a shorter lifetime",
+                       remaining_s, kMaxPresignedLifetime.count());
+}
+
+S3Status validate_scope(const Authorization& authorization, std::string_view region,
+                        S3ErrorCode code) {
+  const std::string_view date = std::string_view(authorization.timestamp).substr(0, 8);
+  std::string_view scope = authorization.scope;
+  const std::string_view signed_date = take_token(scope, '/');
+  const std::string_view signed_region = take_token(scope, '/');
+  if (signed_date != date || scope != "s3/aws4_request") {
+    return make_s3_error(code, "credential scope={} must be {}/{}/s3/aws4_request",
+                         authorization.scope, date, region);
+  }
+  // A client without a configured region signs for the default one.
+  if (signed_region == region || signed_region == kDefaultRegion) return {};
+  // Clients retry with the region from the element, the header or, like s3fs-fuse, this message.
+  S3Failure failure = add_elements(
+      make_s3_error(code, "the region '{}' is wrong; expecting '{}'", signed_region, region),
+      {{"Region", region}});
+  failure.value().headers = {{"x-amz-bucket-region", std::string(region)}};
+  return failure;
+}
+
 S3Result<Authorization> parse_authorization(const S3Request& request, std::string_view region,
                                             WallTime now) {
   const std::optional<std::string_view> header = request.http.find_header("authorization");
-  const bool is_presigned = request.find_parameter("X-Amz-Algorithm") || request.query_signature_v2;
+  const bool is_presigned = request.is_presigned();
   if (!header && !is_presigned) return make_s3_error(kAccessDenied, "the request is not signed");
   if (header && is_presigned) {
-    return make_s3_error(kInvalidArgument, "a presigned URL must have no Authorization header");
+    return add_elements(
+        make_s3_error(kInvalidArgument, "a presigned URL must have no Authorization header"),
+        {{"ArgumentName", "Authorization"}});
   }
   if (request.query_signature_v2) return parse_authorization_v2(request, truncate_to_seconds(now));
   S3Result<Authorization> authorization =
@@ -207,10 +255,11 @@ S3Status SignatureChain::verify_trailer(std::string_view hash, std::string_view 
 S3Status SignatureChain::verify_next(std::string_view kind, std::string_view hashes,
                                      std::string_view signature) {
   const std::string text = fmt::format(
-      "{}-{}\n{}\n{}\n{}\n{}", kAlgorithm, kind, authorization_.timestamp, authorization_.scope,
+      "{}-{}\n{}\n{}\n{}\n{}", kSignatureAlgorithm, kind, authorization_.timestamp,
+      authorization_.scope,
       previous_signature_.empty() ? authorization_.signature : previous_signature_, hashes);
   previous_signature_ = signature;
-  return verify_signature(*key_, text, signature);
+  return verify_signature(*key_, text, authorization_, signature);
 }
 
 S3Result<SignatureChain> SignatureVerifier::verify_request(const S3Request& request,
@@ -224,9 +273,24 @@ S3Result<SignatureChain> SignatureVerifier::verify_request(const S3Request& requ
   text_.clear();
   append_canonical_request(text_, request, authorization);
   sha256_.update(text_);
-  text_.assign(kAlgorithm).append("\n").append(authorization.timestamp).append("\n");
+  text_.assign(kSignatureAlgorithm).append("\n").append(authorization.timestamp).append("\n");
   text_.append(authorization.scope).append("\n").append(encode_hex(sha256_.finish()));
-  DODECA_RETURN_IF_ERROR(verify_signature(*key, text_, authorization.signature));
+  const S3Status status = verify_signature(*key, text_, authorization, authorization.signature);
+  if (status) return SignatureChain(std::move(key), std::move(authorization));
+  text_.clear();
+  append_canonical_request(text_, request, authorization);
+  return add_elements(S3Failure(status.error()), {{"CanonicalRequest", text_},
+                                                  {"CanonicalRequestBytes", format_bytes(text_)}});
+}
+
+S3Result<SignatureChain> SignatureVerifier::verify_policy(std::string_view policy,
+                                                          Authorization authorization,
+                                                          std::string_view secret) {
+  std::shared_ptr<HmacSha256> key = get_signing_key(secret, authorization.scope);
+  DODECA_RETURN_IF_ERROR(
+      authorization.scope.empty()
+          ? verify_text_v2(policy, authorization.access_key_id, authorization.signature, secret)
+          : verify_signature(*key, policy, authorization, authorization.signature));
   return SignatureChain(std::move(key), std::move(authorization));
 }
 

@@ -12,6 +12,7 @@ namespace dodeca::s3 {
 
 inline constexpr std::chrono::seconds kMaxClockSkew = 15min;
 inline constexpr std::chrono::seconds kMaxPresignedLifetime = 7 * 24h;
+inline constexpr std::string_view kSignatureAlgorithm = "AWS4-HMAC-SHA256";
 inline constexpr std::string_view kUnsignedPayload = "UNSIGNED-PAYLOAD";
 
 // What a request states about its signature. The views refer to the request.
@@ -29,6 +30,14 @@ struct Authorization {
 // x-amz-* headers are signed.
 S3Result<Authorization> parse_authorization(const S3Request& request, std::string_view region,
                                             WallTime now);
+
+// For a signature that states only its expiry time, which is `remaining_s` seconds from now.
+S3Status validate_remaining_lifetime(std::uint64_t remaining_s);
+// Checks the date, the region and the service of a version 4 credential. An error has `code`.
+S3Status validate_scope(const Authorization& authorization, std::string_view region,
+                        S3ErrorCode code);
+S3Failure make_signature_error(std::string_view access_key_id, std::string_view signed_text,
+                               std::string_view signature);
 
 // Verifies the signatures of an aws-chunked body, each of which covers the previous one. The
 // hashes are the raw SHA-256 of a chunk and of the canonical trailer. It refers to the request.
@@ -53,6 +62,9 @@ class SignatureVerifier {
  public:
   S3Result<SignatureChain> verify_request(const S3Request& request, Authorization authorization,
                                           std::string_view secret);
+  // Verifies the signature of a form upload, which has version 2 if `authorization` has no scope.
+  S3Result<SignatureChain> verify_policy(std::string_view policy, Authorization authorization,
+                                         std::string_view secret);
 
  private:
   std::shared_ptr<HmacSha256> get_signing_key(std::string_view secret, std::string_view scope);

@@ -51,26 +51,34 @@ S3Result<Authorization> parse_authorization_v2(const S3Request& request, WallSec
   const QuerySignatureV2& fields = *request.query_signature_v2;
   const std::optional<std::uint64_t> expiry_time = parse_unsigned(fields.expiry_time);
   const auto now_s = now.time_since_epoch().count();
-  if (!expiry_time || std::cmp_greater_equal(now_s, *expiry_time)) {
-    return make_s3_error(kAccessDenied, "the URL has expired: Expires={}, server_time={}",
-                         fields.expiry_time, now_s);
+  if (!expiry_time)
+    return make_s3_error(kAccessDenied, "Expires={} must be an integer", fields.expiry_time);
+  if (std::cmp_greater_equal(now_s, *expiry_time)) {
+    return add_elements(
+        make_s3_error(kAccessDenied, "Request has expired: Expires={}, server_time={}",
+                      fields.expiry_time, now_s),
+        {{"Expires", format_xml_date(WallSeconds(std::chrono::seconds(*expiry_time)))},
+         {"ServerTime", format_xml_date(now)}});
   }
+  DODECA_RETURN_IF_ERROR(validate_remaining_lifetime(*expiry_time - now_s));
   return Authorization{.is_presigned = true, .access_key_id = fields.access_key_id};
 }
 
+S3Status verify_text_v2(std::string_view text, std::string_view access_key_id,
+                        std::string_view signature, std::string_view secret) {
+  if (is_equal_in_constant_time(compute_signature(secret, text), signature)) return {};
+  return make_signature_error(access_key_id, text, signature);
+}
+
 S3Status verify_signature_v2(const S3Request& request, std::string_view secret) {
-  const auto is_signed_path = [&](std::string_view path) {
-    return is_equal_in_constant_time(
-        compute_signature(secret, format_string_to_sign(request, path)),
-        request.query_signature_v2->signature);
+  const QuerySignatureV2& fields = *request.query_signature_v2;
+  const auto verify_path = [&](std::string_view path) {
+    return verify_text_v2(format_string_to_sign(request, path), fields.access_key_id,
+                          fields.signature, secret);
   };
   // botocore signs a bucket's path with a final slash, also if the URL has none.
-  if (is_signed_path(request.path) || (request.key.empty() && is_signed_path(request.path + "/"))) {
-    return {};
-  }
-  return make_s3_error(kSignatureDoesNotMatch,
-                       "the version 2 signature does not match; it covers Content-Type, "
-                       "Content-MD5 and the x-amz-* headers");
+  if (request.key.empty() && verify_path(request.path + "/")) return {};
+  return verify_path(request.path);
 }
 
 }  // namespace dodeca::s3

@@ -4,26 +4,6 @@
 namespace dodeca::s3 {
 namespace {
 
-// Returns the tags in the form of the x-amz-tagging header.
-S3Result<std::string> encode_tag_set(const std::optional<XmlElement>& tagging) {
-  if (!tagging || tagging->children.size() != 1 || tagging->children[0].name != "TagSet") {
-    return make_s3_error(kMalformedXml, "Tagging must contain one TagSet");
-  }
-  std::string text;
-  for (const XmlElement& tag : tagging->children[0].children) {
-    std::map<std::string, std::string> fields;
-    for (const XmlElement& field : tag.children) fields[field.name] = field.text;
-    if (tag.name != "Tag" || tag.children.size() != 2 || !fields.contains("Key") ||
-        !fields.contains("Value")) {
-      return make_s3_error(kMalformedXml, "element={} must be a Tag with a Key and a Value",
-                           tag.name);
-    }
-    text += fmt::format("{}{}={}", text.empty() ? "" : "&", encode_uri_component(fields["Key"]),
-                        encode_uri_component(fields["Value"]));
-  }
-  return text;
-}
-
 OperationTask replace_tags(OperationContext& context, std::string tags, int http_status) {
   S3Result<WriteRecord> record = co_await read_record(context);
   DODECA_CO_RETURN_IF_ERROR(record);
@@ -53,7 +33,7 @@ OperationTask get_object_tagging(OperationContext& context) {
 OperationTask put_object_tagging(OperationContext& context) {
   const auto tagging = co_await context.read_xml_body("Tagging");
   DODECA_CO_RETURN_IF_ERROR(tagging);
-  S3Result<std::string> tags = encode_tag_set(*tagging);
+  S3Result<std::string> tags = encode_tag_set(tagging->value_or(XmlElement()));
   DODECA_CO_RETURN_IF_ERROR(tags);
   co_return co_await replace_tags(context, std::move(*tags), 200);
 }

@@ -1,3 +1,4 @@
+#include "s3/form_upload.h"
 #include "s3/multipart_request.h"
 #include "s3/object_metadata.h"
 #include "s3/operations.h"
@@ -17,8 +18,12 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
   if (!request.http.content_length && !request.http.is_chunked) {
     co_return make_s3_error(kMissingContentLength, "the Content-Length header is required");
   }
-  S3Result<Payload> payload =
-      Payload::create(request, context.body, context.signatures, kMaxObjectSize, options);
+  const SizeRange sizes = context.form != nullptr ? context.form->get_size_range() : SizeRange();
+  options.min_size = sizes.min_size;
+  RequestBody& body =
+      context.form != nullptr ? static_cast<RequestBody&>(*context.form) : context.exchange;
+  S3Result<Payload> payload = Payload::create(request, body, context.signatures,
+                                              std::min(sizes.max_size, kMaxObjectSize), options);
   DODECA_CO_RETURN_IF_ERROR(payload);
   DODECA_CO_RETURN_IF_ERROR(
       co_await context.reserve_memory(get_upload_window_size(payload->get_max_size())));

@@ -102,7 +102,7 @@ S3Result<XmlElement> parse_xml(std::string_view text, std::string_view root_name
 }
 
 XmlWriter::XmlWriter(std::string_view root_name, Namespace root_namespace)
-    : output_(fmt::format("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<{}{}>", root_name,
+    : output_(fmt::format("{}<{}{}>", kXmlDeclaration, root_name,
                           root_namespace == Namespace::kS3
                               ? R"( xmlns="http://s3.amazonaws.com/doc/2006-03-01/")"
                               : "")),

@@ -4,6 +4,7 @@
 
 namespace dodeca::s3 {
 
+inline constexpr std::string_view kXmlDeclaration = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
 inline constexpr std::size_t kMaxXmlSize = 2 << 20;
 inline constexpr int kMaxXmlDepth = 8;
 inline constexpr std::size_t kMaxXmlElementCount = 10'000;

@@ -2,6 +2,7 @@
 
 #include "fuzz/fuzz_target.h"
 #include "s3/aws_chunked.h"
+#include "s3/form_policy.h"
 #include "s3/xml.h"
 #include "unit/s3/gateway_fixture.h"
 
@@ -149,6 +150,43 @@ Inputs make_chunked_seeds() {
           std::string(64, 'a'))};
 }
 
+// Returns the fields and the file, or nothing for an error or an incomplete form.
+std::optional<std::pair<s3::FormFields, std::string>> decode_form(
+    const std::vector<std::string_view>& parts) {
+  s3::FormDecoder decoder("b");
+  std::string file;
+  for (const std::string_view part : parts) {
+    const s3::S3Result<Buffer> bytes = decoder.decode(part);
+    if (!bytes) return std::nullopt;
+    file += bytes->get_view();
+  }
+  if (!decoder.is_complete()) return std::nullopt;
+  return std::pair(decoder.get_fields(), file);
+}
+
+// The result must not depend on how the input is split.
+void run_form_input(std::string_view input) {
+  const std::vector<std::string_view> parts = split_parts(input);
+  const std::string joined = fmt::format("{}", fmt::join(parts, ""));
+  DODECA_CHECK(decode_form(parts) == decode_form({joined}));
+}
+
+Inputs make_form_seeds() {
+  return {join_parts({"--b\r\nContent-Disposition: form-data; name=\"key\"\r\n\r\na\r\n-",
+                      "-b\r\nContent-Disposition: form-data; name=file; filename=\"a\"\r\n\r\nab\r",
+                      "\n--b--\r\n"})};
+}
+
+void run_policy_input(std::string_view input) {
+  std::ignore = s3::enforce_form_policy(input, {{"key", "a"}, {"content-type", "a,b"}},
+                                        truncate_to_seconds(s3::kExampleTime));
+}
+
+Inputs make_policy_seeds() {
+  return {R"({"expiration": "2013-05-25T00:00:00.0Z", "conditions": [{"key": "a"}, )"
+          R"(["starts-with", "$Content-Type", ""], ["content-length-range", 1, "2"]]})"};
+}
+
 void run_xml_input(std::string_view input) { std::ignore = s3::parse_xml(input, "Delete"); }
 
 Inputs make_xml_seeds() { return {std::string(kDeleteDocument)}; }
@@ -159,6 +197,8 @@ FuzzTargets make_s3_targets() {
   return {{"http_and_signature", make_http_seeds, run_http_input},
           {"s3_operations", make_operation_seeds, run_operation_input},
           {"aws_chunked", make_chunked_seeds, run_chunked_input},
+          {"form", make_form_seeds, run_form_input},
+          {"form_policy", make_policy_seeds, run_policy_input},
           {"xml", make_xml_seeds, run_xml_input}};
 }
 

@@ -115,7 +115,7 @@ MonitoringServer::MonitoringServer(Runtime& runtime, std::unique_ptr<Listener> l
       server_(runtime, std::move(listener), *this, kMaxConnectionCount) {}
 
 Task<HttpResponse> MonitoringServer::handle_request(const HttpRequest& request,
-                                                    RequestBody& /*body*/) {
+                                                    HttpExchange& /*exchange*/) {
   // OPTIONS is the default method of HAProxy's health checks.
   if (request.method != "GET" && request.method != "HEAD" && request.method != "OPTIONS") {
     HttpResponse response = make_response(405, "this endpoint is read-only\n");

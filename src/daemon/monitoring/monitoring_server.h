@@ -43,7 +43,7 @@ class MonitoringServer final : private HttpHandler {
   void set_sources(MonitoringSources sources) { sources_ = std::move(sources); }
 
  private:
-  Task<HttpResponse> handle_request(const HttpRequest& request, RequestBody& body) override;
+  Task<HttpResponse> handle_request(const HttpRequest& request, HttpExchange& exchange) override;
   HttpResponse handle_error(HttpError error) override;
   Task<HttpResponse> serve_metrics();
   Task<Status> check_readiness();

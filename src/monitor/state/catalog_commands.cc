@@ -6,7 +6,6 @@ namespace dodeca {
 namespace {
 
 // Every process holds the whole map in memory.
-constexpr std::size_t kMaxBucketCount = 10'000;
 constexpr std::size_t kMaxKeyCount = 10'000;
 constexpr std::size_t kMaxTextSize = 255;
 constexpr std::size_t kMaxBucketsPerKey = 100;

@@ -81,8 +81,10 @@ Status TestConnection::send_bytes(std::string_view bytes) {
 }
 
 bool TestConnection::receive_input() {
+  const TimePoint start_time = process_.get_time();
   const Result<Buffer> bytes = simulator_.run_task(process_, stream_->read(kNoDeadline));
   if (bytes) input_ += bytes->get_view();
+  max_read_duration_ = std::max(max_read_duration_, process_.get_time() - start_time);
   return bytes && !bytes->empty();
 }
 
@@ -99,6 +101,10 @@ Response TestConnection::read_response(bool has_body) {
     const std::string name = convert_to_lowercase(take_token(line, ':'));
     EXPECT_TRUE(response.headers.emplace(name, trim_whitespace(line)).second) << name;
   }
+  if (response.headers.contains("transfer-encoding")) {
+    input_.erase(0, header_size);
+    return read_chunks(response.body) ? response : Response();
+  }
   const bool has_length = has_body && response.headers.contains("content-length");
   const std::size_t body_size = has_length ? std::stoull(response.headers["content-length"]) : 0;
   while (input_.size() < header_size + body_size) {
@@ -107,6 +113,22 @@ Response TestConnection::read_response(bool has_body) {
   response.body = input_.substr(header_size, body_size);
   input_.erase(0, header_size + body_size);
   return response;
+}
+
+bool TestConnection::read_chunks(std::string& body) {
+  while (true) {
+    while (input_.find("\r\n") == std::string::npos) {
+      if (!receive_input()) return false;
+    }
+    const std::size_t offset = input_.find("\r\n") + 2;
+    const std::size_t size = std::stoull(input_, nullptr, 16);
+    while (input_.size() < offset + size + 2) {
+      if (!receive_input()) return false;
+    }
+    body += input_.substr(offset, size);
+    input_.erase(0, offset + size + 2);
+    if (size == 0) return true;
+  }
 }
 
 bool TestConnection::wait_for_close(Duration timeout) {

@@ -52,14 +52,17 @@ class TestConnection {
   // Returns whether the server closes the connection within `timeout`, without sending a byte.
   bool wait_for_close(Duration timeout = 1s);
   void close_output() { stream_->close_output(); }
+  Duration get_max_read_duration() const { return max_read_duration_; }
 
  private:
   bool receive_input();
+  bool read_chunks(std::string& body);
 
   Simulator& simulator_;
   SimulatedProcess& process_;
   std::unique_ptr<Stream> stream_;
   std::string input_;
+  Duration max_read_duration_{};
 };
 
 // Starts with the empty bucket "bucket".

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "s3/operations.h"
+
+namespace dodeca::s3 {
+
+// Runs `operation`, whose duration grows with the data and whose response is an XML document. If it
+// takes long, the client gets an early 200 and whitespace, as from S3, and an error then arrives in
+// the body. If the client disconnects, `operation` is cancelled.
+OperationTask run_with_keep_alive(OperationContext& context, OperationTask operation);
+
+}  // namespace dodeca::s3

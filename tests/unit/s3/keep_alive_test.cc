@@ -1,0 +1,92 @@
+#include "gateway_fixture.h"
+
+namespace dodeca::s3 {
+namespace {
+
+using testing::ElementsAre;
+using testing::SizeIs;
+
+class KeepAliveTest : public GatewayFixture {
+ protected:
+  KeepAliveTest() { put_object("source", std::string(10 * MemoryBackend::kReadSize, 'a')); }
+
+  Task<> delay_step() {
+    ++step_count_;
+    co_await server_process_.sleep_for(4s);
+  }
+  void delay_writes() {
+    backend_.before_append = [this] { return delay_step(); };
+  }
+  Response send_slow_request(const Request& request) {
+    EXPECT_TRUE(connection_.send_bytes(format_request(request)));
+    Response response = connection_.read_response();
+    EXPECT_EQ(response.status, 200);
+    EXPECT_EQ(response.headers["transfer-encoding"], "chunked");
+    EXPECT_THAT(response.headers["x-amz-request-id"], SizeIs(16));
+    EXPECT_THAT(response.body, testing::StartsWith("<?xml"));
+    EXPECT_LT(connection_.get_max_read_duration(), 2s);
+    return response;
+  }
+
+  const Headers copy_headers_ = {{"x-amz-copy-source", "bucket/source"}};
+  TestConnection connection_ = open_connection();
+  int step_count_ = 0;
+};
+
+TEST_F(KeepAliveTest, EveryLongOperationSendsBytesWhileItRuns) {
+  const std::string upload_id =
+      send_request({"POST", "/bucket/object?uploads="}).select_texts("//UploadId").at(0);
+  delay_writes();
+  EXPECT_THAT(send_slow_request({"PUT", "/bucket/copy", copy_headers_})
+                  .select_texts("/CopyObjectResult/ETag"),
+              SizeIs(1));
+  const std::string etag =
+      send_slow_request({"PUT", "/bucket/object?partNumber=1&uploadId=" + upload_id, copy_headers_})
+          .select_texts("/CopyPartResult/ETag")
+          .at(0);
+  const std::string parts = fmt::format(
+      "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{}</ETag></Part></"
+      "CompleteMultipartUpload>",
+      etag);
+  EXPECT_THAT(send_slow_request({"POST", "/bucket/object?uploadId=" + upload_id, {}, parts})
+                  .select_texts("/CompleteMultipartUploadResult/Key"),
+              ElementsAre("object"));
+  EXPECT_EQ(get_content("object"), get_content("source"));
+  backend_.before_object_operation = backend_.before_append;
+  EXPECT_THAT(
+      send_slow_request(
+          {"POST", "/bucket?delete=", {}, "<Delete><Object><Key>copy</Key></Object></Delete>"})
+          .select_texts("//Deleted/Key"),
+      ElementsAre("copy"));
+}
+
+TEST_F(KeepAliveTest, LateErrorArrivesInTheBody) {
+  delay_writes();
+  simulator_.schedule_event(
+      6s, [this] { backend_.object_status = make_error(ErrorCode::kNoSpace, "full"); });
+  EXPECT_THAT(send_slow_request({"PUT", "/bucket/copy", copy_headers_}).select_texts("/Error/Code"),
+              ElementsAre("InsufficientStorage"));
+}
+
+TEST_F(KeepAliveTest, QuickOperationKeepsItsStatusAndLength) {
+  EXPECT_TRUE(
+      send_request({"PUT", "/bucket/copy", copy_headers_}).headers.contains("content-length"));
+  backend_.before_object_operation = [this] { return delay_step(); };
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/copy", {{"x-amz-copy-source", "bucket/missing"}}}),
+            "404 NoSuchKey");
+}
+
+TEST_F(KeepAliveTest, DisconnectCancelsTheOperation) {
+  delay_writes();
+  {
+    TestConnection connection = open_connection();
+    ASSERT_TRUE(connection.send_bytes(format_request({"PUT", "/bucket/copy", copy_headers_})));
+    simulator_.run_for(500ms);
+  }
+  simulator_.run_for(60s);
+  EXPECT_EQ(step_count_, 1);
+  EXPECT_EQ(get_content("copy"), "404 NoSuchKey");
+}
+
+}  // namespace
+}  // namespace dodeca::s3
