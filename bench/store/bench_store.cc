@@ -7,6 +7,7 @@ namespace {
 
 constexpr DiskIdentity kIdentity{ClusterId{1}, DiskId{2}};
 constexpr SlotIndex kSlot = 0;
+constexpr Epoch kEpoch = 48'211;
 constexpr std::uint64_t kFirstTimestampUs = 1'800'000'000'000'000;
 constexpr std::uint64_t kWriteIntervalUs = 4'000;
 constexpr std::uint64_t kFillBatchSize = 4096;
@@ -18,8 +19,8 @@ WriteId make_write_id(std::uint64_t number) {
 }
 
 ObjectKey make_object_key(std::uint64_t key_number) {
-  return {BucketId{1},
-          fmt::format("objects/{:08x}/{}.bin", std::uint32_t(mix_bits(key_number)), key_number)};
+  return {BucketId{mix_bits(1)},
+          fmt::format("objects/{:016x}/{:011}.bin", mix_bits(key_number), key_number)};
 }
 
 ShardId get_shard(std::uint64_t key_number) {
@@ -34,22 +35,25 @@ BenchStore::BenchStore(BenchOptions bench_options)
   }
   store = get_value(runtime->run_task(
       Store::open(*runtime, *directory, {kIdentity.cluster_id, options.capacity_bytes})));
+  get_value(runtime->run_task(store->raise_format_version(options.format_version)));
 }
 
 TestWrite BenchStore::make_write(std::uint64_t number, std::uint64_t key_number,
                                  WriteState state) const {
   const WriteId id = make_write_id(number);
   WriteRecord record{.id = id,
-                     .begin_epoch = 1,
+                     .begin_epoch = kEpoch,
                      .key = make_object_key(key_number),
                      .blobs = {{id, options.block_size * kDataSlotCount}},
                      .is_saved = state == WriteState::kSaved};
   if (state != WriteState::kStaged) {
     record.version = {
-        .tag = {1, number, id},
-        .attributes = {.etag = fmt::format("{:016x}{:016x}", id.random, mix_bits(id.random)),
-                       .modification_time = WallTime(std::chrono::microseconds(id.timestamp_us)),
-                       .metadata = {{"content-type", "image/jpeg"}}}};
+        .tag = {kEpoch, 1, id},
+        .attributes = {
+            .etag = fmt::format("{:016x}{:016x}", mix_bits(~id.random), mix_bits(id.random)),
+            .modification_time = WallTime(std::chrono::microseconds(id.timestamp_us) +
+                                          Duration(id.random % 1'000'000)),
+            .metadata = {{"content-type", "image/jpeg"}}}};
   }
   return {get_shard(key_number), std::move(record)};
 }
@@ -72,12 +76,15 @@ Task<> BenchStore::put_write(TestWrite write) {
 
 Task<> BenchStore::fill_range(std::uint64_t first, std::uint64_t end) {
   while (first < end) {
-    std::vector<TestWrite> writes;
-    for (; first < end && writes.size() < kFillBatchSize; ++first) {
-      TestWrite& write = writes.emplace_back(make_write(first, first, WriteState::kCommitted));
-      write.blocks.push_back(make_block(write.record.id));
+    std::vector<TestWrite> stages;
+    std::vector<TestWrite> commits;
+    for (; first < end && stages.size() < kFillBatchSize; ++first) {
+      TestWrite& stage = stages.emplace_back(make_write(first, first, WriteState::kStaged));
+      stage.blocks.push_back(make_block(stage.record.id));
+      commits.push_back(make_write(first, first, WriteState::kCommitted));
     }
-    co_await put_writes(std::move(writes));
+    co_await put_writes(std::move(stages));
+    co_await put_writes(std::move(commits));
   }
 }
 

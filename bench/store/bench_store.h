@@ -16,6 +16,7 @@ struct BenchOptions {
   std::uint64_t write_count = 0;
   std::uint64_t capacity_bytes = 0;
   std::size_t block_size = 0;
+  FeatureVersion format_version = kLatestFeatureVersion;
 };
 
 // Ends the process on an error.
@@ -30,6 +31,7 @@ T get_value(Result<T> result) {
 
 // The ids of consecutive numbers are as far apart as the writes of one node at the design peak.
 WriteId make_write_id(std::uint64_t number);
+// The name has 40 bytes, with 64 random bits and the number.
 ObjectKey make_object_key(std::uint64_t key_number);
 ShardId get_shard(std::uint64_t key_number);
 
@@ -49,7 +51,7 @@ class BenchStore {
   Block make_block(const WriteId& id) const;
   // Stores the writes concurrently.
   Task<> put_writes(std::vector<TestWrite> writes);
-  // Stores the committed writes [first, end), each with its block and the key of the same number.
+  // Stages and commits the writes [first, end), each with its block and the key of the same number.
   Task<> fill_range(std::uint64_t first, std::uint64_t end);
   // Reads the highest version of `key` and its block, and checks that it is `expected_id`.
   Task<> read_object(ShardId shard, const ObjectKey& key, WriteId expected_id);
@@ -66,6 +68,7 @@ class BenchStore {
 double read_clock_us(clockid_t clock);
 double get_peak_memory_mib();
 
+void run_deleted_keys_benchmark(const BenchOptions& options);
 void run_cpu_benchmark(const BenchOptions& options);
 // `fill_rate` is in pieces/s, and 0 for no limit.
 void run_scale_benchmark(const BenchOptions& options, std::uint64_t fill_rate);

@@ -15,6 +15,8 @@ CLI::App* add_benchmark(CLI::App& root, const std::string& name, const std::stri
       ->check(CLI::Range(std::size_t{1}, kMaxBlockSize));
   app->add_option("--capacity", options.capacity_bytes, "The store's quota, such as 4GiB")
       ->transform(CLI::AsSizeValue(false));
+  app->add_option("--format-version", options.format_version, "The store's format")
+      ->check(CLI::Range(kFeatureVersion1, kLatestFeatureVersion));
   return app;
 }
 
@@ -30,6 +32,8 @@ int run_command(int argument_count, char** arguments) {
   BenchOptions cpu_options{.write_count = 40'000, .capacity_bytes = 1 << 30, .block_size = 512};
   BenchOptions scale_options{
       .write_count = 2'000'000, .capacity_bytes = 16ULL << 40, .block_size = 16};
+  BenchOptions deletion_options{
+      .write_count = 600'000, .capacity_bytes = 16ULL << 40, .block_size = 16};
   std::uint64_t fill_rate = 0;
   const CLI::App* cpu = add_benchmark(root, "store", "CPU per small write and read", cpu_options);
   CLI::App* scale =
@@ -38,15 +42,20 @@ int run_command(int argument_count, char** arguments) {
       ->check(CLI::ExistingDirectory);
   scale->add_option("--fill-rate", fill_rate, "Pieces/s, or 0 for no limit")
       ->check(CLI::Range(0, 100'000'000));
+  add_benchmark(root, "deleted-keys", "Listing time after deletes", deletion_options);
   CLI11_PARSE(root, argument_count, arguments);
 
-  BenchOptions& options = cpu->parsed() ? cpu_options : scale_options;
+  BenchOptions& options = cpu->parsed()     ? cpu_options
+                          : scale->parsed() ? scale_options
+                                            : deletion_options;
   const bool uses_scratch_directory = options.directory.empty();
   if (uses_scratch_directory) options.directory = create_scratch_directory();
   if (cpu->parsed()) {
     run_cpu_benchmark(options);
-  } else {
+  } else if (scale->parsed()) {
     run_scale_benchmark(options, fill_rate);
+  } else {
+    run_deleted_keys_benchmark(options);
   }
   if (uses_scratch_directory) std::filesystem::remove_all(options.directory);
   return 0;

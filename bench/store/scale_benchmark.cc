@@ -16,7 +16,7 @@ constexpr std::uint64_t kMissedWriteCount = 10'000;
 constexpr std::uint64_t kReaderCount = 16;
 constexpr std::uint64_t kReadCount = 16'000;
 // Just below the number of records that causes an index flush, so the replay is the longest.
-constexpr std::uint64_t kUnflushedWriteCount = 49'000;
+constexpr std::uint64_t kUnflushedWriteCount = 24'500;  // Each has two records.
 constexpr std::size_t kPageSize = 1024;
 
 class Stopwatch {
@@ -191,8 +191,12 @@ void run_scale_benchmark(const BenchOptions& options, std::uint64_t fill_rate) {
   });
   DODECA_CHECK(fill_status == 0);
   const std::uint64_t index_size = drop_page_cache(options.directory / "index");
+  const std::uint64_t log_size = drop_page_cache(options.directory) - index_size;
   fmt::print("{:<52}{:>10} MiB\n{:<52}{:>10} MiB\n", "index on disk", index_size >> 20,
-             "log on disk", (drop_page_cache(options.directory) - index_size) >> 20);
+             "log on disk", log_size >> 20);
+  fmt::print("{:<52}{:>10}\n{:<52}{:>10}\n", "bytes per piece, index",
+             index_size / options.write_count, "bytes per piece, log without the data",
+             log_size / options.write_count - options.block_size);
 
   const int serving_status = run_process([&] {
     const auto bench = measure_restart(options, "clean restart");

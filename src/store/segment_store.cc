@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "store/index/index_queries.h"
+#include "store/index/migration.h"
 #include "store/index/mutation_reads.h"
 #include "store/recovery.h"
 #include "store/space/compaction.h"
@@ -56,6 +57,7 @@ Task<Result<PutWriteResult>> wait_for_write(Future<Result<MutationResult>> mutat
 Task<Status> SegmentStore::start(FeatureVersion format_version) {
   DODECA_CO_RETURN_IF_ERROR(context_.failure.get_status());
   DODECA_CO_RETURN_IF_ERROR(co_await context_.files.open_identity_file(format_version));
+  tables_.raise_format_version(format_version);
   DODECA_CO_RETURN_IF_ERROR(co_await journal_.open(
       context_.runtime, context_.budget.get_journal_size(),
       [this](SegmentId segment) { return persist_segment_damage(tables_, segment); }));
@@ -77,7 +79,17 @@ Task<Status> SegmentStore::start(FeatureVersion format_version) {
   tasks_.spawn(run_space_checks());
   tasks_.spawn(run_flushes());
   tasks_.spawn(run_removals());
+  if (format_version >= kFeatureVersion2)
+    tasks_.spawn(migrate_index_rows(context_.runtime, tables_));
   tasks_.spawn(run_reclamation(context_, *log_));
+  co_return Status();
+}
+
+Task<Status> SegmentStore::raise_format_version(FeatureVersion version) {
+  if (version <= get_format_version()) co_return Status();
+  DODECA_CO_RETURN_IF_ERROR(co_await context_.files.raise_format_version(version));
+  tables_.raise_format_version(version);
+  if (!is_closed_) tasks_.spawn(migrate_index_rows(context_.runtime, tables_));
   co_return Status();
 }
 
@@ -303,6 +315,14 @@ Status SegmentStore::scan_versions(
   return context_.failure.get_status();
 }
 
+Status SegmentStore::scan_version_summaries(
+    BucketId bucket, KeyKind kind, std::string_view first_name,
+    const std::function<bool(GroupId, VersionSummary&&)>& visitor) {
+  query_version_summaries(tables_, make_object_key_range(bucket, kind, first_name), visitor);
+  tables_.trim_caches();
+  return context_.failure.get_status();
+}
+
 Task<> SegmentStore::prepare_batch(std::vector<const LogRecord*> records) {
   if (tables_.is_write_back_late()) co_await tables_.wait_for_write_back();
   const auto load_records = [&] {
@@ -375,7 +395,7 @@ Result<EncodedRecord> SegmentStore::prepare_record(LogRecord& record,
   DODECA_RETURN_IF_ERROR(tables_.check_shard(record.shard));
   DODECA_RETURN_IF_ERROR(validate_blocks(blocks));
   record.generation += tables_.groups.get_value(record.shard.group).generation;
-  EncodedRecord encoded = encode_record(record, blocks);
+  EncodedRecord encoded = encode_record(record, blocks, get_format_version());
   DODECA_RETURN_IF_ERROR(check_queue_bounds(encoded, priority));
   return encoded;
 }

@@ -21,9 +21,7 @@ class SegmentStore final : public Store, private LogListener {
   Task<Error> wait_for_failure() override { return reported_failure_.wait_for_error(); }
   DiskIdentity get_identity() const override { return context_.files.get_identity(); }
   FeatureVersion get_format_version() const override { return context_.files.get_format_version(); }
-  Task<Status> raise_format_version(FeatureVersion version) override {
-    return context_.files.raise_format_version(version);
-  }
+  Task<Status> raise_format_version(FeatureVersion version) override;
   StoreUsage get_usage() const override;
   const LatencyHistogram& get_commit_latency() const override { return log_->get_commit_latency(); }
   Status check_disk() override;
@@ -84,6 +82,9 @@ class SegmentStore final : public Store, private LogListener {
                                                          SummaryRange parent) override;
   Status scan_versions(BucketId bucket, KeyKind kind, std::string_view first_name,
                        const std::function<bool(GroupId, const StoredWrite&)>& visitor) override;
+  Status scan_version_summaries(
+      BucketId bucket, KeyKind kind, std::string_view first_name,
+      const std::function<bool(GroupId, VersionSummary&&)>& visitor) override;
 
  private:
   IndexStepRunner& get_step_runner() override { return tables_.reader; }

@@ -31,9 +31,13 @@ Task<Status> SegmentStore::discard_record(ShardId shard, WriteId id) {
 
 Task<Status> SegmentStore::drop_bucket(BucketId bucket) {
   for (const KeyKind kind : {KeyKind::kPart, KeyKind::kUpload, KeyKind::kObject}) {
-    DODECA_CO_RETURN_IF_ERROR(co_await run_removal_steps(std::nullopt, [&](std::string& cursor) {
-      return context_.catalog.drop_bucket(bucket, kind, cursor);
-    }));
+    // In this order, an entry that becomes hidden meanwhile is found.
+    for (const bool is_hidden : {false, true}) {
+      DODECA_CO_RETURN_IF_ERROR(co_await run_removal_steps(std::nullopt, [&](std::string& cursor) {
+        return context_.catalog.drop_keys(make_object_key_range(bucket, kind, ""), is_hidden,
+                                          cursor);
+      }));
+    }
   }
   co_return Status();
 }

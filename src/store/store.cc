@@ -1,5 +1,6 @@
 #include "store/store.h"
 
+#include "common/index_name.h"
 #include "common/log.h"
 #include "store/segment_store.h"
 
@@ -59,6 +60,17 @@ Task<Result<std::unique_ptr<Store>>> start_store(Runtime& runtime, Directory& di
 }
 
 }  // namespace
+
+VersionSummary summarize_version(const WriteRecord& record) {
+  const Version& version = *record.version;
+  return {make_index_name(record.key),
+          version.tag,
+          record.is_saved,
+          version.is_tombstone,
+          record.get_object_size(),
+          version.attributes.etag,
+          version.attributes.modification_time};
+}
 
 std::uint64_t get_reserve_file_size(std::uint64_t capacity_bytes) {
   constexpr std::uint64_t kIndexOpeningBytes = 512 << 10;

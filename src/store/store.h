@@ -111,6 +111,22 @@ struct StoredWrite {
   bool has_pieces = false;  // Every block of every blob is present.
 };
 
+// What a listing needs of a version.
+struct VersionSummary {
+  std::string index_name;  // See common/index_name.h.
+  Tag tag;
+  bool is_saved = false;
+  bool is_tombstone = false;
+  std::uint64_t size = 0;
+  std::string etag;
+  WallTime modification_time;
+
+  bool operator==(const VersionSummary&) const = default;
+};
+
+// Requires: `record` has a version.
+VersionSummary summarize_version(const WriteRecord& record);
+
 struct KeyState {
   std::optional<Tag> highest_tag;
   bool has_staged_writes = false;  // A write of the key is in WriteState::kStaged.
@@ -306,11 +322,15 @@ class Store {
   virtual Result<std::vector<RangeSummary>> list_child_summaries(ShardId shard,
                                                                  SummaryRange parent) = 0;
 
-  // Calls `visitor` with the highest version of each key of `bucket` and `kind`, tombstones
-  // included, over all shards by ascending index name (common/index_name.h) from `first_name`
-  // inclusive, until it returns false.
+  // Calls `visitor` with the highest version of each key of `bucket` and `kind`, over all shards by
+  // ascending index name (common/index_name.h) from `first_name` inclusive, until it returns false.
+  // It may omit saved tombstones, and from format version 2, they cost it nothing.
   virtual Status scan_versions(BucketId bucket, KeyKind kind, std::string_view first_name,
                                const std::function<bool(GroupId, const StoredWrite&)>& visitor) = 0;
+  // Like scan_versions, but from format version 2, it makes no lookup per key.
+  virtual Status scan_version_summaries(
+      BucketId bucket, KeyKind kind, std::string_view first_name,
+      const std::function<bool(GroupId, VersionSummary&&)>& visitor) = 0;
 
  private:
   virtual IndexStepRunner& get_step_runner() = 0;

@@ -12,7 +12,8 @@
 #include "monitor/recovery/recovered_state.h"
 #include "node/map_archive.h"
 #include "raft/storage.h"
-#include "store/log/log_format.h"
+#include "store/index/row_format.h"
+#include "store/log/compact_coder.h"
 #include "store/log/segment_files.h"
 #include "store/log/write_journal.h"
 #include "support/simulated_disk.h"
@@ -106,6 +107,40 @@ Inputs make_segment_seeds() {
   add_record({.mutation = store::WriteMutation{record}}, {});
   return {join_parts(parts), encode_segment({parts.begin(), parts.end()}),
           std::string(store::encode_file_header({kIdentity}).get_view())};
+}
+
+// The input is decoded as each kind of row and as the metadata of a log record.
+void run_row_input(std::string_view input) {
+  const auto id_key = store::make_id_key(store::KeyPrefix::kEntry, {}, kSampleWriteId);
+  if (store::IdEntry entry; store::decode_row(id_key, input, entry) && entry.write) {
+    const auto record = store::decode_write_record(entry.write->encoded_record);
+    DODECA_CHECK(!record ||
+                 store::decode_write_record(store::encode_write_record(*record)) == record);
+  }
+  if (store::ObjectKeyEntry entry; store::decode_row(input, input, entry)) {
+    store::find_highest_summary(input, entry);
+  }
+  std::ignore = store::decode_record_metadata(input);
+}
+
+Inputs make_row_seeds() {
+  const WriteRecord record = make_sample_record(1);
+  store::IdEntry entry{store::WriteEntry{}, {{{{0, 1, 8}, kSegment, 40}}, {{record.id, 1}}}};
+  entry.write->set_record(record);
+  store::ObjectKeyEntry key_entry{{{record.version->tag, record.id}}};
+  store::set_highest_version(key_entry, record);
+  IndexBatch batch;
+  for (const FeatureVersion format : {kFeatureVersion1, kFeatureVersion2}) {
+    store::add_row(batch, store::make_id_key(store::KeyPrefix::kEntry, {}, record.id), entry,
+                   format);
+    store::add_row(batch, "K", key_entry, format);
+  }
+  store::LogRecord log_record{.mutation = store::WriteMutation{record}};
+  const Buffer log_bytes =
+      join_buffers(store::encode_record(log_record, {}, kFeatureVersion2).bytes);
+  Inputs seeds = {std::string(log_bytes.get_view().substr(sizeof(store::RecordHeader)))};
+  for (const IndexUpdate& update : batch.get_updates()) seeds.emplace_back(*update.value);
+  return seeds;
 }
 
 // Each part is one entry: the offset in the segment, in two bytes, and the content.
@@ -215,6 +250,7 @@ Inputs make_journal_seeds() {
 
 FuzzTargets make_disk_targets() {
   return {{"segment", make_segment_seeds, run_segment_input},
+          {"index_row", make_row_seeds, run_row_input},
           {"log_journal", make_log_journal_seeds, run_log_journal_input},
           {"raft_log", make_raft_seeds, run_raft_input},
           {"backup", make_backup_seeds, run_backup_input},

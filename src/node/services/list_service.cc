@@ -16,9 +16,7 @@ Result<ListResponse> scan_store(Store& store, const ClusterMap& map, const Shard
   }
   return scan_index(
       map, synced_groups, request, [&](std::string_view first_name, const VersionVisitor& visitor) {
-        return store.scan_versions(
-            request.bucket, request.kind, first_name,
-            [&](GroupId group, const StoredWrite& write) { return visitor(group, write.record); });
+        return store.scan_version_summaries(request.bucket, request.kind, first_name, visitor);
       });
 }
 

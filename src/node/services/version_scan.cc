@@ -1,5 +1,7 @@
 #include "node/services/version_scan.h"
 
+#include "common/index_name.h"
+
 namespace dodeca {
 namespace {
 
@@ -7,13 +9,6 @@ namespace {
 constexpr std::size_t kMaxVisitCount = 512;
 // A seek costs as much as this many visits. After an index miss, the earlier seeks are repeated.
 constexpr std::size_t kSeekVisitCount = 32;
-
-ListedVersion make_listed_version(const WriteRecord& record) {
-  const Version& version = *record.version;
-  return {make_index_name(record.key), version.tag,
-          version.is_tombstone,        record.get_object_size(),
-          version.attributes.etag,     version.attributes.modification_time};
-}
 
 }  // namespace
 
@@ -31,22 +26,24 @@ Result<ListResponse> scan_index(const ClusterMap& map, const std::vector<GroupId
 
   std::optional<std::string> seek_name = std::max(request.first_name, request.prefix);
   std::size_t visit_count = 0;
-  const VersionVisitor visitor = [&](GroupId group, const WriteRecord& record) {
-    const std::string name = make_index_name(record.key);
+  const VersionVisitor visitor = [&](GroupId group, VersionSummary&& version) {
+    const std::string& name = version.index_name;
     if (!name.starts_with(request.prefix)) return false;
     if (response.versions.size() == request.max_version_count || ++visit_count > kMaxVisitCount) {
       response.next_name = name;
       return false;
     }
     // An unsaved tombstone may hide a version that a later read still returns, so it is reported.
-    const bool is_tombstone = record.version->is_tombstone;
-    if ((is_tombstone && record.is_saved) || !std::ranges::binary_search(response.groups, group)) {
+    if ((version.is_tombstone && version.is_saved) ||
+        !std::ranges::binary_search(response.groups, group)) {
       return true;
     }
-    response.versions.push_back(make_listed_version(record));
-    const auto common_prefix =
-        find_common_prefix(record.key.name, request.prefix, request.delimiter);
-    if (is_tombstone || !common_prefix) return true;
+    const ListedVersion& listed = response.versions.emplace_back(
+        ListedVersion{std::move(version.index_name), std::move(version.tag), version.is_tombstone,
+                      version.size, std::move(version.etag), version.modification_time});
+    const auto common_prefix = find_common_prefix(get_object_name(request.kind, listed.name),
+                                                  request.prefix, request.delimiter);
+    if (listed.is_tombstone || !common_prefix) return true;
     seek_name = get_prefix_end(*common_prefix);
     return false;
   };

@@ -2,11 +2,12 @@
 
 #include "map/cluster_map.h"
 #include "protocol/list_protocol.h"
+#include "store/store.h"
 
 namespace dodeca {
 
 // Returns false to end the scan.
-using VersionVisitor = std::function<bool(GroupId, const WriteRecord&)>;
+using VersionVisitor = std::function<bool(GroupId, VersionSummary&&)>;
 // Visits the highest version of each key of the bucket by ascending name, from `first_name` on.
 using IndexScanner = std::function<Status(std::string_view first_name, const VersionVisitor&)>;
 

@@ -5,6 +5,7 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
 #include <rocksdb/table.h>
+#include <rocksdb/utilities/table_properties_collectors.h>
 #include <rocksdb/write_batch.h>
 
 #include "runtime/linux/thread_scheduling.h"
@@ -85,6 +86,12 @@ rocksdb::Options make_options(std::shared_ptr<rocksdb::Cache> cache) {
   options.listeners.push_back(std::make_shared<ThreadPriorityListener>());
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
   options.compression = rocksdb::kNoCompression;
+  options.bottommost_compression = rocksdb::kZSTD;  // That level has nine tenths of the rows.
+  // A file with a long run of deletion markers is compacted, until they reach the last level and
+  // vanish. Otherwise each scan across a deleted range would pass them all.
+  options.table_properties_collector_factories.push_back(
+      rocksdb::NewCompactOnDeletionCollectorFactory(/*sliding_window_size=*/4096,
+                                                    /*deletion_trigger=*/3072));
   options.write_buffer_size = 16 << 20;
   options.memtable_whole_key_filtering = true;
   options.memtable_prefix_bloom_size_ratio = 0.01;

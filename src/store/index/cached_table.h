@@ -7,12 +7,16 @@
 #include <set>
 
 #include "store/index/index_access.h"
+#include "store/index/row_format.h"
 
 namespace dodeca::store {
 
 // A write-back cache of some key ranges of the Index, which evicts by second chance. A lookup
 // touches the hash table and one allocation, which holds both the key and the value. References
 // stay valid until trim_cache or mark_clean.
+//
+// From format version 2, a value whose is_hidden is true is stored in another range of the Index.
+// Lookups find it under its usual key, but scans may omit it.
 template <class Value>
 class CachedTable {
  public:
@@ -25,14 +29,11 @@ class CachedTable {
   void load_table(std::initializer_list<KeyPrefix> prefixes) {
     is_complete_ = true;
     for (const KeyPrefix prefix : prefixes) {
-      scan_index(reader_, make_table_range(prefix),
-                 [&](std::string_view key, std::string_view bytes) {
-                   Slot& slot = insert_slot(hash_key(key));
-                   decode_slot(slot, bytes);
-                   link_clean_slot(slot);
-                   trim_cache();
-                   return is_complete_;
-                 });
+      const KeyRange range = make_table_range(prefix);
+      load_range(range, Storage::kVisible);
+      if (kCanHide)
+        load_range({toggle_hidden_key(range.first), toggle_hidden_key(range.end)},
+                   Storage::kHidden);
     }
   }
 
@@ -66,25 +67,36 @@ class CachedTable {
         reader_, range, sorted_dirty_slots_, [](const Slot* slot) { return slot->get_key(); },
         [&](const Slot* slot) { return visit_value(slot->get_key(), slot->value); },
         [&](std::string_view key, std::string_view bytes) {
-          return visit_value(key, decode_value<Value>(bytes, reader_.get_failure()));
+          return visit_value(key, decode_bytes(key, bytes));
         });
   }
 
   std::size_t get_dirty_count() const {
     return unsorted_dirty_slots_.size() + sorted_dirty_slots_.size();
   }
-  // Appends in key order. A value that was created and emptied
-  // since the last mark_clean leaves no tombstone.
-  void collect_updates(IndexBatch& batch) {
+  // Appends in key order. A value that was created and emptied since the last mark_clean leaves no
+  // deletion marker.
+  void collect_updates(IndexBatch& batch, FeatureVersion format) {
     std::ranges::copy(sorted_dirty_slots_, std::back_inserter(unsorted_dirty_slots_));
     sorted_dirty_slots_.clear();
     std::sort(unsorted_dirty_slots_.begin(), unsorted_dirty_slots_.end(), KeyOrder());
-    for (const Slot* slot : unsorted_dirty_slots_) {
-      if (!slot->value.is_empty()) {
-        add_encoded_value(batch, slot->get_key(), slot->value);
-      } else if (slot->is_stored) {
-        batch.add_update({slot->get_key(), std::nullopt});
+    const auto add_update = [&](const Slot& slot, std::string_view key, Storage storage) {
+      if (slot.next_storage == storage) {
+        add_row(batch, key, slot.value, format);
+      } else if (slot.storage == storage) {
+        batch.add_update({key, std::nullopt});
       }
+    };
+    std::vector<const Slot*> hidden_slots;
+    for (Slot* slot : unsorted_dirty_slots_) {
+      slot->next_storage = select_storage(slot->value, format);
+      add_update(*slot, slot->get_key(), Storage::kVisible);
+      if (slot->storage == Storage::kHidden || slot->next_storage == Storage::kHidden) {
+        hidden_slots.push_back(slot);
+      }
+    }
+    for (const Slot* slot : hidden_slots) {
+      add_update(*slot, toggle_hidden_key(slot->get_key()), Storage::kHidden);
     }
   }
   // Requires: the result of collect_updates was applied, and the table was not used since.
@@ -95,7 +107,7 @@ class CachedTable {
         continue;
       }
       slot->is_dirty = false;
-      slot->is_stored = true;
+      slot->storage = slot->next_storage;
       unlink_slot(*slot);
       link_clean_slot(*slot);
     }
@@ -109,13 +121,16 @@ class CachedTable {
       if (slot.was_used) {
         link_clean_slot(slot);
       } else {
-        is_complete_ &= !slot.is_stored;
+        is_complete_ &= slot.storage == Storage::kAbsent;
         erase_slot(slot);
       }
     }
   }
 
  private:
+  enum class Storage : std::uint8_t { kAbsent, kVisible, kHidden };
+  static constexpr bool kCanHide = requires(const Value& value) { value.is_hidden(); };
+
   // The key follows in the same allocation. A clean slot is linked into clean_slots_, and a dirty
   // one may still be.
   struct Slot : UnlinkingListHook {
@@ -123,7 +138,8 @@ class CachedTable {
 
     std::uint32_t key_size = 0;
     std::uint32_t weight = 0;  // Its share of clean_bytes_.
-    bool is_stored = false;
+    Storage storage = Storage::kAbsent;
+    Storage next_storage = Storage::kAbsent;  // In the batch of collect_updates.
     bool is_dirty = false;
     bool was_used = false;  // Since it was linked.
     Value value;
@@ -171,6 +187,22 @@ class CachedTable {
   HashedKey hash_key(std::string_view key) const {
     return {XXH3_64bits_withSeed(key.data(), key.size(), seed_), key};
   }
+  static Storage select_storage(const Value& value, FeatureVersion format) {
+    if constexpr (kCanHide) {
+      if (format >= kFeatureVersion2 && value.is_hidden()) return Storage::kHidden;
+    }
+    return value.is_empty() ? Storage::kAbsent : Storage::kVisible;
+  }
+  void load_range(const KeyRange& range, Storage storage) {
+    scan_index(reader_, range, [&](std::string_view key, std::string_view bytes) {
+      Slot& slot = insert_slot(
+          hash_key(storage == Storage::kHidden ? toggle_hidden_key(key) : std::string(key)));
+      decode_slot(slot, bytes, storage);
+      link_clean_slot(slot);
+      trim_cache();
+      return is_complete_;
+    });
+  }
   // Returns null after a miss.
   Slot* load_slot(std::string_view key, bool may_be_stored, bool may_miss) {
     const HashedKey hashed_key = hash_key(key);
@@ -179,9 +211,16 @@ class CachedTable {
       return position->slot.get();
     }
     std::optional<std::string> bytes;
-    if (may_be_stored && !is_complete_ && !reader_.read_value(key, bytes, may_miss)) return nullptr;
+    Storage storage = Storage::kVisible;
+    if (may_be_stored && !is_complete_) {
+      if (!reader_.read_value(key, bytes, may_miss)) return nullptr;
+      if (kCanHide && !bytes) {
+        storage = Storage::kHidden;
+        if (!reader_.read_value(toggle_hidden_key(key), bytes, may_miss)) return nullptr;
+      }
+    }
     Slot& slot = insert_slot(hashed_key);
-    if (bytes) decode_slot(slot, *bytes);
+    if (bytes) decode_slot(slot, *bytes, storage);
     return &slot;
   }
   Slot& insert_slot(const HashedKey& hashed_key) {
@@ -191,9 +230,19 @@ class CachedTable {
     slots_.insert(HashedSlot{hashed_key.hash, {slot, {}}});
     return *slot;
   }
-  void decode_slot(Slot& slot, std::string_view bytes) {
-    slot.value = decode_value<Value>(bytes, reader_.get_failure());
-    slot.is_stored = true;
+  Value decode_bytes(std::string_view key, std::string_view bytes) {
+    Value value;
+    if (!decode_row(key, bytes, value)) {
+      reader_.get_failure().set_error(
+          {ErrorCode::kCorruption,
+           fmt::format("index value of size={} is malformed", bytes.size())});
+      value = {};
+    }
+    return value;
+  }
+  void decode_slot(Slot& slot, std::string_view bytes, Storage storage) {
+    slot.value = decode_bytes(slot.get_key(), bytes);
+    slot.storage = storage;
   }
   void erase_slot(Slot& slot) {
     unlink_slot(slot);

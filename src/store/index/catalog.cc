@@ -144,9 +144,17 @@ void Catalog::apply_relocation(const LogRecord& record, const RecordLocation& lo
     if (entry.write && entry.write->state == mutation->write.get_state()) {
       tables_.move_record(tables_.modify_entry(group, id).write->location, location);
     }
-  } else if (!entry.blob.extents.empty()) {
-    add_extents(modify_shard(group), id, entry.blob.begin_epoch, extents);
+    return;
   }
+  // The blob may have been freed since the copy was read, and then stored again with other rows.
+  std::vector<Extent> present_extents;
+  for (const Extent& copy : extents) {
+    for (const Extent& present :
+         clip_extents(entry.blob.extents, copy.rows.first_row, copy.rows.get_end_row())) {
+      present_extents.push_back(copy.get_slice(present.rows.first_row, present.rows.get_end_row()));
+    }
+  }
+  add_extents(modify_shard(group), id, entry.blob.begin_epoch, present_extents);
 }
 
 Result<PutWriteResult> Catalog::apply_write(ShardStatus& shard, const WriteRecord& record,
@@ -249,6 +257,10 @@ void Catalog::remove_write(ShardStatus& shard, WriteId id, bool keeps_blobs) {
   set_part_write_present(tables_, group, record, false);
   ObjectKeyEntry& key = tables_.object_keys.modify_value(make_object_key(record.key, group));
   if (record.version) {
+    if (!key.versions.empty() && key.versions.back().id == id) {
+      key.is_highest_tombstone = false;
+      key.highest_attributes.clear();
+    }
     boost::remove_erase(key.versions, get_key_version(record));
     if (record.is_saved) key.is_lowest_saved = false;
     update_part_garbage_epochs(shard, record);
@@ -270,6 +282,7 @@ void Catalog::register_version(ShardStatus& shard, ObjectKeyEntry& key, const Wr
     position = key.versions.insert(position, version);
     update_part_garbage_epochs(shard, record);
   }
+  if (key.versions.back() == version) set_highest_version(key, record);
   if (!record.is_saved) return;
   if (record.key.kind == KeyKind::kUpload && record.version->is_tombstone) {
     for (const WriteId& id : query_part_writes(tables_, shard.id.group, record.key.upload_id)) {

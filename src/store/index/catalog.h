@@ -33,7 +33,8 @@ class Catalog {
   // finished. `cursor` starts empty. The first two require that the shard exists.
   bool collect_garbage(GroupId group, KeyPrefix table, Epoch horizon, std::string& cursor);
   bool discard_records(GroupId group, std::string& cursor);
-  bool drop_bucket(BucketId bucket, KeyKind kind, std::string& cursor);
+  // `range` is that of one kind of the bucket's keys, and `is_hidden` selects its hidden entries.
+  bool drop_keys(KeyRange range, bool is_hidden, std::string& cursor);
   bool discard_record(GroupId group, const WriteId& id);
 
   // No write of the group below this id is incomplete. A scan that starts here skips the index

@@ -169,19 +169,22 @@ bool Catalog::discard_records(GroupId group, std::string& cursor) {
   return cursor.empty();
 }
 
-bool Catalog::drop_bucket(BucketId bucket, KeyKind kind, std::string& cursor) {
+bool Catalog::drop_keys(KeyRange range, bool is_hidden, std::string& cursor) {
+  if (is_hidden) range = {toggle_hidden_key(range.first), toggle_hidden_key(range.end)};
+  const auto get_entry = [&](std::string_view key) -> const ObjectKeyEntry& {
+    return tables_.object_keys.get_value(is_hidden ? toggle_hidden_key(key) : std::string(key));
+  };
   const auto load_versions = [&](std::string_view key) {
-    for (const KeyVersion& version : tables_.object_keys.get_value(key).versions) {
+    for (const KeyVersion& version : get_entry(key).versions) {
       load_removal(tables_, GroupId(parse_trailing_number(key)), version.id);
     }
   };
-  const auto keys = take_keys(tables_.reader, tables_.object_keys,
-                              make_object_key_range(bucket, kind, ""), cursor, load_versions);
+  const auto keys = take_keys(tables_.reader, tables_.object_keys, range, cursor, load_versions);
   if (!keys) return false;
   for (const std::string& key : *keys) {
     const auto group = GroupId(parse_trailing_number(key));
     if (tables_.find_shard(group) == nullptr) continue;
-    const ObjectKeyEntry key_entry = tables_.object_keys.get_value(key);
+    const ObjectKeyEntry key_entry = get_entry(key);
     for (const KeyVersion& version : key_entry.versions) {
       remove_write(modify_shard(group), version.id);
     }

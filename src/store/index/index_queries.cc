@@ -1,6 +1,26 @@
 #include "store/index/index_queries.h"
 
 namespace dodeca::store {
+namespace {
+
+// Calls visitor(group, key, entry) for the keys of `range` that have a version, until it returns
+// false. After a miss of the visitor, the scan continues only to collect further ones.
+template <class Visitor>
+void scan_versioned_keys(IndexTables& tables, const KeyRange& range, const Visitor& visitor) {
+  constexpr std::size_t kMaxMissCount = 64;
+  const std::size_t old_miss_count = tables.reader.get_miss_count();
+  tables.object_keys.scan_range(range, [&](std::string_view key, const ObjectKeyEntry& entry) {
+    const auto group = GroupId(parse_trailing_number(key));
+    const ShardStatus* shard = tables.find_shard(group);
+    if (shard == nullptr || shard->is_being_removed || entry.versions.empty()) return true;
+    const std::size_t miss_count = tables.reader.get_miss_count();
+    const bool should_continue = visitor(group, key, entry);
+    if (tables.reader.get_miss_count() == miss_count) return should_continue;
+    return tables.reader.get_miss_count() - old_miss_count < kMaxMissCount;
+  });
+}
+
+}  // namespace
 
 std::vector<RowIndex> query_missing_rows(IndexTables& tables, GroupId group,
                                          const BlobReference& blob) {
@@ -85,18 +105,24 @@ std::vector<RangeSummary> query_child_summaries(IndexTables& tables, GroupId gro
 
 void query_versions(IndexTables& tables, const KeyRange& range,
                     const std::function<bool(GroupId, const StoredWrite&)>& visitor) {
-  constexpr std::size_t kMaxScanMissCount = 64;
-  const std::size_t old_miss_count = tables.reader.get_miss_count();
-  tables.object_keys.scan_range(range, [&](std::string_view key, const ObjectKeyEntry& entry) {
-    const auto group = GroupId(parse_trailing_number(key));
-    const ShardStatus* shard = tables.find_shard(group);
-    if (shard == nullptr || shard->is_being_removed || entry.versions.empty()) return true;
-    const std::optional<StoredWrite> write = query_write(tables, group, entry.versions.back().id);
-    // After a miss, the scan continues only to collect further ones.
-    const std::size_t miss_count = tables.reader.get_miss_count() - old_miss_count;
-    if (miss_count > 0) return miss_count < kMaxScanMissCount;
-    return write && visitor(group, *write);
-  });
+  scan_versioned_keys(tables, range,
+                      [&](GroupId group, std::string_view /*key*/, const ObjectKeyEntry& entry) {
+                        const std::optional<StoredWrite> write =
+                            query_write(tables, group, entry.versions.back().id);
+                        return write && visitor(group, *write);
+                      });
+}
+
+void query_version_summaries(IndexTables& tables, const KeyRange& range,
+                             const std::function<bool(GroupId, VersionSummary&&)>& visitor) {
+  scan_versioned_keys(tables, range,
+                      [&](GroupId group, std::string_view key, const ObjectKeyEntry& entry) {
+                        if (auto summary = find_highest_summary(key, entry))
+                          return visitor(group, std::move(*summary));
+                        const std::optional<StoredWrite> write =
+                            query_write(tables, group, entry.versions.back().id);
+                        return write && visitor(group, summarize_version(write->record));
+                      });
 }
 
 }  // namespace dodeca::store

@@ -26,5 +26,7 @@ std::vector<RangeSummary> query_child_summaries(IndexTables& tables, GroupId gro
                                                 SummaryRange parent);
 void query_versions(IndexTables& tables, const KeyRange& range,
                     const std::function<bool(GroupId, const StoredWrite&)>& visitor);
+void query_version_summaries(IndexTables& tables, const KeyRange& range,
+                             const std::function<bool(GroupId, VersionSummary&&)>& visitor);
 
 }  // namespace dodeca::store

@@ -1,7 +1,7 @@
 #include "store/index/index_schema.h"
 
 #include "common/index_name.h"
-#include "common/serialization.h"
+#include "store/log/compact_coder.h"
 
 namespace dodeca::store {
 namespace {
@@ -46,7 +46,7 @@ std::size_t get_spilled_size(const Vector& vector) {
 }  // namespace
 
 void WriteEntry::set_record(const WriteRecord& record) {
-  encoded_record = serialize(record);
+  encoded_record = encode_write_record(record);
   begin_epoch = record.begin_epoch;
   state = record.get_state();
   is_tombstone = record.version && record.version->is_tombstone;
@@ -57,7 +57,9 @@ std::size_t IdEntry::get_heap_size() const {
          get_spilled_size(blob.links);
 }
 
-std::size_t ObjectKeyEntry::get_heap_size() const { return get_spilled_size(versions); }
+std::size_t ObjectKeyEntry::get_heap_size() const {
+  return get_spilled_size(versions) + get_spilled_size(highest_attributes);
+}
 
 std::string get_next_key(std::string_view key) { return std::string(key) + '\0'; }
 
@@ -93,6 +95,24 @@ KeyRange make_object_key_range(BucketId bucket, KeyKind kind, std::string_view f
   range.first = make_named_key(bucket, kind, first_index_name, GroupId{0});
   if (to_integer(bucket) < UINT64_MAX) range.end = NumericKey(prefix, to_integer(bucket) + 1);
   return range;
+}
+
+std::string toggle_hidden_key(std::string_view key) {
+  std::string result(key);
+  result.front() ^= 'a' - 'A';
+  return result;
+}
+
+std::string parse_object_key_name(std::string_view key) {
+  constexpr std::size_t kPrefixSize = 1 + kNumberSize;
+  constexpr std::size_t kSuffixSize = 2 + kNumberSize;
+  if (key.size() < kPrefixSize + kSuffixSize) return {};
+  std::string name(key.substr(kPrefixSize, key.size() - kPrefixSize - kSuffixSize));
+  for (std::size_t zero = name.find('\0'); zero != std::string::npos;
+       zero = name.find('\0', zero + 1)) {
+    name.erase(zero + 1, 1);
+  }
+  return name;
 }
 
 GroupId parse_leading_group(std::string_view key) { return GroupId(parse_number(key, 1)); }

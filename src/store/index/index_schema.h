@@ -30,11 +30,13 @@ struct LogPosition {
 };
 
 struct IndexHeader {
-  std::uint32_t format_version = kFormatVersion;
+  std::uint32_t format_version = kFormatVersion;  // The one in which rows are written.
   DiskId disk_id{};
   LogPosition position;  // The index reflects exactly the records before it.
   bool is_rebuilding = true;
   std::uint64_t max_entry_timestamp_us = 0;  // No kEntry key of the index has a later id.
+  bool is_migrated = false;                  // No row has format version 1.
+  std::string migration_cursor;              // Nor has any kEntry row below this key.
 };
 
 struct SegmentEntry {
@@ -52,7 +54,8 @@ struct GroupEntry {
 };
 
 struct WriteEntry {
-  // One allocation, where a decoded WriteRecord has five or more. The next three repeat its fields.
+  // By encode_write_record: one allocation, where a decoded WriteRecord has five or more. The next
+  // three repeat its fields.
   std::string encoded_record;
   Epoch begin_epoch = 0;
   WriteState state = WriteState::kStaged;
@@ -100,7 +103,13 @@ struct ObjectKeyEntry {
   boost::container::small_vector<KeyVersion, 1> versions;
   bool is_lowest_saved = false;
   std::uint64_t staged_write_count = 0;
+  // What a listing shows of the highest version; see row_format.h. They are unset in a row of
+  // format version 1, and after the removal of a highest version that has left others.
+  bool is_highest_tombstone = false;
+  boost::container::small_vector<char, 32> highest_attributes;
 
+  // Such an entry is stored under the result of toggle_hidden_key, so that listings do not pass it.
+  bool is_hidden() const { return is_highest_tombstone && is_lowest_saved && versions.size() == 1; }
   bool is_empty() const { return versions.empty() && staged_write_count == 0; }
   std::size_t get_heap_size() const;
 };
@@ -168,6 +177,10 @@ NumericKey make_summary_key(GroupId group, const SummaryRange& range);
 std::string make_object_key(const ObjectKey& key, GroupId group);
 // Returns the keys of one kind and bucket from `first_index_name` to the end of the bucket.
 KeyRange make_object_key_range(BucketId bucket, KeyKind kind, std::string_view first_index_name);
+// Converts between a result of the previous two and the key of a hidden entry, in both directions.
+std::string toggle_hidden_key(std::string_view key);
+// Returns the index name within a result of make_object_key.
+std::string parse_object_key_name(std::string_view key);
 
 // Each returns a zero for the part that a truncated key lacks.
 GroupId parse_leading_group(std::string_view key);

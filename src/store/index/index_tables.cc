@@ -1,5 +1,7 @@
 #include "store/index/index_tables.h"
 
+#include "store/log/compact_coder.h"
+
 namespace dodeca::store {
 namespace {
 
@@ -21,7 +23,8 @@ IndexHeader load_header(IndexReader& reader, DiskId disk, FailureLatch& failure)
   reader.read_value(NumericKey(KeyPrefix::kHeader), bytes);
   if (!bytes) return {.disk_id = disk};
   const auto index_header = decode_value<IndexHeader>(*bytes, failure);
-  if (index_header.format_version != kFormatVersion || index_header.disk_id != disk) {
+  if (index_header.format_version == 0 || index_header.format_version > kLatestFeatureVersion ||
+      index_header.disk_id != disk) {
     failure.set_error({ErrorCode::kCorruption,
                        fmt::format("index has format_version={} and disk_id={:016x}",
                                    index_header.format_version, to_integer(index_header.disk_id))});
@@ -45,11 +48,17 @@ IndexTables::IndexTables(std::unique_ptr<Index> index, DiskId disk, const StoreO
       failure_(failure) {
   index_->set_cache_size(get_cache_size(options));
   for (const auto& [id, segment] : segments.get_values()) total_segment_size_ += segment.size;
-  // An entry takes about twice as much memory as disk space.
-  if (failure.has_failed() || index_->get_disk_bytes() > get_cache_size(options) / 2) return;
+  // An entry takes about four times as much memory as disk space.
+  if (failure.has_failed() || index_->get_disk_bytes() > get_cache_size(options) / 4) return;
   entries.load_table({KeyPrefix::kEntry});
   object_keys.load_table({KeyPrefix::kObjectKey, KeyPrefix::kUploadKey, KeyPrefix::kPartKey});
   summaries.load_table();
+}
+
+void IndexTables::raise_format_version(FeatureVersion format) {
+  if (format <= index_header.format_version) return;
+  index_header.format_version = format;
+  index_header.is_migrated = max_entry_timestamp_us_ == 0 && index_header.is_rebuilding;
 }
 
 const IdEntry& IndexTables::get_entry(GroupId group, const WriteId& id) {
@@ -64,7 +73,10 @@ IdEntry& IndexTables::modify_entry(GroupId group, const WriteId& id) {
 }
 
 WriteRecord IndexTables::decode_record(const WriteEntry& write) {
-  return decode_value<WriteRecord>(write.encoded_record, failure_);
+  std::optional<WriteRecord> record = decode_write_record(write.encoded_record);
+  if (record) return std::move(*record);
+  failure_.set_error({ErrorCode::kCorruption, "the index has a malformed write record"});
+  return {};
 }
 
 const ShardStatus* IndexTables::find_shard(GroupId group) const {
@@ -198,18 +210,20 @@ bool IndexTables::is_write_back_due(std::size_t factor) const {
 Status IndexTables::write_back() {
   // After a failed index read, the cached values may hold a part of a mutation.
   DODECA_RETURN_IF_ERROR(failure_.get_status());
-  const auto for_each_table = [this](const auto& function) {
-    std::apply([&](auto&... tables) { (function(tables), ...); },
-               std::tie(entries, groups, object_keys, segments, summaries, id_sets));
-  };
   index_header.max_entry_timestamp_us = max_entry_timestamp_us_;
   IndexBatch batch;
   add_encoded_value(batch, NumericKey(KeyPrefix::kHeader), index_header);
-  for_each_table([&](auto& table) { table.collect_updates(batch); });
+  entries.collect_updates(batch, index_header.format_version);
+  groups.collect_updates(batch);
+  object_keys.collect_updates(batch, index_header.format_version);
+  segments.collect_updates(batch);
+  summaries.collect_updates(batch);
+  id_sets.collect_updates(batch);
   const Status status = latch_fatal_error(reader.apply_batch(std::move(batch)));
   has_write_back_failed_ = !status;
   DODECA_RETURN_IF_ERROR(status);
-  for_each_table([](auto& table) { table.mark_clean(); });
+  std::apply([](auto&... tables) { (tables.mark_clean(), ...); },
+             std::tie(entries, groups, object_keys, segments, summaries, id_sets));
   dirty_metadata_bytes_ = 0;
   return {};
 }

@@ -15,6 +15,9 @@ class IndexTables {
   IndexTables(std::unique_ptr<Index> index, DiskId disk, const StoreOptions& options,
               FailureLatch& failure);
 
+  // Rows are written in `format` from now on. Requires: the disk is marked with it.
+  void raise_format_version(FeatureVersion format);
+
   const IdEntry& get_entry(GroupId group, const WriteId& id);
   IdEntry& modify_entry(GroupId group, const WriteId& id);
   WriteRecord decode_record(const WriteEntry& write);

@@ -1,7 +1,7 @@
 #include "store/log/log_format.h"
 
 #include "codec/checksum.h"
-#include "common/serialization.h"
+#include "store/log/compact_coder.h"
 
 namespace dodeca::store {
 namespace {
@@ -39,6 +39,25 @@ void write_blocks(Sink& sink, const std::vector<Block>& blocks) {
     sink.put_bytes(make_block_prefix(block).data(), kBlockPrefixSize);
     sink.put_buffer(block.data);
   }
+}
+
+// Requires: `record` has a WriteMutation.
+template <class Coder>
+void code_write_mutation(Coder& coder, auto& record) {
+  static_assert(
+      boost::pfr::tuple_size_v<LogRecord> == 5 && boost::pfr::tuple_size_v<WriteMutation> == 1,
+      "append the new field to the layout");
+  coder.code_value(record.shard.group);
+  coder.code_value(record.shard.slot);
+  coder.code_unless(record.generation, 0);
+  coder.code_bool(record.is_relocation);
+  coder.code_count(record.runs);
+  for (auto& run : record.runs) {
+    coder.code_unless(run.first_row, 0);
+    coder.code_unless(run.row_count, 1);
+    coder.code_value(run.block_size);
+  }
+  code_write_record(coder, std::get<WriteMutation>(record.mutation).write);
 }
 
 void append_row(ExtentList& extents, const Extent& row) {
@@ -96,9 +115,26 @@ void EncodedRecord::set_marker(std::uint64_t marker) {
   std::memcpy(bytes.front().get_mutable_data(), &marker, sizeof(marker));
 }
 
-EncodedRecord encode_record(LogRecord& record, const std::vector<Block>& blocks) {
+Result<LogRecord> decode_record_metadata(std::string_view bytes) {
+  if (!bytes.starts_with(kCompactMarker)) return deserialize<LogRecord>(bytes);
+  CompactDecoder decoder(bytes.substr(1));
+  LogRecord record;
+  code_write_mutation(decoder, record);
+  if (decoder.is_complete()) return record;
+  return make_error(ErrorCode::kCorruption, "malformed log record of size={}", bytes.size());
+}
+
+EncodedRecord encode_record(LogRecord& record, const std::vector<Block>& blocks,
+                            FeatureVersion format) {
   record.runs = find_runs(blocks);
-  const std::string metadata = serialize(record);
+  CompactEncoder encoder;
+  if (format >= kFeatureVersion2 && std::holds_alternative<WriteMutation>(record.mutation)) {
+    encoder.code_fixed(kCompactMarker);
+    code_write_mutation(encoder, record);
+  } else {
+    encoder.code_value(record);
+  }
+  const std::string_view metadata = encoder.get_bytes();
   const RecordHeader header{0, compute_crc32c(metadata), std::uint32_t(metadata.size())};
   EncodedRecord encoded{.head_size = std::uint32_t(sizeof(header) + metadata.size())};
   serialization::write_to_chain(encoded.bytes, [&](auto& sink) {

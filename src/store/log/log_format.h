@@ -90,7 +90,10 @@ struct EncodedRecord {
 };
 
 // Sets record.runs to describe `blocks`. The marker is left unset.
-EncodedRecord encode_record(LogRecord& record, const std::vector<Block>& blocks);
+EncodedRecord encode_record(LogRecord& record, const std::vector<Block>& blocks,
+                            FeatureVersion format = kFeatureVersion1);
+// Accepts each format version. Returns kCorruption for malformed input.
+Result<LogRecord> decode_record_metadata(std::string_view bytes);
 // Returns the extents of the blocks of `record`, in stored order.
 std::vector<Extent> locate_blocks(const LogRecord& record, const RecordLocation& location);
 

@@ -1,7 +1,6 @@
 #include "store/log/segment_scanner.h"
 
 #include "codec/checksum.h"
-#include "common/serialization.h"
 
 namespace dodeca::store {
 namespace {
@@ -121,7 +120,7 @@ Task<Result<std::optional<ScannedRecord>>> SegmentScanner::parse_record() {
   const auto metadata = co_await read_range(offset_ + sizeof(header), header.metadata_size);
   DODECA_CO_RETURN_IF_ERROR(metadata);
   if (compute_crc32c(metadata->get_view()) != header.metadata_checksum) co_return std::nullopt;
-  Result<LogRecord> record = deserialize<LogRecord>(metadata->get_view());
+  Result<LogRecord> record = decode_record_metadata(metadata->get_view());
   if (!record || !is_valid_record(*record)) co_return std::nullopt;
 
   const RecordLocation location{segment_, offset_,

@@ -154,7 +154,7 @@ class Compaction {
       return;
     }
     if (purpose_ == Purpose::kVerification) return;
-    EncodedRecord encoded = encode_record(record, blocks);
+    EncodedRecord encoded = encode_record(record, blocks, context_.files.get_format_version());
     step_bytes_ += encoded.total_size;
     step_results_.push_back(
         log_.append_record(std::move(record), std::move(encoded), WritePriority::kBackground));

@@ -180,7 +180,9 @@ Result<ListResponse> FakeNode::handle_request(const ListRequest& request) {
          entry != records.end() && entry->first.bucket == request.bucket; ++entry) {
       ++scanned_key_count;
       const WriteRecord* highest = find_highest_version(entry->first);
-      if (highest != nullptr && !visitor(get_group_of_key(map_, entry->first), *highest)) break;
+      if (highest != nullptr &&
+          !visitor(get_group_of_key(map_, entry->first), summarize_version(*highest)))
+        break;
     }
     return Status{};
   };

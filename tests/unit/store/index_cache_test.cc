@@ -48,7 +48,8 @@ TEST_F(IndexCacheTest, NewWriteReadsOnlyItsKeyAndSummariesFromALargerIndex) {
   fill_and_restart(8 << 10);
   ASSERT_TRUE(put_write(make_record(kWriteCount + 1, WriteState::kStaged)));
   ASSERT_TRUE(put_write(make_record(kWriteCount + 1)));
-  EXPECT_EQ(count_gets(), 1 + kLeafLevel);
+  // The key is looked up among the visible and the hidden rows.
+  EXPECT_EQ(count_gets(), 2 + kLeafLevel);
 }
 
 TEST_F(IndexCacheTest, StepWaitsOnlyForItsUncachedLookups) {

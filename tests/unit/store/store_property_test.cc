@@ -327,6 +327,22 @@ class StorePropertyTest : public testing::TestWithParam<int>, public SimulatedSt
                                        actual.emplace_back(group, write.record);
                                        return true;
                                      }));
+    std::vector<std::pair<GroupId, VersionSummary>> summaries;
+    EXPECT_TRUE(store->scan_version_summaries(kBucket, KeyKind::kObject, first_name,
+                                              [&](GroupId group, VersionSummary&& version) {
+                                                summaries.emplace_back(group, std::move(version));
+                                                return true;
+                                              }));
+    ASSERT_EQ(summaries.size(), actual.size());
+    for (std::size_t index = 0; index < actual.size(); ++index) {
+      EXPECT_EQ(summaries[index],
+                std::pair(actual[index].first, summarize_version(actual[index].second)));
+    }
+    // From format version 2, a scan omits the saved tombstones that have been written back.
+    std::erase_if(expected, [&](const auto& version) {
+      return store->get_format_version() >= kFeatureVersion2 && version.second.is_saved &&
+             version.second.version->is_tombstone && std::ranges::count(actual, version) == 0;
+    });
     EXPECT_EQ(actual, expected);
   }
 
@@ -366,6 +382,10 @@ class StorePropertyTest : public testing::TestWithParam<int>, public SimulatedSt
 TEST_P(StorePropertyTest, MatchesModelAcrossCrashes) {
   for (int round = 0; round < kRoundCount && !HasFailure(); ++round) {
     SCOPED_TRACE(round);
+    // From the first round on, in the middle, or never.
+    if (round == GetParam() / 10 * kRoundCount / 2) {
+      ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion2)));
+    }
     run_round();
     if (round % 25 == 24) check_store();
     if (round % 100 == 99) check_rebuild();

@@ -1,0 +1,62 @@
+# A compact index and record format
+
+## Problem
+
+A piece cost 300 bytes of index and about 670 bytes in all beyond its data. The goals for a 40-byte key were 100 and
+250. A listing also made a lookup per key, and passed every deleted key: 14 s for 600,000.
+
+## Where the bytes go
+
+Counted from the layouts, for the write of `./dev bench node-scale`: a 40-byte name, an MD5 ETag and a content type.
+
+| Part | Version 1 | Version 2 |
+|---|---|---|
+| Write id | 18 bytes as varints; three times in a record, and in each link, and twice in the key's row | 16 bytes, once per record and once per row |
+| ETag | 33 | 16; now also in the key's row |
+| Modification time | 9 | 3 to 4, as a difference from the id |
+| Lengths of nested structs, and fields that are zero | About 25 per record | 2 to 3 bytes of flags |
+| Name | In both rows and both log records | The same |
+| Record header and block checksums | 2 x 16 + 52 | The same |
+
+## Results
+
+Measured on a loaded machine, with the files' sizes after a clean stop.
+
+| Variant | Index | Log |
+|---|---|---|
+| Version 1, with Zstandard on the last level (500,000 pieces) | 220 | 427 |
+| Version 2 (1,000,000 pieces) | 142 | 289 |
+| The same with blocks of 16 KiB instead of 4 KiB | 136 | 289 |
+
+The larger blocks gain 4%, and doubled the memory of a serving node (397 MiB against 192), so they were dropped.
+
+Both goals are missed: 142 and 431. The name, the id and the ETag are each in two rows, and the last two do not compress.
+
+| Further step | Gain, by arithmetic | Why not |
+|---|---|---|
+| The write's row points into the log instead of holding the record | About 55 bytes of index | Each read, overwrite and pull would read the log for its record, and one corrupt log sector would lose it. |
+| The write's row omits what the key's row has | About 25 bytes of index | A row could no longer be decoded alone, and each pull would read two rows in different orders. |
+| The committed record refers to the staged one | About 55 bytes of log | An index rebuild must restore a version from any one of its records, since compaction deletes the other. |
+
+The checksums and the two headers alone are 84 of the 150 bytes that the goal leaves for the log.
+
+## Migration
+
+A second index beside the first would need twice the space and a switch. Instead the keys stay, and each value's first
+byte names its format. The migration is then only a rewrite, which may stop anywhere, and nothing waits for it.
+
+The property test, which now raises the format in some seeds, found an older fault under the new timing: a compaction's copy
+restored a row of a blob that had been freed and then stored again with other rows. The bytes were right. A copy now
+replaces only rows that are present.
+
+## Deleted keys
+
+| Option | Outcome |
+|---|---|
+| A flag in the key's row | No lookup per key, but each listing still reads 600,000 rows. |
+| A second table of the live names | Another 45 bytes per piece. |
+| Move the row of a saved tombstone to another prefix | Chosen. A lookup of an absent key checks the filters twice. |
+
+The move leaves RocksDB a deletion marker per key, so files with runs of them are compacted at once. With
+`./dev bench deleted-keys`, at a load average of 55 on 32 cores, the first key after 600,000 deleted ones took 54 ms
+right after the last delete, and 10 to 17 ms in the next three seconds.

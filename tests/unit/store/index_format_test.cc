@@ -1,0 +1,271 @@
+#include <boost/algorithm/hex.hpp>
+
+#include "common/index_name.h"
+#include "simulated_store.h"
+#include "store/index/row_format.h"
+#include "store/log/compact_coder.h"
+
+namespace dodeca::store {
+namespace {
+
+constexpr std::string_view kEtag = "0123456789abcdef0123456789abcdef";
+
+WriteRecord make_typical_write(std::uint64_t number, WriteState state, RowIndex row_count = 1,
+                               std::optional<std::uint64_t> key_number = std::nullopt) {
+  WriteRecord record =
+      make_write(number, fmt::format("key{:04}", key_number.value_or(number)), state, row_count);
+  if (record.version && row_count > 0) {
+    record.version->attributes = {std::string(kEtag),
+                                  WallTime(std::chrono::microseconds(record.id.timestamp_us + 1))};
+  }
+  return record;
+}
+
+// Each field has its usual value or an arbitrary one.
+WriteRecord draw_record(Random& random) {
+  const auto draw_number = [&] { return random.draw_bits() >> random.draw_below(64); };
+  const auto draw_id = [&] { return WriteId{draw_number(), draw_number()}; };
+  const auto is_unusual = [&] { return random.draw_bool(0.3); };
+  WriteRecord record{draw_id(),
+                     draw_number(),
+                     {BucketId{draw_number()}, random.draw_bytes(random.draw_below(300))}};
+  if (is_unusual()) record.key = make_upload_key(record.key, {draw_id(), draw_number()});
+  if (is_unusual()) record.key = make_part_key(record.key, random.draw_below(kMaxPartNumber));
+  record.blobs.resize(is_unusual() ? random.draw_below(4) : 1);
+  for (BlobReference& blob : record.blobs)
+    blob = {is_unusual() ? draw_id() : record.id, draw_number()};
+  record.is_saved = is_unusual();
+  record.is_staged_deletion = is_unusual();
+  if (is_unusual()) return record;
+  Version& version = record.version.emplace();
+  version = {{draw_number(), draw_number(), is_unusual() ? draw_id() : record.id}, is_unusual()};
+  if (is_unusual()) version.tag.revisions = {{draw_number(), draw_id()}};
+  ObjectAttributes& attributes = version.attributes;
+  attributes.etag = kEtag.substr(0, is_unusual() ? random.draw_below(32) : 32);
+  if (is_unusual()) attributes.etag.insert(random.draw_below(attributes.etag.size() + 1), "-A");
+  attributes.modification_time = WallTime(Duration(random.draw_bits()));
+  if (is_unusual()) attributes.metadata = {{"content-type", random.draw_bytes(5)}};
+  if (is_unusual()) attributes.upload_id = {draw_id(), draw_number()};
+  return record;
+}
+
+std::string encode_hex(std::string_view bytes) {
+  return boost::algorithm::hex_lower(std::string(bytes));
+}
+
+template <class Entry>
+std::string encode_row(std::string_view key, const Entry& entry, FeatureVersion format) {
+  IndexBatch batch;
+  add_row(batch, key, entry, format);
+  return std::string(*batch.get_updates()[0].value);
+}
+
+TEST(CompactFormatTest, EveryRecordSurvivesBothFormats) {
+  Random random(1);
+  for (int round = 0; round < 3000; ++round) {
+    const WriteRecord record = draw_record(random);
+    const FeatureVersion format = round % 3 == 0 ? kFeatureVersion1 : kFeatureVersion2;
+    LogRecord log_record{kShard, random.draw_below(2), random.draw_bool(0.5),
+                         WriteMutation{record}};
+    std::vector<Block> blocks(random.draw_below(3));
+    for (Block& block : blocks) block = make_block(record.id, 0, random.draw_below(3), 2);
+    const EncodedRecord encoded = encode_record(log_record, blocks, format);
+    const Buffer bytes = join_buffers(encoded.bytes);
+    const auto decoded = decode_record_metadata(
+        bytes.get_view().substr(sizeof(RecordHeader), encoded.head_size - sizeof(RecordHeader)));
+    ASSERT_EQ(serialize(decoded.value()), serialize(log_record));
+
+    IdEntry entry{WriteEntry{.incomplete_blob_count = std::uint32_t(random.draw_below(2)),
+                             .location = {SegmentId{2}, random.draw_bits(), 100}},
+                  {.begin_epoch = random.draw_bool(0.5) ? record.begin_epoch : 0,
+                   .was_released = random.draw_bool(0.5),
+                   .has_discarded_rows = random.draw_bool(0.5)}};
+    entry.write->set_record(record);
+    if (random.draw_bool(0.5)) entry.write->garbage_epoch = random.draw_below(3);
+    if (random.draw_bool(0.2)) entry.write.reset();
+    for (const BlobReference& blob : record.blobs) entry.blob.links.push_back({blob.id, 7});
+    for (const RowRun& run : log_record.runs) {
+      entry.blob.extents.push_back({run, SegmentId{random.draw_below(3)}, random.draw_bits()});
+    }
+    const NumericKey key = make_id_key(KeyPrefix::kEntry, kShard.group, record.id);
+    IdEntry decoded_entry;
+    ASSERT_TRUE(decode_row(key, encode_row(key, entry, format), decoded_entry));
+    ASSERT_EQ(serialize(decoded_entry), serialize(entry));
+
+    if (!record.version) continue;
+    ObjectKeyEntry key_entry{
+        {{record.version->tag, record.id}}, record.is_saved, random.draw_below(2)};
+    set_highest_version(key_entry, record);
+    const std::string object_key = make_object_key(record.key, kShard.group);
+    ObjectKeyEntry decoded_key;
+    ASSERT_TRUE(decode_row(object_key, encode_row(object_key, key_entry, format), decoded_key));
+    ASSERT_EQ(decoded_key.versions, key_entry.versions);
+    ASSERT_EQ(decoded_key.staged_write_count, key_entry.staged_write_count);
+    ASSERT_EQ(find_highest_summary(object_key, decoded_key),
+              format == kFeatureVersion2 ? std::optional(summarize_version(record)) : std::nullopt);
+  }
+}
+
+TEST(CompactFormatTest, StoredBytesAreFixed) {
+  const WriteRecord record = make_typical_write(1, WriteState::kCommitted);
+  LogRecord log_record{kShard, 0, false, WriteMutation{record}};
+  const Buffer log_bytes = join_buffers(encode_record(log_record, {}, kFeatureVersion2).bytes);
+  EXPECT_EQ(encode_hex(log_bytes.get_view().substr(sizeof(RecordHeader))),
+            "00030204000000100000000000e5050b101d169256010100000000000000076b"
+            "6579303030312380802001010123456789abcdef0123456789abcdefd00f00");
+  IdEntry entry{WriteEntry{.location = {SegmentId{2}, 1000, 100}},
+                {{{{0, 1, 50}, SegmentId{2}, 800}}, {{record.id, 1}}, record.begin_epoch}};
+  entry.write->set_record(record);
+  EXPECT_EQ(encode_hex(encode_row(make_id_key(KeyPrefix::kEntry, kShard.group, record.id), entry,
+                                  kFeatureVersion2)),
+            "00012a60010100000000000000076b6579303030318080200101040123456789"
+            "abcdef0123456789abcdefd00f0102e8076400328f0301");
+  ObjectKeyEntry key_entry{{{record.version->tag, record.id}}};
+  set_highest_version(key_entry, record);
+  EXPECT_EQ(encode_hex(encode_row("K", key_entry, kFeatureVersion2)),
+            "00000000100000000000e5050b101d169256010116808020010123456789abcd"
+            "ef0123456789abcdefd00f");
+}
+
+// This is how a record gains a version id or a retention date without a migration.
+TEST(CompactFormatTest, LayoutWithAppendedFieldsReadsEarlierRecords) {
+  const WriteRecord record = make_typical_write(1, WriteState::kSaved);
+  const std::string bytes = encode_write_record(record);
+  CompactDecoder decoder(bytes);
+  WriteRecord decoded;
+  code_write_record(decoder, decoded);
+  for (int field = 0; field < 20; ++field) {
+    std::uint64_t value = 1;
+    decoder.code_unless(value, 0);
+    EXPECT_EQ(value, 0);
+  }
+  EXPECT_TRUE(decoder.is_complete());
+  EXPECT_EQ(decoded, record);
+
+  CompactEncoder encoder;
+  code_write_record(encoder, record);
+  encoder.code_bool(true);
+  EXPECT_FALSE(decode_write_record(encoder.get_bytes()));
+}
+
+class IndexMigrationTest : public StoreTest {
+ protected:
+  static constexpr std::uint64_t kKeyCount = 600;
+
+  // Every key but each tenth is deleted.
+  IndexMigrationTest() {
+    for (std::uint64_t number = 1; number <= kKeyCount; ++number) {
+      const WriteRecord record = make_typical_write(number, WriteState::kSaved);
+      EXPECT_TRUE(put_write(record, 10));
+      if (number % 10 == 0) {
+        live_records_.push_back(record);
+      } else {
+        EXPECT_TRUE(
+            put_write(make_typical_write(kKeyCount + number, WriteState::kSaved, 0, number)));
+      }
+    }
+    EXPECT_TRUE(run_task(store->close()));
+    options.index_cache_bytes = 4 << 10;
+    disk.get_options().index_miss_probability = 0.5;
+    EXPECT_TRUE(restart_store());
+  }
+
+  // Checks the listing, and returns the number of keys that it has passed.
+  std::size_t check_listing() {
+    std::vector<VersionSummary> expected;
+    for (const WriteRecord& record : live_records_) expected.push_back(summarize_version(record));
+    std::vector<VersionSummary> listed;
+    std::size_t visit_count = 0;
+    EXPECT_TRUE(store->scan_version_summaries(kBucket, KeyKind::kObject, "",
+                                              [&](GroupId /*group*/, VersionSummary&& version) {
+                                                ++visit_count;
+                                                if (!version.is_tombstone)
+                                                  listed.push_back(std::move(version));
+                                                return true;
+                                              }));
+    EXPECT_EQ(listed, expected);
+    return visit_count;
+  }
+  // Counts the stored rows of writes and keys that have, or do not have, the compact format.
+  std::size_t count_rows(bool is_compact) {
+    const SimulatedDisk::Snapshot snapshot = disk.take_snapshot();
+    const auto cursor =
+        snapshot.indexes.at("index").create_cursor("~", [](auto /*key*/) { return Status(); });
+    std::size_t count = 0;
+    for (cursor->seek(""); cursor->is_valid(); cursor->advance()) {
+      count += std::string_view("EKk").find(cursor->get_key()[0]) != std::string_view::npos &&
+               cursor->get_value().starts_with(kCompactMarker) == is_compact;
+    }
+    return count;
+  }
+
+  std::vector<WriteRecord> live_records_;
+};
+
+TEST_F(IndexMigrationTest, NothingIsCompactBeforeTheFormatIsRaised) {
+  simulator.run_for(10s);
+  ASSERT_TRUE(run_task(store->flush_index()));
+  EXPECT_EQ(count_rows(/*is_compact=*/true), 0);
+  EXPECT_EQ(check_listing(), kKeyCount);
+}
+
+TEST_F(IndexMigrationTest, RewritesEveryRowAcrossCrashes) {
+  ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion2)));
+  int crash_count = 0;
+  for (; count_rows(/*is_compact=*/false) > 0; ++crash_count) {
+    ASSERT_LT(crash_count, 100);
+    simulator.run_for(simulator.get_random().draw_duration(0s, 300ms));
+    if (crash_count % 2 == 0) ASSERT_TRUE(run_task(store->flush_index()));
+    check_listing();
+    ASSERT_TRUE(restart_store());
+  }
+  EXPECT_GT(crash_count, 1);
+  EXPECT_EQ(count_rows(/*is_compact=*/true), 2 * kKeyCount);
+  for (const WriteRecord& record : live_records_) EXPECT_TRUE(has_write(record, 10));
+  ASSERT_TRUE(restart_without_index());
+  EXPECT_EQ(count_rows(/*is_compact=*/false), 0);
+  check_listing();
+}
+
+TEST_F(IndexMigrationTest, ListingThenPassesNoDeletedKeyAndLooksNothingUp) {
+  ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion2)));
+  simulator.run_for(1min);
+  const std::uint64_t get_count = disk.get_counters().index_get_count;
+  EXPECT_EQ(check_listing(), live_records_.size());
+  EXPECT_EQ(disk.get_counters().index_get_count, get_count);
+
+  // A tombstone still supersedes a late write, and a later write replaces it.
+  EXPECT_TRUE(put_write(make_typical_write(1, WriteState::kCommitted))->is_superseded);
+  live_records_.insert(live_records_.begin(),
+                       make_typical_write(3 * kKeyCount, WriteState::kSaved, 1, 1));
+  ASSERT_TRUE(put_write(live_records_.front()));
+  ASSERT_TRUE(run_task(store->flush_index()));
+  EXPECT_EQ(check_listing(), live_records_.size());
+  ASSERT_TRUE(run_task(store->drop_bucket(kBucket)));
+  ASSERT_TRUE(run_task(store->flush_index()));
+  EXPECT_EQ(count_rows(/*is_compact=*/true), 0);
+}
+
+TEST_F(StoreTest, CounterUnderflowRebuildsTheIndex) {
+  const WriteRecord record = make_write(1, "key", WriteState::kSaved);
+  ASSERT_TRUE(put_write(record));
+  ASSERT_TRUE(run_task(store->close()));
+  crash_process(CrashMode::kKill);
+  {
+    const auto index = run_task(directory->open_index("index")).value();
+    const NumericKey key(KeyPrefix::kSegment, 1U);
+    auto segment = deserialize<SegmentEntry>(**index->get(key, IndexAccess::kBlocking)).value();
+    segment.live_bytes = 1;
+    ASSERT_TRUE(index->apply({{key, serialize(segment)}}));
+    ASSERT_TRUE(run_task(index->flush()));
+  }
+  ASSERT_TRUE(restart_store());
+  EXPECT_TRUE(
+      has_error_code(run_task(store->discard_record(kShard, record.id)), ErrorCode::kCorruption));
+  run_task(store->wait_for_failure());
+  ASSERT_TRUE(restart_store());
+  EXPECT_TRUE(has_write(record));
+}
+
+}  // namespace
+}  // namespace dodeca::store
