@@ -48,3 +48,9 @@ Requests append to a buffer under a mutex that is never held during I/O, and one
 the process log was rejected because that blocks on standard error. The writer keeps what it could not write, so a full disk
 tears no line. It is off by default because it needs a path and a rotation: at 35,000 requests/s and 350 bytes per line, a
 cluster writes 1 TB per day, by arithmetic.
+
+## Fixity manifest
+
+Listing the objects before or after the audit cannot tell which version the audit verified, and `object locate` per object would
+read everything again in random order. So the audit's pages carry the records that they verified, and the command merges the 12
+shards of a group. That sends each record 12 times, which is small beside reading its pieces.

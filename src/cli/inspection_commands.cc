@@ -1,3 +1,4 @@
+#include "cli/fixity_manifest.h"
 #include "cluster/inspection.h"
 #include "command/admin_client.h"
 #include "common/units.h"
@@ -153,17 +154,18 @@ Report make_audit_report(const AuditReport& audit) {
   return report;
 }
 
-Task<> store_audit(ClusterConnection& connection, std::optional<Result<AuditReport>>& result,
-                   Notifier& finished) {
-  result = co_await audit_cluster(connection);
+Task<> store_audit(ClusterConnection& connection, AuditOptions options,
+                   std::optional<Result<AuditReport>>& result, Notifier& finished) {
+  result = co_await audit_cluster(connection, options);
   finished.notify_all();
 }
 
-Task<Result<AuditReport>> audit_until(ClusterConnection& connection, TimePoint deadline) {
+Task<Result<AuditReport>> audit_until(ClusterConnection& connection, AuditOptions options,
+                                      TimePoint deadline) {
   std::optional<Result<AuditReport>> result;
   Notifier finished;
   TaskScope scope;
-  scope.spawn(store_audit(connection, result, finished));
+  scope.spawn(store_audit(connection, options, result, finished));
   if (!result) co_await finished.wait_until(connection.get_runtime(), deadline);
   if (result) co_return std::move(*result);
   co_return make_error(ErrorCode::kTimeout, "the audit did not finish within --timeout");
@@ -174,7 +176,25 @@ Result<Report> run_audit(AdminClient& client, const Arguments& arguments) {
   // An audit reads all data, so the default timeout limits only the search for the monitors.
   const TimePoint deadline =
       arguments.is_specified("timeout") ? client.get_deadline() : kNoDeadline;
-  return client.run_task(audit_until(client.get_connection(), deadline)).map(make_audit_report);
+  std::optional<FixityManifest> manifest;
+  if (arguments.is_specified("manifest")) {
+    DODECA_RETURN_IF_ERROR(
+        manifest.emplace(client.get_connection(), arguments.get_path("manifest")).open_file());
+  }
+  const AuditOptions options{.fixity = manifest ? &manifest->get_collector() : nullptr};
+  Result<Report> report = client.run_task(audit_until(client.get_connection(), options, deadline))
+                              .map(make_audit_report);
+  if (!report || !manifest) return report;
+  const Result<std::uint64_t> object_count = manifest->finish_file();
+  report->json["manifest_object_count"] = object_count ? Json(*object_count) : Json();
+  if (object_count) {
+    report->add_line("The manifest lists {}.", format_count(*object_count, "object"));
+  } else {
+    report->exit_status = ExitStatus::kFailure;
+    report->json["manifest_error"] = object_count.error().message;
+    report->add_text_line(object_count.error().message);
+  }
+  return report;
 }
 
 }  // namespace
@@ -188,7 +208,10 @@ Commands make_inspection_commands() {
                          run_locate),
       make_admin_command("audit",
                          "Verify all 12 pieces of every stripe; runs to its end without --timeout",
-                         "--config cluster/admin.toml", {}, run_audit),
+                         "--config cluster/admin.toml",
+                         {{"manifest", ValueType::kPath,
+                           "Write a JSON line with the checksum of each object to this file"}},
+                         run_audit),
   };
 }
 

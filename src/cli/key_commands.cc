@@ -1,5 +1,6 @@
 #include "command/admin_client.h"
 #include "config/secure_random.h"
+#include "map/key_scope.h"
 #include "report/admin_reports.h"
 
 namespace dodeca {
@@ -10,12 +11,23 @@ Json convert_key(const KeyStatus& key) {
           {"description", key.description},
           {"creation_time", format_timestamp(key.creation_time)},
           {"read_only", key.scope.is_read_only},
-          {"buckets", key.scope.buckets.empty() ? Json() : Json(key.scope.buckets)}};
+          {"buckets", key.scope.buckets.empty() ? Json() : Json(key.scope.buckets)},
+          {"prefix", key.scope.prefix}};
 }
 
 Result<Report> run_create(AdminClient& client, const Arguments& arguments) {
   const std::vector<std::string> buckets = arguments.get_list("bucket");
-  const KeyScope scope{arguments.is_specified("read-only"), {buckets.begin(), buckets.end()}};
+  const KeyScope scope{arguments.is_specified("read-only"),
+                       {buckets.begin(), buckets.end()},
+                       arguments.get_text("prefix")};
+  if (arguments.is_specified("prefix") && scope.prefix.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--prefix must not be empty; omit it to allow every object");
+  }
+  // A leader of the previous release would create the key without the limits that it does not know.
+  const Result<MapPointer> map = client.fetch_map();
+  DODECA_RETURN_IF_ERROR(map);
+  DODECA_RETURN_IF_ERROR(validate_key_scope(**map, scope));
   const auto key = client.call_leader(
       CreateKeyRequest{generate_secure_integer(), arguments.get_text("description"), scope});
   DODECA_RETURN_IF_ERROR(key);
@@ -37,10 +49,11 @@ Result<Report> run_list(AdminClient& client, const Arguments& /*arguments*/) {
     const std::string buckets = fmt::to_string(fmt::join(key.scope.buckets, ","));
     rows.push_back({key.access_key, format_timestamp(key.creation_time),
                     key.scope.is_read_only ? "read-only" : "read-write",
-                    buckets.empty() ? "(all)" : buckets, key.description});
+                    buckets.empty() ? "(all)" : buckets, key.scope.prefix, key.description});
   }
   if (rows.empty()) report.add_line("There is no access key.");
-  report.add_table({"ACCESS KEY", "CREATED", "ACCESS", "BUCKETS", "DESCRIPTION"}, std::move(rows));
+  report.add_table({"ACCESS KEY", "CREATED", "ACCESS", "BUCKETS", "PREFIX", "DESCRIPTION"},
+                   std::move(rows));
   return report;
 }
 
@@ -52,13 +65,15 @@ Result<Report> run_revoke(AdminClient& client, const Arguments& arguments) {
 
 Commands make_key_commands() {
   return {
-      make_admin_command("key create", "Create an S3 access key and print its secret",
-                         "--description 'video player' --bucket videos --read-only",
-                         {{"description", ValueType::kText, "Shown by `key list`"},
-                          {"bucket", ValueType::kName,
-                           "A bucket that the key may use (default: all)", Occurrence::kRepeated},
-                          {"read-only", ValueType::kFlag, "Allow only GET and HEAD requests"}},
-                         run_create),
+      make_admin_command(
+          "key create", "Create an S3 access key and print its secret",
+          "--description 'video player' --bucket videos --read-only",
+          {{"description", ValueType::kText, "Shown by `key list`"},
+           {"bucket", ValueType::kName, "A bucket that the key may use (default: all)",
+            Occurrence::kRepeated},
+           {"prefix", ValueType::kText, "Allow only the objects whose keys start with this text"},
+           {"read-only", ValueType::kFlag, "Allow only GET and HEAD requests"}},
+          run_create),
       make_admin_command("key list", "List the access keys, without their secrets", "", {},
                          run_list),
       make_admin_command(

@@ -99,13 +99,16 @@ class ClusterAudit {
   Task<> run_worker() {
     while (next_shard_index_ < report_.shard_count) {
       const std::uint64_t index = next_shard_index_++;
-      co_await audit_shard({GroupId(index / kSlotCount), SlotIndex(index % kSlotCount)});
+      const ShardId shard{GroupId(index / kSlotCount), SlotIndex(index % kSlotCount)};
+      const bool is_finished = co_await audit_shard(shard);
+      if (options_.fixity != nullptr) options_.fixity->finish_shard(shard, !is_finished);
     }
   }
 
-  Task<> audit_shard(ShardId shard) {
+  // Returns whether it reached the end of the shard.
+  Task<bool> audit_shard(ShardId shard) {
     Runtime& runtime = connection_.get_runtime();
-    AuditRequest request;
+    AuditRequest request{.lists_objects = options_.fixity != nullptr};
     NodeId owner = kNoNode;
     Backoff backoff(5ms, 500ms);
     TimePoint progress_time = runtime.get_time();
@@ -119,7 +122,7 @@ class ClusterAudit {
           co_await call_owner(connection_, route, shard.slot, request, kAuditPageTimeout);
       if (page) {
         add_page(shard, owner, *page);
-        if (page->next_cursor <= request.cursor) co_return;
+        if (page->next_cursor <= request.cursor) co_return true;
         request.cursor = page->next_cursor;
         progress_time = runtime.get_time();
       } else if (runtime.get_time() - progress_time >= options_.retry_timeout ||
@@ -130,7 +133,7 @@ class ClusterAudit {
           continue;
         }
         add_failure({shard, owner, page.error()}, route.holders[shard.slot].address);
-        co_return;
+        co_return false;
       } else {
         co_await runtime.sleep_for(backoff.take_delay());
       }
@@ -145,6 +148,9 @@ class ClusterAudit {
   }
 
   void add_page(ShardId shard, NodeId owner, const AuditResponse& page) {
+    if (options_.fixity != nullptr)
+      options_.fixity->add_page(shard, page.object_records,
+                                connection_.get_runtime().get_wall_time());
     report_.record_count += page.record_count;
     report_.verified_bytes += page.verified_bytes;
     report_.partial_shard_count += page.has_missing_sources;

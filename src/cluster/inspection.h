@@ -4,6 +4,7 @@
 // kUnavailable otherwise; call ClusterConnection::refresh_map first.
 
 #include "cluster/cluster_connection.h"
+#include "cluster/fixity_collector.h"
 
 namespace dodeca {
 
@@ -31,6 +32,7 @@ struct AuditOptions {
   std::size_t max_concurrent_shards = 64;
   // How long a shard that is fenced, syncing or unreachable is retried without progress.
   Duration retry_timeout = 10s;
+  FixityCollector* fixity = nullptr;  // May be null.
 };
 
 struct FailedShard {

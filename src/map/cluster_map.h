@@ -181,6 +181,7 @@ struct Bucket {
 struct KeyScope {
   bool is_read_only = false;
   std::set<std::string> buckets;  // By name; they need not exist. Empty for all buckets.
+  std::string prefix;             // Of the object keys.
 
   bool contains_bucket(const std::string& name) const {
     return buckets.empty() || buckets.contains(name);

@@ -46,7 +46,7 @@ Task<Status> wait_for_deletion_outcome(ClusterConnection& connection, BucketId b
   co_return make_error(ErrorCode::kNotFound, "bucket_id={} is deleted", to_integer(bucket));
 }
 
-Task<Status> delete_bucket(ClusterConnection& connection, BucketId bucket) {
+Task<Status> delete_bucket(ClusterConnection& connection, BucketId bucket, ChangeOrigin origin) {
   // A bucket that is in use is refused without a mark, which would suspend its writes.
   DODECA_CO_RETURN_IF_ERROR(co_await check_empty(connection, bucket));
   const Result<Epoch> mark_epoch = co_await run_step(connection, {bucket});
@@ -57,8 +57,8 @@ Task<Status> delete_bucket(ClusterConnection& connection, BucketId bucket) {
     std::ignore = co_await run_step(connection, {bucket, BucketDeletionStep::kUnmark, *mark_epoch});
     co_return status;
   }
-  DODECA_CO_RETURN_IF_ERROR(
-      co_await run_step(connection, {bucket, BucketDeletionStep::kDelete, *mark_epoch}));
+  DODECA_CO_RETURN_IF_ERROR(co_await run_step(
+      connection, {bucket, BucketDeletionStep::kDelete, *mark_epoch, std::move(origin)}));
   co_return Status{};
 }
 

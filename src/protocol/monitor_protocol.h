@@ -4,6 +4,7 @@
 // from any other monitor.
 
 #include "map/cluster_map.h"
+#include "protocol/cluster_event.h"
 #include "protocol/method_id.h"
 
 namespace dodeca {
@@ -166,6 +167,7 @@ struct SetBucketCorsRequest {
   std::string name;
   BucketId bucket_id{};
   std::vector<CorsRule> rules;
+  ChangeOrigin origin;
 };
 
 // For the leader. Returns kAlreadyExists, unless the bucket was created by the same request_id.
@@ -175,6 +177,7 @@ struct CreateBucketRequest {
 
   std::string name;
   std::uint64_t request_id = 0;  // Random. It becomes the bucket id.
+  ChangeOrigin origin;
 };
 
 enum class BucketDeletionStep : std::uint8_t {
@@ -196,6 +199,7 @@ struct DeleteBucketRequest {
   BucketId bucket{};
   BucketDeletionStep step = BucketDeletionStep::kMark;
   Epoch mark_epoch = 0;  // From the response to kMark.
+  ChangeOrigin origin;
 };
 
 }  // namespace dodeca

@@ -167,13 +167,19 @@ struct LocateRequest {
   ObjectKey key;
 };
 
+struct AuditedRecord {
+  WriteRecord record;
+  bool is_intact = false;
+};
+
 struct AuditResponse {
   std::uint64_t record_count = 0;
   std::uint64_t verified_bytes = 0;
-  std::vector<ObjectKey> damaged_keys;  // A block was missing or corrupt.
-  std::optional<WriteId> next_cursor;   // Empty after the last page.
-  std::vector<ObjectKey> lost_keys;     // The damaged keys that cannot be decoded.
-  bool has_missing_sources = false;     // It may not know the records of every other owner.
+  std::vector<ObjectKey> damaged_keys;        // A block was missing or corrupt.
+  std::optional<WriteId> next_cursor;         // Empty after the last page.
+  std::vector<ObjectKey> lost_keys;           // The damaged keys that cannot be decoded.
+  bool has_missing_sources = false;           // It may not know the records of every other owner.
+  std::vector<AuditedRecord> object_records;  // If requested.
 };
 
 // Reads and verifies one page of the version records of an owner's shard. For the first page, the
@@ -185,6 +191,7 @@ struct AuditRequest {
   ShardHeader header;
   std::optional<WriteId> cursor;
   bool allows_missing_sources = false;  // A failed pull is reported instead of returned.
+  bool lists_objects = false;           // Requires feature version 2.
 };
 
 // Tests the connection to a node.

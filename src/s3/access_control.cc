@@ -8,6 +8,8 @@ S3Status authorize_bucket(const std::string& bucket, const KeyScope& scope) {
   return make_s3_error(kAccessDenied, "the access key has no access to bucket={}", bucket);
 }
 
+bool is_listing(const Route& route) { return std::ranges::count(route.parameters, "prefix") > 0; }
+
 // A checksum does not count: the holder can construct another body with the same CRC.
 bool is_body_signed(const S3Request& request) {
   constexpr std::size_t kSha256HexSize = 64;
@@ -35,10 +37,35 @@ S3Status authorize_request(const S3Request& request, const KeyScope& scope) {
   return authorize_bucket(source->bucket, scope);
 }
 
+S3Status authorize_key(std::string_view key, const KeyScope& scope) {
+  if (key.starts_with(scope.prefix)) return {};
+  return make_s3_error(kAccessDenied,
+                       "the access key is limited to prefix={}, which does not cover \"{}\"",
+                       scope.prefix, key);
+}
+
+S3Status authorize_operation(const S3Request& request, const Route& route, const KeyScope& scope) {
+  if (scope.prefix.empty()) return {};
+  if (route.target == TargetKind::kObject) {
+    DODECA_RETURN_IF_ERROR(authorize_key(request.key, scope));
+    if (route.method != "PUT" || !request.find_header("x-amz-copy-source")) return {};
+    const S3Result<Resource> source = parse_copy_source(request);
+    DODECA_RETURN_IF_ERROR(source);
+    return authorize_key(source->key, scope);
+  }
+  if (route.target != TargetKind::kBucket || route.operation == delete_objects) return {};
+  if (is_listing(route)) return authorize_key(request.find_parameter("prefix").value_or(""), scope);
+  if (is_read_method(route.method)) return {};
+  return make_s3_error(
+      kAccessDenied,
+      "the access key is limited to prefix={}, and operation={} affects the whole bucket",
+      scope.prefix, route.name);
+}
+
 S3Status authorize_presigned_request(const S3Request& request, const Route& route) {
   if (!request.is_presigned()) return {};
   // A URL without a prefix may have had one, so every listing is refused.
-  if (request.query_signature_v2 && std::ranges::count(route.parameters, "prefix") > 0) {
+  if (request.query_signature_v2 && is_listing(route)) {
     return make_s3_error(
         kAccessDenied,
         "Signature Version 2 does not sign the prefix of operation={}; presign it with "

@@ -95,8 +95,17 @@ OperationTask create_bucket(OperationContext& context) {
     co_await pass_deletion_fence(context.backend, bucket);
     is_existing = (co_await confirm_bucket(context.backend, name, bucket)).has_value();
   }
+  if (!is_existing && !context.key_scope.prefix.empty()) {
+    const S3Result<BucketId> bucket = co_await find_bucket(context.backend, name);
+    if (!bucket && bucket.error().code.name == kNoSuchBucket.name) {
+      co_return make_s3_error(kAccessDenied, "an access key with a prefix cannot create bucket={}",
+                              name);
+    }
+    DODECA_CO_RETURN_IF_ERROR(bucket);
+    is_existing = true;
+  }
   if (!is_existing) {
-    const Status status = co_await context.backend.create_bucket(name);
+    const Status status = co_await context.backend.create_bucket(name, context.get_origin());
     is_existing = has_error_code(status, ErrorCode::kAlreadyExists);
     if (has_error_code(status, ErrorCode::kFailedPrecondition)) {
       co_return add_elements(make_s3_error(kTooManyBuckets, "{}", status.error().message),
@@ -121,7 +130,8 @@ OperationTask delete_bucket(OperationContext& context) {
   const S3Result<BucketId> bucket = co_await find_bucket(context.backend, context.request.bucket);
   DODECA_CO_RETURN_IF_ERROR(bucket);
   context.bucket_id = *bucket;
-  const Status status = co_await context.backend.delete_bucket(context.bucket_id);
+  const Status status =
+      co_await context.backend.delete_bucket(context.bucket_id, context.get_origin());
   if (has_error_code(status, ErrorCode::kFailedPrecondition)) {
     co_return add_elements(
         make_s3_error(kBucketNotEmpty, "bucket={} has objects", context.request.bucket),

@@ -63,7 +63,7 @@ S3Result<std::vector<CorsRule>> parse_rules(const std::optional<XmlElement>& con
 
 OperationTask store_rules(OperationContext& context, std::vector<CorsRule> rules, int http_status) {
   const Status status = co_await context.backend.set_bucket_cors(
-      {context.request.bucket, context.bucket_id, std::move(rules)});
+      {context.request.bucket, context.bucket_id, std::move(rules), context.get_origin()});
   if (status) co_return HttpResponse(http_status);
   if (has_error_code(status, ErrorCode::kNotFound)) {
     co_return make_missing_bucket_error(context.request.bucket);

@@ -1,3 +1,4 @@
+#include "s3/access_control.h"
 #include "s3/keep_alive.h"
 
 namespace dodeca::s3 {
@@ -69,6 +70,7 @@ S3Result<DeletionBatch> parse_batch(const XmlElement& root) {
 Task<> run_deletions(OperationContext& context, DeletionBatch& batch) {
   while (batch.next_index < batch.deletions.size()) {
     Deletion& deletion = batch.deletions[batch.next_index++];
+    if (deletion.status) deletion.status = authorize_key(deletion.key, context.key_scope);
     if (!deletion.status) {
       context.record.add_deletion(deletion.key, deletion.status);
       continue;

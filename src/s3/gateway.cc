@@ -25,14 +25,15 @@ class ClusterBackend final : public s3::Backend {
   Task<Status> refresh_map() override { return connection_.refresh_map(get_deadline()); }
   ObjectClient& get_object_client() override { return *client_; }
 
-  Task<Status> create_bucket(std::string name) override {
-    CreateBucketRequest request{std::move(name), connection_.get_runtime().generate_random()};
+  Task<Status> create_bucket(std::string name, ChangeOrigin origin) override {
+    CreateBucketRequest request{std::move(name), connection_.get_runtime().generate_random(),
+                                std::move(origin)};
     DODECA_CO_RETURN_IF_ERROR(co_await connection_.call_leader(std::move(request), get_deadline()));
     co_return {};
   }
 
-  Task<Status> delete_bucket(BucketId bucket) override {
-    return dodeca::delete_bucket(connection_, bucket);
+  Task<Status> delete_bucket(BucketId bucket, ChangeOrigin origin) override {
+    return dodeca::delete_bucket(connection_, bucket, std::move(origin));
   }
 
   Task<Result<ListPage>> list_objects(ListQuery query) override {

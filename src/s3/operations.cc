@@ -2,6 +2,11 @@
 
 namespace dodeca::s3 {
 
+ChangeOrigin OperationContext::get_origin() const {
+  const std::string address = format_address(exchange.get_remote_address());
+  return {fmt::format("{}@{}", record.access_key_id, address.substr(0, address.rfind(':')))};
+}
+
 Task<Status> OperationContext::reserve_memory(std::uint64_t size) {
   reservation = {};
   Result<MemoryBudget::Reservation> result = co_await memory_budget.reserve(size);

@@ -29,6 +29,8 @@ class FormUpload;
 struct OperationContext {
   ObjectKey get_object_key() const { return {bucket_id, request.key}; }
   ObjectClient& get_object_client() const { return backend.get_object_client(); }
+  // For the event of a change of a bucket.
+  ChangeOrigin get_origin() const;
   // Replaces `reservation`. The old one is released first, so that waiters cannot deadlock.
   Task<Status> reserve_memory(std::uint64_t size);
   // Reads and verifies the body. Returns nothing if it is empty.

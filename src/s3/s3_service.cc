@@ -65,6 +65,7 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
   if (form != nullptr) route = find_route(request);
   DODECA_CO_RETURN_IF_ERROR(authorize_request(request, identity->scope));
   DODECA_CO_RETURN_IF_ERROR(route);
+  DODECA_CO_RETURN_IF_ERROR(authorize_operation(request, **route, identity->scope));
 
   OperationContext context{
       runtime_,       backend_, memory_budget_, region_,

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/log.h"
+#include "map/key_scope.h"
 
 namespace dodeca {
 namespace {
@@ -18,13 +19,14 @@ std::string generate_secret(Runtime& runtime) {
 
 Task<Result<EpochResponse>> CatalogService::handle_request(CreateBucketRequest request) {
   const Result<Epoch> epoch = co_await context_.commit_command(
-      command::CreateBucket{std::move(request.name), BucketId{request.request_id}});
+      command::CreateBucket{std::move(request.name), BucketId{request.request_id}}, request.origin);
   DODECA_CO_RETURN_IF_ERROR(epoch);
   co_return EpochResponse{*epoch};
 }
 
 Task<Result<DeleteBucketResponse>> CatalogService::handle_request(DeleteBucketRequest request) {
-  DODECA_CO_RETURN_IF_ERROR(co_await context_.commit_command(command::DeleteBucket{request}));
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await context_.commit_command(command::DeleteBucket{request}, request.origin));
   const ClusterMap& map = context_.map;
   const auto mark = map.header.deleting_buckets.find(request.bucket);
   if (mark != map.header.deleting_buckets.end())
@@ -40,11 +42,13 @@ Task<Result<DeleteBucketResponse>> CatalogService::handle_request(DeleteBucketRe
 
 Task<Result<EpochResponse>> CatalogService::handle_request(SetBucketCorsRequest request) {
   const Result<Epoch> epoch = co_await context_.commit_command(
-      command::SetBucketCors{std::move(request.name), request.bucket_id, std::move(request.rules)});
+      command::SetBucketCors{std::move(request.name), request.bucket_id, std::move(request.rules)},
+      request.origin);
   co_return epoch.map([](Epoch value) { return EpochResponse{value}; });
 }
 
 Task<Result<CreateKeyRequest::Response>> CatalogService::handle_request(CreateKeyRequest request) {
+  DODECA_CO_RETURN_IF_ERROR(validate_key_scope(context_.map, request.scope));
   const std::string access_key = fmt::format("DKEY{:016X}", request.request_id);
   const Result<Epoch> epoch = co_await context_.commit_command(
       command::CreateKey{access_key, generate_secret(context_.runtime),

@@ -54,7 +54,7 @@ Status execute_command(CommandContext context, const command::CreateBucket& comm
 
 Status execute_command(CommandContext context, const command::DeleteBucket& command) {
   ClusterMap& map = context.map;
-  const auto [id, step, mark_epoch] = command.request;
+  const auto& [id, step, mark_epoch, origin] = command.request;
   const auto bucket =
       std::ranges::find(map.buckets, id, [](const auto& entry) { return entry.second.id; });
   if (bucket == map.buckets.end()) return {};

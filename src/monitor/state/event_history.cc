@@ -72,7 +72,7 @@ class EventRecorder {
     }
     compare_slots();
     compare_header();
-    compare_entries(&ClusterMap::buckets, "BUCKET_CREATED", "BUCKET_DELETED", {"gateway"});
+    compare_buckets();
     compare_entries(&ClusterMap::access_keys, "KEY_CREATED", "KEY_REVOKED", batch_.origin);
   }
 
@@ -184,6 +184,21 @@ class EventRecorder {
     };
     add_slots("SLOTS_MOVED", "a rebalance", moved_count);
     add_slots("SLOTS_REBUILT", "their node is lost", rebuilt_count);
+  }
+
+  void compare_buckets() {
+    const bool has_origin =
+        map_.header.feature_version >= kFeatureVersion2 && !batch_.origin.actor.empty();
+    compare_entries(&ClusterMap::buckets, "BUCKET_CREATED", "BUCKET_DELETED",
+                    has_origin ? batch_.origin : ChangeOrigin{"gateway"});
+    if (!has_origin || !has_command<command::SetBucketCors>()) return;
+    for (const auto& [name, bucket] : map_.buckets) {
+      const auto previous = previous_map_.buckets.find(name);
+      if (previous != previous_map_.buckets.end() &&
+          previous->second.cors_rules != bucket.cors_rules) {
+        add_event("BUCKET_CORS_CHANGED", name, "", batch_.origin);
+      }
+    }
   }
 
   void compare_header() {

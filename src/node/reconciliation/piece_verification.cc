@@ -29,7 +29,8 @@ Task<Result<bool>> verify_pieces(Store& store, ShardId shard, const WriteRecord&
 }
 
 Task<Result<AuditResponse>> verify_shard_page(Runtime& runtime, Store& store, ShardId shard,
-                                              WriteId first_id, Duration arrival_timeout) {
+                                              WriteId first_id, Duration arrival_timeout,
+                                              bool lists_objects) {
   const auto writes = co_await store.run_lookups(
       [&] { return store.list_writes(shard, first_id, kPageRecordCount + 1); });
   DODECA_CO_RETURN_IF_ERROR(writes);
@@ -61,7 +62,10 @@ Task<Result<AuditResponse>> verify_shard_page(Runtime& runtime, Store& store, Sh
   for (const WriteRecord& record : records) {
     const auto first_result = std::exchange(result, result + std::ssize(record.blobs));
     ++response.record_count;
-    if (std::all_of(first_result, result, std::identity())) {
+    const bool is_intact = std::all_of(first_result, result, std::identity());
+    if (lists_objects && record.key.kind == KeyKind::kObject)
+      response.object_records.push_back({record, is_intact});
+    if (is_intact) {
       for (const BlobReference& blob : record.blobs) {
         response.verified_bytes += get_piece_size(blob.size);
       }

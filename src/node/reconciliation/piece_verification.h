@@ -13,6 +13,7 @@ Task<Result<bool>> verify_pieces(Store& store, ShardId shard, const WriteRecord&
 // bytes. A record whose pieces are missing gets `arrival_timeout` for them to arrive, since its
 // write may be in progress.
 Task<Result<AuditResponse>> verify_shard_page(Runtime& runtime, Store& store, ShardId shard,
-                                              WriteId first_id, Duration arrival_timeout);
+                                              WriteId first_id, Duration arrival_timeout,
+                                              bool lists_objects = false);
 
 }  // namespace dodeca

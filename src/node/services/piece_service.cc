@@ -239,9 +239,9 @@ Task<Result<AuditResponse>> PieceService::handle_request(AuditRequest request) {
   Result<bool> has_all_sources = true;
   if (!request.cursor) has_all_sources = co_await pull_for_audit(request);
   DODECA_CO_RETURN_IF_ERROR(has_all_sources);
-  Result<AuditResponse> response =
-      co_await verify_shard_page(connection_.get_runtime(), store_, id,
-                                 request.cursor.value_or(WriteId{}), kAuditArrivalTimeout);
+  Result<AuditResponse> response = co_await verify_shard_page(
+      connection_.get_runtime(), store_, id, request.cursor.value_or(WriteId{}),
+      kAuditArrivalTimeout, request.lists_objects);
   if (response) {
     response->has_missing_sources = !*has_all_sources;
     response->lost_keys =

@@ -39,6 +39,50 @@ class AccessTest : public GatewayFixture {
   }
 };
 
+TEST_F(AccessTest, KeyWithAPrefixReachesNoOtherObject) {
+  set_scope({.prefix = "team/"});
+  put_object("team/a", "own");
+  const Request allowed_requests[] = {
+      {"GET", "/bucket/team/a"},
+      {"PUT", "/bucket/team/b", {{"x-amz-copy-source", "bucket/team/a"}}},
+      {"POST", "/bucket/team/c?uploads="},
+      {"GET", "/bucket?list-type=2&prefix=team%2Fa"},
+      {"GET", "/bucket?location="},
+      {"HEAD", "/bucket"},
+      {"PUT", "/bucket"},
+      {"GET", "/"}};
+  for (const Request& request : allowed_requests)
+    EXPECT_EQ(get_outcome(request), "200") << request.target;
+  const Request denied_requests[] = {
+      {"GET", "/bucket/key"},
+      {"PUT", "/bucket/team"},
+      {"DELETE", "/bucket/key"},
+      {"GET", "/bucket/key?tagging="},
+      {"POST", "/bucket/key?uploads="},
+      {"PUT", "/bucket/team/b", {{"x-amz-copy-source", "bucket/key"}}},
+      {"PUT", "/bucket/team/b?partNumber=1&uploadId=1", {{"x-amz-copy-source", "other/key"}}},
+      {"GET", "/bucket"},
+      {"GET", "/bucket?prefix=team"},
+      {"GET", "/bucket?list-type=2"},
+      {"GET", "/bucket?versions="},
+      {"GET", "/bucket?uploads="},
+      {"DELETE", "/bucket"},
+      {"DELETE", "/bucket?cors="},
+      {"PUT", "/new"}};
+  for (const Request& request : denied_requests)
+    EXPECT_EQ(get_outcome(request), "403 AccessDenied") << request.target;
+
+  const Response response = send_request(
+      {"POST",
+       "/bucket?delete=",
+       {},
+       "<Delete><Object><Key>key</Key></Object><Object><Key>team/a</Key></Object></Delete>"});
+  EXPECT_THAT(response.select_texts("//Deleted/Key"), ElementsAre("team/a"));
+  EXPECT_THAT(response.select_texts("//Error/Code"), ElementsAre("AccessDenied"));
+  set_scope({});
+  EXPECT_EQ(get_content("key"), "content");
+}
+
 TEST_F(AccessTest, ReadOnlyKeyChangesNothing) {
   set_scope({.is_read_only = true});
   for (const char* method : {"PUT", "POST", "DELETE"}) {

@@ -67,7 +67,7 @@ Task<Status> MemoryBackend::refresh_map() {
   co_return monitor_status;
 }
 
-Task<Status> MemoryBackend::create_bucket(std::string name) {
+Task<Status> MemoryBackend::create_bucket(std::string name, ChangeOrigin /*origin*/) {
   DODECA_CO_RETURN_IF_ERROR(monitor_status);
   const Bucket bucket{
       BucketId(committed_map.buckets.size() + committed_map.deleted_buckets.size() + 1)};
@@ -75,7 +75,7 @@ Task<Status> MemoryBackend::create_bucket(std::string name) {
   co_return make_error(ErrorCode::kAlreadyExists, "bucket={} exists", name);
 }
 
-Task<Status> MemoryBackend::delete_bucket(BucketId bucket) {
+Task<Status> MemoryBackend::delete_bucket(BucketId bucket, ChangeOrigin /*origin*/) {
   DODECA_CO_RETURN_IF_ERROR(monitor_status);
   const Result<ListPage> page = co_await list_objects({bucket});
   DODECA_CO_RETURN_IF_ERROR(page);

@@ -11,8 +11,8 @@ class MemoryBackend final : public Backend, private ObjectClient {
 
   MapPointer get_map() override { return local_map_; }
   Task<Status> refresh_map() override;
-  Task<Status> create_bucket(std::string name) override;
-  Task<Status> delete_bucket(BucketId bucket) override;
+  Task<Status> create_bucket(std::string name, ChangeOrigin origin) override;
+  Task<Status> delete_bucket(BucketId bucket, ChangeOrigin origin) override;
   Task<Result<ListPage>> list_objects(ListQuery query) override;
   Task<Status> set_bucket_cors(SetBucketCorsRequest request) override;
   ObjectClient& get_object_client() override { return *this; }

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+
+#include "protocol/node_protocol.h"
+
+namespace dodeca {
+
+// What an audit has found for the latest version of one object.
+struct ObjectFixity {
+  ObjectKey key;
+  Version version;
+  std::uint64_t size = 0;
+  SlotSet verified_slots;
+  WallTime verification_time = WallTime::max();  // The earliest among verified_slots.
+};
+
+// Merges the pages of an audit. It holds only the groups that are being audited.
+class FixityCollector {
+ public:
+  // `handle_object` gets the objects of a group once its 12 shards have finished.
+  explicit FixityCollector(std::function<void(const ObjectFixity&)> handle_object)
+      : handle_object_(std::move(handle_object)) {}
+
+  void add_page(ShardId shard, const std::vector<AuditedRecord>& records, WallTime time);
+  void finish_shard(ShardId shard, bool has_failed);
+  // Returns the number of groups in which so many shards have failed that objects may be missing.
+  std::uint64_t get_incomplete_group_count() const { return incomplete_group_count_; }
+
+ private:
+  struct Group {
+    std::map<ObjectKey, ObjectFixity> objects;
+    int finished_count = 0;
+    int failed_count = 0;
+  };
+
+  std::function<void(const ObjectFixity&)> handle_object_;
+  std::map<GroupId, Group> groups_;
+  std::uint64_t incomplete_group_count_ = 0;
+};
+
+}  // namespace dodeca
