@@ -41,7 +41,7 @@ def roll_nodes(cluster: LocalCluster, timeout_s: int) -> JsonObject:
         for action in ("stop", "start")
     )
     result = subprocess.run(
-        [str(DODECA_PATH), "maintenance", "roll", "--all", "--expect-restart", "--json"]
+        [str(DODECA_PATH), "maintenance", "roll", "--all", "--json"]
         + [f"--exec={restart_command}", f"--timeout={timeout_s}s"]
         + [f"--config={cluster.read_description()['config']}"],
         stdout=subprocess.PIPE,

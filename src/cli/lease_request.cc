@@ -31,6 +31,7 @@ std::string format_selector(const NodeSelector& selector) {
   std::string flags;
   for (const std::string& rack : selector.racks) flags += " --rack " + rack;
   for (const std::string& node : selector.nodes) flags += " --node " + node;
+  if (selector.is_process_only) flags += " --process-only";
   return flags.substr(1);
 }
 

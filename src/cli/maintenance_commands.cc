@@ -1,6 +1,8 @@
 #include "cli/lease_request.h"
+#include "cli/machine_selection.h"
 #include "command/admin_client.h"
 #include "common/units.h"
+#include "monitor/services/node_selector.h"
 #include "report/admin_reports.h"
 
 namespace dodeca {
@@ -8,10 +10,48 @@ namespace {
 
 constexpr Duration kCheckInterval = 250ms;
 
-Result<NodeSelector> get_selector(const Arguments& arguments) {
-  NodeSelector selector{arguments.get_list("node"), arguments.get_list("rack")};
+// Returns whether a selected `node` brings `other`, a node of its machine, into the selection.
+using MachinePredicate = bool (*)(const NodeInfo& node, const NodeInfo& other);
+
+// A lease on a node that is down would postpone its rebuild.
+bool stops_with_node(const NodeInfo& /*node*/, const NodeInfo& other) {
+  return other.is_up || other.lease;
+}
+
+bool was_leased_with_node(const NodeInfo& node, const NodeInfo& other) {
+  return node.lease && other.lease && !node.lease->covers_rack && !node.lease->is_process_only &&
+         !other.lease->is_process_only && node.lease->holder == other.lease->holder &&
+         node.lease->reason == other.lease->reason;
+}
+
+// Resolves machines here, so that the monitors of the previous release lease them too.
+Result<NodeSelector> get_selector(AdminClient& client, const Arguments& arguments,
+                                  MachinePredicate is_included) {
+  NodeSelector selector{arguments.get_list("node"), arguments.get_list("rack"),
+                        arguments.is_specified("process-only")};
+  if (selector.nodes.empty() && !selects_hosts(arguments)) {
+    if (!selector.racks.empty()) return selector;
+    return make_error(ErrorCode::kInvalidArgument, "--node, --host or --rack is required");
+  }
+  const Result<MapPointer> map = client.fetch_map();
+  DODECA_RETURN_IF_ERROR(map);
+  const Result<HostSet> hosts = resolve_hosts(**map, arguments);
+  DODECA_RETURN_IF_ERROR(hosts);
+  const Result<NodeSet> named_nodes = resolve_node_selector(**map, {selector.nodes});
+  DODECA_RETURN_IF_ERROR(named_nodes);
+  NodeSet nodes = find_nodes_on_hosts(**map, *hosts);
+  std::erase_if(nodes, [&](NodeId id) { return !stops_with_node({}, (*map)->get_node(id)); });
+  for (const NodeId id : *named_nodes) {
+    nodes.insert(id);
+    if (selector.is_process_only) continue;
+    for (const NodeId other : add_colocated_nodes(**map, {id})) {
+      if (is_included((*map)->get_node(id), (*map)->get_node(other))) nodes.insert(other);
+    }
+  }
+  selector.nodes = get_node_names(**map, nodes);
   if (!selector.nodes.empty() || !selector.racks.empty()) return selector;
-  return make_error(ErrorCode::kInvalidArgument, "--node or --rack is required");
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the selected machines have no node that is up or leased");
 }
 
 // Returns the flags that repeat a check or a request for `selector`.
@@ -33,7 +73,9 @@ Json convert_lease(const LeaseStatus& lease) {
           {"rack", lease.rack},
           {"state", get_lease_state_name(lease)},
           {"reason", lease.reason},
+          {"holder", lease.holder},
           {"covers_rack", lease.covers_rack},
+          {"process_only", lease.is_process_only},
           {"up", lease.is_up},
           {"overrun", lease.is_overrun},
           {"duration_seconds", convert_to_seconds(lease.duration)},
@@ -49,10 +91,12 @@ void add_lease_table(Report& report, const std::vector<LeaseStatus>& leases) {
     rows.push_back({lease.node, lease.is_overrun ? "overrun" : get_lease_state_name(lease),
                     lease.is_up ? "up" : "down",
                     is_granted ? format_time_of_day(lease.expiry_time, now) : "-",
-                    is_granted ? format_time_of_day(lease.rebuild_time, now) : "-", lease.reason});
+                    is_granted ? format_time_of_day(lease.rebuild_time, now) : "-",
+                    lease.holder.empty() ? "-" : lease.holder, lease.reason});
   }
-  report.add_table({"NODE", "LEASE", "STATE", "EXPIRES (UTC)", "NO REBUILD BEFORE", "REASON"},
-                   std::move(rows));
+  report.add_table(
+      {"NODE", "LEASE", "STATE", "EXPIRES (UTC)", "NO REBUILD BEFORE", "HOLDER", "REASON"},
+      std::move(rows));
 }
 
 // `decision_key` is "safe" or "granted". The caller adds the text of a success.
@@ -76,7 +120,7 @@ Report make_decision_report(const MaintenanceResponse& response, const char* dec
     report.add_line(
         "{} of the {} selected nodes can get a lease now: dodeca maintenance request {}",
         safe_nodes.size(), response.nodes.size(),
-        format_lease_flags({.nodes = safe_nodes}, arguments));
+        format_lease_flags({safe_nodes, {}, selector.is_process_only}, arguments));
   }
   return report;
 }
@@ -96,7 +140,7 @@ Duration get_decision_timeout(const AdminClient& client) {
 }
 
 Result<Report> run_check(AdminClient& client, const Arguments& arguments) {
-  const Result<NodeSelector> selector = get_selector(arguments);
+  const Result<NodeSelector> selector = get_selector(client, arguments, stops_with_node);
   DODECA_RETURN_IF_ERROR(selector);
   const CheckMaintenanceRequest request{*selector, arguments.get_duration("duration"),
                                         arguments.get_count("min-pieces")};
@@ -117,7 +161,7 @@ Result<Report> run_check(AdminClient& client, const Arguments& arguments) {
 }
 
 Result<Report> run_request(AdminClient& client, const Arguments& arguments) {
-  const Result<NodeSelector> selector = get_selector(arguments);
+  const Result<NodeSelector> selector = get_selector(client, arguments, stops_with_node);
   DODECA_RETURN_IF_ERROR(selector);
   // Finds the leader first, so that the search does not count as the leader's time to decide.
   DODECA_RETURN_IF_ERROR(client.call_leader(GetEpochRequest{}));
@@ -152,7 +196,7 @@ Report make_lease_list_report(const LeaseListResponse& response) {
 }
 
 Result<Report> run_extend(AdminClient& client, const Arguments& arguments) {
-  const Result<NodeSelector> selector = get_selector(arguments);
+  const Result<NodeSelector> selector = get_selector(client, arguments, was_leased_with_node);
   DODECA_RETURN_IF_ERROR(selector);
   const auto response =
       client.call_leader(ExtendMaintenanceRequest{*selector, arguments.get_duration("duration")});
@@ -164,7 +208,7 @@ Result<Report> run_extend(AdminClient& client, const Arguments& arguments) {
 }
 
 Result<Report> run_release(AdminClient& client, const Arguments& arguments) {
-  const Result<NodeSelector> selector = get_selector(arguments);
+  const Result<NodeSelector> selector = get_selector(client, arguments, was_leased_with_node);
   DODECA_RETURN_IF_ERROR(selector);
   const auto response = client.call_leader(ReleaseMaintenanceRequest{*selector});
   DODECA_RETURN_IF_ERROR(response);
@@ -188,22 +232,30 @@ Result<Report> run_list(AdminClient& client, const Arguments& /*arguments*/) {
   add_lease_table(report, response->leases);
   report.json["queue"] = Json::array();
   TableRows rows;
-  for (const auto& [nodes, reason, arrival_time] : response->queue) {
-    report.json["queue"].push_back(
-        {{"nodes", nodes}, {"reason", reason}, {"arrival_time", format_timestamp(arrival_time)}});
+  for (const auto& [nodes, reason, arrival_time, holder] : response->queue) {
+    report.json["queue"].push_back({{"nodes", nodes},
+                                    {"reason", reason},
+                                    {"holder", holder},
+                                    {"arrival_time", format_timestamp(arrival_time)}});
     rows.push_back({format_names(nodes, 3),
-                    format_time_of_day(arrival_time, std::chrono::system_clock::now()), reason});
+                    format_time_of_day(arrival_time, std::chrono::system_clock::now()), holder,
+                    reason});
   }
-  report.add_table({"QUEUED REQUEST", "SINCE (UTC)", "REASON"}, std::move(rows));
+  report.add_table({"QUEUED REQUEST", "SINCE (UTC)", "HOLDER", "REASON"}, std::move(rows));
   return report;
 }
 
 }  // namespace
 
 Commands make_maintenance_commands() {
-  const Parameter node{"node", ValueType::kName, "A storage node", Occurrence::kRepeated};
-  const Parameter rack{"rack", ValueType::kName, "A rack's storage nodes and monitors",
-                       Occurrence::kRepeated};
+  const auto add_selectors = [](const std::vector<Parameter>& other_parameters) {
+    std::vector<Parameter> parameters = {
+        {"node", ValueType::kName, "A storage node, with its machine", Occurrence::kRepeated},
+        {"rack", ValueType::kName, "A rack's storage nodes and monitors", Occurrence::kRepeated}};
+    std::ranges::copy(make_machine_parameters(), std::back_inserter(parameters));
+    std::ranges::copy(other_parameters, std::back_inserter(parameters));
+    return parameters;
+  };
   const Parameter duration{"duration", ValueType::kDuration, "Length of the lease, from now",
                            Occurrence::kRequired};
   const Parameter optional_duration{duration.name, duration.type, duration.description,
@@ -214,13 +266,13 @@ Commands make_maintenance_commands() {
   return {
       make_admin_command("maintenance check", "Evaluate a lease without taking it",
                          "--rack r03 --duration 2h",
-                         {node, rack, optional_duration, reason, wait, min_pieces}, run_check),
+                         add_selectors({optional_duration, reason, wait, min_pieces}), run_check),
       make_admin_command("maintenance request", "Take a lease; exit status 0 permits the stop",
                          "--rack r03 --duration 2h --reason 'kernel update'",
-                         {node, rack, duration, reason, wait, min_pieces}, run_request),
+                         add_selectors({duration, reason, wait, min_pieces}), run_request),
       make_admin_command("maintenance extend", "Extend leases", "--rack r03 --duration 1h",
-                         {node, rack, duration}, run_extend),
-      make_admin_command("maintenance release", "End leases", "--rack r03", {node, rack},
+                         add_selectors({duration}), run_extend),
+      make_admin_command("maintenance release", "End leases", "--rack r03", add_selectors({}),
                          run_release),
       make_admin_command("maintenance list", "List the leases", "", {}, run_list),
   };

@@ -11,6 +11,21 @@ constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kLeaderCheckInterval = 300ms;
 constexpr Duration kMaxAttemptTimeout = 24h;
 
+// Returns the empty string if the replies are a quorum.
+std::string describe_missing_quorum(int monitor_count, int recovered_count, int reply_count) {
+  if (is_monitor_quorum(monitor_count, recovered_count, reply_count)) return "";
+  const int majority = monitor_count / 2 + 1;
+  const int restart_quorum = std::min(majority + 1, monitor_count);
+  if (reply_count > recovered_count && restart_quorum > majority) {
+    return fmt::format(
+        "; {} must run, one more than a majority, because {} restarted without a leader and may "
+        "have an outdated disk",
+        restart_quorum, reply_count - recovered_count);
+  }
+  return fmt::format("; {} must run, or {} if the absent ones have to be restarted", majority,
+                     restart_quorum);
+}
+
 }  // namespace
 
 Task<Status> LeaderClient::call_leader(Sender sender, TimePoint deadline) {
@@ -50,12 +65,17 @@ Task<Result<Address>> LeaderClient::find_leader(TimePoint deadline) {
     co_await changed_.wait_until(runtime_, std::min(deadline, probe_time));
     DODECA_CO_RETURN_IF_ERROR(check_credentials());
   }
+  const int monitor_count = static_cast<int>(subscription_.get_monitor_addresses().size());
+  int reply_count = 0;
+  int recovered_count = 0;
+  for (const auto& [address, state] : monitors_) {
+    reply_count += state.reported_leader.has_value();
+    recovered_count += state.is_recovered;
+  }
   co_return make_error(ErrorCode::kNoMajority,
-                       "found no leader among monitor_count={}, of which reply_count={} answered",
-                       subscription_.get_monitor_addresses().size(),
-                       std::ranges::count_if(monitors_, [](const auto& entry) {
-                         return entry.second.reported_leader.has_value();
-                       }));
+                       "found no leader among monitor_count={}, of which reply_count={} answered{}",
+                       monitor_count, reply_count,
+                       describe_missing_quorum(monitor_count, recovered_count, reply_count));
 }
 
 // Returns kNotLeader if the attempt was abandoned.

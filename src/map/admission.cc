@@ -212,37 +212,6 @@ std::set<std::string> get_leased_racks(const ClusterMap& map) {
   return racks;
 }
 
-MonitorDecision evaluate_monitor_majority(const std::vector<MonitorInfo>& monitors,
-                                          const std::set<MonitorId>& down_monitors,
-                                          const std::set<std::string>& leased_racks,
-                                          const std::set<std::string>& requested_racks) {
-  MonitorDecision decision;
-  for (const MonitorInfo& monitor : monitors) {
-    if (!monitor.is_voter) continue;
-    ++decision.voter_count;
-    if (requested_racks.contains(monitor.rack)) continue;
-    if (down_monitors.contains(monitor.id) || leased_racks.contains(monitor.rack)) {
-      decision.blocking_monitors.push_back(monitor);
-    } else {
-      ++decision.available_count;
-    }
-  }
-  decision.is_safe = decision.available_count > decision.voter_count / 2;
-  return decision;
-}
-
-MonitorDecision evaluate_rack_maintenance(const ClusterMap& map,
-                                          const std::set<MonitorId>& down_monitors,
-                                          const std::set<std::string>& requested_racks) {
-  if (std::ranges::none_of(map.header.monitors, [&](const MonitorInfo& monitor) {
-        return monitor.is_voter && requested_racks.contains(monitor.rack);
-      })) {
-    return {};
-  }
-  return evaluate_monitor_majority(map.header.monitors, down_monitors, get_leased_racks(map),
-                                   requested_racks);
-}
-
 bool has_caught_up(const NodeInfo& node) {
   return node.is_up && node.has_reported && node.incomplete_groups.empty();
 }

@@ -68,26 +68,7 @@ bool is_safe_after_leases(const ClusterMap& map, const QueuedRequest& request);
 // `request`, would keep it unsafe after the earlier leases have ended.
 bool would_delay_request(const ClusterMap& map, const NodeSet& nodes, const QueuedRequest& request);
 
-struct MonitorDecision {
-  bool is_safe = true;
-  int voter_count = 0;
-  int available_count = 0;
-  // Down or in a leased rack, and not in a requested rack.
-  std::vector<MonitorInfo> blocking_monitors;
-};
-
 std::set<std::string> get_leased_racks(const ClusterMap& map);
-
-// Decides whether a majority of `monitors` remains without those in `down_monitors`, in
-// `leased_racks` and in `requested_racks`.
-MonitorDecision evaluate_monitor_majority(const std::vector<MonitorInfo>& monitors,
-                                          const std::set<MonitorId>& down_monitors,
-                                          const std::set<std::string>& leased_racks,
-                                          const std::set<std::string>& requested_racks);
-// The same for a lease on `requested_racks`, which is safe if they contain no monitor.
-MonitorDecision evaluate_rack_maintenance(const ClusterMap& map,
-                                          const std::set<MonitorId>& down_monitors,
-                                          const std::set<std::string>& requested_racks);
 
 // Returns whether `node` is up, and has reported that none of its slots is unsynced or has a
 // backlog.

@@ -25,6 +25,9 @@ struct Lease {
   WallTime expiry_time;  // Only a hint. The leader times the lease on its monotonic clock.
   std::string reason;
   bool covers_rack = false;  // The whole rack was requested, including its monitors.
+  // From kFeatureVersion2.
+  bool is_process_only = false;  // The node's machine, with any monitor on it, keeps running.
+  std::string holder;            // The ChangeOrigin::actor of the request.
 
   bool operator==(const Lease&) const = default;
 };

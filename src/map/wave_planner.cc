@@ -11,7 +11,7 @@ namespace {
 constexpr int kMaxImprovementRounds = 24;
 
 using NodeList = std::vector<NodeId>;
-// By node id: the groups that lose a piece while the node is in maintenance.
+// By node id: the groups that lose a piece while the node is in maintenance, once for each piece.
 using GroupsByNode = std::vector<std::vector<GroupId>>;
 
 // Nodes in maintenance together, and the number of further pieces that each group can lose.
@@ -23,11 +23,11 @@ class Wave {
   // Adds all of `nodes` or none.
   bool try_add_nodes(std::span<const NodeId> nodes) {
     for (std::size_t index = 0; index < nodes.size(); ++index) {
+      change_spare_counts(nodes[index], -1);
       if (!has_room_for(nodes[index])) {
-        for (const NodeId node : nodes.first(index)) change_spare_counts(node, 1);
+        for (const NodeId node : nodes.first(index + 1)) change_spare_counts(node, 1);
         return false;
       }
-      change_spare_counts(nodes[index], -1);
     }
     nodes_.insert(nodes_.end(), nodes.begin(), nodes.end());
     return true;
@@ -36,9 +36,11 @@ class Wave {
   const NodeList& get_nodes() const { return nodes_; }
 
  private:
+  // Requires: the spare counts include `node`.
   bool has_room_for(NodeId node) const {
-    return std::ranges::all_of(groups_by_node_->at(to_integer(node)),
-                               [&](GroupId group) { return spare_counts_[to_integer(group)] > 0; });
+    return std::ranges::all_of(groups_by_node_->at(to_integer(node)), [&](GroupId group) {
+      return spare_counts_[to_integer(group)] >= 0;
+    });
   }
   void change_spare_counts(NodeId node, int difference) {
     for (const GroupId group : groups_by_node_->at(to_integer(node))) {
@@ -109,22 +111,50 @@ int count_spare_pieces(const ClusterMap& map, GroupId group, int min_piece_count
 
 }  // namespace
 
-std::vector<NodeSet> plan_waves(const ClusterMap& map, const NodeSet& nodes, int min_piece_count) {
+std::vector<NodeSet> plan_waves(const ClusterMap& map, const NodeSet& nodes, int min_piece_count,
+                                WaveUnit unit) {
+  // The first node of a machine stands for all of them.
+  std::map<std::uint32_t, NodeId> first_node_by_host;
+  std::map<NodeId, NodeId> representatives;
+  NodeSet units;
+  for (const NodeId id : nodes) {
+    const auto first = first_node_by_host.try_emplace(map.get_node(id).address.host, id).first;
+    units.insert(representatives[id] = unit == WaveUnit::kMachine ? first->second : id);
+  }
   GroupsByNode groups_by_node(map.nodes.size());
   for (const ShardId shard : get_shard_ids(map)) {
-    groups_by_node[to_integer(map.get_slot(shard).owner)].push_back(shard.group);
+    const auto entry = representatives.find(map.get_slot(shard).owner);
+    if (entry == representatives.end()) continue;
+    groups_by_node[to_integer(entry->second)].push_back(shard.group);
   }
   std::vector<std::int8_t> spare_counts;
   for (const GroupId group : get_group_ids(map)) {
     spare_counts.push_back(count_spare_pieces(map, group, min_piece_count));
   }
+  // The monitors are one further group, which can spare a minority.
+  int voter_count = 0;
+  for (const MonitorInfo& monitor : map.header.monitors) {
+    const auto entry = first_node_by_host.find(monitor.address.host);
+    voter_count += monitor.is_voter;
+    if (unit == WaveUnit::kMachine && monitor.is_voter && entry != first_node_by_host.end()) {
+      groups_by_node[to_integer(entry->second)].push_back(GroupId(map.groups.size()));
+    }
+  }
+  spare_counts.push_back((voter_count - 1) / 2);
+
   const Wave empty_wave(groups_by_node, std::move(spare_counts));
-  std::vector<NodeSet> waves;
-  for (const NodeList& wave : reduce_wave_count(
-           empty_wave,
-           pack_waves(empty_wave, partition_by_rack(map, nodes), /*keeps_lists_whole=*/true),
-           get_min_wave_count(map, nodes, min_piece_count))) {
-    waves.emplace_back(wave.begin(), wave.end());
+  std::vector<NodeList> unit_lists = reduce_wave_count(
+      empty_wave, pack_waves(empty_wave, partition_by_rack(map, units), /*keeps_lists_whole=*/true),
+      get_min_wave_count(map, nodes, min_piece_count));
+  std::map<NodeId, std::size_t> wave_index_by_unit;
+  for (std::size_t index = 0; index < unit_lists.size(); ++index) {
+    for (const NodeId id : unit_lists[index]) wave_index_by_unit[id] = index;
+  }
+  std::vector<NodeSet> waves(unit_lists.size());
+  for (const auto& [id, representative] : representatives) {
+    const auto [entry, is_unsafe] = wave_index_by_unit.try_emplace(representative, waves.size());
+    if (is_unsafe) waves.emplace_back();
+    waves[entry->second].insert(id);
   }
   return waves;
 }

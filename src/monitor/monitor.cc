@@ -137,13 +137,15 @@ class MonitorServer {
                             .leader = find_leader(),
                             .placement_id = context_.map.header.placement_id,
                             .has_unapplied_entries = !status.is_log_applied,
-                            .version = get_release_version()};
+                            .version = get_release_version(),
+                            .start_time = start_time_};
   }
 
   const MonitorOptions& options_;
   RpcServer& server_;
   MapHistory& map_history_;
   LeaderContext context_;
+  const WallTime start_time_ = context_.runtime.get_wall_time();
   Leader leader_{context_};
   TopologyService topology_service_{context_, leader_.get_detector(), leader_.get_move_scheduler()};
   MonitorGroupService monitor_group_service_{context_};

@@ -36,6 +36,7 @@ class MapArchive {
   Task<Status> cover_write(const WriteRecord& record);
   // How long the present write has been pending. Records that wait for it never reach the store.
   Duration get_stall_duration() const;
+  const Status& get_last_status() const { return last_status_; }  // Of a write.
 
  private:
   bool is_write_due(Epoch epoch) const;

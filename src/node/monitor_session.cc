@@ -25,7 +25,8 @@ bool is_refusal(const Status& status) {
 
 MonitorSession::MonitorSession(ClusterConnection& connection, Store& store, ShardTable& table,
                                Reconciler& reconciler, PieceRepairer& repairer,
-                               GarbageCollector& collector, const NodeOptions& options,
+                               GarbageCollector& collector, WriteProber& write_prober,
+                               const NodeOptions& options,
                                std::function<void(Error)> report_failure,
                                std::function<void(const Settings&)> apply_settings)
     : connection_(connection),
@@ -35,6 +36,7 @@ MonitorSession::MonitorSession(ClusterConnection& connection, Store& store, Shar
       reconciler_(reconciler),
       repairer_(repairer),
       collector_(collector),
+      write_prober_(write_prober),
       report_failure_(std::move(report_failure)),
       apply_settings_(std::move(apply_settings)),
       registration_{.name = options.name,
@@ -46,10 +48,12 @@ MonitorSession::MonitorSession(ClusterConnection& connection, Store& store, Shar
                     .placement_id = connection.get_map()->header.placement_id} {
   connection_.get_map_history().set_observer(
       [this](const MapChange& change) { handle_map_change(change); });
-  reconciler_.set_observer([this] {
+  const auto report_progress = [this] {
     has_progress_ = true;
     progress_made_.notify_all();
-  });
+  };
+  reconciler_.set_observer(report_progress);
+  write_prober_.set_observer(report_progress);
   tasks_.spawn(run_session());
 }
 
@@ -122,7 +126,9 @@ Task<Status> MonitorSession::register_start() {
 }
 
 Task<> MonitorSession::send_heartbeat(bool is_stopping) {
-  const Status disk_status = store_.check_disk();
+  const bool lacks_space = has_error_code(write_prober_.get_status(), ErrorCode::kNoSpace);
+  Status disk_status = store_.check_disk();
+  if (disk_status && !lacks_space) disk_status = write_prober_.get_status();
   const StoreUsage usage = store_.get_usage();
   repairer_.update_catch_up_rate(usage);
   HeartbeatRequest request{.node = table_.get_node_id(),
@@ -135,7 +141,8 @@ Task<> MonitorSession::send_heartbeat(bool is_stopping) {
   if (lost_key_lookups_.empty()) lost_key_lookups_.spawn(update_lost_keys());
   request.lost_keys = lost_keys_;
   request.version = get_release_version();
-  request.is_disk_full = usage.is_full;
+  request.is_disk_full = usage.is_full || lacks_space;
+  request.write_probe_age = write_prober_.get_probe_age();
   request.is_disk_stalled =
       std::max(usage.stall_duration, table_.get_map_archive().get_stall_duration()) >=
       kDiskStallThreshold;
@@ -153,6 +160,7 @@ Task<> MonitorSession::send_heartbeat(bool is_stopping) {
   if (!response) co_return;
   repairer_.set_budgets(*response);
   collector_.start_attempts(response->checkpoint_attempts);
+  if (response->should_probe_writes) write_prober_.request_probe();
   peer_watcher_.add_suspects(response->suspected_nodes);
   if (response->epoch > connection_.get_map()->epoch && map_fetches_.empty()) {
     map_fetches_.spawn(fetch_leader_epoch(response->epoch));

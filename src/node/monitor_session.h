@@ -3,6 +3,7 @@
 #include "map/settings.h"
 #include "node/background/garbage_collector.h"
 #include "node/background/peer_watcher.h"
+#include "node/background/write_prober.h"
 #include "node/reconciliation/reconciler.h"
 #include "node/storage_node.h"
 
@@ -15,7 +16,8 @@ class MonitorSession {
   // serves under a map.
   MonitorSession(ClusterConnection& connection, Store& store, ShardTable& table,
                  Reconciler& reconciler, PieceRepairer& repairer, GarbageCollector& collector,
-                 const NodeOptions& options, std::function<void(Error)> report_failure,
+                 WriteProber& write_prober, const NodeOptions& options,
+                 std::function<void(Error)> report_failure,
                  std::function<void(const Settings&)> apply_settings);
 
   // Ends the heartbeats, and asks the leader to mark the node down.
@@ -36,6 +38,7 @@ class MonitorSession {
   Reconciler& reconciler_;
   PieceRepairer& repairer_;
   GarbageCollector& collector_;
+  WriteProber& write_prober_;
   std::function<void(Error)> report_failure_;
   std::function<void(const Settings&)> apply_settings_;
   Settings settings_;

@@ -37,9 +37,10 @@ class StorageNodeImplementation : public StorageNode {
         digest_collector_(*server_, connection_),
         record_service_(*server_, runtime, *store_, table_, collector_),
         scrubber_(runtime, directory, *store_),
+        write_prober_(connection_, directory, *store_, map_archive_),
         session_(
-            connection_, *store_, table_, reconciler_, repairer_, collector_, options,
-            [this](Error error) { report_failure(std::move(error)); },
+            connection_, *store_, table_, reconciler_, repairer_, collector_, write_prober_,
+            options, [this](Error error) { report_failure(std::move(error)); },
             [this](const Settings& settings) { apply_settings(settings); }) {
     server_->register_handler<GetMapRequest>(tasks_, [this](GetMapRequest request) {
       return connection_.get_map_history().serve_request(request);
@@ -56,6 +57,7 @@ class StorageNodeImplementation : public StorageNode {
   }
 
   Task<Status> stop() override {
+    write_prober_.stop_probes();
     co_await session_.announce_stop();
     table_.close_table();
     table_.cancel_tasks();
@@ -102,6 +104,7 @@ class StorageNodeImplementation : public StorageNode {
   DigestCollector digest_collector_;
   RecordService record_service_;
   Scrubber scrubber_;
+  WriteProber write_prober_;
   MonitorSession session_;
   TaskScope tasks_;
 };

@@ -216,6 +216,8 @@ struct Refusal {
 struct NodeSelector {
   std::vector<std::string> nodes;
   std::vector<std::string> racks;
+  // Otherwise a lease also includes the monitors that have the IP address of one of its nodes.
+  bool is_process_only = false;
 };
 
 struct LeaseStatus {
@@ -229,6 +231,8 @@ struct LeaseStatus {
   Duration duration{};
   WallTime expiry_time;   // Meaningful once granted.
   WallTime rebuild_time;  // No rebuild starts before it.
+  std::string holder;
+  bool is_process_only = false;
 };
 
 struct MaintenanceResponse {
@@ -286,6 +290,7 @@ struct QueuedRequestStatus {
   std::vector<std::string> nodes;
   std::string reason;
   WallTime arrival_time;
+  std::string holder;
 };
 
 struct LeaseListResponse {
@@ -424,6 +429,18 @@ struct ChangeNodeRequest {
   std::string name;
   // For kDeclareLost: rebuild even where that puts a further piece of a group in one rack.
   bool may_share_rack = false;
+  ChangeOrigin origin;
+  // From kFeatureVersion2, for kDrain and kUndrain: all nodes of this rack instead of `name`.
+  std::string rack;
+};
+
+// From kFeatureVersion2. Renames the rack of its nodes and monitors. `new_name` must be unused.
+struct RenameRackRequest {
+  static constexpr MethodId kMethod = MethodId::kRenameRack;
+  using Response = ChangeResponse;
+
+  std::string name;
+  std::string new_name;
   ChangeOrigin origin;
 };
 

@@ -77,6 +77,10 @@ enum class MethodId : std::uint16_t {
   kGetStateHash = 122,
   kImportKey = 123,
 
+  // Monitor, from kFeatureVersion2.
+  kReportHealth = 130,
+  kRenameRack = 131,
+
   // Validation of cached reads.
   kPollFeed = 190,
   kCheckSeal = 191,

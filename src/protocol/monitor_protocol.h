@@ -35,6 +35,7 @@ struct ProbeResponse {
   PlacementId placement_id = kNoPlacement;
   bool has_unapplied_entries = false;  // Only gateways of release 0.1 read it.
   std::string version;                 // Of the release.
+  WallTime start_time;                 // Changes with each start of the process.
 };
 
 // Served by every monitor from memory: the majority probe, and the discovery of the leader.
@@ -114,6 +115,7 @@ struct HeartbeatResponse {
   std::optional<std::uint64_t> rebuild_bytes_per_second;
   std::vector<CheckpointAttempt> checkpoint_attempts;  // Running in groups of this node.
   std::vector<NodeId> suspected_nodes;  // The node must check whether it can reach them.
+  bool should_probe_writes = false;     // A lease request needs to know that the node can write.
 };
 
 inline constexpr Duration kHeartbeatInterval = 500ms;
@@ -156,6 +158,8 @@ struct HeartbeatRequest {
   bool is_disk_stalled = false;
   std::string disk_failure;  // The error that has stopped the store, or empty.
   std::string version;       // Of the release.
+  // The time since the end of the last write probe. Its result is in is_serving and is_disk_full.
+  std::optional<Duration> write_probe_age;
 };
 
 // For the leader. Replaces the rules of a bucket. Returns kNotFound unless `name` has `bucket_id`,

@@ -1,19 +1,19 @@
 """`maintenance roll`, the disk swap and the expansion: one command each."""
 
-import contextlib
-import json
 import os
 import re
-import shlex
 import signal
-import subprocess
-import tempfile
-from collections.abc import Iterator
-from pathlib import Path
 
 import pytest
 
-from harness.cluster import DODECA_PATH, JsonObject, wait_until
+from harness.cluster import wait_until
+from support.background_command import (
+    make_gate_command,
+    make_local_command,
+    make_log_command,
+    read_names,
+    start_command,
+)
 from support.observed_cluster import (
     EXIT_FAILURE,
     EXIT_REFUSED,
@@ -25,71 +25,9 @@ from support.observed_cluster import (
 )
 from support.recorded_load import record_load
 
-ROLL = ("maintenance", "roll")
+RESTART_ROLL = ("maintenance", "roll")
+ROLL = (*RESTART_ROLL, "--no-restart")
 THREE_RACKS = ("--rack=r06", "--rack=r07", "--rack=r08")
-
-
-class BackgroundCommand:
-    """An operator command with --json, whose progress can be read while it runs."""
-
-    def __init__(self, process: "subprocess.Popen[str]", progress_path: Path) -> None:
-        self.process = process
-        self._progress_path = progress_path
-
-    def wait_for_progress(self, text: str) -> None:
-        def has_text() -> bool:
-            has_ended = self.process.poll() is not None
-            progress = self._progress_path.read_text()
-            assert text in progress or not has_ended, progress
-            return text in progress
-
-        wait_until(has_text, f"the progress contains {text!r}")
-
-    def wait_for_report(self, expected_status: int = 0) -> JsonObject:
-        output, _ = self.process.communicate(timeout=300)
-        assert self.process.returncode == expected_status, output
-        report: JsonObject = json.loads(output)
-        return report
-
-
-@contextlib.contextmanager
-def start_command(cluster: ObservedCluster, *arguments: str) -> Iterator[BackgroundCommand]:
-    config_flag = f"--config={cluster.read_description()['config']}"
-    with tempfile.NamedTemporaryFile(dir=cluster.directory) as progress:
-        process = subprocess.Popen(
-            # A shell starts a background job, which the test run may be, with SIGINT ignored.
-            ["env", "--default-signal=INT", DODECA_PATH, *arguments, config_flag, "--json"],
-            stdout=subprocess.PIPE,
-            stderr=progress,
-            text=True,
-        )
-        try:
-            yield BackgroundCommand(process, Path(progress.name))
-        finally:
-            process.kill()
-            process.wait()
-            print(Path(progress.name).read_text())
-
-
-def make_local_command(cluster: ObservedCluster, *commands: str, role: str = "node") -> str:
-    """Returns a template that runs `dodeca local` with each of `commands`."""
-    prefix = shlex.join([str(DODECA_PATH), "local"])
-    flags = f"--dir={shlex.quote(str(cluster.directory))} --{role} {{{role}}}"
-    return " && ".join(f"{prefix} {command} {flags}" for command in commands)
-
-
-def make_log_command(path: Path, role: str = "node") -> str:
-    return f"echo {{{role}}} >> {shlex.quote(str(path))}"
-
-
-def make_gate_command(path: Path) -> str:
-    """Returns a command that ends once `path` exists, or its directory is gone."""
-    directory = shlex.quote(str(path.parent))
-    return f"until [ -e {shlex.quote(str(path))} ] || [ ! -d {directory} ]; do sleep 0.1; done"
-
-
-def read_names(path: Path) -> list[str]:
-    return path.read_text().split() if path.exists() else []
 
 
 def list_pids(cluster: ObservedCluster, role: str) -> set[int]:
@@ -102,7 +40,7 @@ def test_roll_restarts_every_process_under_load(start_cluster: ClusterFactory) -
     objects.put_mixed_objects("before")
     old_pids = list_pids(cluster, "node") | list_pids(cluster, "monitor")
     arguments = (
-        *ROLL,
+        *RESTART_ROLL,
         "--all",
         f"--exec={make_local_command(cluster, 'kill', 'start')}",
         f"--monitor-exec={make_local_command(cluster, 'stop', 'start', role='monitor')}",
@@ -155,6 +93,7 @@ def test_dry_run_and_bad_arguments_change_nothing(cluster: ObservedCluster) -> N
     for arguments, expected_status in [
         ((command,), EXIT_USAGE),
         (("--all",), EXIT_USAGE),
+        (("--all", command, "--expect-restart"), EXIT_USAGE),
         (("--all", "--exec", " "), EXIT_USAGE),
         (("--all", command, "--min-pieces=9"), EXIT_USAGE),
         (("--all", command, "--duration=30d"), EXIT_USAGE),
@@ -167,18 +106,20 @@ def test_dry_run_and_bad_arguments_change_nothing(cluster: ObservedCluster) -> N
     assert not cluster.list_leased_nodes()
 
 
-def test_failed_command_stops_the_roll_and_keeps_its_lease(start_cluster: ClusterFactory) -> None:
+def test_failed_command_is_reported_and_runs_again(start_cluster: ClusterFactory) -> None:
     cluster = start_cluster("--nodes-per-rack=2")
     log_path = cluster.directory / "executed"
     log_command = make_log_command(log_path)
     failing_command = f"{log_command}; [ {{node}} != r07n02 ] || {{ echo 'no {{rack}}'; exit 7; }}"
-    with start_command(cluster, *ROLL, *THREE_RACKS, f"--exec={failing_command}") as roll:
+    arguments = (*ROLL, *THREE_RACKS, f"--exec={failing_command}", "--settle-time=5s")
+    with start_command(cluster, *arguments) as roll:
+        roll.wait_for_progress("r07n02 (has yet to keep running")
         report = roll.wait_for_report(EXIT_FAILURE)
     assert report["failures"] == [
         {"name": "r07n02", "message": "the command exited with status 7", "output": ["no r07"]}
     ]
-    assert report["remaining_nodes"] == ["r07n02", "r08n01", "r08n02"]
-    assert cluster.list_leased_nodes() == {*report["leased_nodes"]} == {"r07n02"}
+    assert report["remaining_nodes"] == ["r07n02"]
+    assert not cluster.list_leased_nodes() and not report["leased_nodes"]
 
     corrected_arguments = (*ROLL, *THREE_RACKS, f"--exec={log_command}")
     plan = cluster.query_json(*corrected_arguments, "--dry-run")
@@ -266,13 +207,14 @@ def test_lease_is_extended_until_a_killed_node_is_back(start_cluster: ClusterFac
     ("flags", "expected_message"),
     [
         (("--exec=sleep 600",), "the command did not end"),
-        (("--exec=true", "--expect-restart"), "the node did not restart"),
+        (("--exec=true",), "the node did not restart"),
     ],
 )
 def test_node_timeout_stops_the_roll(
     cluster: ObservedCluster, flags: tuple[str, ...], expected_message: str
 ) -> None:
-    with start_command(cluster, *ROLL, *THREE_RACKS, *flags, "--node-timeout=3s") as roll:
+    flags += ("--node-timeout=3s", "--min-pieces=11")
+    with start_command(cluster, *RESTART_ROLL, *THREE_RACKS, *flags) as roll:
         report = roll.wait_for_report(EXIT_FAILURE)
     assert expected_message in report["failures"][0]["message"]
     assert len(report["waves"]) == 1 and cluster.list_leased_nodes() == {"r06n01"}
@@ -281,7 +223,8 @@ def test_node_timeout_stops_the_roll(
 def test_restarted_roll_keeps_a_rack_in_one_wave(start_cluster: ClusterFactory) -> None:
     cluster = start_cluster("--nodes-per-rack=2")
     arguments = (*ROLL, "--rack=r06", "--rack=r07")
-    with start_command(cluster, *arguments, "--exec=test {node} = r06n01") as roll:
+    flags = ("--exec=test {node} = r06n01 || sleep 600", "--node-timeout=5s", "--min-pieces=11")
+    with start_command(cluster, *arguments, *flags) as roll:
         roll.wait_for_report(EXIT_FAILURE)
     assert cluster.list_leased_nodes() == {"r06n02"}
     with start_command(cluster, *arguments, "--exec=true", "--restart") as roll:
@@ -296,7 +239,7 @@ def test_roll_refills_each_new_disk_before_the_next_wave(cluster: ObservedCluste
     objects.put_objects("object", [200_000] * 40)
     cluster.run_command("config", "set", "rebuild_bytes_per_second", "100KiB/s")
     command = f"--exec={make_local_command(cluster, 'stop', 'replace-disk', 'start')}"
-    with start_command(cluster, *ROLL, *THREE_RACKS, command) as roll:
+    with start_command(cluster, *RESTART_ROLL, *THREE_RACKS, command) as roll:
         roll.wait_for_progress("r06n01 (refilling")
         assert not cluster.list_leased_nodes()
         cluster.run_command("config", "set", "rebuild_bytes_per_second", "1GiB/s")

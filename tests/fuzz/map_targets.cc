@@ -1,4 +1,5 @@
 #include "cluster/map_history.h"
+#include "config/host_list.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/sample_data.h"
 #include "map/availability.h"
@@ -97,11 +98,20 @@ Inputs make_command_seeds() {
   return inputs;
 }
 
+Inputs make_host_list_seeds() { return {"\xEF\xBB\xBF# week 2\r\n10.0.3.7\r\n\n r03n07 # disk\n"}; }
+
+void run_host_list_input(std::string_view input) {
+  for (const std::string& word : parse_host_list(input)) {
+    DODECA_CHECK(!word.empty() && word.find_first_of("# \t\r\n") == word.npos);
+  }
+}
+
 }  // namespace
 
 FuzzTargets make_map_targets() {
   return {{"map_update", make_update_seeds, run_update_input},
-          {"monitor_commands", make_command_seeds, run_command_input}};
+          {"monitor_commands", make_command_seeds, run_command_input},
+          {"host_list", make_host_list_seeds, run_host_list_input}};
 }
 
 }  // namespace dodeca::fuzz

@@ -272,6 +272,9 @@ class SimulatedDisk::SimulatedDirectory final : public Directory {
         if (disk_.files_.contains(name) || disk_.indexes_.contains(name)) {
           return make_error(ErrorCode::kAlreadyExists, "name={} exists", name);
         }
+        if (const std::optional<ErrorCode> code = disk_.options_.creation_error) {
+          return make_error(*code, "cannot create name={}", name);
+        }
         disk_.change_directory({"", name, std::make_shared<SimulatedFileContent>()});
       }
       if (!disk_.files_.contains(name)) return make_not_found_error(name);

@@ -22,7 +22,9 @@ struct SimulatedDiskOptions {
   double read_failure_probability = 0;        // File::read and Index::get return kIoError.
   double write_failure_probability = 0;       // File::write returns kIoError after a partial write.
   double sync_failure_probability = 0;        // Syncs and Index::flush return kIoError.
-  bool is_stalled = false;                    // Holds every asynchronous operation.
+  // Returned for a new file: kNoSpace without a free inode, kIoError in a read-only directory.
+  std::optional<ErrorCode> creation_error;
+  bool is_stalled = false;             // Holds every asynchronous operation.
   bool loses_unsynced_inodes = false;  // A power loss removes the files that were never synced.
   // If set, requests also queue for one device, and there is no page cache: each read, sync, direct
   // write and index flush is a request. A sync pays for the bytes of the buffered writes.

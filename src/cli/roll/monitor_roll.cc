@@ -1,6 +1,9 @@
 #include "cli/roll/monitor_roll.h"
 
+#include "cli/roll/wave_lease.h"
+#include "cli/roll/wave_runner.h"
 #include "common/units.h"
+#include "map/id_ranges.h"
 
 namespace dodeca {
 namespace {
@@ -10,14 +13,16 @@ constexpr Duration kStatusInterval = 200ms;
 // Returns why `monitor` must not be stopped now, or the empty string.
 std::string find_obstacle(const RollContext& context, const ClusterMap& map,
                           const ClusterStatus& status, const MonitorInfo& monitor) {
+  NodeSet foreign_nodes;
+  for (const NodeId id : get_node_ids(map)) {
+    if (!context.state.owns_lease(map.get_node(id))) foreign_nodes.insert(id);
+  }
+  const MaintenanceScope leased_scope = get_leased_scope(map, foreign_nodes);
   for (const MonitorStatus& other : status.monitors) {
     if (other.id == monitor.id || !other.is_voter) continue;
     if (!other.is_in_quorum) return other.name + " is outside the quorum";
-    if (std::ranges::any_of(map.nodes, [&](const NodeInfo& node) {
-          return node.rack == other.rack && node.lease && node.lease->covers_rack &&
-                 !context.state.owns_lease(node);
-        })) {
-      return fmt::format("{} is in rack {}, which has a lease", other.name, other.rack);
+    if (leased_scope.contains_monitor({.rack = other.rack, .address = other.address})) {
+      return fmt::format("the rack or the machine of {} has a lease", other.name);
     }
   }
   return "";
@@ -58,36 +63,71 @@ Result<std::optional<MonitorInfo>> wait_for_next_monitor(RollContext& context) {
   }
 }
 
-Task<bool> probe_recovery(ClusterConnection& connection, Address address) {
-  const Result<ProbeResponse> response =
-      co_await connection.get_rpc_client().call(address, ProbeRequest{}, 1s);
-  co_return response && response->is_recovered && response->leader;
+Task<Result<ProbeResponse>> probe_monitor(ClusterConnection& connection, Address address) {
+  co_return co_await connection.get_rpc_client().call(address, ProbeRequest{}, 1s);
 }
 
-// The leader counts a stopped monitor for an election timeout, so the monitor itself is asked.
-Status run_monitor_command(RollContext& context, const MonitorInfo& monitor) {
+// Follows a monitor through a restart. The leader counts a stopped monitor for an election timeout,
+// so the monitor itself is asked.
+class MonitorWatcher {
+ public:
+  MonitorWatcher(AdminClient& client, Address address, bool must_restart)
+      : client_(client), address_(address) {
+    if (!must_restart) return;
+    if (const Result<ProbeResponse> response = probe()) old_start_time_ = response->start_time;
+  }
+
+  // Returns what the monitor has yet to do, or the empty string.
+  std::string_view find_missing_step() {
+    const Result<ProbeResponse> response = probe();
+    // The previous release reports no start time, so only an absence shows its restart.
+    if (response ? response->start_time != old_start_time_ : old_start_time_ == WallTime()) {
+      old_start_time_.reset();
+    }
+    if (response && old_start_time_) return "restart";
+    return response && response->is_recovered && response->leader ? "" : "recover";
+  }
+
+ private:
+  Result<ProbeResponse> probe() {
+    return client_.run_task(probe_monitor(client_.get_connection(), address_));
+  }
+
+  AdminClient& client_;
+  Address address_;
+  std::optional<WallTime> old_start_time_;  // Empty once no restart is awaited.
+};
+
+Status run_monitor_command(RollContext& context, const MonitorInfo& monitor, const NodeSet& nodes) {
   LongOperation& operation = context.operation;
-  AdminClient& client = operation.get_client();
-  const TimePoint deadline = operation.get_time() + context.options.node_timeout;
+  const TimePoint start_time = operation.get_time();
+  const TimePoint deadline = start_time + context.options.node_timeout;
+  MonitorWatcher watcher(operation.get_client(), monitor.address,
+                         context.options.expected_change == ExpectedChange::kRestart);
   RunningCommand command = RollContext::start_command(context.options.monitor_command, "monitor",
                                                       monitor.name, monitor.rack, monitor.address);
   for (operation.begin_wait(); command.failure.message.empty();
        operation.sleep_for(kRollPollInterval)) {
     DODECA_RETURN_IF_ERROR(context.check_interrupts_during_work());
+    if (!nodes.empty()) DODECA_RETURN_IF_ERROR(context.extend_leases(nodes));
     const bool has_ended = context.poll_command(command, deadline);
     if (!command.failure.message.empty()) break;
-    if (has_ended && client.run_task(probe_recovery(client.get_connection(), monitor.address))) {
+    const std::string_view missing_step = watcher.find_missing_step();
+    if (has_ended && missing_step.empty()) {
+      WaveTimes times;
+      DODECA_RETURN_IF_ERROR(run_wave(context, nodes, /*runs_commands=*/false, times));
       operation.print_line("{}: done in {}", context.step_label,
-                           format_rounded_duration(operation.get_wait_duration()));
+                           format_rounded_duration(operation.get_time() - start_time));
       context.state.finished_monitors.insert(monitor.name);
       return context.save_state();
     }
     if (has_ended && operation.get_time() >= deadline) {
-      command.failure.message = fmt::format("the monitor did not recover within --node-timeout {}",
-                                            format_duration(context.options.node_timeout));
+      command.failure.message =
+          fmt::format("the monitor did not {} within --node-timeout {}", missing_step,
+                      format_duration(context.options.node_timeout));
     } else if (operation.is_progress_due()) {
-      operation.print_line("{}: waiting for its {}", context.step_label,
-                           has_ended ? "recovery" : "command");
+      operation.print_line("{}: waiting for it to {}", context.step_label,
+                           has_ended ? missing_step : "finish its command");
     }
     if (has_ended)
       DODECA_RETURN_IF_ERROR(operation.check_timeout(monitor.name + " has not recovered"));
@@ -102,7 +142,9 @@ std::vector<MonitorInfo> list_remaining_monitors(const ClusterMap& map, const Ro
                                                  const RollState& state) {
   std::vector<MonitorInfo> monitors = map.header.monitors;
   std::erase_if(monitors, [&](const MonitorInfo& monitor) {
-    return options.monitor_command.empty() || !options.selects_rack(monitor.rack) ||
+    const bool is_selected =
+        options.selects_rack(monitor.rack) || options.hosts.contains(monitor.address.host);
+    return options.monitor_command.empty() || !is_selected ||
            state.finished_monitors.contains(monitor.name);
   });
   return monitors;
@@ -114,7 +156,21 @@ Status roll_monitors(RollContext& context) {
     DODECA_RETURN_IF_ERROR(monitor);
     if (!*monitor) break;
     context.step_label = "Monitor " + (*monitor)->name;
-    DODECA_RETURN_IF_ERROR(run_monitor_command(context, **monitor));
+    const MapPointer map = context.operation.get_client().get_connection().get_map();
+    const RollOptions& options = context.options;
+    const NodeSet nodes =
+        find_affected_nodes(*map, options, context.state, {(*monitor)->address.host});
+    DODECA_RETURN_IF_ERROR(check_machines(*map, options, nodes));
+    const std::optional<int> piece_count =
+        select_min_piece_count(*map, options, context.state, nodes);
+    if (!piece_count) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the machine of monitor={} is needed until the failed nodes are back",
+                        (*monitor)->name);
+    }
+    const Result<bool> is_granted = acquire_wave_lease(context, nodes, *piece_count);
+    DODECA_RETURN_IF_ERROR(is_granted);
+    if (*is_granted) DODECA_RETURN_IF_ERROR(run_monitor_command(context, **monitor, nodes));
   }
   return {};
 }

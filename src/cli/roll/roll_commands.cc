@@ -1,8 +1,10 @@
 #include "cli/lease_request.h"
+#include "cli/machine_selection.h"
 #include "cli/roll/monitor_roll.h"
 #include "cli/roll/node_roll.h"
 #include "cli/roll/wave_lease.h"
 #include "common/units.h"
+#include "map/id_ranges.h"
 #include "map/role_index.h"
 #include "map/wave_planner.h"
 #include "report/admin_reports.h"
@@ -32,8 +34,22 @@ Status validate_command(const std::string& text) {
   return make_error(ErrorCode::kInvalidArgument, "the command must not be empty");
 }
 
+std::string get_command_digest(const RollOptions& options) {
+  return compute_digest({options.node_command, options.monitor_command});
+}
+
+Status check_monitor_hosts(const ClusterMap& map, const RollOptions& options) {
+  for (const std::uint32_t host : options.hosts) {
+    if (!options.monitor_command.empty() || !find_nodes_on_hosts(map, {host}).empty()) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "host={} has only a monitor, which needs --monitor-exec",
+                      format_host({host}));
+  }
+  return {};
+}
+
 // A selection has one state, whatever the command, so that a corrected command finds the leases
-// that the failed one has left.
+// that the failed one has left. A narrowed or widened selection continues that of the same command.
 Result<Roll> prepare_roll(AdminClient& client, const Arguments& arguments, RollOptions options) {
   if (arguments.is_specified("resume") && arguments.is_specified("restart")) {
     return make_error(ErrorCode::kInvalidArgument, "--resume and --restart exclude each other");
@@ -46,30 +62,43 @@ Result<Roll> prepare_roll(AdminClient& client, const Arguments& arguments, RollO
   const Result<MapPointer> map = client.fetch_map();
   DODECA_RETURN_IF_ERROR(map);
   DODECA_RETURN_IF_ERROR(validate_lease_duration(**map, options.lease_duration));
+  Result<HostSet> hosts = resolve_hosts(**map, arguments);
+  DODECA_RETURN_IF_ERROR(hosts);
+  options.hosts = std::move(*hosts);
+  DODECA_RETURN_IF_ERROR(check_monitor_hosts(**map, options));
   Result<NodeSet> nodes = resolve_selection(**map, options);
   DODECA_RETURN_IF_ERROR(nodes);
   const bool is_disk_swap = options.expected_change == ExpectedChange::kNewDisk;
   if (options.node_command.empty() && !is_disk_swap) nodes->clear();
 
-  std::ranges::sort(options.selector.nodes);
-  std::ranges::sort(options.selector.racks);
+  NodeSelector selector{options.selector.nodes, options.selector.racks};
+  for (const std::uint32_t host : options.hosts) selector.nodes.push_back(format_host({host}));
+  std::ranges::sort(selector.nodes);
+  std::ranges::sort(selector.racks);
   const std::string name =
       (is_disk_swap ? "disk-" : "roll-") +
       compute_digest({std::to_string(to_integer((*map)->header.placement_id)),
-                      options.selects_all ? "--all" : format_selector(options.selector)});
+                      options.selects_all ? "--all" : format_selector(selector)});
   const std::filesystem::path parent = arguments.is_specified("state-directory")
                                            ? arguments.get_path("state-directory")
                                            : get_admin_file_path(arguments).parent_path();
-  return Roll{std::move(options), *map, std::move(*nodes), parent / name};
+  std::filesystem::path directory = parent / name;
+  if (!is_disk_swap && !load_roll_state(directory).value_or(RollState())) {
+    const std::vector<std::string> names = get_node_names(**map, *nodes);
+    directory = find_related_roll(parent, get_command_digest(options), {names.begin(), names.end()},
+                                  kMaxResumeAge)
+                    .value_or(directory);
+  }
+  DODECA_RETURN_IF_ERROR(check_machines(**map, options, *nodes));
+  return Roll{std::move(options), *map, std::move(*nodes), directory};
 }
 
 // Returns the saved state if it applies to this run, and a new one otherwise.
-Result<RollState> load_state(const Roll& roll, const Arguments& arguments,
-                             LongOperation& operation) {
+Result<RollState> load_saved_state(const Roll& roll, const Arguments& arguments,
+                                   LongOperation& operation) {
   const Result<std::optional<RollState>> saved = load_roll_state(roll.state_directory);
   DODECA_RETURN_IF_ERROR(saved);
-  const std::string digest =
-      compute_digest({roll.options.node_command, roll.options.monitor_command});
+  const std::string digest = get_command_digest(roll.options);
   const std::string now = format_timestamp(operation.get_runtime().get_wall_time());
   if (!*saved) {
     return RollState{static_cast<std::uint32_t>(operation.get_runtime().generate_random()), now,
@@ -98,18 +127,59 @@ Result<RollState> load_state(const Roll& roll, const Arguments& arguments,
   return state;
 }
 
+Result<RollState> load_state(const Roll& roll, const Arguments& arguments,
+                             LongOperation& operation) {
+  Result<RollState> state = load_saved_state(roll, arguments, operation);
+  DODECA_RETURN_IF_ERROR(state);
+  const NodeSet machine_nodes =
+      roll.options.is_process_only() ? roll.nodes : add_colocated_nodes(*roll.map, roll.nodes);
+  for (const NodeId id : get_node_ids(*roll.map)) {
+    const NodeInfo& node = roll.map->get_node(id);
+    if (roll.nodes.contains(id)) {
+      state->selected_nodes.insert(node.name);
+    } else if (state->is_in_progress(node.name) ||
+               (state->owns_lease(node) && !machine_nodes.contains(id))) {
+      state->failed_nodes.insert(node.name);
+    }
+  }
+  return state;
+}
+
+// Returns whether an earlier run has selected nodes that this one leaves out and none has tried.
+bool has_postponed_nodes(const Roll& roll, const RollState& state) {
+  return std::ranges::any_of(state.selected_nodes, [&](const std::string& name) {
+    const std::optional<NodeId> id = find_node_by_name(*roll.map, name);
+    return id && !roll.nodes.contains(*id) && !state.nodes.contains(name);
+  });
+}
+
+// A selected machine of which no node runs has not been patched.
+void add_down_machines(const ClusterMap& map, RollContext& context) {
+  for (const std::uint32_t host : context.options.hosts) {
+    const NodeSet nodes = find_nodes_on_hosts(map, {host});
+    const auto is_omitted = [&](NodeId id) {
+      const NodeInfo& node = map.get_node(id);
+      return context.has_work(id, node) && !context.state.failed_nodes.contains(node.name);
+    };
+    if (nodes.empty() || !std::ranges::all_of(nodes, is_omitted)) continue;
+    context.failures.push_back({format_host({host}), "no node of the machine is up"});
+  }
+}
+
 NodeSet select_skipped_nodes(const Roll& roll, const ClusterMap& map, const RollState& state) {
   NodeSet nodes = roll.nodes;
   std::erase_if(nodes, [&](NodeId id) {
     const NodeInfo& node = map.get_node(id);
-    return !is_skipped(roll.options, node) || state.has_phase(node.name, NodePhase::kFinished);
+    return !is_skipped(roll.options, node) || state.has_phase(node.name, NodePhase::kFinished) ||
+           state.failed_nodes.contains(node.name);
   });
   return nodes;
 }
 
 void add_skipped_nodes(Report& report, const std::vector<std::string>& names) {
   report.json["skipped_nodes"] = names;
-  if (!names.empty()) report.add_line("Skipped, because they are out: {}.", format_names(names));
+  if (!names.empty())
+    report.add_line("Skipped, because they are down or out: {}.", format_names(names));
 }
 
 Json convert_wave(const ClusterMap& map, const NodeSet& nodes) {
@@ -132,7 +202,6 @@ Result<Report> make_plan_report(const Roll& roll, const RollState& state,
                          {"waves", Json::array()}}};
   NodeSet nodes;
   TableRows rows;
-  std::vector<std::string> warnings;
   for (const NodeSet& wave : plan_remaining_waves(map, options, state, roll.nodes)) {
     const NodeSelector selector = make_wave_selector(map, options, wave);
     const Result<MaintenanceResponse> check = operation.call_leader(CheckMaintenanceRequest{
@@ -143,9 +212,6 @@ Result<Report> make_plan_report(const Roll& roll, const RollState& state,
                     format_wave(selector),
                     check->refusal ? "waits: " + format_blockers(*check->refusal) : "safe"});
     nodes.insert(wave.begin(), wave.end());
-    if (const std::string text = describe_shared_hosts(map, options, wave); !text.empty()) {
-      warnings.push_back(fmt::format("Wave {}: {}", rows.size(), text));
-    }
   }
   const std::size_t min_wave_count = get_min_wave_count(map, nodes, options.min_piece_count);
   report.json["min_wave_count"] = min_wave_count;
@@ -158,8 +224,12 @@ Result<Report> make_plan_report(const Roll& roll, const RollState& state,
   if (options.node_command.empty()) report.add_line("Without --exec, no node is restarted.");
   if (!monitors.empty()) report.add_line("First, one at a time: {}.", format_names(monitors, 9));
   add_skipped_nodes(report, get_node_names(map, select_skipped_nodes(roll, map, state)));
-  report.json["warnings"] = warnings;
-  for (const std::string& warning : warnings) report.add_line("{}", warning);
+  std::erase_if(nodes, [&](NodeId id) { return roll.nodes.contains(id); });
+  report.json["colocated_nodes"] = get_node_names(map, nodes);
+  if (!nodes.empty()) {
+    report.add_line("Leased without a command, because they share a machine: {}.",
+                    format_names(get_node_names(map, nodes)));
+  }
   report.add_line("Nothing was changed. To begin, run the command without --dry-run.");
   report.add_table({"WAVE", "NODES", "LEASE", "NOW"}, std::move(rows));
   return report;
@@ -197,7 +267,9 @@ Report make_result_report(const Roll& roll, const ClusterMap& map, const RollCon
   for (const NodeId id : roll.nodes) {
     const bool is_done = context.state.has_phase(map.get_node(id).name, NodePhase::kFinished);
     if (!skipped_nodes.contains(id)) (is_done ? finished_nodes : remaining_nodes).insert(id);
-    if (!is_done && context.state.owns_lease(map.get_node(id))) leased_nodes.insert(id);
+  }
+  for (const NodeId id : get_node_ids(map)) {
+    if (context.state.owns_lease(map.get_node(id))) leased_nodes.insert(id);
   }
   const Duration duration = context.operation.get_elapsed_duration();
   Report report{.json = {{"state", "finished"},
@@ -264,7 +336,7 @@ Result<Report> execute_roll(AdminClient& client, const Arguments& arguments, Rol
   DODECA_RETURN_IF_ERROR(file);
   Result<RollState> state = load_state(*roll, arguments, operation);
   DODECA_RETURN_IF_ERROR(state);
-  RollContext context{operation, roll->options, *file, std::move(*state)};
+  RollContext context{operation, roll->options, *file, std::move(*state), roll->nodes};
   if (roll->options.expected_change == ExpectedChange::kNewDisk) {
     DODECA_RETURN_IF_ERROR(detect_replaced_disk(*roll, context));
   }
@@ -272,8 +344,13 @@ Result<Report> execute_roll(AdminClient& client, const Arguments& arguments, Rol
 
   std::vector<WaveRecord> records;
   Status status = roll_monitors(context);
-  if (status) status = roll_nodes(context, roll->nodes, records);
-  if (status && context.failures.empty()) file->remove_state();
+  if (status && context.failures.empty()) {
+    status = roll_nodes(context, records);
+    if (status) add_down_machines(*client.get_connection().get_map(), context);
+  }
+  if (status && context.failures.empty() && !has_postponed_nodes(*roll, context.state)) {
+    file->remove_state();
+  }
   // Without a monitor majority, the last known map serves for the report.
   std::ignore = client.run_task(client.get_connection().refresh_map(operation.get_time() + 1s));
   return make_result_report(*roll, *client.get_connection().get_map(), context, records, status);
@@ -281,20 +358,27 @@ Result<Report> execute_roll(AdminClient& client, const Arguments& arguments, Rol
 
 Result<Report> run_roll(AdminClient& client, const Arguments& arguments) {
   const RollOptions options{.selects_all = arguments.is_specified("all"),
-                            .selector = {arguments.get_list("node"), arguments.get_list("rack")},
+                            .selector = {arguments.get_list("node"), arguments.get_list("rack"),
+                                         arguments.is_specified("process-only")},
                             .monitor_command = arguments.get_text("monitor-exec"),
-                            .expected_change = arguments.is_specified("expect-restart")
-                                                   ? ExpectedChange::kRestart
-                                                   : ExpectedChange::kNone};
-  const bool selects_racks = options.selects_all || !options.selector.racks.empty();
+                            .expected_change = arguments.is_specified("no-restart")
+                                                   ? ExpectedChange::kNone
+                                                   : ExpectedChange::kRestart,
+                            .may_use_spare_piece = !arguments.is_specified("min-pieces"),
+                            .settle_time = arguments.get_duration("settle-time")};
+  const bool selects_monitors =
+      options.selects_all || !options.selector.racks.empty() || selects_hosts(arguments);
   const auto make_usage_error = [](std::string_view message) {
     return make_error(ErrorCode::kInvalidArgument, "{}", message);
   };
-  if (!selects_racks && options.selector.nodes.empty()) {
-    return make_usage_error("--all, --rack or --node is required");
+  if (!selects_monitors && options.selector.nodes.empty()) {
+    return make_usage_error("--all, --rack, --host, --hosts-file or --node is required");
   }
-  if (!options.monitor_command.empty() && !selects_racks) {
-    return make_usage_error("--monitor-exec requires --all or --rack");
+  if (!options.monitor_command.empty() && !selects_monitors) {
+    return make_usage_error("--monitor-exec requires --all, --rack, --host or --hosts-file");
+  }
+  if (arguments.is_specified("no-restart") && arguments.is_specified("expect-restart")) {
+    return make_usage_error("--no-restart and --expect-restart exclude each other");
   }
   if (arguments.is_specified("exec") || !options.monitor_command.empty()) {
     return execute_roll(client, arguments, options);
@@ -307,8 +391,10 @@ Result<Report> run_roll(AdminClient& client, const Arguments& arguments) {
 
 Result<Report> run_replace_disk(AdminClient& client, const Arguments& arguments) {
   const std::string name = arguments.get_text("name");
-  Result<Report> report = execute_roll(
-      client, arguments, {.selector = {{name}}, .expected_change = ExpectedChange::kNewDisk});
+  Result<Report> report =
+      execute_roll(client, arguments,
+                   {.selector = {{name}, {}, arguments.is_specified("process-only")},
+                    .expected_change = ExpectedChange::kNewDisk});
   if (!report || report->exit_status != ExitStatus::kSuccess) return report;
   const ClusterMap& map = *client.get_connection().get_map();
   const std::optional<NodeId> id = find_node_by_name(map, name);
@@ -344,23 +430,31 @@ std::vector<Parameter> add_shared_parameters(std::vector<Parameter> parameters,
 }  // namespace
 
 Commands make_roll_commands() {
-  const std::vector<Parameter> roll_parameters = {
+  std::vector<Parameter> roll_parameters = {
       {"all", ValueType::kFlag, "Every storage node"},
       {"rack", ValueType::kName, "A rack's storage nodes", Occurrence::kRepeated},
       {"node", ValueType::kName, "A storage node, even if it is down", Occurrence::kRepeated},
       {.name = "monitor-exec",
-       .description = "Shell command for each monitor of the selected racks, with {monitor}",
+       .description =
+           "Shell command for each monitor of the selected racks and machines, with {monitor}",
        .validate = validate_command},
-      {"expect-restart", ValueType::kFlag, "Wait for a restart that follows the command's end"},
+      {"no-restart", ValueType::kFlag, "The command restarts nothing, not even after its end"},
+      {"expect-restart", ValueType::kFlag, "Wait for a restart, which is the default"},
+      {"settle-time", ValueType::kDuration, "How long a node stays leased after its command failed",
+       Occurrence::kOptional, "30s"},
       {"dry-run", ValueType::kFlag, "Show the waves, and change nothing"}};
+  const std::vector<Parameter> machine_parameters = make_machine_parameters();
+  roll_parameters.insert(roll_parameters.begin() + 3, machine_parameters.begin(),
+                         machine_parameters.end());
   Commands commands = {
       make_admin_command("maintenance roll", "Run a command on many nodes, in safe waves",
-                         "--all --exec 'ssh root@{host} systemctl restart dodeca-node@{node}'",
+                         "--hosts-file machines.txt --exec 'ssh root@{host} shutdown -r +1'",
                          add_shared_parameters(roll_parameters, "1h"), run_roll),
       make_admin_command(
           "node replace-disk", "Hold a lease while a disk is swapped, then follow the refill",
           "r03n07",
-          add_shared_parameters({make_positional_parameter("name", ValueType::kName, "The node")},
+          add_shared_parameters({make_positional_parameter("name", ValueType::kName, "The node"),
+                                 machine_parameters.back()},
                                 "4h"),
           run_replace_disk),
   };

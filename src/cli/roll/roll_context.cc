@@ -29,6 +29,23 @@ Status RollContext::release_leases(const NodeSet& nodes) const {
   return {};
 }
 
+Status RollContext::extend_leases(const NodeSet& nodes) {
+  if (operation.get_time() < lease_time + options.lease_duration / 3) return {};
+  const auto progress_by_node = fetch_progress(nodes);
+  DODECA_RETURN_IF_ERROR(progress_by_node);
+  ExtendMaintenanceRequest request{.duration = options.lease_duration};
+  for (const auto& [id, progress] : *progress_by_node) {
+    if (state.owns_lease(progress.info)) request.selector.nodes.push_back(progress.info.name);
+  }
+  if (request.selector.nodes.empty()) return {};
+  const Result<LeaseListResponse> response = operation.call_leader(request);
+  // A lease has just ended. The next call extends the others.
+  if (has_error_code(response, ErrorCode::kFailedPrecondition)) return {};
+  DODECA_RETURN_IF_ERROR(response);
+  lease_time = operation.get_time();
+  return {};
+}
+
 RunningCommand RollContext::start_command(const std::string& command_template,
                                           const std::string& role, const std::string& name,
                                           const std::string& rack, Address address) {
@@ -89,13 +106,14 @@ NodeSelector make_wave_selector(const ClusterMap& map, const RollOptions& option
   for (const NodeId id : get_node_ids(map)) {
     if (contains_node(map, id) && !nodes.contains(id)) whole_racks.erase(map.get_node(id).rack);
   }
-  std::set<std::string> racks;
+  MaintenanceScope scope{.hosts = options.is_process_only() ? HostSet() : get_hosts(map, nodes)};
+  std::set<std::string>& racks = scope.racks;
   for (const std::string& rack : whole_racks) {
     if (!options.selects_rack(rack)) continue;
     racks.insert(rack);
-    if (!evaluate_monitor_majority(map.header.monitors, {}, {}, racks).is_safe) racks.erase(rack);
+    if (!evaluate_monitor_majority(map.header.monitors, {}, {}, scope).is_safe) racks.erase(rack);
   }
-  NodeSelector selector{.racks = {racks.begin(), racks.end()}};
+  NodeSelector selector{{}, {racks.begin(), racks.end()}, options.is_process_only()};
   for (const NodeId id : nodes) {
     if (!racks.contains(map.get_node(id).rack)) selector.nodes.push_back(map.get_node(id).name);
   }

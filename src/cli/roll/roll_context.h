@@ -7,7 +7,7 @@
 #include "cli/roll/roll_state.h"
 #include "cli/roll/shell_command.h"
 #include "command/long_operation.h"
-#include "map/admission.h"
+#include "map/machines.h"
 #include "protocol/admin_protocol.h"
 
 namespace dodeca {
@@ -27,7 +27,12 @@ struct RollOptions {
   Duration lease_duration{};
   Duration node_timeout{};  // From the start of a command until its node is up again.
   std::string reason;
+  HostSet hosts;  // Selected besides `selector`.
+  // Whether a wave may go without a spare piece where a failed machine of this roll has taken it.
+  bool may_use_spare_piece = false;
+  Duration settle_time{};  // For which the node of a failed command must keep running.
 
+  bool is_process_only() const { return selector.is_process_only; }
   bool selects_rack(const std::string& rack) const {
     return selects_all || std::ranges::count(selector.racks, rack) > 0;
   }
@@ -53,6 +58,12 @@ struct RollContext {
   Result<std::map<NodeId, NodeProgress>> fetch_progress(const NodeSet& nodes) const;
   // Releases those leases of `nodes` that this roll has taken.
   Status release_leases(const NodeSet& nodes) const;
+  // Extends this roll's leases of `nodes` if a third of their duration has passed since lease_time.
+  Status extend_leases(const NodeSet& nodes);
+  // Returns whether the command of `node` has yet to run or to be followed to its end.
+  bool has_work(NodeId id, const NodeInfo& node) const {
+    return selected_nodes.contains(id) && !state.has_phase(node.name, NodePhase::kFinished);
+  }
 
   // `role` is "node" or "monitor". A failure to start is reported like that of the command.
   static RunningCommand start_command(const std::string& command_template, const std::string& role,
@@ -68,6 +79,8 @@ struct RollContext {
   const RollOptions& options;
   const RollStateFile& file;
   RollState state;
+  NodeSet selected_nodes;  // Empty if only monitors have a command.
+  TimePoint lease_time;    // The present leases began or were extended after it.
   std::string step_label;  // Precedes the progress lines, for example "Wave 3/12".
   std::vector<RollFailure> failures;
   std::optional<MaintenanceResponse> refusal;  // Why a lease was not granted within --timeout.

@@ -46,7 +46,11 @@ Result<std::optional<RollState>> load_roll_state(const std::filesystem::path& di
   try {
     const nlohmann::json json = nlohmann::json::parse(*text);
     const int version = json.at("format_version");
-    if (version == kFormatVersion) return json.get<RollState>();
+    if (version == kFormatVersion) {
+      RollState state = json.get<RollState>();
+      state.selected_nodes = json.value("selected_nodes", state.selected_nodes);
+      return state;
+    }
     return make_error(ErrorCode::kFailedPrecondition,
                       "{}: format_version={} is not the supported {}\n"
                       "Finish the roll with the release that started it, or delete the file.",
@@ -61,6 +65,29 @@ Result<std::optional<RollState>> load_roll_state(const std::filesystem::path& di
 Duration get_roll_state_age(const std::filesystem::path& directory) {
   return std::chrono::file_clock::now() -
          std::filesystem::last_write_time(directory / kStateFileName);
+}
+
+std::optional<std::filesystem::path> find_related_roll(const std::filesystem::path& parent,
+                                                       const std::string& command_digest,
+                                                       const std::set<std::string>& nodes,
+                                                       Duration max_age) {
+  std::error_code ignored_error;
+  for (const auto& entry : std::filesystem::directory_iterator(parent, ignored_error)) {
+    if (!entry.path().filename().native().starts_with("roll-") ||
+        access(entry.path().c_str(), R_OK | X_OK) != 0) {
+      continue;
+    }
+    const std::optional<RollState> state = load_roll_state(entry.path()).value_or(std::nullopt);
+    if (!state || state->command_digest != command_digest || state->selected_nodes.empty() ||
+        nodes.empty() || get_roll_state_age(entry.path()) > max_age) {
+      continue;
+    }
+    if (std::ranges::includes(state->selected_nodes, nodes) ||
+        std::ranges::includes(nodes, state->selected_nodes)) {
+      return entry.path();
+    }
+  }
+  return std::nullopt;
 }
 
 Result<RollStateFile> RollStateFile::open(const std::filesystem::path& directory) {
@@ -79,6 +106,7 @@ Result<RollStateFile> RollStateFile::open(const std::filesystem::path& directory
 
 Status RollStateFile::save_state(const RollState& state) const {
   nlohmann::json json = state;
+  json["selected_nodes"] = state.selected_nodes;  // The previous release does not write it.
   json["format_version"] = kFormatVersion;
   return replace_text_file(directory_ / kStateFileName, json.dump(2) + '\n', kPrivateFileMode);
 }

@@ -31,9 +31,15 @@ struct RollState {
   std::string command_digest;               // A command can contain a secret.
   std::map<std::string, RolledNode> nodes;  // By name.
   std::set<std::string> finished_monitors;
+  std::set<std::string> selected_nodes;  // Of all runs.
+  // Not saved: the nodes that this run has given up on or leaves out, with their machines' leases.
+  std::set<std::string> failed_nodes;
 
   bool has_phase(const std::string& node, NodePhase phase) const {
     return nodes.contains(node) && nodes.at(node).phase == phase;
+  }
+  bool is_in_progress(const std::string& node) const {
+    return nodes.contains(node) && !has_phase(node, NodePhase::kFinished);
   }
   std::string get_lease_tag() const { return fmt::format("roll {:08x}", roll_id); }
   bool owns_lease(const NodeInfo& node) const {
@@ -52,6 +58,13 @@ Result<std::optional<RollState>> load_roll_state(const std::filesystem::path& di
 
 // Returns the time since the last save. Requires: `directory` has a state.
 Duration get_roll_state_age(const std::filesystem::path& directory);
+
+// Returns the directory in `parent` of a roll, saved within `max_age`, that has `command_digest`
+// and whose selection contains `nodes` or is contained in them.
+std::optional<std::filesystem::path> find_related_roll(const std::filesystem::path& parent,
+                                                       const std::string& command_digest,
+                                                       const std::set<std::string>& nodes,
+                                                       Duration max_age);
 
 // Exclusive access to the state of one roll.
 class RollStateFile {

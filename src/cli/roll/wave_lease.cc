@@ -26,11 +26,13 @@ std::set<std::string> find_rebuilding_racks(const ClusterMap& map) {
 
 class WaveLease {
  public:
-  WaveLease(RollContext& context, const NodeSet& nodes)
+  WaveLease(RollContext& context, const NodeSet& wave, NodeSet nodes, int min_piece_count)
       : context_(context),
         operation_(context.operation),
         options_(context.options),
-        nodes_(nodes) {}
+        wave_(wave),
+        nodes_(std::move(nodes)),
+        min_piece_count_(min_piece_count) {}
 
   Result<bool> wait_for_grant() {
     operation_.begin_wait();
@@ -67,16 +69,30 @@ class WaveLease {
     response_.reset();
     NodeSet untouched_nodes = nodes_;
     const MapPointer map = operation_.get_client().get_connection().get_map();
-    std::erase_if(untouched_nodes,
-                  [&](NodeId id) { return context_.state.nodes.contains(map->get_node(id).name); });
+    for (const NodeId id : wave_) {
+      if (!context_.state.is_in_progress(map->get_node(id).name)) continue;
+      untouched_nodes.erase(id);
+      for (const NodeId other : find_affected_nodes(*map, {id})) untouched_nodes.erase(other);
+    }
     return context_.release_leases(untouched_nodes);
   }
 
  private:
+  NodeSet find_affected_nodes(const ClusterMap& map, const NodeSet& nodes) const {
+    return dodeca::find_affected_nodes(map, options_, context_.state, get_hosts(map, nodes));
+  }
+
   bool is_plan_valid(const ClusterMap& map) const {
-    return get_min_wave_count(map, nodes_, options_.min_piece_count) == 1 &&
-           std::ranges::none_of(nodes_,
-                                [&](NodeId id) { return is_skipped(options_, map.get_node(id)); });
+    const NodeSet affected_nodes = find_affected_nodes(map, wave_);
+    const auto is_needed = [&](NodeId id) {
+      const NodeInfo& node = map.get_node(id);
+      return affected_nodes.contains(id) ||
+             (context_.has_work(id, node) && !is_skipped(options_, node));
+    };
+    const bool is_one_machine = !options_.is_process_only() && get_hosts(map, wave_).size() == 1;
+    return (is_one_machine || get_min_wave_count(map, nodes_, options_.min_piece_count) == 1) &&
+           std::ranges::includes(wave_, affected_nodes) && std::ranges::all_of(nodes_, is_needed) &&
+           select_min_piece_count(map, options_, context_.state, wave_) == min_piece_count_;
   }
 
   // Returns why a node of the wave itself must not get the lease yet, or the empty string.
@@ -95,7 +111,7 @@ class WaveLease {
       }
       // In the other cases a lease would postpone a repair.
       if (node.is_up && progress.is_refilling) return node.name + " is refilling a new disk";
-      if (options_.names_node(node.name) || context_.state.nodes.contains(node.name)) continue;
+      if (options_.names_node(node.name) || context_.state.is_in_progress(node.name)) continue;
       if (rebuilding_racks.contains(node.rack)) return "a rebuild runs in rack " + node.rack;
       if (!node.is_up) {
         return fmt::format("{0} is down; start it, or skip it with: dodeca node declare-lost {0}",
@@ -139,7 +155,7 @@ class WaveLease {
         .should_wait = true,
         .timeout = timeout,
         .origin = operation_.get_client().get_origin(),
-        .min_piece_count = static_cast<std::uint32_t>(options_.min_piece_count)};
+        .min_piece_count = static_cast<std::uint32_t>(min_piece_count_)};
     response_ =
         co_await request_leases(operation_.get_client().get_connection(), std::move(request),
                                 operation_.get_time() + timeout + kReplyTimeout);
@@ -147,7 +163,7 @@ class WaveLease {
 
   Status print_blockers(const NodeSelector& selector) {
     const Result<MaintenanceResponse> check = operation_.call_leader(CheckMaintenanceRequest{
-        selector, options_.lease_duration, static_cast<std::uint32_t>(options_.min_piece_count)});
+        selector, options_.lease_duration, static_cast<std::uint32_t>(min_piece_count_)});
     DODECA_RETURN_IF_ERROR(check);
     print_cause(check->refusal ? format_blockers(*check->refusal)
                                : "it is safe, and needs its turn in the queue and the barrier");
@@ -161,7 +177,9 @@ class WaveLease {
   RollContext& context_;
   LongOperation& operation_;
   const RollOptions& options_;
-  const NodeSet& nodes_;
+  const NodeSet& wave_;
+  const NodeSet nodes_;  // Those that need a lease.
+  const int min_piece_count_;
   bool has_requested_ = false;
   bool owns_all_leases_ = false;
   std::optional<Result<MaintenanceResponse>> response_;
@@ -171,13 +189,85 @@ class WaveLease {
 }  // namespace
 
 bool is_skipped(const RollOptions& options, const NodeInfo& node) {
-  return node.membership == NodeMembership::kRemoved ||
-         (node.membership == NodeMembership::kOut && !options.names_node(node.name));
+  if (node.membership == NodeMembership::kRemoved) return true;
+  if (options.names_node(node.name)) return false;
+  return node.membership == NodeMembership::kOut ||
+         (options.hosts.contains(node.address.host) && !node.is_up && !node.lease);
 }
 
-Result<bool> acquire_wave_lease(RollContext& context, const NodeSet& nodes) {
+NodeSet find_affected_nodes(const ClusterMap& map, const RollOptions& options,
+                            const RollState& state, const HostSet& hosts) {
+  if (options.is_process_only()) return {};
+  NodeSet nodes = find_nodes_on_hosts(map, hosts);
+  std::erase_if(nodes, [&](NodeId id) {
+    return !map.get_node(id).is_up && !state.owns_lease(map.get_node(id));
+  });
+  return nodes;
+}
+
+Status check_machines(const ClusterMap& map, const RollOptions& options, const NodeSet& nodes) {
+  if (options.is_process_only()) return {};
+  const auto make_refusal = [](std::uint32_t host, const std::string& cause) {
+    return make_error(ErrorCode::kUnsafe,
+                      "a reboot of host={} is never safe: {}\n"
+                      "If the command leaves the machine running, pass --process-only.",
+                      format_host({host}), cause);
+  };
+  const HostSet hosts = get_hosts(map, nodes);
+  for (const PlacementGroup& group : map.groups) {
+    std::map<std::uint32_t, int> piece_counts;
+    for (const SlotAssignment& slot : group.slots) {
+      ++piece_counts[map.get_node(slot.owner).address.host];
+    }
+    for (const auto& [host, count] : piece_counts) {
+      if (kSlotCount - count >= options.min_piece_count || !hosts.contains(host)) continue;
+      return make_refusal(
+          host, fmt::format("it holds {} pieces of one group, and --min-pieces is {}", count,
+                            options.min_piece_count));
+    }
+  }
+  for (const std::uint32_t host : hosts) {
+    const MonitorDecision decision =
+        evaluate_monitor_majority(map.header.monitors, {}, {}, {.hosts = {host}});
+    if (decision.is_safe || decision.colocated_monitors.empty()) continue;
+    return make_refusal(
+        host, fmt::format("it runs {} of the {} monitors", decision.colocated_monitors.size(),
+                          decision.voter_count));
+  }
+  return {};
+}
+
+std::optional<int> select_min_piece_count(const ClusterMap& map, const RollOptions& options,
+                                          const RollState& state, const NodeSet& wave) {
+  const auto has_failed = [&](const auto& blocker) {
+    return state.failed_nodes.contains(map.get_node(blocker.first).name);
+  };
+  if (state.failed_nodes.empty()) return options.min_piece_count;
+  // The wave's own pending leases must not change the answer.
+  ClusterMap unleased_map = map;
+  for (const NodeId id : wave) unleased_map.get_node(id).lease.reset();
+  const auto is_blocked_by_failures = [&](int min_piece_count) {
+    const auto blockers =
+        evaluate_maintenance(unleased_map, wave, min_piece_count).group_count_by_blocking_node;
+    return !blockers.empty() && std::ranges::all_of(blockers, has_failed);
+  };
+  if (!is_blocked_by_failures(options.min_piece_count)) return options.min_piece_count;
+  if (options.may_use_spare_piece && !is_blocked_by_failures(kWriteQuorum)) return kWriteQuorum;
+  return std::nullopt;
+}
+
+Result<bool> acquire_wave_lease(RollContext& context, const NodeSet& wave, int min_piece_count) {
+  const MapPointer map = context.operation.get_client().get_connection().get_map();
+  const bool has_old_lease = std::ranges::any_of(
+      wave, [&](NodeId id) { return context.state.owns_lease(map->get_node(id)); });
+  context.lease_time =
+      context.operation.get_time() - (has_old_lease ? context.options.lease_duration : 0s);
+  NodeSet nodes = wave;
+  std::erase_if(nodes, [&](NodeId id) {
+    return context.state.has_phase(map->get_node(id).name, NodePhase::kExecuted);
+  });
   if (nodes.empty()) return true;
-  WaveLease lease(context, nodes);
+  WaveLease lease(context, wave, std::move(nodes), min_piece_count);
   Result<bool> is_granted = lease.wait_for_grant();
   if (is_granted.value_or(false)) return true;
   // Without a monitor majority a release fails too, and the lease is left to expire.

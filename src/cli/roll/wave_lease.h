@@ -4,12 +4,28 @@
 
 namespace dodeca {
 
-// Returns whether a roll leaves `node` alone: it is removed, or it is out and was not named.
+// Returns whether a roll leaves `node` alone: it is removed, or it was not named and is out, or is
+// down on a selected machine.
 bool is_skipped(const RollOptions& options, const NodeInfo& node);
 
-// Waits in the monitors' queue until every one of `nodes` has a granted lease of this roll. Returns
-// false if the wave has to be planned again, because a node is skipped now or the placement has
-// changed. Unless it returns true, it leaves no lease on a node whose command has not begun.
-Result<bool> acquire_wave_lease(RollContext& context, const NodeSet& nodes);
+// Returns the nodes that a command for one of `hosts` can stop, none if the roll is process-only.
+// Those that are down without a lease of this roll are omitted: a lease would delay their rebuild.
+NodeSet find_affected_nodes(const ClusterMap& map, const RollOptions& options,
+                            const RollState& state, const HostSet& hosts);
+
+// Returns kUnsafe if a machine of `nodes` could not be stopped even in a healthy cluster.
+Status check_machines(const ClusterMap& map, const RollOptions& options, const NodeSet& nodes);
+
+// Returns the pieces that the lease of `wave` must leave. That is options.min_piece_count, unless
+// only the nodes that have failed in this roll block it. Then it is one fewer if that is permitted
+// and suffices, and nothing otherwise.
+std::optional<int> select_min_piece_count(const ClusterMap& map, const RollOptions& options,
+                                          const RollState& state, const NodeSet& wave);
+
+// Waits in the monitors' queue until every node of `wave` whose command has not succeeded has a
+// granted lease of this roll, and sets the context's lease_time. Returns false if the wave has to
+// be planned again, because its nodes, its blockers or the placement have changed. Unless it
+// returns true, it leaves no lease on a machine whose command has not begun.
+Result<bool> acquire_wave_lease(RollContext& context, const NodeSet& wave, int min_piece_count);
 
 }  // namespace dodeca

@@ -12,22 +12,27 @@ using HeartbeatId = std::pair<BootId, std::optional<std::uint64_t>>;
 
 struct WaveNode {
   Step step = Step::kCommand;
-  RunningCommand command;
+  bool has_work = false;  // Otherwise it only shares the machine of a command.
+  // The nodes of a machine share a command that does not contain {node}.
+  std::shared_ptr<RunningCommand> command = std::make_shared<RunningCommand>();
+  // Set if the command has failed. It may have begun a reboot, as when that ends its ssh session.
+  std::optional<TimePoint> settle_deadline;
   NodeProgress progress;
   // The last one at the end of the command. For some seconds the map shows a killed node as up, so
   // only a later heartbeat proves that the node is running.
   std::optional<HeartbeatId> old_heartbeat;
   RateMeter refill_rate;
+  bool is_finished = false;
 };
 
 class WaveRunner {
  public:
-  WaveRunner(RollContext& context, const NodeSet& nodes, TimePoint lease_time)
+  WaveRunner(RollContext& context, const NodeSet& nodes, bool runs_commands)
       : context_(context),
         operation_(context.operation),
         options_(context.options),
         ids_(nodes),
-        lease_time_(lease_time) {}
+        runs_commands_(runs_commands) {}
 
   Status run_steps(WaveTimes& times) {
     DODECA_RETURN_IF_ERROR(start_commands());
@@ -40,9 +45,8 @@ class WaveRunner {
     times.commands += return_duration;
     DODECA_RETURN_IF_ERROR(return_status);
     DODECA_RETURN_IF_ERROR(wait_for_step(Step::kCatchUp, times.catch_up));
-    DODECA_RETURN_IF_ERROR(context_.release_leases(select_nodes(Step::kRefill, Step::kDone)));
+    DODECA_RETURN_IF_ERROR(release_leases());
     DODECA_RETURN_IF_ERROR(finish_nodes());
-    if (!context_.failures.empty()) return {};
     DODECA_RETURN_IF_ERROR(wait_for_step(Step::kRefill, times.refill));
     return finish_nodes();
   }
@@ -56,6 +60,11 @@ class WaveRunner {
     return ids;
   }
 
+  bool shares_machine(const WaveNode& left, const WaveNode& right) const {
+    return &left != &right && !options_.is_process_only() &&
+           left.progress.info.address.host == right.progress.info.address.host;
+  }
+
   Status update_progress() {
     auto progress_by_node = context_.fetch_progress(ids_);
     DODECA_RETURN_IF_ERROR(progress_by_node);
@@ -64,32 +73,41 @@ class WaveRunner {
   }
 
   Status start_commands() {
-    DODECA_RETURN_IF_ERROR(update_progress());
-    DODECA_RETURN_IF_ERROR(extend_leases());
+    DODECA_RETURN_IF_ERROR(context_.extend_leases(ids_));
     DODECA_RETURN_IF_ERROR(update_progress());
     for (auto& [id, node] : nodes_) {
       const NodeInfo& info = node.progress.info;
-      if (context_.state.has_phase(info.name, NodePhase::kExecuted)) {
+      node.has_work = runs_commands_ && context_.has_work(id, info) &&
+                      !context_.state.failed_nodes.contains(info.name);
+      if (!runs_commands_ || context_.state.has_phase(info.name, NodePhase::kExecuted)) {
         node.step = Step::kReturn;
       } else if (!context_.state.owns_lease(info)) {
         return make_error(ErrorCode::kFailedPrecondition,
                           "the lease of node={} has ended before its command began", info.name);
+      } else if (!node.has_work) {
+        node.step = Step::kReturn;
       } else {
         context_.state.nodes[info.name] = {NodePhase::kStarted, info.start_epoch, info.disk_id};
       }
     }
     DODECA_RETURN_IF_ERROR(context_.save_state());
     deadline_ = operation_.get_time() + options_.node_timeout;
+    const bool is_per_node = options_.node_command.find("{node}") != std::string::npos;
+    std::map<std::pair<std::uint32_t, std::string>, std::shared_ptr<RunningCommand>> commands;
     for (const NodeId id : select_nodes(Step::kCommand, Step::kCommand)) {
       const NodeInfo& info = nodes_[id].progress.info;
       if (options_.node_command.empty()) {
         operation_.print_line(
             "{} may be stopped now. Replace its disk, run `dodeca node format`, and start it.",
             info.name);
-      } else {
-        nodes_[id].command = RollContext::start_command(options_.node_command, "node", info.name,
-                                                        info.rack, info.address);
+        continue;
       }
+      auto& command = commands[{info.address.host, is_per_node ? info.name : info.rack}];
+      if (!command) {
+        command = std::make_shared<RunningCommand>(RollContext::start_command(
+            options_.node_command, "node", info.name, info.rack, info.address));
+      }
+      nodes_[id].command = command;
     }
     return {};
   }
@@ -106,7 +124,7 @@ class WaveRunner {
       DODECA_RETURN_IF_ERROR(update_progress());
       for (auto& [id, node] : nodes_) advance_node(node);
       DODECA_RETURN_IF_ERROR(release_refilling_nodes());
-      DODECA_RETURN_IF_ERROR(extend_leases());
+      DODECA_RETURN_IF_ERROR(context_.extend_leases(ids_));
       duration = operation_.get_wait_duration();
       const std::string missing = describe_missing(step);
       if (missing.empty()) break;
@@ -129,12 +147,17 @@ class WaveRunner {
   Status poll_commands() {
     bool has_success = false;
     for (auto& [id, node] : nodes_) {
-      if (node.step != Step::kCommand || !context_.poll_command(node.command, deadline_)) continue;
-      if (!node.command.failure.message.empty()) {
-        fail_node(node, node.command.failure.message);
+      if (node.step != Step::kCommand || !context_.poll_command(*node.command, deadline_)) continue;
+      node.step = Step::kReturn;
+      if (const std::string& message = node.command->failure.message; !message.empty()) {
+        record_failure(node, message);
+        node.settle_deadline = operation_.get_time() + options_.settle_time;
+        // A command that was ended at the deadline may go on remotely.
+        if (options_.expected_change == ExpectedChange::kNewDisk ||
+            operation_.get_time() >= deadline_)
+          node.step = Step::kFailed;
         continue;
       }
-      node.step = Step::kReturn;
       // Without a command, a resumed swap takes the lease again before it permits the stop.
       if (options_.node_command.empty()) continue;
       context_.state.nodes[node.progress.info.name].phase = NodePhase::kExecuted;
@@ -144,35 +167,64 @@ class WaveRunner {
   }
 
   // The command runs again when the roll is resumed.
-  void fail_node(WaveNode& node, std::string message) {
+  void record_failure(WaveNode& node, std::string message) {
     const std::string& name = node.progress.info.name;
+    if (node.has_work) context_.state.nodes[name].phase = NodePhase::kStarted;
+    context_.state.failed_nodes.insert(name);
+    context_.add_failure({name, std::move(message), node.command->failure.output});
+  }
+
+  void fail_node(WaveNode& node, std::string message) {
     node.step = Step::kFailed;
-    context_.state.nodes[name].phase = NodePhase::kStarted;
-    context_.add_failure({name, std::move(message), node.command.failure.output});
+    if (!node.settle_deadline) record_failure(node, std::move(message));
+  }
+
+  // Returns what must happen to the node before the effect of its command is over, or the empty
+  // string.
+  std::string_view find_missing_change(const WaveNode& node) const {
+    if (!node.has_work || node.step == Step::kFailed) return "";
+    if (node.step == Step::kCommand) return "finish its command";
+    if (node.settle_deadline) {
+      return operation_.get_time() < *node.settle_deadline ? "keep running for --settle-time" : "";
+    }
+    const NodeInfo& info = node.progress.info;
+    if (options_.expected_change == ExpectedChange::kNewDisk &&
+        info.disk_id == context_.state.nodes.at(info.name).disk_id) {
+      return "start with a new disk";
+    }
+    return is_restart_missing(node) ? "restart" : "";
+  }
+
+  bool is_restart_missing(const WaveNode& node) const {
+    const NodeInfo& info = node.progress.info;
+    return options_.expected_change == ExpectedChange::kRestart && node.has_work &&
+           context_.state.has_phase(info.name, NodePhase::kExecuted) &&
+           info.start_epoch == context_.state.nodes.at(info.name).start_epoch;
+  }
+
+  bool awaits_machine(const WaveNode& node) const {
+    return std::ranges::any_of(nodes_, [&](const auto& entry) {
+      return shares_machine(node, entry.second) && !find_missing_change(entry.second).empty();
+    });
   }
 
   // Returns what the node has yet to do before its catch-up counts, or the empty string.
   std::string_view find_missing_return(const WaveNode& node) const {
-    const NodeInfo& info = node.progress.info;
-    const RolledNode& before = context_.state.nodes.at(info.name);
-    if (options_.expected_change == ExpectedChange::kNewDisk && info.disk_id == before.disk_id) {
-      return "start with a new disk";
-    }
-    if (options_.expected_change == ExpectedChange::kRestart &&
-        info.start_epoch == before.start_epoch) {
-      return "restart";
-    }
-    const HeartbeatId heartbeat{info.boot_id, node.progress.heartbeat_sequence_number};
+    if (const std::string_view change = find_missing_change(node); !change.empty()) return change;
+    if (awaits_machine(node)) return "outlast the work on its machine";
+    const HeartbeatId heartbeat{node.progress.info.boot_id,
+                                node.progress.heartbeat_sequence_number};
     return node.progress.is_serving && heartbeat != node.old_heartbeat ? "" : "come up";
   }
 
   void advance_node(WaveNode& node) {
-    if (node.step == Step::kCommand || node.step == Step::kFailed) return;
+    if (node.step == Step::kCommand || node.step == Step::kFailed || node.is_finished) return;
     const NodeProgress& progress = node.progress;
     const NodeInfo& info = progress.info;
-    if (context_.state.has_phase(info.name, NodePhase::kFinished)) return;
-    if (!node.old_heartbeat)
+    const bool is_settling = node.settle_deadline && !find_missing_change(node).empty();
+    if (!node.old_heartbeat || is_settling || awaits_machine(node)) {
       node.old_heartbeat = {info.boot_id, progress.heartbeat_sequence_number};
+    }
     const std::string_view missing_return = find_missing_return(node);
     const bool is_overdue = operation_.get_time() >= deadline_;
     if (node.step == Step::kRefill) {
@@ -184,7 +236,10 @@ class WaveRunner {
       }
     } else if (!missing_return.empty()) {
       node.step = Step::kReturn;
-      if (!is_overdue) return;
+      const bool has_stopped = node.settle_deadline && !is_settling && !progress.is_serving;
+      // A node that only waits for its machine has not failed itself.
+      const bool is_blameless = progress.is_serving && find_missing_change(node).empty();
+      if (!has_stopped && (!is_overdue || is_blameless)) return;
       fail_node(node, fmt::format("the node did not {} within --node-timeout {}", missing_return,
                                   format_duration(options_.node_timeout)));
     } else if (has_caught_up(info)) {
@@ -202,26 +257,25 @@ class WaveRunner {
     return ids.empty() ? Status{} : context_.release_leases(ids);
   }
 
-  Status extend_leases() {
-    if (operation_.get_time() < lease_time_ + options_.lease_duration / 3) return {};
-    ExtendMaintenanceRequest request{.duration = options_.lease_duration};
-    for (const auto& [id, node] : nodes_) {
-      if (node.step != Step::kRefill && context_.state.owns_lease(node.progress.info)) {
-        request.selector.nodes.push_back(node.progress.info.name);
+  // The command of a failed node may yet reboot its machine.
+  Status release_leases() {
+    NodeSet ids = select_nodes(Step::kRefill, Step::kDone);
+    for (const NodeId failed_id : select_nodes(Step::kFailed, Step::kFailed)) {
+      for (const auto& [id, node] : nodes_) {
+        if (!shares_machine(node, nodes_[failed_id])) continue;
+        ids.erase(id);
+        context_.state.failed_nodes.insert(node.progress.info.name);
       }
     }
-    if (request.selector.nodes.empty()) return {};
-    const Result<LeaseListResponse> response = operation_.call_leader(request);
-    // A lease has just ended. The next poll extends the others.
-    if (has_error_code(response, ErrorCode::kFailedPrecondition)) return {};
-    DODECA_RETURN_IF_ERROR(response);
-    lease_time_ = operation_.get_time();
-    return {};
+    return context_.release_leases(ids);
   }
 
   Status finish_nodes() {
     for (const NodeId id : select_nodes(Step::kDone, Step::kDone)) {
-      context_.state.nodes[nodes_[id].progress.info.name].phase = NodePhase::kFinished;
+      WaveNode& node = nodes_[id];
+      node.is_finished = true;
+      if (!node.has_work || node.settle_deadline) continue;
+      context_.state.nodes[node.progress.info.name].phase = NodePhase::kFinished;
     }
     return context_.save_state();
   }
@@ -243,28 +297,31 @@ class WaveRunner {
 
   // Returns the empty string if every node is past `step`.
   std::string describe_missing(Step step) const {
+    bool lacks_restart = false;
     std::vector<std::string> descriptions;
     for (const NodeId id : select_nodes(Step::kCommand, step)) {
       const WaveNode& node = nodes_.at(id);
       descriptions.push_back(fmt::format("{} ({})", node.progress.info.name, describe_node(node)));
+      lacks_restart |= is_restart_missing(node) && node.progress.is_serving;
     }
-    return descriptions.empty() ? "" : "waiting for " + format_names(descriptions, 2);
+    if (descriptions.empty()) return "";
+    return fmt::format("waiting for {}{}", format_names(descriptions, 2),
+                       lacks_restart ? "; a command that restarts nothing needs --no-restart" : "");
   }
 
   RollContext& context_;
   LongOperation& operation_;
   const RollOptions& options_;
   const NodeSet& ids_;
+  const bool runs_commands_;
   std::map<NodeId, WaveNode> nodes_;
   TimePoint deadline_;
-  TimePoint lease_time_;
 };
 
 }  // namespace
 
-Status run_wave(RollContext& context, const NodeSet& nodes, TimePoint lease_time,
-                WaveTimes& times) {
-  return WaveRunner(context, nodes, lease_time).run_steps(times);
+Status run_wave(RollContext& context, const NodeSet& nodes, bool runs_commands, WaveTimes& times) {
+  return WaveRunner(context, nodes, runs_commands).run_steps(times);
 }
 
 }  // namespace dodeca

@@ -11,10 +11,11 @@ struct WaveTimes {
   Duration refill{};
 };
 
-// Runs the commands of `nodes` in parallel, keeps their leases extended, releases them when all
-// have caught up, and waits for the refill of new disks. A node that fails is added to the
-// context's failures and keeps its lease. Requires: each node whose command has not succeeded yet
-// has a granted lease of this roll, which began or was extended after `lease_time`.
-Status run_wave(RollContext& context, const NodeSet& nodes, TimePoint lease_time, WaveTimes& times);
+// Runs the commands of those `nodes` that have work in parallel; the others only share their
+// machines. Keeps the leases extended, releases them when all have caught up, and waits for the
+// refill of new disks. A node that fails is added to the context's failures. Its machine keeps its
+// leases, unless only the command failed and the node has kept running for options.settle_time.
+// Requires: acquire_wave_lease has succeeded for `nodes`.
+Status run_wave(RollContext& context, const NodeSet& nodes, bool runs_commands, WaveTimes& times);
 
 }  // namespace dodeca

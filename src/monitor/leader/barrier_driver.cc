@@ -4,6 +4,7 @@
 
 #include "map/availability.h"
 #include "map/id_ranges.h"
+#include "map/machines.h"
 #include "monitor/state/command_handlers.h"
 
 namespace dodeca {
@@ -14,7 +15,15 @@ using command::BarrierOutcome;
 // The barrier itself can uncover a short backlog, which is no reason to start it again.
 constexpr Duration kBacklogTimeout = 1s;
 
+// Evaluates the pending leases as a new request, to which alone `min_piece_count` applies.
+AdmissionOutcome evaluate_pending_leases(ClusterMap map, int min_piece_count) {
+  const NodeSet nodes = get_pending_nodes(map);
+  for (const NodeId id : nodes) map.get_node(id).lease.reset();
+  return evaluate_maintenance(map, nodes, min_piece_count).outcome;
+}
+
 std::optional<BarrierOutcome> decide_after_failure(const LeaderContext& context,
+                                                   int min_piece_count,
                                                    const NodeSet& failed_owners) {
   const ClusterMap& map = context.map;
   const bool has_lost_owner = std::ranges::any_of(failed_owners, [&](NodeId id) {
@@ -23,8 +32,8 @@ std::optional<BarrierOutcome> decide_after_failure(const LeaderContext& context,
   if (!has_lost_owner && context.get_time() < context.timers.get_barrier_time() + kBacklogTimeout) {
     return std::nullopt;
   }
-  const AdmissionOutcome outcome = evaluate_maintenance(map, get_pending_nodes(map)).outcome;
-  if (outcome == AdmissionOutcome::kSafe) return BarrierOutcome::kRetry;
+  if (evaluate_pending_leases(map, min_piece_count) == AdmissionOutcome::kSafe)
+    return BarrierOutcome::kRetry;
   // Only barrier owners count toward writes, so a barrier that has lost one must not be kept.
   if (has_lost_owner) return BarrierOutcome::kWithdraw;
   return std::nullopt;
@@ -32,24 +41,26 @@ std::optional<BarrierOutcome> decide_after_failure(const LeaderContext& context,
 
 std::optional<BarrierOutcome> decide_outcome(const LeaderContext& context,
                                              const FailureDetector& detector,
-                                             const std::function<bool()>& confirm_caller) {
+                                             const GrantConditions& conditions) {
   const ClusterMap& map = context.map;
   const NodeSet pending_nodes = get_pending_nodes(map);
   const NodeSet failed_owners = find_failed_barrier_owners(map);
-  std::set<std::string> racks;
-  for (const NodeId id : pending_nodes) {
-    if (map.get_node(id).lease->covers_rack) racks.insert(map.get_node(id).rack);
-  }
   if (failed_owners.empty() && find_incomplete_barrier_owners(map, detector).empty() &&
-      evaluate_rack_maintenance(map, context.get_down_monitors(), racks).is_safe &&
-      confirm_caller()) {
-    return BarrierOutcome::kGrant;
+      keeps_monitor_majority(map, context.get_down_monitors(conditions.min_reply_round),
+                             get_leased_scope(map, pending_nodes)) &&
+      conditions.confirm_caller()) {
+    // A barrier owner may have run out of space since the request.
+    return evaluate_pending_leases(map, conditions.min_piece_count) == AdmissionOutcome::kUnsafe
+               ? BarrierOutcome::kWithdraw
+               : BarrierOutcome::kGrant;
   }
   const TimePoint request_time = context.timers.get_lease_time(*pending_nodes.begin());
   if (context.get_time() >= request_time + context.get_settings().barrier_timeout) {
     return BarrierOutcome::kWithdraw;
   }
-  return failed_owners.empty() ? std::nullopt : decide_after_failure(context, failed_owners);
+  return failed_owners.empty()
+             ? std::nullopt
+             : decide_after_failure(context, conditions.min_piece_count, failed_owners);
 }
 
 }  // namespace
@@ -74,9 +85,9 @@ NodeSet find_incomplete_barrier_owners(const ClusterMap& map, const FailureDetec
 
 std::optional<command::FinishBarrier> decide_barrier(const LeaderContext& context,
                                                      const FailureDetector& detector,
-                                                     const std::function<bool()>& confirm_caller) {
+                                                     const GrantConditions& conditions) {
   if (!context.map.barrier) return std::nullopt;
-  const std::optional<BarrierOutcome> outcome = decide_outcome(context, detector, confirm_caller);
+  const std::optional<BarrierOutcome> outcome = decide_outcome(context, detector, conditions);
   if (!outcome) return std::nullopt;
   return command::FinishBarrier{context.map.barrier->epoch, *outcome};
 }

@@ -13,6 +13,9 @@ constexpr Duration kRecentHeartbeatAge = 2 * kHeartbeatInterval + 250ms;
 // A disk at its limit alternates between full and not full. Each change would cost an epoch, and
 // could admit a lease.
 constexpr Duration kFullDiskHoldTime = 10s;
+// A connection that a partition has broken is replaced within the timeouts of a ping and of a
+// connect, and the next check of the peers follows within a second.
+constexpr Duration kReconnectionTimeout = 10s;
 
 }  // namespace
 
@@ -30,7 +33,12 @@ bool FailureDetector::record_heartbeat(HeartbeatRequest heartbeat) {
       previous->completed_barrier_epoch != heartbeat.completed_barrier_epoch ||
       previous->copied_shards != heartbeat.copied_shards ||
       previous->verified_shards != heartbeat.verified_shards;
-  Observation& observation = observations_[id];
+  const auto [entry, is_first] = observations_.try_emplace(id);
+  Observation& observation = entry->second;
+  const bool has_resumed = is_first ? heartbeat.sequence_number > 1 && !is_new_leader()
+                                    : context_.get_time() - observation.time >=
+                                          context_.get_settings().heartbeat_timeout;
+  if (has_resumed) observation.reconnection_deadline = context_.get_time() + kReconnectionTimeout;
   observation.heartbeat = std::move(heartbeat);
   observation.time = context_.get_time();
   if (observation.heartbeat.is_disk_full) {
@@ -61,14 +69,21 @@ const HeartbeatRequest* FailureDetector::find_recent_heartbeat(NodeId node) cons
   return is_recent ? &observation->heartbeat : nullptr;
 }
 
-NodeSet FailureDetector::find_unresponsive_nodes(TimePoint time) const {
+NodeSet FailureDetector::find_unconfirmed_nodes(TimePoint min_probe_time,
+                                                TimePoint min_heartbeat_time) const {
+  const auto is_confirmed = [&](const NodeInfo& node, const Observation& observation) {
+    const HeartbeatRequest& heartbeat = observation.heartbeat;
+    // A node of the previous release has no write probe. The map must know of a full disk.
+    return heartbeat.is_serving && observation.time >= min_heartbeat_time &&
+           heartbeat.write_probe_age.value_or(0s) <= observation.time - min_probe_time &&
+           (node.is_disk_full || !heartbeat.is_disk_full);
+  };
   NodeSet nodes;
   for (const NodeId id : get_node_ids(context_.map)) {
+    const NodeInfo& node = context_.map.get_node(id);
     const Observation* observation = find_observation(id);
-    if (context_.map.get_node(id).is_up && (observation == nullptr || observation->time < time ||
-                                            !observation->heartbeat.is_serving)) {
+    if (node.is_up && (observation == nullptr || !is_confirmed(node, *observation)))
       nodes.insert(id);
-    }
   }
   return nodes;
 }
@@ -112,7 +127,8 @@ void FailureDetector::update_isolation() {
   for (const auto& [node, observation] : observations_) {
     if (context_.get_time() - observation.time <= kRecentHeartbeatAge &&
         observation.heartbeat.is_serving && find_observation(node) != nullptr) {
-      reports.emplace(node, &observation.heartbeat.unreachable_nodes);
+      reports[node] = {&observation.heartbeat.unreachable_nodes,
+                       context_.get_time() < observation.reconnection_deadline};
     }
   }
   isolation_.update_isolation(context_.map, reports, context_.get_time(), is_new_leader());

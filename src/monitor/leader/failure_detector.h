@@ -27,8 +27,9 @@ class FailureDetector {
   const HeartbeatRequest* find_heartbeat(NodeId node) const;
   // The same, if the node is up and serving and has missed at most one heartbeat.
   const HeartbeatRequest* find_recent_heartbeat(NodeId node) const;
-  // Returns the nodes that the map shows as up, but that have not reported as serving since `time`.
-  NodeSet find_unresponsive_nodes(TimePoint time) const;
+  // Returns the nodes that the map shows as up, but that have not reported as serving since
+  // `min_heartbeat_time`, or not the result of a write probe that ended after `min_probe_time`.
+  NodeSet find_unconfirmed_nodes(TimePoint min_probe_time, TimePoint min_heartbeat_time) const;
   // Returns the usage of the last heartbeat, or else the committed one.
   NodeUsage get_usage(NodeId node) const;
   // Returns the average piece bytes of the slots of the nodes that satisfy `is_included`.
@@ -52,6 +53,8 @@ class FailureDetector {
     HeartbeatRequest heartbeat;
     TimePoint time;
     TimePoint full_disk_deadline = TimePoint::min();  // The disk counts as full until then.
+    // Its heartbeats have resumed, and its connections to peers may be broken until then.
+    TimePoint reconnection_deadline = TimePoint::min();
   };
 
   const Observation* find_observation(NodeId node) const;

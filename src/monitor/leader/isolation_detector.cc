@@ -27,10 +27,14 @@ bool IsolationDetector::is_isolated(NodeId node) const {
 void IsolationDetector::update_isolation(const ClusterMap& map, const Reports& reports,
                                          TimePoint now, bool is_new_leader) {
   std::map<NodeId, NodeSet> reporters_by_node;
-  for (const auto& [reporter, nodes] : reports) {
+  for (const auto& [reporter, report] : reports) {
     if (is_isolated(reporter)) continue;
-    for (const NodeId node : *nodes) {
-      if (reports.contains(node)) reporters_by_node[node].insert(reporter);
+    for (const NodeId node : *report.unreachable_nodes) {
+      const auto subject = reports.find(node);
+      if (subject == reports.end()) continue;
+      if (is_isolated(node) || !(report.is_reconnecting || subject->second.is_reconnecting)) {
+        reporters_by_node[node].insert(reporter);
+      }
     }
   }
   // An isolated node reports all of its peers. Taking the most reported node first, and discarding

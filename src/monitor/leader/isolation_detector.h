@@ -10,9 +10,14 @@ namespace dodeca {
 // them.
 class IsolationDetector {
  public:
-  // The peers that each node with a recent heartbeat cannot reach. Nodes that report none are
-  // included.
-  using Reports = std::map<NodeId, const std::vector<NodeId>*>;
+  struct Report {
+    const std::vector<NodeId>* unreachable_nodes = nullptr;
+    // The node has just returned from a partition. What it reports, and what is reported of it,
+    // may describe connections that the partition broke, so it starts no suspicion.
+    bool is_reconnecting = false;
+  };
+  // Of each node with a recent heartbeat, also if it reaches all of its peers.
+  using Reports = std::map<NodeId, Report>;
 
   static constexpr std::size_t kMinReportingRackCount = 2;
   // Reports outlive a restart or a pause of their subject by less than this.

@@ -99,7 +99,9 @@ Task<Result<HeartbeatResponse>> Leader::handle_heartbeat(HeartbeatRequest reques
       context_.map.epoch,
       move_scheduler_.get_move_rate(process.node, rebuild_scheduler_.is_rebuild_running()),
       rebuild_scheduler_.get_rebuild_rate(process.node),
-      collection_scheduler_.get_attempts(process.node), detector_.get_suspects()};
+      collection_scheduler_.get_attempts(process.node),
+      detector_.get_suspects(),
+      lease_queue_.needs_write_probes()};
 }
 
 Task<Result<EmptyResponse>> Leader::handle_traffic_report(ReportTrafficRequest request) {

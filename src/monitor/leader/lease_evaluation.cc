@@ -8,6 +8,27 @@
 #include "monitor/status/node_status.h"
 
 namespace dodeca {
+namespace {
+
+// Returns selected nodes that could get a lease by name now, whole machines unless process-only.
+NodeSet find_safe_nodes(const ClusterMap& map, const LeaseSelection& selection,
+                        const LeaseEvaluation& evaluation) {
+  NodeSet nodes = find_largest_safe_subset(map, selection.nodes, selection.min_piece_count);
+  if (selection.is_process_only) return nodes;
+  HostSet unsafe_hosts;
+  for (const NodeId id : add_colocated_nodes(map, nodes)) {
+    const NodeInfo& node = map.get_node(id);
+    if (!nodes.contains(id) && !node.lease) unsafe_hosts.insert(node.address.host);
+  }
+  for (const MonitorInfo& monitor : map.header.monitors) {
+    if (!evaluation.monitors.is_safe) unsafe_hosts.insert(monitor.address.host);
+  }
+  std::erase_if(nodes,
+                [&](NodeId id) { return unsafe_hosts.contains(map.get_node(id).address.host); });
+  return nodes;
+}
+
+}  // namespace
 
 Result<LeaseSelection> resolve_lease_selection(const ClusterMap& map, const NodeSelector& selector,
                                                std::uint32_t min_piece_count) {
@@ -20,8 +41,11 @@ Result<LeaseSelection> resolve_lease_selection(const ClusterMap& map, const Node
   if (nodes->empty()) {
     return make_error(ErrorCode::kInvalidArgument, "the selector names no node and no rack");
   }
+  MaintenanceScope scope{{selector.racks.begin(), selector.racks.end()},
+                         selector.is_process_only ? HostSet() : get_hosts(map, *nodes)};
   return LeaseSelection{.nodes = std::move(*nodes),
-                        .racks = {selector.racks.begin(), selector.racks.end()},
+                        .scope = std::move(scope),
+                        .is_process_only = selector.is_process_only,
                         .min_piece_count = static_cast<int>(min_piece_count)};
 }
 
@@ -30,13 +54,31 @@ LeaseEvaluation evaluate_leases(const LeaderContext& context, const LeaseSelecti
   LeaseEvaluation evaluation{.new_nodes = select_unleased_nodes(map, selection.nodes)};
   evaluation.is_pending = std::ranges::any_of(
       get_pending_nodes(map), [&](NodeId node) { return selection.nodes.contains(node); });
+  const MaintenanceScope leased_scope = get_leased_scope(map, selection.nodes);
   evaluation.is_granted = evaluation.new_nodes.empty() && !evaluation.is_pending &&
-                          std::ranges::includes(get_leased_racks(map), selection.racks);
+                          std::ranges::includes(leased_scope.racks, selection.scope.racks) &&
+                          std::ranges::includes(leased_scope.hosts, selection.scope.hosts);
   if (evaluation.is_granted) return evaluation;
   evaluation.pieces = evaluate_maintenance(map, evaluation.new_nodes, selection.min_piece_count);
   evaluation.monitors =
-      evaluate_rack_maintenance(map, context.get_down_monitors(), selection.racks);
+      evaluate_monitor_maintenance(map, context.get_down_monitors(), selection.scope);
   return evaluation;
+}
+
+MaintenanceResponse check_leases(const LeaderContext& context, const FailureDetector& detector,
+                                 const LeaseSelection& selection) {
+  const LeaseEvaluation evaluation = evaluate_leases(context, selection);
+  if (evaluation.pieces.outcome > AdmissionOutcome::kAwaitsSwitches ||
+      !evaluation.monitors.is_safe) {
+    return make_lease_refusal(context, detector, selection, evaluation, {});
+  }
+  MaintenanceResponse response = make_lease_response(context, selection);
+  response.was_already_granted = evaluation.is_granted;
+  if (evaluation.pieces.outcome == AdmissionOutcome::kAwaitsSwitches) {
+    response.min_available_pieces = evaluation.pieces.required_count;
+    response.warnings.emplace_back("A request would wait for running switches of the rebalance.");
+  }
+  return response;
 }
 
 MaintenanceResponse make_lease_response(const LeaderContext& context,
@@ -79,8 +121,7 @@ MaintenanceResponse make_lease_refusal(const LeaderContext& context,
   if (refusal.code.empty()) {
     refusal = std::move(default_refusal);
   } else {
-    const NodeSet safe_nodes =
-        find_largest_safe_subset(context.map, selection.nodes, selection.min_piece_count);
+    const NodeSet safe_nodes = find_safe_nodes(context.map, selection, evaluation);
     NodeSet unsafe_nodes = selection.nodes;
     for (const NodeId node : safe_nodes) unsafe_nodes.erase(node);
     refusal.safe_nodes = get_node_names(context.map, safe_nodes);

@@ -2,13 +2,15 @@
 
 // Whether a lease is safe now, and the answer to the operator. Nothing here changes the state.
 
+#include "map/machines.h"
 #include "monitor/leader/failure_detector.h"
 
 namespace dodeca {
 
 struct LeaseSelection {
   NodeSet nodes;
-  std::set<std::string> racks;
+  MaintenanceScope scope;  // Has no hosts if the selection is process-only.
+  bool is_process_only = false;
   int min_piece_count = kWriteQuorum;
 };
 
@@ -23,6 +25,9 @@ struct LeaseEvaluation {
 Result<LeaseSelection> resolve_lease_selection(const ClusterMap& map, const NodeSelector& selector,
                                                std::uint32_t min_piece_count = kWriteQuorum);
 LeaseEvaluation evaluate_leases(const LeaderContext& context, const LeaseSelection& selection);
+// The answer of `maintenance check`, which the dashboard shows too.
+MaintenanceResponse check_leases(const LeaderContext& context, const FailureDetector& detector,
+                                 const LeaseSelection& selection);
 
 MaintenanceResponse make_lease_response(const LeaderContext& context,
                                         const LeaseSelection& selection);

@@ -12,6 +12,8 @@
 namespace dodeca {
 namespace {
 
+using Phase = LeaseRequestState::Phase;
+
 constexpr std::size_t kMaxQueueSize = 256;
 constexpr std::size_t kMaxReasonSize = 255;
 constexpr Duration kMaxRequestTimeout = 24h;
@@ -26,23 +28,28 @@ constexpr Duration kMonitorDiscoveryTimeout = 1s;
 constexpr Duration kRecheckInterval = 50ms;
 // A request can wait long for its turn, so a heartbeat after its arrival is not evidence enough.
 constexpr Duration kMaxHeartbeatAge = kHeartbeatInterval + 250ms;
-constexpr Duration kRenewalTimeout = 5s;
 // Bounds the cost of one evaluation. Each request advances into this prefix of the queue.
 constexpr int kMaxReservationCount = 8;
 
 }  // namespace
 
+LeaseQueue::QueueEntry::QueueEntry(RequestMaintenanceRequest new_request, TimePoint now)
+    : request(std::move(new_request)),
+      start_time(now),
+      deadline(now + std::clamp(request.timeout, 0ns, kMaxRequestTimeout)),
+      state(now, request.renewal_id != 0) {}
+
 bool LeaseQueue::is_ready(const QueueEntry& entry, const LeaseEvaluation& evaluation) const {
   const TimePoint now = context_.get_time();
   if (!evaluation.monitors.is_safe &&
       (now >= context_.election_time + kMonitorDiscoveryTimeout ||
-       !evaluate_rack_maintenance(context_.map, {}, entry.selection.racks).is_safe)) {
+       !evaluate_monitor_maintenance(context_.map, {}, entry.selection.scope).is_safe)) {
     return false;
   }
   const AdmissionOutcome outcome = evaluation.pieces.outcome;
   return outcome == AdmissionOutcome::kSafe ||
          (outcome != AdmissionOutcome::kUnsafe &&
-          now < entry.ready_time.value_or(now) + kTransientTimeout);
+          now < entry.state.get_ready_time().value_or(now) + kTransientTimeout);
 }
 
 std::optional<QueuedRequest> LeaseQueue::make_reservation(const QueueEntry& entry) const {
@@ -54,14 +61,14 @@ std::optional<QueuedRequest> LeaseQueue::make_reservation(const QueueEntry& entr
     }
   }
   std::set<MonitorId> failed_monitors = context_.get_down_monitors();
-  const std::set<std::string> leased_racks = get_leased_racks(map);
+  const MaintenanceScope leased_scope = get_leased_scope(map);
   bool includes_monitor = false;
   for (const MonitorInfo& monitor : map.header.monitors) {
-    if (leased_racks.contains(monitor.rack)) failed_monitors.erase(monitor.id);
-    includes_monitor |= entry.selection.racks.contains(monitor.rack);
+    if (leased_scope.contains_monitor(monitor)) failed_monitors.erase(monitor.id);
+    includes_monitor |= entry.selection.scope.contains_monitor(monitor);
   }
   const MonitorDecision monitors =
-      evaluate_monitor_majority(map.header.monitors, failed_monitors, {}, entry.selection.racks);
+      evaluate_monitor_majority(map.header.monitors, failed_monitors, {}, entry.selection.scope);
   if ((includes_monitor && !monitors.is_safe) || !is_safe_after_leases(map, request)) {
     return std::nullopt;
   }
@@ -86,11 +93,8 @@ void LeaseQueue::update_queue_entry(QueueEntry& entry, const LeaseEvaluation& ev
   const bool has_turn = is_ready(entry, evaluation) &&
                         (!should_wait || !find_delayed_request(entry, evaluation.new_nodes));
   entry.evaluated_epoch = context_.map.epoch;
-  if (!entry.ready_time || context_.map.barrier) {
-    entry.min_reply_round = context_.raft.get_status().next_round;
-  }
-  entry.ready_time =
-      has_turn ? entry.ready_time.value_or(context_.get_time()) : std::optional<TimePoint>();
+  entry.state.update_turn(has_turn, context_.get_time(), context_.raft.get_status().next_round,
+                          context_.map.barrier.has_value());
   entry.reservation = should_wait && !has_turn ? make_reservation(entry) : std::nullopt;
 }
 
@@ -114,38 +118,42 @@ Refusal LeaseQueue::make_timeout_refusal(const QueueEntry& entry,
 // yet detected, it would make writes fail until it is withdrawn.
 NodeSet LeaseQueue::find_unconfirmed_nodes(const QueueEntry& entry,
                                            const LeaseEvaluation& evaluation) const {
-  if (!entry.ready_time || evaluation.pieces.outcome != AdmissionOutcome::kSafe) return {};
-  const TimePoint min_time = std::max(*entry.ready_time, context_.get_time() - kMaxHeartbeatAge);
-  NodeSet unresponsive_nodes =
-      select_unleased_nodes(context_.map, detector_.find_unresponsive_nodes(min_time));
-  std::erase_if(unresponsive_nodes, [&](NodeId id) { return evaluation.new_nodes.contains(id); });
-  if (unresponsive_nodes.empty() || evaluation.new_nodes.empty()) return {};
+  const std::optional<TimePoint> ready_time = entry.state.get_ready_time();
+  if (!ready_time || evaluation.pieces.outcome != AdmissionOutcome::kSafe) return {};
+  NodeSet unconfirmed_nodes = select_unleased_nodes(
+      context_.map,
+      detector_.find_unconfirmed_nodes(*ready_time, context_.get_time() - kMaxHeartbeatAge));
+  std::erase_if(unconfirmed_nodes, [&](NodeId id) { return evaluation.new_nodes.contains(id); });
+  if (unconfirmed_nodes.empty() || evaluation.new_nodes.empty()) return {};
   NodeSet nodes = evaluation.new_nodes;
-  nodes.insert(unresponsive_nodes.begin(), unresponsive_nodes.end());
-  if (evaluate_maintenance(context_.map, nodes).outcome == AdmissionOutcome::kSafe) return {};
-  return unresponsive_nodes;
+  nodes.insert(unconfirmed_nodes.begin(), unconfirmed_nodes.end());
+  const MaintenanceDecision decision =
+      evaluate_maintenance(context_.map, nodes, entry.selection.min_piece_count);
+  return decision.outcome == AdmissionOutcome::kSafe ? NodeSet() : unconfirmed_nodes;
 }
 
 // A failed monitor stays in the quorum for an election timeout, which can outlast the barrier.
 bool LeaseQueue::awaits_monitor_replies(const QueueEntry& entry) const {
-  return entry.ready_time && !context_.map.barrier &&
-         !evaluate_rack_maintenance(context_.map, context_.get_down_monitors(entry.min_reply_round),
-                                    entry.selection.racks)
-              .is_safe;
+  const std::set<MonitorId> down_monitors =
+      context_.get_down_monitors(entry.state.get_min_reply_round());
+  return entry.state.get_phase() == Phase::kReady && !context_.map.barrier &&
+         !evaluate_monitor_maintenance(context_.map, down_monitors, entry.selection.scope).is_safe;
 }
 
-Refusal LeaseQueue::make_barrier_refusal(const NodeSet& blocking_nodes, Duration duration) const {
-  Refusal refusal{"BARRIER_TIMEOUT",
-                  fmt::format("{} nodes did not confirm within {} that they hold every piece.",
-                              blocking_nodes.size(),
-                              format_duration(std::chrono::round<std::chrono::seconds>(duration)))};
+LeaseQueue::Withdrawal LeaseQueue::make_barrier_timeout(const NodeSet& blocking_nodes,
+                                                        Duration duration) const {
+  Refusal refusal{
+      "BARRIER_TIMEOUT",
+      fmt::format("{} nodes did not confirm within {} that they hold every piece and can write.",
+                  blocking_nodes.size(),
+                  format_duration(std::chrono::round<std::chrono::seconds>(duration)))};
   for (const NodeId id : blocking_nodes) {
     refusal.blockers.push_back({context_.map.get_node(id).name,
                                 std::string(get_node_state_name(NodeState::kCatchingUp)),
                                 context_.role_index.get_roles(id).slot_count,
                                 "check the node's log and disk, then repeat the request"});
   }
-  return refusal;
+  return {.is_timeout = true, .refusal = std::move(refusal)};
 }
 
 // Only a renewal that arrives after the barrier has completed confirms the caller, so a process
@@ -153,39 +161,54 @@ Refusal LeaseQueue::make_barrier_refusal(const NodeSet& blocking_nodes, Duration
 bool LeaseQueue::confirm_caller() {
   bool is_confirmed = false;
   for (QueueEntry& entry : queue_) {
-    if (!entry.is_in_barrier) continue;
-    const Epoch epoch = context_.map.barrier->epoch;
-    if (std::exchange(entry.completed_barrier_epoch, epoch) != epoch) {
-      entry.is_caller_confirmed = entry.request.renewal_id == 0;
-    }
-    is_confirmed |= entry.is_caller_confirmed;
+    if (!entry.state.is_in_barrier()) continue;
+    is_confirmed |= entry.state.complete_barrier(context_.map.barrier->epoch);
   }
   return is_confirmed;
 }
 
 std::optional<command::FinishBarrier> LeaseQueue::decide_pending_leases() {
-  return decide_barrier(context_, detector_, [this] { return confirm_caller(); });
+  const std::optional<Barrier>& barrier = context_.map.barrier;
+  if (!barrier) return std::nullopt;
+  if (std::exchange(observed_barrier_epoch_, barrier->epoch) != barrier->epoch) {
+    barrier_round_ = context_.raft.get_status().next_round;
+  }
+  // A second request for the same leases must not make the first one fail.
+  int min_piece_count = kSlotCount;
+  for (const QueueEntry& entry : queue_) {
+    if (!entry.state.is_in_barrier()) continue;
+    min_piece_count = std::min(min_piece_count, entry.selection.min_piece_count);
+  }
+  return decide_barrier(context_, detector_,
+                        {min_piece_count == kSlotCount ? kWriteQuorum : min_piece_count,
+                         barrier_round_, [this] { return confirm_caller(); }});
 }
 
 bool LeaseQueue::can_begin_lease(const QueueEntry& entry, const LeaseEvaluation& evaluation) const {
-  if (!entry.ready_time || !entry.is_caller_confirmed ||
+  if (entry.state.get_phase() != Phase::kReady ||
       evaluation.pieces.outcome != AdmissionOutcome::kSafe || !evaluation.monitors.is_safe ||
       context_.map.barrier || context_.monitor_change_count > 0) {
     return false;
   }
   if (evaluation.pieces.has_running_switch &&
-      context_.get_time() < *entry.ready_time + kSwitchDrainTimeout) {
+      context_.get_time() < *entry.state.get_ready_time() + kSwitchDrainTimeout) {
     return false;
   }
   return std::none_of(queue_.begin(), queue_.iterator_to(entry), [&](const QueueEntry& earlier) {
-    return earlier.ready_time || earlier.evaluated_epoch != context_.map.epoch;
+    return earlier.state.get_ready_time() || earlier.evaluated_epoch != context_.map.epoch;
   });
+}
+
+bool LeaseQueue::needs_write_probes() const {
+  return std::ranges::any_of(
+      queue_, [](const QueueEntry& entry) { return entry.state.get_phase() != Phase::kQueued; });
 }
 
 NodeSet LeaseQueue::get_held_nodes() const {
   NodeSet nodes;
   for (const QueueEntry& entry : queue_) {
-    if (entry.ready_time) nodes.insert(entry.selection.nodes.begin(), entry.selection.nodes.end());
+    if (entry.state.get_ready_time())
+      nodes.insert(entry.selection.nodes.begin(), entry.selection.nodes.end());
   }
   return nodes;
 }
@@ -193,9 +216,9 @@ NodeSet LeaseQueue::get_held_nodes() const {
 std::vector<QueuedRequestStatus> LeaseQueue::list_waiting_requests() const {
   std::vector<QueuedRequestStatus> requests;
   for (const QueueEntry& entry : queue_) {
-    if (entry.is_in_barrier) continue;
+    if (entry.state.is_in_barrier()) continue;
     requests.push_back({get_node_names(context_.map, entry.selection.nodes), entry.request.reason,
-                        context_.get_wall_time(entry.start_time)});
+                        context_.get_wall_time(entry.start_time), entry.request.origin.actor});
   }
   return requests;
 }
@@ -211,11 +234,7 @@ Task<Result<MaintenanceResponse>> LeaseQueue::request_leases(RequestMaintenanceR
     co_return make_error(ErrorCode::kOverloaded, "max_queue_size={} lease requests are waiting",
                          kMaxQueueSize);
   }
-  QueueEntry entry;
-  entry.start_time = context_.get_time();
-  entry.deadline = entry.start_time + std::clamp(request.timeout, 0ns, kMaxRequestTimeout);
-  if (request.renewal_id != 0) entry.renewal_deadline = entry.start_time + kRenewalTimeout;
-  entry.request = std::move(request);
+  QueueEntry entry(std::move(request), context_.get_time());
   for (const NodeId id : get_node_ids(context_.map)) {
     if (context_.map.get_node(id).lease) {
       entry.earlier_lease_times[id] = context_.state.get_record(id).lease_time;
@@ -233,17 +252,15 @@ Task<Result<MaintenanceResponse>> LeaseQueue::request_leases(RequestMaintenanceR
 void LeaseQueue::renew_request(std::uint64_t renewal_id) {
   for (QueueEntry& entry : queue_) {
     if (renewal_id == 0 || entry.request.renewal_id != renewal_id) continue;
-    entry.renewal_deadline = context_.get_time() + kRenewalTimeout;
-    entry.is_caller_confirmed |= entry.ready_time || entry.is_in_barrier;
-    if (entry.is_in_barrier) request_scheduling_();
+    entry.state.renew_request(context_.get_time());
+    if (entry.state.is_in_barrier()) request_scheduling_();
   }
 }
 
 Task<Result<MaintenanceResponse>> LeaseQueue::acquire_leases(QueueEntry& entry) {
   const RequestMaintenanceRequest& request = entry.request;
   bool has_new_lease = false;
-  std::optional<Refusal> withdrawal;
-  std::optional<TimePoint> unresponsive_start_time;  // Since when there are unconfirmed nodes.
+  std::optional<Withdrawal> withdrawal;
   while (true) {
     DODECA_CO_RETURN_IF_ERROR(context_.check_leadership());
     Result<LeaseSelection> selection =
@@ -254,55 +271,64 @@ Task<Result<MaintenanceResponse>> LeaseQueue::acquire_leases(QueueEntry& entry) 
     if (evaluation.is_granted) co_return co_await complete_request(entry, has_new_lease);
 
     const TimePoint now = context_.get_time();
-    if (now >= entry.renewal_deadline) {
+    if (now >= entry.state.get_renewal_deadline()) {
       co_return make_error(ErrorCode::kUnavailable, "the request was not renewed within timeout={}",
-                           format_duration(kRenewalTimeout));
+                           format_duration(LeaseRequestState::kRenewalTimeout));
     }
     update_queue_entry(entry, evaluation);
     if (evaluation.is_pending && evaluation.new_nodes.empty()) {
-      has_new_lease = entry.is_in_barrier = true;
-      const Result<std::optional<Refusal>> outcome = co_await wait_for_barrier(entry);
-      entry.is_in_barrier = false;
+      has_new_lease = true;
+      entry.state.enter_barrier();
+      const Result<std::optional<Withdrawal>> outcome = co_await wait_for_barrier(entry);
+      entry.state.leave_barrier();
       DODECA_CO_RETURN_IF_ERROR(outcome);
       withdrawal = *outcome;
       continue;
     }
     const NodeSet unconfirmed_nodes = find_unconfirmed_nodes(entry, evaluation);
-    unresponsive_start_time = unconfirmed_nodes.empty() ? std::optional<TimePoint>()
-                                                        : unresponsive_start_time.value_or(now);
-    if (!withdrawal && unresponsive_start_time &&
-        now >= std::min(entry.deadline,
-                        *unresponsive_start_time + context_.get_settings().barrier_timeout)) {
-      withdrawal = make_barrier_refusal(unconfirmed_nodes, now - *unresponsive_start_time);
+    const auto missing_time = entry.state.update_evidence(!unconfirmed_nodes.empty(), now);
+    if (!withdrawal && missing_time &&
+        now >= std::min(entry.deadline, *missing_time + context_.get_settings().barrier_timeout)) {
+      withdrawal = make_barrier_timeout(unconfirmed_nodes, now - *missing_time);
     }
-    // A release by an operator also ends a queued request.
-    const bool is_final = !request.should_wait ||
-                          (withdrawal && withdrawal->code == "LEASE_WITHDRAWN" && entry.ready_time);
-    if (now >= entry.deadline || (is_final && (withdrawal || !entry.ready_time))) {
+    // If the leases were withdrawn although they are safe, an operator has released them. That also
+    // ends a request that waits.
+    const bool has_turn = entry.state.get_phase() == Phase::kReady;
+    const bool is_final = request.should_wait ? withdrawal && !withdrawal->is_timeout && has_turn
+                                              : withdrawal || !has_turn;
+    if (now >= entry.deadline || is_final) {
       co_return make_lease_refusal(
           context_, detector_, entry.selection, evaluation,
-          withdrawal ? *withdrawal : make_timeout_refusal(entry, evaluation));
+          withdrawal ? withdrawal->refusal : make_timeout_refusal(entry, evaluation));
     }
     withdrawal.reset();
-    const bool awaits_liveness = !unconfirmed_nodes.empty() || awaits_monitor_replies(entry);
-    const bool can_begin = !awaits_liveness && can_begin_lease(entry, evaluation);
-    if (!awaits_liveness) entry.is_caller_confirmed = request.renewal_id == 0;
-    if (can_begin) {
-      const Result<Epoch> epoch = co_await context_.commit_command(
-          command::BeginLease{entry.selection.nodes, entry.selection.racks, request.duration,
-                              request.reason, context_.get_down_monitors()},
-          request.origin);
-      if (!epoch && epoch.error().code != ErrorCode::kUnsafe) co_return Failure(epoch.error());
-      has_new_lease |= epoch.has_value();
+    const bool has_evidence = unconfirmed_nodes.empty() && !awaits_monitor_replies(entry);
+    if (has_evidence && entry.state.take_confirmation() && can_begin_lease(entry, evaluation)) {
+      const Result<bool> has_begun = co_await begin_leases(entry);
+      DODECA_CO_RETURN_IF_ERROR(has_begun);
+      has_new_lease |= *has_begun;
     } else {
       co_await context_.changed.wait_until(
-          context_.runtime,
-          std::min(entry.deadline, now + (entry.ready_time ? kRecheckInterval : 1s)));
+          context_.runtime, std::min(entry.deadline, now + (has_turn ? kRecheckInterval : 1s)));
     }
   }
 }
 
-Task<Result<std::optional<Refusal>>> LeaseQueue::wait_for_barrier(const QueueEntry& entry) {
+Task<Result<bool>> LeaseQueue::begin_leases(const QueueEntry& entry) {
+  const RequestMaintenanceRequest& request = entry.request;
+  command::BeginLease command{entry.selection.nodes, entry.selection.scope.racks, request.duration,
+                              request.reason, context_.get_down_monitors()};
+  if (context_.map.header.feature_version >= kFeatureVersion2) {
+    command.is_process_only = entry.selection.is_process_only;
+    command.holder = request.origin.actor.substr(0, kMaxReasonSize);
+  }
+  const Result<Epoch> epoch = co_await context_.commit_command(std::move(command), request.origin);
+  if (!epoch && epoch.error().code != ErrorCode::kUnsafe) co_return Failure(epoch.error());
+  co_return epoch.has_value();
+}
+
+Task<Result<std::optional<LeaseQueue::Withdrawal>>> LeaseQueue::wait_for_barrier(
+    const QueueEntry& entry) {
   const ClusterMap& map = context_.map;
   const NodeId node = *std::ranges::find_if(entry.selection.nodes, [&](NodeId id) {
     return map.get_node(id).lease->state == LeaseState::kPending;
@@ -313,7 +339,7 @@ Task<Result<std::optional<Refusal>>> LeaseQueue::wait_for_barrier(const QueueEnt
   while (map.get_node(node).lease == pending_lease) {
     DODECA_CO_RETURN_IF_ERROR(context_.check_leadership());
     incomplete_owners = find_incomplete_barrier_owners(map, detector_);
-    if (context_.get_time() < std::min(entry.deadline, entry.renewal_deadline)) {
+    if (context_.get_time() < std::min(entry.deadline, entry.state.get_renewal_deadline())) {
       co_await context_.changed.wait_until(context_.runtime,
                                            std::min(entry.deadline, context_.get_time() + 250ms));
       continue;
@@ -325,10 +351,11 @@ Task<Result<std::optional<Refusal>>> LeaseQueue::wait_for_barrier(const QueueEnt
   if (map.get_node(node).lease) co_return std::nullopt;
   const TimePoint now = context_.get_time();
   if (now < std::min(entry.deadline, start_time + context_.get_settings().barrier_timeout)) {
-    co_return Refusal{"LEASE_WITHDRAWN",
-                      "The pending lease was released, or a node failed before it was granted."};
+    co_return Withdrawal{
+        .refusal = {"LEASE_WITHDRAWN",
+                    "The pending lease was released, or a node failed before it was granted."}};
   }
-  co_return make_barrier_refusal(incomplete_owners, now - start_time);
+  co_return make_barrier_timeout(incomplete_owners, now - start_time);
 }
 
 // A repeated request reports the existing leases. Any other request must not succeed with a lease

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "monitor/leader/lease_evaluation.h"
+#include "monitor/leader/lease_request_state.h"
 
 namespace dodeca {
 
@@ -25,27 +26,29 @@ class LeaseQueue {
 
   // Returns the nodes that are about to get a lease. Their groups must start no switch.
   NodeSet get_held_nodes() const;
+  // Returns whether a request needs to know which nodes can write.
+  bool needs_write_probes() const;
 
  private:
   // A lease request in progress.
   struct QueueEntry : UnlinkingListHook {
+    QueueEntry(RequestMaintenanceRequest new_request, TimePoint now);
+
     RequestMaintenanceRequest request;
     TimePoint start_time;
     TimePoint deadline;
+    LeaseRequestState state;
     LeaseSelection selection;
     Epoch evaluated_epoch = 0;
-    // Since when nothing but its turn or a transient state delays the request.
-    std::optional<TimePoint> ready_time;
-    // The first Raft round after `ready_time` and after the barrier of any other request.
-    std::uint64_t min_reply_round = 0;
-    TimePoint renewal_deadline = kNoDeadline;  // From then on, the caller counts as gone.
-    // The caller was running after the request became ready, or after the barrier completed.
-    bool is_caller_confirmed = true;
-    bool is_in_barrier = false;
-    Epoch completed_barrier_epoch = 0;
     std::map<NodeId, WallTime> earlier_lease_times;  // Of the leases that existed at its arrival.
     // Set while only leases delay the request. Later queued requests must not delay it further.
     std::optional<QueuedRequest> reservation;
+  };
+
+  // Why a request has ended or lost its pending leases.
+  struct Withdrawal {
+    bool is_timeout = false;  // Otherwise an operator released them, or a node failed.
+    Refusal refusal;
   };
 
   bool is_ready(const QueueEntry& entry, const LeaseEvaluation& evaluation) const;
@@ -54,23 +57,27 @@ class LeaseQueue {
   const QueueEntry* find_delayed_request(const QueueEntry& entry, const NodeSet& nodes) const;
   void update_queue_entry(QueueEntry& entry, const LeaseEvaluation& evaluation) const;
   Refusal make_timeout_refusal(const QueueEntry& entry, const LeaseEvaluation& evaluation) const;
-  // Returns the nodes without a heartbeat that is recent and later than `ready_time`, or none if
-  // the request is safe even if they have all failed.
+  // Returns the nodes without a recent heartbeat that proves a write after the ready time, or none
+  // if the request is safe even if they have all failed.
   NodeSet find_unconfirmed_nodes(const QueueEntry& entry, const LeaseEvaluation& evaluation) const;
   bool awaits_monitor_replies(const QueueEntry& entry) const;
-  Refusal make_barrier_refusal(const NodeSet& blocking_nodes, Duration duration) const;
+  Withdrawal make_barrier_timeout(const NodeSet& blocking_nodes, Duration duration) const;
   bool confirm_caller();
   bool can_begin_lease(const QueueEntry& entry, const LeaseEvaluation& evaluation) const;
 
   Task<Result<MaintenanceResponse>> acquire_leases(QueueEntry& entry);
+  // Succeeds with false if the state machine finds the leases unsafe.
+  Task<Result<bool>> begin_leases(const QueueEntry& entry);
   // Returns the reason if the pending lease ends without a grant.
-  Task<Result<std::optional<Refusal>>> wait_for_barrier(const QueueEntry& entry);
+  Task<Result<std::optional<Withdrawal>>> wait_for_barrier(const QueueEntry& entry);
   Task<Result<MaintenanceResponse>> complete_request(const QueueEntry& entry, bool has_new_lease);
 
   LeaderContext& context_;
   const FailureDetector& detector_;
   std::function<void()> request_scheduling_;
   UnlinkingList<QueueEntry> queue_;  // In order of arrival.
+  Epoch observed_barrier_epoch_ = 0;
+  std::uint64_t barrier_round_ = 0;  // The first Raft round after that barrier began.
 };
 
 // Makes the granted leases of `nodes` end `duration` from now, except those that end later.

@@ -1,5 +1,6 @@
 #include "monitor/leader/refusals.h"
 
+#include "map/id_ranges.h"
 #include "monitor/status/node_status.h"
 
 namespace dodeca {
@@ -88,13 +89,25 @@ void add_monitor_refusal(const LeaderContext& context, const MonitorDecision& de
       refusal, "MONITOR_MAJORITY",
       fmt::format("{} of {} monitors would be available; a majority is {}.",
                   decision.available_count, decision.voter_count, decision.voter_count / 2 + 1));
-  const std::set<std::string> leased_racks = get_leased_racks(context.map);
+  for (const MonitorInfo& monitor : decision.colocated_monitors) {
+    refusal.message += fmt::format(
+        " Monitor {} runs on {}, the machine of a selected node; if that machine keeps running, "
+        "pass --process-only.",
+        monitor.name, format_host(monitor.address));
+  }
+  const auto ids = get_node_ids(context.map);
   for (const MonitorInfo& monitor : decision.blocking_monitors) {
-    const bool is_leased = leased_racks.contains(monitor.rack);
-    refusal.blockers.push_back(
-        {monitor.name,
-         std::string(get_node_state_name(is_leased ? NodeState::kMaintenance : NodeState::kDown)),
-         0, is_leased ? get_release_action("rack", monitor.rack) : "restart the monitor"});
+    const auto node = std::ranges::find_if(ids, [&](NodeId id) {
+      return get_leased_scope(context.map, {id}).contains_monitor(monitor);
+    });
+    if (node == ids.end()) {
+      refusal.blockers.push_back({monitor.name, std::string(get_node_state_name(NodeState::kDown)),
+                                  0, "restart the monitor"});
+    } else {
+      refusal.blockers.push_back(
+          {monitor.name, std::string(get_node_state_name(NodeState::kMaintenance)), 0,
+           get_node_action(context.map.get_node(*node), NodeState::kMaintenance)});
+    }
   }
 }
 

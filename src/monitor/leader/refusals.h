@@ -1,5 +1,6 @@
 #pragma once
 
+#include "map/machines.h"
 #include "monitor/leader/failure_detector.h"
 
 namespace dodeca {

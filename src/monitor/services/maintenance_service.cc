@@ -12,18 +12,7 @@ Task<Result<MaintenanceResponse>> MaintenanceService::handle_request(
   const Result<LeaseSelection> selection =
       resolve_lease_selection(context_.map, request.selector, request.min_piece_count);
   DODECA_CO_RETURN_IF_ERROR(selection);
-  const LeaseEvaluation evaluation = evaluate_leases(context_, *selection);
-  if (evaluation.pieces.outcome > AdmissionOutcome::kAwaitsSwitches ||
-      !evaluation.monitors.is_safe) {
-    co_return make_lease_refusal(context_, detector_, *selection, evaluation, {});
-  }
-  MaintenanceResponse response = make_lease_response(context_, *selection);
-  response.was_already_granted = evaluation.is_granted;
-  if (evaluation.pieces.outcome == AdmissionOutcome::kAwaitsSwitches) {
-    response.min_available_pieces = evaluation.pieces.required_count;
-    response.warnings.emplace_back("A request would wait for running switches of the rebalance.");
-  }
-  co_return response;
+  co_return check_leases(context_, detector_, *selection);
 }
 
 Task<Result<MaintenanceResponse>> MaintenanceService::handle_request(

@@ -54,11 +54,11 @@ Task<Result<ChangeResponse>> MonitorGroupService::handle_request(AddMonitorReque
   std::vector<MonitorInfo> monitors = context_.map.header.monitors;
   std::erase_if(monitors, [&](const MonitorInfo& monitor) { return monitor.id == request.id; });
   monitors.push_back({request.id, request.name, request.rack, request.address});
-  // A monitor in a leased rack can enlarge the majority without being available for it.
-  const std::set<std::string> leased_racks = get_leased_racks(context_.map);
+  // A monitor in a leased rack or machine can enlarge the majority without being available for it.
+  const MaintenanceScope leased_scope = get_leased_scope(context_.map);
   const MonitorDecision decision =
-      evaluate_monitor_majority(monitors, context_.get_down_monitors(), leased_racks, {});
-  if (leased_racks.contains(request.rack) && !decision.is_safe) {
+      evaluate_monitor_majority(monitors, context_.get_down_monitors(), leased_scope, {});
+  if (leased_scope.contains_monitor(monitors.back()) && !decision.is_safe) {
     ChangeResponse response{context_.map.epoch, Refusal{}};
     add_monitor_refusal(context_, decision, *response.refusal);
     co_return response;
@@ -79,7 +79,7 @@ Task<Result<ChangeResponse>> MonitorGroupService::handle_request(RemoveMonitorRe
   const MonitorId id = entry->id;
   monitors.erase(entry);
   const MonitorDecision decision = evaluate_monitor_majority(monitors, context_.get_down_monitors(),
-                                                             get_leased_racks(context_.map), {});
+                                                             get_leased_scope(context_.map), {});
   if (!decision.is_safe) {
     add_monitor_refusal(context_, decision, response.refusal.emplace());
     co_return response;

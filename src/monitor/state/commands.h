@@ -60,6 +60,9 @@ struct BeginLease {
   Duration duration{};
   std::string reason;
   std::set<MonitorId> down_monitors;
+  // From kFeatureVersion2. See Lease.
+  bool is_process_only = false;
+  std::string holder;
 };
 enum class BarrierOutcome : std::uint8_t {
   kGrant,  // Every barrier owner has reported completion.

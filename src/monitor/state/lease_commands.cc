@@ -1,5 +1,6 @@
 #include "map/availability.h"
 #include "map/id_ranges.h"
+#include "map/machines.h"
 #include "map/map_changes.h"
 #include "monitor/state/command_handlers.h"
 
@@ -104,9 +105,11 @@ Status execute_command(CommandContext context, const command::BeginLease& comman
   const MaintenanceDecision decision =
       evaluate_maintenance(map, select_unleased_nodes(map, command.nodes));
   DODECA_RETURN_IF_ERROR(check_decision(decision));
-  if (!evaluate_rack_maintenance(map, command.down_monitors, command.racks).is_safe) {
+  const HostSet hosts = command.is_process_only ? HostSet() : get_hosts(map, command.nodes);
+  if (!keeps_monitor_majority(map, command.down_monitors, {command.racks, hosts})) {
     return make_error(ErrorCode::kUnsafe, "the monitors would lose their majority");
   }
+  const bool has_version_2 = map.header.feature_version >= kFeatureVersion2;
   for (const NodeId id : command.nodes) {
     const NodeInfo& node = map.get_node(id);
     const bool covers_rack = command.racks.contains(node.rack);
@@ -115,13 +118,16 @@ Status execute_command(CommandContext context, const command::BeginLease& comman
                 Lease{.epoch = map.epoch,
                       .duration = command.duration,
                       .reason = command.reason,
-                      .covers_rack = covers_rack});
+                      .covers_rack = covers_rack,
+                      .is_process_only = has_version_2 && command.is_process_only,
+                      .holder = has_version_2 ? command.holder : ""});
       context.state.get_record(id).lease_time = context.time;
-    } else if (covers_rack && !node.lease->covers_rack && decision.affected_group_count == 0) {
-      // Otherwise the new leases cover the rack, and nothing of the request outlasts a withdrawal.
+    } else if (decision.affected_group_count == 0) {
+      // Otherwise the request may be withdrawn, and nothing of it must outlast that.
       Lease lease = *node.lease;
-      lease.covers_rack = true;
-      set_lease(map, id, std::move(lease));
+      lease.covers_rack |= covers_rack;
+      lease.is_process_only &= command.is_process_only;
+      if (lease != *node.lease) set_lease(map, id, std::move(lease));
     }
   }
   begin_barrier(context, decision);

@@ -30,6 +30,8 @@ struct NodeRecord {
   bool is_draining = false;     // Outlasts NodeMembership::kOut.
   bool is_refilling = false;    // Its disk was replaced, and some of its slots are incomplete.
   bool may_share_rack = false;  // See plan_rebuild.
+  // The names that its rack had before a rename, until it registers with the present one.
+  std::set<std::string> former_racks;
 
   bool operator==(const NodeRecord&) const = default;
 };
@@ -63,6 +65,7 @@ struct MonitorState {
   std::set<MonitorId> used_monitor_ids;
   std::vector<ClusterEvent> events;  // Oldest first.
   MonitorChange monitor_change;
+  std::map<MonitorId, std::string> renamed_monitor_racks;  // Override the Raft membership's.
 
   const NodeRecord& get_record(NodeId id) const { return node_records.at(to_integer(id)); }
   NodeRecord& get_record(NodeId id) { return node_records.at(to_integer(id)); }

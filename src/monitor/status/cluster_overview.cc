@@ -15,14 +15,16 @@ RackSafety evaluate_rack(const ClusterMap& map, const std::string& rack, const N
                          const std::set<MonitorId>& down_monitors) {
   const MaintenanceDecision decision = evaluate_maintenance(map, nodes);
   const bool has_enough_pieces = decision.outcome <= AdmissionOutcome::kAwaitsSwitches;
-  return {.rack = rack,
-          .is_leased = nodes.empty(),
-          .has_enough_pieces = has_enough_pieces,
-          .keeps_monitor_majority = evaluate_rack_maintenance(map, down_monitors, {rack}).is_safe,
-          .leaves_spare_piece = evaluate_maintenance(map, nodes, kWriteQuorum + 1).outcome <=
-                                AdmissionOutcome::kAwaitsSwitches,
-          .safe_nodes = get_node_names(
-              map, has_enough_pieces ? nodes : find_largest_safe_subset(map, nodes, kWriteQuorum))};
+  return {
+      .rack = rack,
+      .is_leased = nodes.empty(),
+      .has_enough_pieces = has_enough_pieces,
+      .keeps_monitor_majority =
+          evaluate_monitor_maintenance(map, down_monitors, {{rack}, get_hosts(map, nodes)}).is_safe,
+      .leaves_spare_piece = evaluate_maintenance(map, nodes, kWriteQuorum + 1).outcome <=
+                            AdmissionOutcome::kAwaitsSwitches,
+      .safe_nodes = get_node_names(
+          map, has_enough_pieces ? nodes : find_largest_safe_subset(map, nodes, kWriteQuorum))};
 }
 
 }  // namespace

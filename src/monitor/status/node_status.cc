@@ -87,7 +87,9 @@ std::vector<LeaseStatus> make_lease_statuses(const LeaderContext& context, const
                       .reason = node.lease->reason,
                       .covers_rack = node.lease->covers_rack,
                       .is_up = node.is_up,
-                      .duration = node.lease->duration};
+                      .duration = node.lease->duration,
+                      .holder = node.lease->holder,
+                      .is_process_only = node.lease->is_process_only};
     const NodeDeadlines deadlines = context.timers.get_deadlines(context.state, id);
     if (deadlines.lease_expiry) {
       lease.is_overrun = !node.is_up && *deadlines.lease_expiry <= context.get_time();

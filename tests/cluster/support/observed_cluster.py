@@ -74,6 +74,16 @@ class ObservedCluster(LocalCluster):
         self.control_processes("stop", gateway)
         self.control_processes("start", gateway)
 
+    def set_address(self, node: str, host: str, port: int) -> None:
+        """Changes where a stopped node listens."""
+        description = self.read_description()
+        process = next(process for process in description["processes"] if process["name"] == node)
+        process.update(host=host, port=port)
+        (self.directory / "cluster.json").write_text(json.dumps(description))
+        path = Path(process["config_file"])
+        line = f'listen = "{host}:{port}"'
+        path.write_text(re.sub("^listen = .*", line, path.read_text(), flags=re.M))
+
     def create_objects(self, bucket: str = BUCKET) -> ObjectSet:
         """Creates an empty bucket."""
         client = create_boto_client(self.read_description())

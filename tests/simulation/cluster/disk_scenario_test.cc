@@ -2,6 +2,7 @@
 
 #include "cluster/inspection.h"
 #include "map/availability.h"
+#include "node/background/write_prober.h"
 #include "node/disk_ownership.h"
 #include "node/map_archive.h"
 #include "simulation/cluster/checked_cluster.h"
@@ -97,12 +98,17 @@ class DiskScenarioTest : public testing::Test {
     return nodes;
   }
 
-  // Runs until a sync of `node` fails, and restarts its process before that can react.
+  // Runs until a sync of `node` fails, other than that of a write probe, and restarts its process
+  // before that can react.
   void restart_after_failed_sync(Machine& node) {
     node.has_disk_failed = true;
-    node.disk->get_options().sync_failure_probability = 1;
-    ASSERT_TRUE(cluster_.simulator.run_until(
-        [&] { return node.disk->get_counters().injected_failure_count > 0; }, 60s));
+    const auto has_failed = [&] {
+      const bool is_probing =
+          std::ranges::count(node.disk->list_file_names(), WriteProber::kFileName) > 0;
+      node.disk->get_options().sync_failure_probability = is_probing ? 0 : 1;
+      return node.disk->get_counters().injected_failure_count > 0;
+    };
+    ASSERT_TRUE(cluster_.simulator.run_until(has_failed, 60s));
     node.disk->get_options().sync_failure_probability = 0;
     node.has_disk_failed = false;
     restart_node(node);
@@ -198,12 +204,13 @@ TEST_F(DiskScenarioTest, ScrubReadsEachPieceOncePerPeriodAndRepairsCorruption) {
   const SimulatedDiskCounters& counters = get_node(0).disk->get_counters();
   run_for(5s);
   const SimulatedDiskCounters empty_counters = counters;
-  run_for(30s);
+  run_for(3 * WriteProber::kInterval);
   const std::uint64_t write_count = counters.write_count;
-  EXPECT_LE(write_count, empty_counters.write_count + 1);  // The setting, in the map archive.
-  run_for(3min);
+  // One for each write probe, and the setting in the map archive.
+  EXPECT_LE(write_count, empty_counters.write_count + 3 + 1);
+  run_for(18 * WriteProber::kInterval);
   EXPECT_EQ(counters.read_count, empty_counters.read_count);
-  EXPECT_EQ(counters.write_count, write_count);
+  EXPECT_EQ(counters.write_count, write_count + 18);
 
   put_objects();
   corrupt_piece(get_node(1), 3);

@@ -54,6 +54,7 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"disk stalled", 3, &FaultInjector::stall_disk},
       {"disk saturated", 2, &FaultInjector::saturate_disk},
       {"disk fails", 2, &FaultInjector::fail_disk},
+      {"disk refuses new files", 2, &FaultInjector::refuse_new_files},
       {"disk full", 3, &FaultInjector::fill_disk},
       {"wall clock jumps", 2, &FaultInjector::shift_wall_clock},
       {"connections reset", 3, &FaultInjector::reset_connections},
@@ -541,11 +542,31 @@ bool FaultInjector::fail_disk() {
   Machine& machine =
       draw_victim(random_.draw_bool(0.7) ? MachineKind::kNode : MachineKind::kMonitor);
   SimulatedDiskOptions& options = machine.disk->get_options();
+  if (options.creation_error) return false;
   (random_.draw_bool(0.5) ? options.write_failure_probability : options.sync_failure_probability) =
       0.3;
   machine.has_disk_failed = true;
   schedule_undo([this, &machine, &options] {
     options.write_failure_probability = options.sync_failure_probability = 0;
+    cluster_.crash_machine(machine, draw_crash_mode(random_));
+    machine.has_disk_failed = false;
+    cluster_.start_machine(machine);
+  });
+  return true;
+}
+
+// The file system turns read-only, or only its directory does, or it has no free inode.
+bool FaultInjector::refuse_new_files() {
+  Machine& machine = draw_victim(MachineKind::kNode);
+  if (machine.has_disk_failed) return false;
+  SimulatedDiskOptions& options = machine.disk->get_options();
+  const int kind = draw_choice(random_, {0, 1, 2});
+  options.creation_error = kind == 0 ? ErrorCode::kNoSpace : ErrorCode::kIoError;
+  options.write_failure_probability = kind == 2 ? 1 : 0;
+  machine.has_disk_failed = true;
+  schedule_undo([this, &machine, &options] {
+    options.creation_error.reset();
+    options.write_failure_probability = 0;
     cluster_.crash_machine(machine, draw_crash_mode(random_));
     machine.has_disk_failed = false;
     cluster_.start_machine(machine);

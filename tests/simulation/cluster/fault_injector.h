@@ -73,6 +73,7 @@ class FaultInjector {
   bool stall_disk();
   bool saturate_disk();
   bool fail_disk();
+  bool refuse_new_files();
   bool fill_disk();
   bool shift_wall_clock();
   bool reset_connections();

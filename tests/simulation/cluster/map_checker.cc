@@ -64,15 +64,18 @@ void MapChecker::observe_node(NodeId id, const ClusterMap& previous, const Clust
 void MapChecker::check_grant(const ClusterMap& next) {
   bool is_granted = false;
   std::set<std::string> leased_racks;
+  std::set<std::uint32_t> leased_hosts;
   for (const NodeInfo& node : next.nodes) {
     is_granted |= node.lease && node.lease->epoch == next.epoch;
     if (node.lease && node.lease->covers_rack) leased_racks.insert(node.rack);
+    if (node.lease && !node.lease->is_process_only) leased_hosts.insert(node.address.host);
   }
   report_.count_event(is_granted ? "map: lease granted" : "map: lease withdrawn");
   if (!is_granted) return;
-  const auto remaining_count = std::ranges::count_if(
-      next.header.monitors,
-      [&](const MonitorInfo& monitor) { return !leased_racks.contains(monitor.rack); });
+  const auto remaining_count =
+      std::ranges::count_if(next.header.monitors, [&](const MonitorInfo& monitor) {
+        return !leased_racks.contains(monitor.rack) && !leased_hosts.contains(monitor.address.host);
+      });
   if (2 * remaining_count <= std::ssize(next.header.monitors)) {
     report_.add_violation("P3: the grant at epoch={} leaves monitor_count={}", next.epoch,
                           remaining_count);

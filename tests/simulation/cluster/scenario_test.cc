@@ -160,19 +160,28 @@ TEST_F(ScenarioTest, CommitInDiskQueuesDoesNotOutliveGrant) {
   Machine& gateway = *cluster_.get_gateways()[0];
   const MachineList owners = cluster_.list_owners(cluster_.workload.get_key(0));
   const MachineList reached(owners.begin(), owners.begin() + kWriteQuorum);
+  const MachineList unreached(owners.begin() + kWriteQuorum, owners.end());
+  // The reached owners pass their write probes now, and the request waits for those of the others.
+  for (Machine* owner : unreached) cluster_.set_disk_stalled(*owner, true);
+  const auto lease = cluster_.get_operator().connection->get_rpc_client().call(
+      cluster_.get_leader().address, RequestMaintenanceRequest{{{owners[0]->name}}, 5s}, 30s);
+  run_for(1s);
   // A write under a map that is not recent would wait for the monitors before its stage.
   ASSERT_TRUE(cluster_.simulator.run_task(
       *gateway.process, gateway.connection->fetch_recent_map(gateway.process->get_time() + 1s)));
   const auto probe_partition = cluster_.add_partition({{&gateway}, cluster_.get_monitors()});
   cluster_.workload.start_operation({OperationKind::kPut, &gateway, 0, 100});
   run_for(10ms);  // The write is staged, and waits for its probe.
-  const auto owner_partition =
-      cluster_.add_partition({{&gateway}, {owners.begin() + kWriteQuorum, owners.end()}});
+  const auto owner_partition = cluster_.add_partition({{&gateway}, unreached});
   for (Machine* owner : reached) cluster_.set_disk_stalled(*owner, true);
   cluster_.remove_partition(probe_partition);
   run_for(10ms);
   const auto map_partition = cluster_.add_partition({{&gateway}, cluster_.get_monitors()});
-  ASSERT_FALSE(cluster_.call_leader(RequestMaintenanceRequest{{{owners[0]->name}}, 5s})->refusal);
+  ASSERT_FALSE(cluster_.get_map().barrier || lease.is_ready());
+  for (Machine* owner : unreached) cluster_.set_disk_stalled(*owner, false);
+  ASSERT_TRUE(cluster_.wait_until([&] { return lease.is_ready(); }, 30s));
+  const ClusterMap& map = cluster_.get_map();
+  ASSERT_TRUE(map.get_node(*find_node_by_name(map, owners[0]->name)).lease);
   for (Machine* owner : reached) cluster_.set_disk_stalled(*owner, false);
   run_for(100ms);
   EXPECT_EQ(cluster_.workload.get_pending_count(), 1);

@@ -4,7 +4,9 @@
 #include <thread>
 
 #include "cli/roll/node_roll.h"
+#include "cli/roll/wave_lease.h"
 #include "common/rate_meter.h"
+#include "config/host_list.h"
 #include "scratch_directory.h"
 #include "unit/map/test_maps.h"
 
@@ -93,13 +95,59 @@ TEST(PlanRemainingWavesTest, StartedAndDownNodesGoFirst) {
   EXPECT_EQ(plan_remaining_waves(map, options, state, nodes).size(), 4);
 }
 
-TEST(DescribeSharedHostsTest, NamesNodesThatARebootStopsWithoutALease) {
+TEST(PlanRemainingWavesTest, LeasesTheRunningNodesOfASelectedMachine) {
+  ClusterMap map = make_test_map(15, 1);
+  for (const int index : {12, 13}) map.nodes[index].address.host = map.nodes[2].address.host;
+  map.nodes[13].is_up = false;
+  EXPECT_THAT(plan_remaining_waves(map, {}, {}, {NodeId{2}}),
+              ElementsAre(NodeSet{NodeId{2}, NodeId{12}}));
+  EXPECT_THAT(plan_remaining_waves(map, {.selector = {.is_process_only = true}}, {}, {NodeId{2}}),
+              ElementsAre(NodeSet{NodeId{2}}));
+}
+
+TEST(PlanRemainingWavesTest, KeepsMachinesWholeAndTheMonitorMajorityRunning) {
   ClusterMap map = make_test_map(12, 1);
-  for (std::uint32_t index = 0; index < 12; ++index) map.nodes[index].address.host = index / 2;
-  const RollOptions options{.expected_change = ExpectedChange::kRestart};
-  EXPECT_THAT(describe_shared_hosts(map, options, {NodeId{2}}), HasSubstr("stop n3, which"));
-  EXPECT_EQ(describe_shared_hosts(map, options, {NodeId{2}, NodeId{3}}), "");
-  EXPECT_EQ(describe_shared_hosts(map, {}, {NodeId{2}}), "");
+  map.nodes[11].address.host = map.nodes[2].address.host;
+  for (int index = 0; index < 3; ++index) {
+    map.header.monitors.push_back(
+        {.id = MonitorId(index + 1), .address = map.nodes[index].address});
+  }
+  EXPECT_THAT(
+      plan_remaining_waves(map, {.min_piece_count = 10}, {}, {NodeId{0}, NodeId{1}, NodeId{2}}),
+      testing::UnorderedElementsAre(NodeSet{NodeId{0}}, NodeSet{NodeId{1}},
+                                    NodeSet{NodeId{2}, NodeId{11}}));
+}
+
+TEST(CheckMachinesTest, RefusesAMachineThatCanNeverBeStopped) {
+  ClusterMap map = make_test_map(12, 1);
+  map.nodes[3].address.host = map.nodes[2].address.host;
+  map.header.monitors.push_back({.address = map.nodes[0].address});
+  EXPECT_THAT(check_machines(map, {}, {NodeId{2}}).error().message, HasSubstr("holds 2 pieces"));
+  EXPECT_THAT(check_machines(map, {}, {NodeId{0}}).error().message,
+              HasSubstr("1 of the 1 monitors"));
+  EXPECT_TRUE(check_machines(map, {}, {NodeId{1}}));
+  EXPECT_TRUE(check_machines(map, {.min_piece_count = 10}, {NodeId{2}}));
+  EXPECT_TRUE(check_machines(map, {.selector = {.is_process_only = true}}, {NodeId{0}, NodeId{2}}));
+}
+
+TEST(SelectMinPieceCountTest, OnlyFailedNodesOfTheRollTakeTheSparePiece) {
+  ClusterMap map = make_test_map(12, 1);
+  const RollOptions options{.may_use_spare_piece = true};
+  const RollState state{.failed_nodes = {"n1", "n2"}};
+  const NodeSet wave = {NodeId{0}};
+  map.nodes[3].is_up = false;
+  EXPECT_EQ(select_min_piece_count(map, options, state, wave), 11) << "it waits for n3";
+  map.nodes[3].is_up = true;
+  map.nodes[1].is_up = false;
+  EXPECT_EQ(select_min_piece_count(map, options, state, wave), 10);
+  EXPECT_EQ(select_min_piece_count(map, {}, state, wave), std::nullopt);
+  map.nodes[2].is_up = false;
+  EXPECT_EQ(select_min_piece_count(map, options, state, wave), std::nullopt);
+}
+
+TEST(ParseHostListTest, IgnoresCommentsBlankLinesAndLineEndings) {
+  EXPECT_THAT(parse_host_list("\xEF\xBB\xBFone\r\n\r\n# all\n\ttwo # disk\nthree"),
+              ElementsAre("one", "two", "three"));
 }
 
 TEST(MakeWaveSelectorTest, NamesAWholeRackIfItsMonitorCanBeSpared) {

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "map/availability.h"
+#include "map/machines.h"
 #include "unit/map/test_maps.h"
 
 namespace dodeca {
@@ -134,12 +135,30 @@ TEST(EvaluateMaintenanceTest, KeepsTheMonitorMajority) {
     map.header.monitors.push_back({.id = MonitorId(index + 1), .rack = map.nodes[index].rack});
   }
   const std::set down_monitors{MonitorId{3}};
-  EXPECT_TRUE(evaluate_rack_maintenance(map, {}, {"r0"}).is_safe);
-  EXPECT_TRUE(evaluate_rack_maintenance(map, down_monitors, {"r2"}).is_safe);
-  EXPECT_TRUE(evaluate_rack_maintenance(map, {MonitorId{3}, MonitorId{4}}, {"r9"}).is_safe);
-  const MonitorDecision decision = evaluate_rack_maintenance(map, down_monitors, {"r0"});
+  EXPECT_TRUE(evaluate_monitor_maintenance(map, {}, {{"r0"}}).is_safe);
+  EXPECT_TRUE(evaluate_monitor_maintenance(map, down_monitors, {{"r2"}}).is_safe);
+  EXPECT_TRUE(evaluate_monitor_maintenance(map, {MonitorId{3}, MonitorId{4}}, {{"r9"}}).is_safe);
+  const MonitorDecision decision = evaluate_monitor_maintenance(map, down_monitors, {{"r0"}});
   EXPECT_FALSE(decision.is_safe);
   EXPECT_EQ(decision.blocking_monitors.size(), 2);
+}
+
+TEST(EvaluateMaintenanceTest, CountsTheMonitorsOnLeasedMachines) {
+  ClusterMap map = make_map({add_lease(1)});
+  for (int index = 0; index < 5; ++index) {
+    map.header.monitors.push_back({MonitorId(index + 1), "", "other", map.nodes[index].address});
+  }
+  const MaintenanceScope scope{.hosts = get_hosts(map, {NodeId{0}})};
+  const std::set down_monitors{MonitorId{5}};
+  EXPECT_TRUE(evaluate_monitor_maintenance(map, {}, scope).is_safe);
+  const MonitorDecision decision = evaluate_monitor_maintenance(map, down_monitors, scope);
+  EXPECT_FALSE(decision.is_safe);
+  EXPECT_EQ(decision.colocated_monitors, std::vector{map.header.monitors[0]});
+  EXPECT_TRUE(keeps_monitor_majority(map, down_monitors, scope)) << "as in the previous release";
+  map.header.feature_version = kFeatureVersion2;
+  EXPECT_FALSE(keeps_monitor_majority(map, down_monitors, scope));
+  map.nodes[1].lease->is_process_only = true;
+  EXPECT_TRUE(keeps_monitor_majority(map, down_monitors, scope));
 }
 
 TEST(SwitchAdmissionTest, SwitchRequiresTenOtherAvailableSlots) {

@@ -103,6 +103,35 @@ TEST_F(MaintenanceTest, LeaseThatNeedsAFullDiskForWritesWaitsForFreeSpace) {
   EXPECT_FALSE(wait_for_result(call).value().refusal);
 }
 
+TEST_F(MaintenanceTest, DiskThatFillsDuringTheBarrierWithdrawsALeaseThatNeedsIt) {
+  ASSERT_EQ(get_refusal_code(make_request(6)), "");
+  const auto call = start_blocked_request();
+  nodes_["r9n0"].is_disk_full = true;
+  ASSERT_TRUE(wait_until([&] { return get_node("r9n0").is_disk_full; }));
+  nodes_["r9n0"].completes_barriers = true;
+  EXPECT_EQ(wait_for_result(call).value().refusal.value().code, "DISK_FULL");
+}
+
+TEST_F(MaintenanceTest, FailureDuringTheBarrierWithdrawsALeaseThatKeepsASparePiece) {
+  RequestMaintenanceRequest request = make_request(5);
+  request.min_piece_count = 11;
+  nodes_["r9n0"].completes_barriers = false;
+  const auto call = start_call(request);
+  ASSERT_TRUE(wait_until([&] { return get_map().barrier.has_value(); }));
+  stop_nodes({"r9n0"});
+  EXPECT_EQ(wait_for_result(call).value().refusal.value().code, "TOO_FEW_PIECES");
+}
+
+TEST_F(MaintenanceTest, LeaseOfWholeMachinesReplacesAProcessOnlyOne) {
+  RequestMaintenanceRequest request{{{"r5n0"}, {}, true}, 1h};
+  request.origin.actor = "ada@desk";
+  EXPECT_TRUE(call_leader(request).leases.at(0).is_process_only);
+  request.selector.is_process_only = false;
+  const LeaseStatus lease = call_leader(request).leases.at(0);
+  EXPECT_FALSE(lease.is_process_only);
+  EXPECT_EQ(lease.holder, "ada@desk");
+}
+
 TEST_F(MaintenanceTest, RequestThatWaitsForFreeSpaceDelaysNoLeaseOfAFullNode) {
   for (const char* name : {"r8n0", "r8n1", "r9n0", "r9n1"}) nodes_[name].is_disk_full = true;
   simulator_.run_for(2s);
