@@ -1,5 +1,6 @@
 #include "cluster/client_traffic.h"
 
+#include "cluster/write_flow_control.h"
 #include "common/version.h"
 
 namespace dodeca {
@@ -33,10 +34,11 @@ Task<> TrafficMeter::send_reports(ClusterConnection& connection, std::string gat
                                  now.time_since_epoch() % kTrafficReportInterval);
     has_requests_ = false;
     reported_traffic_.add_traffic(unreported_traffic_);
-    std::ignore =
-        co_await connection.call_leader(ReportTrafficRequest{std::exchange(unreported_traffic_, {}),
-                                                             gateway_name, get_release_version()},
-                                        runtime.get_time() + kTrafficReportInterval / 2);
+    std::ignore = co_await connection.call_leader(
+        ReportTrafficRequest{std::exchange(unreported_traffic_, {}), gateway_name,
+                             get_release_version(),
+                             connection.get_write_flow_control().list_slow_nodes()},
+        runtime.get_time() + kTrafficReportInterval / 2);
   }
 }
 

@@ -50,7 +50,8 @@ struct ReportTrafficRequest {
 
   ClientTraffic traffic;
   std::string gateway_name;
-  std::string version;  // Of the release.
+  std::string version;             // Of the release.
+  std::vector<NodeId> slow_nodes;  // See WriteFlowControl::list_slow_nodes.
 };
 
 // Counts the requests of one event loop. It sets no timer while there are none.

@@ -1,5 +1,7 @@
 #include "cluster/cluster_connection.h"
 
+#include "cluster/write_flow_control.h"
+
 namespace dodeca {
 
 ClusterConnection::ClusterConnection(Runtime& runtime, ConnectionOptions options)
@@ -8,7 +10,8 @@ ClusterConnection::ClusterConnection(Runtime& runtime, ConnectionOptions options
       map_history_(runtime),
       subscription_(runtime, rpc_client_, map_history_, std::move(options.monitor_addresses)),
       majority_probe_(runtime, rpc_client_, map_history_, subscription_),
-      leader_client_(runtime, rpc_client_, map_history_, subscription_) {}
+      leader_client_(runtime, rpc_client_, map_history_, subscription_),
+      write_flow_control_(std::make_shared<WriteFlowControl>(runtime, rpc_client_)) {}
 
 Task<Status> ClusterConnection::fetch_epoch(Epoch epoch, TimePoint deadline,
                                             std::optional<Address> peer) {

@@ -5,6 +5,8 @@
 
 namespace dodeca {
 
+class WriteFlowControl;
+
 struct ConnectionOptions {
   ClusterCredentials credentials;
   // Where to look for monitors until a map names the present ones.
@@ -22,6 +24,7 @@ class ClusterConnection {
   Runtime& get_runtime() { return runtime_; }
   RpcClient& get_rpc_client() { return rpc_client_; }
   MapHistory& get_map_history() { return map_history_; }
+  WriteFlowControl& get_write_flow_control() { return *write_flow_control_; }
   MapPointer get_map() const { return map_history_.get_map(); }
 
   // Waits for a map of at least `epoch`, which is known to be committed. If the subscription does
@@ -80,7 +83,8 @@ class ClusterConnection {
   MapSubscription subscription_;
   MajorityProbe majority_probe_;
   LeaderClient leader_client_;
-  std::shared_ptr<RefreshRound> next_refresh_;  // Has callers, and has not started.
+  std::shared_ptr<WriteFlowControl> write_flow_control_;  // Its type is incomplete here.
+  std::shared_ptr<RefreshRound> next_refresh_;            // Has callers, and has not started.
   TaskScope refresh_scope_;
 };
 

@@ -16,6 +16,10 @@ inline constexpr Duration kUnreachableDuration = 500ms;
 // A write is announced to the monitors once this many counted owners have staged it.
 inline constexpr int kAnnouncementQuorum = 7;
 
+// Each attempt of an operation continues the work of the one before, so this many in a row are
+// fenced only if the map changes faster than the owners can answer.
+inline constexpr int kMaxFencedAttemptCount = 32;
+
 // Holder i < kSlotCount is the owner of slot i; holder kSlotCount + i is its previous holder.
 using HolderIndex = int;
 inline constexpr int kHolderCount = 2 * kSlotCount;
@@ -58,7 +62,8 @@ Status check_placement(const ClusterMap& map);
 Task<Status> wait_for_placement(ClusterConnection& connection, TimePoint deadline);
 
 // Runs `attempt`, of type Task<Result<T>>(const GroupRoute&), under the latest map, and again each
-// time that it returns kStaleEpoch. Returns kUnavailable if that still happens at `deadline`.
+// time that it returns kStaleEpoch. Returns kUnavailable if that still happens after both
+// `deadline` and kMaxFencedAttemptCount attempts.
 template <class Attempt>
 std::invoke_result_t<Attempt, const GroupRoute&> retry_while_fenced(ClusterConnection& connection,
                                                                     const ObjectKey& key,
@@ -67,12 +72,12 @@ std::invoke_result_t<Attempt, const GroupRoute&> retry_while_fenced(ClusterConne
   if (connection.get_map()->header.placement_state != PlacementState::kActive) {
     DODECA_CO_RETURN_IF_ERROR(co_await wait_for_placement(connection, deadline));
   }
-  // The first attempt can outlast the deadline by waiting for a slow disk.
-  for (bool is_first_attempt = true;; is_first_attempt = false) {
+  for (int attempt_count = 1;; ++attempt_count) {
     const GroupRoute route = make_route(connection, key);
     auto result = co_await attempt(route);
     if (!has_error_code(result, ErrorCode::kStaleEpoch)) co_return result;
-    if (!is_first_attempt && connection.get_runtime().get_time() >= deadline) {
+    if (attempt_count >= kMaxFencedAttemptCount &&
+        connection.get_runtime().get_time() >= deadline) {
       co_return Failure(Error{ErrorCode::kUnavailable, result.error().message});
     }
   }

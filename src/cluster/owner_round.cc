@@ -2,6 +2,8 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "cluster/write_flow_control.h"
+
 namespace dodeca {
 namespace {
 
@@ -13,6 +15,8 @@ constexpr Duration kUnconditionalHedgeDelay = 200ms;
 constexpr Duration kRestartGracePeriod = 1s;
 constexpr Duration kDownGracePeriod = 100ms;
 constexpr Duration kMapRefreshTimeout = 500ms;
+// A stalled disk is marked down much earlier, unless the monitors have no quorum.
+constexpr Duration kMaxBusyStallDuration = 60s;
 
 bool is_transient(ErrorCode code) {
   return code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout ||
@@ -46,6 +50,8 @@ OwnerRound::OwnerRound(ClusterConnection& connection, const GroupRoute& route, R
 
 Task<Status> OwnerRound::run_until_quorum() {
   const TimePoint start_time = runtime_.get_time();
+  // A writer may have waited for credit since it made the route.
+  if (is_route_stale(connection_, route_)) options_.initial_slots = {};
   for (HolderIndex holder = 0; holder < kHolderCount; ++holder) {
     if (holders_[holder].phase == Phase::kIdle &&
         options_.initial_slots.contains(get_holder_slot(holder))) {
@@ -100,8 +106,7 @@ void OwnerRound::send_missing_requests() {
   for (HolderIndex holder = 0; holder < kHolderCount; ++holder) {
     const HolderState& state = holders_[holder];
     if (!is_needed(holder, Phase::kIdle)) continue;
-    if (state.first_send_time && (now < state.event_time || now >= options_.retry_deadline))
-      continue;
+    if (state.first_send_time && (now < state.event_time || !may_retry(holder, now))) continue;
     const Duration silence = get_unresponsive_duration(holder);
     candidates.push_back({get_rank(holder, silence), holder, silence});
   }
@@ -152,6 +157,16 @@ int OwnerRound::get_rank(HolderIndex holder, Duration silence) const {
   return holder < kSlotCount && route_.available_slots.contains(holder) ? 0 : 1;
 }
 
+bool OwnerRound::may_retry(HolderIndex holder, TimePoint now) const {
+  if (now < options_.retry_deadline) return true;
+  if (!options_.waits_for_busy_owners) return false;
+  const HolderState& state = holders_[holder];
+  if (state.first_response_time && now < *state.first_response_time + kRetryTimeout) return true;
+  const NodeId node = route_.holders[holder].node;
+  return state.is_busy && connection_.get_map()->get_node(node).is_up &&
+         connection_.get_write_flow_control().get_stall_duration(node) < kMaxBusyStallDuration;
+}
+
 // Returns whether waiting for `holder` is worthwhile.
 bool OwnerRound::is_viable(HolderIndex holder) const {
   const HolderState& state = holders_[holder];
@@ -159,11 +174,11 @@ bool OwnerRound::is_viable(HolderIndex holder) const {
   if (!is_pending && !is_needed(holder, Phase::kIdle)) return false;
   if (!state.first_send_time) return true;
   const TimePoint now = runtime_.get_time();
-  if (!is_pending && now >= options_.retry_deadline) return false;
+  if (!is_pending && !may_retry(holder, now)) return false;
   const bool is_down = state.has_failed && !route_.holders[holder].is_up;
   return now - *state.first_send_time < (is_down ? kDownGracePeriod : kRestartGracePeriod) ||
          get_unresponsive_duration(holder) <
-             (state.has_failed ? kRestartGracePeriod : kRetryTimeout);
+             (state.has_failed && !state.is_busy ? kRestartGracePeriod : kRetryTimeout);
 }
 
 bool OwnerRound::can_reach_quorum() const {
@@ -211,23 +226,35 @@ Failure OwnerRound::make_quorum_error() const {
 
 void OwnerRound::handle_outcome(HolderIndex holder, ReplyOutcome outcome) {
   HolderState& state = holders_[holder];
-  state.has_failed = false;
-  state.phase = outcome == ReplyOutcome::kRetry ? Phase::kIdle : Phase::kFinished;
-  if (outcome == ReplyOutcome::kAccepted) {
-    options_.accepted_slots.insert(get_holder_slot(holder));
-    // One response fewer is missing and one fewer is pending, which calls for no decision.
-    if (!is_degraded_ && get_missing_count(true) > 0) return;
-  } else {
-    is_degraded_ = true;
-    state.event_time = runtime_.get_time() + state.backoff.take_delay();
+  state.has_failed = state.is_busy = false;
+  if (outcome != ReplyOutcome::kAccepted) {
+    if (!state.first_response_time) state.first_response_time = runtime_.get_time();
+    return reject_reply(holder, outcome == ReplyOutcome::kRetry);
   }
+  state.phase = Phase::kFinished;
+  options_.accepted_slots.insert(get_holder_slot(holder));
+  // One response fewer is missing and one fewer is pending, which calls for no decision.
+  if (is_degraded_ || get_missing_count(true) <= 0) changed_.notify_all();
+}
+
+void OwnerRound::reject_reply(HolderIndex holder, bool should_retry) {
+  HolderState& state = holders_[holder];
+  state.phase = should_retry ? Phase::kIdle : Phase::kFinished;
+  state.event_time = runtime_.get_time() + state.backoff.take_delay();
+  is_degraded_ = true;
   changed_.notify_all();
 }
 
 void OwnerRound::handle_error(HolderIndex holder, Error error) {
-  handle_outcome(holder,
-                 is_transient(error.code) ? ReplyOutcome::kRetry : ReplyOutcome::kExhausted);
   holders_[holder].has_failed = true;
+  reject_reply(holder, is_transient(error.code));
+  holders_[holder].is_busy =
+      error.code == ErrorCode::kOverloaded || error.code == ErrorCode::kTimeout;
+  // However late a fence comes, the round lasts until the newer map can have arrived.
+  if (error.code == ErrorCode::kStaleEpoch && !std::exchange(is_fenced_, true)) {
+    options_.retry_deadline =
+        std::max(options_.retry_deadline, runtime_.get_time() + kRestartGracePeriod);
+  }
   if (error.code == ErrorCode::kStaleEpoch && scope_.empty()) {
     scope_.spawn(fetch_newer_map(route_.holders[holder].address));
   }

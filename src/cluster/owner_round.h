@@ -23,6 +23,9 @@ struct RoundOptions {
   HedgePolicy* hedge_policy = nullptr;
   Duration fixed_hedge_delay = kStalledDuration;
   TimePoint retry_deadline;  // Afterwards, the round only waits for its pending requests.
+  // For writes: an owner that is up and completes other writes is asked again after kOverloaded or
+  // kTimeout, also after `retry_deadline`. Its time for other retries begins with its response.
+  bool waits_for_busy_owners = false;
   // Replaces `quorum_size`: returns how many more slots must answer. `is_degraded` is set if a
   // holder that was asked has failed or is overdue.
   std::function<int(bool is_degraded)> get_missing_count;
@@ -64,7 +67,9 @@ class OwnerRound {
   struct HolderState {
     Phase phase = Phase::kFinished;
     bool has_failed = false;  // The last reply was an error.
+    bool is_busy = false;     // That error was kOverloaded or kTimeout.
     std::optional<TimePoint> first_send_time;
+    std::optional<TimePoint> first_response_time;  // Of a response that did not count.
     TimePoint event_time;  // When the pending request was sent, or when the next one may be.
     Backoff backoff{2ms, 50ms};
   };
@@ -82,6 +87,7 @@ class OwnerRound {
   void send_missing_requests();
   PendingSlots classify_pending_slots() const;
   int get_rank(HolderIndex holder, Duration silence) const;
+  bool may_retry(HolderIndex holder, TimePoint now) const;
   bool is_viable(HolderIndex holder) const;
   bool can_reach_quorum() const;
   TimePoint get_wake_time() const;
@@ -91,6 +97,7 @@ class OwnerRound {
   Failure make_quorum_error() const;
 
   void handle_outcome(HolderIndex holder, ReplyOutcome outcome);
+  void reject_reply(HolderIndex holder, bool should_retry);
   void handle_error(HolderIndex holder, Error error);
   Task<> fetch_newer_map(Address peer);
 
@@ -102,6 +109,7 @@ class OwnerRound {
   std::function<void(HolderIndex)> send_;
   std::array<HolderState, kHolderCount> holders_;
   bool is_degraded_ = false;
+  bool is_fenced_ = false;
   std::optional<Error> error_;  // The most informative one.
   Notifier changed_;
   std::shared_ptr<OwnerRound*> self_ = std::make_shared<OwnerRound*>(this);  // Null after the end.

@@ -122,6 +122,18 @@ bool FailureDetector::is_new_leader() const {
   return context_.get_time() < context_.election_time + kRecentHeartbeatAge;
 }
 
+void FailureDetector::record_slow_nodes(const std::vector<NodeId>& nodes) {
+  for (const NodeId node : nodes) {
+    if (contains_node(context_.map, node)) slow_report_times_[node] = context_.get_time();
+  }
+}
+
+bool FailureDetector::is_slow(NodeId node) const {
+  const auto report = slow_report_times_.find(node);
+  return report != slow_report_times_.end() &&
+         context_.get_time() < report->second + kClientLoadWindow;
+}
+
 void FailureDetector::update_isolation() {
   IsolationDetector::Reports reports;
   for (const auto& [node, observation] : observations_) {

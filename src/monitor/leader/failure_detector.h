@@ -37,6 +37,10 @@ class FailureDetector {
   // Returns the traffic that heartbeats have reported and that is not yet committed.
   TrafficCounters get_uncommitted_traffic() const;
 
+  // Gateways report the nodes that their writes leave out. That marks no node down.
+  void record_slow_nodes(const std::vector<NodeId>& nodes);
+  bool is_slow(NodeId node) const;
+
   // Call before append_liveness_commands.
   void update_isolation();
   bool is_isolated(NodeId node) const { return isolation_.is_isolated(node); }
@@ -66,6 +70,7 @@ class FailureDetector {
 
   const LeaderContext& context_;
   std::map<NodeId, Observation> observations_;
+  std::map<NodeId, TimePoint> slow_report_times_;
   IsolationDetector isolation_;
   TimePoint next_progress_time_;
   TimePoint grace_start_time_;

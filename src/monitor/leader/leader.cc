@@ -107,6 +107,7 @@ Task<Result<HeartbeatResponse>> Leader::handle_heartbeat(HeartbeatRequest reques
 Task<Result<EmptyResponse>> Leader::handle_traffic_report(ReportTrafficRequest request) {
   if (!update_leadership()) co_return Failure(context_.check_leadership().error());
   client_load_.add_report(request.traffic, request.gateway_name);
+  detector_.record_slow_nodes(request.slow_nodes);
   gateways_.record_report({request.gateway_name, request.version}, context_.get_time());
   co_return EmptyResponse{};
 }

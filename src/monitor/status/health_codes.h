@@ -21,6 +21,7 @@ enum class HealthCode : std::uint8_t {
   kNodeIsolated,
   kDiskFailed,
   kDiskStalled,
+  kNodeSlow,
   kDiskFull,
   kNodeNearlyFull,
   kLeaseOverrun,

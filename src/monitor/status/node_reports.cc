@@ -12,6 +12,7 @@ void check_node_reports(const LeaderContext& context, const FailureDetector& det
   std::vector<std::string> disk_failures;
   NodeSet failed_disks;
   NodeSet stalled_disks;
+  NodeSet slow_nodes;
   NodeSet full_disks;
   NodeSet isolated_nodes;
   for (const NodeId id : get_node_ids(map)) {
@@ -25,6 +26,7 @@ void check_node_reports(const LeaderContext& context, const FailureDetector& det
     if (heartbeat->is_disk_stalled) stalled_disks.insert(id);
     if (detector.is_isolated(id)) isolated_nodes.insert(id);
     if (!node.is_up) continue;
+    if (detector.is_slow(id) && !node.lease) slow_nodes.insert(id);
     if (heartbeat->is_disk_full) full_disks.insert(id);
     for (const ObjectKey& key : heartbeat->lost_keys) {
       lost_names.insert(find_bucket_name(map, key.bucket) + "/" + key.name);
@@ -36,6 +38,7 @@ void check_node_reports(const LeaderContext& context, const FailureDetector& det
                         find_next_transition(context, failed_disks));
   add_node_check(context, HealthCode::kDiskStalled, stalled_disks, checks);
   add_node_check(context, HealthCode::kNodeIsolated, isolated_nodes, checks);
+  checks.add_list_check(HealthCode::kNodeSlow, get_node_names(map, slow_nodes));
   checks.add_list_check(HealthCode::kDiskFull, get_node_names(map, full_disks));
 }
 

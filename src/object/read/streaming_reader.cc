@@ -1,5 +1,7 @@
 #include "object/read/streaming_reader.h"
 
+#include "object/write/piece_backfill.h"
+
 namespace dodeca {
 namespace {
 
@@ -8,7 +10,7 @@ constexpr std::uint64_t kMaxReadAhead = 16 * kRowSize;
 constexpr RowIndex kMaxBatchRowCount = 4;
 constexpr std::size_t kMaxBatchCount = 8;
 // With more blobs than this, asking whether a renewal is needed is cheaper than the renewal.
-constexpr std::size_t kMaxUncheckedRenewalCount = 16;
+constexpr std::size_t kMaxUncheckedRenewalCount = 2;
 
 // A partial row gets a batch of its own, so that only its required blocks are fetched.
 BlobExtent trim_to_uniform_rows(BlobExtent extent) {
@@ -34,6 +36,7 @@ StreamingReader::StreamingReader(ReadContext& context, ReadResult result)
   if (requested_offset_ == interval_.end) return;
   batches_.emplace();
   scope_.spawn(renew_retention());
+  scope_.spawn(restore_superseded_pieces());
 }
 
 Task<Result<BufferChain>> StreamingReader::read_next() {
@@ -96,36 +99,60 @@ Task<> StreamingReader::renew_retention() {
   ClusterConnection& connection = context_.connection;
   while (true) {
     co_await connection.get_runtime().sleep_for(kBlobRetention / 4);
-    const std::vector<BlobId> blobs = list_unread_blobs();
-    if (blobs.empty()) co_return;
-    if (blobs.size() > kMaxUncheckedRenewalCount) {
-      const Result<ReadResult> latest =
-          co_await read_latest_version(context_, record_.key, kEmptyRange);
-      if (latest && latest->record.id == record_.id) continue;
-    }
-    for (const BlobId& blob : blobs) {
+    const std::vector<BlobExtent> extents = list_unread_extents();
+    if (extents.empty()) co_return;
+    if (extents.size() > kMaxUncheckedRenewalCount && co_await check_superseded() == false)
+      continue;
+    for (const BlobExtent& extent : extents) {
       const GroupRoute route = make_route(connection, record_.key);
       for (HolderIndex holder = 0; holder < kHolderCount; ++holder) {
         if (route.holders[holder].node == kNoNode) continue;
         std::ignore = connection.get_rpc_client().call(
-            route.holders[holder].address, GetBlocksRequest{route.make_header(holder), blob},
-            kReadRequestTimeout);
+            route.holders[holder].address,
+            GetBlocksRequest{route.make_header(holder), extent.blob.id}, kReadRequestTimeout);
       }
       co_await connection.get_runtime().yield_to_event_loop();
     }
   }
 }
 
-std::vector<BlobId> StreamingReader::list_unread_blobs() const {
-  std::vector<BlobId> blobs;
+// An owner retains a superseded blob only until its process ends, and a new owner never gets it.
+Task<> StreamingReader::restore_superseded_pieces() {
+  ClusterConnection& connection = context_.connection;
+  OwnerChangeWatcher watcher(connection, record_.key, OwnerChange::kNewProcess);
+  while (true) {
+    const SlotSet slots = co_await watcher.wait_for_change();
+    const Result<bool> is_superseded = co_await check_superseded();
+    if (!is_superseded) watcher.retry_slots(slots);
+    if (is_superseded != true) continue;
+    for (const BlobExtent& extent : list_unread_extents()) {
+      if (!co_await backfill_pieces(connection, record_.key, extent, slots,
+                                    connection.get_map()->epoch)) {
+        watcher.retry_slots(slots);
+      }
+    }
+  }
+}
+
+Task<Result<bool>> StreamingReader::check_superseded() {
+  if (is_superseded_) co_return true;
+  const Result<ReadResult> latest =
+      co_await read_latest_version(context_, record_.key, kEmptyRange);
+  if (!latest && latest.error().code != ErrorCode::kNotFound) co_return Failure(latest.error());
+  is_superseded_ |= !latest || latest->record.blobs != record_.blobs;
+  co_return is_superseded_;
+}
+
+std::vector<BlobExtent> StreamingReader::list_unread_extents() const {
+  std::vector<BlobExtent> extents;
   std::uint64_t offset = 0;
   for (const BlobReference& blob : record_.blobs) {
-    if (std::max(offset, consumed_offset_) < std::min(offset + blob.size, interval_.end)) {
-      blobs.push_back(blob.id);
-    }
+    const std::uint64_t begin = std::max(offset, consumed_offset_);
+    const std::uint64_t end = std::min(offset + blob.size, interval_.end);
+    if (begin < end) extents.push_back({blob, {begin - offset, end - offset}});
     offset += blob.size;
   }
-  return blobs;
+  return extents;
 }
 
 }  // namespace dodeca

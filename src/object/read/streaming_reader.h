@@ -24,7 +24,9 @@ class StreamingReader final : public ObjectReader {
   void start_batches();
   Task<> fetch_batch(BlobExtent extent, Future<Result<BufferChain>> output);
   Task<> renew_retention();
-  std::vector<BlobId> list_unread_blobs() const;
+  Task<> restore_superseded_pieces();
+  Task<Result<bool>> check_superseded();
+  std::vector<BlobExtent> list_unread_extents() const;
 
   ReadContext& context_;
   WriteRecord record_;
@@ -34,6 +36,7 @@ class StreamingReader final : public ObjectReader {
   std::uint64_t requested_offset_;  // The end of the last batch that was started.
   std::uint64_t read_ahead_;        // The limit of requested_offset_ - consumed_offset_.
   std::optional<std::deque<Future<Result<BufferChain>>>> batches_;  // Absent for a small read.
+  bool is_superseded_ = false;
   Status status_;
   TaskScope scope_;
 };

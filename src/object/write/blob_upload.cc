@@ -1,14 +1,12 @@
 #include "object/write/blob_upload.h"
 
-#include "cluster/owner_round.h"
+#include "object/write/piece_backfill.h"
 
 namespace dodeca {
 namespace {
 
 constexpr std::size_t kRowsPerBatch = 2;  // 1 MiB.
 constexpr int kWindowBatchCount = 4;
-// An owner with this many unanswered batches misses the next ones, and repairs them later.
-constexpr int kMaxLagBatchCount = 10;
 
 }  // namespace
 
@@ -53,76 +51,75 @@ void BlobUpload::encode_current_row() {
 }
 
 Task<Status> BlobUpload::flush_batch() {
-  Runtime& runtime = connection_.get_runtime();
-  if (!progress_) progress_ = std::make_shared<Progress>();
-  while (status_ &&
-         (progress_->running_batch_count >= kWindowBatchCount || must_wait_for_lagging_owner())) {
-    co_await progress_->changed.wait_until(runtime, runtime.get_time() + kStalledDuration);
+  if (!incomplete_slots_) {
+    incomplete_slots_ = std::make_shared<SlotSet>();
+    scope_.spawn(backfill_replaced_owners());
   }
-  if (status_) scope_.spawn(upload_batch(std::exchange(batch_, {})));
-  co_return status_;
-}
-
-SlotSet BlobUpload::get_lagging_slots() const {
-  SlotSet slots;
-  for (int slot = 0; slot < kSlotCount; ++slot) {
-    if (progress_->pending_counts[slot] >= kMaxLagBatchCount) slots.insert(slot);
-  }
-  return slots;
-}
-
-// With fewer than 10 complete owners the stage step needs a repair, which reads 8 times the missed
-// bytes. Waiting is cheaper, unless the owner is unreachable.
-bool BlobUpload::must_wait_for_lagging_owner() const {
-  const SlotSet lagging_slots = get_lagging_slots();
-  if (lagging_slots.empty()) return false;
+  while (status_ && running_batch_count_ >= kWindowBatchCount) co_await batch_finished_.wait();
+  DODECA_CO_RETURN_IF_ERROR(status_);
+  // With fewer than 10 complete owners the stage step needs a repair, which reads 8 times the
+  // missed bytes. Waiting is cheaper, unless the owner is unreachable.
   const GroupRoute route = make_route(connection_, record_.key);
   const SlotSet complete_slots =
       (route.counted_slots & get_responsive_slots(connection_, route, kUnreachableDuration)) -
-      progress_->incomplete_slots;
-  return !(complete_slots & lagging_slots).empty() &&
-         (complete_slots - lagging_slots).size() < kWriteQuorum;
+      *incomplete_slots_;
+  WriteFlowControl& flow = connection_.get_write_flow_control();
+  if (!flow.has_credit(route, complete_slots, WriteLane::kStreamed)) {
+    co_await flow.wait_for_credit(route, complete_slots,
+                                  compute_write_charge(WriteLane::kStreamed, batch_.front()));
+  }
+  streamed_size_ = size_;
+  scope_.spawn(upload_batch(std::exchange(batch_, {})));
+  co_return status_;
 }
 
 Task<> BlobUpload::upload_batch(BlocksBySlot batch) {
-  ++progress_->running_batch_count;
+  ++running_batch_count_;
   const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
   const Status status = co_await retry_while_fenced(
       connection_, record_.key, deadline,
-      [&](const GroupRoute& route) { return run_batch_round(route, batch, deadline); });
+      [&](const GroupRoute& route) { return run_batch_round(route, batch); });
   if (status_) status_ = status;
-  --progress_->running_batch_count;
-  progress_->changed.notify_all();
+  --running_batch_count_;
+  batch_finished_.notify_all();
 }
 
-Task<Status> BlobUpload::run_batch_round(const GroupRoute& route, const BlocksBySlot& batch,
-                                         TimePoint deadline) {
-  const SlotSet initial_slots =
-      get_responsive_slots(connection_, route, kUnreachableDuration) - get_lagging_slots();
-  progress_->incomplete_slots =
-      progress_->incomplete_slots | (SlotSet::make_full() - initial_slots);
-  const auto send = [this, &route, &batch](HolderIndex slot) {
+Task<Status> BlobUpload::run_batch_round(const GroupRoute& route, const BlocksBySlot& batch) {
+  WriteFlowControl& flow = connection_.get_write_flow_control();
+  const WriteCharge charge = compute_write_charge(WriteLane::kStreamed, batch.front());
+  RoundOptions options = make_write_round_options(connection_, route, charge.lane);
+  *incomplete_slots_ = *incomplete_slots_ | (SlotSet::make_full() - options.initial_slots);
+  const auto send = [&](HolderIndex slot) {
     const Future<Result<EmptyResponse>> future;
     const PutBlocksRequest request{route.make_header(slot), record_.id, record_.begin_epoch,
                                    batch[slot]};
-    ++progress_->pending_counts[slot];
-    connection_.get_rpc_client()
-        .call(route.holders[slot].address, request, kWriteRequestTimeout)
-        .set_callback([progress = progress_, slot, future](Result<EmptyResponse> reply) {
-          --progress->pending_counts[slot];
-          if (!reply) progress->incomplete_slots.insert(slot);
-          progress->changed.notify_all();
+    flow.prepare_call(route.holders[slot], request, charge,
+                      flow.scale_timeout(kMinWriteRequestTimeout))
+        .set_callback([slots = incomplete_slots_, slot, future](Result<EmptyResponse> reply) {
+          if (!reply) slots->insert(slot);
           future.set_value(std::move(reply));
         });
     return future;
   };
-  return run_owner_round(connection_, route,
-                         {.quorum_size = kWriteQuorum,
-                          .eligible_slots = route.counted_slots,
-                          .initial_slots = initial_slots,
-                          .fixed_hedge_delay = kUnreachableDuration,
-                          .retry_deadline = deadline},
-                         send, [](HolderIndex, EmptyResponse) { return ReplyOutcome::kAccepted; });
+  const TimePoint start_time = connection_.get_runtime().get_time();
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await run_owner_round(connection_, route, std::move(options), send,
+                               [](HolderIndex, EmptyResponse) { return ReplyOutcome::kAccepted; }));
+  flow.record_quorum(route, charge, start_time);
+  co_return Status{};
+}
+
+// No record links the streamed blocks yet, so a move or a rebuild leaves them out.
+Task<> BlobUpload::backfill_replaced_owners() {
+  OwnerChangeWatcher watcher(connection_, record_.key, OwnerChange::kNewDisk);
+  while (true) {
+    const SlotSet slots = co_await watcher.wait_for_change();
+    const BlobExtent extent{{record_.id, streamed_size_}, {0, streamed_size_}};
+    if (streamed_size_ > 0 &&
+        !co_await backfill_pieces(connection_, record_.key, extent, slots, record_.begin_epoch)) {
+      watcher.retry_slots(slots);
+    }
+  }
 }
 
 }  // namespace dodeca

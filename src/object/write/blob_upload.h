@@ -1,10 +1,8 @@
 #pragma once
 
-#include "cluster/group_route.h"
+#include "object/write/write_round.h"
 
 namespace dodeca {
-
-inline constexpr Duration kWriteRequestTimeout = 15s;
 
 // Consecutive encoded rows of a blob, by slot.
 using BlocksBySlot = std::array<std::vector<Block>, kSlotCount>;
@@ -24,27 +22,17 @@ class BlobUpload {
   BlocksBySlot take_last_batch();
 
   std::uint64_t get_size() const { return size_; }
-  bool has_streamed_batches() const { return progress_ != nullptr; }
+  bool has_streamed_batches() const { return incomplete_slots_ != nullptr; }
   // The first failure of a batch.
   const Status& get_status() const { return status_; }
 
  private:
-  // Shared with the callbacks of the requests, which outlive their rounds.
-  struct Progress {
-    std::array<int, kSlotCount> pending_counts{};
-    SlotSet incomplete_slots;  // Have missed a batch.
-    int running_batch_count = 0;
-    Notifier changed;
-  };
-
   void append_to_row(const Buffer& data);
   void encode_current_row();
   Task<Status> flush_batch();
-  SlotSet get_lagging_slots() const;
-  bool must_wait_for_lagging_owner() const;
   Task<> upload_batch(BlocksBySlot batch);
-  Task<Status> run_batch_round(const GroupRoute& route, const BlocksBySlot& batch,
-                               TimePoint deadline);
+  Task<Status> run_batch_round(const GroupRoute& route, const BlocksBySlot& batch);
+  Task<> backfill_replaced_owners();
 
   ClusterConnection& connection_;
   const WriteRecord& record_;
@@ -53,7 +41,11 @@ class BlobUpload {
   std::size_t row_size_ = 0;
   RowIndex row_index_ = 0;
   BlocksBySlot batch_;
-  std::shared_ptr<Progress> progress_;
+  // Those that have missed a batch. Shared with the callbacks, which outlive their rounds.
+  std::shared_ptr<SlotSet> incomplete_slots_;
+  int running_batch_count_ = 0;
+  Notifier batch_finished_;
+  std::uint64_t streamed_size_ = 0;  // Of the batches that have been started.
   Status status_;
   TaskScope scope_;
 };

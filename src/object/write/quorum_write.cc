@@ -90,7 +90,7 @@ Task<Status> QuorumWrite::begin_under_active_placement() {
 }
 
 Task<Status> QuorumWrite::save_version(Version version) {
-  DODECA_CHECK(retry_deadline_ == TimePoint{});  // A write is committed at most once.
+  DODECA_CHECK(!std::exchange(has_begun_save_, true));  // A write is committed at most once.
   if (record_.begin_epoch == 0) {
     DODECA_CO_RETURN_IF_ERROR(co_await begin_under_active_placement());
   }
@@ -102,9 +102,9 @@ Task<Status> QuorumWrite::save_version(Version version) {
   Status status;
   // The repair of linked blobs has no timeout while it advances.
   do {
-    retry_deadline_ = connection_.get_runtime().get_time() + kRetryTimeout;
+    const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
     status =
-        co_await retry_while_fenced(connection_, record_.key, retry_deadline_,
+        co_await retry_while_fenced(connection_, record_.key, deadline,
                                     [this](const GroupRoute& route) { return run_attempt(route); });
   } while (!status && !has_lost_blob_ && std::exchange(has_repair_progressed_, false));
   // A failed batch explains why the owners lack pieces.
@@ -149,9 +149,23 @@ Task<Status> QuorumWrite::run_attempt(const GroupRoute& route) {
 }
 
 Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord& record) {
+  WriteFlowControl& flow = connection_.get_write_flow_control();
+  const WriteCharge charge = compute_write_charge(
+      get_lane(),
+      std::span(last_batch_.front()).first(record.version ? 0 : last_batch_.front().size()));
+  RoundOptions options = make_write_round_options(connection_, route, charge.lane);
+  // Only a write's first request waits, so work that has begun finishes first.
+  if (const SlotSet slots = options.eligible_slots & options.initial_slots;
+      !record.version && attempt_count_ == 1 && !upload_.has_streamed_batches() &&
+      !flow.has_credit(route, slots, charge.lane)) {
+    co_await flow.wait_for_credit(route, slots, charge);
+    options = make_write_round_options(connection_, route, charge.lane);
+  }
+  const TimePoint start_time = connection_.get_runtime().get_time();
   PutWriteRequest request{.record = record, .is_repeated = attempt_count_ > 1};
   SlotSet asked_slots;
   SlotSet complete_slots;
+  bool has_requested_repair = false;
   const auto send = [&](HolderIndex slot) {
     const Holder& owner = route.holders[slot];
     // Requests to one owner are ordered, so blocks that are still in flight are not sent again.
@@ -164,9 +178,10 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
     }
     request.should_repair = may_lack_blocks && incomplete_slots_.contains(slot) &&
                             (has_links_ || upload_.has_streamed_batches());
-    return connection_.get_rpc_client().prepare_call(
-        owner.address, request,
-        request.should_repair ? kRepairRequestTimeout : kWriteRequestTimeout);
+    has_requested_repair |= request.should_repair;
+    return flow.prepare_call(owner, request, compute_write_charge(charge.lane, request.blocks),
+                             flow.scale_timeout(request.should_repair ? kRepairRequestTimeout
+                                                                      : kMinWriteRequestTimeout));
   };
   const auto handle = [&](HolderIndex slot, const PutWriteResponse& response) {
     observe_tag(response.highest_tag, response.is_synced);
@@ -189,7 +204,9 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
     return ReplyOutcome::kAccepted;
   };
   const Status status =
-      co_await run_owner_round(connection_, route, make_round_options(route), send, handle);
+      co_await run_owner_round(connection_, route, std::move(options), send, handle);
+  // The time of a repair is not that of the owners' queues.
+  if (status && !has_requested_repair) flow.record_quorum(route, charge, start_time);
   // The fenced owners have discarded their blocks.
   if (!status && !record.version) last_batch_receivers_.fill(kNoNode);
   co_return status;
@@ -200,11 +217,8 @@ void QuorumWrite::observe_tag(const std::optional<Tag>& tag, bool is_synced) {
   if (tag && (is_synced || !revision_tag_)) highest_tag_ = std::max(highest_tag_, *tag);
 }
 
-RoundOptions QuorumWrite::make_round_options(const GroupRoute& route) const {
-  return {.quorum_size = kWriteQuorum,
-          .eligible_slots = route.counted_slots,
-          .initial_slots = get_responsive_slots(connection_, route, kUnreachableDuration),
-          .retry_deadline = std::max(retry_deadline_, connection_.get_runtime().get_time() + 1s)};
+WriteLane QuorumWrite::get_lane() const {
+  return upload_.has_streamed_batches() ? WriteLane::kStreamed : WriteLane::kSmall;
 }
 
 // Best effort, and never repeated under a newer map: an owner that misses the notice only keeps the
@@ -217,7 +231,7 @@ void QuorumWrite::send_saved_notice(const GroupRoute& route, WriteRecord record)
     if (!slots.contains(slot)) continue;
     request.header = route.make_header(slot);
     connection_.get_rpc_client()
-        .prepare_call(route.holders[slot].address, request, kWriteRequestTimeout)
+        .prepare_call(route.holders[slot].address, request, kMinWriteRequestTimeout)
         .set_callback([](const Result<PutWriteResponse>& /*reply*/) {});
   }
 }

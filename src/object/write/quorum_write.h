@@ -1,6 +1,5 @@
 #pragma once
 
-#include "cluster/owner_round.h"
 #include "object/object_client.h"
 #include "object/write/blob_upload.h"
 
@@ -36,7 +35,7 @@ class QuorumWrite final : public ObjectWriter {
   Task<Status> run_attempt(const GroupRoute& route);
   Task<Status> put_record(const GroupRoute& route, const WriteRecord& record);
   void observe_tag(const std::optional<Tag>& tag, bool is_synced);
-  RoundOptions make_round_options(const GroupRoute& route) const;
+  WriteLane get_lane() const;
   void send_saved_notice(const GroupRoute& route, WriteRecord record);
 
   ClusterConnection& connection_;
@@ -54,9 +53,9 @@ class QuorumWrite final : public ObjectWriter {
   int staged_owner_count_ = 0;  // In the present attempt.
   bool has_other_versions_ = false;
   bool has_links_ = false;
-  bool has_repair_progressed_ = false;  // Of links, since retry_deadline_ was set.
+  bool has_repair_progressed_ = false;  // Of links, in the present series of attempts.
   bool has_lost_blob_ = false;
-  TimePoint retry_deadline_;
+  bool has_begun_save_ = false;
   Future<Status> probe_result_;
   TaskScope scope_;
 };

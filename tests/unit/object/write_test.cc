@@ -1,7 +1,12 @@
+#include "cluster/owner_window.h"
 #include "fake_cluster.h"
 
 namespace dodeca {
 namespace {
+
+// An owner with this many unanswered bytes misses the next requests.
+constexpr std::size_t kMaxPendingBytes = 2 * OwnerWindow::kMaxWindow;
+constexpr std::size_t kOverflowingSize = kDataSlotCount * kMaxPendingBytes + 4 * kRowSize;
 
 class WriteTest : public testing::Test, public FakeCluster {
  protected:
@@ -201,24 +206,50 @@ TEST_F(WriteTest, AsksANewOwnerToRepairStreamedBlocks) {
 
 TEST_F(WriteTest, DropsASlowOwnerFromALargeUpload) {
   nodes[0].delay = 400ms;
-  ASSERT_THAT(run_write(draw_content(60 * kRowSize)), Succeeds());
+  ASSERT_THAT(run_write(draw_content(kOverflowingSize)), Succeeds());
   EXPECT_LT(elapsed_time, 200ms);
   simulator.run_for(1s);
   EXPECT_EQ(count_complete_owners(), kSlotCount - 1);
-  EXPECT_LE(nodes[0].count_requests<PutBlocksRequest>(), 10);
+  EXPECT_LE(nodes[0].count_requests<PutBlocksRequest>() * 2 * kMaxBlockSize, kMaxPendingBytes);
 }
 
 TEST_F(WriteTest, KeepsTenCompleteOwnersWhenTheSlowOwnersAlternate) {
-  nodes[0].delay = nodes[1].delay = 100ms;
+  const Buffer content(std::string(kOverflowingSize, 'x'));
+  nodes[0].delay = nodes[1].delay = 300ms;
   simulator.run_for(1ms);
   const std::unique_ptr<ObjectWriter> writer = client->begin_write(kKey);
-  ASSERT_THAT(run_task(writer->append(Buffer(draw_content(30 * kRowSize)))), Succeeds());
+  ASSERT_THAT(run_task(writer->append(content)), Succeeds());
   simulator.run_for(1s);
   nodes[0].delay = nodes[1].delay = 0s;
-  nodes[2].delay = 100ms;
-  ASSERT_THAT(run_task(writer->append(Buffer(draw_content(30 * kRowSize)))), Succeeds());
+  nodes[2].delay = 300ms;
+  ASSERT_THAT(run_task(writer->append(content)), Succeeds());
   ASSERT_THAT(run_task(writer->commit({})), Succeeds());
   EXPECT_EQ(count_complete_owners(), kWriteQuorum);
+}
+
+TEST_F(WriteTest, SurvivesFencesOnOwnersThatAreSlowerThanTheRetryTimeout) {
+  for (FakeNode& node : nodes) node.delay = 6s;
+  for (const Duration time : {5s, 10s, 15s, 20s}) {
+    simulator.schedule_event(time, [&] {
+      fence_groups();
+      commit_map();
+    });
+  }
+  EXPECT_THAT(run_write("content"), Succeeds());
+}
+
+TEST_F(WriteTest, WaitsForOwnersThatAreUpAndOverloaded) {
+  for (FakeNode& node : nodes) node.error = Error{ErrorCode::kOverloaded, "log queue is full"};
+  simulator.schedule_event(20s, [&] {
+    for (FakeNode& node : nodes) node.error.reset();
+  });
+  EXPECT_THAT(run_write(draw_content(3 * kRowSize)), Succeeds());
+}
+
+TEST_F(WriteTest, FailsIfOverloadedOwnersCompleteNothing) {
+  for (FakeNode& node : nodes) node.error = Error{ErrorCode::kOverloaded, "log queue is full"};
+  EXPECT_THAT(run_write("content"), HasErrorCode(ErrorCode::kOverloaded));
+  EXPECT_LT(elapsed_time, 61s);
 }
 
 TEST_F(WriteTest, BoundsTheBytesInFlightAndLeavesNoVersionWhenAbandoned) {

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "cluster/owner_round.h"
+#include "cluster/write_flow_control.h"
+
+namespace dodeca {
+
+// Grows with the measured latency; see WriteFlowControl::scale_timeout.
+inline constexpr Duration kMinWriteRequestTimeout = 15s;
+
+// Returns the charge of a request that carries `blocks`.
+WriteCharge compute_write_charge(WriteLane lane, std::span<const Block> blocks);
+
+// Returns the options of a round that begins now, and that writes to every owner that is reachable
+// and has space in its window.
+RoundOptions make_write_round_options(ClusterConnection& connection, const GroupRoute& route,
+                                      WriteLane lane);
+
+}  // namespace dodeca

@@ -1,0 +1,103 @@
+// Uploads and downloads that outlast routine work on the owners of their key.
+
+#include <gtest/gtest.h>
+
+#include "map/availability.h"
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace dodeca {
+namespace {
+
+constexpr int kReplacedOwnerCount = 5;
+
+class LongTransferTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster_.bootstrap_cluster());
+    gateway_ = cluster_.get_gateways()[0];
+    for (char& byte : content_) byte = static_cast<char>(random_.draw_below(256));
+  }
+
+  template <class T>
+  T run_task(Task<T> task) {
+    return cluster_.simulator.run_task(*gateway_->process, std::move(task));
+  }
+  void write_object(const std::string& content) {
+    const std::unique_ptr<ObjectWriter> writer = gateway_->client->begin_write(key_);
+    ASSERT_TRUE(run_task(writer->append(Buffer(content))));
+    ASSERT_TRUE(run_task(writer->commit({})));
+  }
+  void expect_content(ObjectReader& reader) {
+    std::string content;
+    while (content.size() < content_.size()) {
+      const Result<BufferChain> bytes = run_task(reader.read_next());
+      ASSERT_TRUE(bytes) << bytes.error().message;
+      content += join_buffers(*bytes).get_view();
+    }
+    EXPECT_TRUE(content == content_);
+  }
+  void wait_for_available_slots() {
+    const auto is_available = [this] {
+      return get_available_slots(cluster_.get_map(), GroupId{}) == SlotSet::make_full();
+    };
+    cluster_.simulator.run_for(1s);
+    ASSERT_TRUE(cluster_.wait_until(is_available, 60s));
+  }
+  void drain_owner(int slot) {
+    const Machine* owner = cluster_.list_owners(key_)[slot];
+    ASSERT_FALSE(
+        cluster_.call_leader(ChangeNodeRequest{NodeAction::kDrain, owner->name}).value().refusal);
+    ASSERT_TRUE(
+        cluster_.wait_until([&] { return cluster_.list_owners(key_)[slot] != owner; }, 60s));
+    wait_for_available_slots();
+  }
+  void restart_owner(int slot, bool replaces_disk) {
+    Machine& owner = *cluster_.list_owners(key_)[slot];
+    replaces_disk ? cluster_.replace_disk(owner, {}) : cluster_.stop_node(owner);
+    cluster_.simulator.run_for(1s);
+    cluster_.start_machine(owner);
+    wait_for_available_slots();
+  }
+  void upload_across(const std::function<void(int slot)>& replace_owner) {
+    const std::unique_ptr<ObjectWriter> writer = gateway_->client->begin_write(key_);
+    const Buffer content(content_);
+    ASSERT_TRUE(run_task(writer->append(content.get_slice(0, 9 * kRowSize))));
+    for (int slot = 0; slot < kReplacedOwnerCount; ++slot) replace_owner(slot);
+    ASSERT_TRUE(run_task(writer->append(content.get_suffix(9 * kRowSize))));
+    const Status status = run_task(writer->commit({}));
+    ASSERT_TRUE(status) << status.error().message;
+    expect_content(*run_task(gateway_->client->open_object(key_, {})).value());
+  }
+  void download_overwritten_object_across(const std::function<void(int slot)>& restart) {
+    write_object(content_);
+    const auto reader = run_task(gateway_->client->open_object(key_, {})).value();
+    write_object("new content");
+    for (int slot = 0; slot < kSlotCount; ++slot) restart(slot);
+    expect_content(*reader);
+  }
+
+  SimulatedCluster cluster_{1, {.node_count = 24, .group_count = 1}};
+  Machine* gateway_ = nullptr;
+  ObjectKey key_{cluster_.get_bucket(), "video"};
+  Random random_{1};
+  std::string content_ = std::string(13 * kRowSize + 1001, '\0');
+};
+
+TEST_F(LongTransferTest, UploadSpansFiveDrains) {
+  upload_across([this](int slot) { drain_owner(slot); });
+}
+
+TEST_F(LongTransferTest, UploadSpansFiveDiskSwaps) {
+  upload_across([this](int slot) { restart_owner(slot, true); });
+}
+
+TEST_F(LongTransferTest, DownloadOfAnOverwrittenObjectSpansARoll) {
+  download_overwritten_object_across([this](int slot) { restart_owner(slot, false); });
+}
+
+TEST_F(LongTransferTest, DownloadOfAnOverwrittenObjectSpansDrains) {
+  download_overwritten_object_across([this](int slot) { drain_owner(slot); });
+}
+
+}  // namespace
+}  // namespace dodeca
