@@ -47,8 +47,11 @@ def parse_arguments() -> argparse.Namespace:
 def print_figures(result: CycleResult) -> None:
     report = result.load_report
     total = report["total"]
-    print("\nWINDOW   READ P99  WRITE P99  FIRST BYTE P99  LONGEST WAIT  ERRORS    MB/S")
-    for window in report["windows"]:
+    print(
+        "\nWINDOW   READ P99  WRITE P99  FIRST BYTE P99  LONGEST WAIT  ERRORS    MB/S"
+        "  CORES  STEAL  DISK IO/S  DISK MB/S  PROBE SYNC"
+    )
+    for window, host in zip(report["windows"], result.host_windows):
         reads, writes = window["reads"], window["writes"]
         print(
             f"{window['start_s']:4.0f} s {reads['p99_ms']:7.1f} ms {writes['p99_ms']:7.1f} ms"
@@ -56,6 +59,8 @@ def print_figures(result: CycleResult) -> None:
             f" {max(reads['max_ms'], writes['max_ms']):10.1f} ms"
             f" {reads['error_count'] + writes['error_count']:7}"
             f" {reads['mb_per_s'] + writes['mb_per_s']:7.0f}"
+            f" {host.busy_cores:6.1f} {host.stolen_cores:6.1f} {host.disk_requests_per_s:10.0f}"
+            f" {host.disk_mb_per_s:10.0f} {host.mean_sync_ms:8.1f} ms"
         )
     grants = " and ".join(f"{duration_s:.2f} s" for duration_s in result.grant_durations_s)
     rows = {

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from harness.cluster import CommandError, JsonObject, LocalCluster, wait_until
+from harness.host_probe import HostProbe, HostWindow
 from harness.load import LoadOptions, preload_objects, start_load
 
 FULL_CYCLE_S = 90
@@ -29,6 +30,7 @@ class CycleOptions:
 @dataclass
 class CycleResult:
     load_report: JsonObject = field(default_factory=dict)
+    host_windows: list[HostWindow] = field(default_factory=list)
     planned_bytes: int = 0
     moved_bytes: int = 0  # When the load ended.
     traffic: JsonObject = field(default_factory=dict)
@@ -69,8 +71,10 @@ class MaintenanceCycle:
             f"--rate={options.rate}",
             f"--duration={options.duration_s}",
         )
-        with start_load(cluster, options.load, *arguments) as load:
+        probe = HostProbe(cluster.directory)
+        with start_load(cluster, options.load, *arguments) as load, probe:
             load.wait_for_timed_phase()
+            probe.start_sampling(options.duration_s)
             self._start_time = time.monotonic()
             cluster.run_command("rebalance", "start")
             self._report_timed_step("The load and the rebalance are running.")
@@ -80,6 +84,7 @@ class MaintenanceCycle:
             result.moved_bytes = cluster.get_status()["rebalance"]["moved_bytes"]
             self._report_timed_step("The load has ended. Reading every object back.")
             result.load_report = load.wait_for_report()
+        result.host_windows = probe.windows
 
         self._report_step("Waiting for the rebalance to finish, then auditing every piece.")
         # The writes of the load have added to the planned bytes.

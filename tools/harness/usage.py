@@ -23,6 +23,16 @@ def read_cpu_microseconds(pid: int) -> int:
     return (int(fields[11]) + int(fields[12])) * 10**6 // os.sysconf("SC_CLK_TCK")
 
 
+def read_disk_counters(directory: Path) -> dict[str, int]:
+    """Returns the DISK_COUNTERS of the block device of `directory`, if it is on one."""
+    device = directory.stat().st_dev
+    disk_path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+    if not disk_path.exists():
+        return {}
+    fields = disk_path.read_text().split()
+    return {name: int(fields[index]) * unit for name, (index, unit) in DISK_COUNTERS.items()}
+
+
 def measure_usage(cluster: LocalCluster) -> "Counter[str]":
     """Returns cumulative counters: CPU microseconds by role, DISK_COUNTERS and loopback traffic.
 
@@ -33,12 +43,7 @@ def measure_usage(cluster: LocalCluster) -> "Counter[str]":
     for process in cluster.read_description()["processes"]:
         if Path(f"/proc/{process['pid']}").exists():
             usage[process["role"]] += read_cpu_microseconds(process["pid"])
-    device = cluster.directory.stat().st_dev
-    disk_path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
-    if disk_path.exists():
-        fields = disk_path.read_text().split()
-        for name, (index, unit) in DISK_COUNTERS.items():
-            usage[name] = int(fields[index]) * unit
+    usage.update(read_disk_counters(cluster.directory))
     for name in ("bytes", "packets"):
         usage[f"network_{name}"] = int(Path(f"/sys/class/net/lo/statistics/tx_{name}").read_text())
     return usage
