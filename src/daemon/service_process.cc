@@ -83,7 +83,7 @@ Status run_monitor_process(const std::filesystem::path& data_directory,
 
 Status run_node_process(const std::filesystem::path& data_directory, const NodeOptions& options,
                         const MonitoringOptions& monitoring) {
-  const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create();
+  const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create({.coalesces_polls = true});
   for (TimePoint min_restart_time = runtime->get_time();;) {
     Status status = runtime->run_task(
         serve_until_signal<StorageNode>(*runtime, data_directory, options, monitoring));

@@ -130,7 +130,6 @@ Task<> MonitorSession::send_heartbeat(bool is_stopping) {
   Status disk_status = store_.check_disk();
   if (disk_status && !lacks_space) disk_status = write_prober_.get_status();
   const StoreUsage usage = store_.get_usage();
-  repairer_.update_catch_up_rate(usage);
   HeartbeatRequest request{.node = table_.get_node_id(),
                            .boot_id = registration_.boot_id,
                            .sequence_number = ++sequence_number_,

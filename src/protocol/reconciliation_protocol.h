@@ -2,11 +2,13 @@
 
 // The requests with which a node reads the write records and the pieces of a shard from another.
 
+#include "common/work_class.h"
 #include "protocol/node_protocol.h"
 
 namespace dodeca {
 
 inline constexpr std::size_t kWritePageSize = 1024;
+inline constexpr std::size_t kMaxRecordsPerResponse = 256;
 inline constexpr RowIndex kMaxRowsPerFetch = 64;
 
 struct ShardSummary {
@@ -111,6 +113,7 @@ struct GetPiecesRequest {
   ShardHeader header;
   std::vector<BlobRows> ranges;     // With at most kMaxRowsPerFetch rows in total.
   std::uint32_t rebuild_bytes = 0;  // The size of the blocks, if they count as rebuild traffic.
+  WorkClass work_class = WorkClass::kUrgent;
 };
 
 enum class ExchangeKind : std::uint8_t { kAntiEntropy, kBarrier };

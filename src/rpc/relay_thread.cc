@@ -9,11 +9,9 @@ namespace dodeca {
 namespace {
 
 // The longest time for which a call is held back.
-constexpr Duration kMaxBatchDelay = 4ms;
+constexpr Duration kMaxBatchDelay = 1ms;
 // A thread that has sent little may exceed its rate for this long, so a light load is not delayed.
 constexpr Duration kBurstDuration = 1ms;
-// While calls are held back, replies are collected at this interval.
-constexpr Duration kReplyInterval = 1ms;
 // Also the shortest silence that is published: each change costs the calling threads a cache miss.
 constexpr Duration kResponsivenessInterval = 5ms;
 // How long a silent peer is probed after a calling thread has last asked about it.
@@ -54,9 +52,9 @@ class RelayThread::Loop {
       send_time = std::min(std::max(send_time, now - kBurstDuration) + delay, now + kMaxBatchDelay);
       // Blocking here, and not in the poller, keeps each single reply from waking the thread.
       co_await runtime_->yield_to_event_loop();
-      while (runtime_->get_time() < send_time) {
+      if (runtime_->get_time() < send_time) {
         co_await wait_for_ready_tasks();
-        std::this_thread::sleep_until(std::min(send_time, runtime_->get_time() + kReplyInterval));
+        std::this_thread::sleep_until(send_time);
         co_await runtime_->yield_to_event_loop();
       }
     }

@@ -1,8 +1,11 @@
 #include "runtime/runtime.h"
 
-#include "runtime/synchronization.h"
+#include "runtime/work_scheduler.h"
 
 namespace dodeca {
+
+Runtime::Runtime() : scheduler_(std::make_unique<WorkScheduler>(*this)) {}
+Runtime::~Runtime() = default;
 
 void Runtime::start_timer(Timer& timer, TimePoint deadline, std::function<void()> callback) {
   timer.cancel();

@@ -3,6 +3,7 @@
 #include <boost/intrusive/set.hpp>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <span>
 
 #include "common/time.h"
@@ -11,6 +12,7 @@
 namespace dodeca {
 
 class Network;
+class WorkScheduler;
 
 // A callback with a deadline. Destroying the timer cancels it.
 class Timer : public boost::intrusive::set_base_hook<
@@ -34,6 +36,9 @@ enum class ThreadPriority : std::uint8_t {
   kDiskWait,  // Runs only briefly between its waits.
 };
 
+// An idle CPU takes up to this long to run a thread, so a shorter delay shows no contention.
+inline constexpr Duration kIdleCpuDelay = 50us;
+
 // The event loop of one thread, and its only source of time, randomness and network access. It
 // has a Linux and a simulated implementation. No object that uses a Runtime is thread-safe.
 //
@@ -41,7 +46,8 @@ enum class ThreadPriority : std::uint8_t {
 // mutable state, and no iteration whose order depends on pointer values.
 class Runtime {
  public:
-  virtual ~Runtime() = default;
+  Runtime();
+  virtual ~Runtime();
 
   virtual TimePoint get_time() const = 0;
   virtual WallTime get_wall_time() const = 0;
@@ -52,6 +58,9 @@ class Runtime {
   virtual Network& get_network() = 0;
   // Tells the operating system whether clients wait for this thread. It changes only latencies.
   virtual void set_priority(ThreadPriority /*priority*/) {}
+  // Returns the recent mean time for which the thread has waited for a CPU after a wake-up.
+  virtual Duration get_cpu_delay() const = 0;
+  WorkScheduler& get_scheduler() { return *scheduler_; }
 
   // Starts or restarts `timer`. Timers with equal deadlines run in the order of their start.
   void start_timer(Timer& timer, TimePoint deadline, std::function<void()> callback);
@@ -69,6 +78,7 @@ class Runtime {
 
  private:
   boost::intrusive::multiset<Timer, boost::intrusive::constant_time_size<false>> timers_;
+  std::unique_ptr<WorkScheduler> scheduler_;
 };
 
 }  // namespace dodeca

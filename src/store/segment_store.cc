@@ -112,7 +112,6 @@ StoreUsage SegmentStore::get_usage() const {
           std::max(log_->get_stall_duration(),
                    context_.reads.get_stall_duration(context_.runtime.get_time())),
           used_bytes + 2 * kMaxBlockSize > context_.budget.get_limit(SpaceClass::kClientBlocks),
-          log_->is_paced(),
           log_->get_client_bytes(),
           std::min(context_.reclaimable_bytes, used_bytes),
           context_.budget.get_capacity(),

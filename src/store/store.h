@@ -150,7 +150,6 @@ struct StoreUsage {
   // How long the oldest unfinished log write or block read has been pending. Zero if there is none.
   Duration stall_duration{};
   bool is_full = false;            // A client's block may be refused with kNoSpace.
-  bool is_congested = false;       // Syncs queue, so the log delays small batches.
   std::uint64_t client_bytes = 0;  // Of all clients' records since the start.
   // The part of used_bytes that compaction can return: removed, superseded and retained data. It
   // is as old as the last check_disk.

@@ -116,6 +116,9 @@ class SimulatedProcess final : public Runtime, private Network {
   std::uint64_t generate_random() override { return random_.draw_bits(); }
   void fill_secure_random(std::span<char> output) override;
   Network& get_network() override { return *this; }
+  Duration get_cpu_delay() const override { return cpu_delay_; }
+  // Only reported: simulated code takes no time.
+  void set_cpu_delay(Duration delay) { cpu_delay_ = delay; }
 
   const std::string& get_name() const { return name_; }
   std::uint32_t get_host() const { return host_; }
@@ -163,6 +166,7 @@ class SimulatedProcess final : public Runtime, private Network {
   std::uint32_t host_;
   std::string name_;
   Random random_;
+  Duration cpu_delay_{};
   Duration wall_clock_offset_{};
   std::vector<std::shared_ptr<void>> objects_;
   TaskScope scope_;

@@ -8,6 +8,7 @@
 #include "common/log.h"
 #include "common/version.h"
 #include "http/text.h"
+#include "runtime/linux/loop_monitor.h"
 #include "runtime/linux/tls_stream.h"
 #include "s3/digest.h"
 
@@ -57,6 +58,13 @@ void write_process_metrics(WallTime start_time, MetricsWriter& writer) {
                    resident_page_count * getpagesize());
   writer.add_gauge("process_start_time_seconds", "Start time, in seconds since 1970.",
                    convert_to_float_seconds(start_time.time_since_epoch()));
+  const LoopMonitor::Stalls stalls = LoopMonitor::get_stalls();
+  writer.add_counter("dodeca_event_loop_stalls_total",
+                     "Iterations of an event loop that took over 2 ms of CPU time.", stalls.count);
+  writer.add_counter("dodeca_event_loop_stall_seconds_total", "CPU time of those iterations.",
+                     convert_to_float_seconds(stalls.total_cpu_time));
+  writer.add_gauge("dodeca_event_loop_max_stall_seconds", "CPU time of the longest one.",
+                   convert_to_float_seconds(stalls.max_cpu_time));
 }
 
 }  // namespace

@@ -18,7 +18,7 @@ using RangeIndexes = std::vector<std::size_t>;
 Future<Result<GetPiecesResponse>> request_ranges(ClusterConnection& connection, Address address,
                                                  const ShardHeader& header, const BlockBatch& batch,
                                                  const RangeIndexes& indexes) {
-  GetPiecesRequest request{header};
+  GetPiecesRequest request{.header = header, .work_class = batch.work_class};
   for (const std::size_t index : indexes) {
     const BlockRange& range = batch.ranges[index];
     request.ranges.push_back({range.blob.id, range.first_row, range.row_count});

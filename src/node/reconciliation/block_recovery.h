@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/cluster_connection.h"
+#include "common/work_class.h"
 #include "node/reconciliation/group_view.h"
 
 namespace dodeca {
@@ -22,6 +23,7 @@ struct BlockRange {
 struct BlockBatch {
   ShardId shard;
   std::vector<BlockRange> ranges;
+  WorkClass work_class = WorkClass::kUrgent;
   bool is_rebuild = false;  // The sources charge the reads to the rebuild budget.
 };
 

@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/rare_path.h"
 #include "protocol/reconciliation_protocol.h"
+#include "runtime/work_scheduler.h"
 
 namespace dodeca {
 namespace {
@@ -12,13 +13,8 @@ constexpr std::size_t kConcurrentPageCount = 16;
 constexpr RowIndex kRowsPerRange = 4;
 constexpr std::uint64_t kMaxBatchBytes = kRowsPerRange * kMaxBlockSize;
 constexpr std::size_t kMaxBufferedBytes = 16 << 20;
-// What the lookup of a range on a source counts toward kMaxBufferedBytes. It limits a node to two
-// full batches of small pieces, which would otherwise take the processors from the clients.
+// What a range counts toward kMaxBufferedBytes besides its blocks.
 constexpr std::uint64_t kRangeOverheadBytes = 12 << 10;
-// While clients keep the disk congested, a catch-up writes this many times as fast as they do. At a
-// steady load, it then takes a sixth of the node's absence.
-constexpr std::uint64_t kCatchUpRateFactor = 6;
-constexpr std::uint64_t kMinBusyClientRate = 128 << 10;  // In bytes per second.
 
 std::vector<BlockRange> split_into_ranges(const BlobReference& blob,
                                           const std::vector<RowIndex>& rows, bool is_staged) {
@@ -46,24 +42,13 @@ PieceRepairer::PieceRepairer(ClusterConnection& connection, Store& store, ShardT
       table_(table),
       move_limiter_(connection.get_runtime()),
       rebuild_limiter_(connection.get_runtime()),
-      catch_up_limiter_(connection.get_runtime()),
       concurrent_pages_{Semaphore(kConcurrentPageCount), Semaphore(kConcurrentPageCount),
                         Semaphore(kConcurrentPageCount), Semaphore(kConcurrentPageCount)},
-      buffered_bytes_(kMaxBufferedBytes) {
-  catch_up_limiter_.set_rate(std::nullopt);
-}
+      buffered_bytes_(kMaxBufferedBytes) {}
 
 void PieceRepairer::set_budgets(const HeartbeatResponse& response) {
   move_limiter_.set_rate(response.move_bytes_per_second);
   rebuild_limiter_.set_rate(response.rebuild_bytes_per_second);
-}
-
-void PieceRepairer::update_catch_up_rate(const StoreUsage& usage) {
-  client_rate_.add_sample(connection_.get_runtime().get_time(), usage.client_bytes);
-  const auto client_rate = static_cast<std::uint64_t>(client_rate_.get_rate_per_second());
-  catch_up_limiter_.set_rate(usage.is_congested && client_rate >= kMinBusyClientRate
-                                 ? std::optional(kCatchUpRateFactor * client_rate)
-                                 : std::nullopt);
 }
 
 Task<> PieceRepairer::forget_resolved_writes(ShardState& shard) {
@@ -129,7 +114,6 @@ Result<PieceRepairer::Cause> PieceRepairer::find_cause(ShardId shard) {
 
 RateLimiter* PieceRepairer::find_limiter(Cause cause) {
   if (cause == Cause::kMoveCopy) return &move_limiter_;
-  if (cause == Cause::kCatchUp) return &catch_up_limiter_;
   return cause == Cause::kRebuild ? &rebuild_limiter_ : nullptr;
 }
 
@@ -201,7 +185,6 @@ Task<> PieceRepairer::start_batch(RepairRun& run) {
   Result<Cause> cause = find_cause(run.shard);
   Semaphore::Permit permit;
   if (cause && !run.is_urgent) {
-    if (*cause == Cause::kCatchUp) update_catch_up_rate(store_.get_usage());
     if (RateLimiter* limiter = find_limiter(*cause))
       co_await limiter->acquire_bytes(batch.byte_count);
     // The slot is unavailable until the remainder has arrived, so it is charged without waiting.
@@ -209,6 +192,10 @@ Task<> PieceRepairer::start_batch(RepairRun& run) {
     const std::uint64_t cost = batch.byte_count + batch.writes.size() * kRangeOverheadBytes;
     permit =
         co_await buffered_bytes_.acquire(*cause == Cause::kMoveCopy ? cost : cost * kDataSlotCount);
+    batch.blocks.work_class = *cause == Cause::kMoveCopy ? WorkClass::kMove : WorkClass::kRepair;
+    co_await connection_.get_runtime().get_scheduler().wait_for_turn(
+        batch.blocks.work_class,
+        WorkScheduler::compute_cost(batch.writes.size(), batch.byte_count));
     cause = find_cause(run.shard);
     batch.blocks.is_rebuild = cause == Cause::kRebuild;
   }

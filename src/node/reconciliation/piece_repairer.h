@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include "common/rate_meter.h"
 #include "node/background/rate_limiter.h"
 #include "node/reconciliation/block_recovery.h"
 #include "node/shard_table.h"
@@ -25,8 +24,6 @@ class PieceRepairer {
   Task<Result<bool>> repair_write_now(ShardId shard, WriteRecord record);
 
   void set_budgets(const HeartbeatResponse& response);
-  // Call at least once per second.
-  void update_catch_up_rate(const StoreUsage& usage);
   const TrafficCounters& get_traffic() const { return traffic_; }
 
  private:
@@ -76,8 +73,6 @@ class PieceRepairer {
   ShardTable& table_;
   RateLimiter move_limiter_;
   RateLimiter rebuild_limiter_;
-  RateLimiter catch_up_limiter_;
-  RateMeter client_rate_{3s};
   // Each cause has its own limit, so that a throttled one cannot block the others.
   std::array<Semaphore, 4> concurrent_pages_;
   Semaphore buffered_bytes_;

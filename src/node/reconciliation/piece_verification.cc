@@ -1,11 +1,13 @@
 #include "node/reconciliation/piece_verification.h"
 
+#include "runtime/work_scheduler.h"
+
 namespace dodeca {
 namespace {
 
 constexpr std::size_t kPageRecordCount = 512;
 constexpr std::uint64_t kPageBytes = 64 << 20;
-constexpr std::size_t kRecordsPerYield = 16;
+constexpr std::size_t kRecordsPerTurn = 16;
 constexpr Duration kArrivalPollInterval = 50ms;
 
 Task<Result<std::optional<StoredWrite>>> wait_for_pieces(Runtime& runtime, Store& store,
@@ -45,7 +47,9 @@ Task<Result<AuditResponse>> verify_shard_page(Runtime& runtime, Store& store, Sh
       response.next_cursor = id;
       break;
     }
-    if (index % kRecordsPerYield == 0) co_await runtime.yield_to_event_loop();
+    if (index % kRecordsPerTurn == 0) {
+      co_await runtime.get_scheduler().wait_for_turn(WorkClass::kMaintenance, kRecordsPerTurn / 2);
+    }
     if (state == WriteState::kStaged) continue;
     const auto write = co_await wait_for_pieces(runtime, store, shard, id, arrival_deadline);
     DODECA_CO_RETURN_IF_ERROR(write);

@@ -16,12 +16,6 @@ namespace {
 constexpr Duration kBarrierPullWindow = 500ms;
 // Lets the writes that were in flight during the exchange arrive.
 constexpr Duration kBarrierSettleDelay = 50ms;
-// The cost of a sync grows with the absence, so a leased node staggers its syncs over this part of
-// the lease's age.
-constexpr int kLeaseAgeDivisor = 7;
-constexpr Duration kMinLeasedSyncWindow = 2s;
-constexpr Duration kMaxLeasedSyncWindow = 6s;
-constexpr Duration kSwitchSyncWindow = 240ms;
 constexpr Duration kBacklogThreshold = 5s;
 
 Backoff make_pass_backoff() { return {10ms, 1s}; }
@@ -96,25 +90,9 @@ bool Reconciler::is_pass_due(const ShardState& shard) const {
          (table_.is_catch_up_due(shard) || is_barrier_due(shard, *map));
 }
 
-// A rack's return or a batch of switches starts thousands of syncs, which clients would notice if
-// they ran at once. No write waits for either: both were admitted with 10 other owners.
-Duration Reconciler::draw_sync_delay(const ShardState& shard) {
-  const MapPointer map = connection_.get_map();
-  const SlotAssignment& slot = map->get_slot(shard.id);
-  if (shard.role != ShardRole::kOwner || slot.is_rebuild) return 0s;
-  if (const std::optional<Lease>& lease = map->get_node(slot.owner).lease) {
-    const Duration age = runtime_.get_wall_time() - (lease->expiry_time - lease->duration);
-    return draw_staggering_delay(
-        connection_,
-        std::clamp(age / kLeaseAgeDivisor, kMinLeasedSyncWindow, kMaxLeasedSyncWindow));
-  }
-  return slot.previous_holder == kNoNode ? 0s
-                                         : draw_staggering_delay(connection_, kSwitchSyncWindow);
-}
-
 Task<> Reconciler::run_required_passes(ShardState& shard) {
   // Leaves the map observer, and lets the requests of all new shards share their messages.
-  co_await runtime_.sleep_for(1ns + draw_sync_delay(shard));
+  co_await runtime_.yield_to_event_loop();
   Backoff backoff = make_pass_backoff();
   while (true) {
     while (!is_pass_due(shard)) co_await shard.map_changed.wait();

@@ -23,7 +23,6 @@ class Reconciler {
   static bool is_barrier_due(const ShardState& shard, const ClusterMap& map);
   bool is_pass_due(const ShardState& shard) const;
 
-  Duration draw_sync_delay(const ShardState& shard);
   Task<> run_required_passes(ShardState& shard);
   Task<Status> run_owner_pass(ShardState& shard);
   Task<Status> run_catch_up_pass(ShardState& shard);

@@ -6,9 +6,13 @@
 #include "common/rare_path.h"
 #include "node/reconciliation/reply_queue.h"
 #include "node/services/request_validation.h"
+#include "runtime/work_scheduler.h"
 
 namespace dodeca {
 namespace {
+
+// What the summaries and the listings of a sync cost in the scheduler.
+constexpr std::uint64_t kSyncCost = 16;
 
 // Requires: both are sorted by id.
 std::vector<WriteId> find_newer_writes(const std::vector<WriteSummary>& remote_writes,
@@ -118,9 +122,19 @@ Task<Status> RecordPuller::pull_records(ShardId shard, SlotSet slots,
   co_return {};
 }
 
+// Writes and leases may be waiting for the records of an owner without a lease.
+WorkClass RecordPuller::get_work_class(ShardId shard) const {
+  const MapPointer map = connection_.get_map();
+  const NodeId self = table_.get_node_id();
+  if (map->get_slot(shard).destination == self) return WorkClass::kMove;
+  return map->get_node(self).lease ? WorkClass::kRepair : WorkClass::kUrgent;
+}
+
 // Writes may be waiting for an owner without a lease, so it gives up early on a source that has
 // frozen during the pull. That source sends no summary in the second attempt; a slow one does.
 Task<Status> RecordPuller::pull_for_sync(ShardId shard) {
+  co_await connection_.get_runtime().get_scheduler().wait_for_turn(get_work_class(shard),
+                                                                   kSyncCost);
   const SlotSet slots = SlotSet::make_all_except(shard.slot);
   if (!connection_.get_map()->get_node(table_.get_node_id()).lease) {
     const Status status = co_await pull_records(shard, slots, is_sync_quorum, 0, kFirstSyncTimeout);
@@ -233,6 +247,9 @@ Task<Result<std::vector<WriteRecord>>> RecordPuller::fetch_next_records(const So
 Task<Status> RecordPuller::pull_writes(ShardId shard, const Source& source,
                                        std::vector<WriteId> ids) {
   while (!ids.empty()) {
+    // Storing a record costs about half as much as repairing its piece.
+    co_await connection_.get_runtime().get_scheduler().wait_for_turn(
+        get_work_class(shard), std::min(ids.size(), kMaxRecordsPerResponse) / 2);
     auto records = co_await fetch_next_records(source, ids);
     DODECA_CO_RETURN_IF_ERROR(records);
     DODECA_CO_RETURN_IF_ERROR(co_await store_records(shard, source, std::move(*records)));

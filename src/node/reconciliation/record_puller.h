@@ -67,6 +67,7 @@ class RecordPuller {
     Duration timeout = kPullTimeout;
   };
 
+  WorkClass get_work_class(ShardId shard) const;
   // Returns one source for each distinct root hash.
   Task<Result<std::vector<Source>>> find_sources(
       ShardId shard, SlotSet slots, std::function<bool(const PulledSources&)> is_sufficient,

@@ -9,6 +9,7 @@
 #include "node/services/request_validation.h"
 #include "rpc/handler_registration.h"
 #include "runtime/disk.h"
+#include "runtime/work_scheduler.h"
 
 namespace dodeca {
 namespace {
@@ -65,6 +66,10 @@ PieceService::PieceService(RpcServer& server, ClusterConnection& connection, Sto
   register_handlers<PutBlocksRequest, PutWriteRequest, GetTagRequest, ReadRequest, GetBlocksRequest,
                     LocateRequest, AuditRequest, PingRequest, ListRequest, ListPartsRequest>(
       server, tasks_, [this]<class Request>(Request&& request) {
+        if constexpr (!std::is_same_v<Request, AuditRequest> &&
+                      !std::is_same_v<Request, PingRequest>) {
+          connection_.get_runtime().get_scheduler().record_client_request();
+        }
         return handle_request(std::forward<Request>(request));
       });
 }

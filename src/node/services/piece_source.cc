@@ -1,5 +1,7 @@
 #include "node/services/piece_source.h"
 
+#include "runtime/work_scheduler.h"
+
 namespace dodeca {
 namespace {
 
@@ -13,6 +15,9 @@ Status validate_request(const GetPiecesRequest& request) {
   return make_error(ErrorCode::kInvalidArgument, "row_count={} exceeds {}", row_count,
                     kMaxRowsPerFetch);
 }
+
+// A read is much cheaper than the decoding and the write at the requester.
+std::uint64_t estimate_cost(const GetPiecesRequest& request) { return request.ranges.size() / 4; }
 
 }  // namespace
 
@@ -28,11 +33,7 @@ Task<Result<GetPiecesResponse>> PieceSource::handle_request(GetPiecesRequest req
   if (request.rebuild_bytes > 0) {
     DODECA_CO_RETURN_IF_ERROR(co_await wait_for_rebuild_budget(request.rebuild_bytes));
   }
-  {
-    // Cached blocks are read without a suspension, so a client waits for at most one request.
-    const Semaphore::Permit permit = co_await requests_per_iteration_.acquire();
-    co_await runtime_.yield_to_event_loop();
-  }
+  co_await runtime_.get_scheduler().wait_for_turn(request.work_class, estimate_cost(request));
   DODECA_CO_RETURN_IF_ERROR(table_.check_holder(request.header, /*is_fenced=*/true));
   GetPiecesResponse response;
   response.blocks.resize(request.ranges.size());

@@ -26,7 +26,6 @@ class PieceSource {
   Store& store_;
   ShardTable& table_;
   RateLimiter rebuild_limiter_{runtime_};
-  Semaphore requests_per_iteration_{1};
   TaskScope tasks_;
 };
 

@@ -9,7 +9,6 @@ namespace dodeca {
 namespace {
 
 // Records of multipart objects can be large, so a response is bounded by their blobs too.
-constexpr std::size_t kMaxRecordsPerResponse = 256;
 constexpr std::size_t kMaxBlobsPerResponse = 32768;
 
 bool is_response_full(std::size_t lookup_count, std::size_t blob_count) {

@@ -11,7 +11,10 @@
 #include "runtime/linux/callback_queue.h"
 #include "runtime/linux/linux_directory.h"
 #include "runtime/linux/linux_network.h"
+#include "runtime/linux/loop_monitor.h"
+#include "runtime/linux/poll_pacer.h"
 #include "runtime/linux/thread_scheduling.h"
+#include "runtime/work_scheduler.h"
 
 namespace dodeca {
 namespace {
@@ -50,7 +53,8 @@ class TerminationSignal {
 class EpollRuntime final : public LinuxRuntime {
  public:
   explicit EpollRuntime(LinuxRuntimeOptions options)
-      : network_(*this, poller_, options.encrypts_loopback),
+      : coalesces_polls_(options.coalesces_polls),
+        network_(*this, poller_, options.encrypts_loopback),
         callbacks_(poller_, create_required_event_descriptor()) {
     std::array<std::uint32_t, 8> entropy;
     fill_secure_random({reinterpret_cast<char*>(entropy.data()), sizeof(entropy)});
@@ -65,6 +69,7 @@ class EpollRuntime final : public LinuxRuntime {
     DODECA_CHECK(RAND_bytes(reinterpret_cast<std::uint8_t*>(output.data()), output.size()) == 1);
   }
   Network& get_network() override { return network_; }
+  Duration get_cpu_delay() const override { return monitor_.get_cpu_delay(); }
   void set_priority(ThreadPriority priority) override {
     if (std::exchange(priority_, priority) != priority) set_thread_priority(priority);
   }
@@ -91,17 +96,36 @@ class EpollRuntime final : public LinuxRuntime {
     TaskScope scope;
     scope.spawn(std::move(task));
     run_ready_tasks();
-    while (!scope.empty()) {
-      const TimePoint poll_time = get_time();
-      poller_.poll_events(std::max(get_next_deadline(), poll_time) - poll_time);
-      const TimePoint now = get_time();
+    for (TimePoint poll_time = get_time(), end_time = poll_time; !scope.empty();) {
+      end_time = delay_poll(poll_time, end_time);
+      poller_.poll_events(std::max(get_next_deadline(), end_time) - end_time);
+      poll_time = get_time();
       // Input goes before timers, so that a reply that arrived in time beats its timeout.
       run_ready_tasks();
-      run_expired_timers(now);
+      run_expired_timers(poll_time);
       run_ready_tasks();
+      end_time = get_time();
+      monitor_.record_iteration(poll_time, end_time);
     }
   }
 
+  // Returns the time afterwards.
+  TimePoint delay_poll(TimePoint last_poll_time, TimePoint now) {
+    if (!coalesces_polls_) return now;
+    const std::uint64_t request_count = get_scheduler().get_client_request_count();
+    poll_pacer_.record_poll(request_count - std::exchange(polled_request_count_, request_count));
+    const Duration interval = poll_pacer_.get_interval(get_cpu_delay(), monitor_.get_run_time());
+    const auto delay =
+        std::chrono::round<std::chrono::milliseconds>(last_poll_time + interval - now);
+    if (delay <= 0ms || get_next_deadline() <= now) return now;
+    poller_.wait_for_urgent_input(std::min<Duration>(delay, get_next_deadline() - now));
+    return get_time();
+  }
+
+  const bool coalesces_polls_;
+  LoopMonitor monitor_;
+  PollPacer poll_pacer_;
+  std::uint64_t polled_request_count_ = 0;
   Poller poller_;
   LinuxNetwork network_;
   CallbackQueue callbacks_;

@@ -22,6 +22,10 @@ struct LinuxRuntimeOptions {
   // Uses TLS also between loopback addresses. Off because loopback traffic never leaves the
   // machine; tests turn it on to cover the encrypted path (journal/runtime-and-rpc.md).
   bool encrypts_loopback = false;
+  // While the CPUs are contended, reads the sockets only every few milliseconds, so that one
+  // wake-up serves several messages. Timers and disk completions are not delayed. It is for nodes,
+  // whose requests are much cheaper than a wake-up (journal/poll-coalescing.md).
+  bool coalesces_polls = false;
 };
 
 // The production Runtime. Create, use and destroy it on one thread. It must outlive its streams,

@@ -15,16 +15,32 @@ void mark_ready(PolledDescriptor::Readiness& readiness) {
   readiness.became_ready.notify_all();
 }
 
+int convert_timeout(Duration timeout) {
+  return static_cast<int>(
+      std::chrono::ceil<std::chrono::milliseconds>(std::clamp<Duration>(timeout, 0s, 24h)).count());
+}
+
 }  // namespace
 
-Poller::Poller() : epoll_(epoll_create1(EPOLL_CLOEXEC)) { DODECA_CHECK(epoll_.is_valid()); }
+Poller::Poller()
+    : epoll_(epoll_create1(EPOLL_CLOEXEC)), urgent_epoll_(epoll_create1(EPOLL_CLOEXEC)) {
+  DODECA_CHECK(epoll_.is_valid() && urgent_epoll_.is_valid());
+}
+
+void Poller::add_urgent_input(int descriptor) {
+  epoll_event event{.events = EPOLLIN | EPOLLET};
+  DODECA_CHECK(epoll_ctl(urgent_epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0);
+}
+
+void Poller::wait_for_urgent_input(Duration timeout) {
+  std::array<epoll_event, 16> events;
+  epoll_wait(urgent_epoll_.get(), events.data(), events.size(), convert_timeout(timeout));
+}
 
 void Poller::poll_events(Duration timeout) {
-  const auto timeout_ms =
-      std::chrono::ceil<std::chrono::milliseconds>(std::clamp<Duration>(timeout, 0s, 24h));
   std::array<epoll_event, 1024> events;
   const int event_count =
-      epoll_wait(epoll_.get(), events.data(), events.size(), static_cast<int>(timeout_ms.count()));
+      epoll_wait(epoll_.get(), events.data(), events.size(), convert_timeout(timeout));
   if (event_count < 0) {
     DODECA_CHECK(errno == EINTR);
     // After SIGSTOP and SIGCONT, the input that arrived meanwhile goes before the expired timers.

@@ -1,18 +1,22 @@
 #include "store/log/commit_pacer.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace dodeca::store {
 namespace {
 
-constexpr int kAveragedBatchCount = 8;
+// A write waits for the longest interval of 10 nodes, so the average must be steady enough for the
+// nodes of one disk to agree.
+constexpr int kAveragedBatchCount = 64;
+constexpr int kRecentBatchCount = 8;
+constexpr double kMinQueuedFraction = 0.25;
 // The best latency is forgotten over this many batches, in case the disk has become slower.
 constexpr int kBestLatencyBatchCount = 1024;
-// The interval per unit of queueing delay. It soon reaches the plateau, which a short burst of
-// other writes does not leave.
-constexpr int kGain = 6;
-constexpr Duration kPlateauInterval = 10ms;
-constexpr int kOverloadGain = 2;
+// The interval per unit of a short queueing delay.
+constexpr int kGain = 8;
+// The queueing delay at which the interval reaches kMaxInterval.
+constexpr Duration kMaxQueueingDelay = 3ms;
 
 }  // namespace
 
@@ -20,16 +24,21 @@ void CommitPacer::record_batch(Duration latency, std::size_t record_count) {
   // One stall must not dominate the average.
   latency = std::min(latency, kMaxInterval);
   best_latency_ = std::min(latency, best_latency_ + best_latency_ / kBestLatencyBatchCount);
-  average_latency_ += (latency - average_latency_) / kAveragedBatchCount;
+  // While the disk keeps up, the average stays short, so that it follows a change at once.
+  queued_fraction_ += ((latency > 2 * best_latency_) - queued_fraction_) / kRecentBatchCount;
+  averaged_count_ = queued_fraction_ < kMinQueuedFraction
+                        ? kRecentBatchCount / 2
+                        : std::min(averaged_count_ + 1, kAveragedBatchCount);
+  average_latency_ += (latency - average_latency_) / averaged_count_;
   average_record_count_ +=
-      (static_cast<double>(record_count) - average_record_count_) / kAveragedBatchCount;
+      (static_cast<double>(record_count) - average_record_count_) / kRecentBatchCount;
 }
 
 Duration CommitPacer::get_interval() const {
   const Duration queueing_delay = std::max(average_latency_ - 2 * best_latency_, Duration());
-  const Duration interval =
-      std::clamp(kOverloadGain * queueing_delay, std::min(kGain * queueing_delay, kPlateauInterval),
-                 kMaxInterval);
+  // The square root halves the differences between the nodes.
+  const double fraction = std::sqrt(std::min(1.0, queueing_delay / (1.0 * kMaxQueueingDelay)));
+  const auto interval = std::min(kMaxInterval * fraction, 1.0 * kGain * queueing_delay);
   // Waiting saves nothing if no second record arrives meanwhile, as with one sequential writer.
   return std::chrono::duration_cast<Duration>(interval *
                                               std::clamp(average_record_count_ - 1, 0.0, 1.0));

@@ -22,6 +22,8 @@ class CommitPacer {
  private:
   Duration best_latency_ = kMaxInterval;
   Duration average_latency_{};
+  int averaged_count_ = 1;
+  double queued_fraction_ = 0;  // Of the recent batches.
   double average_record_count_ = 1;
 };
 

@@ -8,7 +8,7 @@ namespace {
 // A batch is applied to the index without a suspension. But at most one completes per iteration of
 // the event loop, so the queue grows without end if one iteration receives more records than this.
 constexpr std::size_t kMaxBatchRecordCount = 4096;
-// A batch of either size amortizes its sync, so it starts without a delay.
+// Clients' records of either size amortize a sync, so their batch starts without a delay.
 constexpr std::size_t kUnpacedRecordCount = 16;
 constexpr std::uint64_t kUnpacedBytes = 256 << 10;
 constexpr Duration kMaxDeferral = 20ms;
@@ -48,6 +48,7 @@ Future<Result<MutationResult>> LogWriter::append_record(LogRecord&& record, Enco
   queued_bytes_.at(is_background) += encoded.total_size;
   queued_client_record_count_ += !is_background;
   awaited_record_count_ += is_awaited(priority);
+  awaited_client_record_count_ += priority == WritePriority::kClient;
   deferral_end_time_ = std::min(deferral_end_time_, get_deferral_end_time(priority, now));
   if (is_client_write(priority)) {
     last_client_time_ = now;
@@ -58,8 +59,6 @@ Future<Result<MutationResult>> LogWriter::append_record(LogRecord&& record, Enco
   const bool is_bulk = is_background && std::holds_alternative<BlocksMutation>(record.mutation);
   RecordQueue& queue = is_bulk ? bulk_queue_ : queue_;
   queue.emplace_back(std::move(record), std::move(encoded), priority, now);
-  // Records arrive in bursts. A batch that starts with one needs no wake-up of its own.
-  if (now >= earliest_paced_time_) paced_time_ = std::min(paced_time_, now);
   if (get_next_batch_time() < scheduled_time_) batch_due_.notify_all();
   return queue.back().result;
 }
@@ -100,8 +99,10 @@ void LogWriter::admit_bulk_records(std::uint64_t max_bytes) {
 }
 
 bool LogWriter::has_large_batch() const {
-  return awaited_record_count_ >= kUnpacedRecordCount || queued_bytes_[0] >= kStreamedBatchBytes ||
-         (awaited_record_count_ > 0 && queued_bytes_[0] + queued_bytes_[1] >= kUnpacedBytes);
+  const auto [client_bytes, background_bytes] = queued_bytes_;
+  return awaited_client_record_count_ >= kUnpacedRecordCount ||
+         background_bytes >= kSharedBulkBytes ||
+         client_bytes >= (awaited_record_count_ > 0 ? kUnpacedBytes : kStreamedBatchBytes);
 }
 
 TimePoint LogWriter::get_next_batch_time() const {
@@ -187,11 +188,7 @@ Task<Status> LogWriter::write_batch(std::size_t record_count) {
   const Result<bool> is_journaled = co_await appender_.append_batch(std::move(bytes));
   DODECA_CO_RETURN_IF_ERROR(is_journaled);
   if (*is_journaled) pacer_.record_batch(runtime_.get_time() - start_time, awaited_count);
-  const Duration interval = takes_all_records ? pacer_.get_interval() : 0ns;
-  // An early start does not move the schedule, so the mean interval stays.
-  nominal_time_ = std::clamp(nominal_time_, start_time, start_time + interval * 3 / 10) + interval;
-  earliest_paced_time_ = nominal_time_ - interval * 3 / 10;
-  paced_time_ = nominal_time_ + interval / 10;
+  paced_time_ = start_time + (takes_all_records ? pacer_.get_interval() : 0ns);
   co_return Status();
 }
 
@@ -212,6 +209,7 @@ LogWriter::RecordQueue LogWriter::take_records(std::size_t record_count) {
     queued_bytes_.at(queued.priority == WritePriority::kBackground) -= queued.encoded.total_size;
     queued_client_record_count_ -= queued.priority != WritePriority::kBackground;
     awaited_record_count_ -= is_awaited(queued.priority);
+    awaited_client_record_count_ -= queued.priority == WritePriority::kClient;
   }
   deferral_end_time_ = kNoDeadline;
   for (const QueuedRecord& queued : queue_) {

@@ -60,7 +60,6 @@ class LogWriter {
   Duration get_stall_duration() const;
   // Ends a stall: the disk has completed a read that the present batch waits for.
   void record_progress() { last_completion_time_ = runtime_.get_time(); }
-  bool is_paced() const { return pacer_.get_interval() > 0ns; }
   std::uint64_t get_client_bytes() const { return client_bytes_; }
   const LatencyHistogram& get_commit_latency() const { return commit_latency_; }
 
@@ -108,13 +107,10 @@ class LogWriter {
   std::array<std::uint64_t, 2> queued_bytes_{};
   std::size_t queued_client_record_count_ = 0;
   std::size_t awaited_record_count_ = 0;  // The kClient and kBackground records of both queues.
+  std::size_t awaited_client_record_count_ = 0;
   TimePoint deferral_end_time_ = kNoDeadline;  // The earliest one of the other records.
   TimePoint last_client_time_;
-  // The next small batch is due at nominal_time_. It starts with the first record that arrives
-  // after earliest_paced_time_, or else at paced_time_.
-  TimePoint nominal_time_;
-  TimePoint earliest_paced_time_;
-  TimePoint paced_time_;
+  TimePoint paced_time_;      // The earliest start of the next small batch.
   TimePoint scheduled_time_;  // When the waiting commit loop resumes by itself.
   Notifier batch_due_;
   std::uint64_t completed_record_count_ = 0;

@@ -8,12 +8,12 @@
 namespace dodeca {
 namespace {
 
-// The node misses 16 MiB. Its clients write about 250 KiB/s, so a paced catch-up takes 11 s.
-constexpr int kObjectCount = 32;
-constexpr std::size_t kObjectSize = 4 << 20;
-constexpr Duration kUnpacedTimeout = 2s;
+// The node misses 4,000 small pieces, whose repair takes at least 3 s on a saturated CPU.
+constexpr int kObjectCount = 4000;
+constexpr std::size_t kObjectSize = 1 << 10;
+constexpr Duration kUnpacedTimeout = 1s;
 constexpr LatencyDistribution kIdleLatency{100us, 100us};
-constexpr LatencyDistribution kCongestedLatency{3ms, 4ms};
+constexpr Duration kSaturatedCpuDelay = 5ms;
 
 class CatchUpPacingTest : public testing::Test {
  protected:
@@ -61,8 +61,8 @@ class CatchUpPacingTest : public testing::Test {
     }
     return count;
   }
-  void start_catch_up(LatencyDistribution disk_latency) {
-    node_->disk->get_options().latency = disk_latency;
+  void start_catch_up(Duration cpu_delay) {
+    node_->process->set_cpu_delay(cpu_delay);
     cluster_.simulator.run_for(4s);
     cluster_.remove_partition(partition_);
     ASSERT_TRUE(cluster_.wait_until([this] { return count_complete_objects() > 0; }, 30s));
@@ -79,30 +79,30 @@ class CatchUpPacingTest : public testing::Test {
   bool has_clients_ = true;
 };
 
-TEST_F(CatchUpPacingTest, ClientsOfAnUncongestedDiskDoNotPaceIt) {
-  start_catch_up(kIdleLatency);
+TEST_F(CatchUpPacingTest, ClientsOnAnIdleCpuDoNotPaceIt) {
+  start_catch_up(kIdleCpuDelay);
   EXPECT_TRUE(wait_for_catch_up(kUnpacedTimeout));
 }
 
 TEST_F(CatchUpPacingTest, PacedCatchUpFinishesUnderLoad) {
-  start_catch_up(kCongestedLatency);
-  EXPECT_FALSE(wait_for_catch_up(3 * kUnpacedTimeout));
-  EXPECT_TRUE(wait_for_catch_up(20s));
+  start_catch_up(kSaturatedCpuDelay);
+  EXPECT_FALSE(wait_for_catch_up(5 * kUnpacedTimeout / 2));
+  EXPECT_TRUE(wait_for_catch_up(3s));
 }
 
-TEST_F(CatchUpPacingTest, PacingEndsWhenTheDiskRecovers) {
-  start_catch_up(kCongestedLatency);
+TEST_F(CatchUpPacingTest, PacingEndsWhenTheCpuIsIdle) {
+  start_catch_up(kSaturatedCpuDelay);
   EXPECT_FALSE(wait_for_catch_up(kUnpacedTimeout));
-  node_->disk->get_options().latency = kIdleLatency;
+  node_->process->set_cpu_delay(kIdleCpuDelay);
   EXPECT_TRUE(wait_for_catch_up(kUnpacedTimeout));
 }
 
-// The disk stays slow. The clients' rate is measured over 3 s.
+// The CPU stays saturated. Clients count as active for 1 s.
 TEST_F(CatchUpPacingTest, PacingEndsWhenTheClientsStop) {
-  start_catch_up(kCongestedLatency);
+  start_catch_up(kSaturatedCpuDelay);
   EXPECT_FALSE(wait_for_catch_up(kUnpacedTimeout));
   has_clients_ = false;
-  EXPECT_TRUE(wait_for_catch_up(2s + kUnpacedTimeout));
+  EXPECT_TRUE(wait_for_catch_up(1200ms));
 }
 
 }  // namespace

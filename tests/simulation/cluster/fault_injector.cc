@@ -53,6 +53,7 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"process paused", 4, &FaultInjector::pause_process},
       {"disk stalled", 3, &FaultInjector::stall_disk},
       {"disk saturated", 2, &FaultInjector::saturate_disk},
+      {"CPUs saturated", 2, &FaultInjector::saturate_cpus},
       {"disk fails", 2, &FaultInjector::fail_disk},
       {"disk refuses new files", 2, &FaultInjector::refuse_new_files},
       {"disk full", 3, &FaultInjector::fill_disk},
@@ -534,6 +535,18 @@ bool FaultInjector::saturate_disk() {
   cluster_.set_disk_saturated(machine,
                               draw_choice(random_, {kHardDiskModel, DeviceModel{40ms, 4'000'000}}));
   schedule_undo([this, &machine] { cluster_.set_disk_saturated(machine, std::nullopt); });
+  return true;
+}
+
+// Slows the background work of every running node to its minimum.
+bool FaultInjector::saturate_cpus() {
+  const auto set_cpu_delay = [this](Duration delay) {
+    for (Machine* machine : cluster_.get_nodes()) {
+      if (machine->process) machine->process->set_cpu_delay(delay);
+    }
+  };
+  set_cpu_delay(5ms);
+  schedule_undo([set_cpu_delay] { set_cpu_delay({}); });
   return true;
 }
 

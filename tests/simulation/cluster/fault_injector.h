@@ -72,6 +72,7 @@ class FaultInjector {
   bool pause_process();
   bool stall_disk();
   bool saturate_disk();
+  bool saturate_cpus();
   bool fail_disk();
   bool refuse_new_files();
   bool fill_disk();

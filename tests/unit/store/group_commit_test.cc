@@ -16,7 +16,8 @@ TEST(CommitPacerTest, KeepsAnIntervalOnlyIfSyncsQueueAndRecordsAccumulate) {
     Duration expected_interval;
   } cases[] = {
       {"idle disk", 300us, 400us, 4, 0ms},
-      {"busy disk", 300us, 4ms, 4, 10ms},
+      {"slightly busy disk", 300us, 1150us, 4, 4ms},
+      {"busy disk", 300us, 2400us, 4, 12ms},
       {"saturated disk", 300us, 12ms, 4, CommitPacer::kMaxInterval},
       {"one sequential writer", 300us, 8ms, 1, 0ms},
       {"hard disk", 8ms, 30ms, 4, 0ms},
@@ -24,8 +25,11 @@ TEST(CommitPacerTest, KeepsAnIntervalOnlyIfSyncsQueueAndRecordsAccumulate) {
   for (const auto& [name, best_latency, latency, record_count, expected_interval] : cases) {
     CommitPacer pacer;
     pacer.record_batch(best_latency, 1);
-    for (int count = 0; count < 50; ++count) pacer.record_batch(latency, record_count);
-    EXPECT_EQ(pacer.get_interval(), expected_interval) << name;
+    for (int count = 0; count < 400; ++count) {
+      pacer.record_batch(count % 100 == 0 ? best_latency : latency, record_count);
+    }
+    EXPECT_NEAR(pacer.get_interval() / 1us, expected_interval / 1us, expected_interval / 10us)
+        << name;
   }
 }
 
