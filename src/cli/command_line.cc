@@ -20,7 +20,7 @@ std::string get_group_summary(const std::string& group) {
       {"config", "Show or change the cluster's settings"},
       {"key", "Manage S3 access keys"},
       {"object", "Inspect an object"},
-      {"cluster", "Create or upgrade a cluster"},
+      {"cluster", "Create or upgrade a cluster, or rotate its secret"},
       {"generate", "Print the manual page, the completion or the reference"},
       {"local", "Run a whole cluster on this machine"}};
   return summaries.contains(group) ? summaries.at(group) : "";

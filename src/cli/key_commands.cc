@@ -1,4 +1,7 @@
+#include <boost/algorithm/string/trim.hpp>
+
 #include "command/admin_client.h"
+#include "config/files.h"
 #include "config/secure_random.h"
 #include "map/key_scope.h"
 #include "report/admin_reports.h"
@@ -15,11 +18,23 @@ Json convert_key(const KeyStatus& key) {
           {"prefix", key.scope.prefix}};
 }
 
-Result<Report> run_create(AdminClient& client, const Arguments& arguments) {
+// Appends the parameters that describe a new key.
+std::vector<Parameter> make_key_parameters(std::vector<Parameter> parameters) {
+  parameters.insert(
+      parameters.end(),
+      {{"description", ValueType::kText, "Shown by `key list`"},
+       {"bucket", ValueType::kName, "A bucket that the key may use (default: all)",
+        Occurrence::kRepeated},
+       {"prefix", ValueType::kText, "Allow only the objects whose keys start with this text"},
+       {"read-only", ValueType::kFlag, "Allow only GET and HEAD requests"}});
+  return parameters;
+}
+
+Result<KeyScope> parse_scope(AdminClient& client, const Arguments& arguments) {
   const std::vector<std::string> buckets = arguments.get_list("bucket");
-  const KeyScope scope{arguments.is_specified("read-only"),
-                       {buckets.begin(), buckets.end()},
-                       arguments.get_text("prefix")};
+  KeyScope scope{arguments.is_specified("read-only"),
+                 {buckets.begin(), buckets.end()},
+                 arguments.get_text("prefix")};
   if (arguments.is_specified("prefix") && scope.prefix.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--prefix must not be empty; omit it to allow every object");
@@ -28,8 +43,25 @@ Result<Report> run_create(AdminClient& client, const Arguments& arguments) {
   const Result<MapPointer> map = client.fetch_map();
   DODECA_RETURN_IF_ERROR(map);
   DODECA_RETURN_IF_ERROR(validate_key_scope(**map, scope));
+  return scope;
+}
+
+Result<Report> run_import(AdminClient& client, const Arguments& arguments) {
+  const Result<KeyScope> scope = parse_scope(client, arguments);
+  DODECA_RETURN_IF_ERROR(scope);
+  const Result<std::string> text = read_text_file(arguments.get_path("secret-file"));
+  DODECA_RETURN_IF_ERROR(text);
+  return make_change_report(client.call_leader(
+      ImportKeyRequest{arguments.get_text("access_key"),
+                       boost::trim_copy(std::string(remove_byte_order_mark(*text))),
+                       arguments.get_text("description"), *scope}));
+}
+
+Result<Report> run_create(AdminClient& client, const Arguments& arguments) {
+  const Result<KeyScope> scope = parse_scope(client, arguments);
+  DODECA_RETURN_IF_ERROR(scope);
   const auto key = client.call_leader(
-      CreateKeyRequest{generate_secure_integer(), arguments.get_text("description"), scope});
+      CreateKeyRequest{generate_secure_integer(), arguments.get_text("description"), *scope});
   DODECA_RETURN_IF_ERROR(key);
   Report report{.json = {{"epoch", key->epoch},
                          {"access_key", key->access_key},
@@ -65,15 +97,16 @@ Result<Report> run_revoke(AdminClient& client, const Arguments& arguments) {
 
 Commands make_key_commands() {
   return {
-      make_admin_command(
-          "key create", "Create an S3 access key and print its secret",
-          "--description 'video player' --bucket videos --read-only",
-          {{"description", ValueType::kText, "Shown by `key list`"},
-           {"bucket", ValueType::kName, "A bucket that the key may use (default: all)",
-            Occurrence::kRepeated},
-           {"prefix", ValueType::kText, "Allow only the objects whose keys start with this text"},
-           {"read-only", ValueType::kFlag, "Allow only GET and HEAD requests"}},
-          run_create),
+      make_admin_command("key create", "Create an S3 access key and print its secret",
+                         "--description 'video player' --bucket videos --read-only",
+                         make_key_parameters({}), run_create),
+      make_admin_command("key import", "Add an access key that clients already have",
+                         "AKIAIOSFODNN7EXAMPLE --secret-file /dev/stdin --bucket videos",
+                         make_key_parameters(
+                             {make_positional_parameter("access_key", ValueType::kText, "Its id"),
+                              {"secret-file", ValueType::kPath,
+                               "A file that contains only the secret key", Occurrence::kRequired}}),
+                         run_import),
       make_admin_command("key list", "List the access keys, without their secrets", "", {},
                          run_list),
       make_admin_command(

@@ -41,8 +41,8 @@ Result<Report> run_events(AdminClient& client, const Arguments& arguments) {
 Result<Report> run_viewer_token(AdminClient& /*client*/, const Arguments& arguments) {
   const Result<ClusterFile> cluster = load_admin_file(get_admin_file_path(arguments));
   DODECA_RETURN_IF_ERROR(cluster);
-  Report report{.json = {{"viewer_token", cluster->viewer_token}}};
-  report.add_text_line(cluster->viewer_token);
+  Report report{.json = {{"viewer_token", cluster->viewer_tokens.front()}}};
+  report.add_text_line(cluster->viewer_tokens.front());
   return report;
 }
 

@@ -40,7 +40,8 @@ Result<RecoveryOptions> make_recovery_options(LinuxRuntime& runtime, const Argum
                           .monitor = {.name = arguments.get_text("name"),
                                       .rack = arguments.get_text("rack"),
                                       .address = arguments.get_address("listen")},
-                          .monitor_addresses = cluster->connection.monitor_addresses};
+                          .monitor_addresses = cluster->connection.monitor_addresses,
+                          .may_discard_access_keys = arguments.is_specified("discard-access-keys")};
   for (const std::string& address : arguments.get_list("node-address")) {
     options.node_addresses.push_back(*parse_address(address));
   }
@@ -119,6 +120,8 @@ Commands make_recovery_commands() {
         make_peer_address_parameter("listen", "The new monitor's address", Occurrence::kRequired),
         {"backup", ValueType::kPath, "A file of `monitor backup`, of any age"},
         {"survivor", ValueType::kPath, "The data directory of a stopped monitor"},
+        {"discard-access-keys", ValueType::kFlag,
+         "Recover even if a lost cluster secret makes them unreadable"},
         make_peer_address_parameter("node-address", "A running node", Occurrence::kRepeated)},
        run_recover},
   };

@@ -31,6 +31,20 @@ void MapHistory::publish_map(ClusterMap map) {
     deltas_.clear();
     delta_bytes_ = 0;
   }
+  ++key_change_count_;
+  map_ = std::make_shared<ClusterMap>(std::move(map));
+  notify_change({.is_snapshot = true});
+}
+
+void MapHistory::apply_snapshot(ClusterMap map, bool lacks_access_keys) {
+  if (map.epoch < map_->epoch) return;
+  if (!lacks_access_keys_ && !lacks_access_keys) return publish_map(std::move(map));
+  if (map.epoch == map_->epoch && lacks_access_keys) return;
+  // A delta between a complete map and an incomplete one would be wrong for its receiver.
+  deltas_.clear();
+  delta_bytes_ = 0;
+  lacks_access_keys_ = lacks_access_keys;
+  ++key_change_count_;
   map_ = std::make_shared<ClusterMap>(std::move(map));
   notify_change({.is_snapshot = true});
 }
@@ -54,7 +68,7 @@ Status MapHistory::apply_update(const MapUpdate& update) {
     DODECA_RETURN_IF_ERROR(map);
     DODECA_RETURN_IF_ERROR(validate_map(*map));
     DODECA_RETURN_IF_ERROR(check_seal(map->epoch));
-    publish_map(std::move(*map));
+    apply_snapshot(std::move(*map), update.lacks_access_keys);
   }
   const Epoch initial_epoch = map_->epoch;
   Status status;
@@ -63,6 +77,7 @@ Status MapHistory::apply_update(const MapUpdate& update) {
     status = deserialize<MapDelta>(bytes).and_then([&](MapDelta delta) -> Status {
       if (delta.epoch <= map_->epoch) return {};
       DODECA_RETURN_IF_ERROR(check_seal(delta.epoch));
+      key_change_count_ += !delta.access_keys.empty();
       change.affects_all_groups |= affects_all_groups(*map_, delta);
       for (const auto& [group, group_delta] : delta.groups) change.changed_groups.push_back(group);
       if (map_.use_count() > 1) map_ = std::make_shared<ClusterMap>(*map_);
@@ -103,6 +118,7 @@ MapUpdate MapHistory::make_update(Epoch known_epoch) {
   } else {
     if (snapshot_.empty()) snapshot_ = Buffer(serialize(*map_));
     update.snapshot = snapshot_;
+    update.lacks_access_keys = lacks_access_keys_;
   }
   return update;
 }

@@ -32,6 +32,11 @@ class MapHistory {
   Status apply_update(const MapUpdate& update);
   // Returns what brings a map of `known_epoch` up to date.
   MapUpdate make_update(Epoch known_epoch);
+  // True if the map comes from an archive whose access keys could not be decrypted. The next
+  // complete snapshot of at least its epoch ends that.
+  bool lacks_access_keys() const { return lacks_access_keys_; }
+  // Increases with each update that may have changed the access keys.
+  std::uint64_t get_key_change_count() const { return key_change_count_; }
   // A recovery seals the history against the maps of the monitors that it replaces.
   void set_seal_epoch(Epoch epoch) { seal_epoch_ = epoch; }
   Epoch get_seal_epoch() const { return seal_epoch_; }
@@ -55,6 +60,7 @@ class MapHistory {
 
  private:
   Status check_seal(Epoch epoch) const;
+  void apply_snapshot(ClusterMap map, bool lacks_access_keys);
   void append_delta(Buffer delta);
   void notify_change(const MapChange& change);
 
@@ -64,6 +70,8 @@ class MapHistory {
   std::size_t delta_bytes_ = 0;
   Buffer snapshot_;  // map_, serialized on demand.
   Epoch seal_epoch_ = 0;
+  bool lacks_access_keys_ = false;
+  std::uint64_t key_change_count_ = 0;
   std::function<void(const MapChange&)> observer_;
   std::function<void(FeatureVersion)> feature_version_observer_;
   FeatureVersion observed_feature_version_ = kFeatureVersion1;

@@ -55,8 +55,9 @@ Task<> MapSubscription::poll_monitors() {
     }
     const Address monitor = monitors[monitor_index_ % monitors.size()];
     const TimePoint start_time = runtime_.get_time();
-    const Result<MapUpdate> reply =
-        co_await rpc_client_.call(monitor, GetMapRequest{known_epoch, kPollWait}, kPollTimeout);
+    const Result<MapUpdate> reply = co_await rpc_client_.call(
+        monitor, GetMapRequest{history_.lacks_access_keys() ? 0 : known_epoch, kPollWait},
+        kPollTimeout);
     if (reply && get_total_size(reply->deltas) >= kLargeUpdateSize) {
       co_await runtime_.sleep_for(
           Duration(runtime_.generate_random() % kMaxLargeUpdateDelay.count()));
@@ -126,6 +127,10 @@ Task<> MapSubscription::fetch_requested_epoch() {
 Status MapSubscription::apply_reply(Address source, const Result<MapUpdate>& reply) {
   // A wrong secret or wire version needs an operator, unlike a monitor that is down.
   if (!reply && reply.error().code != ErrorCode::kPermissionDenied) return Failure(reply.error());
+  if (reply && reply->lacks_access_keys) {
+    return make_error(ErrorCode::kUnavailable, "the map of source={} lacks the access keys",
+                      format_address(source));
+  }
   Status status = reply ? history_.apply_update(*reply) : Failure(reply.error());
   if (!status && runtime_.get_time() >= next_warning_time_) {
     next_warning_time_ = runtime_.get_time() + kWarningInterval;

@@ -8,6 +8,7 @@
 
 #include "config/config_file.h"
 #include "config/files.h"
+#include "config/secret_file.h"
 #include "config/secure_random.h"
 #include "http/text.h"
 #include "protocol/limits.h"
@@ -15,8 +16,6 @@
 
 namespace dodeca {
 namespace {
-
-constexpr std::size_t kSecretSize = 32;
 
 Result<ClusterId> parse_cluster_id(std::string_view text) {
   std::uint64_t id = 0;
@@ -38,27 +37,6 @@ Result<RaftMember> parse_monitor(const std::string& specification) {
   DODECA_RETURN_IF_ERROR(validate_name("rack", fields[1]));
   DODECA_RETURN_IF_ERROR(validate_peer_address(fields[2]));
   return RaftMember{.name = fields[0], .rack = fields[1], .address = *parse_address(fields[2])};
-}
-
-Result<std::string> load_secret(const std::filesystem::path& path) {
-  Result<std::string> secret = read_text_file(path);
-  DODECA_RETURN_IF_ERROR(secret);
-  using std::filesystem::perms;
-  const perms mode = std::filesystem::status(path).permissions();
-  if ((mode & (perms::group_all | perms::others_all)) != perms::none) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "secret_file {} has mode {:04o}; it must have mode 0600", path.native(),
-                      to_integer(mode));
-  }
-  if (secret->starts_with("\xef\xbb\xbf")) secret->erase(0, 3);
-  boost::trim(*secret);
-  if (secret->size() != 2 * kSecretSize ||
-      secret->find_first_not_of("0123456789abcdef") != std::string::npos) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "secret_file {} must contain {} lowercase hexadecimal digits", path.native(),
-                      2 * kSecretSize);
-  }
-  return secret;
 }
 
 std::string format_cluster_file(ClusterId id, const std::vector<RaftMember>& monitors) {
@@ -106,14 +84,12 @@ Result<ClusterId> create_cluster_files(const std::filesystem::path& directory,
   const Result<std::vector<RaftMember>> monitors = parse_monitors(monitor_specifications);
   DODECA_RETURN_IF_ERROR(monitors);
   const ClusterId id{generate_secure_integer()};
-  std::array<unsigned char, kSecretSize> secret{};
-  generate_secure_bytes(secret);
   const struct {
     std::string_view name;
     std::string content;
     mode_t mode;
   } files[] = {
-      {kSecretFileName, fmt::format("{:02x}\n", fmt::join(secret, "")), kPrivateFileMode},
+      {kSecretFileName, format_secret_file({generate_cluster_secret()}), kPrivateFileMode},
       {kClusterFileName, format_cluster_file(id, *monitors), kPublicFileMode},
       {kAdminFileName, fmt::format("cluster_file = \"{}\"\n", kClusterFileName), kPublicFileMode},
   };
@@ -151,15 +127,19 @@ Result<ClusterFile> load_cluster_file(const std::filesystem::path& path) {
     return make_error(ErrorCode::kInvalidArgument, "{}: key \"founding_monitors\": {}",
                       path.native(), monitors.error().message);
   }
-  const Result<std::string> secret = load_secret(values->get_path("secret-file"));
+  const Result<SecretFile> secret = load_secret_file(values->get_path("secret-file"));
   DODECA_RETURN_IF_ERROR(secret);
 
-  ClusterFile file{.founding_monitors = *monitors};
-  file.connection.credentials = {*parse_cluster_id(values->get_text("cluster-id")), *secret};
+  ClusterFile file{.founding_monitors = *monitors, .secret_path = values->get_path("secret-file")};
+  file.connection.credentials = {*parse_cluster_id(values->get_text("cluster-id")), secret->secret};
+  file.connection.credentials.alternate_secret = secret->alternate_secret;
   const std::uint32_t token_version =
       values->is_specified("viewer-token-version") ? values->get_count("viewer-token-version") : 1;
-  file.viewer_token = encode_hex(
-      s3::HmacSha256(*secret).sign(fmt::format("dodeca viewer token {}", token_version)));
+  for (const std::string& key : {secret->secret, secret->alternate_secret}) {
+    if (key.empty()) continue;
+    file.viewer_tokens.push_back(
+        encode_hex(s3::HmacSha256(key).sign(fmt::format("dodeca viewer token {}", token_version))));
+  }
   for (const RaftMember& monitor : *monitors) {
     file.connection.monitor_addresses.push_back(monitor.address);
   }

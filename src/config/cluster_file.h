@@ -17,8 +17,10 @@ inline constexpr std::string_view kAdminFileName = "admin.toml";
 struct ClusterFile {
   ConnectionOptions connection;
   std::vector<RaftMember> founding_monitors;
-  // Permits reading metrics and the dashboard. Derived from the secret, which it does not reveal.
-  std::string viewer_token;
+  std::filesystem::path secret_path;
+  // Each permits reading metrics and the dashboard. They are derived from the secret and, during a
+  // rotation, from the alternate one, and do not reveal them.
+  std::vector<std::string> viewer_tokens;
 };
 
 // Parses "NAME,RACK,ADDRESS" values and numbers them from 1. Names and addresses must be distinct.

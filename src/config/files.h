@@ -18,6 +18,10 @@ inline constexpr mode_t kPublicFileMode = 0644;
 // Returns "cannot `action` `object`: " and the text of errno.
 Failure make_errno_error(std::string_view action, std::string_view object);
 
+inline std::string_view remove_byte_order_mark(std::string_view text) {
+  return text.substr(text.starts_with("\xef\xbb\xbf") ? 3 : 0);
+}
+
 // Returns an error for a file of more than 16 MiB.
 Result<std::string> read_text_file(const std::filesystem::path& path);
 // Returns kAlreadyExists if the file exists. The content is durable after the call, and the name

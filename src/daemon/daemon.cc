@@ -64,7 +64,7 @@ Result<MonitoringOptions> make_monitoring_options(const Arguments& arguments,
                                                   const ClusterFile& cluster, std::string role,
                                                   std::string name) {
   return parse_monitoring_options(arguments).map([&](MonitoringOptions options) {
-    options.viewer_token = cluster.viewer_token;
+    options.viewer_tokens = cluster.viewer_tokens;
     options.role = std::move(role);
     options.name = std::move(name);
     return options;

@@ -1,5 +1,6 @@
 #include "monitor/feature_upgrade.h"
 
+#include "cluster/process_survey.h"
 #include "common/log.h"
 
 namespace dodeca {
@@ -34,8 +35,7 @@ Task<Result<GetFeatureSupportRequest::Response>> MonitorFeatureUpgrade::report_s
     GetFeatureSupportRequest request) {
   DODECA_CO_RETURN_IF_ERROR(
       co_await mark_directory(std::min(request.directory_version, kLatestFeatureVersion)));
-  co_return GetFeatureSupportRequest::Response{kLatestFeatureVersion,
-                                               server_.list_outdated_client_hosts()};
+  co_return describe_feature_support(server_);
 }
 
 Task<Status> MonitorFeatureUpgrade::mark_directory(FeatureVersion version) {

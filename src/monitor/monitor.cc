@@ -94,8 +94,9 @@ class MonitorServer {
                              GetRebalanceStatusRequest, ChangeNodeRequest>(topology_service_);
     register_leader_handlers<AddMonitorRequest, RemoveMonitorRequest>(monitor_group_service_);
     register_leader_handlers<CreateBucketRequest, DeleteBucketRequest, CreateKeyRequest,
-                             ListKeysRequest, RevokeKeyRequest, GetSettingsRequest,
-                             SetSettingRequest, SetBucketCorsRequest>(catalog_service_);
+                             ImportKeyRequest, ListKeysRequest, RevokeKeyRequest,
+                             GetSettingsRequest, SetSettingRequest, SetBucketCorsRequest>(
+        catalog_service_);
     register_leader_handlers<RaiseFeatureVersionRequest>(upgrade_service_);
   }
 

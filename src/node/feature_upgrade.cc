@@ -1,16 +1,15 @@
 #include "node/feature_upgrade.h"
 
+#include "cluster/process_survey.h"
 #include "common/log.h"
-#include "protocol/upgrade_protocol.h"
 
 namespace dodeca {
 namespace {
 
 constexpr Duration kRetryDelay = 5s;
 
-Task<Result<GetFeatureSupportRequest::Response>> report_feature_support(const RpcServer& server) {
-  co_return GetFeatureSupportRequest::Response{kLatestFeatureVersion,
-                                               server.list_outdated_client_hosts()};
+Task<Result<FeatureSupport>> report_feature_support(const RpcServer& server) {
+  co_return describe_feature_support(server);
 }
 
 }  // namespace

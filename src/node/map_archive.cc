@@ -1,6 +1,7 @@
 #include "node/map_archive.h"
 
 #include "common/log.h"
+#include "node/archived_keys.h"
 #include "store/log/quarantine.h"
 
 namespace dodeca {
@@ -11,25 +12,24 @@ constexpr Duration kMapFetchTimeout = 2s;
 // The deltas may reach the size of the snapshot plus this before the file is replaced.
 constexpr std::uint64_t kMinDeltaBytes = 16 << 10;
 
-struct JournalRecord {
-  MapUpdate update;
-  Epoch seal_epoch = 0;
-};
-
 }  // namespace
 
 MapArchive::MapArchive(ClusterConnection& connection, Directory& directory,
-                       std::string_view content)
-    : connection_(connection), history_(connection.get_map_history()), directory_(directory) {
+                       ClusterCredentials credentials, std::string_view content)
+    : connection_(connection),
+      history_(connection.get_map_history()),
+      directory_(directory),
+      credentials_(std::move(credentials)) {
   Epoch seal_epoch = 0;
   file_size_ = content.size();
-  if (!take_format_header(kFormat, content)) {
+  file_version_ = take_format_header(kFormat, content).value_or(0);
+  if (file_version_ == 0) {
     content = {};
     file_size_ = 0;
   }
   while (const auto payload = take_checksummed_record(content)) {
-    const Result<JournalRecord> record = deserialize<JournalRecord>(*payload);
-    if (!record || !history_.apply_update(record->update)) {
+    const Result<Record> record = deserialize<Record>(*payload);
+    if (!record || !load_record(*record)) {
       file_size_ = 0;
       break;
     }
@@ -37,12 +37,38 @@ MapArchive::MapArchive(ClusterConnection& connection, Directory& directory,
     seal_epoch = record->seal_epoch;
   }
   history_.set_seal_epoch(seal_epoch);
-  if (content.empty() && file_size_ > 0) loaded_epoch_ = history_.get_map()->epoch;
+  file_key_change_count_ = history_.get_key_change_count();
+  if (content.empty() && file_size_ > 0 && !has_alternate_secret_) {
+    loaded_epoch_ = history_.get_map()->epoch;
+  }
   if (!content.empty()) {
     log_warning("ignoring the last size={} bytes of file={} after epoch={}", content.size(),
                 kFileName, history_.get_map()->epoch);
   }
   lazy_writer_.spawn(run_lazy_writes());
+}
+
+Status MapArchive::load_record(Record record) {
+  MapUpdate& update = record.update;
+  if (file_version_ == kFeatureVersion1 || update.snapshot.empty())
+    return history_.apply_update(update);
+  Result<ClusterMap> map = deserialize<ClusterMap>(update.snapshot);
+  DODECA_RETURN_IF_ERROR(map);
+  std::optional<AccessKeys> keys = decrypt_access_keys(credentials_.secret, record.encrypted_keys);
+  if (!keys && !credentials_.alternate_secret.empty()) {
+    keys = decrypt_access_keys(credentials_.alternate_secret, record.encrypted_keys);
+    has_alternate_secret_ = keys.has_value();
+  }
+  update.lacks_access_keys = !keys;
+  if (keys) {
+    map->access_keys = std::move(*keys);
+    update.snapshot = Buffer(serialize(*map));
+  } else {
+    log_warning(
+        "the access keys in file={} need another cluster secret; fetching them from the monitors",
+        kFileName);
+  }
+  return history_.apply_update(update);
 }
 
 Task<Result<Buffer>> MapArchive::read_content(Directory& directory) {
@@ -127,10 +153,28 @@ Task<Status> MapArchive::sync_loaded_file(Epoch epoch) {
   co_return {};
 }
 
+MapArchive::Record MapArchive::make_record(bool may_use_deltas, std::uint32_t version) {
+  Record record{history_.make_update(may_use_deltas ? durable_epoch_ : 0),
+                history_.get_seal_epoch()};
+  if (version == kFeatureVersion1 || record.update.snapshot.empty()) return record;
+  ClusterMap map = *history_.get_map();
+  const AccessKeys keys = std::exchange(map.access_keys, {});
+  record.update.snapshot = Buffer(serialize(map));
+  if (!history_.lacks_access_keys()) {
+    record.encrypted_keys =
+        encrypt_access_keys(connection_.get_runtime(), credentials_.secret, keys);
+  }
+  return record;
+}
+
 Task<Status> MapArchive::write_present_map() {
-  const bool can_append = file_ && file_size_ < 2 * snapshot_size_ + kMinDeltaBytes;
-  const JournalRecord record{history_.make_update(can_append ? durable_epoch_ : 0),
-                             history_.get_seal_epoch()};
+  const std::uint32_t version =
+      std::clamp(history_.get_map()->header.feature_version, kFeatureVersion1, kFormat.version);
+  const std::uint64_t key_change_count = history_.get_key_change_count();
+  const bool can_append =
+      file_ && file_size_ < 2 * snapshot_size_ + kMinDeltaBytes && version == file_version_ &&
+      (version == kFeatureVersion1 || key_change_count == file_key_change_count_);
+  const Record record = make_record(can_append, version);
   const Epoch epoch = history_.get_map()->epoch;
   std::set<BucketId> buckets;
   // A map from before the activation is no basis for the recovery of an object.
@@ -145,7 +189,8 @@ Task<Status> MapArchive::write_present_map() {
     file_ = file;
     file_size_ += bytes.size();
   } else {
-    DODECA_CO_RETURN_IF_ERROR(co_await replace_archive(bytes));
+    DODECA_CO_RETURN_IF_ERROR(co_await replace_archive(bytes, version));
+    file_key_change_count_ = key_change_count;
   }
   durable_epoch_ = epoch;
   durable_seal_epoch_ = record.seal_epoch;
@@ -153,11 +198,39 @@ Task<Status> MapArchive::write_present_map() {
   co_return {};
 }
 
-Task<Status> MapArchive::replace_archive(Buffer record) {
+// The temporary file of an interrupted replacement and the quarantined files can contain keys.
+Task<Status> MapArchive::erase_plaintext_leftovers() {
+  const auto names = co_await directory_.list_names();
+  DODECA_CO_RETURN_IF_ERROR(names);
+  for (const std::string& name : *names) {
+    if (name == kFileName || name.find(kFileName) == std::string::npos) continue;
+    const auto file = co_await directory_.open_file(name, OpenMode::kExisting);
+    DODECA_CO_RETURN_IF_ERROR(file);
+    const std::string header = encode_format_header(kFormat);
+    if (const auto start = co_await (*file)->read(0, header.size());
+        start && start->get_view() == header)
+      continue;
+    std::ignore = co_await erase_file_content(**file);
+    DODECA_CO_RETURN_IF_ERROR(co_await directory_.remove_file(name));
+  }
+  co_return {};
+}
+
+Task<Status> MapArchive::replace_archive(Buffer record, std::uint32_t version) {
   file_.reset();
-  BufferChain content{Buffer(encode_format_header(kFormat)), std::move(record)};
+  std::shared_ptr<File> plaintext_file;
+  if (version > kFeatureVersion1 && file_version_ <= kFeatureVersion1) {
+    if (const Status status = co_await erase_plaintext_leftovers(); !status) {
+      log_warning("cannot remove an old copy of file={}: {}", kFileName, status.error().message);
+    }
+    plaintext_file =
+        (co_await directory_.open_file(kFileName, OpenMode::kExisting)).value_or(nullptr);
+  }
+  BufferChain content{Buffer(encode_format_header({kFormat.magic, version})), std::move(record)};
   file_size_ = snapshot_size_ = get_total_size(content);
   DODECA_CO_RETURN_IF_ERROR(co_await replace_file(directory_, kFileName, std::move(content)));
+  file_version_ = version;
+  if (plaintext_file) std::ignore = co_await erase_file_content(*plaintext_file);
   const auto file = co_await directory_.open_file(kFileName, OpenMode::kExisting);
   DODECA_CO_RETURN_IF_ERROR(file);
   file_ = *file;

@@ -10,17 +10,19 @@ namespace dodeca {
 
 // The copy of the cluster map on a node's disk: a snapshot followed by deltas. The epoch fence does
 // not need it. It lets the monitors be recovered from the nodes, so a node makes a map durable
-// before it acts on it irreversibly, and otherwise only now and then.
+// before it acts on it irreversibly, and otherwise only now and then. From feature version 2 on,
+// the access keys are only in the snapshot, and encrypted.
 class MapArchive {
  public:
   static constexpr const char* kFileName = "map.journal";
-  static constexpr FileFormat kFormat{"DODEMAPJ", 1};
+  static constexpr FileFormat kFormat{"DODEMAPJ", kFeatureVersion2};
 
   // Loads the intact prefix of `content`, the file as read at the start, into the map history.
-  MapArchive(ClusterConnection& connection, Directory& directory, std::string_view content);
+  MapArchive(ClusterConnection& connection, Directory& directory, ClusterCredentials credentials,
+             std::string_view content);
 
   // Returns the content for the constructor, which is empty without a readable map. Sets a file
-  // without an intact map aside, and fails for one of another format version.
+  // without an intact map aside, and fails for one of a later format version.
   static Task<Result<Buffer>> read_content(Directory& directory);
 
   bool is_durable(Epoch epoch) const { return durable_epoch_ >= epoch; }
@@ -39,17 +41,30 @@ class MapArchive {
   const Status& get_last_status() const { return last_status_; }  // Of a write.
 
  private:
+  struct Record {
+    MapUpdate update;
+    Epoch seal_epoch = 0;
+    std::string encrypted_keys;  // Of the snapshot, in format 2. Empty if they were unknown.
+  };
+
+  Status load_record(Record record);
+  Record make_record(bool may_use_deltas, std::uint32_t version);
+  Task<Status> erase_plaintext_leftovers();
   bool is_write_due(Epoch epoch) const;
   Task<> run_requested_writes();
   Task<> run_lazy_writes();
   Task<Status> sync_loaded_file(Epoch epoch);
   Task<Status> write_present_map();
-  Task<Status> replace_archive(Buffer record);
+  Task<Status> replace_archive(Buffer record, std::uint32_t version);
 
   ClusterConnection& connection_;
   MapHistory& history_;
   Directory& directory_;
-  std::shared_ptr<File> file_;  // Null if the next write must replace the file.
+  const ClusterCredentials credentials_;
+  std::uint32_t file_version_ = 0;           // 0 without an intact header.
+  std::uint64_t file_key_change_count_ = 0;  // See MapHistory::get_key_change_count.
+  bool has_alternate_secret_ = false;        // The loaded keys were encrypted with that secret.
+  std::shared_ptr<File> file_;               // Null if the next write must replace the file.
   std::uint64_t snapshot_size_ = 0;
   std::uint64_t file_size_ = 0;
 

@@ -23,7 +23,7 @@ class StorageNodeImplementation : public StorageNode {
         server_(std::move(server)),
         connection_(runtime,
                     {options.credentials, options.monitor_addresses, options.listen_address.host}),
-        map_archive_(connection_, directory, archive_content),
+        map_archive_(connection_, directory, options.credentials, archive_content),
         feature_upgrade_(*server_, connection_, *store_, map_archive_),
         table_(connection_, *store_, map_archive_),
         recovery_service_(*server_, connection_.get_map_history(), map_archive_, table_,

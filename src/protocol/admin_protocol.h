@@ -512,6 +512,18 @@ struct CreateKeyRequest {
   ChangeOrigin origin;
 };
 
+// Returns kAlreadyExists if the id belongs to a key with another secret or scope.
+struct ImportKeyRequest {
+  static constexpr MethodId kMethod = MethodId::kImportKey;
+  using Response = ChangeResponse;
+
+  std::string access_key;
+  std::string secret_key;
+  std::string description;
+  KeyScope scope;
+  ChangeOrigin origin;
+};
+
 struct KeyStatus {
   std::string access_key;
   std::string description;

@@ -14,6 +14,7 @@ struct MapUpdate {
   Buffer snapshot;                          // A serialized ClusterMap, or empty.
   std::vector<Buffer> deltas;               // Serialized MapDelta values of consecutive epochs.
   PlacementId placement_id = kNoPlacement;  // Of the sender's map.
+  bool lacks_access_keys = false;           // Of `snapshot`. See MapHistory::lacks_access_keys.
 };
 
 // Served by every monitor and every node. Waits up to `max_wait` for an epoch above `known_epoch`.

@@ -22,6 +22,7 @@ struct GetFeatureSupportRequest {
   struct Response {
     FeatureVersion max_version = 0;
     std::set<std::uint32_t> outdated_client_hosts;
+    std::string secret_fingerprint;  // See compute_secret_fingerprint.
   };
 
   // A monitor first marks its directory, so that a release without this version refuses it.

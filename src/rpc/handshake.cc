@@ -100,8 +100,16 @@ class Handshake {
 
 }  // namespace
 
+std::string derive_key(const std::string& secret, std::string_view label) {
+  return serialize(compute_hmac(secret, label));
+}
+
+std::string compute_secret_fingerprint(const ClusterCredentials& credentials) {
+  return derive_key(credentials.secret, "dodeca fingerprint " + credentials.alternate_secret);
+}
+
 StreamOptions make_stream_options(const ClusterCredentials& credentials) {
-  return {.preshared_key = serialize(compute_hmac(credentials.secret, kTlsLabel))};
+  return {.preshared_key = derive_key(credentials.secret, kTlsLabel)};
 }
 
 Task<Status> run_client_handshake(Runtime& runtime, const ClusterCredentials& credentials,

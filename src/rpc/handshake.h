@@ -25,6 +25,11 @@ struct HandshakeMessage {
   Bytes proof{};  // Zero in the first message and in a rejection.
 };
 
+// Returns 32 bytes that reveal neither `secret` nor the key of another `label`.
+std::string derive_key(const std::string& secret, std::string_view label);
+// Identifies both secrets and their order, without revealing them.
+std::string compute_secret_fingerprint(const ClusterCredentials& credentials);
+
 // Derives the TLS key from the secret.
 StreamOptions make_stream_options(const ClusterCredentials& credentials);
 

@@ -144,7 +144,7 @@ void PeerConnection::ensure_connection() {
 Task<> PeerConnection::run_connection() {
   // A connection can fail without suspending, and no call may complete inside start_call.
   co_await wait_for_ready_tasks();
-  if (Status opened = co_await open_connection(); opened) {
+  if (Status opened = co_await open_connection_with_any_secret(); opened) {
     TaskScope transfers;
     transfers.spawn(write_requests());
     transfers.spawn(read_replies());
@@ -155,15 +155,28 @@ Task<> PeerConnection::run_connection() {
   close_connection();
 }
 
+Task<Status> PeerConnection::open_connection_with_any_secret() {
+  const Status status = co_await open_connection();
+  if (context_.credentials.alternate_secret.empty() ||
+      !has_error_code(status, ErrorCode::kPermissionDenied)) {
+    co_return status;
+  }
+  uses_alternate_secret_ = !uses_alternate_secret_;
+  co_return co_await open_connection();
+}
+
 Task<Status> PeerConnection::open_connection() {
   Runtime& runtime = context_.runtime;
+  ClusterCredentials credentials = context_.credentials;
+  if (uses_alternate_secret_) credentials.secret = credentials.alternate_secret;
   for (Duration timeout = kFirstHandshakeTimeout; !stream_; timeout = kHandshakeTimeout) {
-    auto transport = co_await runtime.get_network().connect(
-        address_, context_.source_host, context_.stream_options, get_time() + kConnectTimeout);
+    auto transport = co_await runtime.get_network().connect(address_, context_.source_host,
+                                                            make_stream_options(credentials),
+                                                            get_time() + kConnectTimeout);
     DODECA_CO_RETURN_IF_ERROR(transport);
     auto stream = std::make_unique<FrameStream>(std::move(*transport));
-    const Status status = co_await run_client_handshake_until(runtime, context_.credentials,
-                                                              *stream, get_time() + timeout);
+    const Status status =
+        co_await run_client_handshake_until(runtime, credentials, *stream, get_time() + timeout);
     if (timeout < kHandshakeTimeout && has_error_code(status, ErrorCode::kTimeout)) continue;
     DODECA_CO_RETURN_IF_ERROR(status);
     stream_ = std::move(stream);

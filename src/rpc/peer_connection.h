@@ -19,7 +19,6 @@ class PeerConnection {
   struct Context {
     Runtime& runtime;
     ClusterCredentials credentials;
-    StreamOptions stream_options;
     std::uint32_t source_host = 0;
   };
 
@@ -56,6 +55,7 @@ class PeerConnection {
 
   void ensure_connection();
   Task<> run_connection();
+  Task<Status> open_connection_with_any_secret();
   Task<Status> open_connection();
   void close_connection();
   void report_failure(const Error& cause);
@@ -90,6 +90,7 @@ class PeerConnection {
   bool is_active_ = false;        // Connecting or connected.
   std::optional<Error> failure_;  // Of the present connection, or of the last one if not active.
   Notifier failure_reported_;
+  bool uses_alternate_secret_ = false;
   Duration backoff_{};
   TimePoint reconnect_time_ = TimePoint::min();
 

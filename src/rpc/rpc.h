@@ -30,6 +30,9 @@ struct ClusterCredentials {
   ClusterId cluster_id{};
   std::string secret;
   WireVersionRange wire_versions = kSupportedWireVersions;
+  // The next or the previous secret during a rotation. A server uses only `secret`, and a client
+  // tries both.
+  std::string alternate_secret;
 };
 
 class RpcClient {
@@ -134,6 +137,7 @@ class RpcServer {
   }
 
   virtual Address get_address() const = 0;
+  virtual const ClusterCredentials& get_credentials() const = 0;
 
   // Clients below `version` get kPermissionDenied: for a new connection, for a request on an open
   // one, and instead of the response to a request that is already running.

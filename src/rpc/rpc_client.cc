@@ -12,8 +12,7 @@ class RpcClient::Implementation {
  public:
   Implementation(Runtime& runtime, const ClusterCredentials& credentials, std::uint32_t source_host,
                  CallRelay* relay)
-      : context_{runtime, credentials, make_stream_options(credentials), source_host},
-        relay_(relay) {}
+      : context_{runtime, credentials, source_host}, relay_(relay) {}
 
   void start_call(Address address, MethodId method, BufferChain payload, Duration timeout,
                   ReplyCallback callback, bool may_relay) {

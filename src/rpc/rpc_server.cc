@@ -124,6 +124,7 @@ class ListeningRpcServer final : public RpcServer {
   }
 
   Address get_address() const override { return listener_->get_address(); }
+  const ClusterCredentials& get_credentials() const override { return credentials_; }
 
   void raise_min_wire_version(std::uint32_t version) override {
     credentials_.wire_versions.raise_min_version(version);

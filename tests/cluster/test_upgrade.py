@@ -1,6 +1,7 @@
 """A cluster of the previous release is upgraded online. `./dev previous-release` builds it."""
 
 import hashlib
+import shutil
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -11,9 +12,9 @@ import harness.cluster
 from harness.cluster import DODECA_PATH, REPOSITORY_ROOT, run_dodeca, wait_until
 from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, ClusterFactory, ObservedCluster
 from support.recorded_load import record_load
+from support.restarts import RACKS, restart_gateway, restart_racks
 
 PREVIOUS_PATH = REPOSITORY_ROOT / "build" / "previous-release" / "dodeca"
-RACKS = [f"r{number:02}" for number in range(1, 13)]
 
 pytestmark = pytest.mark.skipif(not PREVIOUS_PATH.exists(), reason="run ./dev previous-release")
 
@@ -31,20 +32,6 @@ def old_cluster(start_cluster: ClusterFactory) -> Iterator[ObservedCluster]:
         yield start_cluster("--gateways=2", uses_cache=True)
     finally:
         select_binary(DODECA_PATH)
-
-
-def restart_processes(cluster: ObservedCluster, *names: str) -> None:
-    cluster.control_processes("stop", *names)
-    cluster.control_processes("start", *names)
-
-
-def restart_racks(cluster: ObservedCluster, racks: list[str]) -> None:
-    for rack in racks:
-        cluster.request_lease(rack)
-        restart_processes(cluster, rack)
-        cluster.release_lease(rack)
-        cluster.wait_until_caught_up()
-        cluster.wait_until_healthy()
 
 
 def expect_refused_upgrade(cluster: ObservedCluster, expected_text: str) -> None:
@@ -76,22 +63,28 @@ def test_upgrade_under_load_with_one_downgrade(old_cluster: ObservedCluster) -> 
             select_binary(path)
             for gateway_index in (1, 0):
                 restart_racks(cluster, RACKS[6 - 6 * gateway_index:][:6])
-                load.select_gateways([1 - gateway_index])
                 if path == DODECA_PATH:
                     gateway = f"gw{gateway_index + 1}"
                     blocker = "r07n01" if gateway_index else cluster.get_process(gateway)["host"]
                     expect_refused_upgrade(cluster, blocker)
-                restart_processes(cluster, f"gw{gateway_index + 1}")
-                load.select_gateways([0, 1])
+                restart_gateway(cluster, load, gateway_index)
                 cluster.run_command("config", "set", "scrub_period", f"{20 + gateway_index}d")
                 load.wait_for_writes()
 
         assert "run: dodeca cluster upgrade" in cluster.run_command("status").stdout
+        secret_key = cluster.read_description()["secret_key"]
+        archive_path = cluster.get_data_directory("r02n01") / "map.journal"
+        shutil.copy(archive_path, archive_path.with_name("doubtful-1-map.journal"))
+        assert len(cluster.find_node_files(secret_key)) == 13
+        linked_path = cluster.directory / "replaced-archive"
+        linked_path.hardlink_to(archive_path)
         cluster.run_command("cluster", "upgrade")
         assert cluster.get_status()["feature_version"] == 2
         for node in cluster.list_processes("node"):
             identity_path = cluster.get_data_directory(node["name"]) / "identity"
             wait_until(lambda: identity_path.read_bytes()[8] == 2, "the disk has format 2")
+        assert cluster.find_node_files(secret_key) == []
+        assert secret_key.encode() not in linked_path.read_bytes()
         load.wait_for_writes()
 
         cluster.request_lease("r01")

@@ -225,25 +225,36 @@ Inputs make_backup_seeds() {
 
 // Each part is one record. What the journal loads must survive a rewrite.
 void run_journal_input(std::string_view input) {
-  std::string content = encode_format_header(MapArchive::kFormat);
+  std::string content;
   for (const std::string_view part : split_parts(input))
     content += encode_checksummed_record(add_length(part));
   DiskFixture fixture;
   const auto load_journal = [&](std::string_view bytes) {
     auto& connection =
         fixture.process.create_object<ClusterConnection>(fixture.process, ConnectionOptions{});
-    auto& journal = fixture.process.create_object<MapArchive>(connection, fixture.directory, bytes);
+    auto& journal = fixture.process.create_object<MapArchive>(connection, fixture.directory,
+                                                              ClusterCredentials{}, bytes);
     DODECA_CHECK(fixture.run_task(journal.persist_epoch(connection.get_map()->epoch)));
     return connection.get_map();
   };
-  const MapPointer map = load_journal(content + std::string(input));
+  content += input;
+  load_journal(encode_format_header(MapArchive::kFormat) + content);
+  const MapPointer map =
+      load_journal(encode_format_header({MapArchive::kFormat.magic, 1}) + content);
   if (map->epoch == 0) return;
   DODECA_CHECK(*load_journal(fixture.disk.read_file(MapArchive::kFileName).get_view()) == *map);
 }
 
 Inputs make_journal_seeds() {
-  const MapUpdate update{Buffer(serialize(make_sample_state().map)), {}, PlacementId{1}};
-  return {serialize(update) + serialize(kEpochsPerRecovery)};
+  Inputs seeds;
+  for (const FeatureVersion version : {kFeatureVersion1, kFeatureVersion2}) {
+    ClusterMap map = make_sample_state().map;
+    map.header.feature_version = version;
+    const MapUpdate update{Buffer(serialize(map)), {}, PlacementId{1}};
+    seeds.push_back(serialize(update) + serialize(kEpochsPerRecovery) +
+                    serialize(std::string(40, 'k')));
+  }
+  return seeds;
 }
 
 }  // namespace

@@ -12,8 +12,8 @@ constexpr std::size_t kMaxPartCount = 32;
 
 FuzzTargets make_all_targets() {
   FuzzTargets targets;
-  for (const auto make_targets :
-       {make_rpc_targets, make_map_targets, make_disk_targets, make_s3_targets}) {
+  for (const auto make_targets : {make_rpc_targets, make_map_targets, make_disk_targets,
+                                  make_s3_targets, make_config_targets}) {
     std::ranges::copy(make_targets(), std::back_inserter(targets));
   }
   return targets;

@@ -23,6 +23,7 @@ FuzzTargets make_rpc_targets();
 FuzzTargets make_disk_targets();
 FuzzTargets make_map_targets();
 FuzzTargets make_s3_targets();
+FuzzTargets make_config_targets();
 FuzzTargets make_all_targets();
 
 // An input is a list of parts with a separator, which survives insertions better than a length.

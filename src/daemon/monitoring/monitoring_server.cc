@@ -161,7 +161,9 @@ std::optional<HttpResponse> MonitoringServer::refuse_viewer(const HttpRequest& r
     return make_response(403, "beyond loopback, this path needs monitoring_certificate\n");
   }
   const std::string token = parse_token(request.find_header("authorization").value_or(""));
-  if (s3::is_equal_in_constant_time(token, options_.viewer_token)) return std::nullopt;
+  for (const std::string& viewer_token : options_.viewer_tokens) {
+    if (s3::is_equal_in_constant_time(token, viewer_token)) return std::nullopt;
+  }
   HttpResponse response =
       make_response(401, "the password or bearer token is the output of: dodeca viewer-token\n");
   response.add_header("WWW-Authenticate", "Basic realm=\"Dodeca\"");

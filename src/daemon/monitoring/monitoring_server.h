@@ -14,7 +14,7 @@ struct MonitoringOptions {
   std::optional<Address> listen_address;  // Empty for no endpoint.
   // Null for plain HTTP, over which an address that is not loopback serves only the health checks.
   std::shared_ptr<ServerCertificate> certificate;
-  std::string viewer_token;
+  std::vector<std::string> viewer_tokens;
   std::string role;
   std::string name;
 };

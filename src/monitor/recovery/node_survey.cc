@@ -49,7 +49,8 @@ Task<Status> NodeSurvey::survey_addresses(std::vector<Address> addresses,
     if (!response || response->placement_id == kNoPlacement) continue;
     const PlacementId placement_id = get_map()->header.placement_id;
     if (placement_id != kNoPlacement && placement_id != response->placement_id) continue;
-    if (response->epoch > get_map()->epoch) {
+    if (response->epoch > get_map()->epoch ||
+        (response->epoch == get_map()->epoch && lacks_access_keys())) {
       const Status status = co_await fetch_map(address);
       if (!status || response->epoch > get_map()->epoch) {
         co_return make_error(ErrorCode::kUnavailable, "cannot fetch epoch={} from node={}",

@@ -24,6 +24,7 @@ class NodeSurvey {
   Status check_witnesses() const;
 
   MapPointer get_map() const { return history_.get_map(); }
+  bool lacks_access_keys() const { return history_.lacks_access_keys(); }
   // Returns the highest epoch or seal that the last survey has seen.
   Epoch get_highest_epoch() const;
   // Returns the names of the nodes in the map that are no witnesses of the last survey.

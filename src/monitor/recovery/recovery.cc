@@ -113,6 +113,12 @@ class Recovery {
 
   Result<MonitorState> make_state(Epoch epoch) const {
     const MapPointer map = survey_.get_map();
+    if (survey_.lacks_access_keys() && !options_.may_discard_access_keys) {
+      return make_error(ErrorCode::kUnsafe,
+                        "the nodes cannot decrypt the access keys of epoch={}: start them with the "
+                        "cluster secret that they last ran with, or pass --discard-access-keys",
+                        map->epoch);
+    }
     MonitorState base;
     for (const auto* source : {&options_.backup, &options_.survivor}) {
       if (*source && (*source)->map.header.placement_id == map->header.placement_id &&

@@ -17,6 +17,8 @@ struct RecoveryOptions {
   std::optional<MonitorState> survivor;  // From load_survivor_state.
   std::vector<Address> node_addresses;
   std::vector<Address> monitor_addresses;
+  // Permits a recovery without access keys, if the nodes cannot decrypt them.
+  bool may_discard_access_keys = false;
 };
 
 struct RecoveryOutcome {

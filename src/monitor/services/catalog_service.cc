@@ -15,6 +15,22 @@ std::string generate_secret(Runtime& runtime) {
   return fmt::format("{:02x}", fmt::join(bytes, ""));
 }
 
+// `forbidden` has the characters that delimit the value in a signature.
+Status validate_credential(std::string_view parameter, std::string_view value, std::size_t min_size,
+                           std::string_view forbidden) {
+  constexpr std::size_t kMaxSize = 128;
+  const bool is_printable = std::ranges::all_of(
+      value, [](char character) { return character > ' ' && character <= '~'; });
+  if (value.size() >= min_size && value.size() <= kMaxSize && is_printable &&
+      value.find_first_of(forbidden) == std::string_view::npos) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} must have {} to {} printable ASCII characters, without spaces{}{}",
+                    parameter, min_size, kMaxSize, forbidden.empty() ? "" : " or any of ",
+                    forbidden);
+}
+
 }  // namespace
 
 Task<Result<EpochResponse>> CatalogService::handle_request(CreateBucketRequest request) {
@@ -61,6 +77,31 @@ Task<Result<CreateKeyRequest::Response>> CatalogService::handle_request(CreateKe
   }
   log_info("created access_key={}", access_key);
   co_return CreateKeyRequest::Response{*epoch, access_key, entry->second.secret};
+}
+
+Task<Result<ChangeResponse>> CatalogService::handle_request(ImportKeyRequest request) {
+  DODECA_CO_RETURN_IF_ERROR(validate_key_scope(context_.map, request.scope));
+  DODECA_CO_RETURN_IF_ERROR(
+      validate_credential("the access key id", request.access_key, 3, "/,:="));
+  DODECA_CO_RETURN_IF_ERROR(validate_credential("the secret key", request.secret_key, 8, ""));
+  const Result<Epoch> epoch =
+      co_await context_.commit_command(command::CreateKey{request.access_key, request.secret_key,
+                                                          request.description, request.scope},
+                                       request.origin);
+  DODECA_CO_RETURN_IF_ERROR(epoch);
+  const auto entry = context_.map.access_keys.find(request.access_key);
+  if (entry == context_.map.access_keys.end()) {
+    co_return make_error(ErrorCode::kNotFound, "access_key={} has been revoked",
+                         request.access_key);
+  }
+  if (entry->second.secret != request.secret_key || entry->second.scope != request.scope) {
+    co_return make_error(ErrorCode::kAlreadyExists,
+                         "access_key={} exists with another secret or scope; revoke it first",
+                         request.access_key);
+  }
+  log_info("imported access_key={}", request.access_key);
+  co_return ChangeResponse{
+      .epoch = *epoch, .message = fmt::format("Access key {} is imported.", request.access_key)};
 }
 
 Task<Result<ListKeysRequest::Response>> CatalogService::handle_request(

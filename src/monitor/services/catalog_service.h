@@ -14,6 +14,7 @@ class CatalogService {
   Task<Result<DeleteBucketResponse>> handle_request(DeleteBucketRequest request);
   Task<Result<EpochResponse>> handle_request(SetBucketCorsRequest request);
   Task<Result<CreateKeyRequest::Response>> handle_request(CreateKeyRequest request);
+  Task<Result<ChangeResponse>> handle_request(ImportKeyRequest request);
   Task<Result<ListKeysRequest::Response>> handle_request(ListKeysRequest request);
   Task<Result<ChangeResponse>> handle_request(RevokeKeyRequest request);
   Task<Result<SettingsResponse>> handle_request(GetSettingsRequest request);

@@ -1,37 +1,17 @@
 #include "monitor/services/upgrade_service.h"
 
+#include "cluster/process_survey.h"
 #include "common/log.h"
 #include "common/name_list.h"
 #include "common/version.h"
 
 namespace dodeca {
-namespace {
-
-constexpr Duration kSurveyTimeout = 3s;
-
-// A node that is out and down holds nothing that the cluster waits for. If it returns with an older
-// release, it is refused.
-std::map<Address, std::string> list_required_processes(const ClusterMap& map) {
-  std::map<Address, std::string> names;
-  for (const MonitorInfo& monitor : map.header.monitors) names[monitor.address] = monitor.name;
-  for (const NodeInfo& node : map.nodes) {
-    if (node.membership == NodeMembership::kRemoved) continue;
-    if (node.is_up || node.membership != NodeMembership::kOut) names[node.address] = node.name;
-  }
-  return names;
-}
-
-}  // namespace
 
 Task<std::optional<Refusal>> UpgradeService::survey_processes(GetFeatureSupportRequest request) {
-  std::vector<std::pair<std::string, Future<Result<GetFeatureSupportRequest::Response>>>> calls;
-  for (const auto& [address, name] : list_required_processes(context_.map)) {
-    calls.emplace_back(name, rpc_client_.call(address, request, kSurveyTimeout));
-  }
+  const auto replies = co_await survey_feature_support(rpc_client_, context_.map, request);
   std::vector<std::string> unconfirmed_names;
   std::set<std::string> client_hosts;
-  for (const auto& [name, call] : calls) {
-    const Result<GetFeatureSupportRequest::Response> support = co_await call;
+  for (const auto& [name, support] : replies) {
     if (!support || support->max_version < kLatestFeatureVersion) {
       unconfirmed_names.push_back(name);
       continue;

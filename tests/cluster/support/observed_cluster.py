@@ -1,5 +1,6 @@
 """A local cluster with the queries, waits and checks that several tests share."""
 
+import contextlib
 import json
 import re
 import subprocess
@@ -110,6 +111,16 @@ class ObservedCluster(LocalCluster):
 
     def list_segment_files(self, node: str) -> list[Path]:
         return sorted(self.get_data_directory(node).glob("segment-*"))
+
+    def find_node_files(self, text: str) -> list[Path]:
+        """Returns the files in the nodes' data directories that contain `text`."""
+        paths = []
+        for node in self.list_processes("node"):
+            for path in self.get_data_directory(node["name"]).rglob("*"):
+                with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+                    if text.encode() in path.read_bytes():
+                        paths.append(path)
+        return paths
 
     def read_log(self, name: str) -> str:
         return (self.directory / "logs" / f"{name}.log").read_text(errors="replace")

@@ -1,6 +1,7 @@
 #include "simulation/cluster/random_run.h"
 
 #include "common/rare_path.h"
+#include "simulation/cluster/credential_checker.h"
 #include "simulation/cluster/fault_injector.h"
 #include "simulation/cluster/garbage_checker.h"
 #include "simulation/cluster/multipart_workload.h"
@@ -70,6 +71,7 @@ RunReport run_cluster(std::uint64_t seed) {
   CheckedCluster cluster(seed, cluster_options, draw_workload_options(random),
                          kDiskCopyProbability);
   if (!cluster.report.violation.empty()) return cluster.report;
+  if (!import_checked_key(cluster)) cluster.report.add_violation("the key import fails");
   MultipartWorkload multipart(cluster);
   FaultInjector faults(cluster);
   RandomOperator random_operator(cluster);
@@ -92,6 +94,7 @@ RunReport run_cluster(std::uint64_t seed) {
   random_operator.resume_rebalance();
   multipart.close_uploads_and_check();
   cluster.check_final_state();
+  check_disks_lack_secret(cluster);
   if (has_short_write_horizon(cluster.get_map())) multipart.check_no_parts();
 
   RunReport& report = cluster.report;

@@ -283,20 +283,22 @@ TEST(LeftoverFileScenarioTest, StartWithOldMapAndNoMonitorDeletesNothing) {
 }
 
 TEST(LeftoverFileScenarioTest, FileOfAnUnknownFormatVersionStaysAndPreventsTheStart) {
-  for (const auto& [name, magic] : {std::pair("map.journal", "DODEMAPJ"), {"owner", "DODEOWNR"}}) {
+  for (const auto& [name, format] :
+       {std::pair("map.journal", FileFormat{"DODEMAPJ", 3}), {"owner", {"DODEOWNR", 2}}}) {
     Simulator simulator(1);
     SimulatedDisk disk(simulator);
     SimulatedProcess process(simulator, "node", make_host(1));
     Directory& directory = process.adopt_object(disk.open_directory(process));
     ASSERT_TRUE(simulator.run_task(process, format_store(directory, {ClusterId{1}, DiskId{1}})));
-    const Buffer content(encode_format_header({magic, 2}));
+    const Buffer content(encode_format_header(format));
     ASSERT_TRUE(simulator.run_task(process, replace_file(directory, name, {content})));
     NodeOptions options{.name = "node", .capacity_bytes = 4 << 20};
     options.credentials.cluster_id = ClusterId{1};
     const auto node = simulator.run_task(process, StorageNode::start(process, directory, options));
     ASSERT_TRUE(has_error_code(node, ErrorCode::kFailedPrecondition));
     EXPECT_EQ(node.error().message,
-              fmt::format("file={}: format_version=2 is not the supported 1", name));
+              fmt::format("file={}: format_version={} is not the supported {}", name,
+                          format.version, format.version - 1));
     EXPECT_EQ(disk.read_file(name), content);
   }
 }
