@@ -56,7 +56,7 @@ REMOVALS = {
     "clean-mark": Removal(
         READ,
         "(*record, mark)",
-        "(*record, cache.get_feeds().make_clean_mark(*context.connection.get_map()))",
+        "(*record, (void(mark), cache.get_feeds().make_clean_mark(*context.connection.get_map())))",
         "*WriteDuringAValidation*",
     ),
     "dirty": Removal(FEEDS, "get_announcement_time(read.key_hash) >= read.mark.time", "false"),
@@ -83,7 +83,7 @@ REMOVALS = {
         "*QuorumOfFormerVoters*",
     ),
     "unapplied-entries": Removal(
-        WITNESS_SERVICE, "if (commands->empty())", "", "*WitnessDoesNotConfirmReplacedOwners"
+        WITNESS_SERVICE, "commands->empty()", "commands", "*WitnessDoesNotConfirmReplacedOwners"
     ),
     "seal-check": Removal(WITNESS, "!state.is_unsealed ||", "", "*OldMajorityValidatesNo*"),
     "seal": Removal(WITNESS, " && !response.is_sealed", "", "*SealedOwnersFail*"),
@@ -136,8 +136,10 @@ def check_removal(name: str, seed_count: int, thread_count: int) -> bool:
     path = COPY / removal.path
     source = path.read_text()
     path.write_text(apply_removal(removal, source))
-    violations = find_violations(removal.scenario_filter, seed_count, thread_count)
-    path.write_text(source)
+    try:
+        violations = find_violations(removal.scenario_filter, seed_count, thread_count)
+    finally:
+        path.write_text(source)
     unit = "scenarios" if removal.scenario_filter else f"of {seed_count} seeds"
     print(f"{name}: {len(violations)} {unit} fail", flush=True)
     kinds = collections.Counter(re.split(r"\w+=", message)[0] for message in violations)

@@ -1,5 +1,7 @@
 #include "cluster/majority_probe.h"
 
+#include <boost/container/small_vector.hpp>
+
 #include "common/monitor_quorum.h"
 
 namespace dodeca {
@@ -7,6 +9,7 @@ namespace {
 
 constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kHedgeDelay = 1ms;
 constexpr int kMaxPendingCount = 2;
 
 }  // namespace
@@ -35,28 +38,55 @@ Task<Status> MajorityProbe::wait_for_majority(TimePoint deadline,
 
 void MajorityProbe::send_probes() {
   const std::uint64_t sequence_number = last_sequence_number_;
-  if (confirmed_sequence_number_ == sequence_number || runtime_.get_time() >= last_deadline_)
+  if (confirmed_sequence_number_ == sequence_number || runtime_.get_time() >= last_deadline_) {
+    hedge_timer_.cancel();
     return;
-  for (const MonitorInfo& monitor : history_.get_map()->header.monitors) {
-    VoterState& voter = voters_[monitor.id];
-    // A voter that the quorum has overtaken must answer before it gets another probe.
-    const int max_pending_count =
-        voter.sent_sequence_number > confirmed_sequence_number_ ? kMaxPendingCount : 1;
-    if (!monitor.is_voter || voter.sent_sequence_number == sequence_number ||
-        voter.pending_count >= max_pending_count || voter.retry_timer.is_pending()) {
-      continue;
-    }
-    voter.sent_sequence_number = sequence_number;
-    ++voter.pending_count;
-    rpc_client_.prepare_call(monitor.address, make_request(voter), kProbeTimeout)
-        .set_callback([this, id = monitor.id, address = monitor.address,
-                       sequence_number](const Result<ProbeResponse>& reply) {
-          handle_reply(id, sequence_number, reply);
-          if (reply) {
-            subscription_.request_epoch(reply->epoch, runtime_.get_time() + kProbeTimeout, address);
-          }
-        });
   }
+  const MapPointer map = history_.get_map();
+  boost::container::small_vector<const MonitorInfo*, 8> monitors;
+  for (const MonitorInfo& monitor : map->header.monitors) {
+    if (monitor.is_voter) monitors.push_back(&monitor);
+  }
+  // Prefers the voters of the last quorum. The random term spreads the processes over the monitors.
+  std::ranges::sort(monitors, std::greater(), [this](const MonitorInfo* monitor) {
+    const VoterState& voter = voters_[monitor->id];
+    return std::tuple(voter.sent_sequence_number == last_sequence_number_,
+                      voter.quorum_sequence_number, mix_bits(random_ + to_integer(monitor->id)));
+  });
+  const bool is_hedged = confirmed_sequence_number_ < hedged_sequence_number_;
+  int asked_count = 0;
+  int recovered_count = 0;
+  for (const MonitorInfo* monitor : monitors) {
+    if (!is_hedged && is_monitor_quorum(monitors.size(), recovered_count, asked_count)) break;
+    VoterState& voter = voters_[monitor->id];
+    if (voter.sent_sequence_number != sequence_number && !try_send_probe(*monitor, voter)) continue;
+    ++asked_count;
+    recovered_count += voter.is_recovered;
+  }
+  if (is_hedged || hedge_timer_.is_pending()) return;
+  runtime_.start_timer(hedge_timer_, runtime_.get_time() + kHedgeDelay, [this, sequence_number] {
+    hedged_sequence_number_ = sequence_number;
+    send_probes();
+  });
+}
+
+bool MajorityProbe::try_send_probe(const MonitorInfo& monitor, VoterState& voter) {
+  // A voter that the quorum has overtaken must answer before it gets another probe.
+  const int max_pending_count =
+      voter.sent_sequence_number > confirmed_sequence_number_ ? kMaxPendingCount : 1;
+  if (voter.pending_count >= max_pending_count || voter.retry_timer.is_pending()) return false;
+  voter.sent_sequence_number = last_sequence_number_;
+  ++voter.pending_count;
+  rpc_client_.prepare_call(monitor.address, make_request(voter), kProbeTimeout)
+      .set_callback([this, id = monitor.id, address = monitor.address,
+                     sequence_number = last_sequence_number_](const Result<ProbeResponse>& reply) {
+        handle_reply(id, sequence_number, reply);
+        send_probes();
+        if (reply) {
+          subscription_.request_epoch(reply->epoch, runtime_.get_time() + kProbeTimeout, address);
+        }
+      });
+  return true;
 }
 
 // Repeats the announcements of a pending probe, because that probe may fail and this one succeed.
@@ -85,6 +115,7 @@ void MajorityProbe::handle_reply(MonitorId id, std::uint64_t sequence_number,
     return;
   }
   voter.answered_sequence_number = std::max(voter.answered_sequence_number, sequence_number);
+  if (sequence_number > confirmed_sequence_number_) voter.quorum_sequence_number = sequence_number;
   voter.is_recovered = reply->is_recovered;
   highest_epoch_ = std::max(highest_epoch_, reply->epoch);
   for (const auto& [other_id, other] : voters_) {
@@ -93,7 +124,6 @@ void MajorityProbe::handle_reply(MonitorId id, std::uint64_t sequence_number,
     confirmed_sequence_number_ = candidate;
     confirmed_.notify_all();
   }
-  send_probes();
 }
 
 bool MajorityProbe::has_quorum(std::uint64_t sequence_number) {

@@ -6,8 +6,9 @@ namespace dodeca {
 
 // Proves that a quorum of the monitors was reachable after a call began, and has received its
 // announcement. Each call takes the next sequence number, and a probe answers for the numbers taken
-// before it was sent. The calls of one event-loop iteration share a probe. Each voter has only a
-// few probes pending, so a frozen monitor accumulates no requests.
+// before it was sent. The calls of one event-loop iteration share a probe. It goes to the fastest
+// quorum, and to the other voters if that is late. Each voter has only a few probes pending, so a
+// frozen monitor accumulates no requests.
 class MajorityProbe {
  public:
   // `rpc_client` must be destroyed together with the probe.
@@ -27,6 +28,7 @@ class MajorityProbe {
   struct VoterState {
     std::uint64_t sent_sequence_number = 0;  // 0 after a failure.
     std::uint64_t answered_sequence_number = 0;
+    std::uint64_t quorum_sequence_number = 0;  // The last one that it answered before a quorum had.
     bool is_recovered = false;
     int pending_count = 0;
     Timer retry_timer;
@@ -38,6 +40,7 @@ class MajorityProbe {
   };
 
   void send_probes();
+  bool try_send_probe(const MonitorInfo& monitor, VoterState& voter);
   ProbeRequest make_request(const VoterState& voter) const;
   void handle_reply(MonitorId id, std::uint64_t sequence_number,
                     const Result<ProbeResponse>& reply);
@@ -50,6 +53,9 @@ class MajorityProbe {
   std::map<MonitorId, VoterState> voters_;
   std::uint64_t last_sequence_number_ = 0;
   std::uint64_t confirmed_sequence_number_ = 0;
+  std::uint64_t hedged_sequence_number_ = 0;  // Until it is confirmed, probes go to all voters.
+  Timer hedge_timer_;
+  const std::uint64_t random_ = runtime_.generate_random();
   UnlinkingList<Announcement> announcements_;
   TimePoint last_deadline_;
   std::optional<TimePoint> confirmed_time_;

@@ -104,6 +104,15 @@ TEST_F(ClusterConnectionTest, ProbesTheFastestQuorum) {
   EXPECT_LE(monitors[0].probe_count, 1);
 }
 
+TEST_F(ClusterConnectionTest, ProbesOnlyAQuorumWhileItAnswersInTime) {
+  simulator.get_network().get_options().latency = {100us, 100us};
+  for (int index = 0; index < 100; ++index) ASSERT_THAT(run_probe(), Succeeds());
+  EXPECT_LE(sum_counter(&FakeMonitor::probe_count), 3 * 100 + 10);
+  std::ranges::max_element(monitors, {}, &FakeMonitor::probe_count)->process.pause();
+  ASSERT_THAT(run_probe(), Succeeds());
+  EXPECT_LT(elapsed_time, 3ms);
+}
+
 TEST_F(ClusterConnectionTest, SharesProbesBetweenConcurrentCalls) {
   std::vector<Status> statuses;
   for (int index = 0; index < 100; ++index) {
