@@ -85,13 +85,13 @@ REMOVALS = {
     "unapplied-entries": Removal(
         WITNESS_SERVICE, "commands->empty()", "commands", "*WitnessDoesNotConfirmReplacedOwners"
     ),
-    "seal-check": Removal(WITNESS, "!state.is_unsealed ||", "", "*OldMajorityValidatesNo*"),
+    "seal-check": Removal(WITNESS, "state.is_unsealed &&", "", "*OldMajorityValidatesNo*"),
     "seal": Removal(WITNESS, " && !response.is_sealed", "", "*SealedOwnersFail*"),
     "witness-fence": Removal(
         "src/map/map_changes.cc", "map.header.fence_epoch = ", "", "*CannotAnnounceToFormerVoters"
     ),
     "witness-upgrade": Removal(
-        "src/monitor/state/commands.cc", "advance_witness_epoch(state.map);", "", "*WitnessUpgrade*"
+        "src/monitor/state/commands.cc", "advance_witness_epoch(context.map);", "", "*WitnessUpgrade*"
     ),
 }
 

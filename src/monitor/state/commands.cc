@@ -19,7 +19,7 @@ Status execute_command(CommandContext context, const command::RaiseFeatureVersio
   if (command.version <= header.feature_version) return {};
   header.feature_version = command.version;
   // An owner then serves a sender of this map only after it has fetched the map itself.
-  header.fence_epoch = context.map.epoch;
+  advance_witness_epoch(context.map);
   return {};
 }
 
@@ -38,9 +38,6 @@ BatchResult apply_batch(MonitorState& state, const CommandBatch& batch) {
   for (const Command& command : batch.commands) {
     status =
         std::visit([&](const auto& value) { return execute_command(context, value); }, command);
-  }
-  if (state.map.header.feature_version != unchanged_map.header.feature_version) {
-    advance_witness_epoch(state.map);
   }
   advance_placement(state);
   if (state.map == unchanged_map) --state.map.epoch;

@@ -1,14 +1,15 @@
 #include "object/cache/announcement_feeds.h"
 
+#include <boost/container/small_vector.hpp>
+
 #include "common/rare_path.h"
 
 namespace dodeca {
 namespace {
 
-// Rounds begin at twice their mean duration, so a faster cluster delays its reads less, and a busy
-// one gets fewer requests.
-constexpr int kRoundIntervalFactor = 2;
-constexpr Duration kMaxRoundInterval = 2ms;
+// A round begins after this interval, or as soon as this many reads wait for it.
+constexpr Duration kRoundInterval = 2ms;
+constexpr int kMaxReadsPerRound = 64;
 
 }  // namespace
 
@@ -18,7 +19,7 @@ AnnouncementFeeds::SubscriberHandle AnnouncementFeeds::add_subscriber(std::funct
 }
 
 void AnnouncementFeeds::remove_subscriber(SubscriberHandle subscriber) {
-  const std::lock_guard lock(mutex_);
+  const std::scoped_lock lock(wake_mutex_, mutex_);
   subscribers_.erase(subscriber);
 }
 
@@ -57,19 +58,24 @@ void AnnouncementFeeds::report_timeout(const Read& read) {
   is_suspended_ |= confirmed_time_ < read.start_time;
 }
 
-std::optional<TimePoint> AnnouncementFeeds::claim_round(TimePoint now) {
+std::optional<TimePoint> AnnouncementFeeds::request_round(TimePoint now) {
   const std::lock_guard lock(mutex_);
-  if (claimed_round_time_ && now < *claimed_round_time_ + kHedgeDelay) return std::nullopt;
-  const Duration interval =
-      is_suspended_ ? kHedgeDelay
-                    : std::min(kRoundIntervalFactor * mean_round_duration_, kMaxRoundInterval);
-  return claimed_round_time_ = std::max(now, last_round_time_ + interval);
+  ++request_count_;
+  const TimePoint time = get_next_round_time();
+  if (time <= now) return now;
+  return request_count_ == 1 ? std::optional(time) : std::nullopt;
+}
+
+TimePoint AnnouncementFeeds::get_next_round_time() const {
+  if (is_suspended_) return last_round_time_ + kHedgeDelay;
+  return last_round_time_ + (request_count_ < kMaxReadsPerRound ? kRoundInterval : 0ns);
 }
 
 std::optional<AnnouncementFeeds::Round> AnnouncementFeeds::begin_round(const ClusterMap& map,
                                                                        TimePoint now) {
   const std::lock_guard lock(mutex_);
-  claimed_round_time_.reset();
+  if (request_count_ == 0 || now < get_next_round_time()) return std::nullopt;
+  request_count_ = 0;
   last_round_time_ = now;
   if (map.header.witness_epoch < witness_epoch_) return std::nullopt;
   if (map.header.witness_epoch > witness_epoch_ || feeds_.empty()) {
@@ -108,16 +114,13 @@ void AnnouncementFeeds::record_poll(const Round& round, MonitorId monitor,
     get_announcement_time(response->key_hashes[position - first.position]) = now;
   }
   feed->answered_time = std::max(feed->answered_time, round.start_time);
-  wake_subscribers();
 }
 
-void AnnouncementFeeds::confirm_round(const Round& round, Duration duration) {
+void AnnouncementFeeds::confirm_round(const Round& round) {
   const std::lock_guard lock(mutex_);
   if (round.witness_epoch != witness_epoch_) return;
   confirmed_time_ = std::max(confirmed_time_, round.start_time);
   is_suspended_ = false;
-  mean_round_duration_ += (duration - mean_round_duration_) / 8;
-  wake_subscribers();
 }
 
 AnnouncementFeeds::Feed* AnnouncementFeeds::find_feed(MonitorId monitor) {
@@ -126,11 +129,23 @@ AnnouncementFeeds::Feed* AnnouncementFeeds::find_feed(MonitorId monitor) {
 }
 
 void AnnouncementFeeds::wake_subscribers() {
-  for (Subscriber& subscriber : subscribers_) {
-    if (subscriber.earliest_start_time.value_or(UINT64_MAX) > confirmed_time_) continue;
-    subscriber.earliest_start_time.reset();
-    subscriber.wake();
+  const std::lock_guard wake_lock(wake_mutex_);
+  boost::container::small_vector<const Subscriber*, 16> due_subscribers;
+  {
+    const std::lock_guard lock(mutex_);
+    for (Subscriber& subscriber : subscribers_) {
+      if (subscriber.earliest_start_time.value_or(UINT64_MAX) > confirmed_time_) continue;
+      subscriber.earliest_start_time.reset();
+      due_subscribers.push_back(&subscriber);
+    }
   }
+  for (const Subscriber* subscriber : due_subscribers) subscriber->wake();
+}
+
+// Concurrent updates may lose a sample.
+void AnnouncementFeeds::record_owner_latency(Duration latency) {
+  const Duration mean = get_mean_owner_latency();
+  mean_owner_latency_.store(mean + (latency - mean) / 32, std::memory_order_relaxed);
 }
 
 }  // namespace dodeca

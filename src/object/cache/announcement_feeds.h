@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <list>
 #include <mutex>
@@ -62,19 +63,26 @@ class AnnouncementFeeds {
   // Makes reads stop waiting until a round succeeds, unless one has since `read` began.
   void report_timeout(const Read& read);
 
-  // Returns when the caller must begin a round, or nothing if another caller is about to.
-  std::optional<TimePoint> claim_round(TimePoint now);
-  // Returns nothing if another thread has used a map with later voters.
+  // Returns when the caller must call begin_round, or nothing if another caller will.
+  std::optional<TimePoint> request_round(TimePoint now);
+  // Returns nothing if another thread has begun the round, or has used a map with later voters.
   std::optional<Round> begin_round(const ClusterMap& map, TimePoint now);
   FeedCursor get_cursor(MonitorId monitor);
   // `response` is null after an error.
   void record_poll(const Round& round, MonitorId monitor, const PollFeedResponse* response);
   // Requires: a quorum has confirmed the map of `round`, and its seal check has passed.
-  void confirm_round(const Round& round, Duration duration);
+  void confirm_round(const Round& round);
+  // Call after record_poll and confirm_round.
+  void wake_subscribers();
 
   // Counts the caller as a running validation for the lifetime of the result.
   std::shared_ptr<const int> acquire_validation_token() const { return validation_token_; }
   int count_running_validations() const { return validation_token_.use_count() - 1; }
+  // Of the validations at the owners.
+  void record_owner_latency(Duration latency);
+  Duration get_mean_owner_latency() const {
+    return mean_owner_latency_.load(std::memory_order_relaxed);
+  }
 
  private:
   struct Feed {
@@ -90,9 +98,12 @@ class AnnouncementFeeds {
   LogicalTime& get_announcement_time(KeyHash key_hash) {
     return announcement_times_[key_hash % announcement_times_.size()];
   }
-  void wake_subscribers();
+  TimePoint get_next_round_time() const;
 
   const std::shared_ptr<const int> validation_token_ = std::make_shared<int>();
+  std::atomic<Duration> mean_owner_latency_{};
+  // Keeps the subscribers alive during their wake-ups, whose system calls must not hold mutex_.
+  std::mutex wake_mutex_;
 
   std::mutex mutex_;  // Guards the members below.
   LogicalTime time_ = 0;
@@ -103,9 +114,8 @@ class AnnouncementFeeds {
   bool is_suspended_ = false;
   std::list<Subscriber> subscribers_;
 
-  std::optional<TimePoint> claimed_round_time_;
   TimePoint last_round_time_;
-  Duration mean_round_duration_{};
+  int request_count_ = 0;  // Since last_round_time_.
 };
 
 }  // namespace dodeca

@@ -17,12 +17,10 @@ constexpr int kMaxPendingCount = 8;
 
 struct WitnessValidator::RoundState {
   AnnouncementFeeds::Round round;
-  TimePoint send_time;
   int voter_count = 0;
   int confirming_count = 0;
   int recovered_count = 0;  // Of the confirming voters.
   bool is_unsealed = false;
-  bool is_confirmed = false;
 };
 
 WitnessValidator::WitnessValidator(ClusterConnection& connection, AnnouncementFeeds& feeds,
@@ -65,7 +63,7 @@ Task<bool> WitnessValidator::confirm_version(KeyHash key_hash, CleanMark mark) {
 }
 
 void WitnessValidator::request_round() {
-  if (const std::optional<TimePoint> time = feeds_.claim_round(runtime_.get_time())) {
+  if (const std::optional<TimePoint> time = feeds_.request_round(runtime_.get_time())) {
     runtime_.start_timer(round_timer_, *time, [this] { start_round(); });
   }
 }
@@ -80,7 +78,7 @@ void WitnessValidator::start_round() {
   if (!group_) group_ = GroupId(runtime_.generate_random() % map->groups.size());
   const GroupId group = *group_;
 
-  const auto state = std::make_shared<RoundState>(RoundState{*round, now});
+  const auto state = std::make_shared<RoundState>(RoundState{*round});
   const PollFeedRequest request{.placement_id = map->header.placement_id,
                                 .witness_epoch = round->witness_epoch,
                                 .group = group,
@@ -105,15 +103,14 @@ void WitnessValidator::poll_monitor(const MonitorInfo& monitor, PollFeedRequest 
         --pending_poll_counts_[id];
         const bool is_valid = reply && reply->monitor == id;
         feeds_.record_poll(state->round, id, is_valid ? &*reply : nullptr);
-        if (!is_valid) return;
-        if (reply->confirms_map) {
+        if (is_valid && reply->confirms_map) {
           ++state->confirming_count;
           state->recovered_count += reply->is_recovered;
-          confirm_round_if_complete(*state);
-        } else if (reply->is_recovered) {
+        } else if (is_valid && reply->is_recovered) {
           count_rare_path("monitor does not confirm the map of a poll");
           group_.reset();  // Its owners may be changing.
         }
+        handle_progress(*state);
       });
 }
 
@@ -133,16 +130,15 @@ Task<> WitnessValidator::check_seal(GroupRoute route, std::shared_ptr<RoundState
   --pending_seal_check_count_;
   state->is_unsealed = status.has_value();
   if (!status) group_.reset();
-  confirm_round_if_complete(*state);
+  handle_progress(*state);
 }
 
-void WitnessValidator::confirm_round_if_complete(RoundState& state) {
-  if (state.is_confirmed || !state.is_unsealed ||
-      !is_monitor_quorum(state.voter_count, state.recovered_count, state.confirming_count)) {
-    return;
+void WitnessValidator::handle_progress(const RoundState& state) {
+  if (state.is_unsealed &&
+      is_monitor_quorum(state.voter_count, state.recovered_count, state.confirming_count)) {
+    feeds_.confirm_round(state.round);
   }
-  state.is_confirmed = true;
-  feeds_.confirm_round(state.round, runtime_.get_time() - state.send_time);
+  feeds_.wake_subscribers();
 }
 
 }  // namespace dodeca

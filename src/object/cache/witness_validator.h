@@ -13,6 +13,9 @@ struct WitnessOptions {
   // A round costs 10 requests and saves 6 per read, so a read waits for one only while this many
   // validations run in the process, its own included.
   int min_concurrency = 4;
+  // Owners that answer faster than this on average are not busy, and the wait for a round would
+  // only delay the read.
+  Duration min_owner_latency = 1ms;
   // Runs a callback on the thread of the validator, and is thread-safe. Null if no other thread
   // uses the feeds.
   std::function<void(std::function<void()>)> post_callback;
@@ -29,8 +32,9 @@ class WitnessValidator {
   WitnessValidator& operator=(const WitnessValidator&) = delete;
   ~WitnessValidator() { feeds_.remove_subscriber(subscriber_); }
 
-  bool has_enough_concurrency() const {
-    return feeds_.count_running_validations() >= options_.min_concurrency;
+  bool is_worthwhile() const {
+    return feeds_.count_running_validations() >= options_.min_concurrency &&
+           feeds_.get_mean_owner_latency() >= options_.min_owner_latency;
   }
   // Returns true only if no write of the key that was staged after `mark` had sent a commit before
   // the call. After false, the owners must validate the version.
@@ -44,7 +48,7 @@ class WitnessValidator {
   void poll_monitor(const MonitorInfo& monitor, PollFeedRequest request,
                     std::shared_ptr<RoundState> state);
   Task<> check_seal(GroupRoute route, std::shared_ptr<RoundState> state);
-  void confirm_round_if_complete(RoundState& state);
+  void handle_progress(const RoundState& state);
 
   ClusterConnection& connection_;
   Runtime& runtime_;

@@ -276,9 +276,11 @@ Task<Result<std::optional<ReadResult>>> validate_at_owners(
   const auto token = cache.get_feeds().acquire_validation_token();
   // The validation fails if this map has another witness_epoch than that of the route.
   const CleanMark mark = cache.get_feeds().make_clean_mark(*context.connection.get_map());
+  const TimePoint start_time = context.connection.get_runtime().get_time();
   const Result<LatestTag> latest =
       co_await context.validator.find_latest_tag(route, parameters.key, parameters.deadline);
   DODECA_CO_RETURN_IF_ERROR(latest);
+  cache.get_feeds().record_owner_latency(context.connection.get_runtime().get_time() - start_time);
   if (latest->tag != record->version->tag) {
     record = latest->tag > record->version->tag
                  ? co_await wait_for_cached_version(context, parameters.key, *latest->tag)
@@ -326,7 +328,7 @@ Task<Result<ReadResult>> read_through_cache(ReadContext& context, ReadParameters
   if (cached.is_stable && cached.clean_mark.time > 0) {
     const auto token = cache.get_feeds().acquire_validation_token();
     std::optional<ReadResult> result;
-    if (context.witness->has_enough_concurrency()) {
+    if (context.witness->is_worthwhile()) {
       result = find_cached_bytes(cache, *cached.record, parameters.range);
     }
     if (result) {

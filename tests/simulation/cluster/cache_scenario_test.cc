@@ -6,7 +6,7 @@
 namespace dodeca {
 namespace {
 
-// The parameter is min_witness_concurrency. The check of the history finds a stale read.
+// The parameter is WitnessOptions::min_concurrency. The check of the history finds a stale read.
 class CacheScenarioTest : public testing::TestWithParam<int> {
  protected:
   void SetUp() override {
@@ -35,7 +35,7 @@ class CacheScenarioTest : public testing::TestWithParam<int> {
                                         {"rack_down_out_timeout", "10s"},
                                         {"max_write_duration", "3s"}},
                            .cache_bytes = 1 << 20,
-                           .min_witness_concurrency = GetParam()}};
+                           .witness = {GetParam(), 0ns}}};
   Machine& reader_ = *cluster_.get_gateways()[0];
   Machine& writer_ = *cluster_.get_gateways()[1];
 };

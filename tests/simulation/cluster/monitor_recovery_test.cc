@@ -309,7 +309,7 @@ class CachedRecoveryTest : public MonitorRecoveryTest {
                                           {"urgent_down_out_timeout", "5s"},
                                           {"rack_down_out_timeout", "10s"}},
                              .cache_bytes = 1 << 20,
-                             .min_witness_concurrency = 1}) {}
+                             .witness = kEagerWitness}) {}
 
   bool run_operation(OperationKind kind, Machine& gateway) {
     const std::uint64_t failure_count = workload_.get_failure_count();

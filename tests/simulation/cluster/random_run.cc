@@ -40,7 +40,8 @@ ClusterOptions draw_cluster_options(Random& random) {
     options.settings["max_write_duration"] = draw_choice(random, {"2s", "2s", "3s", "6s"});
   }
   options.cache_bytes = draw_choice(random, {0, 16 << 10, 2 << 20, 16 << 20});
-  options.min_witness_concurrency = draw_choice(random, {1, 1, 2, 100});
+  options.witness = draw_choice(
+      random, {kEagerWitness, kEagerWitness, {.min_concurrency = 2}, {.min_concurrency = 100}});
   options.shares_cache = random.draw_bool(0.3);
   options.announcement_capacity = draw_choice(random, {2, 16, 1 << 16});
   // A generator of its own leaves the other draws of a seed independent of these.

@@ -127,7 +127,7 @@ void SimulatedCluster::start_machine(Machine& machine) {
 ObjectClientOptions SimulatedCluster::make_client_options(Machine& gateway) {
   if (options_.cache_bytes == 0 || &gateway == operator_) return {};
   ObjectClientOptions options{.cache = std::make_shared<ObjectCache>(options_.cache_bytes),
-                              .witness = {options_.min_witness_concurrency}};
+                              .witness = options_.witness};
   if (!options_.shares_cache || (&gateway != gateways_[0] && &gateway != gateways_[1])) {
     return options;
   }

@@ -17,6 +17,9 @@ namespace dodeca {
 
 inline constexpr ClusterId kSimulatedClusterId{1};
 
+// Makes every read of a clean version use the monitors.
+inline const WitnessOptions kEagerWitness{.min_concurrency = 1, .min_owner_latency = {}};
+
 struct ClusterOptions {
   // Of one message and one disk operation, without the long delays.
   Duration get_max_step_latency() const { return network.latency.maximum + disk_latency.maximum; }
@@ -39,7 +42,7 @@ struct ClusterOptions {
   std::size_t cache_bytes = 0;           // Of each gateway.
   // The first two gateways share their cache and its feeds, as the threads of one process do.
   bool shares_cache = false;
-  int min_witness_concurrency = WitnessOptions{}.min_concurrency;
+  WitnessOptions witness;
   std::size_t announcement_capacity = MonitorOptions{}.announcement_capacity;
   FeatureVersion initial_feature_version = kLatestFeatureVersion;
 };

@@ -21,7 +21,7 @@ class WitnessScenarioTest : public testing::Test {
             .gateway_count = 3,
             .group_count = 2,
             .cache_bytes = 1 << 20,
-            .min_witness_concurrency = 1,
+            .witness = kEagerWitness,
             .announcement_capacity = 8};
   }
 
@@ -292,19 +292,25 @@ class WitnessConcurrencyTest : public WitnessScenarioTest {
   void SetUp() override { ASSERT_TRUE(run_operation(kPut, writer_)); }
 };
 
-TEST_F(WitnessConcurrencyTest, OnlyConcurrentReadsWaitForTheMonitors) {
-  run_for(1s);
-  EXPECT_FALSE(read_until_confirmed());
+TEST_F(WitnessConcurrencyTest, OnlyConcurrentReadsOfSlowOwnersWaitForTheMonitors) {
   constexpr int kBurstCount = 20;
   constexpr int kReadsPerBurst = 16;
-  for (int burst = 0; burst < kBurstCount; ++burst) {
-    for (int index = 0; index < kReadsPerBurst; ++index) {
-      cluster_.workload.start_operation({kGet, cluster_.get_gateways()[index % 2], 0});
+  const auto run_bursts = [&](Duration latency) {
+    cluster_.simulator.get_network().get_options().latency = {latency, latency};
+    for (int burst = 0; burst < kBurstCount; ++burst) {
+      for (int index = 0; index < kReadsPerBurst; ++index) {
+        cluster_.workload.start_operation({kGet, cluster_.get_gateways()[index % 2], 0});
+      }
+      wait_for_operations();
     }
-    wait_for_operations();
-  }
-  EXPECT_GE(count_confirmed_reads(), (kBurstCount - 2) * (kReadsPerBurst - 3));
-  EXPECT_LE(path_counts_["witness begins a round"], kBurstCount);
+  };
+  run_for(1s);
+  run_bursts(100us);
+  EXPECT_EQ(path_counts_["witness begins a round"], 0);
+  run_bursts(1ms);
+  EXPECT_GE(count_confirmed_reads(), (kBurstCount - 5) * (kReadsPerBurst - 3));
+  EXPECT_LE(path_counts_["witness begins a round"], kBurstCount + 2);
+  EXPECT_FALSE(read_until_confirmed());
 }
 
 class WitnessUpgradeTest : public WitnessScenarioTest {
