@@ -27,6 +27,9 @@ class ObjectWriter {
   virtual WallTime get_modification_time() const = 0;
 };
 
+// The read-ahead of a reader, and the batch that it has returned last.
+inline constexpr std::uint64_t kMaxReaderBufferSize = 10 << 20;
+
 // One version of an object, and a cursor over a range of its bytes.
 class ObjectReader {
  public:
@@ -37,6 +40,9 @@ class ObjectReader {
   virtual ByteInterval get_interval() const = 0;
   // Returns the next verified bytes of the interval, or an empty chain at its end.
   virtual Task<Result<BufferChain>> read_next() = 0;
+  // Replaces kMaxReaderBufferSize by `size`, which is at least kMaxBlockSize. Returns the bound
+  // that holds for the next call of read_next, which is higher while earlier read-ahead remains.
+  virtual std::uint64_t limit_buffered_bytes(std::uint64_t size) = 0;
 };
 
 // What a read does if it finds an object in a bucket that is marked for deletion.

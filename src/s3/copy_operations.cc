@@ -85,7 +85,7 @@ Task<S3Result<std::unique_ptr<ObjectReader>>> open_copy_source(OperationContext&
   const S3Result<BucketId> source_bucket = co_await find_bucket(context.backend, source.bucket);
   DODECA_CO_RETURN_IF_ERROR(source_bucket);
   DODECA_CO_RETURN_IF_ERROR(
-      co_await context.reserve_memory(kDownloadWindowSize + kUploadWindowSize));
+      co_await context.reserve_memory(kMaxReaderBufferSize + kUploadWindowSize));
   Result<std::unique_ptr<ObjectReader>> reader = co_await context.get_object_client().open_object(
       {*source_bucket, source.key}, range->value_or(ByteRange()));
   if (!reader) {

@@ -19,7 +19,7 @@ struct GatewayOptions {
   std::function<void(std::function<void()>)> post_callback;
   std::string name;  // In `dodeca status`.
   // Both limits apply to one Gateway, that is, to one thread.
-  std::size_t max_connection_count = 4096;
+  std::size_t max_connection_count = 16384;
   std::size_t max_buffered_bytes = 1 << 30;
   std::shared_ptr<s3::AccessLog> access_log;  // Shared by the threads. May be null.
 };

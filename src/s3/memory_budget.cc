@@ -11,15 +11,18 @@ Task<> acquire_permit(Semaphore& semaphore, std::size_t size,
 
 }  // namespace
 
-Task<Result<MemoryBudget::Reservation>> MemoryBudget::reserve(std::size_t size) {
+Task<Result<MemoryPool::Reservation>> MemoryPool::reserve(std::size_t size) {
   std::optional<Reservation> reservation = try_reserve(size);
   if (!reservation) {
+    const TimePoint now = runtime_.get_time();
     Notifier acquired;
     TaskScope scope;
-    scope.spawn(acquire_permit(get_pool(size), size, reservation, acquired));
-    co_await acquired.wait_until(runtime_, runtime_.get_time() + kWaitTimeout);
+    scope.spawn(acquire_permit(semaphore_, size, reservation, acquired));
+    co_await acquired.wait_until(
+        runtime_, now + (now < overload_end_time_ ? kOverloadWaitTimeout : kWaitTimeout));
   }
   if (reservation) co_return std::move(*reservation);
+  overload_end_time_ = runtime_.get_time() + kWaitTimeout;
   co_return make_error(ErrorCode::kOverloaded, "the gateway has no free buffer of size={}", size);
 }
 

@@ -5,35 +5,54 @@
 
 namespace dodeca::s3 {
 
-// Bounds the bytes that the running requests buffer. It must outlive its reservations. A quarter of
-// the capacity is for small reservations, so that slow transfers cannot delay small requests.
-class MemoryBudget {
+// Buffer space that requests reserve in the order of their arrival. It must outlive its
+// reservations.
+class MemoryPool {
  public:
-  static constexpr Duration kWaitTimeout = 5s;
-
   using Reservation = Semaphore::Permit;
 
-  MemoryBudget(Runtime& runtime, std::size_t capacity_bytes)
-      : runtime_(runtime),
-        small_pool_(capacity_bytes / 4),
-        large_pool_(capacity_bytes - capacity_bytes / 4) {}
+  static constexpr Duration kWaitTimeout = 5s;
+  // Applies for kWaitTimeout after a refusal, because the next request would wait in vain too.
+  static constexpr Duration kOverloadWaitTimeout = 50ms;
 
-  std::optional<Reservation> try_reserve(std::size_t size) {
-    return get_pool(size).try_acquire(size);
-  }
-  // Admits requests in the order of their arrival. Returns kOverloaded after kWaitTimeout.
+  MemoryPool(Runtime& runtime, std::size_t capacity_bytes)
+      : runtime_(runtime), semaphore_(capacity_bytes) {}
+
+  std::optional<Reservation> try_reserve(std::size_t size) { return semaphore_.try_acquire(size); }
+  // Returns kOverloaded after the wait timeout.
   Task<Result<Reservation>> reserve(std::size_t size);
 
  private:
-  static constexpr std::size_t kMaxSmallSize = 2 << 20;
+  Runtime& runtime_;
+  Semaphore semaphore_;
+  TimePoint overload_end_time_ = TimePoint::min();
+};
 
-  Semaphore& get_pool(std::size_t size) {
-    return size <= kMaxSmallSize ? small_pool_ : large_pool_;
+// Bounds the bytes that the running requests buffer. Small requests, downloads and the other large
+// requests have separate pools, so that none of them can delay the others.
+class MemoryBudget {
+ public:
+  using Reservation = MemoryPool::Reservation;
+
+  MemoryBudget(Runtime& runtime, std::size_t capacity_bytes)
+      : small_pool_(runtime, capacity_bytes / 4),
+        large_pool_(runtime, capacity_bytes / 8 * 3),
+        download_capacity_(capacity_bytes / 8 * 3),
+        download_pool_(runtime, download_capacity_) {}
+
+  Task<Result<Reservation>> reserve(std::size_t size) {
+    return (size <= kMaxSmallSize ? small_pool_ : large_pool_).reserve(size);
   }
 
-  Runtime& runtime_;
-  Semaphore small_pool_;
-  Semaphore large_pool_;
+ private:
+  friend class DownloadWindow;
+  static constexpr std::size_t kMaxSmallSize = 2 << 20;
+
+  MemoryPool small_pool_;
+  MemoryPool large_pool_;
+  std::size_t download_capacity_;
+  MemoryPool download_pool_;
+  std::size_t download_bytes_ = 0;  // Reserved in `download_pool_`.
 };
 
 }  // namespace dodeca::s3

@@ -12,10 +12,8 @@ namespace dodeca::s3 {
 
 // Of one PUT, copy or part.
 inline constexpr std::uint64_t kMaxObjectSize = std::uint64_t{5} << 30;
-// What one transfer reserves at most: the read-ahead of an ObjectReader with the batch that is
-// being sent, and the pieces that an ObjectWriter keeps for its slowest owner.
-inline constexpr std::uint64_t kDownloadWindowSize = 10 << 20;
-inline constexpr std::uint64_t kUploadWindowSize = 16 << 20;
+// The batches that an ObjectWriter has in flight or is filling, with their parity.
+inline constexpr std::uint64_t kUploadWindowSize = 8 << 20;
 
 struct XmlBodyOptions {
   std::size_t max_size = kMaxXmlSize;

@@ -1,3 +1,4 @@
+#include "s3/download_window.h"
 #include "s3/multipart_request.h"
 #include "s3/object_metadata.h"
 #include "s3/operations.h"
@@ -10,14 +11,13 @@ namespace {
 // What a GET reserves before it knows the size of the object.
 constexpr std::uint64_t kInitialReservationSize = 128 * 1024;
 
-class ObjectStream final : public ResponseStream {
- public:
-  explicit ObjectStream(std::unique_ptr<ObjectReader> reader) : reader_(std::move(reader)) {}
+struct ObjectStream final : ResponseStream {
+  ObjectStream(Runtime& runtime, MemoryBudget& budget) : window(runtime, budget) {}
 
-  Task<Result<BufferChain>> read_next() override { return reader_->read_next(); }
+  Task<Result<BufferChain>> read_next() override { return window.read_next(*reader); }
 
- private:
-  std::unique_ptr<ObjectReader> reader_;
+  DownloadWindow window;
+  std::unique_ptr<ObjectReader> reader;
 };
 
 std::optional<std::string_view> find_override(const S3Request& request, std::string_view name) {
@@ -131,9 +131,10 @@ OperationTask get_object(OperationContext& context) {
   DODECA_CO_RETURN_IF_ERROR(selection);
   ByteRange range =
       selection->part_number ? ByteRange{.length = 0} : selection->range.value_or(ByteRange());
-  // Each repetition either adapts the range to the version or raises the reservation.
-  for (std::uint64_t reserved_size = kInitialReservationSize;;) {
-    DODECA_CO_RETURN_IF_ERROR(co_await context.reserve_memory(reserved_size));
+  std::unique_ptr<ObjectStream> stream;
+  // Each repetition either adapts the range to the version or has waited for a window.
+  while (true) {
+    DODECA_CO_RETURN_IF_ERROR(co_await context.reserve_memory(kInitialReservationSize));
     Result<std::unique_ptr<ObjectReader>> reader =
         co_await context.get_object_client().open_object(context.get_object_key(), range);
     if (!reader) co_return convert_read_error(reader.error(), context.request.key);
@@ -144,22 +145,32 @@ OperationTask get_object(OperationContext& context) {
     const WriteRecord& record = (*reader)->get_record();
     range = selection->find_range(context.request, record)->value_or(ByteRange());
     if (resolve_range(range, record.get_object_size()) != (*reader)->get_interval()) continue;
-    const std::uint64_t window_size = std::min(response->content_length, kDownloadWindowSize);
-    if (window_size > reserved_size) {
-      // A request that has to wait gives up its reader, whose buffers the budget does not cover.
-      std::optional<MemoryBudget::Reservation> reservation =
-          context.memory_budget.try_reserve(window_size);
-      reserved_size = window_size;
-      if (!reservation) continue;
-      context.reservation = std::move(*reservation);
+    if (!stream && response->content_length > kInitialReservationSize) {
+      stream = std::make_unique<ObjectStream>(context.runtime, context.memory_budget);
+    }
+    if (stream) {
+      context.reservation = {};
+      if (!stream->window.try_reserve_minimum()) {
+        // A request that has to wait gives up its reader, whose buffers the budget does not cover.
+        reader->reset();
+        DODECA_CO_RETURN_IF_ERROR(co_await stream->window.reserve_minimum());
+        continue;
+      }
     }
 
-    Result<BufferChain> first_bytes = co_await (*reader)->read_next();
+    ObjectReader& source = **reader;
+    Result<BufferChain> first_bytes =
+        co_await (stream ? stream->window.read_next(source) : source.read_next());
     DODECA_CO_RETURN_IF_ERROR(first_bytes);
     response->body = std::move(*first_bytes);
-    if (get_total_size(response->body) < response->content_length) {
-      response->stream = std::make_unique<ObjectStream>(std::move(*reader));
+    // A small range can span two blobs.
+    while (!stream && get_total_size(response->body) < response->content_length) {
+      Result<BufferChain> bytes = co_await source.read_next();
+      DODECA_CO_RETURN_IF_ERROR(bytes);
+      std::ranges::move(*bytes, std::back_inserter(response->body));
     }
+    if (stream) stream->reader = std::move(*reader);
+    response->stream = std::move(stream);
     co_return response;
   }
 }

@@ -57,6 +57,11 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
   }
   S3Result<const Route*> route = find_route(*record.request);
   if (route) record.operation = (*route)->name;
+  AdmissionController* const admission = find_admission_controller(*record.request);
+  if (admission != nullptr && !admission->try_admit(record.start_time)) {
+    co_return make_s3_error(kSlowDown, "the cluster is overloaded: concurrency_limit={} per thread",
+                            admission->get_limit());
+  }
   // Before the signature, so that a URL that botocore has signed wrongly also gets the remedy.
   if (route) DODECA_CO_RETURN_IF_ERROR(authorize_presigned_request(*record.request, **route));
   S3Result<Identity> identity = co_await authenticate_request(form, record);
@@ -67,6 +72,7 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
   DODECA_CO_RETURN_IF_ERROR(route);
   DODECA_CO_RETURN_IF_ERROR(authorize_operation(request, **route, identity->scope));
 
+  const AdmissionController::Ticket ticket(admission);
   OperationContext context{
       runtime_,       backend_, memory_budget_, region_,
       request,        exchange, record,         std::move(identity->signatures),
@@ -82,6 +88,11 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
     context.bucket_id = *bucket_id;
   }
   S3Result<HttpResponse> response = co_await (*route)->operation(context);
+  if (admission != nullptr && (response || response.error().code.status < 500)) {
+    const TimePoint now = runtime_.get_time();
+    admission->record_completion(now - std::max(record.start_time, exchange.last_wait_end_time),
+                                 now);
+  }
   // A successful write was saved before any deletion of its bucket.
   const bool is_read = is_read_method(request.http.method);
   const MapPointer map = backend_.get_map();
@@ -122,6 +133,17 @@ Task<S3Result<S3Service::Identity>> S3Service::authenticate_request(FormUpload* 
     record.request = *request;
   }
   co_return Identity{std::move(*signatures), (*key)->scope};
+}
+
+// The latency of other requests follows their size, so only the memory budget limits them.
+AdmissionController* S3Service::find_admission_controller(const S3Request& request) {
+  const HttpRequest& http = request.http;
+  if (request.key.empty()) return nullptr;
+  if (is_read_method(http.method)) return &read_admission_;
+  const bool is_small_put = http.method == "PUT" &&
+                            http.content_length.value_or(UINT64_MAX) <= kMaxSmallRequestSize &&
+                            !request.find_header("x-amz-copy-source");
+  return is_small_put || http.method == "DELETE" ? &write_admission_ : nullptr;
 }
 
 std::string S3Service::generate_request_id() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/client_traffic.h"
+#include "s3/admission_controller.h"
 #include "s3/routes.h"
 
 namespace dodeca::s3 {
@@ -35,6 +36,7 @@ class S3Service final : public HttpHandler {
   // authenticate_request replaces by the equivalent PutObject.
   OperationTask run_operation(HttpExchange& exchange, FormUpload* form, AccessRecord& record);
   Task<S3Result<Identity>> authenticate_request(FormUpload* form, AccessRecord& record);
+  AdmissionController* find_admission_controller(const S3Request& request);
   std::string generate_request_id();
   HttpResponse finish_response(S3Result<HttpResponse> result, std::string_view path,
                                std::string_view request_id);
@@ -47,6 +49,8 @@ class S3Service final : public HttpHandler {
   std::vector<std::string> domains_;
   std::shared_ptr<AccessLog> access_log_;  // May be null.
   MemoryBudget memory_budget_;
+  AdmissionController read_admission_;
+  AdmissionController write_admission_;
   SignatureVerifier verifier_;
   TrafficMeter traffic_meter_;
   TimePoint next_log_time_ = TimePoint::min();

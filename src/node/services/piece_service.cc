@@ -16,17 +16,35 @@ namespace {
 
 constexpr Duration kAuditArrivalTimeout = 3s;
 
+struct FirstRows : BlockRange {
+  // The range is small and lies in other slots, so a read from this disk would probably be wasted.
+  bool is_optional = false;
+};
+
+bool is_small_range_of_other_slots(const BlobReference& blob, ByteInterval interval, int slot) {
+  // Only whole rows have blocks of kMaxBlockSize.
+  if (interval.end - interval.begin > 2 * kMaxBlockSize ||
+      interval.end > blob.size / kRowSize * kRowSize) {
+    return false;
+  }
+  for (auto block = interval.begin / kMaxBlockSize; block * kMaxBlockSize < interval.end; ++block) {
+    if (std::cmp_equal(block % kDataSlotCount, slot)) return false;
+  }
+  return true;
+}
+
 // Returns the rows that hold the start of `range`, within one blob of `record`.
-std::optional<BlockRange> find_first_rows(const WriteRecord& record, const ReadRequest& request) {
+std::optional<FirstRows> find_first_rows(const WriteRecord& record, const ReadRequest& request) {
   ByteInterval interval = resolve_range(request.range, record.get_object_size());
   if (interval.begin == interval.end || request.max_row_count == 0) return std::nullopt;
   for (const BlobReference& blob : record.blobs) {
     if (interval.begin < blob.size) {
       const RowIndex first_row = interval.begin / kRowSize;
       const RowIndex end_row = get_row_count(std::min(interval.end, blob.size));
-      return BlockRange{
-          blob, first_row,
-          std::min({end_row - first_row, request.max_row_count, kMaxBlocksPerMessage})};
+      return FirstRows{
+          {blob, first_row,
+           std::min({end_row - first_row, request.max_row_count, kMaxBlocksPerMessage})},
+          is_small_range_of_other_slots(blob, interval, request.header.shard.slot)};
     }
     interval = {interval.begin - blob.size, interval.end - blob.size};
   }
@@ -183,12 +201,12 @@ Task<Result<ReadResponse>> PieceService::handle_request(const ReadRequest& reque
   if (!*write) co_return response;
   response.has_pieces = (*write)->has_pieces;
   response.record = std::move((*write)->record);
-  const std::optional<BlockRange> rows = find_first_rows(*response.record, request);
+  const std::optional<FirstRows> rows = find_first_rows(*response.record, request);
   if (rows && request.accepts_stored_runs && get_piece_size(rows->blob.size) >= kMinMappedSize) {
     response.stored_runs = store_.map_cached_blocks(request.header.shard, rows->blob.id,
                                                     rows->first_row, rows->row_count);
   }
-  if (rows && response.stored_runs.empty()) {
+  if (rows && !rows->is_optional && response.stored_runs.empty()) {
     auto blocks = co_await store_.read_blocks(request.header.shard, rows->blob.id, rows->first_row,
                                               rows->row_count);
     if (blocks) response.blocks = std::move(*blocks);

@@ -23,6 +23,14 @@ BlobExtent trim_to_uniform_rows(BlobExtent extent) {
   return extent;
 }
 
+// A part of a row is read from only the owners that hold it. Requires: `max_size` is at least
+// kMaxBlockSize.
+BlobExtent trim_to_blocks(BlobExtent extent, std::uint64_t max_size) {
+  auto& [begin, end] = extent.interval;
+  if (end - begin > max_size) end = (begin + max_size) / kMaxBlockSize * kMaxBlockSize;
+  return extent;
+}
+
 }  // namespace
 
 StreamingReader::StreamingReader(ReadContext& context, ReadResult result)
@@ -33,7 +41,10 @@ StreamingReader::StreamingReader(ReadContext& context, ReadResult result)
       consumed_offset_(interval_.begin),
       requested_offset_(interval_.begin + get_total_size(first_bytes_)),
       read_ahead_(kMinReadAhead) {
-  if (requested_offset_ == interval_.end) return;
+  if (requested_offset_ < interval_.end) begin_streaming();
+}
+
+void StreamingReader::begin_streaming() {
   batches_.emplace();
   scope_.spawn(renew_retention());
   scope_.spawn(restore_superseded_pieces());
@@ -46,17 +57,28 @@ Task<Result<BufferChain>> StreamingReader::read_next() {
     consumed_offset_ += get_total_size(first_bytes_);
     co_return std::exchange(first_bytes_, {});
   }
-  if (batches_->empty()) start_batches();
+  if (batches_->empty()) start_batches(0);
   adapt_read_ahead();
   Result<BufferChain> bytes = co_await batches_->front();
   batches_->pop_front();
   if (bytes) {
     consumed_offset_ += get_total_size(*bytes);
-    start_batches();
+    start_batches(get_total_size(*bytes));
   } else {
     status_ = Failure(bytes.error());
   }
   co_return bytes;
+}
+
+std::uint64_t StreamingReader::limit_buffered_bytes(std::uint64_t size) {
+  max_buffered_bytes_ = size;
+  // The first rows were requested before the limit was known. Their rest is fetched again.
+  while (first_bytes_.size() > 1 && requested_offset_ - consumed_offset_ > size) {
+    requested_offset_ -= first_bytes_.back().size();
+    first_bytes_.pop_back();
+    if (!batches_) begin_streaming();
+  }
+  return std::max(size, requested_offset_ - consumed_offset_);
 }
 
 // More read-ahead helps only a caller that waits for the nodes.
@@ -69,12 +91,18 @@ void StreamingReader::adapt_read_ahead() {
   read_ahead_ = std::clamp(read_ahead_, kMinReadAhead, kMaxReadAhead);
 }
 
-void StreamingReader::start_batches() {
-  const RowIndex row_count = std::min<RowIndex>(read_ahead_ / kRowSize, kMaxBatchRowCount);
+void StreamingReader::start_batches(std::uint64_t returned_size) {
+  // Two batches fit the limit, so that one is fetched while the other is sent.
+  const std::uint64_t batch_size =
+      std::min(read_ahead_, std::max<std::uint64_t>(max_buffered_bytes_ / 2, kMaxBlockSize));
+  const auto row_count = std::clamp<RowIndex>(batch_size / kRowSize, 1, kMaxBatchRowCount);
   while (requested_offset_ < interval_.end && batches_->size() < kMaxBatchCount) {
-    const BlobExtent extent = trim_to_uniform_rows(
-        find_first_extent(record_, {requested_offset_, interval_.end}, row_count));
-    if (requested_offset_ + extent.get_size() - consumed_offset_ > read_ahead_) break;
+    const BlobExtent extent =
+        trim_to_blocks(trim_to_uniform_rows(find_first_extent(
+                           record_, {requested_offset_, interval_.end}, row_count)),
+                       batch_size);
+    const std::uint64_t read_ahead = requested_offset_ + extent.get_size() - consumed_offset_;
+    if (read_ahead > read_ahead_ || read_ahead + returned_size > max_buffered_bytes_) break;
     requested_offset_ += extent.get_size();
     scope_.spawn(fetch_batch(extent, batches_->emplace_back()));
   }

@@ -18,10 +18,13 @@ class StreamingReader final : public ObjectReader {
   const WriteRecord& get_record() const override { return record_; }
   ByteInterval get_interval() const override { return interval_; }
   Task<Result<BufferChain>> read_next() override;
+  std::uint64_t limit_buffered_bytes(std::uint64_t size) override;
 
  private:
   void adapt_read_ahead();
-  void start_batches();
+  void begin_streaming();
+  // `returned_size` is that of the batch that the caller still holds.
+  void start_batches(std::uint64_t returned_size);
   Task<> fetch_batch(BlobExtent extent, Future<Result<BufferChain>> output);
   Task<> renew_retention();
   Task<> restore_superseded_pieces();
@@ -35,6 +38,7 @@ class StreamingReader final : public ObjectReader {
   std::uint64_t consumed_offset_;   // In the object.
   std::uint64_t requested_offset_;  // The end of the last batch that was started.
   std::uint64_t read_ahead_;        // The limit of requested_offset_ - consumed_offset_.
+  std::uint64_t max_buffered_bytes_ = kMaxReaderBufferSize;
   std::optional<std::deque<Future<Result<BufferChain>>>> batches_;  // Absent for a small read.
   bool is_superseded_ = false;
   Status status_;

@@ -6,41 +6,21 @@ import http.client
 import ssl
 from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import Any, Optional
+from typing import Optional
 from urllib.parse import urlsplit
 
 import boto3
 from botocore.auth import SigV4Auth
 from botocore.awsrequest import AWSRequest
-from botocore.config import Config
 from botocore.credentials import Credentials
 
+from harness.boto_client import BotoClient as BotoClient  # noqa: F401
+from harness.boto_client import REGION as REGION
+from harness.boto_client import REQUEST_TIMEOUT_S as REQUEST_TIMEOUT_S
+from harness.boto_client import create_boto_client as create_boto_client  # noqa: F401
 from harness.cluster import JsonObject
 
 BUCKET = "archive"
-REGION = "us-east-1"
-REQUEST_TIMEOUT_S = 60
-
-BotoClient = Any
-
-
-def create_boto_client(description: JsonObject, gateway_index: int = 0) -> BotoClient:
-    """`description` is the content of cluster.json."""
-    return boto3.session.Session().client(
-        "s3",
-        endpoint_url=description["endpoints"][gateway_index],
-        aws_access_key_id=description["access_key"],
-        aws_secret_access_key=description["secret_key"],
-        region_name=REGION,
-        verify=description.get("certificate"),
-        config=Config(
-            retries={"total_max_attempts": 1},
-            read_timeout=REQUEST_TIMEOUT_S,
-            proxies={},
-            signature_version="s3v4",
-            s3={"addressing_style": "path"},
-        ),
-    )
 
 
 def presign_url(description: JsonObject, operation: str, **parameters: str) -> str:

@@ -99,5 +99,32 @@ TEST_F(LongTransferTest, DownloadOfAnOverwrittenObjectSpansDrains) {
   download_overwritten_object_across([this](int slot) { drain_owner(slot); });
 }
 
+using RangeReadTest = LongTransferTest;
+
+TEST_F(RangeReadTest, SmallRangeTouchesOnlyTheDisksThatHoldIt) {
+  write_object(content_);
+  const MachineList owners = cluster_.list_owners(key_);
+  for (Machine* owner : owners) owner->disk->get_options().device = kFlashModel;  // No page cache.
+  const auto read_range = [&](std::size_t offset, std::size_t length) {
+    const auto reader = run_task(gateway_->client->open_object(key_, {offset, length})).value();
+    EXPECT_TRUE(join_buffers(run_task(reader->read_next()).value()).get_view() ==
+                content_.substr(offset, length));
+  };
+  const auto list_read_slots = [&](std::size_t offset, std::size_t length) {
+    std::vector<std::uint64_t> counts;
+    for (Machine* owner : owners) counts.push_back(owner->disk->get_counters().read_count);
+    read_range(offset, length);
+    std::vector<int> slots;
+    for (int slot = 0; slot < kSlotCount; ++slot) {
+      if (owners[slot]->disk->get_counters().read_count > counts[slot]) slots.push_back(slot);
+    }
+    return slots;
+  };
+  EXPECT_EQ(list_read_slots(3 * kRowSize + 2 * kMaxBlockSize + 5, 4096), std::vector{2});
+  EXPECT_EQ(list_read_slots(5 * kRowSize - 100, 4096), (std::vector{0, 7}));
+  cluster_.crash_machine(*owners[2], CrashMode::kKill);
+  read_range(3 * kRowSize + 2 * kMaxBlockSize + 5, 4096);
+}
+
 }  // namespace
 }  // namespace dodeca

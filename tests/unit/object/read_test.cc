@@ -266,6 +266,40 @@ TEST_F(ReadTest, ReadAheadGrowsForAFastCallerAndShrinksForASlowOne) {
   EXPECT_EQ(consume_until(120 * kRowSize, 50ms), 2 * kRowSize);
 }
 
+TEST_F(ReadTest, BuffersNoMoreThanALimitThatChangesAtRandom) {
+  const std::vector<std::string> parts{draw_content(20 * kRowSize + 5), draw_content(99'999)};
+  const std::string content = parts[0] + parts[1];
+  insert_version(kKey, parts);
+  Random& random = simulator.get_random();
+  for (int read_count = 0; read_count < 20; ++read_count) {
+    if (read_count == 10) nodes[2].kill_process();
+    std::size_t offset = random.draw_below(content.size());
+    const auto reader = run_task(client->open_object(kKey, {offset})).value();
+    for (std::uint64_t bound = 0; offset < content.size();) {
+      const std::uint64_t limit = kMaxBlockSize << random.draw_below(read_count % 7 + 1);
+      const std::uint64_t previous_bound =
+          std::exchange(bound, reader->limit_buffered_bytes(limit));
+      EXPECT_LE(bound, std::max(limit, previous_bound));
+      const Buffer bytes = join_buffers(run_task(reader->read_next()).value());
+      ASSERT_TRUE(!bytes.empty() && bytes.get_view() == content.substr(offset, bytes.size()));
+      EXPECT_LE(bytes.size(), bound);
+      offset += bytes.size();
+    }
+  }
+}
+
+TEST_F(ReadTest, FetchesOneBlockAtATimeUnderTheSmallestLimit) {
+  warm_up();
+  insert_version(kKey, {draw_content(4 * kRowSize)});
+  const auto reader = run_task(client->open_object(kKey, {})).value();
+  reader->limit_buffered_bytes(kMaxBlockSize);
+  for (std::size_t block_count = 0; block_count < 4UL * kDataSlotCount; ++block_count) {
+    EXPECT_EQ(get_total_size(run_task(reader->read_next()).value()), kMaxBlockSize);
+    simulator.run_for(50ms);
+    EXPECT_EQ(count_sent_blocks(), 2UL * kDataSlotCount + block_count);
+  }
+}
+
 TEST_F(ReadTest, RenewsTheRetentionOfUnreadBlobsWhileTheReaderLives) {
   const WriteRecord record = insert_version(kKey, {draw_content(3 * kRowSize), "second part"});
   std::map<BlobId, int> renewal_counts;

@@ -189,28 +189,6 @@ TEST_F(HttpTest, DownloadFollowsTheClientAndClosesOnFailure) {
   EXPECT_EQ(connection.read_response().get_outcome(), "closed");
 }
 
-TEST_F(HttpTest, BoundsBufferedBytes) {
-  put_object("small", "content");
-  const std::string content(kDownloadWindowSize, 'a');
-  put_object("large", content);
-  std::vector<TestConnection> downloads;
-  while (downloads.size() < kMaxBufferedBytes * 3 / 4 / kDownloadWindowSize) {
-    ASSERT_TRUE(downloads.emplace_back(open_connection())
-                    .send_bytes(format_request({"GET", "/bucket/large"})));
-  }
-  simulator_.run_for(1s);
-  EXPECT_EQ(get_content("large").substr(0, 20), "503 SlowDown");
-
-  TestConnection waiting_download = open_connection();
-  ASSERT_TRUE(waiting_download.send_bytes(format_request({"GET", "/bucket/large"})));
-  simulator_.run_for(1s);
-  const TimePoint start_time = simulator_.get_time();
-  EXPECT_EQ(get_content("small"), "content");
-  EXPECT_LT(simulator_.get_time() - start_time, 1s) << "it must not queue behind the download";
-  downloads.pop_back();
-  EXPECT_TRUE(waiting_download.read_response().body == content);
-}
-
 TEST_F(HttpTest, AuthorityOfAnAbsoluteTargetReplacesTheHostHeader) {
   put_object("a", "content");
   std::string bytes = format_request({"GET", "/bucket/a"});

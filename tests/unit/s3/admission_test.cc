@@ -1,0 +1,176 @@
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <list>
+
+#include "gateway_fixture.h"
+#include "s3/admission_controller.h"
+#include "s3/download_window.h"
+
+namespace dodeca::s3 {
+namespace {
+
+// A first-in, first-out server of a fixed capacity behind an AdmissionController.
+class QueueModel {
+ public:
+  struct Counts {
+    int success_count = 0;
+    int refusal_count = 0;
+    Duration max_latency{};
+  };
+
+  // Requests beyond `connection_count` wait in the client.
+  explicit QueueModel(std::size_t connection_count) : connection_count_(connection_count) {}
+
+  // The rates are per second.
+  Counts run_load(Duration duration, double arrival_rate, double service_rate) {
+    Counts counts;
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
+      for (unsent_count_ += arrival_rate / 1000;
+           unsent_count_ >= 1 && queue_.size() < connection_count_; --unsent_count_) {
+        if (controller_.try_admit(now_)) {
+          queue_.emplace_back(&controller_, now_);
+        } else {
+          ++counts.refusal_count;
+        }
+      }
+      service_credit_ = queue_.empty() ? 0 : service_credit_ + service_rate / 1000;
+      for (; service_credit_ >= 1 && !queue_.empty(); --service_credit_, queue_.pop_front()) {
+        const Duration latency = now_ - queue_.front().start_time;
+        controller_.record_completion(latency, now_);
+        ++counts.success_count;
+        counts.max_latency = std::max(counts.max_latency, latency);
+      }
+    }
+    return counts;
+  }
+
+ private:
+  struct RunningRequest {
+    RunningRequest(AdmissionController* controller, TimePoint now)
+        : ticket(controller), start_time(now) {}
+
+    AdmissionController::Ticket ticket;
+    TimePoint start_time;
+  };
+
+  std::size_t connection_count_;
+  AdmissionController controller_;
+  std::list<RunningRequest> queue_;
+  TimePoint now_ = TimePoint() + 1h;
+  double unsent_count_ = 0;
+  double service_credit_ = 0;
+};
+
+TEST(AdmissionControllerTest, KeepsGoodputAndLatencyAtFiveTimesTheCapacity) {
+  for (const double capacity : {100, 1000, 10'000}) {
+    QueueModel model(2000);
+    model.run_load(30s, 5 * capacity, capacity);
+    const QueueModel::Counts counts = model.run_load(30s, 5 * capacity, capacity);
+    EXPECT_GE(counts.success_count, 0.95 * 30 * capacity) << capacity;
+    EXPECT_GE(counts.refusal_count, 3.9 * 30 * capacity) << capacity;
+    EXPECT_LT(counts.max_latency, 1s) << capacity;
+
+    model.run_load(6s, capacity / 2, capacity);
+    EXPECT_EQ(model.run_load(1s, capacity / 2, 0).refusal_count, 0) << "the limit has ended";
+  }
+}
+
+TEST(AdmissionControllerTest, RefusesNothingForRepeatedStallsBelowTheCapacity) {
+  const struct {
+    std::size_t connection_count;
+    double arrival_rate;
+    Duration stall_duration;
+  } cases[] = {{1024, 9000, 1300ms}, {1024, 5000, 10s}, {100'000, 7000, 1300ms}};
+  for (const auto& [connection_count, arrival_rate, stall_duration] : cases) {
+    QueueModel model(connection_count);
+    for (int stall_count = 0; stall_count < 5; ++stall_count) {
+      EXPECT_EQ(model.run_load(15s, arrival_rate, 10'000).refusal_count, 0) << arrival_rate;
+      EXPECT_EQ(model.run_load(stall_duration, arrival_rate, 0).refusal_count, 0) << arrival_rate;
+    }
+  }
+}
+
+class AdmissionTest : public GatewayFixture {
+ protected:
+  // The fixture's server has too few connections.
+  TestConnection& start_request(const Request& request) {
+    TestConnection& connection = connections_.emplace_back(simulator_, client_process_, address_2_);
+    EXPECT_TRUE(connection.send_bytes(format_request(request)));
+    return connection;
+  }
+
+  Address address_2_{make_host(1), 9001};
+  HttpServer server_2_{server_process_, *server_process_.get_network().listen(address_2_, {}),
+                       service_, 1000};
+  std::deque<TestConnection> connections_;
+};
+
+TEST_F(AdmissionTest, OverloadOfReadsRefusesOnlyReadsAndBeforeAnyWork) {
+  put_object("key", "content");
+  int operation_count = 0;
+  backend_.before_object_operation = [&] {
+    ++operation_count;
+    return server_process_.sleep_for(2s);
+  };
+  for (int index = 0; index < 400; ++index) {
+    start_request({"HEAD", "/bucket/key"});
+    simulator_.run_for(20ms);
+  }
+  EXPECT_EQ(connections_.front().read_response(false).status, 200);
+  for (int index = 0; index < 40; ++index) start_request({"HEAD", "/bucket/key"});
+  simulator_.run_for(10ms);
+
+  const int admitted_count = operation_count;
+  const TimePoint start_time = simulator_.get_time();
+  EXPECT_EQ(get_outcome({"GET", "/bucket/key"}), "503 SlowDown");
+  EXPECT_LT(simulator_.get_time() - start_time, 100ms);
+  EXPECT_EQ(operation_count, admitted_count);
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/other", {}, "content"}), "200");
+  simulator_.run_for(3s);
+  EXPECT_EQ(get_content("key"), "content");
+}
+
+TEST_F(AdmissionTest, ExcessUploadsAreRefusedQuicklyBeforeTheirBodyAndAdmittedOnesFinish) {
+  const Request upload{
+      "PUT", "/bucket/key", {{"expect", "100-continue"}}, std::string(8 << 20, 'x')};
+  const auto start_upload = [&] {
+    TestConnection connection = open_connection();
+    EXPECT_TRUE(connection.send_bytes(format_header(upload)));
+    return connection;
+  };
+  TestConnection admitted_connection = start_upload();
+  EXPECT_EQ(admitted_connection.read_response(false).status, 100);
+  EXPECT_EQ(start_upload().read_response().get_outcome(), "503 SlowDown");
+
+  const TimePoint start_time = simulator_.get_time();
+  EXPECT_EQ(start_upload().read_response().get_outcome(), "503 SlowDown");
+  EXPECT_LT(simulator_.get_time() - start_time, 100ms);
+  ASSERT_TRUE(admitted_connection.send_bytes(upload.body));
+  EXPECT_EQ(admitted_connection.read_response().status, 200);
+}
+
+TEST_F(AdmissionTest, PausedDownloadsAreBoundedAndDelayNoOtherRequest) {
+  const std::string content(4 << 20, 'a');
+  put_object("small", "content");
+  put_object("large", content);
+  const std::size_t max_download_count = kMaxBufferedBytes * 3 / 8 / DownloadWindow::kMinSize;
+  for (std::size_t index = 0; index < max_download_count; ++index) {
+    start_request({"GET", "/bucket/large"});
+  }
+  simulator_.run_for(1s);
+  EXPECT_EQ(get_content("large").substr(0, 20), "503 SlowDown");
+
+  simulator_.run_for(MemoryPool::kWaitTimeout);
+  TestConnection& waiting_download = start_request({"GET", "/bucket/large"});
+  simulator_.run_for(1s);
+  const TimePoint start_time = simulator_.get_time();
+  EXPECT_EQ(get_content("small"), "content");
+  put_object("upload", content);
+  EXPECT_LT(simulator_.get_time() - start_time, 1s) << "they must not queue behind the download";
+  connections_.pop_front();
+  EXPECT_TRUE(waiting_download.read_response().body == content);
+}
+
+}  // namespace
+}  // namespace dodeca::s3
