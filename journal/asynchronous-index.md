@@ -37,6 +37,15 @@ into the store's cache.
 - `Index::apply` could block too, on the previous batch when RocksDB's flushes were behind. The write-back is now
   postponed, and the log waits asynchronously once twice the usual changes have accumulated.
 
+## Large uploads
+
+The tombstone of an upload removed all its part writes in one step: 10,000, and more with retries. Removing them in
+steps before the tombstone would let a pull miss both a part and its successor. So the tombstone comes first, and a durable mark
+lets the parts follow in steps of 128. Owners differ for that time, which is harmless: each refuses the parts of a closed upload.
+
+Three steps still grow with an upload, up to S3's 10,000 parts: linking the blobs of a completed object, freeing them, and
+adding or collecting an open record while its parts are stored.
+
 ## Counters
 
 An underflow of a counter of the index stops the store with `kCorruption` instead of aborting. An abort would

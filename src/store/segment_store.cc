@@ -4,6 +4,7 @@
 #include "store/index/index_queries.h"
 #include "store/index/migration.h"
 #include "store/index/mutation_reads.h"
+#include "store/index/upload_parts.h"
 #include "store/recovery.h"
 #include "store/space/compaction.h"
 #include "store/space/reclamation.h"
@@ -79,6 +80,7 @@ Task<Status> SegmentStore::start(FeatureVersion format_version) {
   tasks_.spawn(run_space_checks());
   tasks_.spawn(run_flushes());
   tasks_.spawn(run_removals());
+  tasks_.spawn(run_part_removals(find_closed_upload(tables_).has_value()));
   if (format_version >= kFeatureVersion2)
     tasks_.spawn(migrate_index_rows(context_.runtime, tables_));
   tasks_.spawn(run_reclamation(context_, *log_));

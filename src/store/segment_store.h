@@ -119,6 +119,7 @@ class SegmentStore final : public Store, private LogListener {
   Task<> run_flushes();
   Task<> run_space_checks();
   Task<> run_removals();
+  Task<> run_part_removals(bool has_work);
   Task<> report_failure();
 
   StoreContext context_;

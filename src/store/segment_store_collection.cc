@@ -42,6 +42,16 @@ Task<Status> SegmentStore::drop_bucket(BucketId bucket) {
   co_return Status();
 }
 
+Task<> SegmentStore::run_part_removals(bool has_work) {
+  const auto step = [this](std::string& /*cursor*/) {
+    return context_.catalog.remove_closed_parts();
+  };
+  if (!has_work) co_await context_.catalog.wait_for_closed_upload();
+  while (co_await run_removal_steps(std::nullopt, step)) {
+    co_await context_.catalog.wait_for_closed_upload();
+  }
+}
+
 Task<Status> SegmentStore::run_removal_steps(std::optional<ShardId> shard,
                                              std::function<bool(std::string& cursor)> step) {
   const auto get_generation = [&] {

@@ -240,8 +240,9 @@ class Store {
   // Stores `blocks` for the blob record.id, links the record's blobs, and advances the stored state
   // of the write to that of `record` if that is higher. A saved version removes the lower versions
   // of its key, and a write whose version is lower than a saved one is removed instead of stored. A
-  // saved tombstone of an upload does the same to every write of its parts. A blob is freed with
-  // its last link. Requires: the blocks passed verify_block.
+  // saved tombstone of an upload does the same to every write of its parts, though beyond 128 of
+  // them, in steps after the call. A blob is freed with its last link. Requires: the blocks passed
+  // verify_block.
   virtual Task<Result<PutWriteResult>> put_write(ShardId shard, WriteRecord record,
                                                  std::vector<Block> blocks,
                                                  WritePriority priority) = 0;

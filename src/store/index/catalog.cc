@@ -244,7 +244,7 @@ void Catalog::advance_write(ShardStatus& shard, ObjectKeyEntry& key, WriteEntry&
   write.set_record(record);
 }
 
-void Catalog::remove_write(ShardStatus& shard, WriteId id, bool keeps_blobs) {
+void Catalog::remove_write(ShardStatus& shard, WriteId id, RemovalOptions options) {
   const GroupId group = shard.id.group;
   std::optional<WriteEntry> write = std::exchange(tables_.modify_entry(group, id).write, {});
   if (!write) return;
@@ -263,7 +263,7 @@ void Catalog::remove_write(ShardStatus& shard, WriteId id, bool keeps_blobs) {
     }
     boost::remove_erase(key.versions, get_key_version(record));
     if (record.is_saved) key.is_lowest_saved = false;
-    update_part_garbage_epochs(shard, record);
+    if (!options.ignores_parts) update_part_garbage_epochs(shard, record);
   } else {
     tables_.decrease_counter(key.staged_write_count, 1, "staged_write_count");
   }
@@ -271,7 +271,7 @@ void Catalog::remove_write(ShardStatus& shard, WriteId id, bool keeps_blobs) {
     update_blob(shard, reference.id, [&](BlobEntry& blob) {
       boost::remove_erase_if(blob.links, [&](const BlobLink& link) { return link.write == id; });
     });
-    if (!keeps_blobs) release_blob_if_unlinked(shard, reference.id);
+    if (!options.keeps_blobs) release_blob_if_unlinked(shard, reference.id);
   }
 }
 
@@ -284,15 +284,24 @@ void Catalog::register_version(ShardStatus& shard, ObjectKeyEntry& key, const Wr
   }
   if (key.versions.back() == version) set_highest_version(key, record);
   if (!record.is_saved) return;
-  if (record.key.kind == KeyKind::kUpload && record.version->is_tombstone) {
-    for (const WriteId& id : query_part_writes(tables_, shard.id.group, record.key.upload_id)) {
-      remove_write(shard, id);
-    }
-  }
+  if (closes_upload(record)) close_upload(shard, record.key.upload_id);
   for (const KeyVersion& lower : std::vector(key.versions.begin(), position)) {
-    remove_write(shard, lower.id);
+    remove_write(shard, lower.id, {.ignores_parts = closes_upload(record)});
   }
   key.is_lowest_saved = true;
+}
+
+void Catalog::close_upload(ShardStatus& shard, const UploadId& upload) {
+  const GroupId group = shard.id.group;
+  const bool is_bounded = tables_.index_header.format_version >= kFeatureVersion2;
+  const std::vector<WriteId> ids =
+      query_part_writes(tables_, group, upload, is_bounded ? kMaxPartsPerStep + 1 : SIZE_MAX);
+  if (is_bounded && ids.size() > kMaxPartsPerStep) {
+    tables_.id_sets.set_membership(make_closed_upload_key(group, upload), true);
+    upload_closed_.notify_all();
+    return;
+  }
+  for (const WriteId& id : ids) remove_write(shard, id);
 }
 
 void Catalog::update_summaries(ShardStatus& shard, const WriteSummary& write, int count_delta) {

@@ -36,6 +36,10 @@ class Catalog {
   // `range` is that of one kind of the bucket's keys, and `is_hidden` selects its hidden entries.
   bool drop_keys(KeyRange range, bool is_hidden, std::string& cursor);
   bool discard_record(GroupId group, const WriteId& id);
+  // The same for the parts that the tombstones of large uploads have left.
+  bool remove_closed_parts();
+  // Completes when remove_closed_parts may have work.
+  WaitListAwaiter wait_for_closed_upload() { return upload_closed_.wait(); }
 
   // No write of the group below this id is incomplete. A scan that starts here skips the index
   // tombstones of the repaired writes.
@@ -44,6 +48,11 @@ class Catalog {
   std::vector<GroupId> take_changed_groups();
 
  private:
+  struct RemovalOptions {
+    bool keeps_blobs = false;
+    bool ignores_parts = false;  // Of the upload that the write opens.
+  };
+
   Result<MutationResult> apply_mutation(const LogRecord& record, const RecordLocation& location,
                                         const std::vector<Extent>& extents);
   Status advance_generation(const LogRecord& record);
@@ -59,7 +68,9 @@ class Catalog {
                     const RecordLocation& location, const std::vector<Extent>& extents);
   void advance_write(ShardStatus& shard, ObjectKeyEntry& key, WriteEntry& write,
                      const WriteRecord& record, const RecordLocation& location);
-  void remove_write(ShardStatus& shard, WriteId id, bool keeps_blobs = false);
+  void remove_write(ShardStatus& shard, WriteId id, RemovalOptions options);
+  void remove_write(ShardStatus& shard, WriteId id) { remove_write(shard, id, {}); }
+  void close_upload(ShardStatus& shard, const UploadId& upload);
   void register_version(ShardStatus& shard, ObjectKeyEntry& key, const WriteRecord& record);
   void update_summaries(ShardStatus& shard, const WriteSummary& write, int count_delta);
   void set_incomplete(ShardStatus& shard, const WriteId& id, bool is_incomplete);
@@ -103,6 +114,7 @@ class Catalog {
   std::vector<GroupId> changed_groups_;  // With duplicates.
   std::map<GroupId, WriteId> incomplete_lower_bounds_;
   std::map<GroupId, WriteId> removal_cursors_;
+  Notifier upload_closed_;
 };
 
 }  // namespace dodeca::store

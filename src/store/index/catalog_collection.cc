@@ -87,9 +87,8 @@ void Catalog::update_lowest_versions(ShardStatus& shard, const ObjectKey& key,
 }
 
 void Catalog::update_part_garbage_epochs(ShardStatus& shard, const WriteRecord& record) {
-  const ObjectKey& key = record.key;
-  if (key.kind != KeyKind::kUpload || record.id != key.upload_id.write_id) return;
-  for (const WriteId& id : query_part_writes(tables_, shard.id.group, key.upload_id)) {
+  if (!opens_upload(record)) return;
+  for (const WriteId& id : query_part_writes(tables_, shard.id.group, record.key.upload_id)) {
     const std::optional<WriteEntry>& write = tables_.get_entry(shard.id.group, id).write;
     if (!write) continue;
     const ObjectKey part_key = tables_.decode_record(*write).key;
@@ -147,7 +146,7 @@ void Catalog::discard_write(GroupId group, const WriteId& id) {
   const std::optional<WriteEntry>& write = tables_.get_entry(group, id).write;
   if (!write) return;
   const ObjectKey object_key = tables_.decode_record(*write).key;
-  remove_write(modify_shard(group), id, /*keeps_blobs=*/true);
+  remove_write(modify_shard(group), id, {.keeps_blobs = true});
   update_lowest_versions(modify_shard(group), object_key, get_key_entry(group, object_key));
 }
 
@@ -157,6 +156,22 @@ bool Catalog::discard_record(GroupId group, const WriteId& id) {
   discard_write(group, id);
   tables_.limit_memory();
   return true;
+}
+
+bool Catalog::remove_closed_parts() {
+  const std::optional<std::string> key = find_closed_upload(tables_);
+  if (!key) return true;
+  const GroupId group = parse_leading_group(*key);
+  const UploadId upload = parse_closed_upload(*key);
+  const std::vector<WriteId> ids = query_part_writes(tables_, group, upload, kMaxPartsPerStep);
+  for (const WriteId& id : ids) load_removal(tables_, group, id);
+  if (!tables_.reader.finish_reads()) return false;
+  for (const WriteId& id : ids) remove_write(modify_shard(group), id);
+  if (ids.size() < kMaxPartsPerStep) {
+    tables_.id_sets.set_membership(make_closed_upload_key(group, upload), false);
+  }
+  tables_.limit_memory();
+  return false;
 }
 
 bool Catalog::discard_records(GroupId group, std::string& cursor) {

@@ -80,6 +80,11 @@ NumericKey make_part_write_key(GroupId group, const UploadId& upload, const Writ
                     upload.write_id.random, upload.begin_epoch, id.timestamp_us, id.random);
 }
 
+NumericKey make_closed_upload_key(GroupId group, const UploadId& upload) {
+  return NumericKey(KeyPrefix::kClosedUpload, to_integer(group), upload.begin_epoch,
+                    upload.write_id.timestamp_us, upload.write_id.random);
+}
+
 NumericKey make_summary_key(GroupId group, const SummaryRange& range) {
   return NumericKey(KeyPrefix::kSummary, to_integer(group), range.level, range.prefix);
 }
@@ -123,6 +128,10 @@ std::uint64_t parse_trailing_number(std::string_view key) {
 
 WriteId parse_trailing_id(std::string_view key) {
   return {parse_number(key, key.size() - 2 * kNumberSize), parse_trailing_number(key)};
+}
+
+UploadId parse_closed_upload(std::string_view key) {
+  return {parse_trailing_id(key), parse_number(key, 1 + kNumberSize)};
 }
 
 }  // namespace dodeca::store

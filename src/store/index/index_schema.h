@@ -22,6 +22,7 @@ enum class KeyPrefix : char {
   kSummary = 'T',
   kUnlinked = 'U',
   kGarbageWrite = 'W',
+  kClosedUpload = 'X',
 };
 
 struct LogPosition {
@@ -172,6 +173,7 @@ KeyRange make_id_range(KeyPrefix prefix, GroupId group, const WriteId& first_id)
 NumericKey make_garbage_key(KeyPrefix prefix, GroupId group, Epoch epoch, const WriteId& id);
 // The writes of one upload's parts, in any state, are adjacent.
 NumericKey make_part_write_key(GroupId group, const UploadId& upload, const WriteId& id);
+NumericKey make_closed_upload_key(GroupId group, const UploadId& upload);
 NumericKey make_summary_key(GroupId group, const SummaryRange& range);
 // Sorts by kind, bucket, index name and group.
 std::string make_object_key(const ObjectKey& key, GroupId group);
@@ -186,5 +188,6 @@ std::string parse_object_key_name(std::string_view key);
 GroupId parse_leading_group(std::string_view key);
 std::uint64_t parse_trailing_number(std::string_view key);
 WriteId parse_trailing_id(std::string_view key);
+UploadId parse_closed_upload(std::string_view key);
 
 }  // namespace dodeca::store

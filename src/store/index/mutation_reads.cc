@@ -29,8 +29,11 @@ void load_record(IndexTables& tables, GroupId group, const WriteRecord& record,
       tables.get_entry(group, key.versions[index].id);
     }
   }
-  if (record.key.kind != KeyKind::kUpload || !record.version) return;
-  for (const WriteId& id : query_part_writes(tables, group, record.key.upload_id)) {
+}
+
+void load_parts(IndexTables& tables, GroupId group, const UploadId& upload,
+                std::size_t max_count = SIZE_MAX) {
+  for (const WriteId& id : query_part_writes(tables, group, upload, max_count)) {
     load_stored_write(tables, group, id);
   }
 }
@@ -46,13 +49,21 @@ void load_blob(IndexTables& tables, GroupId group, const BlobId& id) {
 void load_removal(IndexTables& tables, GroupId group, const WriteId& id) {
   load_blob(tables, group, id);
   const std::optional<WriteEntry>& write = tables.get_entry(group, id).write;
-  if (write) load_record(tables, group, tables.decode_record(*write), /*removes_versions=*/true);
+  if (!write) return;
+  const WriteRecord record = tables.decode_record(*write);
+  load_record(tables, group, record, /*removes_versions=*/true);
+  if (record.key.kind == KeyKind::kUpload) load_parts(tables, group, record.key.upload_id);
 }
 
 void load_write(IndexTables& tables, GroupId group, const WriteRecord& record) {
   if (tables.is_fully_cached() && record.key.kind != KeyKind::kUpload) return;
   load_blob(tables, group, record.id);
   load_record(tables, group, record, record.is_saved);
+  if (opens_upload(record)) load_parts(tables, group, record.key.upload_id);
+  if (!closes_upload(record)) return;
+  // Earlier records of the batch can remove parts, and so bring their count within one step.
+  const bool is_bounded = tables.index_header.format_version >= kFeatureVersion2;
+  load_parts(tables, group, record.key.upload_id, is_bounded ? 2 * kMaxPartsPerStep : SIZE_MAX);
 }
 
 void load_log_record(IndexTables& tables, const LogRecord& record) {

@@ -19,16 +19,36 @@ void set_part_write_present(IndexTables& tables, GroupId group, const WriteRecor
                                 is_present);
 }
 
-std::vector<WriteId> query_part_writes(IndexTables& tables, GroupId group, const UploadId& upload) {
+std::vector<WriteId> query_part_writes(IndexTables& tables, GroupId group, const UploadId& upload,
+                                       std::size_t max_count) {
   std::vector<WriteId> ids;
   tables.id_sets.scan_range(
       {make_part_write_key(group, upload, {}),
        get_next_key(make_part_write_key(group, upload, {UINT64_MAX, UINT64_MAX}))},
       [&](std::string_view key) {
         ids.push_back(parse_trailing_id(key));
-        return true;
+        return ids.size() < max_count;
       });
   return ids;
+}
+
+std::optional<std::string> find_closed_upload(IndexTables& tables) {
+  std::optional<std::string> first_key;
+  tables.id_sets.scan_range(make_table_range(KeyPrefix::kClosedUpload), [&](std::string_view key) {
+    first_key = key;
+    return false;
+  });
+  return first_key;
+}
+
+bool opens_upload(const WriteRecord& record) {
+  return record.key.kind == KeyKind::kUpload && record.version &&
+         record.id == record.key.upload_id.write_id;
+}
+
+bool closes_upload(const WriteRecord& record) {
+  return record.key.kind == KeyKind::kUpload && record.is_saved && record.version &&
+         record.version->is_tombstone;
 }
 
 bool is_part_of_closed_upload(IndexTables& tables, GroupId group, const ObjectKey& key) {

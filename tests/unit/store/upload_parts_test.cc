@@ -57,6 +57,42 @@ TEST_F(UploadPartsTest, SavedTombstoneDropsPartsInEveryStateAndKeepsLinkedBlobs)
   check_contents();
 }
 
+TEST_F(UploadPartsTest, LargeUploadLosesItsPartsInBoundedStepsAlsoAcrossARestart) {
+  constexpr std::uint64_t kPartCount = 1000;
+  options.index_cache_bytes = 16 << 10;
+  disk.get_options().index_miss_probability = 1;
+  ASSERT_TRUE(restart_store());
+  ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion2)));
+  WriteRecord open_record = make_write(1, "a", kCommitted);
+  open_record.id = open_record.version->tag.write_id = upload_.upload_id.write_id;
+  open_record.key = upload_;
+  open_record.blobs.clear();
+  ASSERT_TRUE(put_write(open_record));
+  for (std::uint64_t number = 1; number <= kPartCount; ++number) {
+    ASSERT_TRUE(
+        put_write(make_part(200 + number, number % 2 == 0 ? kStaged : kCommitted, upload_), 10));
+  }
+  std::uint64_t write_count = kPartCount + 1;
+  const auto wait_for_write_count = [&](std::uint64_t max_count) {
+    return simulator.run_until(
+        [&] {
+          const std::uint64_t count = store->find_shard(kShard.group)->write_count;
+          EXPECT_LE(std::exchange(write_count, count), count + 128);
+          return count <= max_count;
+        },
+        1min);
+  };
+  ASSERT_TRUE(put_write(make_tombstone(kSaved)));
+  ASSERT_TRUE(wait_for_write_count(kPartCount - 200));
+  ASSERT_TRUE(run_task(store->close()));
+  ASSERT_TRUE(restart_store());
+  ASSERT_GT(store->find_shard(kShard.group)->write_count, 1);
+  ASSERT_TRUE(wait_for_write_count(1));
+  EXPECT_EQ(list_write_ids(), std::vector{make_tombstone(kSaved).id});
+  EXPECT_EQ(store->find_shard(kShard.group)->piece_bytes, 0);
+  EXPECT_EQ(store->find_shard(kShard.group)->garbage_records.count, 1);
+}
+
 TEST_F(UploadPartsTest, CheckpointDropsPartsOnlyWithoutTheOpenRecord) {
   WriteRecord part = make_part(2, kCommitted, upload_);
   part.begin_epoch = 9;
