@@ -21,8 +21,8 @@ class GatewayThread {
  public:
   // `owner` is the runtime of the calling thread.
   GatewayThread(LinuxRuntime& owner, SharedSocket socket, const GatewayProcessOptions& options,
-                SharedConnections& connections, std::optional<int> cpu)
-      : owner_(owner), options_(options), connections_(connections) {
+                SharedConnections& connections, std::optional<int> cpu, bool is_first)
+      : owner_(owner), options_(options), connections_(connections), is_first_(is_first) {
     std::promise<LinuxRuntime*> promise;
     std::future<LinuxRuntime*> future = promise.get_future();
     thread_ =
@@ -72,6 +72,7 @@ class GatewayThread {
     GatewayOptions options = options_.gateway;
     options.connection.relay = relay.get();
     options.post_callback = std::bind_front(&LinuxRuntime::post_callback, runtime.get());
+    options.expires_uploads = is_first_;
     options.access_log = options_.access_log;
     Gateway gateway(*runtime, std::move(listener), std::move(options));
     TaskScope tasks;
@@ -92,6 +93,7 @@ class GatewayThread {
   LinuxRuntime& owner_;
   const GatewayProcessOptions& options_;
   SharedConnections& connections_;
+  const bool is_first_;
   Future<Status> stopped_;
   std::mutex runtime_mutex_;
   LinuxRuntime* runtime_ = nullptr;
@@ -139,7 +141,8 @@ class GatewayProcess {
     const auto monitoring = MonitoringServer::start(runtime_, options_.monitoring);
     DODECA_CO_RETURN_IF_ERROR(monitoring);
     for (const auto& socket : *sockets) {
-      threads_.emplace_back(runtime_, socket, options_, connections_, cpus[threads_.size()]);
+      threads_.emplace_back(runtime_, socket, options_, connections_, cpus[threads_.size()],
+                            threads_.empty());
     }
     if (*monitoring) {
       (*monitoring)

@@ -14,10 +14,11 @@ constexpr Duration kHealthProbeTimeout = 1s;
 
 class ClusterBackend final : public s3::Backend {
  public:
-  ClusterBackend(Runtime& runtime, ConnectionOptions options, ObjectClientOptions client_options)
+  ClusterBackend(Runtime& runtime, ConnectionOptions options, ObjectClientOptions client_options,
+                 bool expires_uploads)
       : connection_(runtime, std::move(options)),
         client_(ObjectClient::create(connection_, std::move(client_options))) {
-    tasks_.spawn(run_upload_expiry(connection_, *client_));
+    if (expires_uploads) tasks_.spawn(run_upload_expiry(connection_, *client_));
   }
 
   ClusterConnection& get_connection() { return connection_; }
@@ -59,7 +60,8 @@ struct Gateway::Components {
   Components(Runtime& runtime, std::unique_ptr<Listener> listener, GatewayOptions options)
       : backend(runtime, std::move(options.connection),
                 {.cache = std::move(options.cache),
-                 .witness = {.post_callback = std::move(options.post_callback)}}),
+                 .witness = {.post_callback = std::move(options.post_callback)}},
+                options.expires_uploads),
         service(runtime, backend, std::move(options.region), options.max_buffered_bytes),
         server(runtime, std::move(listener), service, options.max_connection_count) {
     service.set_name(options.name);

@@ -17,7 +17,8 @@ struct GatewayOptions {
   std::shared_ptr<ObjectCache> cache;  // Shared by the threads. May be null.
   // See WitnessOptions. Required if threads share `cache`.
   std::function<void(std::function<void()>)> post_callback;
-  std::string name;  // In `dodeca status`.
+  std::string name;             // In `dodeca status`.
+  bool expires_uploads = true;  // One thread of a process suffices.
   // Both limits apply to one Gateway, that is, to one thread.
   std::size_t max_connection_count = 16384;
   std::size_t max_buffered_bytes = 1 << 30;

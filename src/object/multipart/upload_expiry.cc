@@ -83,12 +83,16 @@ Task<Status> abort_abandoned_uploads(ClusterConnection& connection, ObjectClient
 }  // namespace
 
 Task<> run_upload_expiry(ClusterConnection& connection, ObjectClient& client) {
-  while (true) {
+  // No further upload becomes abandoned until the cutoff advances.
+  for (Epoch swept_epoch = 0;;) {
     co_await wait_for_next_sweep(connection);
     const Epoch cutoff_epoch = find_cutoff_epoch(connection.get_map()->header);
-    if (cutoff_epoch == 0) continue;
-    const Status status = co_await abort_abandoned_uploads(connection, client, cutoff_epoch);
-    if (!status) log_warning("the expiry of uploads failed: {}", status.error().message);
+    if (cutoff_epoch <= swept_epoch) continue;
+    if (const Status status = co_await abort_abandoned_uploads(connection, client, cutoff_epoch)) {
+      swept_epoch = cutoff_epoch;
+    } else {
+      log_warning("the expiry of uploads failed: {}", status.error().message);
+    }
   }
 }
 

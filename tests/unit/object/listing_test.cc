@@ -2,6 +2,7 @@
 
 #include "fake_cluster.h"
 #include "node/services/version_scan.h"
+#include "object/multipart/upload_expiry.h"
 
 namespace dodeca {
 
@@ -151,6 +152,19 @@ TEST(ListingTest, ScansInProportionToThePageOn240Nodes) {
   }
   EXPECT_EQ(cluster.count_requests<ListRequest>(), std::size(cases) * 240);
   EXPECT_EQ(cluster.count_requests<ReadRequest>(), 0);
+}
+
+TEST(ListingTest, UploadExpiryListsEachBucketOncePerCutoff) {
+  FakeCluster cluster({.node_count = kSlotCount});
+  cluster.map.buckets["bucket"].id = kBucket;
+  cluster.map.header.settings["abandoned_upload_timeout"] = "20s";
+  cluster.gateway.spawn(run_upload_expiry(*cluster.connection, *cluster.client));
+  for (const std::uint64_t sweep_count : {1, 2}) {
+    cluster.map.header.epoch_ages.push_back({cluster.map.epoch, 1min});
+    cluster.commit_map();
+    cluster.simulator.run_for(1min);
+    EXPECT_EQ(cluster.count_requests<ListRequest>(), sweep_count * kSlotCount);
+  }
 }
 
 TEST(ScanIndexTest, RejectsAVersionCountOutOfRange) {
