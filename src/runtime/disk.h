@@ -134,6 +134,12 @@ class Index {
   virtual std::uint64_t get_disk_bytes() = 0;
 };
 
+class CallbackQueue;
+// Opens or creates an index in the subdirectory `path`. It blocks, and may run on any thread.
+// `completions` outlives the index.
+using IndexOpener = Result<std::unique_ptr<Index>> (*)(const std::string& path,
+                                                       CallbackQueue& completions);
+
 enum class OpenMode { kExisting, kCreateNew };
 
 // A flat directory, locked exclusively by this process. It must outlive its files and indexes.
@@ -156,8 +162,8 @@ class Directory {
   virtual Task<Status> sync() = 0;
   virtual Task<Result<std::uint64_t>> get_free_bytes() = 0;
 
-  // Creates the index if it does not exist.
-  virtual Task<Result<std::unique_ptr<Index>>> open_index(std::string name) = 0;
+  // Creates the index if it does not exist. A simulated directory ignores `opener`.
+  virtual Task<Result<std::unique_ptr<Index>>> open_index(std::string name, IndexOpener opener) = 0;
   virtual Task<Status> remove_index(std::string name) = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include "common/index_name.h"
 #include "common/log.h"
+#include "store/index/rocksdb_index.h"
 #include "store/segment_store.h"
 
 namespace dodeca {
@@ -49,7 +50,7 @@ Task<Status> discard_index(Directory& directory) {
 
 Task<Result<std::unique_ptr<Store>>> start_store(Runtime& runtime, Directory& directory,
                                                  IdentityFile identity, StoreOptions options) {
-  auto index = co_await directory.open_index(kIndexName);
+  auto index = co_await directory.open_index(kIndexName, open_rocksdb_index);
   DODECA_CO_RETURN_IF_ERROR(index);
   // A killed process may have left names that are not durable.
   DODECA_CO_RETURN_IF_ERROR(co_await directory.sync());

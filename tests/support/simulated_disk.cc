@@ -329,7 +329,8 @@ class SimulatedDisk::SimulatedDirectory final : public Directory {
       return capacity_bytes - std::min(capacity_bytes, disk_.get_used_bytes());
     });
   }
-  Task<Result<std::unique_ptr<Index>>> open_index(std::string name) override {
+  Task<Result<std::unique_ptr<Index>>> open_index(std::string name,
+                                                  IndexOpener /*opener*/) override {
     return disk_.run_operation(runtime_, [=, this]() -> Result<std::unique_ptr<Index>> {
       std::shared_ptr<SimulatedIndexContent>& content = disk_.indexes_[name];
       if (!content) content = std::make_shared<SimulatedIndexContent>();

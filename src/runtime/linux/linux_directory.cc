@@ -9,7 +9,6 @@
 #include "runtime/linux/direct_writer.h"
 #include "runtime/linux/file_mapping.h"
 #include "runtime/linux/gather_list.h"
-#include "runtime/linux/rocksdb_index.h"
 #include "runtime/linux/worker_pool.h"
 
 namespace dodeca {
@@ -323,8 +322,8 @@ class LinuxDirectory final : public Directory {
     co_return attributes.f_bavail* attributes.f_frsize;
   }
 
-  Task<Result<std::unique_ptr<Index>>> open_index(std::string name) override {
-    return workers_.writers.run_function([this, name]() -> Result<std::unique_ptr<Index>> {
+  Task<Result<std::unique_ptr<Index>>> open_index(std::string name, IndexOpener opener) override {
+    return workers_.writers.run_function([=, this]() -> Result<std::unique_ptr<Index>> {
       // RocksDB creates world-readable files, so the subdirectory restricts the access.
       const Status creation =
           directory_.check_result(mkdirat(get_descriptor(), name.c_str(), 0700), "create", name);
@@ -332,7 +331,7 @@ class LinuxDirectory final : public Directory {
         DODECA_RETURN_IF_ERROR(creation);
       }
       DODECA_RETURN_IF_ERROR(directory_.sync_data());
-      return open_rocksdb_index(get_index_path(name), workers_.completions);
+      return opener(get_index_path(name), workers_.completions);
     });
   }
   Task<Status> remove_index(std::string name) override {

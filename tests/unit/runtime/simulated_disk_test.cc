@@ -109,12 +109,12 @@ TEST(SimulatedDiskTest, ReopenedIndexKeepsPrefixThatIncludesFlush) {
   std::set<std::string> outcomes;
   for (std::uint64_t seed = 0; seed < 100; ++seed) {
     DiskFixture fixture(seed);
-    auto index = *fixture.run_task(fixture.directory.open_index("index"));
+    auto index = *fixture.run_task(fixture.directory.open_index("index", nullptr));
     ASSERT_TRUE(index->apply({{"a", "1"}, {"z", "excluded"}}));
     ASSERT_TRUE(fixture.run_task(index->flush()));
     ASSERT_TRUE(index->apply({{"a", "2"}, {"b", "2"}}));
     ASSERT_TRUE(index->apply({{"a", std::nullopt}, {"c", "3"}}));
-    index = *fixture.run_task(fixture.directory.open_index("index"));
+    index = *fixture.run_task(fixture.directory.open_index("index", nullptr));
     std::string rows;
     const auto cursor = index->create_cursor("z", IndexAccess::kBlocking);
     for (cursor->seek(""); cursor->is_valid(); cursor->advance()) {
@@ -194,7 +194,7 @@ Task<> read_index_synchronously(Index& index) {
 
 TEST(SimulatedDiskTest, IndexMissBlocksProcessUnlessAsynchronous) {
   DiskFixture fixture;
-  const auto index = *fixture.run_task(fixture.directory.open_index("index"));
+  const auto index = *fixture.run_task(fixture.directory.open_index("index", nullptr));
   ASSERT_TRUE(index->apply({{"a", "1"}, {"b", "2"}}));
   fixture.disk.get_options().device = kHardDiskModel;
   fixture.disk.get_options().index_miss_probability = 1;

@@ -252,7 +252,7 @@ TEST_F(StoreTest, CounterUnderflowRebuildsTheIndex) {
   ASSERT_TRUE(run_task(store->close()));
   crash_process(CrashMode::kKill);
   {
-    const auto index = run_task(directory->open_index("index")).value();
+    const auto index = run_task(directory->open_index("index", nullptr)).value();
     const NumericKey key(KeyPrefix::kSegment, 1U);
     auto segment = deserialize<SegmentEntry>(**index->get(key, IndexAccess::kBlocking)).value();
     segment.live_bytes = 1;

@@ -25,7 +25,7 @@ class StoreFaultTest : public StoreTest {
   }
   void overwrite_index_value(std::string key) {
     crash_process(CrashMode::kKill);
-    const auto index = run_task(directory->open_index("index")).value();
+    const auto index = run_task(directory->open_index("index", nullptr)).value();
     const auto cursor = index->create_cursor("~", IndexAccess::kBlocking);
     cursor->seek(key);
     key = cursor->get_key();

@@ -1,4 +1,4 @@
-#include "runtime/linux/rocksdb_index.h"
+#include "store/index/rocksdb_index.h"
 
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
@@ -87,6 +87,8 @@ rocksdb::Options make_options(std::shared_ptr<rocksdb::Cache> cache) {
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
   options.compression = rocksdb::kNoCompression;
   options.bottommost_compression = rocksdb::kZSTD;  // That level has nine tenths of the rows.
+  options.bottommost_compression_opts.level = 1;
+  options.bottommost_compression_opts.enabled = true;
   // A file with a long run of deletion markers is compacted, until they reach the last level and
   // vanish. Otherwise each scan across a deleted range would pass them all.
   options.table_properties_collector_factories.push_back(
@@ -325,7 +327,7 @@ class RocksdbIndex final : public Index {
 
 }  // namespace
 
-Result<std::unique_ptr<Index>> open_rocksdb_index(const std::filesystem::path& path,
+Result<std::unique_ptr<Index>> open_rocksdb_index(const std::string& path,
                                                   CallbackQueue& completions) {
   const std::shared_ptr<rocksdb::Cache> cache =
       rocksdb::NewLRUCache(kMinCacheBytes, /*num_shard_bits=*/0, /*strict_capacity_limit=*/false,
