@@ -1,8 +1,6 @@
 #pragma once
 
-#include <list>
-#include <map>
-
+#include "common/eviction_list.h"
 #include "common/write_record.h"
 
 namespace dodeca {
@@ -16,19 +14,15 @@ class BlobListCache {
   static constexpr std::size_t kMaxTotalBlobCount = 256 * 1024;  // 8 MiB.
 
   // The pointer is null after a miss, and valid until the next insertion.
-  const std::vector<BlobReference>* find_blobs(const WriteId& id);
+  const std::vector<BlobReference>* find_blobs(const WriteId& id) { return lists_.use_value(id); }
   // Evicts the least recently used lists.
-  void insert_blobs(const WriteId& id, std::vector<BlobReference> blobs);
+  void insert_blobs(const WriteId& id, std::vector<BlobReference> blobs) {
+    std::vector<BlobReference>& list = lists_.put_value(id, blobs.size());
+    list = std::move(blobs);
+  }
 
  private:
-  struct Entry {
-    WriteId id;
-    std::vector<BlobReference> blobs;
-  };
-
-  std::list<Entry> entries_;  // The most recently used one is last.
-  std::map<WriteId, std::list<Entry>::iterator> positions_;
-  std::size_t total_blob_count_ = 0;
+  LruMap<WriteId, std::vector<BlobReference>> lists_{kMaxTotalBlobCount};
 };
 
 }  // namespace dodeca

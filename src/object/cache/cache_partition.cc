@@ -32,47 +32,34 @@ void CachePartition::put_value(const CacheKey& key, CacheValue value, std::size_
   if (is_new) {
     entry.key = key;
     entry.is_in_main_queue = evicted_keys_.contains_key(key);
-  } else {
-    unlink_entry(entry);
   }
   entry.value = std::move(value);
-  entry.byte_count = value_bytes + kEntryOverheadBytes;
-  link_entry(entry);
+  get_queue(entry).append_entry(entry, value_bytes + kEntryOverheadBytes);
   evict_entries();
 }
 
 void CachePartition::erase_value(const CacheKey& key) {
   const auto position = entries_.find(key);
   if (position == entries_.end()) return;
-  unlink_entry(position->second);
+  get_queue(position->second).remove_entry(position->second);
   entries_.erase(position);
-}
-
-void CachePartition::link_entry(Entry& entry) {
-  Queue& queue = get_queue(entry);
-  queue.entries.push_back(entry);
-  queue.byte_count += entry.byte_count;
-}
-
-void CachePartition::unlink_entry(Entry& entry) {
-  Queue& queue = get_queue(entry);
-  queue.entries.erase(queue.entries.iterator_to(entry));
-  queue.byte_count -= entry.byte_count;
 }
 
 void CachePartition::evict_entries() {
   while (get_used_bytes() > capacity_bytes_) {
-    const bool is_probation_full = probation_.byte_count > capacity_bytes_ / kProbationShareDivisor;
-    Entry& entry = (is_probation_full ? probation_ : main_).entries.front();
+    const bool is_probation_full =
+        probation_.get_total_weight() > capacity_bytes_ / kProbationShareDivisor;
+    Entry& entry = (is_probation_full ? probation_ : main_).get_oldest();
     if (entry.use_count == 0) {
       if (!entry.is_in_main_queue) evicted_keys_.insert_key(entry.key);
       erase_value(CacheKey(entry.key));
       continue;
     }
-    unlink_entry(entry);
+    const std::size_t byte_count = entry.weight;
+    get_queue(entry).remove_entry(entry);
     --entry.use_count;
     entry.is_in_main_queue = true;
-    link_entry(entry);
+    main_.append_entry(entry, byte_count);
   }
 }
 

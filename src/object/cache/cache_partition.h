@@ -1,10 +1,10 @@
 #pragma once
 
-#include <boost/intrusive/list.hpp>
 #include <unordered_map>
 #include <vector>
 
 #include "common/buffer.h"
+#include "common/eviction_list.h"
 #include "common/write_record.h"
 #include "object/cache/announcement_feeds.h"
 
@@ -57,28 +57,24 @@ class CachePartition {
   // Inserts or replaces. `value_bytes` is the memory that `value` keeps allocated.
   void put_value(const CacheKey& key, CacheValue value, std::size_t value_bytes);
   void erase_value(const CacheKey& key);
-  std::size_t get_used_bytes() const { return probation_.byte_count + main_.byte_count; }
+  std::size_t get_used_bytes() const {
+    return probation_.get_total_weight() + main_.get_total_weight();
+  }
   std::size_t get_free_bytes() const { return capacity_bytes_ - get_used_bytes(); }
 
  private:
-  struct Entry : boost::intrusive::list_base_hook<> {
+  struct Entry : EvictionHook {
     CacheKey key;
     CacheValue value;
-    std::size_t byte_count = 0;
     int use_count = 0;
     bool is_in_main_queue = false;
   };
-  struct Queue {
-    boost::intrusive::list<Entry> entries;  // The oldest is first.
-    std::size_t byte_count = 0;
-  };
+  using Queue = EvictionList<Entry>;
   struct KeyHash {
     std::size_t operator()(const CacheKey& key) const noexcept { return key.get_hash(); }
   };
 
   Queue& get_queue(const Entry& entry) { return entry.is_in_main_queue ? main_ : probation_; }
-  void link_entry(Entry& entry);
-  void unlink_entry(Entry& entry);
   void evict_entries();
 
   std::size_t capacity_bytes_;

@@ -6,6 +6,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <set>
 
+#include "common/eviction_list.h"
 #include "store/index/index_access.h"
 #include "store/index/row_format.h"
 
@@ -39,7 +40,7 @@ class CachedTable {
 
   // Whether no lookup reads the index until the next trim_cache.
   bool is_complete() const { return is_complete_; }
-  bool needs_trim() const { return clean_bytes_ > max_clean_bytes_; }
+  bool needs_trim() const { return clean_slots_.get_total_weight() > max_clean_bytes_; }
   // A caller that knows that the index lacks `key` passes may_be_stored=false. The value is empty
   // after a miss.
   const Value& get_value(std::string_view key, bool may_be_stored = true) {
@@ -108,15 +109,14 @@ class CachedTable {
       }
       slot->is_dirty = false;
       slot->storage = slot->next_storage;
-      unlink_slot(*slot);
       link_clean_slot(*slot);
     }
     unsorted_dirty_slots_.clear();
   }
   void trim_cache() {
     while (needs_trim()) {
-      Slot& slot = clean_slots_.front();
-      unlink_slot(slot);
+      Slot& slot = clean_slots_.get_oldest();
+      clean_slots_.remove_entry(slot);
       if (slot.is_dirty) continue;
       if (slot.was_used) {
         link_clean_slot(slot);
@@ -133,11 +133,10 @@ class CachedTable {
 
   // The key follows in the same allocation. A clean slot is linked into clean_slots_, and a dirty
   // one may still be.
-  struct Slot : UnlinkingListHook {
+  struct Slot : EvictionHook {
     std::string_view get_key() const { return {reinterpret_cast<const char*>(this + 1), key_size}; }
 
     std::uint32_t key_size = 0;
-    std::uint32_t weight = 0;  // Its share of clean_bytes_.
     Storage storage = Storage::kAbsent;
     Storage next_storage = Storage::kAbsent;  // In the batch of collect_updates.
     bool is_dirty = false;
@@ -245,27 +244,21 @@ class CachedTable {
     slot.storage = storage;
   }
   void erase_slot(Slot& slot) {
-    unlink_slot(slot);
+    clean_slots_.remove_entry(slot);
     slots_.erase(slots_.find(hash_key(slot.get_key())));
   }
   void link_clean_slot(Slot& slot) {
-    slot.weight = sizeof(Slot) + slot.key_size + slot.value.get_heap_size() + kSlotOverheadBytes;
     slot.was_used = false;
-    clean_bytes_ += slot.weight;
-    clean_slots_.push_back(slot);
-  }
-  void unlink_slot(Slot& slot) {
-    clean_bytes_ -= std::exchange(slot.weight, 0);
-    slot.unlink();
+    clean_slots_.append_entry(
+        slot, sizeof(Slot) + slot.key_size + slot.value.get_heap_size() + kSlotOverheadBytes);
   }
 
   IndexReader& reader_;
   const Value empty_value_{};
   const std::size_t max_clean_bytes_;
   const std::uint64_t seed_;
-  std::size_t clean_bytes_ = 0;
   bool is_complete_ = false;  // Every key of the index has a slot.
-  UnlinkingList<Slot> clean_slots_;
+  EvictionList<Slot> clean_slots_;
   boost::unordered_flat_set<HashedSlot, StoredHash, KeyEquality> slots_;
   // Only a scan needs the order, so it moves the dirty slots from the first to the second.
   std::vector<Slot*> unsorted_dirty_slots_;

@@ -3,8 +3,6 @@
 namespace dodeca::store {
 namespace {
 
-// About 60 MB. Beyond it, the retention of the least recently used blob ends early.
-constexpr std::size_t kMaxRetainedBlobCount = 1 << 18;
 // Expiry is late by up to this duration, so that one timer event releases many blobs.
 constexpr Duration kExpiryDelay = 500ms;
 
@@ -25,47 +23,38 @@ PinnedExtents::~PinnedExtents() {
 }
 
 void RetainedBlobs::retain_blob(GroupId group, const BlobId& blob, ExtentList extents) {
-  const Key key{group, blob};
-  if (const ExtentList* earlier_extents = renew_blob(group, blob)) {
-    for (const Extent& extent : *earlier_extents) insert_extent(extents, extent);
-    release_blob(key);
+  RetainedBlob& retained = blobs_.put_value({group, blob});
+  if (retained.pin) {
+    for (const Extent& extent : retained.pin->get_extents()) insert_extent(extents, extent);
   }
-  positions_[key] = queue_.emplace(queue_.end(), key, runtime_.get_time() + retention_,
-                                   pinned_bytes_, std::move(extents));
-  if (queue_.size() > kMaxRetainedBlobCount) release_blob(queue_.front().key);
+  retained.deadline = runtime_.get_time() + retention_;
+  retained.pin.emplace(pinned_bytes_, std::move(extents));
   schedule_expiry();
 }
 
 const ExtentList* RetainedBlobs::renew_blob(GroupId group, const BlobId& blob) {
-  const auto position = positions_.find({group, blob});
-  if (position == positions_.end()) return nullptr;
-  queue_.splice(queue_.end(), queue_, position->second);
-  queue_.back().deadline = runtime_.get_time() + retention_;
-  return &queue_.back().pin.get_extents();
+  RetainedBlob* retained = blobs_.use_value({group, blob});
+  if (retained == nullptr) return nullptr;
+  retained->deadline = runtime_.get_time() + retention_;
+  return &retained->pin->get_extents();
 }
 
 const ExtentList* RetainedBlobs::find_blob(GroupId group, const BlobId& blob) const {
-  const auto position = positions_.find({group, blob});
-  return position == positions_.end() ? nullptr : &position->second->pin.get_extents();
+  const RetainedBlob* retained = blobs_.find_value({group, blob});
+  return retained == nullptr ? nullptr : &retained->pin->get_extents();
 }
 
 void RetainedBlobs::relocate_blob(GroupId group, const BlobId& blob,
                                   const std::vector<Extent>& copies) {
-  const auto position = positions_.find({group, blob});
-  if (position == positions_.end()) return;
-  const auto old_blob = position->second;
-  ExtentList extents = old_blob->pin.get_extents();
+  RetainedBlob* retained = blobs_.find_value({group, blob});
+  if (retained == nullptr) return;
+  ExtentList extents = retained->pin->get_extents();
   for (const Extent& copy : copies) insert_extent(extents, copy);
-  position->second = queue_.emplace(old_blob, old_blob->key, old_blob->deadline, pinned_bytes_,
-                                    std::move(extents));
-  queue_.erase(old_blob);
+  retained->pin.emplace(pinned_bytes_, std::move(extents));
 }
 
 void RetainedBlobs::release_group(GroupId group) {
-  for (auto blob = queue_.begin(); blob != queue_.end();) {
-    const Key key = (blob++)->key;
-    if (key.first == group) release_blob(key);
-  }
+  blobs_.erase_keys_if([group](const Key& key) { return key.first == group; });
 }
 
 std::uint64_t RetainedBlobs::get_pinned_bytes(SegmentId segment) const {
@@ -73,22 +62,17 @@ std::uint64_t RetainedBlobs::get_pinned_bytes(SegmentId segment) const {
   return position == pinned_bytes_->end() ? 0 : position->second;
 }
 
-void RetainedBlobs::release_blob(Key key) {
-  queue_.erase(positions_.at(key));
-  positions_.erase(key);
-}
-
 void RetainedBlobs::release_expired_blobs() {
-  while (!queue_.empty() && queue_.front().deadline <= runtime_.get_time()) {
-    release_blob(queue_.front().key);
+  while (!blobs_.is_empty() && blobs_.get_oldest().value.deadline <= runtime_.get_time()) {
+    blobs_.erase_value(blobs_.get_oldest().key);
   }
   schedule_expiry();
   on_expiry_();
 }
 
 void RetainedBlobs::schedule_expiry() {
-  if (queue_.empty() || timer_.is_pending()) return;
-  runtime_.start_timer(timer_, queue_.front().deadline + kExpiryDelay,
+  if (blobs_.is_empty() || timer_.is_pending()) return;
+  runtime_.start_timer(timer_, blobs_.get_oldest().value.deadline + kExpiryDelay,
                        [this] { release_expired_blobs(); });
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <list>
 
+#include "common/eviction_list.h"
 #include "runtime/runtime.h"
 #include "store/log/log_format.h"
 
@@ -50,23 +50,15 @@ class RetainedBlobs {
   std::uint64_t get_pinned_bytes(SegmentId segment) const;
 
  private:
+  // About 60 MB. Beyond it, the retention of the least recently used blob ends early.
+  static constexpr std::size_t kMaxBlobCount = 1 << 18;
+
   using Key = std::pair<GroupId, BlobId>;
-  struct KeyHash {
-    std::size_t operator()(const Key& key) const {
-      return mix_bits(key.second.timestamp_us) ^ key.second.random;
-    }
-  };
   struct RetainedBlob {
-    RetainedBlob(Key blob_key, TimePoint expiry, std::shared_ptr<PinnedBytes> pinned_bytes,
-                 ExtentList extents)
-        : key(blob_key), deadline(expiry), pin(std::move(pinned_bytes), std::move(extents)) {}
-
-    Key key;
     TimePoint deadline;
-    PinnedExtents pin;
+    std::optional<PinnedExtents> pin;  // Always set.
   };
 
-  void release_blob(Key key);
   void release_expired_blobs();
   void schedule_expiry();
 
@@ -74,8 +66,7 @@ class RetainedBlobs {
   const Duration retention_;
   std::function<void()> on_expiry_;
   std::shared_ptr<PinnedBytes> pinned_bytes_ = std::make_shared<PinnedBytes>();
-  std::list<RetainedBlob> queue_;  // By ascending deadline.
-  boost::unordered_flat_map<Key, std::list<RetainedBlob>::iterator, KeyHash> positions_;
+  LruMap<Key, RetainedBlob> blobs_{kMaxBlobCount};  // The oldest has the earliest deadline.
   Timer timer_;
 };
 
