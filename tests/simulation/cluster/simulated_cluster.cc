@@ -185,9 +185,11 @@ Task<> SimulatedCluster::run_node(Machine& machine) {
   disk_options.forbids_blocking_index_access = true;
   if (node) machine.node = &process.adopt_object(std::move(*node));
   const Error error = node ? co_await machine.node->wait_for_failure() : node.error();
+  // A store that has failed answers no lookup, so the checks must read a copy of its disk.
+  StorageNode* failed_node = std::exchange(machine.node, nullptr);
+  ++machine.stop_count;
   // Like the daemon, which tells the leader the cause.
-  if (node && !std::exchange(machine.is_stopping, true))
-    std::ignore = co_await machine.node->stop();
+  if (node && !std::exchange(machine.is_stopping, true)) std::ignore = co_await failed_node->stop();
   exit_process(machine, Failure(error));
 }
 
