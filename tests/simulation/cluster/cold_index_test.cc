@@ -42,7 +42,7 @@ class ColdIndexTest : public testing::Test {
     ++pending_count_;
     const Result<T> result = co_await request;
     --pending_count_;
-    EXPECT_TRUE(result || allows_failures_) << result.error().message;
+    EXPECT_TRUE(result) << result.error().message;
     max_latency_ = std::max(max_latency_, cluster_.simulator.get_time() - start_time);
   }
   Task<Status> put_object(std::string name) {
@@ -80,7 +80,6 @@ class ColdIndexTest : public testing::Test {
                              .index_miss_probability = 1,
                              .index_filter_miss_probability = 0.05,
                              .index_cache_bytes = 256 << 10}};
-  bool allows_failures_ = false;
   int pending_count_ = 0;
   int marked_down_count_ = 0;
   Duration max_latency_{};
@@ -98,14 +97,14 @@ TEST_F(ColdIndexTest, ListingDelaysNoRead) {
   EXPECT_LT(max_latency_ / 1ms, 150);
 }
 
-// Each new key costs a read, so the writes need more than the disks can do.
+// Each new key costs two reads, so the 3,000 writes need 40 s of every disk. They queue, and none
+// fails.
 TEST_F(ColdIndexTest, OverloadMarksNoNodeDown) {
-  allows_failures_ = true;
   for (Machine* node : cluster_.get_nodes()) {
     node->disk->get_options().index_filter_miss_probability = 1;
   }
   get_gateway().process->spawn(run_writers(12s));
-  cluster_.simulator.run_for(30s);
+  cluster_.simulator.run_for(80s);
 }
 
 TEST_F(ColdIndexTest, LeaseIsGrantedDuringWrites) {
