@@ -30,3 +30,8 @@ version 1 and tries to raise it during the faults. Directed scenarios cover paus
 
 The added messages changed the schedules of the simulator, and a collection test then found no checkpoint. Its workload had
 overwritten every tombstone within two horizons, so it had passed by chance. It now deletes a key that stays deleted.
+
+## The four record framings stay
+
+The segment, the write journal, the Raft log and the small files each frame their records differently. All four are
+released formats that must always open, so a common framing would add a fifth reader and remove none.

@@ -21,12 +21,13 @@ add_custom_target(deb
   DEPENDS dodeca.1.gz dodeca.bash changelog.gz)
 
 install(TARGETS dodeca)
+install(PROGRAMS dodeca-add-disk DESTINATION sbin)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/dodeca.1.gz DESTINATION share/man/man1)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/dodeca.bash
         DESTINATION share/bash-completion/completions RENAME dodeca)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/changelog.gz DESTINATION share/doc/dodeca)
 install(DIRECTORY ${CMAKE_SOURCE_DIR}/docs/ DESTINATION share/doc/dodeca/manual)
-install(DIRECTORY examples prometheus grafana DESTINATION share/dodeca PATTERN *_test.yml EXCLUDE)
+install(DIRECTORY ansible examples prometheus grafana DESTINATION share/dodeca PATTERN *_test.yml EXCLUDE)
 install(FILES debian/needrestart.conf DESTINATION /etc/needrestart/conf.d RENAME dodeca.conf)
 install(DIRECTORY DESTINATION /etc/dodeca/nodes)
 
@@ -39,7 +40,8 @@ set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
 Installing or upgrading this package starts and restarts no daemon.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, e2fsprogs")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "ansible-core, cryptsetup")
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_DEBUGINFO_PACKAGE ON)  # Also strips the binary.
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)

@@ -39,6 +39,7 @@ Commands make_key_commands();
 Commands make_inspection_commands();
 Commands make_cluster_commands();
 Commands make_secret_commands();
+Commands make_node_setup_commands();
 Commands make_service_commands();
 Commands make_gateway_commands();
 Commands make_local_commands();

@@ -130,7 +130,8 @@ Result<ClusterFile> load_cluster_file(const std::filesystem::path& path) {
   const Result<SecretFile> secret = load_secret_file(values->get_path("secret-file"));
   DODECA_RETURN_IF_ERROR(secret);
 
-  ClusterFile file{.founding_monitors = *monitors, .secret_path = values->get_path("secret-file")};
+  ClusterFile file{
+      .founding_monitors = *monitors, .path = path, .secret_path = values->get_path("secret-file")};
   file.connection.credentials = {*parse_cluster_id(values->get_text("cluster-id")), secret->secret};
   file.connection.credentials.alternate_secret = secret->alternate_secret;
   const std::uint32_t token_version =

@@ -17,6 +17,7 @@ inline constexpr std::string_view kAdminFileName = "admin.toml";
 struct ClusterFile {
   ConnectionOptions connection;
   std::vector<RaftMember> founding_monitors;
+  std::filesystem::path path;
   std::filesystem::path secret_path;
   // Each permits reading metrics and the dashboard. They are derived from the secret and, during a
   // rotation, from the alternate one, and do not reveal them.

@@ -1,0 +1,160 @@
+#include <sys/stat.h>
+#include <toml++/toml.h>
+#include <unistd.h>
+
+#include <sstream>
+
+#include "command/admin_client.h"
+#include "command/cluster_setup.h"
+#include "common/name_list.h"
+#include "config/cluster_file.h"
+#include "config/files.h"
+#include "report/admin_reports.h"
+#include "store/log/log_format.h"
+
+namespace dodeca {
+namespace {
+
+// Port 7200 is left to a monitor or a gateway on the same machine.
+constexpr int kMonitoringPortOffset = 101;
+constexpr std::uint64_t kDefaultCapacityPercent = 95;
+
+Result<struct stat> get_file_status(const std::filesystem::path& path) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0) return make_errno_error("inspect", path.native());
+  return status;
+}
+
+Result<std::string> choose_capacity(const Arguments& arguments, const std::filesystem::path& path) {
+  if (arguments.is_specified("capacity")) return arguments.get_text("capacity");
+  const Result<struct stat> status = get_file_status(path);
+  DODECA_RETURN_IF_ERROR(status);
+  const Result<struct stat> parent_status = get_file_status(path / "..");
+  DODECA_RETURN_IF_ERROR(parent_status);
+  if (status->st_dev == parent_status->st_dev) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} is not a mount point; mount the disk, or give --capacity for a trial",
+                      path.native());
+  }
+  const std::uint64_t size_mib = std::filesystem::space(path).capacity >> 20;
+  return fmt::format("{}MiB", size_mib * kDefaultCapacityPercent / 100);
+}
+
+// A mistyped rack would count as a failure domain of its own.
+std::optional<Refusal> check_against_cluster(const ClusterMap& map, const Arguments& arguments) {
+  const std::string name = arguments.get_text("name");
+  const std::string rack = arguments.get_text("rack");
+  std::set<std::string> racks;
+  for (const MonitorInfo& monitor : map.header.monitors) racks.insert(monitor.rack);
+  for (const NodeInfo& node : map.nodes) {
+    if (node.membership == NodeMembership::kRemoved) continue;
+    racks.insert(node.rack);
+    const bool has_address = node.address == arguments.get_address("listen");
+    if (node.name == name ? node.rack != rack || !has_address : has_address) {
+      return Refusal{"NODE_EXISTS", fmt::format("node {} is in rack {} at {}", node.name, node.rack,
+                                                format_address(node.address))};
+    }
+  }
+  if (racks.contains(rack) || arguments.is_specified("new-rack")) return std::nullopt;
+  return Refusal{"UNKNOWN_RACK",
+                 fmt::format("the cluster has no rack {}, only {}; if it is new, add --new-rack",
+                             rack, format_names({racks.begin(), racks.end()}, racks.size()))};
+}
+
+Result<std::string> format_node_config(const Arguments& arguments, const ClusterFile& cluster,
+                                       const std::filesystem::path& data_directory) {
+  const Result<std::string> capacity = choose_capacity(arguments, data_directory);
+  DODECA_RETURN_IF_ERROR(capacity);
+  const Address address = arguments.get_address("listen");
+  const std::string monitoring_address =
+      fmt::format("{}:{}", format_host(address), address.port + kMonitoringPortOffset);
+  DODECA_RETURN_IF_ERROR(parse_address(monitoring_address));
+  toml::table table{{"capacity", *capacity},
+                    {"cluster_file", cluster.path.native()},
+                    {"data_directory", data_directory.native()},
+                    {"listen", format_address(address)},
+                    {"monitoring_listen", monitoring_address},
+                    {"rack", arguments.get_text("rack")}};
+  for (const std::string name : {"certificate", "key"}) {
+    if (!arguments.is_specified("monitoring-" + name)) continue;
+    table.insert("monitoring_" + name, arguments.get_path("monitoring-" + name).native());
+  }
+  std::ostringstream text;
+  text << table << '\n';
+  return text.str();
+}
+
+// The node runs as the owner of its directory, and this command usually as root.
+Status format_for_owner(const std::filesystem::path& directory, ClusterId cluster_id) {
+  DODECA_RETURN_IF_ERROR(format_node_directory(directory, cluster_id));
+  const Result<struct stat> status = get_file_status(directory);
+  DODECA_RETURN_IF_ERROR(status);
+  const std::filesystem::path path = directory / store::kIdentityFileName;
+  if (chown(path.c_str(), status->st_uid, -1) == 0) return {};
+  return make_errno_error("change the owner of", path.native());
+}
+
+// Returns whether it changed anything.
+Result<bool> prepare_node(const Arguments& arguments, const std::filesystem::path& config_path) {
+  const Result<ClusterFile> cluster = load_admin_file(get_admin_file_path(arguments));
+  DODECA_RETURN_IF_ERROR(cluster);
+  const std::filesystem::path directory =
+      arguments.get_path("data-root") / arguments.get_text("name");
+  const Result<std::string> config = format_node_config(arguments, *cluster, directory);
+  DODECA_RETURN_IF_ERROR(config);
+  const Result<std::string> present_config = read_text_file(config_path);
+  if (!has_error_code(present_config, ErrorCode::kNotFound)) DODECA_RETURN_IF_ERROR(present_config);
+  const bool is_formatted = std::filesystem::exists(directory / store::kIdentityFileName);
+  if (present_config && is_formatted) return false;
+  if (!present_config)
+    DODECA_RETURN_IF_ERROR(create_text_file(config_path, *config, kPublicFileMode));
+  const Status status = format_for_owner(directory, cluster->connection.credentials.cluster_id);
+  if (!status && !present_config) std::filesystem::remove(config_path);
+  DODECA_RETURN_IF_ERROR(status);
+  DODECA_RETURN_IF_ERROR(sync_directory(config_path.parent_path()));
+  return true;
+}
+
+Result<Report> run_add(AdminClient& client, const Arguments& arguments) {
+  const Result<MapPointer> map = client.fetch_map();
+  DODECA_RETURN_IF_ERROR(map);
+  const std::string name = arguments.get_text("name");
+  ChangeResponse response{(*map)->epoch, check_against_cluster(**map, arguments),
+                          fmt::format("Node {} can be added.", name)};
+  if (response.refusal || arguments.is_specified("check")) return make_change_report(response);
+  const std::filesystem::path config_path =
+      arguments.get_path("config-directory") / (name + ".toml");
+  const Result<bool> has_changed = prepare_node(arguments, config_path);
+  DODECA_RETURN_IF_ERROR(has_changed);
+  response.message =
+      *has_changed
+          ? fmt::format("Formatted node {}, with {}.", name, config_path.native())
+          : fmt::format("Node {} is already formatted, with {}.", name, config_path.native());
+  Result<Report> report = make_change_report(response);
+  report->json["changed"] = *has_changed;
+  return report;
+}
+
+}  // namespace
+
+Commands make_node_setup_commands() {
+  return {make_admin_command(
+      "node add", "Format a mounted disk and write its config file, on its machine",
+      "r03n07 --rack r03 --listen 10.0.3.17:7100",
+      {make_positional_parameter("name", ValueType::kName, "The node"),
+       {"rack", ValueType::kName, "Its failure domain", Occurrence::kRequired},
+       make_peer_address_parameter("listen", "Its address. Its metrics get the port plus 101",
+                                   Occurrence::kRequired),
+       {"new-rack", ValueType::kFlag, "Confirm a rack that the cluster does not have yet"},
+       {"capacity", ValueType::kSize, "Its quota (default 95% of the file system)"},
+       {"data-root", ValueType::kPath, "Contains its mount point, which has its name",
+        Occurrence::kOptional, "/srv/dodeca"},
+       {"config-directory", ValueType::kPath, "Gets NAME.toml, unless that exists",
+        Occurrence::kOptional, "/etc/dodeca/nodes"},
+       {"monitoring-certificate", ValueType::kPath, "As for `node run`"},
+       {"monitoring-key", ValueType::kPath, "As for `node run`"},
+       {"check", ValueType::kFlag, "Only check the name, the rack and the address"}},
+      run_add)};
+}
+
+}  // namespace dodeca

@@ -1,0 +1,151 @@
+"""The Ansible role on local directories, and the commands that add one disk."""
+
+import contextlib
+import json
+import os
+import re
+import signal
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import DODECA_PATH, REPOSITORY_ROOT, JsonObject, run_dodeca, wait_until
+from support.objects import KIB, ObjectSet
+from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, ObservedCluster
+from support.s3_client import BUCKET, create_boto_client
+
+PACKAGING_DIRECTORY = REPOSITORY_ROOT / "packaging"
+# Records its calls, and answers as the system's program would for the signature in the device.
+MOCK_PROGRAM = """#!/bin/bash
+echo "${0##*/} $*" >>"$DODECA_ROOT/calls"
+case "${0##*/} $1" in
+  "blkid "*) [[ ${*: -1} != /dev/mapper/* ]] && grep = "${*: -1}" || exit 2 ;;
+  "mkfs.ext4 "*) [[ $4 != -L ]] || printf 'TYPE=ext4\\nLABEL=%s\\n' "$5" >"$6" ;;
+  "cryptsetup status" | "mountpoint "*) exit 1 ;;
+esac
+"""
+
+
+@pytest.fixture
+def trial_directory(scratch_directory: Path) -> Iterator[Path]:
+    yield scratch_directory
+    for path in scratch_directory.glob("*/*.pid"):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(int(path.read_text()), signal.SIGKILL)
+
+
+def run_playbook(directory: Path, hosts: JsonObject, racks: list[str]) -> str:
+    variables = {
+        "ansible_connection": "local",
+        "ansible_python_interpreter": "/usr/bin/python3",
+        "dodeca_admin_directory": str(directory / "admin"),
+        "dodeca_binary": str(DODECA_PATH),
+        "dodeca_racks": racks,
+        "dodeca_trial_root": f"{directory}/{{{{ inventory_hostname }}}}",
+    }
+    inventory_path = directory / "inventory.json"
+    inventory_path.write_text(json.dumps({"dodeca": {"vars": variables, "hosts": hosts}}))
+    environment = {
+        **os.environ,
+        "ANSIBLE_HOME": str(directory / "ansible"),
+        "ANSIBLE_PIPELINING": "true",
+        "ANSIBLE_REMOTE_TEMP": str(directory / "ansible"),
+        "LC_ALL": "C.UTF-8",
+    }
+    return subprocess.run(
+        ["ansible-playbook", "-i", inventory_path, PACKAGING_DIRECTORY / "ansible" / "site.yml"],
+        env=environment,
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+    ).stdout
+
+
+def describe_machine(rack: str) -> JsonObject:
+    disks = [{"name": f"{rack}n{index}", "port": 7100 + index} for index in range(4)]
+    return {"dodeca_rack": rack, "dodeca_disks": disks}
+
+
+@pytest.mark.usefixtures("firewall")  # The addresses are fixed.
+def test_role_deploys_a_cluster_and_adds_a_rack(trial_directory: Path) -> None:
+    def query_json(*arguments: str) -> JsonObject:
+        config_path = trial_directory / "admin" / "admin.toml"
+        return dict(json.loads(run_dodeca(*arguments, "--json", config_path=config_path).stdout))
+
+    racks = ["r1", "r2", "r3"]
+    hosts: JsonObject = {
+        f"127.1.0.{rack[1]}": {**describe_machine(rack), "dodeca_monitor": f"mon{rack[1]}"}
+        for rack in racks
+    }
+    hosts["127.1.0.1"]["dodeca_gateway"] = True
+    output = run_playbook(trial_directory, hosts, racks)
+    assert output.count("failed=0") == 3, output
+    description = {**query_json("key", "create"), "endpoints": ["http://127.1.0.1:9000"]}
+    objects = ObjectSet(create_boto_client(description), BUCKET)
+    objects.client.create_bucket(Bucket=BUCKET)
+    objects.put_object("key", 100 * KIB)
+
+    hosts["127.1.0.4"] = describe_machine("r4")
+    assert "dodeca_rack=r4 is not in dodeca_racks" in run_playbook(trial_directory, hosts, racks)
+    assert not (trial_directory / "127.1.0.4").exists()
+    output = run_playbook(trial_directory, hosts, [*racks, "r4"])
+    assert output.count("failed=0") == 4, output
+    # The first machine also starts the rebalance.
+    assert re.findall(r"changed=(\d+)", output)[:3] == ["1", "0", "0"], output
+    wait_until(
+        lambda: bool(query_json("status")["rebalance"]["state"] == "idle"), "the rebalance ends"
+    )
+    nodes = query_json("status")["nodes"]
+    assert len(nodes) == 16 and all(node["up"] and node["slot_count"] > 0 for node in nodes)
+    objects.verify_objects()
+
+
+def test_script_adds_only_a_blank_disk_of_a_confirmed_rack(
+    shared_cluster: ObservedCluster, tmp_path: Path
+) -> None:
+    (tmp_path / "etc" / "dodeca" / "nodes").mkdir(parents=True)
+    cluster_file = shared_cluster.directory / "cluster.toml"
+    (tmp_path / "etc" / "dodeca" / "admin.toml").write_text(f'cluster_file = "{cluster_file}"')
+    (tmp_path / "etc" / "fstab").write_text("# No line end")
+    (tmp_path / "bin").mkdir()
+    (tmp_path / "bin" / "dodeca").symlink_to(DODECA_PATH)
+    for name in ("blkid", "chown", "cryptsetup", "mkfs.ext4", "mount", "mountpoint", "systemctl"):
+        (tmp_path / "bin" / name).write_text(MOCK_PROGRAM)
+        (tmp_path / "bin" / name).chmod(0o755)
+    environment = {"PATH": f"{tmp_path}/bin:/usr/bin", "DODECA_ROOT": str(tmp_path)}
+    device, calls_path = tmp_path / "device", tmp_path / "calls"
+
+    def add_disk(expected_status: int, expected_text: str, *arguments: str) -> str:
+        """Returns the calls of the system's programs."""
+        calls_path.write_text("")
+        command = [f"{PACKAGING_DIRECTORY}/dodeca-add-disk", *arguments, "--listen=127.1.0.1:7100"]
+        result = subprocess.run(command, env=environment, capture_output=True, text=True)
+        assert result.returncode == expected_status, result
+        assert expected_text in result.stdout + result.stderr
+        return calls_path.read_text()
+
+    device.write_text("TYPE=ext4\nLABEL=other\n")
+    assert add_disk(EXIT_REFUSED, "has no rack r3,", str(device), "new", "--rack=r3") == ""
+    assert add_disk(EXIT_REFUSED, "NODE_EXISTS", str(device), "r01n01", "--rack=r01") == ""
+    arguments = (str(device), "new", "--rack=r13", "--new-rack")
+    assert "mkfs" not in add_disk(EXIT_FAILURE, "is not blank", *arguments)
+    device.write_text("")
+    assert "mkfs" in add_disk(EXIT_FAILURE, "is not a mount point", *arguments)
+    for expected_text in ("Formatted node new", "already formatted"):
+        calls = add_disk(0, expected_text, *arguments, "--capacity=1GiB")
+        assert "mkfs" not in calls and calls.endswith("systemctl enable --now dodeca-node@new\n")
+    expected_entry = f"LABEL=new {tmp_path}/srv/dodeca/new ext4 noatime,nofail 0 2"
+    assert (tmp_path / "etc" / "fstab").read_text() == f"# No line end\n{expected_entry}\n"
+    config_flag = f"--config={tmp_path}/etc/dodeca/nodes/new.toml"
+    run_dodeca("node", "run", config_flag, "--name=new", "--check-config")
+
+    device.write_text("")
+    (tmp_path / "key").write_text("key")
+    arguments = ("--luks", f"{tmp_path}/key", str(device), "luks")
+    calls = add_disk(0, "Formatted node luks", *arguments, "--rack=r01", "--capacity=1GiB")
+    assert re.search(r"luksFormat.*cryptsetup open.*mkfs[^\n]*/dev/mapper/luks", calls, re.S)
+    expected_entry = f"luks LABEL=luks {tmp_path}/key luks,nofail\n"
+    assert (tmp_path / "etc" / "crypttab").read_text() == expected_entry
