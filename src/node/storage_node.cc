@@ -26,7 +26,7 @@ class StorageNodeImplementation : public StorageNode {
         map_archive_(connection_, directory, options.credentials, archive_content),
         feature_upgrade_(*server_, connection_, *store_, map_archive_),
         table_(connection_, *store_, map_archive_),
-        recovery_service_(*server_, connection_.get_map_history(), map_archive_, table_,
+        recovery_service_(*server_, runtime, connection_.get_map_history(), map_archive_, table_,
                           options.name, store_->get_identity().disk_id),
         puller_(connection_, *store_, table_),
         repairer_(connection_, *store_, table_),

@@ -9,7 +9,7 @@ namespace dodeca {
 namespace {
 
 // The longest time for which a call is held back.
-constexpr Duration kMaxBatchDelay = 1ms;
+constexpr Duration kMaxBatchDelay = 2ms;
 // A thread that has sent little may exceed its rate for this long, so a light load is not delayed.
 constexpr Duration kBurstDuration = 1ms;
 // Also the shortest silence that is published: each change costs the calling threads a cache miss.

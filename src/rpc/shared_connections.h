@@ -10,7 +10,7 @@ namespace dodeca {
 
 // One connection per peer for the small calls of all threads of a process. A message costs its
 // receiver a wake-up, which is several times the cost of a small request. So the threads' calls
-// share messages, and above kMaxMessageRate they are held back for up to 1 ms to share
+// share messages, and above kMaxMessageRate they are held back for up to 2 ms to share
 // more (journal/message-batching.md).
 class SharedConnections {
  public:

@@ -34,6 +34,11 @@ class WorkScheduler {
     last_client_time_ = runtime_.get_time();
     ++client_request_count_;
   }
+  // Many clients wait for the reply to this request, so no poll is delayed while such ones arrive.
+  void record_shared_request() { last_shared_request_time_ = runtime_.get_time(); }
+  std::optional<TimePoint> get_last_shared_request_time() const {
+    return last_shared_request_time_;
+  }
   std::uint64_t get_client_request_count() const { return client_request_count_; }
   // Returns the present pause after a slice.
   Duration get_pause() const;
@@ -58,6 +63,7 @@ class WorkScheduler {
   std::array<ClassQueue, 3> queues_{{{1}, {4}, {8}}};  // From kRepair on.
   std::uint64_t virtual_time_ = 0;                     // At the start of the last turn.
   std::optional<TimePoint> last_client_time_;
+  std::optional<TimePoint> last_shared_request_time_;
   std::uint64_t client_request_count_ = 0;
   TimePoint next_slice_time_;
   Timer timer_;

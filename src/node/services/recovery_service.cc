@@ -2,12 +2,15 @@
 
 #include "common/log.h"
 #include "rpc/handler_registration.h"
+#include "runtime/work_scheduler.h"
 
 namespace dodeca {
 
-RecoveryService::RecoveryService(RpcServer& server, MapHistory& history, MapArchive& map_archive,
-                                 ShardTable& table, std::string name, DiskId disk_id)
-    : history_(history),
+RecoveryService::RecoveryService(RpcServer& server, Runtime& runtime, MapHistory& history,
+                                 MapArchive& map_archive, ShardTable& table, std::string name,
+                                 DiskId disk_id)
+    : runtime_(runtime),
+      history_(history),
       map_archive_(map_archive),
       table_(table),
       name_(std::move(name)),
@@ -39,6 +42,7 @@ Task<Result<EmptyResponse>> RecoveryService::handle_request(InstallMapRequest re
 }
 
 Task<Result<CheckSealResponse>> RecoveryService::handle_request(CheckSealRequest request) {
+  runtime_.get_scheduler().record_shared_request();
   const Result<ShardState*> shard = co_await table_.admit_request(request.header);
   DODECA_CO_RETURN_IF_ERROR(shard);
   // With the recovered map, the fence rejects the gateways of the old monitors.

@@ -10,7 +10,7 @@ namespace dodeca {
 // Serves the requests of protocol/recovery_protocol.h, and the seal check.
 class RecoveryService {
  public:
-  RecoveryService(RpcServer& server, MapHistory& history, MapArchive& map_archive,
+  RecoveryService(RpcServer& server, Runtime& runtime, MapHistory& history, MapArchive& map_archive,
                   ShardTable& table, std::string name, DiskId disk_id);
 
  private:
@@ -18,6 +18,7 @@ class RecoveryService {
   Task<Result<EmptyResponse>> handle_request(InstallMapRequest request);
   Task<Result<CheckSealResponse>> handle_request(CheckSealRequest request);
 
+  Runtime& runtime_;
   MapHistory& history_;
   MapArchive& map_archive_;
   ShardTable& table_;

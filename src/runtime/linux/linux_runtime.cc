@@ -111,7 +111,9 @@ class EpollRuntime final : public LinuxRuntime {
 
   // Returns the time afterwards.
   TimePoint delay_poll(TimePoint last_poll_time, TimePoint now) {
-    if (!coalesces_polls_) return now;
+    if (!coalesces_polls_ ||
+        get_scheduler().get_last_shared_request_time() > now - PollPacer::kMaxInterval)
+      return now;
     const std::uint64_t request_count = get_scheduler().get_client_request_count();
     poll_pacer_.record_poll(request_count - std::exchange(polled_request_count_, request_count));
     const Duration interval = poll_pacer_.get_interval(get_cpu_delay(), monitor_.get_run_time());
