@@ -23,7 +23,8 @@ groups:
       - alert: DodecaHealthWarning
         expr: >-
           max by (job, code)
-          (dodeca_cluster_health_check{severity="warning", code!~"GROUPS_DEGRADED|MONITOR_DOWN"}) > 0
+          (dodeca_cluster_health_check{severity="warning",
+          code!~"GROUPS_DEGRADED|MONITOR_DOWN|CERTIFICATE_EXPIRING|CLOCK_SKEW|DISK_ERRORS|MONITOR_DISK_LOW|NODE_FLAPPING"}) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -116,3 +117,37 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Node {{ $labels.name }} has repaired corrupt pieces."
+
+      - alert: DodecaCertificateExpiring
+        expr: max by (job) (dodeca_cluster_health_check{code="CERTIFICATE_EXPIRING"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A certificate expires soon; dodeca status names it.
+
+      - alert: DodecaClockSkew
+        expr: max by (job) (dodeca_cluster_clock_skew_seconds) > 2
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The clocks of two processes differ by over 2 s.
+
+      - alert: DodecaMonitorDiskLow
+        expr: min by (job) (dodeca_monitor_free_bytes) < 256 * 2^20
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A monitor has under 256 MiB of free disk space.
+
+      - alert: DodecaDiskErrors
+        expr: sum by (job) (increase(dodeca_node_read_errors_total[1d])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A disk has failed reads; dodeca status names its node.
+
+      - alert: DodecaNodeFlapping
+        expr: max by (job) (dodeca_cluster_flapping_nodes) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A node keeps failing and returning; dodeca status names it.

@@ -150,3 +150,39 @@ tests:
         exp_alerts:
           - exp_labels: {job: dodeca, instance: n1, name: r01n01, cause: scrub, severity: warning}
             exp_annotations: {summary: Node r01n01 has repaired corrupt pieces.}
+
+  - name: early warnings have alerts of their own
+    interval: 1m
+    input_series:
+      - {series: 'dodeca_cluster_health_check{job="dodeca", code="CERTIFICATE_EXPIRING", severity="warning"}', values: 1x20}
+      - {series: 'dodeca_cluster_clock_skew_seconds{job="dodeca"}', values: 600x20}
+      - {series: 'dodeca_monitor_free_bytes{job="dodeca", instance="m1"}', values: 1000000x20}
+      - {series: 'dodeca_node_read_errors_total{job="dodeca", instance="n1"}', values: 0 0 1x18}
+      - {series: 'dodeca_cluster_flapping_nodes{job="dodeca"}', values: 1x20}
+    alert_rule_test:
+      - {alertname: DodecaHealthWarning, eval_time: 15m}
+      - alertname: DodecaCertificateExpiring
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: dodeca, severity: warning}
+            exp_annotations: {summary: A certificate expires soon; dodeca status names it.}
+      - alertname: DodecaClockSkew
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: dodeca, severity: warning}
+            exp_annotations: {summary: The clocks of two processes differ by over 2 s.}
+      - alertname: DodecaMonitorDiskLow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: dodeca, severity: warning}
+            exp_annotations: {summary: A monitor has under 256 MiB of free disk space.}
+      - alertname: DodecaDiskErrors
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: dodeca, severity: warning}
+            exp_annotations: {summary: A disk has failed reads; dodeca status names its node.}
+      - alertname: DodecaNodeFlapping
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: dodeca, severity: warning}
+            exp_annotations: {summary: A node keeps failing and returning; dodeca status names it.}

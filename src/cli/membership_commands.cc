@@ -1,14 +1,54 @@
 #include "cli/rebalance_progress.h"
 #include "command/admin_client.h"
+#include "map/id_ranges.h"
 #include "map/role_index.h"
 #include "report/admin_reports.h"
+#include "report/node_list_report.h"
 
 namespace dodeca {
 namespace {
 
+Failure make_unknown_rack_error(const std::string& rack) {
+  return make_error(ErrorCode::kNotFound, "rack=\"{}\" has no node", rack);
+}
+
+Status check_selection(AdminClient& client, const Arguments& arguments) {
+  if (arguments.is_specified("name") == arguments.is_specified("rack")) {
+    return make_error(ErrorCode::kInvalidArgument, "either NAME or --rack is required");
+  }
+  if (arguments.is_specified("name")) return {};
+  const Result<MapPointer> map = client.fetch_map();
+  DODECA_RETURN_IF_ERROR(map);
+  if ((*map)->header.feature_version < kFeatureVersion2) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "--rack needs feature_version=2; run: dodeca cluster upgrade");
+  }
+  const std::string rack = arguments.get_text("rack");
+  if (std::ranges::count((*map)->nodes, rack, &NodeInfo::rack) > 0) return {};
+  return make_unknown_rack_error(rack);
+}
+
 Result<Report> run_node_action(NodeAction action, AdminClient& client, const Arguments& arguments) {
-  return make_change_report(client.call_leader(
-      ChangeNodeRequest{action, arguments.get_text("name"), arguments.is_specified("share-rack")}));
+  DODECA_RETURN_IF_ERROR(check_selection(client, arguments));
+  return make_change_report(
+      client.call_leader(ChangeNodeRequest{.action = action,
+                                           .name = arguments.get_text("name"),
+                                           .may_share_rack = arguments.is_specified("share-rack"),
+                                           .rack = arguments.get_text("rack")}));
+}
+
+// Returns the names of the selected nodes that hold slots in `map`.
+std::vector<std::string> list_holders(const ClusterMap& map, const Arguments& arguments) {
+  const RoleIndex role_index = build_role_index(map);
+  std::vector<std::string> names;
+  for (const NodeId id : get_node_ids(map)) {
+    const NodeInfo& node = map.get_node(id);
+    if ((node.name == arguments.get_text("name") || node.rack == arguments.get_text("rack")) &&
+        role_index.get_roles(id).holds_slots()) {
+      names.push_back(node.name);
+    }
+  }
+  return names;
 }
 
 Result<Report> run_drain(AdminClient& client, const Arguments& arguments) {
@@ -20,16 +60,55 @@ Result<Report> run_drain(AdminClient& client, const Arguments& arguments) {
   DODECA_RETURN_IF_ERROR(wait_for_rebalance(operation));
   const Result<MapPointer> map = operation.fetch_map();
   DODECA_RETURN_IF_ERROR(map);
-  const std::string name = arguments.get_text("name");
-  const std::optional<NodeId> id = find_node_by_name(**map, name);
-  if (id && build_role_index(**map).get_roles(*id).holds_slots()) {
+  if (const std::vector<std::string> names = list_holders(**map, arguments); !names.empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "the rebalance has ended, and node={} still holds slots", name);
+                      "the rebalance has ended, and node={} still holds slots",
+                      format_names(names));
   }
+  const bool is_rack = arguments.is_specified("rack");
   return make_change_report(ChangeResponse{
       .epoch = (*map)->epoch,
       .message =
-          fmt::format("Node {0} is empty. Stop it, then run: dodeca node remove {0}", name)});
+          fmt::format("{0} {1} is empty. Stop it, then run: dodeca node remove {2}{1}",
+                      is_rack ? "Rack" : "Node", arguments.get_text(is_rack ? "rack" : "name"),
+                      is_rack ? "--rack " : "")});
+}
+
+// A node that holds slots goes first, so that its refusal leaves the whole rack in place.
+Result<Report> run_remove(AdminClient& client, const Arguments& arguments) {
+  if (arguments.is_specified("name"))
+    return run_node_action(NodeAction::kRemove, client, arguments);
+  DODECA_RETURN_IF_ERROR(check_selection(client, arguments));
+  const MapPointer map = client.get_connection().get_map();
+  const std::string rack = arguments.get_text("rack");
+  std::vector<std::string> names = list_holders(*map, arguments);
+  for (const NodeId id : get_node_ids(*map)) {
+    const NodeInfo& node = map->get_node(id);
+    if (contains_node(*map, id) && node.rack == rack) names.push_back(node.name);
+  }
+  Result<ChangeResponse> response = ChangeResponse{map->epoch};
+  for (const std::string& name : names) {
+    response = client.call_leader(ChangeNodeRequest{NodeAction::kRemove, name});
+    if (!response || response->refusal) return make_change_report(response);
+  }
+  response->message = fmt::format("The nodes of rack {} are removed.", rack);
+  return make_change_report(response);
+}
+
+Result<Report> run_list(AdminClient& client, const Arguments& arguments) {
+  Result<ClusterStatus> status = client.call_leader(GetStatusRequest{});
+  DODECA_RETURN_IF_ERROR(status);
+  const std::vector<std::string> racks = arguments.get_list("rack");
+  for (const std::string& rack : racks) {
+    if (std::ranges::count(status->nodes, rack, &NodeStatus::rack) > 0) continue;
+    return make_unknown_rack_error(rack);
+  }
+  return make_node_list_report(std::move(*status), racks, arguments.is_specified("fullest-first"));
+}
+
+Result<Report> run_rename_rack(AdminClient& client, const Arguments& arguments) {
+  return make_change_report(client.call_leader(
+      RenameRackRequest{arguments.get_text("name"), arguments.get_text("new-name")}));
 }
 
 Result<Report> run_add_monitor(AdminClient& client, const Arguments& arguments) {
@@ -46,14 +125,24 @@ Result<Report> run_remove_monitor(AdminClient& client, const Arguments& argument
 
 Commands make_membership_commands() {
   const Parameter node = make_positional_parameter("name", ValueType::kName, "The node");
+  const Parameter optional_node =
+      make_positional_parameter("name", ValueType::kName, "The node", Occurrence::kOptional);
+  const Parameter rack{"rack", ValueType::kName, "All nodes of this rack instead"};
   const Parameter monitor = make_positional_parameter("name", ValueType::kName, "The monitor");
   Commands commands = {
-      make_admin_command("node drain", "Copy a node's pieces to other nodes", "r03n07 --wait",
-                         {node, make_rebalance_wait_parameter()}, run_drain),
-      make_admin_command("node undrain", "Let a draining node keep its remaining pieces", "r03n07",
-                         {node}, std::bind_front(run_node_action, NodeAction::kUndrain)),
-      make_admin_command("node remove", "Remove a node that holds no pieces", "r03n07", {node},
-                         std::bind_front(run_node_action, NodeAction::kRemove)),
+      make_admin_command(
+          "rack rename", "Rename a rack, without moving data", "r03 hall2-r03",
+          {make_positional_parameter("name", ValueType::kName, "The rack"),
+           make_positional_parameter("new-name", ValueType::kName, "An unused name")},
+          run_rename_rack),
+      make_admin_command("node drain", "Copy the pieces of a node or a rack to other nodes",
+                         "r03n07 --wait", {optional_node, rack, make_rebalance_wait_parameter()},
+                         run_drain),
+      make_admin_command("node undrain", "Let draining nodes keep their remaining pieces", "r03n07",
+                         {optional_node, rack},
+                         std::bind_front(run_node_action, NodeAction::kUndrain)),
+      make_admin_command("node remove", "Remove nodes that hold no pieces", "r03n07",
+                         {optional_node, rack}, run_remove),
       make_admin_command(
           "node declare-lost", "Rebuild the pieces of a down node now", "r03n07",
           {node, {"share-rack", ValueType::kFlag, "Rebuild even if a rack gets a further piece"}},
@@ -71,6 +160,13 @@ Commands make_membership_commands() {
                          run_remove_monitor),
   };
   for (Command& command : commands) command.parameters.push_back(make_reason_parameter());
+  commands.insert(
+      commands.begin() + 1,
+      make_admin_command("node list", "List the nodes with their addresses and usage",
+                         "--rack r03 --fullest-first",
+                         {{"rack", ValueType::kName, "Only this rack", Occurrence::kRepeated},
+                          {"fullest-first", ValueType::kFlag, "Sort by usage, not by name"}},
+                         run_list));
   return commands;
 }
 

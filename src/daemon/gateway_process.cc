@@ -151,6 +151,12 @@ class GatewayProcess {
                .check_writes = [this] { return check_writes(); },
                .write_metrics = [this](MetricsWriter& writer) { return write_metrics(writer); }});
     }
+    ClusterConnection connection(runtime_, options_.gateway.connection);
+    TaskScope reports;
+    reports.spawn(send_health_reports(
+        runtime_, "gateway " + options_.monitoring.name,
+        make_certificate_source(runtime_, options_.monitoring, options_.certificate),
+        std::bind_front(send_health_report, std::ref(connection))));
     log_info("gateway listens on {} with {}", format_address(options_.listen_address),
              format_count(cpus.size(), "thread"));
     co_await signal;

@@ -50,6 +50,7 @@ Task<Status> serve_until_signal(LinuxRuntime& runtime, std::filesystem::path dat
   DODECA_CO_RETURN_IF_ERROR(directory);
   auto monitoring = MonitoringServer::start(runtime, monitoring_options);
   DODECA_CO_RETURN_IF_ERROR(monitoring);
+  options.get_certificates = make_certificate_source(runtime, monitoring_options);
   const auto service = co_await Service::start(runtime, **directory, options);
   if (!service) {
     co_return make_error(service.error().code, "cannot start on data_directory={}: {}",

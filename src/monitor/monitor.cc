@@ -83,6 +83,9 @@ class MonitorServer {
     server_.register_handler<ReportTrafficRequest>(scope_, [this](ReportTrafficRequest request) {
       return leader_.handle_traffic_report(request);
     });
+    server_.register_handler<ReportHealthRequest>(scope_, [this](ReportHealthRequest request) {
+      return leader_.handle_health_report(std::move(request));
+    });
     register_leader_handlers<GetEpochRequest, GetStatusRequest, ListEventsRequest>(leader_);
     register_leader_handlers<RegisterNodeRequest>(leader_.get_registration_service());
     register_leader_handlers<CheckMaintenanceRequest, RequestMaintenanceRequest,
@@ -92,6 +95,7 @@ class MonitorServer {
     register_leader_handlers<InitializePlacementRequest, PlanRebalanceRequest,
                              ControlRebalanceRequest, ThrottleRebalanceRequest,
                              GetRebalanceStatusRequest, ChangeNodeRequest>(topology_service_);
+    register_leader_handlers<RenameRackRequest>(topology_service_);
     register_leader_handlers<AddMonitorRequest, RemoveMonitorRequest>(monitor_group_service_);
     register_leader_handlers<CreateBucketRequest, DeleteBucketRequest, CreateKeyRequest,
                              ImportKeyRequest, ListKeysRequest, RevokeKeyRequest,
@@ -127,7 +131,7 @@ class MonitorServer {
 
   Task<Result<ClusterOverview>> serve_overview() {
     DODECA_CO_RETURN_IF_ERROR(co_await leader_.confirm_leadership());
-    co_return co_await make_cluster_overview(context_, leader_, map_history_.get_map());
+    co_return co_await make_cluster_overview(context_, leader_);
   }
 
   Task<Result<ProbeResponse>> serve_probe() {
@@ -182,6 +186,10 @@ class MonitorProcess final : public Monitor {
     server_.emplace(runtime_, state_machine_, *raft_, *rpc_server_, rpc_client_, options_);
     comparison_.emplace(runtime_, *rpc_server_, rpc_client_, *raft_, state_machine_.get_state(),
                         options_.id);
+    scope_.spawn(send_health_reports(runtime_, "", options_.get_certificates,
+                                     [this, &directory](ReportHealthRequest request) {
+                                       return report_health(directory, std::move(request));
+                                     }));
     scope_.spawn(record_failure(raft_->wait_for_failure()));
     scope_.spawn(record_failure(comparison_->wait_for_divergence()));
     co_return Status{};
@@ -209,7 +217,11 @@ class MonitorProcess final : public Monitor {
     return {};
   }
 
-  void write_metrics(MetricsWriter& writer) const override { server_->write_metrics(writer); }
+  void write_metrics(MetricsWriter& writer) const override {
+    writer.add_gauge("dodeca_monitor_free_bytes", "Free bytes of the monitor's file system.",
+                     free_bytes_);
+    server_->write_metrics(writer);
+  }
 
   Task<Result<ClusterOverview>> fetch_overview() override {
     const std::optional<Address> leader = server_->find_leader();
@@ -218,6 +230,20 @@ class MonitorProcess final : public Monitor {
   }
 
  private:
+  Task<Result<ReportHealthRequest::Response>> report_health(Directory& directory,
+                                                            ReportHealthRequest request) {
+    free_bytes_ = (co_await directory.get_free_bytes()).value_or(0);
+    const MapHeader& header = state_machine_.get_state().map.header;
+    const auto self = std::ranges::find(header.monitors, options_.id, &MonitorInfo::id);
+    const std::optional<Address> leader = server_->find_leader();
+    if (!leader || self == header.monitors.end() || header.feature_version < kFeatureVersion2) {
+      co_return make_error(ErrorCode::kUnavailable, "no leader accepts a health report");
+    }
+    request.process = "monitor " + self->name;
+    request.monitor_free_bytes = free_bytes_;
+    co_return co_await rpc_client_.call(*leader, request, kHealthReportInterval);
+  }
+
   Task<> record_failure(Task<Error> failure) {
     failure_ = co_await failure;
     failed_.notify_all();
@@ -232,6 +258,7 @@ class MonitorProcess final : public Monitor {
   std::unique_ptr<RaftNode> raft_;
   std::optional<MonitorServer> server_;
   std::optional<StateComparison> comparison_;
+  std::uint64_t free_bytes_ = 0;
   std::optional<Error> failure_;
   Notifier failed_;
   TaskScope scope_;

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "cluster/health_reporter.h"
 #include "common/metrics_writer.h"
 #include "monitor/status/cluster_overview.h"
 #include "raft/raft_node.h"
@@ -24,6 +25,7 @@ struct MonitorOptions {
   std::size_t announcement_capacity = 1 << 16;
   // For tests: the version at which a new cluster starts.
   FeatureVersion initial_feature_version = kLatestFeatureVersion;
+  CertificateSource get_certificates;  // May be empty.
 };
 
 // The monitor process. It serves protocol/monitor_protocol.h and protocol/admin_protocol.h.

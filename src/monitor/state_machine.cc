@@ -24,6 +24,10 @@ void MonitorStateMachine::apply_membership(const std::vector<RaftMember>& member
   std::vector<MonitorInfo> monitors;
   for (const RaftMember& member : members) {
     monitors.push_back({member.id, member.name, member.rack, member.address, member.is_voter});
+    if (const auto entry = state_.renamed_monitor_racks.find(member.id);
+        entry != state_.renamed_monitor_racks.end()) {
+      monitors.back().rack = entry->second;
+    }
     // The addition of a member that has never voted can be repeated.
     if (member.is_voter) state_.used_monitor_ids.insert(member.id);
   }

@@ -46,6 +46,9 @@ class StorageNodeImplementation : public StorageNode {
       return connection_.get_map_history().serve_request(request);
     });
     tasks_.spawn(watch_store());
+    tasks_.spawn(send_health_reports(
+        runtime, "node " + options.name, options.get_certificates,
+        [this](ReportHealthRequest request) { return report_health(std::move(request)); }));
   }
 
   // The tasks of the shards hold permits of members that are declared after the table.
@@ -76,6 +79,16 @@ class StorageNodeImplementation : public StorageNode {
  private:
   Task<> watch_store() { report_failure(co_await store_->wait_for_failure()); }
 
+  Task<Result<ReportHealthRequest::Response>> report_health(ReportHealthRequest request) {
+    const TimePoint now = connection_.get_runtime().get_time();
+    request.read_error_count = store_->get_read_error_count();
+    if (std::exchange(read_error_count_, request.read_error_count) != request.read_error_count) {
+      read_error_time_ = now;
+    }
+    request.read_error_age = now - read_error_time_;
+    return send_health_report(connection_, std::move(request));
+  }
+
   void apply_settings(const Settings& settings) {
     scrubber_.set_settings(settings);
     piece_source_.set_rebuild_rate(settings.rebuild_bytes_per_second);
@@ -86,6 +99,8 @@ class StorageNodeImplementation : public StorageNode {
     failed_.notify_all();
   }
 
+  std::uint64_t read_error_count_ = 0;  // At the last health report.
+  TimePoint read_error_time_;
   std::optional<Error> failure_;
   Notifier failed_;
   std::unique_ptr<Store> store_;

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "cluster/cluster_connection.h"
+#include "cluster/health_reporter.h"
 #include "common/metrics_writer.h"
 #include "runtime/disk.h"
 
@@ -19,6 +20,7 @@ struct NodeOptions {
   std::vector<Address> monitor_addresses;
   std::uint64_t reserve_file_bytes = 0;  // See StoreOptions.
   std::size_t index_cache_bytes = 0;     // Likewise.
+  CertificateSource get_certificates;    // May be empty.
 };
 
 // The storage node process. Destroying it without stop is a crash.

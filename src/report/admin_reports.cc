@@ -20,16 +20,6 @@ Json convert_blocker(const Blocker& blocker) {
           {"transition", blocker.transition ? convert_to_json(*blocker.transition) : Json()}};
 }
 
-std::string format_action(const Blocker& blocker) {
-  std::vector<std::string> notes;
-  if (!blocker.lease_reason.empty()) notes.push_back("reason: " + blocker.lease_reason);
-  if (blocker.transition) {
-    notes.push_back(format_transition(*blocker.transition, std::chrono::system_clock::now()));
-  }
-  if (notes.empty()) return blocker.action;
-  return fmt::format("{} ({})", blocker.action, fmt::join(notes, "; "));
-}
-
 }  // namespace
 
 Json convert_to_json(const Transition& transition) {
@@ -95,6 +85,16 @@ std::string format_rebalance(const RebalanceStatus& rebalance) {
     text += fmt::format(", about {} remaining", format_duration(seconds));
   }
   return text;
+}
+
+std::string format_action(const Blocker& blocker) {
+  std::vector<std::string> notes;
+  if (!blocker.lease_reason.empty()) notes.push_back("reason: " + blocker.lease_reason);
+  if (blocker.transition) {
+    notes.push_back(format_transition(*blocker.transition, std::chrono::system_clock::now()));
+  }
+  if (notes.empty()) return blocker.action;
+  return fmt::format("{} ({})", blocker.action, fmt::join(notes, "; "));
 }
 
 std::string format_blockers(const Refusal& refusal) {

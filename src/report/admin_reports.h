@@ -25,6 +25,8 @@ std::string format_rebalance(const RebalanceStatus& rebalance);
 
 // Returns one line, such as "r07n12 is down (marked out and rebuilt at 14:26:00)".
 std::string format_blockers(const Refusal& refusal);
+// Returns what the operator can do about `blocker`, and what happens without that.
+std::string format_action(const Blocker& blocker);
 // Adds the cause and the blocking nodes, and sets the exit status.
 void add_refusal(Report& report, const Refusal& refusal, Epoch epoch);
 Result<Report> make_change_report(const Result<ChangeResponse>& response);

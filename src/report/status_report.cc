@@ -89,6 +89,12 @@ std::string format_capacity(const ClusterStatus& status) {
                      format_size(status.raw_used_bytes), format_size(status.raw_capacity_bytes));
 }
 
+std::string format_empty_nodes(const ClusterStatus& status) {
+  const std::vector<std::string> names = list_nodes_awaiting_rebalance(status);
+  if (names.empty()) return "";
+  return format_names(names, 3) + "; to assign slots, run: dodeca rebalance start --wait";
+}
+
 std::string format_node_state(const NodeStatus& node) {
   std::string state(get_node_state_name(node.state));
   if (node.state == NodeState::kMaintenance && !node.is_up) state += ", down";
@@ -141,9 +147,8 @@ Report make_status_report(const ClusterStatus& status) {
   report.add_line("Capacity   {}", format_capacity(status));
   report.add_line("Groups     {}", format_groups(status));
   report.add_line("Rebalance  {}", format_rebalance(status.rebalance));
-  if (const auto names = list_nodes_awaiting_rebalance(status); !names.empty()) {
-    report.add_line("Empty      {}; to assign slots, run: dodeca rebalance start --wait",
-                    format_names(names, 3));
+  if (const std::string text = format_empty_nodes(status); !text.empty()) {
+    report.add_line("Empty      {}", text);
   }
   report.add_line(
       "Traffic    in total {} rebuilt, {} caught up, {} moved, {} repaired",

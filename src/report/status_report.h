@@ -10,6 +10,8 @@ Report make_status_report(const ClusterStatus& status);
 // The parts that the dashboard shares with the CLI.
 
 std::string format_capacity(const ClusterStatus& status);
+// Names the nodes that wait for a rebalance, or returns the empty string.
+std::string format_empty_nodes(const ClusterStatus& status);
 // Returns the state, and for a leased node also whether it is down or catching up.
 std::string format_node_state(const NodeStatus& node);
 std::string format_next_action(const HealthCheck& check, WallTime now);

@@ -24,6 +24,9 @@ class SegmentStore final : public Store, private LogListener {
   Task<Status> raise_format_version(FeatureVersion version) override;
   StoreUsage get_usage() const override;
   const LatencyHistogram& get_commit_latency() const override { return log_->get_commit_latency(); }
+  std::uint64_t get_read_error_count() const override {
+    return context_.files.get_read_error_count();
+  }
   Status check_disk() override;
 
   const ShardStatus* find_shard(GroupId group) const override { return tables_.find_shard(group); }

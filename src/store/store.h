@@ -196,6 +196,8 @@ class Store {
   virtual StoreUsage get_usage() const = 0;
   // The durations of the log's durable writes, one per batch.
   virtual const LatencyHistogram& get_commit_latency() const = 0;
+  // The reads of blocks that the disk has failed since the start.
+  virtual std::uint64_t get_read_error_count() const = 0;
   // Call periodically. Stops the store if its directory was emptied, replaced or unmounted, and
   // starts a measurement of the free space. Returns the error that has stopped the store, if any.
   virtual Status check_disk() = 0;

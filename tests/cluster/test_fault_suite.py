@@ -19,6 +19,7 @@ from support.observed_cluster import (
     ClusterFactory,
     ObservedCluster,
     get_min_available_pieces,
+    list_health_codes,
 )
 from support.recorded_load import record_load
 from support.s3_client import create_boto_client
@@ -47,7 +48,10 @@ def finish_without_rebuild(cluster: ObservedCluster) -> None:
     cluster.run_command("rebalance", "throttle", "unlimited")
     cluster.wait_until_rebalanced()
     cluster.verify_full_redundancy()
-    status = cluster.wait_until_healthy()
+    # A node that the faults have hit three times stays reported for down_out_timeout.
+    status = cluster.wait_for_status(
+        lambda status: set(list_health_codes(status)) <= {"NODE_FLAPPING"}, "the faults have ended"
+    )
     assert status["traffic"]["rebuilt_bytes"] == 0
 
 

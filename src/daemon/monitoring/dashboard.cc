@@ -3,15 +3,16 @@
 #include <ranges>
 
 #include "common/units.h"
+#include "daemon/monitoring/dashboard_script.h"
 #include "daemon/monitoring/dashboard_style.h"
 #include "daemon/monitoring/html_writer.h"
 #include "report/admin_reports.h"
+#include "report/node_list_report.h"
 #include "report/status_report.h"
 
 namespace dodeca {
 namespace {
 
-constexpr Duration kRefreshInterval = 5s;
 constexpr std::size_t kMaxRowCount = 10;
 // By NodeState. The letters keep the states distinct without color.
 constexpr std::array<std::string_view, kNodeStateCount> kStateLetters = {"M", "O", "D",
@@ -20,6 +21,11 @@ constexpr std::array<std::string_view, kNodeStateCount> kStateLetters = {"M", "O
 std::string format_countdown(WallTime time, WallTime now) {
   const auto seconds = std::chrono::round<std::chrono::seconds>(time - now);
   return seconds < 0s ? format_duration(-seconds) + " ago" : "in " + format_duration(seconds);
+}
+
+bool is_abnormal(const NodeStatus& node) {
+  if (node.state == NodeState::kMaintenance) return !node.is_up || node.is_catching_up;
+  return node.state != NodeState::kUp;
 }
 
 class DashboardWriter {
@@ -54,14 +60,33 @@ class DashboardWriter {
     for (const std::string_view heading : headings) html_.add_markup("<th>{}", heading);
   }
 
-  // Ends a section with a table of up to kMaxRowCount of `row_count` rows.
+  // A table that shows each row as a block on a narrow screen. Fill it with add_cell.
+  void begin_records(std::initializer_list<std::string_view> headings) {
+    headings_ = headings;
+    cell_index_ = 0;
+    html_.add_markup("<table class=records><tr>");
+    for (const std::string_view heading : headings) html_.add_markup("<th>{}", heading);
+  }
+
+  // Begins the next cell, and a row if the last one is complete.
+  void add_cell(std::string_view css_class, std::string_view text = "") {
+    const std::size_t column = cell_index_++ % headings_.size();
+    if (column == 0) html_.add_markup("<tr>");
+    html_.add_markup("<td class='{}' data-label='{}'>{}", css_class, headings_[column], text);
+  }
+
+  void add_colored_cell(std::string_view color_class, std::string_view text) {
+    add_cell(color_class);
+    html_.add_markup("<b>{}</b>", text);
+  }
+
+  // Ends a table of up to kMaxRowCount of `row_count` rows.
   void end_limited_table(std::size_t row_count, std::string_view command) {
     html_.add_markup("</table>");
     if (row_count == 0) html_.add_markup("<p>None.</p>");
     if (row_count > kMaxRowCount) {
       html_.add_markup("<p>{} more: <code>{}</code></p>", row_count - kMaxRowCount, command);
     }
-    html_.add_markup("</section>");
   }
 
   // A value above zero is always visible.
@@ -83,14 +108,15 @@ class DashboardWriter {
                      format_time_of_day(status_.time, status_.time));
   }
 
+  // The section always exists, so that an update moves no other one.
   void write_health_checks() {
-    if (status_.health_checks.empty()) return;
-    html_.add_markup("<section id=checks>");
-    begin_table({"Code", "Cause", "Remedy", "Next automatic action"});
+    html_.add_markup("<section id=checks{}>", status_.health_checks.empty() ? " hidden" : "");
+    begin_records({"Code", "Cause", "Remedy", "Next automatic action"});
     for (const HealthCheck& check : status_.health_checks) {
-      html_.add_markup("<tr><td class={}><b>{}</b><td class=text>{}<td>{}<td class=text>{}",
-                       get_health_name(check.severity), check.code, check.message, check.remedy,
-                       format_next_action(check, status_.time));
+      add_colored_cell(get_health_name(check.severity), check.code);
+      add_cell("text", check.message);
+      add_cell("", check.remedy);
+      add_cell("text", format_next_action(check, status_.time));
     }
     html_.add_markup("</table></section>");
   }
@@ -171,18 +197,26 @@ class DashboardWriter {
     html_.add_markup("<p>{}</p><p class=warning><b>{}</b></p><h2>Capacity</h2>",
                      format_rebalance(rebalance), format_slowdown(status_));
     write_bar("idle", status_.raw_used_bytes, status_.raw_capacity_bytes);
-    html_.add_markup("<p>{}</p></section>", format_capacity(status_));
+    html_.add_markup("<p>{}</p>", format_capacity(status_));
+    if (const std::string text = format_empty_nodes(status_); !text.empty()) {
+      html_.add_markup("<p class=warning><b>Empty: {}</b></p>", text);
+    }
+    html_.add_markup("</section>");
   }
 
   void write_racks() {
     begin_section("racks", "Racks",
-                  fmt::format("{} with {}", overview_.racks.size(),
+                  fmt::format("{} with {}; open one for its nodes", overview_.racks.size(),
                               format_count(status_.nodes.size(), "node")));
     for (std::uint8_t index = kNodeStateCount; index-- > 0;) {
       const NodeState state{index};
+      // As in the CLI, a leased node also counts as down or as catching up.
+      const auto count = std::ranges::count_if(status_.nodes, [&](const NodeStatus& node) {
+        if (state == NodeState::kDown) return !node.is_up && node.state != NodeState::kOut;
+        return state == NodeState::kCatchingUp ? node.is_catching_up : node.state == state;
+      });
       html_.add_markup("<span class=legend><i class={0}>{1}</i>{2} {0}</span>",
-                       get_node_state_name(state), kStateLetters[index],
-                       std::ranges::count(status_.nodes, state, &NodeStatus::state));
+                       get_node_state_name(state), kStateLetters[index], count);
     }
     html_.add_markup(
         "<span class=legend><i class='up needed'></i>up, but not safe to take down now</span><div "
@@ -194,24 +228,40 @@ class DashboardWriter {
   }
 
   void write_rack(const RackSafety& rack, const std::vector<const NodeStatus*>& nodes) {
-    double used_bytes = 0;
+    double live_bytes = 0;
     double capacity_bytes = 0;
     for (const NodeStatus* node : nodes) {
-      used_bytes += node->used_bytes;
+      live_bytes += node->used_bytes;
       capacity_bytes += node->capacity_bytes;
     }
-    html_.add_markup("<div class=rack><strong>{}</strong> <small>{:.0f}% full</small><div>",
-                     rack.rack, 100 * used_bytes / std::max(capacity_bytes, 1.0));
+    const bool is_empty =
+        std::ranges::all_of(nodes, [](const auto* node) { return node->slot_count == 0; });
+    html_.add_markup(
+        "<details class=rack id='rack-{0}'><summary><strong>{0}</strong> <small>{1}</small>"
+        "<span class=cells aria-hidden=true>",
+        rack.rack,
+        is_empty ? "no slots"
+                 : fmt::format("{:.0f}% full", 100 * live_bytes / std::max(capacity_bytes, 1.0)));
     for (const NodeStatus* node : nodes) {
-      const bool is_needed =
-          node->state == NodeState::kUp && !std::ranges::binary_search(rack.safe_nodes, node->name);
-      html_.add_markup("<i class='{}{}' title='{}: {}, {} of {}'>{}</i>",
-                       get_node_state_name(node->state), is_needed ? " needed" : "", node->name,
-                       format_node_state(*node), format_size(node->used_bytes),
-                       format_size(node->capacity_bytes),
+      std::string_view variant;
+      if (node->state == NodeState::kMaintenance && is_abnormal(*node)) {
+        variant = node->is_up ? "behind" : "absent";
+      } else if (node->state == NodeState::kUp &&
+                 !std::ranges::binary_search(rack.safe_nodes, node->name)) {
+        variant = "needed";
+      }
+      html_.add_markup("<i class='{} {}' title='{}'>{}</i>", get_node_state_name(node->state),
+                       variant, node->name,
                        kStateLetters.at(to_integer(node->state) % kNodeStateCount));
     }
-    html_.add_markup("</div></div>");
+    html_.add_markup("</span></summary>");
+    begin_table({"Node", "State", "Live bytes"});
+    for (const NodeStatus* node : nodes) {
+      html_.add_markup("<tr><td>{}<td class={}><b>{}</b><td>{}", node->name,
+                       get_node_state_name(node->state), format_node_state(*node),
+                       format_node_usage(*node));
+    }
+    html_.add_markup("</table></details>");
   }
 
   template <class Predicate>
@@ -219,57 +269,102 @@ class DashboardWriter {
     if (std::ranges::none_of(overview_.racks, predicate)) return;
     html_.add_markup("<p><small>{}</small><br>", title);
     for (const RackSafety& rack : overview_.racks | std::views::filter(predicate)) {
-      html_.add_markup("<span class='chip {}' title='{}'>{}{}</span>", color_class,
-                       format_names(rack.safe_nodes, 40), rack.rack,
-                       rack.is_safe() ? "" : fmt::format(": {}", rack.safe_nodes.size()));
+      html_.add_markup("<span class='chip {}'>{}</span> ", color_class, rack.rack);
     }
     html_.add_markup("</p>");
   }
 
+  // The answer of `maintenance check`. A leader of release 0.1 sends none.
+  void write_refusal(const RackSafety& rack) {
+    html_.add_markup("<details id='refusal-{0}'><summary>{0}</summary>", rack.rack);
+    const Refusal refusal = rack.refusal.value_or(Refusal{});
+    html_.add_markup("<p>{}</p>", refusal.message);
+    begin_records({"Blocker", "State", "Action"});
+    for (const Blocker& blocker : refusal.blockers | std::views::take(kMaxRowCount)) {
+      add_cell("", blocker.name);
+      add_cell("", blocker.state);
+      add_cell("text", format_action(blocker));
+    }
+    end_limited_table(refusal.blockers.size(), "dodeca maintenance check --rack " + rack.rack);
+    if (!rack.safe_nodes.empty()) {
+      html_.add_markup("<p>Safe by name: {}</p>",
+                       format_names(rack.safe_nodes, rack.safe_nodes.size()));
+    }
+    html_.add_markup("</details>");
+  }
+
   void write_safety() {
     begin_section("safety", "Safe to take down now", "one rack at a time");
-    write_rack_list("The whole rack, with a spare piece", "ok", [](const RackSafety& rack) {
+    html_.add_markup("<div>");
+    write_rack_list("Safe, with a spare piece", "ok", [](const RackSafety& rack) {
       return rack.is_safe() && rack.leaves_spare_piece;
     });
-    write_rack_list(
-        "The whole rack, leaving no write slack", "warning",
-        [](const RackSafety& rack) { return rack.is_safe() && !rack.leaves_spare_piece; });
-    write_rack_list("This many nodes, but not the rack's monitor", "warning",
-                    [](const RackSafety& rack) {
-                      return !rack.is_leased && rack.has_enough_pieces && !rack.is_safe();
-                    });
-    write_rack_list(
-        "Only this many nodes: the filled ones above", "idle",
-        [](const RackSafety& rack) { return !rack.has_enough_pieces && !rack.safe_nodes.empty(); });
-    std::vector<std::string> blocked_racks;
-    for (const RackSafety& rack : overview_.racks) {
-      if (!rack.is_leased && rack.safe_nodes.empty()) blocked_racks.push_back(rack.rack);
+    write_rack_list("Safe, leaving no write slack", "warning", [](const RackSafety& rack) {
+      return rack.is_safe() && !rack.leaves_spare_piece;
+    });
+    write_rack_list("Leased", "maintenance", [](const RackSafety& rack) { return rack.is_leased; });
+    if (std::ranges::none_of(overview_.racks, &RackSafety::is_safe)) {
+      html_.add_markup("<p class=critical><b>No further rack is safe.</b></p>");
     }
-    if (!blocked_racks.empty())
-      html_.add_markup("<p><small>No node of</small><br>{}</p>", format_names(blocked_racks));
+    html_.add_markup("</div>");
+    std::map<std::string, std::vector<const RackSafety*>> racks_by_code;
+    for (const RackSafety& rack : overview_.racks) {
+      if (!rack.is_leased && !rack.is_safe()) {
+        racks_by_code[rack.refusal ? rack.refusal->code : "unknown"].push_back(&rack);
+      }
+    }
+    for (const auto& [code, racks] : racks_by_code) {
+      const Refusal example = racks.front()->refusal.value_or(Refusal{});
+      html_.add_markup(
+          "<div id='unsafe-{0}'><p class=critical><b>Not safe ({0})</b><br>For {1}: {2} {3}</p>"
+          "<div class=refusals>",
+          code, racks.front()->rack, example.message,
+          example.blockers.empty() ? "" : format_blockers(example));
+      for (const RackSafety* rack : racks) write_refusal(*rack);
+      html_.add_markup("</div></div>");
+    }
     html_.add_markup(
         "<p>Only a lease guarantees it: <code>dodeca maintenance request</code></p></section>");
   }
 
-  // The leases of one request share a row.
+  // The leases of one request in one rack share a row.
   void write_leases() {
-    using LeaseKey = std::tuple<WallTime, std::string_view, std::string_view, LeaseState>;
+    using LeaseKey = std::tuple<WallTime, std::string_view, std::string_view, std::string_view,
+                                LeaseState, bool>;
     std::map<LeaseKey, std::vector<const LeaseStatus*>> rows;
     for (const LeaseStatus& lease : overview_.leases) {
-      rows[{lease.expiry_time, lease.rack, lease.reason, lease.state}].push_back(&lease);
+      rows[{lease.expiry_time, lease.rack, lease.holder, lease.reason, lease.state,
+            lease.covers_rack}]
+          .push_back(&lease);
     }
     begin_section("leases", "Leases");
-    begin_table({"Nodes", "Reason", "Expires"});
+    begin_records({"Lease", "Holder", "Reason", "Expires"});
     for (const auto& [key, leases] : rows | std::views::take(kMaxRowCount)) {
       const LeaseStatus& lease = *leases.front();
-      html_.add_markup(
-          "<tr><td class=text>{}<br><small>{} down</small><td class=text>{}<td class=nowrap>",
-          leases.size() == 1 ? lease.node
-                             : fmt::format("{} nodes of {}", leases.size(), lease.rack),
-          std::ranges::count(leases, false, &LeaseStatus::is_up), lease.reason);
+      std::vector<std::string> names(leases.size());
+      std::ranges::transform(leases, names.begin(), &LeaseStatus::node);
+      add_cell("", lease.covers_rack ? "rack " + lease.rack : format_names(names, 4));
+      html_.add_markup("<br><small>{} of {} down</small>",
+                       std::ranges::count(leases, false, &LeaseStatus::is_up), leases.size());
+      add_cell("short", lease.holder);
+      add_cell("short", lease.reason);
+      add_cell("");
       write_lease_countdown(lease);
     }
     end_limited_table(rows.size(), "dodeca maintenance list");
+    if (!overview_.queue.empty()) write_queue();
+    html_.add_markup("</section>");
+  }
+
+  void write_queue() {
+    begin_records({"Queued request", "Holder", "Reason", "Since (UTC)"});
+    for (const QueuedRequestStatus& request : overview_.queue | std::views::take(kMaxRowCount)) {
+      add_cell("", format_names(request.nodes, 3));
+      add_cell("short", request.holder);
+      add_cell("short", request.reason);
+      add_cell("nowrap", format_time_of_day(request.arrival_time, status_.time));
+    }
+    end_limited_table(overview_.queue.size(), "dodeca maintenance list");
   }
 
   void write_lease_countdown(const LeaseStatus& lease) {
@@ -284,38 +379,45 @@ class DashboardWriter {
 
   void write_abnormal_nodes() {
     std::vector<NodeStatus> nodes;
-    std::ranges::copy_if(status_.nodes, std::back_inserter(nodes), [](const NodeStatus& node) {
-      return node.state != NodeState::kUp && node.state != NodeState::kMaintenance;
+    std::ranges::copy_if(status_.nodes, std::back_inserter(nodes), is_abnormal);
+    // Failures precede planned work.
+    std::ranges::sort(nodes, {}, [](const NodeStatus& node) {
+      return std::tuple(node.state == NodeState::kMaintenance, node.state,
+                        std::string_view(node.name));
     });
-    std::ranges::sort(nodes, {},
-                      [](const NodeStatus& node) { return std::tie(node.state, node.name); });
     begin_section("nodes", "Out, down, catching up or draining");
-    begin_table({"Node", "State", "Next automatic action"});
+    begin_records({"Node", "State", "Next automatic action"});
     for (const NodeStatus& node : nodes | std::views::take(kMaxRowCount)) {
-      html_.add_markup("<tr><td>{0}<td class='nowrap {1}'><b>{1}</b><td>", node.name,
-                       get_node_state_name(node.state));
+      add_cell("", node.name);
+      add_colored_cell(get_node_state_name(node.state), format_node_state(node));
+      add_cell("");
       if (node.transitions.empty()) continue;
       html_.add_markup("{} {}", node.transitions.front().description,
                        format_countdown(node.transitions.front().time, status_.time));
     }
     end_limited_table(nodes.size(), "dodeca status");
+    html_.add_markup("</section>");
   }
 
   void write_events() {
     begin_section("events", "Latest events");
-    begin_table({"UTC", "Event", "Who", "What", "Why"});
+    begin_records({"UTC", "Event", "Who", "What", "Why"});
     for (const ClusterEvent& event : std::views::reverse(overview_.events)) {
-      html_.add_markup(
-          "<tr><td class=nowrap>{}<td>{}<td class=text>{}<td class=text>{}<td class=text>{}",
-          format_time_of_day(event.time, status_.time), event.code, get_actor_name(event),
-          format_event_subjects(event), event.origin.reason);
+      add_cell("nowrap", format_time_of_day(event.time, status_.time));
+      add_cell("", event.code);
+      add_cell("text", get_actor_name(event));
+      add_cell("text", format_event_subjects(event));
+      add_cell("text", event.origin.reason);
     }
     end_limited_table(overview_.events.size(), "dodeca events");
+    html_.add_markup("</section>");
   }
 
   const ClusterOverview& overview_;
   const ClusterStatus& status_;
   HtmlWriter& html_;
+  std::vector<std::string_view> headings_;  // Of the last begin_records.
+  std::size_t cell_index_ = 0;
 };
 
 }  // namespace
@@ -334,10 +436,14 @@ std::string render_dashboard(const Result<ClusterOverview>& overview,
   }
   return fmt::format(
       "<!doctype html><html lang=en><meta charset=utf-8>"
-      "<meta name=viewport content='width=device-width'><meta http-equiv=refresh content={}>"
-      "<link rel=icon href='data:,'><title>Dodeca: {}</title><style>{}</style>{}</html>\n",
-      kRefreshInterval / 1s, overview ? get_health_name(overview->status.health) : "no leader",
-      kDashboardStyle, body.take_text());
+      "<meta name=viewport content='width=device-width'>"
+      "<noscript><meta http-equiv=refresh content=5></noscript>"
+      "<link rel=icon href='data:,'><title>Dodeca: {}</title><style>{}</style>"
+      "<p id=stale role=alert hidden>This page is stale: monitor {} has sent no update for "
+      "<span id=age aria-live=off></span> s. Try another monitor.</p>"
+      "<main>{}</main><script>{}</script></html>\n",
+      overview ? get_health_name(overview->status.health) : "no leader", kDashboardStyle,
+      escape_html(monitor_name), body.take_text(), kDashboardScript);
 }
 
 }  // namespace dodeca

@@ -43,6 +43,10 @@ th { color: var(--muted); font-size: 12px; font-weight: 400; text-align: left; }
 th, td { padding: 3px 12px 3px 0; vertical-align: top; }
 td { border-top: 1px solid var(--line); }
 td.text { min-width: 110px; overflow-wrap: anywhere; }
+td.short { min-width: 70px; overflow-wrap: anywhere; }
+.refusals { display: flex; flex-wrap: wrap; gap: 0 12px; }
+.refusals summary { color: var(--red); }
+.refusals [open] { width: 100%; }
 td.wide { width: 45%; }
 #checks td:nth-child(3) { width: 36%; }
 .nowrap { white-space: nowrap; }
@@ -54,13 +58,34 @@ polyline { fill: none; stroke: var(--color); stroke-width: 1.5; vector-effect: n
 
 .racks { display: grid; gap: 10px 16px; margin-top: 10px;
   grid-template-columns: repeat(auto-fill, minmax(170px, 1fr)); }
-.rack div { display: flex; flex-wrap: wrap; gap: 2px; max-width: 170px; }
+.rack[open] { grid-column: 1 / -1; }
+.cells { display: flex; flex-wrap: wrap; gap: 2px; max-width: 170px; }
 .legend { display: inline-flex; gap: 5px; align-items: center; margin-right: 14px; vertical-align: top; }
 i { display: inline-block; flex: none; width: 15px; height: 15px; border-radius: 3px;
   background: var(--color); color: var(--card); font: 700 10px/15px system-ui, sans-serif;
   text-align: center; }
 i.up { opacity: .6; }
+i.absent { box-shadow: inset 0 -4px var(--red); }
+i.behind { box-shadow: inset 0 -4px var(--amber); }
 i.needed { background: none; border: 2px solid var(--color); }
+
+summary { padding: 3px 0; cursor: pointer; }
+:focus-visible { outline: 2px solid var(--blue); outline-offset: 2px; }
+#stale { position: sticky; top: 0; z-index: 1; margin: 0 0 12px; padding: 10px 14px; border-radius: 8px;
+  background: var(--red); color: var(--card); font-weight: 700; }
+.stale main { filter: grayscale(1); opacity: .6; }
+@media (max-width: 640px) {
+  body { padding: 8px; }
+  header small { margin-left: 0; }
+  summary { padding: 8px 0; }
+  th, td { padding-right: 6px; }
+  .racks { grid-template-columns: 1fr 1fr; gap: 0 12px; }
+  .records tr { display: block; padding: 5px 0; border-top: 1px solid var(--line); }
+  .records tr:first-child, .records td:empty { display: none; }
+  .records td, #checks td:nth-child(3) { display: block; width: auto; padding: 0; border: 0;
+    white-space: normal; overflow-wrap: anywhere; }
+  .records td + td::before { content: attr(data-label) ": "; color: var(--muted); }
+}
 )css";
 
 }  // namespace dodeca

@@ -1,5 +1,6 @@
 #include "daemon/monitoring/monitoring_server.h"
 
+#include <openssl/sha.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -7,6 +8,7 @@
 
 #include "common/log.h"
 #include "common/version.h"
+#include "daemon/monitoring/dashboard_script.h"
 #include "http/text.h"
 #include "runtime/linux/loop_monitor.h"
 #include "runtime/linux/tls_stream.h"
@@ -17,15 +19,24 @@ namespace {
 
 constexpr std::size_t kMaxConnectionCount = 64;
 
+std::string make_content_security_policy() {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  SHA256(reinterpret_cast<const unsigned char*>(kDashboardScript.data()), kDashboardScript.size(),
+         reinterpret_cast<unsigned char*>(digest.data()));
+  return fmt::format(
+      "default-src 'none'; style-src 'unsafe-inline'; img-src data:; script-src 'sha256-{}'; "
+      "connect-src 'self'; frame-ancestors 'none'",
+      encode_base64(digest));
+}
+
 HttpResponse make_response(int status, std::string body,
                            std::string_view content_type = "text/plain; charset=utf-8") {
   HttpResponse response(status);
   response.add_header("Content-Type", content_type);
   response.add_header("Cache-Control", "no-store");
   response.add_header("X-Content-Type-Options", "nosniff");
-  response.add_header("Content-Security-Policy",
-                      "default-src 'none'; style-src 'unsafe-inline'; img-src data:; "
-                      "frame-ancestors 'none'");
+  static const std::string kPolicy = make_content_security_policy();
+  response.add_header("Content-Security-Policy", kPolicy);
   response.content_length = body.size();
   response.body = {Buffer(std::move(body))};
   return response;
@@ -96,6 +107,20 @@ Result<MonitoringOptions> parse_monitoring_options(const Arguments& arguments) {
   DODECA_RETURN_IF_ERROR(certificate);
   options.certificate = *certificate;
   return options;
+}
+
+CertificateSource make_certificate_source(Runtime& runtime, const MonitoringOptions& options,
+                                          std::shared_ptr<ServerCertificate> client_certificate) {
+  return [&runtime, monitoring = options.certificate, client = std::move(client_certificate)] {
+    std::vector<CertificateValidity> validities;
+    for (const auto& [certificate, serves_clients] :
+         {std::pair(monitoring, false), {client, true}}) {
+      if (!certificate) continue;
+      const auto [start_time, expiry_time] = certificate->get_validity(runtime.get_time());
+      validities.push_back({start_time, expiry_time, serves_clients});
+    }
+    return validities;
+  };
 }
 
 Result<std::unique_ptr<MonitoringServer>> MonitoringServer::start(Runtime& runtime,

@@ -3,6 +3,7 @@
 // The HTTP endpoint of a daemon for load balancers, Prometheus and the dashboard. See
 // docs/monitoring.md.
 
+#include "cluster/health_reporter.h"
 #include "common/metrics_writer.h"
 #include "config/parameters.h"
 #include "http/http_server.h"
@@ -23,6 +24,10 @@ struct MonitoringOptions {
 std::vector<Parameter> make_monitoring_parameters();
 // Sets the address and the certificate.
 Result<MonitoringOptions> parse_monitoring_options(const Arguments& arguments);
+// Covers the certificate of `options` and `client_certificate`, either of which may be null.
+CertificateSource make_certificate_source(
+    Runtime& runtime, const MonitoringOptions& options,
+    std::shared_ptr<ServerCertificate> client_certificate = {});
 
 // The error of a check is public. An empty function is a path that does not exist.
 struct MonitoringSources {

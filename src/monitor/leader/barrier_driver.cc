@@ -44,6 +44,7 @@ std::optional<BarrierOutcome> decide_outcome(const LeaderContext& context,
                                              const GrantConditions& conditions) {
   const ClusterMap& map = context.map;
   const NodeSet pending_nodes = get_pending_nodes(map);
+  DODECA_CHECK(!pending_nodes.empty());
   const NodeSet failed_owners = find_failed_barrier_owners(map);
   if (failed_owners.empty() && find_incomplete_barrier_owners(map, detector).empty() &&
       keeps_monitor_majority(map, context.get_down_monitors(conditions.min_reply_round),

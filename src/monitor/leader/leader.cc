@@ -26,6 +26,7 @@ bool Leader::update_leadership() {
       previous.term != last_status_.term || previous.is_leader != last_status_.is_leader;
   if (has_changed) {
     detector_.clear_heartbeats();
+    context_.processes = {};
     client_load_ = ClientLoadTracker(now);
     context_.election_time = now;
   }
@@ -110,6 +111,13 @@ Task<Result<EmptyResponse>> Leader::handle_traffic_report(ReportTrafficRequest r
   detector_.record_slow_nodes(request.slow_nodes);
   gateways_.record_report({request.gateway_name, request.version}, context_.get_time());
   co_return EmptyResponse{};
+}
+
+Task<Result<ReportHealthRequest::Response>> Leader::handle_health_report(
+    ReportHealthRequest request) {
+  if (!update_leadership()) co_return Failure(context_.check_leadership().error());
+  context_.processes.record_report(std::move(request), context_.get_time());
+  co_return ReportHealthRequest::Response{context_.runtime.get_wall_time()};
 }
 
 Task<Result<EpochResponse>> Leader::handle_request(GetEpochRequest /*request*/) {

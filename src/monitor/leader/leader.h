@@ -23,6 +23,7 @@ class Leader {
 
   Task<Result<HeartbeatResponse>> handle_heartbeat(HeartbeatRequest request);
   Task<Result<EmptyResponse>> handle_traffic_report(ReportTrafficRequest request);
+  Task<Result<ReportHealthRequest::Response>> handle_health_report(ReportHealthRequest request);
   // The caller has confirmed the leadership.
   Task<Result<EpochResponse>> handle_request(GetEpochRequest request);
   Task<Result<ClusterStatus>> handle_request(GetStatusRequest request);
@@ -33,6 +34,7 @@ class Leader {
   const FailureDetector& get_detector() const { return detector_; }
   const ClientLoadTracker& get_client_load() const { return client_load_; }
   const MoveScheduler& get_move_scheduler() const { return move_scheduler_; }
+  const LeaseQueue& get_lease_queue() const { return lease_queue_; }
   MaintenanceService& get_maintenance_service() { return maintenance_service_; }
   RegistrationService& get_registration_service() { return registration_service_; }
 

@@ -1,5 +1,7 @@
 #include "monitor/leader/leader_context.h"
 
+#include "map/id_ranges.h"
+
 namespace dodeca {
 
 LeaderContext::LeaderContext(Runtime& runtime, MonitorStateMachine& state_machine, RaftNode& raft)
@@ -22,6 +24,18 @@ std::set<MonitorId> LeaderContext::get_down_monitors(std::uint64_t min_round) co
   for (const MonitorInfo& monitor : map.header.monitors) monitors.insert(monitor.id);
   for (const MonitorId id : raft.list_active_members(min_round)) monitors.erase(id);
   return monitors;
+}
+
+bool LeaderContext::needs_urgent_rebuild(NodeId node) const {
+  if (std::exchange(urgent_nodes_epoch_, map.epoch) != map.epoch) {
+    urgent_nodes_.clear();
+    for (const ShardId shard : get_shard_ids(map)) {
+      const NodeId owner = map.get_slot(shard).owner;
+      if (map.get_node(owner).is_up || urgent_nodes_.contains(owner)) continue;
+      if (can_rebuild_shard(map, shard)) urgent_nodes_.insert(owner);
+    }
+  }
+  return urgent_nodes_.contains(node);
 }
 
 Task<Result<Epoch>> LeaderContext::commit_commands(std::vector<Command> commands,

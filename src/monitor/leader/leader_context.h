@@ -1,5 +1,7 @@
 #pragma once
 
+#include "map/admission.h"
+#include "monitor/leader/process_registry.h"
 #include "monitor/state_machine.h"
 
 namespace dodeca {
@@ -22,6 +24,8 @@ class LeaderContext {
   // Returns the monitors that are not in the leader's quorum, or whose last reply preceded the Raft
   // round `min_round`.
   std::set<MonitorId> get_down_monitors(std::uint64_t min_round = 0) const;
+  // Returns whether the urgent timer of `node` would start a rebuild.
+  bool needs_urgent_rebuild(NodeId node) const;
 
   // Returns the epoch after the commands, or the error of the last one. A command that an operator
   // requested must have the `origin` of the request.
@@ -39,7 +43,13 @@ class LeaderContext {
   TimePoint election_time;  // When this monitor became the leader.
   // Raft changes the membership outside of the state machine, so no lease begins meanwhile.
   int monitor_change_count = 0;
+  ProcessRegistry processes;
   FeatureVersion initial_feature_version = kLatestFeatureVersion;
+
+ private:
+  // A cache, since a status asks for each node.
+  mutable Epoch urgent_nodes_epoch_ = 0;
+  mutable NodeSet urgent_nodes_;
 };
 
 }  // namespace dodeca

@@ -262,6 +262,7 @@ Task<Result<MaintenanceResponse>> LeaseQueue::acquire_leases(QueueEntry& entry) 
   bool has_new_lease = false;
   std::optional<Withdrawal> withdrawal;
   while (true) {
+    co_await wait_for_evaluation_turn();
     DODECA_CO_RETURN_IF_ERROR(context_.check_leadership());
     Result<LeaseSelection> selection =
         resolve_lease_selection(context_.map, request.selector, request.min_piece_count);
@@ -314,6 +315,12 @@ Task<Result<MaintenanceResponse>> LeaseQueue::acquire_leases(QueueEntry& entry) 
   }
 }
 
+// Each new map wakes every request, and each evaluation is a pass over the placement table.
+Task<> LeaseQueue::wait_for_evaluation_turn() {
+  const Semaphore::Permit permit = co_await evaluation_mutex_.acquire();
+  co_await context_.runtime.yield_to_event_loop();
+}
+
 Task<Result<bool>> LeaseQueue::begin_leases(const QueueEntry& entry) {
   const RequestMaintenanceRequest& request = entry.request;
   command::BeginLease command{entry.selection.nodes, entry.selection.scope.racks, request.duration,
@@ -330,6 +337,7 @@ Task<Result<bool>> LeaseQueue::begin_leases(const QueueEntry& entry) {
 Task<Result<std::optional<LeaseQueue::Withdrawal>>> LeaseQueue::wait_for_barrier(
     const QueueEntry& entry) {
   const ClusterMap& map = context_.map;
+  DODECA_CHECK(map.barrier && entry.state.is_in_barrier());
   const NodeId node = *std::ranges::find_if(entry.selection.nodes, [&](NodeId id) {
     return map.get_node(id).lease->state == LeaseState::kPending;
   });

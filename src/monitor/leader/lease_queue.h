@@ -66,6 +66,8 @@ class LeaseQueue {
   bool can_begin_lease(const QueueEntry& entry, const LeaseEvaluation& evaluation) const;
 
   Task<Result<MaintenanceResponse>> acquire_leases(QueueEntry& entry);
+  // Lets one request per iteration of the event loop continue.
+  Task<> wait_for_evaluation_turn();
   // Succeeds with false if the state machine finds the leases unsafe.
   Task<Result<bool>> begin_leases(const QueueEntry& entry);
   // Returns the reason if the pending lease ends without a grant.
@@ -76,6 +78,7 @@ class LeaseQueue {
   const FailureDetector& detector_;
   std::function<void()> request_scheduling_;
   UnlinkingList<QueueEntry> queue_;  // In order of arrival.
+  Semaphore evaluation_mutex_{1};
   Epoch observed_barrier_epoch_ = 0;
   std::uint64_t barrier_round_ = 0;  // The first Raft round after that barrier began.
 };

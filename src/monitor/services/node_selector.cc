@@ -6,7 +6,7 @@ namespace dodeca {
 
 Result<NodeId> resolve_node_name(const ClusterMap& map, const std::string& name) {
   if (const std::optional<NodeId> id = find_node_by_name(map, name)) return *id;
-  return make_error(ErrorCode::kNotFound, "unknown node=\"{}\"; dodeca status lists the nodes",
+  return make_error(ErrorCode::kNotFound, "unknown node=\"{}\"; dodeca node list shows the nodes",
                     name);
 }
 

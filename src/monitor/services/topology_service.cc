@@ -130,6 +130,13 @@ Task<Result<ChangeResponse>> TopologyService::commit_change(std::vector<Command>
 }
 
 Task<Result<ChangeResponse>> TopologyService::handle_request(ChangeNodeRequest request) {
+  const bool is_drain = request.action == NodeAction::kDrain;
+  if (!request.rack.empty() && (is_drain || request.action == NodeAction::kUndrain)) {
+    Result<NodeSet> nodes = resolve_node_selector(context_.map, {.racks = {request.rack}});
+    DODECA_CO_RETURN_IF_ERROR(nodes);
+    co_return co_await drain_nodes(std::move(*nodes), "Rack " + request.rack, is_drain,
+                                   request.origin);
+  }
   const Result<NodeId> node = resolve_node_name(context_.map, request.name);
   if (!node && request.action == NodeAction::kRemove) {
     co_return ChangeResponse{.epoch = context_.map.epoch,
@@ -139,7 +146,11 @@ Task<Result<ChangeResponse>> TopologyService::handle_request(ChangeNodeRequest r
   switch (request.action) {
     case NodeAction::kDrain:
     case NodeAction::kUndrain:
-      co_return co_await drain_node(*node, request.action == NodeAction::kDrain, request.origin);
+      if (context_.map.get_node(*node).membership == NodeMembership::kOut) {
+        co_return make_error(ErrorCode::kFailedPrecondition, "node={} is out and is being rebuilt",
+                             request.name);
+      }
+      co_return co_await drain_nodes({*node}, "Node " + request.name, is_drain, request.origin);
     case NodeAction::kRemove:
       co_return co_await remove_node(*node, request.origin);
     case NodeAction::kDeclareLost:
@@ -149,18 +160,33 @@ Task<Result<ChangeResponse>> TopologyService::handle_request(ChangeNodeRequest r
                        to_integer(request.action));
 }
 
-Task<Result<ChangeResponse>> TopologyService::drain_node(NodeId id, bool is_draining,
-                                                         ChangeOrigin origin) {
-  ClusterMap map = context_.map;
-  NodeInfo& node = map.get_node(id);
-  if (node.membership == NodeMembership::kOut) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "node={} is out and is being rebuilt",
-                         node.name);
+Task<Result<ChangeResponse>> TopologyService::handle_request(RenameRackRequest request) {
+  if (context_.map.header.feature_version < kFeatureVersion2) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "a rename needs feature_version=2; run: dodeca cluster upgrade");
   }
-  node.membership = is_draining ? NodeMembership::kDraining : NodeMembership::kIn;
-  const std::uint32_t slot_count = context_.role_index.get_roles(id).slot_count;
-  std::vector<Command> commands = {
-      command::ChangeNode{id, is_draining ? NodeAction::kDrain : NodeAction::kUndrain}};
+  co_return co_await commit_change(
+      {command::RenameRack{request.name, request.new_name}}, std::move(request.origin),
+      fmt::format("Rack {} is now {}. Change the name in its nodes' config files when convenient.",
+                  request.name, request.new_name));
+}
+
+Task<Result<ChangeResponse>> TopologyService::drain_nodes(NodeSet nodes, std::string subject,
+                                                          bool is_draining, ChangeOrigin origin) {
+  ClusterMap map = context_.map;
+  std::vector<Command> commands;
+  std::uint32_t slot_count = 0;
+  for (const NodeId id : nodes) {
+    commands.emplace_back(
+        command::ChangeNode{id, is_draining ? NodeAction::kDrain : NodeAction::kUndrain});
+    // A node that is out takes this state if it returns. Until then, its slots are rebuilt.
+    NodeMembership& membership = map.get_node(id).membership;
+    if (membership == NodeMembership::kOut) continue;
+    membership = is_draining ? NodeMembership::kDraining : NodeMembership::kIn;
+    slot_count += context_.role_index.get_roles(id).slot_count;
+  }
+  std::erase_if(nodes,
+                [&](NodeId id) { return map.get_node(id).membership == NodeMembership::kOut; });
   const bool needs_plan =
       map.header.rebalance_state == RebalanceState::kIdle
           ? is_draining && slot_count > 0
@@ -168,22 +194,22 @@ Task<Result<ChangeResponse>> TopologyService::drain_node(NodeId id, bool is_drai
   if (needs_plan) {
     Result<MovePlan> plan = move_scheduler_.plan_moves(map);
     DODECA_CO_RETURN_IF_ERROR(plan);
-    const auto move_count = std::ranges::count(plan->command.moves, id, &PlannedMove::source);
+    const auto move_count = std::ranges::count_if(
+        plan->command.moves, [&](const PlannedMove& move) { return nodes.contains(move.source); });
     if (is_draining && move_count < slot_count) {
-      co_return make_error(
-          ErrorCode::kFailedPrecondition,
-          "only {} of the {} slots of node={} have a destination; add a node first", move_count,
-          slot_count, node.name);
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "{} has {} slots, of which only {} have a destination; add a node first",
+                           subject, slot_count, move_count);
     }
     commands.emplace_back(std::move(plan->command));
   }
   const bool is_paused = map.header.rebalance_state == RebalanceState::kPaused;
   co_return co_await commit_change(
       std::move(commands), std::move(origin),
-      is_draining ? fmt::format("Node {} is draining: {} slots remain. {}: dodeca rebalance {}",
-                                node.name, slot_count, is_paused ? "To continue" : "For progress",
+      is_draining ? fmt::format("{} is draining: {} slots remain. {}: dodeca rebalance {}", subject,
+                                slot_count, is_paused ? "To continue" : "For progress",
                                 is_paused ? "resume" : "status")
-                  : fmt::format("Node {} is not draining.", node.name));
+                  : fmt::format("{} is not draining.", subject));
 }
 
 Task<Result<ChangeResponse>> TopologyService::remove_node(NodeId id, ChangeOrigin origin) {

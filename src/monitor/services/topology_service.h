@@ -22,12 +22,15 @@ class TopologyService {
   Task<Result<RebalanceStatus>> handle_request(ThrottleRebalanceRequest request);
   Task<Result<RebalanceStatus>> handle_request(GetRebalanceStatusRequest request);
   Task<Result<ChangeResponse>> handle_request(ChangeNodeRequest request);
+  Task<Result<ChangeResponse>> handle_request(RenameRackRequest request);
 
  private:
   Task<Result<RebalanceStatus>> commit_rebalance_command(Command command, ChangeOrigin origin);
   Task<Result<ChangeResponse>> commit_change(std::vector<Command> commands, ChangeOrigin origin,
                                              std::string message);
-  Task<Result<ChangeResponse>> drain_node(NodeId node, bool is_draining, ChangeOrigin origin);
+  // `subject` is "Node NAME" or "Rack NAME".
+  Task<Result<ChangeResponse>> drain_nodes(NodeSet nodes, std::string subject, bool is_draining,
+                                           ChangeOrigin origin);
   Task<Result<ChangeResponse>> remove_node(NodeId node, ChangeOrigin origin);
   Task<Result<ChangeResponse>> declare_node_lost(NodeId node, bool may_share_rack,
                                                  ChangeOrigin origin);

@@ -19,6 +19,7 @@ Status execute_command(CommandContext context, const command::ReportGroups& comm
 Status execute_command(CommandContext context, const command::ReportUsage& command);
 Status execute_command(CommandContext context, const command::MarkOut& command);
 Status execute_command(CommandContext context, const command::ChangeNode& command);
+Status execute_command(CommandContext context, const command::RenameRack& command);
 Status check_node(const ClusterMap& map, NodeId node);
 Status check_process(const ClusterMap& map, const NodeProcess& process);
 Status check_version(const ClusterMap& map, const NodeVersion& version);

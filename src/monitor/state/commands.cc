@@ -3,6 +3,7 @@
 #include "map/map_changes.h"
 #include "monitor/state/command_handlers.h"
 #include "monitor/state/event_history.h"
+#include "monitor/state/map_invariants.h"
 
 namespace dodeca {
 namespace {
@@ -40,7 +41,11 @@ BatchResult apply_batch(MonitorState& state, const CommandBatch& batch) {
         std::visit([&](const auto& value) { return execute_command(context, value); }, command);
   }
   advance_placement(state);
-  if (state.map == unchanged_map) --state.map.epoch;
+  if (state.map == unchanged_map) {
+    --state.map.epoch;
+  } else {
+    assert_map_transition(unchanged_map, state.map);
+  }
   // A plan with the same moves creates no map, so no node would ever report the next epoch.
   state.rebalance.start_epoch = std::min(state.rebalance.start_epoch, state.map.epoch);
   record_batch_events(unchanged_map, previous_throttle, batch, state);

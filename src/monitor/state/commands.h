@@ -170,6 +170,12 @@ struct RaiseFeatureVersion {
   FeatureVersion version = 0;
 };
 
+// From kFeatureVersion2.
+struct RenameRack {
+  std::string name;
+  std::string new_name;
+};
+
 }  // namespace command
 
 using Command =
@@ -182,7 +188,7 @@ using Command =
                  command::CreateBucket, command::CreateKey, command::RevokeKey, command::SetSetting,
                  command::AdvanceWriteHorizon, command::CommitCheckpoint, command::DeleteBucket,
                  command::SetBucketCors, command::AdvanceEpochAges, command::AnnounceMonitorChange,
-                 command::RaiseFeatureVersion>;
+                 command::RaiseFeatureVersion, command::RenameRack>;
 
 // One log entry. Its commands succeed or fail independently, and produce at most one epoch.
 struct CommandBatch {

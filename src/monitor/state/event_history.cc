@@ -68,6 +68,10 @@ class EventRecorder {
         compare_liveness(id);
         compare_lease(id);
         compare_membership(id);
+        if (has_command<command::RenameRack>()) {
+          add_event("RACK_RENAMED", map_.get_node(id).name, "to " + map_.get_node(id).rack,
+                    batch_.origin);
+        }
       }
     }
     compare_slots();

@@ -22,6 +22,7 @@ void MapTimers::observe_state(const MonitorState& state, TimePoint now) {
     timers.liveness.observe_value(node.catch_up_epoch * 2 + node.is_up, now);
     timers.lease.observe_value(node.lease ? node.lease->epoch : 0, now);
     timers.lease_end.observe_value(state.get_record(id).lease_end_epoch, now);
+    timers.failures.observe_node(node, now, settings_.down_out_timeout);
   }
   barrier_.observe_value(map.barrier ? map.barrier->epoch : 0, now);
   write_horizon_.observe_value(map.header.next_write_horizon, now);
@@ -81,8 +82,9 @@ NodeDeadlines MapTimers::get_deadlines(const MonitorState& state, NodeId id) con
 
   const TimePoint down_time = timers.liveness.start_time;
   const auto get_deadline = [&](Duration timeout) {
-    return std::max({node.lease ? down_time : down_time + timeout,
-                     deadlines.lease_grace_end.value_or(down_time),
+    const Duration remaining_duration =
+        node.lease ? 0s : std::max<Duration>(timeout - timers.failures.get_earlier_downtime(), 0s);
+    return std::max({down_time + remaining_duration, deadlines.lease_grace_end.value_or(down_time),
                      get_rack_deadline(node.rack, down_time, timeout)});
   };
   deadlines.mark_out = get_deadline(settings_.down_out_timeout);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "map/settings.h"
+#include "monitor/state/failure_history.h"
 #include "monitor/state/monitor_state.h"
 
 namespace dodeca {
@@ -32,6 +33,9 @@ class MapTimers {
   TimePoint get_epoch_ages_time() const { return epoch_ages_.start_time; }
   // Returns whether at least two nodes, and more than half of those that are in, are down.
   bool is_rack_down(const std::string& rack) const;
+  bool is_flapping(NodeId node, TimePoint now) const {
+    return get_timers(node).failures.is_flapping(now, settings_.down_out_timeout);
+  }
   // Requires: `state` is the last observed one.
   NodeDeadlines get_deadlines(const MonitorState& state, NodeId node) const;
 
@@ -49,6 +53,7 @@ class MapTimers {
     ChangeTimer liveness;
     ChangeTimer lease;
     ChangeTimer lease_end;
+    FailureHistory failures;
   };
 
   const NodeTimers& get_timers(NodeId node) const { return nodes_.at(to_integer(node)); }

@@ -63,6 +63,22 @@ void set_draining(CommandContext context, NodeId id, bool is_draining) {
   set_membership(context.map, id, is_draining ? NodeMembership::kDraining : NodeMembership::kIn);
 }
 
+// A node that is known by its disk may start at the address of another one.
+std::optional<NodeId> find_displaced_node(const ClusterMap& map, const RegisterNodeRequest& request,
+                                          std::optional<NodeId> id) {
+  if (map.header.feature_version < kFeatureVersion2 || !id ||
+      map.get_node(*id).disk_id != request.disk_id) {
+    return std::nullopt;
+  }
+  for (const NodeId other : get_node_ids(map)) {
+    if (other != id && contains_node(map, other) &&
+        map.get_node(other).address == request.address) {
+      return other;
+    }
+  }
+  return std::nullopt;
+}
+
 Status validate_registration(const ClusterMap& map, const RegisterNodeRequest& request,
                              std::optional<NodeId> id) {
   DODECA_RETURN_IF_ERROR(validate_name("name", request.name));
@@ -78,7 +94,13 @@ Status validate_registration(const ClusterMap& map, const RegisterNodeRequest& r
                         to_integer(request.disk_id), map.get_node(other).name, request.name);
     }
   }
-  DODECA_RETURN_IF_ERROR(validate_address(map, request.address, id));
+  const std::optional<NodeId> displaced_node = find_displaced_node(map, request, id);
+  if (displaced_node && map.get_node(*displaced_node).is_up) {
+    return make_error(ErrorCode::kUnavailable, "address={} belongs to node={}, which is still up",
+                      format_address(request.address), map.get_node(*displaced_node).name);
+  }
+  DODECA_RETURN_IF_ERROR(
+      validate_address(map, request.address, displaced_node ? displaced_node : id));
   if (!id && map.nodes.size() >= kMaxNodeCount) {
     return make_error(ErrorCode::kFailedPrecondition, "the cluster has max_node_count={} nodes",
                       kMaxNodeCount);
@@ -161,7 +183,7 @@ std::vector<GroupId> select_owned_groups(const ClusterMap& map, NodeId node,
 }
 
 Status execute_command(CommandContext context, const command::RegisterNode& command) {
-  const RegisterNodeRequest& request = command.request;
+  RegisterNodeRequest request = command.request;
   ClusterMap& map = context.map;
   if (request.placement_id != kNoPlacement && request.placement_id != map.header.placement_id) {
     return make_error(ErrorCode::kUnavailable,
@@ -174,7 +196,15 @@ Status execute_command(CommandContext context, const command::RegisterNode& comm
   if (id && map.get_node(*id).boot_id == request.boot_id) return {};
   DODECA_RETURN_IF_ERROR(validate_registration(map, request, id));
   if (id) {
+    std::set<std::string>& former_racks = context.state.get_record(*id).former_racks;
+    const bool has_former_rack = former_racks.contains(request.rack);
+    if (has_former_rack) request.rack = map.get_node(*id).rack;
     DODECA_RETURN_IF_ERROR(validate_restart(map, request, *id));
+    if (!has_former_rack) former_racks.clear();
+    // The addresses stay distinct, and are both right if the nodes have exchanged them.
+    if (const std::optional<NodeId> other = find_displaced_node(map, request, id)) {
+      map.get_node(*other).address = map.get_node(*id).address;
+    }
     if (map.get_node(*id).rack != request.rack) cancel_moves_to_node(map, *id);
   } else {
     id = NodeId(map.nodes.size());
@@ -244,6 +274,41 @@ Status execute_command(CommandContext context, const command::ReportUsage& comma
 Status execute_command(CommandContext context, const command::MarkOut& command) {
   DODECA_RETURN_IF_ERROR(check_version(context.map, command.version));
   return mark_out(context, command.version.node);
+}
+
+Status execute_command(CommandContext context, const command::RenameRack& command) {
+  ClusterMap& map = context.map;
+  DODECA_RETURN_IF_ERROR(validate_name("new_name", command.new_name));
+  const auto has_rack = [&](const std::string& rack) {
+    return std::ranges::count(map.header.monitors, rack, &MonitorInfo::rack) > 0 ||
+           std::ranges::any_of(map.nodes, [&](const NodeInfo& node) {
+             return node.rack == rack && node.membership != NodeMembership::kRemoved;
+           });
+  };
+  if (!has_rack(command.name)) {
+    const bool is_repeated = std::ranges::any_of(get_node_ids(map), [&](NodeId id) {
+      return map.get_node(id).rack == command.new_name &&
+             context.state.get_record(id).former_racks.contains(command.name);
+    });
+    if (is_repeated) return {};
+    return make_error(ErrorCode::kNotFound, "rack=\"{}\" has no node and no monitor", command.name);
+  }
+  if (has_rack(command.new_name)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "rack={} exists, and two racks cannot be merged", command.new_name);
+  }
+  for (const NodeId id : get_node_ids(map)) {
+    if (map.get_node(id).rack != command.name) continue;
+    map.get_node(id).rack = command.new_name;
+    std::set<std::string>& former_racks = context.state.get_record(id).former_racks;
+    former_racks.insert(command.name);
+    former_racks.erase(command.new_name);
+  }
+  for (MonitorInfo& monitor : map.header.monitors) {
+    if (monitor.rack != command.name) continue;
+    context.state.renamed_monitor_racks[monitor.id] = monitor.rack = command.new_name;
+  }
+  return {};
 }
 
 Status execute_command(CommandContext context, const command::ChangeNode& command) {

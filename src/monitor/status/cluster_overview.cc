@@ -1,8 +1,8 @@
 #include "monitor/status/cluster_overview.h"
 
 #include "map/id_ranges.h"
-#include "map/wave_planner.h"
 #include "monitor/leader/leader.h"
+#include "monitor/state/command_handlers.h"
 #include "monitor/state/event_history.h"
 #include "monitor/status/node_status.h"
 
@@ -11,53 +11,49 @@ namespace {
 
 constexpr std::uint32_t kEventCount = 10;
 
-RackSafety evaluate_rack(const ClusterMap& map, const std::string& rack, const NodeSet& nodes,
-                         const std::set<MonitorId>& down_monitors) {
-  const MaintenanceDecision decision = evaluate_maintenance(map, nodes);
-  const bool has_enough_pieces = decision.outcome <= AdmissionOutcome::kAwaitsSwitches;
-  return {
+// Returns nothing if the rack has lost its last node meanwhile.
+std::optional<RackSafety> check_rack(const LeaderContext& context, const FailureDetector& detector,
+                                     const std::string& rack) {
+  Result<LeaseSelection> selection = resolve_lease_selection(context.map, {.racks = {rack}});
+  if (!selection) return std::nullopt;
+  MaintenanceResponse answer = check_leases(context, detector, *selection);
+  selection->min_piece_count = kWriteQuorum + 1;
+  const bool is_safe = !answer.refusal;
+  const NodeSet unleased_nodes = select_unleased_nodes(context.map, selection->nodes);
+  return RackSafety{
       .rack = rack,
-      .is_leased = nodes.empty(),
-      .has_enough_pieces = has_enough_pieces,
-      .keeps_monitor_majority =
-          evaluate_monitor_maintenance(map, down_monitors, {{rack}, get_hosts(map, nodes)}).is_safe,
-      .leaves_spare_piece = evaluate_maintenance(map, nodes, kWriteQuorum + 1).outcome <=
-                            AdmissionOutcome::kAwaitsSwitches,
-      .safe_nodes = get_node_names(
-          map, has_enough_pieces ? nodes : find_largest_safe_subset(map, nodes, kWriteQuorum))};
+      .is_leased = answer.was_already_granted,
+      .has_enough_pieces = is_safe || answer.refusal->unsafe_group_count == 0,
+      .keeps_monitor_majority = is_safe || answer.refusal->code != "MONITOR_MAJORITY",
+      .leaves_spare_piece = is_safe && evaluate_leases(context, *selection).pieces.outcome <=
+                                           AdmissionOutcome::kAwaitsSwitches,
+      .safe_nodes =
+          is_safe ? get_node_names(context.map, unleased_nodes) : answer.refusal->safe_nodes,
+      .refusal = std::move(answer.refusal)};
 }
 
 }  // namespace
 
-Task<std::vector<RackSafety>> evaluate_racks(Runtime& runtime, MapPointer map,
-                                             std::set<MonitorId> down_monitors) {
-  std::map<std::string, NodeSet> unleased_nodes_by_rack;
-  for (const NodeId id : get_node_ids(*map)) {
-    if (!contains_node(*map, id)) continue;
-    NodeSet& nodes = unleased_nodes_by_rack[map->get_node(id).rack];
-    if (!map->get_node(id).lease) nodes.insert(id);
-  }
-  std::vector<RackSafety> racks;
-  for (const auto& [rack, nodes] : unleased_nodes_by_rack) {
-    racks.push_back(evaluate_rack(*map, rack, nodes, down_monitors));
-    co_await runtime.yield_to_event_loop();
-  }
-  co_return racks;
-}
-
-Task<ClusterOverview> make_cluster_overview(const LeaderContext& context, const Leader& leader,
-                                            MapPointer map) {
-  const auto ids = get_node_ids(*map);
+Task<ClusterOverview> make_cluster_overview(const LeaderContext& context, const Leader& leader) {
+  const auto ids = get_node_ids(context.map);
   const std::deque<ClientLoad>& history = leader.get_client_load().get_history();
   ClusterOverview overview{.status = leader.make_status(),
                            .leases = make_lease_statuses(context, {ids.begin(), ids.end()}),
                            .client_history = {history.begin(), history.end()},
-                           .events = list_events(context.state, {kEventCount}).events};
+                           .events = list_events(context.state, {kEventCount}).events,
+                           .queue = leader.get_lease_queue().list_waiting_requests()};
   const HealthDefinition& objects_lost = get_health_definition(HealthCode::kObjectsLost);
   for (HealthCheck& check : overview.status.health_checks) {
     if (check.code == objects_lost.name) check.message = objects_lost.cause;
   }
-  overview.racks = co_await evaluate_racks(context.runtime, map, context.get_down_monitors());
+  std::set<std::string> racks;
+  for (const NodeStatus& node : overview.status.nodes) racks.insert(node.rack);
+  for (const std::string& rack : racks) {
+    co_await context.runtime.yield_to_event_loop();
+    if (std::optional<RackSafety> safety = check_rack(context, leader.get_detector(), rack)) {
+      overview.racks.push_back(std::move(*safety));
+    }
+  }
   co_return overview;
 }
 

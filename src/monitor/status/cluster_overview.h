@@ -3,7 +3,7 @@
 // The content of the dashboard.
 
 #include "protocol/admin_protocol.h"
-#include "runtime/runtime.h"
+#include "runtime/task.h"
 
 namespace dodeca {
 
@@ -15,6 +15,7 @@ struct RackSafety {
   bool keeps_monitor_majority = false;
   bool leaves_spare_piece = false;
   std::vector<std::string> safe_nodes;  // Without a lease, and can get one together. By name.
+  std::optional<Refusal> refusal;
 
   bool is_safe() const { return !is_leased && has_enough_pieces && keeps_monitor_majority; }
 };
@@ -26,6 +27,7 @@ struct ClusterOverview {
   std::vector<RackSafety> racks;           // By name.
   std::vector<ClientLoad> client_history;  // Oldest first.
   std::vector<ClusterEvent> events;        // The latest ones, oldest first.
+  std::vector<QueuedRequestStatus> queue;
 };
 
 // For the leader.
@@ -37,11 +39,8 @@ struct GetOverviewRequest {
 class Leader;
 class LeaderContext;
 
-// Each rack costs a pass over the placement table, so it yields to the event loop between racks.
-Task<std::vector<RackSafety>> evaluate_racks(Runtime& runtime, MapPointer map,
-                                             std::set<MonitorId> down_monitors);
-// Requires: this monitor is the leader, and `map` is its present map.
-Task<ClusterOverview> make_cluster_overview(const LeaderContext& context, const Leader& leader,
-                                            MapPointer map);
+// Requires: this monitor is the leader. Each rack costs passes over the placement table, so it
+// yields to the event loop between racks.
+Task<ClusterOverview> make_cluster_overview(const LeaderContext& context, const Leader& leader);
 
 }  // namespace dodeca

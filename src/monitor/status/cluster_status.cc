@@ -5,6 +5,7 @@
 
 #include "map/availability.h"
 #include "map/id_ranges.h"
+#include "monitor/status/early_warnings.h"
 #include "monitor/status/node_reports.h"
 #include "monitor/status/node_status.h"
 
@@ -30,6 +31,7 @@ class StatusBuilder {
     add_nodes();
     add_groups();
     check_nodes();
+    check_early_warnings(context_, checks_);
     check_node_reports(context_, detector_, checks_);
     if (blocked_slot_count > 0) {
       checks_.add_check(HealthCode::kRebuildBlocked, std::to_string(blocked_slot_count));

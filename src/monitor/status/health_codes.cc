@@ -11,6 +11,8 @@ using enum Health;
 constexpr std::string_view kRestorePieces =
     "restart the nodes that are down, release finished leases, and wait for catch-up";
 constexpr std::string_view kRepairPieces = "running nodes catch up and rebuild without delay";
+constexpr std::string_view kReplaceCertificate =
+    "replace the certificate and key files; they are reloaded without a restart";
 constexpr std::string_view kFreeSpace =
     "delete objects or foreign files, or add nodes and run: dodeca rebalance start";
 
@@ -27,14 +29,24 @@ constexpr HealthDefinition kDefinitions[] = {
     {kPlacementInitializing, "PLACEMENT_INITIALIZING", kCritical,
      "nodes that have not initialized their slots", "wait, and start the nodes that are down",
      "writes are accepted when the last of them has reported"},
+    {kCertificateInvalid, "CERTIFICATE_INVALID", kCritical,
+     "gateways whose certificate HTTPS clients refuse", kReplaceCertificate},
     {kMonitorDown, "MONITOR_DOWN", kWarning, "monitors outside the quorum",
      "restart them, or replace them with: dodeca monitor add, dodeca monitor remove"},
+    {kMonitorDiskLow, "MONITOR_DISK_LOW", kWarning, "monitors that are running out of disk space",
+     "free space on their file systems", "a monitor exits when it cannot write"},
     {kRackDown, "RACK_DOWN", kWarning, "racks with more than half of their nodes down",
      "restore their power or network; rebuilds wait for rack_down_out_timeout"},
     {kNodeDown, "NODE_DOWN", kWarning, "nodes that are down",
      "restart them, or rebuild them now with: dodeca node declare-lost NAME"},
     {kNodeIsolated, "NODE_ISOLATED", kWarning, "nodes that reach the leader but not their peers",
      "check their network links and firewall rules"},
+    {kNodeFlapping, "NODE_FLAPPING", kWarning, "nodes that keep failing and returning",
+     "find the cause in their logs and repair them under a lease, or run: dodeca node drain NAME",
+     "their outages add up toward down_out_timeout"},
+    {kDiskErrors, "DISK_ERRORS", kWarning, "nodes whose disk has failed reads",
+     "check the kernel log; if the count rises, run: dodeca node replace-disk NAME",
+     "the unreadable pieces are repaired"},
     {kDiskFailed, "DISK_FAILED", kWarning, "nodes whose disk is missing or has failed",
      "mount or replace the disk, then start the node"},
     {kDiskStalled, "DISK_STALLED", kWarning, "nodes whose disk does not answer",
@@ -60,6 +72,10 @@ constexpr HealthDefinition kDefinitions[] = {
      "draining nodes that hold slots while no rebalance runs", "dodeca rebalance start"},
     {kGroupsDegraded, "GROUPS_DEGRADED", kWarning,
      "placement groups with fewer than 12 available pieces", kRestorePieces, kRepairPieces},
+    {kCertificateExpiring, "CERTIFICATE_EXPIRING", kWarning,
+     "certificates that expire soon or are not valid", kReplaceCertificate},
+    {kClockSkew, "CLOCK_SKEW", kWarning, "processes whose clocks differ from the others'",
+     "repair the time synchronization of their machines"},
 };
 
 static_assert(std::ranges::all_of(kDefinitions, [](const HealthDefinition& definition) {

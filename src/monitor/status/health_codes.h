@@ -15,10 +15,14 @@ enum class HealthCode : std::uint8_t {
   kWritesAtRisk,
   kPlacementMissing,
   kPlacementInitializing,
+  kCertificateInvalid,
   kMonitorDown,
+  kMonitorDiskLow,
   kRackDown,
   kNodeDown,
   kNodeIsolated,
+  kNodeFlapping,
+  kDiskErrors,
   kDiskFailed,
   kDiskStalled,
   kNodeSlow,
@@ -29,6 +33,8 @@ enum class HealthCode : std::uint8_t {
   kRebuildBlocked,
   kDrainStalled,
   kGroupsDegraded,
+  kCertificateExpiring,
+  kClockSkew,
 };
 
 struct HealthDefinition {

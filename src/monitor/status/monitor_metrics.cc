@@ -2,6 +2,7 @@
 
 #include "cluster/common_metrics.h"
 #include "map/id_ranges.h"
+#include "monitor/status/early_warnings.h"
 #include "monitor/status/node_status.h"
 
 namespace dodeca {
@@ -103,6 +104,7 @@ void write_monitor_metrics(const LeaderContext& context, const Leader& leader,
   write_racks(status, writer);
   write_background_work(status, writer);
   write_leases(context, writer);
+  write_early_warning_metrics(context, writer);
 }
 
 }  // namespace dodeca

@@ -21,6 +21,11 @@ std::vector<Transition> make_transitions(const LeaderContext& context, NodeId no
   if (deadlines.lease_expiry && *deadlines.lease_expiry > context.get_time()) {
     transitions.push_back({"lease expires", context.get_wall_time(*deadlines.lease_expiry)});
   }
+  if (deadlines.urgent_rebuild > context.get_time() &&
+      deadlines.urgent_rebuild < deadlines.mark_out && context.needs_urgent_rebuild(node)) {
+    transitions.push_back({"rebuilt in its groups below 10 pieces",
+                           context.get_wall_time(*deadlines.urgent_rebuild)});
+  }
   if (deadlines.mark_out) {
     transitions.push_back({"marked out and rebuilt", context.get_wall_time(*deadlines.mark_out)});
   }

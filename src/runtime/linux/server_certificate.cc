@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <system_error>
 
 #include "common/check.h"
@@ -29,6 +30,14 @@ Failure make_load_error(std::string_view parameter, const std::filesystem::path&
   return make_error(ErrorCode::kInvalidArgument, "cannot load {}={}: {}", parameter, path.native(),
                     ERR_SYSTEM_ERROR(code) ? std::system_category().message(ERR_GET_REASON(code))
                                            : std::string(reason != nullptr ? reason : "invalid"));
+}
+
+// A certificate may be valid until the year 9999, which WallTime cannot represent.
+WallTime convert_time(const ASN1_TIME* time) {
+  constexpr std::time_t kMaxSeconds = 7'000'000'000;
+  std::tm fields{};
+  if (ASN1_TIME_to_tm(time, &fields) != 1) return {};
+  return WallTime(std::chrono::seconds(std::clamp<std::time_t>(timegm(&fields), 0, kMaxSeconds)));
 }
 
 Result<ServerCertificate::Context> create_context(const std::filesystem::path& chain_path,
@@ -89,6 +98,22 @@ ServerCertificate::Context ServerCertificate::get_context(TimePoint now) {
     }
   }
   return context_;
+}
+
+std::pair<WallTime, WallTime> ServerCertificate::get_validity(TimePoint now) {
+  const Context context = get_context(now);
+  std::pair validity(WallTime(), WallTime::max());
+  const auto add_certificate = [&](const X509* certificate) {
+    validity.first = std::max(validity.first, convert_time(X509_get0_notBefore(certificate)));
+    validity.second = std::min(validity.second, convert_time(X509_get0_notAfter(certificate)));
+  };
+  add_certificate(SSL_CTX_get0_certificate(context.get()));
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context.get(), static_cast<void*>(&chain));
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    add_certificate(sk_X509_value(chain, index));
+  }
+  return validity;
 }
 
 Status ServerCertificate::reload_if_changed() {

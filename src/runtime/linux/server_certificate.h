@@ -25,6 +25,8 @@ class ServerCertificate {
   // Returns the context for a new connection. At most once per second, it first reloads the files
   // if they have changed. While they are invalid, the previous certificate stays in use.
   Context get_context(TimePoint now);
+  // Returns the start and the end of the period in which the whole chain of get_context is valid.
+  std::pair<WallTime, WallTime> get_validity(TimePoint now);
 
  private:
   Status reload_if_changed();

@@ -8,6 +8,7 @@
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <rocksdb/write_batch.h>
 
+#include "common/log.h"
 #include "runtime/linux/thread_scheduling.h"
 #include "runtime/linux/worker_pool.h"
 
@@ -45,6 +46,21 @@ class ManualRecoveryListener final : public rocksdb::EventListener {
                             bool* is_automatic) override {
     *is_automatic = false;
   }
+};
+
+// RocksDB's own log file is on the index's disk, and a second failed write to it aborts the
+// process.
+class WarningLogger final : public rocksdb::Logger {
+ public:
+  WarningLogger() : Logger(rocksdb::WARN_LEVEL) {}
+
+  using Logger::Logv;
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, 512> text{};
+    std::vsnprintf(text.data(), text.size(), format, arguments);
+    log_warning("index: {}", text.data());
+  }
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
 };
 
 // RocksDB's threads would otherwise keep the priority of the thread that started them.
@@ -115,9 +131,7 @@ rocksdb::Options make_options(std::shared_ptr<rocksdb::Cache> cache) {
   options.table_cache_numshardbits = 0;
   options.allow_fallocate = false;
   options.max_manifest_file_size = 4 << 20;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.max_log_file_size = 256 << 10;
-  options.keep_log_file_num = 2;
+  options.info_log = std::make_shared<WarningLogger>();
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   return options;

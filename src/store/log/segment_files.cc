@@ -133,6 +133,7 @@ Task<Result<Buffer>> SegmentFiles::read_range(SegmentId segment, std::uint64_t o
                                           : (*file)->read_uncached(offset, size));
   // An uncached read opens the file again, so a lack of descriptors can fail it.
   if (has_error_code(bytes, ErrorCode::kUnavailable)) co_return bytes;
+  read_error_count_ += !bytes;
   co_return std::move(bytes).value_or(Buffer());
 }
 

@@ -52,6 +52,7 @@ class SegmentFiles {
                                           ReadMode mode);
   // See File::map_cached_range. The result is also empty if the segment is not open.
   Buffer map_cached_extent(const Extent& extent);
+  std::uint64_t get_read_error_count() const { return read_error_count_; }
 
  private:
   struct OpenFile {
@@ -69,6 +70,7 @@ class SegmentFiles {
   std::map<SegmentId, OpenFile> open_files_;
   std::set<SegmentId> missing_segments_;
   std::uint64_t use_count_ = 0;
+  std::uint64_t read_error_count_ = 0;
   std::map<SegmentId, std::shared_ptr<File>> unsynced_files_;
   // Of two concurrent syncs of a file, only one would report a failure.
   Semaphore sync_mutex_{1};

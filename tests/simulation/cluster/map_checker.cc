@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "map/availability.h"
+#include "monitor/state/failure_history.h"
 
 namespace dodeca {
 
@@ -44,6 +45,10 @@ void MapChecker::observe_node(NodeId id, const ClusterMap& previous, const Clust
             after.has_reported, after.incomplete_groups.size());
   NodeTimes& times = node_times_[id];
   const TimePoint now = cluster_.simulator.get_time();
+  if (before.is_up && (!after.is_up || before.start_epoch != after.start_epoch)) {
+    times.failure_times.push_back(now);
+  }
+  if (after.lease) times.failure_times.clear();
   if (before.is_up && !after.is_up) {
     times.down_time = now;
     report_.count_event("map: node marked down");
@@ -133,6 +138,10 @@ void MapChecker::check_rebuild_timers(const ClusterMap& map, NodeId id, Duration
   if (declared_nodes_.contains(node.name)) return;
   const NodeTimes& times = node_times_[id];
   TimePoint deadline = node.lease ? times.down_time : times.down_time + timeout;
+  // The timer of a flapping node includes its earlier outages.
+  if (std::ssize(times.failure_times) >= FailureHistory::kMinFlappingCount) {
+    deadline = std::min(deadline, times.failure_times.front() + timeout);
+  }
   if (times.lease_end_time) {
     deadline = std::max(deadline, *times.lease_end_time + min_settings_.lease_grace_period);
   }

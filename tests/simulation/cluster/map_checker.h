@@ -20,6 +20,7 @@ class MapChecker {
   // In virtual time, of the commits.
   struct NodeTimes {
     TimePoint down_time;
+    std::vector<TimePoint> failure_times;     // Since its last lease.
     std::optional<TimePoint> lease_end_time;  // Of a lease that it had since it was last up.
   };
 

@@ -102,7 +102,7 @@ TEST_F(CommandLineTest, UsageErrorRunsNothingAndIsJson) {
       {"status audit", "audit"},
       {"rebalance pause cancel", "cancel"},
       {"node drain r1 r2", "r2"},
-      {"node drain", "NAME is required"},
+      {"node declare-lost", "NAME is required"},
       {"status --timeout 30", "--timeout"},
       {"status --timeout 0s", "must be positive"},
       {"maintenance request --rack r1", "--duration is required"},

@@ -8,7 +8,6 @@
 #include "map/id_ranges.h"
 #include "map/planner.h"
 #include "monitor/status/health_codes.h"
-#include "support/simulator.h"
 #include "unit/map/test_maps.h"
 
 namespace dodeca {
@@ -38,31 +37,38 @@ ClusterMap make_large_map() {
   return map;
 }
 
-std::vector<RackSafety> run_evaluation(const ClusterMap& map, std::set<MonitorId> down_monitors) {
-  Simulator simulator(1);
-  SimulatedProcess process(simulator, "monitor", make_host(1));
-  return simulator.run_task(process, evaluate_racks(process, std::make_shared<ClusterMap>(map),
-                                                    std::move(down_monitors)));
+// Every rack is blocked by the nodes that are down, except the two that have them.
+std::vector<RackSafety> make_racks(const ClusterMap& map) {
+  Refusal refusal{"TOO_FEW_PIECES", "9 placement groups would have 9 available pieces."};
+  for (const NodeInfo& node : map.nodes) {
+    if (!node.is_up) refusal.blockers.push_back({node.name, "down", 9, std::string(kMarkup)});
+  }
+  std::vector<RackSafety> racks;
+  for (std::size_t index = 0; index < map.nodes.size(); index += kNodesPerRack) {
+    const NodeInfo& node = map.nodes[index];
+    racks.push_back({node.rack, node.lease.has_value(), !node.is_up, true});
+    if (node.is_up) racks.back().refusal = refusal;
+  }
+  return racks;
 }
 
 ClusterOverview make_overview(const ClusterMap& map) {
   const WallTime now(1'800'000'000s);
-  ClusterOverview overview{.status = {.epoch = 48211, .time = now},
-                           .racks = run_evaluation(map, {})};
+  ClusterOverview overview{.status = {.epoch = 48211, .time = now}, .racks = make_racks(map)};
   ClusterStatus& status = overview.status;
   std::vector<std::string> down_names;
   for (const NodeInfo& node : map.nodes) {
-    NodeStatus& entry =
-        status.nodes.emplace_back(NodeStatus{.name = node.name,
-                                             .rack = node.rack,
-                                             .is_up = node.is_up,
-                                             .used_bytes = node.capacity_bytes / 2,
-                                             .capacity_bytes = node.capacity_bytes});
+    NodeStatus& entry = status.nodes.emplace_back(NodeStatus{.name = node.name,
+                                                             .rack = node.rack,
+                                                             .is_up = node.is_up,
+                                                             .used_bytes = node.capacity_bytes / 2,
+                                                             .capacity_bytes = node.capacity_bytes,
+                                                             .slot_count = 200});
     if (node.lease) {
       entry.state = NodeState::kMaintenance;
       overview.leases.push_back({node.name, node.rack, LeaseState::kGranted,
                                  fmt::format("{} {}", kMarkup, std::string(200, 'x')), true, false,
-                                 false, 2h, now + 95min, now + 110min});
+                                 false, 2h, now + 95min, now + 110min, std::string(kMarkup)});
     } else if (!node.is_up) {
       entry.state = NodeState::kDown;
       entry.transitions = {{"marked out and rebuilt", now + 24min}};
@@ -83,8 +89,9 @@ ClusterOverview make_overview(const ClusterMap& map) {
 // The browser test of tests/cluster/test_dashboard.py displays the page of this one.
 TEST(DashboardTest, SummarizesAThousandNodes) {
   const std::string page = render_dashboard(make_overview(make_large_map()), "mon1");
-  for (const char* text : {"50 with 1000 nodes", "20 nodes of r03", "in 1h35m", "4 more",
-                           "r50n20: up", "&#60;img src=x&#62; &#38; &#39;quoted&#39; &#34;text"}) {
+  for (const char* text :
+       {"50 with 1000 nodes", "rack r03", "in 1h35m", "24 more", "34 down", "id='refusal-r50'",
+        "<td>r50n20", "&#60;img src=x&#62; &#38; &#39;quoted&#39; &#34;text"}) {
     EXPECT_THAT(page, HasSubstr(text));
   }
   EXPECT_THAT(page, Not(HasSubstr("<img")));
@@ -96,27 +103,6 @@ TEST(DashboardTest, RendersAnEmptyClusterAndAMissingLeader) {
               Not(testing::ContainsRegex("[^a-z]nan")));
   const std::string page = render_dashboard(make_error(ErrorCode::kTimeout, "{}", kMarkup), "mon1");
   EXPECT_THAT(page, HasSubstr("Monitor mon1 reaches no leader: &#60;img"));
-}
-
-TEST(RackSafetyTest, CountsFailuresLeasesAndMonitors) {
-  ClusterMap map = make_test_map(13, 13);
-  for (int index = 0; index < 3; ++index) {
-    map.header.monitors.push_back({MonitorId(index + 1), "monitor", map.nodes[index].rack});
-  }
-  const auto evaluate_rack = [&](const std::string& rack, std::set<MonitorId> down_monitors = {}) {
-    const std::vector<RackSafety> racks = run_evaluation(map, std::move(down_monitors));
-    return *std::ranges::find(racks, rack, &RackSafety::rack);
-  };
-  EXPECT_TRUE(evaluate_rack("r0").is_safe() && evaluate_rack("r0").leaves_spare_piece);
-  EXPECT_FALSE(evaluate_rack("r0", {MonitorId{2}}).is_safe());
-  EXPECT_THAT(evaluate_rack("r0", {MonitorId{2}}).safe_nodes, testing::ElementsAre("n0"));
-  map.nodes[5].is_up = false;
-  EXPECT_TRUE(evaluate_rack("r0").is_safe() && !evaluate_rack("r0").leaves_spare_piece);
-  map.nodes[6].lease = Lease{LeaseState::kGranted};
-  EXPECT_FALSE(evaluate_rack("r0").is_safe());
-  EXPECT_THAT(evaluate_rack("r0").safe_nodes, testing::IsEmpty());
-  EXPECT_TRUE(evaluate_rack("r5").is_safe());
-  EXPECT_TRUE(evaluate_rack("r6").is_leased);
 }
 
 }  // namespace

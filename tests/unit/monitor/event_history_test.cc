@@ -94,9 +94,11 @@ TEST_F(EventHistoryTest, HealthChecksHaveTheTimeOfTheNextAction) {
   };
   stop_nodes({"r5n0"});
   simulator_.run_for(1min);
-  stop_nodes({"r6n0", "r7n0"});
   EXPECT_EQ(get_check("NODE_DOWN").next_action, "r5n0: marked out and rebuilt");
   EXPECT_NEAR(get_minutes("NODE_DOWN"), 29, 0.2);
+  stop_nodes({"r6n0", "r7n0"});
+  EXPECT_EQ(get_check("NODE_DOWN").next_action, "r5n0: rebuilt in its groups below 10 pieces");
+  EXPECT_NEAR(get_minutes("NODE_DOWN"), 4, 0.2);
   EXPECT_NEAR(get_minutes("WRITES_AT_RISK"), 4, 0.2);
   get_monitor_process((find_leader_index() + 1) % kMonitorCount).crash(CrashMode::kKill);
   simulator_.run_for(5s);

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 #include <rocksdb/env.h>
+#include <sys/resource.h>
+
+#include <csignal>
 
 #include "support/linux_disk_fixture.h"
 #include "support/random.h"
@@ -53,6 +56,23 @@ TEST_F(RocksdbIndexTest, IndexAppliesBatchesInOrderAndBoundsItsCursor) {
   }
   EXPECT_TRUE(cursor->get_status());
   EXPECT_THAT(rows, ElementsAre("b=y", "d="));
+}
+
+TEST_F(RocksdbIndexTest, IndexOnADiskThatFailsWritesReturnsErrors) {
+  auto index = open_index();
+  ASSERT_TRUE(index->apply({{"a", "1"}}));
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &limit), 0);
+  const rlimit one_byte{1, limit.rlim_max};
+  const auto previous_handler = std::signal(SIGXFSZ, SIG_IGN);
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &one_byte), 0);
+  const Status first_status = run_task(index->flush());
+  const Status second_status = run_task(index->flush());
+  index.reset();
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
+  std::signal(SIGXFSZ, previous_handler);
+  EXPECT_TRUE(has_error_code(first_status, ErrorCode::kIoError));
+  EXPECT_TRUE(has_error_code(second_status, ErrorCode::kIoError));
 }
 
 // The last batch is read from memory until the event loop learns that a thread has written it.

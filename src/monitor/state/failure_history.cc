@@ -1,0 +1,40 @@
+#include "monitor/state/failure_history.h"
+
+#include <utility>
+
+#include "map/admission.h"
+
+namespace dodeca {
+namespace {
+
+// A monitor that replays its log observes old failures all at once.
+constexpr Duration kMinFailureInterval = 1s;
+
+}  // namespace
+
+void FailureHistory::observe_node(const NodeInfo& node, TimePoint now, Duration stable_duration) {
+  const bool has_changed = node.is_up != was_up_ || node.start_epoch != start_epoch_;
+  const bool has_failed = was_up_ && has_changed;
+  const bool is_repaired = node.lease || node.disk_id != disk_id_;
+  if (is_repaired || (has_failed && now - change_time_ >= stable_duration)) *this = {};
+  if (has_failed && !is_repaired) {
+    end_outage(now);
+    outage_start_time_ = now;
+    if (failure_count_ == 0 || now - failure_time_ >= kMinFailureInterval) {
+      ++failure_count_;
+      failure_time_ = now;
+    }
+  } else if (has_caught_up(node)) {
+    end_outage(now);
+  }
+  if (has_changed || is_repaired) change_time_ = now;
+  was_up_ = node.is_up;
+  start_epoch_ = node.start_epoch;
+  disk_id_ = node.disk_id;
+}
+
+void FailureHistory::end_outage(TimePoint now) {
+  earlier_downtime_ += now - std::exchange(outage_start_time_, std::nullopt).value_or(now);
+}
+
+}  // namespace dodeca

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "map/cluster_map.h"
+
+namespace dodeca {
+
+// The failures of one node since it was last up for a whole stable_duration. A failure is a restart
+// or the end of being up. A lease or a new disk clears the history, because it means a repair.
+class FailureHistory {
+ public:
+  static constexpr int kMinFlappingCount = 3;
+
+  // Call after each change of the map.
+  void observe_node(const NodeInfo& node, TimePoint now, Duration stable_duration);
+
+  // False once the node has been up, or down, for `stable_duration`.
+  bool is_flapping(TimePoint now, Duration stable_duration) const {
+    return failure_count_ >= kMinFlappingCount && now - change_time_ < stable_duration;
+  }
+  // Returns for how long a flapping node was down or catching up before its last failure, which its
+  // rebuild timers count. Returns zero for any other node.
+  Duration get_earlier_downtime() const {
+    return failure_count_ >= kMinFlappingCount ? earlier_downtime_ : 0s;
+  }
+
+ private:
+  void end_outage(TimePoint now);
+
+  bool was_up_ = false;
+  Epoch start_epoch_ = 0;
+  DiskId disk_id_{};
+  TimePoint change_time_;  // Of was_up_ or start_epoch_.
+  int failure_count_ = 0;
+  TimePoint failure_time_;  // Of the last one that was counted.
+  std::optional<TimePoint> outage_start_time_;
+  Duration earlier_downtime_{};
+};
+
+}  // namespace dodeca

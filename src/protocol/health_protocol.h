@@ -1,0 +1,35 @@
+#pragma once
+
+// What each process tells the leader about the conditions that would stop it later.
+
+#include "protocol/method_id.h"
+
+namespace dodeca {
+
+inline constexpr Duration kHealthReportInterval = 5s;
+// Between any two processes. Last-Modified has a resolution of a second.
+inline constexpr Duration kMaxClockSkew = 2s;
+
+struct CertificateValidity {
+  WallTime start_time;
+  WallTime expiry_time;
+  bool serves_clients = false;  // Otherwise it serves the monitoring endpoint.
+};
+
+// For the leader, from kFeatureVersion2.
+struct ReportHealthRequest {
+  static constexpr MethodId kMethod = MethodId::kReportHealth;
+  struct Response {
+    WallTime time;
+  };
+
+  std::string process;  // For example "node r03n07".
+  // The smallest difference from the leader's clock that the previous report is consistent with.
+  std::optional<Duration> clock_offset;
+  std::vector<CertificateValidity> certificates;
+  std::optional<std::uint64_t> monitor_free_bytes;
+  std::uint64_t read_error_count = 0;  // Of a node's disk, since the process started.
+  Duration read_error_age{};           // Since the last of them.
+};
+
+}  // namespace dodeca
