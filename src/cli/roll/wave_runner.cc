@@ -79,12 +79,13 @@ class WaveRunner {
       const NodeInfo& info = node.progress.info;
       node.has_work = runs_commands_ && context_.has_work(id, info) &&
                       !context_.state.failed_nodes.contains(info.name);
-      if (!runs_commands_ || context_.state.has_phase(info.name, NodePhase::kExecuted)) {
-        node.step = Step::kReturn;
-      } else if (!context_.state.owns_lease(info)) {
+      const bool is_executed =
+          !runs_commands_ || context_.state.has_phase(info.name, NodePhase::kExecuted);
+      if (!is_executed && !context_.state.owns_lease(info)) {
         return make_error(ErrorCode::kFailedPrecondition,
                           "the lease of node={} has ended before its command began", info.name);
-      } else if (!node.has_work) {
+      }
+      if (is_executed || !node.has_work) {
         node.step = Step::kReturn;
       } else {
         context_.state.nodes[info.name] = {NodePhase::kStarted, info.start_epoch, info.disk_id};
