@@ -199,8 +199,8 @@ bool Catalog::drop_keys(KeyRange range, bool is_hidden, std::string& cursor) {
   for (const std::string& key : *keys) {
     const auto group = GroupId(parse_trailing_number(key));
     if (tables_.find_shard(group) == nullptr) continue;
-    const ObjectKeyEntry key_entry = get_entry(key);
-    for (const KeyVersion& version : key_entry.versions) {
+    const auto& versions = get_entry(key).versions;
+    for (const KeyVersion& version : std::vector(versions.begin(), versions.end())) {
       remove_write(modify_shard(group), version.id);
     }
   }

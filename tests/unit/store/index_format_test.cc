@@ -173,6 +173,7 @@ class IndexMigrationTest : public StoreTest {
   // Checks the listing, and returns the number of keys that it has passed.
   std::size_t check_listing() {
     std::vector<VersionSummary> expected;
+    expected.reserve(live_records_.size());
     for (const WriteRecord& record : live_records_) expected.push_back(summarize_version(record));
     std::vector<VersionSummary> listed;
     std::size_t visit_count = 0;
