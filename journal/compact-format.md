@@ -27,6 +27,10 @@ Measured on a loaded machine, with the files' sizes after a clean stop.
 | Version 1, with Zstandard on the last level (500,000 pieces) | 220 | 427 |
 | Version 2 (1,000,000 pieces) | 142 | 289 |
 | The same with blocks of 16 KiB instead of 4 KiB | 136 | 289 |
+| Version 2 with Zstandard at level 1 instead of 3 (2,000,000 pieces) | 160 | 287 |
+
+Level 3 took 21% of the CPU time of a fill, so level 1 is used. The last row differs in its size too, so it does not show the
+level's effect alone.
 
 The larger blocks gain 4%, and doubled the memory of a serving node (397 MiB against 192), so they were dropped.
 
@@ -39,6 +43,23 @@ Both goals are missed: 142 and 431. The name, the id and the ETag are each in tw
 | The committed record refers to the staged one | About 55 bytes of log | An index rebuild must restore a version from any one of its records, since compaction deletes the other. |
 
 The checksums and the two headers alone are 84 of the 150 bytes that the goal leaves for the log.
+
+## CPU time and scale
+
+`./dev bench store`, in microseconds on the event loop: the median and range of 8 alternating runs, 3 of them alone on the
+machine. The earlier benchmark had names of about 26 bytes, and this one has 40.
+
+| | Before steps and version 2 | After |
+|---|---|---|
+| New key, per record | 6.5 (4.9 to 8.0) | 6.6 (4.7 to 7.7) |
+| Read | 4.8 (4.0 to 6.2) | 5.2 (4.0 to 6.4) |
+| Key state | 0.48 (0.35 to 0.74) | 0.76 (0.39 to 0.95) |
+| Overwrite, per record | 10.0 (6.7 to 11.1) | 8.9 (6.0 to 11.0) |
+
+Writes did not become measurably cheaper. The lookup of a key's state may be slower, since its entry is now larger.
+
+`./dev bench node-scale --pieces 2000000`, at a load average of 80 on 32 cores, used 631 MiB while filling and 212 MiB while
+serving. It restarted in 76 ms after a clean stop, and in 1.9 s after SIGKILL. 50 million pieces were not tried.
 
 ## Migration
 
