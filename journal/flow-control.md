@@ -67,8 +67,26 @@ Wrong guesses, all found in the simulator:
   writes, and a lease was refused. It now takes two.
 
 A gateway measures an owner against the writes that its peers complete, not against their unused capacity. If requests
-arrive at a fixed rate that only the slow owner cannot sustain, writers wait for it twice for about 2 s, and then leave it
-out for a minute.
+arrive at a fixed rate that only the slow owner cannot sustain, writers wait for it until their wait has twice exceeded two
+samples, and then leave it out for a minute. That is a real cost. In the simulator, a disk of 0.7 MB/s at a sixth of its peers'
+speed delayed writes by up to 15 s, and was reported after 57 s. Leaving it out after the first timeout did not shorten the
+delay, and made half-speed nodes fall behind.
+
+## Cost
+
+`./dev bench throughput --duration 2 --no-gateway-cache` on 12 nodes and 32 cores, one run each. The second binary also has all
+other changes since the release up to this one, so only large differences would mean anything.
+
+| Workload | 0.1.0 | With flow control, admission control and download windows |
+|---|---|---|
+| `small-put` | 18,734/s | 17,392/s |
+| `large-put` | 1,072 MB/s | 1,287 MB/s |
+| `medium-get`, 300 objects | 11,750 MB/s | 11,467 MB/s |
+| `large-get`, 32 objects | 12,457 MB/s | 12,488 MB/s |
+
+With 120 uploaders that overwrite 32 keys on disks of 4 MB/s, no request failed and no node was marked down. But nodes repaired
+about a tenth of the bytes, and in one of two runs some groups showed 8 or 9 available pieces, although the traced run left out no owner.
+We suspect that a node pulls a staged record, which it has already superseded, from a peer that is seconds behind.
 
 ## Pieces that no record links
 

@@ -112,6 +112,17 @@ TEST_F(SlowNodeTest, NodeFarSlowerThanItsPeersIsReportedAndNotWaitedFor) {
   EXPECT_THAT(get_slow_node_message(), testing::EndsWith(get_node(0).name));
 }
 
+// The node completes half of the writes, but waiting for it does not slow their arrival.
+TEST_F(SlowNodeTest, NodeThatCannotSustainAFixedRateIsLeftOut) {
+  slow_down_disk(0, 6);
+  load_->start_open_loop(5ms);
+  ASSERT_TRUE(cluster_.wait_until([this] { return load_->get_total().max_latency > 1s; }, 60s));
+  for (int count = 0; count < 20 && get_slow_node_message().empty(); ++count) {
+    cluster_.simulator.run_for(5s);
+  }
+  EXPECT_THAT(get_slow_node_message(), testing::EndsWith(get_node(0).name));
+}
+
 TEST_F(SlowNodeTest, LatencyBelowSaturationIsThatOfTheTenthReply) {
   for (int index = 2; index < kSlotCount; ++index) delay_disk(index, 1ms);
   delay_disk(0, 700ms);
