@@ -28,6 +28,10 @@ The hash omits events and usage. Releases record them differently at version 1, 
 rack under recorded load. Its first run had 29,547 operations and no failed request. Every fourth simulation seed starts at
 version 1 and tries to raise it during the faults. Directed scenarios cover paused old gateways and a divergent monitor.
 
+The pinned bytes of version 1 were generated from the headers of release 0.1. Comparing whole encodings would fail for
+each appended field, and a sample that is filled by position would miss two swapped fields of one type. The samples
+therefore set the fields of their version by name, and the pinned bytes must decode to them.
+
 The added messages changed the schedules of the simulator, and a collection test then found no checkpoint. Its workload had
 overwritten every tombstone within two horizons, so it had passed by chance. It now deletes a key that stays deleted.
 

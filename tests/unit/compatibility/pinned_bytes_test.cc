@@ -1,0 +1,170 @@
+// The bytes of every serialized type of each feature version. A sample sets the fields of that
+// version by name, so appended fields pass, and a moved, retyped or removed one fails.
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <boost/algorithm/hex.hpp>
+#include <boost/container/small_vector.hpp>
+#include <fstream>
+
+#include "cluster/client_traffic.h"
+#include "map/map_delta.h"
+#include "monitor/monitor_identity.h"
+#include "monitor/recovery/backup.h"
+#include "monitor/state/commands.h"
+#include "monitor/state_comparison.h"
+#include "monitor/status/cluster_overview.h"
+#include "protocol/admin_protocol.h"
+#include "protocol/cluster_event.h"
+#include "protocol/health_protocol.h"
+#include "protocol/limits.h"
+#include "protocol/list_protocol.h"
+#include "protocol/method_id.h"
+#include "protocol/monitor_protocol.h"
+#include "protocol/multipart_protocol.h"
+#include "protocol/node_protocol.h"
+#include "protocol/reconciliation_protocol.h"
+#include "protocol/recovery_protocol.h"
+#include "protocol/upgrade_protocol.h"
+#include "protocol/witness_protocol.h"
+#include "raft/message.h"
+#include "raft/persistent_state.h"
+#include "rpc/handshake.h"
+#include "store/index/index_schema.h"
+#include "store/log/log_format.h"
+namespace dodeca {
+namespace {
+
+using namespace serialization;
+
+constexpr int kNew = -1;  // Instead of the member count of version 1, for a later type.
+
+std::size_t get_member_count(FeatureVersion version, int version1_count, std::size_t latest_count) {
+  return version == kFeatureVersion1 ? version1_count : latest_count;
+}
+
+template <class T>
+struct PinnedStruct;
+
+#define PIN_STRUCT(Type, version1_count, ...)                                              \
+  template <>                                                                              \
+  struct PinnedStruct<Type> {                                                              \
+    static constexpr int kVersion1Count = version1_count;                                  \
+    static auto tie_fields([[maybe_unused]] Type& value) { return std::tie(__VA_ARGS__); } \
+  };
+#define PIN_ENUM(...)
+#define PIN_VARIANT(...)
+#include "pinned_types.inc"
+#undef PIN_STRUCT
+#undef PIN_ENUM
+#undef PIN_VARIANT
+
+// Gives consecutive fields different values.
+struct SampleGenerator {
+  template <class T>
+  void fill_value(T& value) {
+    if constexpr (std::same_as<T, bool>) {
+      value = ++counter % 2 == 1;
+    } else if constexpr (std::is_enum_v<T> || std::integral<T>) {
+      value = static_cast<T>(++counter % 127);
+    } else if constexpr (std::same_as<T, Duration> || std::same_as<T, WallTime>) {
+      value = T(Duration(++counter));
+    } else if constexpr (std::same_as<T, std::string> || std::same_as<T, Buffer>) {
+      value = T(std::to_string(++counter));
+    } else if constexpr (Array<T>) {
+      fill_value(value.back());
+    } else if constexpr (kIsVector<T>) {
+      fill_value(value.emplace_back());
+    } else if constexpr (Collection<T>) {
+      typename T::key_type key{};
+      fill_value(key);
+      if constexpr (kIsInstance<T, std::map>) {
+        fill_value(value[key]);
+      } else {
+        value.insert(key);
+      }
+    } else if constexpr (kIsInstance<T, std::pair>) {
+      fill_value(value.first);
+      fill_value(value.second);
+    } else if constexpr (kIsInstance<T, std::optional>) {
+      fill_value(value.emplace());
+    } else if constexpr (kIsInstance<T, std::variant>) {
+      fill_value(value.template emplace<0>());
+    } else {
+      auto fields = PinnedStruct<T>::tie_fields(value);
+      const std::size_t count = get_member_count(version, PinnedStruct<T>::kVersion1Count,
+                                                 std::tuple_size_v<decltype(fields)>);
+      std::size_t index = 0;
+      std::apply([&](auto&... field) { ((index++ < count ? fill_value(field) : void()), ...); },
+                 fields);
+      std::ignore = index;
+    }
+  }
+
+  FeatureVersion version = 0;
+  int counter = 0;
+};
+
+template <class Variant, class... Alternatives>
+std::vector<std::size_t> list_variant_indexes() {
+  return {Variant(std::in_place_type<Alternatives>).index()...};
+}
+
+class PinnedBytesTest : public testing::TestWithParam<FeatureVersion> {
+ protected:
+  PinnedBytesTest() {
+    std::ifstream file(fmt::format("{}/pinned-bytes-{}.txt", DODECA_FIXTURE_DIRECTORY, GetParam()));
+    for (std::string name, text; file >> name >> text;) texts_by_name_[name] = text;
+  }
+
+  void expect_text(const std::string& name, const std::string& text) {
+    EXPECT_EQ(texts_by_name_[name], text) << "present line: " << name << " " << text;
+  }
+
+  template <class T>
+  void check_struct(const std::string& name) {
+    if (GetParam() == kFeatureVersion1 && PinnedStruct<T>::kVersion1Count == kNew) return;
+    T sample{};
+    SampleGenerator{GetParam()}.fill_value(sample);
+    // Decoding adds the defaults of the fields that were appended since.
+    const Result<T> decoded = deserialize<T>(boost::algorithm::unhex(texts_by_name_[name]));
+    if (!decoded || serialize(*decoded) != serialize(sample)) {
+      expect_text(name, boost::algorithm::hex_lower(serialize(sample)));
+    }
+    if constexpr (requires { T::kMethod; }) {
+      expect_text(name + "::kMethod", std::to_string(to_integer(T::kMethod)));
+    }
+  }
+
+  template <class T>
+  void check_numbers(const std::string& name, int version1_count, const std::vector<T>& values) {
+    if (GetParam() == kFeatureVersion1 && version1_count == kNew) return;
+    std::vector<std::size_t> numbers(get_member_count(GetParam(), version1_count, values.size()));
+    for (std::size_t index = 0; index < numbers.size(); ++index) {
+      numbers[index] = static_cast<std::size_t>(values.at(index));
+    }
+    expect_text(name, fmt::to_string(fmt::join(numbers, ",")));
+  }
+
+ private:
+  std::map<std::string, std::string> texts_by_name_;
+};
+
+TEST_P(PinnedBytesTest, EveryTypeKeepsItsEncoding) {
+#define PIN_STRUCT(Type, ...) check_struct<Type>(#Type);
+#define PIN_ENUM(Type, version1_count, ...)                    \
+  {                                                            \
+    using enum Type;                                           \
+    check_numbers<Type>(#Type, version1_count, {__VA_ARGS__}); \
+  }
+#define PIN_VARIANT(Type, version1_count, ...) \
+  check_numbers(#Type, version1_count, list_variant_indexes<Type, __VA_ARGS__>());
+#include "pinned_types.inc"
+}
+
+INSTANTIATE_TEST_SUITE_P(Versions, PinnedBytesTest,
+                         testing::Values(kFeatureVersion1, kFeatureVersion2));
+
+}  // namespace
+}  // namespace dodeca
