@@ -96,6 +96,7 @@ endfunction()
 
 add_benchmark(store_bench store dodeca_store)
 add_benchmark(mock_nodes mock_nodes dodeca_cli)
+add_library(disk_model MODULE bench/disk_model/disk_model.cc)
 
 add_subdirectory(packaging)
 

@@ -14,7 +14,13 @@ from harness.benchmark import (
     start_benchmark_cluster,
 )
 from harness.cluster import JsonObject, LocalCluster
-from harness.load import LoadOptions, count_failed_requests, preload_objects, start_load
+from harness.load import (
+    LoadOptions,
+    count_failed_requests,
+    get_mean_object_size,
+    preload_objects,
+    start_load,
+)
 from harness.usage import ROLES, measure_usage
 
 P99_LIMIT_MS = 50
@@ -38,15 +44,6 @@ def parse_arguments() -> argparse.Namespace:
         help="seconds of load")
     add("--seed", type=make_integer_parser(0), default=1, help="seed of the load")
     return parser.parse_args()
-
-
-def get_mean_object_size(workload: JsonObject) -> float:
-    """Sizes are log-uniform within a band."""
-    total = 0.0
-    for band in workload["sizes"]:
-        low, high = band["min"], band["max"]
-        total += band["weight"] * ((high - low) / math.log(high / low) if high > low else low)
-    return float(total / sum(band["weight"] for band in workload["sizes"]))
 
 
 def store_objects(cluster: LocalCluster, options: LoadOptions) -> float:

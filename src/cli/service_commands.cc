@@ -2,6 +2,7 @@
 
 #include "command/cluster_setup.h"
 #include "common/log.h"
+#include "common/units.h"
 #include "daemon/daemon.h"
 #include "daemon/service_process.h"
 #include "runtime/linux/file_system.h"
@@ -13,22 +14,51 @@ namespace {
 // 128 segments, 256 index files, and the connections of a small cluster.
 constexpr rlim_t kMinNodeDescriptorCount = 1024;
 
-template <class Options>
+using RunProcess =
+    std::function<Status(const std::filesystem::path& data_directory, const MonitoringOptions&)>;
+
+// Returns the empty path for a node with one directory.
+Result<std::filesystem::path> get_fast_directory(const Arguments& arguments) {
+  if (arguments.is_specified("fast-directory") != arguments.is_specified("fast-capacity")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "fast_directory and fast_capacity must be set together");
+  }
+  if (!arguments.is_specified("fast-directory")) return std::filesystem::path();
+  // The empty component gives both paths a trailing separator.
+  const auto resolve_path = [&](const char* name) {
+    return (std::filesystem::absolute(arguments.get_path(name)).lexically_normal() / "").native();
+  };
+  const std::string fast_path = resolve_path("fast-directory");
+  const std::string data_path = resolve_path("data-directory");
+  if (fast_path.starts_with(data_path) || data_path.starts_with(fast_path)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "fast_directory={} and data_directory={} must be separate", fast_path,
+                      data_path);
+  }
+  if (arguments.get_size("fast-capacity") < kMinFastCapacity) {
+    return make_error(ErrorCode::kInvalidArgument, "fast_capacity={} must be at least {}",
+                      arguments.get_text("fast-capacity"), format_size(kMinFastCapacity));
+  }
+  return arguments.get_path("fast-directory").lexically_normal();
+}
+
 Result<Report> run_service(const Arguments& arguments, const ClusterFile& cluster,
-                           const std::string& role, const Options& options,
-                           Status (*run_process)(const std::filesystem::path&, const Options&,
-                                                 const MonitoringOptions&)) {
+                           const std::string& role, Address listen_address,
+                           const std::filesystem::path& fast_directory,
+                           const RunProcess& run_process) {
   const std::string name = arguments.get_text("name");
   const auto monitoring = make_monitoring_options(arguments, cluster, role, name);
   DODECA_RETURN_IF_ERROR(monitoring);
   const std::string label = fmt::format("{} {}", role, name);
   const std::filesystem::path data_directory = arguments.get_path("data-directory");
-  if (const Status status = check_sync_durability(data_directory); !status) {
+  Status status = check_sync_durability(data_directory);
+  if (status && !fast_directory.empty()) status = check_sync_durability(fast_directory);
+  if (!status) {
     // A cluster on loopback is a trial, whose user may be unable to change the file system.
-    if (!options.listen_address.is_loopback()) return report_exit(label, status);
+    if (!listen_address.is_loopback()) return report_exit(label, status);
     log_warning("{}", status.error().message);
   }
-  return report_exit(label, run_process(data_directory, options, *monitoring));
+  return report_exit(label, run_process(data_directory, *monitoring));
 }
 
 Result<Report> run_monitor(const Arguments& arguments) {
@@ -61,7 +91,10 @@ Result<Report> run_monitor(const Arguments& arguments) {
     options.id = founder->id;
     options.listen_address = founder->address;
   }
-  return run_service(arguments, *cluster, "monitor", options, run_monitor_process);
+  return run_service(arguments, *cluster, "monitor", options.listen_address, {},
+                     [&](const auto& path, const auto& monitoring) {
+                       return run_monitor_process(path, options, monitoring);
+                     });
 }
 
 Result<Report> run_node(const Arguments& arguments) {
@@ -74,15 +107,22 @@ Result<Report> run_node(const Arguments& arguments) {
                       limit.rlim_max, kMinNodeDescriptorCount);
   }
   const std::uint64_t capacity_bytes = arguments.get_size("capacity");
-  return run_service(arguments, *cluster, "node",
-                     NodeOptions{.name = arguments.get_text("name"),
-                                 .rack = arguments.get_text("rack"),
-                                 .listen_address = arguments.get_address("listen"),
-                                 .capacity_bytes = capacity_bytes,
-                                 .credentials = cluster->connection.credentials,
-                                 .monitor_addresses = cluster->connection.monitor_addresses,
-                                 .reserve_file_bytes = get_reserve_file_size(capacity_bytes)},
-                     run_node_process);
+  const Result<std::filesystem::path> fast_directory = get_fast_directory(arguments);
+  DODECA_RETURN_IF_ERROR(fast_directory);
+  const std::uint64_t log_capacity_bytes =
+      fast_directory->empty() ? capacity_bytes : arguments.get_size("fast-capacity");
+  const NodeOptions options{.name = arguments.get_text("name"),
+                            .rack = arguments.get_text("rack"),
+                            .listen_address = arguments.get_address("listen"),
+                            .capacity_bytes = capacity_bytes,
+                            .credentials = cluster->connection.credentials,
+                            .monitor_addresses = cluster->connection.monitor_addresses,
+                            .reserve_file_bytes = get_reserve_file_size(log_capacity_bytes),
+                            .fast_capacity_bytes = log_capacity_bytes};
+  return run_service(arguments, *cluster, "node", options.listen_address, *fast_directory,
+                     [&](const auto& path, const auto& monitoring) {
+                       return run_node_process(path, *fast_directory, options, monitoring);
+                     });
 }
 
 Result<Report> run_format(const Arguments& arguments) {
@@ -90,10 +130,22 @@ Result<Report> run_format(const Arguments& arguments) {
   DODECA_RETURN_IF_ERROR(cluster);
   const ClusterId cluster_id = cluster->connection.credentials.cluster_id;
   const std::filesystem::path path = arguments.get_path("data-directory").lexically_normal();
-  DODECA_RETURN_IF_ERROR(format_node_directory(path, cluster_id));
-  Report report{
-      .json = {{"data_directory", path.native()}, {"cluster_id", format_cluster_id(cluster_id)}}};
-  report.add_line("Formatted {} for cluster {}.", path.native(), format_cluster_id(cluster_id));
+  const Result<std::filesystem::path> fast_path = get_fast_directory(arguments);
+  DODECA_RETURN_IF_ERROR(fast_path);
+  std::vector<std::pair<std::string, std::filesystem::path>> targets{{"data_directory", path}};
+  if (!fast_path->empty()) targets.emplace_back("fast_directory", *fast_path);
+  // Of two directories, one may be in use while the other is new.
+  const auto is_formatted = [](const auto& target) {
+    return std::filesystem::exists(target.second / "identity");
+  };
+  if (!std::ranges::all_of(targets, is_formatted)) std::erase_if(targets, is_formatted);
+  Report report;
+  for (const auto& [key, target] : targets) {
+    DODECA_RETURN_IF_ERROR(format_node_directory(target, cluster_id));
+    report.json[key] = target.native();
+    report.add_line("Formatted {} for cluster {}.", target.native(), format_cluster_id(cluster_id));
+  }
+  report.json["cluster_id"] = format_cluster_id(cluster_id);
   return report;
 }
 
@@ -103,7 +155,10 @@ std::vector<Parameter> make_node_parameters(Occurrence occurrence) {
           {"name", ValueType::kName, "The node's name, unique in the cluster", occurrence},
           {"rack", ValueType::kName, "The node's failure domain", occurrence},
           make_peer_address_parameter("listen", "The address that peers connect to", occurrence),
-          {"capacity", ValueType::kSize, "The quota of the data directory", occurrence}};
+          {"capacity", ValueType::kSize, "The quota of the data directory", occurrence},
+          {"fast-directory", ValueType::kPath,
+           "A directory on flash for the index, the records and the small pieces"},
+          {"fast-capacity", ValueType::kSize, "The quota of the fast directory"}};
 }
 
 }  // namespace

@@ -82,9 +82,14 @@ Status run_monitor_process(const std::filesystem::path& data_directory,
       serve_until_signal<Monitor>(*runtime, data_directory, options, monitoring));
 }
 
-Status run_node_process(const std::filesystem::path& data_directory, const NodeOptions& options,
+Status run_node_process(const std::filesystem::path& data_directory,
+                        const std::filesystem::path& fast_directory, NodeOptions options,
                         const MonitoringOptions& monitoring) {
   const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create({.coalesces_polls = true});
+  Result<std::unique_ptr<Directory>> opened_fast_directory;
+  if (!fast_directory.empty()) opened_fast_directory = runtime->open_directory(fast_directory);
+  DODECA_RETURN_IF_ERROR(opened_fast_directory);
+  options.fast_directory = opened_fast_directory->get();
   for (TimePoint min_restart_time = runtime->get_time();;) {
     Status status = runtime->run_task(
         serve_until_signal<StorageNode>(*runtime, data_directory, options, monitoring));

@@ -11,7 +11,9 @@ namespace dodeca {
 Status run_monitor_process(const std::filesystem::path& data_directory,
                            const MonitorOptions& options, const MonitoringOptions& monitoring);
 // A node whose index is corrupt starts again to rebuild it, at most once per hour.
-Status run_node_process(const std::filesystem::path& data_directory, const NodeOptions& options,
+// `fast_directory` is empty if the node has none.
+Status run_node_process(const std::filesystem::path& data_directory,
+                        const std::filesystem::path& fast_directory, NodeOptions options,
                         const MonitoringOptions& monitoring);
 
 }  // namespace dodeca

@@ -4,9 +4,11 @@
 #include <future>
 
 #include "command/cluster_setup.h"
+#include "common/units.h"
 #include "config/cluster_file.h"
 #include "config/files.h"
 #include "local/self_signed_certificate.h"
+#include "store/store.h"
 
 namespace dodeca {
 namespace {
@@ -56,6 +58,10 @@ std::string format_config(const LocalProcess& process, const ClusterShape& shape
     text +=
         fmt::format("rack = \"{}\"\ncapacity = \"{}B\"\n", process.rack, shape.at("node-capacity"));
   }
+  if (process.role == Role::kNode && get_fast_capacity(shape) > 0) {
+    text += fmt::format("fast_directory = \"../{}\"\nfast_capacity = \"{}B\"\n",
+                        get_fast_directory_name(process), get_fast_capacity(shape));
+  }
   return text;
 }
 
@@ -65,6 +71,9 @@ Status provision_process(const std::filesystem::path& directory, const LocalProc
                                           format_config(process, shape), kPublicFileMode));
   if (process.role == Role::kGateway) return {};
   if (process.role == Role::kMonitor) return create_private_directory(directory / process.name);
+  if (get_fast_capacity(shape) > 0)
+    DODECA_RETURN_IF_ERROR(
+        format_node_directory(directory / get_fast_directory_name(process), cluster_id));
   return format_node_directory(directory / process.name, cluster_id);
 }
 
@@ -96,6 +105,10 @@ Status validate_shape(const ClusterShape& shape) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--racks {} times --nodes-per-rack {} must be at least {}, a node per piece",
                       rack_count, shape.at("nodes-per-rack"), kSlotCount);
+  }
+  if (get_fast_capacity(shape) > 0 && get_fast_capacity(shape) < kMinFastCapacity) {
+    return make_error(ErrorCode::kInvalidArgument, "--fast-capacity {} must be at least {}",
+                      format_size(get_fast_capacity(shape)), format_size(kMinFastCapacity));
   }
   if (shape.at("monitors") > rack_count) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -145,6 +158,7 @@ Result<std::string> create_rack_layout(Manifest& manifest, std::uint32_t node_co
   for (const LocalProcess& node : nodes) {
     if (std::filesystem::remove(get_config_path(manifest.directory, node))) {
       std::filesystem::remove_all(manifest.directory / node.name);
+      std::filesystem::remove_all(manifest.directory / get_fast_directory_name(node));
     }
   }
   ClusterShape shape = manifest.shape;

@@ -36,6 +36,12 @@ inline bool is_https_enabled(const ClusterShape& shape) {
   return shape.contains("https") && shape.at("https") != 0;
 }
 
+// Returns 0 if the nodes have no fast directory.
+inline std::uint64_t get_fast_capacity(const ClusterShape& shape) {
+  return shape.contains("fast-capacity") ? shape.at("fast-capacity") : 0;
+}
+inline std::string get_fast_directory_name(const LocalProcess& node) { return node.name + "-fast"; }
+
 struct Manifest {
   std::filesystem::path directory;
   std::uint32_t address_block = 0;

@@ -19,6 +19,16 @@ bool has_stored_writes(const Store& store) {
   });
 }
 
+Task<Status> check_disk_owner(Directory& directory, std::string node_name) {
+  const auto owner = co_await load_state_file<DiskOwner>(directory, kOwnerFile);
+  DODECA_CO_RETURN_IF_ERROR(owner);
+  if (!*owner || (*owner)->node_name == node_name) co_return {};
+  co_return make_error(
+      ErrorCode::kFailedPrecondition,
+      "the directory belongs to node={}, not to node={}; to reuse it, empty and format it",
+      (*owner)->node_name, node_name);
+}
+
 Task<Status> claim_disk(Directory& directory, const Store& store, std::string node_name) {
   const auto owner = co_await load_state_file<DiskOwner>(directory, kOwnerFile);
   DODECA_CO_RETURN_IF_ERROR(owner);

@@ -29,6 +29,8 @@ void write_node_metrics(const ClusterMap& map, const Store& store, const Traffic
   write_map_epoch(map.epoch, writer);
   writer.add_gauge("dodeca_node_used_bytes", "Bytes that count against the capacity.",
                    usage.used_bytes);
+  writer.add_gauge("dodeca_node_fast_used_bytes", "Bytes in the fast directory.",
+                   usage.fast_used_bytes);
   writer.add_gauge("dodeca_node_piece_bytes", "Bytes of the stored pieces.", totals.piece_bytes);
   writer.add_gauge("dodeca_node_records", "Stored write records.", totals.write_count);
   writer.add_gauge("dodeca_node_incomplete_records", "Stored write records that lack a piece.",

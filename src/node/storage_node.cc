@@ -14,16 +14,28 @@
 namespace dodeca {
 namespace {
 
+// A node that has gained its fast directory leaves its last archive in the data directory, where it
+// describes the records of the older log.
+Task<Status> seed_map_archive(Directory& data_directory, Directory& fast_directory) {
+  const auto present =
+      co_await fast_directory.open_file(MapArchive::kFileName, OpenMode::kExisting);
+  if (!has_error_code(present, ErrorCode::kNotFound)) co_return Status();
+  const Result<Buffer> content = co_await MapArchive::read_content(data_directory);
+  DODECA_CO_RETURN_IF_ERROR(content);
+  if (content->empty()) co_return Status();
+  co_return co_await replace_file(fast_directory, MapArchive::kFileName, {*content});
+}
+
 class StorageNodeImplementation : public StorageNode {
  public:
-  StorageNodeImplementation(Runtime& runtime, Directory& directory, std::unique_ptr<Store> store,
-                            std::unique_ptr<RpcServer> server, const NodeOptions& options,
-                            std::string_view archive_content)
+  StorageNodeImplementation(Runtime& runtime, const std::vector<Directory*>& directories,
+                            std::unique_ptr<Store> store, std::unique_ptr<RpcServer> server,
+                            const NodeOptions& options, std::string_view archive_content)
       : store_(std::move(store)),
         server_(std::move(server)),
         connection_(runtime,
                     {options.credentials, options.monitor_addresses, options.listen_address.host}),
-        map_archive_(connection_, directory, options.credentials, archive_content),
+        map_archive_(connection_, *directories.back(), options.credentials, archive_content),
         feature_upgrade_(*server_, connection_, *store_, map_archive_),
         table_(connection_, *store_, map_archive_),
         recovery_service_(*server_, runtime, connection_.get_map_history(), map_archive_, table_,
@@ -36,8 +48,8 @@ class StorageNodeImplementation : public StorageNode {
         piece_source_(*server_, runtime, *store_, table_),
         digest_collector_(*server_, connection_),
         record_service_(*server_, runtime, *store_, table_, collector_),
-        scrubber_(runtime, directory, *store_),
-        write_prober_(connection_, directory, *store_, map_archive_),
+        scrubber_(runtime, *directories.back(), *store_),
+        write_prober_(connection_, directories, *store_, map_archive_),
         session_(
             connection_, *store_, table_, reconciler_, repairer_, collector_, write_prober_,
             options, [this](Error error) { report_failure(std::move(error)); },
@@ -129,18 +141,30 @@ class StorageNodeImplementation : public StorageNode {
 Task<Result<std::unique_ptr<StorageNode>>> StorageNode::start(Runtime& runtime,
                                                               Directory& directory,
                                                               NodeOptions options) {
+  // The last one has the records, and the map archive that describes them.
+  std::vector<Directory*> directories{&directory};
+  if (options.fast_directory != nullptr) {
+    directories.push_back(options.fast_directory);
+    // The start of the store pairs the directories, which must not involve one of another node.
+    for (Directory* checked : directories)
+      DODECA_CO_RETURN_IF_ERROR(co_await check_disk_owner(*checked, options.name));
+  }
   auto store =
       co_await Store::open(runtime, directory,
                            {options.credentials.cluster_id, options.capacity_bytes, kBlobRetention,
-                            options.reserve_file_bytes, options.index_cache_bytes});
+                            options.reserve_file_bytes, options.index_cache_bytes,
+                            options.fast_directory, options.fast_capacity_bytes});
   DODECA_CO_RETURN_IF_ERROR(store);
-  DODECA_CO_RETURN_IF_ERROR(co_await claim_disk(directory, **store, options.name));
-  const Result<Buffer> archive = co_await MapArchive::read_content(directory);
+  for (Directory* claimed : directories)
+    DODECA_CO_RETURN_IF_ERROR(co_await claim_disk(*claimed, **store, options.name));
+  if (options.fast_directory != nullptr)
+    DODECA_CO_RETURN_IF_ERROR(co_await seed_map_archive(directory, *options.fast_directory));
+  const Result<Buffer> archive = co_await MapArchive::read_content(*directories.back());
   DODECA_CO_RETURN_IF_ERROR(archive);
   auto server = RpcServer::create(runtime, options.credentials, options.listen_address);
   DODECA_CO_RETURN_IF_ERROR(server);
   co_return std::make_unique<StorageNodeImplementation>(
-      runtime, directory, std::move(*store), std::move(*server), options, archive->get_view());
+      runtime, directories, std::move(*store), std::move(*server), options, archive->get_view());
 }
 
 }  // namespace dodeca

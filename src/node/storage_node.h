@@ -20,7 +20,9 @@ struct NodeOptions {
   std::vector<Address> monitor_addresses;
   std::uint64_t reserve_file_bytes = 0;  // See StoreOptions.
   std::size_t index_cache_bytes = 0;     // Likewise.
-  CertificateSource get_certificates;    // May be empty.
+  Directory* fast_directory = nullptr;   // Likewise.
+  std::uint64_t fast_capacity_bytes = 0;
+  CertificateSource get_certificates;  // May be empty.
 };
 
 // The storage node process. Destroying it without stop is a crash.

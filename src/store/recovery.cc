@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/rare_path.h"
+#include "store/log/cold_segment.h"
 #include "store/log/segment_scanner.h"
 
 namespace dodeca::store {
@@ -70,6 +71,55 @@ Task<Status> handle_unknown_segment(SegmentFiles& files, SegmentId segment) {
   co_return co_await quarantine_segment(files, segment, "the index has no reference to it");
 }
 
+// The log may be older than the cold segment, newer, or lost. It decides which shards exist
+// wherever it knows the group. A block depends only on its blob, slot and row, so it suits any
+// generation.
+Task<Status> adopt_cold_entry(SegmentFiles& files, IndexTables& tables, Catalog& catalog,
+                              ColdEntry entry) {
+  LogRecord& record = entry.record;
+  if (record.is_retained_copy()) co_return Status();
+  const GroupEntry& group = tables.groups.get_value(record.shard.group);
+  if (group.location.size > 0 || (group.shard && group.shard->write_count > 0)) {
+    record.generation = std::min(record.generation, group.generation);
+  }
+  auto& mutation = std::get<BlocksMutation>(record.mutation);
+  record.is_relocation = mutation.requires_link = false;
+  std::vector<Extent> extents{entry.extent};
+  const RowRun& rows = entry.extent.rows;
+  const IdEntry& stored = tables.get_entry(record.shard.group, mutation.blob);
+  if (stored.is_empty() && !tables.index_header.is_rebuilding) co_return Status();
+  if (!clip_extents(stored.blob.extents, rows.first_row, rows.get_end_row()).empty()) {
+    // The other copy may be the repair of this one.
+    const auto decoded = co_await files.read_extent(mutation.blob, record.shard.slot, entry.extent,
+                                                    ReadMode::kCached);
+    DODECA_CO_RETURN_IF_ERROR(decoded);
+    extents.assign(decoded->intact_extents.begin(), decoded->intact_extents.end());
+  }
+  catalog.apply_cold_record(record, extents);
+  tables.limit_memory();
+  co_return Status();
+}
+
+// In a rebuild, blocks that no write links become unlinked blobs, which wait for their records or
+// their collection.
+Task<Status> adopt_cold_segment(SegmentFiles& files, IndexTables& tables, Catalog& catalog,
+                                SegmentId segment) {
+  count_rare_path("start adopts a cold segment");
+  auto entries = co_await read_cold_entries(files, segment);
+  if (has_error_code(entries, ErrorCode::kCorruption))
+    co_return co_await quarantine_segment(files, segment, entries.error().message);
+  DODECA_CO_RETURN_IF_ERROR(entries);
+  for (ColdEntry& entry : *entries)
+    DODECA_CO_RETURN_IF_ERROR(co_await adopt_cold_entry(files, tables, catalog, std::move(entry)));
+  const auto file = co_await files.open_segment(segment);
+  DODECA_CO_RETURN_IF_ERROR(file);
+  const Result<std::uint64_t> size = co_await (*file)->get_size();
+  DODECA_CO_RETURN_IF_ERROR(size);
+  // Last, so that a start that is interrupted before it repeats the adoption.
+  tables.set_segment_size(segment, *size);
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Status> persist_segment_damage(IndexTables& tables, SegmentId segment) {
@@ -94,14 +144,18 @@ Task<Result<std::set<SegmentId>>> mark_damaged_segments(SegmentFiles& files, Ind
     segments.insert(id);
     if (!file) files.mark_missing(id);
     tables.segments.modify_value(id).is_damaged = true;
-    tables.set_segment_size(id, *size);
+    // A cold segment that has returned keeps the size 0 until its adoption.
+    tables.set_segment_size(id, std::min(*size, segment.size));
   }
   co_return segments;
 }
 
 Task<Status> replay_log(SegmentFiles& files, IndexTables& tables, Catalog& catalog) {
-  const auto segments = co_await files.list_segments();
+  auto segments = co_await files.list_segments();
   DODECA_CO_RETURN_IF_ERROR(segments);
+  const std::vector cold_segments(std::ranges::find_if(*segments, is_cold_segment),
+                                  segments->end());
+  segments->resize(segments->size() - cold_segments.size());
   if (tables.index_header.is_rebuilding && !segments->empty()) {
     log_warning("rebuilding the index from the log: segment_count={}", segments->size());
   }
@@ -117,7 +171,12 @@ Task<Status> replay_log(SegmentFiles& files, IndexTables& tables, Catalog& catal
       DODECA_CO_RETURN_IF_ERROR(co_await handle_unknown_segment(files, segment));
     }
   }
-  tables.index_header.position = {unused_segment, 0};
+  tables.index_header.position = {std::max(unused_segment, files.get_layout().first_fast_segment),
+                                  0};
+  for (const SegmentId segment : cold_segments) {
+    if (tables.segments.get_value(segment).size > 0) continue;
+    DODECA_CO_RETURN_IF_ERROR(co_await adopt_cold_segment(files, tables, catalog, segment));
+  }
   if (tables.index_header.is_rebuilding) catalog.finish_rebuild();
   co_return Status();
 }

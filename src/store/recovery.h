@@ -11,7 +11,8 @@ Task<Status> persist_segment_damage(IndexTables& tables, SegmentId segment);
 // shorter than the index records. Call it before replay_log, which adopts the present sizes.
 Task<Result<std::set<SegmentId>>> mark_damaged_segments(SegmentFiles& files, IndexTables& tables);
 
-// Applies the records after the position of the index, which is the whole log for a new index.
+// Applies the records after the position of the index, which is the whole log for a new index, and
+// then those of the cold segments that it does not know.
 // Afterwards the position is the start of a segment that does not exist yet.
 Task<Status> replay_log(SegmentFiles& files, IndexTables& tables, Catalog& catalog);
 

@@ -55,16 +55,17 @@ Task<Result<PutWriteResult>> wait_for_write(Future<Result<MutationResult>> mutat
 
 }  // namespace
 
-Task<Status> SegmentStore::start(FeatureVersion format_version) {
+Task<Status> SegmentStore::start() {
   DODECA_CO_RETURN_IF_ERROR(context_.failure.get_status());
-  DODECA_CO_RETURN_IF_ERROR(co_await context_.files.open_identity_file(format_version));
-  tables_.raise_format_version(format_version);
+  DODECA_CO_RETURN_IF_ERROR(co_await context_.files.open_identity_files());
+  tables_.raise_format_version(get_format_version());
   DODECA_CO_RETURN_IF_ERROR(co_await journal_.open(
       context_.runtime, context_.budget.get_journal_size(),
       [this](SegmentId segment) { return persist_segment_damage(tables_, segment); }));
   const auto damaged_segments = co_await mark_damaged_segments(context_.files, tables_);
   DODECA_CO_RETURN_IF_ERROR(damaged_segments);
   DODECA_CO_RETURN_IF_ERROR(co_await replay_log(context_.files, tables_, context_.catalog));
+  if (context_.slow_tier) DODECA_CO_RETURN_IF_ERROR(co_await prepare_slow_tier());
   context_.catalog.take_changed_groups();
   // kNoSpace is tolerated, so that a full node can start.
   std::ignore = co_await tables_.flush();
@@ -81,7 +82,7 @@ Task<Status> SegmentStore::start(FeatureVersion format_version) {
   tasks_.spawn(run_flushes());
   tasks_.spawn(run_removals());
   tasks_.spawn(run_part_removals(find_closed_upload(tables_).has_value()));
-  if (format_version >= kFeatureVersion2)
+  if (get_format_version() >= kFeatureVersion2)
     tasks_.spawn(migrate_index_rows(context_.runtime, tables_));
   tasks_.spawn(run_reclamation(context_, *log_));
   co_return Status();
@@ -110,14 +111,23 @@ Task<Status> SegmentStore::close() {
 
 StoreUsage SegmentStore::get_usage() const {
   const std::uint64_t used_bytes = context_.get_used_bytes();
+  const SpaceBudget& budget = context_.get_total_budget();
+  const auto lacks_room = [](const SpaceBudget& limits, std::uint64_t size) {
+    return size + 2 * kMaxBlockSize > limits.get_limit(SpaceClass::kClientBlocks);
+  };
+  // A fast directory that is being emptied only delays writes.
+  const bool is_full =
+      lacks_room(budget, used_bytes) ||
+      (!context_.is_reclaiming && lacks_room(context_.budget, context_.get_log_directory_bytes()));
   return {used_bytes,
           std::max(log_->get_stall_duration(),
                    context_.reads.get_stall_duration(context_.runtime.get_time())),
-          used_bytes + 2 * kMaxBlockSize > context_.budget.get_limit(SpaceClass::kClientBlocks),
+          is_full,
           log_->get_client_bytes(),
           std::min(context_.reclaimable_bytes, used_bytes),
-          context_.budget.get_capacity(),
-          context_.budget.get_limit(SpaceClass::kClientBlocks)};
+          budget.get_capacity(),
+          budget.get_limit(SpaceClass::kClientBlocks),
+          context_.slow_tier ? context_.get_log_directory_bytes() : 0};
 }
 
 Status SegmentStore::check_disk() {
@@ -170,6 +180,8 @@ Task<Result<PutWriteResult>> SegmentStore::put_write(ShardId shard, WriteRecord 
 Task<Result<std::uint64_t>> SegmentStore::put_blocks(ShardId shard, BlobId blob,
                                                      std::vector<Block> blocks,
                                                      PutBlocksOptions options) {
+  if (context_.slow_tier && options.priority == WritePriority::kBackground)
+    co_await wait_for_demotion();
   const Result<MutationResult> result = co_await submit_record(
       {.shard = shard,
        .mutation = BlocksMutation{blob, options.begin_epoch, options.requires_link}},
@@ -204,6 +216,7 @@ Task<Result<std::vector<Block>>> SegmentStore::read_blocks(ShardId shard, BlobId
   Result<ExtentList> extents =
       co_await tables_.run_step([&] { return begin_read(shard, blob, first_row, row_count); });
   DODECA_CO_RETURN_IF_ERROR(extents);
+  if (context_.slow_tier) co_return co_await read_and_promote(shard, blob, std::move(*extents));
   co_return co_await context_.read_extents(shard, blob, std::move(*extents));
 }
 
@@ -223,6 +236,7 @@ std::vector<StoredRun> SegmentStore::map_cached_blocks(ShardId shard, BlobId blo
     missing_row_count -= extent.rows.row_count;
   }
   if (missing_row_count > 0) runs.clear();
+  if (context_.slow_tier && !runs.empty()) context_.slow_tier->recent_reads.insert_blob(blob);
   return runs;
 }
 
@@ -364,7 +378,11 @@ Result<MutationResult> SegmentStore::apply_record(const LogRecord& record,
   if (change.new_hash != change.old_hash && context_.hash_observer) {
     context_.hash_observer(group, change);
   }
-  if (has_sealed_segment) context_.request_reclamation();
+  if (context_.slow_tier) count_full_blocks(extents);
+  if (has_sealed_segment) {
+    context_.is_reclaiming = true;
+    context_.request_reclamation();
+  }
   if (is_being_removed(group)) removal_started_.notify_all();
   return result;
 }

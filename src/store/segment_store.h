@@ -10,16 +10,18 @@ class SegmentStore final : public Store, private LogListener {
   // If this file exists, the index is corrupt and the next start rebuilds it.
   static constexpr const char* kRebuildFileName = "rebuild-index";
 
-  SegmentStore(Runtime& runtime, Directory& directory, std::unique_ptr<Index> index,
-               DiskIdentity identity, const StoreOptions& options)
-      : context_(runtime, directory, std::move(index), identity, options) {}
+  SegmentStore(Runtime& runtime, const StoreLayout& layout, std::unique_ptr<Index> index,
+               const StoreOptions& options)
+      : context_(runtime, layout, std::move(index), options) {}
 
   // Replays the log and starts the background tasks. Returns kCorruption for a corrupt index.
-  Task<Status> start(FeatureVersion format_version);
+  Task<Status> start();
 
   Task<Status> close() override;
   Task<Error> wait_for_failure() override { return reported_failure_.wait_for_error(); }
-  DiskIdentity get_identity() const override { return context_.files.get_identity(); }
+  DiskIdentity get_identity() const override {
+    return {context_.files.get_identity().cluster_id, context_.files.get_layout().reported_disk_id};
+  }
   FeatureVersion get_format_version() const override { return context_.files.get_format_version(); }
   Task<Status> raise_format_version(FeatureVersion version) override;
   StoreUsage get_usage() const override;
@@ -116,6 +118,14 @@ class SegmentStore final : public Store, private LogListener {
   Task<Status> run_removal_steps(std::optional<ShardId> shard,
                                  std::function<bool(std::string& cursor)> step);
   Task<> wait_for_next_removal_step();
+  // segment_store_tiering.cc; each requires context_.slow_tier.
+  Task<Status> prepare_slow_tier();
+  void count_full_blocks(const std::vector<Extent>& extents);
+  // Copies a small blob to the fast directory at its second recent read from the data directory.
+  Task<Result<std::vector<Block>>> read_and_promote(ShardId shard, BlobId blob, ExtentList extents);
+  // Leaves the last part of the fast directory to clients.
+  Task<> wait_for_demotion();
+
   bool is_flush_due() const;
   bool is_being_removed(GroupId group) const;
 

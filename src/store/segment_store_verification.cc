@@ -16,6 +16,8 @@ constexpr std::size_t kRowsPerStep = 128;  // Of the index, or records of the lo
 
 struct BlobExtent {
   std::size_t blob_index = 0;
+  ShardId shard;
+  BlobId blob;
   Extent extent;
 
   std::uint64_t get_end_offset() const { return extent.offset + extent.rows.get_stored_size(); }
@@ -31,6 +33,36 @@ std::span<const BlobExtent> take_run(std::span<const BlobExtent> extents) {
     ++count;
   }
   return extents.first(count);
+}
+
+// Reads the sorted `extents` in long runs, and returns those that may be damaged: the failure of a
+// run's read can belong to another extent.
+Task<Result<std::vector<BlobExtent>>> find_suspect_extents(StoreContext& context,
+                                                           std::span<const BlobExtent> extents) {
+  std::vector<BlobExtent> suspects;
+  while (!extents.empty()) {
+    const std::span<const BlobExtent> run = take_run(extents);
+    extents = extents.subspan(run.size());
+    const Extent& first = run.front().extent;
+    const Result<Buffer> bytes = co_await context.read_uncached(
+        first.segment, first.offset, run.back().get_end_offset() - first.offset);
+    DODECA_CO_RETURN_IF_ERROR(bytes);
+    for (const BlobExtent& item : run) {
+      const std::uint64_t offset = std::min(item.extent.offset - first.offset, bytes->size());
+      if (!decode_extent(item.blob, item.shard.slot, item.extent, bytes->get_suffix(offset))
+               .damaged_extents.empty())
+        suspects.push_back(item);
+    }
+  }
+  co_return suspects;
+}
+
+void append_slices(std::vector<BlobExtent>& extents, const BlobExtent& item) {
+  const std::uint64_t end_row = item.extent.rows.get_end_row();
+  for (std::uint64_t row = item.extent.rows.first_row; row < end_row; row += kMaxRowsPerRead) {
+    extents.emplace_back(item).extent =
+        item.extent.get_slice(row, std::min(end_row, row + kMaxRowsPerRead));
+  }
 }
 
 // Reads again those rows of `damaged_extent` that are live, which discards them.
@@ -76,6 +108,32 @@ Task<Result<bool>> verify_log_records(StoreContext& context, SegmentId segment,
   co_return scanner->get_skipped_bytes() == 0 && scanner->get_file_size() == size;
 }
 
+// The same for the entries of a cold segment.
+Task<Result<bool>> verify_cold_entries(StoreContext& context, SegmentId segment,
+                                       std::uint64_t& offset, std::uint64_t end_offset) {
+  std::vector<ColdEntry>& entries = context.slow_tier->scrubbed_entries;
+  if (offset == 0 || entries.empty() || entries.front().extent.segment != segment) {
+    auto manifest = co_await read_cold_entries(context.files, segment, ReadMode::kUncached);
+    DODECA_CO_RETURN_IF_ERROR(manifest);
+    entries = std::move(*manifest);
+  }
+  std::vector<BlobExtent> extents;
+  auto entry = std::ranges::lower_bound(entries, offset, {},
+                                        [](const ColdEntry& item) { return item.extent.offset; });
+  for (; entry != entries.end() && entry->extent.offset < end_offset; ++entry) {
+    append_slices(extents, {0, entry->record.shard, *entry->record.find_id(), entry->extent});
+  }
+  const std::uint64_t next_offset = entry != entries.end()
+                                        ? entry->extent.offset
+                                        : context.tables.segments.get_value(segment).size;
+  const auto suspects = co_await find_suspect_extents(context, extents);
+  DODECA_CO_RETURN_IF_ERROR(suspects);
+  for (const BlobExtent& item : *suspects)
+    DODECA_CO_RETURN_IF_ERROR(co_await confirm_damage(context, item.shard, item.blob, item.extent));
+  offset = next_offset;
+  co_return true;
+}
+
 // Reads rows of the index from `key` on, which verifies their checksums, and advances `key`.
 // Returns their bytes.
 Task<std::uint64_t> verify_index_rows(IndexTables& tables, std::string& key) {
@@ -98,6 +156,7 @@ Task<Result<std::vector<bool>>> SegmentStore::verify_blobs(ShardId shard,
                                                            std::vector<BlobReference> blobs) {
   std::vector<BlobExtent> extents;
   std::vector<PinnedExtents> pins;
+  std::vector<RowIndex> intact_row_counts(blobs.size());
   for (std::size_t index = 0; index < blobs.size(); ++index) {
     if (index % kRowsPerStep == kRowsPerStep - 1) co_await context_.runtime.yield_to_event_loop();
     const auto stored_extents = co_await tables_.run_step(
@@ -105,35 +164,20 @@ Task<Result<std::vector<bool>>> SegmentStore::verify_blobs(ShardId shard,
     DODECA_CO_RETURN_IF_ERROR(stored_extents);
     pins.push_back(context_.retained_blobs.pin_extents(*stored_extents));
     for (const Extent& extent : *stored_extents) {
-      const std::uint64_t end_row = extent.rows.get_end_row();
-      for (std::uint64_t row = extent.rows.first_row; row < end_row; row += kMaxRowsPerRead) {
-        extents.push_back({index, extent.get_slice(row, std::min(end_row, row + kMaxRowsPerRead))});
-      }
+      append_slices(extents, {index, shard, blobs[index].id, extent});
+      intact_row_counts[index] += extent.rows.row_count;
     }
   }
   std::ranges::sort(extents, {}, [](const BlobExtent& item) {
     return std::pair(item.extent.segment, item.extent.offset);
   });
-  std::vector<RowIndex> intact_row_counts(blobs.size());
-  for (std::span<const BlobExtent> remainder = extents; !remainder.empty();) {
-    const std::span<const BlobExtent> run = take_run(remainder);
-    remainder = remainder.subspan(run.size());
-    const Extent& first = run.front().extent;
-    const std::uint64_t size = run.back().get_end_offset() - first.offset;
-    const Result<Buffer> bytes = co_await context_.read_uncached(first.segment, first.offset, size);
-    DODECA_CO_RETURN_IF_ERROR(bytes);
-    for (const auto& [index, extent] : run) {
-      const BlobId& blob = blobs[index].id;
-      const std::uint64_t offset = std::min(extent.offset - first.offset, bytes->size());
-      Result<std::vector<Block>> blocks =
-          decode_extent(blob, shard.slot, extent, bytes->get_slice(offset, bytes->size() - offset))
-              .blocks;
-      // The failure of the run's read may belong to another extent.
-      if (blocks->size() < extent.rows.row_count)
-        blocks = co_await context_.read_extents(shard, blob, {extent}, ReadMode::kUncached);
-      DODECA_CO_RETURN_IF_ERROR(blocks);
-      intact_row_counts[index] += blocks->size();
-    }
+  const auto suspects = co_await find_suspect_extents(context_, extents);
+  DODECA_CO_RETURN_IF_ERROR(suspects);
+  for (const BlobExtent& item : *suspects) {
+    const auto blocks =
+        co_await context_.read_extents(shard, item.blob, {item.extent}, ReadMode::kUncached);
+    DODECA_CO_RETURN_IF_ERROR(blocks);
+    intact_row_counts[item.blob_index] -= item.extent.rows.row_count - blocks->size();
   }
   std::vector<bool> results(blobs.size());
   for (std::size_t index = 0; index < blobs.size(); ++index) {
@@ -150,7 +194,8 @@ Task<Result<std::uint64_t>> SegmentStore::scrub_next_range(ScrubCursor& cursor,
   const auto& segments = tables_.segments.get_values();
   auto position = segments.lower_bound(SegmentId{cursor.segment});
   while (position != segments.end() &&
-         (position->first > SegmentId{cursor.last_log_segment} ||
+         ((position->first > SegmentId{cursor.last_log_segment} &&
+           !is_cold_segment(position->first)) ||
           position->second.live_bytes == 0 ||
           position->second.size <=
               (position->first == SegmentId{cursor.segment} ? cursor.offset : 0))) {
@@ -166,8 +211,9 @@ Task<Result<std::uint64_t>> SegmentStore::scrub_next_range(ScrubCursor& cursor,
   const auto [segment, entry] = *position;
   if (std::exchange(cursor.segment, to_integer(segment)) != to_integer(segment)) cursor.offset = 0;
   const std::uint64_t first_offset = cursor.offset;
-  const auto is_readable = co_await verify_log_records(context_, segment, cursor.offset,
-                                                       std::min(entry.size, first_offset + size));
+  const auto is_readable =
+      co_await (is_cold_segment(segment) ? verify_cold_entries : verify_log_records)(
+          context_, segment, cursor.offset, std::min(entry.size, first_offset + size));
   if (!is_readable.value_or(false) && tables_.segments.get_value(segment).live_bytes > 0) {
     DODECA_CO_RETURN_IF_ERROR(context_.files.verify_directory());
     if (has_error_code(is_readable, ErrorCode::kUnavailable))

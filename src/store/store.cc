@@ -2,45 +2,16 @@
 
 #include "common/index_name.h"
 #include "common/log.h"
+#include "store/directory_pair.h"
 #include "store/index/rocksdb_index.h"
 #include "store/segment_store.h"
 
 namespace dodeca {
 namespace {
 
-constexpr const char* kIndexName = "index";
-
-struct IdentityFile {
-  DiskIdentity disk;
-  FeatureVersion format_version = 0;
-};
-
-Task<Result<IdentityFile>> read_identity(Directory& directory, ClusterId expected_cluster) {
-  const Result<Buffer> bytes = co_await read_whole_file(directory, store::kIdentityFileName);
-  if (has_error_code(bytes, ErrorCode::kNotFound)) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "the data directory is not formatted: file={} does not exist; "
-                         "mount the disk, or if it is new, run: dodeca node format",
-                         store::kIdentityFileName);
-  }
-  DODECA_CO_RETURN_IF_ERROR(bytes);
-  const Result<store::FileHeader> header =
-      store::decode_file_header(bytes->get_view(), kLatestFeatureVersion);
-  if (!header) {
-    co_return make_error(header.error().code, "file={}: {}", store::kIdentityFileName,
-                         header.error().message);
-  }
-  if (header->identity.cluster_id != expected_cluster) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "the data directory has cluster_id={:016x}, expected {:016x}",
-                         to_integer(header->identity.cluster_id), to_integer(expected_cluster));
-  }
-  co_return IdentityFile{header->identity, store::get_file_header_version(bytes->get_view())};
-}
-
-Status ignore_not_found(Status status) {
-  return has_error_code(status, ErrorCode::kNotFound) ? Status() : std::move(status);
-}
+using store::ignore_not_found;
+using store::kIndexName;
+using store::StoreLayout;
 
 Task<Status> discard_index(Directory& directory) {
   DODECA_CO_RETURN_IF_ERROR(ignore_not_found(co_await directory.remove_index(kIndexName)));
@@ -48,16 +19,40 @@ Task<Status> discard_index(Directory& directory) {
   co_return ignore_not_found(co_await directory.remove_file(store::SegmentStore::kRebuildFileName));
 }
 
-Task<Result<std::unique_ptr<Store>>> start_store(Runtime& runtime, Directory& directory,
-                                                 IdentityFile identity, StoreOptions options) {
+Task<Result<std::unique_ptr<Store>>> start_store(Runtime& runtime, StoreLayout layout,
+                                                 StoreOptions options) {
+  Directory& directory = layout.get_log_directory();
   auto index = co_await directory.open_index(kIndexName, open_rocksdb_index);
   DODECA_CO_RETURN_IF_ERROR(index);
   // A killed process may have left names that are not durable.
   DODECA_CO_RETURN_IF_ERROR(co_await directory.sync());
-  auto store = std::make_unique<store::SegmentStore>(runtime, directory, std::move(*index),
-                                                     identity.disk, options);
-  DODECA_CO_RETURN_IF_ERROR(co_await store->start(identity.format_version));
+  auto store = std::make_unique<store::SegmentStore>(runtime, layout, std::move(*index), options);
+  DODECA_CO_RETURN_IF_ERROR(co_await store->start());
   co_return std::unique_ptr<Store>(std::move(store));
+}
+
+Task<Result<std::unique_ptr<Store>>> open_layout(Runtime& runtime, StoreLayout layout,
+                                                 StoreOptions options) {
+  Directory& directory = layout.get_log_directory();
+  // Opening the index writes to the file system, which may be full. A failure recurs there.
+  store::ReserveFile reserve_file(directory, options.reserve_file_bytes);
+  std::ignore = co_await reserve_file.adjust_allocation();
+  const bool is_rebuild_requested =
+      (co_await directory.open_file(store::SegmentStore::kRebuildFileName, OpenMode::kExisting))
+          .has_value();
+  if (!is_rebuild_requested) {
+    auto store = co_await start_store(runtime, layout, options);
+    if (!has_error_code(store, ErrorCode::kCorruption)) co_return store;
+    log_warning("discarding the corrupt index: {}", store.error().message);
+  }
+  DODECA_CO_RETURN_IF_ERROR(co_await discard_index(directory));
+  co_return co_await start_store(runtime, layout, options);
+}
+
+Task<Status> settle_store(Runtime& runtime, StoreLayout layout, StoreOptions options) {
+  const auto store = co_await open_layout(runtime, layout, options);
+  DODECA_CO_RETURN_IF_ERROR(store);
+  co_return co_await (*store)->close();
 }
 
 }  // namespace
@@ -91,24 +86,23 @@ Task<Result<std::unique_ptr<Store>>> Store::open(Runtime& runtime, Directory& di
   if (options.capacity_bytes == 0) {
     co_return make_error(ErrorCode::kInvalidArgument, "capacity_bytes=0 must be positive");
   }
-  const Result<IdentityFile> identity = co_await read_identity(directory, options.cluster_id);
-  DODECA_CO_RETURN_IF_ERROR(identity);
-  // An interrupted format may have left the identity file unsynced. A power loss must not drop it
-  // and keep a later file, because such a directory can be neither opened nor formatted.
-  DODECA_CO_RETURN_IF_ERROR(co_await directory.sync());
-  // Opening the index writes to the file system, which may be full. A failure recurs there.
-  store::ReserveFile reserve_file(directory, options.reserve_file_bytes);
-  std::ignore = co_await reserve_file.adjust_allocation();
-  const bool is_rebuild_requested =
-      (co_await directory.open_file(store::SegmentStore::kRebuildFileName, OpenMode::kExisting))
-          .has_value();
-  if (!is_rebuild_requested) {
-    auto store = co_await start_store(runtime, directory, *identity, options);
-    if (!has_error_code(store, ErrorCode::kCorruption)) co_return store;
-    log_warning("discarding the corrupt index: {}", store.error().message);
+  Result<StoreLayout> layout = co_await store::read_layout(directory, "data", options.cluster_id);
+  DODECA_CO_RETURN_IF_ERROR(layout);
+  if (options.fast_directory == nullptr) {
+    DODECA_CO_RETURN_IF_ERROR(co_await store::check_directory_is_unpaired(directory));
+    co_return co_await open_layout(runtime, *layout, options);
   }
-  DODECA_CO_RETURN_IF_ERROR(co_await discard_index(directory));
-  co_return co_await start_store(runtime, directory, *identity, options);
+  if (options.fast_capacity_bytes < kMinFastCapacity) {
+    co_return make_error(ErrorCode::kInvalidArgument, "fast_capacity_bytes={} must be at least {}",
+                         options.fast_capacity_bytes, kMinFastCapacity);
+  }
+  const Result<StoreLayout> fast =
+      co_await store::read_layout(*options.fast_directory, "fast", options.cluster_id);
+  DODECA_CO_RETURN_IF_ERROR(fast);
+  layout = co_await store::pair_directories(
+      *layout, *fast, [&] { return settle_store(runtime, *layout, options); });
+  DODECA_CO_RETURN_IF_ERROR(layout);
+  co_return co_await open_layout(runtime, *layout, options);
 }
 
 }  // namespace dodeca

@@ -46,7 +46,14 @@ struct StoreOptions {
   // The memory for cached index entries, and also for the blocks of the index's files. 0 selects
   // 1/16 of the capacity, and at most 256 MiB.
   std::size_t index_cache_bytes = 0;
+  // A formatted directory on flash for the index, the journal and the log, from which large and
+  // cold blocks move to the data directory. It must outlive the store. It holds the reserve file.
+  Directory* fast_directory = nullptr;
+  std::uint64_t fast_capacity_bytes = 0;  // Its quota. Its bytes also count toward capacity_bytes.
 };
+
+// The reserve of a smaller fast directory could not hold a compaction.
+inline constexpr std::uint64_t kMinFastCapacity = 4 << 20;
 
 // Returns a StoreOptions::reserve_file_bytes that also suffices for a start after a power loss.
 std::uint64_t get_reserve_file_size(std::uint64_t capacity_bytes);
@@ -158,6 +165,7 @@ struct StoreUsage {
   std::uint64_t capacity_bytes = 0;
   // Client blocks are refused when the live bytes reach this: capacity_bytes without the reserve.
   std::uint64_t writable_capacity_bytes = 0;
+  std::uint64_t fast_used_bytes = 0;  // The part of used_bytes in the fast directory.
 
   std::uint64_t get_live_bytes() const { return used_bytes - reclaimable_bytes; }
 };
@@ -187,6 +195,7 @@ class Store {
   // Completes when a failed write, sync or index read has stopped the store. Later operations fail.
   virtual Task<Error> wait_for_failure() = 0;
 
+  // The disk id changes when either directory is replaced, but not when the fast one is added.
   virtual DiskIdentity get_identity() const = 0;
   // The highest version whose formats the store may write. It is 1 on a newly formatted disk.
   virtual FeatureVersion get_format_version() const = 0;

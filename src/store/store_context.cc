@@ -4,17 +4,20 @@
 
 namespace dodeca::store {
 
-StoreContext::StoreContext(Runtime& store_runtime, Directory& store_directory,
-                           std::unique_ptr<Index> index, DiskIdentity identity,
-                           const StoreOptions& options)
+StoreContext::StoreContext(Runtime& store_runtime, const StoreLayout& layout,
+                           std::unique_ptr<Index> index, const StoreOptions& options)
     : runtime(store_runtime),
-      directory(store_directory),
-      files(directory, identity),
-      tables(std::move(index), identity.disk_id, options, failure),
+      directory(layout.get_log_directory()),
+      files(layout),
+      tables(std::move(index), layout.log_disk_id, options, failure),
       retained_blobs(runtime, options.blob_retention, [this] { request_reclamation(); }),
       catalog(tables, retained_blobs, failure),
-      budget(options.capacity_bytes, options.reserve_file_bytes),
-      reserve_file(directory, options.reserve_file_bytes) {}
+      budget(
+          layout.fast_directory != nullptr ? options.fast_capacity_bytes : options.capacity_bytes,
+          options.reserve_file_bytes),
+      reserve_file(directory, options.reserve_file_bytes) {
+  if (layout.fast_directory != nullptr) slow_tier.emplace(options);
+}
 
 Task<Result<std::vector<Block>>> StoreContext::read_extents(ShardId shard, BlobId blob,
                                                             ExtentList extents, ReadMode mode) {
@@ -66,13 +69,23 @@ bool StoreContext::has_suspect_rows(GroupId group, const WriteRecord& record) {
 }
 
 Task<Status> StoreContext::measure_space() {
-  const Result<std::uint64_t> free_bytes = co_await directory.get_free_bytes();
-  DODECA_CO_RETURN_IF_ERROR(free_bytes);
-  budget.update_measurements(tables.get_total_segment_size(), tables.get_index_size(), *free_bytes);
+  const Result<std::uint64_t> data_free_bytes =
+      co_await files.get_layout().data_directory->get_free_bytes();
+  DODECA_CO_RETURN_IF_ERROR(data_free_bytes);
+  Result<std::uint64_t> log_free_bytes = data_free_bytes;
+  if (slow_tier) log_free_bytes = co_await directory.get_free_bytes();
+  DODECA_CO_RETURN_IF_ERROR(log_free_bytes);
   reclaimable_bytes = 0;
+  std::uint64_t slow_tier_bytes = 0;
   for (const auto& [id, segment] : tables.segments.get_values()) {
     reclaimable_bytes += segment.size - std::min(segment.size, segment.live_bytes);
+    if (files.get_layout().is_on_slow_tier(id)) slow_tier_bytes += segment.size;
   }
+  if (slow_tier) {
+    slow_tier->segment_bytes = slow_tier_bytes;
+    slow_tier->budget.update_measurements(slow_tier_bytes, 0, *data_free_bytes);
+  }
+  budget.update_measurements(get_log_size(), tables.get_index_size(), *log_free_bytes);
   co_return Status();
 }
 

@@ -3,14 +3,14 @@
 #include "store/index/catalog.h"
 #include "store/log/read_tracker.h"
 #include "store/space/reserve_file.h"
-#include "store/space/space_budget.h"
+#include "store/space/slow_tier.h"
 
 namespace dodeca::store {
 
 // The parts of an open store that its requests and its background tasks share.
 struct StoreContext {
-  StoreContext(Runtime& store_runtime, Directory& store_directory, std::unique_ptr<Index> index,
-               DiskIdentity identity, const StoreOptions& options);
+  StoreContext(Runtime& store_runtime, const StoreLayout& layout, std::unique_ptr<Index> index,
+               const StoreOptions& options);
 
   // Reads and verifies `extents` of a blob, and discards the damaged rows from the index.
   Task<Result<std::vector<Block>>> read_extents(ShardId shard, BlobId blob, ExtentList extents,
@@ -27,18 +27,33 @@ struct StoreContext {
   std::uint64_t get_used_bytes() const {
     return tables.get_total_segment_size() + budget.get_index_size();
   }
+  // Each describes the log directory, as does `budget`.
+  std::uint64_t get_log_size() const {
+    return tables.get_total_segment_size() - (slow_tier ? slow_tier->segment_bytes : 0);
+  }
+  std::uint64_t get_log_directory_bytes() const { return get_log_size() + budget.get_index_size(); }
+  bool is_log_nearly_full() const { return budget.is_nearly_full(get_log_size()); }
+  // Of all directories together.
+  const SpaceBudget& get_total_budget() const { return slow_tier ? slow_tier->budget : budget; }
+  bool is_slow_tier_nearly_full() const {
+    return slow_tier && slow_tier->budget.is_nearly_full(get_used_bytes());
+  }
+  bool is_sealed(SegmentId segment) const {
+    return is_cold_segment(segment) || segment < tables.index_header.position.segment;
+  }
   Task<Status> measure_space();
   void notify_observer();
   void request_reclamation();
 
   Runtime& runtime;
-  Directory& directory;
+  Directory& directory;  // The log directory.
   FailureLatch failure;
   SegmentFiles files;
   IndexTables tables;
   RetainedBlobs retained_blobs;
   Catalog catalog;
   SpaceBudget budget;
+  std::optional<SlowTier> slow_tier;  // Empty without a fast directory.
   ReserveFile reserve_file;
   ReadTracker reads;
   std::uint64_t reclaimable_bytes = 0;  // At the last measure_space.
@@ -48,7 +63,8 @@ struct StoreContext {
   std::function<void(GroupId, const ObjectKey&)> saved_key_observer;
   bool is_reclamation_requested = true;
   Notifier reclamation_requested;
-  bool is_reclaiming = true;  // Space is being freed, or the first pass has not yet run.
+  // Space is being freed, or no pass has yet examined the last sealed segment.
+  bool is_reclaiming = true;
   Notifier reclamation_advanced;
   std::set<SegmentId> segments_to_rewrite;   // The scrub could not read all of their records.
   std::optional<GroupId> damage_scan_group;  // Empty unless the search runs.

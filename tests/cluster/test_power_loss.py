@@ -9,9 +9,9 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import DODECA_PATH
+from harness.cluster import DODECA_PATH, wait_until
 from support.objects import KIB, MIB, ObjectSet
-from support.observed_cluster import EXIT_FAILURE, ObservedCluster
+from support.observed_cluster import EXIT_FAILURE, ClusterFactory, ObservedCluster
 from support.private_mounts import hold_namespace
 
 NODE = "r07n01"
@@ -95,6 +95,37 @@ def test_acknowledged_pieces_survive_the_loss_of_the_disk_cache(
     cluster.control_processes("kill", "r10n01", "r11n01")
     with mount_image(mount_point) as root:
         link_data_directory(cluster, root / "data")
+        cluster.control_processes("start", NODE)
+        objects.verify_objects()
+        cluster.control_processes("stop", NODE)
+
+
+@pytest.mark.parametrize("name", [NODE, f"{NODE}-fast"])
+def test_pieces_survive_the_loss_of_the_cache_of_either_directory(
+    start_cluster: ClusterFactory, scratch_directory: Path, name: str
+) -> None:
+    cluster = start_cluster("--fast-capacity=8MiB")
+    objects = cluster.create_objects()
+    path = cluster.directory / name
+    mount_point = scratch_directory / "disk"
+    format_disk(mount_point, "ext4")
+    cluster.control_processes("stop", NODE)
+    with mount_image(mount_point) as root:
+        shutil.move(path, root / "data")
+    with mount_volatile_image(mount_point, "rw") as root:
+        path.symlink_to(root / "data")
+        cluster.control_processes("start", NODE)
+        cluster.verify_full_redundancy()
+        cluster.control_processes("kill", "r08n01", "r09n01")
+        objects.put_objects("large", [5 * MIB] * 6)
+        wait_until(lambda: "removed file" in cluster.read_log(NODE), "a demotion frees a segment")
+        objects.put_objects("small", [3 * KIB] * 40)
+        cluster.control_processes("kill", NODE)
+        Path(f"{mount_point}.img.off").touch()
+    cluster.control_processes("kill", "r10n01", "r11n01")
+    with mount_image(mount_point) as root:
+        path.unlink()
+        path.symlink_to(root / "data")
         cluster.control_processes("start", NODE)
         objects.verify_objects()
         cluster.control_processes("stop", NODE)

@@ -13,6 +13,7 @@
 #include "node/map_archive.h"
 #include "raft/storage.h"
 #include "store/index/row_format.h"
+#include "store/log/cold_segment.h"
 #include "store/log/compact_coder.h"
 #include "store/log/segment_files.h"
 #include "store/log/write_journal.h"
@@ -143,6 +144,50 @@ Inputs make_row_seeds() {
   return seeds;
 }
 
+constexpr store::SegmentId kColdSegment{store::kColdSegmentBit};
+
+// The input is a whole file, or else a manifest whose blocks are added as zeros.
+void run_cold_segment_input(std::string_view input) {
+  std::string content(input);
+  if (const auto manifest = deserialize<store::ColdManifest>(input)) {
+    std::uint64_t size = store::kFileHeaderSize;
+    for (const store::LogRecord& record : *manifest) {
+      for (const store::RowRun& run : record.runs) size += run.get_stored_size();
+    }
+    content.assign(std::min<std::uint64_t>(size, 1 << 20), '\0');
+    content +=
+        store::encode_cold_trailer(kIdentity.disk_id, kColdSegment, content.size(), *manifest)
+            .get_view();
+  }
+  DiskFixture fixture;
+  Directory& fast_directory =
+      fixture.process.adopt_object(fixture.disk.add_slow_disk().open_directory(fixture.process));
+  for (Directory* directory : {&fixture.directory, &fast_directory})
+    DODECA_CHECK(fixture.run_task(format_store(*directory, kIdentity)));
+  const StoreOptions options{.cluster_id = kIdentity.cluster_id,
+                             .capacity_bytes = 16 << 20,
+                             .fast_directory = &fast_directory,
+                             .fast_capacity_bytes = kMinFastCapacity};
+  DODECA_CHECK(fixture.run_task(Store::open(fixture.process, fixture.directory, options)));
+  DODECA_CHECK(fixture.run_task(fast_directory.remove_index("index")));
+  fixture.write_file(store::format_segment_name(kColdSegment), content);
+  auto opened = fixture.run_task(Store::open(fixture.process, fixture.directory, options));
+  if (!opened) return;
+  Store& store = fixture.process.adopt_object(std::move(*opened));
+  ScrubCursor cursor;
+  std::ignore = fixture.run_task(store.scrub_next_range(cursor, 1 << 20));
+  for (const ShardId shard : store.list_shards()) read_shard(fixture, store, shard);
+}
+
+Inputs make_cold_segment_seeds() {
+  const store::ColdManifest manifest{{.is_relocation = true,
+                                      .mutation = store::BlocksMutation{kSampleWriteId, 1},
+                                      .runs = {{0, 2, 100}}}};
+  return {serialize(manifest),
+          std::string(
+              store::encode_cold_trailer(kIdentity.disk_id, kColdSegment, 0, manifest).get_view())};
+}
+
 // Each part is one entry: the offset in the segment, in two bytes, and the content.
 std::string encode_log_journal(const std::vector<std::string_view>& parts) {
   constexpr std::uint64_t kNonce = 1;
@@ -262,6 +307,7 @@ Inputs make_journal_seeds() {
 FuzzTargets make_disk_targets() {
   return {{"segment", make_segment_seeds, run_segment_input},
           {"index_row", make_row_seeds, run_row_input},
+          {"cold_segment", make_cold_segment_seeds, run_cold_segment_input},
           {"log_journal", make_log_journal_seeds, run_log_journal_input},
           {"raft_log", make_raft_seeds, run_raft_input},
           {"backup", make_backup_seeds, run_backup_input},

@@ -363,6 +363,7 @@ std::uint64_t SimulatedDisk::get_used_bytes() const {
 }
 
 void SimulatedDisk::lose_power(std::optional<double> loss_probability) {
+  if (slow_disk_) slow_disk_->lose_power(loss_probability);
   Random& random = simulator_.get_random();
   const auto draw_probability = [&] {
     return loss_probability.value_or(draw_loss_probability(random));
@@ -388,10 +389,13 @@ SimulatedDisk::Snapshot SimulatedDisk::take_snapshot() const {
   Snapshot snapshot;
   for (const auto& [name, file] : files_) snapshot.files.emplace(name, *file);
   for (const auto& [name, index] : indexes_) snapshot.indexes.emplace(name, *index);
+  if (slow_disk_) snapshot.slow_disk = std::make_shared<Snapshot>(slow_disk_->take_snapshot());
   return snapshot;
 }
 
 void SimulatedDisk::restore_snapshot(const Snapshot& snapshot) {
+  if (slow_disk_)
+    slow_disk_->restore_snapshot(snapshot.slow_disk ? *snapshot.slow_disk : Snapshot());
   files_.clear();
   indexes_.clear();
   unsynced_changes_.clear();

@@ -60,6 +60,7 @@ class SimulatedDisk {
   struct Snapshot {
     std::map<std::string, SimulatedFileContent> files;
     std::map<std::string, SimulatedIndexContent> indexes;
+    std::shared_ptr<const Snapshot> slow_disk;  // Null if it is absent or empty.
   };
 
   explicit SimulatedDisk(Simulator& simulator) : simulator_(simulator) {}
@@ -68,6 +69,13 @@ class SimulatedDisk {
 
   // Operations complete on the timers of `runtime`.
   std::unique_ptr<Directory> open_directory(Runtime& runtime);
+
+  // Makes this disk a node's fast directory, and returns a new one as its data directory. Power
+  // losses and snapshots cover both.
+  SimulatedDisk& add_slow_disk() {
+    return *(slow_disk_ = std::make_unique<SimulatedDisk>(simulator_));
+  }
+  SimulatedDisk* find_slow_disk() const { return slow_disk_.get(); }
 
   SimulatedDiskOptions& get_options() { return options_; }
   const SimulatedDiskCounters& get_counters() const { return counters_; }
@@ -126,6 +134,7 @@ class SimulatedDisk {
   SimulatedDiskOptions options_;
   SimulatedDiskCounters counters_;
   SimulatedDevice device_;
+  std::unique_ptr<SimulatedDisk> slow_disk_;
   FileTable files_;
   FileTable durable_files_;
   std::deque<DirectoryChange> unsynced_changes_;

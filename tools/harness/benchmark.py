@@ -72,7 +72,7 @@ def make_load_options(arguments: argparse.Namespace) -> LoadOptions:
 
 
 def start_benchmark_cluster(
-    arguments: argparse.Namespace,
+    arguments: argparse.Namespace, *further_up_arguments: str
 ) -> contextlib.AbstractContextManager[LocalCluster]:
     # The kernel would otherwise write the build's files to the disk during the measurement.
     os.sync()
@@ -88,6 +88,7 @@ def start_benchmark_cluster(
         f"--node-capacity={arguments.node_capacity}",
         f"--gateways={arguments.gateways}",
         *(f"--set={setting}" for setting in arguments.settings),
+        *further_up_arguments,
     ]
     if arguments.no_gateway_cache:
         up_arguments.append("--no-gateway-cache")

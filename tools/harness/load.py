@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import os
 import subprocess
 import sys
@@ -88,6 +89,15 @@ def start_load(cluster: LocalCluster, options: LoadOptions, *arguments: str) -> 
     finally:
         process.kill()
         process.wait()
+
+
+def get_mean_object_size(workload: JsonObject) -> float:
+    """Sizes are log-uniform within a band."""
+    total = 0.0
+    for band in workload["sizes"]:
+        low, high = band["min"], band["max"]
+        total += band["weight"] * ((high - low) / math.log(high / low) if high > low else low)
+    return float(total / sum(band["weight"] for band in workload["sizes"]))
 
 
 def preload_objects(cluster: LocalCluster, options: LoadOptions) -> JsonObject:

@@ -12,11 +12,11 @@ constexpr Duration kInitialProbeAge = 24h * 365;
 
 }  // namespace
 
-WriteProber::WriteProber(ClusterConnection& connection, Directory& directory, Store& store,
-                         MapArchive& archive)
+WriteProber::WriteProber(ClusterConnection& connection, std::vector<Directory*> directories,
+                         Store& store, MapArchive& archive)
     : connection_(connection),
       runtime_(connection.get_runtime()),
-      directory_(directory),
+      directories_(std::move(directories)),
       store_(store),
       archive_(archive),
       next_request_time_(runtime_.get_time()),
@@ -76,22 +76,24 @@ Task<Status> WriteProber::probe_disk(bool includes_log) {
 }
 
 Task<> WriteProber::record_file_probe(bool includes_sync, Status& status, Notifier& finished) {
-  status = co_await probe_file(includes_sync);
+  for (Directory* directory : directories_) {
+    if (status) status = co_await probe_file(*directory, includes_sync);
+  }
   finished.notify_all();
 }
 
-Task<Status> WriteProber::probe_file(bool includes_sync) {
-  auto file = co_await directory_.open_file(kFileName, OpenMode::kCreateNew);
+Task<Status> WriteProber::probe_file(Directory& directory, bool includes_sync) {
+  auto file = co_await directory.open_file(kFileName, OpenMode::kCreateNew);
   if (has_error_code(file, ErrorCode::kAlreadyExists)) {
-    DODECA_CO_RETURN_IF_ERROR(co_await directory_.remove_file(kFileName));
-    file = co_await directory_.open_file(kFileName, OpenMode::kCreateNew);
+    DODECA_CO_RETURN_IF_ERROR(co_await directory.remove_file(kFileName));
+    file = co_await directory.open_file(kFileName, OpenMode::kCreateNew);
   }
   DODECA_CO_RETURN_IF_ERROR(file);
   Status status;
   if (includes_sync) {
     status = co_await (*file)->write(0, {Buffer(std::string(kFileName))}, Durability::kSynced);
   }
-  const Status removal = co_await directory_.remove_file(kFileName);
+  const Status removal = co_await directory.remove_file(kFileName);
   co_return status ? removal : status;
 }
 

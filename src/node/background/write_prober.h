@@ -14,7 +14,7 @@ class WriteProber {
   static constexpr Duration kInterval = 10s;
   static constexpr const char* kFileName = "write-probe";
 
-  WriteProber(ClusterConnection& connection, Directory& directory, Store& store,
+  WriteProber(ClusterConnection& connection, std::vector<Directory*> directories, Store& store,
               MapArchive& archive);
 
   // `observer` runs when a requested probe has ended, or when the status has changed.
@@ -31,13 +31,13 @@ class WriteProber {
   Task<> run_probes();
   Task<Status> probe_disk(bool includes_log);
   Task<> record_file_probe(bool includes_sync, Status& status, Notifier& finished);
-  Task<Status> probe_file(bool includes_sync);
+  Task<Status> probe_file(Directory& directory, bool includes_sync);
   Task<Status> probe_log();
   std::uint64_t count_commits() const { return store_.get_commit_latency().count_samples(); }
 
   ClusterConnection& connection_;
   Runtime& runtime_;
-  Directory& directory_;
+  const std::vector<Directory*> directories_;
   Store& store_;
   MapArchive& archive_;
   std::function<void()> observer_;

@@ -234,8 +234,10 @@ Task<> PieceRepairer::store_range(ShardId shard, BlockRange range,
     repair.is_abandoned = range.is_staged || !write || !*write;
     if (blocks->empty()) co_return;
   }
-  const bool is_damaged =
-      co_await store_.run_lookups([&] { return store_.has_discarded_rows(shard, range.blob.id); });
+  // The refill of a replaced data directory also follows discarded rows.
+  const bool is_damaged = cause != Cause::kRebuild && co_await store_.run_lookups([&] {
+    return store_.has_discarded_rows(shard, range.blob.id);
+  });
   const Result<std::uint64_t> written_bytes =
       co_await store_.put_blocks(shard, range.blob.id, std::move(*blocks),
                                  {.priority = WritePriority::kBackground, .requires_link = true});

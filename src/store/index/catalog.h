@@ -21,6 +21,10 @@ class Catalog {
   // cache, so the caller must limit the tables' memory.
   Result<MutationResult> apply_record(const LogRecord& record, const RecordLocation& location,
                                       std::uint64_t end_offset, const std::vector<Extent>& extents);
+  // Applies a record of a cold segment, which is outside of the log's order. A crash can undo it.
+  void apply_cold_record(const LogRecord& record, const std::vector<Extent>& extents) {
+    std::ignore = apply_mutation(record, {}, extents);
+  }
   // Removes the rows of a blob that are still stored at `damaged_extent`. This is not logged: after
   // a crash the damage is detected again, and a repair replaces the rows in either case.
   void discard_extent(GroupId group, const BlobId& blob, const Extent& damaged_extent);

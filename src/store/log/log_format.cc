@@ -111,6 +111,16 @@ bool LogRecord::is_retained_copy() const {
          blocks->begin_epoch == BlocksMutation::kRetainedCopyEpoch;
 }
 
+bool is_valid_record(const LogRecord& record) {
+  return record.shard.slot < kSlotCount && (record.runs.empty() || record.find_id() != nullptr) &&
+         std::ranges::all_of(
+             record.runs,
+             [](const RowRun& run) {
+               return run.row_count > 0 && run.block_size <= kMaxBlockSize &&
+                      run.get_end_row() <= get_row_count(kMaxBlobSize);
+             });
+}
+
 void EncodedRecord::set_marker(std::uint64_t marker) {
   std::memcpy(bytes.front().get_mutable_data(), &marker, sizeof(marker));
 }

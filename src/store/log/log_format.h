@@ -61,6 +61,9 @@ struct LogRecord {
   bool is_retained_copy() const;
 };
 
+// Whether a decoded record is within the bounds that the store relies on.
+bool is_valid_record(const LogRecord& record);
+
 // The header and the metadata of a record, without its blocks.
 struct RecordLocation {
   SegmentId segment{};

@@ -9,59 +9,68 @@ namespace dodeca::store {
 namespace {
 
 constexpr std::size_t kMaxOpenFileCount = 128;
-constexpr std::string_view kNamePrefix = "segment-";
-
-std::optional<SegmentId> parse_segment_name(std::string_view name) {
-  if (!name.starts_with(kNamePrefix)) return std::nullopt;
-  std::uint64_t number = 0;
-  std::from_chars(name.data() + kNamePrefix.size(), name.data() + name.size(), number, 16);
-  if (name != format_segment_name(SegmentId{number})) return std::nullopt;
-  return SegmentId{number};
-}
 
 }  // namespace
 
 std::string format_segment_name(SegmentId segment) {
-  return fmt::format("{}{:012x}", kNamePrefix, to_integer(segment));
+  return fmt::format("segment-{}{:012x}", is_cold_segment(segment) ? "cold-" : "",
+                     to_integer(segment));
 }
 
-Task<Status> SegmentFiles::open_identity_file(FeatureVersion format_version) {
-  auto file = co_await directory_.open_file(kIdentityFileName, OpenMode::kExisting);
+std::optional<SegmentId> parse_segment_name(std::string_view name) {
+  std::uint64_t number = 0;
+  std::from_chars(name.data() + (name.rfind('-') + 1), name.data() + name.size(), number, 16);
+  if (name != format_segment_name(SegmentId{number})) return std::nullopt;
+  return SegmentId{number};
+}
+
+Task<Status> SegmentFiles::open_identity_files() {
+  auto file = co_await layout_.data_directory->open_file(kIdentityFileName, OpenMode::kExisting);
   DODECA_CO_RETURN_IF_ERROR(file);
-  format_version_ = format_version;
   identity_file_ = std::move(*file);
+  if (layout_.fast_directory == nullptr) co_return {};
+  file = co_await layout_.fast_directory->open_file(kIdentityFileName, OpenMode::kExisting);
+  DODECA_CO_RETURN_IF_ERROR(file);
+  fast_identity_file_ = std::move(*file);
   co_return {};
 }
 
 Task<Status> SegmentFiles::raise_format_version(FeatureVersion version) {
-  if (version <= format_version_) co_return {};
+  if (version <= layout_.format_version) co_return {};
   DODECA_CO_RETURN_IF_ERROR(verify_directory());
   is_replacing_identity_ = true;
-  const Status status = co_await replace_file(directory_, kIdentityFileName,
-                                              {encode_file_header({identity_}, version)});
+  const Status status =
+      co_await replace_file(*layout_.data_directory, kIdentityFileName,
+                            {encode_file_header({layout_.data_identity}, version)});
   // A failed replacement may also have renamed the file.
-  auto file = co_await directory_.open_file(kIdentityFileName, OpenMode::kExisting);
+  auto file = co_await layout_.data_directory->open_file(kIdentityFileName, OpenMode::kExisting);
   is_replacing_identity_ = false;
   DODECA_CO_RETURN_IF_ERROR(file);
   identity_file_ = std::move(*file);
-  if (status) format_version_ = version;
+  if (status) layout_.format_version = version;
   co_return status;
 }
 
 Status SegmentFiles::verify_directory() {
   if (is_replacing_identity_) return {};
-  const Status status = identity_file_->verify_path();
+  Status status = identity_file_->verify_path();
+  if (status && fast_identity_file_) status = fast_identity_file_->verify_path();
   if (status) return {};
   return make_error(ErrorCode::kIoError, "the disk is missing: {}", status.error().message);
 }
 
 Task<Result<std::vector<SegmentId>>> SegmentFiles::list_segments() {
-  const auto names = co_await directory_.list_names();
-  DODECA_CO_RETURN_IF_ERROR(names);
   std::vector<SegmentId> segments;
-  for (const std::string& name : *names) {
-    if (const auto segment = parse_segment_name(name)) segments.push_back(*segment);
+  for (Directory* directory : {layout_.data_directory, layout_.fast_directory}) {
+    if (directory == nullptr) continue;
+    const auto names = co_await directory->list_names();
+    DODECA_CO_RETURN_IF_ERROR(names);
+    for (const std::string& name : *names) {
+      const auto segment = parse_segment_name(name);
+      if (segment && &layout_.get_directory(*segment) == directory) segments.push_back(*segment);
+    }
   }
+  std::ranges::sort(segments);
   co_return segments;
 }
 
@@ -70,18 +79,19 @@ Task<Result<std::shared_ptr<File>>> SegmentFiles::open_segment(SegmentId segment
     cached->second.last_use = ++use_count_;
     co_return cached->second.file;
   }
-  auto file = co_await directory_.open_file(format_segment_name(segment), OpenMode::kExisting);
+  auto file = co_await layout_.get_directory(segment).open_file(format_segment_name(segment),
+                                                                OpenMode::kExisting);
   if (file) cache_file(segment, *file);
   co_return file;
 }
 
 Task<Result<std::shared_ptr<File>>> SegmentFiles::create_file(std::string name) {
   DODECA_CO_RETURN_IF_ERROR(verify_directory());
-  auto file = co_await directory_.open_file(std::move(name), OpenMode::kCreateNew);
+  auto file = co_await layout_.get_log_directory().open_file(std::move(name), OpenMode::kCreateNew);
   DODECA_CO_RETURN_IF_ERROR(file);
   // The journal can restore the bytes of a segment, but not its inode.
   Status status = co_await (*file)->sync();
-  if (status) status = co_await directory_.sync();
+  if (status) status = co_await layout_.get_log_directory().sync();
   if (!status) {
     co_return make_error(ErrorCode::kIoError, "cannot make a new file durable: {}",
                          status.error().message);
@@ -112,14 +122,16 @@ Task<Status> SegmentFiles::remove_segment(SegmentId segment) {
   }
   open_files_.erase(segment);
   missing_segments_.erase(segment);
-  const Status status = co_await directory_.remove_file(format_segment_name(segment));
+  Directory& directory = layout_.get_directory(segment);
+  const Status status = co_await directory.remove_file(format_segment_name(segment));
   if (!status && !has_error_code(status, ErrorCode::kNotFound)) co_return status;
-  co_return co_await directory_.sync();
+  co_return co_await directory.sync();
 }
 
 Task<Status> SegmentFiles::quarantine_segment(SegmentId segment, std::string reason) {
   open_files_.erase(segment);
-  return quarantine_file(directory_, format_segment_name(segment), std::move(reason));
+  return quarantine_file(layout_.get_directory(segment), format_segment_name(segment),
+                         std::move(reason));
 }
 
 Task<Result<Buffer>> SegmentFiles::read_range(SegmentId segment, std::uint64_t offset,
@@ -128,6 +140,13 @@ Task<Result<Buffer>> SegmentFiles::read_range(SegmentId segment, std::uint64_t o
   const auto file = co_await open_segment(segment);
   if (has_error_code(file, ErrorCode::kNotFound)) co_return Buffer();
   DODECA_CO_RETURN_IF_ERROR(file);
+  if (mode == ReadMode::kCached && layout_.is_on_slow_tier(segment)) {
+    const std::size_t long_size = read_ahead_.plan_read(segment, offset, size);
+    Result<Buffer> run;
+    if (long_size > size) run = co_await (*file)->read(offset, long_size);
+    // A copy frees the rest. A failure may belong to a later range.
+    if (run && run->size() >= size) co_return Buffer::copy_from(run->get_view().substr(0, size));
+  }
   Result<Buffer> bytes =
       co_await (mode == ReadMode::kCached ? (*file)->read(offset, size)
                                           : (*file)->read_uncached(offset, size));

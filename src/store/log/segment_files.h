@@ -5,30 +5,34 @@
 
 #include "runtime/disk.h"
 #include "runtime/synchronization.h"
-#include "store/log/log_format.h"
+#include "store/log/read_ahead.h"
+#include "store/log/store_layout.h"
 
 namespace dodeca::store {
 
 enum class ReadMode { kCached, kUncached };
 
-// The segment files of a directory, of which a bounded number stay open.
+// The segment files of a store, of which a bounded number stay open.
 class SegmentFiles {
  public:
-  SegmentFiles(Directory& directory, DiskIdentity identity)
-      : directory_(directory), identity_(identity) {}
+  explicit SegmentFiles(const StoreLayout& layout) : layout_(layout) {}
 
-  const DiskIdentity& get_identity() const { return identity_; }
-  // Call first. The identity file stays open, as the reference of verify_directory.
-  Task<Status> open_identity_file(FeatureVersion format_version);
+  const StoreLayout& get_layout() const { return layout_; }
+  // The identity in the file headers.
+  DiskIdentity get_identity() const {
+    return {layout_.data_identity.cluster_id, layout_.log_disk_id};
+  }
+  // Call first. The identity files stay open, as the reference of verify_directory.
+  Task<Status> open_identity_files();
   // See Store.
-  FeatureVersion get_format_version() const { return format_version_; }
+  FeatureVersion get_format_version() const { return layout_.format_version; }
   Task<Status> raise_format_version(FeatureVersion version);
-  // Fails if the directory was emptied, replaced or unmounted.
+  // Fails if either directory was emptied, replaced or unmounted.
   Status verify_directory();
-  // Returns the ids in ascending order.
+  // Returns the ids in ascending order, so the cold segments come last.
   Task<Result<std::vector<SegmentId>>> list_segments();
   Task<Result<std::shared_ptr<File>>> open_segment(SegmentId segment);
-  // Each creates an empty file that survives a power loss.
+  // Each creates an empty file in the log directory that survives a power loss.
   Task<Result<std::shared_ptr<File>>> create_file(std::string name);
   Task<Result<std::shared_ptr<File>>> create_segment(SegmentId segment);
   // Call after a write or a truncation has completed.
@@ -62,13 +66,13 @@ class SegmentFiles {
 
   void cache_file(SegmentId segment, std::shared_ptr<File> file);
 
-  Directory& directory_;
-  DiskIdentity identity_;
+  StoreLayout layout_;
   std::shared_ptr<File> identity_file_;
-  FeatureVersion format_version_ = kFeatureVersion1;  // Of the identity file.
+  std::shared_ptr<File> fast_identity_file_;
   bool is_replacing_identity_ = false;
   std::map<SegmentId, OpenFile> open_files_;
   std::set<SegmentId> missing_segments_;
+  ReadAhead read_ahead_;
   std::uint64_t use_count_ = 0;
   std::uint64_t read_error_count_ = 0;
   std::map<SegmentId, std::shared_ptr<File>> unsynced_files_;
@@ -78,5 +82,6 @@ class SegmentFiles {
 };
 
 std::string format_segment_name(SegmentId segment);
+std::optional<SegmentId> parse_segment_name(std::string_view name);
 
 }  // namespace dodeca::store

@@ -7,16 +7,6 @@ namespace {
 
 constexpr std::uint64_t kSearchSize = 256 << 10;
 
-bool is_valid_record(const LogRecord& record) {
-  return record.shard.slot < kSlotCount && (record.runs.empty() || record.find_id() != nullptr) &&
-         std::ranges::all_of(
-             record.runs,
-             [](const RowRun& run) {
-               return run.row_count > 0 && run.block_size <= kMaxBlockSize &&
-                      run.get_end_row() <= get_row_count(kMaxBlobSize);
-             });
-}
-
 // A damaged header is tolerated, because the marker of each record also identifies the disk.
 Status check_file_header(std::string_view bytes, const FileHeader& expected) {
   const Result<FileHeader> header = decode_file_header(bytes);

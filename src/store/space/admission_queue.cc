@@ -87,9 +87,20 @@ Status AdmissionQueue::check_space(const LogRecord& record, std::uint64_t size,
                                    WritePriority priority) {
   const std::optional<SpaceClass> space_class = classify_record(record, priority);
   if (!space_class) return {};
-  const std::uint64_t used_bytes = context_.get_used_bytes() +
-                                   log_.get_queued_bytes(WritePriority::kClient) +
-                                   log_.get_queued_bytes(WritePriority::kBackground);
+  const std::uint64_t queued_bytes = log_.get_queued_bytes(WritePriority::kClient) +
+                                     log_.get_queued_bytes(WritePriority::kBackground);
+  const auto refuse_record = [&](std::uint64_t used_bytes, std::uint64_t limit) {
+    context_.request_reclamation();
+    return make_error(context_.is_reclaiming ? ErrorCode::kOverloaded : ErrorCode::kNoSpace,
+                      "disk is full: used_bytes={} record_size={} limit={} is_reclaiming={}",
+                      used_bytes, size, limit, context_.is_reclaiming);
+  };
+  if (context_.slow_tier && !record.runs.empty()) {
+    const std::uint64_t total_bytes = context_.get_used_bytes() + queued_bytes;
+    const std::uint64_t total_limit = context_.slow_tier->budget.get_limit(*space_class);
+    if (total_bytes + size > total_limit) return refuse_record(total_bytes, total_limit);
+  }
+  const std::uint64_t used_bytes = context_.get_log_directory_bytes() + queued_bytes;
   const auto has_room = [&](std::uint64_t limit) {
     return used_bytes + size <= limit && !context_.tables.is_write_back_blocked();
   };
@@ -102,9 +113,7 @@ Status AdmissionQueue::check_space(const LogRecord& record, std::uint64_t size,
                                    : budget.get_file_system_limit();
     if (has_room(limit)) return {};
   }
-  return make_error(context_.is_reclaiming ? ErrorCode::kOverloaded : ErrorCode::kNoSpace,
-                    "disk is full: used_bytes={} record_size={} limit={} is_reclaiming={}",
-                    used_bytes, size, limit, context_.is_reclaiming);
+  return refuse_record(used_bytes, limit);
 }
 
 AdmissionQueue::WaitingRecord AdmissionQueue::take_first_record() {

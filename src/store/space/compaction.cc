@@ -12,7 +12,7 @@ constexpr std::size_t kEntriesPerStep = 128;
 // While requests arrive, a compaction copies at most this much and uses at most half of the time.
 constexpr std::uint64_t kMaxBytesPerSecond = 64 << 20;
 
-enum class Purpose { kCompaction, kRepair, kVerification };
+enum class Purpose { kCompaction, kDemotion, kRepair, kVerification };
 
 class Compaction {
  public:
@@ -23,14 +23,23 @@ class Compaction {
         segments_(std::move(segments)),
         purpose_(purpose) {}
 
+  // Sends the blocks that `filter` selects to `writer`, and leaves the others where they are.
+  void set_cold_writer(ColdWriter& writer, BlobFilter filter) {
+    cold_writer_ = &writer;
+    filter_ = std::move(filter);
+  }
+
   Task<Status> relocate_all() {
     relocate_shard_records();
     bool has_read_all_records = false;
-    if (purpose_ == Purpose::kCompaction) {
-      has_read_all_records = co_await relocate_by_segment_scan(*segments_.begin());
+    if (purpose_ == Purpose::kCompaction || purpose_ == Purpose::kDemotion) {
+      const SegmentId segment = *segments_.begin();
+      has_read_all_records =
+          co_await (is_cold_segment(segment) ? relocate_by_manifest(segment)
+                                             : relocate_by_segment_scan(segment));
     }
     DODECA_CO_RETURN_IF_ERROR(co_await finish_step());
-    if (!has_read_all_records) co_await relocate_by_index_scan();
+    if (!has_read_all_records && purpose_ != Purpose::kDemotion) co_await relocate_by_index_scan();
     co_return co_await finish_step();
   }
 
@@ -62,7 +71,16 @@ class Compaction {
     }
   }
 
-  // Returns false if damage may have hidden a record.
+  // The next two return false if damage may have hidden a record.
+  Task<bool> relocate_by_manifest(SegmentId segment) {
+    const auto entries = co_await read_cold_entries(context_.files, segment);
+    if (!entries) co_return false;
+    for (const ColdEntry& entry : *entries) {
+      if (is_running()) co_await relocate_entry(entry.record.shard.group, *entry.record.find_id());
+    }
+    co_return true;
+  }
+
   Task<bool> relocate_by_segment_scan(SegmentId segment) {
     auto scanner = co_await SegmentScanner::open(context_.files, segment, 0);
     if (!scanner) co_return false;
@@ -134,6 +152,10 @@ class Compaction {
   }
 
   Task<> relocate_extents(LogRecord record, ExtentList extents) {
+    if (cold_writer_ != nullptr) {
+      co_await pass_to_cold_writer(std::move(record), std::move(extents));
+      co_return;
+    }
     const ReadMode mode =
         purpose_ == Purpose::kVerification ? ReadMode::kUncached : ReadMode::kCached;
     for (const Extent& extent : extents) {
@@ -146,14 +168,25 @@ class Compaction {
     }
   }
 
+  Task<> pass_to_cold_writer(LogRecord record, ExtentList extents) {
+    const auto is_source_extent = std::bind_front(&Compaction::is_source, this);
+    if (std::ranges::none_of(extents, is_source_extent) || !filter_(*record.find_id(), extents))
+      co_return;
+    for (const Extent& extent : extents) {
+      if (!is_source(extent) || !is_running()) continue;
+      cold_writer_->add_extent(record, extent);
+      if (cold_writer_->is_full()) status_ = co_await cold_writer_->write_segment();
+    }
+  }
+
   // The copies of a compaction are exempt from the quota: the reserve has room for one segment. A
   // repair frees nothing until its end, so it stops copying at the limit for repairs.
   void append_copy(LogRecord record, const std::vector<Block>& blocks) {
-    if (purpose_ == Purpose::kRepair && context_.get_used_bytes() + step_bytes_ >=
+    if (purpose_ == Purpose::kRepair && context_.get_log_directory_bytes() + step_bytes_ >=
                                             context_.budget.get_limit(SpaceClass::kRepairBlocks)) {
       return;
     }
-    if (purpose_ == Purpose::kVerification) return;
+    if (purpose_ == Purpose::kVerification || purpose_ == Purpose::kDemotion) return;
     EncodedRecord encoded = encode_record(record, blocks, context_.files.get_format_version());
     step_bytes_ += encoded.total_size;
     step_results_.push_back(
@@ -168,7 +201,7 @@ class Compaction {
       if (!result && !is_tolerated) status_ = Failure(result.error());
     }
     step_results_.clear();
-    step_ids_.clear();
+    if (cold_writer_ == nullptr) step_ids_.clear();
     co_await context_.runtime.sleep_for(get_pause_duration());
     step_bytes_ = 0;
     step_entry_count_ = 0;
@@ -179,7 +212,7 @@ class Compaction {
   // On a nearly full disk, clients gain more from the space than from the bandwidth.
   Duration get_pause_duration() {
     if (std::exchange(request_count_, context_.request_count) == context_.request_count ||
-        context_.budget.is_nearly_full(tables_.get_total_segment_size())) {
+        context_.is_log_nearly_full()) {
       return 1ns;
     }
     const Duration step_duration = context_.runtime.get_time() - step_start_time_;
@@ -193,6 +226,8 @@ class Compaction {
   const std::set<SegmentId> segments_;
   const Purpose purpose_;
   std::set<SegmentId>::const_iterator first_live_segment_ = segments_.begin();
+  ColdWriter* cold_writer_ = nullptr;
+  BlobFilter filter_;
   Status status_;
   std::vector<Future<Result<MutationResult>>> step_results_;
   std::set<std::pair<GroupId, WriteId>> step_ids_;  // Their copies are not yet in the index.
@@ -206,6 +241,19 @@ class Compaction {
 
 Task<Status> compact_segment(StoreContext& context, LogWriter& log, SegmentId segment) {
   Compaction compaction(context, log, {segment}, Purpose::kCompaction);
+  ColdWriter writer(context);
+  if (context.files.get_layout().is_on_slow_tier(segment)) {
+    compaction.set_cold_writer(
+        writer, [](const BlobId& /*blob*/, const ExtentList& /*extents*/) { return true; });
+  }
+  DODECA_CO_RETURN_IF_ERROR(co_await compaction.relocate_all());
+  co_return co_await writer.write_segment();
+}
+
+Task<Status> demote_blocks(StoreContext& context, LogWriter& log, SegmentId segment,
+                           ColdWriter& writer, BlobFilter filter) {
+  Compaction compaction(context, log, {segment}, Purpose::kDemotion);
+  compaction.set_cold_writer(writer, std::move(filter));
   co_return co_await compaction.relocate_all();
 }
 

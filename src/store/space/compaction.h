@@ -1,12 +1,20 @@
 #pragma once
 
-#include "store/store_context.h"
+#include "store/space/cold_writer.h"
 
 namespace dodeca::store {
 
 // Appends copies of the live records and of the live and retained blocks of `segment` to the log.
+// The blocks of a segment on the slow tier go to a cold segment instead.
 // Afterwards the segment has no live bytes, except those of shards that are being removed.
 Task<Status> compact_segment(StoreContext& context, LogWriter& log, SegmentId segment);
+
+// Is called with the id and all extents of a blob.
+using BlobFilter = std::function<bool(const BlobId&, const ExtentList&)>;
+// Passes those blocks of the log segment `segment` whose blob `filter` selects to `writer`, and
+// lets that write whenever it is full.
+Task<Status> demote_blocks(StoreContext& context, LogWriter& log, SegmentId segment,
+                           ColdWriter& writer, BlobFilter filter);
 
 // Discards the unreadable blocks of `segments`, and copies the rest while there is room for it, in
 // one scan of the index. It advances context.damage_scan_group, and stops the store on an error.

@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/rare_path.h"
 #include "store/space/compaction.h"
+#include "store/space/demotion.h"
 
 namespace dodeca::store {
 namespace {
@@ -12,24 +13,47 @@ constexpr Duration kRetryInterval = 5s;
 // The highest live fraction of a segment that is compacted always, and ever.
 constexpr double kSparseFraction = 0.25;
 constexpr double kMaxCompactedFraction = 0.95;
-// Garbage may occupy this part of the space that the live bytes leave.
+// A demotion frees more of the fast directory than the compaction of a segment above this fraction.
+constexpr double kDemotedFraction = 0.5;
+// Garbage may occupy this part of the space that the live bytes leave. That of the fast directory
+// is of no use to the operator, and each copy wears the flash.
 constexpr std::uint64_t kHeadroomDivisor = 8;
+constexpr std::uint64_t kFastHeadroomDivisor = 2;
+
+// The sealed segments of one directory.
+struct DirectorySurvey {
+  std::uint64_t used_bytes = 0;  // Live or retained.
+  std::uint64_t garbage_bytes = 0;
+  std::optional<SegmentId> sparse_segment;
+  double lowest_fraction = kMaxCompactedFraction;
+
+  // Keeps sparse_segment only if its compaction is due.
+  void apply_thresholds(const SpaceBudget& budget, std::uint64_t max_garbage_bytes,
+                        bool is_nearly_full) {
+    max_garbage_bytes = std::min(max_garbage_bytes, used_bytes / 2 + 2 * budget.get_segment_size());
+    if (lowest_fraction > kSparseFraction && garbage_bytes <= max_garbage_bytes && !is_nearly_full)
+      sparse_segment.reset();
+  }
+};
 
 struct ReclamationPlan {
   std::vector<SegmentId> dead_segments;
   std::optional<SegmentId> sparse_segment;
+  std::vector<SegmentId> demoted_segments;  // Only without a sparse_segment.
 };
 
 class Reclaimer {
  public:
   Reclaimer(StoreContext& context, LogWriter& log)
-      : context_(context), tables_(context.tables), log_(log) {}
+      : context_(context), tables_(context.tables), log_(log) {
+    if (context.slow_tier) demotion_.emplace(context, log);
+  }
 
   Task<> run_passes() {
     while (!context_.failure.has_failed()) {
       context_.is_reclamation_requested = false;
       const Result<bool> has_progressed = co_await run_pass();
-      context_.is_reclaiming = has_progressed.value_or(false);
+      if (!has_progressed) context_.is_reclaiming = false;
       context_.reclamation_advanced.notify_all();
       if (!has_progressed) {
         log_warning("space reclamation failed: {}", has_progressed.error().message);
@@ -42,52 +66,76 @@ class Reclaimer {
 
  private:
   bool is_nearly_full() const {
-    return context_.budget.is_nearly_full(tables_.get_total_segment_size());
+    return context_.is_log_nearly_full() || context_.is_slow_tier_nearly_full();
   }
   // The bytes that a compaction copies.
   std::uint64_t get_used_bytes(SegmentId id, const SegmentEntry& segment) const {
     return segment.live_bytes + context_.retained_blobs.get_pinned_bytes(id);
   }
 
-  ReclamationPlan plan_pass() const {
+  bool can_compact(SegmentId segment, std::uint64_t used_bytes) const {
+    if (!context_.files.get_layout().is_on_slow_tier(segment))
+      return context_.budget.can_compact(context_.get_log_size(), used_bytes);
+    const SlowTier& tier = *context_.slow_tier;
+    return tier.segment_bytes + used_bytes <= tier.budget.get_file_system_limit();
+  }
+
+  // Returns whether the segment is dead.
+  bool survey_segment(SegmentId id, const SegmentEntry& segment, DirectorySurvey& survey) const {
+    const std::uint64_t used_bytes = get_used_bytes(id, segment);
+    if (used_bytes == 0) return true;
+    survey.used_bytes += used_bytes;
+    // Retained blobs expire by themselves.
+    if (blocked_segments_.contains(id) || (segment.is_damaged && context_.damage_scan_group) ||
+        (segment.live_bytes == 0 && !is_nearly_full())) {
+      return false;
+    }
+    survey.garbage_bytes += segment.size - std::min(segment.size, used_bytes);
+    const bool needs_rewrite = segment.is_damaged || context_.segments_to_rewrite.contains(id);
+    const double fraction =
+        needs_rewrite ? 0 : static_cast<double>(used_bytes) / static_cast<double>(segment.size);
+    if (fraction < survey.lowest_fraction && can_compact(id, used_bytes)) {
+      survey.lowest_fraction = fraction;
+      survey.sparse_segment = id;
+    }
+    return false;
+  }
+
+  ReclamationPlan plan_pass() {
     ReclamationPlan plan;
-    std::uint64_t total_used_bytes = 0;
-    std::uint64_t total_garbage_bytes = 0;
-    double lowest_fraction = kMaxCompactedFraction;
+    DirectorySurvey log;
+    DirectorySurvey slow;
     for (const auto& [id, segment] : tables_.segments.get_values()) {
-      if (id >= tables_.index_header.position.segment) break;
-      const std::uint64_t used_bytes = get_used_bytes(id, segment);
-      total_used_bytes += used_bytes;
-      if (used_bytes == 0) plan.dead_segments.push_back(id);
-      if (used_bytes == 0 || blocked_segments_.contains(id) ||
-          (segment.is_damaged && context_.damage_scan_group))
-        continue;
-      // Retained blobs expire by themselves.
-      if (segment.live_bytes == 0 && !is_nearly_full()) continue;
-      total_garbage_bytes += segment.size - std::min(segment.size, used_bytes);
-      const double fraction =
-          segment.is_damaged || context_.segments_to_rewrite.contains(id)
-              ? 0
-              : static_cast<double>(used_bytes) / static_cast<double>(segment.size);
-      if (fraction >= lowest_fraction ||
-          !context_.budget.can_compact(tables_.get_total_segment_size(), used_bytes))
-        continue;
-      lowest_fraction = fraction;
-      plan.sparse_segment = id;
+      DirectorySurvey& survey = context_.files.get_layout().is_on_slow_tier(id) ? slow : log;
+      if (context_.is_sealed(id) && survey_segment(id, segment, survey))
+        plan.dead_segments.push_back(id);
     }
-    const std::uint64_t max_garbage_bytes =
-        std::min(total_used_bytes / 2 + 2 * context_.budget.get_segment_size(),
-                 context_.budget.get_headroom(total_used_bytes) / kHeadroomDivisor);
-    if (lowest_fraction > kSparseFraction && total_garbage_bytes <= max_garbage_bytes &&
-        !is_nearly_full()) {
-      plan.sparse_segment.reset();
+    const std::uint64_t divisor = demotion_ ? kFastHeadroomDivisor : kHeadroomDivisor;
+    log.apply_thresholds(context_.budget, context_.budget.get_headroom(log.used_bytes) / divisor,
+                         is_nearly_full());
+    plan.sparse_segment = log.sparse_segment;
+    if (!demotion_ || (log.sparse_segment && log.lowest_fraction <= kDemotedFraction)) return plan;
+    const SpaceBudget& budget = context_.slow_tier->budget;
+    slow.apply_thresholds(budget,
+                          budget.get_headroom(log.used_bytes + slow.used_bytes) / kHeadroomDivisor,
+                          context_.is_slow_tier_nearly_full());
+    if (slow.sparse_segment && context_.is_slow_tier_nearly_full() &&
+        !context_.is_log_nearly_full()) {
+      plan.sparse_segment = slow.sparse_segment;
+      return plan;
     }
+    plan.demoted_segments = demotion_->select_segments(log.used_bytes);
+    if (!plan.sparse_segment) plan.sparse_segment = slow.sparse_segment;
+    if (!plan.demoted_segments.empty()) plan.sparse_segment.reset();
     return plan;
   }
 
   Task<Status> delete_segments(std::vector<SegmentId> segments) {
     // After the flush, no restart references these segments or replays them.
+    const std::uint64_t move_count = context_.slow_tier ? context_.slow_tier->move_count : 0;
     const Status status = co_await tables_.flush();
+    if (status) flushed_move_count_ = move_count;
+    if (move_count != flushed_move_count_) co_return status;
     if (!status) {
       // The flush may need the very space of these segments. A restart would find them missing, and
       // then repeat the mutations that made them dead.
@@ -98,7 +146,11 @@ class Reclaimer {
     for (const SegmentId segment : segments) {
       DODECA_CHECK(tables_.segments.get_value(segment).live_bytes == 0);
       DODECA_CO_RETURN_IF_ERROR(co_await context_.files.remove_segment(segment));
+      if (context_.files.get_layout().is_on_slow_tier(segment)) {
+        context_.slow_tier->segment_bytes -= tables_.segments.get_value(segment).size;
+      }
       tables_.erase_segment(segment);
+      if (demotion_) demotion_->forget_segment(segment);
       context_.segments_to_rewrite.erase(segment);
       log_info("removed file={}: it has no live bytes", format_segment_name(segment));
     }
@@ -108,13 +160,20 @@ class Reclaimer {
   // Returns whether another pass may free more.
   Task<Result<bool>> run_pass() {
     DODECA_CO_RETURN_IF_ERROR(co_await context_.measure_space());
-    const ReclamationPlan plan = plan_pass();
-    context_.is_reclaiming = !plan.dead_segments.empty() || plan.sparse_segment;
+    ReclamationPlan plan = plan_pass();
+    context_.is_reclaiming =
+        !plan.dead_segments.empty() || plan.sparse_segment || !plan.demoted_segments.empty();
     if (!plan.dead_segments.empty()) {
       DODECA_CO_RETURN_IF_ERROR(co_await delete_segments(plan.dead_segments));
       context_.reclamation_advanced.notify_all();
     }
     if (tables_.is_write_back_blocked()) DODECA_CO_RETURN_IF_ERROR(co_await tables_.flush());
+    if (!plan.demoted_segments.empty()) {
+      std::erase_if(plan.demoted_segments,
+                    [&](SegmentId id) { return !tables_.segments.get_values().contains(id); });
+      DODECA_CO_RETURN_IF_ERROR(co_await demotion_->run_demotion(std::move(plan.demoted_segments)));
+      co_return true;
+    }
     if (!plan.sparse_segment) {
       blocked_segments_.clear();
       co_return !plan.dead_segments.empty();
@@ -126,19 +185,21 @@ class Reclaimer {
     co_return true;
   }
 
-  // A disk that becomes nearly full ends the interval early: a burst can consume the reserve in it.
+  // A nearly full disk ends the interval at each new segment: a burst can consume the reserve in
+  // it.
   Task<> wait_for_next_pass() {
-    const bool was_nearly_full = is_nearly_full();
     const TimePoint end_time = context_.runtime.get_time() + kMinPassInterval;
-    while (co_await context_.reclamation_requested.wait_until(context_.runtime, end_time)) {
-      if (!was_nearly_full && is_nearly_full()) co_return;
-    }
+    do {
+      if (context_.is_reclaiming && is_nearly_full()) co_return;
+    } while (co_await context_.reclamation_requested.wait_until(context_.runtime, end_time));
     while (!context_.is_reclamation_requested) co_await context_.reclamation_requested.wait();
   }
 
   StoreContext& context_;
   IndexTables& tables_;
   LogWriter& log_;
+  std::optional<Demotion> demotion_;
+  std::uint64_t flushed_move_count_ = 0;  // SlowTier::move_count at the last flush by this class.
   // A running read or a shard's removal has kept their compaction from freeing them.
   std::set<SegmentId> blocked_segments_;
 };

@@ -5,7 +5,6 @@
 namespace dodeca::store {
 namespace {
 
-constexpr const char* kFileName = "reserve";
 // The free space, in file sizes, at which the file is allocated. It leaves a hysteresis.
 constexpr std::uint64_t kAllocationThreshold = 3;
 

@@ -8,6 +8,8 @@ namespace dodeca::store {
 // an index flush), so the store gives this up when the file system is full.
 class ReserveFile {
  public:
+  static constexpr const char* kFileName = "reserve";
+
   // A `size` of 0 disables the file.
   ReserveFile(Directory& directory, std::uint64_t size) : directory_(directory), size_(size) {}
 

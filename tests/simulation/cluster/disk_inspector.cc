@@ -2,15 +2,24 @@
 
 namespace dodeca {
 
-DiskCopy::DiskCopy(const Machine& machine, std::uint64_t capacity_bytes) {
-  SimulatedDisk::Snapshot contents = machine.disk->take_snapshot();
-  Random& random = simulator_.get_random();
-  for (auto& [name, file] : contents.files) file.lose_unsynced_changes(random, 1);
-  for (auto& [name, index] : contents.indexes) index.lose_unflushed_batches(random, 1);
-  disk_.restore_snapshot(contents);
-  Directory& directory = process_.adopt_object(disk_.open_directory(process_));
+DiskCopy::DiskCopy(const Machine& machine, const ClusterOptions& options) {
+  const auto take_durable_snapshot = [&random =
+                                          simulator_.get_random()](const SimulatedDisk& disk) {
+    SimulatedDisk::Snapshot contents = disk.take_snapshot();
+    for (auto& [name, file] : contents.files) file.lose_unsynced_changes(random, 1);
+    for (auto& [name, index] : contents.indexes) index.lose_unflushed_batches(random, 1);
+    return contents;
+  };
+  disk_.restore_snapshot(take_durable_snapshot(*machine.disk));
+  if (const SimulatedDisk* slow_disk = machine.disk->find_slow_disk())
+    disk_.add_slow_disk().restore_snapshot(take_durable_snapshot(*slow_disk));
+  const NodeDirectories directories = open_node_directories(process_, disk_);
   auto store = simulator_.run_task(
-      process_, Store::open(process_, directory, {kSimulatedClusterId, capacity_bytes}));
+      process_, Store::open(process_, *directories.data,
+                            {.cluster_id = kSimulatedClusterId,
+                             .capacity_bytes = options.node_capacity_bytes,
+                             .fast_directory = directories.fast,
+                             .fast_capacity_bytes = options.fast_capacity_bytes}));
   if (store) store_ = &process_.adopt_object(std::move(*store));
 }
 
@@ -34,8 +43,7 @@ Store* DiskInspector::get_store(const Machine& machine) {
 DiskCopy& DiskInspector::get_copy(const Machine& machine) {
   CachedCopy& cached = copies_[machine.address];
   if (!cached.copy || cached.stop_count != machine.stop_count) {
-    cached = {machine.stop_count,
-              std::make_unique<DiskCopy>(machine, cluster_.get_options().node_capacity_bytes)};
+    cached = {machine.stop_count, std::make_unique<DiskCopy>(machine, cluster_.get_options())};
     cluster_.report.count_event("check: disk copy opened");
   }
   return *cached.copy;

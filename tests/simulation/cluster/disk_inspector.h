@@ -8,7 +8,7 @@ namespace dodeca {
 // so it must not be created or read in a task.
 class DiskCopy {
  public:
-  DiskCopy(const Machine& machine, std::uint64_t capacity_bytes);
+  DiskCopy(const Machine& machine, const ClusterOptions& options);
 
   // Null if the disk is not formatted.
   Store* get_store() const { return store_; }

@@ -47,6 +47,7 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"cached read reaches only outdated owners", 5, &FaultInjector::read_from_outdated_owners},
       {"old disk", 4, &FaultInjector::install_old_disk},
       {"empty disk", 3, &FaultInjector::install_empty_disk},
+      {"one of two directories is old or empty", 5, &FaultInjector::replace_one_directory},
       {"index lost", 2, &FaultInjector::remove_index},
       {"node destroyed", 1, &FaultInjector::destroy_node},
       {"bit flips", 2, &FaultInjector::flip_bits},
@@ -478,6 +479,28 @@ bool FaultInjector::replace_node_disk(bool is_empty) {
   return true;
 }
 
+bool FaultInjector::replace_one_directory() {
+  Machine& node = draw_victim(MachineKind::kNode);
+  if (node.disk->find_slow_disk() == nullptr || !cluster_.damage.can_damage_node(node))
+    return false;
+  SimulatedDisk::Snapshot fast =
+      random_.draw_bool(0.4) ? SimulatedDisk::Snapshot{} : snapshots_[node.address];
+  SimulatedDisk::Snapshot other = node.disk->take_snapshot();
+  if (random_.draw_bool(0.5)) std::swap(fast, other);
+  fast.slow_disk = other.slow_disk;
+  // A node refuses the directories of two different pairs.
+  if (fast.files.contains("paired-as-fast") && fast.slow_disk &&
+      fast.slow_disk->files.contains("paired-as-data") &&
+      fast.files.at("paired-as-fast").read_bytes(0, SIZE_MAX) !=
+          fast.slow_disk->files.at("paired-as-data").read_bytes(0, SIZE_MAX)) {
+    return false;
+  }
+  cluster_.damage.record_damage(node, /*is_latent=*/false);
+  cluster_.replace_disk(node, fast);
+  schedule_restart({&node});
+  return true;
+}
+
 bool FaultInjector::remove_index() {
   Machine& node = draw_victim(MachineKind::kNode);
   if (!cluster_.damage.can_damage_node(node)) return false;
@@ -504,6 +527,8 @@ bool FaultInjector::flip_bits() {
   if (!cluster_.damage.can_damage_node(node)) return false;
   for (int count = draw_choice(random_, {1, 5, 50}); count > 0; --count) {
     if (!node.disk->flip_random_bit("segment")) return false;  // Every segment is empty.
+    if (SimulatedDisk* slow_disk = node.disk->find_slow_disk())
+      slow_disk->flip_random_bit("segment");
   }
   cluster_.damage.record_damage(node, /*is_latent=*/true);
   if (node.node != nullptr) {
@@ -554,8 +579,8 @@ bool FaultInjector::saturate_cpus() {
 bool FaultInjector::fail_disk() {
   Machine& machine =
       draw_victim(random_.draw_bool(0.7) ? MachineKind::kNode : MachineKind::kMonitor);
-  SimulatedDiskOptions& options = machine.disk->get_options();
-  if (options.creation_error) return false;
+  SimulatedDiskOptions& options = machine.get_faulty_disk().get_options();
+  if (machine.disk->get_options().creation_error) return false;
   (random_.draw_bool(0.5) ? options.write_failure_probability : options.sync_failure_probability) =
       0.3;
   machine.has_disk_failed = true;

@@ -65,6 +65,7 @@ class FaultInjector {
   bool read_from_outdated_owners();
   bool install_old_disk();
   bool install_empty_disk();
+  bool replace_one_directory();
   bool remove_index();
   bool replace_node_disk(bool is_empty);
   bool destroy_node();

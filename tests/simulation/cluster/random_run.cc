@@ -69,6 +69,7 @@ RunReport run_cluster(std::uint64_t seed) {
   Random random(~seed);
   ClusterOptions cluster_options = draw_cluster_options(random);
   if (seed % 4 == 0) cluster_options.initial_feature_version = kFeatureVersion1;
+  if (seed % 4 == 1) cluster_options.fast_capacity_bytes = kMinFastCapacity;
   CheckedCluster cluster(seed, cluster_options, draw_workload_options(random),
                          kDiskCopyProbability);
   if (!cluster.report.violation.empty()) return cluster.report;

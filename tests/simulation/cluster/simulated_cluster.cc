@@ -27,6 +27,12 @@ Task<> run_in_event_loop(Runtime& runtime, std::function<void()> callback) {
 
 ClusterCredentials make_credentials() { return {kSimulatedClusterId, "secret"}; }
 
+NodeDirectories open_node_directories(SimulatedProcess& process, SimulatedDisk& disk) {
+  Directory& directory = process.adopt_object(disk.open_directory(process));
+  if (disk.find_slow_disk() == nullptr) return {&directory};
+  return {&process.adopt_object(disk.find_slow_disk()->open_directory(process)), &directory};
+}
+
 std::string format_rack_name(int rack_index) { return fmt::format("r{:02}", rack_index + 1); }
 
 std::vector<ShardId> list_map_shards(const ClusterMap& map) {
@@ -85,6 +91,10 @@ Machine& SimulatedCluster::add_node(const std::string& rack) {
   const auto index = std::ranges::count(nodes_, rack, &Machine::rack);
   Machine& machine = add_machine(MachineKind::kNode, fmt::format("{}n{}", rack, index + 1), rack);
   machine.disk->get_options().device = options_.node_device;
+  if (options_.fast_capacity_bytes > 0) {
+    machine.disk->add_slow_disk().get_options().latency = options_.disk_latency;
+    machine.has_faulty_slow_disk = nodes_.size() % 2 == 1;
+  }
   nodes_.push_back(&machine);
   nodes_by_name_[machine.name] = &machine;
   start_machine(machine);
@@ -169,19 +179,22 @@ Task<> SimulatedCluster::run_monitor(Machine& machine) {
 
 Task<> SimulatedCluster::run_node(Machine& machine) {
   SimulatedProcess& process = *machine.process;
-  Directory& directory = process.adopt_object(machine.disk->open_directory(process));
-  // Fails, and changes nothing, unless the disk is empty.
-  std::ignore =
-      co_await format_store(directory, {kSimulatedClusterId, DiskId(process.generate_random())});
+  const auto [directory, fast_directory] = open_node_directories(process, *machine.disk);
+  for (Directory* formatted : {directory, fast_directory}) {
+    if (formatted == nullptr) continue;
+    // Fails, and changes nothing, unless the disk is empty.
+    std::ignore =
+        co_await format_store(*formatted, {kSimulatedClusterId, DiskId(process.generate_random())});
+  }
   SimulatedDiskOptions& disk_options = machine.disk->get_options();
   disk_options.index_miss_probability = options_.index_miss_probability;
   disk_options.index_filter_miss_probability = options_.index_filter_miss_probability;
   disk_options.forbids_blocking_index_access = false;
   auto node = co_await StorageNode::start(
-      process, directory,
+      process, *directory,
       {machine.name, machine.rack, machine.address, options_.node_capacity_bytes,
        make_credentials(), list_monitor_addresses(), options_.reserve_file_bytes,
-       options_.index_cache_bytes});
+       options_.index_cache_bytes, fast_directory, options_.fast_capacity_bytes});
   disk_options.forbids_blocking_index_access = true;
   if (node) machine.node = &process.adopt_object(std::move(*node));
   const Error error = node ? co_await machine.node->wait_for_failure() : node.error();
@@ -237,23 +250,23 @@ void SimulatedCluster::set_paused(Machine& machine, bool is_paused) {
 void SimulatedCluster::set_disk_stalled(Machine& machine, bool is_stalled) {
   if (machine.is_disk_stalled == is_stalled) return;
   record_change(machine);
-  machine.is_disk_stalled = machine.disk->get_options().is_stalled = is_stalled;
+  machine.is_disk_stalled = machine.get_faulty_disk().get_options().is_stalled = is_stalled;
 }
 
 void SimulatedCluster::set_disk_saturated(Machine& machine,
                                           std::optional<DeviceModel> remaining_capacity) {
   record_change(machine);
   machine.is_disk_saturated = remaining_capacity.has_value();
-  machine.disk->get_options().device =
+  machine.get_faulty_disk().get_options().device =
       remaining_capacity ? remaining_capacity : options_.node_device;
 }
 
 void SimulatedCluster::set_free_bytes(Machine& machine, std::optional<std::uint64_t> free_bytes) {
   record_change(machine);
   machine.is_disk_full = free_bytes.has_value();
-  machine.disk->get_options().capacity_bytes = free_bytes
-                                                   ? machine.disk->get_used_bytes() + *free_bytes
-                                                   : SimulatedDiskOptions{}.capacity_bytes;
+  machine.get_faulty_disk().get_options().capacity_bytes =
+      free_bytes ? machine.get_faulty_disk().get_used_bytes() + *free_bytes
+                 : SimulatedDiskOptions{}.capacity_bytes;
 }
 
 void SimulatedCluster::reset_connections(Machine& machine) {

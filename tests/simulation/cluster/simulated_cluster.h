@@ -37,9 +37,10 @@ struct ClusterOptions {
   // See SimulatedDiskOptions. A node that has started must not wait for such a read.
   double index_miss_probability = 0;
   double index_filter_miss_probability = 0;
-  std::uint64_t reserve_file_bytes = 0;  // Of each node.
-  std::size_t index_cache_bytes = 0;     // Of each node. 0 for the default.
-  std::size_t cache_bytes = 0;           // Of each gateway.
+  std::uint64_t fast_capacity_bytes = 0;  // If set, each node has two directories.
+  std::uint64_t reserve_file_bytes = 0;   // Of each node.
+  std::size_t index_cache_bytes = 0;      // Of each node. 0 for the default.
+  std::size_t cache_bytes = 0;            // Of each gateway.
   // The first two gateways share their cache and its feeds, as the threads of one process do.
   bool shares_cache = false;
   WitnessOptions witness;
@@ -56,6 +57,11 @@ struct Machine {
   bool is_healthy_since(TimePoint time) const {
     return is_running() && !is_stopping && !is_disk_stalled && !has_disk_failed && !is_disk_full &&
            !is_disk_saturated && partition_count == 0 && change_time < time;
+  }
+
+  // The one that stalls, fails or fills.
+  SimulatedDisk& get_faulty_disk() const {
+    return has_faulty_slow_disk ? *disk->find_slow_disk() : *disk;
   }
 
   MachineKind kind = MachineKind::kNode;
@@ -75,6 +81,7 @@ struct Machine {
   // Events that can remove a shard: disk replacements, and replays of a log with flipped bits.
   std::uint64_t disk_damage_count = 0;
   bool has_bit_flip_before_replay = false;  // The running store has not replayed the flipped bit.
+  bool has_faulty_slow_disk = false;
   bool is_destroyed = false;
   bool is_stopping = false;
   bool is_disk_stalled = false;
@@ -202,6 +209,12 @@ T draw_choice(Random& random, std::initializer_list<T> choices) {
   return random.draw_element(choices);
 }
 
+struct NodeDirectories {
+  Directory* data = nullptr;
+  Directory* fast = nullptr;
+};
+
+NodeDirectories open_node_directories(SimulatedProcess& process, SimulatedDisk& disk);
 ClusterCredentials make_credentials();
 // Returns "r01" for index 0.
 std::string format_rack_name(int rack_index);

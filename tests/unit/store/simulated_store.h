@@ -28,6 +28,17 @@ class SimulatedStore {
     DODECA_CHECK(run_task(format_store(*directory, kIdentity)));
     DODECA_CHECK(open_store());
   }
+  // Formats `disk` as the fast directory. Its former content becomes the data directory.
+  void add_fast_directory(std::uint64_t capacity_bytes) {
+    process->crash(CrashMode::kKill);
+    const SimulatedDisk::Snapshot content = disk.take_snapshot();
+    disk.add_slow_disk();
+    disk.restore_snapshot({.slow_disk = std::make_shared<SimulatedDisk::Snapshot>(content)});
+    options.fast_capacity_bytes = capacity_bytes;
+    crash_process(CrashMode::kKill);
+    DODECA_CHECK(
+        run_task(format_store(*options.fast_directory, {kIdentity.cluster_id, DiskId{100}})));
+  }
   // Starts a new process, which has not opened the store.
   void crash_process(CrashMode mode) {
     process->crash(mode);
@@ -41,7 +52,9 @@ class SimulatedStore {
   }
   Status restart_without_index() {
     crash_process(CrashMode::kPowerLoss);
-    DODECA_RETURN_IF_ERROR(run_task(directory->remove_index("index")));
+    DODECA_RETURN_IF_ERROR(
+        run_task((options.fast_directory != nullptr ? options.fast_directory : directory)
+                     ->remove_index("index")));
     return open_store();
   }
 
@@ -83,6 +96,10 @@ class SimulatedStore {
     process.reset();
     process = std::make_unique<SimulatedProcess>(simulator, "node", make_host(1));
     directory = &process->adopt_object(disk.open_directory(*process));
+    if (SimulatedDisk* slow_disk = disk.find_slow_disk()) {
+      options.fast_directory =
+          std::exchange(directory, &process->adopt_object(slow_disk->open_directory(*process)));
+    }
   }
 };
 

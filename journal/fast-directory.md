@@ -1,0 +1,50 @@
+# Flash beside a hard disk
+
+## Problem
+
+The peak asks each node for about 1,000 piece reads and 500 durable appends per second. A hard disk does 125 operations, and
+with one directory it also holds the index.
+
+## Options
+
+| Design | Why not, or why |
+|---|---|
+| The index and the journal on flash, and one log on the hard disk | Every document read is still a seek. |
+| Two logs, with large pieces written straight to the hard disk | Replay needs an order between the logs, a client's upload waits behind seeks, and concurrent uploads interleave their rows. |
+| A cache below the file system, such as bcache | It cannot tell a record from a video, and losing it in write-back mode loses the whole disk. |
+| **One log on flash, and immutable segments on the hard disk** | The write path is unchanged, and the hard disk gets only sorted runs. Each byte is written to the flash first, and large pieces twice in all. |
+
+Only the last was built; the others were rejected on paper.
+
+## Decisions
+
+**A cold segment has blocks only, and a random id.** Records and marks stay on flash, so losing the flash leaves what looks like an
+empty disk with some verified blocks, and no stale mark or deleted key can return. With random ids, no pair of old or new
+directories can disagree on what a file contains: a start only has to compare names and sizes. The manifest at the end lets a
+rebuild read one range per segment instead of the whole disk.
+
+**A move is not logged.** As in garbage collection, only the index changes, and the source is deleted after a flush. The shortcut that
+deletes dead segments without a flush on a full file system relies on a replay, so it is off while a move is not flushed.
+
+**Small pieces leave oldest first, unless a Bloom filter has seen them read.** A second read from the hard disk brings one back. The
+first read does not, or a rebalance would flood the flash.
+
+**Read-ahead lengthens the read, and keeps no buffer.** The page cache already holds the data, and serves it with `sendfile`.
+
+**A node with pieces gains the directory at a restart, and only at feature version 2.** Pairing as soon as the version rises would
+restart every prepared node at once.
+
+## What the tests found
+
+- A burst filled the flash within the 50 ms between two passes of reclamation, and got 507, because the last pass had found nothing to
+  do. A newly sealed segment now counts as pending work, so the record waits.
+- The map archive first stayed on the hard disk. The simulator replaced that disk, and the node exited, since it held records
+  without an archive. The archive now shares the disk of the records.
+- The refill of a replaced hard disk counted as scrub repairs, and would have run as an unthrottled catch-up. The pairing now marks
+  the shards as not filled.
+
+## Limits
+
+- The scrub reads cold segments in the order of their ids, so it seeks once per step.
+- A move reads its source by write id. That is the order within a cold segment, but it still costs a seek per shard and segment.
+- Large pieces that are on the flash at a restart stay there until their segment is the oldest.
