@@ -66,10 +66,10 @@ Pulled records and repaired blocks no longer end the interval: a returning rack 
 
 The disk takes 470 MB/s for 180 MB/s of pieces. The log's records are about 220 MB/s, and the journal repeats them in whole pages.
 
-| Design | MB/s | Why not |
+| Design | MB/s | Remark |
 |---|---|---|
 | Journal batches up to 256 KiB | 484, measured | |
-| Up to 32 KiB; up to 16 KiB | 421; 402, measured | Write p99 42, 39 and 40 for the three limits, with 41,000, 42,000 and 46,000 disk requests/s. Each sync of a segment rewrites a partial page and the inode |
+| Up to 32 KiB; up to 16 KiB | 421; 402, measured | Write p99 42, 39 and 40 for the three limits, with 41,000, 42,000 and 46,000 disk requests/s. Each sync of a segment rewrites a partial page and the inode. **32 KiB is chosen**, for a congested disk only: on an idle one the journal is faster |
 | No journal, with buffered segments | 340, calculated | Two device writes per commit instead of one, and the requests are the disk's limit |
 | `O_DIRECT` into allocated segments | 285, calculated | The same. A catch-up would also read 1.6 million small pieces from the disk instead of the page cache |
 | `FALLOC_FL_WRITE_ZEROES`, so that no inode changes | 210, calculated | The device has no such command |

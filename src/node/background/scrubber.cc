@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "node/disk_ownership.h"
 #include "node/state_file.h"
+#include "runtime/work_scheduler.h"
 
 namespace dodeca {
 namespace {
@@ -92,6 +93,9 @@ Task<> Scrubber::save_progress() {
 }
 
 Task<Status> Scrubber::run_step(std::uint64_t max_cost) {
+  // Verifying four pages costs about as much as repairing one small piece.
+  co_await runtime_.get_scheduler().wait_for_turn(WorkClass::kMaintenance,
+                                                  max_cost / kPageSize / 4);
   while (progress_.step_cost < max_cost) {
     const auto size =
         co_await store_.scrub_next_range(progress_.cursor, max_cost - progress_.step_cost);

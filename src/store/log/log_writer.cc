@@ -11,6 +11,9 @@ constexpr std::size_t kMaxBatchRecordCount = 4096;
 // Clients' records of either size amortize a sync, so their batch starts without a delay.
 constexpr std::size_t kUnpacedRecordCount = 16;
 constexpr std::uint64_t kUnpacedBytes = 256 << 10;
+// On a congested disk, the second copy of a larger paced batch costs more device time than the two
+// further requests of a sync (journal/poll-coalescing.md).
+constexpr std::uint64_t kMaxCongestedJournalBytes = 32 << 10;
 constexpr Duration kMaxDeferral = 20ms;
 // A sync of a segment costs three device writes, which only a batch of this size amortizes.
 constexpr std::uint64_t kStreamedBatchBytes = 2 << 20;
@@ -184,8 +187,12 @@ Task<Status> LogWriter::write_batch(std::size_t record_count) {
     awaited_count += is_awaited(queued.priority);
   }
   const bool takes_all_records = record_count == queue_.size() && bulk_queue_.empty();
+  const bool should_journal = offset - appender_.get_size() <= kMaxCongestedJournalBytes ||
+                              awaited_client_record_count_ >= kUnpacedRecordCount ||
+                              pacer_.get_interval() < CommitPacer::kMaxInterval / 2;
   const TimePoint start_time = runtime_.get_time();
-  const Result<bool> is_journaled = co_await appender_.append_batch(std::move(bytes));
+  const Result<bool> is_journaled =
+      co_await appender_.append_batch(std::move(bytes), should_journal);
   DODECA_CO_RETURN_IF_ERROR(is_journaled);
   if (*is_journaled) pacer_.record_batch(runtime_.get_time() - start_time, awaited_count);
   paced_time_ = start_time + (takes_all_records ? pacer_.get_interval() : 0ns);

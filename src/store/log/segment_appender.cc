@@ -26,9 +26,9 @@ Task<Status> SegmentAppender::start_segment() {
   co_return Status();
 }
 
-Task<Result<bool>> SegmentAppender::append_batch(BufferChain bytes) {
+Task<Result<bool>> SegmentAppender::append_batch(BufferChain bytes, bool should_journal) {
   const std::uint64_t batch_size = get_total_size(bytes);
-  const Result<bool> is_journaled = co_await write_batch(std::move(bytes));
+  const Result<bool> is_journaled = co_await write_batch(std::move(bytes), should_journal);
   if (has_error_code(is_journaled, ErrorCode::kNoSpace)) {
     DODECA_CO_RETURN_IF_ERROR(latch_fatal_error(co_await roll_back_batch()));
   } else if (!is_journaled) {
@@ -54,11 +54,11 @@ Task<Status> SegmentAppender::close() {
   co_return latch_fatal_error(co_await journal_.close());
 }
 
-Task<Result<bool>> SegmentAppender::write_batch(BufferChain bytes) {
+Task<Result<bool>> SegmentAppender::write_batch(BufferChain bytes, bool should_journal) {
   std::vector<FileWrite> writes;
   writes.push_back({file_, size_, std::move(bytes), Durability::kBuffered});
   // The segment comes first, so that a batch that is refused for lack of space leaves no entry.
-  if (journal_.accepts_batch(get_total_size(writes[0].data))) {
+  if (should_journal && journal_.accepts_batch(get_total_size(writes[0].data))) {
     writes.push_back(journal_.prepare_entry(segment_, size_, writes[0].data));
   }
   const WriteProgress progress = co_await directory_.write_files(writes);

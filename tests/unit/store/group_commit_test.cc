@@ -188,6 +188,22 @@ TEST_F(GroupCommitTest, SlowSyncsLeadToFewerBatches) {
   EXPECT_LT(disk.get_counters().sync_count - sync_count, 1s / 9ms);
 }
 
+TEST_F(GroupCommitTest, CongestedDiskGetsNoSecondCopyOfAMediumBatch) {
+  const auto measure_written_bytes = [this](int number) {
+    simulator.run_for(100ms);
+    const std::uint64_t written_bytes = disk.get_counters().written_bytes;
+    EXPECT_TRUE(put_write(make_write(number, "medium", kSaved), kMaxBlockSize));
+    return disk.get_counters().written_bytes - written_bytes;
+  };
+  EXPECT_GT(measure_written_bytes(1000), 2 * kMaxBlockSize);
+  disk.get_options().latency = {.minimum = 1500us, .maximum = 1500us};
+  for (int count = 0; count < 200; ++count) {
+    start_write(WritePriority::kClient);
+    simulator.run_for(2ms);
+  }
+  EXPECT_LT(measure_written_bytes(1001), kMaxBlockSize + kPageSize);
+}
+
 TEST_F(GroupCommitTest, ClientRecordOvertakesBackgroundBlocksButMarksDoNot) {
   const std::vector<Block> blocks(16, make_block({}, kShard.slot, 0, kMaxBlockSize));
   std::array<std::optional<Result<std::uint64_t>>, 8> block_results;
