@@ -69,6 +69,7 @@ TEST_F(StoreVerificationTest, VerificationFindsDamageThatThePageCacheHidesWithFe
   disk.get_options().device = kHardDiskModel;
   std::ranges::sort(records_, {}, &WriteRecord::id);
   std::vector<BlobReference> blobs;
+  blobs.reserve(records_.size());
   for (const WriteRecord& record : records_) blobs.push_back(record.blobs[0]);
   std::vector<bool> expected(blobs.size(), true);
   expected[0] = false;
