@@ -47,16 +47,21 @@ REMOVALS = {
         "DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_records(",
         "if (!table_.has_synced_as_owner(shard)) {}",
     ),
-    "verification": Removal("src/node/reconciliation/reconciler.cc", "else if (is_complete)", "else"),
+    "verification": Removal(
+        "src/node/reconciliation/reconciler.cc", "else if (is_complete)", "else"
+    ),
     "announcement": Removal(WRITE, "(deadline, compute_key_hash(record_.key))", "(deadline)"),
     "announcement-order": Removal(
         WRITE, "== kAnnouncementQuorum", "{} - 1", "*ValidationDuringTheStage*"
     ),
-    "staged-write": Removal(READ, "if (!latest->has_staged_writes)", "", "*ValidationDuringTheStage*"),
+    "staged-write": Removal(
+        READ, "if (!latest->has_staged_writes)", "", "*ValidationDuringTheStage*"
+    ),
     "clean-mark": Removal(
         READ,
         "(*record, mark)",
-        "(*record, (void(mark), cache.get_feeds().make_clean_mark(*context.connection.get_map())))",
+        "(*record, (void(mark), "
+        "cache.get_feeds().make_clean_mark(*context.connection.get_map())))",
         "*WriteDuringAValidation*",
     ),
     "dirty": Removal(FEEDS, "get_announcement_time(read.key_hash) >= read.mark.time", "false"),
@@ -91,7 +96,10 @@ REMOVALS = {
         "src/map/map_changes.cc", "map.header.fence_epoch = ", "", "*CannotAnnounceToFormerVoters"
     ),
     "witness-upgrade": Removal(
-        "src/monitor/state/commands.cc", "advance_witness_epoch(context.map);", "", "*WitnessUpgrade*"
+        "src/monitor/state/commands.cc",
+        "advance_witness_epoch(context.map);",
+        "",
+        "*WitnessUpgrade*",
     ),
 }
 
@@ -111,7 +119,7 @@ def apply_removal(removal: Removal, source: str) -> str:
 
 
 def find_violations(scenario_filter: str, seed_count: int, thread_count: int) -> list[str]:
-    """Builds the copy, and returns the name of each scenario or the message of each seed that fails."""
+    """Builds the copy, and returns each failed scenario's name or each failed seed's message."""
     command = ["ninja", "--quiet", "-C", "build/release", f"-j{thread_count}", "cluster_simulation"]
     subprocess.run(command, cwd=COPY, check=True, stdout=sys.stderr)
     variables = {"DODECA_SEED_COUNT": str(seed_count), "DODECA_THREAD_COUNT": str(thread_count)}

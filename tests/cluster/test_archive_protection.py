@@ -53,10 +53,11 @@ def test_manifest_lists_each_object_with_its_verified_pieces(
     for key, size in [("empty", 0), ('a\n"é', 1000), ("replaced", 1), ("replaced", 2), ("gone", 1)]:
         objects.put_object(key, size)
     objects.client.delete_object(Bucket=BUCKET, Key="gone")
+    del objects.bodies["gone"]
     objects.client.put_object(Bucket=BUCKET, Key="sha", Body=b"1", ChecksumAlgorithm="SHA256")
     objects.client.create_multipart_upload(Bucket=BUCKET, Key="open")
-    bodies = {**objects.bodies, "sha": b"1"}
-    del bodies["gone"]
+    bodies = {key: body for key, body in objects.bodies.items() if body is not None}
+    bodies["sha"] = b"1"
     path = scratch_directory / "manifest.jsonl"
 
     def write_manifest(expected_status: int, piece_count: int) -> dict[str, JsonObject]:

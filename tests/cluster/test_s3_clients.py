@@ -64,7 +64,8 @@ def test_presigned_url_gives_nothing_beyond_its_purpose(shared_cluster: Observed
     for signer in (HmacV1QueryAuth(credentials), S3SigV4QueryAuth(credentials, "s3", REGION)):
         body = b"<Delete><Object><Key>public/a</Key></Object></Delete>"
         md5_header = {"Content-MD5": base64.b64encode(hashlib.md5(body).digest()).decode()}
-        for headers, expected_statuses in (({}, [403, 403]), (md5_header, [400, 200])):
+        cases: list[tuple[dict[str, str], list[int]]] = [({}, [403, 403]), (md5_header, [400, 200])]
+        for headers, expected_statuses in cases:
             request = AWSRequest("POST", f"{description['endpoints'][0]}/{bucket}?delete", headers)
             signer.add_auth(request)
             assert expected_statuses == [

@@ -82,4 +82,5 @@ class HostProbe:
             (final - initial) / duration_s
             for initial, final in zip(initial_counters, read_host_counters(self._directory))
         )
-        return HostWindow(busy, stolen, requests, megabytes, statistics.mean(sync_durations_s) * 1e3)
+        mean_sync_ms = statistics.mean(sync_durations_s) * 1e3
+        return HostWindow(busy, stolen, requests, megabytes, mean_sync_ms)
