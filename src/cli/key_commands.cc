@@ -15,7 +15,13 @@ Json convert_key(const KeyStatus& key) {
           {"creation_time", format_timestamp(key.creation_time)},
           {"read_only", key.scope.is_read_only},
           {"buckets", key.scope.buckets.empty() ? Json() : Json(key.scope.buckets)},
-          {"prefix", key.scope.prefix}};
+          {"prefix", key.scope.prefix},
+          {"append_only", key.scope.is_append_only}};
+}
+
+const char* describe_access(const KeyScope& scope) {
+  if (scope.is_read_only) return "read-only";
+  return scope.is_append_only ? "append-only" : "read-write";
 }
 
 // Appends the parameters that describe a new key.
@@ -26,6 +32,8 @@ std::vector<Parameter> make_key_parameters(std::vector<Parameter> parameters) {
        {"bucket", ValueType::kName, "A bucket that the key may use (default: all)",
         Occurrence::kRepeated},
        {"prefix", ValueType::kText, "Allow only the objects whose keys start with this text"},
+       {"append-only", ValueType::kFlag,
+        "Allow reads and new objects, but no overwrite or deletion"},
        {"read-only", ValueType::kFlag, "Allow only GET and HEAD requests"}});
   return parameters;
 }
@@ -34,7 +42,12 @@ Result<KeyScope> parse_scope(AdminClient& client, const Arguments& arguments) {
   const std::vector<std::string> buckets = arguments.get_list("bucket");
   KeyScope scope{arguments.is_specified("read-only"),
                  {buckets.begin(), buckets.end()},
-                 arguments.get_text("prefix")};
+                 arguments.get_text("prefix"),
+                 arguments.is_specified("append-only")};
+  if (scope.is_read_only && scope.is_append_only) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--read-only and --append-only exclude each other");
+  }
   if (arguments.is_specified("prefix") && scope.prefix.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--prefix must not be empty; omit it to allow every object");
@@ -79,8 +92,7 @@ Result<Report> run_list(AdminClient& client, const Arguments& /*arguments*/) {
   TableRows rows;
   for (const KeyStatus& key : response->keys) {
     const std::string buckets = fmt::to_string(fmt::join(key.scope.buckets, ","));
-    rows.push_back({key.access_key, format_timestamp(key.creation_time),
-                    key.scope.is_read_only ? "read-only" : "read-write",
+    rows.push_back({key.access_key, format_timestamp(key.creation_time), describe_access(key.scope),
                     buckets.empty() ? "(all)" : buckets, key.scope.prefix, key.description});
   }
   if (rows.empty()) report.add_line("There is no access key.");

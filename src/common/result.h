@@ -27,7 +27,8 @@ enum class ErrorCode : std::uint8_t {
   kStaleEpoch,  // The request is older than the changed_epoch of its placement group.
   kUnsafe,      // Refused because it would violate an availability guarantee.
   kInvalidRange,
-  kConnectionLost,  // Never sent. See RpcClient::PreparedCall::reports_connection_loss.
+  kConnectionLost,   // Never sent. See RpcClient::PreparedCall::reports_connection_loss.
+  kConditionFailed,  // Never sent. See WriteCondition.
 };
 
 struct Error {

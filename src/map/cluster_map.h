@@ -185,6 +185,7 @@ struct KeyScope {
   bool is_read_only = false;
   std::set<std::string> buckets;  // By name; they need not exist. Empty for all buckets.
   std::string prefix;             // Of the object keys.
+  bool is_append_only = false;    // It can create objects, but neither change nor delete them.
 
   bool contains_bucket(const std::string& name) const {
     return buckets.empty() || buckets.contains(name);

@@ -19,15 +19,16 @@ class QuorumClient final : public ObjectClient {
     }
   }
 
-  std::unique_ptr<ObjectWriter> begin_write(ObjectKey key) override {
-    if (context_.cache && key.kind == KeyKind::kObject) {
+  std::unique_ptr<ObjectWriter> begin_write(ObjectKey key, WriteCondition condition) override {
+    if (!condition && context_.cache && key.kind == KeyKind::kObject) {
       return std::make_unique<CachingWriter>(context_.connection, *context_.cache, std::move(key));
     }
-    return std::make_unique<QuorumWrite>(context_.connection, std::move(key));
+    return std::make_unique<QuorumWrite>(context_.connection, std::move(key),
+                                         make_arbiter(std::move(condition)));
   }
 
-  Task<Status> delete_object(ObjectKey key) override {
-    QuorumWrite write(context_.connection, std::move(key));
+  Task<Status> delete_object(ObjectKey key, WriteCondition condition) override {
+    QuorumWrite write(context_.connection, std::move(key), make_arbiter(std::move(condition)));
     co_return co_await write.commit_tombstone();
   }
 
@@ -67,12 +68,16 @@ class QuorumClient final : public ObjectClient {
   }
 
   Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
-                          ObjectAttributes attributes) override {
-    QuorumWrite write(context_.connection, std::move(key));
+                          ObjectAttributes attributes, WriteCondition condition) override {
+    QuorumWrite write(context_.connection, std::move(key), make_arbiter(std::move(condition)));
     co_return co_await write.commit_links(std::move(blobs), std::move(attributes));
   }
 
  private:
+  std::unique_ptr<ConditionArbiter> make_arbiter(WriteCondition condition) {
+    return condition ? std::make_unique<ConditionArbiter>(context_, std::move(condition)) : nullptr;
+  }
+
   bool must_wait_for_deletion(const ObjectKey& key) const {
     return mark_policy_ == DeletionMarkPolicy::kWait && key.kind == KeyKind::kObject &&
            is_bucket_marked_or_deleted(*context_.connection.get_map(), key.bucket);

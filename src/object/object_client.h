@@ -14,6 +14,12 @@
 
 namespace dodeca {
 
+// Returns whether a write may replace the latest version, whose `attributes` are null if the key is
+// absent. The write takes effect atomically with a call that returns true. If it returns
+// kConditionFailed, the last call has returned false, and it never takes effect. An empty function
+// means an unconditional write.
+using WriteCondition = std::function<bool(const ObjectAttributes* attributes)>;
+
 // One upload. Destroying it before commit leaves the key unchanged.
 class ObjectWriter {
  public:
@@ -64,8 +70,9 @@ class ObjectClient {
                                               ObjectClientOptions options = {});
   virtual ~ObjectClient() = default;
 
-  virtual std::unique_ptr<ObjectWriter> begin_write(ObjectKey key) = 0;
-  virtual Task<Status> delete_object(ObjectKey key) = 0;
+  virtual std::unique_ptr<ObjectWriter> begin_write(ObjectKey key,
+                                                    WriteCondition condition = {}) = 0;
+  virtual Task<Status> delete_object(ObjectKey key, WriteCondition condition = {}) = 0;
 
   // Returns the latest version, or kNotFound if the key is absent or deleted.
   virtual Task<Result<WriteRecord>> get_record(ObjectKey key) = 0;
@@ -89,7 +96,7 @@ class ObjectClient {
   // Saves an object that consists of existing blobs of its placement group. Returns
   // kFailedPrecondition, and never takes effect, if one of them has been freed.
   virtual Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
-                                  ObjectAttributes attributes) = 0;
+                                  ObjectAttributes attributes, WriteCondition condition = {}) = 0;
 };
 
 }  // namespace dodeca

@@ -10,6 +10,16 @@ S3Status authorize_bucket(const std::string& bucket, const KeyScope& scope) {
 
 bool is_listing(const Route& route) { return std::ranges::count(route.parameters, "prefix") > 0; }
 
+// WriteConditions keeps the writes among these from replacing an object. The id of another key's
+// upload would allow to replace its parts.
+bool is_additive(const Route& route) {
+  if (is_read_method(route.method)) return route.operation != list_multipart_uploads;
+  const std::array operations = {put_object,   copy_object,      create_multipart_upload,
+                                 upload_part,  upload_part_copy, complete_multipart_upload,
+                                 create_bucket};
+  return std::ranges::count(operations, route.operation) > 0;
+}
+
 // A checksum does not count: the holder can construct another body with the same CRC.
 bool is_body_signed(const S3Request& request) {
   constexpr std::size_t kSha256HexSize = 64;
@@ -45,6 +55,10 @@ S3Status authorize_key(std::string_view key, const KeyScope& scope) {
 }
 
 S3Status authorize_operation(const S3Request& request, const Route& route, const KeyScope& scope) {
+  if (scope.is_append_only && !is_additive(route)) {
+    return make_s3_error(kAccessDenied,
+                         "the access key is append-only, which excludes operation={}", route.name);
+  }
   if (scope.prefix.empty()) return {};
   if (route.target == TargetKind::kObject) {
     DODECA_RETURN_IF_ERROR(authorize_key(request.key, scope));

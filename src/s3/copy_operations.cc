@@ -6,6 +6,7 @@
 #include "s3/operations.h"
 #include "s3/preconditions.h"
 #include "s3/range_headers.h"
+#include "s3/write_conditions.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -146,13 +147,15 @@ OperationTask revise_metadata(OperationContext& context, ObjectReader& reader, M
 OperationTask store_copy(OperationContext& context, ObjectReader& reader, ObjectKey key,
                          Metadata metadata, const ChecksumAlgorithm* algorithm) {
   const bool is_part = key.kind == KeyKind::kPart;
-  const std::unique_ptr<ObjectWriter> writer =
-      context.get_object_client().begin_write(std::move(key));
+  WriteConditions conditions(context);
+  const std::unique_ptr<ObjectWriter> writer = context.get_object_client().begin_write(
+      std::move(key), is_part ? nullptr : conditions.make_condition());
   ObjectHasher hasher(algorithm);
   DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(context.runtime, reader, writer.get(), hasher));
   ObjectAttributes attributes =
       make_attributes(hasher.finish(), std::move(metadata), context.runtime.get_wall_time());
-  DODECA_CO_RETURN_IF_ERROR(co_await writer->commit(attributes));
+  const Status status = co_await writer->commit(attributes);
+  if (!status) co_return conditions.convert_error(status.error());
   attributes.modification_time = writer->get_modification_time();
   co_return make_copy_response(attributes, is_part);
 }
@@ -172,7 +175,11 @@ OperationTask copy_object(OperationContext& context) {
   DODECA_CO_RETURN_IF_ERROR(metadata);
   const auto algorithm = select_copy_checksum(request, source_metadata);
   DODECA_CO_RETURN_IF_ERROR(algorithm);
+  WriteConditions conditions(context);
+  if (!conditions.empty()) DODECA_CO_RETURN_IF_ERROR(co_await conditions.check_early());
   if ((*reader)->get_record().key == context.get_object_key()) {
+    // A revision directly follows its base, so the conditions apply to that.
+    DODECA_CO_RETURN_IF_ERROR(conditions.evaluate(&(*reader)->get_record().version->attributes));
     co_return co_await run_with_keep_alive(
         context, revise_metadata(context, **reader, std::move(*metadata), *algorithm));
   }

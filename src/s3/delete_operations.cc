@@ -1,5 +1,6 @@
 #include "s3/access_control.h"
 #include "s3/keep_alive.h"
+#include "s3/write_conditions.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -119,8 +120,11 @@ OperationTask run_batch(OperationContext& context, DeletionBatch& batch) {
 }  // namespace
 
 OperationTask delete_object(OperationContext& context) {
-  DODECA_CO_RETURN_IF_ERROR(
-      co_await context.get_object_client().delete_object(context.get_object_key()));
+  WriteConditions conditions(context);
+  if (!conditions.empty()) DODECA_CO_RETURN_IF_ERROR(co_await conditions.check_early());
+  const Status status = co_await context.get_object_client().delete_object(
+      context.get_object_key(), conditions.make_condition());
+  if (!status) co_return conditions.convert_error(status.error());
   co_return HttpResponse(204);
 }
 

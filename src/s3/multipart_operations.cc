@@ -4,6 +4,7 @@
 #include "s3/keep_alive.h"
 #include "s3/multipart_checksum.h"
 #include "s3/multipart_request.h"
+#include "s3/write_conditions.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -62,6 +63,11 @@ OperationTask run_completion(OperationContext& context, const ObjectKey& upload_
   DODECA_CO_RETURN_IF_ERROR(
       co_await context.reserve_memory((range.last - range.first + 1) * kReservedSizePerPart));
 
+  WriteConditions conditions(context);
+  if (!conditions.empty()) {
+    conditions.exempt_upload(upload_key.upload_id, compute_object_etag(completion));
+    DODECA_CO_RETURN_IF_ERROR(co_await conditions.check_early());
+  }
   std::optional<S3Error> rejection;
   const auto assembler = [&](const OpenUpload& upload) {
     return assemble_object(completion, upload, context.runtime.get_wall_time())
@@ -70,8 +76,10 @@ OperationTask run_completion(OperationContext& context, const ObjectKey& upload_
           return Error{ErrorCode::kInvalidArgument, error.message};
         });
   };
-  const Result<ObjectAttributes> attributes =
-      co_await complete_upload(context.get_object_client(), upload_key, range, assembler);
+  const Result<ObjectAttributes> attributes = co_await complete_upload(
+      context.get_object_client(), upload_key, range, assembler, conditions.make_condition());
+  if (has_error_code(attributes, ErrorCode::kConditionFailed))
+    co_return conditions.convert_error(attributes.error());
   if (rejection) co_return S3Failure(*rejection);
   if (!attributes) co_return convert_upload_error(attributes.error(), request);
   // If the upload was closed already, `assembler` has not seen this request.

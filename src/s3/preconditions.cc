@@ -20,6 +20,10 @@ bool contains_etag(std::string_view tags, std::string_view etag, Comparison comp
 
 }  // namespace
 
+bool matches_etag(std::string_view tags, std::string_view etag) {
+  return contains_etag(tags, etag, Comparison::kStrong);
+}
+
 PreconditionResult evaluate_preconditions(const S3Request& request, std::string_view header_prefix,
                                           const ObjectAttributes& attributes) {
   std::string full_name;
@@ -34,7 +38,7 @@ PreconditionResult evaluate_preconditions(const S3Request& request, std::string_
   const WallSeconds time = truncate_to_seconds(attributes.modification_time);
 
   if (const auto tags = find_header("if-match")) {
-    if (!contains_etag(*tags, attributes.etag, Comparison::kStrong)) {
+    if (!matches_etag(*tags, attributes.etag)) {
       return {PreconditionOutcome::kFailed, "If-Match"};
     }
   } else if (const auto date = find_date("if-unmodified-since"); date && time > *date) {

@@ -19,6 +19,9 @@ struct PreconditionResult {
 PreconditionResult evaluate_preconditions(const S3Request& request, std::string_view header_prefix,
                                           const ObjectAttributes& attributes);
 
+// Returns whether the value of an If-Match header selects `etag`.
+bool matches_etag(std::string_view tags, std::string_view etag);
+
 // Evaluates the x-amz-copy-source-if-* headers. They guard a write, so an invalid date is an error.
 S3Status validate_copy_conditions(const S3Request& request, const ObjectAttributes& source);
 

@@ -33,6 +33,7 @@ std::vector<Route> make_routes() {
                   {"x-amz-bucket-namespace=global", "x-amz-bucket-object-lock-enabled=false",
                    "x-amz-object-ownership=BucketOwnerEnforced"}});
   const Names new_object = {"x-amz-storage-class=STANDARD", "x-amz-tagging"};
+  const Names write_conditions = {"if-match", "if-none-match=*"};
   const Names copy_conditions = {
       "x-amz-copy-source-if-match", "x-amz-copy-source-if-modified-since",
       "x-amz-copy-source-if-none-match", "x-amz-copy-source-if-unmodified-since"};
@@ -41,14 +42,17 @@ std::vector<Route> make_routes() {
                              "x-amz-object-annotation-directive=EXCLUDE"};
   const Names list_headers = {"x-amz-optional-object-attributes=RestoreStatus"};
   const Names copy = join_names({new_object,
+                                 write_conditions,
                                  copy_conditions,
                                  annotations,
                                  {"x-amz-checksum-algorithm", "x-amz-copy-source",
                                   "x-amz-metadata-directive", "x-amz-tagging-directive"}});
   const Names new_upload =
       join_names({new_object, {"x-amz-checksum-algorithm", "x-amz-checksum-type"}});
-  const Names completion = join_names(
-      {checksums, {"x-amz-checksum-type", "x-amz-decoded-content-length", "x-amz-mp-object-size"}});
+  const Names completion =
+      join_names({checksums,
+                  write_conditions,
+                  {"x-amz-checksum-type", "x-amz-decoded-content-length", "x-amz-mp-object-size"}});
   const Names read = {
       "if-match", "if-modified-since",          "if-none-match", "if-range", "if-unmodified-since",
       "range",    "x-amz-checksum-mode=ENABLED"};
@@ -95,8 +99,20 @@ std::vector<Route> make_routes() {
       {"UploadPart", "PUT", kObject, "uploadId", upload_part, {"partNumber"}, payload},
       {"AbortMultipartUpload", "DELETE", kObject, "uploadId", abort_multipart_upload},
       {"CopyObject", "PUT", kObject, "x-amz-copy-source", copy_object, {}, copy},
-      {"PutObject", "PUT", kObject, "", put_object, {}, join_names({new_object, payload})},
-      {"DeleteObject", "DELETE", kObject, "", delete_object, {"versionId"}, deletion},
+      {"PutObject",
+       "PUT",
+       kObject,
+       "",
+       put_object,
+       {},
+       join_names({new_object, payload, write_conditions})},
+      {"DeleteObject",
+       "DELETE",
+       kObject,
+       "",
+       delete_object,
+       {"versionId"},
+       join_names({deletion, {"if-match"}})},
       {"GetBucketCors", "GET", kBucket, "cors", get_bucket_cors},
       {"PutBucketCors", "PUT", kBucket, "cors", put_bucket_cors, {}, payload},
       {"DeleteBucketCors", "DELETE", kBucket, "cors", delete_bucket_cors},

@@ -1,7 +1,7 @@
 #include "s3/form_upload.h"
 #include "s3/multipart_request.h"
 #include "s3/object_metadata.h"
-#include "s3/operations.h"
+#include "s3/write_conditions.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -25,11 +25,14 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
   S3Result<Payload> payload = Payload::create(request, body, context.signatures,
                                               std::min(sizes.max_size, kMaxObjectSize), options);
   DODECA_CO_RETURN_IF_ERROR(payload);
+  WriteConditions conditions(context);
+  const bool is_conditional = key.kind == KeyKind::kObject && !conditions.empty();
+  if (is_conditional) DODECA_CO_RETURN_IF_ERROR(co_await conditions.check_early());
   DODECA_CO_RETURN_IF_ERROR(
       co_await context.reserve_memory(get_upload_window_size(payload->get_max_size())));
 
-  const std::unique_ptr<ObjectWriter> writer =
-      context.get_object_client().begin_write(std::move(key));
+  const std::unique_ptr<ObjectWriter> writer = context.get_object_client().begin_write(
+      std::move(key), is_conditional ? conditions.make_condition() : nullptr);
   while (true) {
     S3Result<Buffer> bytes = co_await payload->read_next();
     DODECA_CO_RETURN_IF_ERROR(bytes);
@@ -42,7 +45,8 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
   HttpResponse response;
   response.add_header("ETag", quote_etag(attributes.etag));
   if (hashes.checksum) add_checksum_headers(*hashes.checksum, response);
-  DODECA_CO_RETURN_IF_ERROR(co_await writer->commit(std::move(attributes)));
+  const Status status = co_await writer->commit(std::move(attributes));
+  if (!status) co_return conditions.convert_error(status.error());
   co_return response;
 }
 

@@ -103,13 +103,15 @@ Task<Result<bool>> RecordPuller::is_absent_write_obsolete(ShardId shard, const S
   if (record.begin_epoch < horizon) co_return true;
   if (!record.version || record.version->tag.epoch >= horizon) co_return false;
 
-  // A later write with an earlier tag is a revision. The source may have missed it, but not the
-  // write that it revises. A highest version from after the horizon is kept and supersedes it.
+  // A later write with an earlier tag is a revision or a conditional write. The source may have
+  // missed it, but not its base. A highest version from after the horizon is kept and supersedes
+  // it.
   const Result<GetTagResponse> response = co_await connection_.get_rpc_client().call(
       source.address, GetTagRequest{source.header, record.key}, kPullTimeout);
   DODECA_CO_RETURN_IF_ERROR(response);
   const std::optional<Tag>& tag = response->highest_tag;
-  co_return !tag || (tag->epoch < horizon && tag->write_id != record.version->tag.write_id);
+  co_return !tag || (tag->epoch < horizon && *tag > record.version->tag &&
+                     tag->write_id != record.version->tag.write_id);
 }
 
 }  // namespace dodeca

@@ -28,7 +28,8 @@ Task<Result<OpenUpload>> read_open_upload(ObjectClient& client, ObjectKey upload
 }
 
 Task<Result<ObjectAttributes>> complete_upload(ObjectClient& client, ObjectKey upload_key,
-                                               PartRange range, ObjectAssembler assembler) {
+                                               PartRange range, ObjectAssembler assembler,
+                                               WriteCondition condition) {
   for (int attempt = 0; attempt < kMaxCompletionAttemptCount; ++attempt) {
     const Result<OpenUpload> upload = co_await read_open_upload(client, upload_key, range);
     if (has_error_code(upload, ErrorCode::kNotFound)) {
@@ -38,8 +39,9 @@ Task<Result<ObjectAttributes>> complete_upload(ObjectClient& client, ObjectKey u
     Result<AssembledObject> object = assembler(*upload);
     DODECA_CO_RETURN_IF_ERROR(object);
     object->attributes.upload_id = upload_key.upload_id;
-    const Status status = co_await client.link_blobs({upload_key.bucket, upload_key.name},
-                                                     std::move(object->blobs), object->attributes);
+    const Status status =
+        co_await client.link_blobs({upload_key.bucket, upload_key.name}, std::move(object->blobs),
+                                   object->attributes, condition);
     // A replacement or an abort has freed a part since the listing. The next listing shows which.
     if (has_error_code(status, ErrorCode::kFailedPrecondition)) continue;
     DODECA_CO_RETURN_IF_ERROR(status);

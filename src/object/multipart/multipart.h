@@ -30,7 +30,8 @@ using ObjectAssembler = std::function<Result<AssembledObject>(const OpenUpload& 
 // returns the object's attributes. If the upload is closed, it writes nothing, and succeeds only if
 // the latest version of the object came from this upload.
 Task<Result<ObjectAttributes>> complete_upload(ObjectClient& client, ObjectKey upload_key,
-                                               PartRange range, ObjectAssembler assembler);
+                                               PartRange range, ObjectAssembler assembler,
+                                               WriteCondition condition = {});
 
 // Closes the upload, which frees the parts that no object links.
 Task<Status> abort_upload(ObjectClient& client, ObjectKey upload_key);

@@ -30,6 +30,7 @@ struct ReadParameters {
   ByteRange range;
   TimePoint deadline;
   bool should_cache_rows = true;
+  bool returns_tombstone = false;
 };
 
 // One pass through the steps of a read, under one changed_epoch.
@@ -41,7 +42,8 @@ class ReadAttempt {
         key_(parameters.key),
         range_(parameters.range),
         deadline_(parameters.deadline),
-        should_cache_rows_(parameters.should_cache_rows) {}
+        should_cache_rows_(parameters.should_cache_rows),
+        returns_tombstone_(parameters.returns_tombstone) {}
 
   Task<Result<ReadResult>> run();
   // Set if the attempt failed because the chosen version could not be decoded.
@@ -60,6 +62,7 @@ class ReadAttempt {
   ByteRange range_;
   TimePoint deadline_;
   bool should_cache_rows_;
+  bool returns_tombstone_;
 
   std::array<ReadResponse, kSlotCount> responses_;
   WriteRecord* record_ = nullptr;  // The highest one in a synced response.
@@ -97,7 +100,7 @@ Task<Result<ReadResult>> ReadAttempt::run() {
       DODECA_CO_RETURN_IF_ERROR(co_await write_back());
     }
   }
-  if (record_ == nullptr || record_->version->is_tombstone) {
+  if (record_ == nullptr || (record_->version->is_tombstone && !returns_tombstone_)) {
     co_return make_error(ErrorCode::kNotFound, "the key has no live version in bucket_id={}",
                          to_integer(key_.bucket));
   }
@@ -348,6 +351,18 @@ Task<Result<ReadResult>> read_through_cache(ReadContext& context, ReadParameters
 }
 
 }  // namespace
+
+Task<Result<std::optional<WriteRecord>>> read_highest_record(ReadContext& context,
+                                                             const GroupRoute& route,
+                                                             ObjectKey key) {
+  const TimePoint deadline = context.connection.get_runtime().get_time() + kRetryTimeout;
+  const ReadParameters parameters{key, kEmptyRange, deadline, /*should_cache_rows=*/false,
+                                  /*returns_tombstone=*/true};
+  Result<ReadResult> result = co_await read_under_route(context, route, parameters);
+  if (has_error_code(result, ErrorCode::kNotFound)) co_return std::nullopt;
+  DODECA_CO_RETURN_IF_ERROR(result);
+  co_return std::move(result->record);
+}
 
 Task<Result<ReadResult>> read_latest_version(ReadContext& context, const ObjectKey& key,
                                              ByteRange range) {

@@ -15,6 +15,11 @@ struct ReadResult {
 Task<Result<ReadResult>> read_latest_version(ReadContext& context, const ObjectKey& key,
                                              ByteRange range);
 
+// The same under one changed_epoch and without bytes. The result may be a tombstone.
+Task<Result<std::optional<WriteRecord>>> read_highest_record(ReadContext& context,
+                                                             const GroupRoute& route,
+                                                             ObjectKey key);
+
 inline constexpr ByteRange kEmptyRange{.length = 0};
 
 }  // namespace dodeca

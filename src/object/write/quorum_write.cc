@@ -18,9 +18,11 @@ WriteId draw_write_id(Runtime& runtime) {
 
 }  // namespace
 
-QuorumWrite::QuorumWrite(ClusterConnection& connection, ObjectKey key)
+QuorumWrite::QuorumWrite(ClusterConnection& connection, ObjectKey key,
+                         std::unique_ptr<ConditionArbiter> arbiter)
     : connection_(connection),
-      record_{.id = draw_write_id(connection.get_runtime()), .key = std::move(key)} {
+      record_{.id = draw_write_id(connection.get_runtime()), .key = std::move(key)},
+      arbiter_(std::move(arbiter)) {
   last_batch_receivers_.fill(kNoNode);
 }
 
@@ -70,6 +72,16 @@ Task<Status> QuorumWrite::commit_revision(const WriteRecord& base, RevisionKind 
     attributes.modification_time = time.modification_time;
   }
   return commit_links(base.blobs, std::move(attributes));
+}
+
+Task<Result<Tag>> QuorumWrite::commit_record(ClusterConnection& connection, const GroupRoute& route,
+                                             WriteRecord record) {
+  QuorumWrite write(connection, record.key);
+  write.has_tag_ = true;
+  write.has_links_ = true;
+  DODECA_CO_RETURN_IF_ERROR(co_await write.put_record(route, record));
+  if (write.has_other_versions_) write.send_saved_notice(route, std::move(record));
+  co_return write.highest_tag_;
 }
 
 WriteRecord QuorumWrite::get_committed_record() const {
@@ -137,10 +149,15 @@ Task<Status> QuorumWrite::run_attempt(const GroupRoute& route) {
     DODECA_CO_RETURN_IF_ERROR(co_await probe_result_);
     const VersionTime time =
         get_successor_time(highest_tag_, version_.attributes.modification_time);
-    if (!revision_tag_) version_.attributes.modification_time = time.modification_time;
+    if (!revision_tag_ && !arbiter_) version_.attributes.modification_time = time.modification_time;
     version_.tag = revision_tag_.value_or(
         Tag{std::max(connection_.get_map()->epoch, highest_tag_.epoch), time.counter, record_.id});
     has_tag_ = true;
+  }
+  if (arbiter_) {
+    Result<Version> version = co_await arbiter_->choose_version(route, get_committed_record());
+    DODECA_CO_RETURN_IF_ERROR(version);
+    version_ = std::move(*version);
   }
   WriteRecord committed_record = get_committed_record();
   DODECA_CO_RETURN_IF_ERROR(co_await put_record(route, committed_record));

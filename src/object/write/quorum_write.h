@@ -2,13 +2,21 @@
 
 #include "object/object_client.h"
 #include "object/write/blob_upload.h"
+#include "object/write/condition_arbiter.h"
 
 namespace dodeca {
 
 // One write of one key: stage, majority probe, commit, and the "saved" notice.
 class QuorumWrite final : public ObjectWriter {
  public:
-  QuorumWrite(ClusterConnection& connection, ObjectKey key);
+  // `arbiter` is null for an unconditional write.
+  QuorumWrite(ClusterConnection& connection, ObjectKey key,
+              std::unique_ptr<ConditionArbiter> arbiter = nullptr);
+
+  // Runs only the commit and the notice for `record`, whose pieces must be staged. Returns the
+  // highest tag of its key that an owner reported.
+  static Task<Result<Tag>> commit_record(ClusterConnection& connection, const GroupRoute& route,
+                                         WriteRecord record);
 
   Task<Status> append(Buffer data) override;
   Task<Status> commit(ObjectAttributes attributes) override;
@@ -45,6 +53,7 @@ class QuorumWrite final : public ObjectWriter {
   std::array<NodeId, kSlotCount> last_batch_receivers_;  // kNoNode if it must be sent.
   SlotSet incomplete_slots_;                             // Have reported missing pieces.
 
+  std::unique_ptr<ConditionArbiter> arbiter_;
   Version version_;
   bool has_tag_ = false;
   Tag highest_tag_;

@@ -54,6 +54,11 @@ void AvailabilityChecker::check_operation(const Operation& operation, const Stat
     cluster_.report.count_event("check: write refused after max_write_duration");
     return;
   }
+  if (operation.is_conditional &&
+      status.error().message.starts_with("an interrupted conditional write")) {
+    cluster_.report.count_event("check: conditional write meets a checkpoint");
+    return;
+  }
   cluster_.report.add_violation(
       "availability: kind={} of key={} on gateway={} failed after {} ms with a healthy quorum: {}",
       to_integer(operation.kind), operation.key.name, operation.gateway->name,

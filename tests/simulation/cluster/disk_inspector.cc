@@ -36,7 +36,10 @@ bool DiskCopy::verify_pieces(ShardId shard, const WriteRecord& record) {
 }
 
 Store* DiskInspector::get_store(const Machine& machine) {
-  if (machine.node != nullptr && !copies_every_disk_) return &machine.node->get_store();
+  // A failed store answers no lookup, while its process still tells the leader the cause.
+  const bool has_store =
+      machine.node != nullptr && (!machine.is_stopping || machine.node->get_store().check_disk());
+  if (has_store && !copies_every_disk_) return &machine.node->get_store();
   return get_copy(machine).get_store();
 }
 

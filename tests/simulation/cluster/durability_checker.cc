@@ -99,7 +99,7 @@ void DurabilityChecker::record_collected_tombstones(GroupId group, Epoch horizon
     if (store == nullptr) continue;
     for (const WriteRecord& record : list_records(*store, {group, slot})) {
       if (!record.version || !record.version->is_tombstone ||
-          record.version->tag.epoch >= horizon) {
+          std::max(record.begin_epoch, record.version->tag.epoch) >= horizon) {
         continue;
       }
       Tag& tag = collected_tags_[record.key];

@@ -91,7 +91,8 @@ class StateSearch {
     for (std::size_t index = 0; index < pending_.size(); ++index) {
       if (pending_[index] == nullptr) continue;
       if (pending_[index]->is_write) {
-        write_bits |= 1ULL << index;
+        if (pending_[index]->expected_value.value_or(state.value) == state.value)
+          write_bits |= 1ULL << index;
       } else if (pending_[index]->value == state.value) {
         state.linearized_bits |= 1ULL << index;  // Postponing a read that matches never helps.
       }

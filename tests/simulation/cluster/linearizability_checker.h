@@ -17,6 +17,8 @@ struct KeyAccess {
   std::uint64_t start_time = 0;
   // A write that failed may take effect at any later time, or never.
   std::uint64_t end_time = kNeverCompleted;
+  // Of a conditional write. It is kAbsentValue, or a value that an earlier read has returned.
+  std::optional<std::uint64_t> expected_value;
 };
 
 // Returns the index of the first access at whose end `history` is not linearizable, if any.

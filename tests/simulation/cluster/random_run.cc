@@ -70,8 +70,9 @@ RunReport run_cluster(std::uint64_t seed) {
   ClusterOptions cluster_options = draw_cluster_options(random);
   if (seed % 4 == 0) cluster_options.initial_feature_version = kFeatureVersion1;
   if (seed % 4 == 1) cluster_options.fast_capacity_bytes = kMinFastCapacity;
-  CheckedCluster cluster(seed, cluster_options, draw_workload_options(random),
-                         kDiskCopyProbability);
+  WorkloadOptions workload_options = draw_workload_options(random);
+  if (seed % 3 == 0) workload_options.condition_probability = seed % 2 == 0 ? 0.4 : 0.9;
+  CheckedCluster cluster(seed, cluster_options, workload_options, kDiskCopyProbability);
   if (!cluster.report.violation.empty()) return cluster.report;
   if (!import_checked_key(cluster)) cluster.report.add_violation("the key import fails");
   MultipartWorkload multipart(cluster);

@@ -79,7 +79,8 @@ Operation Workload::draw_operation(int key_index) {
                                             kRangeGet, kHead, kHead, kHead, kHead,     kList};
   return {random_.draw_bool(options_.write_probability) ? random_.draw_element(kWriteKinds)
                                                         : random_.draw_element(kReadKinds),
-          random_.draw_element(cluster_.get_gateways()), key_index, draw_object_size()};
+          random_.draw_element(cluster_.get_gateways()), key_index, draw_object_size(),
+          options_.condition_probability > 0 && random_.draw_bool(options_.condition_probability)};
 }
 
 std::size_t Workload::draw_object_size() {
@@ -147,15 +148,26 @@ Task<Status> Workload::run_write(const Operation& operation) {
   const std::uint64_t value = is_put ? object_sizes_.size() : kAbsentValue;
   if (is_put) object_sizes_.push_back(operation.size);
   std::vector<KeyAccess>& history = histories_[operation.key_index];
-  const KeyAccess access{.is_write = true, .value = value, .start_time = ++sequence_number_};
+  KeyAccess access{.is_write = true, .value = value, .start_time = ++sequence_number_};
+  WriteCondition condition;
+  std::uint64_t found_value = kAbsentValue;
+  if (operation.is_conditional &&
+      operation.gateway->connection->get_map()->header.feature_version >= kFeatureVersion2) {
+    access.expected_value = last_read_values_[operation.key_index];
+    condition = [&](const ObjectAttributes* attributes) {
+      found_value = attributes != nullptr ? std::stoull(attributes->etag) : kAbsentValue;
+      return found_value == access.expected_value;
+    };
+  }
   history.push_back(access);
   log_debug("key={} {}", operation.key.name, format_access(access));
   const std::uint64_t reconnection_count = cluster_.get_reconnection_count();
   const bool started_in_minority = 2 * cluster_.count_reachable_monitors(*operation.gateway) <=
                                    cluster_.get_options().monitor_count;
 
-  const Status status = co_await (is_put ? upload_object(operation, value)
-                                         : operation.gateway->client->delete_object(operation.key));
+  const Status status =
+      co_await (is_put ? upload_object(operation, value, condition)
+                       : operation.gateway->client->delete_object(operation.key, condition));
 
   const bool ran_in_minority =
       started_in_minority && reconnection_count == cluster_.get_reconnection_count();
@@ -165,6 +177,17 @@ Task<Status> Workload::run_write(const Operation& operation) {
                                   operation.gateway->name, operation.key.name);
   }
   const auto entry = std::ranges::find(history, access.start_time, &KeyAccess::start_time);
+  if (has_error_code(status, ErrorCode::kConditionFailed)) {
+    // It is a read, and its own value must never become visible.
+    history.erase(entry);
+    history.push_back({false, found_value, access.start_time, ++sequence_number_});
+    last_read_values_[operation.key_index] = found_value;
+    cluster_.report.count_event("operation: conditional write, rejected");
+    co_return Status{};
+  }
+  if (condition)
+    cluster_.report.count_event(status ? "operation: conditional write"
+                                       : "operation: conditional write, failed");
   if (status) {
     entry->end_time = ++sequence_number_;
     log_debug("key={} {}", operation.key.name, format_access(*entry));
@@ -174,9 +197,10 @@ Task<Status> Workload::run_write(const Operation& operation) {
   co_return status;
 }
 
-Task<Status> Workload::upload_object(const Operation& operation, std::uint64_t value) {
+Task<Status> Workload::upload_object(const Operation& operation, std::uint64_t value,
+                                     WriteCondition condition) {
   const std::unique_ptr<ObjectWriter> writer =
-      operation.gateway->client->begin_write(operation.key);
+      operation.gateway->client->begin_write(operation.key, std::move(condition));
   for (Buffer content = get_object_content(value, operation.size); !content.empty();) {
     const std::size_t size =
         random_.draw_bool(0.7) ? content.size() : random_.draw_between(1, content.size());
@@ -302,6 +326,7 @@ std::uint64_t Workload::record_read(int key_index, std::optional<ObservedVersion
       return kAbsentValue;
     }
   }
+  last_read_values_[key_index] = value;
   histories_[key_index].push_back({false, value, start_time, ++sequence_number_});
   log_debug("key={} read value={} in [{}, {}]", key_names_[key_index], value, start_time,
             sequence_number_);

@@ -17,7 +17,8 @@ struct WorkloadOptions {
   double write_probability = 0.35;
   double large_object_probability = 0.005;  // Of a PUT: up to kMaxSimulatedObjectSize.
   Duration mean_burst_interval = 100ms;
-  double revision_probability = 0;  // Of a HEAD that finds the object.
+  double revision_probability = 0;   // Of a HEAD that finds the object.
+  double condition_probability = 0;  // Of a write: it expects the value that was last read.
 };
 
 inline constexpr std::size_t kMaxSimulatedObjectSize = 4 * kRowSize;
@@ -31,6 +32,7 @@ struct Operation {
   Machine* gateway = nullptr;
   int key_index = 0;     // Where a LIST starts.
   std::size_t size = 0;  // Of a PUT.
+  bool is_conditional = false;
   // Set when the operation starts.
   ObjectKey key;
   TimePoint start_time;
@@ -79,7 +81,8 @@ class Workload {
   std::size_t draw_object_size();
   Task<> run_operation(Operation operation);
   Task<Status> run_write(const Operation& operation);
-  Task<Status> upload_object(const Operation& operation, std::uint64_t value);
+  Task<Status> upload_object(const Operation& operation, std::uint64_t value,
+                             WriteCondition condition);
   Task<Status> run_head(const Operation& operation);
   Task<> run_revision(Machine& gateway, WriteRecord base);
   Task<Status> run_get(const Operation& operation);
@@ -100,6 +103,7 @@ class Workload {
   std::vector<std::vector<KeyAccess>> histories_;  // By key index.
   std::vector<std::size_t> object_sizes_ = {0};    // By value.
   std::map<std::uint64_t, WallTime> dates_;        // By value, without revisions.
+  std::map<int, std::uint64_t> last_read_values_;  // By key index.
   std::set<std::int64_t> write_timestamps_;  // Unique, so that each identifies its write on disk.
   std::uint64_t sequence_number_ = 0;
   int pending_count_ = 0;

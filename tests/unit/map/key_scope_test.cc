@@ -11,6 +11,8 @@ TEST(KeyScopeTest, NewLimitsNeedFeatureVersion2) {
     map.header.feature_version = version;
     EXPECT_TRUE(validate_key_scope(map, {.is_read_only = true}));
     EXPECT_EQ(validate_key_scope(map, {.prefix = "a"}).has_value(), version == kFeatureVersion2);
+    EXPECT_EQ(validate_key_scope(map, {.is_append_only = true}).has_value(),
+              version == kFeatureVersion2);
     EXPECT_FALSE(validate_key_scope(map, {.prefix = std::string(256, 'a')}));
   }
 }

@@ -30,7 +30,8 @@ class MemoryBackend::Reader final : public ObjectReader {
 
 class MemoryBackend::Writer final : public ObjectWriter {
  public:
-  Writer(MemoryBackend& backend, ObjectKey key) : backend_(backend), key_(std::move(key)) {}
+  Writer(MemoryBackend& backend, ObjectKey key, WriteCondition condition)
+      : backend_(backend), key_(std::move(key)), condition_(std::move(condition)) {}
 
   Task<Status> append(Buffer data) override {
     if (backend_.before_append) co_await backend_.before_append();
@@ -39,6 +40,7 @@ class MemoryBackend::Writer final : public ObjectWriter {
   }
   Task<Status> commit(ObjectAttributes attributes) override {
     DODECA_CO_RETURN_IF_ERROR(backend_.object_status);
+    DODECA_CO_RETURN_IF_ERROR(backend_.check_condition(key_, condition_));
     modification_time_ = attributes.modification_time;
     WriteRecord record{.key = key_, .version = Version{.attributes = std::move(attributes)}};
     const BlobId blob{++backend_.write_count_};
@@ -52,6 +54,7 @@ class MemoryBackend::Writer final : public ObjectWriter {
  private:
   MemoryBackend& backend_;
   ObjectKey key_;
+  WriteCondition condition_;
   WallTime modification_time_;
   std::string content_;
 };
@@ -109,12 +112,13 @@ Task<Result<ListPage>> MemoryBackend::list_objects(ListQuery query) {
   co_return page;
 }
 
-std::unique_ptr<ObjectWriter> MemoryBackend::begin_write(ObjectKey key) {
-  return std::make_unique<Writer>(*this, std::move(key));
+std::unique_ptr<ObjectWriter> MemoryBackend::begin_write(ObjectKey key, WriteCondition condition) {
+  return std::make_unique<Writer>(*this, std::move(key), std::move(condition));
 }
 
-Task<Status> MemoryBackend::delete_object(ObjectKey key) {
+Task<Status> MemoryBackend::delete_object(ObjectKey key, WriteCondition condition) {
   if (before_object_operation) co_await before_object_operation();
+  DODECA_CO_RETURN_IF_ERROR(check_condition(key, condition));
   if (object_status) objects_.erase(key);
   co_return object_status;
 }
@@ -144,7 +148,7 @@ Task<Status> MemoryBackend::revise_version(WriteRecord base, RevisionKind /*kind
 Task<Result<UploadId>> MemoryBackend::create_upload(ObjectKey key, ObjectAttributes attributes) {
   const UploadId id{{++write_count_}, 1};
   DODECA_CO_RETURN_IF_ERROR(
-      co_await link_blobs(make_upload_key(key, id), {}, std::move(attributes)));
+      co_await link_blobs(make_upload_key(key, id), {}, std::move(attributes), {}));
   co_return id;
 }
 
@@ -160,9 +164,10 @@ Task<Result<std::vector<PartVersion>>> MemoryBackend::list_parts(ObjectKey uploa
 }
 
 Task<Status> MemoryBackend::link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
-                                       ObjectAttributes attributes) {
+                                       ObjectAttributes attributes, WriteCondition condition) {
   if (before_append) co_await before_append();
   DODECA_CO_RETURN_IF_ERROR(object_status);
+  DODECA_CO_RETURN_IF_ERROR(check_condition(key, condition));
   std::string content;
   for (const BlobReference& blob : blobs) content += blobs_.at(blob.id).get_view();
   objects_[key] = {{.key = key,
@@ -170,6 +175,14 @@ Task<Status> MemoryBackend::link_blobs(ObjectKey key, std::vector<BlobReference>
                     .version = Version{.attributes = std::move(attributes)}},
                    Buffer(std::move(content))};
   co_return {};
+}
+
+Status MemoryBackend::check_condition(const ObjectKey& key, const WriteCondition& condition) const {
+  const auto entry = objects_.find(key);
+  if (!condition ||
+      condition(entry == objects_.end() ? nullptr : &entry->second.record.version->attributes))
+    return {};
+  return make_error(ErrorCode::kConditionFailed, "the condition does not hold");
 }
 
 }  // namespace dodeca::s3

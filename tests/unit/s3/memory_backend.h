@@ -33,8 +33,8 @@ class MemoryBackend final : public Backend, private ObjectClient {
     Buffer content;
   };
 
-  std::unique_ptr<ObjectWriter> begin_write(ObjectKey key) override;
-  Task<Status> delete_object(ObjectKey key) override;
+  std::unique_ptr<ObjectWriter> begin_write(ObjectKey key, WriteCondition condition) override;
+  Task<Status> delete_object(ObjectKey key, WriteCondition condition) override;
   Task<Result<WriteRecord>> get_record(ObjectKey key) override;
   Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectKey key, ByteRange range) override;
   Task<Status> revise_version(WriteRecord base, RevisionKind kind,
@@ -42,7 +42,9 @@ class MemoryBackend final : public Backend, private ObjectClient {
   Task<Result<UploadId>> create_upload(ObjectKey key, ObjectAttributes attributes) override;
   Task<Result<std::vector<PartVersion>>> list_parts(ObjectKey upload_key, PartRange range) override;
   Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
-                          ObjectAttributes attributes) override;
+                          ObjectAttributes attributes, WriteCondition condition) override;
+
+  Status check_condition(const ObjectKey& key, const WriteCondition& condition) const;
 
   MapPointer local_map_ = std::make_shared<ClusterMap>();
   std::map<ObjectKey, Object> objects_;

@@ -1,0 +1,62 @@
+# Conditional writes without a primary
+
+## Problem
+
+`If-None-Match` and `If-Match` got 501, which blocks table formats and lock files. They must be linearizable with unconditional
+writes, which must not get slower, and a group has no primary that could order them. [protocol.md](../docs/protocol.md#conditional-writes) has the result.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Owners check the condition at the commit | Two writers can split the owners 6 to 6, and a reader writes either back |
+| A lock at the monitors | It puts per-object state into Raft, and a takeover still needs a fence |
+| One Paxos instance per base version | An absent key has no stable base: a checkpoint collects the tombstone, and two writers then use different instances |
+| One Paxos register per key, kept by the owners | It needs new rules for syncs, moves, old disks and collection |
+| One Paxos register per key, made of two ordinary keys | Chosen. A key already is a durable register that keeps its highest tag. No node or stored format changes |
+
+The price is a read of the promise after each acceptance, because an owner cannot refuse a lower ballot. A conditional write has four
+durable rounds and three reads, and the S3 layer reads once more before the transfer.
+
+A fresh tag for the winner is wrong: an unconditional write that chose a lower tag can be acknowledged between the check and the commit.
+A generation in the high bits of the revision counter left only 20 bits beside the date, so the write id is incremented instead.
+
+## The model
+
+`models/conditional_writes.cpp` was written before the code. It has one key on 12 owners with 14 operations per seed, loss, delay, pauses,
+crashes, fences, horizons, checkpoints and lazy collection. It omits pieces, lost disks and moves, which the cluster simulation has.
+
+| Variant | First violation in 600,000 seeds |
+|---|---|
+| All rules | None, with 823,421 conditional successes and 57,579 void proposals |
+| No read of the promise after the acceptance | 2 |
+| A pending write is not completed | 51 |
+| An outcome is inferred from a value that is not chosen | 122 |
+| A writer ignores a checkpoint since its proposal | 136 |
+| An absent key starts at tag zero | 280 |
+| A fresh tag | 2,861 |
+| A doubtful write is void without asking all 12 owners | 3,198 |
+| A write from before the horizon is completed | 114,761 |
+| A doubtful write is completed | None |
+| A tombstone that is due counts as present | None |
+
+The last two rules are argued only. They need a DELETE that began before a horizon to supersede a conditional write that began after it. A clean random
+search is evidence, not proof.
+
+## The simulation
+
+SIMULATION_RESULTS
+
+The first run of 200 seeds found no wrong answer, and four writes that failed despite a healthy quorum. Three tried to complete a write from
+before the horizon; the round had replaced the owners' error code, so they did not report the cause. One was fenced after 5.6 s of contention
+on a slow network, which the limit of 32 fenced attempts now covers.
+
+## What remains
+
+- An interrupted proposal that meets a horizon or a checkpoint can need all 12 owners, or leave its writer without an outcome. The
+  availability check counts these errors and does not fail on them. Proposing the write again under a new id would remove the first case.
+- The poll of all 12 owners misses a commit that is only on a disk that was replaced and later returns. A wrong answer then also needs a second
+  interrupted conditional write.
+- An owner that has lost its index drops a record with an old tag if its reference owner lacks the key. That also drops a conditional creation
+  which committed during a checkpoint and which that owner has missed, so such a write relies on the other owners keeping their indexes.
+- Writers of one key back off at random. Queueing those of one gateway would save ballots.
