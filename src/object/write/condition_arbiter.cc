@@ -36,14 +36,16 @@ Failure make_interruption_error(std::string_view cause) {
                     "an interrupted conditional write of the key is unresolved: {}", cause);
 }
 
+Failure make_stale_route_error(const GroupRoute& route) {
+  return make_error(ErrorCode::kStaleEpoch, "changed_epoch={} is outdated", route.changed_epoch);
+}
+
 }  // namespace
 
 Task<Result<Version>> ConditionArbiter::choose_version(const GroupRoute& route,
                                                        WriteRecord record) {
   // A checkpoint advances changed_epoch, so horizon_ holds for every round under `route`.
-  if (is_route_stale(connection_, route))
-    co_return make_error(ErrorCode::kStaleEpoch, "changed_epoch={} is outdated",
-                         route.changed_epoch);
+  if (is_route_stale(connection_, route)) co_return make_stale_route_error(route);
   horizon_ = connection_.get_map()->groups[to_integer(route.group)].checkpoint.horizon;
   route_ = &route;
   record_ = std::move(record);
@@ -254,15 +256,19 @@ Task<Status> ConditionArbiter::complete_write(const WriteRecord& write) {
   count_rare_path("conditional write completes another");
   const Result<Tag> tag = co_await QuorumWrite::commit_record(connection_, *route_, write);
   if (tag) co_return Status{};
-  if (tag.error().code == ErrorCode::kUnavailable) {
-    // The owners refuse a write that began before the write horizon. The next checkpoint decides
-    // it.
-    std::ignore =
-        co_await connection_.refresh_map(connection_.get_runtime().get_time() + kRetryTimeout);
-    if (write.begin_epoch < connection_.get_map()->header.write_horizon)
+  if (tag.error().code != ErrorCode::kUnavailable) co_return Failure(tag.error());
+  const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
+  std::ignore = co_await connection_.refresh_map(deadline);
+  if (write.begin_epoch >= connection_.get_map()->header.write_horizon)
+    co_return Failure(tag.error());
+  // The owners refuse a write that began before the write horizon. The next checkpoint decides it.
+  count_rare_path("conditional write waits for a checkpoint");
+  while (!is_route_stale(connection_, *route_)) {
+    const Epoch next_epoch = connection_.get_map()->epoch + 1;
+    if (!co_await connection_.get_map_history().wait_for_epoch(next_epoch, deadline))
       co_return make_interruption_error(tag.error().message);
   }
-  co_return Failure(tag.error());
+  co_return make_stale_route_error(*route_);
 }
 
 }  // namespace dodeca

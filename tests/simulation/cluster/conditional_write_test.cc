@@ -130,6 +130,28 @@ TEST_F(ConditionalWriteTest, CrashAtAnyStepAndThenACheckpointLeaveTheKeyWritable
   EXPECT_GT(path_counts_["conditional write is void after a checkpoint"], 0);
 }
 
+// The stopped owner holds the checkpoint back until the write horizon has passed the creation.
+TEST_F(ConditionalWriteTest, WaitsForTheCheckpointThatDecidesAnExpiredWrite) {
+  ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"max_write_duration", "6s"}));
+  Machine& owner = *cluster_.list_owners(get_key())[11];
+  for (Duration delay = 1ms; path_counts_["conditional write waits for a checkpoint"] == 0;
+       delay += 1ms) {
+    ASSERT_TRUE(run_on_gateway(get_gateway(0).client->delete_object(get_key())));
+    cluster_.crash_machine(owner, CrashMode::kPowerLoss);
+    cluster_.simulator.run_for(1s);
+    ASSERT_TRUE(interrupt_creation(delay));
+    const Epoch epoch = cluster_.get_map().epoch;
+    // The deletions keep the horizon advancing.
+    for (int count = 0; count < 30 && cluster_.get_map().header.write_horizon <= epoch; ++count) {
+      ASSERT_TRUE(run_on_gateway(get_gateway(0).client->delete_object({kBucket, "garbage"})));
+      cluster_.simulator.run_for(1s);
+    }
+    cluster_.start_machine(owner);
+    expect_one_creation();
+    cluster_.simulator.run_for(3s);
+  }
+}
+
 TEST_F(ConditionalWriteTest, VersionsAndDatesAdvanceAcrossCollections) {
   ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"max_write_duration", "3s"}));
   int number = 0;
