@@ -45,7 +45,11 @@ search is evidence, not proof.
 
 ## The simulation
 
-SIMULATION_RESULTS
+A third of the seeds make 40% or 90% of their writes conditional, and the history check knows their conditions. In 499 further such seeds,
+29,950 conditional writes succeeded, 33,970 were rejected and 5,360 completed another's write, with no wrong answer. Two of them found
+a write that failed after the faults had ended, because an expired proposal awaited its checkpoint; a writer now waits 5 s for that. Without
+the read of the promise, or without the completion, the test of concurrent increments fails. That test also starved the gateway with
+the slower clock, whose ballot always lost after a backoff, so a lost promise is now repeated at once.
 
 The first run of 200 seeds found no wrong answer, and four writes that failed despite a healthy quorum. Three tried to complete a write from
 before the horizon; the round had replaced the owners' error code, so they did not report the cause. One was fenced after 5.6 s of contention
