@@ -29,6 +29,7 @@ FEEDS = "src/object/cache/announcement_feeds.cc"
 WITNESS = "src/object/cache/witness_validator.cc"
 READ = "src/object/read/quorum_read.cc"
 WRITE = "src/object/write/quorum_write.cc"
+ARBITER = "src/object/write/condition_arbiter.cc"
 WITNESS_SERVICE = "src/monitor/services/witness_service.cc"
 
 REMOVALS = {
@@ -49,6 +50,18 @@ REMOVALS = {
     ),
     "verification": Removal(
         "src/node/reconciliation/reconciler.cc", "else if (is_complete)", "else"
+    ),
+    "promise-check": Removal(
+        ARBITER,
+        "if (*promise) ballot_ =",
+        "is_contended_ = false; if (false) ballot_ =",
+        "*ConcurrentIncrements*",
+    ),
+    "completion": Removal(
+        ARBITER,
+        "*progress != WriteProgress::kPending && !proposal_",
+        "!proposal_",
+        "*ConcurrentIncrements*",
     ),
     "announcement": Removal(WRITE, "(deadline, compute_key_hash(record_.key))", "(deadline)"),
     "announcement-order": Removal(

@@ -1,14 +1,16 @@
-"""Limited access keys, the record of who changed a bucket, and the fixity manifest."""
+"""Conditional writes, limited keys, the record of who changed a bucket, and the fixity manifest."""
 
 import base64
+import contextlib
 import hashlib
 import json
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness.cluster import JsonObject, run_dodeca
 from support.objects import capture_error
 from support.observed_cluster import ClusterFactory, ObservedCluster
-from support.s3_client import BUCKET, BotoClient, create_boto_client
+from support.s3_client import BUCKET, BotoClient, HttpClient, create_boto_client
 
 DENIED = (403, "AccessDenied")
 
@@ -27,6 +29,42 @@ def test_key_is_limited_to_its_prefix(shared_cluster: ObservedCluster) -> None:
     assert [entry["Key"] for entry in listing["Contents"]] == ["équipe/a"]
     assert capture_error(lambda: client.get_object(Bucket=objects.bucket, Key="other/a")) == DENIED
     assert "équipe/" in [key["prefix"] for key in shared_cluster.query_json("key", "list")["keys"]]
+
+
+def test_append_only_key_adds_objects_and_destroys_none(shared_cluster: ObservedCluster) -> None:
+    objects = shared_cluster.create_objects("append-only")
+    client = create_limited_client(shared_cluster, "--append-only")
+    target = {"Bucket": objects.bucket, "Key": "key"}
+    client.put_object(**target, Body=b"1")
+    assert capture_error(lambda: client.put_object(**target, Body=b"2")) == DENIED
+    assert capture_error(lambda: client.delete_object(**target)) == DENIED
+    assert client.get_object(**target)["Body"].read() == b"1"
+
+
+def test_conditional_increments_through_two_gateways(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster("--gateways=2")
+    objects = cluster.create_objects()
+    cluster.control_processes("stop", "r01n01")
+    writer_count, increment_count = 4, 10
+
+    def run_increments(index: int) -> None:
+        client = HttpClient(cluster.read_description(), index % 2)
+        with contextlib.closing(client.connection):
+            statuses: list[int] = []
+            while statuses.count(200) < increment_count:
+                latest = client.send_request("GET", f"/{BUCKET}/counter")
+                exists = latest.status == 200
+                headers = {"If-Match": latest.headers["ETag"]} if exists else {"If-None-Match": "*"}
+                body = str(int(latest.body) + 1 if exists else 1).encode()
+                statuses.append(
+                    client.send_request("PUT", f"/{BUCKET}/counter", body, headers).status)
+                assert statuses[-1] in (200, 412)
+
+    with ThreadPoolExecutor(writer_count) as executor:
+        list(executor.map(run_increments, range(writer_count)))
+    body = objects.client.get_object(Bucket=BUCKET, Key="counter")["Body"].read()
+    assert int(body) == writer_count * increment_count
+    assert "Uploads" not in objects.client.list_multipart_uploads(Bucket=BUCKET)
 
 
 def test_events_name_the_key_that_changed_a_bucket(shared_cluster: ObservedCluster) -> None:
@@ -53,10 +91,9 @@ def test_manifest_lists_each_object_with_its_verified_pieces(
     for key, size in [("empty", 0), ('a\n"é', 1000), ("replaced", 1), ("replaced", 2), ("gone", 1)]:
         objects.put_object(key, size)
     objects.client.delete_object(Bucket=BUCKET, Key="gone")
-    del objects.bodies["gone"]
     objects.client.put_object(Bucket=BUCKET, Key="sha", Body=b"1", ChecksumAlgorithm="SHA256")
     objects.client.create_multipart_upload(Bucket=BUCKET, Key="open")
-    bodies = {key: body for key, body in objects.bodies.items() if body is not None}
+    bodies = {key: body or b"" for key, body in objects.bodies.items() if key != "gone"}
     bodies["sha"] = b"1"
     path = scratch_directory / "manifest.jsonl"
 
