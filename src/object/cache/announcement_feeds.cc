@@ -7,8 +7,10 @@
 namespace dodeca {
 namespace {
 
-// A round begins after this interval, or as soon as this many reads wait for it.
-constexpr Duration kRoundInterval = 2ms;
+// Between these bounds, the interval of the rounds is the time that the owners would take.
+constexpr Duration kMinRoundInterval = 2ms;
+constexpr Duration kMaxRoundInterval = 5ms;
+// A round begins earlier if this many reads wait for it.
 constexpr int kMaxReadsPerRound = 64;
 
 }  // namespace
@@ -67,8 +69,9 @@ std::optional<TimePoint> AnnouncementFeeds::request_round(TimePoint now) {
 }
 
 TimePoint AnnouncementFeeds::get_next_round_time() const {
-  if (is_suspended_) return last_round_time_ + kHedgeDelay;
-  return last_round_time_ + (request_count_ < kMaxReadsPerRound ? kRoundInterval : 0ns);
+  if (is_suspended_) return last_round_time_ + kMaxRoundInterval;
+  if (request_count_ >= kMaxReadsPerRound) return last_round_time_;
+  return last_round_time_ + round_interval_;
 }
 
 std::optional<AnnouncementFeeds::Round> AnnouncementFeeds::begin_round(const ClusterMap& map,
@@ -77,6 +80,7 @@ std::optional<AnnouncementFeeds::Round> AnnouncementFeeds::begin_round(const Clu
   if (request_count_ == 0 || now < get_next_round_time()) return std::nullopt;
   request_count_ = 0;
   last_round_time_ = now;
+  round_interval_ = std::clamp(get_mean_owner_latency(), kMinRoundInterval, kMaxRoundInterval);
   if (map.header.witness_epoch < witness_epoch_) return std::nullopt;
   if (map.header.witness_epoch > witness_epoch_ || feeds_.empty()) {
     witness_epoch_ = map.header.witness_epoch;

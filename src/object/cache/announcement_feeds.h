@@ -115,6 +115,7 @@ class AnnouncementFeeds {
   std::list<Subscriber> subscribers_;
 
   TimePoint last_round_time_;
+  Duration round_interval_{};
   int request_count_ = 0;  // Since last_round_time_.
 };
 
