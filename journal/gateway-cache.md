@@ -13,7 +13,7 @@ several gateways that do not know of each other.
 | 5 replies: they intersect the 8 owners of any version that was read | **Wrong** |
 | 3 replies without a staged write: they intersect the 10 owners of any stage | **Wrong** by itself |
 | 6 replies | Safe. The default |
-| 3 replies, and a majority probe that confirms the map | Safe. Used in large, busy clusters |
+| 3 replies, and a majority probe that confirms the map | **Wrong** after a monitor recovery, and [replaced](witness.md) |
 | 3 replies, and a timed lease on the map | Not built: it makes safety depend on clocks |
 
 The first two were the plan. Both count within one set of owners. But a gateway and some owners can be cut
@@ -23,7 +23,7 @@ unaware. A full read never had this problem, because 8 intersects 7.
 
 The probe of the write path supplies the missing fact. A follower's applied epoch is not enough, since it
 may hold a committed entry that it has not applied, so the reply now says whether it has unapplied entries.
-A merge dropped that field once without a failing test; `ProbeProvesNoBoundBelowACommittedMap` now checks it.
+A merge dropped that field once without a failing test; a test then checked it.
 
 The short quorum costs each delete and empty write a second durable step, the staged record.
 
