@@ -96,6 +96,7 @@ class EpollRuntime final : public LinuxRuntime {
     TaskScope scope;
     scope.spawn(std::move(task));
     run_ready_tasks();
+    monitor_.record_loop_start();
     for (TimePoint poll_time = get_time(), end_time = poll_time; !scope.empty();) {
       end_time = delay_poll(poll_time, end_time);
       poller_.poll_events(std::max(get_next_deadline(), end_time) - end_time);

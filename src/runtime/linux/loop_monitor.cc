@@ -38,8 +38,12 @@ LoopMonitor::Stalls LoopMonitor::get_stalls() {
 }
 
 LoopMonitor::LoopMonitor()
-    : counter_file_(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)),
-      sampled_cpu_time_(get_thread_cpu_time()) {}
+    : counter_file_(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)) {}
+
+void LoopMonitor::record_loop_start() {
+  sampled_cpu_time_ = get_thread_cpu_time();
+  busy_time_ = {};
+}
 
 // Reading the thread's CPU time is a system call, so a short iteration does not. The wall time of
 // the short ones bounds their CPU time, and the remainder is that of the last one and of the polls.

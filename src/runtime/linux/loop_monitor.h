@@ -23,6 +23,8 @@ class LoopMonitor {
 
   LoopMonitor();
 
+  // Call before the first iteration, so that it is not charged for the thread's earlier CPU time.
+  void record_loop_start();
   // Call after each iteration, with the times between which the thread did not poll.
   void record_iteration(TimePoint start_time, TimePoint end_time);
   // Returns the recent mean time from becoming runnable to running.
@@ -50,7 +52,7 @@ class LoopMonitor {
   Duration cpu_delay_{};
   Duration run_time_{};
   TimePoint sample_time_;
-  Duration sampled_cpu_time_;
+  Duration sampled_cpu_time_{};
   Duration busy_time_{};  // Of the iterations since sample_time_.
 };
 

@@ -134,15 +134,19 @@ Task<> run_one_iteration(Runtime& runtime, std::function<void()> step) {
   step();
 }
 
+// Computes for 50 ms.
+void consume_cpu_time() {
+  for (const std::clock_t start = std::clock(); std::clock() - start < CLOCKS_PER_SEC / 20;) {
+  }
+}
+
 TEST(LinuxLoopMonitorTest, CountsALongComputationButNotALongWait) {
   const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create();
   const std::uint64_t stall_count = LoopMonitor::get_stalls().count;
+  consume_cpu_time();  // Outside the event loop.
   runtime->run_task(run_one_iteration(*runtime, [] { usleep(50'000); }));
   EXPECT_EQ(LoopMonitor::get_stalls().count, stall_count);
-  runtime->run_task(run_one_iteration(*runtime, [] {
-    for (const std::clock_t start = std::clock(); std::clock() - start < CLOCKS_PER_SEC / 20;) {
-    }
-  }));
+  runtime->run_task(run_one_iteration(*runtime, consume_cpu_time));
   EXPECT_EQ(LoopMonitor::get_stalls().count, stall_count + 1);
   EXPECT_GT(LoopMonitor::get_stalls().max_cpu_time, 25ms);
 }
