@@ -43,6 +43,17 @@ restart every prepared node at once.
 - The refill of a replaced hard disk counted as scrub repairs, and would have run as an unthrottled catch-up. The pairing now marks
   the shards as not filled.
 
+## Result
+
+The target is missed. One modelled run of `./dev bench hard-disks --objects 100000 --duration 20`, on 32 otherwise idle cores with
+1% CPU steal, offered 1,750 requests/s to 12 nodes, with 18% of the pieces' bytes on the hard disks. It completed 984 per second,
+with a read p99 of 12 to 15 s and 2 failed requests. The lease took 0.6 s, and the rebalance moved 1.0 MB/s.
+
+The likely cause is arithmetic, but was not confirmed by a count of the seeks. No piece has been read when the preload demotes it, so
+the cold ones are as popular as the others: 18% of 1,000 piece reads are 180 seeks per second, and a disk does 125. The queue grew
+from the second second on, before promotions could help. The next steps are to demote the largest small pieces first, since 3% of
+the documents hold a third of the bytes, and to promote at the first read by a client.
+
 ## Limits
 
 - The scrub reads cold segments in the order of their ids, so it seeks once per step.
