@@ -24,12 +24,17 @@ The status names the processes that differ from the median, so that a leader wit
 | Keep a flapping node down | A rack with a loose cable would lose pieces that it could serve. |
 | Drain it automatically | That starts a rebalance, which would also fill a rack that the operator has not released yet. |
 | Count failures in the replicated state | Durations would come from the leaders' wall clocks, so skew could start a rebuild. |
-| Add up its outages in each monitor's monotonic timers | Chosen. It needs no new setting: `down_out_timeout` is both the budget and the uptime that clears it. |
+| Add up its outages in each monitor's monotonic timers | Built first. It started rebuilds early; see below. |
+| Add up its outages in the leader's monotonic timers | Chosen. It needs no new setting: `down_out_timeout` is both the budget and the uptime that clears it. |
 
-A monitor that restarts forgets the history, which can only delay a rebuild. A node that always restarts within
+A new leader clears the history, which can only delay a rebuild. A node that always restarts within
 `heartbeat_timeout` is reported, but never marked out; the packaged units wait 5 s before a restart.
 
-The map checker had to change with the rule: from a node's third failure, its deadline counts from the first one.
+The map checker had to change with the rule. At first it counted the deadline from a node's first failure, so it also counted
+uptime and never cleared the history. A model-made review replaced that with the documented rule, and 1 of 400 seeds then
+marked a node out 360 ms early. We had guessed that a restarted monitor forgets the history. But it replays its log, and sees
+an old failure as a recent one. A follower that lags likewise sees an outage end late. Only the leader applies a change at the
+time of its commit.
 
 ## The abort on an I/O error
 

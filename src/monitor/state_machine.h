@@ -24,7 +24,7 @@ class MonitorStateMachine final : public RaftStateMachine {
 
   // These references stay valid, but their contents change during any suspension.
   const MonitorState& get_state() const { return state_; }
-  const MapTimers& get_timers() const { return timers_; }
+  MapTimers& get_timers() { return timers_; }
   const RoleIndex& get_role_index() const { return role_index_; }
   MapHistory& get_map_history() { return map_history_; }
 

@@ -44,14 +44,17 @@ def start_slow_rebalance(cluster: ObservedCluster) -> None:
     cluster.wait_for_status(lambda status: count_rack_slots(status, "r13"), "a slot has switched")
 
 
-def finish_without_rebuild(cluster: ObservedCluster) -> None:
+def finish_without_rebuild(cluster: ObservedCluster, allows_flapping: bool = False) -> None:
     cluster.run_command("rebalance", "throttle", "unlimited")
     cluster.wait_until_rebalanced()
     cluster.verify_full_redundancy()
     # A node that the faults have hit three times stays reported for down_out_timeout.
-    status = cluster.wait_for_status(
-        lambda status: set(list_health_codes(status)) <= {"NODE_FLAPPING"}, "the faults have ended"
-    )
+    if allows_flapping:
+        status = cluster.wait_for_status(
+            lambda status: set(list_health_codes(status)) <= {"NODE_FLAPPING"}, "the faults end"
+        )
+    else:
+        status = cluster.wait_until_healthy()
     assert status["traffic"]["rebuilt_bytes"] == 0
 
 
@@ -107,7 +110,7 @@ def test_stalls_and_reboots_fail_no_request_and_cause_no_rebuild(
             cluster.control_processes("resume", *frozen_nodes)
             cluster.control_processes("start", *rebooted_nodes)
             cluster.wait_until_caught_up()
-    finish_without_rebuild(cluster)
+    finish_without_rebuild(cluster, allows_flapping=True)
     monitoring = MonitoringClient(cluster)
     assert monitoring.fetch_metrics("gw1")["dodeca_gateway_cache_bytes"] == 0
     assert monitoring.fetch_metrics("gw2")["dodeca_gateway_cache_bytes"] > 0
@@ -166,4 +169,4 @@ def test_random_faults_beyond_the_budget_give_no_wrong_read(start_cluster: Clust
                 cluster.control_processes("resume", victim)
                 cluster.control_processes("start", victim)
             load.wait_for_writes(50)
-        finish_without_rebuild(cluster)
+        finish_without_rebuild(cluster, allows_flapping=True)

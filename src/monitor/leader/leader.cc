@@ -27,6 +27,7 @@ bool Leader::update_leadership() {
   if (has_changed) {
     detector_.clear_heartbeats();
     context_.processes = {};
+    context_.timers.clear_failure_histories();
     client_load_ = ClientLoadTracker(now);
     context_.election_time = now;
   }

@@ -36,7 +36,7 @@ class LeaderContext {
   RaftNode& raft;
   const MonitorState& state;
   const ClusterMap& map;
-  const MapTimers& timers;
+  MapTimers& timers;
   const RoleIndex& role_index;
   // Notified after each change of the map or of the leader.
   Notifier changed;

@@ -7,7 +7,7 @@
 namespace dodeca {
 namespace {
 
-// A monitor that replays its log observes old failures all at once.
+// Failures in a shorter succession, such as a mark-down and a restart, count as one.
 constexpr Duration kMinFailureInterval = 1s;
 
 }  // namespace
@@ -31,6 +31,12 @@ void FailureHistory::observe_node(const NodeInfo& node, TimePoint now, Duration 
   was_up_ = node.is_up;
   start_epoch_ = node.start_epoch;
   disk_id_ = node.disk_id;
+}
+
+void FailureHistory::clear_failures() {
+  failure_count_ = 0;
+  outage_start_time_.reset();
+  earlier_downtime_ = {};
 }
 
 void FailureHistory::end_outage(TimePoint now) {

@@ -12,6 +12,7 @@ class FailureHistory {
 
   // Call after each change of the map.
   void observe_node(const NodeInfo& node, TimePoint now, Duration stable_duration);
+  void clear_failures();
 
   // False once the node has been up, or down, for `stable_duration`.
   bool is_flapping(TimePoint now, Duration stable_duration) const {

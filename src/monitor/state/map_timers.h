@@ -22,6 +22,11 @@ class MapTimers {
  public:
   // Call after each change of `state`.
   void observe_state(const MonitorState& state, TimePoint now);
+  // Call when this monitor becomes the leader. A follower or a replay of the log can apply a change
+  // late, which lengthens an outage or shortens an uptime, and would start a rebuild early.
+  void clear_failure_histories() {
+    for (NodeTimers& timers : nodes_) timers.failures.clear_failures();
+  }
 
   const Settings& get_settings() const { return settings_; }
   // Returns when `node` was last registered or marked up or down.

@@ -54,6 +54,17 @@ TEST_F(EarlyWarningTest, OutagesOfAFlappingNodeAddUpToItsRebuild) {
   EXPECT_FALSE(restart_node(55s, 5s)) << "it was stable for down_out_timeout";
 }
 
+TEST_F(EarlyWarningTest, FailureThatTheMonitorsReplayDoesNotCountAsRecent) {
+  EXPECT_FALSE(restart_node(20s, 2min));
+  for (Machine* monitor : cluster_.get_monitors()) {
+    cluster_.crash_machine(*monitor, CrashMode::kKill);
+    cluster_.start_machine(*monitor);
+  }
+  run_for(10s);
+  for (int count = 0; count < 2; ++count) EXPECT_FALSE(restart_node(45s, 10s));
+  EXPECT_EQ(get_health_message("NODE_FLAPPING"), "");
+}
+
 TEST_F(EarlyWarningTest, QuickRestartsAreReportedUntilALease) {
   for (int count = 0; count < 3; ++count) restart_node(0s, 5s);
   EXPECT_NE(get_health_message("NODE_FLAPPING"), "");

@@ -2,10 +2,15 @@
 
 #include <algorithm>
 
+#include "map/admission.h"
 #include "map/availability.h"
-#include "monitor/state/failure_history.h"
 
 namespace dodeca {
+namespace {
+
+constexpr int kMinFlappingCount = 3;  // See docs/maintenance.md.
+
+}  // namespace
 
 MapChecker::MapChecker(SimulatedCluster& cluster) : cluster_(cluster), report_(cluster.report) {
   cluster.add_map_observer(std::bind_front(&MapChecker::observe_map, this));
@@ -45,10 +50,7 @@ void MapChecker::observe_node(NodeId id, const ClusterMap& previous, const Clust
             after.has_reported, after.incomplete_groups.size());
   NodeTimes& times = node_times_[id];
   const TimePoint now = cluster_.simulator.get_time();
-  if (before.is_up && (!after.is_up || before.start_epoch != after.start_epoch)) {
-    times.failure_times.push_back(now);
-  }
-  if (after.lease) times.failure_times.clear();
+  observe_failures(id, previous, next);
   if (before.is_up && !after.is_up) {
     times.down_time = now;
     report_.count_event("map: node marked down");
@@ -64,6 +66,28 @@ void MapChecker::observe_node(NodeId id, const ClusterMap& previous, const Clust
   } else if (before.lease && times.lease_end_time) {
     times.lease_end_time = std::min(*times.lease_end_time, now);
   }
+}
+
+void MapChecker::observe_failures(NodeId id, const ClusterMap& previous, const ClusterMap& next) {
+  const NodeInfo& before = previous.get_node(id);
+  const NodeInfo& after = next.get_node(id);
+  NodeTimes& times = node_times_[id];
+  Failures& failures = times.failures;
+  const TimePoint now = cluster_.simulator.get_time();
+  const bool has_changed = before.is_up != after.is_up || before.start_epoch != after.start_epoch;
+  const bool has_failed = before.is_up && has_changed;
+  if (has_failed && now - times.up_time >= parse_settings(next.header).down_out_timeout) {
+    failures = {};
+  }
+  if (failures.outage_start_time && (has_failed || has_caught_up(after))) {
+    failures.earlier_downtime += now - *std::exchange(failures.outage_start_time, std::nullopt);
+  }
+  if (has_failed) {
+    ++failures.count;
+    failures.outage_start_time = now;
+  }
+  if (after.lease || before.disk_id != after.disk_id) failures = {};
+  if (has_changed && after.is_up) times.up_time = now;
 }
 
 void MapChecker::check_grant(const ClusterMap& next) {
@@ -139,8 +163,9 @@ void MapChecker::check_rebuild_timers(const ClusterMap& map, NodeId id, Duration
   const NodeTimes& times = node_times_[id];
   TimePoint deadline = node.lease ? times.down_time : times.down_time + timeout;
   // The timer of a flapping node includes its earlier outages.
-  if (std::ssize(times.failure_times) >= FailureHistory::kMinFlappingCount) {
-    deadline = std::min(deadline, times.failure_times.front() + timeout);
+  if (times.failures.count >= kMinFlappingCount) {
+    if (deadline > cluster_.simulator.get_time()) report_.count_event("map: flapping node rebuilt");
+    deadline -= times.failures.earlier_downtime;
   }
   if (times.lease_end_time) {
     deadline = std::max(deadline, *times.lease_end_time + min_settings_.lease_grace_period);

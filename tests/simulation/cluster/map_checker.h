@@ -17,15 +17,23 @@ class MapChecker {
   void allow_rebuild(const std::string& node_name) { declared_nodes_.insert(node_name); }
 
  private:
+  // The failures of a node since its last lease, new disk or down_out_timeout of uptime.
+  struct Failures {
+    int count = 0;
+    Duration earlier_downtime{};  // Down or catching up, before the last failure.
+    std::optional<TimePoint> outage_start_time;
+  };
   // In virtual time, of the commits.
   struct NodeTimes {
     TimePoint down_time;
-    std::vector<TimePoint> failure_times;     // Since its last lease.
+    TimePoint up_time;
+    Failures failures;
     std::optional<TimePoint> lease_end_time;  // Of a lease that it had since it was last up.
   };
 
   void observe_map(const ClusterMap& previous, const ClusterMap& next);
   void observe_node(NodeId id, const ClusterMap& previous, const ClusterMap& next);
+  void observe_failures(NodeId id, const ClusterMap& previous, const ClusterMap& next);
   void check_grant(const ClusterMap& next);
   void check_slot(ShardId shard, const ClusterMap& previous, const ClusterMap& next);
   void check_rebuild_timers(const ClusterMap& map, NodeId id, Duration timeout);
