@@ -45,7 +45,7 @@ REMOVALS = {
     "write-back": Removal(READ, "if (needs_write_back)", "if (false)"),
     "sync": Removal(
         "src/node/reconciliation/reconciler.cc",
-        "DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_records(",
+        "DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_for_sync(",
         "if (!table_.has_synced_as_owner(shard)) {}",
     ),
     "verification": Removal(
