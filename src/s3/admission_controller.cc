@@ -26,6 +26,17 @@ void AdmissionController::record_completion(Duration latency, TimePoint now) {
   if (now - interval_.start_time >= kIntervalDuration) finish_interval(now);
 }
 
+// Only a completion finishes an interval, so the limit of an idle thread has not been reviewed.
+bool AdmissionController::try_end_limit(TimePoint now) {
+  if (now - std::max(last_refusal_time_, interval_.start_time) < kLimitHoldTime) {
+    last_refusal_time_ = now;
+    return false;
+  }
+  limit_ = kNoLimit;
+  late_interval_count_ = 0;
+  return true;
+}
+
 // A limit aims at half of the thresholds that have started it.
 Duration AdmissionController::get_latency_target() const {
   const int divisor = limit_ == kNoLimit ? 1 : 2;

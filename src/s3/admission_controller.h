@@ -27,11 +27,7 @@ class AdmissionController {
   };
 
   // Returns false if a request that arrives now must be refused.
-  bool try_admit(TimePoint now) {
-    if (running_count_ < limit_) return true;
-    last_refusal_time_ = now;
-    return false;
-  }
+  bool try_admit(TimePoint now) { return running_count_ < limit_ || try_end_limit(now); }
   // `latency` excludes the waits for the client. A server error is no measure of the load.
   void record_completion(Duration latency, TimePoint now);
   std::size_t get_limit() const { return limit_; }
@@ -46,6 +42,8 @@ class AdmissionController {
     std::size_t fast_count = 0;
   };
 
+  // Records a refusal if the limit still applies.
+  bool try_end_limit(TimePoint now);
   Duration get_latency_target() const;
   void finish_interval(TimePoint now);
 

@@ -76,6 +76,14 @@ TEST(AdmissionControllerTest, KeepsGoodputAndLatencyAtFiveTimesTheCapacity) {
   }
 }
 
+TEST(AdmissionControllerTest, LimitEndsWhileNoRequestArrives) {
+  QueueModel model(2000);
+  ASSERT_GT(model.run_load(30s, 500, 100).refusal_count, 0);
+  model.run_load(60s, 0, 100);
+  EXPECT_EQ(model.run_load(20ms, 10'000, 0).refusal_count, 0) << "a burst before any completion";
+  EXPECT_GT(model.run_load(30s, 500, 100).refusal_count, 0) << "a new overload sets a new limit";
+}
+
 TEST(AdmissionControllerTest, RefusesNothingForRepeatedStallsBelowTheCapacity) {
   const struct {
     std::size_t connection_count;
