@@ -77,7 +77,9 @@ S3Status verify_signature_v2(const S3Request& request, std::string_view secret) 
                           fields.signature, secret);
   };
   // botocore signs a bucket's path with a final slash, also if the URL has none.
-  if (request.key.empty() && verify_path(request.path + "/")) return {};
+  // A second slash would make it the path of the key "/".
+  if (request.key.empty() && !request.path.ends_with('/') && verify_path(request.path + "/"))
+    return {};
   return verify_path(request.path);
 }
 

@@ -144,6 +144,19 @@ TEST_F(SignatureExampleTest, VerifiesPresignedUrlOfVersion2) {
   }
 }
 
+TEST_F(SignatureExampleTest, UrlOfVersion2ForTheKeySlashDoesNotCoverItsBucket) {
+  // The signed resource is "/johnsmith//".
+  const auto verify_path = [&](std::string_view path) {
+    return verify_example(
+        fmt::format("DELETE {}?AWSAccessKeyId=AKIAIOSFODNN7EXAMPLE&Expires=1175139620&Signature="
+                    "Yjo4KK%2BZKv47yZkTYAv3JYGmMj4%3D HTTP/1.1\nHost: johnsmith.s3.amazonaws.com\n",
+                    path),
+        "", WallTime(1175139619s) - kExampleTime);
+  };
+  EXPECT_EQ(verify_path("//"), "");
+  EXPECT_EQ(verify_path("/"), "SignatureDoesNotMatch");
+}
+
 constexpr std::string_view kChunkedStart =
     "PUT /examplebucket/chunkObject.txt HTTP/1.1\nHost: s3.amazonaws.com\n"
     "x-amz-storage-class: REDUCED_REDUNDANCY\nContent-Encoding: aws-chunked\n"
