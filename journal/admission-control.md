@@ -22,6 +22,9 @@ The limit starts from Little's law, and then falls by a fifth or rises by a tent
 separate limits, because saturated writes leave cached reads fast. The cost of an admitted request is one comparison, one
 read of the clock and four counters.
 
+At first only a completion could end the limit, so it outlasted any idle time. A model-made review found that: a minute after an
+overload, the queue model refused 159 of a burst of 200. The first request above the limit now ends a limit that has expired.
+
 The latency of a large upload follows its size and its client, so only the memory budget limits those. Its wait of 5 s falls
 to 50 ms after a timeout. The price of both rules is that the first 4 to 6 s of an overload are queued, not refused.
 
