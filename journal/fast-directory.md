@@ -54,6 +54,9 @@ the cold ones are as popular as the others: 18% of 1,000 piece reads are 180 see
 from the second second on, before promotions could help. The next steps are to demote the largest small pieces first, since 3% of
 the documents hold a third of the bytes, and to promote at the first read by a client.
 
+A second run kept every piece on the flash. It completed 1,573 requests per second without an error and moved 26.8 MB/s. Its read p99
+was 4.9 ms in the steady part, but 2.3 s during the lease and the rebalance. That is not explained.
+
 ## Limits
 
 - The scrub reads cold segments in the order of their ids, so it seeks once per step.
