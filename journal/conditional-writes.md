@@ -51,6 +51,10 @@ a write that failed after the faults had ended, because an expired proposal awai
 the read of the promise, or without the completion, the test of concurrent increments fails. That test also starved the gateway with
 the slower clock, whose ballot always lost after a backoff, so a lost promise is now repeated at once.
 
+Seeds 378 and 1077 then failed the final check, whose write met a checkpoint in a healthy cluster. That is the documented 503: a
+collected tombstone may have superseded the proposal, so a second proposal could take effect twice. The check now repeats such a write
+once, and it must then succeed. It and the availability check accept this error only if the key's group did commit a checkpoint.
+
 The first run of 200 seeds found no wrong answer, and four writes that failed despite a healthy quorum. Three tried to complete a write from
 before the horizon; the round had replaced the owners' error code, so they did not report the cause. One was fenced after 5.6 s of contention
 on a slow network, which the limit of 32 fenced attempts now covers.
