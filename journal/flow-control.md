@@ -77,7 +77,7 @@ at 40 s was refused, after it had been granted before unrelated changes. The tes
 that must not.
 
 That does not show that these nodes keep up. A model-made review ran the same load for 130 s without a lease, and sampled the map
-each second. With large objects, nodes had incomplete groups from 31 to 52 s, and again in 11 of the last 38 samples, after the
+each second. With large objects, nodes had incomplete groups from 31 to 52 s, and again in 12 of the last 38 samples, after the
 test's end. With small objects, they had none after 24 s. The cause of the later episodes is not known.
 
 ## Cost
