@@ -42,6 +42,9 @@ restart every prepared node at once.
   without an archive. The archive now shares the disk of the records.
 - The refill of a replaced hard disk counted as scrub repairs, and would have run as an unthrottled catch-up. The pairing now marks
   the shards as not filled.
+- Repaired blocks waited without a deadline for the flash to leave its nearly full state. Clients that write faster than the hard disk
+  keep it in that state, so no catch-up, rebuild or move stored a block. The tests had no repair during such a load; a model-made review
+  found it. The wait now ends after 1 s, and the blocks then queue with those of the clients.
 
 ## Result
 

@@ -8,6 +8,8 @@ namespace dodeca::store {
 namespace {
 
 constexpr std::uint64_t kMaxQueuedPromotionBytes = 4 << 20;
+// Clients can keep the fast directory nearly full indefinitely, and repairs must still finish.
+constexpr Duration kMaxDemotionWaitDuration = 1s;
 
 }  // namespace
 
@@ -65,10 +67,10 @@ Task<Result<std::vector<Block>>> SegmentStore::read_and_promote(ShardId shard, B
 }
 
 Task<> SegmentStore::wait_for_demotion() {
+  const TimePoint deadline = context_.runtime.get_time() + kMaxDemotionWaitDuration;
   while (context_.is_log_nearly_full() && context_.is_reclaiming && !is_closed_ &&
          !context_.failure.has_failed()) {
-    co_await context_.reclamation_advanced.wait_until(context_.runtime,
-                                                      context_.runtime.get_time() + 1s);
+    if (!co_await context_.reclamation_advanced.wait_until(context_.runtime, deadline)) break;
   }
 }
 

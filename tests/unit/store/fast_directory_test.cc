@@ -70,6 +70,14 @@ class FastDirectoryTest : public testing::Test, public SimulatedStore {
     }
     return open_store();
   }
+  Task<> write_large_objects() {
+    while (true) {
+      const std::uint64_t number = ++write_count_;
+      const WriteRecord record = make_write(number, std::to_string(number), kSaved, kLargeRowCount);
+      EXPECT_TRUE(co_await store->put_write(kShard, record, make_blocks(record, kMaxBlockSize),
+                                            WritePriority::kClient));
+    }
+  }
   void pull_records() {
     for (const auto& [name, record] : records_) ASSERT_TRUE(put_write(record, 0));
   }
@@ -90,6 +98,23 @@ TEST_F(FastDirectoryTest, SmallPiecesStayWhileLargeOnesMoveInLongRuns) {
   EXPECT_EQ(count_slow_reads(records_["10"]), 1);
   EXPECT_LT(disk.get_used_bytes(), 4 << 20);
   EXPECT_EQ(count_missing_objects(), 0);
+}
+
+TEST_F(FastDirectoryTest, RepairCompletesWhileClientsWriteFasterThanTheHardDisk) {
+  open_pair();
+  get_slow_disk().get_options().device = DeviceModel{8ms, 4'000'000};
+  const WriteRecord record = make_write(++write_count_, "repaired", kSaved);
+  ASSERT_TRUE(put_write(record, 0));
+  for (int index = 0; index < 4; ++index) process->spawn(write_large_objects());
+  simulator.run_for(1s);
+  std::optional<Result<std::uint64_t>> added_bytes;
+  process->spawn(
+      capture_result(store->put_blocks(kShard, record.id, make_blocks(record, kSmallSize),
+                                       {.priority = WritePriority::kBackground}),
+                     added_bytes));
+  ASSERT_TRUE(simulator.run_until([&] { return added_bytes.has_value(); }, 8s));
+  EXPECT_EQ(*added_bytes, kSmallSize);
+  EXPECT_TRUE(has_write(record, kSmallSize));
 }
 
 TEST_F(FastDirectoryTest, ColdSmallPiecesLeaveAndReturnWhenTheyAreRead) {
