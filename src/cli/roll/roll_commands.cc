@@ -1,9 +1,11 @@
 #include "cli/lease_request.h"
 #include "cli/machine_selection.h"
+#include "cli/roll/disk_copy.h"
 #include "cli/roll/monitor_roll.h"
 #include "cli/roll/node_roll.h"
 #include "cli/roll/wave_lease.h"
 #include "common/units.h"
+#include "config/files.h"
 #include "map/id_ranges.h"
 #include "map/role_index.h"
 #include "map/wave_planner.h"
@@ -48,6 +50,11 @@ Status check_monitor_hosts(const ClusterMap& map, const RollOptions& options) {
   return {};
 }
 
+std::filesystem::path get_state_parent(const Arguments& arguments) {
+  return arguments.is_specified("state-directory") ? arguments.get_path("state-directory")
+                                                   : get_admin_file_path(arguments).parent_path();
+}
+
 // A selection has one state, whatever the command, so that a corrected command finds the leases
 // that the failed one has left. A narrowed or widened selection continues that of the same command.
 Result<Roll> prepare_roll(AdminClient& client, const Arguments& arguments, RollOptions options) {
@@ -79,9 +86,7 @@ Result<Roll> prepare_roll(AdminClient& client, const Arguments& arguments, RollO
       (is_disk_swap ? "disk-" : "roll-") +
       compute_digest({std::to_string(to_integer((*map)->header.placement_id)),
                       options.selects_all ? "--all" : format_selector(selector)});
-  const std::filesystem::path parent = arguments.is_specified("state-directory")
-                                           ? arguments.get_path("state-directory")
-                                           : get_admin_file_path(arguments).parent_path();
+  const std::filesystem::path parent = get_state_parent(arguments);
   std::filesystem::path directory = parent / name;
   if (!is_disk_swap && !load_roll_state(directory).value_or(RollState())) {
     const std::vector<std::string> names = get_node_names(**map, *nodes);
@@ -389,13 +394,46 @@ Result<Report> run_roll(AdminClient& client, const Arguments& arguments) {
   return execute_roll(client, planning_arguments, options);
 }
 
+Result<Report> swap_disk(AdminClient& client, const Arguments& arguments) {
+  return execute_roll(
+      client, arguments,
+      {.selector = {{arguments.get_text("name")}, {}, arguments.is_specified("process-only")},
+       .expected_change = ExpectedChange::kNewDisk});
+}
+
 Result<Report> run_replace_disk(AdminClient& client, const Arguments& arguments) {
   const std::string name = arguments.get_text("name");
-  Result<Report> report =
-      execute_roll(client, arguments,
-                   {.selector = {{name}, {}, arguments.is_specified("process-only")},
-                    .expected_change = ExpectedChange::kNewDisk});
-  if (!report || report->exit_status != ExitStatus::kSuccess) return report;
+  DODECA_RETURN_IF_ERROR(client.fetch_map());
+  LongOperation operation(client, arguments);
+  const auto find_node = [&]() -> std::optional<NodeInfo> {
+    const MapPointer map = client.get_connection().get_map();
+    const std::optional<NodeId> id = find_node_by_name(*map, name);
+    return id ? std::optional(map->get_node(*id)) : std::nullopt;
+  };
+  // Names the new disk while its slots are copied back, so that a repeated command keeps that disk.
+  const std::filesystem::path marker_path = get_state_parent(arguments) / ("refill-" + name);
+  const auto format_disk_id = [&] {
+    return std::to_string(to_integer(find_node().value_or(NodeInfo{}).disk_id));
+  };
+  bool is_copy_back_due =
+      !arguments.is_specified("restart") && read_text_file(marker_path) == format_disk_id();
+  Result<Report> report = Report{.json = {{"state", "finished"}}};
+  if (!is_copy_back_due) {
+    if (!arguments.is_specified("no-copy"))
+      DODECA_RETURN_IF_ERROR(copy_slots_from_node(operation, name));
+    report = swap_disk(client, arguments);
+    if (!report || report->exit_status != ExitStatus::kSuccess) return report;
+    is_copy_back_due = find_node().value_or(NodeInfo{}).membership == NodeMembership::kDraining;
+  }
+  if (is_copy_back_due) {
+    DODECA_RETURN_IF_ERROR(replace_text_file(marker_path, format_disk_id(), kPrivateFileMode));
+    DODECA_RETURN_IF_ERROR(copy_slots_to_node(operation, name));
+    std::error_code error;
+    std::filesystem::remove(marker_path, error);
+    if (error)
+      return make_error(ErrorCode::kIoError, "cannot remove {}: {}", marker_path.native(),
+                        error.message());
+  }
   const ClusterMap& map = *client.get_connection().get_map();
   const std::optional<NodeId> id = find_node_by_name(map, name);
   if (id && build_role_index(map).get_roles(*id).slot_count == 0) {
@@ -451,11 +489,13 @@ Commands make_roll_commands() {
                          "--hosts-file machines.txt --exec 'ssh root@{host} shutdown -r +1'",
                          add_shared_parameters(roll_parameters, "1h"), run_roll),
       make_admin_command(
-          "node replace-disk", "Hold a lease while a disk is swapped, then follow the refill",
+          "node replace-disk", "Copy a disk's slots away, hold a lease for its swap, and refill it",
           "r03n07",
-          add_shared_parameters({make_positional_parameter("name", ValueType::kName, "The node"),
-                                 machine_parameters.back()},
-                                "4h"),
+          add_shared_parameters(
+              {make_positional_parameter("name", ValueType::kName, "The node"),
+               {"no-copy", ValueType::kFlag, "Swap at once, and refill the new disk by decoding"},
+               machine_parameters.back()},
+              "4h"),
           run_replace_disk),
   };
   for (Command& command : commands) {

@@ -38,6 +38,9 @@ class TopologyService {
   LeaderContext& context_;
   const FailureDetector& detector_;
   const MoveScheduler& move_scheduler_;
+  // Held from a plan until its commit. A concurrent plan would lack this one's drain, and replace
+  // it.
+  Semaphore planning_mutex_{1};
 };
 
 }  // namespace dodeca

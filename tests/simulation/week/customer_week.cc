@@ -18,6 +18,7 @@ constexpr int kWorkdayCount = 5;
 constexpr int kServicesPerWorkday = 3;
 constexpr Duration kLeaseDuration = 1h;
 constexpr Duration kLeaseRetryInterval = 5min;
+constexpr Duration kSwapPollInterval = 1h;
 
 // The leader runs for this long before and after each event, and between skipped periods. It
 // exceeds heartbeat_timeout, for which the leader suspends its timers after a skipped period.
@@ -95,13 +96,14 @@ void CustomerWeek::schedule_week() {
   };
   schedule_daily(kLeaderChangesPerDay, change_leader);
   for (int day = 0; day < kWorkdayCount; ++day) {
-    for (int index = 0; index < kServicesPerWorkday; ++index) {
+    for (int index = 0; index < kServicesPerWorkday && !options_.swaps_disks; ++index) {
       schedule_event(day * kDay + 9h + index * 1min, [this] {
         monitor_.process.spawn(request_service(reserve_random_node(), get_time()));
       });
     }
     schedule_event(day * kDay + 9h + 20min, change_leader);
   }
+  if (options_.swaps_disks) schedule_event(9h, [this] { start_swaps(); });
   // Its timer and its rebuild overlap the maintenance and a leader change of the third day.
   schedule_event(2 * kDay + 8h + 55min, [this] { lose_disk(); });
 }
@@ -147,7 +149,10 @@ Task<> CustomerWeek::request_service(NodeId node, TimePoint first_request_time) 
   // Always above down_out_timeout, and sometimes within the grace period after the lease.
   const Duration duration = random_.draw_duration(35min, kLeaseDuration + 10min);
   report_.max_service_duration = std::max(report_.max_service_duration, duration);
-  schedule_event(duration, [this, node] { monitor_.process.spawn(fleet_.restart_node(node)); });
+  schedule_event(duration, [this, node] {
+    if (options_.swaps_disks) fleet_.replace_disk(node);
+    monitor_.process.spawn(fleet_.restart_node(node));
+  });
   schedule_event(duration + 5min, [this, node] { monitor_.process.spawn(finish_service(node)); });
 }
 
@@ -156,8 +161,52 @@ Task<> CustomerWeek::finish_service(NodeId node) {
   while (!co_await monitor_.leader.get_maintenance_service().handle_request(request)) {
     co_await monitor_.process.sleep_for(kHeartbeatInterval);
   }
-  reserved_nodes_.erase(node);
   ++report_.serviced_count;
+  if (!options_.swaps_disks) {
+    reserved_nodes_.erase(node);
+    co_return;
+  }
+  co_await change_drain(node, NodeAction::kUndrain);
+  while (!co_await monitor_.topology.handle_request(ControlRebalanceRequest{})) {
+    co_await monitor_.process.sleep_for(kHeartbeatInterval);
+  }
+  schedule_when([this, node] { return fleet_.get_node(node).incoming_shards.empty(); },
+                [this, node] {
+                  report_.swap_count += !fleet_.get_node(node).owned_groups.empty();
+                  report_.swap_duration = get_time() - start_time_;
+                  reserved_nodes_.erase(node);
+                });
+}
+
+void CustomerWeek::start_swaps() {
+  for (int index = 0; index < kWorkdayCount * kServicesPerWorkday; ++index) {
+    auto node = NodeId(index % kSlotCount * kNodesPerRack);
+    while (!reserved_nodes_.insert(node).second) node = NodeId(to_integer(node) + 1);
+    monitor_.process.spawn(change_drain(node, NodeAction::kDrain));
+    schedule_when(
+        [this, node] { return !monitor_.context.role_index.get_roles(node).holds_slots(); },
+        [this, node] { monitor_.process.spawn(request_service(node, get_time())); });
+  }
+}
+
+Task<> CustomerWeek::change_drain(NodeId node, NodeAction action) {
+  const ChangeNodeRequest request{action, map_.get_node(node).name};
+  while (true) {
+    const Result<ChangeResponse> response = co_await monitor_.topology.handle_request(request);
+    if (response) co_return;
+    if (has_error_code(response, ErrorCode::kFailedPrecondition)) {
+      report_.drain_refusal = response.error().message;
+      co_return;
+    }
+    co_await monitor_.process.sleep_for(kHeartbeatInterval);
+  }
+}
+
+void CustomerWeek::schedule_when(std::function<bool()> condition, std::function<void()> event) {
+  if (get_time() > start_time_ + kDayCount * kDay) return;
+  schedule_event(kSwapPollInterval, [this, condition, event] {
+    condition() ? event() : schedule_when(condition, event);
+  });
 }
 
 void CustomerWeek::run_heartbeat_interval() {

@@ -12,6 +12,8 @@ struct WeekOptions {
   std::uint64_t node_capacity_bytes = 0;
   std::uint64_t node_used_bytes = 0;  // Of each of the 240 nodes, at the start.
   std::uint64_t throttle_bytes_per_second = kDefaultThrottle;
+  // The 15 services are swaps of disks in all 12 racks, as `node replace-disk` performs them.
+  bool swaps_disks = false;
 };
 
 struct WeekReport {
@@ -22,6 +24,9 @@ struct WeekReport {
   int refusal_count = 0;
   Duration max_lease_wait{};
   Duration max_service_duration{};
+  int swap_count = 0;
+  std::string drain_refusal;
+  Duration swap_duration{};  // From the start of the week until the last new disk has its slots.
 
   std::size_t lost_slot_count = 0;
   std::size_t rebuilt_slot_count = 0;      // Of the lost node.
@@ -59,6 +64,10 @@ class CustomerWeek {
   void lose_disk();
   Task<> request_service(NodeId node, TimePoint first_request_time);
   Task<> finish_service(NodeId node);
+  void start_swaps();
+  Task<> change_drain(NodeId node, NodeAction action);
+  // Runs `event` once `condition` holds, which it tests every hour of the week.
+  void schedule_when(std::function<bool()> condition, std::function<void()> event);
 
   void run_heartbeat_interval();
   void skip_quiet_period();

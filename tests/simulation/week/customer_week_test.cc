@@ -69,5 +69,26 @@ TEST(CustomerWeekTest, RebuildsOnlyTheLostDiskOf16TerabyteNodes) {
                     .throttle_bytes_per_second = 420'000'000});
 }
 
+// The expansion and the swaps move 600 TB, which the default throttle does not allow in a week.
+TEST(CustomerWeekTest, Swaps15DisksInAllRacksWithoutDecoding) {
+  if (__has_feature(address_sanitizer)) GTEST_SKIP() << "the other week runs the same code";
+  const WeekReport report = CustomerWeek({.seed = 3,
+                                          .node_capacity_bytes = 16 * kTerabyte,
+                                          .node_used_bytes = 12'500'000'000'000,
+                                          .throttle_bytes_per_second = 2'000'000'000,
+                                          .swaps_disks = true})
+                                .run_week();
+  print_report(report);
+  fmt::print("Swaps      {} disks within {:.1f} h\n", report.swap_count,
+             to_hours(report.swap_duration));
+  EXPECT_EQ(report.drain_refusal, "");
+  EXPECT_EQ(report.swap_count, 15);
+  EXPECT_LT(report.swap_duration, 7 * 24h);
+  EXPECT_EQ(report.needless_rebuild_count, 0);
+  EXPECT_LE(report.final_status.traffic.rebuilt_bytes,
+            report.lost_slot_count * report.bytes_per_slot);
+  EXPECT_GE(report.min_pieces_after_voluntary_change, kWriteQuorum);
+}
+
 }  // namespace
 }  // namespace dodeca

@@ -80,6 +80,7 @@ bool NodeFleet::is_copy_runnable(ShardId shard) {
 }
 
 void NodeFleet::transfer_bytes(Duration duration) {
+  for (ModelledNode& node : nodes_) node.readable_bytes = compute_bytes(std::nullopt, duration);
   for (ModelledNode& node : nodes_) {
     if (node.stop_time) {
       node.backlog_bytes += compute_bytes(kWrittenBytesPerSecond, duration);
@@ -104,9 +105,12 @@ void NodeFleet::transfer_node_bytes(ModelledNode& node, Duration duration) {
   budget = compute_bytes(node.budgets.move_bytes_per_second, duration);
   for (const ShardId shard : node.incoming_shards) {
     if (budget == 0) break;
-    if (!is_copy_runnable(shard) || get_node(map_.get_slot(shard).owner).stop_time) continue;
-    const std::uint64_t bytes =
-        take_bytes(budget, bytes_per_slot_ - get_transfer(shard).copied_bytes);
+    ModelledNode& source = get_node(map_.get_slot(shard).owner);
+    if (!is_copy_runnable(shard) || source.stop_time) continue;
+    const std::uint64_t bytes = take_bytes(
+        budget,
+        std::min(source.readable_bytes, bytes_per_slot_ - get_transfer(shard).copied_bytes));
+    source.readable_bytes -= bytes;
     get_transfer(shard).copied_bytes += bytes;
     node.traffic.moved_bytes += bytes;
   }

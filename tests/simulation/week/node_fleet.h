@@ -12,6 +12,7 @@ struct ModelledNode {
   TrafficCounters traffic;
   std::uint64_t sequence_number = 0;
   HeartbeatResponse budgets{0, 0, 0};
+  std::uint64_t readable_bytes = 0;  // What its disk can still send to moves in this interval.
 
   // Under the latest map.
   std::vector<GroupId> owned_groups;
@@ -31,6 +32,13 @@ class NodeFleet {
   void resume_node(NodeId id) { get_node(id).stop_time.reset(); }
   // Registers a new process.
   Task<> restart_node(NodeId id);
+
+  // Requires: the node holds no slot.
+  void replace_disk(NodeId id) {
+    ModelledNode& node = get_node(id);
+    node.registration.disk_id = DiskId{monitor_.process.generate_random()};
+    node.backlog_bytes = 0;
+  }
 
   // Call it after each change of the map.
   void adopt_map();

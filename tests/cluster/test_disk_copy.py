@@ -1,0 +1,62 @@
+"""`node replace-disk` of a disk that still reads."""
+
+import shlex
+
+from harness.cluster import DODECA_PATH
+from support.background_command import start_command
+from support.observed_cluster import ClusterFactory, ObservedCluster, find_node
+
+CLUSTER_FLAGS = ("--nodes-per-rack=2", "--groups=16")
+
+
+def make_swap_flag(cluster: ObservedCluster) -> str:
+    prefix = shlex.join([str(DODECA_PATH), "local"])
+    flags = f"--dir={shlex.quote(str(cluster.directory))} --node {{node}}"
+    steps = (f"{prefix} {command} {flags}" for command in ("stop", "replace-disk", "start"))
+    return "--exec=" + " && ".join(steps)
+
+
+def test_readable_disks_of_three_racks_are_copied_at_once(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(*CLUSTER_FLAGS)
+    objects = cluster.create_objects()
+    objects.put_objects("object", [200_000] * 40)
+    swap_flag = make_swap_flag(cluster)
+    with (
+        start_command(cluster, "node", "replace-disk", "r06n01", swap_flag) as first,
+        start_command(cluster, "node", "replace-disk", "r07n01", swap_flag) as second,
+        start_command(cluster, "node", "replace-disk", "r08n01", swap_flag) as third,
+    ):
+        for swap in (first, second, third):
+            swap.wait_for_report()
+    status = cluster.get_status()
+    assert status["traffic"]["rebuilt_bytes"] == 0
+    assert status["traffic"]["moved_bytes"] > 0
+    for name in ("r06n01", "r07n01", "r08n01"):
+        assert find_node(status, name)["slot_count"] == 8
+    cluster.run_command("audit")
+    objects.verify_objects()
+
+
+def test_repeated_swap_follows_the_copy_and_keeps_the_new_disk(
+    start_cluster: ClusterFactory,
+) -> None:
+    cluster = start_cluster(*CLUSTER_FLAGS)
+    objects = cluster.create_objects()
+    objects.put_objects("object", [200_000] * 40)
+    arguments = ("node", "replace-disk", "r06n01")
+    with start_command(cluster, *arguments) as swap:
+        swap.wait_for_progress("r06n01 may be stopped now")
+        assert find_node(cluster.get_status(), "r06n01")["slot_count"] == 0
+        cluster.run_command("rebalance", "throttle", "1KiB/s")
+        for command in ("stop", "replace-disk", "start"):
+            cluster.control_processes(command, "r06n01")
+        swap.wait_for_progress("to copy to r06n01")
+    with start_command(cluster, *arguments, "--exec=false") as swap:
+        swap.wait_for_progress("Copying slots to the new disk")
+        cluster.run_command("rebalance", "throttle", "unlimited")
+        swap.wait_for_report()
+    assert find_node(cluster.get_status(), "r06n01")["slot_count"] == 8
+
+    cluster.run_command("node", "replace-disk", "r07n01", "--no-copy", make_swap_flag(cluster))
+    assert cluster.get_status()["traffic"]["rebuilt_bytes"] > 0
+    objects.verify_objects()
