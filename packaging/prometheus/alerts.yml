@@ -55,7 +55,7 @@ groups:
 
       - alert: DodecaCapacityLow
         expr: >-
-          sum by (job, rack) (dodeca_cluster_used_bytes)
+          sum by (job, rack) (dodeca_cluster_live_bytes)
           / sum by (job, rack) (dodeca_cluster_capacity_bytes) > 0.8
         for: 1h
         labels: {severity: warning}

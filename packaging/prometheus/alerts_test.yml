@@ -68,8 +68,8 @@ tests:
       - {series: 'dodeca_cluster_monitor_in_quorum{job="dodeca", monitor="mon1", rack="r01"}', values: 0x70}
       - {series: 'dodeca_cluster_monitor_in_quorum{job="dodeca", monitor="mon2", rack="r02"}', values: 1x70}
       - {series: 'dodeca_cluster_groups{job="dodeca", available_pieces="10"}', values: 9x70}
-      - {series: 'dodeca_cluster_used_bytes{job="dodeca", rack="r01"}', values: 81x70}
-      - {series: 'dodeca_cluster_used_bytes{job="dodeca", rack="r02"}', values: 80x70}
+      - {series: 'dodeca_cluster_live_bytes{job="dodeca", rack="r01"}', values: 81x70}
+      - {series: 'dodeca_cluster_live_bytes{job="dodeca", rack="r02"}', values: 80x70}
       - {series: 'dodeca_cluster_capacity_bytes{job="dodeca", rack="r01"}', values: 100x70}
       - {series: 'dodeca_cluster_capacity_bytes{job="dodeca", rack="r02"}', values: 100x70}
       - {series: 'dodeca_cluster_rebalance_running{job="dodeca"}', values: 1x80}

@@ -80,7 +80,11 @@ Result<Report> run_locate(AdminClient& client, const Arguments& arguments) {
 }
 
 void add_lost_objects(Report& report, const AuditReport& audit) {
+  report.json["lost_object_count"] = audit.lost_keys.size();
   report.json["lost_objects"] = Json::array();
+  if (!audit.lost_keys.empty()) {
+    report.add_line("{} lost.", format_count(audit.lost_keys.size(), "object"));
+  }
   for (const ObjectKey& key : audit.lost_keys) {
     const std::string bucket = find_bucket_name(*audit.map, key.bucket);
     report.json["lost_objects"].push_back({{"bucket", bucket}, {"key", key.name}});
@@ -111,7 +115,11 @@ void add_audit_findings(Report& report, const AuditReport& audit) {
   }
   const bool is_truncated = audit.damaged_piece_count + audit.failed_shard_count > rows.size();
   report.add_table({"NODE", "GROUP", "SLOT", "FINDING"}, std::move(rows));
-  if (is_truncated) report.add_line("--json lists more findings.");
+  report.json["damaged_pieces_truncated"] = audit.damaged_piece_count > audit.damaged_pieces.size();
+  report.json["failed_shards_truncated"] = audit.failed_shard_count > audit.failed_shards.size();
+  if (is_truncated) {
+    report.add_line("--json lists up to {} findings of each kind.", kMaxAuditListSize);
+  }
 }
 
 Report make_audit_report(const AuditReport& audit) {

@@ -106,9 +106,16 @@ Result<Report> run_node(const Arguments& arguments) {
                       "RLIMIT_NOFILE={} must be at least {}: raise the limit of open files",
                       limit.rlim_max, kMinNodeDescriptorCount);
   }
-  const std::uint64_t capacity_bytes = arguments.get_size("capacity");
   const Result<std::filesystem::path> fast_directory = get_fast_directory(arguments);
   DODECA_RETURN_IF_ERROR(fast_directory);
+  std::uint64_t capacity_bytes = arguments.get_size("capacity");
+  // The placement gives a node slots in proportion to its capacity.
+  const auto file_system = find_file_system(arguments.get_path("data-directory"));
+  if (file_system && file_system->size_bytes < capacity_bytes) {
+    log_warning("capacity={} exceeds the file system; using its size={}",
+                format_size(capacity_bytes), format_size(file_system->size_bytes));
+    capacity_bytes = file_system->size_bytes;
+  }
   const std::uint64_t log_capacity_bytes =
       fast_directory->empty() ? capacity_bytes : arguments.get_size("fast-capacity");
   const NodeOptions options{.name = arguments.get_text("name"),
@@ -118,7 +125,8 @@ Result<Report> run_node(const Arguments& arguments) {
                             .credentials = cluster->connection.credentials,
                             .monitor_addresses = cluster->connection.monitor_addresses,
                             .reserve_file_bytes = get_reserve_file_size(log_capacity_bytes),
-                            .fast_capacity_bytes = log_capacity_bytes};
+                            .fast_capacity_bytes = log_capacity_bytes,
+                            .file_system_id = file_system ? file_system->id : 0};
   return run_service(arguments, *cluster, "node", options.listen_address, *fast_directory,
                      [&](const auto& path, const auto& monitoring) {
                        return run_node_process(path, *fast_directory, options, monitoring);

@@ -27,18 +27,16 @@ ClientTraffic TrafficMeter::get_total_traffic() const {
 Task<> TrafficMeter::send_reports(ClusterConnection& connection, std::string gateway_name) {
   Runtime& runtime = connection.get_runtime();
   while (true) {
-    while (!has_requests_) co_await request_finished_.wait();
-    // A fixed period puts the same number of reports in each of the leader's windows.
-    const TimePoint now = runtime.get_time();
-    co_await runtime.sleep_until(now + kTrafficReportInterval -
-                                 now.time_since_epoch() % kTrafficReportInterval);
-    has_requests_ = false;
     reported_traffic_.add_traffic(unreported_traffic_);
     std::ignore = co_await connection.call_leader(
         ReportTrafficRequest{std::exchange(unreported_traffic_, {}), gateway_name,
                              get_release_version(),
                              connection.get_write_flow_control().list_slow_nodes()},
         runtime.get_time() + kTrafficReportInterval / 2);
+    // A fixed period puts the same number of reports in each of the leader's windows.
+    const TimePoint now = runtime.get_time();
+    co_await runtime.sleep_until(now + kTrafficReportInterval -
+                                 now.time_since_epoch() % kTrafficReportInterval);
   }
 }
 

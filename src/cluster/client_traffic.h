@@ -54,23 +54,20 @@ struct ReportTrafficRequest {
   std::vector<NodeId> slow_nodes;  // See WriteFlowControl::list_slow_nodes.
 };
 
-// Counts the requests of one event loop. It sets no timer while there are none.
+// Counts the requests of one event loop.
 class TrafficMeter {
  public:
   // Returns the counters that a finished request must update.
   RequestStatistics& select_statistics(RequestClass id) {
-    if (!std::exchange(has_requests_, true)) request_finished_.notify_all();
     return unreported_traffic_.get_statistics(id);
   }
   ClientTraffic get_total_traffic() const;
-  // Never completes.
+  // Never completes. A report without requests tells the leader that the gateway is running.
   Task<> send_reports(ClusterConnection& connection, std::string gateway_name);
 
  private:
   ClientTraffic reported_traffic_;
   ClientTraffic unreported_traffic_;
-  bool has_requests_ = false;
-  Notifier request_finished_;
 };
 
 }  // namespace dodeca

@@ -8,7 +8,8 @@ namespace {
 Holder make_holder(const ClusterMap& map, NodeId id) {
   if (id == kNoNode) return {};
   const NodeInfo& node = map.get_node(id);
-  return {id, node.address, node.is_up};
+  return {id, node.address, node.is_up, node.membership == NodeMembership::kOut,
+          node.is_declared_lost};
 }
 
 }  // namespace

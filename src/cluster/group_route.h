@@ -30,6 +30,8 @@ struct Holder {
   NodeId node = kNoNode;
   Address address;
   bool is_up = false;
+  bool is_out = false;
+  bool is_declared_lost = false;
 };
 
 // What a request needs to know of one placement group under one map.

@@ -154,9 +154,7 @@ class ClusterAudit {
     report_.record_count += page.record_count;
     report_.verified_bytes += page.verified_bytes;
     report_.partial_shard_count += page.has_missing_sources;
-    for (const ObjectKey& key : page.lost_keys) {
-      if (report_.lost_keys.size() < kMaxAuditListSize) report_.lost_keys.insert(key);
-    }
+    report_.lost_keys.insert(page.lost_keys.begin(), page.lost_keys.end());
     for (const ObjectKey& key : page.damaged_keys) {
       if (report_.damaged_piece_count++ < kMaxAuditListSize) {
         report_.damaged_pieces.push_back({key, shard, owner});

@@ -47,7 +47,7 @@ struct DamagedPiece {
   NodeId owner = kNoNode;
 };
 
-// The longest list in an AuditReport. The counts are exact.
+// The most failed shards and damaged pieces that an AuditReport lists. Their counts are exact.
 inline constexpr std::size_t kMaxAuditListSize = 1000;
 
 struct AuditReport {
@@ -59,7 +59,7 @@ struct AuditReport {
   std::uint64_t damaged_piece_count = 0;
   // Shards that were verified without the records of some other owner.
   std::uint64_t partial_shard_count = 0;
-  std::set<ObjectKey> lost_keys;  // They cannot be decoded.
+  std::set<ObjectKey> lost_keys;  // Every key that cannot be decoded.
   std::set<NodeId> unreachable_owners;
   std::vector<FailedShard> failed_shards;
   std::vector<DamagedPiece> damaged_pieces;

@@ -28,4 +28,11 @@ Block parse_stored_block(RowIndex row, const Buffer& bytes);
 // Appends the complete blocks of `runs`, which may come from a peer, to `blocks`.
 void append_stored_blocks(const std::vector<StoredRun>& runs, std::vector<Block>& blocks);
 
+// Consecutive rows of one piece.
+struct BlobRows {
+  BlobId blob;
+  RowIndex first_row = 0;
+  RowIndex row_count = 0;
+};
+
 }  // namespace dodeca

@@ -30,11 +30,11 @@ int count_other_slots(SlotSet slots, SlotIndex slot) {
 }
 
 // A new owner must be able to sync from the others, and a barrier relies on constant owners.
-bool can_replace_failed_owner(const ClusterMap& map, ShardId shard) {
+bool can_replace_failed_owner(const ClusterMap& map, ShardId shard, SlotSet stalled_slots = {}) {
   return map.header.placement_state == PlacementState::kActive &&
          !map.get_node(map.get_slot(shard).owner).is_up &&
          get_barrier_slots(map, shard.group).empty() &&
-         count_other_slots(get_synced_slots(map, shard.group), shard.slot) >= kReadQuorum;
+         has_rebuild_sources(map, shard, stalled_slots);
 }
 
 class MaintenanceEvaluator {
@@ -247,8 +247,19 @@ bool can_switch_back(const ClusterMap& map, ShardId shard) {
          can_replace_failed_owner(map, shard);
 }
 
-bool can_rebuild_shard(const ClusterMap& map, ShardId shard) {
-  if (!can_replace_failed_owner(map, shard) || can_switch_back(map, shard)) return false;
+bool has_rebuild_sources(const ClusterMap& map, ShardId shard, SlotSet stalled_slots) {
+  // Seven owners decode nothing, but they have every record, so the group can reopen.
+  const bool is_declared_lost = map.get_node(map.get_slot(shard).owner).is_declared_lost;
+  SlotSet slots = get_synced_slots(map, shard.group);
+  if (map.header.feature_version >= kFeatureVersion2) {
+    slots = slots | (stalled_slots & get_up_slots(map, shard.group));
+  }
+  return count_other_slots(slots, shard.slot) >= (is_declared_lost ? kReadQuorum - 1 : kReadQuorum);
+}
+
+bool can_rebuild_shard(const ClusterMap& map, ShardId shard, SlotSet stalled_slots) {
+  if (!can_replace_failed_owner(map, shard, stalled_slots) || can_switch_back(map, shard))
+    return false;
   const NodeInfo& owner = map.get_node(map.get_slot(shard).owner);
   return owner.membership == NodeMembership::kOut ||
          (!owner.lease && get_available_slots(map, shard.group).size() < kWriteQuorum);

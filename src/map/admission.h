@@ -88,7 +88,10 @@ bool can_switch_to_destination(const ClusterMap& map, ShardId shard);
 bool can_switch_back(const ClusterMap& map, ShardId shard);
 // Returns whether `shard` may be rebuilt elsewhere now, once the timers of its owner have expired:
 // the owner is out, or it is down and the group has fewer than kWriteQuorum available slots.
-bool can_rebuild_shard(const ClusterMap& map, ShardId shard);
+// `stalled_slots` count as sources too; see StallReason::kHoldersOut.
+bool can_rebuild_shard(const ClusterMap& map, ShardId shard, SlotSet stalled_slots = {});
+// Returns whether enough other owners are synced for a new owner of `shard`.
+bool has_rebuild_sources(const ClusterMap& map, ShardId shard, SlotSet stalled_slots);
 // Returns whether `destination`, which must exist, may become the owner of `shard` in a rebuild.
 bool can_receive_rebuild(const ClusterMap& map, ShardId shard, NodeId destination);
 

@@ -60,6 +60,8 @@ struct NodeInfo {
   std::vector<GroupId> incomplete_groups;
   std::optional<Lease> lease;
   bool is_disk_full = false;  // It has recently reported that it may refuse new pieces.
+  // From kFeatureVersion2. It is out, and the operator has given up the pieces on its disk.
+  bool is_declared_lost = false;
 
   bool operator==(const NodeInfo&) const = default;
 };

@@ -94,9 +94,12 @@ std::vector<std::int64_t> compute_free_slot_counts(const ClusterMap& map,
   std::vector<std::int64_t> free_counts;
   free_counts.reserve(map.nodes.size());
   for (const NodeInfo& node : map.nodes) {
+    const auto reduced = limits.reduced_capacities.find(NodeId(free_counts.size()));
+    const std::uint64_t capacity_bytes =
+        reduced != limits.reduced_capacities.end() ? reduced->second : node.capacity_bytes;
     const double max_count = limits.bytes_per_slot == 0
                                  ? kUnlimitedSlotCount
-                                 : limits.full_ratio * node.capacity_bytes / limits.bytes_per_slot;
+                                 : limits.full_ratio * capacity_bytes / limits.bytes_per_slot;
     free_counts.push_back(static_cast<std::int64_t>(std::min(kUnlimitedSlotCount, max_count)));
   }
   for (const PlacementGroup& group : map.groups) {

@@ -19,10 +19,12 @@ struct PlannedMove {
 };
 
 struct PlannerLimits {
-  // The expected piece bytes of one slot. A node receives no slot that would take its slots past
+  // The expected live bytes of one slot. A node receives no slot that would take its slots past
   // full_ratio of its capacity.
   std::uint64_t bytes_per_slot = 0;
   double full_ratio = 0.9;
+  // By node id: what each file system offers, if it is less than NodeInfo::capacity_bytes.
+  std::map<NodeId, std::uint64_t> reduced_capacities;
 };
 
 // Returns the first table, with only the owners set. Fails with fewer than 12 eligible nodes, and

@@ -39,6 +39,7 @@ MonitorSession::MonitorSession(ClusterConnection& connection, Store& store, Shar
       write_prober_(write_prober),
       report_failure_(std::move(report_failure)),
       apply_settings_(std::move(apply_settings)),
+      file_system_id_(options.file_system_id),
       registration_{.name = options.name,
                     .rack = options.rack,
                     .address = options.listen_address,
@@ -137,8 +138,9 @@ Task<> MonitorSession::send_heartbeat(bool is_stopping) {
                            .used_bytes = usage.used_bytes,
                            .traffic = repairer_.get_traffic()};
   request.unreachable_nodes = peer_watcher_.check_peers(request.node, settings_.heartbeat_timeout);
-  if (lost_key_lookups_.empty()) lost_key_lookups_.spawn(update_lost_keys());
-  request.lost_keys = lost_keys_;
+  report_lost_objects(table_, request);
+  request.space = {usage.reclaimable_bytes, usage.capacity_bytes, usage.writable_capacity_bytes,
+                   usage.file_system_free_bytes, file_system_id_};
   request.version = get_release_version();
   request.is_disk_full = usage.is_full || lacks_space;
   request.write_probe_age = write_prober_.get_probe_age();
@@ -167,12 +169,6 @@ Task<> MonitorSession::send_heartbeat(bool is_stopping) {
 }
 
 // Bounds the lag of a node whose subscription is on a monitor that has fallen behind.
-// A heartbeat does not wait for the index. After a miss, it reports the previous list.
-Task<> MonitorSession::update_lost_keys() {
-  lost_keys_ = co_await store_.run_lookups(
-      [this] { return list_lost_keys(table_, store_, runtime_.get_time()); });
-}
-
 Task<> MonitorSession::fetch_leader_epoch(Epoch epoch) {
   std::ignore = co_await connection_.fetch_epoch(epoch, runtime_.get_time() + kHeartbeatTimeout);
 }

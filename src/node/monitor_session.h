@@ -28,7 +28,6 @@ class MonitorSession {
   Task<> run_session();
   Task<Status> register_start();
   Task<> send_heartbeat(bool is_stopping);
-  Task<> update_lost_keys();
   Task<> fetch_leader_epoch(Epoch epoch);
 
   ClusterConnection& connection_;
@@ -43,13 +42,12 @@ class MonitorSession {
   std::function<void(const Settings&)> apply_settings_;
   Settings settings_;
   PeerWatcher peer_watcher_{connection_};
+  const std::uint64_t file_system_id_;
   RegisterNodeRequest registration_;
   bool is_registered_ = false;
   std::uint64_t sequence_number_ = 0;
   bool has_progress_ = false;
   Notifier progress_made_;
-  std::vector<ObjectKey> lost_keys_;
-  TaskScope lost_key_lookups_;
   TaskScope map_fetches_;
   TaskScope tasks_;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/check.h"
 #include "common/log.h"
 #include "common/rare_path.h"
 #include "node/disk_ownership.h"
@@ -34,6 +35,25 @@ std::optional<Assignment> find_assignment(const PlacementGroup& group, NodeId no
   return std::nullopt;
 }
 
+bool is_assigned(const ClusterMap& map, ShardId shard, NodeId node) {
+  if (!map.contains_shard(shard)) return false;
+  const std::optional<Assignment> assignment = find_assignment(map.get_group(shard.group), node);
+  return assignment && assignment->slot == shard.slot;
+}
+
+HolderVersion get_holder_version(const ClusterMap& map, GroupId group) {
+  HolderVersion version;
+  for (const SlotAssignment& slot : map.get_group(group).slots) {
+    for (const NodeId holder : {slot.owner, slot.previous_holder}) {
+      if (holder == kNoNode) continue;
+      const NodeInfo& node = map.get_node(holder);
+      version.epoch = std::max({version.epoch, slot.ownership_epoch, node.catch_up_epoch});
+      version.declared_lost_count += node.is_declared_lost;
+    }
+  }
+  return version;
+}
+
 }  // namespace
 
 ShardTable::ShardTable(ClusterConnection& connection, Store& store, MapArchive& map_archive)
@@ -50,6 +70,7 @@ ShardTable::ShardTable(ClusterConnection& connection, Store& store, MapArchive& 
 RoleUpdate ShardTable::update_roles(NodeId self, const MapChange& change) {
   if (is_closed_) return {};
   const MapPointer map = connection_.get_map();
+  DODECA_CHECK(self_ == kNoNode || self_ == self);
   const bool is_first_map = std::exchange(self_, self) == kNoNode;
   if (is_first_map) release_epoch_ = map->epoch;
   if (const TimePoint now = connection_.get_runtime().get_time(); now >= map_sync_time_) {
@@ -76,7 +97,9 @@ RoleUpdate ShardTable::update_roles(NodeId self, const MapChange& change) {
     }
   }
   for (ShardState* state : update.affected_states) {
-    state->changed_epoch = get_changed_epoch(*map, state->id.group);
+    state->apply_map(get_changed_epoch(*map, state->id.group), map->get_node(self_).catch_up_epoch);
+    state->skipped_writes.update_holders(get_holder_version(*map, state->id.group),
+                                         connection_.get_runtime().get_time());
   }
   return update;
 }
@@ -91,10 +114,9 @@ ShardState* ShardTable::update_role(const ClusterMap& map, GroupId group) {
     request_removals();
   }
   if (!assignment) return nullptr;
-  ShardState& state = *(states_[group] = std::make_unique<ShardState>());
-  state.id = {group, assignment->slot};
-  state.role = assignment->role;
-  state.ownership_epoch = assignment->ownership_epoch;
+  ShardState& state =
+      *(states_[group] = std::make_unique<ShardState>(
+            ShardId{group, assignment->slot}, assignment->role, assignment->ownership_epoch));
   return states_by_group_[to_integer(group)] = &state;
 }
 
@@ -129,7 +151,7 @@ Task<Status> ShardTable::fetch_sender_epoch(Epoch epoch) {
 Result<ShardState*> ShardTable::check_fence(const ShardHeader& header) {
   ShardState* state = find_state(header.shard.group);
   if (state != nullptr && state->id == header.shard && state->role == ShardRole::kOwner &&
-      state->changed_epoch == header.changed_epoch) {
+      state->get_changed_epoch() == header.changed_epoch) {
     return state;
   }
   const MapPointer map = connection_.get_map();
@@ -149,7 +171,7 @@ Result<ShardState*> ShardTable::check_fence(const ShardHeader& header) {
 Status ShardTable::check_holder(const ShardHeader& header, bool is_fenced) {
   const ShardState* shard = find_state(header.shard.group);
   if (shard != nullptr && shard->id == header.shard && shard->role != ShardRole::kDestination &&
-      (!is_fenced || shard->changed_epoch == header.changed_epoch)) {
+      (!is_fenced || shard->get_changed_epoch() == header.changed_epoch)) {
     return {};
   }
   return Failure(check_fence(header).error());
@@ -195,11 +217,6 @@ bool ShardTable::has_synced_as_owner(const ShardState& shard) const {
              connection_.get_map()->get_group(shard.id.group).checkpoint.epoch;
 }
 
-bool ShardTable::is_catch_up_due(const ShardState& shard) const {
-  return !shard.is_synced ||
-         shard.complete_epoch < connection_.get_map()->get_node(self_).catch_up_epoch;
-}
-
 std::uint64_t ShardTable::count_backlog_pieces(const ShardState& shard) const {
   const std::uint64_t incomplete_count =
       get_stored_status(shard.id).value_or(ShardStatus{}).incomplete_write_count;
@@ -207,7 +224,7 @@ std::uint64_t ShardTable::count_backlog_pieces(const ShardState& shard) const {
 }
 
 void ShardTable::request_comparisons(ShardState& shard) {
-  shard.is_successor_comparison_due = shard.is_predecessor_comparison_due = true;
+  shard.comparison.request_both();
   comparison_requested_.notify_all();
 }
 
@@ -224,8 +241,12 @@ void ShardTable::handle_store_change(GroupId group) {
     if (self_ != kNoNode) request_removals();
   } else if (state->role == ShardRole::kOwner) {
     request_comparisons(*state);
-    if (status != nullptr && status->incomplete_write_count > 0)
+    // The change may have superseded a skipped write, which would hide a missing piece.
+    state->skipped_writes.request_scan();
+    if ((status != nullptr && status->incomplete_write_count > 0) ||
+        state->skipped_writes.size() > 0) {
       state->contents_changed.notify_all();
+    }
   }
 }
 
@@ -249,6 +270,7 @@ Task<> ShardTable::remove_released_shards() {
         is_removal_due_ = true;
         break;
       }
+      DODECA_CHECK(status->is_being_removed || !is_assigned(*connection_.get_map(), shard, self_));
       log_info("removing group={} slot={} piece_bytes={}: released at or before epoch={}",
                to_integer(shard.group), shard.slot, status->piece_bytes,
                connection_.get_map()->epoch);

@@ -4,57 +4,10 @@
 
 #include "cluster/cluster_connection.h"
 #include "node/map_archive.h"
-#include "node/reconciliation/hash_history.h"
-#include "protocol/reconciliation_protocol.h"
+#include "node/shard_state.h"
 #include "store/store.h"
 
 namespace dodeca {
-
-enum class ShardRole { kOwner, kPreviousHolder, kDestination };
-
-// A write whose pieces were proven to be undecodable, which exempts it from repair for a while.
-struct SkippedWrite {
-  WriteState state = WriteState::kStaged;
-  TimePoint proof_time;
-  TimePoint first_proof_time;
-};
-
-// The volatile state of one role of this node. A change of role or ownership replaces it.
-struct ShardState {
-  ShardId id;
-  ShardRole role = ShardRole::kOwner;
-  Epoch ownership_epoch = 0;
-  Epoch changed_epoch = 0;  // Of the group, under the present map.
-
-  bool is_synced = false;
-  // The map epoch at the start of the last pass that pulled the records and repaired every piece.
-  // For a destination, it is positive once the background copy is complete.
-  Epoch complete_epoch = 0;
-  Epoch completed_barrier_epoch = 0;
-  // What the other barrier owners have sent for the present barrier, and under which changed_epoch.
-  DigestClasses barrier_digests;
-  Epoch barrier_digest_epoch = 0;
-  Notifier map_changed;
-  HashHistory hash_history;
-
-  // The neighbor in the ring is not known to have the same records.
-  bool is_successor_comparison_due = false;
-  bool is_predecessor_comparison_due = false;
-  bool is_settled = false;                  // The last round of anti-entropy found no young write.
-  TimePoint comparison_time = kNoDeadline;  // When to ask the neighbors directly.
-  // The next owner that is up: its slot, and the last epoch at which it had to catch up.
-  std::pair<SlotIndex, Epoch> successor;
-  SlotSet offering_slots;  // Owners that reported a different root hash.
-  std::optional<TimePoint> backlog_start_time;
-  std::map<WriteId, SkippedWrite> skipped_writes;
-  Notifier contents_changed;
-
-  bool is_checkpoint_running = false;
-  Epoch marked_checkpoint_epoch = 0;  // Of the last attempt that this owner has completed.
-  bool is_collecting = false;
-
-  TaskScope tasks;
-};
 
 struct RoleUpdate {
   std::vector<ShardState*> affected_states;  // The map may have changed their groups or holders.
@@ -110,8 +63,7 @@ class ShardTable {
   // Returns whether an owner has completed a sync during its ownership and has the checkpoint's
   // mark.
   bool has_synced_as_owner(const ShardState& shard) const;
-  // Both require that the node owns the shard.
-  bool is_catch_up_due(const ShardState& shard) const;
+  // Returns the stored writes that lack a piece and are not skipped. Requires: the node owns it.
   std::uint64_t count_backlog_pieces(const ShardState& shard) const;
 
   // Makes the owner compare its records with both neighbors in the next round of anti-entropy.

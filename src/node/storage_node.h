@@ -23,6 +23,7 @@ struct NodeOptions {
   Directory* fast_directory = nullptr;   // Likewise.
   std::uint64_t fast_capacity_bytes = 0;
   CertificateSource get_certificates;  // May be empty.
+  std::uint64_t file_system_id = 0;    // See NodeSpace.
 };
 
 // The storage node process. Destroying it without stop is a crash.

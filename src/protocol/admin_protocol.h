@@ -65,13 +65,14 @@ struct NodeStatus {
   // Up, and has slots that are unsynced, have a backlog or are being rebuilt. Also under a lease.
   bool is_catching_up = false;
   std::uint64_t used_bytes = 0;
-  std::uint64_t capacity_bytes = 0;
+  std::uint64_t capacity_bytes = 0;  // The quota, or less if the file system offers less.
   std::uint32_t slot_count = 0;
   std::uint64_t backlog_pieces = 0;
   std::optional<WallTime> state_time;   // When it went down or got its lease.
   std::vector<Transition> transitions;  // In order of time.
   std::uint64_t garbage_items = 0;
-  std::string version;  // Empty if the leader has no heartbeat.
+  std::string version;                  // Empty if the leader has no heartbeat.
+  std::uint64_t reclaimable_bytes = 0;  // A part of used_bytes.
 };
 
 struct MonitorStatus {
@@ -128,6 +129,18 @@ struct ClientLoad {
   RequestLoad others;
 };
 
+// Returns the object bytes that `raw_bytes` of pieces hold.
+constexpr std::uint64_t get_usable_bytes(std::uint64_t raw_bytes) {
+  return raw_bytes / kSlotCount * kDataSlotCount;
+}
+
+// In object bytes, under the present placement.
+struct UsableCapacity {
+  std::uint64_t used_bytes = 0;
+  std::uint64_t capacity_bytes = 0;  // Until the first node refuses pieces.
+  std::string limiting_node;         // That node. Empty without a placement.
+};
+
 struct ClusterStatus {
   Epoch epoch = 0;
   WallTime time;
@@ -137,7 +150,7 @@ struct ClusterStatus {
   PlacementState placement_state = PlacementState::kNone;  // Writes are accepted at kActive.
   std::vector<MonitorStatus> monitors;
   std::vector<NodeStatus> nodes;  // By name, without the removed ones.
-  // The totals of the nodes that are in. Usable capacity is 8/12 of the raw capacity.
+  // The totals of the nodes that are in.
   std::uint64_t raw_used_bytes = 0;
   std::uint64_t raw_capacity_bytes = 0;
   std::uint32_t group_count = 0;
@@ -148,8 +161,11 @@ struct ClusterStatus {
   ClientLoad clients;
   Duration client_latency_target{};
   std::uint32_t rebuild_rate_percent = 100;  // Like RebalanceStatus::rate_percent.
-  std::vector<GatewayStatus> gateways;       // Those that served requests in the last minute.
+  std::vector<GatewayStatus> gateways;       // Those that are running.
   FeatureVersion feature_version = kFeatureVersion1;
+  std::uint64_t raw_reclaimable_bytes = 0;  // A part of raw_used_bytes.
+  std::optional<UsableCapacity> usable;     // Empty from a leader of release 0.1.
+  std::uint64_t lost_object_count = 0;      // A lower bound.
 };
 
 struct GetStatusRequest {
@@ -353,7 +369,7 @@ struct RackPlan {
   std::uint32_t slot_count = 0;
   std::uint32_t planned_slot_count = 0;
   std::uint64_t capacity_bytes = 0;
-  std::uint64_t used_bytes = 0;
+  std::uint64_t used_bytes = 0;  // Live bytes only.
   std::uint64_t planned_used_bytes = 0;
   std::uint32_t node_count = 0;
 };

@@ -119,6 +119,23 @@ struct HeartbeatResponse {
   bool should_probe_writes = false;     // A lease request needs to know that the node can write.
 };
 
+// Why the catch-up, refill or rebuild of a slot makes no progress.
+enum class StallReason : std::uint8_t {
+  kMissingSources,
+  kNoSpace,
+  // The owner is synced, and lacks only pieces that cannot be decoded without a holder that is out.
+  kHoldersOut,
+};
+
+// See StoreUsage.
+struct NodeSpace {
+  std::uint64_t reclaimable_bytes = 0;
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t writable_capacity_bytes = 0;
+  std::uint64_t file_system_free_bytes = 0;
+  std::uint64_t file_system_id = 0;  // Equal for the nodes that share one. 0 if it is unknown.
+};
+
 inline constexpr Duration kHeartbeatInterval = 500ms;
 inline constexpr std::size_t kMaxReportedLostKeys = 16;
 
@@ -161,6 +178,9 @@ struct HeartbeatRequest {
   std::string version;       // Of the release.
   // The time since the end of the last write probe. Its result is in is_serving and is_disk_full.
   std::optional<Duration> write_probe_age;
+  std::optional<NodeSpace> space;
+  std::map<GroupId, std::uint64_t> lost_count_by_group;  // lost_keys names some of them.
+  std::map<GroupId, StallReason> stalled_groups;
 };
 
 // For the leader. Replaces the rules of a bucket. Returns kNotFound unless `name` has `bucket_id`,

@@ -15,6 +15,7 @@ struct ShardSummary {
   bool is_synced = false;
   bool has_synced_as_owner = false;  // It has completed a sync since it got the slot.
   std::uint64_t root_hash = 0;
+  std::uint64_t write_count = 0;
 };
 
 // The state of the requester. An owner whose root hash differs pulls from it shortly afterwards.
@@ -91,12 +92,6 @@ struct GetSuccessorsRequest {
 
   ShardHeader header;
   LogInterval interval;
-};
-
-struct BlobRows {
-  BlobId blob;
-  RowIndex first_row = 0;
-  RowIndex row_count = 0;
 };
 
 struct GetPiecesResponse {

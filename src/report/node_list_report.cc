@@ -7,7 +7,9 @@
 namespace dodeca {
 namespace {
 
-std::uint64_t get_live_bytes(const NodeStatus& node) { return node.used_bytes; }
+std::uint64_t get_live_bytes(const NodeStatus& node) {
+  return node.used_bytes - node.reclaimable_bytes;
+}
 
 double get_fill_ratio(const NodeStatus& node) {
   return static_cast<double>(get_live_bytes(node)) /

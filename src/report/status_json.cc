@@ -56,6 +56,8 @@ Json convert_node(const NodeStatus& node) {
           {"leased", node.is_leased},
           {"catching_up", node.is_catching_up},
           {"used_bytes", node.used_bytes},
+          {"live_bytes", node.used_bytes - node.reclaimable_bytes},
+          {"reclaimable_bytes", node.reclaimable_bytes},
           {"capacity_bytes", node.capacity_bytes},
           {"slot_count", node.slot_count},
           {"backlog_pieces", node.backlog_pieces},
@@ -72,6 +74,7 @@ Json convert_to_json(const ClusterStatus& status) {
   for (const auto& [piece_count, group_count] : status.group_count_by_available_pieces) {
     group_counts[std::to_string(piece_count)] = group_count;
   }
+  const UsableCapacity usable = get_usable_capacity(status);
   return {{"epoch", status.epoch},
           {"feature_version", status.feature_version},
           {"time", format_timestamp(status.time)},
@@ -87,9 +90,13 @@ Json convert_to_json(const ClusterStatus& status) {
           {"gateways", convert_list_to_json(status.gateways, convert_gateway)},
           {"capacity",
            {{"raw_used_bytes", status.raw_used_bytes},
+            {"raw_live_bytes", status.raw_used_bytes - status.raw_reclaimable_bytes},
+            {"raw_reclaimable_bytes", status.raw_reclaimable_bytes},
             {"raw_capacity_bytes", status.raw_capacity_bytes},
-            {"usable_used_bytes", get_usable_bytes(status.raw_used_bytes)},
-            {"usable_capacity_bytes", get_usable_bytes(status.raw_capacity_bytes)}}},
+            {"usable_used_bytes", usable.used_bytes},
+            {"usable_capacity_bytes", usable.capacity_bytes},
+            {"limiting_node", usable.limiting_node.empty() ? Json() : Json(usable.limiting_node)}}},
+          {"lost_object_count", status.lost_object_count},
           {"placement_groups",
            {{"state", get_placement_state_name(status.placement_state)},
             {"total", status.group_count},
@@ -110,8 +117,9 @@ Json convert_to_json(const ClusterStatus& status) {
             {"scrub_repaired_bytes", status.traffic.scrub_repaired_bytes}}}};
 }
 
-std::uint64_t get_usable_bytes(std::uint64_t raw_bytes) {
-  return raw_bytes / kSlotCount * kDataSlotCount;
+UsableCapacity get_usable_capacity(const ClusterStatus& status) {
+  return status.usable.value_or(UsableCapacity{get_usable_bytes(status.raw_used_bytes),
+                                               get_usable_bytes(status.raw_capacity_bytes)});
 }
 
 std::string get_leader_name(const ClusterStatus& status) {

@@ -9,7 +9,7 @@ namespace dodeca {
 Json convert_to_json(const ClusterStatus& status);
 
 // The derived values that the text output shows too.
-std::uint64_t get_usable_bytes(std::uint64_t raw_bytes);
+UsableCapacity get_usable_capacity(const ClusterStatus& status);
 std::string get_leader_name(const ClusterStatus& status);
 std::ptrdiff_t count_monitors_in_quorum(const ClusterStatus& status);
 

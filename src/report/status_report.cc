@@ -83,10 +83,22 @@ TableRows list_abnormal_nodes(const ClusterStatus& status) {
 }  // namespace
 
 std::string format_capacity(const ClusterStatus& status) {
-  return fmt::format("{}/{} usable, {}/{} raw",
-                     format_size(get_usable_bytes(status.raw_used_bytes)),
-                     format_size(get_usable_bytes(status.raw_capacity_bytes)),
-                     format_size(status.raw_used_bytes), format_size(status.raw_capacity_bytes));
+  const UsableCapacity usable = get_usable_capacity(status);
+  // The reserves of equal nodes take a smaller part than this.
+  const bool is_limited =
+      !usable.limiting_node.empty() &&
+      usable.capacity_bytes < get_usable_bytes(status.raw_capacity_bytes) / 5 * 4;
+  std::string text =
+      fmt::format("{}/{} usable{}, {}/{} raw", format_size(usable.used_bytes),
+                  format_size(usable.capacity_bytes),
+                  is_limited ? fmt::format(" (until {} is full)", usable.limiting_node) : "",
+                  format_size(status.raw_used_bytes), format_size(status.raw_capacity_bytes));
+  if (status.raw_reclaimable_bytes > 0) {
+    text += fmt::format(" ({} live, {} reclaimable)",
+                        format_size(status.raw_used_bytes - status.raw_reclaimable_bytes),
+                        format_size(status.raw_reclaimable_bytes));
+  }
+  return text;
 }
 
 std::string format_empty_nodes(const ClusterStatus& status) {

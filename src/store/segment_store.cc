@@ -127,7 +127,8 @@ StoreUsage SegmentStore::get_usage() const {
           std::min(context_.reclaimable_bytes, used_bytes),
           budget.get_capacity(),
           budget.get_limit(SpaceClass::kClientBlocks),
-          context_.slow_tier ? context_.get_log_directory_bytes() : 0};
+          context_.slow_tier ? context_.get_log_directory_bytes() : 0,
+          context_.file_system_free_bytes};
 }
 
 Status SegmentStore::check_disk() {

@@ -63,6 +63,8 @@ class SegmentStore final : public Store, private LogListener {
 
   std::vector<StoredRun> map_cached_blocks(ShardId shard, BlobId blob, RowIndex first_row,
                                            RowIndex row_count) override;
+  Task<Result<std::vector<std::vector<Block>>>> read_block_ranges(
+      ShardId shard, std::vector<BlobRows> ranges) override;
   Task<Result<std::vector<bool>>> verify_blobs(ShardId shard,
                                                std::vector<BlobReference> blobs) override;
   Task<Result<std::uint64_t>> scrub_next_range(ScrubCursor& cursor, std::uint64_t size) override;
@@ -146,6 +148,7 @@ class SegmentStore final : public Store, private LogListener {
   Notifier space_check_due_;
   Notifier removal_started_;
   Notifier removal_finished_;
+  bool does_disk_seek_ = false;  // As the last read_block_ranges has measured it.
   TaskScope tasks_;
 };
 

@@ -1,5 +1,6 @@
 // The operations of SegmentStore that verify the disk.
 
+#include "store/log/extent_runs.h"
 #include "store/log/segment_scanner.h"
 #include "store/segment_store.h"
 #include "store/space/compaction.h"
@@ -7,9 +8,7 @@
 namespace dodeca::store {
 namespace {
 
-// A hard disk needs 10 ms for this size, which is what a client's read may have to wait.
-constexpr std::uint64_t kMaxReadSize = 2 << 20;
-constexpr RowIndex kMaxRowsPerRead = kMaxReadSize / kMaxBlockSize;
+constexpr RowIndex kMaxRowsPerRead = kMaxRunSize / kMaxBlockSize;
 // One read covers two extents with less than this between them.
 constexpr std::uint64_t kMaxGapSize = 128 << 10;
 constexpr std::size_t kRowsPerStep = 128;  // Of the index, or records of the log.
@@ -23,29 +22,18 @@ struct BlobExtent {
   std::uint64_t get_end_offset() const { return extent.offset + extent.rows.get_stored_size(); }
 };
 
-// Returns the first of the sorted `extents`, and those that one read covers with it.
-std::span<const BlobExtent> take_run(std::span<const BlobExtent> extents) {
-  const Extent& first = extents.front().extent;
-  std::size_t count = 1;
-  while (count < extents.size() && extents[count].extent.segment == first.segment &&
-         extents[count].extent.offset - extents[count - 1].get_end_offset() <= kMaxGapSize &&
-         extents[count].get_end_offset() <= first.offset + kMaxReadSize) {
-    ++count;
-  }
-  return extents.first(count);
-}
-
 // Reads the sorted `extents` in long runs, and returns those that may be damaged: the failure of a
 // run's read can belong to another extent.
 Task<Result<std::vector<BlobExtent>>> find_suspect_extents(StoreContext& context,
                                                            std::span<const BlobExtent> extents) {
   std::vector<BlobExtent> suspects;
   while (!extents.empty()) {
-    const std::span<const BlobExtent> run = take_run(extents);
+    const std::span<const BlobExtent> run = take_extent_run(extents, kMaxGapSize);
     extents = extents.subspan(run.size());
     const Extent& first = run.front().extent;
-    const Result<Buffer> bytes = co_await context.read_uncached(
-        first.segment, first.offset, run.back().get_end_offset() - first.offset);
+    const Result<Buffer> bytes = co_await context.read_range(
+        first.segment, first.offset, run.back().get_end_offset() - first.offset,
+        ReadMode::kUncached);
     DODECA_CO_RETURN_IF_ERROR(bytes);
     for (const BlobExtent& item : run) {
       const std::uint64_t offset = std::min(item.extent.offset - first.offset, bytes->size());
@@ -89,7 +77,7 @@ Task<Result<bool>> verify_log_records(StoreContext& context, SegmentId segment,
   // Beyond the size in the index, a batch may be incomplete.
   const std::uint64_t size = context.tables.segments.get_value(segment).size;
   auto scanner = co_await SegmentScanner::open(
-      context.files, segment, offset, {ReadMode::kUncached, kMaxReadSize, end_offset, size});
+      context.files, segment, offset, {ReadMode::kUncached, kMaxRunSize, end_offset, size});
   DODECA_CO_RETURN_IF_ERROR(scanner);
   for (std::size_t count = 1; offset < end_offset; ++count) {
     const auto next = co_await scanner->read_next_record();

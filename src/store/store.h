@@ -166,6 +166,7 @@ struct StoreUsage {
   // Client blocks are refused when the live bytes reach this: capacity_bytes without the reserve.
   std::uint64_t writable_capacity_bytes = 0;
   std::uint64_t fast_used_bytes = 0;  // The part of used_bytes in the fast directory.
+  std::uint64_t file_system_free_bytes = 0;
 
   std::uint64_t get_live_bytes() const { return used_bytes - reclaimable_bytes; }
 };
@@ -273,6 +274,10 @@ class Store {
   // result is empty unless all requested rows are present and cached.
   virtual std::vector<StoredRun> map_cached_blocks(ShardId shard, BlobId blob, RowIndex first_row,
                                                    RowIndex row_count) = 0;
+  // Like read_blocks for each of `ranges`, but in the order of the disk. If the disk seeks, one
+  // read covers nearby ranges. Requires: the ranges have few rows in total.
+  virtual Task<Result<std::vector<std::vector<Block>>>> read_block_ranges(
+      ShardId shard, std::vector<BlobRows> ranges) = 0;
   // The next two read the disk in its own order, not the page cache, and discard damaged blocks.
   //
   // Returns for each of `blobs` whether all of its blocks are present and intact.

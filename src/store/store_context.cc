@@ -41,11 +41,11 @@ Task<Result<std::vector<Block>>> StoreContext::read_extents(ShardId shard, BlobI
   co_return blocks;
 }
 
-Task<Result<Buffer>> StoreContext::read_uncached(SegmentId segment, std::uint64_t offset,
-                                                 std::size_t size) {
+Task<Result<Buffer>> StoreContext::read_range(SegmentId segment, std::uint64_t offset,
+                                              std::size_t size, ReadMode mode) {
   const TimePoint start_time = runtime.get_time();
   const ReadTracker::PendingRead pending_read(reads, start_time, size);
-  Result<Buffer> bytes = co_await files.read_range(segment, offset, size, ReadMode::kUncached);
+  Result<Buffer> bytes = co_await files.read_range(segment, offset, size, mode);
   reads.record_completion(start_time, runtime.get_time());
   co_return bytes;
 }
@@ -75,6 +75,7 @@ Task<Status> StoreContext::measure_space() {
   Result<std::uint64_t> log_free_bytes = data_free_bytes;
   if (slow_tier) log_free_bytes = co_await directory.get_free_bytes();
   DODECA_CO_RETURN_IF_ERROR(log_free_bytes);
+  file_system_free_bytes = *data_free_bytes;
   reclaimable_bytes = 0;
   std::uint64_t slow_tier_bytes = 0;
   for (const auto& [id, segment] : tables.segments.get_values()) {

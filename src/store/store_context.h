@@ -16,7 +16,8 @@ struct StoreContext {
   Task<Result<std::vector<Block>>> read_extents(ShardId shard, BlobId blob, ExtentList extents,
                                                 ReadMode mode = ReadMode::kCached);
   // See SegmentFiles::read_range.
-  Task<Result<Buffer>> read_uncached(SegmentId segment, std::uint64_t offset, std::size_t size);
+  Task<Result<Buffer>> read_range(SegmentId segment, std::uint64_t offset, std::size_t size,
+                                  ReadMode mode);
   // Whether the search for the lost blocks of the damaged segments has yet to pass `group`.
   bool is_damage_scan_pending(GroupId group) const {
     return damage_scan_group && group >= *damage_scan_group;
@@ -56,7 +57,8 @@ struct StoreContext {
   std::optional<SlowTier> slow_tier;  // Empty without a fast directory.
   ReserveFile reserve_file;
   ReadTracker reads;
-  std::uint64_t reclaimable_bytes = 0;  // At the last measure_space.
+  std::uint64_t reclaimable_bytes = 0;       // At the last measure_space.
+  std::uint64_t file_system_free_bytes = 0;  // Likewise.
   std::uint64_t request_count = 0;  // Client mutations and block reads; compaction yields to them.
   std::function<void(GroupId)> observer;
   std::function<void(GroupId, const HashChange&)> hash_observer;

@@ -8,6 +8,7 @@
 #include "daemon/monitoring/html_writer.h"
 #include "report/admin_reports.h"
 #include "report/node_list_report.h"
+#include "report/status_json.h"
 #include "report/status_report.h"
 
 namespace dodeca {
@@ -196,7 +197,8 @@ class DashboardWriter {
               rebalance.moved_bytes, rebalance.total_bytes);
     html_.add_markup("<p>{}</p><p class=warning><b>{}</b></p><h2>Capacity</h2>",
                      format_rebalance(rebalance), format_slowdown(status_));
-    write_bar("idle", status_.raw_used_bytes, status_.raw_capacity_bytes);
+    const UsableCapacity usable = get_usable_capacity(status_);
+    write_bar("idle", usable.used_bytes, usable.capacity_bytes);
     html_.add_markup("<p>{}</p>", format_capacity(status_));
     if (const std::string text = format_empty_nodes(status_); !text.empty()) {
       html_.add_markup("<p class=warning><b>Empty: {}</b></p>", text);
@@ -231,7 +233,7 @@ class DashboardWriter {
     double live_bytes = 0;
     double capacity_bytes = 0;
     for (const NodeStatus* node : nodes) {
-      live_bytes += node->used_bytes;
+      live_bytes += node->used_bytes - node->reclaimable_bytes;
       capacity_bytes += node->capacity_bytes;
     }
     const bool is_empty =

@@ -98,6 +98,18 @@ NodeUsage FailureDetector::get_usage(NodeId node) const {
   return usage;
 }
 
+NodeSpace FailureDetector::get_space(NodeId node) const {
+  const HeartbeatRequest* heartbeat = find_heartbeat(node);
+  if (heartbeat != nullptr && heartbeat->space) return *heartbeat->space;
+  const std::uint64_t capacity_bytes = context_.map.get_node(node).capacity_bytes;
+  return {.capacity_bytes = capacity_bytes, .writable_capacity_bytes = capacity_bytes};
+}
+
+std::uint64_t FailureDetector::get_live_bytes(NodeId node) const {
+  const std::uint64_t used_bytes = get_usage(node).used_bytes;
+  return used_bytes - std::min(used_bytes, get_space(node).reclaimable_bytes);
+}
+
 std::uint64_t FailureDetector::estimate_bytes_per_slot(bool (*is_included)(const NodeInfo&)) const {
   std::uint64_t piece_bytes = 0;
   std::uint64_t slot_count = 0;

@@ -32,6 +32,9 @@ class FailureDetector {
   NodeSet find_unconfirmed_nodes(TimePoint min_probe_time, TimePoint min_heartbeat_time) const;
   // Returns the usage of the last heartbeat, or else the committed one.
   NodeUsage get_usage(NodeId node) const;
+  // Without a heartbeat that tells more, the node has its registered capacity and no garbage.
+  NodeSpace get_space(NodeId node) const;
+  std::uint64_t get_live_bytes(NodeId node) const;
   // Returns the average piece bytes of the slots of the nodes that satisfy `is_included`.
   std::uint64_t estimate_bytes_per_slot(bool (*is_included)(const NodeInfo&)) const;
   // Returns the traffic that heartbeats have reported and that is not yet committed.

@@ -11,10 +11,10 @@ void GatewayRegistry::record_report(const GatewayStatus& gateway, TimePoint now)
   entries_[gateway.name] = {gateway.version, now + kRetention};
 }
 
-std::vector<GatewayStatus> GatewayRegistry::list_gateways(TimePoint now) const {
+std::vector<GatewayStatus> GatewayRegistry::list_gateways(TimePoint now, Duration max_age) const {
   std::vector<GatewayStatus> gateways;
   for (const auto& [name, entry] : entries_) {
-    if (now < entry.expiry_time) gateways.push_back({name, entry.version});
+    if (now + (kRetention - max_age) < entry.expiry_time) gateways.push_back({name, entry.version});
   }
   return gateways;
 }

@@ -6,7 +6,7 @@
 
 namespace dodeca {
 
-// The gateways that have recently reported requests to the leader. They are not in the map.
+// The gateways that have recently reported to the leader. They are not in the map.
 class GatewayRegistry {
  public:
   static constexpr Duration kRetention = 1min;
@@ -15,8 +15,8 @@ class GatewayRegistry {
 
   // Ignores a gateway that exceeds one of the limits.
   void record_report(const GatewayStatus& gateway, TimePoint now);
-  // Sorted by name.
-  std::vector<GatewayStatus> list_gateways(TimePoint now) const;
+  // Sorted by name. Requires: max_age is at most kRetention.
+  std::vector<GatewayStatus> list_gateways(TimePoint now, Duration max_age = kRetention) const;
 
  private:
   struct Entry {

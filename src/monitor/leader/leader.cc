@@ -135,9 +135,8 @@ Task<Result<ListEventsRequest::Response>> Leader::handle_request(ListEventsReque
 
 ClusterStatus Leader::make_status() const {
   ClusterStatus status =
-      make_cluster_status(context_, detector_, move_scheduler_, rebuild_scheduler_);
+      make_cluster_status(context_, detector_, move_scheduler_, rebuild_scheduler_, gateways_);
   status.feature_version = context_.map.header.feature_version;
-  status.gateways = gateways_.list_gateways(context_.get_time());
   status.clients = client_load_.get_load();
   status.client_latency_target = context_.get_settings().client_latency_target;
   status.rebuild_rate_percent = client_load_.get_rebuild_percent();

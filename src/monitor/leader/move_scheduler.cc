@@ -19,7 +19,7 @@ constexpr Duration kSwitchInterval = 2s;
 // share maps, at a minimum interval that grows with the cluster.
 constexpr Duration kBatchIntervalPerNode = 2ms;
 constexpr Duration kMaxBatchInterval = 500ms;
-// Divides the rate of moves during a rebuild. They do not stop, because a rebuild can be blocked by
+// Divides the rate of moves during a rebuild. They do not stop, because a rebuild can be slowed by
 // the full disk that they relieve.
 constexpr std::uint64_t kRebuildYieldDivisor = 16;
 
@@ -41,8 +41,20 @@ std::uint64_t divide_rate(std::uint64_t rate, std::uint64_t weight, std::uint64_
 }
 
 PlannerLimits MoveScheduler::get_planner_limits() const {
-  return {.bytes_per_slot =
-              detector_.estimate_bytes_per_slot([](const NodeInfo& node) { return node.is_up; })};
+  PlannerLimits limits;
+  std::uint64_t live_bytes = 0;
+  std::uint64_t slot_count = 0;
+  for (const NodeId id : get_node_ids(context_.map)) {
+    const NodeInfo& node = context_.map.get_node(id);
+    const std::uint64_t capacity_bytes = detector_.get_space(id).capacity_bytes;
+    if (capacity_bytes < node.capacity_bytes) limits.reduced_capacities[id] = capacity_bytes;
+    const std::uint32_t node_slot_count = context_.role_index.get_roles(id).slot_count;
+    if (!node.is_up || node_slot_count == 0) continue;
+    live_bytes += detector_.get_live_bytes(id);
+    slot_count += node_slot_count;
+  }
+  limits.bytes_per_slot = live_bytes / std::max<std::uint64_t>(slot_count, 1);
+  return limits;
 }
 
 Result<MovePlan> MoveScheduler::plan_moves(const ClusterMap& map) const {
@@ -57,15 +69,15 @@ Result<MovePlan> MoveScheduler::plan_moves(const ClusterMap& map) const {
     RackPlan& rack = racks[node.rack];
     rack.rack = node.rack;
     rack.planned_slot_count = rack.slot_count += context_.role_index.get_roles(id).slot_count;
-    rack.planned_used_bytes = rack.used_bytes += detector_.get_usage(id).used_bytes;
-    rack.capacity_bytes += node.capacity_bytes;
+    rack.planned_used_bytes = rack.used_bytes += detector_.get_live_bytes(id);
+    rack.capacity_bytes += detector_.get_space(id).capacity_bytes;
     ++rack.node_count;
   }
   command::PlanMoves command{plan_rebalance(map, get_planner_limits())};
   for (const PlannedMove& move : command.moves) {
-    const std::uint64_t bytes = detector_.get_usage(move.source).piece_bytes /
-                                context_.role_index.get_roles(move.source).slot_count;
-    command.total_bytes += bytes;
+    const std::uint32_t slot_count = context_.role_index.get_roles(move.source).slot_count;
+    command.total_bytes += detector_.get_usage(move.source).piece_bytes / slot_count;
+    const std::uint64_t bytes = detector_.get_live_bytes(move.source) / slot_count;
     RackPlan& source = racks[map.get_node(move.source).rack];
     RackPlan& destination = racks[map.get_node(move.destination).rack];
     ++destination.planned_slot_count;

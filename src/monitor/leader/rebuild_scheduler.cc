@@ -47,9 +47,14 @@ std::vector<PlannedMove> RebuildScheduler::plan_rebuilds(const NodeSet& lost_nod
   std::vector<PlannedMove> moves;
   std::map<bool, std::vector<ShardId>> shards_by_rack_sharing;
   std::size_t shard_count = 0;
+  sourceless_slot_count_ = 0;
   for (const ShardId shard : get_shard_ids(map)) {
     const SlotAssignment& slot = map.get_slot(shard);
-    if (!lost_nodes.contains(slot.owner) || !can_rebuild_shard(map, shard)) continue;
+    if (!lost_nodes.contains(slot.owner)) continue;
+    const SlotSet stalled_slots = find_stalled_slots(shard.group);
+    sourceless_slot_count_ += map.get_node(slot.owner).membership == NodeMembership::kOut &&
+                              !has_rebuild_sources(map, shard, stalled_slots);
+    if (!can_rebuild_shard(map, shard, stalled_slots)) continue;
     ++shard_count;
     // The destination of a planned move may already hold most of the pieces.
     if (slot.destination != kNoNode && can_receive_rebuild(map, shard, slot.destination)) {
@@ -75,7 +80,7 @@ void RebuildScheduler::append_commands(std::vector<Command>& commands) {
   urgent_nodes_ = is_slowed ? find_urgent_nodes() : NodeSet();
   if (!detector_.is_grace_period_over()) return;
   const NodeSet lost_nodes = append_timer_commands(commands);
-  if (lost_nodes.empty()) blocked_slot_count_ = 0;
+  if (lost_nodes.empty()) blocked_slot_count_ = sourceless_slot_count_ = 0;
   if (lost_nodes.empty() || context_.get_time() < next_plan_time_) return;
   next_plan_time_ = context_.get_time() + kPlanInterval;
 
@@ -84,17 +89,37 @@ void RebuildScheduler::append_commands(std::vector<Command>& commands) {
   // Each choice of a rack assumes the present owners, so a group starts one rebuild per plan.
   std::set<GroupId> started_groups;
   for (const auto& [shard, source, destination] : plan_rebuilds(lost_nodes)) {
+    // Its stalled slots do not count toward the limit, so it would otherwise receive all the
+    // others.
+    if (map.get_node(destination).is_disk_full &&
+        context_.role_index.get_roles(destination).rebuilding_slot_count > 0) {
+      continue;
+    }
     std::uint32_t& new_count = new_count_by_node[destination];
-    if (context_.role_index.get_roles(destination).rebuilding_slot_count + new_count >=
-            kMaxRebuildsPerNode ||
+    if (count_running_rebuilds(destination) + new_count >= kMaxRebuildsPerNode ||
         !started_groups.insert(shard.group).second) {
       continue;
     }
     ++new_count;
     commands.emplace_back(command::RebuildSlot{{shard, map.get_slot(shard).ownership_epoch},
                                                {source, map.get_node(source).fence_epoch},
-                                               destination});
+                                               destination,
+                                               find_stalled_slots(shard.group)});
   }
+}
+
+SlotSet RebuildScheduler::find_stalled_slots(GroupId group) const {
+  SlotSet slots;
+  for (SlotIndex index = 0; index < kSlotCount; ++index) {
+    const SlotAssignment& slot = context_.map.get_slot({group, index});
+    const HeartbeatRequest* heartbeat = detector_.find_recent_heartbeat(slot.owner);
+    if (heartbeat == nullptr || heartbeat->map_epoch < slot.ownership_epoch) continue;
+    const auto entry = heartbeat->stalled_groups.find(group);
+    if (entry != heartbeat->stalled_groups.end() && entry->second == StallReason::kHoldersOut) {
+      slots.insert(index);
+    }
+  }
+  return slots;
 }
 
 NodeSet RebuildScheduler::find_urgent_nodes() const {
@@ -116,11 +141,30 @@ NodeSet RebuildScheduler::find_urgent_nodes() const {
   return nodes;
 }
 
+std::uint32_t RebuildScheduler::count_running_rebuilds(NodeId node) const {
+  std::uint32_t count = context_.role_index.get_roles(node).rebuilding_slot_count;
+  const HeartbeatRequest* heartbeat = count > 0 ? detector_.find_heartbeat(node) : nullptr;
+  if (heartbeat == nullptr) return count;
+  for (const auto& [group, reason] : heartbeat->stalled_groups) {
+    if (!context_.map.contains_shard({group, 0})) continue;
+    count -= std::ranges::count_if(
+        context_.map.get_group(group).slots,
+        [&](const SlotAssignment& slot) { return slot.owner == node && slot.is_rebuild; });
+  }
+  return count;
+}
+
 std::uint64_t RebuildScheduler::get_rebuild_weight(NodeId node) const {
   if (!context_.map.get_node(node).is_up || context_.map.get_node(node).lease) return 0;
-  return context_.state.get_record(node).is_refilling
-             ? kMaxRebuildsPerNode
-             : context_.role_index.get_roles(node).rebuilding_slot_count;
+  if (context_.state.get_record(node).is_refilling) {
+    const HeartbeatRequest* heartbeat = detector_.find_heartbeat(node);
+    const bool is_stalled = heartbeat != nullptr && !heartbeat->stalled_groups.empty() &&
+                            std::ranges::all_of(heartbeat->incomplete_groups, [&](GroupId group) {
+                              return heartbeat->stalled_groups.contains(group);
+                            });
+    if (!is_stalled) return kMaxRebuildsPerNode;
+  }
+  return count_running_rebuilds(node);
 }
 
 std::uint64_t RebuildScheduler::get_total_rebuild_weight() const {

@@ -111,6 +111,7 @@ struct RebuildSlot {
   ShardOwnership ownership;
   NodeVersion owner;
   NodeId destination{};
+  SlotSet stalled_slots;  // See can_rebuild_shard.
 };
 struct ReleaseSlot {
   NodeProcess owner;

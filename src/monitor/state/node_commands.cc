@@ -23,6 +23,7 @@ void mark_up(CommandContext context, NodeId id) {
   node.membership = record.is_draining ? NodeMembership::kDraining : NodeMembership::kIn;
   node.catch_up_epoch = context.map.epoch;
   node.has_reported = false;
+  node.is_declared_lost = false;
   node.incomplete_groups.clear();
   record.lease_end_epoch = 0;
   record.may_share_rack = false;
@@ -323,6 +324,8 @@ Status execute_command(CommandContext context, const command::ChangeNode& comman
     case NodeAction::kDeclareLost:
       DODECA_RETURN_IF_ERROR(mark_out(context, command.node));
       context.state.get_record(command.node).may_share_rack = command.may_share_rack;
+      context.map.get_node(command.node).is_declared_lost =
+          context.map.header.feature_version >= kFeatureVersion2;
       return {};
   }
   return make_error(ErrorCode::kInvalidArgument, "unknown action={}", to_integer(command.action));

@@ -206,7 +206,8 @@ Status execute_command(CommandContext context, const command::RebuildSlot& comma
   const ShardId shard = command.ownership.shard;
   DODECA_RETURN_IF_ERROR(check_version(map, command.owner));
   DODECA_RETURN_IF_ERROR(check_node(map, command.destination));
-  if (!is_present_ownership(map, command.ownership) || !can_rebuild_shard(map, shard) ||
+  if (!is_present_ownership(map, command.ownership) ||
+      !can_rebuild_shard(map, shard, command.stalled_slots) ||
       !can_receive_rebuild(map, shard, command.destination)) {
     return make_shard_error("rebuild", shard);
   }

@@ -5,6 +5,7 @@
 
 #include "map/availability.h"
 #include "map/id_ranges.h"
+#include "monitor/status/capacity.h"
 #include "monitor/status/early_warnings.h"
 #include "monitor/status/node_reports.h"
 #include "monitor/status/node_status.h"
@@ -13,16 +14,17 @@ namespace dodeca {
 namespace {
 
 constexpr double kNearlyFullRatio = 0.85;
+constexpr Duration kGatewayTimeout = 5 * kTrafficReportInterval;
 
 class StatusBuilder {
  public:
   StatusBuilder(const LeaderContext& context, const FailureDetector& detector)
       : context_(context), map_(context.map), detector_(detector) {}
 
-  ClusterStatus build_status(RebalanceStatus rebalance, std::size_t blocked_slot_count) && {
+  ClusterStatus build_status(RebalanceStatus rebalance, const RebuildScheduler& rebuilds,
+                             const GatewayRegistry& gateways) && {
     status_ = {.epoch = map_.epoch,
                .time = context_.runtime.get_wall_time(),
-               .summary = "reads and writes are available",
                .placement_state = map_.header.placement_state,
                .rebalance = std::move(rebalance),
                .traffic = context_.state.traffic};
@@ -32,11 +34,15 @@ class StatusBuilder {
     add_groups();
     check_nodes();
     check_early_warnings(context_, checks_);
+    add_gateways(gateways);
     check_node_reports(context_, detector_, checks_);
-    if (blocked_slot_count > 0) {
-      checks_.add_check(HealthCode::kRebuildBlocked, std::to_string(blocked_slot_count));
+    status_.lost_object_count = check_lost_objects(context_, detector_, checks_);
+    check_stalled_repairs(context_, detector_, rebuilds.get_sourceless_slot_count(), checks_);
+    if (const std::size_t count = rebuilds.get_blocked_slot_count(); count > 0) {
+      checks_.add_check(HealthCode::kRebuildBlocked, std::to_string(count));
     }
     checks_.fill_status(status_);
+    status_.summary = describe_availability();
     return std::move(status_);
   }
 
@@ -73,18 +79,66 @@ class StatusBuilder {
     checks_.add_list_check(HealthCode::kMonitorDown, down_names);
   }
 
+  std::string describe_availability() const {
+    if (map_.header.placement_state != PlacementState::kActive) {
+      return "reads and writes are not available yet";
+    }
+    if (checks_.contains_check(HealthCode::kGatewaysDown)) {
+      return "reads and writes are not available, because no gateway is running";
+    }
+    if (checks_.contains_check(HealthCode::kReadsAtRisk)) {
+      return "reads and writes of some objects may fail";
+    }
+    std::string summary = "reads and writes are available";
+    if (full_group_count_ > 0) {
+      summary = fmt::format("reads are available; writes {}fail for lack of space",
+                            full_group_count_ < status_.group_count ? "of some objects " : "");
+    } else if (checks_.contains_check(HealthCode::kWritesAtRisk)) {
+      summary = "reads are available; writes of some objects may fail";
+    }
+    if (checks_.contains_check(HealthCode::kObjectsLost)) summary += "; reads of lost objects fail";
+    return summary;
+  }
+
+  void add_gateways(const GatewayRegistry& gateways) {
+    const TimePoint now = context_.get_time();
+    // A gateway of release 0.1 reports only while it serves requests.
+    const bool do_idle_gateways_report = map_.header.feature_version >= kFeatureVersion2;
+    status_.gateways = gateways.list_gateways(
+        now, do_idle_gateways_report ? kGatewayTimeout : GatewayRegistry::kRetention);
+    if (status_.gateways.empty() && do_idle_gateways_report && detector_.is_grace_period_over() &&
+        now >= context_.election_time + kGatewayTimeout) {
+      checks_.add_check(HealthCode::kGatewaysDown, "");
+    }
+  }
+
+  // Returns whether the group would have a write quorum if its full owners had space.
+  bool is_group_full(GroupId group) const {
+    int running_count = 0;
+    int full_count = 0;
+    for (const SlotAssignment& slot : map_.get_group(group).slots) {
+      const NodeInfo& owner = map_.get_node(slot.owner);
+      if (!owner.is_up || owner.lease) continue;
+      ++running_count;
+      full_count += full_nodes_.contains(slot.owner);
+    }
+    return running_count >= kWriteQuorum && running_count - full_count < kWriteQuorum;
+  }
+
   void add_nodes() {
+    std::vector<NodeCapacity> capacities;
     for (const NodeId id : get_node_ids(map_)) {
       if (!contains_node(map_, id)) continue;
       const NodeStatus& node =
           status_.nodes.emplace_back(make_node_status(context_, detector_, id));
       if (node.is_in) {
-        status_.raw_used_bytes += node.used_bytes;
-        status_.raw_capacity_bytes += node.capacity_bytes;
+        capacities.push_back(
+            {node.name, node.slot_count, node.used_bytes, detector_.get_space(id)});
       }
       status_.rebuilding_slot_count +=
           node.is_in ? context_.role_index.get_roles(id).rebuilding_slot_count : node.slot_count;
     }
+    fill_capacity(capacities, map_.groups.size(), status_);
     std::ranges::sort(status_.nodes, {}, &NodeStatus::name);
   }
 
@@ -103,6 +157,7 @@ class StatusBuilder {
         unavailable_owners.insert(owner);
         if (available_count < kWriteQuorum) urgent_owners.insert(owner);
       }
+      full_group_count_ += !full_nodes_.empty() && is_group_full(group);
       ++status_.group_count_by_available_pieces[available_count];
       const bool is_switching =
           std::ranges::any_of(map_.get_group(group).slots, [&](const SlotAssignment& slot) {
@@ -121,11 +176,11 @@ class StatusBuilder {
       return count > 0;
     };
     // Fewer than kReadQuorum pieces are no source for a rebuild.
-    if (check_minimum(kReadQuorum, HealthCode::kReadsAtRisk, std::nullopt)) {
-      status_.summary = "reads and writes of some objects may fail";
-    } else if (check_minimum(kWriteQuorum, HealthCode::kWritesAtRisk,
-                             find_urgent_action(urgent_owners))) {
-      status_.summary = "reads are available; writes of some objects may fail";
+    if (!check_minimum(kReadQuorum, HealthCode::kReadsAtRisk, std::nullopt)) {
+      check_minimum(kWriteQuorum, HealthCode::kWritesAtRisk, find_urgent_action(urgent_owners));
+    }
+    if (full_group_count_ > 0) {
+      checks_.add_check(HealthCode::kGroupsFull, std::to_string(full_group_count_));
     }
     check_minimum(kSlotCount, HealthCode::kGroupsDegraded,
                   find_next_transition(context_, unavailable_owners));
@@ -145,7 +200,6 @@ class StatusBuilder {
   }
 
   void check_inactive_placement() {
-    status_.summary = "reads and writes are not available yet";
     if (map_.header.placement_state == PlacementState::kNone) {
       checks_.add_check(HealthCode::kPlacementMissing, "");
       return;
@@ -178,8 +232,8 @@ class StatusBuilder {
     add_node_check(context_, HealthCode::kLeaseOverrun, overrun_nodes, checks_);
     add_untimed_check(HealthCode::kNodeOut, is_out);
     add_untimed_check(HealthCode::kNodeNearlyFull, [&](NodeId id, const NodeInfo& node) {
-      return !is_out(id, node) &&
-             detector_.get_usage(id).used_bytes > kNearlyFullRatio * node.capacity_bytes;
+      return !is_out(id, node) && detector_.get_live_bytes(id) >
+                                      kNearlyFullRatio * detector_.get_space(id).capacity_bytes;
     });
     add_untimed_check(HealthCode::kDrainStalled, [&](NodeId id, const NodeInfo& node) {
       return node.membership == NodeMembership::kDraining &&
@@ -191,6 +245,11 @@ class StatusBuilder {
   const LeaderContext& context_;
   const ClusterMap& map_;
   const FailureDetector& detector_;
+  const NodeSet full_nodes_ = select_nodes([this](NodeId id, const NodeInfo&) {
+    const HeartbeatRequest* heartbeat = detector_.find_heartbeat(id);
+    return heartbeat != nullptr && heartbeat->is_disk_full;
+  });
+  std::uint32_t full_group_count_ = 0;
   ClusterStatus status_;
   HealthChecks checks_;
 };
@@ -199,9 +258,10 @@ class StatusBuilder {
 
 ClusterStatus make_cluster_status(const LeaderContext& context, const FailureDetector& detector,
                                   const MoveScheduler& move_scheduler,
-                                  const RebuildScheduler& rebuild_scheduler) {
+                                  const RebuildScheduler& rebuild_scheduler,
+                                  const GatewayRegistry& gateways) {
   return StatusBuilder(context, detector)
-      .build_status(move_scheduler.get_status(), rebuild_scheduler.get_blocked_slot_count());
+      .build_status(move_scheduler.get_status(), rebuild_scheduler, gateways);
 }
 
 }  // namespace dodeca

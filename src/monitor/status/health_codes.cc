@@ -13,17 +13,23 @@ constexpr std::string_view kRestorePieces =
 constexpr std::string_view kRepairPieces = "running nodes catch up and rebuild without delay";
 constexpr std::string_view kReplaceCertificate =
     "replace the certificate and key files; they are reloaded without a restart";
+constexpr std::string_view kRebuildSlots = "their remaining slots are rebuilt without delay";
 constexpr std::string_view kFreeSpace =
     "delete objects or foreign files, or add nodes and run: dodeca rebalance start";
 
 constexpr HealthDefinition kDefinitions[] = {
     {kObjectsLost, "OBJECTS_LOST", kCritical, "objects with fewer than 8 intact pieces",
-     "list them with: dodeca audit; then upload them again or delete them"},
+     "start any node that is out and still has its disk; list them with: dodeca audit; then "
+     "upload them again or delete them"},
+    {kGatewaysDown, "GATEWAYS_DOWN", kCritical, "no gateway reports to the leader",
+     "start a gateway, or check its connection to the monitors"},
     {kReadsAtRisk, "READS_AT_RISK", kCritical,
      "placement groups with fewer than 8 available pieces", kRestorePieces,
      "nodes catch up when they return; a rebuild needs 8 pieces"},
     {kWritesAtRisk, "WRITES_AT_RISK", kCritical,
      "placement groups with fewer than 10 available pieces", kRestorePieces, kRepairPieces},
+    {kGroupsFull, "GROUPS_FULL", kCritical,
+     "placement groups with fewer than 10 owners that have space", kFreeSpace},
     {kPlacementMissing, "PLACEMENT_MISSING", kCritical, "the cluster has no placement table",
      "start at least 12 nodes, then, if the cluster is new, run: dodeca cluster activate"},
     {kPlacementInitializing, "PLACEMENT_INITIALIZING", kCritical,
@@ -56,18 +62,21 @@ constexpr HealthDefinition kDefinitions[] = {
      "they repair the missed pieces in the background"},
     {kDiskFull, "DISK_FULL", kWarning, "nodes that refuse new pieces for lack of space",
      kFreeSpace},
-    {kNodeNearlyFull, "NODE_NEARLY_FULL", kWarning, "nodes that are over 85% full", kFreeSpace},
+    {kNodeNearlyFull, "NODE_NEARLY_FULL", kWarning, "nodes that are over 85% full of live data",
+     kFreeSpace},
     {kLeaseOverrun, "LEASE_OVERRUN", kWarning,
      "nodes that are still down after their lease expired",
      "restart them, or postpone their rebuild with: dodeca maintenance extend"},
     {kNodeOut, "NODE_OUT", kWarning, "nodes that are out",
-     "restart them, or after their rebuild run: dodeca node remove NAME",
-     "their remaining slots are rebuilt without delay"},
+     "restart them, or after their rebuild run: dodeca node remove NAME", kRebuildSlots},
     {kRebuildBlocked, "REBUILD_BLOCKED", kWarning,
      "slots of lost nodes that have no node to be rebuilt on",
      "restart the nodes, replace their disks or add nodes to their racks; for a rack that is lost "
      "for good, declare its nodes lost and allow rack sharing",
      "their rebuild starts when a node can receive them"},
+    {kRepairStalled, "REPAIR_STALLED", kWarning, "slots that cannot get their missing pieces",
+     "free space on full nodes; start the nodes that are down, or give up their disks with: "
+     "dodeca node declare-lost NAME"},
     {kDrainStalled, "DRAIN_STALLED", kWarning,
      "draining nodes that hold slots while no rebalance runs", "dodeca rebalance start"},
     {kGroupsDegraded, "GROUPS_DEGRADED", kWarning,
@@ -111,7 +120,12 @@ void HealthChecks::add_list_check(HealthCode code, const std::vector<std::string
 void HealthChecks::fill_status(ClusterStatus& status) const {
   for (const auto& [code, check] : checks_) {
     status.health = std::max(status.health, check.severity);
-    status.health_checks.push_back(check);
+    std::string& next_action = status.health_checks.emplace_back(check).next_action;
+    if (next_action != kRepairPieces && next_action != kRebuildSlots) continue;
+    for (const HealthCode cause : {kRebuildBlocked, kRepairStalled}) {
+      if (!contains_check(cause)) continue;
+      next_action = fmt::format("some slots wait; see {}", get_health_definition(cause).name);
+    }
   }
 }
 

@@ -11,8 +11,10 @@ namespace dodeca {
 // In the order of the report: by severity, and causes before their effects.
 enum class HealthCode : std::uint8_t {
   kObjectsLost,
+  kGatewaysDown,
   kReadsAtRisk,
   kWritesAtRisk,
+  kGroupsFull,
   kPlacementMissing,
   kPlacementInitializing,
   kCertificateInvalid,
@@ -31,6 +33,7 @@ enum class HealthCode : std::uint8_t {
   kLeaseOverrun,
   kNodeOut,
   kRebuildBlocked,
+  kRepairStalled,
   kDrainStalled,
   kGroupsDegraded,
   kCertificateExpiring,
@@ -60,6 +63,7 @@ class HealthChecks {
   // Does nothing if `names` is empty.
   void add_list_check(HealthCode code, const std::vector<std::string>& names,
                       std::optional<Transition> next_action = {});
+  bool contains_check(HealthCode code) const { return checks_.contains(code); }
   // Sets the health and the health_checks of `status`.
   void fill_status(ClusterStatus& status) const;
 

@@ -34,6 +34,7 @@ void write_racks(const ClusterStatus& status, MetricsWriter& writer) {
   struct RackTotals {
     std::array<std::uint32_t, kNodeStateCount> node_counts{};
     std::uint64_t used_bytes = 0;
+    std::uint64_t reclaimable_bytes = 0;
     std::uint64_t capacity_bytes = 0;
   };
   std::map<std::string, RackTotals> racks;
@@ -41,6 +42,7 @@ void write_racks(const ClusterStatus& status, MetricsWriter& writer) {
     RackTotals& totals = racks[node.rack];
     ++totals.node_counts.at(to_integer(node.state));
     totals.used_bytes += node.is_in ? node.used_bytes : 0;
+    totals.reclaimable_bytes += node.is_in ? node.reclaimable_bytes : 0;
     totals.capacity_bytes += node.is_in ? node.capacity_bytes : 0;
   }
   for (const auto& [rack, totals] : racks) {
@@ -51,9 +53,25 @@ void write_racks(const ClusterStatus& status, MetricsWriter& writer) {
     }
     writer.add_gauge("dodeca_cluster_used_bytes", "Raw bytes used on the nodes that are in.",
                      totals.used_bytes, {{"rack", rack}});
+    writer.add_gauge("dodeca_cluster_live_bytes", "The used bytes that compaction cannot return.",
+                     totals.used_bytes - totals.reclaimable_bytes, {{"rack", rack}});
+    writer.add_gauge("dodeca_cluster_reclaimable_bytes", "The used bytes that are not live.",
+                     totals.reclaimable_bytes, {{"rack", rack}});
     writer.add_gauge("dodeca_cluster_capacity_bytes", "Raw capacity of the nodes that are in.",
                      totals.capacity_bytes, {{"rack", rack}});
   }
+}
+
+void write_availability(const ClusterStatus& status, MetricsWriter& writer) {
+  const UsableCapacity usable = status.usable.value_or(UsableCapacity{});
+  writer.add_gauge("dodeca_cluster_usable_used_bytes", "Live bytes without the parity.",
+                   usable.used_bytes);
+  writer.add_gauge("dodeca_cluster_usable_capacity_bytes",
+                   "Object bytes that fit until the first node is full.", usable.capacity_bytes);
+  writer.add_gauge("dodeca_cluster_gateways", "Gateways that report to the leader.",
+                   status.gateways.size());
+  writer.add_gauge("dodeca_cluster_lost_objects", "Objects known to have fewer than 8 pieces.",
+                   status.lost_object_count);
 }
 
 void write_background_work(const ClusterStatus& status, MetricsWriter& writer) {
@@ -102,6 +120,7 @@ void write_monitor_metrics(const LeaderContext& context, const Leader& leader,
   const ClusterStatus status = leader.make_status();
   write_health(status, writer);
   write_racks(status, writer);
+  write_availability(status, writer);
   write_background_work(status, writer);
   write_leases(context, writer);
   write_early_warning_metrics(context, writer);

@@ -1,5 +1,6 @@
 #include "monitor/status/node_reports.h"
 
+#include "common/name_list.h"
 #include "map/id_ranges.h"
 #include "monitor/status/node_status.h"
 
@@ -8,7 +9,6 @@ namespace dodeca {
 void check_node_reports(const LeaderContext& context, const FailureDetector& detector,
                         HealthChecks& checks) {
   const ClusterMap& map = context.map;
-  std::set<std::string> lost_names;
   std::vector<std::string> disk_failures;
   NodeSet failed_disks;
   NodeSet stalled_disks;
@@ -28,18 +28,70 @@ void check_node_reports(const LeaderContext& context, const FailureDetector& det
     if (!node.is_up) continue;
     if (detector.is_slow(id) && !node.lease) slow_nodes.insert(id);
     if (heartbeat->is_disk_full) full_disks.insert(id);
-    for (const ObjectKey& key : heartbeat->lost_keys) {
-      lost_names.insert(find_bucket_name(map, key.bucket) + "/" + key.name);
-    }
   }
 
-  checks.add_list_check(HealthCode::kObjectsLost, {lost_names.begin(), lost_names.end()});
   checks.add_list_check(HealthCode::kDiskFailed, disk_failures,
                         find_next_transition(context, failed_disks));
   add_node_check(context, HealthCode::kDiskStalled, stalled_disks, checks);
   add_node_check(context, HealthCode::kNodeIsolated, isolated_nodes, checks);
   checks.add_list_check(HealthCode::kNodeSlow, get_node_names(map, slow_nodes));
   checks.add_list_check(HealthCode::kDiskFull, get_node_names(map, full_disks));
+}
+
+std::uint64_t check_lost_objects(const LeaderContext& context, const FailureDetector& detector,
+                                 HealthChecks& checks) {
+  constexpr std::size_t kMaxNameCount = 8;
+  std::set<std::string> names;
+  std::map<GroupId, std::uint64_t> count_by_group;
+  for (const NodeId id : get_node_ids(context.map)) {
+    const HeartbeatRequest* heartbeat = detector.find_heartbeat(id);
+    if (heartbeat == nullptr || !context.map.get_node(id).is_up) continue;
+    for (const ObjectKey& key : heartbeat->lost_keys) {
+      names.insert(find_bucket_name(context.map, key.bucket) + "/" + key.name);
+    }
+    for (const auto& [group, count] : heartbeat->lost_count_by_group) {
+      count_by_group[group] = std::max(count_by_group[group], count);
+    }
+  }
+  std::uint64_t total_count = 0;
+  for (const auto& [group, count] : count_by_group) total_count += count;
+  total_count = std::max<std::uint64_t>(total_count, names.size());
+  if (total_count == 0) return 0;
+  std::vector<std::string> listed_names(names.begin(), names.end());
+  listed_names.resize(std::min(listed_names.size(), kMaxNameCount));
+  const std::string prefix =
+      total_count > listed_names.size() ? fmt::format("at least {}, among them ", total_count) : "";
+  checks.add_check(HealthCode::kObjectsLost, prefix + format_names(listed_names, kMaxNameCount));
+  return total_count;
+}
+
+void check_stalled_repairs(const LeaderContext& context, const FailureDetector& detector,
+                           std::size_t sourceless_slot_count, HealthChecks& checks) {
+  std::map<StallReason, NodeSet> nodes_by_reason;
+  for (const NodeId id : get_node_ids(context.map)) {
+    const NodeInfo& node = context.map.get_node(id);
+    const HeartbeatRequest* heartbeat = detector.find_heartbeat(id);
+    if (heartbeat == nullptr || !node.is_up || node.lease) continue;
+    for (const auto& [group, reason] : heartbeat->stalled_groups)
+      nodes_by_reason[reason].insert(id);
+    if (heartbeat->is_disk_full && !heartbeat->incomplete_groups.empty()) {
+      nodes_by_reason[StallReason::kNoSpace].insert(id);
+    }
+  }
+  std::vector<std::string> causes;
+  for (const auto& [reason, nodes] : nodes_by_reason) {
+    constexpr std::array kReasonNames = {"too few holders answer the repair", "no space",
+                                         "a lost object needs a node that is out"};
+    if (to_integer(reason) >= kReasonNames.size()) continue;
+    causes.push_back(fmt::format("{} on {}", kReasonNames[to_integer(reason)],
+                                 format_names(get_node_names(context.map, nodes))));
+  }
+  if (sourceless_slot_count > 0) {
+    causes.push_back(
+        fmt::format("too few synced owners to rebuild slot_count={} slots", sourceless_slot_count));
+  }
+  if (causes.empty()) return;
+  checks.add_check(HealthCode::kRepairStalled, fmt::to_string(fmt::join(causes, "; ")));
 }
 
 }  // namespace dodeca

@@ -9,5 +9,11 @@ namespace dodeca {
 // failed, stalled or full, and isolated nodes.
 void check_node_reports(const LeaderContext& context, const FailureDetector& detector,
                         HealthChecks& checks);
+// Returns a lower bound of their number: each owner knows only those whose piece it lacks.
+std::uint64_t check_lost_objects(const LeaderContext& context, const FailureDetector& detector,
+                                 HealthChecks& checks);
+// See RebuildScheduler::get_sourceless_slot_count.
+void check_stalled_repairs(const LeaderContext& context, const FailureDetector& detector,
+                           std::size_t sourceless_slot_count, HealthChecks& checks);
 
 }  // namespace dodeca

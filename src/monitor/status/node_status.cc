@@ -49,12 +49,13 @@ NodeStatus make_node_status(const LeaderContext& context, const FailureDetector&
       .is_catching_up = node.is_up && roles.slot_count > 0 &&
                         (!has_caught_up(node) || roles.rebuilding_slot_count > 0),
       .used_bytes = detector.get_usage(id).used_bytes,
-      .capacity_bytes = node.capacity_bytes,
+      .capacity_bytes = detector.get_space(id).capacity_bytes,
       .slot_count = roles.slot_count,
       .backlog_pieces = heartbeat != nullptr && node.is_up ? heartbeat->backlog_pieces : 0,
       .transitions = make_transitions(context, id),
       .garbage_items = heartbeat != nullptr ? heartbeat->garbage.item_count : 0,
       .version = heartbeat != nullptr ? heartbeat->version : ""};
+  status.reclaimable_bytes = status.used_bytes - detector.get_live_bytes(id);
   status.state = get_node_state(node, status.is_catching_up);
   if (node.lease) {
     status.state_time = context.state.get_record(id).lease_time;

@@ -34,7 +34,7 @@ Task<Status> discard_unmarked_records(ClusterConnection& connection, Store& stor
   const Result<ShardStatus> status = table.get_stored_status(shard.id);
   DODECA_CO_RETURN_IF_ERROR(status);
   if (status->marks.checkpoint_epoch >= checkpoint_epoch) co_return {};
-  shard.is_synced = false;
+  shard.discard_records();
   if (status->write_count > 0) {
     DODECA_CO_RETURN_IF_ERROR(
         co_await table.get_map_archive().persist_epoch(connection.get_map()->epoch));
@@ -73,7 +73,7 @@ bool GarbageCollector::has_due_records(const ShardState& shard) const {
 // A synced owner links every blob that a quorum has counted, so these need no checkpoint.
 bool GarbageCollector::has_due_blobs(const ShardState& shard) const {
   const ShardStatus* status = store_.find_shard(shard.id.group);
-  return status != nullptr && shard.is_synced &&
+  return status != nullptr && shard.is_synced() &&
          status->unlinked_blobs.has_items_before(connection_.get_map()->header.write_horizon) &&
          table_.has_synced_as_owner(shard);
 }
@@ -96,8 +96,8 @@ void GarbageCollector::start_bucket_drops() {
 }
 
 void GarbageCollector::start_collection(ShardState& shard) {
-  if (shard.is_collecting || !(has_due_records(shard) || has_due_blobs(shard))) return;
-  shard.is_collecting = true;
+  if (shard.collection.is_collecting() || !(has_due_records(shard) || has_due_blobs(shard))) return;
+  shard.collection.start_collection();
   shard.tasks.spawn(collect_shard(shard));
 }
 
@@ -121,7 +121,7 @@ Task<> GarbageCollector::collect_shard(ShardState& shard) {
     log_warning("cannot collect group={}: {}", to_integer(shard.id.group), status.error().message);
     co_await runtime.sleep_for(kRetryDelay);
   }
-  shard.is_collecting = false;
+  shard.collection.finish_collection();
   collection_finished_.notify_all();
 }
 
@@ -149,7 +149,7 @@ GarbageReport GarbageCollector::make_report() const {
   GarbageReport report;
   for (const auto& [group, shard] : table_.get_states()) {
     const ShardStatus* status = store_.find_shard(group);
-    if (status == nullptr || !shard->is_synced) continue;
+    if (status == nullptr || !shard->is_synced()) continue;
     const GroupCheckpoint checkpoint = get_checkpoint(connection_, *shard);
     report.item_count += status->garbage_records.count + status->unlinked_blobs.count;
     report.needs_horizon |= status->garbage_records.has_items_from(write_horizon) ||
@@ -158,8 +158,9 @@ GarbageReport GarbageCollector::make_report() const {
         checkpoint.horizon < write_horizon) {
       report.checkpoint_groups.push_back(group);
     }
-    if (shard->marked_checkpoint_epoch >= std::max<Epoch>(shard->changed_epoch, 1)) {
-      report.marked_attempts.push_back({group, shard->marked_checkpoint_epoch});
+    const Epoch marked_epoch = shard->collection.get_marked_checkpoint_epoch();
+    if (marked_epoch >= std::max<Epoch>(shard->get_changed_epoch(), 1)) {
+      report.marked_attempts.push_back({group, marked_epoch});
     }
   }
   return report;
@@ -169,24 +170,23 @@ void GarbageCollector::start_attempts(const std::vector<CheckpointAttempt>& atte
   for (const auto& [group, epoch] : attempts) {
     ShardState* shard = table_.find_state(group);
     // After its first complete pass, the reconciler no longer writes the marks.
-    if (shard == nullptr || shard->role != ShardRole::kOwner || shard->complete_epoch == 0 ||
-        shard->is_checkpoint_running || epoch <= shard->marked_checkpoint_epoch) {
+    if (shard == nullptr || shard->get_phase() != ShardPhase::kComplete ||
+        !shard->collection.can_start_checkpoint(epoch)) {
       continue;
     }
-    shard->is_checkpoint_running = true;
+    shard->collection.start_checkpoint(epoch);
     shard->tasks.spawn(run_attempt(*shard, epoch));
   }
 }
 
 // After a failure, the next heartbeat starts the attempt again if the leader still lists it.
 Task<> GarbageCollector::run_attempt(ShardState& shard, Epoch epoch) {
-  if (const Status status = co_await store_checkpoint(shard, epoch)) {
-    shard.marked_checkpoint_epoch = epoch;
-  } else {
+  const Status status = co_await store_checkpoint(shard, epoch);
+  if (!status) {
     log_debug("checkpoint of group={} failed: {}", to_integer(shard.id.group),
               status.error().message);
   }
-  shard.is_checkpoint_running = false;
+  shard.collection.finish_checkpoint(status.has_value());
 }
 
 Task<Status> GarbageCollector::store_checkpoint(ShardState& shard, Epoch epoch) {
@@ -199,8 +199,8 @@ Task<Status> GarbageCollector::store_checkpoint(ShardState& shard, Epoch epoch) 
   };
   DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(epoch));
   DODECA_CO_RETURN_IF_ERROR(check_attempt());
-  DODECA_CO_RETURN_IF_ERROR(
-      co_await puller_.pull_from_all(shard.id, SlotSet::make_all_except(shard.id.slot), epoch));
+  DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_from_all(
+      shard.id, SlotSet::make_all_except(shard.id.slot), {.checkpoint_epoch = epoch}));
   co_await store_.wait_for_mutations();
   DODECA_CO_RETURN_IF_ERROR(co_await store_.flush_index());
   DODECA_CO_RETURN_IF_ERROR(check_attempt());

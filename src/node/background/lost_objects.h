@@ -6,8 +6,8 @@
 
 namespace dodeca {
 
-// Returns up to kMaxReportedLostKeys keys whose highest version is known to be lost.
-std::vector<ObjectKey> list_lost_keys(const ShardTable& table, Store& store, TimePoint now);
+// Sets the fields of `request` that describe the keys whose highest version is known to be lost.
+void report_lost_objects(const ShardTable& table, HeartbeatRequest& request);
 
 // Returns those of `damaged_keys` whose highest version is lost. To find out, it repairs the pieces
 // that the store has found corrupt.

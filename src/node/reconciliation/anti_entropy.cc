@@ -13,8 +13,6 @@ constexpr Duration kMinWriteAge = 1500ms;
 constexpr Duration kComparisonSpacing = 5ms;
 // Lets writes in flight arrive, so that they are not mistaken for missed ones.
 constexpr Duration kSettleDelay = 200ms;
-constexpr Duration kRepairRetryInterval = 3s;
-constexpr Duration kSkipRecheckInterval = 5min;
 // The digest of an owner that is catching up.
 constexpr std::uint64_t kCatchUpHash = UINT64_MAX;
 constexpr int kSuccessorStep = 1;
@@ -35,8 +33,7 @@ SlotSet find_slots_with_hash(const DigestClasses& classes, std::uint64_t hash) {
 }
 
 bool is_comparison_due(const ShardState& shard) {
-  return shard.role == ShardRole::kOwner &&
-         (shard.is_successor_comparison_due || shard.is_predecessor_comparison_due);
+  return shard.role == ShardRole::kOwner && shard.comparison.is_due();
 }
 
 }  // namespace
@@ -62,7 +59,8 @@ void AntiEntropy::handle_role_update(const RoleUpdate& update) {
     const SlotAssignment& slot = map->get_slot({shard->id.group, index});
     const std::pair successor{
         index, std::max(map->get_node(slot.owner).catch_up_epoch, slot.ownership_epoch)};
-    if (std::exchange(shard->successor, successor) != successor) table_.request_comparisons(*shard);
+    if (shard->comparison.update_successor(successor)) table_.request_comparisons(*shard);
+    if (shard->skipped_writes.size() > 0) shard->contents_changed.notify_all();
   }
   for (ShardState* shard : update.created_states) {
     if (shard->role == ShardRole::kOwner) shard->tasks.spawn(run_shard(*shard));
@@ -88,7 +86,7 @@ Task<> AntiEntropy::run_round(std::int64_t number) {
   std::vector<ShardDigest> digests;
   for (const auto& [group, shard] : table_.get_states()) {
     shard->hash_history.expire_changes(runtime_.get_time());
-    if (shard->role == ShardRole::kOwner && table_.is_catch_up_due(*shard)) {
+    if (shard->is_catch_up_due()) {
       digests.push_back({.shard = shard->id, .hash = kCatchUpHash});
       continue;
     }
@@ -112,18 +110,15 @@ Task<> AntiEntropy::run_round(std::int64_t number) {
         digests[index].hash == kCatchUpHash) {
       continue;
     }
-    // The changes may have superseded a skipped write, which would hide a missing piece.
-    if (apply_digests(*shard, digests[index].hash, classes ? (*classes)[index] : DigestClasses()) ||
-        !shard->skipped_writes.empty()) {
+    if (apply_digests(*shard, digests[index].hash, classes ? (*classes)[index] : DigestClasses())) {
       open_shards.push_back(shard);
     }
   }
   const Duration window =
       std::min<Duration>(open_shards.size() * kComparisonSpacing, kRoundInterval / 2);
   for (ShardState* shard : open_shards) {
-    shard->comparison_time =
-        std::min(shard->comparison_time,
-                 runtime_.get_time() + Duration(runtime_.generate_random() % window.count()));
+    shard->comparison.schedule_direct(runtime_.get_time() +
+                                      Duration(runtime_.generate_random() % window.count()));
     shard->contents_changed.notify_all();
   }
 }
@@ -137,51 +132,70 @@ bool AntiEntropy::apply_digests(ShardState& shard, std::uint64_t sent_hash,
     return equal_slots.contains(find_neighbor(slots, shard.id, slot_step));
   };
   const Result<ShardStatus> status = table_.get_stored_status(shard.id);
-  shard.is_settled = status && status->root_hash == sent_hash;
-  if (!shard.is_settled) return !is_equal(ring_slots, kSuccessorStep);
+  NeighborComparison& comparison = shard.comparison;
+  if (!status || status->root_hash != sent_hash) {
+    comparison.finish_unsettled_round();
+    return !is_equal(ring_slots, kSuccessorStep);
+  }
   // A neighbor that has left out young writes compares again after they have settled. The
   // comparison with a skipped neighbor stays due, because its marker may be outdated.
-  shard.is_successor_comparison_due &= !is_equal(up_slots, kSuccessorStep);
-  shard.is_predecessor_comparison_due &= !is_equal(up_slots, kPredecessorStep);
-  return (shard.is_successor_comparison_due && !is_equal(ring_slots, kSuccessorStep)) ||
-         (shard.is_predecessor_comparison_due && !is_equal(ring_slots, kPredecessorStep));
+  comparison.finish_settled_round(is_equal(up_slots, kSuccessorStep),
+                                  is_equal(up_slots, kPredecessorStep));
+  return (comparison.is_successor_due() && !is_equal(ring_slots, kSuccessorStep)) ||
+         (comparison.is_predecessor_due() && !is_equal(ring_slots, kPredecessorStep));
 }
 
 Task<> AntiEntropy::run_shard(ShardState& shard) {
   for (TimePoint last_repair_time = runtime_.get_time();;) {
-    TimePoint due_time = std::min(shard.comparison_time, get_repair_time(shard, last_repair_time));
-    if (!shard.offering_slots.empty()) due_time = runtime_.get_time();
-    if (table_.is_catch_up_due(shard)) due_time = kNoDeadline;
+    TimePoint due_time =
+        std::min({shard.comparison.get_direct_time(), shard.backlog.get_pull_time(),
+                  get_repair_time(shard, last_repair_time)});
+    if (shard.comparison.has_offers()) due_time = runtime_.get_time();
+    if (shard.is_catch_up_due()) due_time = kNoDeadline;
     if (runtime_.get_time() < due_time) {
       co_await shard.contents_changed.wait_until(runtime_, due_time);
       continue;
     }
-    if (!shard.offering_slots.empty()) {
-      // A failure needs no retry: the other owner repeats its offer until the hashes are equal.
-      co_await runtime_.sleep_for(kSettleDelay);
-      std::ignore =
-          co_await puller_.pull_from_all(shard.id, std::exchange(shard.offering_slots, {}));
-    }
-    if (runtime_.get_time() >= shard.comparison_time) co_await compare_directly(shard);
+    co_await pull_missing_records(shard);
+    if (runtime_.get_time() >= shard.comparison.get_direct_time()) co_await compare_directly(shard);
     co_await repair_backlog(shard);
     last_repair_time = runtime_.get_time();
   }
 }
 
+// After a failed pull the owner may lack a saved write, and no index entry says so. It therefore
+// has a backlog until it has pulled from a sync quorum.
+Task<> AntiEntropy::pull_missing_records(ShardState& shard) {
+  const bool needs_quorum = runtime_.get_time() >= shard.backlog.get_pull_time();
+  const bool has_backlog = shard.backlog.get_pull_time() != kNoDeadline;
+  if (has_backlog && !needs_quorum) shard.comparison.take_offers();
+  if (!needs_quorum && !shard.comparison.has_offers()) co_return;
+  co_await runtime_.sleep_for(kSettleDelay);
+  // The other owners repeat their offers until the hashes are equal.
+  const SlotSet offering_slots = shard.comparison.take_offers();
+  const PullOptions options{.ignores_refused_stages = true};
+  const Status status =
+      co_await (needs_quorum ? puller_.pull_from_quorum(shard.id, options)
+                             : puller_.pull_from_all(shard.id, offering_slots, options));
+  if (status && needs_quorum) shard.backlog.record_quorum_pull();
+  if (status || has_error_code(status, ErrorCode::kStaleEpoch)) co_return;
+  count_rare_path("anti-entropy cannot pull");
+  shard.backlog.record_failed_pull(runtime_.get_time());
+}
+
 TimePoint AntiEntropy::get_repair_time(const ShardState& shard, TimePoint last_repair_time) const {
-  if (shard.backlog_start_time) return last_repair_time + kRepairRetryInterval;
+  if (shard.backlog.is_repairing()) return last_repair_time + ShardBacklog::kRetryInterval;
   if (table_.count_backlog_pieces(shard) > 0) return last_repair_time;
-  return shard.skipped_writes.empty() ? kNoDeadline : last_repair_time + kSkipRecheckInterval;
+  return shard.skipped_writes.get_scan_time();
 }
 
 Task<> AntiEntropy::compare_directly(ShardState& shard) {
   count_rare_path("anti-entropy compares directly");
-  shard.comparison_time = kNoDeadline;
-  if (std::exchange(shard.is_successor_comparison_due, false) &&
+  if (shard.comparison.start_direct_with_successor() &&
       !co_await compare_with_neighbor(shard, kSuccessorStep)) {
     table_.request_comparisons(shard);
   }
-  if (shard.is_settled && std::exchange(shard.is_predecessor_comparison_due, false) &&
+  if (shard.comparison.start_direct_with_predecessor() &&
       !co_await compare_with_neighbor(shard, kPredecessorStep)) {
     table_.request_comparisons(shard);
   }
@@ -203,15 +217,21 @@ Task<bool> AntiEntropy::compare_with_neighbor(ShardState& shard, int slot_step) 
   co_return are_all_equal;
 }
 
+// A skipped write is no backlog, even if its proof cannot be repeated because a holder is down.
 Task<> AntiEntropy::repair_backlog(ShardState& shard) {
-  if (table_.is_catch_up_due(shard)) co_return;
-  if (table_.count_backlog_pieces(shard) > 0 || !shard.skipped_writes.empty()) {
-    if (!shard.backlog_start_time) shard.backlog_start_time = runtime_.get_time();
+  if (shard.is_catch_up_due()) co_return;
+  const bool has_backlog = table_.count_backlog_pieces(shard) > 0;
+  if (has_backlog) shard.backlog.start_repair(runtime_.get_time());
+  if (has_backlog || runtime_.get_time() >= shard.skipped_writes.get_scan_time()) {
     co_await runtime_.sleep_for(kSettleDelay);
-    const TimePoint min_proof_time = runtime_.get_time() - kSkipRecheckInterval;
-    if (!co_await repairer_.repair_shard(shard, min_proof_time)) co_return;
+    if (!co_await repairer_.repair_shard(
+            shard, shard.skipped_writes.get_recheck_times(runtime_.get_time())) &&
+        table_.count_backlog_pieces(shard) > 0) {
+      shard.backlog.record_failed_repair(runtime_.get_time());
+      co_return;
+    }
   }
-  shard.backlog_start_time.reset();
+  shard.backlog.finish_repair();
 }
 
 }  // namespace dodeca

@@ -38,6 +38,7 @@ class AntiEntropy {
   // Compares with the owners that are up, in steps of `slot_step` around the ring, until an
   // available one answers. Returns whether all of them have the same records.
   Task<bool> compare_with_neighbor(ShardState& shard, int slot_step);
+  Task<> pull_missing_records(ShardState& shard);
   Task<> repair_backlog(ShardState& shard);
 
   ClusterConnection& connection_;

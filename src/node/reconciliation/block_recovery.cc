@@ -57,16 +57,16 @@ class BlockRecovery {
   BlockRecovery(ClusterConnection& connection, const BlockBatch& batch)
       : connection_(connection),
         batch_(batch),
-        view_(make_group_view(*connection.get_map(), batch.shard.group)) {
+        route_(make_route(*connection.get_map(), batch.shard.group)) {
     for (const BlockRange& range : batch.ranges) rows_.emplace_back(range.row_count);
     // The rotation spreads the reads over all sources.
     const std::uint64_t rotation = batch.ranges[0].blob.id.random + batch.ranges[0].first_row;
     for (int offset = 0; offset < kSlotCount; ++offset) {
       const SlotIndex slot = (rotation % kSlotCount + offset) % kSlotCount;
       if (slot != batch.shard.slot) {
-        add_holder(slot, view_.owners[slot], view_.available_slots.contains(slot));
+        add_holder(slot, route_.holders[slot], route_.available_slots.contains(slot));
       }
-      if (view_.previous_holders[slot]) add_holder(slot, *view_.previous_holders[slot], false);
+      add_holder(slot, route_.holders[kSlotCount + slot], false);
     }
   }
 
@@ -74,25 +74,33 @@ class BlockRecovery {
     const Status status = co_await collect_blocks();
     BatchBlocks blocks;
     for (std::size_t index = 0; index < rows_.size(); ++index) {
-      blocks.push_back(count_needed_blocks(index) == 0 ? decode_range(index)
-                                                       : Failure(status.error()));
+      if (count_needed_blocks(index) == 0) {
+        blocks.push_back(decode_range(index));
+      } else if (std::ranges::any_of(rows_[index],
+                                     std::bind_front(&BlockRecovery::needs_out_holder, this))) {
+        blocks.emplace_back(make_error(ErrorCode::kNotFound, "a row needs a holder that is out"));
+      } else {
+        blocks.emplace_back(Failure(status.error()));
+      }
     }
     co_return blocks;
   }
 
  private:
   enum class Rank { kSameSlot, kAvailable, kResponsive, kUnresponsive };
-  struct Holder {
+  struct Source {
     SlotIndex slot = 0;
     Address address;
     Rank rank = Rank::kAvailable;
     bool is_counted_as_down = false;
+    bool is_out = false;
     RangeIndexes requested_ranges;
   };
 
   // Succeeds when every row is decided.
   Task<Status> collect_blocks() {
     Runtime& runtime = connection_.get_runtime();
+    if (holders_.empty()) co_return make_error(ErrorCode::kUnavailable, "every holder is lost");
     ask_holders(holders_.front().rank == Rank::kSameSlot ? 1 : kDataSlotCount);
     while (replies_.get_pending_count() > 0) {
       const TimePoint hedge_time =
@@ -113,10 +121,11 @@ class BlockRecovery {
       ask_holders(needed_count);
     }
     co_return make_error(ErrorCode::kUnavailable, "too few holders of group={} answered",
-                         to_integer(view_.group));
+                         to_integer(route_.group));
   }
 
-  void add_holder(SlotIndex slot, const PeerView& peer, bool is_available) {
+  void add_holder(SlotIndex slot, const Holder& peer, bool is_available) {
+    if (peer.node == kNoNode || peer.is_declared_lost) return;
     Rank rank = is_available ? Rank::kAvailable : Rank::kResponsive;
     if (slot == batch_.shard.slot) rank = Rank::kSameSlot;
     if (!peer.is_up ||
@@ -124,18 +133,21 @@ class BlockRecovery {
       rank = Rank::kUnresponsive;
     }
     // The source of a move is deleted after a skip, so it is awaited until it is lost.
-    const bool is_counted_as_down = !peer.is_up && (slot != batch_.shard.slot || peer.is_lost);
-    holders_.insert(std::ranges::upper_bound(holders_, rank, {}, &Holder::rank),
-                    {slot, peer.address, rank, is_counted_as_down});
+    const bool is_counted_as_down =
+        !peer.is_up && (slot != batch_.shard.slot || peer.is_out ||
+                        connection_.get_map()->get_slot(batch_.shard).is_rebuild);
+    holders_.insert(std::ranges::upper_bound(holders_, rank, {}, &Source::rank),
+                    {slot, peer.address, rank, is_counted_as_down, peer.is_out});
     ++unanswered_counts_[slot];
     down_counts_[slot] += is_counted_as_down;
+    out_counts_[slot] += peer.is_out;
   }
 
   // Asks further holders until `pending_count` calls are pending.
   void ask_holders(int pending_count) {
     for (; replies_.get_pending_count() < pending_count && asked_count_ < holders_.size();
          ++asked_count_) {
-      Holder& holder = holders_[asked_count_];
+      Source& holder = holders_[asked_count_];
       // The reply is evidence for every row, so it may omit only the ranges that need none.
       for (std::size_t index = 0; index < rows_.size(); ++index) {
         if (!std::ranges::all_of(rows_[index],
@@ -144,15 +156,16 @@ class BlockRecovery {
         }
       }
       replies_.add_call(asked_count_,
-                        request_ranges(connection_, holder.address, view_.make_header(holder.slot),
+                        request_ranges(connection_, holder.address, route_.make_header(holder.slot),
                                        batch_, holder.requested_ranges));
     }
   }
 
-  void store_response(const Holder& holder, Result<GetPiecesResponse>& response) {
+  void store_response(const Source& holder, Result<GetPiecesResponse>& response) {
     if (!validate_response(batch_, holder.requested_ranges, holder.slot, response)) return;
     --unanswered_counts_[holder.slot];
     down_counts_[holder.slot] -= holder.is_counted_as_down;
+    out_counts_[holder.slot] -= holder.is_out;
     for (std::size_t position = 0; position < response->blocks.size(); ++position) {
       const std::size_t index = holder.requested_ranges[position];
       for (Block& block : response->blocks[position]) {
@@ -180,13 +193,22 @@ class BlockRecovery {
     int down_count = 0;
     for (int slot = 0; slot < kSlotCount; ++slot) {
       if (row[slot]) continue;
-      lacking_count += unanswered_counts_[slot] == 0;
-      down_count += unanswered_counts_[slot] > 0 && unanswered_counts_[slot] == down_counts_[slot];
+      const int unanswered_count = unanswered_counts_[slot];
+      lacking_count += unanswered_count == 0;
+      down_count += unanswered_count > 0 && unanswered_count == down_counts_[slot];
     }
     // A write that 3 slots lack was never staged on 10, unless a disk was lost besides the holders
     // that are down. Waiting for those would let a crashed writer block a rebuild forever.
     const bool is_abandoned = is_staged && lacking_count > kSlotCount - kWriteQuorum;
     return lacking_count + (is_abandoned ? down_count : 0) > kParitySlotCount;
+  }
+
+  bool needs_out_holder(const RowBlocks& row) const {
+    int absent_count = 0;
+    for (int slot = 0; slot < kSlotCount; ++slot) {
+      absent_count += !row[slot] && unanswered_counts_[slot] == out_counts_[slot];
+    }
+    return absent_count > kParitySlotCount && !is_recoverable(row);
   }
 
   Result<std::vector<Block>> decode_range(std::size_t index) {
@@ -203,11 +225,12 @@ class BlockRecovery {
 
   ClusterConnection& connection_;
   const BlockBatch& batch_;
-  GroupView view_;
-  std::vector<Holder> holders_;
+  GroupRoute route_;
+  std::vector<Source> holders_;
   std::size_t asked_count_ = 0;
   std::array<int, kSlotCount> unanswered_counts_{};
   std::array<int, kSlotCount> down_counts_{};  // Among the unanswered holders.
+  std::array<int, kSlotCount> out_counts_{};   // Likewise.
   std::vector<std::vector<RowBlocks>> rows_;   // By range.
   ReplyQueue<std::size_t, Result<GetPiecesResponse>> replies_;
 };
@@ -216,11 +239,11 @@ class BlockRecovery {
 
 Task<BatchBlocks> copy_blocks_from_owner(ClusterConnection& connection, const BlockBatch& batch) {
   const SlotIndex slot = batch.shard.slot;
-  const GroupView view = make_group_view(*connection.get_map(), batch.shard.group);
+  const GroupRoute route = make_route(*connection.get_map(), batch.shard.group);
   RangeIndexes indexes(batch.ranges.size());
   std::iota(indexes.begin(), indexes.end(), 0);
   Result<GetPiecesResponse> response = co_await request_ranges(
-      connection, view.owners[slot].address, view.make_header(slot), batch, indexes);
+      connection, route.holders[slot].address, route.make_header(slot), batch, indexes);
   if (const Status status = validate_response(batch, indexes, slot, response); !status) {
     co_return BatchBlocks(indexes.size(), Failure(status.error()));
   }

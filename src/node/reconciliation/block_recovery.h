@@ -1,8 +1,8 @@
 #pragma once
 
 #include "cluster/cluster_connection.h"
+#include "cluster/group_route.h"
 #include "common/work_class.h"
-#include "node/reconciliation/group_view.h"
 
 namespace dodeca {
 
@@ -35,8 +35,9 @@ Task<BatchBlocks> copy_blocks_from_owner(ClusterConnection& connection, const Bl
 
 // For the owner of the slot: copies the blocks from the previous holder, or else decodes them from
 // 8 other slots. Omits a block only on proof that it cannot be decoded: the fenced holders of 5
-// slots lack it. For a staged write, 3 such slots suffice if the rest of the 5 are down. A range
-// fails if too few holders answer for either outcome.
+// slots lack it or are declared lost. For a staged write, 3 such slots suffice if the rest of the 5
+// are down. A range fails if too few holders answer for either outcome: with kNotFound if only a
+// holder that is out could make it decodable.
 Task<BatchBlocks> recover_blocks(ClusterConnection& connection, const BlockBatch& batch);
 
 }  // namespace dodeca

@@ -51,33 +51,30 @@ void PieceRepairer::set_budgets(const HeartbeatResponse& response) {
   rebuild_limiter_.set_rate(response.rebuild_bytes_per_second);
 }
 
-Task<> PieceRepairer::forget_resolved_writes(ShardState& shard) {
-  std::size_t lookup_count = 0;
-  for (auto entry = shard.skipped_writes.begin(); entry != shard.skipped_writes.end();) {
-    const WriteId id = entry->first;
-    const auto write = co_await store_.fetch_write(shard.id, id);
-    if (!write || !*write || (*write)->has_pieces) shard.skipped_writes.erase(id);
-    if (++lookup_count % kListPageSize == 0)
-      co_await connection_.get_runtime().yield_to_event_loop();
-    entry = shard.skipped_writes.upper_bound(id);
-  }
+Task<Status> PieceRepairer::repair_shard(ShardState& shard, MinProofTimes min_proof_times) {
+  shard.skipped_writes.start_scan();
+  const Status status = co_await repair_pages(shard, min_proof_times);
+  shard.skipped_writes.finish_scan(connection_.get_runtime().get_time());
+  if (!status) shard.skipped_writes.request_scan();
+  co_return status;
 }
 
-Task<Status> PieceRepairer::repair_shard(ShardState& shard, TimePoint min_proof_time) {
+Task<Status> PieceRepairer::repair_pages(ShardState& shard, MinProofTimes min_proof_times) {
   co_await store_.wait_for_damage_scan(shard.id.group);
-  co_await forget_resolved_writes(shard);
   Status status;
   for (WriteId cursor;;) {
     const auto ids = co_await store_.run_lookups(
         [&] { return store_.list_incomplete_writes(shard.id, cursor, kListPageSize); });
     DODECA_CO_RETURN_IF_ERROR(ids);
+    const bool is_last_page = ids->size() < kListPageSize;
+    shard.skipped_writes.retain_page(cursor, *ids, is_last_page);
     if (ids->empty()) co_return status;
     DODECA_CO_RETURN_IF_ERROR(find_cause(shard.id));
     // A write that cannot be repaired yet does not delay the later ones.
-    if (const Status result = co_await repair_page(shard, *ids, min_proof_time); !result) {
+    if (const Status result = co_await repair_page(shard, *ids, min_proof_times); !result) {
       status = result;
     }
-    if (ids->size() < kListPageSize) co_return status;
+    if (is_last_page || has_error_code(status, ErrorCode::kNoSpace)) co_return status;
     cursor = ids->back();
     if (++cursor.random == 0) ++cursor.timestamp_us;
     co_await connection_.get_runtime().yield_to_event_loop();
@@ -118,20 +115,25 @@ RateLimiter* PieceRepairer::find_limiter(Cause cause) {
 }
 
 Task<Status> PieceRepairer::repair_page(ShardState& shard, const std::vector<WriteId>& ids,
-                                        TimePoint min_proof_time) {
+                                        MinProofTimes min_proof_times) {
   const Result<Cause> cause = find_cause(shard.id);
   DODECA_CO_RETURN_IF_ERROR(cause);
   const Semaphore::Permit permit = co_await concurrent_pages_.at(to_integer(*cause)).acquire();
   RepairRun run{.shard = shard.id, .max_batch_bytes = kMaxBatchBytes};
   for (const WriteId& id : ids) {
+    if (run.is_out_of_space) break;
     const auto write = co_await store_.fetch_write(shard.id, id);
     DODECA_CO_RETURN_IF_ERROR(write);
-    if (!*write || (*write)->has_pieces) continue;
-    const auto skipped = shard.skipped_writes.find(id);
-    if (skipped != shard.skipped_writes.end() && skipped->second.proof_time > min_proof_time &&
-        skipped->second.state == (*write)->record.get_state()) {
+    if (!*write || (*write)->has_pieces) {
+      shard.skipped_writes.erase_write(id);
       continue;
     }
+    const bool is_skipped =
+        shard.skipped_writes.check_proof({id, (*write)->record.get_state()}, min_proof_times);
+    if (shard.skipped_writes.contains_write(id)) {
+      DODECA_CO_RETURN_IF_ERROR(co_await update_lost_version(shard, (*write)->record));
+    }
+    if (is_skipped) continue;
     if (const RateLimiter* limiter = find_limiter(*cause)) {
       run.max_batch_bytes = std::min(kMaxBatchBytes, limiter->get_burst_bytes());
     }
@@ -142,16 +144,34 @@ Task<Status> PieceRepairer::repair_page(ShardState& shard, const std::vector<Wri
   for (const WriteRepair& repair : run.writes) {
     if (repair.status) {
       record_outcome(shard, repair);
-    } else {
+    } else if (has_error_code(repair.status, ErrorCode::kNotFound) &&
+               shard.role == ShardRole::kOwner) {
+      shard.skipped_writes.add_proof(repair.write, repair.start_time, /*is_provisional=*/true);
+    } else if (!has_error_code(status, ErrorCode::kNoSpace)) {
       status = repair.status;
     }
   }
   co_return status;
 }
 
+Task<Status> PieceRepairer::update_lost_version(ShardState& shard, const WriteRecord& record) {
+  if (shard.role != ShardRole::kOwner || !record.version) co_return {};
+  const Result<KeyState> state =
+      co_await store_.run_lookups([&] { return store_.find_key_state(shard.id, record.key); });
+  DODECA_CO_RETURN_IF_ERROR(state);
+  if (shard.skipped_writes.confirm_version(record.id, connection_.get_runtime().get_time()) &&
+      shard.skipped_writes.set_lost(record.id, record.key,
+                                    state->highest_tag == record.version->tag)) {
+    log_error("bucket_id={} key=\"{}\" in group={} has fewer than {} pieces",
+              to_integer(record.key.bucket), record.key.name, to_integer(shard.id.group),
+              kDataSlotCount);
+  }
+  co_return {};
+}
+
 Task<> PieceRepairer::add_write(RepairRun& run, const WriteRecord& record) {
   WriteRepair& repair = run.writes.emplace_back(WriteSummary{record.id, record.get_state()},
-                                                record.key, connection_.get_runtime().get_time());
+                                                connection_.get_runtime().get_time());
   for (const BlobReference& blob : record.blobs) {
     const Result<std::vector<RowIndex>> rows =
         co_await store_.run_lookups([&] { return store_.find_missing_rows(run.shard, blob); });
@@ -203,26 +223,28 @@ Task<> PieceRepairer::start_batch(RepairRun& run) {
     for (WriteRepair* repair : batch.writes) repair->status = Failure(cause.error());
     co_return;
   }
-  run.fetches.spawn(fetch_batch(std::move(batch), *cause, std::move(permit)));
+  run.fetches.spawn(fetch_batch(run, std::move(batch), *cause, std::move(permit)));
   // No permit bounds the memory of an urgent repair.
   if (run.is_urgent) co_await run.fetches.join_all();
 }
 
-Task<> PieceRepairer::fetch_batch(PendingBatch batch, Cause cause, Semaphore::Permit /*permit*/) {
+Task<> PieceRepairer::fetch_batch(RepairRun& run, PendingBatch batch, Cause cause,
+                                  Semaphore::Permit /*permit*/) {
   BatchBlocks blocks =
       co_await (cause == Cause::kMoveCopy ? copy_blocks_from_owner(connection_, batch.blocks)
                                           : recover_blocks(connection_, batch.blocks));
   TaskScope writes;
   for (std::size_t index = 0; index < blocks.size(); ++index) {
-    writes.spawn(store_range(batch.blocks.shard, batch.blocks.ranges[index],
-                             std::move(blocks[index]), cause, *batch.writes[index]));
+    writes.spawn(store_range(run, batch.blocks.ranges[index], std::move(blocks[index]), cause,
+                             *batch.writes[index]));
   }
   co_await writes.join_all();
 }
 
-Task<> PieceRepairer::store_range(ShardId shard, BlockRange range,
+Task<> PieceRepairer::store_range(RepairRun& run, BlockRange range,
                                   Result<std::vector<Block>> blocks, Cause cause,
                                   WriteRepair& repair) {
+  const ShardId shard = run.shard;
   if (!blocks) {
     repair.status = Failure(blocks.error());
     co_return;
@@ -243,8 +265,10 @@ Task<> PieceRepairer::store_range(ShardId shard, BlockRange range,
                                  {.priority = WritePriority::kBackground, .requires_link = true});
   if (!written_bytes) {
     repair.status = Failure(written_bytes.error());
+    run.is_out_of_space |= has_error_code(written_bytes, ErrorCode::kNoSpace);
     co_return;
   }
+  if (ShardState* state = table_.find_state(shard.group)) state->backlog.record_stored_blocks();
   (is_damaged                 ? traffic_.scrub_repaired_bytes
    : cause == Cause::kCatchUp ? traffic_.catch_up_bytes
    : cause == Cause::kRebuild ? traffic_.rebuilt_bytes
@@ -253,21 +277,11 @@ Task<> PieceRepairer::store_range(ShardId shard, BlockRange range,
 
 void PieceRepairer::record_outcome(ShardState& shard, const WriteRepair& repair) {
   if (repair.is_complete) {
-    shard.skipped_writes.erase(repair.write.id);
+    shard.skipped_writes.erase_write(repair.write.id);
     return;
   }
   count_rare_path("repair skips an undecodable write");
-  // The first proof is usually a write that the other owners have already superseded.
-  const auto [skipped, is_first_proof] = shard.skipped_writes.try_emplace(
-      repair.write.id, SkippedWrite{.first_proof_time = repair.start_time});
-  skipped->second.state = repair.write.state;
-  skipped->second.proof_time = repair.start_time;
-  if (!is_first_proof && repair.write.state != WriteState::kStaged &&
-      shard.role == ShardRole::kOwner) {
-    log_error("bucket_id={} key=\"{}\" in group={} has fewer than {} pieces",
-              to_integer(repair.key.bucket), repair.key.name, to_integer(shard.id.group),
-              kDataSlotCount);
-  }
+  shard.skipped_writes.add_proof(repair.write, repair.start_time);
 }
 
 }  // namespace dodeca

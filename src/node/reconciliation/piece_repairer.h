@@ -18,8 +18,8 @@ class PieceRepairer {
   PieceRepairer(ClusterConnection& connection, Store& store, ShardTable& table);
 
   // Succeeds when each write of the shard that was incomplete at the call has its pieces or is in
-  // shard.skipped_writes. A skip whose proof is older than `min_proof_time` is checked again.
-  Task<Status> repair_shard(ShardState& shard, TimePoint min_proof_time);
+  // shard.skipped_writes. A skip whose proof is older than `min_proof_times` is checked again.
+  Task<Status> repair_shard(ShardState& shard, MinProofTimes min_proof_times);
   // Repairs a write that a client waits for, ignoring the budgets. Returns whether it is complete.
   Task<Result<bool>> repair_write_now(ShardId shard, WriteRecord record);
 
@@ -32,7 +32,6 @@ class PieceRepairer {
   // The progress of the repair of one write.
   struct WriteRepair {
     WriteSummary write;
-    ObjectKey key;
     TimePoint start_time;
     Status status;
     bool is_complete = true;
@@ -48,6 +47,7 @@ class PieceRepairer {
   struct RepairRun {
     ShardId shard;
     bool is_urgent = false;
+    bool is_out_of_space = false;  // Further fetches would be wasted.
     std::uint64_t max_batch_bytes = 0;
     std::deque<WriteRepair> writes;
     PendingBatch batch;
@@ -56,16 +56,16 @@ class PieceRepairer {
 
   Result<Cause> find_cause(ShardId shard);
   RateLimiter* find_limiter(Cause cause);
-  // Removes the skipped writes that are gone or complete.
-  Task<> forget_resolved_writes(ShardState& shard);
+  Task<Status> repair_pages(ShardState& shard, MinProofTimes min_proof_times);
   Task<Status> repair_page(ShardState& shard, const std::vector<WriteId>& ids,
-                           TimePoint min_proof_time);
+                           MinProofTimes min_proof_times);
   Task<> add_write(RepairRun& run, const WriteRecord& record);
   Task<> finish_run(RepairRun& run);
   Task<> start_batch(RepairRun& run);
-  Task<> fetch_batch(PendingBatch batch, Cause cause, Semaphore::Permit permit);
-  Task<> store_range(ShardId shard, BlockRange range, Result<std::vector<Block>> blocks,
+  Task<> fetch_batch(RepairRun& run, PendingBatch batch, Cause cause, Semaphore::Permit permit);
+  Task<> store_range(RepairRun& run, BlockRange range, Result<std::vector<Block>> blocks,
                      Cause cause, WriteRepair& repair);
+  Task<Status> update_lost_version(ShardState& shard, const WriteRecord& record);
   static void record_outcome(ShardState& shard, const WriteRepair& repair);
 
   ClusterConnection& connection_;

@@ -16,7 +16,6 @@ namespace {
 constexpr Duration kBarrierPullWindow = 500ms;
 // Lets the writes that were in flight during the exchange arrive.
 constexpr Duration kBarrierSettleDelay = 50ms;
-constexpr Duration kBacklogThreshold = 5s;
 
 Backoff make_pass_backoff() { return {10ms, 1s}; }
 
@@ -56,17 +55,20 @@ void Reconciler::fill_report(HeartbeatRequest& request) const {
   for (const auto& [group, shard] : table_.get_states()) {
     const ShardOwnership ownership{shard->id, shard->ownership_epoch};
     if (shard->role == ShardRole::kDestination) {
-      if (shard->complete_epoch > 0) request.copied_shards.push_back(ownership);
+      if (shard->get_phase() == ShardPhase::kCopied) request.copied_shards.push_back(ownership);
       request.runnable_copy_count += is_pass_due(*shard);
     }
     if (shard->role != ShardRole::kOwner) continue;
 
-    request.piece_bytes += table_.get_stored_status(shard->id).value_or(ShardStatus{}).piece_bytes;
-    request.backlog_pieces += table_.count_backlog_pieces(*shard);
+    const ShardStatus status = table_.get_stored_status(shard->id).value_or(ShardStatus{});
+    request.piece_bytes += status.piece_bytes;
+    request.backlog_pieces += table_.count_backlog_pieces(*shard) +
+                              shard->backlog.count_missing_records(status.write_count);
+    if (const auto reason = shard->get_stall_reason(runtime_.get_time())) {
+      request.stalled_groups[group] = *reason;
+    }
     is_barrier_complete = is_barrier_complete && !is_barrier_due(*shard, *map);
-    const bool is_complete = !table_.is_catch_up_due(*shard) &&
-                             (!shard->backlog_start_time ||
-                              runtime_.get_time() - *shard->backlog_start_time < kBacklogThreshold);
+    const bool is_complete = shard->is_available(runtime_.get_time());
     if (map->get_slot(shard->id).previous_holder == kNoNode) {
       if (!is_complete) request.incomplete_groups.push_back(group);
     } else if (is_complete) {
@@ -78,16 +80,16 @@ void Reconciler::fill_report(HeartbeatRequest& request) const {
 
 bool Reconciler::is_barrier_due(const ShardState& shard, const ClusterMap& map) {
   return get_barrier_slots(map, shard.id.group).contains(shard.id.slot) &&
-         shard.completed_barrier_epoch != map.barrier->epoch;
+         !shard.has_finished_barrier(map.barrier->epoch);
 }
 
 bool Reconciler::is_pass_due(const ShardState& shard) const {
   const MapPointer map = connection_.get_map();
   if (shard.role == ShardRole::kDestination) {
-    return shard.complete_epoch == 0 && is_copy_runnable(*map, shard.id);
+    return shard.get_phase() == ShardPhase::kCopying && is_copy_runnable(*map, shard.id);
   }
   return shard.role == ShardRole::kOwner &&
-         (table_.is_catch_up_due(shard) || is_barrier_due(shard, *map));
+         (shard.is_catch_up_due() || is_barrier_due(shard, *map));
 }
 
 Task<> Reconciler::run_required_passes(ShardState& shard) {
@@ -105,6 +107,12 @@ Task<> Reconciler::run_required_passes(ShardState& shard) {
       if (owner_pass_token_.use_count() == 1) observer_();
       continue;
     }
+    if (shard.is_catch_up_due()) {
+      shard.backlog.record_failed_pass(has_error_code(status, ErrorCode::kNoSpace)
+                                           ? StallReason::kNoSpace
+                                           : StallReason::kMissingSources,
+                                       runtime_.get_time());
+    }
     log_debug("pass of group={} failed: {}", to_integer(shard.id.group), status.error().message);
     co_await shard.map_changed.wait_until(runtime_, runtime_.get_time() + backoff.take_delay());
   }
@@ -112,8 +120,7 @@ Task<> Reconciler::run_required_passes(ShardState& shard) {
 
 Task<Status> Reconciler::run_owner_pass(ShardState& shard) {
   const std::shared_ptr<int> token = owner_pass_token_;
-  co_return co_await (table_.is_catch_up_due(shard) ? run_catch_up_pass(shard)
-                                                    : run_barrier_pass(shard));
+  co_return co_await (shard.is_catch_up_due() ? run_catch_up_pass(shard) : run_barrier_pass(shard));
 }
 
 Task<Status> Reconciler::run_catch_up_pass(ShardState& shard) {
@@ -125,15 +132,12 @@ Task<Status> Reconciler::run_catch_up_pass(ShardState& shard) {
     DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_for_sync(shard.id));
     const TimePoint pull_time = runtime_.get_time();
     DODECA_CO_RETURN_IF_ERROR(co_await advance_marks(shard, /*is_filled=*/false));
-    // Earlier hashes may be those of discarded records, or of a removed shard of the group.
-    if (!shard.is_synced) shard.hash_history.clear_changes();
-    shard.is_synced = true;
-    DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, pull_time));
+    shard.finish_sync();
+    DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, {.staged = pull_time}));
   }
   DODECA_CO_RETURN_IF_ERROR(co_await advance_marks(shard, /*is_filled=*/true));
-  shard.is_synced = true;
-  shard.complete_epoch = epoch;
-  shard.backlog_start_time.reset();
+  if (!shard.is_synced()) shard.finish_sync();
+  shard.finish_catch_up(epoch);
   table_.request_comparisons(shard);
   co_return {};
 }
@@ -147,8 +151,11 @@ Task<Status> Reconciler::run_barrier_pass(ShardState& shard) {
     count_rare_path("barrier pulls directly");
     DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_from_all(shard.id, slots));
   }
-  DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, runtime_.get_time()));
-  shard.completed_barrier_epoch = epoch;
+  DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, {runtime_.get_time()}));
+  if (shard.skipped_writes.has_provisional_proofs()) {
+    co_return make_error(ErrorCode::kUnavailable, "a piece needs a holder that is out");
+  }
+  shard.finish_barrier(epoch);
   co_return {};
 }
 
@@ -160,7 +167,7 @@ Task<Status> Reconciler::run_copy_pass(ShardState& shard) {
       co_await discard_unmarked_records(connection_, store_, table_, puller_, shard));
   DODECA_CO_RETURN_IF_ERROR(
       co_await puller_.pull_from_all(shard.id, SlotSet::make_single(shard.id.slot)));
-  DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, runtime_.get_time()));
+  DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, {runtime_.get_time()}));
   // Reads the copy back. What this discards, and what the source lacked, is fetched after the
   // switch.
   for (std::optional<WriteId> cursor = WriteId{}; cursor;) {
@@ -168,9 +175,9 @@ Task<Status> Reconciler::run_copy_pass(ShardState& shard) {
     DODECA_CO_RETURN_IF_ERROR(page);
     cursor = page->next_cursor;
   }
-  shard.complete_epoch = connection_.get_map()->epoch;
+  shard.finish_copy();
   log_info("copied group={} slot={}: ready to switch at epoch={}", to_integer(shard.id.group),
-           shard.id.slot, shard.complete_epoch);
+           shard.id.slot, connection_.get_map()->epoch);
   co_return {};
 }
 
@@ -188,11 +195,11 @@ Task<> Reconciler::exchange_barrier_digests(Epoch epoch) {
   co_await runtime_.sleep_for(draw_exchange_delay(connection_));
   std::vector<ShardDigest> digests;
   for (const auto& [group, shard] : table_.get_states()) {
-    shard->barrier_digests.clear();
+    shard->set_barrier_digests({}, 0);
     const Result<ShardStatus> status = table_.get_stored_status(shard->id);
-    if (status && shard->is_synced && table_.has_synced_as_owner(*shard) &&
+    if (status && shard->is_synced() && table_.has_synced_as_owner(*shard) &&
         is_barrier_due(*shard, *connection_.get_map())) {
-      digests.push_back({shard->id, shard->changed_epoch, status->root_hash});
+      digests.push_back({shard->id, shard->get_changed_epoch(), status->root_hash});
     }
   }
   auto classes = co_await exchange_digests(connection_, table_.get_node_id(),
@@ -201,8 +208,7 @@ Task<> Reconciler::exchange_barrier_digests(Epoch epoch) {
   for (std::size_t index = 0; classes && index < digests.size(); ++index) {
     ShardState* shard = table_.find_state(digests[index].shard.group);
     if (shard == nullptr) continue;
-    shard->barrier_digests = std::move((*classes)[index]);
-    shard->barrier_digest_epoch = digests[index].changed_epoch;
+    shard->set_barrier_digests(std::move((*classes)[index]), digests[index].changed_epoch);
   }
   barrier_pull_time_ =
       runtime_.get_time() +
@@ -210,19 +216,11 @@ Task<> Reconciler::exchange_barrier_digests(Epoch epoch) {
   barrier_exchanged_.notify_all();
 }
 
-// A digest stands for a summary that was requested under its changed_epoch. If this shard has or
-// had that hash, a pull at that time would have copied nothing.
 SlotSet Reconciler::find_barrier_sources(const ShardState& shard) const {
   SlotSet slots = get_barrier_slots(*connection_.get_map(), shard.id.group);
   slots.erase(shard.id.slot);
   const Result<ShardStatus> status = table_.get_stored_status(shard.id);
-  if (!status || shard.barrier_digest_epoch != shard.changed_epoch) return slots;
-  for (const auto& [hash, equal_slots] : shard.barrier_digests) {
-    if (hash == status->root_hash || shard.hash_history.contains_hash(hash)) {
-      slots = slots - equal_slots;
-    }
-  }
-  return slots;
+  return status ? slots - shard.find_equal_barrier_slots(status->root_hash) : slots;
 }
 
 }  // namespace dodeca

@@ -74,17 +74,18 @@ Task<Result<std::vector<RecordPuller::Source>>> RecordPuller::find_sources(
     ShardId shard, SlotSet slots, std::function<bool(const PulledSources&)> is_sufficient,
     Epoch checkpoint_epoch, bool requires_owner_sync) {
   DODECA_CO_RETURN_IF_ERROR(table_.get_stored_status(shard));
-  const GroupView view = make_group_view(*connection_.get_map(), shard.group);
+  const GroupRoute route = make_route(*connection_.get_map(), shard.group);
   ReplyQueue<SlotIndex, Result<ShardSummary>> replies;
   for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
     if (!slots.contains(slot)) continue;
-    const GetSummaryRequest request{view.make_header(slot), std::nullopt, checkpoint_epoch};
-    replies.add_call(
-        slot, connection_.get_rpc_client().call(view.owners[slot].address, request, kPullTimeout));
+    const GetSummaryRequest request{route.make_header(slot), std::nullopt, checkpoint_epoch};
+    replies.add_call(slot, connection_.get_rpc_client().call(route.holders[slot].address, request,
+                                                             kPullTimeout));
   }
 
   PulledSources pulled;
   std::vector<Source> sources;
+  std::uint64_t max_write_count = 0;
   while (!is_sufficient(pulled)) {
     const auto reply = co_await replies.receive_reply(connection_.get_runtime());
     if (!reply) {
@@ -95,12 +96,16 @@ Task<Result<std::vector<RecordPuller::Source>>> RecordPuller::find_sources(
     if (has_error_code(summary, ErrorCode::kStaleEpoch)) co_return Failure(summary.error());
     if (!summary || (requires_owner_sync && !summary->has_synced_as_owner)) continue;
     pulled.slots.insert(slot);
+    max_write_count = std::max(max_write_count, summary->write_count);
     if (summary->is_synced) pulled.synced_slots.insert(slot);
     if (std::ranges::find(sources, summary->root_hash, &Source::root_hash) == sources.end()) {
-      sources.push_back({view.owners[slot].address, view.make_header(slot), summary->root_hash});
+      sources.push_back({route.holders[slot].address, route.make_header(slot), summary->root_hash});
     }
   }
   if (pulled.slots != pulled.synced_slots) count_rare_path("sync uses an unsynced source");
+  if (ShardState* state = table_.find_state(shard.group)) {
+    state->backlog.set_source_write_count(max_write_count);
+  }
   co_return sources;
 }
 
@@ -111,12 +116,12 @@ Task<Status> RecordPuller::check_sync_sources(ShardId shard, SlotSet slots) {
 
 Task<Status> RecordPuller::pull_records(ShardId shard, SlotSet slots,
                                         std::function<bool(const PulledSources&)> is_sufficient,
-                                        Epoch checkpoint_epoch, Duration timeout) {
+                                        PullOptions options) {
   const auto sources =
-      co_await find_sources(shard, slots, std::move(is_sufficient), checkpoint_epoch);
+      co_await find_sources(shard, slots, std::move(is_sufficient), options.checkpoint_epoch);
   DODECA_CO_RETURN_IF_ERROR(sources);
   for (Source source : *sources) {
-    source.timeout = timeout;
+    source.options = options;
     DODECA_CO_RETURN_IF_ERROR(co_await pull_differences(shard, source));
   }
   co_return {};
@@ -130,38 +135,41 @@ WorkClass RecordPuller::get_work_class(ShardId shard) const {
   return map->get_node(self).lease ? WorkClass::kRepair : WorkClass::kUrgent;
 }
 
+Task<Status> RecordPuller::pull_from_quorum(ShardId shard, PullOptions options) {
+  return pull_records(shard, SlotSet::make_all_except(shard.slot), is_sync_quorum, options);
+}
+
 // Writes may be waiting for an owner without a lease, so it gives up early on a source that has
 // frozen during the pull. That source sends no summary in the second attempt; a slow one does.
 Task<Status> RecordPuller::pull_for_sync(ShardId shard) {
   co_await connection_.get_runtime().get_scheduler().wait_for_turn(get_work_class(shard),
                                                                    kSyncCost);
-  const SlotSet slots = SlotSet::make_all_except(shard.slot);
   if (!connection_.get_map()->get_node(table_.get_node_id()).lease) {
-    const Status status = co_await pull_records(shard, slots, is_sync_quorum, 0, kFirstSyncTimeout);
+    const Status status = co_await pull_from_quorum(shard, {.timeout = kFirstSyncTimeout});
     if (!has_error_code(status, ErrorCode::kTimeout)) co_return status;
     count_rare_path("sync replaces a silent source");
   }
-  co_return co_await pull_records(shard, slots, is_sync_quorum);
+  co_return co_await pull_from_quorum(shard);
 }
 
-Task<Status> RecordPuller::pull_from_all(ShardId shard, SlotSet slots, Epoch checkpoint_epoch) {
+Task<Status> RecordPuller::pull_from_all(ShardId shard, SlotSet slots, PullOptions options) {
   return pull_records(
       shard, slots, [slots](const PulledSources& pulled) { return pulled.synced_slots == slots; },
-      checkpoint_epoch);
+      options);
 }
 
 Task<Result<bool>> RecordPuller::offer_summary(ShardId shard, SlotIndex slot) {
   const Result<ShardStatus> status = table_.get_stored_status(shard);
   DODECA_CO_RETURN_IF_ERROR(status);
-  const GroupView view = make_group_view(*connection_.get_map(), shard.group);
-  const GetSummaryRequest request{view.make_header(slot), {{shard.slot, status->root_hash}}};
-  const Result<ShardSummary> summary =
-      co_await connection_.get_rpc_client().call(view.owners[slot].address, request, kPullTimeout);
+  const GroupRoute route = make_route(*connection_.get_map(), shard.group);
+  const GetSummaryRequest request{route.make_header(slot), {{shard.slot, status->root_hash}}};
+  const Result<ShardSummary> summary = co_await connection_.get_rpc_client().call(
+      route.holders[slot].address, request, kPullTimeout);
   DODECA_CO_RETURN_IF_ERROR(summary);
   if (!summary->is_synced)
     co_return make_error(ErrorCode::kUnavailable, "slot={} is syncing", slot);
   if (summary->root_hash == status->root_hash) co_return true;
-  const Source source{view.owners[slot].address, request.header, summary->root_hash};
+  const Source source{route.holders[slot].address, request.header, summary->root_hash};
   DODECA_CO_RETURN_IF_ERROR(co_await pull_differences(shard, source));
   co_return false;
 }
@@ -179,7 +187,7 @@ Task<Status> RecordPuller::pull_differences(ShardId shard, Source source) {
 Task<Result<std::uint64_t>> RecordPuller::pull_range(ShardId shard, const Source& source,
                                                      SummaryRange range) {
   auto response = co_await connection_.get_rpc_client().call(
-      source.address, ListChildrenRequest{source.header, range}, source.timeout);
+      source.address, ListChildrenRequest{source.header, range}, source.options.timeout);
   DODECA_CO_RETURN_IF_ERROR(response);
   std::vector<RangeSummary>& children = response->children;
   for (const RangeSummary& child : children) {
@@ -217,7 +225,7 @@ Task<Status> RecordPuller::pull_interval(ShardId shard, const Source& source, Su
   for (WriteId first_id{first.prefix << shift, 0};;) {
     const auto remote_writes = co_await connection_.get_rpc_client().call(
         source.address, ListWritesRequest{source.header, first_id, last_timestamp_us},
-        source.timeout);
+        source.options.timeout);
     DODECA_CO_RETURN_IF_ERROR(remote_writes);
     // A write past the end of the local page is fetched needlessly, which is harmless.
     const auto local_writes = co_await store_.run_lookups([&] {
@@ -234,7 +242,7 @@ Task<Status> RecordPuller::pull_interval(ShardId shard, const Source& source, Su
 Task<Result<std::vector<WriteRecord>>> RecordPuller::fetch_next_records(const Source& source,
                                                                         std::vector<WriteId>& ids) {
   Result<GetWritesResponse> response = co_await connection_.get_rpc_client().call(
-      source.address, GetWritesRequest{source.header, ids}, source.timeout);
+      source.address, GetWritesRequest{source.header, ids}, source.options.timeout);
   DODECA_CO_RETURN_IF_ERROR(response);
   if (response->processed_count == 0 || response->processed_count > ids.size()) {
     co_return make_error(ErrorCode::kCorruption, "processed_count={} is not in [1, {}]",
@@ -262,7 +270,7 @@ Task<Status> RecordPuller::pull_successors(ShardId shard, const Source& source,
                                            std::uint64_t log_position) {
   for (std::optional<LogInterval> interval = LogInterval{log_position}; interval;) {
     auto response = co_await connection_.get_rpc_client().call(
-        source.address, GetSuccessorsRequest{source.header, *interval}, source.timeout);
+        source.address, GetSuccessorsRequest{source.header, *interval}, source.options.timeout);
     DODECA_CO_RETURN_IF_ERROR(response);
     // An owner has usually received them from their writers.
     response->records = co_await store_.run_lookups([&] {
@@ -289,14 +297,15 @@ Task<Status> RecordPuller::store_records(ShardId shard, const Source& source,
   TaskScope writes;
   for (WriteRecord& record : records) {
     DODECA_CO_RETURN_IF_ERROR(validate_record(*connection_.get_map(), shard.group, record));
-    writes.spawn(store_write(shard, source.header.changed_epoch, std::move(record), status));
+    writes.spawn(store_write(shard, source, std::move(record), status));
   }
   co_await writes.join_all();
   co_return status;
 }
 
-Task<> RecordPuller::store_write(ShardId shard, Epoch changed_epoch, WriteRecord record,
+Task<> RecordPuller::store_write(ShardId shard, const Source& source, WriteRecord record,
                                  Status& status) {
+  const Epoch changed_epoch = source.header.changed_epoch;
   // A record from before a fence may be one that a checkpoint has collected or has not seen.
   if (get_changed_epoch(*connection_.get_map(), shard.group) != changed_epoch) {
     status = make_error(ErrorCode::kStaleEpoch, "changed_epoch={} of group={} is superseded",
@@ -304,9 +313,11 @@ Task<> RecordPuller::store_write(ShardId shard, Epoch changed_epoch, WriteRecord
     co_return;
   }
   if (connection_.get_map()->deleted_buckets.contains(record.key.bucket)) co_return;
+  const bool is_optional = source.options.ignores_refused_stages && !record.version;
   const auto result =
       co_await store_.put_write(shard, std::move(record), {}, WritePriority::kBackground);
-  if (!result) status = Failure(result.error());
+  if (result || (is_optional && has_error_code(result, ErrorCode::kNoSpace))) co_return;
+  status = Failure(result.error());
 }
 
 }  // namespace dodeca

@@ -3,11 +3,13 @@
 #include <functional>
 #include <set>
 
-#include "node/reconciliation/group_view.h"
+#include "cluster/group_route.h"
 #include "node/shard_table.h"
 #include "protocol/reconciliation_protocol.h"
 
 namespace dodeca {
+
+inline constexpr Duration kPullTimeout = 2s;
 
 // The sources of a pull. Only previously synced owners are sources.
 struct PulledSources {
@@ -24,6 +26,13 @@ Result<std::vector<WriteSummary>> list_write_interval(Store& store, ShardId shar
                                                       std::uint64_t last_timestamp_us,
                                                       std::size_t max_count);
 
+struct PullOptions {
+  Epoch checkpoint_epoch = 0;  // See GetSummaryRequest.
+  // A staged write that a full disk refuses fails no pull. It is no stripe until it has a version.
+  bool ignores_refused_stages = false;
+  Duration timeout = kPullTimeout;  // Of each call to a source after its summary.
+};
+
 // Copies the write records that this node lacks from the owners of a group. After a pull, the node
 // has every write that a source had when it answered, or a saved version that supersedes it. Equal
 // shards cost one round trip; otherwise the cost follows the number of differing leaves.
@@ -35,15 +44,12 @@ class RecordPuller {
   RecordPuller(ClusterConnection& connection, Store& store, ShardTable& table)
       : connection_(connection), store_(store), table_(table) {}
 
-  // Asks the owners of `slots`, and pulls from the first ones that satisfy `is_sufficient`. For
-  // `checkpoint_epoch`, see GetSummaryRequest. `timeout` is that of each later call to a source.
-  Task<Status> pull_records(ShardId shard, SlotSet slots,
-                            std::function<bool(const PulledSources&)> is_sufficient,
-                            Epoch checkpoint_epoch = 0, Duration timeout = kPullTimeout);
   // Pulls from a sync quorum of the other owners.
+  Task<Status> pull_from_quorum(ShardId shard, PullOptions options = {});
+  // The same, for an owner that writes may be waiting for.
   Task<Status> pull_for_sync(ShardId shard);
   // Pulls from the owners of all `slots`, which must be synced.
-  Task<Status> pull_from_all(ShardId shard, SlotSet slots, Epoch checkpoint_epoch = 0);
+  Task<Status> pull_from_all(ShardId shard, SlotSet slots, PullOptions options = {});
   // Succeeds if the owners of `slots` could complete a sync now. Pulls nothing.
   Task<Status> check_sync_sources(ShardId shard, SlotSet slots);
   // Offers the root hash to the owner of `slot`, which pulls if its own differs. Returns whether
@@ -57,17 +63,20 @@ class RecordPuller {
   Task<Status> verify_rebuilt_records(ShardId shard, Epoch horizon);
 
  private:
-  static constexpr Duration kPullTimeout = 2s;
   static constexpr Duration kFirstSyncTimeout = 150ms;
 
   struct Source {
     Address address;
     ShardHeader header;
     std::uint64_t root_hash = 0;
-    Duration timeout = kPullTimeout;
+    PullOptions options;
   };
 
   WorkClass get_work_class(ShardId shard) const;
+  // Asks the owners of `slots`, and pulls from the first ones that satisfy `is_sufficient`.
+  Task<Status> pull_records(ShardId shard, SlotSet slots,
+                            std::function<bool(const PulledSources&)> is_sufficient,
+                            PullOptions options);
   // Returns one source for each distinct root hash.
   Task<Result<std::vector<Source>>> find_sources(
       ShardId shard, SlotSet slots, std::function<bool(const PulledSources&)> is_sufficient,
@@ -80,7 +89,7 @@ class RecordPuller {
   Task<Status> pull_writes(ShardId shard, const Source& source, std::vector<WriteId> ids);
   Task<Status> pull_successors(ShardId shard, const Source& source, std::uint64_t log_position);
   Task<Status> store_records(ShardId shard, const Source& source, std::vector<WriteRecord> records);
-  Task<> store_write(ShardId shard, Epoch changed_epoch, WriteRecord record, Status& status);
+  Task<> store_write(ShardId shard, const Source& source, WriteRecord record, Status& status);
   // Returns the records that `source` has of some leading `ids`, and erases those ids.
   Task<Result<std::vector<WriteRecord>>> fetch_next_records(const Source& source,
                                                             std::vector<WriteId>& ids);

@@ -12,7 +12,7 @@ Result<ListResponse> scan_store(Store& store, const ClusterMap& map, const Shard
                                 const ListRequest& request) {
   std::vector<GroupId> synced_groups;
   for (const auto& [group, shard] : table.get_states()) {
-    if (shard->role == ShardRole::kOwner && shard->is_synced) synced_groups.push_back(group);
+    if (shard->role == ShardRole::kOwner && shard->is_synced()) synced_groups.push_back(group);
   }
   return scan_index(
       map, synced_groups, request, [&](std::string_view first_name, const VersionVisitor& visitor) {

@@ -143,7 +143,7 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& re
   DODECA_CO_RETURN_IF_ERROR(validate_write_request(*connection_.get_map(), request));
   DODECA_CO_RETURN_IF_ERROR(check_write_allowed(*connection_.get_map(), request));
   // Sampled first: a sync that completes meanwhile may not be reflected in highest_tag.
-  const bool is_synced = (*shard)->is_synced;
+  const bool is_synced = (*shard)->is_synced();
   if (confirmed_state) {
     count_rare_path("owner confirms a repeated write without a sync");
     const bool has_other_versions = true;  // At worst, this costs a needless "saved" notice.
@@ -187,7 +187,7 @@ Task<Result<GetTagResponse>> PieceService::handle_request(const GetTagRequest& r
   const Result<ShardState*> shard = table_.check_fence(request.header);
   DODECA_CO_RETURN_IF_ERROR(shard);
   DODECA_CO_RETURN_IF_ERROR(state);
-  co_return GetTagResponse{(*shard)->is_synced, std::move(state->highest_tag),
+  co_return GetTagResponse{(*shard)->is_synced(), std::move(state->highest_tag),
                            state->has_staged_writes};
 }
 
@@ -197,7 +197,7 @@ Task<Result<ReadResponse>> PieceService::handle_request(const ReadRequest& reque
   const Result<ShardState*> shard = table_.check_fence(request.header);
   DODECA_CO_RETURN_IF_ERROR(shard);
   DODECA_CO_RETURN_IF_ERROR(write);
-  ReadResponse response{.is_synced = (*shard)->is_synced};
+  ReadResponse response{.is_synced = (*shard)->is_synced()};
   if (!*write) co_return response;
   response.has_pieces = (*write)->has_pieces;
   response.record = std::move((*write)->record);
@@ -241,7 +241,7 @@ Task<Result<LocateResponse>> PieceService::handle_request(LocateRequest request)
   const Result<ShardState*> shard = table_.check_fence(request.header);
   DODECA_CO_RETURN_IF_ERROR(shard);
   DODECA_CO_RETURN_IF_ERROR(write);
-  LocateResponse response{.is_synced = (*shard)->is_synced};
+  LocateResponse response{.is_synced = (*shard)->is_synced()};
   if (!*write) co_return response;
   response.record = std::move((*write)->record);
   const Result<bool> is_intact =
@@ -255,7 +255,7 @@ Task<Result<AuditResponse>> PieceService::handle_request(AuditRequest request) {
   const ShardId id = request.header.shard;
   const Result<ShardState*> shard = co_await table_.admit_request(request.header);
   DODECA_CO_RETURN_IF_ERROR(shard);
-  if (!(*shard)->is_synced) {
+  if (!(*shard)->is_synced()) {
     co_return make_error(ErrorCode::kUnavailable, "group={} slot={} is syncing",
                          to_integer(id.group), id.slot);
   }
@@ -280,7 +280,7 @@ Task<Result<ListPartsResponse>> PieceService::handle_request(ListPartsRequest re
   const Result<ShardState*> shard = table_.check_fence(request.header);
   DODECA_CO_RETURN_IF_ERROR(shard);
   DODECA_CO_RETURN_IF_ERROR(parts);
-  co_return ListPartsResponse{(*shard)->is_synced, std::move(*parts)};
+  co_return ListPartsResponse{(*shard)->is_synced(), std::move(*parts)};
 }
 
 Task<Result<ListResponse>> PieceService::handle_request(ListRequest request) {

@@ -35,18 +35,10 @@ Task<Result<GetPiecesResponse>> PieceSource::handle_request(GetPiecesRequest req
   }
   co_await runtime_.get_scheduler().wait_for_turn(request.work_class, estimate_cost(request));
   DODECA_CO_RETURN_IF_ERROR(table_.check_holder(request.header, /*is_fenced=*/true));
-  GetPiecesResponse response;
-  response.blocks.resize(request.ranges.size());
-  Status status;
-  TaskScope reads;
-  for (std::size_t index = 0; index < request.ranges.size(); ++index) {
-    reads.spawn(
-        read_rows(request.header.shard, request.ranges[index], response.blocks[index], status));
-  }
-  co_await reads.join_all();
-  DODECA_CO_RETURN_IF_ERROR(status);
+  auto blocks = co_await store_.read_block_ranges(request.header.shard, std::move(request.ranges));
+  DODECA_CO_RETURN_IF_ERROR(blocks);
   DODECA_CO_RETURN_IF_ERROR(table_.check_holder(request.header, /*is_fenced=*/true));
-  co_return response;
+  co_return GetPiecesResponse{std::move(*blocks)};
 }
 
 Task<Status> PieceSource::wait_for_rebuild_budget(std::uint64_t byte_count) {
@@ -58,16 +50,6 @@ Task<Status> PieceSource::wait_for_rebuild_budget(std::uint64_t byte_count) {
   }
   if (*delay > 0s) co_await runtime_.sleep_for(*delay);
   co_return {};
-}
-
-Task<> PieceSource::read_rows(ShardId shard, BlobRows rows, std::vector<Block>& blocks,
-                              Status& status) {
-  auto result = co_await store_.read_blocks(shard, rows.blob, rows.first_row, rows.row_count);
-  if (result) {
-    blocks = std::move(*result);
-  } else {
-    status = Failure(result.error());
-  }
 }
 
 }  // namespace dodeca

@@ -20,7 +20,6 @@ class PieceSource {
  private:
   Task<Result<GetPiecesResponse>> handle_request(GetPiecesRequest request);
   Task<Status> wait_for_rebuild_budget(std::uint64_t byte_count);
-  Task<> read_rows(ShardId shard, BlobRows rows, std::vector<Block>& blocks, Status& status);
 
   Runtime& runtime_;
   Store& store_;

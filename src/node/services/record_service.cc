@@ -50,10 +50,11 @@ Result<ShardSummary> RecordService::execute_request(ShardState& shard,
   DODECA_RETURN_IF_ERROR(status);
   if (request.offer && request.offer->slot < kSlotCount &&
       request.offer->root_hash != status->root_hash) {
-    shard.offering_slots.insert(request.offer->slot);
+    shard.comparison.add_offer(request.offer->slot);
     shard.contents_changed.notify_all();
   }
-  return ShardSummary{shard.is_synced, table_.has_synced_as_owner(shard), status->root_hash};
+  return ShardSummary{shard.is_synced(), table_.has_synced_as_owner(shard), status->root_hash,
+                      status->write_count};
 }
 
 Result<ListChildrenResponse> RecordService::execute_request(ShardState& shard,

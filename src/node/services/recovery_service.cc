@@ -46,7 +46,7 @@ Task<Result<CheckSealResponse>> RecoveryService::handle_request(CheckSealRequest
   const Result<ShardState*> shard = co_await table_.admit_request(request.header);
   DODECA_CO_RETURN_IF_ERROR(shard);
   // With the recovered map, the fence rejects the gateways of the old monitors.
-  co_return CheckSealResponse{.is_synced = (*shard)->is_synced,
+  co_return CheckSealResponse{.is_synced = (*shard)->is_synced(),
                               .is_sealed = history_.get_seal_epoch() > history_.get_map()->epoch};
 }
 

@@ -23,6 +23,7 @@ class ListRound {
   explicit ListRound(const ClusterMap& map)
       : nodes_(map.nodes.size()), groups_(map.groups.size()), incomplete_count_(groups_.size()) {
     for (std::size_t group = 0; group < map.groups.size(); ++group) {
+      groups_[group].quorum_size = get_list_quorum(map, GroupId(group));
       for (const SlotAssignment& slot : map.groups[group].slots) {
         nodes_[to_integer(slot.owner)].groups.push_back(GroupId(group));
       }
@@ -86,6 +87,7 @@ class ListRound {
     ListResponse response;
   };
   struct GroupCounts {
+    int quorum_size = kReadQuorum;
     int synced_count = 0;
     int possible_count = kSlotCount;  // Synced or pending.
   };
@@ -111,8 +113,8 @@ class ListRound {
     std::erase_if(node.groups, [&](GroupId group) {
       GroupCounts& counts = groups_[to_integer(group)];
       const bool is_synced = std::ranges::binary_search(node.response.groups, group);
-      if (is_synced && ++counts.synced_count == kReadQuorum) --incomplete_count_;
-      if (!is_synced && --counts.possible_count < kReadQuorum) failed_group_ = group;
+      if (is_synced && ++counts.synced_count == counts.quorum_size) --incomplete_count_;
+      if (!is_synced && --counts.possible_count < counts.quorum_size) failed_group_ = group;
       return !is_synced;
     });
     if (incomplete_count_ == 0 || failed_group_) finished_.notify_all();
@@ -128,8 +130,8 @@ class ListRound {
                       [](const Node* node) -> const auto& { return *node->response.next_name; });
     for (const Node* node : truncated_nodes) {
       for (const GroupId group : node->groups) {
-        if (--groups_[to_integer(group)].synced_count < kReadQuorum)
-          return node->response.next_name;
+        GroupCounts& counts = groups_[to_integer(group)];
+        if (--counts.synced_count < counts.quorum_size) return node->response.next_name;
       }
     }
     return std::nullopt;
@@ -146,6 +148,13 @@ class ListRound {
 };
 
 }  // namespace
+
+int get_list_quorum(const ClusterMap& map, GroupId group) {
+  const auto lost_count = std::ranges::count_if(
+      map.get_group(group).slots,
+      [&](const SlotAssignment& slot) { return map.get_node(slot.owner).is_declared_lost; });
+  return lost_count > kParitySlotCount ? kReadQuorum - 1 : kReadQuorum;
+}
 
 Task<Result<ListRoundResult>> run_list_round(ClusterConnection& connection, ListRequest request,
                                              double version_count, TimePoint deadline) {

@@ -12,6 +12,10 @@ struct ListRoundResult {
   std::optional<std::string> end_name;
 };
 
+// Returns 7 for a group of which 5 owners are declared lost, and otherwise 8. Seven owners share
+// one with every read quorum, so they miss no version that a client has seen.
+int get_list_quorum(const ClusterMap& map, GroupId group);
+
 // Sends `request` to every owner, under the latest map, and returns as soon as each group has 8
 // synced responses. `version_count` is how many versions a node that owns a slot of every group
 // should return; each node is asked for its share. After an error, a retry may succeed.

@@ -15,17 +15,17 @@ constexpr double kMaxScale = 1e6;
 // A key that at least one owner has reported.
 struct Candidate {
   std::string name;
-  bool is_disputed = false;  // No 8 owners agree on its highest version.
+  bool is_disputed = false;  // No quorum agrees on its highest version.
   bool is_live_on_any_owner = false;
   Result<std::optional<ListEntry>> entry;  // Empty if the key is deleted.
 };
 
 // `versions` are those of one key, by descending tag.
-Candidate make_candidate(std::span<ListedVersion> versions) {
+Candidate make_candidate(std::span<ListedVersion> versions, std::size_t quorum_size) {
   ListedVersion& highest = versions.front();
   Candidate candidate{
       .name = highest.name,
-      .is_disputed = versions.size() < kReadQuorum || versions[kReadQuorum - 1].tag != highest.tag,
+      .is_disputed = versions.size() < quorum_size || versions[quorum_size - 1].tag != highest.tag,
       .is_live_on_any_owner = !std::ranges::all_of(versions, &ListedVersion::is_tombstone)};
   if (!highest.is_tombstone) {
     candidate.entry = std::optional(ListEntry{highest.name, false, highest.size,
@@ -110,6 +110,12 @@ class PageBuilder {
     co_return true;
   }
 
+  int get_key_quorum(std::string_view name) const {
+    const MapPointer map = connection_.get_map();
+    return get_list_quorum(
+        *map, get_group_of_key(*map, parse_index_name(query_.bucket, query_.kind, name)));
+  }
+
   // Removes from `versions` a batch of keys whose disputes can be resolved concurrently.
   std::vector<Candidate> take_candidates(std::span<ListedVersion>& versions) const {
     std::vector<Candidate> candidates;
@@ -123,7 +129,8 @@ class PageBuilder {
       const std::span<ListedVersion> key_versions = versions.first(count);
       versions = versions.subspan(count);
       if (!position_ || name < *position_ || !name.starts_with(query_.prefix)) continue;
-      disputed_count += candidates.emplace_back(make_candidate(key_versions)).is_disputed;
+      disputed_count +=
+          candidates.emplace_back(make_candidate(key_versions, get_key_quorum(name))).is_disputed;
       // If this key is live, the other keys of its common prefix do not matter.
       if (find_prefix(name)) break;
     }

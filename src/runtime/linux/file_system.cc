@@ -20,6 +20,21 @@ constexpr std::array<std::pair<const char*, const char*>, 3> kReliableReleases =
 
 }  // namespace
 
+std::optional<FileSystemInfo> find_file_system(const std::filesystem::path& path) {
+  struct stat attributes{};
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(path, error);
+  if (error || space.capacity == 0 || stat(path.c_str(), &attributes) != 0) return std::nullopt;
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  // Virtual machines that were restored from one snapshot have the same boot_id.
+  utsname kernel{};
+  uname(&kernel);
+  const std::uint64_t id = std::hash<std::string>()(fmt::format(
+      "{}/{}/{}", static_cast<const char*>(kernel.nodename), boot_id, attributes.st_dev));
+  return FileSystemInfo{boot_id.empty() ? 0 : id, space.capacity};
+}
+
 bool is_ext4_without_journal(dev_t device) {
   std::error_code error;
   const std::filesystem::path device_path = std::filesystem::read_symlink(

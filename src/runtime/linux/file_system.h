@@ -5,10 +5,19 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <optional>
 
 #include "common/result.h"
 
 namespace dodeca {
+
+struct FileSystemInfo {
+  std::uint64_t id = 0;  // Equal for the paths on one file system of one machine, until it reboots.
+  std::uint64_t size_bytes = 0;
+};
+
+// Returns nothing if `path` cannot be examined.
+std::optional<FileSystemInfo> find_file_system(const std::filesystem::path& path);
 
 bool is_ext4_without_journal(dev_t device);
 // Returns whether syncs on that file system are durable under `kernel_release`, as `uname -r`

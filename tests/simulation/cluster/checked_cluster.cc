@@ -3,6 +3,7 @@
 #include "cluster/inspection.h"
 #include "simulation/cluster/convergence.h"
 #include "simulation/cluster/garbage_checker.h"
+#include "simulation/cluster/status_checker.h"
 
 namespace dodeca {
 namespace {
@@ -60,6 +61,7 @@ void CheckedCluster::check_final_state() {
     wait_for_convergence();
   }
   check_audit();
+  check_status_against_disks(*this);
   workload.check_history();
   if (report.violation.empty()) durability_checker_.check_disk_copies(kSlotCount, "final state:");
 }

@@ -30,7 +30,7 @@ std::vector<DamageTracker::Damage> DamageTracker::list_node_damage(const Machine
 
 bool DamageTracker::can_damage_node(const Machine& machine) const {
   return std::ranges::all_of(list_node_damage(machine, false), [&](const Damage& damage) {
-    SlotSet slots = get_damaged_slots(damage.shard.group);
+    SlotSet slots = get_damaged_slots(damage.shard.group) | get_declared_slots(damage.shard.group);
     slots.insert(damage.shard.slot);
     return slots.size() <= kMaxDamagedSlotCount;
   });
@@ -48,6 +48,20 @@ SlotSet DamageTracker::get_damaged_slots(GroupId group) const {
   SlotSet slots;
   for (const Damage& damage : damages_) {
     if (damage.shard.group == group) slots.insert(damage.shard.slot);
+  }
+  return slots;
+}
+
+SlotSet DamageTracker::get_declared_slots(GroupId group) const {
+  const ClusterMap& map = cluster_.get_map();
+  const auto is_declared = [&](NodeId id) {
+    return id != kNoNode && (map.get_node(id).is_declared_lost ||
+                             pending_declarations_.contains(map.get_node(id).name));
+  };
+  SlotSet slots;
+  for (SlotIndex index = 0; index < kSlotCount; ++index) {
+    const SlotAssignment& slot = map.get_slot({group, index});
+    if (is_declared(slot.owner) || is_declared(slot.previous_holder)) slots.insert(index);
   }
   return slots;
 }

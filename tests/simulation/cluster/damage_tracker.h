@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "simulation/cluster/simulated_cluster.h"
 
 namespace dodeca {
@@ -18,6 +20,10 @@ class DamageTracker {
   // remain until an audit.
   void record_damage(const Machine& machine, bool is_latent);
   void clear_latent_damage();
+  // `node declare-lost` gives up the pieces of a disk, so can_damage_node counts such a node from
+  // the request on. It is not damaged: the checks still expect its pieces.
+  void begin_declaration(const std::string& name) { pending_declarations_.insert(name); }
+  void end_declaration(const std::string& name) { pending_declarations_.extract(name); }
 
   SlotSet get_damaged_slots(GroupId group) const;
   bool has_latent_damage() const;
@@ -31,10 +37,12 @@ class DamageTracker {
   };
 
   std::vector<Damage> list_node_damage(const Machine& machine, bool is_latent) const;
+  SlotSet get_declared_slots(GroupId group) const;
   void observe_map(const ClusterMap& previous, const ClusterMap& next);
 
   SimulatedCluster& cluster_;
   std::vector<Damage> damages_;
+  std::multiset<std::string> pending_declarations_;
 };
 
 }  // namespace dodeca

@@ -6,6 +6,7 @@
 #include "simulation/cluster/garbage_checker.h"
 #include "simulation/cluster/multipart_workload.h"
 #include "simulation/cluster/random_operator.h"
+#include "simulation/cluster/status_checker.h"
 
 namespace dodeca {
 namespace {
@@ -99,6 +100,10 @@ RunReport run_cluster(std::uint64_t seed) {
   cluster.check_final_state();
   check_disks_lack_secret(cluster);
   if (has_short_write_horizon(cluster.get_map())) multipart.check_no_parts();
+  if (cluster.report.violation.empty() && random.draw_bool(0.25)) {
+    check_status_under_faults(cluster, random);
+    cluster.check_final_state();
+  }
 
   RunReport& report = cluster.report;
   report.count_event("run: seeds");

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/client_traffic.h"
+
 namespace dodeca {
 namespace {
 
@@ -131,6 +133,10 @@ void SimulatedCluster::start_machine(Machine& machine) {
         process, ConnectionOptions{make_credentials(), list_monitor_addresses()});
     machine.client = &process.adopt_object(
         ObjectClient::create(*machine.connection, make_client_options(machine)));
+    if (&machine != operator_) {
+      process.spawn(
+          process.create_object<TrafficMeter>().send_reports(*machine.connection, machine.name));
+    }
   }
 }
 

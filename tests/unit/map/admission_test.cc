@@ -186,7 +186,7 @@ TEST(SwitchAdmissionTest, SwitchBackRequiresAUsablePreviousHolder) {
 
 TEST(SwitchAdmissionTest, RebuildRequiresEightSyncedOwners) {
   expect_results(
-      can_rebuild_shard,
+      [](const ClusterMap& map, ShardId shard) { return can_rebuild_shard(map, shard); },
       {{"out", {mark_out(0)}, true},
        {"down with 10 available", {mark_down(0), mark_down(1)}, false},
        {"down with 9 available", {mark_down(0), mark_down(1), add_lease(2)}, true},

@@ -1,5 +1,6 @@
 #include "unit/monitor/monitor_fixture.h"
 
+#include "cluster/client_traffic.h"
 #include "map/admission.h"
 #include "map/id_ranges.h"
 #include "map/role_index.h"
@@ -21,6 +22,7 @@ MonitorTest::MonitorTest()
                                              {make_address(1), make_address(2), make_address(3)},
                                              client_process_.get_host()})) {
   for (int index = 0; index < kMonitorCount; ++index) start_monitor(index);
+  client_process_.spawn(send_gateway_reports());
 }
 
 RaftMember MonitorTest::make_member(int index) {
@@ -105,6 +107,15 @@ HeartbeatRequest MonitorTest::make_heartbeat(ScriptedNode& node) const {
     }
   }
   return heartbeat;
+}
+
+Task<> MonitorTest::send_gateway_reports() {
+  const ReportTrafficRequest report{.gateway_name = "idle"};
+  while (true) {
+    const TimePoint deadline = client_process_.get_time() + kTrafficReportInterval;
+    if (is_gateway_running_) std::ignore = co_await connection_.call_leader(report, deadline);
+    co_await client_process_.sleep_until(deadline);
+  }
 }
 
 Task<> MonitorTest::send_heartbeats(ScriptedNode& node) {

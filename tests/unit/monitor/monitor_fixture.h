@@ -82,6 +82,7 @@ class MonitorTest : public testing::Test {
 
   Simulator simulator_{1};
   std::map<std::string, ScriptedNode> nodes_;
+  bool is_gateway_running_ = true;
 
  private:
   template <class Request>
@@ -95,6 +96,7 @@ class MonitorTest : public testing::Test {
   }
   HeartbeatRequest make_heartbeat(ScriptedNode& node) const;
   Task<> send_heartbeats(ScriptedNode& node);
+  Task<> send_gateway_reports();
 
   std::map<int, SimulatedDisk> disks_;
   std::map<int, std::unique_ptr<SimulatedProcess>> monitor_processes_;

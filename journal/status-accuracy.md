@@ -1,0 +1,60 @@
+# A status that equals the disks
+
+## The problem
+
+An operator's trial of release 0.1 found five wrong answers.
+
+| Input | The status said | Cause |
+|---|---|---|
+| Two full file systems, then more writes | 12 pieces, no backlog | An owner derived its backlog from its index. A full disk also refuses the record, so nothing in the index was missing, and anti-entropy ignored the failed pull. |
+| A full cluster, or no gateway | "Reads and writes are available" | The headline followed the available pieces alone. An idle gateway sent nothing, so the leader could not tell it from a dead one. |
+| Unequal racks, or a quota above the file system | 8/12 of the quotas as usable | The figure ignored the placement, the reserve and the file system. |
+| Deletes, or a finished rebalance | The old fill, and its alerts | Only the size of the files was reported. |
+| 3,000 lost objects | 1,000 names | A bound on the report, without a total. |
+
+## Why the simulator and the audit missed them
+
+The simulator had full disks, but it checked the map against the disks only after every fault had ended, and never read
+the status. The audit checks what clients get, and reads the status only to wait for health. Neither filled a cluster,
+had unequal nodes, stopped every gateway or lost more than one object.
+
+`status_checker.cc` now compares the status with the stores at each seed's quiet points, in both directions: a counted
+piece must exist, and a complete owner must be counted. A quarter of the seeds have a further quiet point with up to 4
+full file systems, at which the headline is compared with real requests. `status_test.cc` has the directed cases.
+
+## Missing records
+
+| Option | Outcome |
+|---|---|
+| A full node counts as unavailable | Rejected by reading. A full cluster would show 0 pieces while every read works, and the rebalance that relieves it needs 10 available slots to switch. |
+| Any failed pull marks the slot | Rejected by reading. Each upload that fails with 507 leaves a staged record on the owners with space, so every full node would lose every group. |
+| The mark ends when a neighbor has the same hash | Rejected by reading. Two adjacent full nodes have the same hash. |
+| A pull that fails for a version marks the slot, until a pull from a sync quorum succeeds | Chosen. It also covers a pull that fails for any other reason. |
+
+The backlog of such a slot is the difference between the sources' record count and its own. An exact count would walk
+every missing record at each retry.
+
+A repair that was merely slow also made its slot unavailable after 5 s. Under a saturating writer, two nodes at half speed
+were each counted out of about 3 of 8 groups for one or two writes in flight, and a lease was refused whenever they met in a
+group. Only a failed repair now has that limit, and a running one has 30 s; the longest took 20 s in that simulation. A grant does not depend on it, because the
+barrier repairs every piece first.
+
+## Usable capacity
+
+Keys spread evenly over the groups, so each slot grows at the same rate. The usable capacity is the live bytes, plus the
+growth per slot that fills the first node. Writes continue with 10 pieces until a third owner of a group is full, but
+those stripes can never return to 12, so that space is not shown as usable. An ideal placement was rejected as the basis,
+because it would show the space of a new rack before a rebalance makes it writable.
+
+A quota above the size of the file system is reduced at the start, because the placement and the segment size follow it.
+Nodes on one file system each see all of its free space, so they report an id of it, and the leader counts it once.
+
+The planner's limit of 90% used piece bytes per slot. Small objects take up to 3.8 times that, so it now uses live bytes.
+
+The sizes are taken from heartbeats and are not committed. After a change of the leader, a node that is down counts with
+its quota and its last committed used bytes.
+
+## Gateways
+
+Each gateway thread now sends its report every second, also without requests. That is the rate that a loaded cluster
+already had. The loss of one of several gateways is no health code: the cluster does not know how many there should be.

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/monitor_protocol.h"
+
+namespace dodeca {
+
+// For how long an owner has known that it lacks records or pieces, and whether it can get them.
+class ShardBacklog {
+ public:
+  // A shorter backlog is normal under load. A longer one makes the slot unavailable.
+  static constexpr Duration kOverdueDuration = 5s;
+  // The same for a repair that has not failed. On saturated disks, each of its steps takes seconds.
+  static constexpr Duration kSlowRepairDuration = 30s;
+  static constexpr Duration kRetryInterval = 3s;
+
+  // A pull must have failed again after that duration: one that is merely slow proves nothing.
+  bool is_overdue(TimePoint now) const;
+
+  // Another owner has records that this one could not fetch or store.
+  void record_failed_pull(TimePoint now);
+  // A pull from a sync quorum has succeeded. One source is not enough: it may lack them too.
+  void record_quorum_pull() { missing_records_.reset(); }
+  // Returns when to pull from a sync quorum, or kNoDeadline if no record is known to be missing.
+  TimePoint get_pull_time() const;
+  void set_source_write_count(std::uint64_t count) { source_write_count_ = count; }
+  // Returns a lower bound, since the writes of a source may have replaced some of `write_count`.
+  std::uint64_t count_missing_records(std::uint64_t write_count) const;
+
+  void start_repair(TimePoint now) { repair_start_time_ = repair_start_time_.value_or(now); }
+  void record_failed_repair(TimePoint now);
+  void finish_repair();
+  bool is_repairing() const { return repair_start_time_.has_value(); }
+
+  void record_failed_pass(StallReason reason, TimePoint now);
+  void record_stored_blocks() { stall_.reset(); }
+  // Returns why the catch-up has failed, without storing a block, for kOverdueDuration or longer.
+  std::optional<StallReason> get_stall_reason(TimePoint now) const;
+
+ private:
+  struct MissingRecords {
+    TimePoint first_failure_time;
+    TimePoint last_failure_time;
+  };
+  struct Stall {
+    TimePoint start_time;
+    StallReason reason;
+  };
+
+  std::optional<MissingRecords> missing_records_;
+  std::uint64_t source_write_count_ = 0;
+  std::optional<TimePoint> repair_start_time_;
+  bool has_repair_failed_ = false;
+  std::optional<Stall> stall_;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,190 @@
+#include "simulation/cluster/scripted_cluster.h"
+
+namespace dodeca {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr int kOldObjectCount = 20;
+constexpr std::size_t kOldSize = 5000;
+constexpr std::size_t kNewSize = 6000;
+
+// One group, and spare nodes for its rebuilds.
+class LostObjectTest : public testing::Test {
+ protected:
+  explicit LostObjectTest(int node_count = 18)
+      : cluster_({.rack_count = node_count,
+                  .node_count = node_count,
+                  .group_count = 1,
+                  .settings = {{"down_out_timeout", "20s"}, {"rack_down_out_timeout", "20s"}}}),
+        owners_(cluster_.list_owners(cluster_.make_key("any"))) {
+    for (int index = 0; index < kOldObjectCount; ++index) {
+      EXPECT_TRUE(cluster_.put_object(fmt::format("old{}", index), kOldSize));
+    }
+  }
+
+  MachineList get_owners(int first_slot, int end_slot) const {
+    return {owners_.begin() + first_slot, owners_.begin() + end_slot};
+  }
+  void kill_nodes(const MachineList& nodes) {
+    for (Machine* node : nodes) cluster_.crash_machine(*node, CrashMode::kKill);
+    cluster_.simulator.run_for(8s);
+  }
+  void start_nodes(const MachineList& nodes) {
+    for (Machine* node : nodes) cluster_.start_machine(*node);
+  }
+  void declare_lost(const MachineList& nodes) {
+    for (const Machine* node : nodes) {
+      ASSERT_TRUE(cluster_.change_node(NodeAction::kDeclareLost, *node));
+    }
+  }
+  // Leaves the latest version of "recent" on 7 running owners, and its predecessor on 2.
+  void lose_recent_object() {
+    ASSERT_TRUE(cluster_.put_object("recent", kOldSize));
+    kill_nodes(get_owners(0, 2));
+    ASSERT_TRUE(cluster_.put_object("recent", kNewSize));
+    kill_nodes(get_owners(2, 5));
+    start_nodes(get_owners(0, 2));
+  }
+  void expect_old_objects_are_readable() {
+    for (int index = 0; index < kOldObjectCount; ++index) {
+      EXPECT_EQ(cluster_.read_object(fmt::format("old{}", index)).value_or(0), kOldSize);
+    }
+  }
+  void expect_read_is_unavailable(const std::string& name) {
+    EXPECT_TRUE(has_error_code(cluster_.read_object(name), ErrorCode::kUnavailable)) << name;
+  }
+  bool request_lease(const Machine& node) {
+    const NodeSelector selector{.nodes = {node.name}};
+    return !cluster_.call_leader(RequestMaintenanceRequest{selector, 1h}).value().refusal;
+  }
+
+  ScriptedCluster cluster_;
+  MachineList owners_;
+};
+
+TEST_F(LostObjectTest, GroupOfALostObjectIsRebuiltAfterDeclareLost) {
+  lose_recent_object();
+  declare_lost(get_owners(2, 5));
+  ASSERT_TRUE(cluster_.wait_for_all_pieces(20s));
+  cluster_.simulator.run_for(15s);
+  EXPECT_THAT(cluster_.get_health_check("OBJECTS_LOST").message, HasSubstr(": bucket/recent"));
+  EXPECT_EQ(cluster_.get_status().lost_object_count, 1);
+  EXPECT_THAT(cluster_.run_audit().lost_keys, ElementsAre(cluster_.make_key("recent")));
+  expect_read_is_unavailable("recent");
+  expect_old_objects_are_readable();
+  EXPECT_EQ(cluster_.list_names().value().size(), kOldObjectCount + 1);
+  for (const Machine* node : get_owners(2, 5)) {
+    EXPECT_FALSE(cluster_.change_node(NodeAction::kRemove, *node).value().refusal);
+  }
+
+  // Its holder is down during the periodic repetition of the proof, and during a second barrier.
+  ASSERT_TRUE(request_lease(*owners_[0]));
+  kill_nodes({owners_[0]});
+  cluster_.simulator.run_for(6min);
+  EXPECT_EQ(cluster_.get_status().group_count_by_available_pieces[11], 1);
+  EXPECT_TRUE(request_lease(*owners_[7]));
+
+  ASSERT_TRUE(cluster_.put_object("recent", 100));
+  EXPECT_EQ(cluster_.read_object("recent").value_or(0), 100);
+  cluster_.simulator.run_for(5s);
+  EXPECT_EQ(cluster_.get_status().lost_object_count, 0);
+}
+
+TEST_F(LostObjectTest, NodesThatAreOnlyOutKeepThePiecesThatRestoreTheObject) {
+  lose_recent_object();
+  cluster_.simulator.run_for(1min);
+  // The owners that lack its piece do not count, whether they are old or new.
+  EXPECT_THAT(cluster_.get_status().group_count_by_available_pieces,
+              ElementsAre(testing::Pair(7, 1)));
+  EXPECT_GE(cluster_.get_status().traffic.rebuilt_bytes, 3 * kOldObjectCount * kOldSize / 8);
+  EXPECT_THAT(cluster_.run_audit().lost_keys, ElementsAre(cluster_.make_key("recent")));
+  EXPECT_TRUE(cluster_.put_object("new", kNewSize));
+  EXPECT_TRUE(cluster_.delete_object("new"));
+  expect_read_is_unavailable("recent");
+  EXPECT_THAT(cluster_.get_health_check("OBJECTS_LOST").message, HasSubstr("bucket/recent"));
+  EXPECT_THAT(cluster_.get_health_check("REPAIR_STALLED").remedy, HasSubstr("declare-lost"));
+  EXPECT_THAT(cluster_.get_health_check("NODE_OUT").next_action, HasSubstr("REPAIR_STALLED"));
+  EXPECT_TRUE(cluster_.change_node(NodeAction::kRemove, *owners_[2]).value().refusal);
+
+  start_nodes({owners_[3]});
+  ASSERT_TRUE(cluster_.wait_for_all_pieces(20s));
+  cluster_.simulator.run_for(3s);
+  EXPECT_EQ(cluster_.read_object("recent").value_or(0), kNewSize);
+  EXPECT_EQ(cluster_.get_status().lost_object_count, 0);
+  EXPECT_TRUE(cluster_.run_audit().is_clean());
+}
+
+TEST_F(LostObjectTest, LaterDeclareLostFinishesTheRebuild) {
+  lose_recent_object();
+  cluster_.simulator.run_for(1min);
+  declare_lost(get_owners(2, 5));
+  EXPECT_TRUE(cluster_.wait_for_all_pieces(10s));
+}
+
+TEST_F(LostObjectTest, DeletionOfTheLostObjectFinishesTheRebuild) {
+  lose_recent_object();
+  cluster_.simulator.run_for(1min);
+  ASSERT_TRUE(cluster_.delete_object("recent"));
+  ASSERT_TRUE(cluster_.wait_for_all_pieces(20s));
+  expect_old_objects_are_readable();
+  EXPECT_TRUE(cluster_.run_audit().is_clean());
+}
+
+TEST_F(LostObjectTest, GroupWithFiveLostDisksReopensAndNamesEveryObject) {
+  constexpr int kObjectCount = 1200;  // Above kMaxAuditListSize.
+  for (int index = kOldObjectCount; index < kObjectCount; ++index) {
+    ASSERT_TRUE(cluster_.put_object(fmt::format("old{}", index), 10));
+  }
+  kill_nodes(get_owners(0, 5));
+  cluster_.simulator.run_for(30s);
+  EXPECT_THAT(cluster_.get_health_check("REPAIR_STALLED").message, HasSubstr("slot_count=5"));
+  declare_lost(get_owners(0, 5));
+  ASSERT_TRUE(cluster_.wait_for_all_pieces(30s));
+  cluster_.simulator.run_for(20s);
+  EXPECT_EQ(cluster_.get_status().lost_object_count, kObjectCount);
+  EXPECT_THAT(cluster_.get_health_check("OBJECTS_LOST").message, HasSubstr("at least 1200,"));
+  EXPECT_EQ(cluster_.run_audit().lost_keys.size(), kObjectCount);
+  expect_read_is_unavailable("old0");
+  EXPECT_TRUE(has_error_code(cluster_.read_object("absent"), ErrorCode::kNotFound));
+  EXPECT_EQ(cluster_.list_names().value().size(), 1000);
+  EXPECT_TRUE(request_lease(*owners_[7]));
+
+  EXPECT_TRUE(cluster_.delete_object("old0"));
+  EXPECT_TRUE(cluster_.put_object("old1", kNewSize));
+  EXPECT_EQ(cluster_.read_object("old1").value_or(0), kNewSize);
+  cluster_.simulator.run_for(10s);
+  EXPECT_EQ(cluster_.get_status().lost_object_count, kObjectCount - 2);
+}
+
+// Six owners that are declared lost, and still run behind a partition, could serve an old version.
+TEST_F(LostObjectTest, GroupWithSixLostDisksStaysClosed) {
+  kill_nodes(get_owners(0, 6));
+  declare_lost(get_owners(0, 6));
+  cluster_.simulator.run_for(30s);
+  EXPECT_THAT(cluster_.get_health_check("REPAIR_STALLED").message, HasSubstr("slot_count=6"));
+  expect_read_is_unavailable("old0");
+  expect_read_is_unavailable("absent");
+  EXPECT_FALSE(cluster_.list_names());
+}
+
+class LostObjectWithoutSpareNodesTest : public LostObjectTest {
+ protected:
+  LostObjectWithoutSpareNodesTest() : LostObjectTest(kSlotCount) {}
+};
+
+TEST_F(LostObjectWithoutSpareNodesTest, SevenOwnersListTheKeysAfterDeclareLost) {
+  ASSERT_TRUE(cluster_.delete_object("old0"));
+  kill_nodes(get_owners(0, 5));
+  EXPECT_FALSE(cluster_.list_names());
+  declare_lost(get_owners(0, 5));
+  cluster_.simulator.run_for(1s);
+  const std::vector<std::string> names = cluster_.list_names().value();
+  EXPECT_EQ(names.size(), kOldObjectCount - 1);
+  EXPECT_EQ(names.front(), "old1");
+  expect_read_is_unavailable("old1");
+}
+
+}  // namespace
+}  // namespace dodeca
