@@ -29,7 +29,7 @@ def test_rack_is_drained_and_removed(start_cluster: ClusterFactory) -> None:
     for _ in range(2):
         cluster.run_command("node", "remove", "--rack=r09")
     nodes = cluster.query_json("node", "list", "--fullest-first")["nodes"]
-    live_bytes = [node["used_bytes"] for node in nodes]
+    live_bytes = [node["live_bytes"] for node in nodes]
     assert len(nodes) == 24 and live_bytes == sorted(live_bytes, reverse=True)
     assert cluster.get_process("r01n01")["host"] in cluster.run_command("node", "list").stdout
     objects.verify_objects()

@@ -45,6 +45,9 @@ Task<Status> QuorumWrite::commit_tombstone() {
 
 Task<Result<UploadId>> QuorumWrite::commit_new_upload(ObjectAttributes attributes) {
   DODECA_CO_RETURN_IF_ERROR(co_await begin_under_active_placement());
+  // An append-only key must not be able to guess the uploads of others from its request ids.
+  connection_.get_runtime().fill_secure_random(
+      {reinterpret_cast<char*>(&record_.id.random), sizeof(record_.id.random)});
   record_.key = make_upload_key(record_.key, {record_.id, record_.begin_epoch});
   DODECA_CO_RETURN_IF_ERROR(co_await commit(std::move(attributes)));
   co_return record_.key.upload_id;
