@@ -249,3 +249,15 @@ On the same machine under other heavy load, 8,000 seeds took 0.98 s each.
 The guess was that the checks or the setup hid a large factor. They do not: the checks of pieces take 4% of the
 time, the bootstrap 4%, the history 1.5% and the search for the next event 2%. No function has more than 4%, and
 most of the time is in the production RPC and store code. The allocator settings cost up to 0.9 GB per process.
+
+## Long runs of release 0.2
+
+At commit 1577869, 9,600 new seeds passed. With the fast directory, conditional writes and the exact status added, 14 of about 19,100
+failed, none with a wrong answer or lost data. One process of 150 seeds had not ended after 5 minutes; its seed is not known.
+
+| Seeds | Failure | Cause and change |
+|---|---|---|
+| 8 | The final conditional PUT met a checkpoint | The documented 503 of [conditional writes](conditional-writes.md). The final check repeats such a write once |
+| 7015734, 7018449 | A PUT failed with "connection refused" despite a healthy quorum | Two owners had rightly refused it after `max_write_duration`, and the retries of a stopped owner replaced their error. A round now keeps the refusal |
+| 7004609, 7015367 | A node exited because it could not create a file | The injector's fault: the end of one disk fault cleared the mark of another, which was still refusing files |
+| 7004399, 7011289 | An unavailable slot and a wrong status after the faults | See [status-accuracy.md](status-accuracy.md) |

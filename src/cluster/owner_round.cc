@@ -258,7 +258,10 @@ void OwnerRound::handle_error(HolderIndex holder, Error error) {
   if (error.code == ErrorCode::kStaleEpoch && scope_.empty()) {
     scope_.spawn(fetch_newer_map(route_.holders[holder].address));
   }
-  if (!error_ || !is_capacity_error(error_->code)) error_ = std::move(error);
+  if (error_ && is_capacity_error(error_->code)) return;
+  // The retries of a holder that is down must not hide why another one has refused the request.
+  if (error_ && !is_transient(error_->code) && error.code == ErrorCode::kUnavailable) return;
+  error_ = std::move(error);
 }
 
 Task<> OwnerRound::fetch_newer_map(Address peer) {

@@ -587,7 +587,8 @@ bool FaultInjector::fail_disk() {
   schedule_undo([this, &machine, &options] {
     options.write_failure_probability = options.sync_failure_probability = 0;
     cluster_.crash_machine(machine, draw_crash_mode(random_));
-    machine.has_disk_failed = false;
+    // After an overlapping fault of this kind has ended, refuse_new_files may have begun.
+    machine.has_disk_failed = machine.disk->get_options().creation_error.has_value();
     cluster_.start_machine(machine);
   });
   return true;

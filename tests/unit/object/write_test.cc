@@ -33,6 +33,14 @@ TEST_F(WriteTest, StoresObjectsOfEverySizeClass) {
   }
 }
 
+TEST_F(WriteTest, ReportsARefusalRatherThanALaterFailedRetry) {
+  nodes[0].error = nodes[1].error = Error{ErrorCode::kPermissionDenied, "the write is too old"};
+  nodes[2].error = Error{ErrorCode::kUnavailable, "the node is starting"};
+  const Status status = run_write("content");
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message, testing::EndsWith("the write is too old"));
+}
+
 TEST_F(WriteTest, UsesTwoRoundsAndLetsStragglersFinish) {
   nodes[0].delay = nodes[1].delay = 300ms;
   ASSERT_THAT(run_write("content"), Succeeds());
