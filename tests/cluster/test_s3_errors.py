@@ -32,11 +32,12 @@ BAD_REQUESTS: list[tuple[str, str, dict[str, str], int, str]] = [
     ("GET", f"/{BUCKET}/absent", {}, 404, "NoSuchKey"),
     ("GET", KEY, {"Range": "bytes=999999-"}, 416, "InvalidRange"),
     ("GET", KEY, {"If-Match": '"other"'}, 412, "PreconditionFailed"),
+    ("PUT", KEY, {"If-None-Match": "*"}, 412, "PreconditionFailed"),
+    ("DELETE", KEY, {"If-Match": '"other"'}, 412, "PreconditionFailed"),
     ("GET", f"/{BUCKET}?list-type=2&max-keys=many", {}, 400, "InvalidArgument"),
     ("PATCH", KEY, {}, 405, "MethodNotAllowed"),
 ]
 UNIMPLEMENTED_REQUESTS: list[tuple[str, str, dict[str, str]]] = [
-    ("PUT", KEY, {"If-None-Match": "*"}),
     ("PUT", KEY, {"Content-Range": "bytes 0-3/1024"}),
     ("PUT", KEY, {"x-amz-acl": "public-read"}),
     ("PUT", KEY, {"x-amz-server-side-encryption": "AES256"}),
@@ -45,7 +46,6 @@ UNIMPLEMENTED_REQUESTS: list[tuple[str, str, dict[str, str]]] = [
     ("PUT", f"{KEY}?acl=", {}),
     ("PUT", f"{KEY}?retention=", {}),
     ("POST", f"{KEY}?restore=", {}),
-    ("DELETE", KEY, {"If-Match": '"other"'}),
     ("PUT", f"/{BUCKET}?versioning=", {}),
     ("PUT", f"/{BUCKET}?lifecycle=", {}),
     ("PUT", f"/{BUCKET}?policy=", {}),
