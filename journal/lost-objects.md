@@ -26,6 +26,18 @@ With the chosen rule a rebuild can wait for a long time, and a node runs only 4 
 have stored nothing for 5 s. These count toward neither that limit nor the rebuild budget. The same report ends another
 fault: a rebuild on a full node held the rebalance at 1/16 of the budget, although only the rebalance could relieve it.
 
+## A provisional skip with no holder out
+
+In a long simulation (seed 7004399 of commit 5f585f6), a slot was still unavailable 3 minutes after the last fault. The first
+guess was that the release of a previous holder does not void a provisional proof. The log refuted it: no holder of the
+group was out.
+
+A repair fetches up to 4 rows as one range. An undecided range became a provisional skip if any of its rows was absent
+from 5 slots, and a row that is proven lost meets that condition too. So one lost row, here of an abandoned staged write, turned
+a transient failure of another row into a skip. The owner then neither retried nor counted as available until a holder
+returned or the proof expired after 5 minutes. Now the skip requires that every row is decided or needs a holder that is out.
+`LostRowTest` has a lost row beside one whose holders are unreachable for 7 s. The earlier tests lost whole objects only.
+
 ## Five and more lost disks
 
 A sync needs 7 owners, and only the monitors' rule asked for 8. So after `declare-lost`, a group with 7 owners gets new

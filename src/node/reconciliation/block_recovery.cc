@@ -76,8 +76,7 @@ class BlockRecovery {
     for (std::size_t index = 0; index < rows_.size(); ++index) {
       if (count_needed_blocks(index) == 0) {
         blocks.push_back(decode_range(index));
-      } else if (std::ranges::any_of(rows_[index],
-                                     std::bind_front(&BlockRecovery::needs_out_holder, this))) {
+      } else if (needs_only_out_holders(index)) {
         blocks.emplace_back(make_error(ErrorCode::kNotFound, "a row needs a holder that is out"));
       } else {
         blocks.emplace_back(Failure(status.error()));
@@ -178,10 +177,14 @@ class BlockRecovery {
   int count_needed_blocks(std::size_t index) const {
     int needed_count = 0;
     for (const RowBlocks& row : rows_[index]) {
-      if (is_recoverable(row) || is_proven_lost(row, batch_.ranges[index].is_staged)) continue;
+      if (is_decided(row, index)) continue;
       needed_count = std::max(needed_count, kDataSlotCount - count_blocks(row));
     }
     return needed_count;
+  }
+
+  bool is_decided(const RowBlocks& row, std::size_t range_index) const {
+    return is_recoverable(row) || is_proven_lost(row, batch_.ranges[range_index].is_staged);
   }
 
   bool is_recoverable(const RowBlocks& row) const {
@@ -203,12 +206,16 @@ class BlockRecovery {
     return lacking_count + (is_abandoned ? down_count : 0) > kParitySlotCount;
   }
 
-  bool needs_out_holder(const RowBlocks& row) const {
-    int absent_count = 0;
-    for (int slot = 0; slot < kSlotCount; ++slot) {
-      absent_count += !row[slot] && unanswered_counts_[slot] == out_counts_[slot];
-    }
-    return absent_count > kParitySlotCount && !is_recoverable(row);
+  // Returns whether every row of the range would be decided if the holders that are out had no
+  // blocks. A row that another silent holder could decide needs a retry instead of a skip.
+  bool needs_only_out_holders(std::size_t index) const {
+    return std::ranges::all_of(rows_[index], [&](const RowBlocks& row) {
+      int absent_count = 0;
+      for (int slot = 0; slot < kSlotCount; ++slot) {
+        absent_count += !row[slot] && unanswered_counts_[slot] == out_counts_[slot];
+      }
+      return absent_count > kParitySlotCount || is_decided(row, index);
+    });
   }
 
   Result<std::vector<Block>> decode_range(std::size_t index) {

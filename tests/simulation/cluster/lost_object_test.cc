@@ -169,6 +169,29 @@ TEST_F(LostObjectTest, GroupWithSixLostDisksStaysClosed) {
   EXPECT_FALSE(cluster_.list_names());
 }
 
+// The first row has 7 blocks. The second has 11, of which the repairing owner can first reach 7.
+TEST(LostRowTest, LostRowDoesNotEndTheRetriesOfAnotherRow) {
+  ScriptedCluster cluster({.group_count = 1});
+  const MachineList owners = cluster.list_owners(cluster.make_key("object"));
+  cluster.crash_machine(*owners[0], CrashMode::kKill);
+  ASSERT_TRUE(cluster.put_object("object", 2 * kDataSlotCount * kMaxBlockSize));
+  cluster.simulator.run_for(8s);
+  for (SlotIndex slot = 1; slot <= kParitySlotCount; ++slot) {
+    owners[slot]->disk->flip_bit("segment-000000000001", kMaxBlockSize / 2);
+  }
+  const auto partition = cluster.add_partition({{owners[0]}, {owners.begin() + 8, owners.end()}});
+  cluster.start_machine(*owners[0]);
+  // One fetch times out. A longer partition would mark the owner down, which voids its proofs.
+  cluster.simulator.run_for(7s);
+  const Store& store = owners[0]->node->get_store();
+  const std::uint64_t initial_used_bytes = store.get_usage().used_bytes;
+
+  cluster.remove_partition(partition);
+  EXPECT_TRUE(cluster.wait_for_all_pieces(20s));
+  EXPECT_GE(store.get_usage().used_bytes, initial_used_bytes + kMaxBlockSize);
+  EXPECT_THAT(cluster.run_audit().lost_keys, ElementsAre(cluster.make_key("object")));
+}
+
 class LostObjectWithoutSpareNodesTest : public LostObjectTest {
  protected:
   LostObjectWithoutSpareNodesTest() : LostObjectTest(kSlotCount) {}
