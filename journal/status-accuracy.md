@@ -22,6 +22,12 @@ had unequal nodes, stopped every gateway or lost more than one object.
 piece must exist, and a complete owner must be counted. A quarter of the seeds have a further quiet point with up to 4
 full file systems, at which the headline is compared with real requests. `status_test.cc` has the directed cases.
 
+Seed 7011289 of commit 5f585f6 reported a complete owner that the status omitted. The checker was wrong. It assumed that no
+piece arrives 15 s after the last request, but a full node had compacted its segments and stored its missing piece after 16.3 s.
+The comparison ran 0.24 s later, and the map counted the slot after another 0.08 s. A longer wait would only move that
+window. The checker now inspects the stores before and after its 3 heartbeat intervals, and repeats the whole comparison if they
+differ. After 8 repetitions it compares regardless, so the repetition skips no comparison.
+
 ## Missing records
 
 | Option | Outcome |

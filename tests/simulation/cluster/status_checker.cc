@@ -6,10 +6,15 @@
 namespace dodeca {
 namespace {
 
+// How often a comparison is repeated because the contents of a group have changed during it.
+constexpr int kMaxRetryCount = 8;
+
 // The slots of one group whose owners serve requests.
 struct GroupContents {
   SlotSet current_slots;   // Hold the pieces of the highest version of every key.
   SlotSet complete_slots;  // Also hold every other version, and the pieces of each staged write.
+
+  bool operator==(const GroupContents&) const = default;
 };
 
 Store* find_serving_store(const Machine& machine) {
@@ -58,6 +63,14 @@ GroupContents inspect_group(SimulatedCluster& cluster, GroupId group) {
         contents.current_slots.erase(slot);
       }
     }
+  }
+  return contents;
+}
+
+std::vector<GroupContents> inspect_groups(SimulatedCluster& cluster) {
+  std::vector<GroupContents> contents;
+  for (const GroupId group : get_group_ids(cluster.get_map())) {
+    contents.push_back(inspect_group(cluster, group));
   }
   return contents;
 }
@@ -143,16 +156,28 @@ void check_bytes(SimulatedCluster& cluster, const ClusterStatus& status,
   }
 }
 
-}  // namespace
-
-void check_status_against_disks(SimulatedCluster& cluster) {
+void check_settled_status(SimulatedCluster& cluster, int remaining_retry_count) {
+  const std::vector<GroupContents> initial_contents = inspect_groups(cluster);
   const auto samples = sample_bytes(cluster);
   const Result<ClusterStatus> status = cluster.call_leader(GetStatusRequest{});
   if (!status) cluster.report.add_violation("status: {}", status.error().message);
   if (!cluster.report.violation.empty() || status->epoch != cluster.get_map().epoch) return;
+  // A full node can reclaim space and finish a repair long after the last request. The status
+  // follows with its next heartbeat.
+  if (remaining_retry_count > 0 && inspect_groups(cluster) != initial_contents) {
+    cluster.report.count_event("check: status repeated after a repair");
+    check_settled_status(cluster, remaining_retry_count - 1);
+    return;
+  }
   check_pieces(cluster, *status);
   check_bytes(cluster, *status, samples);
   cluster.report.count_event("check: status against the disks");
+}
+
+}  // namespace
+
+void check_status_against_disks(SimulatedCluster& cluster) {
+  check_settled_status(cluster, kMaxRetryCount);
 }
 
 void check_status_against_requests(CheckedCluster& cluster) {
