@@ -19,7 +19,7 @@ from audit.local_cluster import LocalCluster
 from audit.record import FaultEvent, FaultPhase, RecordWriter, load_record
 from audit.s3_client import Gateway
 from audit.schedules import SCHEDULES, Scenario
-from audit.session import Session
+from audit.session import Session, run_sampler
 from audit.timeline import FAULT_KINDS
 from audit.workload import Workload
 
@@ -51,7 +51,7 @@ def run_schedule(options: argparse.Namespace, name: str, directory: Path) -> boo
         scenario = Scenario(session, cluster)
         try:
             with session.sample_status():
-                with session.run_load():
+                with run_sampler(cluster.create_cache_sampler()), session.run_load():
                     schedule.run(scenario)
                     scenario.finish_operations()
                 session.verify_stripes()

@@ -5,7 +5,7 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 
 from audit.linearizability import ABSENT, Access, find_violation
-from audit.record import Request
+from audit.record import IF_ABSENT, Request
 from audit.report import Report
 from audit.s3_client import compute_md5, generate_content
 
@@ -62,10 +62,23 @@ class DataChecker:
         self._histories[key].append(Access(False, value, request.start, request.end))
 
     def _add_write(self, request: Request, value: str) -> None:
+        history = self._histories[request.key]
+        condition = self._resolve_condition(request)
         if request.is_successful():
-            self._histories[request.key].append(Access(True, value, request.start, request.end))
+            history.append(Access(True, value, request.start, request.end, condition))
+        elif request.is_condition_false():
+            history.append(Access(False, ABSENT, request.start, request.end,
+                                  condition if request.status == 412 else None))
         elif request.sent and id(request) not in self._refused_ids:
-            self._histories[request.key].append(Access(True, value, request.start, math.inf))
+            history.append(Access(True, value, request.start, math.inf, condition))
+
+    def _resolve_condition(self, request: Request) -> str | None:
+        if not request.condition:
+            return None
+        if request.condition == IF_ABSENT:
+            return ABSENT
+        upload = self._find_upload(request.condition, None, request)
+        return upload.content_id if upload else None
 
     def _find_upload(self, etag: str, size: int | None, request: Request) -> Request | None:
         upload = self._uploads_by_etag.get(etag)

@@ -1,9 +1,10 @@
 """Checks a record against the guarantees. It needs nothing but the record."""
 
 import math
+from collections import Counter
 from collections.abc import Iterable
 
-from audit.check_availability import check_progress, check_refusals
+from audit.check_availability import check_interruptions, check_progress, check_refusals
 from audit.check_data import DataChecker
 from audit.check_leases import RebuildChecker, check_decisions, check_granted_leases
 from audit.check_map import check_map_history, check_rebalance
@@ -33,6 +34,18 @@ def check_completion(record: Record, timeline: Timeline, report: Report) -> None
                   lambda: f"key_count={len(saved_keys - read_keys)} saved keys were not read back")
 
 
+def count_cache_reads(record: Record) -> Counter[str]:
+    """Sums the increases of each gateway's counters, which restart from 0 with its process."""
+    totals: Counter[str] = Counter()
+    last_counts: dict[str, Counter[str]] = {}
+    for sample in record.cache_samples:
+        counts = Counter(sample.read_counts)
+        previous = last_counts.get(sample.gateway, Counter())
+        totals += counts - previous if counts >= previous else counts
+        last_counts[sample.gateway] = counts
+    return totals
+
+
 def check_record(record: Record, required_checks: Iterable[str] = ()) -> Report:
     report = Report()
     timeline = Timeline(record)
@@ -46,9 +59,16 @@ def check_record(record: Record, required_checks: Iterable[str] = ()) -> Report:
         faults_during_rebalance=sum(not is_rebalance_idle(status) for status in statuses),
         faults_during_lease=sum(bool(timeline.find_leased(fault.injecting))
                                 for fault in timeline.faults))
+    conditional_writes = [request for request in record.requests if request.condition]
+    report.figures.update(
+        saved_conditional_writes=sum(request.is_successful() for request in conditional_writes),
+        false_conditions=sum(request.is_condition_false() for request in conditional_writes))
+    report.figures.update({f"cache_{outcome}": read_count
+                           for outcome, read_count in sorted(count_cache_reads(record).items())})
     refused_ids = check_refusals(record.requests, timeline, report)
     DataChecker(record.requests, refused_ids, report).check_requests()
     check_progress(record.requests, timeline, report)
+    check_interruptions(record, report)
     check_decisions(record, timeline, report)
     check_granted_leases(record, timeline, report)
     RebuildChecker(record, timeline).check_rebuilds(report)

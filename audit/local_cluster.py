@@ -1,8 +1,10 @@
 """A cluster of `dodeca local`, and the faults that the schedules inject into it."""
 
 import contextlib
+import http.client
 import json
 import random
+import re
 import shutil
 import subprocess
 import time
@@ -10,13 +12,15 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 from audit.commands import STATUS_DELAY_SECONDS, AuditError, Operator, are_recovered
-from audit.record import FaultEvent, FaultPhase
+from audit.record import CacheSample, FaultEvent, FaultPhase
 from audit.s3_client import Gateway
 
 OPERATOR_ADDRESS = "127.0.0.1"  # The source address of the CLI's connections.
 S3_PORT = 9000
+CACHE_READS_PATTERN = r'^dodeca_gateway_cache_reads_total\{.*outcome="(\w+)".*\} (\d+)$'
 
 
 @dataclass
@@ -54,6 +58,26 @@ class LocalCluster:
         description = self._load_description()
         return [Gateway(f"gw{number}", url, description["access_key"], description["secret_key"])
                 for number, url in enumerate(description["endpoints"], 1)]
+
+    def create_cache_sampler(self) -> Callable[[], None]:
+        """The result records the cache metrics of each gateway that answers."""
+        token = self._operator.require_command("viewer-token")["viewer_token"]
+        addresses = {name: urlsplit(process["monitoring_url"]).netloc
+                     for name, process in self._get_processes().items()
+                     if process["role"] == "gateway"}
+
+        def sample_caches() -> None:
+            for name, address in addresses.items():
+                with contextlib.suppress(OSError, http.client.HTTPException), contextlib.closing(
+                        http.client.HTTPConnection(address, timeout=0.5)) as connection:
+                    connection.request("GET", "/metrics",
+                                       headers={"authorization": f"Bearer {token}"})
+                    matches = re.findall(CACHE_READS_PATTERN,
+                                         connection.getresponse().read().decode(), re.MULTILINE)
+                    self._operator.writer.append(CacheSample(
+                        name, time.monotonic(), {key: int(count) for key, count in matches}))
+
+        return sample_caches
 
     def list_names(self, role: str = "", rack: str = "") -> list[str]:
         return [name for name, process in self._get_processes().items()

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any, Literal
 
 FaultPhase = Literal["injecting", "injected", "reverting", "reverted"]
+IF_ABSENT = "absent"  # The condition `If-None-Match: *`.
 
 
 @dataclass
@@ -33,6 +34,7 @@ class Request:
     requested_range: str = ""
     content_range: str = ""
     source_key: str = ""
+    condition: str = ""  # Of a write: the ETag in If-Match, or IF_ABSENT.
     start_after: str = ""
     truncated: bool = False
     entries: list[tuple[str, str, int]] = field(default_factory=list)  # Key, ETag and size.
@@ -42,6 +44,10 @@ class Request:
 
     def is_not_found(self) -> bool:
         return self.status == 404 and (self.error == "NoSuchKey" or self.operation == "head")
+
+    def is_condition_false(self) -> bool:
+        return bool(self.condition) and (
+            self.status == 412 or (self.is_not_found() and self.condition != IF_ABSENT))
 
     def describe(self) -> str:
         return (f"{self.operation} key={self.key} gateway={self.gateway} status={self.status} "
@@ -93,11 +99,21 @@ class Milestone:
 
 
 @dataclass
+class CacheSample:
+    """The values of a gateway's `dodeca_gateway_cache_reads_total`, by outcome."""
+
+    gateway: str
+    time: float
+    read_counts: dict[str, int]
+
+
+@dataclass
 class Record:
     requests: list[Request] = field(default_factory=list)
     commands: list[Command] = field(default_factory=list)
     fault_events: list[FaultEvent] = field(default_factory=list)
     milestones: list[Milestone] = field(default_factory=list)
+    cache_samples: list[CacheSample] = field(default_factory=list)
 
     def find_commands(self, *prefix: str) -> list[Command]:
         """Returns the successful commands that begin with `prefix`, in order of their start."""
@@ -116,7 +132,7 @@ class RecordWriter:
         self.directory = directory
         self._file = open(directory / f"{os.getpid()}.jsonl", "ab", buffering=0)
 
-    def append(self, entry: Request | Command | FaultEvent | Milestone) -> None:
+    def append(self, entry: Request | Command | FaultEvent | Milestone | CacheSample) -> None:
         self._file.write(json.dumps([type(entry).__name__, vars(entry)]).encode() + b"\n")
 
 
@@ -125,7 +141,8 @@ def load_record(directory: Path) -> Record:
     destinations: dict[str, tuple[Any, list[Any]]] = {
         "Request": (Request, record.requests), "Command": (Command, record.commands),
         "FaultEvent": (FaultEvent, record.fault_events),
-        "Milestone": (Milestone, record.milestones)}
+        "Milestone": (Milestone, record.milestones),
+        "CacheSample": (CacheSample, record.cache_samples)}
     for path in directory.glob("*.jsonl"):
         with path.open() as lines:
             for line in lines:
@@ -136,4 +153,5 @@ def load_record(directory: Path) -> Record:
     record.requests.sort(key=lambda request: request.start)
     record.commands.sort(key=lambda command: command.start)
     record.fault_events.sort(key=lambda event: event.time)
+    record.cache_samples.sort(key=lambda sample: sample.time)
     return record

@@ -10,12 +10,14 @@ from dataclasses import dataclass
 from urllib.parse import quote, urlsplit
 from xml.etree import ElementTree
 
-from audit.record import RecordWriter, Request
+from audit.record import IF_ABSENT, RecordWriter, Request
 
 BUCKET = "audit"
 REQUEST_TIMEOUT_SECONDS = 20
 CONTENT_ID_HEADER = "x-amz-meta-content-id"
 MIN_PART_SIZE = 5 << 20
+LATE_ERROR_STATUSES = {"NoSuchKey": 404, "PreconditionFailed": 412, "ServiceUnavailable": 503,
+                       "SlowDown": 503}
 
 ResponseParser = Callable[[http.client.HTTPResponse, bytes], None]
 
@@ -39,6 +41,12 @@ def compute_md5(data: bytes) -> str:
 
 def find_text(document: bytes, tag: str) -> str:
     return (ElementTree.fromstring(document).findtext("{*}" + tag) or "").strip('"')
+
+
+def format_condition(condition: str) -> dict[str, str]:
+    if condition == IF_ABSENT:
+        return {"if-none-match": "*"}
+    return {"if-match": f'"{condition}"'} if condition else {}
 
 
 def sign_request(gateway: Gateway, method: str, path: str, query: str,
@@ -74,9 +82,10 @@ class S3Client:
     def create_bucket(self) -> Request:
         return self._send(self._make_request("create_bucket", ""), "PUT")
 
-    def put_object(self, key: str, content_id: str, size: int) -> Request:
+    def put_object(self, key: str, content_id: str, size: int, condition: str = "") -> Request:
         body = generate_content(content_id, size)
         request = self._make_write("put", key, content_id, body)
+        request.condition = condition
 
         def verify_etag(response: http.client.HTTPResponse, _: bytes) -> None:
             if response.getheader("etag") != f'"{request.etag}"':
@@ -85,8 +94,10 @@ class S3Client:
         return self._send(request, "PUT", headers={CONTENT_ID_HEADER: content_id}, body=body,
                           parse=verify_etag)
 
-    def delete_object(self, key: str) -> Request:
-        return self._send(self._make_request("delete", key), "DELETE")
+    def delete_object(self, key: str, condition: str = "") -> Request:
+        request = self._make_request("delete", key)
+        request.condition = condition
+        return self._send(request, "DELETE")
 
     def tag_object(self, key: str) -> Request:
         body = b"<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>"
@@ -135,7 +146,8 @@ class S3Client:
             query["start-after"] = start_after
         return self._send(request, "GET", query, parse=parse_page)
 
-    def upload_multipart(self, key: str, content_id: str, size: int) -> Request:
+    def upload_multipart(self, key: str, content_id: str, size: int,
+                         condition: str = "") -> Request:
         """Returns the completion, or the first step that failed."""
         body = generate_content(content_id, size)
         parts = [body[offset:offset + MIN_PART_SIZE] for offset in range(0, size, MIN_PART_SIZE)]
@@ -154,6 +166,7 @@ class S3Client:
         if not step.is_successful():
             return step
         request = self._make_write("complete_upload", key, content_id, body)
+        request.condition = condition
         digests = b"".join(hashlib.md5(part).digest() for part in parts)
         request.etag = f"{compute_md5(digests)}-{len(parts)}"
         document = f"<CompleteMultipartUpload>{part_list}</CompleteMultipartUpload>"
@@ -181,7 +194,8 @@ class S3Client:
         path = f"/{BUCKET}/{request.key}" if is_object_request else f"/{BUCKET}"
         query_text = "&".join(f"{name}={quote(value, safe='')}"
                               for name, value in sorted((query or {}).items()))
-        signed_headers = sign_request(self._gateway, method, path, query_text, headers or {})
+        signed_headers = sign_request(self._gateway, method, path, query_text,
+                                      (headers or {}) | format_condition(request.condition))
         request.sent = False
         request.start = time.monotonic()
         try:
@@ -199,7 +213,7 @@ class S3Client:
             request.status = response.status
             # A long copy or completion sends 200 early, and a later error in the body.
             if method in ("PUT", "POST") and response.status == 200 and b"<Error>" in response_body:
-                request.status = 500
+                request.status = LATE_ERROR_STATUSES.get(find_text(response_body, "Code"), 500)
             if request.status >= 300 and response_body and not request.error:
                 request.error = find_text(response_body, "Code")
                 request.message = find_text(response_body, "Message")

@@ -188,6 +188,18 @@ class Scenario:
         self._release_leases()
         cluster.wait_for_recovery(cluster.list_names())
 
+    def run_monitors(self) -> None:
+        """Short faults of monitors and gateways, on which the validation of cached reads relies."""
+        cluster, generator = self.cluster, self.cluster.random
+        self._start_rebalance()
+        deadline = time.monotonic() + 55
+        while time.monotonic() < deadline:
+            fault = self._inject_monitor_fault()
+            time.sleep(generator.choice([0.05, 0.5, 2]))
+            cluster.revert_faults(fault, wait=False)
+            time.sleep(generator.uniform(0.3, 1.5))
+        cluster.wait_for_recovery(cluster.list_names())
+
     def finish_operations(self) -> None:
         """Releases the leases and lets the rebalance finish under load."""
         self._release_leases()
@@ -226,6 +238,19 @@ class Scenario:
             return []
         return [cluster.inject_partition(targets,
                                          generator.choice(["both", "inbound", "outbound"]))]
+
+    def _inject_monitor_fault(self) -> ActiveFault:
+        cluster, generator = self.cluster, self.cluster.random
+        monitors = generator.sample(cluster.list_names("monitor"), generator.randint(1, 3))
+        gateway = generator.choice(cluster.list_names("gateway"))
+        if generator.random() < 0.6:
+            return cluster.inject_signal(
+                generator.choice(["kill", "pause"]),
+                generator.choice([monitors, monitors, [gateway], [gateway, monitors[0]]]))
+        racks = [name for monitor in monitors[:2]
+                 for name in cluster.list_names(rack=cluster.get_rack(monitor))]
+        return cluster.inject_partition(generator.choice([monitors[:2], racks + [gateway]]),
+                                        generator.choice(["both", "inbound", "outbound"]))
 
     def _change_disk_randomly(self, node: str) -> None:
         cluster = self.cluster
@@ -313,6 +338,8 @@ SCHEDULES = {
     "outages": Schedule(Scenario.run_outages, [
         "nine_node_write", "minority_write", "unsafe_lease", "pieces_after_grant",
         "read_with_eight_pieces"]),
+    "monitors": Schedule(Scenario.run_monitors, [], ["max_write_duration=20s"],
+                         needs_network_namespace=True),
     "random": Schedule(Scenario.run_random, [], ["max_write_duration=20s"],
                        needs_network_namespace=True),
 }

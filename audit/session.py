@@ -4,7 +4,7 @@ import contextlib
 import os
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
@@ -13,7 +13,24 @@ from audit.record import Milestone, load_record
 from audit.s3_client import S3Client
 from audit.workload import PROCESS_CONTEXT, Workload, read_keys
 
-STATUS_INTERVAL_SECONDS = 0.5
+SAMPLE_INTERVAL_SECONDS = 0.5
+
+
+@contextlib.contextmanager
+def run_sampler(take_sample: Callable[[], object]) -> Iterator[None]:
+    stop_event = threading.Event()
+
+    def take_samples() -> None:
+        while not stop_event.wait(SAMPLE_INTERVAL_SECONDS):
+            take_sample()
+
+    thread = threading.Thread(target=take_samples)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+        thread.join()
 
 
 class Session:
@@ -30,21 +47,10 @@ class Session:
 
     @contextlib.contextmanager
     def sample_status(self) -> Iterator[None]:
-        stop_event = threading.Event()
-
-        def run_sampler() -> None:
-            while not stop_event.wait(STATUS_INTERVAL_SECONDS):
-                self.operator.run_command("status", "--timeout", "2s")
-
         self.operator.require_command("config", "get")
         self.operator.get_status()
-        thread = threading.Thread(target=run_sampler)
-        thread.start()
-        try:
+        with run_sampler(lambda: self.operator.run_command("status", "--timeout", "2s")):
             yield
-        finally:
-            stop_event.set()
-            thread.join()
 
     @contextlib.contextmanager
     def run_load(self) -> Iterator[None]:

@@ -12,7 +12,7 @@ from dataclasses import replace
 import pytest
 
 from audit.checker import check_record
-from audit.record import Command, Record, Request, load_record
+from audit.record import IF_ABSENT, Command, Record, Request, load_record
 
 
 @pytest.fixture(scope="module")
@@ -63,6 +63,24 @@ def plant_false_404(record: Record) -> None:
     read.status, read.error = 404, "NoSuchKey"
 
 
+def find_replacement(record: Record) -> Request:
+    return next(request for request in record.requests if request.operation == "put"
+                and request.status == 200 and request.condition not in ("", IF_ABSENT))
+
+
+def plant_second_successor(record: Record) -> None:
+    """Two simultaneous writes replace one version. Without conditions, the history is valid."""
+    record.requests.append(replace(find_replacement(record), content_id="another", etag="0" * 32,
+                                   body_md5="0" * 32))
+
+
+def plant_visible_rejected_write(record: Record) -> None:
+    read_etags = {request.etag for request in record.requests if request.operation == "head"}
+    write = next(request for request in record.requests if request.condition
+                 and request.operation == "put" and request.etag in read_etags)
+    write.status, write.error = 412, "PreconditionFailed"
+
+
 def plant_mixed_body(record: Record) -> None:
     find_request(record, "get", 200).body_md5 = "0" * 32
 
@@ -111,6 +129,12 @@ def plant_visible_refused_write(record: Record) -> None:
 
 def plant_failed_write(record: Record) -> None:
     find_request(record, "put", 200).status = 503
+
+
+def plant_repeated_interruption(record: Record) -> None:
+    write = replace(find_replacement(record), status=503, content_id="another", etag="0" * 32,
+                    body_md5="0" * 32, message="a checkpoint has passed its proposal")
+    record.requests += [write, replace(write, start=write.end + 1, end=write.end + 2)]
 
 
 def plant_failed_read(record: Record) -> None:
@@ -208,6 +232,8 @@ def test_check_that_examined_nothing_fails_the_run(clean_record: Record) -> None
     (plant_false_404, "linearizable_key"),
     (plant_omitted_key, "linearizable_key"),
     (plant_visible_refused_write, "linearizable_key"),
+    (plant_second_successor, "linearizable_key"),
+    (plant_visible_rejected_write, "linearizable_key"),
     (plant_mixed_body, "exact_content"),
     (plant_shifted_range, "exact_content"),
     (plant_mixed_metadata, "exact_content"),
@@ -215,6 +241,7 @@ def test_check_that_examined_nothing_fails_the_run(clean_record: Record) -> None
     (plant_unordered_listing, "ordered_listing"),
     (plant_minority_acknowledgement, "minority_write"),
     (plant_failed_write, "write_within_budget"),
+    (plant_repeated_interruption, "checkpoint_interruption"),
     (plant_failed_read, "read_within_budget"),
     (plant_failed_read_back, "read_with_eight_pieces"),
     (plant_internal_error, "valid_status"),

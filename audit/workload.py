@@ -3,21 +3,29 @@
 hot/   A few keys that all clients overwrite, delete and read.
 warm/  Keys that change rarely, which gateways therefore cache.
 once/  Keys that one client writes once and may later delete. All clients read them.
+conditional/  A few keys on which conditional writes race with each other and with other writes.
+
+A gateway validates cached reads at the monitors only while several run at once, so each gateway
+with a cache also gets bursts of simultaneous reads.
 """
 
 import multiprocessing
 import random
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from audit.record import RecordWriter, Request
+from audit.record import IF_ABSENT, RecordWriter, Request
 from audit.s3_client import MIN_PART_SIZE, Gateway, S3Client
 
 HOT_KEY_COUNT = 5
 WARM_KEY_COUNT = 60
+CONDITIONAL_KEY_COUNT = 3
+BURST_READ_COUNT = 16
+BURST_RATE_SHARE = 0.25  # Each gateway's bursts add at most this share of the request rate.
 MIN_OBJECT_SIZE = 16  # Makes every ETag unique.
 CLIENTS_PER_PROCESS = 8
 PROCESS_CONTEXT = multiprocessing.get_context("spawn")
@@ -36,6 +44,7 @@ class Workload:
         self.record_directory = record_directory
         self.client_count = client_count
         self.mean_interval_seconds = client_count / requests_per_second
+        self.burst_interval_seconds = BURST_READ_COUNT / (BURST_RATE_SHARE * requests_per_second)
         self.seed = seed
         self.once_key_counts = PROCESS_CONTEXT.RawArray("q", client_count)
         self.stop_event = PROCESS_CONTEXT.Event()
@@ -44,6 +53,8 @@ class Workload:
         processes: list[multiprocessing.process.BaseProcess] = [
             PROCESS_CONTEXT.Process(target=self._run_clients, args=(first_index,), daemon=True)
             for first_index in range(0, self.client_count, CLIENTS_PER_PROCESS)]
+        processes += [PROCESS_CONTEXT.Process(target=self._run_bursts, args=(index,), daemon=True)
+                      for index in range(len(self.gateways) - 1)]
         for process in processes:
             process.start()
         return processes
@@ -58,6 +69,14 @@ class Workload:
         indexes = range(first_index, min(first_index + CLIENTS_PER_PROCESS, self.client_count))
         with ThreadPoolExecutor(len(indexes)) as pool:
             list(pool.map(lambda index: Client(self, index, writer).send_requests(), indexes))
+
+    def _run_bursts(self, gateway_index: int) -> None:
+        writer = RecordWriter(self.record_directory)
+        indexes = [(self.client_count + offset) * len(self.gateways) + gateway_index
+                   for offset in range(BURST_READ_COUNT)]
+        barrier = threading.Barrier(len(indexes), lambda: time.sleep(self.burst_interval_seconds))
+        with ThreadPoolExecutor(len(indexes)) as pool:
+            list(pool.map(lambda index: Client(self, index, writer).send_bursts(barrier), indexes))
 
 
 class Client:
@@ -82,6 +101,7 @@ class Client:
                 (3, lambda: self._write_key(self._choose_warm_key())),
                 (14, lambda: self._upload_object(self._allocate_once_key())),
                 (2, self._delete_own_key),
+                (5, self._write_conditional_key),
                 (1, lambda: self._s3.copy_object(self._choose_hot_key(),
                                                  self._allocate_once_key()))]
         weights = [weight for weight, _ in actions]
@@ -91,6 +111,21 @@ class Client:
             if not self._random.choices(actions, weights)[0][1]().sent:
                 deadline += 0.1
             time.sleep(max(0, deadline - time.monotonic()))
+
+    def send_bursts(self, barrier: threading.Barrier) -> None:
+        try:
+            while not self._workload.stop_event.is_set():
+                barrier.wait()
+                self._read_key(self._random.choice([
+                    self._choose_hot_key(), self._choose_warm_key(), self._choose_warm_key(),
+                    self._choose_conditional_key()]))
+        except threading.BrokenBarrierError:
+            pass  # Another thread has ended.
+        finally:
+            barrier.abort()
+
+    def _choose_conditional_key(self) -> str:
+        return f"conditional/{self._random.randrange(CONDITIONAL_KEY_COUNT)}"
 
     def _choose_hot_key(self) -> str:
         return f"hot/{self._random.randrange(HOT_KEY_COUNT)}"
@@ -113,16 +148,16 @@ class Client:
         key_index = self._random.randint(0, self._workload.once_key_counts[self._index])
         return self._s3.delete_object(format_once_key(self._index, key_index))
 
-    def _upload_object(self, key: str) -> Request:
+    def _upload_object(self, key: str, condition: str = "") -> Request:
         self._content_count += 1
         content_id = f"{self._workload.seed}-{self._index}-{self._content_count}"
         max_size = self._random.choices([2_000, 40_000, 1_300_000], [88, 11.5, 0.5])[0]
         size = self._random.randint(MIN_OBJECT_SIZE, max_size)
         if self._random.random() >= 0.04:
-            return self._s3.put_object(key, content_id, size)
+            return self._s3.put_object(key, content_id, size, condition)
         if self._random.random() < 0.01:
             size += MIN_PART_SIZE
-        return self._s3.upload_multipart(key, content_id, size)
+        return self._s3.upload_multipart(key, content_id, size, condition)
 
     def _write_key(self, key: str) -> Request:
         action = self._random.choices(["upload", "delete", "tag", "copy"], [72, 18, 5, 5])[0]
@@ -134,6 +169,16 @@ class Client:
             return self._s3.tag_object(key)
         source = self._upload_object(self._allocate_once_key())
         return self._s3.copy_object(source.key, key) if source.is_successful() else source
+
+    def _write_conditional_key(self) -> Request:
+        key = self._choose_conditional_key()
+        action = self._random.choices(["replace", "delete", "create", "other"], [55, 15, 15, 15])[0]
+        if action == "other":
+            return self._write_key(key)
+        etag = "" if action == "create" else self._s3.read_object("HEAD", key).etag
+        if action == "delete" and etag:
+            return self._s3.delete_object(key, etag)
+        return self._upload_object(key, etag or IF_ABSENT)
 
     def _read_key(self, key: str) -> Request:
         first = self._random.choice([self._random.randrange(MIN_OBJECT_SIZE)] * 3
@@ -147,6 +192,7 @@ class Client:
     def _list_keys(self) -> Request:
         return self._random.choice([
             partial(self._s3.list_objects, "hot/"),
+            partial(self._s3.list_objects, "conditional/"),
             partial(self._s3.list_objects, "warm/", self._choose_warm_key(), 20),
             partial(self._s3.list_objects, self._choose_once_key()[:-1]),
             partial(self._s3.list_objects, "once/", self._choose_once_key(), 20)])()
