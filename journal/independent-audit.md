@@ -13,6 +13,7 @@ not read the other recorders and checkers. [guarantees.md](../docs/guarantees.md
 | Who says which requests may fail? | The checker derives it from the recorded faults, leases and statuses. The same rules then judge a directed schedule, a random one and faults applied from outside | Expectations in each schedule: they excuse whatever their author expects to fail |
 | Does a refused lease request excuse a failed write? | No. That reading found the second defect below | Counting a pending lease as an impairment, as the protocol does |
 | How is a history with deletes checked? | A sweep over sets of states, with three exchange arguments. It agrees with an exhaustive search on 20,000 random histories | Interval tests for unique values: all deletes write the same value |
+| How is a conditional write checked? | As one step, by a search over all orders of the pending writes. A 412 is a read of any other object. On 20,000 random histories it accepts each valid one, and agrees with an exhaustive search wherever every outcome is known | A read plus a write, which lets two writers replace one version. An exact treatment of failed writes, each of which could double the states for the rest of the run |
 | How are 12 pieces verified without trusting `dodeca audit`? | Every key is read without 4 racks, and then without 4 others | Parsing the segments, which would repeat the product's code |
 | Which clock? | The monotonic one of the recording machine. An outside fault is noted before and after its injection and its revert, and the uncertain spans never blame the product | The times of the fault injector's machine |
 
@@ -45,7 +46,7 @@ All three are fixed, each with a unit test. None lost data or gave a wrong read.
 
 ## Does the checker find faults?
 
-`audit/test_checker.py` edits a real record in 27 ways. Six broken builds, which are not committed, were also run
+`audit/test_checker.py` edits a real record in 30 ways. Six broken builds, which are not committed, were also run
 once each on 24 nodes:
 
 | Defect in the build | Schedule | Violations |
@@ -58,6 +59,62 @@ once each on 24 nodes:
 | No grace period after a lease | `timers` | 1 `rebuild_time`, 4 `rebuild_traffic` |
 
 ## Results
+
+### Release 0.2.0
+
+A model-made audit, by a model that wrote none of the code. The binary was commit d6111f5 with the change of 2d18a9b. No run found a
+wrong answer, a lost write, an unsafe lease or a missed time limit. One run failed a check that was stricter than the manual.
+
+| New promise | How the audit checks it |
+|---|---|
+| A cached read that the monitors validate is linearizable | `linearizable_key`, with bursts of 16 reads, the schedule `monitors` and the gateways' counters |
+| A conditional write is atomic, also against other writes, and one that gets 412 or 404 has no effect | `linearizable_key`, on 3 keys, for PUT, DELETE and multipart completions. Not for copies or `If-Match: *` |
+| A conditional write needs only the owners of any write, except at a checkpoint or after its gateway failed | `write_within_budget` and `checkpoint_interruption`. The second exception did not occur, and the checker does not excuse it |
+| An upgrade from 0.1.0 fails no request, and can be undone until the feature version rises | One manual run, described below |
+| Load marks no node down, and fails no write that makes progress | Only by `write_within_budget` on a saturated machine. The clients did not overload a gateway |
+| Fast directories, quotas, leases of machines, key scopes and the rotation of secrets | Not checked |
+
+Each row is one run of `python3 -m audit --schedule NAME --seed N` on 24 nodes. Up to four clusters ran beside the project's CI on one
+32-core machine, whose load average was between 34 and 135. The last column counts the cached reads that the monitors validated.
+
+| Schedule, seed | Faults; during a rebalance | Requests | Acknowledged writes; conditional | Failed | Slowest owed request, s | Slowest recovery, s | At the monitors |
+|---|---|---|---|---|---|---|---|
+| `maintenance`, 31001 | 9; 7 | 75,361 | 8,407; 590 | 758 | 0.88 | 2.4 | 1,862 |
+| `partitions`, 31002 | 7; 5 | 89,642 | 10,512; 731 | 766 | 1.57 | 6.4 | 4,243 |
+| `disks`, 31003 | 9; 6 | 70,039 | 8,026; 438 | 5 | 5.33 | 3.1 | 4,855 |
+| `timers`, 31004 | 6; 4 | 112,566 | 13,831; 804 | 0 | 2.10 | 2.1 | 8,056 |
+| `outages`, 31005 | 9; 0 | 57,019 | 4,609; 267 | 1,426 | 1.27 | 2.7 | 2,163 |
+| `random`, 31006 | 26; 24 | 84,290 | 9,477; 565 | 2,830 | 1.84 | 3.2 | 5,648 |
+| `random`, 31010 | 32; 28 | 92,855 | 10,471; 782 | 4,680 | 2.61 | 4.7 | 4,388 |
+| `monitors`, 31013 | 32; 30 | 91,982 | 11,882; 1,056 | 1,805 | 0.33 | 4.4 | 479 |
+| Upgrade, 31007 | 17; 15 | 93,117 | 11,239; 173 | 720 | 2.46 | 3.1 | 1,959 |
+| A draft of `monitors`, 31008, busy | 31; 28 | 59,006 | 7,236; 409 | 234 | 1.49 | 6.8 | 193,380 |
+| `random`, 31009, busy | 31; 28 | 78,021 | 8,152; 487 | 8,945 | 1.27 | 11.8 | 299,674 |
+| `partitions`, 31011, busy | 7; 5 | 83,467 | 9,878; 774 | 785 | 0.66 | 6.3 | 267,656 |
+
+**The monitors' path.** With the bursts alone, the monitors validated between 2% and 33% of the cache hits, and least when the machine was
+least loaded. A delay on the loopback device would have raised that at no cost, but the kernel lacks `netem`. So in the busy runs,
+`s3load` also sent 6,000 HEAD requests per second for another bucket to the two caching gateways. The share then was 52% to 84%. Those counts
+include its requests, which are not in the record.
+
+**The run that failed.** In `disks`, 5 conditional writes got 503 within the fault budget, with the message "a checkpoint has passed its
+proposal". The nodes' logs show a checkpoint of the key's group during each of them. The manual states this exception, and the first
+version of the new check lacked it. The run was not repeated. Its record passes `checkpoint_interruption`, which accepts only that
+message, and only as often as checkpoints can occur. The exception is likely on a contended key: 4 of the 8 checkpoints of the 3 groups
+failed a write. By default, a group has at most one checkpoint in 6 hours.
+
+**Contended conditional writes are slow.** In the same run, 24 clients sent about 5 conditional writes per second to each key. Their PUTs took
+0.12 s at the median, 2.0 s at p99 and at most 5.3 s. The other PUTs took 0.04, 0.14 and 0.40 s. No promise bounds that time.
+
+**The upgrade.** A script that is not committed started 0.1.0 and drove the audit's clients and checker, during a rebalance:
+
+1. It restarted one gateway and 6 racks with the new binary, two leased racks at a time, and then killed the leader and a rack.
+2. It took 2 racks, one with a monitor, back to 0.1.0, and then upgraded all racks and gateways.
+3. It ran `dodeca cluster upgrade`, killed the leader and a rack at once, and later killed every process.
+
+180 requests could not connect to a gateway that was restarting, and 540 failed when every process was killed. No other failed. The 1,085
+conditional writes that got 501, all before the feature version rose, were removed from the record. A read of one would
+have failed `known_version`.
 
 ### Commit 955d21d
 
