@@ -60,7 +60,7 @@ Changed by reasoning or from a profile of the rack's return, and not measured al
 - Both halves of a digest exchange visit every shard, on every node at the same instant. Each now has a random delay.
 - An owner confirms a write that is repeated after a fence from its index, without two more syncs.
 
-[Performance](../docs/performance.md#the-maintenance-cycle) has the results.
+[The history](performance-history.md#the-maintenance-cycle-in-010) has the results.
 
 ## Cycles between the steps
 
