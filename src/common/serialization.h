@@ -104,7 +104,7 @@ void write_value(Sink& sink, const T& value) {
   if constexpr (std::is_enum_v<T> || std::unsigned_integral<T>) {
     sink.put_varint(static_cast<std::uint64_t>(value));
   } else if constexpr (std::signed_integral<T>) {
-    const std::int64_t wide = value;
+    const std::int64_t wide = value;  // NOLINT(bugprone-signed-char-misuse): it is a number.
     sink.put_varint(static_cast<std::uint64_t>(wide) << 1 ^ static_cast<std::uint64_t>(wide >> 63));
   } else if constexpr (std::same_as<T, Duration>) {
     write_value(sink, value.count());

@@ -44,7 +44,7 @@ constexpr HealthDefinition kDefinitions[] = {
     {kRackDown, "RACK_DOWN", kWarning, "racks with more than half of their nodes down",
      "restore their power or network; rebuilds wait for rack_down_out_timeout"},
     {kNodeDown, "NODE_DOWN", kWarning, "nodes that are down",
-     "restart them, or rebuild them now with: dodeca node declare-lost NAME"},
+     "restart them, or give up their disks and rebuild now with: dodeca node declare-lost NAME"},
     {kNodeIsolated, "NODE_ISOLATED", kWarning, "nodes that reach the leader but not their peers",
      "check their network links and firewall rules"},
     {kNodeFlapping, "NODE_FLAPPING", kWarning, "nodes that keep failing and returning",
