@@ -48,5 +48,34 @@ Measured with 12 local nodes on a machine with a load average of 35 to 60 on 32 
 | 256 MiB, 70% live, 8 overwrites/s of 512 KiB for 80 s | 507 for 30 to 50 s | No error in 808 requests; at most 79% of the quota |
 | 256 MiB, filled with 54,742 objects of 1 KiB beside large ones, then all deleted | 507 after 9% (with 1 GiB) | No error; at most 94% of the quota |
 
-After the second run, writes were still refused: a tombstone and its index entries are as large as such an object
-until they are collected, and the index had not yet merged its files.
+## Writes after the deletion of small objects
+
+After the second run, writes were still refused. The first guess blamed the tombstones and the index. Measured on one
+of 12 local nodes of 256 MiB, 80% filled with 1 MiB objects and the rest with 1 KiB objects, which were then deleted:
+
+| State | Segments | Index | PUT |
+|---|---|---|---|
+| Full | 220.6 MiB | 7.6 MiB | 507 |
+| 42 s and 49 s after the deletion of 46,990 objects | 211.7 MiB | 17.4 MiB in 8 files, unchanged | 507 |
+| 14 s after `max_write_duration` was set to 5 s, which starts checkpoints | 213.3 MiB | 6.5 MiB | 200 |
+| With the fix: full | 225.5 MiB | 4.3 MiB | 507 |
+| With the fix: 33 s after the deletion of 56,037 objects | 212.1 MiB | 4.8 MiB in 1 file | 200 |
+
+The index was the cause. Each record that a compaction copies replaces an index row, and each segment's deletion
+flushes an uncompressed file. RocksDB merges these at the eighth, and a store that refuses writes flushes no more. The
+budget counts the index 1.5 times, so 12 MiB of replaced rows outweighed the 9 MiB that the segments had returned. The
+simulated index has no replaced rows, so no simulation could show this.
+
+A nearly full store with no segment to reclaim now has its index compacted, if the flushed files are an eighth of it.
+A lower trigger for all nodes was not tried: it would add write amplification where space is no concern.
+In one run with the fix, all 10 probes from 0 s to 69 s succeeded, and 419 objects of 256 KiB then fitted. The deletion
+of all large objects freed their space between 28 s and 35 s later, which is the retention of 30 s.
+
+Without the fix, writes did resume once a larger part was deleted: on 16 MiB nodes after half of the 1 KiB objects, on
+32 MiB nodes after all, and on 64 MiB nodes that were 65% large objects. Quotas above 256 MiB were not measured.
+
+One limit remains. On 32 MiB nodes full of empty objects, without the fix, all deletions succeeded, but 256 KiB objects
+were refused 45 s later, with 10.4 MiB of segments and 11 MiB of merged index: the tombstones wait for a checkpoint.
+
+The first version of the test failed with the fix, because its files had one key each. RocksDB takes those as disjoint,
+and moves them to the last level without a merge.

@@ -1,5 +1,6 @@
 #include "store/index/index_tables.h"
 
+#include "store/index/rocksdb_index.h"
 #include "store/log/compact_coder.h"
 
 namespace dodeca::store {
@@ -189,6 +190,11 @@ Task<Status> IndexTables::flush() {
   DODECA_CO_RETURN_IF_ERROR(latch_fatal_error(co_await index_->flush()));
   flushed_segment_ = segment;
   co_return Status();
+}
+
+void IndexTables::request_index_compaction(std::uint64_t min_flushed_bytes) {
+  if (auto* index = dynamic_cast<CompactableIndex*>(index_.get()))
+    index->request_compaction(min_flushed_bytes);
 }
 
 bool IndexTables::is_flush_due(std::uint64_t max_log_bytes) const {

@@ -66,6 +66,8 @@ class IndexTables {
   // Whether the records since the last flush exceed `max_log_bytes` or are slow to replay.
   bool is_flush_due(std::uint64_t max_log_bytes) const;
   std::uint64_t get_index_size() { return index_->get_disk_bytes(); }
+  // See CompactableIndex::request_compaction. Does nothing for another kind of index.
+  void request_index_compaction(std::uint64_t min_flushed_bytes);
 
   IndexReader reader;
   IndexHeader index_header;

@@ -229,14 +229,16 @@ class RocksdbCursor final : public IndexCursor {
 
 // Inserting into the memtable is two thirds of the cost of a write-back, and can wait for a flush,
 // so a thread does it. If that fails, the next apply or flush repeats it.
-class RocksdbIndex final : public Index {
+class RocksdbIndex final : public CompactableIndex {
  public:
   RocksdbIndex(std::unique_ptr<rocksdb::DB> database, std::shared_ptr<rocksdb::Cache> cache,
                CallbackQueue& completions)
       : database_(std::move(database)),
         cache_(std::move(cache)),
         workers_(completions, 2, ThreadPriority::kBackground),
-        readers_(completions, kMaxReadThreadCount) {}
+        readers_(completions, kMaxReadThreadCount),
+        compactor_(completions, 1, ThreadPriority::kBackground) {}
+  ~RocksdbIndex() override { database_->DisableManualCompaction(); }
 
   Result<std::optional<std::string>> get(std::string_view key, IndexAccess access) override {
     return read_value(pending_batch_.get(), key, access);
@@ -300,7 +302,33 @@ class RocksdbIndex final : public Index {
     return size;
   }
 
+  void request_compaction(std::uint64_t min_flushed_bytes) override {
+    if (!std::exchange(is_compacting_, true)) tasks_.spawn(run_compaction(min_flushed_bytes));
+  }
+
  private:
+  Task<> run_compaction(std::uint64_t min_flushed_bytes) {
+    const Status status = co_await compactor_.run_function([this, min_flushed_bytes] {
+      return convert_status(compact_files(min_flushed_bytes), "compact", database_->GetName());
+    });
+    if (!status) log_warning("index compaction failed: {}", status.error().message);
+    is_compacting_ = false;
+  }
+  // Runs on `compactor_`.
+  rocksdb::Status compact_files(std::uint64_t min_flushed_bytes) {
+    rocksdb::ColumnFamilyMetaData metadata;
+    database_->GetColumnFamilyMetaData(&metadata);
+    const std::uint64_t flushed_bytes = metadata.levels.front().size;
+    if (flushed_bytes < std::max(min_flushed_bytes, metadata.size / 8) ||
+        flushed_bytes == failed_compaction_bytes_) {
+      return rocksdb::Status::OK();
+    }
+    rocksdb::CompactRangeOptions options;
+    options.exclusive_manual_compaction = false;
+    rocksdb::Status status = database_->CompactRange(options, nullptr, nullptr);
+    failed_compaction_bytes_ = status.ok() ? 0 : flushed_bytes;
+    return status;
+  }
   // Thread-safe. `batch` may be null.
   Result<std::optional<std::string>> read_value(const PendingBatch* batch, std::string_view key,
                                                 IndexAccess access) const {
@@ -333,9 +361,13 @@ class RocksdbIndex final : public Index {
   std::shared_ptr<rocksdb::Cache> cache_;
   std::shared_ptr<PendingBatch> pending_batch_;
   Notifier batch_attempted_;
+  bool is_compacting_ = false;
+  // The size of level 0 before a failed compaction, which is repeated only after that has changed.
+  std::uint64_t failed_compaction_bytes_ = 0;
   // Their jobs use the members above.
   WorkerPool workers_;
   WorkerPool readers_;
+  WorkerPool compactor_;
   TaskScope tasks_;
 };
 

@@ -157,6 +157,16 @@ class Reclaimer {
     co_return Status();
   }
 
+  // Each copy of a record replaces a row of the index. The index compacts itself only after further
+  // flushes, and a store that refuses writes has none.
+  void reclaim_index_space() {
+    const SpaceBudget& budget = context_.budget;
+    if (context_.is_log_nearly_full() &&
+        budget.can_compact(context_.get_log_size(), budget.get_index_size())) {
+      tables_.request_index_compaction(budget.get_segment_size() / 8);
+    }
+  }
+
   // Returns whether another pass may free more.
   Task<Result<bool>> run_pass() {
     DODECA_CO_RETURN_IF_ERROR(co_await context_.measure_space());
@@ -176,6 +186,7 @@ class Reclaimer {
     }
     if (!plan.sparse_segment) {
       blocked_segments_.clear();
+      if (plan.dead_segments.empty()) reclaim_index_space();
       co_return !plan.dead_segments.empty();
     }
     const SegmentId segment = *plan.sparse_segment;

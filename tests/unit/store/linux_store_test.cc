@@ -2,6 +2,7 @@
 
 #include "runtime/linux/linux_runtime.h"
 #include "simulated_store.h"
+#include "store/index/rocksdb_index.h"
 
 namespace dodeca {
 namespace {
@@ -78,6 +79,31 @@ TEST_F(LinuxStoreTest, RecoversFromACrashAndFromACorruptRocksdbIndex) {
   truncate_index_tables();
   ASSERT_NO_FATAL_FAILURE(reopen_store());
   check_latest_versions();
+}
+
+TEST_F(LinuxStoreTest, WritesResumeWhenRemovedRowsOfTheIndexFillTheQuota) {
+  ASSERT_NO_FATAL_FAILURE(reopen_store());
+  ASSERT_TRUE(runtime_->run_task(store_->close()));
+  store_.reset();
+  {
+    // Too few files for an automatic compaction. With one key each, they would not overlap.
+    const auto index =
+        runtime_->run_task(directory_->open_index("index", open_rocksdb_index)).value();
+    ASSERT_TRUE(index->apply({{"~a", Random(1).draw_bytes(12 << 20)}, {"~b", "1"}}));
+    ASSERT_TRUE(runtime_->run_task(index->flush()));
+    ASSERT_TRUE(index->apply({{"~a", std::nullopt}, {"~b", std::nullopt}}));
+    ASSERT_TRUE(runtime_->run_task(index->flush()));
+    ASSERT_GT(index->get_disk_bytes(), 12 << 20);
+  }
+  ASSERT_NO_FATAL_FAILURE(reopen_store());
+  const WriteRecord record = make_record(1);
+  const TimePoint deadline = runtime_->get_time() + 30s;
+  while (!runtime_->run_task(store_->put_write(
+      kShard, record, SimulatedStore::make_blocks(record, kBlockSize), WritePriority::kClient))) {
+    ASSERT_LT(runtime_->get_time(), deadline) << "used_bytes=" << store_->get_usage().used_bytes;
+    runtime_->run_task(runtime_->sleep_for(20ms));
+  }
+  EXPECT_LT(store_->get_usage().used_bytes, 1 << 20);
 }
 
 }  // namespace
