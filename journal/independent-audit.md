@@ -92,6 +92,11 @@ Each row is one run of `python3 -m audit --schedule NAME --seed N` on 24 nodes. 
 | `random`, 31009, busy | 31; 28 | 78,021 | 8,152; 487 | 8,945 | 1.27 | 11.8 | 299,674 |
 | `partitions`, 31011, busy | 7; 5 | 83,467 | 9,878; 774 | 785 | 0.66 | 6.3 | 267,656 |
 
+One more busy run used commit a46cbf0 on 240 nodes: `random` with seed 31014 and 48 clients. No check failed. It had 27 faults, 24 of them
+during the rebalance. Of 89,892 requests, 10,680 were acknowledged writes, and 959 of those were conditional. 9,742 failed, each beyond the
+fault budget or through an impaired gateway, and the slowest owed request took 0.60 s. The monitors validated 286,088 reads. The slowest recovery,
+17.1 s, includes a second stop of the same rack for 14.8 s.
+
 **The monitors' path.** With the bursts alone, the monitors validated between 2% and 33% of the cache hits, and least when the machine was
 least loaded. A delay on the loopback device would have raised that at no cost, but the kernel lacks `netem`. So in the busy runs,
 `s3load` also sent 6,000 HEAD requests per second for another bucket to the two caching gateways. The share then was 52% to 84%. Those counts
