@@ -260,4 +260,6 @@ failed, none with a wrong answer or lost data. One process of 150 seeds had not 
 | 8 | The final conditional PUT met a checkpoint | The documented 503 of [conditional writes](conditional-writes.md). The final check repeats such a write once |
 | 7015734, 7018449 | A PUT failed with "connection refused" despite a healthy quorum | Two owners had rightly refused it after `max_write_duration`, and the retries of a stopped owner replaced their error. A round now keeps the refusal |
 | 7004609, 7015367 | A node exited because it could not create a file | The injector's fault: the end of one disk fault cleared the mark of another, which was still refusing files |
-| 7004399, 7011289 | An unavailable slot and a wrong status after the faults | See [status-accuracy.md](status-accuracy.md) |
+| 7004399, 7011289 | An unavailable slot and a wrong status after the faults | See [lost-objects.md](lost-objects.md) and [status-accuracy.md](status-accuracy.md) |
+
+With those changes, commit a46cbf0 passed 30,720 new seeds from 8,000,000, and every process ended.
