@@ -85,5 +85,19 @@ The gain is in the peaks. The windows after the catch-up did not improve on a qu
 of 40c4697 are those in which the independent probe's sync took 17, 14 and 8 ms; it took 1.5 to 3.1 ms in all others. e51a7f6 has
 no such probe, so its slow windows cannot be attributed.
 
-The whole command, with the preload, the rest of the rebalance and the audit, takes about a minute longer than before. Its
-phases were not timed.
+The whole command takes about a minute longer than before. In the runs below, the rest of the rebalance and the audit, which reads
+13.7 GiB, took 50 to 56 s together. That phase was not timed for e51a7f6.
+
+## 20,000 requests/s at 4f13348
+
+We expected this rate to keep 50 ms in three consecutive runs, and were wrong. A cell has the write p99 and the probe's mean sync, in ms.
+
+| Seed | 0 | 10 | 20 | 30 | 40 | 50 | 60 | 70 | 80 |
+|---|---|---|---|---|---|---|---|---|---|
+| 34 | 68, 2.6 | 55, 3.2 | 381, 41 | 524, 64 | 75, 2.5 | 51, 2.7 | 39, 1.8 | 37, 2.0 | 40, 2.2 |
+| 35 | 51, 2.1 | 39, 2.3 | 51, 2.0 | 38, 2.5 | 56, 2.2 | 141, 7.1 | 270, 9.6 | 110, 6.8 | 104, 5.2 |
+| 36 | 52, 1.8 | 36, 1.7 | 34, 2.0 | 135, 3.0 | 103, 8.6 | 109, 7.3 | 32, 2.4 | 31, 2.1 | 32, 2.5 |
+
+The slow disk comes at different steps of the cycle, and also without CPU steal. A quiet window makes 52,000 to 59,000 disk requests/s,
+more than the 47,000 to 53,000 at 35,000 requests/s, so a lower rate gives the disk no slack. The first window, in which the rack stops,
+exceeded 50 ms in all three runs with a fast disk.
