@@ -53,10 +53,13 @@ REMOVALS = {
         WRITE, "== kAnnouncementQuorum", "{} - 1", "*ValidationDuringTheStage*"
     ),
     "staged-write": Removal(READ, "if (!latest->has_staged_writes)", "", "*ValidationDuringTheStage*"),
+    "staged-write-in-fill": Removal(
+        READ, " && !result->may_have_staged_writes", "", "*FillDuringTheStage*"
+    ),
     "clean-mark": Removal(
         READ,
         "(*record, mark)",
-        "(*record, (void(mark), cache.get_feeds().make_clean_mark(*context.connection.get_map())))",
+        "(*record, (void(mark), make_clean_mark(context)))",
         "*WriteDuringAValidation*",
     ),
     "dirty": Removal(FEEDS, "get_announcement_time(read.key_hash) >= read.mark.time", "false"),

@@ -107,12 +107,15 @@ constexpr ByteInterval resolve_range(const ByteRange& range, std::uint64_t objec
 }
 
 struct ReadResponse {
+  static constexpr std::uint8_t kOmitsBlobList = 1;      // Because of ReadRequest::max_blob_count.
+  static constexpr std::uint8_t kHasNoStagedWrites = 2;  // See ReadRequest::reports_staged_writes.
+
   bool is_synced = false;
   std::optional<WriteRecord> record;  // The highest version of the key.
   bool has_pieces = false;            // The owner holds every block of the record's blobs.
   // Intact blocks, by ascending row, of the blob that contains the first byte of the range.
   std::vector<Block> blocks;
-  bool omits_blob_list = false;        // Of `record`, because of ReadRequest::max_blob_count.
+  std::uint8_t flags = 0;              // Release 0.1 decodes it as a bool.
   std::vector<StoredRun> stored_runs;  // May replace `blocks`. Keep it last, to save a send.
 };
 
@@ -128,6 +131,7 @@ struct ReadRequest {
   RowIndex max_row_count = 0;
   std::uint32_t max_blob_count = UINT32_MAX;  // A longer blob list is omitted.
   bool accepts_stored_runs = false;           // See GetBlocksRequest.
+  bool reports_staged_writes = false;         // Lets the response make a cached version clean.
 };
 
 struct GetBlocksResponse {

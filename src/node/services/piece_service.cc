@@ -193,11 +193,18 @@ Task<Result<GetTagResponse>> PieceService::handle_request(const GetTagRequest& r
 
 Task<Result<ReadResponse>> PieceService::handle_request(const ReadRequest& request) {
   DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
-  auto write = co_await store_.fetch_highest_version(request.header.shard, request.key);
+  ReadResponse response;
+  auto write = co_await store_.run_lookups([&] {
+    if (request.reports_staged_writes) {
+      const Result<KeyState> state = store_.find_key_state(request.header.shard, request.key);
+      response.flags = state && !state->has_staged_writes ? ReadResponse::kHasNoStagedWrites : 0;
+    }
+    return store_.find_highest_version(request.header.shard, request.key);
+  });
   const Result<ShardState*> shard = table_.check_fence(request.header);
   DODECA_CO_RETURN_IF_ERROR(shard);
   DODECA_CO_RETURN_IF_ERROR(write);
-  ReadResponse response{.is_synced = (*shard)->is_synced};
+  response.is_synced = (*shard)->is_synced;
   if (!*write) co_return response;
   response.has_pieces = (*write)->has_pieces;
   response.record = std::move((*write)->record);
@@ -212,8 +219,10 @@ Task<Result<ReadResponse>> PieceService::handle_request(const ReadRequest& reque
     if (blocks) response.blocks = std::move(*blocks);
     if (response.blocks.size() < rows->row_count) response.has_pieces = false;
   }
-  response.omits_blob_list = response.record->blobs.size() > request.max_blob_count;
-  if (response.omits_blob_list) response.record->blobs.clear();
+  if (response.record->blobs.size() > request.max_blob_count) {
+    response.flags |= ReadResponse::kOmitsBlobList;
+    response.record->blobs.clear();
+  }
   co_return response;
 }
 

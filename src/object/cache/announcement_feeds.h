@@ -75,9 +75,9 @@ class AnnouncementFeeds {
   // Call after record_poll and confirm_round.
   void wake_subscribers();
 
-  // Counts the caller as a running validation for the lifetime of the result.
-  std::shared_ptr<const int> acquire_validation_token() const { return validation_token_; }
-  int count_running_validations() const { return validation_token_.use_count() - 1; }
+  // Counts the caller as a running read for the lifetime of the result.
+  std::shared_ptr<const int> acquire_read_token() const { return read_token_; }
+  int count_running_reads() const { return read_token_.use_count() - 1; }
   // Of the validations at the owners.
   void record_owner_latency(Duration latency);
   Duration get_mean_owner_latency() const {
@@ -100,7 +100,7 @@ class AnnouncementFeeds {
   }
   TimePoint get_next_round_time() const;
 
-  const std::shared_ptr<const int> validation_token_ = std::make_shared<int>();
+  const std::shared_ptr<const int> read_token_ = std::make_shared<int>();
   std::atomic<Duration> mean_owner_latency_{};
   // Keeps the subscribers alive during their wake-ups, whose system calls must not hold mutex_.
   std::mutex wake_mutex_;

@@ -105,7 +105,8 @@ CachedVersion ObjectCache::find_version(const ObjectKey& key) {
   CacheValue* value = find_version_value(partition.table, cache_key, key);
   if (value == nullptr) return {};
   value->stability = std::min(value->stability + 1, kMaxStability);
-  return {value->record, value->stability > 0, value->clean_mark};
+  return {value->record, value->stability > 0, value->clean_mark,
+          partition.running_writes.contains(cache_key.get_hash())};
 }
 
 CachedVersion ObjectCache::peek_version(const ObjectKey& key, WriteId id) {

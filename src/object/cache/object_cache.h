@@ -15,7 +15,7 @@ struct CachedVersion {
   // If false, the key changes so often that a validation is expected to cost more than it saves.
   bool is_stable = true;
   CleanMark clean_mark;
-  bool is_write_running = false;  // Set by peek_version only.
+  bool is_write_running = false;  // In this gateway.
 };
 
 // Who has validated the cached version that a read has returned.
@@ -60,8 +60,8 @@ class ObjectCache {
   // Has no effect if a higher version is cached. Requires: `record` is a live version of an object,
   // and was saved or returned by a read.
   void insert_version(const WriteRecord& record);
-  // Records that a validation, begun after `mark` was taken, has found `record` to be the latest
-  // version and no write to be staged.
+  // Records that a read or validation, begun after `mark` was taken, has found `record` to be the
+  // latest version and no write to be staged.
   void mark_version_clean(const WriteRecord& record, CleanMark mark);
   // Records that a read has found `record`, a result of find_version, to be outdated.
   void report_outdated_version(const WriteRecord& record);

@@ -34,30 +34,31 @@ WitnessValidator::WitnessValidator(ClusterConnection& connection, AnnouncementFe
         options_.post_callback ? options_.post_callback(notify) : notify();
       })) {}
 
-Task<bool> WitnessValidator::confirm_version(KeyHash key_hash, CleanMark mark) {
+Task<AnnouncementFeeds::ReadState> WitnessValidator::confirm_version(KeyHash key_hash,
+                                                                     CleanMark mark) {
   using enum AnnouncementFeeds::ReadState;
   AnnouncementFeeds::Read read{key_hash, mark};
   TimePoint request_time = runtime_.get_time();
   const TimePoint deadline = request_time + kConfirmationTimeout;
   while (true) {
     const AnnouncementFeeds::ReadState state = feeds_.check_read(read, subscriber_);
-    if (state == kConfirmed) co_return true;
+    if (state == kConfirmed) co_return state;
     if (state == kDirty) {
       count_rare_path("witness finds a cached version dirty");
-      co_return false;
+      co_return state;
     }
     const TimePoint now = runtime_.get_time();
     if (now >= deadline) {
       count_rare_path("witness times out");
       feeds_.report_timeout(read);
-      co_return false;
+      co_return state;
     }
     // Also without feeds, which a round starts or resumes for later reads.
     if (now >= request_time) {
       request_round();
       request_time = now + AnnouncementFeeds::kHedgeDelay;
     }
-    if (state == kNoFeeds) co_return false;
+    if (state == kNoFeeds) co_return state;
     co_await feeds_changed_.wait_until(runtime_, std::min(request_time, deadline));
   }
 }

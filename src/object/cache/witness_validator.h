@@ -11,7 +11,7 @@ inline constexpr int kSealCheckQuorum = kSlotCount - kReadQuorum + 1;
 
 struct WitnessOptions {
   // A round costs 10 requests and saves 6 per read, so a read waits for one only while this many
-  // validations run in the process, its own included.
+  // reads run in the process, its own included.
   int min_concurrency = 4;
   // Owners that answer faster than this on average are not busy, and the wait for a round would
   // only delay the read.
@@ -33,12 +33,12 @@ class WitnessValidator {
   ~WitnessValidator() { feeds_.remove_subscriber(subscriber_); }
 
   bool is_worthwhile() const {
-    return feeds_.count_running_validations() >= options_.min_concurrency &&
+    return feeds_.count_running_reads() >= options_.min_concurrency &&
            feeds_.get_mean_owner_latency() >= options_.min_owner_latency;
   }
-  // Returns true only if no write of the key that was staged after `mark` had sent a commit before
-  // the call. After false, the owners must validate the version.
-  Task<bool> confirm_version(KeyHash key_hash, CleanMark mark);
+  // Returns kConfirmed only if no write of the key that was staged after `mark` had sent a commit
+  // before the call. Otherwise the read must ask the owners. kPending means a timeout.
+  Task<AnnouncementFeeds::ReadState> confirm_version(KeyHash key_hash, CleanMark mark);
 
  private:
   struct RoundState;

@@ -30,6 +30,7 @@ struct ReadParameters {
   ByteRange range;
   TimePoint deadline;
   bool should_cache_rows = true;
+  bool expects_new_version = false;  // Another gateway has announced a write of the key.
 };
 
 // One pass through the steps of a read, under one changed_epoch.
@@ -79,6 +80,9 @@ Task<Result<ReadResult>> ReadAttempt::run() {
     DODECA_CO_RETURN_IF_ERROR(status);
   }
   ReadResult result;
+  result.may_have_staged_writes = std::ranges::any_of(responses_, [](const ReadResponse& response) {
+    return response.is_synced && !(response.flags & ReadResponse::kHasNoStagedWrites);
+  });
   if (record_ != nullptr) {
     // A saved record is known to be on a write quorum, whatever these responses show.
     const bool needs_write_back = !is_saved_ && record_slots_.size() < kReadQuorum;
@@ -110,7 +114,9 @@ Task<Status> ReadAttempt::collect_records() {
                                            .range = range_,
                                            .max_row_count = get_first_row_count(range_),
                                            .max_blob_count = BlobListCache::kMaxUncachedBlobCount,
-                                           .accepts_stored_runs = true}](HolderIndex slot) mutable {
+                                           .accepts_stored_runs = true,
+                                           .reports_staged_writes = context_.cache != nullptr}](
+                  HolderIndex slot) mutable {
     request.header = route_.make_header(slot);
     return context_.connection.get_rpc_client().prepare_call(route_.holders[slot].address, request,
                                                              kReadRequestTimeout);
@@ -133,7 +139,7 @@ void ReadAttempt::choose_record() {
     if (!response.is_synced || !response.record) continue;
     if (record_ == nullptr || response.record->version->tag > record_->version->tag) {
       record_ = &*response.record;
-      lacks_blob_list_ = response.omits_blob_list;
+      lacks_blob_list_ = response.flags & ReadResponse::kOmitsBlobList;
     }
   }
   for (int slot = 0; slot < kSlotCount && record_ != nullptr; ++slot) {
@@ -268,14 +274,17 @@ Task<std::shared_ptr<const WriteRecord>> wait_for_cached_version(ReadContext& co
   }
 }
 
+// A later round fails if its route has another witness_epoch than the present map.
+CleanMark make_clean_mark(ReadContext& context) {
+  return context.cache->get_feeds().make_clean_mark(*context.connection.get_map());
+}
+
 // Returns nothing if the read needs the owners' records. `result` has the bytes of `record`.
 Task<Result<std::optional<ReadResult>>> validate_at_owners(
     ReadContext& context, const GroupRoute& route, const ReadParameters& parameters,
     std::shared_ptr<const WriteRecord> record, std::optional<ReadResult> result) {
   ObjectCache& cache = *context.cache;
-  const auto token = cache.get_feeds().acquire_validation_token();
-  // The validation fails if this map has another witness_epoch than that of the route.
-  const CleanMark mark = cache.get_feeds().make_clean_mark(*context.connection.get_map());
+  const CleanMark mark = make_clean_mark(context);
   const TimePoint start_time = context.connection.get_runtime().get_time();
   const Result<LatestTag> latest =
       co_await context.validator.find_latest_tag(route, parameters.key, parameters.deadline);
@@ -304,7 +313,11 @@ Task<Result<ReadResult>> read_and_fill_cache(ReadContext& context, const GroupRo
                                              const CachedVersion& cached) {
   ObjectCache& cache = *context.cache;
   const std::shared_ptr<const WriteRecord>& record = cached.record;
-  if (!cached.is_stable) {
+  // A validation would probably only precede a full read, but it needs fewer owners.
+  const bool skips_validation =
+      parameters.expects_new_version &&
+      get_responsive_slots(context.connection, route, kStalledDuration).size() >= kWriteQuorum;
+  if (!cached.is_stable || skips_validation) {
     count_rare_path("read bypasses the cache for a changing key");
   } else if (auto bytes =
                  record ? find_cached_bytes(cache, *record, parameters.range) : std::nullopt) {
@@ -313,33 +326,38 @@ Task<Result<ReadResult>> read_and_fill_cache(ReadContext& context, const GroupRo
     if (*result) co_return std::move(**result);
   }
   cache.count_read(CacheOutcome::kMiss);
-  parameters.should_cache_rows = cached.is_stable;
+  // A validation at the monitors is so cheap that the rows pay off even if the key changes often.
+  parameters.should_cache_rows = cached.is_stable || context.witness->is_worthwhile();
+  const CleanMark fill_mark = make_clean_mark(context);
   Result<ReadResult> result = co_await read_under_route(context, route, parameters);
   if (!result && !has_error_code(result, ErrorCode::kNotFound)) co_return result;
-  if (record && result && result->record.id == record->id) co_return result;
-  if (record) cache.report_outdated_version(*record);
-  if (result) cache.insert_version(result->record);
+  if (!record || !result || result->record.id != record->id) {
+    if (record) cache.report_outdated_version(*record);
+    if (result) cache.insert_version(result->record);
+  }
+  if (result && !result->may_have_staged_writes)
+    cache.mark_version_clean(result->record, fill_mark);
   co_return result;
 }
 
 Task<Result<ReadResult>> read_through_cache(ReadContext& context, ReadParameters parameters) {
   ObjectCache& cache = *context.cache;
+  const auto token = cache.get_feeds().acquire_read_token();
   const CachedVersion cached = cache.find_version(parameters.key);
-  if (cached.is_stable && cached.clean_mark.time > 0) {
-    const auto token = cache.get_feeds().acquire_validation_token();
-    std::optional<ReadResult> result;
-    if (context.witness->is_worthwhile()) {
-      result = find_cached_bytes(cache, *cached.record, parameters.range);
+  if (std::optional<ReadResult> result =
+          cached.clean_mark.time > 0 && context.witness->is_worthwhile()
+              ? find_cached_bytes(cache, *cached.record, parameters.range)
+              : std::nullopt) {
+    const AnnouncementFeeds::ReadState state = co_await context.witness->confirm_version(
+        compute_key_hash(parameters.key), cached.clean_mark);
+    if (state == AnnouncementFeeds::ReadState::kConfirmed) {
+      count_rare_path("witness confirms a cached version");
+      cache.count_read(CacheOutcome::kMonitors);
+      result->record = *cached.record;
+      co_return std::move(*result);
     }
-    if (result) {
-      if (co_await context.witness->confirm_version(compute_key_hash(parameters.key),
-                                                    cached.clean_mark)) {
-        count_rare_path("witness confirms a cached version");
-        cache.count_read(CacheOutcome::kMonitors);
-        result->record = *cached.record;
-        co_return std::move(*result);
-      }
-    }
+    parameters.expects_new_version =
+        state == AnnouncementFeeds::ReadState::kDirty && !cached.is_write_running;
   }
   co_return co_await retry_while_fenced(
       context.connection, parameters.key, parameters.deadline, [&](const GroupRoute& route) {

@@ -6,8 +6,9 @@ namespace dodeca {
 
 struct ReadResult {
   WriteRecord record;
-  ByteInterval interval;    // The requested range, clipped to the object.
-  BufferChain first_bytes;  // A prefix of `interval`, which is empty only if that is.
+  ByteInterval interval;                // The requested range, clipped to the object.
+  BufferChain first_bytes;              // A prefix of `interval`, which is empty only if that is.
+  bool may_have_staged_writes = false;  // Of the key, on the owners that have answered.
 };
 
 // Finds the latest version of `key`, makes sure that no later read returns an older one, and

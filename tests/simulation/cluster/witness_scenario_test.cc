@@ -149,6 +149,9 @@ class PartialStageTest : public WitnessScenarioTest, public testing::WithParamIn
 INSTANTIATE_TEST_SUITE_P(Witness, PartialStageTest, testing::Values(6, 7));
 
 TEST_P(PartialStageTest, ValidationDuringTheStageDoesNotHideTheWrite) {
+  // Its own write enters the cache dirty, so the reader validates it instead of reading it again.
+  ASSERT_TRUE(run_operation(kPut, reader_));
+  run_for(1s);
   const auto write_partition = cluster_.add_partition({{&writer_}, list_owners(GetParam(), 12)});
   cluster_.add_partition({{&reader_}, list_owners(0, 6)});
   cluster_.workload.start_operation({kPut, &writer_, 0, 100});
@@ -160,6 +163,33 @@ TEST_P(PartialStageTest, ValidationDuringTheStageDoesNotHideTheWrite) {
   ASSERT_EQ(cluster_.workload.get_failure_count(), 0);
   // 6 owners suffice only for the outdated version.
   EXPECT_FALSE(run_operation(kGet, reader_));
+}
+
+TEST_F(WitnessScenarioTest, FillDuringTheStageDoesNotHideTheWrite) {
+  const auto partition = cluster_.add_partition({{&writer_}, list_owners(7, 12)});
+  cluster_.workload.start_operation({kPut, &writer_, 0, 100});
+  run_for(20ms);
+  for (int index = 0; index < 3; ++index) read_concurrently(0, 20ms);
+  ASSERT_EQ(cluster_.workload.get_pending_count(), 1);
+  cluster_.remove_partition(partition);
+  wait_for_operations();
+  EXPECT_TRUE(read_until_confirmed());
+}
+
+TEST_F(WitnessScenarioTest, WriteOfAnotherGatewayCostsOneFullReadAndNoValidation) {
+  // A late response that repeats the announcement would make the new version dirty.
+  cluster_.simulator.get_network().get_options().latency = {200us, 200us};
+  const std::uint64_t initial_count = count_confirmed_reads();
+  path_counts_["cache serves a read"] = path_counts_["validation rejects a cached version"] = 0;
+  for (int index = 0; index < 10; ++index) {
+    ASSERT_TRUE(run_operation(kPut, writer_));
+    run_for(100ms);
+    ASSERT_TRUE(run_operation(kGet, reader_));
+    ASSERT_TRUE(run_operation(kGet, reader_));
+  }
+  EXPECT_EQ(count_confirmed_reads() - initial_count, 10);
+  EXPECT_EQ(path_counts_["cache serves a read"], 0);
+  EXPECT_EQ(path_counts_["validation rejects a cached version"], 0);
 }
 
 TEST_F(WitnessScenarioTest, WriteDuringAValidationLeavesTheVersionDirty) {
