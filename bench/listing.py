@@ -2,18 +2,10 @@
 
 import argparse
 import bisect
-import http.client
 import json
 import random
-import re
 import statistics
-import time
 from collections.abc import Callable
-from urllib.parse import urlencode, urlsplit
-
-from botocore.auth import S3SigV4Auth
-from botocore.awsrequest import AWSRequest
-from botocore.credentials import Credentials
 
 from harness.benchmark import (
     create_argument_parser,
@@ -22,6 +14,7 @@ from harness.benchmark import (
     start_benchmark_cluster,
 )
 from harness.cluster import LocalCluster
+from harness.listing import ListingClient
 from harness.load import LoadOptions, count_failed_requests, preload_objects
 
 BUCKET = "listing"
@@ -29,7 +22,6 @@ PAGE_SIZE = 1000
 DIRECTORY_COUNT = 100
 DIRECTORIES = [f"d{index:02}/" for index in range(DIRECTORY_COUNT)]
 STAGE_PERCENTAGES = (5, 25, 100)
-REQUEST_TIMEOUT_S = 60
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -62,29 +54,12 @@ def write_keys(
     return [f"{prefix}{index}" for index in range(key_count)]
 
 
-class ListingClient:
-    def __init__(self, cluster: LocalCluster) -> None:
-        description = cluster.read_description()
-        self._endpoint = description["endpoints"][0]
-        credentials = Credentials(description["access_key"], description["secret_key"])
-        self._signer = S3SigV4Auth(credentials, "s3", "us-east-1")
-        self._connection = http.client.HTTPConnection(
-            urlsplit(self._endpoint).netloc, timeout=REQUEST_TIMEOUT_S
-        )
-
-    def time_listing(self, query: dict[str, str], expected_names: list[str]) -> float:
-        """Returns the milliseconds from the request to the last byte of a correct response."""
-        target = f"/{BUCKET}?{urlencode({'list-type': '2', **query})}"
-        request = AWSRequest("GET", self._endpoint + target)
-        self._signer.add_auth(request)
-        start_time = time.perf_counter()
-        self._connection.request("GET", target, headers=dict(request.headers))
-        body = self._connection.getresponse().read()
-        duration_ms = (time.perf_counter() - start_time) * 1000
-        names = re.findall("<(?:Key|CommonPrefixes><Prefix)>([^<]*)", body.decode())
-        if names != expected_names:
-            raise RuntimeError(f"target={target} returned a wrong listing: {body[:300]!r}")
-        return duration_ms
+def time_listing(client: ListingClient, query: dict[str, str], expected_names: list[str]) -> float:
+    """Returns the milliseconds from the request to the last byte of a correct response."""
+    page = client.list_page(query)
+    if page.names != expected_names:
+        raise RuntimeError(f"query={query} returned a wrong listing: {page.names[:10]}")
+    return page.duration_ms
 
 
 def summarize_latency(time_request: Callable[[], float], sample_count: int) -> str:
@@ -94,17 +69,17 @@ def summarize_latency(time_request: Callable[[], float], sample_count: int) -> s
 
 
 def measure_listings(cluster: LocalCluster, sorted_keys: list[str], sample_count: int) -> str:
-    client = ListingClient(cluster)
+    client = ListingClient(cluster, BUCKET)
     generator = random.Random(len(sorted_keys))
 
     def time_page() -> float:
         start_after = sorted_keys[generator.randrange(max(len(sorted_keys) - PAGE_SIZE, 1))][:-1]
         first_index = bisect.bisect_right(sorted_keys, start_after)
         expected_keys = sorted_keys[first_index:first_index + PAGE_SIZE]
-        return client.time_listing({"start-after": start_after}, expected_keys)
+        return time_listing(client, {"start-after": start_after}, expected_keys)
 
     def time_directories() -> float:
-        return client.time_listing({"delimiter": "/"}, DIRECTORIES)
+        return time_listing(client, {"delimiter": "/"}, DIRECTORIES)
 
     return (
         f"{len(sorted_keys):9} keys: page of {PAGE_SIZE} keys"

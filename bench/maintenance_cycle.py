@@ -16,6 +16,8 @@ from harness.benchmark import (
     run_and_exit,
     start_benchmark_cluster,
 )
+from harness.boto_client import create_boto_client, create_versioned_bucket
+from harness.cluster import LocalCluster
 from harness.cycle import FULL_CYCLE_S, CycleOptions, CycleResult, MaintenanceCycle
 from harness.load import count_failed_requests
 
@@ -32,6 +34,8 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("--duration", type=make_integer_parser(10), default=FULL_CYCLE_S, help="seconds of load")
     add("--kill", action="store_true", help="kill the rack and the node, with SIGKILL")
+    add("--versioning", action="store_true", help="enable the versioning of the bucket")
+    add("--access-log", action="store_true", help="let each gateway write an access log")
     add("--demo", action="store_true", help="use the defaults of a short run sized to the machine")
     if parser.parse_args().demo:
         core_count = len(os.sched_getaffinity(0))
@@ -42,6 +46,15 @@ def parse_arguments() -> argparse.Namespace:
             duration=30,
         )
     return parser.parse_args()
+
+
+def enable_access_logs(cluster: LocalCluster) -> None:
+    for name in (gateway["name"] for gateway in cluster.list_processes("gateway")):
+        log_path = cluster.directory.resolve() / f"{name}-access.log"
+        with (cluster.directory / "config" / f"{name}.toml").open("a") as config:
+            config.write(f"access_log = {json.dumps(str(log_path))}\n")
+        for command in ("stop", "start"):
+            cluster.run_local(command, f"--gateway={name}")
 
 
 def print_figures(result: CycleResult) -> None:
@@ -124,6 +137,12 @@ def run_benchmark() -> int:
     )
     print("Each object is stored as 8 data and 4 parity pieces, one per rack.")
     with start_benchmark_cluster(arguments) as cluster:
+        if arguments.access_log:
+            enable_access_logs(cluster)
+        if arguments.versioning:
+            create_versioned_bucket(
+                create_boto_client(cluster.read_description()), options.load.bucket
+            )
         cycle = MaintenanceCycle(cluster, options, lambda step: print(step, flush=True))
         result = cycle.run_cycle()
     if arguments.output:

@@ -46,13 +46,16 @@ def run_benchmark() -> int:
             f"--duration={arguments.duration}",
         )
         down_events = cluster.query_json("events", "--code=NODE_DOWN")["events"]
-    # The gateways refuse requests only after some seconds of overload.
     seconds = overload["timeline"][arguments.duration // 2:arguments.duration]
     goodput = statistics.mean(second["ops_per_s"] for second in seconds)
     median_ms = statistics.median(second["p50_ms"] for second in seconds)
     print(f"Peak: {peak_rate:.0f} requests/s")
     print(f"Second half of the overload: {goodput:.0f} requests/s, {goodput / peak_rate:.0%} of the"
           f" peak; median response after {median_ms:.0f} ms, refusals included")
+    refusal_seconds = [
+        index for index, second in enumerate(overload["timeline"]) if "503" in second["errors"]
+    ]
+    print(f"First refusal: {f'within {refusal_seconds[0] + 1} s' if refusal_seconds else 'none'}")
     print(f"Errors by kind: {overload['total']['errors']}; nodes marked down: {len(down_events)}")
     return 1 if overload["wrong"] or overload["stale"] or down_events else 0
 

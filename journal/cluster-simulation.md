@@ -263,3 +263,16 @@ failed, none with a wrong answer or lost data. One process of 150 seeds had not 
 | 7004399, 7011289 | An unavailable slot and a wrong status after the faults | See [lost-objects.md](lost-objects.md) and [status-accuracy.md](status-accuracy.md) |
 
 With those changes, commit a46cbf0 passed 30,720 new seeds from 8,000,000, and every process ended.
+
+## Results of the tool that removes rules
+
+The counts are of the seeds 0 to 199.
+
+| Removed | Seeds that fail | First violation |
+|---|---|---|
+| The epoch fence | 13 | P1, P3: too few pieces at an acknowledgement (12) or a grant (1) |
+| The barrier's pull and repair | 60 | P3: too few pieces at a grant |
+| The majority probe | 66 | P4: the side without a monitor majority |
+| The write-back | 24 | P2: the results of reads |
+| The pull after a start on a previously synced disk | 3 | P5: too few pieces at a change of the placement |
+| The verification before a release | 119 | P5: the check at a release (115), or too few pieces at a change of the placement (4) |

@@ -51,3 +51,8 @@ only at 24 nodes.
 | Rack maintenance during a rebalance, with a dead node | 14,447 | 0 |
 | Stalls and reboots | 11,076 | 0 |
 | The leader's rack cut off | 10,776 | 19, all through the gateway inside it |
+
+## A long fuzzing run
+
+A run of `./dev fuzz 120` covered 15 targets and found nothing. They executed 6.0 million inputs: from 10,000 for a target with a
+cluster to 1.9 million for `xml`.

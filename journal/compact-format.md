@@ -59,7 +59,7 @@ machine. The earlier benchmark had names of about 26 bytes, and this one has 40.
 Writes did not become measurably cheaper. The lookup of a key's state may be slower, since its entry is now larger.
 
 `./dev bench node-scale --pieces 2000000`, at a load average of 80 on 32 cores, used 631 MiB while filling and 212 MiB while
-serving. It restarted in 76 ms after a clean stop, and in 1.9 s after SIGKILL. 50 million pieces were not tried.
+serving. It restarted in 76 ms after a clean stop, and in 1.9 s after SIGKILL.
 
 ## Migration
 
@@ -81,3 +81,31 @@ replaces only rows that are present.
 The move leaves RocksDB a deletion marker per key, so files with runs of them are compacted at once. With
 `./dev bench deleted-keys`, at a load average of 55 on 32 cores, the first key after 600,000 deleted ones took 54 ms
 right after the last delete, and 10 to 17 ms in the next three seconds.
+
+## 50 million pieces
+
+One virtual machine of 4 vCPUs, three runs per cell, with cold caches. The fill took 48 minutes and 656 MiB, and left 135 bytes of index per
+piece. The benchmark calls only the store, so neither the [fetch window nor the rate-based pacer](network-shares.md) ran. Times are in ms.
+
+| Build | Pieces | Restart after SIGKILL | Sync | Catch-up | Barrier |
+|---|---|---|---|---|---|
+| 5931e3a | 2 million | 714 to 932 | 192 to 308 | 408 to 463 | 18 to 19 |
+| | 50 million | 879 to 1,173 | 638 to 807 | 523 to 762 | 32 to 52 |
+| With the prefetch, alternating | 2 million | 745 to 790 | 409 to 583 | 492 to 702 | 28 to 36 |
+| | 50 million | 1,253 to 1,621 | 1,046 to 1,158 | 858 to 1,026 | 42 to 66 |
+
+The later rows are slower, either from the host or because the prefetch runs during these first seconds. The two builds did not alternate.
+In both, the catch-up and the barrier miss the goal of taking no longer than with 2 million pieces.
+
+After this long fill, the log had only 150 bytes per piece, probably because compaction had removed staged records. That was not confirmed,
+so the sizing uses the size before compaction.
+
+## Common metadata
+
+A table of common header names and content types, as in HPACK, takes the benchmark's content type from 24 bytes to 2 in each committed
+record. By arithmetic, the log's 287 bytes become 265. Even with all further steps above, a piece would keep about 265 bytes in all.
+
+## One record framing: not done
+
+The segments, the write journal, the Raft log and the small state files each have a header of their own. All four are part of format
+version 1, which must stay readable, and writable until an upgrade ends. A common framing would thus be a fifth.

@@ -11,5 +11,16 @@ By the manual, 240 disks took about 2,900 commands and 240 edited files, and a m
 The rack is checked before `mkfs`. Refusing an unknown rack in the monitors was rejected: nodes with existing config files
 must keep registering, and before the activation every rack is new.
 
-The tests run the role on local directories with `start-stop-daemon`, and the script with mock system programs. Neither has
-run with real block devices, `apt` or systemd.
+A machine's nodes share one flash device, so `--fast-device` is an option of each disk's command and does nothing once the device is
+mounted. A separate command would have been one more step to order, and to forget when the flash is replaced. The flash holds pieces
+too, so `--luks` covers it.
+
+## What was tried
+
+The tests run the role on local directories with `start-stop-daemon`, the script on loop devices, and `systemd-analyze` on the units.
+The role once deployed 240 directories on 60 loopback addresses, in 227 s with 8 forks on a busy machine.
+By hand, an unprivileged node ran on two loop devices that the script had prepared, and `node replace-disk` swapped one for a third.
+
+The test machine has no device mapper and does not boot with systemd. `luksFormat` wrote a labelled header that the key opens
+(`--test-passphrase`), and systemd's generator accepted the line for `crypttab`. Opening a LUKS device, starting the units and the role's
+`apt` tasks remain untested.

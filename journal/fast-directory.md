@@ -26,6 +26,8 @@ rebuild read one range per segment instead of the whole disk.
 **A move is not logged.** As in garbage collection, only the index changes, and the source is deleted after a flush. The shortcut that
 deletes dead segments without a flush on a full file system relies on a replay, so it is off while a move is not flushed.
 
+The next two decisions were [later replaced](disk-queue.md).
+
 **Small pieces leave oldest first, unless a Bloom filter has seen them read.** A second read from the hard disk brings one back. The
 first read does not, or a rebalance would flood the flash.
 
@@ -48,7 +50,7 @@ restart every prepared node at once.
 
 ## Result
 
-The target is missed. One modelled run of `./dev bench hard-disks --objects 100000 --duration 20`, on 32 otherwise idle cores with
+The first design missed the target; [disk-queue.md](disk-queue.md) continues from here. One modelled run of `./dev bench hard-disks --objects 100000 --duration 20`, on 32 otherwise idle cores with
 1% CPU steal, offered 1,750 requests/s to 12 nodes, with 18% of the pieces' bytes on the hard disks. It completed 984 per second,
 with a read p99 of 12 to 15 s and 2 failed requests. The lease took 0.6 s, and the rebalance moved 1.0 MB/s.
 

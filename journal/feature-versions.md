@@ -35,6 +35,23 @@ therefore set the fields of their version by name, and the pinned bytes must dec
 The added messages changed the schedules of the simulator, and a collection test then found no checkpoint. Its workload had
 overwritten every tombstone within two horizons, so it had passed by chance. It now deletes a key that stays deleted.
 
+## What an old peer ignores
+
+We compared the fields of every serialized type with those of e51a7f6. Most new ones are hints, or are sent only at version 2.
+Two requests of a new command meant less to a leader of 0.1.0 than the manual says:
+
+- It has no `is_process_only`, and never counts the monitor on a selected node's machine.
+- It admits a request by `--min-pieces 11`, but repeats a failed barrier with 10 owners, and grants it.
+
+Refusing `--min-pieces 11` below version 2 would have refused the default roll, which performs the upgrade. The command therefore
+counts the monitors itself before the request, and the pieces after the grant, and releases a lease that leaves too few.
+
+A node took its lowest wire version from the format of its store. A fast directory always has format 2, so such a node refused
+old peers in a cluster of version 1. Only the map decides now; a node serves nothing before it has one.
+
+Fourteen types had gained fields that no sample set, because appending one passed the test. It now counts the fields. The upgrade
+test was skipped without the Git history, and now fails unless `DODECA_TEST_SKIP_UPGRADE` is set.
+
 ## The four record framings stay
 
 The segment, the write journal, the Raft log and the small files each frame their records differently. All four are

@@ -16,8 +16,8 @@ saturates modelled devices, and `long_transfer_test.cc` holds a transfer open ac
 
 ## The 503 of the video cycle
 
-Its message was not recorded, so the cause cannot be proved. Uploads took up to 27 s in that cycle, and it has
-at least four fences. We found four ways in which a write that makes progress failed under these conditions:
+Its message was not recorded. Uploads took up to 27 s in that cycle, and it has at least four fences. By reading, we found
+four ways in which a write that makes progress failed:
 
 1. A second fence after the 5 s deadline. The limit is now 32 fences in a row.
 2. A first fence that an owner reported after the deadline. The round failed before the newer map had arrived.
@@ -28,6 +28,28 @@ at least four fences. We found four ways in which a write that makes progress fa
 
 `WriteTest.SurvivesFencesOnOwnersThatAreSlowerThanTheRetryTimeout` and `WaitsForOwnersThatAreUpAndOverloaded`
 reproduce them.
+
+To tell them apart, `video_cycle_test.cc` runs the cycle's steps in the simulator: a rebalance, a lease, the rack's restart, a frozen
+node, a refusal and a second lease. Four clients upload 8 MiB objects to 24 + 2 nodes. The benchmark's nodes shared one device, so
+here all disks stall together, after random intervals of up to 4 s. The same file was built against the unchanged product code of
+e51a7f6, and run with seeds 1 to 30:
+
+| Longest stall | Seeds with a failed upload, e51a7f6 | Failed uploads | Of these, cause 1 | Failed uploads with the fixes |
+|---|---|---|---|---|
+| 0 s and 2 s | 0 | 0 | 0 | 0 |
+| 4 s | 2 | 5 | 5 | 0 |
+| 6 s | 14 | 49 | 49 | 0 |
+| 8 s | 18 | 73 | 73 | 0 |
+
+**All 127 failures were the second fence**, with the message `changed_epoch=N of group=N is superseded`. Seed 25 at 4 s fails exactly one
+upload, as the benchmark did. Our first guess, the timeout of 15 s, was wrong: it applies to a batch of 1 MiB, not to an upload, and
+an upload of 256 MiB in 27 s with 4 batches in flight averages 0.4 s per batch. The stalls of the real device were not recorded, so this
+identifies the cause in a model of that run, not from its log.
+
+A later run failed one upload in 1 of 400 seeds at 8 s. A request spanned two stalls, and its timeout of 15 s expired in the 2 s
+for which its owner was marked down. A down owner got no retry, although it had completed a write 7.6 s before. It now gets one if it
+has completed a write within 15 s, which is how long a new request would wait for it. None of the 400 seeds fails since. We rejected
+the limit of 60 s for down owners too, because each write to three dead disks would then take a minute to fail.
 
 ## Stalls
 
@@ -46,8 +68,8 @@ needs a time in which nobody waits. `OwnerWindow` has four states:
 | Pacing | The owner completed at least a quarter, and its backlog has grown | Wait while its window is full. The window shrinks to 250 ms of its completions, and at least 1 MiB |
 | Slow | It completed less, or writers' waits kept growing | Leave it out beyond twice its window, and report it |
 
-A short pause of an owner therefore delays no write. The price is that an owner can miss writes during the
-sample, and repairs them afterwards.
+A short pause of an owner therefore delays no write. The first sample ends early if the owner is about to miss writes and
+has kept pace so far.
 
 Options that we rejected by reasoning, without building them:
 
@@ -72,13 +94,34 @@ samples, and then leave it out for a minute. That is a real cost. In the simulat
 speed delayed writes by up to 15 s, and was reported after 57 s. Leaving it out after the first timeout did not shorten the
 delay.
 
-With large objects and two disks of 2 MB/s, the pacing began after 10 s, and the repairs from that time lasted until 46 s. A lease
-at 40 s was refused, after it had been granted before unrelated changes. The test now lets its first request wait, and adds a second
-that must not.
+At first only wait timeouts counted toward that minute. But two slow samples also end the pacing, and they can come first each time:
+the observation releases the waiting writes, and this burst raises the reference rate from 2 to 5 MB/s. The owner completes 0.3 to 0.4
+of that in large batches, so it paces again, and under a quarter with a window of 1 MiB. In 1 of 21 seeds this cycle repeated every 30 s
+until the test's end, and the node was not reported. Both exits now count, and all 21 seeds report it.
 
-That does not show that these nodes keep up. A model-made review ran the same load for 130 s without a lease, and sampled the map
-each second. With large objects, nodes had incomplete groups from 31 to 52 s, and again in 12 of the last 38 samples, after the
-test's end. With small objects, they had none after 24 s. The cause of the later episodes is not known.
+## Why half-speed nodes still missed writes
+
+With large objects and two disks of 2 MB/s, a lease at 40 s was refused. We first let the test's request wait, which only hid the
+fault: a model-made review found incomplete groups from 31 to 52 s, and again after the test's end. We then suspected anti-entropy,
+slow repairs and the nodes' queue bounds. A count of the rounds that left an owner out showed two other causes, both in the gateway.
+
+| When | Cause | Change |
+|---|---|---|
+| Once, at the start | The first sample took 10 s, and the owner overflowed its 16 MiB after 8 s | The sample ends at 12 MiB if the owner has completed a quarter so far. A pacing owner never overflows |
+| In 9 of 180 seconds | An owner that is silent for 500 ms counts as unreachable, and a batch of its log takes longer. A ping prevents that, but only a query sent one, and writers that wait for credit make no query | The connection sends the ping by itself |
+
+The first version of the early end also paced a disk at a sixth of its peers' speed: 2,905 writes in 20 s, where the test demands
+8,000. The owner's first batch in a short sample is work from before it. The quorums are therefore counted from the owner's last
+completion before the sample.
+
+| Objects, in the simulator | Repaired before | Repaired now, in 60 s, with two seeds | All pieces after the end |
+|---|---|---|---|
+| 8 KiB | 1.5 MB in 60 s | 0 | Within 1 s |
+| 32 KiB | 0.5 MB in 60 s | 0 | Within 0.5 s |
+| 4 MiB | 22.7 MB in 180 s | 0 | Within 1.5 s |
+
+In 180 s, neither 8 KiB nor 4 MiB objects needed a repair, and all pieces were stored within 2 s of the end.
+The test has its single lease request again, and also demands that nothing is repaired.
 
 ## Cost
 

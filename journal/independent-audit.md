@@ -60,6 +60,32 @@ once each on 24 nodes:
 
 ## Results
 
+### Commit 20e1a92
+
+A model-made audit and code review, by a model that wrote only the three fixes below. Each row is one run on 24 nodes, four at a time on one
+shared 32-core machine with a load average of up to 173. No check failed. The audit's clients use no versions, locks or quotas.
+
+| Schedule, seed | Faults | Requests | Acknowledged writes | Failed | Slowest owed request, s | Slowest recovery, s |
+|---|---|---|---|---|---|---|
+| `maintenance`, 74101 | 9 | 49,909 | 5,409 | 712 | 1.22 | 6.1 |
+| `partitions`, 74102 | 7 | 57,002 | 6,696 | 730 | 0.94 | 5.4 |
+| `disks`, 74103 | 9 | 45,873 | 5,755 | 0 | 4.10 | 6.6 |
+| `random`, 74104 | 30 | 51,502 | 5,400 | 5,518 | 0.98 | 5.7 |
+| `timers`, 74105 | 6 | 104,462 | 13,529 | 0 | 1.06 | 2.1 |
+| `outages`, 74106 | 9 | 43,349 | 3,435 | 1,182 | 1.31 | 3.4 |
+| `monitors`, 74107 | 34 | 49,509 | 6,026 | 216 | 0.61 | 5.2 |
+| `random`, 74108 | 30 | 63,827 | 6,807 | 8,058 | 2.51 | 8.6 |
+
+The review found three defects. Each has a test that failed before its fix.
+
+1. A delayed DELETE from before versioning [removed a null version under a legal hold](versioning.md#mistakes-found-while-designing).
+2. A node of 0.1.0 answered a listing of versions with the parts of open uploads, which a new gateway returned as versions.
+3. A write whose versioned bucket was deleted after its stage returned `kConditionFailed` without a condition. The S3 layer then read an absent error.
+
+Two new seeds of the simulation showed defects of the simulation itself. In one, the durability checker took a conditional write's copy of an expired
+proposal for that write, and it could equally take a guard. It now skips both. The other, 7420147, cuts the power of the whole cluster about six times
+per second. Hardly any operation completes, and the seed had not ended after 110 s. That remains.
+
 ### Release 0.2.0
 
 A model-made audit, by a model that wrote none of the code. The binary was commit d6111f5 with the change of 2d18a9b. No run found a

@@ -45,8 +45,25 @@ ones under the existing proof. A listing with 7 replies sees every version that 
 is on 8 owners, so it also works where no node is left to rebuild on.
 
 Five or six survivors would also hold every such version. They are not enough to fence the others: 6 owners that were
-declared lost by mistake, and still run behind a partition, can validate a gateway's cached version. Such a group stays
-closed. A wrong `declare-lost` would otherwise turn into a stale read.
+declared lost by mistake, and still run behind a partition, can validate a gateway's cached version. A wrong `declare-lost`
+would turn into a stale read, so that command, which is routine, does not reopen such a group. At first nothing did, and one
+closed group failed every listing for good.
+
+| Option | Outcome |
+|---|---|
+| LIST skips a closed group | Rejected by reading. A short listing is a silent wrong answer, on which `rclone sync` deletes the last copy. |
+| A second flag on each lost node | Rejected by reading. The usual repair is a new disk under the old name, and that registration clears the node's flags. |
+| The map names the surviving slots of each group | Rejected by reading. The leader cannot tell a restarted survivor from an empty disk: both are incomplete. |
+| The map marks the group, and a sync waits for every owner that is not declared lost | Chosen, as `cluster accept-loss`. It is one rule for 4 to 12 lost disks, for spare nodes and for new disks. |
+
+The design showed a second closed state. After 4 lost disks and a power loss, each of the 8 survivors has 7 unsynced sources and
+needs 8, although every object is intact. The command reopens that group without a loss.
+
+On 24 local nodes with 9,000 objects, 8 lost disks closed 8 of 64 groups. The first listing after the command succeeded, and all
+groups had 12 pieces 1.6 s later. The status, the audit and the failed GETs each counted 3,672 lost objects, and all were overwritten.
+
+An empty owner must not sync from no source while another owner has records. That one may have a rebuilt index, and would
+verify it against the empty owner and discard it.
 
 ## The cost of many lost objects
 

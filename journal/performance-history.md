@@ -101,3 +101,19 @@ We expected this rate to keep 50 ms in three consecutive runs, and were wrong. A
 The slow disk comes at different steps of the cycle, and also without CPU steal. A quiet window makes 52,000 to 59,000 disk requests/s,
 more than the 47,000 to 53,000 at 35,000 requests/s, so a lower rate gives the disk no slack. The first window, in which the rack stops,
 exceeded 50 ms in all three runs with a fast disk.
+
+## The maintenance cycle before the steadier commit interval
+
+The two commits at 35,000 requests/s ran alternately. No request failed, nothing was rebuilt and each audit passed.
+
+| Requests/s | Commit | Seed | Worst window p99, ms | Windows within 50 ms, of 9 | Longest wait, ms | Plan moved | Back to 12 pieces, s | Steal, s |
+|---|---|---|--:|--:|--:|---|--:|--:|
+| 35,000 | 40c4697 | 31 | 122 | 2 | 220 | 99% | 15.1 | 14 |
+| 35,000 | 40c4697 | 32 | 209 | 2 | 278 | 63%, does not count | 12.5 | 3 |
+| 35,000 | 40c4697 | 33 | 74 | 3 | 137 | 99% | 12.9 | 2 |
+| 35,000 | 0.1.0 | 31 | 500 | 0 | 929 | 48%, does not count | 10.8 | 31 |
+| 35,000 | 0.1.0 | 32 | 475 | 3 | 561 | 91% | 9.5 | 1 |
+| 35,000 | 0.1.0 | 33 | 266 | 1 | 377 | 89%, does not count | 8.0 | 2 |
+| 20,000 | 4f13348 | 34 | 524 | 3 | 696 | 68%, does not count | 8.7 | 146 |
+| 20,000 | 4f13348 | 35 | 270 | 2 | 339 | 99% | 6.7 | 44 |
+| 20,000 | 4f13348 | 36 | 135 | 5 | 228 | 80%, does not count | 7.0 | 7 |

@@ -52,6 +52,38 @@ unequal nodes, then 1 to 4 additions, drains or capacity changes. The last two c
 The largest parity error seen was 3.3 slots, where nearly every group has to move one piece (11 racks plus one, and an
 oversized 13th rack). Chains ignore the kind of slot.
 
+## Adding one rack
+
+These figures predate the spread over hosts. The minimum is the new rack's share. Times are single runs of the release build on one
+core of an AMD EPYC virtual machine with other load. `build/release/map_test --gtest_filter='Rebalance*'` checks the
+bounds on moves and balance.
+
+| Racks x nodes, before | Groups | Moves | Minimum | Largest deviation from a share | First table | Rebalance plan |
+|---|---|---|---|---|---|---|
+| 12 x 20 | 4,096 | 3,780 | 3,780.9 | 0.50% | 8 ms | 6 ms |
+| 12 x 3 | 4,096 | 3,780 | 3,780.9 | 0.05% | 3 ms | 4 ms |
+| 12 x 3 | 256 | 234 | 236.3 | 0.98% | under 1 ms | under 1 ms |
+| 12 x 1 | 4,096 | 3,780 | 3,780.9 | 0.02% | 3 ms | 5 ms |
+| 49 x 20 | 16,384 | 3,920 | 3,932.2 | 0.31% | 34 ms | 28 ms |
+
+Moves are below the minimum because new nodes stop at their share rounded down. The deviation is under one slot, so
+staying within 2% needs 50 slots per node: choose at least 4.2 groups per node of the largest expected cluster.
+
+## Hosts within a rack
+
+With 4 racks of 3 hosts with 3 disks, some groups had 3 pieces on one host, so one host's failure stopped their writes.
+
+| Option | Outcome |
+|---|---|
+| Tell operators to name each host a rack | Not enough: a real rack could then hold more than its 3 pieces once there are over 12 hosts |
+| A lower and an upper piece count per host, as for racks | Not built. The lower bound adds moves and does not change the worst host |
+| Only an upper count per host, the lowest at which the rack reaches its own | Chosen. It never binds with 12 or more racks |
+
+The shares got a third bisection, and the sampler a third level. Both reduce to the former ones if a rack is one host, or if each
+node is. Moves are paired within hosts before racks. 800 random clusters with 1 to 6 hosts per rack all end balanced, and
+repairing a table of 4 x 9 nodes that ignored hosts takes exactly one move per excess piece. A rebuild only prefers an unused
+host: after the loss of a whole host, 12 pieces with two on one host are safer than 11.
+
 ## Wrong guesses
 
 - An oversized new rack was expected to take all 4,096 groups. It takes 4,080: its 40 nodes are within one slot of

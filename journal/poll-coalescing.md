@@ -81,7 +81,7 @@ The disk takes 470 MB/s for 180 MB/s of pieces. The log's records are about 220 
 - A gateway on 8 CPUs instead of 9.
 - 64 instead of 16 queued records to end the commit interval.
 
-## Open: the slow episodes of the disk
+## The slow episodes of the disk
 
 With all of this, 4 of 6 full cycles had two to four windows in which the benchmark's own probe needed 5 to 64 ms for a sync, instead of 2.
 Release 0.1.0 has such episodes too, but two of the changes above may make them more likely, and neither was tested against that:
@@ -90,4 +90,4 @@ Release 0.1.0 has such episodes too, but two of the changes above may make them 
 - The pacer's lower gain. Quiet windows at 20,000 requests/s make 52,000 to 59,000 disk requests/s, which leaves the disk no slack. The best
   exploratory cycle had a gain of 12 and an excess of 2 ms, and about 40,000 requests/s.
 
-The next measurement should alternate full cycles with and without each, at 20,000 and 35,000 requests/s, and include release 0.1.0 at 20,000.
+[Later measurements](commit-interval.md) reverted both. The episodes remained.

@@ -38,11 +38,31 @@ The slower catch-up halves the slow writes on a quiet host, and does not bring t
 45 core-seconds at any pace: 200,000 pieces, each from 8 lookups and reads. And once the rack is back, the steady load of 260 nodes is
 already 16 cores. So the rest has to come from the cost per commit and per piece, not from the pacing.
 
+## Long steps
+
+The stall counter records no stack, and counts whole iterations. So a temporary build armed a timer around each resumed coroutine, and
+printed the stacks of those that used more than 2 ms of CPU time. It ran `./dev bench background-work --nodes-per-rack 20 --workload demo
+--rate 300 --windows 1 --garbage-size 8 --node-capacity 256MiB`, once before and once after the changes. The machine's load was 95
+and 40 on 32 cores, which inflates both columns, and the first one more.
+
+| Longest step, in ms | Before | After | Change |
+|---|---|---|---|
+| Gateway: a page of 1,000 keys | 24 | 5 | A merge in steps replaced the sort of 12,000 versions. The rest was the XML, which has since been split too |
+| Node: writing a snapshot of the map | 14 | 8 | It was serialized twice |
+| Monitor: applying a command | 22 | 18 | One of two copies of the map is gone. The difference may be noise |
+| Node or gateway: applying a large delta | 20 | 18 | None. The runs include the initial placement |
+| Monitor: planning a rebalance | 17 | | None. The planner would have to be resumable |
+| Node: writing the index's dirty rows back | 6 | 5 | None |
+| Node: one read of up to 4 MiB from the page cache | 6 | 5 | None |
+| Monitor: the hash of the state | 4 | 4 | None |
+
 ## What it does not cover
 
 - It measures the CPU only. The disk is shared by the rules of the log's batches, and the network not at all.
-- Garbage collection and compaction keep their own steps.
-- The random delays of the hash exchange and of the map's syncs remain. They spread a burst over the nodes, which no node can see alone.
+- Compaction takes turns, but also keeps its own pause for the disk.
+- One random delay remains, for the hash exchange and for maps. It spreads a burst over the nodes of a machine, which no node can see
+  alone. It replaced four windows that were fitted to 240 nodes on one machine, and that also slowed the leases of clusters with a few
+  nodes per machine. The direct comparisons had a fifth, and now take turns.
 - The stall detector counts, but records no stack.
 
 `CatchUpPacingTest` tested the deleted rate limit with a congested disk. It now makes the same four claims with a saturated CPU,

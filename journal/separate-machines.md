@@ -221,3 +221,54 @@ of the start of the processes.
 
 This power loss drops unsynced buffered writes, but keeps direct ones. So it tests the restoration of segments
 from the write journal, but not the flush after a journal write, nor the flush through the top directory.
+
+## Release 0.2.0
+
+These runs used `./dev bench separate-machines`, on the same kind of machines. The builds named 51d11ac and eb02c5f are those commits plus
+the index prefetch and the [rate-based pacer](network-shares.md) of background fetches. 5931e3a and 0.1.0 have no such limit. Only the last two
+[rebuild runs](network-shares.md#options) had the fetch window of commit 8dd9139. The product has neither the pacer nor the window.
+
+### Cold caches on slow disks
+
+12 machines held 3 million objects of 1 to 4 KiB, on disks capped at 150 reads and 150 writes per second. A sync costs
+8 to 10 of those. At 5931e3a no node was marked down and every lease was granted. But the first writes after a start read the
+index's filters in parts of 16 KiB, and the newest file block by block: half of about 860 index reads in 10 s. A thread now reads both
+sequentially at the start. Alternating runs, with 250 new writes/s and a lease in their first second:
+
+| | Write p99 of the first 10 s, ms | Lease, s |
+|---|---|---|
+| 5931e3a | 1,655; 1,606; 1,688 | 3.4, 3.3, 3.8 |
+| With the prefetch and the rate-based pacer | 145, 133, 152 | 1.0, 1.0, 1.0 |
+
+By mistake, some earlier runs overwrote keys, beside 10 reads/s. Each overwrite reads index rows, so that overloaded the disks:
+half of the requests got `SlowDown` without the prefetch, and with it a quarter in one run of three.
+
+### Writes on 12, 24 and 48 machines
+
+Both builds had the rate-based pacer, and both miss the goal of 0.8.
+
+| Gateways per 12 machines; commit | 12 | 24 | 48 | Of linear |
+|---|---|---|---|---|
+| 4 of 8 vCPUs, one run of 20 s; 51d11ac | 19,118 | | 60,083 | 0.79 |
+| 8 of 4 vCPUs with 2 threads, three runs of 10 s; eb02c5f | 26,720; 21,801; 19,081 | 36,835; 36,504; 35,008 | 51,833; 58,829; 58,028 | 0.67 |
+
+In the first row, the sampled node's event loop was saturated, with no function above 2% of its machine. On 48 machines a write's
+messages rarely share a packet, and the tunnel and the kernel take about one core beside each node, against 0.3 on 12. In the second row,
+the worst of the 80 machines lost 1.6 of its 4 cores to steal time, and flow control holds writers to a slow node's pace. That
+is the probable cause of the difference. No change of the product was tried.
+
+### 420 nodes and one bucket
+
+420 + 35 nodes had 91 machines of 4 vCPUs. Every generator read all keys of one bucket. Single runs at 70,000 requests/s; the
+builds of 0.2.0 had the [rate-based pacer](network-shares.md). No run counts, and 0.2.0 was slower than 0.1.0.
+
+| Build | Gateways | Read p99 by window, ms | Write p99, ms | Median round trip, ms | 12 pieces, s | Plan moved |
+|---|---|---|---|---|---|---|
+| 51d11ac | 28 of 8 vCPUs | 2,300 to 25,000 | The same | 42 to 49 | 34 | 22% |
+| 0.1.0 | 70 of 4 vCPUs | 123 to 154 | 178 to 270 | 13 to 15 | 16 | 31% |
+| eb02c5f | 70 of 4 vCPUs | 152 to 186 | 246 to 295 | 17 to 19 | 35 | 20% |
+
+No request failed in any of them; the audit was not run. With 28 gateways, the tunnels of their machines were the probable limit, and three healthy
+nodes were briefly marked down. With 70, a gateway sent 15 packets to nodes per request and used 0.87 of its one thread; over half of
+that was in the kernel. A write's median rose from about 70 to 110 ms. By reading, its announcement adds a round trip, and a cache hit that the monitors do not
+confirm within 25 ms then asks 6 owners where 0.1.0 asked 3. Neither was isolated, nor was the cause of the slower catch-up.

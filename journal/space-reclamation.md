@@ -48,6 +48,10 @@ Measured with 12 local nodes on a machine with a load average of 35 to 60 on 32 
 | 256 MiB, 70% live, 8 overwrites/s of 512 KiB for 80 s | 507 for 30 to 50 s | No error in 808 requests; at most 79% of the quota |
 | 256 MiB, filled with 54,742 objects of 1 KiB beside large ones, then all deleted | 507 after 9% (with 1 GiB) | No error; at most 94% of the quota |
 
+The reported input was later run at its full size, with the data in tmpfs: 1 GiB nodes, 72% filled with 16 MiB objects and the rest
+with 393,154 objects of 1 KiB. No deletion failed, and the first PUT after them succeeded. While it was nearly full, one node
+compacted about 830 segments of 16 MiB, because it then takes every segment with 5% of garbage.
+
 ## Writes after the deletion of small objects
 
 After the second run, writes were still refused. The first guess blamed the tombstones and the index. Measured on one
@@ -72,10 +76,21 @@ In one run with the fix, all 10 probes from 0 s to 69 s succeeded, and 419 objec
 of all large objects freed their space between 28 s and 35 s later, which is the retention of 30 s.
 
 Without the fix, writes did resume once a larger part was deleted: on 16 MiB nodes after half of the 1 KiB objects, on
-32 MiB nodes after all, and on 64 MiB nodes that were 65% large objects. Quotas above 256 MiB were not measured.
-
-One limit remains. On 32 MiB nodes full of empty objects, without the fix, all deletions succeeded, but 256 KiB objects
-were refused 45 s later, with 10.4 MiB of segments and 11 MiB of merged index: the tombstones wait for a checkpoint.
+32 MiB nodes after all, and on 64 MiB nodes that were 65% large objects.
 
 The first version of the test failed with the fix, because its files had one key each. RocksDB takes those as disjoint,
 and moves them to the last level without a merge.
+
+## A cluster full of empty objects
+
+On 32 MiB nodes full of empty objects, all deletions succeeded, but 256 KiB objects were refused 45 s later, with 10.4 MiB
+of segments and 11 MiB of index. A tombstone is as large as the record that it replaces, and waited 6 to 12 hours for the horizon.
+
+| Option | Outcome |
+|---|---|
+| Do not count tombstones toward the quota | Rejected by reading: the quota would not hold |
+| A short `max_write_duration` while a node is full | Rejected by reading: one full node would fail the long uploads of all groups |
+| Nodes report their oldest unlinked blob | Rejected by reading: a full cluster has many abandoned uploads, which look like running ones |
+| Gateways report their oldest running write | Chosen. No safety rule depends on the timing of the horizon, so a lost report costs at most a 503 |
+
+The early advance is limited to full nodes, because each checkpoint fences its group and can interrupt a conditional write.

@@ -40,10 +40,19 @@ differ. After 8 repetitions it compares regardless, so the repetition skips no c
 The backlog of such a slot is the difference between the sources' record count and its own. An exact count would walk
 every missing record at each retry.
 
-A repair that was merely slow also made its slot unavailable after 5 s. Under a saturating writer, two nodes at half speed
-were each counted out of about 3 of 8 groups for one or two writes in flight, and a lease was refused whenever they met in a
-group. Only a failed repair now has that limit, and a running one has 30 s; the longest took 20 s in that simulation. A grant does not depend on it, because the
-barrier repairs every piece first.
+A repair that is merely slow also makes its slot unavailable after 5 s. Under a saturating writer, two nodes at half speed
+were thus counted out of about 3 of 8 groups, and leases were refused. We took that for a false alarm, and gave a running repair 30 s.
+That was wrong: those nodes [really missed writes](flow-control.md#why-half-speed-nodes-still-missed-writes), and the constant hid it.
+With that fault fixed, the one limit of 5 s is back, and `OwnerWithASlowRepairDoesNotCount` holds it.
+
+The limit cannot be zero, because every write is acknowledged before its last two owners have stored it. An owner also needs up to
+4.5 s to learn of a write that it has missed. A grant depends on neither delay, because the barrier repairs every piece first.
+With two full file systems under 12 local nodes, the status had 12 pieces in all 64 groups 5 s after 150 writes. After 15 s it equalled
+what `object locate` found: 10 pieces in 56 groups.
+
+The 5 s run only while a piece is missing, because the writers can deliver it long before a slow repair ends. We suspected that
+difference when leases timed out after 28 s, on disks of 3 MB/s that 12 uploaders saturated while racks restarted. It was not the
+cause: 2 of 18 requests timed out without the rule, 2 of 9 with it, and 3 of 9 with a limit of 30 s. No upload failed.
 
 ## Usable capacity
 

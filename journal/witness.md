@@ -90,7 +90,7 @@ where one uses 5 to 6. A key misses once per gateway, and again after each write
 budget of a whole machine, so its requests share fewer messages and wake-ups. At 470 us, the 9 CPUs that `dodeca local` gives
 the gateways of 240 nodes would serve 19,000 requests/s (extrapolated; a saturated thread batches more).
 
-The last row is commit dc2ace7, tagged `clean-fill-experiment`. It also skips the validation after another gateway's write. It is left out for two reasons.
+The last row is commit dc2ace7, tagged `clean-fill-experiment`. It also skips the validation after another gateway's write. It was left out for two reasons, and its first part [came later](gateway-cost.md#results).
 It retypes a field of `ReadResponse`, which the pinned bytes forbid, and an appended field costs each large response another send; it needs a method of its own.
 And a late announcement made it skip a validation that 6 reachable owners could have answered. The next figures were measured on top of it.
 

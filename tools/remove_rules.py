@@ -33,15 +33,30 @@ ARBITER = "src/object/write/condition_arbiter.cc"
 WITNESS_SERVICE = "src/monitor/services/witness_service.cc"
 
 REMOVALS = {
+    "fenced-retries": Removal(
+        "src/cluster/group_route.h", "kMaxFencedAttemptCount = 32", "kMaxFencedAttemptCount = 2",
+        "VideoCycleTest.*",
+    ),
+    "concurrent-proposal": Removal(
+        "src/node/services/proposal_table.cc", "update.concurrent_proposal = entry.proposal;", "",
+        "*VersionDateTest.Overlapping*",
+    ),
+    "remaining-owners": Removal(
+        "src/node/reconciliation/record_puller.cc", "unanswered_slots_.empty() && ", "",
+        "LostObjectTest.*",
+    ),
     "fence": Removal(
-        "src/node/shard_table.cc", "changed_epoch == header.changed_epoch", "changed_epoch > 0"
+        "src/node/shard_table.cc", "changed_epoch() == header.changed_epoch", "changed_epoch() > 0"
     ),
     "barrier": Removal(
         "src/node/reconciliation/reconciler.cc",
         "if (const SlotSet slots = find_barrier_sources(shard);",
-        "shard.completed_barrier_epoch = epoch; co_return Status(); {}",
+        "shard.finish_barrier(epoch); co_return Status(); {}",
     ),
     "probe": Removal(WRITE, "DODECA_CO_RETURN_IF_ERROR(co_await probe_result_);", ""),
+    "repeated-stage": Removal(
+        WRITE, "<= staged_epoch_", "<= UINT64_MAX", "*RestartOfAnOwnerRepeatsTheStage*"
+    ),
     "write-back": Removal(READ, "if (needs_write_back)", "if (false)"),
     "sync": Removal(
         "src/node/reconciliation/reconciler.cc",
@@ -59,7 +74,7 @@ REMOVALS = {
     ),
     "completion": Removal(
         ARBITER,
-        "*progress != WriteProgress::kPending && !proposal_",
+        "!is_pending && !proposal_",
         "!proposal_",
         "*ConcurrentIncrements*",
     ),
@@ -67,14 +82,12 @@ REMOVALS = {
     "announcement-order": Removal(
         WRITE, "== kAnnouncementQuorum", "{} - 1", "*ValidationDuringTheStage*"
     ),
-    "staged-write": Removal(
-        READ, "if (!latest->has_staged_writes)", "", "*ValidationDuringTheStage*"
-    ),
+    "staged-write": Removal(READ, " || latest.has_staged_writes", "", "*DuringTheStage*"),
     "clean-mark": Removal(
         READ,
-        "(*record, mark)",
-        "(*record, (void(mark), "
-        "cache.get_feeds().make_clean_mark(*context.connection.get_map())))",
+        "(record, mark)",
+        "(record, (void(mark), "
+        "context.cache->get_feeds().make_clean_mark(*context.connection.get_map())))",
         "*WriteDuringAValidation*",
     ),
     "dirty": Removal(FEEDS, "get_announcement_time(read.key_hash) >= read.mark.time", "false"),

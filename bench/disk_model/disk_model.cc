@@ -1,10 +1,13 @@
 // An LD_PRELOAD library that delays the file I/O of a local cluster's node like a hard disk in its
 // data directory, and like flash in its fast directory. Both share a modelled page cache of
 // DISK_MODEL_CACHE_BYTES. The hard disk serves one request at a time, in the order of arrival.
+// Each process publishes its Counters in the file DISK_MODEL_COUNTER_DIRECTORY/PID.
 
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -28,9 +31,43 @@ constexpr Clock::duration kSeekDuration = 8ms;
 constexpr Clock::duration kDurationPerByte = 5ns;  // 200 MB/s.
 constexpr Clock::duration kFlashReadDuration = 100us;
 
+// The largest piece of a document, with its checksums.
+constexpr std::size_t kMaxShortReadSize = 132 << 10;
+
+// The requests of the hard disk. bench/hard_disks.py reads this layout.
+enum RequestKind : std::uint8_t { kShortRead, kLongRead, kDirectRead, kWrite, kRequestKindCount };
+struct RequestCounters {
+  std::uint64_t seek_count;
+  std::uint64_t byte_count;
+};
+using Counters = std::array<RequestCounters, kRequestKindCount>;
+
+// Not by way of dlsym, which allocates: the allocator calls mmap while it starts.
+void* call_mmap(void* address, size_t size, int protection, int flags, int descriptor,
+                off_t offset) {
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): the system call returns an address.
+  return reinterpret_cast<void*>(
+      syscall(SYS_mmap, address, size, protection, flags, descriptor, offset));
+}
+
+Counters& map_counters() {
+  static Counters unpublished_counters;
+  const char* directory = std::getenv("DISK_MODEL_COUNTER_DIRECTORY");
+  if (directory == nullptr) return unpublished_counters;
+  const std::string path = std::string(directory) + '/' + std::to_string(getpid());
+  const int descriptor = open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
+  if (descriptor < 0 || ftruncate(descriptor, sizeof(Counters)) != 0) std::abort();
+  void* address =
+      call_mmap(nullptr, sizeof(Counters), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+  if (address == MAP_FAILED) std::abort();
+  close(descriptor);
+  return *static_cast<Counters*>(address);
+}
+
 struct ModelledFile {
   ino_t inode = 0;
   bool is_on_hard_disk = false;
+  off_t size = 0;
 };
 
 // A node's directories are named like "r01n01" and "r01n01-fast".
@@ -47,7 +84,7 @@ std::optional<ModelledFile> find_file(int descriptor) {
     const std::size_t end = path.find_first_not_of("n0123456789", start + 2);
     const std::string_view rest = std::string_view(path).substr(end);
     if (end - start == 7 && (rest.starts_with('/') || rest.starts_with("-fast/"))) {
-      return ModelledFile{attributes.st_ino, rest.starts_with('/')};
+      return ModelledFile{attributes.st_ino, rest.starts_with('/'), attributes.st_size};
     }
   }
   return std::nullopt;
@@ -65,6 +102,18 @@ class DiskModel {
     return true;
   }
 
+  void record_mapping(const void* address, const std::optional<ModelledFile>& file) {
+    const std::scoped_lock lock(mutex_);
+    mappings_[static_cast<const char*>(address)] = file;
+  }
+  // Returns the file and the offset of an address in a shared mapping.
+  std::optional<std::pair<ModelledFile, std::size_t>> find_mapping(const char* address) {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = mappings_.lower_bound(address);
+    if (entry == mappings_.end() || !entry->second) return std::nullopt;
+    return std::pair(*entry->second, address - entry->first);
+  }
+
   // Each returns the time at which the operation completes.
   Clock::time_point model_read(const ModelledFile& file, std::size_t offset, std::size_t size,
                                bool is_direct) {
@@ -77,10 +126,11 @@ class DiskModel {
       end_time = std::max(end_time, entry->second.ready_time);
     }
     if (page * kPageSize < offset + size) {
-      end_time =
-          file.is_on_hard_disk
-              ? enqueue_request(file.inode, std::max(offset, page * kPageSize), offset + size)
-              : Clock::now() + kFlashReadDuration;
+      const RequestKind cached_kind = size <= kMaxShortReadSize ? kShortRead : kLongRead;
+      end_time = file.is_on_hard_disk
+                     ? enqueue_request(is_direct ? kDirectRead : cached_kind, file.inode,
+                                       std::max(offset, page * kPageSize), offset + size)
+                     : Clock::now() + kFlashReadDuration;
     }
     if (!is_direct) insert_pages(file, offset, size, end_time);
     return end_time;
@@ -88,7 +138,7 @@ class DiskModel {
   Clock::time_point model_sync(const ModelledFile& file) {
     const std::scoped_lock lock(mutex_);
     if (!file.is_on_hard_disk) return {};
-    return enqueue_request(0, 0, std::exchange(dirty_bytes_[file.inode], 0));
+    return enqueue_request(kWrite, 0, 0, std::exchange(dirty_bytes_[file.inode], 0));
   }
 
   void model_write(const ModelledFile& file, std::size_t offset, std::size_t size) {
@@ -104,11 +154,15 @@ class DiskModel {
     std::list<PageId>::iterator position;
   };
 
-  // A request with the inode 0 always seeks.
-  Clock::time_point enqueue_request(ino_t inode, std::size_t offset, std::size_t end_offset) {
-    const bool is_sequential = inode != 0 && inode == head_.first && offset >= head_.second &&
+  // A request with the inode 0 always seeks. Consecutive direct reads can share a page.
+  Clock::time_point enqueue_request(RequestKind kind, ino_t inode, std::size_t offset,
+                                    std::size_t end_offset) {
+    const bool is_sequential = inode != 0 && inode == head_.first &&
+                               offset + kPageSize >= head_.second &&
                                offset <= head_.second + kPageSize;
     head_ = {inode, end_offset};
+    counters_[kind].seek_count += !is_sequential;
+    counters_[kind].byte_count += end_offset - offset;
     idle_time_ = std::max(idle_time_, Clock::now()) + (is_sequential ? 0s : kSeekDuration) +
                  kDurationPerByte * static_cast<Clock::rep>(end_offset - offset);
     return idle_time_;
@@ -127,7 +181,9 @@ class DiskModel {
   const char* const cache_size_ = std::getenv("DISK_MODEL_CACHE_BYTES");
   const std::size_t max_page_count_ =
       cache_size_ != nullptr ? std::stoull(cache_size_) / kPageSize : 0;
+  Counters& counters_ = map_counters();
   std::mutex mutex_;
+  std::map<const char*, std::optional<ModelledFile>, std::greater<>> mappings_;  // From offset 0.
   std::map<PageId, Page> pages_;
   std::list<PageId> eviction_order_;
   std::map<ino_t, std::size_t> dirty_bytes_;
@@ -166,11 +222,15 @@ extern "C" {
 
 ssize_t pread(int descriptor, void* data, size_t size, off_t offset) {
   static auto* const kOriginal = find_original(pread, "pread");
-  const ssize_t result = kOriginal(descriptor, data, size, offset);
-  if (const auto file = result > 0 ? find_file(descriptor) : std::nullopt) {
+  // The real read runs during the modelled one.
+  Clock::time_point end_time;
+  if (const auto file = find_file(descriptor); file && offset < file->size) {
     const bool is_direct = (fcntl(descriptor, F_GETFL) & O_DIRECT) != 0;
-    std::this_thread::sleep_until(get_model().model_read(*file, offset, result, is_direct));
+    end_time = get_model().model_read(*file, offset, std::min<size_t>(size, file->size - offset),
+                                      is_direct);
   }
+  const ssize_t result = kOriginal(descriptor, data, size, offset);
+  if (result > 0) std::this_thread::sleep_until(end_time);
   return result;
 }
 
@@ -184,10 +244,19 @@ ssize_t preadv2(int descriptor, const iovec* vectors, int count, off_t offset, i
   return -1;
 }
 
-// The real page cache must not serve a read through sendfile.
-int mincore(void* /*address*/, size_t /*size*/, unsigned char* /*pages*/) {
-  errno = EAGAIN;
-  return -1;
+void* mmap(void* address, size_t size, int protection, int flags, int descriptor, off_t offset) {
+  void* result = call_mmap(address, size, protection, flags, descriptor, offset);
+  if (result != MAP_FAILED && descriptor >= 0 && flags == MAP_SHARED)
+    get_model().record_mapping(result, find_file(descriptor));
+  return result;
+}
+
+// A node only tests whether all pages are resident.
+int mincore(void* address, size_t size, unsigned char* pages) {
+  const auto position = get_model().find_mapping(static_cast<const char*>(address));
+  const bool is_cached = position && get_model().is_cached(position->first, position->second, size);
+  std::fill_n(pages, (size + kPageSize - 1) / kPageSize, is_cached);
+  return 0;
 }
 
 ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {

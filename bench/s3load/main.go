@@ -29,6 +29,8 @@ type options struct {
 	maxWriteBytes                        int64
 	verifyAfter, signPayload             bool
 	skipPreload, preloadOnly             bool
+	printHottestKey                      bool
+	startUnixMs                          int64
 }
 
 type runReport struct {
@@ -79,8 +81,16 @@ func parseArguments(arguments []string, stderr io.Writer) (*options, *workload, 
 	flags.BoolVar(&o.skipPreload, "skip-preload", false, "reuse an unmodified preload of the same seed and workload")
 	flags.BoolVar(&o.preloadOnly, "preload-only", false, "stop after the preload; a later run can use --skip-preload")
 	flags.BoolVar(&o.signPayload, "sign-payload", false, "sign the SHA-256 of each request body instead of UNSIGNED-PAYLOAD")
+	flags.BoolVar(&o.printHottestKey, "print-hottest-key", false, "only print the most popular key of --workload")
+	flags.Int64Var(&o.startUnixMs, "start-unix-ms", 0, "delay the timed phase until this time")
+	generatorCount := flags.Int("generator-count", 1, "number of generators that share the bucket, with one seed")
+	generatorIndex := flags.Int("generator-index", 0, "this generator writes the keys with this index modulo --generator-count")
 	if err := flags.Parse(arguments); err != nil {
 		return nil, nil, err
+	}
+	if o.printHottestKey {
+		w, err := loadWorkload(*workloadPath)
+		return o, w, err
 	}
 	if o.accessKey == "" {
 		o.accessKey = os.Getenv("AWS_ACCESS_KEY_ID")
@@ -108,6 +118,7 @@ func parseArguments(arguments []string, stderr io.Writer) (*options, *workload, 
 	if err != nil {
 		return nil, nil, err
 	}
+	w.generatorIndex, w.generatorCount = *generatorIndex, *generatorCount
 	flags.Visit(func(f *flag.Flag) {
 		switch f.Name {
 		case "duration":
@@ -129,6 +140,10 @@ func runCommand(arguments []string, stdout, stderr io.Writer) int {
 	} else if err != nil {
 		logger.Print(err)
 		return exitSetupFailure
+	}
+	if o.printHottestKey {
+		fmt.Fprintln(stdout, w.formatKey(0))
+		return exitSuccess
 	}
 	r := &runner{options: o, workload: w, logger: logger}
 	report := runReport{Seed: o.seed, Connections: w.Connections, Rate: w.Rate, HottestKey: w.formatKey(0)}

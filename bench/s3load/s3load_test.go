@@ -24,6 +24,11 @@ func runAgainstMock(t *testing.T, injected fault, sizes, mix string, extraArgume
 	t.Helper()
 	server := httptest.NewServer(createMockServer(injected))
 	defer server.Close()
+	return runAgainstServer(t, server, sizes, mix, extraArguments...)
+}
+
+func runAgainstServer(t *testing.T, server *httptest.Server, sizes, mix string, extraArguments ...string) (int, runReport) {
+	t.Helper()
 	workloadPath := filepath.Join(t.TempDir(), "workload.json")
 	text := fmt.Sprintf(`{"name": "ignored", "object_count": %d, "key_pattern": "a b/{year}/{month}/{hex}/{index}",
 		"sizes": [%s], "zipf": 0.99, "mix": {%s}, "range_bytes": 1001, "connections": 8, "duration_s": 0.3}`,
@@ -36,7 +41,7 @@ func runAgainstMock(t *testing.T, injected fault, sizes, mix string, extraArgume
 	status := runCommand(append(arguments, extraArguments...), &stdout, &stderr)
 	var report runReport
 	if err := json.Unmarshal(stdout.Bytes(), &report); err != nil {
-		t.Fatalf("stdout is not JSON: %v; stderr: %s", err, &stderr)
+		t.Errorf("stdout is not JSON: %v; stderr: %s", err, &stderr)
 	}
 	return status, report
 }
@@ -191,6 +196,27 @@ func TestHistogramErrorIsBounded(t *testing.T) {
 		bound := uint64(getBucketUpperBound(getBucketIndex(value)).Microseconds())
 		if bound <= value || bound > value+value/64+1 {
 			t.Fatalf("bucket of %d us has the upper bound %d us", value, bound)
+		}
+	}
+}
+
+func TestGeneratorsShareOneBucket(t *testing.T) {
+	const generatorCount = 3
+	for injected, expectedStatus := range map[fault]int{faultNone: exitSuccess, faultCorruptLastByte: exitViolation} {
+		server := httptest.NewServer(createMockServer(injected))
+		defer server.Close()
+		statuses := make(chan int)
+		for index := 0; index < generatorCount; index++ {
+			go func(index int) {
+				status, _ := runAgainstServer(t, server, variableSize, allOperations, "--verify-after",
+					fmt.Sprint("--generator-count=", generatorCount), fmt.Sprint("--generator-index=", index))
+				statuses <- status
+			}(index)
+		}
+		for index := 0; index < generatorCount; index++ {
+			if status := <-statuses; status != expectedStatus {
+				t.Errorf("fault=%q: exit status %d, expected %d", injected, status, expectedStatus)
+			}
 		}
 	}
 }

@@ -49,8 +49,33 @@ type workload struct {
 	Rate        float64            `json:"rate"`
 	DurationS   float64            `json:"duration_s"`
 
+	// Each key is written only by the generator that owns it, and read by all.
+	generatorIndex, generatorCount int
+
 	// Cumulative weights, computed by buildDistributions.
-	bandWeights, operationWeights, keyWeights []float64
+	bandWeights, operationWeights, keyWeights, ownedKeyWeights []float64
+}
+
+// getOwnedKeyIndex returns the index of this generator's key with the given ordinal.
+func (w *workload) getOwnedKeyIndex(ordinal int) int {
+	return ordinal*w.generatorCount + w.generatorIndex
+}
+
+func (w *workload) isKeyOwned(index int) bool { return index%w.generatorCount == w.generatorIndex }
+
+// buildKeyWeights returns the popularity of the owned keys, relative to the mean of the generators.
+func (w *workload) buildKeyWeights() float64 {
+	total, ownedTotal := 0.0, 0.0
+	for index := 0; index < w.ObjectCount; index++ {
+		weight := math.Pow(float64(index+1), -w.Zipf)
+		total += weight
+		w.keyWeights = append(w.keyWeights, total)
+		if w.isKeyOwned(index) {
+			ownedTotal += weight
+			w.ownedKeyWeights = append(w.ownedKeyWeights, ownedTotal)
+		}
+	}
+	return ownedTotal * float64(w.generatorCount) / math.Max(total, 1)
 }
 
 func loadWorkload(path string) (*workload, error) {
@@ -58,7 +83,7 @@ func loadWorkload(path string) (*workload, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &workload{KeyPattern: "{hex}/{index}", RangeBytes: 1 << 20, Connections: 64, DurationS: 30}
+	w := &workload{KeyPattern: "{hex}/{index}", RangeBytes: 1 << 20, Connections: 64, DurationS: 30, generatorCount: 1}
 	if err := json.Unmarshal(data, w); err != nil {
 		return nil, fmt.Errorf("workload %s: %w", path, err)
 	}
@@ -76,6 +101,11 @@ func (w *workload) buildDistributions() error {
 	if !strings.Contains(w.KeyPattern, "{index}") {
 		return fmt.Errorf("key_pattern=%q does not contain {index}", w.KeyPattern)
 	}
+	if w.generatorIndex < 0 || w.generatorIndex >= w.generatorCount || w.ObjectCount > 0 && w.generatorCount > w.ObjectCount {
+		return fmt.Errorf("--generator-index=%d must be in [0, --generator-count=%d), and that count at most object_count=%d",
+			w.generatorIndex, w.generatorCount, w.ObjectCount)
+	}
+	ownedPopularity := w.buildKeyWeights()
 	total := 0.0
 	for _, band := range w.Sizes {
 		if band.Min < 0 || band.Max < band.Min || band.Weight < 0 {
@@ -100,16 +130,14 @@ func (w *workload) buildDistributions() error {
 		if weight > 0 && w.ObjectCount == 0 && operation(index) != operationPutNew {
 			return fmt.Errorf("mix.%s=%g requires object_count > 0", name, weight)
 		}
+		if operation(index) == operationOverwrite {
+			weight *= ownedPopularity
+		}
 		total += weight
 		w.operationWeights = append(w.operationWeights, total)
 	}
 	if total == 0 || recognizedCount != len(w.Mix) {
 		return fmt.Errorf("mix=%v requires a positive weight and only the operations %v", w.Mix, operationNames)
-	}
-	total = 0
-	for rank := 1; rank <= w.ObjectCount; rank++ {
-		total += math.Pow(float64(rank), -w.Zipf)
-		w.keyWeights = append(w.keyWeights, total)
 	}
 	return nil
 }

@@ -31,20 +31,24 @@ enum Variant {
   kNoReacceptance,
   kFreshTag,
   kZeroRoot,
-  kCompleteDoubtful,
-  kVoidDoubtful,
+  kNoGuard,
+  kUnorderedGuards,
+  kRaiseUnsettled,
+  kCompleteCollected,
   kKeepCollectable,
   kCompleteExpired,
-  kIgnoreCheckpoint,
+  kNoRenewedGuard,
   kVariantCount
 };
-constexpr std::array kVariantNames = {"correct",           "no_promise_check", "no_completion",
-                                      "no_reacceptance",   "fresh_tag",        "zero_root",
-                                      "complete_doubtful", "void_doubtful",    "keep_collectable",
-                                      "complete_expired",  "ignore_checkpoint"};
+constexpr std::array kVariantNames = {
+    "correct",         "no_promise_check",   "no_completion",    "no_reacceptance",
+    "fresh_tag",       "zero_root",          "no_guard",         "unordered_guards",
+    "raise_unsettled", "complete_collected", "keep_collectable", "complete_expired",
+    "no_renewed_guard"};
 
 struct Tag {
   int epoch = 0, counter = 0, write_id = 0, generation = 0, record_id = 0;
+  int guard_epoch = 0, copy_id = 0;  // Of a guard or of a renewed proposal.
   auto operator<=>(const Tag&) const = default;
 };
 struct Version {
@@ -222,10 +226,17 @@ struct Model {
     co_return promise.has_quorum&& promise.highest&& promise.highest->tag == ballot.tag;
   }
 
+  Task<bool> put_guard(Map route, Tag tag, int begin_epoch) {
+    if (variant == kNoGuard || tag.guard_epoch >= begin_epoch) co_return true;
+    tag.guard_epoch = variant == kUnorderedGuards ? 0 : begin_epoch;
+    tag.copy_id = ++last_id;
+    co_return co_await put_record(route, kObject, {{tag, begin_epoch}});
+  }
+
   Task<Outcome> run_conditional_write(Access& access) {
     const int id = ++last_id, begin_epoch = map.epoch;
     std::optional<Version> proposal;
-    int proposal_horizon = 0;
+    int settled_horizon = 0;
     Tag highest_ballot;
     for (int attempt = 0; attempt < 12; ++attempt) {
       co_await sleep_for(draw_delay() + draw_below(1 + 40 * attempt));
@@ -247,42 +258,44 @@ struct Model {
       const bool has_record =
           object.highest && (variant == kKeepCollectable || !is_collectable(current, horizon));
 
-      const std::optional<Version> last = value.proposal;
-      const bool is_covered = !last || current.tag >= last->tag;
-      bool is_pending =
-          !is_covered && (last->begin_epoch >= horizon || variant == kCompleteExpired);
-      if (is_pending && !has_record && last->tag.epoch < horizon && variant != kCompleteDoubtful) {
-        const Round poll =
-            co_await run_round(route, kObject, variant == kVoidDoubtful ? 0 : kOwnerCount);
-        if (!poll.has_quorum || (poll.highest && poll.highest->tag >= last->tag)) continue;
-        is_pending = false;
-        ++void_count;
-      }
+      std::optional<Version>& last = value.proposal;
+      bool is_pending = last && current.tag < last->tag &&
+                        (has_record || variant == kCompleteCollected) &&
+                        (last->begin_epoch >= horizon || variant == kCompleteExpired);
       if (variant == kNoCompletion && last && last->tag.record_id != id) is_pending = false;
-      if (is_pending || proposal) {
+      if (is_pending && last->begin_epoch < route.write_horizon && variant != kCompleteExpired) {
+        if (current.value == kAbsent && variant != kNoRenewedGuard &&
+            !co_await put_guard(route, current.tag, begin_epoch))
+          continue;
+        last->tag.copy_id = ++last_id;
+        last->begin_epoch = begin_epoch;
+        ++renewal_count;
+      }
+      const bool must_settle = has_record && current.value == kAbsent &&
+                               current.tag.epoch < horizon && settled_horizon != horizon &&
+                               variant != kRaiseUnsettled;
+      if (is_pending || proposal || must_settle) {
         if (variant != kNoReacceptance && !co_await accept_value(route, ballot, value)) continue;
         if (is_pending && !(co_await run_round(route, kObject, kWriteQuorum, Record{*last},
                                                variant == kCompleteExpired))
                                .has_quorum)
           continue;
-        if (!proposal) continue;
-        if (last && last->tag.record_id == id)
-          co_return is_pending || is_covered ? kSucceeded : kUnknown;
-        if (proposal_horizon != horizon && variant != kIgnoreCheckpoint) co_return kUnknown;
         if (std::ranges::count(value.record_ids, id) > 0) co_return kSucceeded;
+        settled_horizon = horizon;
         proposal.reset();
         continue;
       }
 
       if (current.value != access.expected_value) co_return kRejected;
       Tag tag = current.tag;
-      if (current.value == kAbsent && variant != kZeroRoot) tag = std::max(tag, Tag{horizon});
+      if (current.value == kAbsent) {
+        if (variant != kZeroRoot) tag = std::max(tag, Tag{horizon});
+        if (!co_await put_guard(route, tag, begin_epoch)) continue;
+      }
       if (variant == kFreshTag) tag = {route.epoch, tag.counter + 1, id};
-      ++tag.generation;
-      tag.record_id = id;
-      value.proposal = proposal = Version{tag, begin_epoch, access.value};
+      tag = {tag.epoch, tag.counter, tag.write_id, tag.generation + 1, id};
+      last = proposal = Version{tag, begin_epoch, access.value};
       value.record_ids.push_back(id);
-      proposal_horizon = horizon;
       if (co_await accept_value(route, ballot, value) &&
           co_await put_record(route, kObject, {*proposal}))
         co_return kSucceeded;
@@ -315,6 +328,8 @@ struct Model {
       if (draw_below(3) == 0) continue;
       map.write_horizon = horizon;
       ++map.epoch;
+      if (draw_below(2) == 0)
+        co_await sleep_for(draw_below(start_period / 3));  // An owner is down.
       for (Owner& owner : owners) {
         owner.map = map;
         if (owner.collected_horizon < map.checkpoint_horizon) collect_garbage(owner);
@@ -369,7 +384,7 @@ struct Model {
   std::minstd_rand random;
   int pause_period = 10 << draw_below(4), interruption_period = 8 << draw_below(4),
       start_period = 400 << draw_below(4);
-  int time = 0, sequence_number = 0, last_id = 0, void_count = 0;
+  int time = 0, sequence_number = 0, last_id = 0, renewal_count = 0;
   std::multimap<int, std::function<void()>> events;
   Map map;
   std::array<Owner, kOwnerCount> owners;
@@ -380,17 +395,17 @@ struct Model {
 int main(int argument_count, char** arguments) {
   const int seed_count = argument_count > 1 ? std::atoi(arguments[1]) : 10000;
   for (int variant = 0; variant < kVariantCount; ++variant) {
-    long success_count = 0, void_count = 0;
+    long success_count = 0, renewal_count = 0;
     int seed = 1;
     for (; seed <= seed_count; ++seed) {
       Model model(std::mt19937(seed)() >> 1, Variant(variant));
       if (!model.run_seed()) break;
-      void_count += model.void_count;
+      renewal_count += model.renewal_count;
       for (const Access& access : model.history)
         success_count += access.expected_value != kUnconditional && access.outcome == kSucceeded;
     }
-    std::printf("%-18s first_violation=%d conditional_successes=%ld voided=%ld\n",
-                kVariantNames[variant], seed > seed_count ? 0 : seed, success_count, void_count);
+    std::printf("%-18s first_violation=%d conditional_successes=%ld renewed=%ld\n",
+                kVariantNames[variant], seed > seed_count ? 0 : seed, success_count, renewal_count);
     std::fflush(stdout);
     if (variant == kCorrect && seed <= seed_count) return 1;
   }

@@ -18,6 +18,9 @@ dodeca:
       dodeca_monitor: mon1
     10.0.3.17:
       dodeca_rack: r03
+      # For hard disks: the flash that the machine's nodes share, and the quota of each.
+      dodeca_fast_device: /dev/disk/by-path/pci-0000:3b:00.0-nvme-1
+      dodeca_fast_capacity: 800GB
       dodeca_disks:
         - {name: r03n01, port: 7100, device: /dev/disk/by-path/pci-0000:00:17.0-ata-1}
         - {name: r03n02, port: 7101, device: /dev/disk/by-path/pci-0000:00:17.0-ata-2}

@@ -20,6 +20,7 @@ std::string get_group_summary(const std::string& group) {
       {"gateway", "Run an S3 gateway"},
       {"config", "Show or change the cluster's settings"},
       {"key", "Manage S3 access keys"},
+      {"bucket", "Show the usage of buckets, or set their quotas"},
       {"object", "Inspect an object"},
       {"cluster", "Create or upgrade a cluster, or rotate its secret"},
       {"generate", "Print the manual page, the completion or the reference"},

@@ -45,10 +45,12 @@ void FixityManifest::write_object(const ObjectFixity& object) {
   const auto bucket = bucket_names_.find(object.key.bucket);
   if (bucket == bucket_names_.end()) return;
   const ObjectAttributes& attributes = object.version.attributes;
+  if (attributes.etag == kDeleteMarkerEtag) return;
   const std::optional<s3::Checksum> checksum = s3::find_checksum(attributes.metadata);
   const Json line = {
       {"bucket", bucket->second},
       {"key", object.key.name},
+      {"version_id", s3::format_version_id(get_version_id(object.key))},
       {"size_bytes", object.size},
       {"modification_time", format_timestamp(attributes.modification_time)},
       {"etag", attributes.etag},

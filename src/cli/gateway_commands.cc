@@ -117,7 +117,8 @@ Commands make_gateway_commands() {
           "--cluster-file /etc/dodeca/cluster.toml --listen 10.0.0.5:9000",
           {{"listen", ValueType::kAddress, "The address of the S3 endpoint", Occurrence::kRequired},
            {"threads", ValueType::kCount,
-            "Event loops (default: 2/3 of --cpus, else 3/8 of the cores and at most 12)",
+            "Event loops (default: all of up to 5 --cpus, 2/3 of more, else 3/8 of the cores and "
+            "at most 12)",
             Occurrence::kOptional, "", 256},
            {"tls-certificate", ValueType::kPath,
             "Serve HTTPS with this PEM chain; reloaded when it changes"},

@@ -2,6 +2,8 @@
 #include "cluster/inspection.h"
 #include "command/admin_client.h"
 #include "common/units.h"
+#include "object/object_client.h"
+#include "s3/s3_request.h"
 
 namespace dodeca {
 namespace {
@@ -35,6 +37,11 @@ void add_pieces(Report& report, const ObjectLocation& location) {
   report.add_table({"SLOT", "KIND", "NODE", "RACK", "PIECE", "NOTE"}, std::move(rows));
 }
 
+Task<Result<WriteRecord>> read_latest_record(ClusterConnection& connection, ObjectKey key) {
+  const std::unique_ptr<ObjectClient> client = ObjectClient::create(connection);
+  co_return co_await client->get_record(std::move(key));
+}
+
 Result<Report> run_locate(AdminClient& client, const Arguments& arguments) {
   const Result<MapPointer> map = client.fetch_map();
   DODECA_RETURN_IF_ERROR(map);
@@ -43,13 +50,20 @@ Result<Report> run_locate(AdminClient& client, const Arguments& arguments) {
   if (!(*map)->buckets.contains(bucket)) {
     return make_error(ErrorCode::kNotFound, "bucket \"{}\" does not exist", bucket);
   }
+  ObjectKey stored_key{(*map)->buckets.at(bucket).id, key};
+  if ((*map)->header.versioned_buckets.contains(stored_key.bucket)) {
+    const Result<WriteRecord> latest =
+        client.run_task(read_latest_record(client.get_connection(), stored_key));
+    if (!has_error_code(latest, ErrorCode::kNotFound)) DODECA_RETURN_IF_ERROR(latest);
+    if (latest) stored_key = latest->key;
+  }
   // A paused owner delays the answer until this deadline.
   const TimePoint deadline =
       arguments.is_specified("timeout")
           ? client.get_deadline()
           : std::min(client.get_deadline(), client.get_runtime().get_time() + 10s);
-  const Result<ObjectLocation> location = client.run_task(
-      locate_object(client.get_connection(), {(*map)->buckets.at(bucket).id, key}, deadline));
+  const Result<ObjectLocation> location =
+      client.run_task(locate_object(client.get_connection(), stored_key, deadline));
   DODECA_RETURN_IF_ERROR(location);
 
   const std::optional<WriteRecord>& record = location->record;
@@ -87,8 +101,15 @@ void add_lost_objects(Report& report, const AuditReport& audit) {
   }
   for (const ObjectKey& key : audit.lost_keys) {
     const std::string bucket = find_bucket_name(*audit.map, key.bucket);
-    report.json["lost_objects"].push_back({{"bucket", bucket}, {"key", key.name}});
-    report.add_line("Lost, with fewer than 8 intact pieces: {}/{}", bucket, key.name);
+    Json entry = {{"bucket", bucket}, {"key", key.name}};
+    std::string description = fmt::format("{}/{}", bucket, key.name);
+    if (key.kind == KeyKind::kVersion) {
+      const std::string version_id = s3::format_version_id(get_version_id(key));
+      entry["version_id"] = version_id;
+      description += ", version " + version_id;
+    }
+    report.json["lost_objects"].push_back(std::move(entry));
+    report.add_line("Lost, with fewer than 8 intact pieces: {}", description);
   }
 }
 

@@ -1,4 +1,4 @@
-#include "cli/lease_request.h"
+#include "cli/lease_verification.h"
 #include "cli/machine_selection.h"
 #include "command/admin_client.h"
 #include "common/units.h"
@@ -145,11 +145,15 @@ Result<Report> run_check(AdminClient& client, const Arguments& arguments) {
   const CheckMaintenanceRequest request{*selector, arguments.get_duration("duration"),
                                         arguments.get_count("min-pieces")};
   const TimePoint retry_deadline = client.get_runtime().get_time() + get_decision_timeout(client);
-  Result<MaintenanceResponse> response = client.call_leader(request);
+  const auto run_one_check = [&] {
+    return client.run_task(
+        check_verified_leases(client.get_connection(), request, client.get_deadline()));
+  };
+  Result<MaintenanceResponse> response = run_one_check();
   while (response && response->refusal && arguments.is_specified("wait") &&
          client.get_runtime().get_time() + kCheckInterval < retry_deadline) {
     client.run_task(client.get_runtime().sleep_for(kCheckInterval));
-    response = client.call_leader(request);
+    response = run_one_check();
   }
   DODECA_RETURN_IF_ERROR(response);
   Report report = make_decision_report(*response, "safe", *selector, arguments);
@@ -172,8 +176,8 @@ Result<Report> run_request(AdminClient& client, const Arguments& arguments) {
                                           .timeout = get_decision_timeout(client),
                                           .origin = client.get_origin(),
                                           .min_piece_count = arguments.get_count("min-pieces")};
-  const Result<MaintenanceResponse> response =
-      client.run_task(request_leases(client.get_connection(), request, client.get_deadline()));
+  const Result<MaintenanceResponse> response = client.run_task(
+      request_verified_leases(client.get_connection(), request, client.get_deadline()));
   if (!response && (response.error().code == ErrorCode::kTimeout ||
                     response.error().code == ErrorCode::kNoMajority)) {
     return make_error(response.error().code,

@@ -111,6 +111,11 @@ Result<Report> run_rename_rack(AdminClient& client, const Arguments& arguments) 
       RenameRackRequest{arguments.get_text("name"), arguments.get_text("new-name")}));
 }
 
+Result<Report> run_accept_loss(AdminClient& client, const Arguments& arguments) {
+  return make_change_report(
+      client.call_leader(AcceptLossRequest{arguments.is_specified("confirm")}));
+}
+
 Result<Report> run_add_monitor(AdminClient& client, const Arguments& arguments) {
   return make_change_report(client.call_leader(
       AddMonitorRequest{MonitorId{arguments.get_count("id")}, arguments.get_text("name"),
@@ -147,6 +152,10 @@ Commands make_membership_commands() {
           "node declare-lost", "Rebuild the pieces of a down node now", "r03n07",
           {node, {"share-rack", ValueType::kFlag, "Rebuild even if a rack gets a further piece"}},
           std::bind_front(run_node_action, NodeAction::kDeclareLost)),
+      make_admin_command(
+          "cluster accept-loss", "Reopen the groups that have lost too many disks", "--confirm",
+          {{"confirm", ValueType::kFlag, "Reopen them; the default only describes the loss"}},
+          run_accept_loss),
       make_admin_command(
           "monitor add", "Add a running monitor to the group",
           "mon6 --id 6 --rack r06 --address 10.0.6.2:7000",

@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
+#include "command/admin_client.h"
 #include "common/version.h"
 #include "map/settings.h"
 
@@ -40,6 +41,17 @@ std::string format_roff_item(std::string_view term, std::string_view description
 
 std::string escape_table_cell(std::string_view text) {
   return boost::replace_all_copy(std::string(text), "|", "\\|");
+}
+
+// Omits the rows of `common_table`. Returns the empty string if no row remains.
+std::string format_parameter_table(const Command& command, std::string_view common_table) {
+  std::string rows;
+  for (const Parameter& parameter : list_parameters(command)) {
+    const std::string row = fmt::format("| `{}` | {} |\n", format_usage(parameter),
+                                        escape_table_cell(describe_parameter(parameter)));
+    if (common_table.find(row) == std::string_view::npos) rows += row;
+  }
+  return rows.empty() ? "" : "\n| Argument | Meaning |\n|---|---|\n" + rows;
 }
 
 // Returns the body of the completion's `case` branch for `command`.
@@ -135,15 +147,14 @@ std::string format_markdown_reference(const Commands& commands) {
     text += fmt::format("| `{}` | {} | {} |\n", setting.name, setting.default_value,
                         escape_table_cell(setting.description));
   }
+  const std::string common_table =
+      format_parameter_table(make_admin_command("", "", "", {}, {}), "");
+  text += "\n## Common arguments\n\nEvery command that asks the monitors also takes these.\n" +
+          common_table;
   for (const Command& command : commands) {
     text += fmt::format("\n## {}\n\n{}.\n\n```sh\n{}\n```\n", command.path, command.summary,
                         get_example(command));
-    const std::vector<Parameter> parameters = list_parameters(command);
-    if (!parameters.empty()) text += "\n| Argument | Meaning |\n|---|---|\n";
-    for (const Parameter& parameter : parameters) {
-      text += fmt::format("| `{}` | {} |\n", format_usage(parameter),
-                          escape_table_cell(describe_parameter(parameter)));
-    }
+    text += format_parameter_table(command, common_table);
   }
   return text;
 }

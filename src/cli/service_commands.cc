@@ -35,10 +35,7 @@ Result<std::filesystem::path> get_fast_directory(const Arguments& arguments) {
                       "fast_directory={} and data_directory={} must be separate", fast_path,
                       data_path);
   }
-  if (arguments.get_size("fast-capacity") < kMinFastCapacity) {
-    return make_error(ErrorCode::kInvalidArgument, "fast_capacity={} must be at least {}",
-                      arguments.get_text("fast-capacity"), format_size(kMinFastCapacity));
-  }
+  DODECA_RETURN_IF_ERROR(check_fast_capacity(arguments.get_size("fast-capacity")));
   return arguments.get_path("fast-directory").lexically_normal();
 }
 

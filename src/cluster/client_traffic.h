@@ -52,6 +52,7 @@ struct ReportTrafficRequest {
   std::string gateway_name;
   std::string version;             // Of the release.
   std::vector<NodeId> slow_nodes;  // See WriteFlowControl::list_slow_nodes.
+  Epoch min_begin_epoch = 0;       // See RunningWrites::find_min_begin_epoch.
 };
 
 // Counts the requests of one event loop.

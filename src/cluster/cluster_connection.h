@@ -2,6 +2,7 @@
 
 #include "cluster/leader_client.h"
 #include "cluster/majority_probe.h"
+#include "cluster/running_writes.h"
 
 namespace dodeca {
 
@@ -25,6 +26,7 @@ class ClusterConnection {
   RpcClient& get_rpc_client() { return rpc_client_; }
   MapHistory& get_map_history() { return map_history_; }
   WriteFlowControl& get_write_flow_control() { return *write_flow_control_; }
+  RunningWrites& get_running_writes() { return running_writes_; }
   MapPointer get_map() const { return map_history_.get_map(); }
 
   // Waits for a map of at least `epoch`, which is known to be committed. If the subscription does
@@ -83,6 +85,7 @@ class ClusterConnection {
   MapSubscription subscription_;
   MajorityProbe majority_probe_;
   LeaderClient leader_client_;
+  RunningWrites running_writes_;
   std::shared_ptr<WriteFlowControl> write_flow_control_;  // Its type is incomplete here.
   std::shared_ptr<RefreshRound> next_refresh_;            // Has callers, and has not started.
   TaskScope refresh_scope_;

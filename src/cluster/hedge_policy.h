@@ -11,8 +11,8 @@ namespace dodeca {
 // request is slow, receives at most one extra request for every eight.
 class HedgePolicy {
  public:
-  HedgePolicy(Duration min_delay, Duration max_delay)
-      : min_delay_(min_delay), max_delay_(max_delay), delay_(max_delay) {}
+  HedgePolicy(Duration min_delay, Duration max_delay, Duration initial_delay = Duration::max())
+      : min_delay_(min_delay), max_delay_(max_delay), delay_(std::min(initial_delay, max_delay)) {}
 
   Duration get_delay() const { return delay_; }
 

@@ -1,6 +1,7 @@
 #include "cluster/map_subscription.h"
 
 #include "cluster/backoff.h"
+#include "cluster/staggering.h"
 #include "common/log.h"
 
 namespace dodeca {
@@ -18,7 +19,6 @@ constexpr Duration kSearchDelay = 100ms;
 // A rebalance plan takes milliseconds to apply, and all processes of a machine must not do so at
 // once. One that needs the epoch meanwhile fetches it.
 constexpr std::size_t kLargeUpdateSize = 32 << 10;
-constexpr Duration kMaxLargeUpdateDelay = 250ms;
 constexpr Duration kWarningInterval = 10s;
 
 Backoff make_poll_backoff() { return {5ms, 400ms}; }
@@ -59,8 +59,9 @@ Task<> MapSubscription::poll_monitors() {
         monitor, GetMapRequest{history_.lacks_access_keys() ? 0 : known_epoch, kPollWait},
         kPollTimeout);
     if (reply && get_total_size(reply->deltas) >= kLargeUpdateSize) {
-      co_await runtime_.sleep_for(
-          Duration(runtime_.generate_random() % kMaxLargeUpdateDelay.count()));
+      const Duration delay =
+          draw_staggering_delay(runtime_, *history_.get_map(), StaggeredWork::kMapChange);
+      co_await runtime_.sleep_for(delay);
     }
     const Status status = apply_reply(monitor, reply);
     const bool is_premature = history_.get_map()->epoch == known_epoch &&

@@ -17,6 +17,9 @@ constexpr Duration kDownGracePeriod = 100ms;
 constexpr Duration kMapRefreshTimeout = 500ms;
 // A stalled disk is marked down much earlier, unless the monitors have no quorum.
 constexpr Duration kMaxBusyStallDuration = 60s;
+// A request that is sent when a disk stalls waits this long, although its owner is marked down
+// meanwhile. An older request, whose timeout expires during the stall, must not fail earlier.
+constexpr Duration kMaxDownStallDuration = kMinWriteRequestTimeout;
 
 bool is_transient(ErrorCode code) {
   return code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout ||
@@ -44,7 +47,8 @@ OwnerRound::OwnerRound(ClusterConnection& connection, const GroupRoute& route, R
                                                     : options_.fixed_hedge_delay) {
   const int holder_count = options_.includes_previous_holders ? kHolderCount : kSlotCount;
   for (HolderIndex holder = 0; holder < holder_count; ++holder) {
-    if (route.holders[holder].node != kNoNode) holders_[holder].phase = Phase::kIdle;
+    if (route.holders[holder].node == kNoNode || options_.excluded_holders[holder]) continue;
+    holders_[holder].phase = Phase::kIdle;
   }
 }
 
@@ -55,7 +59,7 @@ Task<Status> OwnerRound::run_until_quorum() {
   for (HolderIndex holder = 0; holder < kHolderCount; ++holder) {
     if (holders_[holder].phase == Phase::kIdle &&
         options_.initial_slots.contains(get_holder_slot(holder))) {
-      send_request(holder);
+      send_request(holder, start_time);
     }
   }
   bool is_map_refreshed = false;
@@ -64,9 +68,10 @@ Task<Status> OwnerRound::run_until_quorum() {
       co_return make_error(ErrorCode::kStaleEpoch, "changed_epoch={} of group={} is superseded",
                            route_.changed_epoch, to_integer(route_.group));
     }
-    send_missing_requests();
-    if (can_reach_quorum()) {
-      co_await changed_.wait_until(runtime_, get_wake_time());
+    const TimePoint now = runtime_.get_time();
+    send_missing_requests(now);
+    if (can_reach_quorum(now)) {
+      co_await changed_.wait_until(runtime_, get_wake_time(now));
     } else if (error_ && is_disk_error(error_->code) && !std::exchange(is_map_refreshed, true)) {
       // Such an error can precede every fence, and a newer map may count other owners.
       std::ignore = co_await connection_.refresh_map(runtime_.get_time() + kMapRefreshTimeout);
@@ -80,16 +85,16 @@ Task<Status> OwnerRound::run_until_quorum() {
   co_return Status{};
 }
 
-void OwnerRound::send_request(HolderIndex holder) {
+void OwnerRound::send_request(HolderIndex holder, TimePoint now) {
   HolderState& state = holders_[holder];
   state.phase = Phase::kPending;
-  state.event_time = runtime_.get_time();
+  state.event_time = now;
   if (!state.first_send_time) state.first_send_time = state.event_time;
   send_(holder);
 }
 
-void OwnerRound::send_missing_requests() {
-  PendingSlots pending = classify_pending_slots();
+void OwnerRound::send_missing_requests(TimePoint now) {
+  PendingSlots pending = classify_pending_slots(now);
   is_degraded_ |= pending.progressing != pending.all;
   const int missing_count = get_missing_count(is_degraded_);
   const int hedged_count = get_missing_count(is_degraded_ || pending.timely != pending.all);
@@ -97,18 +102,20 @@ void OwnerRound::send_missing_requests() {
 
   struct Candidate {
     int rank = 0;
+    int rotated_index = 0;
     HolderIndex holder = 0;
     Duration silence;
     auto operator<=>(const Candidate&) const = default;
   };
   boost::container::static_vector<Candidate, kHolderCount> candidates;
-  const TimePoint now = runtime_.get_time();
   for (HolderIndex holder = 0; holder < kHolderCount; ++holder) {
     const HolderState& state = holders_[holder];
     if (!is_needed(holder, Phase::kIdle)) continue;
     if (state.first_send_time && (now < state.event_time || !may_retry(holder, now))) continue;
     const Duration silence = get_unresponsive_duration(holder);
-    candidates.push_back({get_rank(holder, silence), holder, silence});
+    const int rotated_index =
+        holder - get_holder_slot(holder) + (holder + kSlotCount - options_.first_slot) % kSlotCount;
+    candidates.push_back({get_rank(holder, silence), rotated_index, holder, silence});
   }
   std::ranges::sort(candidates);
 
@@ -122,24 +129,24 @@ void OwnerRound::send_missing_requests() {
                !options_.hedge_policy->try_take_token()) {
       break;
     }
-    send_request(candidate.holder);
+    send_request(candidate.holder, now);
     for (SlotSet* slots : {&pending.timely, &pending.progressing, &pending.reachable}) {
       slots->insert(slot);
     }
   }
 }
 
-OwnerRound::PendingSlots OwnerRound::classify_pending_slots() const {
+OwnerRound::PendingSlots OwnerRound::classify_pending_slots(TimePoint now) const {
   PendingSlots pending;
-  const TimePoint now = runtime_.get_time();
   for (HolderIndex holder = 0; holder < kHolderCount; ++holder) {
     if (!is_needed(holder, Phase::kPending)) continue;
     const SlotIndex slot = get_holder_slot(holder);
     const Duration age = now - holders_[holder].event_time;
-    const bool is_timely = age < hedge_delay_;
-    const Duration silence = is_timely ? 0ns : get_unresponsive_duration(holder);
+    const Duration silence = age < hedge_delay_ ? 0ns : get_unresponsive_duration(holder);
+    const bool is_timely = age < hedge_delay_ || (age < options_.min_responsive_hedge_delay &&
+                                                  silence < options_.stalled_duration);
     if (is_timely) pending.timely.insert(slot);
-    if (is_timely || (silence < kStalledDuration && age < kUnconditionalHedgeDelay)) {
+    if (is_timely || (silence < options_.stalled_duration && age < kUnconditionalHedgeDelay)) {
       pending.progressing.insert(slot);
     }
     if (silence < kUnreachableDuration) pending.reachable.insert(slot);
@@ -148,12 +155,13 @@ OwnerRound::PendingSlots OwnerRound::classify_pending_slots() const {
   return pending;
 }
 
-// Lower is better. Within a rank, the order of the holders prefers the data slots.
+// Lower is better. Within a rank, a `first_slot` of 0 prefers the data slots.
 int OwnerRound::get_rank(HolderIndex holder, Duration silence) const {
   if (silence >= kUnreachableDuration) return 5;
-  if (silence >= kStalledDuration) return 4;
+  if (silence >= options_.stalled_duration) return 4;
   if (!route_.holders[holder].is_up) return 3;
   if (holders_[holder].first_send_time) return 2;
+  if (holder == options_.preferred_holder) return -1;
   return holder < kSlotCount && route_.available_slots.contains(holder) ? 0 : 1;
 }
 
@@ -163,34 +171,35 @@ bool OwnerRound::may_retry(HolderIndex holder, TimePoint now) const {
   const HolderState& state = holders_[holder];
   if (state.first_response_time && now < *state.first_response_time + kRetryTimeout) return true;
   const NodeId node = route_.holders[holder].node;
-  return state.is_busy && connection_.get_map()->get_node(node).is_up &&
-         connection_.get_write_flow_control().get_stall_duration(node) < kMaxBusyStallDuration;
+  const Duration max_stall_duration =
+      connection_.get_map()->get_node(node).is_up ? kMaxBusyStallDuration : kMaxDownStallDuration;
+  return state.is_busy &&
+         connection_.get_write_flow_control().get_stall_duration(node) < max_stall_duration;
 }
 
 // Returns whether waiting for `holder` is worthwhile.
-bool OwnerRound::is_viable(HolderIndex holder) const {
+bool OwnerRound::is_viable(HolderIndex holder, TimePoint now) const {
   const HolderState& state = holders_[holder];
   const bool is_pending = is_needed(holder, Phase::kPending);
   if (!is_pending && !is_needed(holder, Phase::kIdle)) return false;
   if (!state.first_send_time) return true;
-  const TimePoint now = runtime_.get_time();
   if (!is_pending && !may_retry(holder, now)) return false;
+  if (options_.is_exhaustive) return true;
   const bool is_down = state.has_failed && !route_.holders[holder].is_up;
   return now - *state.first_send_time < (is_down ? kDownGracePeriod : kRestartGracePeriod) ||
          get_unresponsive_duration(holder) <
              (state.has_failed && !state.is_busy ? kRestartGracePeriod : kRetryTimeout);
 }
 
-bool OwnerRound::can_reach_quorum() const {
+bool OwnerRound::can_reach_quorum(TimePoint now) const {
   SlotSet viable_slots;
   for (HolderIndex holder = 0; holder < kHolderCount; ++holder) {
-    if (is_viable(holder)) viable_slots.insert(get_holder_slot(holder));
+    if (is_viable(holder, now)) viable_slots.insert(get_holder_slot(holder));
   }
-  return viable_slots.size() >= get_missing_count(is_degraded_);
+  return viable_slots.size() >= (options_.is_exhaustive ? 1 : get_missing_count(is_degraded_));
 }
 
-TimePoint OwnerRound::get_wake_time() const {
-  const TimePoint now = runtime_.get_time();
+TimePoint OwnerRound::get_wake_time(TimePoint now) const {
   TimePoint wake_time = now + kMaxWakeInterval;
   for (const HolderState& state : holders_) {
     if (state.phase == Phase::kFinished) continue;

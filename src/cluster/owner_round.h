@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "cluster/backoff.h"
 #include "cluster/group_route.h"
 #include "cluster/hedge_policy.h"
@@ -19,12 +21,22 @@ struct RoundOptions {
   SlotSet accepted_slots;                         // Those that count before the round.
   SlotSet initial_slots;  // Asked at once, also if they are not needed or not eligible.
   bool includes_previous_holders = false;
+  std::bitset<kHolderCount> excluded_holders;
+  std::optional<HolderIndex> preferred_holder;  // Asked before the other healthy holders.
+  SlotIndex first_slot = 0;                     // Equally healthy holders are asked from this slot.
+  // A holder that has been silent this long is asked only if the others do not suffice.
+  Duration stalled_duration = kStalledDuration;
+  // The round fails only when every holder has replied or timed out, because a response that does
+  // not count can still reduce the result of `get_missing_count`.
+  bool is_exhaustive = false;
   // If null, a request is overdue after `fixed_hedge_delay`, and hedges are not limited.
   HedgePolicy* hedge_policy = nullptr;
   Duration fixed_hedge_delay = kStalledDuration;
+  // A request to a holder that is not stalled is not overdue before this age either.
+  Duration min_responsive_hedge_delay{};
   TimePoint retry_deadline;  // Afterwards, the round only waits for its pending requests.
-  // For writes: an owner that is up and completes other writes is asked again after kOverloaded or
-  // kTimeout, also after `retry_deadline`. Its time for other retries begins with its response.
+  // For writes: an owner that completes other writes is asked again after kOverloaded or kTimeout,
+  // also after `retry_deadline`. Its time for other retries begins with its response.
   bool waits_for_busy_owners = false;
   // Replaces `quorum_size`: returns how many more slots must answer. `is_degraded` is set if a
   // holder that was asked has failed or is overdue.
@@ -83,14 +95,14 @@ class OwnerRound {
   };
 
   Task<Status> run_until_quorum();
-  void send_request(HolderIndex holder);
-  void send_missing_requests();
-  PendingSlots classify_pending_slots() const;
+  void send_request(HolderIndex holder, TimePoint now);
+  void send_missing_requests(TimePoint now);
+  PendingSlots classify_pending_slots(TimePoint now) const;
   int get_rank(HolderIndex holder, Duration silence) const;
   bool may_retry(HolderIndex holder, TimePoint now) const;
-  bool is_viable(HolderIndex holder) const;
-  bool can_reach_quorum() const;
-  TimePoint get_wake_time() const;
+  bool is_viable(HolderIndex holder, TimePoint now) const;
+  bool can_reach_quorum(TimePoint now) const;
+  TimePoint get_wake_time(TimePoint now) const;
   int get_missing_count(bool is_degraded) const;
   bool is_needed(HolderIndex holder, Phase phase) const;
   Duration get_unresponsive_duration(HolderIndex holder) const;

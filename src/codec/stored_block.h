@@ -9,6 +9,9 @@
 
 namespace dodeca {
 
+// The reads of a piece of over 192 KiB are worth a seek, so a node keeps it on its hard disk.
+inline constexpr RowIndex kMinLargeBlobRowCount = 4;
+
 inline constexpr std::size_t kBlockPrefixSize = sizeof(Block::checksums) + sizeof(std::uint32_t);
 
 // Unverified stored blocks of consecutive rows.

@@ -1,5 +1,6 @@
 #include "command/cluster_setup.h"
 
+#include "common/units.h"
 #include "common/version.h"
 #include "config/cluster_file.h"
 #include "config/files.h"
@@ -84,6 +85,12 @@ Result<Report> run_upgrade(AdminClient& client, const Arguments& /*arguments*/) 
 }
 
 }  // namespace
+
+Status check_fast_capacity(std::uint64_t capacity_bytes) {
+  if (capacity_bytes >= kMinFastCapacity) return {};
+  return make_error(ErrorCode::kInvalidArgument, "fast_capacity={} must be at least {}",
+                    format_size(capacity_bytes), format_size(kMinFastCapacity));
+}
 
 Status format_node_directory(const std::filesystem::path& path, ClusterId cluster_id) {
   DODECA_RETURN_IF_ERROR(create_private_directory(path));

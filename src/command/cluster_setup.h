@@ -14,4 +14,7 @@ std::string describe_write_blocker(const ClusterMap& map);
 
 Parameter make_group_count_parameter();
 
+// Fails if `capacity_bytes` is too small for a fast directory.
+Status check_fast_capacity(std::uint64_t capacity_bytes);
+
 }  // namespace dodeca

@@ -11,6 +11,8 @@ std::string encode_number(Number number) {
   return {reinterpret_cast<const char*>(&number), sizeof(number)};
 }
 
+VersionId invert_bits(const VersionId& id) { return {~id.epoch, ~id.counter, ~id.fraction}; }
+
 }  // namespace
 
 ObjectKey make_upload_key(const ObjectKey& key, const UploadId& upload_id) {
@@ -22,9 +24,10 @@ ObjectKey make_part_key(const ObjectKey& upload_key, std::uint32_t part_number) 
 }
 
 Status validate_key(const ObjectKey& key) {
-  if (key.kind <= KeyKind::kPart && key.part_number <= kMaxPartNumber &&
+  if (key.kind <= KeyKind::kVersion && key.part_number <= kMaxPartNumber &&
       (key.kind == KeyKind::kPart) == (key.part_number > 0) &&
-      (key.kind != KeyKind::kObject || key.upload_id == UploadId{})) {
+      (key.kind != KeyKind::kObject || key.upload_id == UploadId{}) &&
+      (key.kind != KeyKind::kVersion || !get_version_id(key).is_null())) {
     return {};
   }
   return make_error(ErrorCode::kInvalidArgument,
@@ -46,14 +49,27 @@ std::optional<UploadId> decode_upload_id(std::string_view bytes) {
   return UploadId{{load_number(0), load_number(1)}, load_number(2)};
 }
 
+std::string encode_version_id(const VersionId& id) {
+  return encode_upload_id({{id.epoch, id.counter}, id.fraction});
+}
+
+std::optional<VersionId> decode_version_id(std::string_view bytes) {
+  const std::optional<UploadId> numbers = decode_upload_id(bytes);
+  if (!numbers) return std::nullopt;
+  return VersionId{numbers->write_id.timestamp_us, numbers->write_id.random, numbers->begin_epoch};
+}
+
 std::string make_index_name(const ObjectKey& key) {
   if (key.kind == KeyKind::kObject) return key.name;
   if (key.kind == KeyKind::kUpload) return key.name + '\0' + encode_upload_id(key.upload_id);
+  if (key.kind == KeyKind::kVersion) {
+    return key.name + '\0' + encode_version_id(invert_bits(get_version_id(key)));
+  }
   return encode_upload_id(key.upload_id) + encode_number(key.part_number) + key.name;
 }
 
 std::string_view get_object_name(KeyKind kind, std::string_view index_name) {
-  if (kind == KeyKind::kUpload) {
+  if (kind != KeyKind::kObject) {
     index_name.remove_suffix(std::min(index_name.size(), kEncodedUploadIdSize + 1));
   }
   return index_name;
@@ -61,9 +77,12 @@ std::string_view get_object_name(KeyKind kind, std::string_view index_name) {
 
 ObjectKey parse_index_name(BucketId bucket, KeyKind kind, std::string_view index_name) {
   ObjectKey key{bucket, std::string(get_object_name(kind, index_name)), kind};
-  if (index_name.size() > key.name.size()) {
-    key.upload_id = decode_upload_id(index_name.substr(key.name.size() + 1)).value_or(UploadId{});
+  if (index_name.size() == key.name.size()) return key;
+  const std::string_view id = index_name.substr(key.name.size() + 1);
+  if (kind == KeyKind::kVersion) {
+    return make_version_key(key, invert_bits(decode_version_id(id).value_or(VersionId())));
   }
+  key.upload_id = decode_upload_id(id).value_or(UploadId{});
   return key;
 }
 

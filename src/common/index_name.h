@@ -2,15 +2,16 @@
 
 // Each kind of key has its own ordered index, in which a key is identified by its index name:
 //
-//   object: name
-//   upload: name, a zero byte, upload id
-//   part:   upload id, part number, name
+//   object:  name
+//   upload:  name, a zero byte, upload id
+//   part:    upload id, part number, name
+//   version: name, a zero byte, version id with its bits inverted
 //
 // Numbers are big-endian, so the uploads of a name and the parts of an upload are adjacent and
-// ascending.
+// ascending, and the latest version of a name is its first.
 
+#include "common/object_version.h"
 #include "common/result.h"
-#include "common/write_record.h"
 
 namespace dodeca {
 
@@ -23,11 +24,13 @@ Status validate_key(const ObjectKey& key);
 
 std::string encode_upload_id(const UploadId& upload_id);
 std::optional<UploadId> decode_upload_id(std::string_view bytes);
+std::string encode_version_id(const VersionId& id);
+std::optional<VersionId> decode_version_id(std::string_view bytes);
 
 std::string make_index_name(const ObjectKey& key);
-// Returns the object's name within the index name of an object or an upload.
+// Returns the object's name within the index name of an object, an upload or a version.
 std::string_view get_object_name(KeyKind kind, std::string_view index_name);
-// The inverse of make_index_name. Requires: `kind` is kObject or kUpload.
+// The inverse of make_index_name. Requires: `kind` is not kPart.
 ObjectKey parse_index_name(BucketId bucket, KeyKind kind, std::string_view index_name);
 
 }  // namespace dodeca

@@ -29,6 +29,7 @@ enum class ErrorCode : std::uint8_t {
   kInvalidRange,
   kConnectionLost,   // Never sent. See RpcClient::PreparedCall::reports_connection_loss.
   kConditionFailed,  // Never sent. See WriteCondition.
+  kLocked,           // Never sent. See check_lock_change.
 };
 
 struct Error {

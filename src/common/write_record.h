@@ -10,7 +10,7 @@
 
 namespace dodeca {
 
-enum class KeyKind : std::uint8_t { kObject, kUpload, kPart };
+enum class KeyKind : std::uint8_t { kObject, kUpload, kPart, kVersion };
 
 // Identifies a multipart upload by the write that opened it.
 struct UploadId {
@@ -23,13 +23,13 @@ struct UploadId {
 
 inline constexpr std::uint32_t kMaxPartNumber = 10'000;
 
-// An object, a multipart upload or a part. The placement group depends on the bucket and the name
-// only, so an object shares it with its uploads and their parts.
+// An object, a multipart upload, a part or an object version. The placement group depends on the
+// bucket and the name only, so an object shares it with its versions, its uploads and their parts.
 struct ObjectKey {
   BucketId bucket{};
   std::string name;  // Arbitrary bytes, ordered as unsigned bytes.
   KeyKind kind = KeyKind::kObject;
-  UploadId upload_id;             // Zero for an object.
+  UploadId upload_id;             // Zero for an object. A version keeps its VersionId here.
   std::uint32_t part_number = 0;  // In [1, kMaxPartNumber] for a part, and otherwise zero.
 
   auto operator<=>(const ObjectKey&) const = default;
@@ -70,7 +70,7 @@ struct Tag {
   auto operator<=>(const Tag&) const = default;
 };
 
-// Chosen by the S3 layer, and opaque to the layers below it.
+// Chosen by the S3 layer. The layers below it interpret only delete markers and object locks.
 struct ObjectAttributes {
   std::string etag;
   WallTime modification_time;

@@ -8,7 +8,7 @@
 #include "common/log.h"
 #include "common/units.h"
 #include "report/report.h"
-#include "rpc/shared_connections.h"
+#include "rpc/thread_relay.h"
 #include "runtime/linux/linux_runtime.h"
 #include "runtime/linux/thread_scheduling.h"
 #include "runtime/linux/tls_stream.h"
@@ -16,22 +16,55 @@
 namespace dodeca {
 namespace {
 
-// Runs a Gateway. Other threads reach it only through callbacks.
+ThreadRelayOptions make_relay_options(LinuxRuntime& runtime, const GatewayProcessOptions& options,
+                                      RelayThreadIndex thread_index) {
+  const ConnectionOptions& connection = options.gateway.connection;
+  return {thread_index, connection.credentials, connection.source_host,
+          std::bind_front(&LinuxRuntime::post_callback, &runtime)};
+}
+
+Task<> wait_for_stop_request(LinuxRuntime& runtime, std::stop_token token) {
+  Notifier requested;
+  const std::stop_callback callback(
+      token, [&] { runtime.post_callback([&] { requested.notify_all(); }); });
+  co_await requested.wait();
+}
+
+// Runs a thread that only makes the calls of the other threads.
+void run_relay_thread(const std::stop_token& token, const GatewayProcessOptions& options,
+                      SharedConnections& connections, std::size_t relay_index) {
+  pin_thread(options.threads.relays[relay_index]);
+  const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create();
+  ThreadRelayOptions relay_options =
+      make_relay_options(*runtime, options, options.threads.event_loops.size() + relay_index);
+  // The process has the same rate as if all its threads owned connections.
+  relay_options.max_message_rate *= connections.get_thread_count() / options.threads.relays.size();
+  relay_options.block_until = [](TimePoint time) { std::this_thread::sleep_until(time); };
+  ThreadRelay relay(*runtime, connections, std::move(relay_options));
+  runtime->run_task(wait_for_stop_request(*runtime, token));
+}
+
+SharedConnections make_shared_connections(const GatewayThreadPlan& plan) {
+  const std::size_t thread_count = plan.event_loops.size() + plan.relays.size();
+  return {thread_count, plan.relays.empty() ? thread_count : plan.relays.size()};
+}
+
+// Runs a Gateway. Other threads reach it only through callbacks. They may use its connections, so
+// its event loop runs until its destruction.
 class GatewayThread {
  public:
   // `owner` is the runtime of the calling thread.
   GatewayThread(LinuxRuntime& owner, SharedSocket socket, const GatewayProcessOptions& options,
-                SharedConnections& connections, std::optional<int> cpu, bool is_first)
-      : owner_(owner), options_(options), connections_(connections), is_first_(is_first) {
+                SharedConnections& connections, RelayThreadIndex index)
+      : owner_(owner), options_(options), connections_(connections), index_(index) {
     std::promise<LinuxRuntime*> promise;
     std::future<LinuxRuntime*> future = promise.get_future();
-    thread_ =
-        std::jthread(&GatewayThread::run_gateway, this, std::move(socket), cpu, std::move(promise));
+    thread_ = std::jthread(
+        std::bind_front(&GatewayThread::run_gateway, this, std::move(socket), std::move(promise)));
     runtime_ = future.get();
   }
 
   // Runs `function`, of type Task<T>(Gateway&), on the thread, and completes on that of the owner.
-  // It never completes after the gateway has stopped.
   template <class T>
   Future<T> call_gateway(Task<T> (*function)(Gateway&)) {
     Future<T> future;
@@ -44,14 +77,13 @@ class GatewayThread {
   }
   // Must be called once. The result is set when the running requests have ended.
   Future<Status> request_stop() {
-    post_callback([this] { stop_requested_.notify_all(); });
+    post_callback([this] { tasks_->spawn(stop_gateway()); });
     return stopped_;
   }
 
  private:
   void post_callback(std::function<void()> callback) {
-    const std::lock_guard lock(runtime_mutex_);
-    if (runtime_ != nullptr) runtime_->post_callback(std::move(callback));
+    runtime_->post_callback(std::move(callback));
   }
 
   template <class T>
@@ -60,32 +92,29 @@ class GatewayThread {
         [future, result = co_await function(*gateway_)] { future.set_value(result); });
   }
 
-  void run_gateway(SharedSocket socket, std::optional<int> cpu,
-                   std::promise<LinuxRuntime*> promise) {
-    pin_thread(cpu);
+  void run_gateway(SharedSocket socket, std::promise<LinuxRuntime*> promise,
+                   const std::stop_token& token) {
+    pin_thread(options_.threads.event_loops[index_]);
     const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create();
     std::unique_ptr<Listener> listener = runtime->adopt_listener(std::move(socket));
     if (options_.certificate) {
       listener = create_tls_listener(*runtime, std::move(listener), options_.certificate);
     }
-    const std::unique_ptr<CallRelay> relay = connections_.create_relay(*runtime);
+    ThreadRelay relay(*runtime, connections_, make_relay_options(*runtime, options_, index_));
     GatewayOptions options = options_.gateway;
-    options.connection.relay = relay.get();
     options.post_callback = std::bind_front(&LinuxRuntime::post_callback, runtime.get());
-    options.expires_uploads = is_first_;
+    options.connection.relay = &relay;
+    options.expires_uploads = index_ == 0;
     options.access_log = options_.access_log;
     Gateway gateway(*runtime, std::move(listener), std::move(options));
     TaskScope tasks;
     gateway_ = &gateway;
     tasks_ = &tasks;
     promise.set_value(runtime.get());
-    runtime->run_task(stop_on_request());
-    const std::lock_guard lock(runtime_mutex_);
-    runtime_ = nullptr;
+    runtime->run_task(wait_for_stop_request(*runtime, token));
   }
 
-  Task<> stop_on_request() {
-    co_await stop_requested_.wait();
+  Task<> stop_gateway() {
     co_await gateway_->stop(options_.drain_timeout);
     owner_.post_callback([this] { stopped_.set_value({}); });
   }
@@ -93,14 +122,12 @@ class GatewayThread {
   LinuxRuntime& owner_;
   const GatewayProcessOptions& options_;
   SharedConnections& connections_;
-  const bool is_first_;
+  const RelayThreadIndex index_;
   Future<Status> stopped_;
-  std::mutex runtime_mutex_;
   LinuxRuntime* runtime_ = nullptr;
-  // Only the thread uses these three.
+  // Only the thread uses these two.
   Gateway* gateway_ = nullptr;
   TaskScope* tasks_ = nullptr;
-  Notifier stop_requested_;
   std::jthread thread_;
 };
 
@@ -130,19 +157,22 @@ class GatewayProcess {
   GatewayProcess(LinuxRuntime& runtime, const GatewayProcessOptions& options)
       : runtime_(runtime),
         options_(options),
-        connections_(options.gateway.connection.credentials, options.listen_address.host,
-                     options.threads.relays) {}
+        connections_(make_shared_connections(options.threads)) {
+    for (std::size_t index = 0; index < options.threads.relays.size(); ++index) {
+      relay_threads_.emplace_back(run_relay_thread, std::cref(options), std::ref(connections_),
+                                  index);
+    }
+  }
 
   Task<Status> serve_until_signal() {
     Task<> signal = runtime_.wait_for_termination_signal();
-    const std::vector<std::optional<int>>& cpus = options_.threads.event_loops;
-    const auto sockets = runtime_.open_shared_sockets(options_.listen_address, cpus.size());
+    const std::size_t thread_count = options_.threads.event_loops.size();
+    const auto sockets = runtime_.open_shared_sockets(options_.listen_address, thread_count);
     DODECA_CO_RETURN_IF_ERROR(sockets);
     const auto monitoring = MonitoringServer::start(runtime_, options_.monitoring);
     DODECA_CO_RETURN_IF_ERROR(monitoring);
     for (const auto& socket : *sockets) {
-      threads_.emplace_back(runtime_, socket, options_, connections_, cpus[threads_.size()],
-                            threads_.empty());
+      threads_.emplace_back(runtime_, socket, options_, connections_, threads_.size());
     }
     if (*monitoring) {
       (*monitoring)
@@ -158,7 +188,7 @@ class GatewayProcess {
         make_certificate_source(runtime_, options_.monitoring, options_.certificate),
         std::bind_front(send_health_report, std::ref(connection))));
     log_info("gateway listens on {} with {}", format_address(options_.listen_address),
-             format_count(cpus.size(), "thread"));
+             format_count(thread_count, "thread"));
     co_await signal;
     co_await drain_connections();
     co_return Status{};
@@ -218,6 +248,7 @@ class GatewayProcess {
   LinuxRuntime& runtime_;
   const GatewayProcessOptions& options_;
   SharedConnections connections_;
+  std::vector<std::jthread> relay_threads_;
   std::list<GatewayThread> threads_;
   bool is_draining_ = false;
   bool is_stopping_ = false;

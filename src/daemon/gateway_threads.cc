@@ -8,22 +8,27 @@ namespace dodeca {
 namespace {
 
 constexpr std::size_t kMaxSharedEventLoopCount = 12;
+// With fewer, a relay thread would be either the bottleneck or mostly idle.
+constexpr std::size_t kMinLoopCountForRelays = 4;
 
 }  // namespace
 
 GatewayThreadPlan plan_gateway_threads(std::span<const int> cpus, bool are_cpus_dedicated,
                                        std::optional<std::size_t> event_loop_count) {
+  const bool has_relays = cpus.size() * 2 / 3 >= kMinLoopCountForRelays;
   const std::size_t default_count =
-      are_cpus_dedicated ? cpus.size() * 2 / 3
-                         : std::min(get_gateway_cpu_count(cpus.size()), kMaxSharedEventLoopCount);
+      !are_cpus_dedicated ? std::min(get_gateway_cpu_count(cpus.size()), kMaxSharedEventLoopCount)
+      : has_relays        ? cpus.size() * 2 / 3
+                          : cpus.size();
   const std::size_t loop_count = std::max<std::size_t>(event_loop_count.value_or(default_count), 1);
   GatewayThreadPlan plan;
-  if (!are_cpus_dedicated || loop_count >= cpus.size()) {
+  if (!are_cpus_dedicated || loop_count > cpus.size()) {
     plan.event_loops.resize(loop_count);
-    plan.relays.resize((loop_count + 2) / 3);
+    if (loop_count >= kMinLoopCountForRelays) plan.relays.resize((loop_count + 2) / 3);
     return plan;
   }
-  const std::size_t relay_count = std::min(cpus.size() - loop_count, (loop_count + 1) / 2);
+  const std::size_t relay_count =
+      has_relays ? std::min(cpus.size() - loop_count, (loop_count + 1) / 2) : 0;
   plan.relays.assign(cpus.begin(), cpus.begin() + relay_count);
   plan.event_loops.assign(cpus.begin() + relay_count, cpus.begin() + relay_count + loop_count);
   return plan;

@@ -9,7 +9,7 @@ namespace dodeca {
 // The threads of a gateway process, each with the CPU to which it is pinned, if any.
 struct GatewayThreadPlan {
   std::vector<std::optional<int>> event_loops;
-  std::vector<std::optional<int>> relays;
+  std::vector<std::optional<int>> relays;  // Without any, the event loops own the connections.
 };
 
 // `cpus` are those on which the process may run. If they are dedicated to it, it uses all of them,

@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "daemon/monitoring/dashboard.h"
 #include "runtime/linux/linux_runtime.h"
+#include "runtime/linux/thread_scheduling.h"
 
 namespace dodeca {
 namespace {
@@ -68,6 +69,7 @@ Task<Status> serve_until_signal(LinuxRuntime& runtime, std::filesystem::path dat
   const Status status = co_await outcome;
   scope.cancel_all();
   monitoring->reset();
+  if (status) lower_cpu_share();  // Other nodes of the machine may keep serving.
   const Status stop_status = co_await (*service)->stop();
   co_return status ? stop_status : status;
 }

@@ -94,4 +94,21 @@ std::optional<WallSeconds> parse_xml_date(std::string_view text) {
   return parse_amz_date(compact_text + 'Z');
 }
 
+std::string format_precise_xml_date(WallMilliseconds time) {
+  const WallSeconds second = std::chrono::floor<std::chrono::seconds>(time);
+  std::string text = format_xml_date(second);
+  return text.replace(text.size() - 4, 3, fmt::format("{:03}", (time - second) / 1ms));
+}
+
+std::optional<WallMilliseconds> parse_precise_xml_date(std::string_view text) {
+  const std::optional<WallSeconds> second = parse_xml_date(text);
+  if (!second) return std::nullopt;
+  text.remove_suffix(1);
+  take_token(text, '.');
+  std::string digits(text.substr(0, 3));
+  digits.resize(3, '0');
+  const bool is_inexact = text.find_first_not_of('0', 3) != text.npos;
+  return *second + std::chrono::milliseconds(*parse_unsigned(digits) + (is_inexact ? 1 : 0));
+}
+
 }  // namespace dodeca

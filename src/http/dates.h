@@ -32,4 +32,9 @@ inline std::string format_xml_date(WallTime time) {
 // Accepts any number of fractional digits, and ignores them.
 std::optional<WallSeconds> parse_xml_date(std::string_view text);
 
+// The same format with milliseconds. The parser rounds further digits up.
+using WallMilliseconds = std::chrono::sys_time<std::chrono::milliseconds>;
+std::string format_precise_xml_date(WallMilliseconds time);
+std::optional<WallMilliseconds> parse_precise_xml_date(std::string_view text);
+
 }  // namespace dodeca

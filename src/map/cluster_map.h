@@ -11,6 +11,7 @@
 #include "common/address.h"
 #include "common/feature_version.h"
 #include "common/ids.h"
+#include "common/object_lock.h"
 #include "common/time.h"
 #include "common/write_record.h"
 
@@ -133,6 +134,26 @@ struct EpochAge {
   bool operator==(const EpochAge&) const = default;
 };
 
+enum class VersioningState : std::uint8_t { kUnversioned, kEnabled, kSuspended };
+
+// The retention of a new version that has none of its own.
+struct DefaultRetention {
+  RetentionMode mode = RetentionMode::kNone;
+  std::uint32_t day_count = 0;  // At most one of the two counts is positive.
+  std::uint32_t year_count = 0;
+
+  bool operator==(const DefaultRetention&) const = default;
+};
+
+struct BucketVersioning {
+  VersioningState state = VersioningState::kUnversioned;
+  Epoch epoch = 0;               // Of its last change, which has fenced every group.
+  bool has_object_lock = false;  // It and the state kEnabled are then permanent.
+  DefaultRetention default_retention;
+
+  bool operator==(const BucketVersioning&) const = default;
+};
+
 // The small fields of the map. A delta carries all of them if one has changed.
 struct MapHeader {
   PlacementState placement_state = PlacementState::kNone;
@@ -155,8 +176,16 @@ struct MapHeader {
   // The last epoch that changed the monitors to which writes are announced, or made announcements
   // mandatory. See advance_witness_epoch.
   Epoch witness_epoch = 0;
+  // From kFeatureVersion2. See map/reopening.h.
+  std::set<GroupId> reopening_groups;
+  // The buckets whose versioning was ever enabled or suspended.
+  std::map<BucketId, BucketVersioning> versioned_buckets;
 
   Epoch get_last_aged_epoch() const { return epoch_ages.empty() ? 0 : epoch_ages.back().epoch; }
+  BucketVersioning get_versioning(BucketId bucket) const {
+    const auto entry = versioned_buckets.find(bucket);
+    return entry == versioned_buckets.end() ? BucketVersioning() : entry->second;
+  }
   bool operator==(const MapHeader&) const = default;
 };
 
@@ -172,12 +201,37 @@ struct CorsRule {
   bool operator==(const CorsRule&) const = default;
 };
 
+// Only gateways interpret it.
+struct LifecycleRule {
+  std::string id;
+  std::string prefix;
+  bool has_filter = false;  // The request had the prefix in a Filter element.
+  bool is_enabled = false;
+  std::uint32_t noncurrent_day_count = 0;  // 0 if noncurrent versions do not expire.
+  std::uint32_t kept_version_count = 0;    // The newest noncurrent versions, which do not expire.
+  bool expires_delete_markers = false;     // Those that are the only version of their object.
+
+  bool operator==(const LifecycleRule&) const = default;
+};
+
 inline constexpr std::size_t kMaxBucketCount = 10'000;
+
+struct BucketQuota {
+  static constexpr std::uint64_t kUnlimited = UINT64_MAX;
+
+  std::uint64_t max_bytes = kUnlimited;
+  std::uint64_t max_object_count = kUnlimited;
+
+  bool operator==(const BucketQuota&) const = default;
+};
 
 struct Bucket {
   BucketId id{};
   WallTime creation_time;
   std::vector<CorsRule> cors_rules;
+  std::vector<LifecycleRule> lifecycle_rules;
+  BucketQuota quota;
+  bool is_full = false;  // It has reached its quota, so gateways refuse new data.
 
   bool operator==(const Bucket&) const = default;
 };

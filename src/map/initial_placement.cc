@@ -25,67 +25,80 @@ std::vector<std::int64_t> round_shares(const std::vector<double>& shares, std::i
   return counts;
 }
 
+// The slots that the cluster, a rack, a host or a node has yet to receive.
+struct Quota {
+  double share = 0;
+  std::int64_t slot_count = 0;
+  int node = -1;  // Set only in a leaf.
+  std::vector<Quota> children;
+};
+
+void add_child(Quota& parent, Quota child) {
+  parent.share += child.share;
+  parent.children.push_back(std::move(child));
+}
+
+void distribute_slots(Quota& quota, std::int64_t slot_count) {
+  quota.slot_count = slot_count;
+  if (quota.children.empty()) return;
+  std::vector<double> shares(quota.children.size());
+  std::ranges::transform(quota.children, shares.begin(), &Quota::share);
+  const std::vector<std::int64_t> counts = round_shares(shares, slot_count);
+  for (std::size_t index = 0; index < counts.size(); ++index) {
+    distribute_slots(quota.children[index], counts[index]);
+  }
+}
+
 // Draws the owners of one group after the other by systematic sampling: the remaining quotas of the
-// nodes form a line, rack by rack in random order, and 12 equidistant points select the owners. The
-// distance is the number of remaining groups. A node or rack is therefore hit its expected number
-// of times, rounded down or up, which keeps the rack spread and ends with each quota exactly met.
+// nodes form a line, rack by rack and host by host in random order, and 12 equidistant points
+// select the owners. The distance is the number of remaining groups. A node, host or rack is
+// therefore hit its expected number of times, rounded down or up, which keeps the spread and ends
+// with each quota exactly met.
 class OwnerSampler {
  public:
   OwnerSampler(const std::vector<NodeInfo>& nodes, const PlacementTopology& topology,
                std::size_t group_count)
       : remaining_group_count_(static_cast<std::int64_t>(group_count)) {
     const std::vector<double> shares = compute_slot_shares(nodes, topology, group_count);
-    std::vector<std::vector<double>> node_shares_by_rack;
-    std::vector<double> rack_shares;
     for (const PlacementRack& rack : topology.racks) {
-      std::vector<double>& node_shares = node_shares_by_rack.emplace_back();
-      for (const int node : rack.nodes) node_shares.push_back(shares[node]);
-      rack_shares.push_back(std::accumulate(node_shares.begin(), node_shares.end(), 0.0));
-    }
-    for (const std::int64_t quota :
-         round_shares(rack_shares, kSlotCount * remaining_group_count_)) {
-      const std::size_t rack_index = racks_.size();
-      RackQuota& rack = racks_.emplace_back(RackQuota{quota});
-      for (const std::int64_t node_quota : round_shares(node_shares_by_rack[rack_index], quota)) {
-        rack.nodes.push_back({node_quota, topology.racks[rack_index].nodes[rack.nodes.size()]});
+      Quota rack_quota;
+      for (const int host : rack.hosts) {
+        Quota host_quota;
+        for (const int node : topology.hosts[host].nodes) {
+          add_child(host_quota, {.share = shares[node], .node = node});
+        }
+        add_child(rack_quota, std::move(host_quota));
       }
+      add_child(cluster_quota_, std::move(rack_quota));
     }
+    distribute_slots(cluster_quota_, kSlotCount * remaining_group_count_);
   }
 
   // Returns 12 distinct node indexes.
   std::vector<int> draw_owners() {
     std::vector<int> owners;
-    std::int64_t distance = draw_index(remaining_group_count_);  // To the next point.
-    shuffle_elements(racks_);
-    for (RackQuota& rack : racks_) {
-      if (distance >= rack.slot_count) {
-        distance -= rack.slot_count;
-        continue;
-      }
-      shuffle_elements(rack.nodes);
-      for (NodeQuota& node : rack.nodes) {
-        distance -= node.slot_count;
-        if (distance >= 0) continue;
-        distance += remaining_group_count_;
-        owners.push_back(node.index);
-        --node.slot_count;
-        --rack.slot_count;
-      }
-    }
+    std::int64_t distance = draw_index(remaining_group_count_);
+    select_owners(cluster_quota_, distance, owners);
     DODECA_CHECK(owners.size() == kSlotCount);
     --remaining_group_count_;
     return owners;
   }
 
  private:
-  struct NodeQuota {
-    std::int64_t slot_count = 0;
-    int index = 0;
-  };
-  struct RackQuota {
-    std::int64_t slot_count = 0;
-    std::vector<NodeQuota> nodes;
-  };
+  // Advances along the line by the length of `quota`. `distance` is that to the next point.
+  void select_owners(Quota& quota, std::int64_t& distance, std::vector<int>& owners) {
+    const std::int64_t previous_count = std::ssize(owners);
+    if (distance >= quota.slot_count) {
+      distance -= quota.slot_count;
+    } else if (quota.node >= 0) {
+      distance += remaining_group_count_ - quota.slot_count;
+      owners.push_back(quota.node);
+    } else {
+      shuffle_elements(quota.children);
+      for (Quota& child : quota.children) select_owners(child, distance, owners);
+    }
+    quota.slot_count -= std::ssize(owners) - previous_count;
+  }
 
   std::size_t draw_index(std::size_t bound) { return hash_to_index(0, draw_count_++, bound); }
   // std::shuffle differs between standard libraries.
@@ -96,7 +109,7 @@ class OwnerSampler {
     }
   }
 
-  std::vector<RackQuota> racks_;
+  Quota cluster_quota_;
   std::int64_t remaining_group_count_;
   std::uint64_t draw_count_ = 0;
 };

@@ -69,7 +69,7 @@ class MoveChainSearch {
         continue;
       }
       for (const int original : draft_.get_original_owners(group)) {
-        if (!nodes_[original].is_visited && draft_.can_join(group, original) &&
+        if (!nodes_[original].is_visited && draft_.can_join(group, node, original) &&
             draft_.can_move_to_rack(group, node, topology_.rack_by_node[original]) &&
             !is_group_in_chain(group, node)) {
           visit_node(original, node, group);
@@ -84,7 +84,7 @@ class MoveChainSearch {
       std::vector<int>& candidates = unvisited_by_rack_[rack];
       if (candidates.empty() || !draft_.can_move_to_rack(group, node, rack)) continue;
       for (const int candidate : candidates) {
-        if (!nodes_[candidate].is_visited && draft_.can_join(group, candidate)) {
+        if (!nodes_[candidate].is_visited && draft_.can_join(group, node, candidate)) {
           visit_node(candidate, node, group);
         }
       }

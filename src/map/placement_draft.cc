@@ -32,6 +32,13 @@ int PlacementDraft::count_pieces(int group, int rack) const {
       owners_[group], [&](int node) { return topology_.rack_by_node[node] == rack; }));
 }
 
+int PlacementDraft::get_host_allowance(int group, int node) const {
+  const int host = topology_.host_by_node[node];
+  const auto piece_count = std::ranges::count_if(
+      owners_[group], [&](int owner) { return topology_.host_by_node[owner] == host; });
+  return topology_.hosts[host].max_piece_count - static_cast<int>(piece_count);
+}
+
 bool PlacementDraft::can_move_to_rack(int group, int source, int rack) const {
   const int source_rack = topology_.rack_by_node[source];
   return rack == source_rack ||
@@ -39,8 +46,11 @@ bool PlacementDraft::can_move_to_rack(int group, int source, int rack) const {
           count_pieces(group, source_rack) > topology_.racks[source_rack].min_piece_count);
 }
 
-bool PlacementDraft::can_join(int group, int node) const {
+bool PlacementDraft::can_join(int group, int source, int node) const {
   if (!is_eligible_node(map_.nodes[node]) || find_slot(owners_[group], node) >= 0) return false;
+  const bool is_same_host =
+      source >= 0 && topology_.host_by_node[source] == topology_.host_by_node[node];
+  if (get_host_allowance(group, node) < (is_same_host ? 0 : 1)) return false;
   if (is_original(group, node)) return true;
   return has_free_space(node) &&
          std::ranges::none_of(map_.groups[group].slots, [&](const SlotAssignment& slot) {
@@ -65,7 +75,9 @@ std::vector<PlannedMove> PlacementDraft::list_moves() const {
   std::vector<PlannedMove> moves;
   for (int group = 0; group < std::ssize(owners_); ++group) {
     if (!is_changed(group)) continue;
-    const Owners owners = pair_moves_within_racks(group);
+    Owners owners = owners_[group];
+    pair_moves(group, topology_.host_by_node, owners);
+    pair_moves(group, topology_.rack_by_node, owners);
     for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
       if (owners[slot] == original_owners_[group][slot]) continue;
       moves.push_back({{static_cast<GroupId>(group), slot},
@@ -97,23 +109,22 @@ void PlacementDraft::remove_owner(int group, int slot) {
   if (node != original_owners_[group][slot]) ++free_slot_counts_[node];
 }
 
-// If one move left a rack and another entered it, the second could run first and exceed the piece
-// count of the rack. Exchanging their destinations makes every order safe.
-PlacementDraft::Owners PlacementDraft::pair_moves_within_racks(int group) const {
-  const std::vector<int>& racks = topology_.rack_by_node;
+// If one move left a failure domain and another entered it, the second could run first and exceed
+// the piece count of the domain. Exchanging their destinations makes every order safe.
+void PlacementDraft::pair_moves(int group, const std::vector<int>& domain_by_node,
+                                Owners& destinations) const {
   const Owners& sources = original_owners_[group];
-  Owners destinations = owners_[group];
-  const auto changes_rack = [&](int slot) {
-    return racks[sources[slot]] != racks[destinations[slot]];
+  const auto changes_domain = [&](int slot) {
+    return domain_by_node[sources[slot]] != domain_by_node[destinations[slot]];
   };
   for (int slot = 0; slot < kSlotCount; ++slot) {
-    for (int other = 0; other < kSlotCount && changes_rack(slot); ++other) {
-      if (changes_rack(other) && racks[destinations[other]] == racks[sources[slot]]) {
+    for (int other = 0; other < kSlotCount && changes_domain(slot); ++other) {
+      if (changes_domain(other) &&
+          domain_by_node[destinations[other]] == domain_by_node[sources[slot]]) {
         std::swap(destinations[slot], destinations[other]);
       }
     }
   }
-  return destinations;
 }
 
 }  // namespace dodeca

@@ -34,12 +34,15 @@ class PlacementDraft {
   int get_parity_surplus(int node) const { return parity_surpluses_[node]; }
   bool has_free_space(int node) const { return free_slot_counts_[node] > 0; }
   int count_pieces(int group, int rack) const;
+  // Returns how many more pieces of `group` the host of `node` may hold; negative above its limit.
+  int get_host_allowance(int group, int node) const;
 
   // Returns whether a piece may go from the rack of `source` to `rack` without a less even spread.
   bool can_move_to_rack(int group, int source, int rack) const;
-  // Returns whether `node` has space and has no conflicting role in `group`.
-  bool can_join(int group, int node) const;
-  // Requires: `source` is an owner in `group`, and can_join(group, destination).
+  // Returns whether `node` has space and no conflicting role in `group`, and whether its host stays
+  // within its limit if `node` replaces the owner `source`. -1 stands for an owner on another host.
+  bool can_join(int group, int source, int node) const;
+  // Requires: `source` is an owner in `group`, and can_join(group, source, destination).
   void replace_owner(int group, int source, int destination);
 
   // Returns the difference to the map, ordered by shard.
@@ -48,7 +51,7 @@ class PlacementDraft {
  private:
   void add_owner(int group, int slot, int node);
   void remove_owner(int group, int slot);
-  Owners pair_moves_within_racks(int group) const;
+  void pair_moves(int group, const std::vector<int>& domain_by_node, Owners& destinations) const;
 
   const ClusterMap& map_;
   const PlacementTopology& topology_;

@@ -33,22 +33,42 @@ void set_piece_counts(std::vector<PlacementRack>& racks) {
   }
 }
 
+void set_host_piece_counts(const PlacementRack& rack, std::vector<PlacementHost>& hosts) {
+  for (int limit = 1, piece_count = 0; piece_count < rack.max_piece_count; ++limit) {
+    piece_count = 0;
+    for (const int index : rack.hosts) {
+      PlacementHost& host = hosts[index];
+      host.max_piece_count = std::min(limit, static_cast<int>(host.nodes.size()));
+      piece_count += host.max_piece_count;
+    }
+  }
+}
+
 }  // namespace
 
 PlacementTopology build_topology(const std::vector<NodeInfo>& nodes,
                                  bool (*is_included)(const NodeInfo&)) {
   PlacementTopology topology;
   std::map<std::string_view, int> racks_by_name;
+  std::map<std::pair<int, std::uint32_t>, int> hosts_by_address;
   for (int node = 0; node < std::ssize(nodes); ++node) {
     const int rack =
         racks_by_name.try_emplace(nodes[node].rack, racks_by_name.size()).first->second;
     topology.racks.resize(racks_by_name.size());
     topology.rack_by_node.push_back(rack);
+    const int host =
+        hosts_by_address.try_emplace({rack, nodes[node].address.host}, hosts_by_address.size())
+            .first->second;
+    topology.hosts.resize(hosts_by_address.size());
+    topology.host_by_node.push_back(host);
     if (!is_included(nodes[node])) continue;
+    if (topology.hosts[host].nodes.empty()) topology.racks[rack].hosts.push_back(host);
+    topology.hosts[host].nodes.push_back(node);
     topology.racks[rack].nodes.push_back(node);
     ++topology.included_node_count;
   }
   set_piece_counts(topology.racks);
+  for (const PlacementRack& rack : topology.racks) set_host_piece_counts(rack, topology.hosts);
   return topology;
 }
 
@@ -62,13 +82,21 @@ std::vector<double> compute_slot_shares(const std::vector<NodeInfo>& nodes,
         static_cast<double>(std::max<std::uint64_t>(nodes[node].capacity_bytes, 1));
     return std::min(scale * capacity, max_share);
   };
-  const auto sum_node_shares = [&](const PlacementRack& rack, double scale) {
+  const auto sum_node_shares = [&](int host, double scale) {
     double sum = 0;
-    for (const int node : rack.nodes) sum += get_node_share(node, scale);
+    for (const int node : topology.hosts[host].nodes) sum += get_node_share(node, scale);
+    return sum;
+  };
+  const auto get_host_share = [&](int host, double scale) {
+    return std::min(sum_node_shares(host, scale), topology.hosts[host].max_piece_count * max_share);
+  };
+  const auto sum_host_shares = [&](const PlacementRack& rack, double scale) {
+    double sum = 0;
+    for (const int host : rack.hosts) sum += get_host_share(host, scale);
     return sum;
   };
   const auto get_rack_share = [&](const PlacementRack& rack, double scale) {
-    return std::clamp(sum_node_shares(rack, scale), rack.min_piece_count * max_share,
+    return std::clamp(sum_host_shares(rack, scale), rack.min_piece_count * max_share,
                       rack.max_piece_count * max_share);
   };
   const double cluster_scale =
@@ -82,8 +110,15 @@ std::vector<double> compute_slot_shares(const std::vector<NodeInfo>& nodes,
   for (const PlacementRack& rack : topology.racks) {
     const double rack_scale =
         solve_for_scale(get_rack_share(rack, cluster_scale), max_share,
-                        [&](double scale) { return sum_node_shares(rack, scale); });
-    for (const int node : rack.nodes) shares[node] = get_node_share(node, rack_scale);
+                        [&](double scale) { return sum_host_shares(rack, scale); });
+    for (const int host : rack.hosts) {
+      const double host_scale =
+          solve_for_scale(get_host_share(host, rack_scale), max_share,
+                          [&](double scale) { return sum_node_shares(host, scale); });
+      for (const int node : topology.hosts[host].nodes) {
+        shares[node] = get_node_share(node, host_scale);
+      }
+    }
   }
   return shares;
 }

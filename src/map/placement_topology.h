@@ -12,8 +12,16 @@ namespace dodeca {
 // Bounds the rounding error of a computed share, in slots.
 inline constexpr double kShareTolerance = 1e-6;
 
+// The nodes of one rack that have the same IP address.
+struct PlacementHost {
+  std::vector<int> nodes;  // Indexes of the included nodes.
+  // The lowest limit on the pieces of one group per host at which the rack reaches its maximum.
+  int max_piece_count = 0;
+};
+
 struct PlacementRack {
   std::vector<int> nodes;  // Indexes of the included nodes.
+  std::vector<int> hosts;  // Indexes of their hosts.
   // The pieces of one group that an even spread puts in this rack. They differ by at most 1.
   int min_piece_count = 0;
   int max_piece_count = 0;
@@ -21,7 +29,10 @@ struct PlacementRack {
 
 struct PlacementTopology {
   std::vector<PlacementRack> racks;
-  std::vector<int> rack_by_node;  // For all nodes, included or not.
+  std::vector<PlacementHost> hosts;
+  // For all nodes, included or not.
+  std::vector<int> rack_by_node;
+  std::vector<int> host_by_node;
   int included_node_count = 0;
 };
 
@@ -33,7 +44,8 @@ PlacementTopology build_topology(const std::vector<NodeInfo>& nodes,
                                  bool (*is_included)(const NodeInfo&));
 
 // Returns the ideal slot count of each node: proportional to its capacity as far as the piece
-// counts of its rack and the limit of one slot per group allow. Requires: 12 included nodes.
+// counts of its rack and its host and the limit of one slot per group allow.
+// Requires: 12 included nodes.
 std::vector<double> compute_slot_shares(const std::vector<NodeInfo>& nodes,
                                         const PlacementTopology& topology, std::size_t group_count);
 

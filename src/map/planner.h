@@ -32,7 +32,7 @@ struct PlannerLimits {
 Result<std::vector<PlacementGroup>> plan_initial_placement(const std::vector<NodeInfo>& nodes,
                                                            std::size_t group_count);
 
-// Returns the fewest moves, ordered by shard, that spread each group evenly over the racks, balance
+// Returns the fewest moves, ordered by shard, that spread each group over racks and hosts, balance
 // the slots and empty the draining nodes. Existing destinations are ignored. A destination is no
 // owner or previous holder in its group, so the moves can run in any order. Afterwards each node
 // has its share rounded down or up, if `limits` allows. The slots of lost nodes are left to

@@ -38,6 +38,7 @@ class RebalancePlanner {
         if (!is_eligible_node(map_.nodes[node])) relocate_piece(group, node);
       }
       even_out_racks(group);
+      even_out_hosts(group);
     }
     // Cheap transfers come first, and among them those that correct two nodes at once.
     const std::array<Thresholds, 3> phases = {
@@ -87,7 +88,7 @@ class RebalancePlanner {
       for (const int node : rack.nodes) {
         const std::tuple candidate{piece_count >= rack.min_piece_count,
                                    get_surplus_for_slot(node, slot), node};
-        if (candidate < best && draft_.can_join(group, node)) best = candidate;
+        if (candidate < best && draft_.can_join(group, source, node)) best = candidate;
       }
     }
     if (std::get<int>(best) >= 0) replace_owner(group, source, std::get<int>(best));
@@ -95,15 +96,16 @@ class RebalancePlanner {
 
   // Returns the owner that should leave its rack for an even spread, or -1.
   int find_misplaced_owner(int group, bool has_underfilled_rack) const {
-    std::tuple<bool, double, int> best{false, -HUGE_VAL, -1};
+    std::tuple<bool, bool, double, int> best{false, false, -HUGE_VAL, -1};
     for (int slot = 0; slot < kSlotCount; ++slot) {
       const int node = draft_.get_owners(group)[slot];
       const PlacementRack& rack = topology_.racks[topology_.rack_by_node[node]];
       const int piece_count = draft_.count_pieces(group, topology_.rack_by_node[node]);
       if (piece_count <= (has_underfilled_rack ? rack.min_piece_count : rack.max_piece_count))
         continue;
-      best = std::max(best,
-                      {piece_count > rack.max_piece_count, get_surplus_for_slot(node, slot), node});
+      best = std::max(
+          best, {piece_count > rack.max_piece_count, draft_.get_host_allowance(group, node) < 0,
+                 get_surplus_for_slot(node, slot), node});
     }
     return std::get<int>(best);
   }
@@ -113,7 +115,8 @@ class RebalancePlanner {
     for (int index = 0; index < std::ssize(topology_.racks); ++index) {
       const PlacementRack& rack = topology_.racks[index];
       if (rack.min_piece_count > 0 && draft_.count_pieces(group, index) < rack.min_piece_count &&
-          std::ranges::any_of(rack.nodes, [&](int node) { return draft_.can_join(group, node); })) {
+          std::ranges::any_of(rack.nodes,
+                              [&](int node) { return draft_.can_join(group, -1, node); })) {
         return true;
       }
     }
@@ -125,6 +128,25 @@ class RebalancePlanner {
       const int node = find_misplaced_owner(group, has_underfilled_rack(group));
       if (node < 0) return;
       relocate_piece(group, node);
+    }
+  }
+
+  // Moves pieces from hosts above their limit to other hosts of the same rack.
+  void even_out_hosts(int group) {
+    while (true) {
+      std::tuple<double, int, int> best{HUGE_VAL, -1, -1};
+      for (int slot = 0; slot < kSlotCount; ++slot) {
+        const int source = draft_.get_owners(group)[slot];
+        if (draft_.get_host_allowance(group, source) >= 0) continue;
+        for (const int node : topology_.racks[topology_.rack_by_node[source]].nodes) {
+          if (!draft_.can_join(group, source, node)) continue;
+          const double cost = get_surplus_for_slot(node, slot) - get_surplus_for_slot(source, slot);
+          best = std::min(best, {cost, source, node});
+        }
+      }
+      const auto [cost, source, destination] = best;
+      if (source < 0) return;
+      replace_owner(group, source, destination);
     }
   }
 
@@ -158,7 +180,7 @@ class RebalancePlanner {
     for (std::size_t step = 0; step < groups.size(); ++step) {
       const int group = groups[(start + step) % groups.size()];
       if (!draft_.can_move_to_rack(group, source, topology_.rack_by_node[destination]) ||
-          !draft_.can_join(group, destination)) {
+          !draft_.can_join(group, source, destination)) {
         continue;
       }
       const int slot = PlacementDraft::find_slot(draft_.get_owners(group), source);

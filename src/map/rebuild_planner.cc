@@ -55,25 +55,29 @@ class RebuildPlanner {
     parity_surpluses_[node] += get_parity_weight(slot);
   }
 
-  // A slot that is being moved counts in the racks of both its owner and its destination.
-  std::vector<int> count_other_pieces_by_rack(const PlacementGroup& group, int lost_slot) const {
-    std::vector<int> piece_counts(topology_.racks.size());
+  // A slot that is being moved counts in the failure domains of both its owner and its destination.
+  static std::vector<int> count_other_pieces(const PlacementGroup& group, int lost_slot,
+                                             const std::vector<int>& domain_by_node) {
+    std::vector<int> piece_counts(domain_by_node.size());
     for (int slot = 0; slot < kSlotCount; ++slot) {
       if (slot == lost_slot) continue;
-      const int rack = topology_.rack_by_node[to_integer(group.slots[slot].owner)];
-      const int final_rack = topology_.rack_by_node[to_integer(get_final_owner(group.slots[slot]))];
-      ++piece_counts[rack];
-      if (final_rack != rack) ++piece_counts[final_rack];
+      const int domain = domain_by_node[to_integer(group.slots[slot].owner)];
+      const int final_domain = domain_by_node[to_integer(get_final_owner(group.slots[slot]))];
+      ++piece_counts[domain];
+      if (final_domain != domain) ++piece_counts[final_domain];
     }
     return piece_counts;
   }
 
-  // Prefers the rack with the fewest pieces, then the lowest utilization, then the parity ratio.
+  // Prefers the rack and then the host with the fewest pieces, then the lowest utilization, then
+  // the parity ratio.
   NodeId find_best_destination(const PlacementGroup& group, ShardId shard) const {
     const int slot = shard.slot;
-    const std::vector<int> piece_counts = count_other_pieces_by_rack(group, slot);
+    const std::vector<int> piece_counts = count_other_pieces(group, slot, topology_.rack_by_node);
+    const std::vector<int> host_piece_counts =
+        count_other_pieces(group, slot, topology_.host_by_node);
     const int lost_rack = topology_.rack_by_node[to_integer(group.slots[slot].owner)];
-    std::tuple<int, double, int, NodeId> best{INT32_MAX, 0, 0, kNoNode};
+    std::tuple<int, int, double, int, NodeId> best{INT32_MAX, 0, 0, 0, kNoNode};
     for (int node = 0; node < std::ssize(map_.nodes); ++node) {
       const auto id = static_cast<NodeId>(node);
       const NodeInfo& info = map_.nodes[node];
@@ -86,6 +90,7 @@ class RebuildPlanner {
         continue;
       }
       const std::tuple candidate{piece_counts[rack],
+                                 host_piece_counts[topology_.host_by_node[node]],
                                  (slot_counts_[node] + 1.0) / (info.capacity_bytes + 1.0),
                                  parity_surpluses_[node] * get_parity_weight(slot), id};
       if (candidate < best && !has_role(group, id) && !has_role(map_.get_group(shard.group), id)) {

@@ -9,6 +9,7 @@
 #include "monitor/recovery/backup.h"
 #include "monitor/services/catalog_service.h"
 #include "monitor/services/monitor_group_service.h"
+#include "monitor/services/quota_service.h"
 #include "monitor/services/topology_service.h"
 #include "monitor/services/upgrade_service.h"
 #include "monitor/services/witness_service.h"
@@ -32,7 +33,8 @@ class MonitorServer {
         server_(server),
         map_history_(state_machine.get_map_history()),
         context_(runtime, state_machine, raft),
-        upgrade_service_(context_, client) {
+        upgrade_service_(context_, client),
+        quota_service_(context_, client) {
     context_.initial_feature_version = options.initial_feature_version;
     map_history_.set_observer([this](const MapChange& /*change*/) {
       if (options_.map_observer) options_.map_observer(context_.map);
@@ -41,6 +43,7 @@ class MonitorServer {
     });
     register_all_handlers();
     scope_.spawn(leader_.run_schedulers());
+    scope_.spawn(quota_service_.run_surveys());
   }
   ~MonitorServer() { map_history_.set_observer(nullptr); }
 
@@ -95,13 +98,14 @@ class MonitorServer {
     register_leader_handlers<InitializePlacementRequest, PlanRebalanceRequest,
                              ControlRebalanceRequest, ThrottleRebalanceRequest,
                              GetRebalanceStatusRequest, ChangeNodeRequest>(topology_service_);
-    register_leader_handlers<RenameRackRequest>(topology_service_);
+    register_leader_handlers<RenameRackRequest, AcceptLossRequest>(topology_service_);
     register_leader_handlers<AddMonitorRequest, RemoveMonitorRequest>(monitor_group_service_);
     register_leader_handlers<CreateBucketRequest, DeleteBucketRequest, CreateKeyRequest,
                              ImportKeyRequest, ListKeysRequest, RevokeKeyRequest,
-                             GetSettingsRequest, SetSettingRequest, SetBucketCorsRequest>(
-        catalog_service_);
+                             GetSettingsRequest, SetSettingRequest, SetBucketCorsRequest,
+                             ConfigureVersioningRequest>(catalog_service_);
     register_leader_handlers<RaiseFeatureVersionRequest>(upgrade_service_);
+    register_leader_handlers<ListBucketsRequest, SetBucketQuotaRequest>(quota_service_);
   }
 
   template <class... Requests, class Service>
@@ -156,6 +160,7 @@ class MonitorServer {
   MonitorGroupService monitor_group_service_{context_};
   CatalogService catalog_service_{context_};
   UpgradeService upgrade_service_;
+  QuotaService quota_service_;
   WitnessService witness_service_{context_, options_.id, options_.announcement_capacity};
   TaskScope scope_;
 };

@@ -14,7 +14,9 @@ Result<Buffer> MonitorStateMachine::apply_command(const Buffer& command) {
                       "written it, so upgrade this monitor",
                       state_.map.epoch);
   }
-  const BatchResult result = apply_batch(state_, *batch);
+  const BatchResult result = map_history_.get_map()->epoch == state_.map.epoch
+                                 ? apply_batch(state_, *batch, *map_history_.get_map())
+                                 : apply_batch(state_, *batch);
   DODECA_RETURN_IF_ERROR(check_feature_version(state_.map.header));
   publish_state();
   return Buffer(serialize(result));

@@ -17,7 +17,7 @@ Task<Result<FeatureSupport>> report_feature_support(const RpcServer& server) {
 NodeFeatureUpgrade::NodeFeatureUpgrade(RpcServer& server, ClusterConnection& connection,
                                        Store& store, MapArchive& map_archive)
     : connection_(connection), store_(store), map_archive_(map_archive) {
-  server.raise_min_wire_version(store.get_format_version());
+  // Not the format of the store, which is 2 with a fast directory at any feature version.
   connection.get_map_history().set_feature_version_observer(
       [this, &server](FeatureVersion version) {
         server.raise_min_wire_version(version);

@@ -109,7 +109,7 @@ Task<Status> MapArchive::persist_epoch(Epoch epoch) {
 Task<Status> MapArchive::cover_write(const WriteRecord& record) {
   const TimePoint deadline = connection_.get_runtime().get_time() + kMapFetchTimeout;
   DODECA_CO_RETURN_IF_ERROR(co_await connection_.fetch_epoch(record.begin_epoch, deadline));
-  co_return co_await persist_epoch(record.begin_epoch);
+  co_return co_await persist_epoch(std::max(record.begin_epoch, get_versioning_epoch(record)));
 }
 
 Duration MapArchive::get_stall_duration() const {
@@ -154,9 +154,14 @@ Task<Status> MapArchive::sync_loaded_file(Epoch epoch) {
 }
 
 MapArchive::Record MapArchive::make_record(bool may_use_deltas, std::uint32_t version) {
-  Record record{history_.make_update(may_use_deltas ? durable_epoch_ : 0),
+  Record record{{.placement_id = history_.get_map()->header.placement_id},
                 history_.get_seal_epoch()};
-  if (version == kFeatureVersion1 || record.update.snapshot.empty()) return record;
+  // A snapshot takes milliseconds to serialize, and format 2 cannot use one with the access keys.
+  if (may_use_deltas || version == kFeatureVersion1) {
+    record.update = history_.make_update(may_use_deltas ? durable_epoch_ : 0);
+    if (version == kFeatureVersion1 || record.update.snapshot.empty()) return record;
+  }
+  record.update.lacks_access_keys = history_.lacks_access_keys();
   ClusterMap map = *history_.get_map();
   const AccessKeys keys = std::exchange(map.access_keys, {});
   record.update.snapshot = Buffer(serialize(map));

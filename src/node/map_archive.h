@@ -30,9 +30,11 @@ class MapArchive {
   // calls share a write. Requires: the map history has reached `epoch`.
   Task<Status> persist_epoch(Epoch epoch);
 
-  // Returns whether a durable map is known to contain the bucket of `record`, or to be newer.
+  // Returns whether a durable map is known to contain the bucket of `record` with its present
+  // versioning, or to be newer.
   bool covers_write(const WriteRecord& record) const {
-    return is_durable(record.begin_epoch) || durable_buckets_.contains(record.key.bucket);
+    return (is_durable(record.begin_epoch) || durable_buckets_.contains(record.key.bucket)) &&
+           is_durable(get_versioning_epoch(record));
   }
   // Makes covers_write true.
   Task<Status> cover_write(const WriteRecord& record);
@@ -47,6 +49,9 @@ class MapArchive {
     std::string encrypted_keys;  // Of the snapshot, in format 2. Empty if they were unknown.
   };
 
+  Epoch get_versioning_epoch(const WriteRecord& record) const {
+    return history_.get_map()->header.get_versioning(record.key.bucket).epoch;
+  }
   Status load_record(Record record);
   Record make_record(bool may_use_deltas, std::uint32_t version);
   Task<Status> erase_plaintext_leftovers();

@@ -4,6 +4,7 @@
 #include "common/version.h"
 #include "node/background/lost_objects.h"
 #include "node/disk_ownership.h"
+#include "runtime/work_scheduler.h"
 
 namespace dodeca {
 namespace {
@@ -77,6 +78,8 @@ void MonitorSession::handle_map_change(const MapChange& change) {
   if (!is_registered_) {
     log_info("registered as node_id={} at epoch={}", to_integer(*id), map->epoch);
     is_registered_ = true;
+    // The catch-up must not run unpaced until the first gateway has noticed this process.
+    runtime_.get_scheduler().record_client_request();
   }
   settings_ = parse_settings(map->header);
   apply_settings_(settings_);

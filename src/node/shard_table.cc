@@ -2,19 +2,17 @@
 
 #include <algorithm>
 
+#include "cluster/staggering.h"
 #include "common/check.h"
 #include "common/log.h"
 #include "common/rare_path.h"
 #include "node/disk_ownership.h"
-#include "node/reconciliation/digest_exchange.h"
 
 namespace dodeca {
 namespace {
 
 constexpr Duration kMapFetchTimeout = 2s;
 constexpr Duration kRemovalRetryInterval = 5s;
-// With 240 nodes, the delay is up to 240 ms.
-constexpr int kMapSyncDelayFactor = 2;
 
 struct Assignment {
   SlotIndex slot = 0;
@@ -74,7 +72,8 @@ RoleUpdate ShardTable::update_roles(NodeId self, const MapChange& change) {
   const bool is_first_map = std::exchange(self_, self) == kNoNode;
   if (is_first_map) release_epoch_ = map->epoch;
   if (const TimePoint now = connection_.get_runtime().get_time(); now >= map_sync_time_) {
-    map_sync_time_ = now + kMapSyncDelayFactor * draw_exchange_delay(connection_);
+    map_sync_time_ =
+        now + draw_staggering_delay(connection_.get_runtime(), *map, StaggeredWork::kMapChange);
   }
   const bool is_snapshot = is_first_map || change.is_snapshot;
   std::vector<GroupId> groups = change.changed_groups;
@@ -241,6 +240,10 @@ void ShardTable::handle_store_change(GroupId group) {
     if (self_ != kNoNode) request_removals();
   } else if (state->role == ShardRole::kOwner) {
     request_comparisons(*state);
+    if (state->backlog.is_repairing()) {
+      state->backlog.update_repair(count_backlog_pieces(*state) > 0,
+                                   connection_.get_runtime().get_time());
+    }
     // The change may have superseded a skipped write, which would hide a missing piece.
     state->skipped_writes.request_scan();
     if ((status != nullptr && status->incomplete_write_count > 0) ||

@@ -10,6 +10,7 @@
 #include "node/services/piece_source.h"
 #include "node/services/record_service.h"
 #include "node/services/recovery_service.h"
+#include "node/services/usage_report.h"
 
 namespace dodeca {
 namespace {
@@ -44,10 +45,11 @@ class StorageNodeImplementation : public StorageNode {
         repairer_(connection_, *store_, table_),
         reconciler_(connection_, *store_, table_, puller_, repairer_),
         collector_(connection_, *store_, table_, puller_),
-        piece_service_(*server_, connection_, *store_, table_, puller_, repairer_),
+        piece_service_(*server_, connection_, *store_, table_, puller_, repairer_,
+                       recent_removals_),
         piece_source_(*server_, runtime, *store_, table_),
         digest_collector_(*server_, connection_),
-        record_service_(*server_, runtime, *store_, table_, collector_),
+        record_service_(*server_, runtime, *store_, table_, collector_, recent_removals_),
         scrubber_(runtime, *directories.back(), *store_),
         write_prober_(connection_, directories, *store_, map_archive_),
         session_(
@@ -56,6 +58,9 @@ class StorageNodeImplementation : public StorageNode {
             [this](const Settings& settings) { apply_settings(settings); }) {
     server_->register_handler<GetMapRequest>(tasks_, [this](GetMapRequest request) {
       return connection_.get_map_history().serve_request(request);
+    });
+    server_->register_handler<GetUsageRequest>(tasks_, [this](GetUsageRequest request) {
+      return report_usage(*store_, table_, std::move(request));
     });
     tasks_.spawn(watch_store());
     tasks_.spawn(send_health_reports(
@@ -126,6 +131,7 @@ class StorageNodeImplementation : public StorageNode {
   PieceRepairer repairer_;
   Reconciler reconciler_;
   GarbageCollector collector_;
+  RecentRemovals recent_removals_;
   PieceService piece_service_;
   PieceSource piece_source_;
   DigestCollector digest_collector_;

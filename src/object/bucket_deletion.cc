@@ -1,6 +1,6 @@
 #include "object/bucket_deletion.h"
 
-#include "object/list/listing.h"
+#include "object/versions/version_listing.h"
 
 namespace dodeca {
 namespace {
@@ -19,9 +19,9 @@ Task<Result<Epoch>> run_step(ClusterConnection& connection, DeleteBucketRequest 
 
 Task<Status> check_empty(ClusterConnection& connection, BucketId bucket) {
   const auto client = ObjectClient::create(connection, {DeletionMarkPolicy::kIgnore});
-  const Result<ListPage> page = co_await list_objects(
+  const Result<VersionPage> page = co_await list_versions(
       connection, *client,
-      {.bucket = bucket, .max_entry_count = 1, .mark_policy = DeletionMarkPolicy::kIgnore});
+      {{.bucket = bucket, .max_entry_count = 1, .mark_policy = DeletionMarkPolicy::kIgnore}});
   DODECA_CO_RETURN_IF_ERROR(page);
   if (page->entries.empty()) co_return Status{};
   co_return make_error(ErrorCode::kFailedPrecondition, "bucket_id={} has objects",

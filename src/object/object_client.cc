@@ -4,6 +4,8 @@
 #include "object/cache/caching_writer.h"
 #include "object/multipart/part_listing.h"
 #include "object/read/streaming_reader.h"
+#include "object/versions/version_change.h"
+#include "object/versions/version_read.h"
 #include "object/write/quorum_write.h"
 #include "object/write/revision.h"
 
@@ -21,19 +23,18 @@ class QuorumClient final : public ObjectClient {
 
   std::unique_ptr<ObjectWriter> begin_write(ObjectKey key, WriteCondition condition) override {
     if (!condition && context_.cache && key.kind == KeyKind::kObject) {
-      return std::make_unique<CachingWriter>(context_.connection, *context_.cache, std::move(key));
+      return std::make_unique<CachingWriter>(context_, std::move(key));
     }
-    return std::make_unique<QuorumWrite>(context_.connection, std::move(key),
-                                         make_arbiter(std::move(condition)));
+    return std::make_unique<VersionWriter>(context_, std::move(key), std::move(condition));
   }
 
-  Task<Status> delete_object(ObjectKey key, WriteCondition condition) override {
-    QuorumWrite write(context_.connection, std::move(key), make_arbiter(std::move(condition)));
-    co_return co_await write.commit_tombstone();
+  Task<Result<std::optional<WriteRecord>>> change_version(ObjectKey version_key,
+                                                          VersionChange change) override {
+    return apply_version_change(context_, std::move(version_key), std::move(change));
   }
 
   Task<Result<WriteRecord>> get_record(ObjectKey key) override {
-    Result<ReadResult> result = co_await read_latest_version(context_, key, kEmptyRange);
+    Result<ReadResult> result = co_await read_object(context_, key, kEmptyRange);
     DODECA_CO_RETURN_IF_ERROR(result);
     if (must_wait_for_deletion(key)) {
       DODECA_CO_RETURN_IF_ERROR(
@@ -43,7 +44,7 @@ class QuorumClient final : public ObjectClient {
   }
 
   Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectKey key, ByteRange range) override {
-    Result<ReadResult> result = co_await read_latest_version(context_, key, range);
+    Result<ReadResult> result = co_await read_object(context_, key, range);
     DODECA_CO_RETURN_IF_ERROR(result);
     if (must_wait_for_deletion(key)) {
       DODECA_CO_RETURN_IF_ERROR(
@@ -67,19 +68,9 @@ class QuorumClient final : public ObjectClient {
     return read_part_versions(context_, std::move(upload_key), range);
   }
 
-  Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
-                          ObjectAttributes attributes, WriteCondition condition) override {
-    QuorumWrite write(context_.connection, std::move(key), make_arbiter(std::move(condition)));
-    co_return co_await write.commit_links(std::move(blobs), std::move(attributes));
-  }
-
  private:
-  std::unique_ptr<ConditionArbiter> make_arbiter(WriteCondition condition) {
-    return condition ? std::make_unique<ConditionArbiter>(context_, std::move(condition)) : nullptr;
-  }
-
   bool must_wait_for_deletion(const ObjectKey& key) const {
-    return mark_policy_ == DeletionMarkPolicy::kWait && key.kind == KeyKind::kObject &&
+    return mark_policy_ == DeletionMarkPolicy::kWait && is_object_or_version(key.kind) &&
            is_bucket_marked_or_deleted(*context_.connection.get_map(), key.bucket);
   }
 
@@ -92,6 +83,17 @@ class QuorumClient final : public ObjectClient {
 std::unique_ptr<ObjectClient> ObjectClient::create(ClusterConnection& connection,
                                                    ObjectClientOptions options) {
   return std::make_unique<QuorumClient>(connection, std::move(options));
+}
+
+Task<Status> ObjectClient::delete_object(ObjectKey key, WriteCondition condition) {
+  const std::unique_ptr<ObjectWriter> writer = begin_write(std::move(key), std::move(condition));
+  co_return co_await writer->commit_deletion();
+}
+
+Task<Status> ObjectClient::link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
+                                      ObjectAttributes attributes, WriteCondition condition) {
+  const std::unique_ptr<ObjectWriter> writer = begin_write(std::move(key), std::move(condition));
+  co_return co_await writer->commit_links(std::move(blobs), std::move(attributes));
 }
 
 }  // namespace dodeca

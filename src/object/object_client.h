@@ -4,21 +4,26 @@
 //
 // Besides the errors named below, every operation can return kUnavailable (no quorum of owners),
 // kNoMajority, kOverloaded or kNoSpace. Epoch rejections are retried and never returned.
+//
+// In a versioned bucket, the key of an object reads its latest version, which may be a delete
+// marker, and writes a new one. A result of make_version_key reads that version. With
+// kMaxVersionId, it writes like the object's key, but fails unless versioning is enabled.
 
 #include <memory>
 
 #include "cluster/cluster_connection.h"
+#include "common/object_version.h"
 #include "object/cache/object_cache.h"
 #include "object/cache/witness_validator.h"
 #include "protocol/multipart_protocol.h"
 
 namespace dodeca {
 
-// Returns whether a write may replace the latest version, whose `attributes` are null if the key is
-// absent. The write takes effect atomically with a call that returns true. If it returns
-// kConditionFailed, the last call has returned false, and it never takes effect. An empty function
-// means an unconditional write.
-using WriteCondition = std::function<bool(const ObjectAttributes* attributes)>;
+// Returns whether a write may replace the latest version, whose `record` is null if the key is
+// absent or has a delete marker. The write takes effect atomically with a call that returns true.
+// If it returns kConditionFailed, the last call has returned false, and it never takes effect. An
+// empty function means an unconditional write.
+using WriteCondition = std::function<bool(const WriteRecord* record)>;
 
 // One upload. Destroying it before commit leaves the key unchanged.
 class ObjectWriter {
@@ -29,8 +34,24 @@ class ObjectWriter {
   virtual Task<Status> append(Buffer data) = 0;
   // Saves the object. After an error, the write may still take effect, whole.
   virtual Task<Status> commit(ObjectAttributes attributes) = 0;
+  // The next two replace append and commit. This one deletes the key, or adds a delete marker.
+  virtual Task<Status> commit_deletion() = 0;
+  // Saves an object that consists of existing blobs of its placement group. Returns
+  // kFailedPrecondition, and never takes effect, if one of them has been freed.
+  virtual Task<Status> commit_links(std::vector<BlobReference> blobs,
+                                    ObjectAttributes attributes) = 0;
   // After a commit, the date of the version, which is not before that of its predecessor.
   virtual WallTime get_modification_time() const = 0;
+  virtual VersionId get_version_id() const = 0;  // After a commit.
+};
+
+// The removal of one object version, or a change of its attributes.
+struct VersionChange {
+  std::function<void(ObjectAttributes&)> update;  // Empty for a removal. It may run repeatedly.
+  WriteCondition condition;                       // On that version.
+  bool bypasses_governance = false;
+  bool requires_newer_version = false;  // Otherwise the result is kConditionFailed.
+  WallTime earliest_time;               // On the clocks of the gateway and of 10 owners.
 };
 
 // The read-ahead of a reader, and the batch that it has returned last.
@@ -72,7 +93,12 @@ class ObjectClient {
 
   virtual std::unique_ptr<ObjectWriter> begin_write(ObjectKey key,
                                                     WriteCondition condition = {}) = 0;
-  virtual Task<Status> delete_object(ObjectKey key, WriteCondition condition = {}) = 0;
+  Task<Status> delete_object(ObjectKey key, WriteCondition condition = {});
+  // Returns the version as it was before the change, or nothing if it did not exist. For a removal
+  // in a bucket without versioning, it may also return nothing. Returns kLocked if the version's
+  // lock forbids the change.
+  virtual Task<Result<std::optional<WriteRecord>>> change_version(ObjectKey version_key,
+                                                                  VersionChange change) = 0;
 
   // Returns the latest version, or kNotFound if the key is absent or deleted.
   virtual Task<Result<WriteRecord>> get_record(ObjectKey key) = 0;
@@ -93,10 +119,9 @@ class ObjectClient {
   // upload is still open afterwards. Requires: `range` is within [1, kMaxPartNumber].
   virtual Task<Result<std::vector<PartVersion>>> list_parts(ObjectKey upload_key,
                                                             PartRange range) = 0;
-  // Saves an object that consists of existing blobs of its placement group. Returns
-  // kFailedPrecondition, and never takes effect, if one of them has been freed.
-  virtual Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
-                                  ObjectAttributes attributes, WriteCondition condition = {}) = 0;
+  // See ObjectWriter::commit_links.
+  Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
+                          ObjectAttributes attributes, WriteCondition condition = {});
 };
 
 }  // namespace dodeca

@@ -41,7 +41,11 @@ struct ListRequest {
   std::string delimiter;
   std::string first_name;               // Inclusive.
   std::uint32_t max_version_count = 0;  // In [1, kMaxListedVersionCount].
-  KeyKind kind = KeyKind::kObject;      // kObject or kUpload. All names are index names.
+  KeyKind kind = KeyKind::kObject;      // Not kPart. All names are index names.
+  // For kObject in a versioned bucket. Otherwise each object is listed with its latest version, and
+  // a delete marker as an unsaved tombstone with kDeleteMarkerEtag. Any other tombstone means that
+  // a version was removed, and that only a read can find the latest one.
+  bool lists_null_versions = false;
 };
 
 // Returns `name` up to and including the first `delimiter` after `prefix`, if it has one.

@@ -84,6 +84,21 @@ enum class MethodId : std::uint16_t {
   // Validation of cached reads.
   kPollFeed = 190,
   kCheckSeal = 191,
+
+  // Lost groups.
+  kAcceptLoss = 200,
+
+  // Usage and quotas, from kFeatureVersion2.
+  kGetUsage = 205,
+  kListBuckets = 206,
+  kSetBucketQuota = 207,
+
+  // Versioning, from kFeatureVersion2.
+  kConfigureVersioning = 213,
+  kFindLatestVersion = 214,
+
+  // A read that fills the cache.
+  kValidatingRead = 228,
 };
 
 // Lets fmt print the number.

@@ -195,6 +195,21 @@ struct SetBucketCorsRequest {
   ChangeOrigin origin;
 };
 
+// For the leader. Changes the settings that are present. Returns kNotFound unless `name` has
+// `bucket_id`, kFailedPrecondition if object lock would lack versioning, and kInvalidArgument if
+// the rules are too large.
+struct ConfigureVersioningRequest {
+  static constexpr MethodId kMethod = MethodId::kConfigureVersioning;
+  using Response = EpochResponse;
+
+  std::string name;
+  BucketId bucket_id{};
+  std::optional<bool> is_enabled;                     // False suspends versioning.
+  std::optional<DefaultRetention> default_retention;  // Also enables object lock.
+  std::optional<std::vector<LifecycleRule>> lifecycle_rules;
+  ChangeOrigin origin;
+};
+
 // For the leader. Returns kAlreadyExists, unless the bucket was created by the same request_id.
 struct CreateBucketRequest {
   static constexpr MethodId kMethod = MethodId::kCreateBucket;
@@ -203,6 +218,7 @@ struct CreateBucketRequest {
   std::string name;
   std::uint64_t request_id = 0;  // Random. It becomes the bucket id.
   ChangeOrigin origin;
+  bool has_object_lock = false;  // Requires feature version 2.
 };
 
 enum class BucketDeletionStep : std::uint8_t {

@@ -3,6 +3,7 @@
 // The requests that storage nodes serve.
 
 #include "codec/stored_block.h"
+#include "common/object_lock.h"
 #include "common/summary_tree.h"
 #include "common/write_record.h"
 #include "protocol/method_id.h"
@@ -40,6 +41,17 @@ enum class RepairOutcome : std::uint8_t {
   kBlobLost,  // A linked blob has fewer than 8 pieces.
 };
 
+// The epoch and the date that a staged write intends to put into its tag.
+struct TagProposal {
+  void merge_proposal(const TagProposal& other) {
+    epoch = std::max(epoch, other.epoch);
+    time_ms = std::max(time_ms, other.time_ms);
+  }
+
+  Epoch epoch = 0;
+  std::uint64_t time_ms = 0;
+};
+
 struct PutWriteResponse {
   bool is_synced = false;
   // Every block of the write's blobs is durable, or a saved higher version supersedes the write.
@@ -47,6 +59,8 @@ struct PutWriteResponse {
   std::optional<Tag> highest_tag;   // Of the key, after the request.
   bool has_other_versions = false;  // The key has a version besides this write's.
   RepairOutcome repair_outcome = RepairOutcome::kNoProgress;
+  // The maximum over the other writes of the key that are not committed yet.
+  std::optional<TagProposal> concurrent_proposal;
 };
 
 // Merges `record` into the owner's durable state. By the state of the record this is a stage, a
@@ -67,6 +81,9 @@ struct PutWriteRequest {
   bool is_write_back = false;
   // The owner may have stored the record under an earlier map. It then replies without a sync.
   bool is_repeated = false;
+  std::optional<TagProposal> proposal;  // Only in a stage.
+  // The owner refuses the stage unless the key's version permits this, by the owner's clock.
+  std::optional<LockChange> lock_change;
 };
 
 struct GetTagResponse {
@@ -111,6 +128,7 @@ struct ReadResponse {
   std::optional<WriteRecord> record;  // The highest version of the key.
   bool has_pieces = false;            // The owner holds every block of the record's blobs.
   // Intact blocks, by ascending row, of the blob that contains the first byte of the range.
+  // With has_pieces, they may be omitted to spare the disk. GetBlocksRequest then returns them.
   std::vector<Block> blocks;
   bool omits_blob_list = false;        // Of `record`, because of ReadRequest::max_blob_count.
   std::vector<StoredRun> stored_runs;  // May replace `blocks`. Keep it last, to save a send.
@@ -149,6 +167,8 @@ struct GetBlocksRequest {
   // The holder may send cached blocks without reading them. If one is corrupt, the requester asks
   // for it again without this flag, which makes the holder discard and repair it.
   bool accepts_stored_runs = false;
+  // The rows that the requester will read next, also in later blobs. A hard disk reads them ahead.
+  RowIndex read_ahead_row_count = 0;
 };
 
 inline constexpr Duration kBlobRetention = 30s;

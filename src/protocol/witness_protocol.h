@@ -50,4 +50,18 @@ struct CheckSealRequest {
   ShardHeader header;
 };
 
+struct ValidatingReadResponse {
+  GetTagResponse validation;
+  ReadResponse read;  // Keep it last, to save a send.
+};
+
+// A GetTagRequest and a ReadRequest in one, so that the version enters the cache as a clean one.
+struct ValidatingReadRequest {
+  static constexpr MethodId kMethod = MethodId::kValidatingRead;
+  static constexpr bool kIsRelayed = true;
+  using Response = ValidatingReadResponse;
+
+  ReadRequest read;
+};
+
 }  // namespace dodeca

@@ -13,7 +13,7 @@ class CallRelay {
   // See RpcClient::start_call.
   virtual void start_call(Address address, MethodId method, BufferChain payload, Duration timeout,
                           ReplyCallback callback) = 0;
-  // See RpcClient::get_unresponsive_duration. A silence of a few milliseconds is reported as zero.
+  // See RpcClient::get_unresponsive_duration. A silence of up to 20 ms may be reported as zero.
   virtual Duration get_unresponsive_duration(Address address) = 0;
 };
 

@@ -29,6 +29,10 @@ OutgoingFrame OutgoingFrame::create(FrameType type, std::uint64_t call_id, Buffe
 
 Task<Result<IncomingFrame>> FrameStream::read_frame(std::size_t max_payload_size,
                                                     TimePoint deadline) {
+  // An idle connection waits here, because each suspended coroutine costs a cache miss.
+  if (input_.empty() && !expects_large_frame_) {
+    DODECA_CO_RETURN_IF_ERROR(set_input(co_await stream_->read(deadline)));
+  }
   FrameHeader header;
   if (input_.size() > sizeof(header)) {
     std::memcpy(&header, input_.data(), sizeof(header));
@@ -83,13 +87,16 @@ Task<Status> FrameStream::refill_input(TimePoint deadline, Buffer destination) {
   if (std::exchange(expects_large_frame_, false) && destination.empty()) {
     destination = Buffer::allocate(kLookaheadSize);
   }
-  Result<Buffer> bytes = co_await (destination.empty() ? stream_->read(deadline)
-                                                       : stream_->read_into(destination, deadline));
-  DODECA_CO_RETURN_IF_ERROR(bytes);
-  if (bytes->empty()) co_return make_error(ErrorCode::kUnavailable, "closed by the peer");
+  co_return set_input(co_await (destination.empty() ? stream_->read(deadline)
+                                                    : stream_->read_into(destination, deadline)));
+}
+
+Status FrameStream::set_input(Result<Buffer> bytes) {
+  DODECA_RETURN_IF_ERROR(bytes);
+  if (bytes->empty()) return make_error(ErrorCode::kUnavailable, "closed by the peer");
   input_ = std::move(*bytes);
   received_bytes_ += input_.size();
-  co_return {};
+  return {};
 }
 
 }  // namespace dodeca

@@ -55,6 +55,8 @@ class FrameStream {
   Task<Result<Buffer>> receive_bytes(std::size_t size, TimePoint deadline);
   // Passes `destination`, unless it is empty, to Stream::read_into.
   Task<Status> refill_input(TimePoint deadline, Buffer destination = {});
+  // `bytes` is the result of a read. Requires: `input_` is empty.
+  Status set_input(Result<Buffer> bytes);
 
   std::unique_ptr<Stream> stream_;
   Buffer input_;  // Received and not yet parsed. Holds no allocation when it is empty.

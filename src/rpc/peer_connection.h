@@ -30,6 +30,8 @@ class PeerConnection {
   void start_call(OutgoingFrame request, Duration timeout, ReplyCallback callback);
   // See RpcClient::get_unresponsive_duration.
   Duration probe_responsiveness();
+  // An idle peer stays responsive until the next call.
+  bool is_idle() const { return calls_.empty() && !is_unresponsive(); }
   bool has_pending_large_request() const { return large_request_count_ > 0; }
 
  private:
@@ -51,6 +53,7 @@ class PeerConnection {
   std::vector<std::uint64_t> list_call_ids(TimePoint max_deadline) const;
   void schedule_expiry(TimePoint deadline);
   void expire_calls();
+  void schedule_ping();
   void send_ping();
 
   void ensure_connection();
@@ -78,6 +81,7 @@ class PeerConnection {
   std::size_t unsent_bytes_ = 0;
   std::size_t writing_bytes_ = 0;
   std::size_t large_request_count_ = 0;  // In `calls_`.
+  bool is_probed_ = false;               // A caller routes by the responsiveness of this peer.
   bool is_ping_queued_ = false;
   Notifier output_queued_;
 

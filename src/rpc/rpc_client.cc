@@ -1,6 +1,5 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <deque>
 
 #include "rpc/call_relay.h"
 #include "rpc/handshake.h"
@@ -20,9 +19,7 @@ class RpcClient::Implementation {
     if (may_relay && should_relay(address, method, size)) {
       return relay_->start_call(address, method, std::move(payload), timeout, std::move(callback));
     }
-    PeerConnection*& entry = peers_by_address_[address];
-    if (entry == nullptr) entry = &peers_.emplace_back(context_, address);
-    PeerConnection& peer = *entry;
+    PeerConnection& peer = activate_peer(address);
     Status admission = size <= kMaxMessageSize
                            ? peer.check_admission()
                            : make_error(ErrorCode::kInvalidArgument,
@@ -35,9 +32,10 @@ class RpcClient::Implementation {
   }
 
   Duration get_unresponsive_duration(Address address) {
-    PeerConnection* peer = find_peer(address);
-    return std::max(peer != nullptr ? peer->probe_responsiveness() : 0ns,
-                    relay_ != nullptr ? relay_->get_unresponsive_duration(address) : 0ns);
+    PeerConnection* peer = find_active_peer(address);
+    const Duration silence = peer != nullptr ? peer->probe_responsiveness() : 0ns;
+    if (peer != nullptr && peer->is_idle()) active_peers_.erase(address);
+    return std::max(silence, relay_ != nullptr ? relay_->get_unresponsive_duration(address) : 0ns);
   }
 
   void raise_min_wire_version(std::uint32_t version) {
@@ -50,9 +48,18 @@ class RpcClient::Implementation {
   }
 
  private:
-  PeerConnection* find_peer(Address address) {
-    const auto entry = peers_by_address_.find(address);
-    return entry == peers_by_address_.end() ? nullptr : entry->second;
+  PeerConnection& activate_peer(Address address) {
+    PeerConnection*& active_peer = active_peers_[address];
+    if (active_peer != nullptr) return *active_peer;
+    std::unique_ptr<PeerConnection>& peer = peers_[address];
+    if (!peer) peer = std::make_unique<PeerConnection>(context_, address);
+    active_peer = peer.get();
+    return *peer;
+  }
+
+  PeerConnection* find_active_peer(Address address) {
+    const auto entry = active_peers_.find(address);
+    return entry == active_peers_.end() ? nullptr : entry->second;
   }
 
   bool should_relay(Address address, MethodId method, std::size_t size) {
@@ -60,7 +67,7 @@ class RpcClient::Implementation {
         size + mean_response_sizes_[method] >= PeerConnection::kLargeMessageSize) {
       return false;
     }
-    const PeerConnection* peer = find_peer(address);
+    const PeerConnection* peer = find_active_peer(address);
     return peer == nullptr || !peer->has_pending_large_request();
   }
 
@@ -78,8 +85,9 @@ class RpcClient::Implementation {
   PeerConnection::Context context_;
   CallRelay* relay_;
   boost::container::flat_map<MethodId, std::size_t> mean_response_sizes_;
-  std::deque<PeerConnection> peers_;
-  boost::unordered_flat_map<Address, PeerConnection*> peers_by_address_;
+  boost::unordered_flat_map<Address, std::unique_ptr<PeerConnection>> peers_;
+  // Includes each peer that is not idle. A query for an idle one would only cost cache misses.
+  boost::unordered_flat_map<Address, PeerConnection*> active_peers_;
   std::vector<std::pair<ReplyCallback, Error>> rejected_calls_;
   Timer rejection_timer_;
 };

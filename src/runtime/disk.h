@@ -45,6 +45,8 @@ class File {
   // Like read, but from the disk even if the page cache has the range, which it does not fill.
   // Returns kUnavailable if it cannot open a further descriptor.
   virtual Task<Result<Buffer>> read_uncached(std::uint64_t offset, std::size_t size) = 0;
+  // Returns whether the page cache has the whole range. It starts no request to the disk.
+  virtual bool is_range_cached(std::uint64_t offset, std::size_t size) = 0;
   // Returns a buffer that Stream::write sends from the page cache, or an empty one if the range is
   // not cached or is below kMinMappedSize. Nothing else may access its bytes. They are read when
   // they are sent, and zeros replace unreadable ones, so the receiver must verify them.
@@ -121,6 +123,7 @@ class Index {
   virtual Task<Result<IndexPage>> read_page(std::string first_key, std::string end_key,
                                             std::size_t max_row_count) = 0;
   // Bounds the memory for the blocks of the index's files, their filters included.
+  // Call it once. It also starts to read the filters into the page cache.
   virtual void set_cache_size(std::size_t byte_count) = 0;
 
   // Applies the updates atomically. While is_busy, it blocks the event loop.

@@ -31,6 +31,9 @@ class Stream {
   // Signals the end of the stream to the peer. Reads continue to work.
   virtual void close_output() = 0;
   virtual Address get_remote_address() const = 0;
+  // If the peer has closed its output or reset the stream, returns the time since its last bytes
+  // arrived, whether or not they have been read. Otherwise returns zero.
+  virtual Duration get_hang_up_age() const { return {}; }
 };
 
 class Listener {

@@ -17,11 +17,9 @@ constexpr Duration kMinPause = 1ms;
 Task<> WorkScheduler::wait_for_turn(WorkClass work_class, std::uint64_t cost) {
   if (work_class == WorkClass::kUrgent) co_return;
   // A class of a later release has the lowest priority.
-  ClassQueue& queue = queues_[std::min<std::size_t>(to_integer(work_class), queues_.size()) - 1];
-  // An idle class accumulates no credit.
-  queue.virtual_time = std::max(queue.virtual_time, virtual_time_);
-  Turn turn{.cost = std::max<std::uint64_t>(cost, 1)};
-  queue.turns.push_back(turn);
+  Turn turn{.class_index = std::min<std::size_t>(to_integer(work_class), kClassCount) - 1,
+            .cost = std::max<std::uint64_t>(cost, 1)};
+  turns_.push_item(turn.class_index, turn);
   schedule_slice();
   co_await turn.granted.wait();
 }
@@ -34,31 +32,19 @@ Duration WorkScheduler::get_pause() const {
                               kMaxPause);
 }
 
-WorkScheduler::ClassQueue* WorkScheduler::find_next_queue() {
-  ClassQueue* next = nullptr;
-  for (ClassQueue& queue : queues_) {
-    if (queue.turns.empty()) continue;
-    if (next == nullptr || queue.virtual_time < next->virtual_time) next = &queue;
-  }
-  return next;
-}
-
 void WorkScheduler::schedule_slice() {
-  if (timer_.is_pending() || find_next_queue() == nullptr) return;
+  if (timer_.is_pending() || turns_.is_empty()) return;
   runtime_.start_timer(timer_, std::max(next_slice_time_, runtime_.get_time() + 1ns),
                        [this] { start_slice(); });
 }
 
 void WorkScheduler::start_slice() {
   std::uint64_t cost = 0;
-  for (ClassQueue* queue = find_next_queue(); queue != nullptr && cost < kSliceCost;
-       queue = find_next_queue()) {
-    Turn& turn = queue->turns.front();
-    turn.unlink();
+  while (!turns_.is_empty() && cost < kSliceCost) {
+    Turn& turn = turns_.pop_item();
     turn.granted.notify_all();
     cost += turn.cost;
-    virtual_time_ = queue->virtual_time;
-    queue->virtual_time += turn.cost * queue->inverse_weight;
+    turns_.charge_cost(turn.class_index, turn.cost);
   }
   next_slice_time_ =
       std::max(next_slice_time_, runtime_.get_time() - kMinPause) + get_pause() * cost / kSliceCost;

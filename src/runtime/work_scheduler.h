@@ -1,8 +1,7 @@
 #pragma once
 
-#include <array>
-
 #include "common/work_class.h"
+#include "runtime/fair_queue.h"
 #include "runtime/synchronization.h"
 
 namespace dodeca {
@@ -44,24 +43,19 @@ class WorkScheduler {
   Duration get_pause() const;
 
  private:
+  static constexpr std::size_t kClassCount = 3;  // From kRepair on.
+
   struct Turn : UnlinkingListHook {
+    std::size_t class_index = 0;
     std::uint64_t cost = 0;
     Notifier granted;
   };
-  struct ClassQueue {
-    std::uint64_t inverse_weight = 1;
-    std::uint64_t virtual_time = 0;  // Advances by the cost of a turn times inverse_weight.
-    UnlinkingList<Turn> turns;
-  };
 
-  // Returns null if no turn is waiting.
-  ClassQueue* find_next_queue();
   void schedule_slice();
   void start_slice();
 
   Runtime& runtime_;
-  std::array<ClassQueue, 3> queues_{{{1}, {4}, {8}}};  // From kRepair on.
-  std::uint64_t virtual_time_ = 0;                     // At the start of the last turn.
+  FairQueue<Turn, kClassCount> turns_{{1, 4, 8}};
   std::optional<TimePoint> last_client_time_;
   std::optional<TimePoint> last_shared_request_time_;
   std::uint64_t client_request_count_ = 0;

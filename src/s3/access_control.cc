@@ -10,14 +10,18 @@ S3Status authorize_bucket(const std::string& bucket, const KeyScope& scope) {
 
 bool is_listing(const Route& route) { return std::ranges::count(route.parameters, "prefix") > 0; }
 
+bool adds_data(const Route& route) {
+  const std::array operations = {put_object, copy_object, create_multipart_upload, upload_part,
+                                 upload_part_copy};
+  return std::ranges::count(operations, route.operation) > 0;
+}
+
 // WriteConditions keeps the writes among these from replacing an object. The id of another key's
 // upload would allow to replace its parts.
 bool is_additive(const Route& route) {
   if (is_read_method(route.method)) return route.operation != list_multipart_uploads;
-  const std::array operations = {put_object,   copy_object,      create_multipart_upload,
-                                 upload_part,  upload_part_copy, complete_multipart_upload,
-                                 create_bucket};
-  return std::ranges::count(operations, route.operation) > 0;
+  return adds_data(route) || route.operation == complete_multipart_upload ||
+         route.operation == create_bucket;
 }
 
 // A checksum does not count: the holder can construct another body with the same CRC.
@@ -74,6 +78,16 @@ S3Status authorize_operation(const S3Request& request, const Route& route, const
       kAccessDenied,
       "the access key is limited to prefix={}, and operation={} affects the whole bucket",
       scope.prefix, route.name);
+}
+
+S3Status check_quota(const ClusterMap& map, const S3Request& request, const Route& route) {
+  if (!adds_data(route)) return {};
+  const auto entry = map.buckets.find(request.bucket);
+  if (entry == map.buckets.end() || !entry->second.is_full) return {};
+  return make_s3_error(kQuotaExceeded,
+                       "bucket={} has reached its quota; delete objects, versions or open uploads, "
+                       "or ask for a higher quota",
+                       request.bucket);
 }
 
 S3Status authorize_presigned_request(const S3Request& request, const Route& route) {

@@ -12,6 +12,8 @@ S3Status authorize_request(const S3Request& request, const KeyScope& scope);
 // CreateBucket check the rest themselves.
 S3Status authorize_operation(const S3Request& request, const Route& route, const KeyScope& scope);
 S3Status authorize_key(std::string_view key, const KeyScope& scope);
+// Returns QuotaExceeded if the bucket is full and the operation would add data.
+S3Status check_quota(const ClusterMap& map, const S3Request& request, const Route& route);
 
 // Returns AccessDenied if the holder of a presigned URL could select other objects than its signer.
 S3Status authorize_presigned_request(const S3Request& request, const Route& route);

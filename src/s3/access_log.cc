@@ -18,10 +18,8 @@ void set_text(Line& line, const char* name, std::string_view text) {
 }
 
 Line begin_line(WallTime time) {
-  std::string text = format_xml_date(time);
-  text.replace(text.size() - 4, 3, fmt::format("{:03}", (time - truncate_to_seconds(time)) / 1ms));
   Line line;
-  line["time"] = std::move(text);
+  line["time"] = format_precise_xml_date(std::chrono::floor<std::chrono::milliseconds>(time));
   return line;
 }
 
@@ -51,6 +49,9 @@ void AccessRecord::add_response(const HttpResponse& response, std::string_view e
   Line line =
       describe_request(*this, operation, request != nullptr ? std::string_view(request->key) : "");
   if (request != nullptr) {
+    set_text(line, "version_id",
+             response.find_header(kVersionIdHeader)
+                 .value_or(request->find_parameter("versionId").value_or("")));
     set_text(line, "copy_source", request->find_header("x-amz-copy-source").value_or(""));
     set_text(line, "prefix", request->find_parameter("prefix").value_or(""));
     set_text(line, "upload_id", request->find_parameter("uploadId").value_or(""));
@@ -65,9 +66,11 @@ void AccessRecord::add_response(const HttpResponse& response, std::string_view e
   log->append_line(finish_line(line));
 }
 
-void AccessRecord::add_deletion(std::string_view key, const S3Status& status) const {
+void AccessRecord::add_deletion(std::string_view key, std::string_view version_id,
+                                const S3Status& status) const {
   if (log == nullptr) return;
   Line line = describe_request(*this, "DeleteObject", key);
+  set_text(line, "version_id", version_id);
   line["status"] = status ? 204 : status.error().code.status;
   if (!status) line["error"] = status.error().code.name;
   log->append_line(finish_line(line));

@@ -18,7 +18,8 @@ class AccessLog {
 struct AccessRecord {
   // Both do nothing without a log. `error_code` is empty for a success.
   void add_response(const HttpResponse& response, std::string_view error_code) const;
-  void add_deletion(std::string_view key, const S3Status& status) const;
+  void add_deletion(std::string_view key, std::string_view version_id,
+                    const S3Status& status) const;
 
   AccessLog* log = nullptr;
   Runtime& runtime;

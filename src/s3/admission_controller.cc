@@ -18,7 +18,17 @@ constexpr Duration kLimitHoldTime = 5s;
 
 }  // namespace
 
+bool AdmissionController::try_admit(TimePoint now) {
+  surge_detector_.record_arrival(now);
+  if (limit_ == kNoLimit && surge_detector_.is_surging()) {
+    const double peak_rate = surge_detector_.get_peak_rate();
+    if (running_count_ * 1s > peak_rate * get_latency_target()) start_limit(peak_rate, now);
+  }
+  return running_count_ < limit_ || try_end_limit(now);
+}
+
 void AdmissionController::record_completion(Duration latency, TimePoint now) {
+  surge_detector_.record_completion(latency, now);
   const Duration target = get_latency_target();
   ++interval_.completion_count;
   interval_.late_count += latency > target;
@@ -44,16 +54,19 @@ Duration AdmissionController::get_latency_target() const {
   return (has_high_concurrency ? kHighConcurrencyLatencyTarget : kLatencyTarget) / divisor;
 }
 
+// By Little's law, this concurrency gives that throughput at half of kLatencyTarget.
+void AdmissionController::start_limit(double completions_per_second, TimePoint now) {
+  const auto limit = static_cast<std::size_t>(completions_per_second * kLatencyTarget / 2s);
+  limit_ = std::clamp(limit, kMinLimit, kMaxUsefulConcurrency / 2);
+  last_refusal_time_ = now;
+}
+
 void AdmissionController::finish_interval(TimePoint now) {
   const bool is_late = 2 * interval_.late_count > interval_.completion_count;
   late_interval_count_ = is_late ? late_interval_count_ + 1 : 0;
   if (limit_ == kNoLimit) {
     if (late_interval_count_ >= kSustainedIntervalCount) {
-      // By Little's law, this concurrency gives the present throughput at half of kLatencyTarget.
-      const std::size_t limit =
-          interval_.completion_count * kLatencyTarget / 2 / (now - interval_.start_time);
-      limit_ = std::clamp(limit, kMinLimit, kMaxUsefulConcurrency / 2);
-      last_refusal_time_ = now;
+      start_limit(interval_.completion_count * (1.0s / (now - interval_.start_time)), now);
     }
   } else if (is_late) {
     // While more requests run, their latency is that of an earlier limit.

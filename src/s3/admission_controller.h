@@ -3,12 +3,12 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "common/time.h"
+#include "s3/surge_detector.h"
 
 namespace dodeca::s3 {
 
 // Limits the concurrency of one kind of request on one thread, but only while their queueing delay
-// is sustained. It performs no I/O. See journal/admission-control.md.
+// is sustained or follows a surge. It performs no I/O. See journal/admission-control.md.
 class AdmissionController {
  public:
   // Counts a request as running for its lifetime. `controller` may be null.
@@ -27,7 +27,7 @@ class AdmissionController {
   };
 
   // Returns false if a request that arrives now must be refused.
-  bool try_admit(TimePoint now) { return running_count_ < limit_ || try_end_limit(now); }
+  bool try_admit(TimePoint now);
   // `latency` excludes the waits for the client. A server error is no measure of the load.
   void record_completion(Duration latency, TimePoint now);
   std::size_t get_limit() const { return limit_; }
@@ -45,10 +45,12 @@ class AdmissionController {
   // Records a refusal if the limit still applies.
   bool try_end_limit(TimePoint now);
   Duration get_latency_target() const;
+  void start_limit(double completions_per_second, TimePoint now);
   void finish_interval(TimePoint now);
 
   std::size_t running_count_ = 0;
   std::size_t limit_ = kNoLimit;
+  SurgeDetector surge_detector_;
   Interval interval_;
   int late_interval_count_ = 0;  // In a row.
   TimePoint last_refusal_time_;

@@ -13,12 +13,14 @@ class Backend {
   virtual MapPointer get_map() = 0;
   // Waits for a map that includes every change committed before the call.
   virtual Task<Status> refresh_map() = 0;
-  // Returns kAlreadyExists if the name is in use.
-  virtual Task<Status> create_bucket(std::string name, ChangeOrigin origin) = 0;
+  // Returns kAlreadyExists if the name is in use. It chooses the request_id.
+  virtual Task<Status> create_bucket(CreateBucketRequest request) = 0;
   // Returns kFailedPrecondition if the bucket has an object. Updates the local map.
   virtual Task<Status> delete_bucket(BucketId bucket, ChangeOrigin origin) = 0;
   virtual Task<Result<ListPage>> list_objects(ListQuery query) = 0;
   virtual Task<Status> set_bucket_cors(SetBucketCorsRequest request) = 0;
+  // Updates the local map.
+  virtual Task<Status> configure_versioning(ConfigureVersioningRequest request) = 0;
   virtual ObjectClient& get_object_client() = 0;
 };
 

@@ -24,4 +24,10 @@ Task<S3Status> confirm_bucket(Backend& backend, std::string name, BucketId bucke
   co_return make_s3_error(kServiceUnavailable, "bucket={} was deleted and created again", name);
 }
 
+Task<Status> pass_bucket_fence(Backend& backend, BucketId bucket) {
+  const Result<WriteRecord> record = co_await backend.get_object_client().get_record({bucket, ""});
+  if (!has_error_code(record, ErrorCode::kNotFound)) DODECA_CO_RETURN_IF_ERROR(record);
+  co_return {};
+}
+
 }  // namespace dodeca::s3

@@ -36,12 +36,6 @@ S3Status validate_configuration(const XmlElement& configuration, std::string_vie
   return {};
 }
 
-// Brings the mark of a finished deletion of `bucket` into the local map, without the leader. If no
-// quorum answers, the local map is the best answer.
-Task<> pass_deletion_fence(Backend& backend, BucketId bucket) {
-  std::ignore = co_await backend.get_object_client().get_record({bucket, ""});
-}
-
 }  // namespace
 
 OperationTask list_buckets(OperationContext& context) {
@@ -88,11 +82,17 @@ OperationTask create_bucket(OperationContext& context) {
     DODECA_CO_RETURN_IF_ERROR(validate_configuration(**configuration, context.region));
   }
 
+  const bool has_object_lock = is_equal_ignoring_case(
+      context.request.find_header("x-amz-bucket-object-lock-enabled").value_or(""), "true");
+  if (has_object_lock) {
+    DODECA_CO_RETURN_IF_ERROR(co_await context.check_feature_version("object locks"));
+  }
+
   // rclone creates the bucket before every upload, which must not need the monitor leader.
   bool is_existing = false;
   if (const MapPointer map = context.backend.get_map(); map->buckets.contains(name)) {
     const BucketId bucket = map->buckets.at(name).id;
-    co_await pass_deletion_fence(context.backend, bucket);
+    std::ignore = co_await pass_bucket_fence(context.backend, bucket);
     is_existing = (co_await confirm_bucket(context.backend, name, bucket)).has_value();
   }
   if (!is_existing && !context.key_scope.prefix.empty()) {
@@ -105,7 +105,8 @@ OperationTask create_bucket(OperationContext& context) {
     is_existing = true;
   }
   if (!is_existing) {
-    const Status status = co_await context.backend.create_bucket(name, context.get_origin());
+    const Status status = co_await context.backend.create_bucket(
+        {.name = name, .origin = context.get_origin(), .has_object_lock = has_object_lock});
     is_existing = has_error_code(status, ErrorCode::kAlreadyExists);
     if (has_error_code(status, ErrorCode::kFailedPrecondition)) {
       co_return add_elements(make_s3_error(kTooManyBuckets, "{}", status.error().message),
@@ -114,7 +115,8 @@ OperationTask create_bucket(OperationContext& context) {
     }
     if (!status && !is_existing) co_return S3Failure(status.error());
   }
-  if (is_existing && context.region != kDefaultRegion) {
+  // A success would state that the existing bucket has object lock.
+  if (is_existing && (context.region != kDefaultRegion || has_object_lock)) {
     co_return add_elements(
         make_s3_error(kBucketAlreadyOwnedByYou, "bucket={} exists already", name),
         {{"BucketName", name}});
@@ -142,7 +144,7 @@ OperationTask delete_bucket(OperationContext& context) {
 }
 
 OperationTask head_bucket(OperationContext& context) {
-  co_await pass_deletion_fence(context.backend, context.bucket_id);
+  std::ignore = co_await pass_bucket_fence(context.backend, context.bucket_id);
   HttpResponse response;
   response.add_header("x-amz-bucket-region", context.region);
   co_return response;
@@ -152,10 +154,6 @@ OperationTask get_bucket_location(OperationContext& context) {
   XmlWriter xml("LocationConstraint");
   if (context.region != kDefaultRegion) xml.add_text(context.region);
   co_return xml.finish_response();
-}
-
-OperationTask get_bucket_versioning(OperationContext& /*context*/) {
-  co_return XmlWriter("VersioningConfiguration").finish_response();
 }
 
 }  // namespace dodeca::s3

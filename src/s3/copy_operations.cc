@@ -1,6 +1,7 @@
 #include "object/write/version_time.h"
 #include "s3/checksum_headers.h"
 #include "s3/keep_alive.h"
+#include "s3/lock_headers.h"
 #include "s3/multipart_request.h"
 #include "s3/object_metadata.h"
 #include "s3/operations.h"
@@ -47,7 +48,8 @@ S3Result<const ChecksumAlgorithm*> select_copy_checksum(const S3Request& request
 }
 
 S3Status validate_self_copy(const S3Request& request, const Resource& source) {
-  if (source.path == request.path && request.find_header("x-amz-metadata-directive") != "REPLACE" &&
+  if (source.path == request.path && !source.version_id &&
+      request.find_header("x-amz-metadata-directive") != "REPLACE" &&
       !request.find_header(kAlgorithmHeader) && !request.find_header("x-amz-storage-class")) {
     return make_s3_error(kInvalidRequest,
                          "a copy of key={} to itself requires x-amz-metadata-directive=REPLACE",
@@ -88,14 +90,18 @@ Task<S3Result<std::unique_ptr<ObjectReader>>> open_copy_source(OperationContext&
   DODECA_CO_RETURN_IF_ERROR(
       co_await context.reserve_memory(kMaxReaderBufferSize + kUploadWindowSize));
   Result<std::unique_ptr<ObjectReader>> reader = co_await context.get_object_client().open_object(
-      {*source_bucket, source.key}, range->value_or(ByteRange()));
+      source.make_key(*source_bucket), range->value_or(ByteRange()));
   if (!reader) {
     DODECA_CO_RETURN_IF_ERROR(
         co_await confirm_bucket(context.backend, source.bucket, *source_bucket));
-    co_return convert_read_error(reader.error(), source.key);
+    co_return convert_read_error(reader.error(), source);
   }
 
   const WriteRecord& record = (*reader)->get_record();
+  DODECA_CO_RETURN_IF_ERROR(
+      check_no_delete_marker(record, source).map_error([&](const S3Error& error) {
+        return S3Error(source.version_id ? kInvalidRequest : error.code, error.message);
+      }));
   DODECA_CO_RETURN_IF_ERROR(validate_copy_conditions(request, record.version->attributes));
   const auto [begin, end] = (*reader)->get_interval();
   if (*range && (*range)->length != end - begin) {
@@ -122,7 +128,8 @@ HttpResponse make_copy_response(const ObjectAttributes& attributes, bool is_part
   return response;
 }
 
-// A copy to the same key is a revision: a new write could undo a concurrent overwrite or delete.
+// Without versioning, a copy to the same key is a revision: a new write could undo a concurrent
+// overwrite or delete.
 OperationTask revise_metadata(OperationContext& context, ObjectReader& reader, Metadata metadata,
                               const ChecksumAlgorithm* algorithm) {
   ObjectAttributes attributes = reader.get_record().version->attributes;
@@ -144,12 +151,11 @@ OperationTask revise_metadata(OperationContext& context, ObjectReader& reader, M
 }
 
 // Writes an object or a part. `algorithm` may be null.
-OperationTask store_copy(OperationContext& context, ObjectReader& reader, ObjectKey key,
-                         Metadata metadata, const ChecksumAlgorithm* algorithm) {
+OperationTask store_copy(OperationContext& context, WriteConditions& conditions,
+                         ObjectReader& reader, ObjectKey key, Metadata metadata,
+                         const ChecksumAlgorithm* algorithm) {
   const bool is_part = key.kind == KeyKind::kPart;
-  WriteConditions conditions(context);
-  const std::unique_ptr<ObjectWriter> writer = context.get_object_client().begin_write(
-      std::move(key), is_part ? nullptr : conditions.make_condition());
+  const std::unique_ptr<ObjectWriter> writer = conditions.begin_write(std::move(key));
   ObjectHasher hasher(algorithm);
   DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(context.runtime, reader, writer.get(), hasher));
   ObjectAttributes attributes =
@@ -157,7 +163,11 @@ OperationTask store_copy(OperationContext& context, ObjectReader& reader, Object
   const Status status = co_await writer->commit(attributes);
   if (!status) co_return conditions.convert_error(status.error());
   attributes.modification_time = writer->get_modification_time();
-  co_return make_copy_response(attributes, is_part);
+  HttpResponse response = make_copy_response(attributes, is_part);
+  add_new_version_header(writer->get_version_id(), response);
+  add_version_header(context.backend, reader.get_record().key, response,
+                     "x-amz-copy-source-version-id");
+  co_return response;
 }
 
 }  // namespace
@@ -173,19 +183,21 @@ OperationTask copy_object(OperationContext& context) {
   const Metadata& source_metadata = (*reader)->get_record().version->attributes.metadata;
   S3Result<Metadata> metadata = derive_copy_metadata(request, source_metadata);
   DODECA_CO_RETURN_IF_ERROR(metadata);
+  DODECA_CO_RETURN_IF_ERROR(co_await add_requested_lock(context, *metadata));
   const auto algorithm = select_copy_checksum(request, source_metadata);
   DODECA_CO_RETURN_IF_ERROR(algorithm);
   WriteConditions conditions(context);
   if (!conditions.empty()) DODECA_CO_RETURN_IF_ERROR(co_await conditions.check_early());
-  if ((*reader)->get_record().key == context.get_object_key()) {
+  if ((*reader)->get_record().key == context.get_object_key() &&
+      context.get_versioning().state == VersioningState::kUnversioned) {
     // A revision directly follows its base, so the conditions apply to that.
-    DODECA_CO_RETURN_IF_ERROR(conditions.evaluate(&(*reader)->get_record().version->attributes));
+    DODECA_CO_RETURN_IF_ERROR(conditions.evaluate(&(*reader)->get_record()));
     co_return co_await run_with_keep_alive(
         context, revise_metadata(context, **reader, std::move(*metadata), *algorithm));
   }
   co_return co_await run_with_keep_alive(
-      context,
-      store_copy(context, **reader, context.get_object_key(), std::move(*metadata), *algorithm));
+      context, store_copy(context, conditions, **reader, context.get_object_key(),
+                          std::move(*metadata), *algorithm));
 }
 
 OperationTask upload_part_copy(OperationContext& context) {
@@ -196,8 +208,10 @@ OperationTask upload_part_copy(OperationContext& context) {
   const S3Result<std::unique_ptr<ObjectReader>> reader =
       co_await open_copy_source(context, *source);
   DODECA_CO_RETURN_IF_ERROR(reader);
+  WriteConditions conditions(context);
   co_return co_await run_with_keep_alive(
-      context, store_copy(context, **reader, std::move(target->key), {}, target->algorithm));
+      context,
+      store_copy(context, conditions, **reader, std::move(target->key), {}, target->algorithm));
 }
 
 }  // namespace dodeca::s3

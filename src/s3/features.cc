@@ -78,8 +78,10 @@ constexpr auto kPrivateAcls =
 bool is_feature_header(std::string_view method, std::string_view name, std::string_view value) {
   const auto is_prefix = [&](std::string_view prefix) { return name.starts_with(prefix); };
   if (std::ranges::any_of(kFeatureHeaderPrefixes, is_prefix)) return true;
-  if (name == "x-amz-acl")
-    return std::ranges::count(kPrivateAcls, convert_to_lowercase(value)) == 0;
+  if (name == "x-amz-acl") {
+    // An empty value selects no ACL. s3fs (fsspec) 0.4 sends it with every write.
+    return !value.empty() && std::ranges::count(kPrivateAcls, convert_to_lowercase(value)) == 0;
+  }
   if (is_read_method(method)) return false;
   // s3fs-fuse repeats the copy source in CreateMultipartUpload.
   if (is_prefix("x-amz-copy-source")) return method == "PUT";

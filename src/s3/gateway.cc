@@ -3,6 +3,8 @@
 #include "http/http_server.h"
 #include "object/bucket_deletion.h"
 #include "object/multipart/upload_expiry.h"
+#include "object/versions/bucket_versioning.h"
+#include "object/versions/version_expiry.h"
 #include "s3/s3_service.h"
 
 namespace dodeca {
@@ -18,7 +20,9 @@ class ClusterBackend final : public s3::Backend {
                  bool expires_uploads)
       : connection_(runtime, std::move(options)),
         client_(ObjectClient::create(connection_, std::move(client_options))) {
-    if (expires_uploads) tasks_.spawn(run_upload_expiry(connection_, *client_));
+    if (!expires_uploads) return;
+    tasks_.spawn(run_upload_expiry(connection_, *client_));
+    tasks_.spawn(run_version_expiry(connection_, *client_));
   }
 
   ClusterConnection& get_connection() { return connection_; }
@@ -26,9 +30,8 @@ class ClusterBackend final : public s3::Backend {
   Task<Status> refresh_map() override { return connection_.refresh_map(get_deadline()); }
   ObjectClient& get_object_client() override { return *client_; }
 
-  Task<Status> create_bucket(std::string name, ChangeOrigin origin) override {
-    CreateBucketRequest request{std::move(name), connection_.get_runtime().generate_random(),
-                                std::move(origin)};
+  Task<Status> create_bucket(CreateBucketRequest request) override {
+    request.request_id = connection_.get_runtime().generate_random();
     DODECA_CO_RETURN_IF_ERROR(co_await connection_.call_leader(std::move(request), get_deadline()));
     co_return {};
   }
@@ -44,6 +47,10 @@ class ClusterBackend final : public s3::Backend {
   Task<Status> set_bucket_cors(SetBucketCorsRequest request) override {
     DODECA_CO_RETURN_IF_ERROR(co_await connection_.call_leader(std::move(request), get_deadline()));
     co_return {};
+  }
+
+  Task<Status> configure_versioning(ConfigureVersioningRequest request) override {
+    return dodeca::configure_versioning(connection_, std::move(request));
   }
 
  private:

@@ -1,3 +1,4 @@
+#include "object/versions/version_listing.h"
 #include "s3/multipart_request.h"
 #include "s3/object_metadata.h"
 #include "s3/operations.h"
@@ -15,31 +16,35 @@ struct Listing {
   }
   // Requires: the page is truncated.
   const std::string& get_last_name() const { return page.entries.back().name; }
-  HttpResponse finish_response(bool has_owners, bool has_versions);
+  void add_object_fields(const ListEntry& entry, bool has_owner);
+  Task<HttpResponse> finish_response(Runtime& runtime, bool has_owners);
   HttpResponse finish_with_common_prefixes();
 
   XmlWriter xml;
   bool is_url_encoded = false;
   ListPage page;
+  std::vector<VersionEntry> versions;  // In a listing of versions, it replaces page.entries.
 };
 
-HttpResponse Listing::finish_response(bool has_owners, bool has_versions) {
-  for (const ListEntry& entry : page.entries) {
+void Listing::add_object_fields(const ListEntry& entry, bool has_owner) {
+  xml.add_element("LastModified", format_xml_date(entry.modification_time));
+  if (has_owner) add_owner_element(xml);
+  if (entry.etag == kDeleteMarkerEtag) return;
+  xml.add_element("ETag", quote_etag(entry.etag));
+  xml.add_element("Size", std::to_string(entry.size));
+  xml.add_element("StorageClass", "STANDARD");
+}
+
+Task<HttpResponse> Listing::finish_response(Runtime& runtime, bool has_owners) {
+  for (std::size_t key_count = 0; const ListEntry& entry : page.entries) {
     if (entry.is_common_prefix) continue;
-    xml.open_element(has_versions ? "Version" : "Contents");
+    if (++key_count % kListedKeysPerStep == 0) co_await runtime.yield_to_event_loop();
+    xml.open_element("Contents");
     add_name("Key", entry.name);
-    if (has_versions) {
-      xml.add_element("VersionId", "null");
-      xml.add_element("IsLatest", "true");
-    }
-    xml.add_element("LastModified", format_xml_date(entry.modification_time));
-    xml.add_element("ETag", quote_etag(entry.etag));
-    xml.add_element("Size", std::to_string(entry.size));
-    if (has_owners) add_owner_element(xml);
-    xml.add_element("StorageClass", "STANDARD");
+    add_object_fields(entry, has_owners);
     xml.close_element();
   }
-  return finish_with_common_prefixes();
+  co_return finish_with_common_prefixes();
 }
 
 HttpResponse Listing::finish_with_common_prefixes() {
@@ -59,8 +64,8 @@ S3Result<ListQuery> parse_list_query(const OperationContext& context, std::strin
     if (!count_code_points(value)) {
       return make_argument_error(name, value, "must be UTF-8");
     }
-    // In the index name of an upload, NUL separates the key from the upload id.
-    if (kind == KeyKind::kUpload && value.find('\0') != value.npos) {
+    // In the index name of an upload or a version, NUL separates the key from the id.
+    if (kind != KeyKind::kObject && value.find('\0') != value.npos) {
       return make_argument_error(name, value, "must not contain NUL");
     }
   }
@@ -80,8 +85,8 @@ S3Result<ListQuery> parse_list_query(const OperationContext& context, std::strin
 }
 
 Task<S3Result<Listing>> begin_listing(OperationContext& context, std::string_view root_name,
-                                      std::string_view start_after,
-                                      KeyKind kind = KeyKind::kObject) {
+                                      std::string_view start_after, KeyKind kind = KeyKind::kObject,
+                                      std::optional<VersionId> start_after_version = {}) {
   const S3Result<ListQuery> query = parse_list_query(context, start_after, kind);
   DODECA_CO_RETURN_IF_ERROR(query);
   Listing listing{XmlWriter(root_name),
@@ -89,6 +94,15 @@ Task<S3Result<Listing>> begin_listing(OperationContext& context, std::string_vie
   if (query->max_entry_count > 0) {
     DODECA_CO_RETURN_IF_ERROR(
         co_await context.reserve_memory(query->max_entry_count * kReservedSizePerEntry));
+  }
+  if (query->max_entry_count > 0 && kind == KeyKind::kVersion) {
+    Result<VersionPage> page =
+        co_await list_versions(std::bind_front(&Backend::list_objects, &context.backend),
+                               context.get_object_client(), {*query, start_after_version});
+    DODECA_CO_RETURN_IF_ERROR(page);
+    listing.versions = std::move(page->entries);
+    listing.page.is_truncated = page->is_truncated;
+  } else if (query->max_entry_count > 0) {
     Result<ListPage> page = co_await context.backend.list_objects(*query);
     DODECA_CO_RETURN_IF_ERROR(page);
     DODECA_CHECK(!page->is_truncated || !page->entries.empty());
@@ -123,7 +137,7 @@ OperationTask list_objects_v1(OperationContext& context) {
   DODECA_CO_RETURN_IF_ERROR(listing);
   listing->add_name("Marker", marker);
   if (listing->page.is_truncated) listing->add_name("NextMarker", listing->get_last_name());
-  co_return listing->finish_response(/*has_owners=*/true, /*has_versions=*/false);
+  co_return co_await listing->finish_response(context.runtime, /*has_owners=*/true);
 }
 
 // A continuation token is the base64 of the last name of its page.
@@ -149,23 +163,48 @@ OperationTask list_objects_v2(OperationContext& context) {
   }
   const bool has_owners =
       is_equal_ignoring_case(request.find_parameter("fetch-owner").value_or(""), "true");
-  co_return listing->finish_response(has_owners, /*has_versions=*/false);
+  co_return co_await listing->finish_response(context.runtime, has_owners);
 }
 
 OperationTask list_object_versions(OperationContext& context) {
   const S3Request& request = context.request;
   const std::string_view marker = request.find_parameter("key-marker").value_or("");
   const std::string_view version_marker = request.find_parameter("version-id-marker").value_or("");
-  if (!version_marker.empty()) DODECA_CO_RETURN_IF_ERROR(validate_version_id(version_marker));
-  S3Result<Listing> listing = co_await begin_listing(context, "ListVersionsResult", marker);
-  DODECA_CO_RETURN_IF_ERROR(listing);
-  listing->add_name("KeyMarker", marker);
-  listing->xml.add_element("VersionIdMarker", version_marker);
-  if (listing->page.is_truncated) {
-    listing->add_name("NextKeyMarker", listing->get_last_name());
-    listing->xml.add_element("NextVersionIdMarker", "null");
+  std::optional<VersionId> start_after_version;
+  if (!version_marker.empty()) {
+    const S3Result<VersionId> id = parse_version_id(version_marker);
+    if (!id || marker.empty()) {
+      co_return make_argument_error("version-id-marker", version_marker,
+                                    "must be a version id, and requires a key-marker");
+    }
+    start_after_version = *id;
   }
-  co_return listing->finish_response(/*has_owners=*/true, /*has_versions=*/true);
+  S3Result<Listing> listing = co_await begin_listing(context, "ListVersionsResult", marker,
+                                                     KeyKind::kVersion, start_after_version);
+  DODECA_CO_RETURN_IF_ERROR(listing);
+  XmlWriter& xml = listing->xml;
+  listing->add_name("KeyMarker", marker);
+  xml.add_element("VersionIdMarker", version_marker);
+  if (listing->page.is_truncated) {
+    const VersionEntry& last = listing->versions.back();
+    const bool is_versioned = context.get_versioning().state != VersioningState::kUnversioned;
+    listing->add_name("NextKeyMarker", last.name);
+    xml.add_element("NextVersionIdMarker",
+                    format_version_id(is_versioned ? last.get_rank() : last.id));
+  }
+  for (const VersionEntry& entry : listing->versions) {
+    if (entry.is_common_prefix) {
+      listing->page.entries.push_back({entry.name, true});
+      continue;
+    }
+    xml.open_element(entry.is_delete_marker() ? "DeleteMarker" : "Version");
+    listing->add_name("Key", entry.name);
+    xml.add_element("VersionId", format_version_id(entry.id));
+    xml.add_element("IsLatest", entry.is_latest ? "true" : "false");
+    listing->add_object_fields(entry, /*has_owner=*/true);
+    xml.close_element();
+  }
+  co_return listing->finish_with_common_prefixes();
 }
 
 OperationTask list_multipart_uploads(OperationContext& context) {

@@ -12,19 +12,34 @@ class MemoryPool {
   using Reservation = Semaphore::Permit;
 
   static constexpr Duration kWaitTimeout = 5s;
-  // Applies for kWaitTimeout after a refusal, because the next request would wait in vain too.
+  // Applies if the queue is too long for kWaitTimeout, and for that time after a refusal.
   static constexpr Duration kOverloadWaitTimeout = 50ms;
 
   MemoryPool(Runtime& runtime, std::size_t capacity_bytes)
-      : runtime_(runtime), semaphore_(capacity_bytes) {}
+      : runtime_(runtime), capacity_bytes_(capacity_bytes), semaphore_(capacity_bytes) {}
 
   std::optional<Reservation> try_reserve(std::size_t size) { return semaphore_.try_acquire(size); }
   // Returns kOverloaded after the wait timeout.
   Task<Result<Reservation>> reserve(std::size_t size);
 
  private:
+  // Since the queue was last empty.
+  struct QueueStatistics {
+    TimePoint start_time;
+    std::size_t request_count = 0;
+    std::size_t requested_bytes = 0;
+    std::size_t granted_count = 0;
+  };
+
+  // Counts a request of `size` bytes that joins the queue.
+  Duration select_wait_timeout(std::size_t size);
+
   Runtime& runtime_;
+  std::size_t capacity_bytes_;
   Semaphore semaphore_;
+  // Each waiting request holds a copy, which also its cancellation releases.
+  std::shared_ptr<int> waiter_token_ = std::make_shared<int>();
+  QueueStatistics queue_;
   TimePoint overload_end_time_ = TimePoint::min();
 };
 

@@ -2,6 +2,7 @@
 #include "s3/checksum_headers.h"
 #include "s3/completion.h"
 #include "s3/keep_alive.h"
+#include "s3/lock_headers.h"
 #include "s3/multipart_checksum.h"
 #include "s3/multipart_request.h"
 #include "s3/write_conditions.h"
@@ -71,13 +72,18 @@ OperationTask run_completion(OperationContext& context, const ObjectKey& upload_
   std::optional<S3Error> rejection;
   const auto assembler = [&](const OpenUpload& upload) {
     return assemble_object(completion, upload, context.runtime.get_wall_time())
+        .map([&](AssembledObject object) {
+          if (!conditions.empty()) conditions.set_exempt_blobs(object.blobs);
+          return object;
+        })
         .map_error([&](const S3Error& error) {
           rejection = error;
           return Error{ErrorCode::kInvalidArgument, error.message};
         });
   };
-  const Result<ObjectAttributes> attributes = co_await complete_upload(
-      context.get_object_client(), upload_key, range, assembler, conditions.make_condition());
+  const Result<CompletedObject> attributes =
+      co_await complete_upload(context.get_object_client(), upload_key, range, assembler,
+                               conditions.make_condition(), conditions.requires_new_version());
   if (has_error_code(attributes, ErrorCode::kConditionFailed))
     co_return conditions.convert_error(attributes.error());
   if (rejection) co_return S3Failure(*rejection);
@@ -96,6 +102,7 @@ OperationTask run_completion(OperationContext& context, const ObjectKey& upload_
   add_checksum_element(attributes->metadata, /*has_type=*/true, xml);
   HttpResponse response = xml.finish_response();
   response.add_header("ETag", quote_etag(attributes->etag));
+  add_new_version_header(attributes->version_id, response);
   co_return response;
 }
 
@@ -106,6 +113,7 @@ OperationTask create_multipart_upload(OperationContext& context) {
   S3Result<Metadata> metadata = parse_metadata(request);
   DODECA_CO_RETURN_IF_ERROR(metadata);
   DODECA_CO_RETURN_IF_ERROR(add_tags(request, *metadata));
+  DODECA_CO_RETURN_IF_ERROR(co_await add_requested_lock(context, *metadata));
   const S3Result<UploadChecksum> checksum = parse_upload_checksum(request);
   DODECA_CO_RETURN_IF_ERROR(checksum);
   store_upload_checksum(*checksum, *metadata);

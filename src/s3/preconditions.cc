@@ -24,6 +24,10 @@ bool matches_etag(std::string_view tags, std::string_view etag) {
   return contains_etag(tags, etag, Comparison::kStrong);
 }
 
+bool matches_etag_weakly(std::string_view tags, std::string_view etag) {
+  return contains_etag(tags, etag, Comparison::kWeak);
+}
+
 PreconditionResult evaluate_preconditions(const S3Request& request, std::string_view header_prefix,
                                           const ObjectAttributes& attributes) {
   std::string full_name;

@@ -21,6 +21,8 @@ PreconditionResult evaluate_preconditions(const S3Request& request, std::string_
 
 // Returns whether the value of an If-Match header selects `etag`.
 bool matches_etag(std::string_view tags, std::string_view etag);
+// The comparison of If-None-Match, which ignores the prefix "W/".
+bool matches_etag_weakly(std::string_view tags, std::string_view etag);
 
 // Evaluates the x-amz-copy-source-if-* headers. They guard a write, so an invalid date is an error.
 S3Status validate_copy_conditions(const S3Request& request, const ObjectAttributes& source);

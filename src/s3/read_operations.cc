@@ -1,4 +1,5 @@
 #include "s3/download_window.h"
+#include "s3/lock_headers.h"
 #include "s3/multipart_request.h"
 #include "s3/object_metadata.h"
 #include "s3/operations.h"
@@ -121,6 +122,7 @@ S3Result<HttpResponse> describe_object(const S3Request& request, const WriteReco
   if (const std::size_t tag_count = get_tags(attributes.metadata).size(); tag_count > 0) {
     response.add_header("x-amz-tagging-count", std::to_string(tag_count));
   }
+  add_lock_headers(get_object_lock(attributes), response);
   return response;
 }
 
@@ -135,11 +137,13 @@ OperationTask get_object(OperationContext& context) {
   // Each repetition either adapts the range to the version or has waited for a window.
   while (true) {
     DODECA_CO_RETURN_IF_ERROR(co_await context.reserve_memory(kInitialReservationSize));
-    Result<std::unique_ptr<ObjectReader>> reader =
-        co_await context.get_object_client().open_object(context.get_object_key(), range);
-    if (!reader) co_return convert_read_error(reader.error(), context.request.key);
+    Result<std::unique_ptr<ObjectReader>> reader = co_await context.get_object_client().open_object(
+        context.request.make_key(context.bucket_id), range);
+    if (!reader) co_return convert_read_error(reader.error(), context.request);
+    DODECA_CO_RETURN_IF_ERROR(check_no_delete_marker((*reader)->get_record(), context.request));
     S3Result<HttpResponse> response =
         describe_object(context.request, (*reader)->get_record(), *selection);
+    if (response) add_version_header(context.backend, (*reader)->get_record().key, *response);
     if (!response || response->content_length == 0) co_return response;
     // A part's offset, and the outcome of If-Range, depend on the version.
     const WriteRecord& record = (*reader)->get_record();
@@ -180,7 +184,9 @@ OperationTask head_object(OperationContext& context) {
   DODECA_CO_RETURN_IF_ERROR(selection);
   const S3Result<WriteRecord> record = co_await read_record(context);
   DODECA_CO_RETURN_IF_ERROR(record);
-  co_return describe_object(context.request, *record, *selection);
+  S3Result<HttpResponse> response = describe_object(context.request, *record, *selection);
+  if (response) add_version_header(context.backend, record->key, *response);
+  co_return response;
 }
 
 }  // namespace dodeca::s3

@@ -28,12 +28,14 @@ std::vector<Route> make_routes() {
   const Names payload = join_names({checksums,
                                     {"x-amz-checksum-algorithm", "x-amz-decoded-content-length",
                                      "x-amz-sdk-checksum-algorithm", "x-amz-trailer"}});
-  const Names new_bucket =
-      join_names({payload,
-                  {"x-amz-bucket-namespace=global", "x-amz-bucket-object-lock-enabled=false",
-                   "x-amz-object-ownership=BucketOwnerEnforced"}});
-  const Names new_object = {"x-amz-storage-class=STANDARD", "x-amz-tagging"};
-  const Names write_conditions = {"if-match", "if-none-match=*"};
+  const Names new_bucket = join_names(
+      {payload,
+       {"x-amz-bucket-namespace=global", "x-amz-bucket-object-lock-enabled=false",
+        "x-amz-bucket-object-lock-enabled=true", "x-amz-object-ownership=BucketOwnerEnforced"}});
+  const Names new_object = {"x-amz-object-lock-legal-hold", "x-amz-object-lock-mode",
+                            "x-amz-object-lock-retain-until-date", "x-amz-storage-class=STANDARD",
+                            "x-amz-tagging"};
+  const Names write_conditions = {"if-match", "if-none-match"};
   const Names copy_conditions = {
       "x-amz-copy-source-if-match", "x-amz-copy-source-if-modified-since",
       "x-amz-copy-source-if-none-match", "x-amz-copy-source-if-unmodified-since"};
@@ -56,8 +58,7 @@ std::vector<Route> make_routes() {
   const Names read = {
       "if-match", "if-modified-since",          "if-none-match", "if-range", "if-unmodified-since",
       "range",    "x-amz-checksum-mode=ENABLED"};
-  // Without object lock there is no retention to bypass.
-  const Names deletion = {"x-amz-bypass-governance-retention"};
+  const Names bypass = {"x-amz-bypass-governance-retention"};
   const Names read_parameters = {"partNumber",
                                  "response-cache-control",
                                  "response-content-disposition",
@@ -72,6 +73,22 @@ std::vector<Route> make_routes() {
       {"GetObjectTagging", "GET", kObject, "tagging", get_object_tagging, {"versionId"}},
       {"PutObjectTagging", "PUT", kObject, "tagging", put_object_tagging, {"versionId"}, payload},
       {"DeleteObjectTagging", "DELETE", kObject, "tagging", delete_object_tagging, {"versionId"}},
+      {"GetObjectRetention", "GET", kObject, "retention", get_object_retention, {"versionId"}},
+      {"PutObjectRetention",
+       "PUT",
+       kObject,
+       "retention",
+       put_object_retention,
+       {"versionId"},
+       join_names({bypass, payload})},
+      {"GetObjectLegalHold", "GET", kObject, "legal-hold", get_object_legal_hold, {"versionId"}},
+      {"PutObjectLegalHold",
+       "PUT",
+       kObject,
+       "legal-hold",
+       put_object_legal_hold,
+       {"versionId"},
+       payload},
       {"ListParts", "GET", kObject, "uploadId", list_parts, {"max-parts", "part-number-marker"}},
       {"GetObject", "GET", kObject, "", get_object, read_parameters, read},
       {"HeadObject", "HEAD", kObject, "", head_object, read_parameters, read},
@@ -112,12 +129,31 @@ std::vector<Route> make_routes() {
        "",
        delete_object,
        {"versionId"},
-       join_names({deletion, {"if-match"}})},
+       join_names(
+           {bypass, {"if-match", "x-amz-if-match-last-modified-time", "x-amz-if-match-size"}})},
       {"GetBucketCors", "GET", kBucket, "cors", get_bucket_cors},
       {"PutBucketCors", "PUT", kBucket, "cors", put_bucket_cors, {}, payload},
       {"DeleteBucketCors", "DELETE", kBucket, "cors", delete_bucket_cors},
       {"GetBucketLocation", "GET", kBucket, "location", get_bucket_location},
       {"GetBucketVersioning", "GET", kBucket, "versioning", get_bucket_versioning},
+      {"PutBucketVersioning", "PUT", kBucket, "versioning", put_bucket_versioning, {}, payload},
+      {"GetObjectLockConfiguration", "GET", kBucket, "object-lock", get_object_lock_configuration},
+      {"PutObjectLockConfiguration",
+       "PUT",
+       kBucket,
+       "object-lock",
+       put_object_lock_configuration,
+       {},
+       payload},
+      {"GetBucketLifecycleConfiguration", "GET", kBucket, "lifecycle", get_bucket_lifecycle},
+      {"PutBucketLifecycleConfiguration",
+       "PUT",
+       kBucket,
+       "lifecycle",
+       put_bucket_lifecycle,
+       {},
+       payload},
+      {"DeleteBucketLifecycle", "DELETE", kBucket, "lifecycle", delete_bucket_lifecycle},
       {"ListMultipartUploads",
        "GET",
        kBucket,
@@ -138,7 +174,7 @@ std::vector<Route> make_routes() {
        "delete",
        delete_objects,
        {},
-       join_names({deletion, payload})},
+       join_names({bypass, payload})},
       {"CreateBucket", "PUT", kNewBucket, "", create_bucket, {}, new_bucket},
       {"ListBuckets",
        "GET",
@@ -209,12 +245,10 @@ S3Status validate_features(const Route& route, const S3Request& request) {
     if (!is_header_allowed(route, name, value)) return make_header_error(name);
   }
   for (const QueryParameter& parameter : request.parameters) {
-    const auto& [name, value] = parameter;
     if (!is_parameter_allowed(route, parameter)) {
-      return make_s3_error(kNotImplemented, "parameter={} is not implemented for method={}", name,
-                           route.method);
+      return make_s3_error(kNotImplemented, "parameter={} is not implemented for method={}",
+                           parameter.name, route.method);
     }
-    if (name == "versionId") DODECA_RETURN_IF_ERROR(validate_version_id(value));
   }
   return {};
 }

@@ -26,6 +26,7 @@ inline constexpr S3ErrorCode kInvalidPart{400, "InvalidPart"};
 inline constexpr S3ErrorCode kInvalidPartOrder{400, "InvalidPartOrder"};
 inline constexpr S3ErrorCode kInvalidPolicyDocument{400, "InvalidPolicyDocument"};
 inline constexpr S3ErrorCode kInvalidRequest{400, "InvalidRequest"};
+inline constexpr S3ErrorCode kInvalidRetentionPeriod{400, "InvalidRetentionPeriod"};
 inline constexpr S3ErrorCode kInvalidTag{400, "InvalidTag"};
 inline constexpr S3ErrorCode kInvalidUri{400, "InvalidURI"};
 inline constexpr S3ErrorCode kKeyTooLong{400, "KeyTooLongError"};
@@ -41,15 +42,22 @@ inline constexpr S3ErrorCode kTooManyBuckets{400, "TooManyBuckets"};
 inline constexpr S3ErrorCode kAccessDenied{403, "AccessDenied"};
 inline constexpr S3ErrorCode kAccessForbidden{403, "AccessForbidden"};
 inline constexpr S3ErrorCode kInvalidAccessKeyId{403, "InvalidAccessKeyId"};
+inline constexpr S3ErrorCode kQuotaExceeded{403, "QuotaExceeded"};
 inline constexpr S3ErrorCode kRequestTimeTooSkewed{403, "RequestTimeTooSkewed"};
 inline constexpr S3ErrorCode kSignatureDoesNotMatch{403, "SignatureDoesNotMatch"};
 inline constexpr S3ErrorCode kNoSuchBucket{404, "NoSuchBucket"};
 inline constexpr S3ErrorCode kNoSuchCorsConfiguration{404, "NoSuchCORSConfiguration"};
 inline constexpr S3ErrorCode kNoSuchKey{404, "NoSuchKey"};
+inline constexpr S3ErrorCode kNoSuchLifecycleConfiguration{404, "NoSuchLifecycleConfiguration"};
+inline constexpr S3ErrorCode kNoSuchObjectLockConfiguration{404, "NoSuchObjectLockConfiguration"};
 inline constexpr S3ErrorCode kNoSuchUpload{404, "NoSuchUpload"};
+inline constexpr S3ErrorCode kNoSuchVersion{404, "NoSuchVersion"};
+inline constexpr S3ErrorCode kObjectLockConfigurationNotFound{
+    404, "ObjectLockConfigurationNotFoundError"};
 inline constexpr S3ErrorCode kMethodNotAllowed{405, "MethodNotAllowed"};
 inline constexpr S3ErrorCode kBucketNotEmpty{409, "BucketNotEmpty"};
 inline constexpr S3ErrorCode kBucketAlreadyOwnedByYou{409, "BucketAlreadyOwnedByYou"};
+inline constexpr S3ErrorCode kInvalidBucketState{409, "InvalidBucketState"};
 inline constexpr S3ErrorCode kMissingContentLength{411, "MissingContentLength"};
 inline constexpr S3ErrorCode kPreconditionFailed{412, "PreconditionFailed"};
 inline constexpr S3ErrorCode kInvalidPartNumber{416, "InvalidPartNumber"};
@@ -73,7 +81,7 @@ struct ErrorElement {
 // The conversions are implicit so that DODECA_RETURN_IF_ERROR applies them.
 struct S3Error {
   S3Error(S3ErrorCode error_code, std::string text) : code(error_code), message(std::move(text)) {}
-  // A failure of the cluster. It never becomes a 403 or a 404.
+  // A failure of the cluster. Only kLocked becomes a 403, and none a 404.
   S3Error(const Error& error);
   S3Error(HttpError error);
 

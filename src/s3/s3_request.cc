@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
 
+#include "common/index_name.h"
 #include "s3/addressing.h"
 
 namespace dodeca::s3 {
@@ -53,10 +54,19 @@ S3Status validate_key(std::string_view key) {
   return {};
 }
 
-S3Status validate_version_id(std::string_view version_id) {
-  if (version_id == "null") return {};
-  return make_s3_error(kNotImplemented, "versioning is not implemented: version id={} must be null",
-                       version_id);
+S3Result<VersionId> parse_version_id(std::string_view text) {
+  if (text == "null") return VersionId();
+  const std::optional<VersionId> id = decode_version_id(decode_hex(text).value_or(""));
+  if (id && !id->is_null()) return *id;
+  return make_argument_error("versionId", text, "is not a version id");
+}
+
+std::string format_version_id(const VersionId& id) {
+  return id.is_null() ? "null" : encode_hex(encode_version_id(id));
+}
+
+ObjectKey Resource::make_key(BucketId bucket_id) const {
+  return version_id ? make_version_key({bucket_id, key}, *version_id) : ObjectKey{bucket_id, key};
 }
 
 S3Result<Resource> parse_resource(std::string_view target) {
@@ -81,6 +91,11 @@ S3Result<Resource> parse_resource(std::string_view target) {
   resource.bucket = take_token(segments, '/');
   resource.key = segments;
   DODECA_RETURN_IF_ERROR(validate_key(resource.key));
+  if (const auto text = find_value(resource.parameters, "versionId")) {
+    const S3Result<VersionId> version_id = parse_version_id(*text);
+    DODECA_RETURN_IF_ERROR(version_id);
+    resource.version_id = *version_id;
+  }
   return resource;
 }
 
@@ -121,7 +136,6 @@ S3Result<Resource> parse_copy_source(const S3Request& request) {
       return make_argument_error("x-amz-copy-source", text,
                                  fmt::format("has unknown parameter={}", name));
     }
-    DODECA_RETURN_IF_ERROR(validate_version_id(value));
   }
   return source;
 }

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "common/object_version.h"
 #include "http/text.h"
 #include "s3/s3_error.h"
 
@@ -11,6 +12,7 @@ inline constexpr std::size_t kMaxKeySize = 1024;
 // S3 names this region with an empty location, and lets its owner create a bucket in it again.
 inline constexpr std::string_view kDefaultRegion = "us-east-1";
 inline constexpr std::string_view kAmzPrefix = "x-amz-";
+inline constexpr std::string_view kVersionIdHeader = "x-amz-version-id";
 
 // A path-style resource: "/", "/bucket" or "/bucket/key". Nothing is normalized.
 struct Resource {
@@ -18,13 +20,17 @@ struct Resource {
   std::string bucket;  // Empty for the service.
   std::string key;     // Empty for the service or a bucket.
   std::vector<QueryParameter> parameters;
+  std::optional<VersionId> version_id;  // The parameter versionId.
+
+  // Returns the key of the version, or of the object if the resource names no version.
+  ObjectKey make_key(BucketId bucket_id) const;
 };
 
 // Parses a percent-encoded path with an optional query.
 S3Result<Resource> parse_resource(std::string_view target);
 S3Status validate_key(std::string_view key);
-// Accepts only "null", the version id of every object in a bucket without versioning.
-S3Status validate_version_id(std::string_view version_id);
+S3Result<VersionId> parse_version_id(std::string_view text);
+std::string format_version_id(const VersionId& id);
 
 inline bool is_read_method(std::string_view method) { return method == "GET" || method == "HEAD"; }
 

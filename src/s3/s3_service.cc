@@ -57,6 +57,7 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
   }
   S3Result<const Route*> route = find_route(*record.request);
   if (route) record.operation = (*route)->name;
+  DODECA_CO_RETURN_IF_ERROR(check_client_waits(exchange));
   AdmissionController* const admission = find_admission_controller(*record.request);
   if (admission != nullptr && !admission->try_admit(record.start_time)) {
     co_return make_s3_error(kSlowDown, "the cluster is overloaded: concurrency_limit={} per thread",
@@ -86,6 +87,7 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
     const S3Result<BucketId> bucket_id = co_await find_bucket(backend_, request.bucket);
     DODECA_CO_RETURN_IF_ERROR(bucket_id);
     context.bucket_id = *bucket_id;
+    DODECA_CO_RETURN_IF_ERROR(check_quota(*backend_.get_map(), request, **route));
   }
   S3Result<HttpResponse> response = co_await (*route)->operation(context);
   if (admission != nullptr && (response || response.error().code.status < 500)) {

@@ -10,8 +10,9 @@ namespace {
 // Version 2 signs only the parameters that select an operation or change its response headers.
 bool is_signed_parameter(std::string_view name) {
   constexpr auto kNames = std::to_array<std::string_view>(
-      {"acl", "cors", "delete", "lifecycle", "location", "partNumber", "policy", "restore",
-       "tagging", "uploadId", "uploads", "versionId", "versioning", "versions"});
+      {"acl", "cors", "delete", "legal-hold", "lifecycle", "location", "object-lock", "partNumber",
+       "policy", "restore", "retention", "tagging", "uploadId", "uploads", "versionId",
+       "versioning", "versions"});
   return name.starts_with("response-") || std::ranges::find(kNames, name) != kNames.end();
 }
 

@@ -9,9 +9,21 @@ OperationTask replace_tags(OperationContext& context, std::string tags, int http
   DODECA_CO_RETURN_IF_ERROR(record);
   ObjectAttributes attributes = record->version->attributes;
   DODECA_CO_RETURN_IF_ERROR(set_tags(tags, attributes.metadata));
-  DODECA_CO_RETURN_IF_ERROR(co_await context.get_object_client().revise_version(
-      std::move(*record), RevisionKind::kTags, std::move(attributes)));
-  co_return HttpResponse(http_status);
+  HttpResponse response(http_status);
+  add_version_header(context.backend, record->key, response);
+  ObjectClient& client = context.get_object_client();
+  if (context.get_versioning().has_object_lock) {
+    // A concurrent change of the lock would supersede a revision.
+    const auto update = [&tags](ObjectAttributes& present) {
+      std::ignore = set_tags(tags, present.metadata);
+    };
+    DODECA_CO_RETURN_IF_ERROR(co_await client.change_version(
+        make_version_key(record->key, get_version_id(record->key)), {update}));
+  } else {
+    DODECA_CO_RETURN_IF_ERROR(co_await client.revise_version(
+        std::move(*record), RevisionKind::kTags, std::move(attributes)));
+  }
+  co_return response;
 }
 
 }  // namespace
@@ -27,7 +39,9 @@ OperationTask get_object_tagging(OperationContext& context) {
     xml.add_element("Value", value);
     xml.close_element();
   }
-  co_return xml.finish_response();
+  HttpResponse response = xml.finish_response();
+  add_version_header(context.backend, record->key, response);
+  co_return response;
 }
 
 OperationTask put_object_tagging(OperationContext& context) {

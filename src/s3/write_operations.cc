@@ -1,4 +1,5 @@
 #include "s3/form_upload.h"
+#include "s3/lock_headers.h"
 #include "s3/multipart_request.h"
 #include "s3/object_metadata.h"
 #include "s3/write_conditions.h"
@@ -31,8 +32,7 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
   DODECA_CO_RETURN_IF_ERROR(
       co_await context.reserve_memory(get_upload_window_size(payload->get_max_size())));
 
-  const std::unique_ptr<ObjectWriter> writer = context.get_object_client().begin_write(
-      std::move(key), is_conditional ? conditions.make_condition() : nullptr);
+  const std::unique_ptr<ObjectWriter> writer = conditions.begin_write(std::move(key));
   while (true) {
     S3Result<Buffer> bytes = co_await payload->read_next();
     DODECA_CO_RETURN_IF_ERROR(bytes);
@@ -47,6 +47,7 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
   if (hashes.checksum) add_checksum_headers(*hashes.checksum, response);
   const Status status = co_await writer->commit(std::move(attributes));
   if (!status) co_return conditions.convert_error(status.error());
+  add_new_version_header(writer->get_version_id(), response);
   co_return response;
 }
 
@@ -56,6 +57,9 @@ OperationTask put_object(OperationContext& context) {
   S3Result<Metadata> metadata = parse_metadata(context.request);
   DODECA_CO_RETURN_IF_ERROR(metadata);
   DODECA_CO_RETURN_IF_ERROR(add_tags(context.request, *metadata));
+  if (has_lock_headers(context.request)) {
+    DODECA_CO_RETURN_IF_ERROR(co_await add_requested_lock(context, *metadata));
+  }
   co_return co_await store_payload(context, context.get_object_key(), std::move(*metadata), {});
 }
 

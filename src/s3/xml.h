@@ -13,6 +13,13 @@ struct XmlElement {
   std::string name;
   std::string text;  // All of its own character data.
   std::vector<XmlElement> children;
+
+  // Returns null if there is none.
+  const XmlElement* find_child(std::string_view child_name) const;
+  // Returns the text of the child without surrounding whitespace.
+  std::optional<std::string_view> find_child_text(std::string_view child_name) const;
+  // Returns MalformedXML if a child has none of `names`, or the name of another.
+  S3Status validate_children(std::initializer_list<std::string_view> names) const;
 };
 
 // Returns the root element, which must be called `root_name`.

@@ -192,13 +192,13 @@ Task<Result<std::uint64_t>> SegmentStore::put_blocks(ShardId shard, BlobId blob,
 }
 
 Result<ExtentList> SegmentStore::begin_read(ShardId shard, BlobId blob, RowIndex first_row,
-                                            RowIndex row_count) {
+                                            std::uint64_t row_count) {
   DODECA_RETURN_IF_ERROR(tables_.check_shard(shard));
   const ExtentList* retained_extents = context_.retained_blobs.renew_blob(shard.group, blob);
   if (row_count == 0) return ExtentList();
   DODECA_RETURN_IF_ERROR(context_.reads.check_admission());
   ++context_.request_count;
-  const std::uint64_t end_row = std::uint64_t{first_row} + row_count;
+  const std::uint64_t end_row = first_row + row_count;
   tables_.trim_caches();
   ExtentList extents =
       clip_extents(tables_.get_entry(shard.group, blob).blob.extents, first_row, end_row);
@@ -213,11 +213,13 @@ Result<ExtentList> SegmentStore::begin_read(ShardId shard, BlobId blob, RowIndex
 }
 
 Task<Result<std::vector<Block>>> SegmentStore::read_blocks(ShardId shard, BlobId blob,
-                                                           RowIndex first_row, RowIndex row_count) {
+                                                           RowIndex first_row, RowIndex row_count,
+                                                           ReadBlocksOptions options) {
+  if (context_.slow_tier && row_count > 0)
+    co_return co_await read_tiered_blocks(shard, {blob, first_row, row_count}, options);
   Result<ExtentList> extents =
       co_await tables_.run_step([&] { return begin_read(shard, blob, first_row, row_count); });
   DODECA_CO_RETURN_IF_ERROR(extents);
-  if (context_.slow_tier) co_return co_await read_and_promote(shard, blob, std::move(*extents));
   co_return co_await context_.read_extents(shard, blob, std::move(*extents));
 }
 
@@ -335,6 +337,16 @@ Status SegmentStore::scan_version_summaries(
     BucketId bucket, KeyKind kind, std::string_view first_name,
     const std::function<bool(GroupId, VersionSummary&&)>& visitor) {
   query_version_summaries(tables_, make_object_key_range(bucket, kind, first_name), visitor);
+  tables_.trim_caches();
+  return context_.failure.get_status();
+}
+
+Status SegmentStore::scan_object_versions(
+    const ObjectKey& key, const std::function<bool(GroupId, VersionSummary&&)>& visitor) {
+  const auto make_bound = [&key](char suffix) {
+    return make_object_key_range(key.bucket, KeyKind::kVersion, key.name + suffix).first;
+  };
+  query_version_summaries(tables_, {make_bound('\0'), make_bound('\1')}, visitor);
   tables_.trim_caches();
   return context_.failure.get_status();
 }
@@ -487,7 +499,8 @@ Task<> SegmentStore::run_removals() {
       continue;
     }
     const auto step = [&] { return context_.catalog.advance_removal(shard->group); };
-    while (!co_await tables_.run_step(step)) co_await wait_for_next_removal_step();
+    while (!co_await tables_.run_step(step))
+      co_await wait_for_next_removal_step(WorkClass::kMaintenance);
     removal_finished_.notify_all();
     context_.request_reclamation();
   }

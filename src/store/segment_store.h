@@ -33,6 +33,10 @@ class SegmentStore final : public Store, private LogListener {
 
   const ShardStatus* find_shard(GroupId group) const override { return tables_.find_shard(group); }
   std::vector<ShardId> list_shards() const override;
+  bool add_bucket_usage(GroupId group, UsageByBucket& totals) const override {
+    if (tables_.index_header.is_migrated) tables_.usage.add_group_usage(group, totals);
+    return tables_.index_header.is_migrated;
+  }
   void set_hash_observer(std::function<void(GroupId, const HashChange&)> observer) override {
     context_.hash_observer = std::move(observer);
   }
@@ -59,12 +63,14 @@ class SegmentStore final : public Store, private LogListener {
   Task<Result<std::uint64_t>> put_blocks(ShardId shard, BlobId blob, std::vector<Block> blocks,
                                          PutBlocksOptions options) override;
   Task<Result<std::vector<Block>>> read_blocks(ShardId shard, BlobId blob, RowIndex first_row,
-                                               RowIndex row_count) override;
+                                               RowIndex row_count,
+                                               ReadBlocksOptions options) override;
 
   std::vector<StoredRun> map_cached_blocks(ShardId shard, BlobId blob, RowIndex first_row,
                                            RowIndex row_count) override;
-  Task<Result<std::vector<std::vector<Block>>>> read_block_ranges(
-      ShardId shard, std::vector<BlobRows> ranges) override;
+  Task<Result<std::vector<std::vector<Block>>>> read_block_ranges(ShardId shard,
+                                                                  std::vector<BlobRows> ranges,
+                                                                  WorkClass work_class) override;
   Task<Result<std::vector<bool>>> verify_blobs(ShardId shard,
                                                std::vector<BlobReference> blobs) override;
   Task<Result<std::uint64_t>> scrub_next_range(ScrubCursor& cursor, std::uint64_t size) override;
@@ -92,12 +98,14 @@ class SegmentStore final : public Store, private LogListener {
   Status scan_version_summaries(
       BucketId bucket, KeyKind kind, std::string_view first_name,
       const std::function<bool(GroupId, VersionSummary&&)>& visitor) override;
+  Status scan_object_versions(
+      const ObjectKey& key, const std::function<bool(GroupId, VersionSummary&&)>& visitor) override;
 
  private:
   IndexStepRunner& get_step_runner() override { return tables_.reader; }
   // Admits a read of the rows, and renews the retention of `blob`.
   Result<store::ExtentList> begin_read(ShardId shard, BlobId blob, RowIndex first_row,
-                                       RowIndex row_count);
+                                       std::uint64_t row_count);
   Task<> prepare_batch(std::vector<const LogRecord*> records) override;
   void set_segment_size(SegmentId segment, std::uint64_t size) override;
   Result<MutationResult> apply_record(const LogRecord& record, const RecordLocation& location,
@@ -117,14 +125,16 @@ class SegmentStore final : public Store, private LogListener {
       -> Result<std::invoke_result_t<Query, IndexTables&, GroupId, Args...>>;
   // Runs step(cursor) as an index step until it returns true. Fails if `shard` is removed
   // meanwhile.
-  Task<Status> run_removal_steps(std::optional<ShardId> shard,
+  Task<Status> run_removal_steps(WorkClass work_class, std::optional<ShardId> shard,
                                  std::function<bool(std::string& cursor)> step);
-  Task<> wait_for_next_removal_step();
+  Task<> wait_for_next_removal_step(WorkClass work_class);
   // segment_store_tiering.cc; each requires context_.slow_tier.
   Task<Status> prepare_slow_tier();
   void count_full_blocks(const std::vector<Extent>& extents);
-  // Copies a small blob to the fast directory at its second recent read from the data directory.
-  Task<Result<std::vector<Block>>> read_and_promote(ShardId shard, BlobId blob, ExtentList extents);
+  Task<Result<std::vector<Block>>> read_tiered_blocks(ShardId shard, BlobRows rows,
+                                                      ReadBlocksOptions options);
+  // Copies `blocks` to the fast directory if `blob` is small, and there is room.
+  void promote_blocks(ShardId shard, BlobId blob, const std::vector<Block>& blocks);
   // Leaves the last part of the fast directory to clients.
   Task<> wait_for_demotion();
 
@@ -149,6 +159,9 @@ class SegmentStore final : public Store, private LogListener {
   Notifier removal_started_;
   Notifier removal_finished_;
   bool does_disk_seek_ = false;  // As the last read_block_ranges has measured it.
+  // The extents that read_block_ranges reads from the slow tier, for moves and for repairs.
+  Semaphore slow_move_extents_{64};
+  Semaphore slow_repair_extents_{64};
   TaskScope tasks_;
 };
 

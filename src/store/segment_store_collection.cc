@@ -4,39 +4,44 @@
 
 namespace dodeca::store {
 
+// The pulls of the other owners wait for this.
 Task<Status> SegmentStore::collect_records(ShardId shard, Epoch horizon) {
-  return run_removal_steps(shard, [this, shard, horizon](std::string& cursor) {
+  return run_removal_steps(WorkClass::kRepair, shard, [this, shard, horizon](std::string& cursor) {
     return context_.catalog.collect_garbage(shard.group, KeyPrefix::kGarbageWrite, horizon, cursor);
   });
 }
 
 Task<Status> SegmentStore::collect_unlinked_blobs(ShardId shard, Epoch horizon) {
-  return run_removal_steps(shard, [this, shard, horizon](std::string& cursor) {
-    return context_.catalog.collect_garbage(shard.group, KeyPrefix::kUnlinked, horizon, cursor);
-  });
+  return run_removal_steps(
+      WorkClass::kMaintenance, shard, [this, shard, horizon](std::string& cursor) {
+        return context_.catalog.collect_garbage(shard.group, KeyPrefix::kUnlinked, horizon, cursor);
+      });
 }
 
 Task<Status> SegmentStore::discard_records(ShardId shard) {
-  DODECA_CO_RETURN_IF_ERROR(co_await run_removal_steps(shard, [this, shard](std::string& cursor) {
-    return context_.catalog.discard_records(shard.group, cursor);
-  }));
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await run_removal_steps(WorkClass::kUrgent, shard, [this, shard](std::string& cursor) {
+        return context_.catalog.discard_records(shard.group, cursor);
+      }));
   co_return co_await tables_.flush();
 }
 
 Task<Status> SegmentStore::discard_record(ShardId shard, WriteId id) {
-  return run_removal_steps(shard, [this, shard, id](std::string& /*cursor*/) {
+  return run_removal_steps(WorkClass::kUrgent, shard, [this, shard, id](std::string& /*cursor*/) {
     return context_.catalog.discard_record(shard.group, id);
   });
 }
 
 Task<Status> SegmentStore::drop_bucket(BucketId bucket) {
-  for (const KeyKind kind : {KeyKind::kPart, KeyKind::kUpload, KeyKind::kObject}) {
+  for (const KeyKind kind :
+       {KeyKind::kPart, KeyKind::kUpload, KeyKind::kObject, KeyKind::kVersion}) {
     // In this order, an entry that becomes hidden meanwhile is found.
     for (const bool is_hidden : {false, true}) {
-      DODECA_CO_RETURN_IF_ERROR(co_await run_removal_steps(std::nullopt, [&](std::string& cursor) {
-        return context_.catalog.drop_keys(make_object_key_range(bucket, kind, ""), is_hidden,
-                                          cursor);
-      }));
+      DODECA_CO_RETURN_IF_ERROR(co_await run_removal_steps(
+          WorkClass::kMaintenance, std::nullopt, [&](std::string& cursor) {
+            return context_.catalog.drop_keys(make_object_key_range(bucket, kind, ""), is_hidden,
+                                              cursor);
+          }));
     }
   }
   co_return Status();
@@ -47,12 +52,12 @@ Task<> SegmentStore::run_part_removals(bool has_work) {
     return context_.catalog.remove_closed_parts();
   };
   if (!has_work) co_await context_.catalog.wait_for_closed_upload();
-  while (co_await run_removal_steps(std::nullopt, step)) {
+  while (co_await run_removal_steps(WorkClass::kMaintenance, std::nullopt, step)) {
     co_await context_.catalog.wait_for_closed_upload();
   }
 }
 
-Task<Status> SegmentStore::run_removal_steps(std::optional<ShardId> shard,
+Task<Status> SegmentStore::run_removal_steps(WorkClass work_class, std::optional<ShardId> shard,
                                              std::function<bool(std::string& cursor)> step) {
   const auto get_generation = [&] {
     return shard ? tables_.groups.get_value(shard->group).generation : 0;
@@ -77,11 +82,12 @@ Task<Status> SegmentStore::run_removal_steps(std::optional<ShardId> shard,
     context_.notify_observer();
     context_.request_reclamation();
     if (*is_finished) co_return Status();
-    co_await wait_for_next_removal_step();
+    co_await wait_for_next_removal_step(work_class);
   }
 }
 
-Task<> SegmentStore::wait_for_next_removal_step() {
+Task<> SegmentStore::wait_for_next_removal_step(WorkClass work_class) {
+  co_await context_.wait_for_turn(work_class, kRemovalsPerStep);
   co_await context_.runtime.sleep_for(tables_.is_write_back_blocked() ? Duration(1s) : 1ns);
   co_await tables_.wait_for_write_back();
 }

@@ -18,22 +18,28 @@ struct BlobExtent {
   ShardId shard;
   BlobId blob;
   Extent extent;
-
-  std::uint64_t get_end_offset() const { return extent.offset + extent.rows.get_stored_size(); }
 };
 
 // Reads the sorted `extents` in long runs, and returns those that may be damaged: the failure of a
 // run's read can belong to another extent.
 Task<Result<std::vector<BlobExtent>>> find_suspect_extents(StoreContext& context,
-                                                           std::span<const BlobExtent> extents) {
+                                                           std::span<const BlobExtent> extents,
+                                                           DiskClass disk_class) {
   std::vector<BlobExtent> suspects;
+  std::optional<DiskQueue::Turn> turn;
+  std::pair<SegmentId, std::uint64_t> position;
   while (!extents.empty()) {
     const std::span<const BlobExtent> run = take_extent_run(extents, kMaxGapSize);
     extents = extents.subspan(run.size());
     const Extent& first = run.front().extent;
-    const Result<Buffer> bytes = co_await context.read_range(
-        first.segment, first.offset, run.back().get_end_offset() - first.offset,
-        ReadMode::kUncached);
+    const std::uint64_t size = run.back().extent.get_end_offset() - first.offset;
+    DiskQueue& queue = context.get_queue(first.segment);
+    // Only a run that continues the previous one shares its turn.
+    if (position != std::pair(first.segment, first.offset)) turn.emplace(queue, disk_class);
+    position = {first.segment, first.offset + size};
+    co_await turn->wait_for_disk(size);
+    const Result<Buffer> bytes =
+        co_await context.read_range(first.segment, first.offset, size, ReadMode::kUncached);
     DODECA_CO_RETURN_IF_ERROR(bytes);
     for (const BlobExtent& item : run) {
       const std::uint64_t offset = std::min(item.extent.offset - first.offset, bytes->size());
@@ -79,7 +85,10 @@ Task<Result<bool>> verify_log_records(StoreContext& context, SegmentId segment,
   auto scanner = co_await SegmentScanner::open(
       context.files, segment, offset, {ReadMode::kUncached, kMaxRunSize, end_offset, size});
   DODECA_CO_RETURN_IF_ERROR(scanner);
+  DiskQueue::Turn turn(context.get_queue(segment), DiskClass::kScrub);
+  std::uint64_t charged_offset = offset;
   for (std::size_t count = 1; offset < end_offset; ++count) {
+    co_await turn.wait_for_disk(offset - std::exchange(charged_offset, offset));
     const auto next = co_await scanner->read_next_record();
     DODECA_CO_RETURN_IF_ERROR(next);
     offset = *next ? scanner->get_offset() : size;
@@ -114,7 +123,7 @@ Task<Result<bool>> verify_cold_entries(StoreContext& context, SegmentId segment,
   const std::uint64_t next_offset = entry != entries.end()
                                         ? entry->extent.offset
                                         : context.tables.segments.get_value(segment).size;
-  const auto suspects = co_await find_suspect_extents(context, extents);
+  const auto suspects = co_await find_suspect_extents(context, extents, DiskClass::kScrub);
   DODECA_CO_RETURN_IF_ERROR(suspects);
   for (const BlobExtent& item : *suspects)
     DODECA_CO_RETURN_IF_ERROR(co_await confirm_damage(context, item.shard, item.blob, item.extent));
@@ -156,10 +165,8 @@ Task<Result<std::vector<bool>>> SegmentStore::verify_blobs(ShardId shard,
       intact_row_counts[index] += extent.rows.row_count;
     }
   }
-  std::ranges::sort(extents, {}, [](const BlobExtent& item) {
-    return std::pair(item.extent.segment, item.extent.offset);
-  });
-  const auto suspects = co_await find_suspect_extents(context_, extents);
+  sort_by_position(extents);
+  const auto suspects = co_await find_suspect_extents(context_, extents, DiskClass::kMove);
   DODECA_CO_RETURN_IF_ERROR(suspects);
   for (const BlobExtent& item : *suspects) {
     const auto blocks =

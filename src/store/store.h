@@ -19,9 +19,11 @@
 #include <memory>
 
 #include "codec/stored_block.h"
+#include "common/bucket_usage.h"
 #include "common/feature_version.h"
 #include "common/latency_histogram.h"
 #include "common/summary_tree.h"
+#include "common/work_class.h"
 #include "common/write_record.h"
 #include "runtime/disk.h"
 #include "runtime/runtime.h"
@@ -152,6 +154,13 @@ struct PutBlocksOptions {
   bool requires_link = false;  // Ignore the blocks unless a write links the blob.
 };
 
+// These matter only for blocks in the data directory of a store with a fast directory.
+struct ReadBlocksOptions {
+  // The rows that the client will read next, also in later blobs of its object.
+  RowIndex read_ahead_row_count = 0;
+  bool may_seek = true;  // If false, a read that needs that disk returns kUnavailable.
+};
+
 struct StoreUsage {
   std::uint64_t used_bytes = 0;
   // How long the oldest unfinished log write or block read has been pending. Zero if there is none.
@@ -215,6 +224,9 @@ class Store {
   // Served from memory. The pointer is null for an absent shard, and valid until a suspension.
   virtual const ShardStatus* find_shard(GroupId group) const = 0;
   virtual std::vector<ShardId> list_shards() const = 0;
+  // Adds the usage of a shard to `totals`, from memory. Returns false, and adds nothing, until the
+  // index is migrated to format version 2.
+  virtual bool add_bucket_usage(GroupId group, UsageByBucket& totals) const = 0;
   // `observer` runs after a mutation has created a shard, has changed its root hash, or has made a
   // write incomplete. It must not call the store's mutations.
   virtual void set_observer(std::function<void(GroupId)> observer) = 0;
@@ -269,7 +281,12 @@ class Store {
   // retention of a freed blob before the first suspension, even if row_count is 0. Returns
   // kOverloaded if too many bytes are being read.
   virtual Task<Result<std::vector<Block>>> read_blocks(ShardId shard, BlobId blob,
-                                                       RowIndex first_row, RowIndex row_count) = 0;
+                                                       RowIndex first_row, RowIndex row_count,
+                                                       ReadBlocksOptions options) = 0;
+  Task<Result<std::vector<Block>>> read_blocks(ShardId shard, BlobId blob, RowIndex first_row,
+                                               RowIndex row_count) {
+    return read_blocks(shard, blob, first_row, row_count, {});
+  }
   // Like read_blocks, but returns the blocks unverified, as results of File::map_cached_range. The
   // result is empty unless all requested rows are present and cached.
   virtual std::vector<StoredRun> map_cached_blocks(ShardId shard, BlobId blob, RowIndex first_row,
@@ -277,7 +294,7 @@ class Store {
   // Like read_blocks for each of `ranges`, but in the order of the disk. If the disk seeks, one
   // read covers nearby ranges. Requires: the ranges have few rows in total.
   virtual Task<Result<std::vector<std::vector<Block>>>> read_block_ranges(
-      ShardId shard, std::vector<BlobRows> ranges) = 0;
+      ShardId shard, std::vector<BlobRows> ranges, WorkClass work_class) = 0;
   // The next two read the disk in its own order, not the page cache, and discard damaged blocks.
   //
   // Returns for each of `blobs` whether all of its blocks are present and intact.
@@ -347,6 +364,9 @@ class Store {
   virtual Status scan_version_summaries(
       BucketId bucket, KeyKind kind, std::string_view first_name,
       const std::function<bool(GroupId, VersionSummary&&)>& visitor) = 0;
+  // The same for the keys of KeyKind::kVersion of one object. It passes no other removed keys.
+  virtual Status scan_object_versions(
+      const ObjectKey& key, const std::function<bool(GroupId, VersionSummary&&)>& visitor) = 0;
 
  private:
   virtual IndexStepRunner& get_step_runner() = 0;

@@ -1,5 +1,6 @@
 #include "store/store_context.h"
 
+#include "runtime/work_scheduler.h"
 #include "store/index/mutation_reads.h"
 
 namespace dodeca::store {
@@ -16,7 +17,7 @@ StoreContext::StoreContext(Runtime& store_runtime, const StoreLayout& layout,
           layout.fast_directory != nullptr ? options.fast_capacity_bytes : options.capacity_bytes,
           options.reserve_file_bytes),
       reserve_file(directory, options.reserve_file_bytes) {
-  if (layout.fast_directory != nullptr) slow_tier.emplace(options);
+  if (layout.fast_directory != nullptr) slow_tier.emplace(runtime, options);
 }
 
 Task<Result<std::vector<Block>>> StoreContext::read_extents(ShardId shard, BlobId blob,
@@ -39,6 +40,28 @@ Task<Result<std::vector<Block>>> StoreContext::read_extents(ShardId shard, BlobI
     }
   }
   co_return blocks;
+}
+
+Task<Result<std::vector<Block>>> StoreContext::read_slow_extent(ShardId shard, BlobId blob,
+                                                                Extent extent,
+                                                                std::uint64_t read_ahead_size,
+                                                                DiskClass disk_class) {
+  DiskQueue::Turn turn(slow_tier->queue, disk_class);
+  {
+    const TimePoint start_time = runtime.get_time();
+    const ReadTracker::PendingRead pending_read(reads, start_time, extent.rows.get_stored_size());
+    std::optional<Semaphore::Permit> permit = co_await slow_tier->open_mutex.acquire();
+    // read_extents handles a file that cannot be opened.
+    const auto file = co_await files.open_segment(extent.segment);
+    permit.reset();
+    bool is_loaded = false;
+    if (file)
+      is_loaded =
+          co_await slow_tier->read_ahead.load_extent(*file, extent, read_ahead_size, disk_class);
+    if (!is_loaded) co_await turn.wait_for_disk(extent.rows.get_stored_size());
+    reads.record_completion(start_time, runtime.get_time());
+  }
+  co_return co_await read_extents(shard, blob, {extent});
 }
 
 Task<Result<Buffer>> StoreContext::read_range(SegmentId segment, std::uint64_t offset,
@@ -88,6 +111,14 @@ Task<Status> StoreContext::measure_space() {
   }
   budget.update_measurements(get_log_size(), tables.get_index_size(), *log_free_bytes);
   co_return Status();
+}
+
+Task<> StoreContext::wait_for_turn(WorkClass work_class, std::size_t entry_count,
+                                   std::uint64_t byte_count) {
+  if (is_log_nearly_full() || is_slow_tier_nearly_full()) work_class = WorkClass::kUrgent;
+  // An entry needs no message, so it costs about a quarter of the repair of a piece.
+  return runtime.get_scheduler().wait_for_turn(
+      work_class, WorkScheduler::compute_cost(entry_count / 4, byte_count));
 }
 
 void StoreContext::notify_observer() {

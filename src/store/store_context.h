@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/work_class.h"
 #include "store/index/catalog.h"
 #include "store/log/read_tracker.h"
 #include "store/space/reserve_file.h"
@@ -15,6 +16,17 @@ struct StoreContext {
   // Reads and verifies `extents` of a blob, and discards the damaged rows from the index.
   Task<Result<std::vector<Block>>> read_extents(ShardId shard, BlobId blob, ExtentList extents,
                                                 ReadMode mode = ReadMode::kCached);
+  // Like read_extents, but in a turn of the disk's queue, and with a read-ahead. Requires: `extent`
+  // is on the slow tier, and its segment is not deleted meanwhile.
+  Task<Result<std::vector<Block>>> read_slow_extent(ShardId shard, BlobId blob, Extent extent,
+                                                    std::uint64_t read_ahead_size,
+                                                    DiskClass disk_class);
+  bool is_on_slow_tier(const Extent& extent) const {
+    return files.get_layout().is_on_slow_tier(extent.segment);
+  }
+  DiskQueue& get_queue(SegmentId segment) {
+    return files.get_layout().is_on_slow_tier(segment) ? slow_tier->queue : log_queue;
+  }
   // See SegmentFiles::read_range.
   Task<Result<Buffer>> read_range(SegmentId segment, std::uint64_t offset, std::size_t size,
                                   ReadMode mode);
@@ -43,6 +55,8 @@ struct StoreContext {
     return is_cold_segment(segment) || segment < tables.index_header.position.segment;
   }
   Task<Status> measure_space();
+  // Follows a step of background work. On a nearly full disk, clients may be waiting for that work.
+  Task<> wait_for_turn(WorkClass work_class, std::size_t entry_count, std::uint64_t byte_count = 0);
   void notify_observer();
   void request_reclamation();
 
@@ -57,6 +71,9 @@ struct StoreContext {
   std::optional<SlowTier> slow_tier;  // Empty without a fast directory.
   ReserveFile reserve_file;
   ReadTracker reads;
+  // Of the log directory. It may be flash, which needs concurrent requests and is rarely without a
+  // client's read, so this queue only bounds the reads of other work that such a read can find.
+  DiskQueue log_queue{runtime, 4};
   std::uint64_t reclaimable_bytes = 0;       // At the last measure_space.
   std::uint64_t file_system_free_bytes = 0;  // Likewise.
   std::uint64_t request_count = 0;  // Client mutations and block reads; compaction yields to them.

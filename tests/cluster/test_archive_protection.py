@@ -67,6 +67,30 @@ def test_conditional_increments_through_two_gateways(start_cluster: ClusterFacto
     assert "Uploads" not in objects.client.list_multipart_uploads(Bucket=BUCKET)
 
 
+def test_each_entry_of_a_commit_log_has_one_writer(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster("--gateways=2")
+    objects = cluster.create_objects()
+    writer_count, commit_count = 8, 5
+
+    def run_commits(index: int) -> list[tuple[int, bytes]]:
+        client = HttpClient(cluster.read_description(), index % 2)
+        with contextlib.closing(client.connection):
+            body = str(index).encode()
+            statuses: list[int] = []
+            while statuses.count(200) < commit_count:
+                statuses.append(client.send_request(
+                    "PUT", f"/{BUCKET}/{len(statuses)}", body, {"If-None-Match": "*"}).status)
+                assert statuses[-1] in (200, 412)
+                assert client.send_request("GET", f"/{BUCKET}/{len(statuses) - 1}").status == 200
+            return [(number, body) for number, status in enumerate(statuses) if status == 200]
+
+    with ThreadPoolExecutor(writer_count) as executor:
+        results = list(executor.map(run_commits, range(writer_count)))
+    assert sorted(commit for commits in results for commit in commits) == [
+        (number, objects.client.get_object(Bucket=BUCKET, Key=str(number))["Body"].read())
+        for number in range(writer_count * commit_count)]
+
+
 def test_events_name_the_key_that_changed_a_bucket(shared_cluster: ObservedCluster) -> None:
     key = shared_cluster.query_json("key", "create")
     client = create_boto_client({**shared_cluster.read_description(), **key})

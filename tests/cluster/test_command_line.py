@@ -21,7 +21,7 @@ DOCUMENTED_COMMANDS = {
     "node": "run format drain remove declare-lost",
     "monitor": "run add remove",
     "gateway": "run",
-    "cluster": "init",
+    "cluster": "init accept-loss",
     "config": "get set",
     "key": "create list revoke",
     "object": "locate",

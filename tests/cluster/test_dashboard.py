@@ -109,7 +109,9 @@ def test_follower_shows_what_the_commands_show(
             ("safety", "r12"),
             ("nodes", "r09n01\tdown\tmarked out and rebuilt in 2"),
             ("nodes", "r07n01\tmaintenance, down"),
+            ("racks", "11 up"),
             ("racks", "2 down"),
+            ("safety", "Safe, leaving no write slack\nr09"),
             ("rebalance", "Empty: r13n01"),
             ("events", "LEASE_GRANTED"),
             ("health", "WARNING"),
@@ -117,7 +119,7 @@ def test_follower_shows_what_the_commands_show(
         save_screenshot(browser, "desktop")
         emulate_phone(browser)
         browser.find_element("css selector", "#refusal-r01 summary").click()
-        wait_for_texts(browser, ("refusal-r01", "release --rack r07"))
+        wait_for_texts(browser, ("refusal-r01", "release --rack r07"), ("leases", "queued: r12n01"))
         save_screenshot(browser, "phone")
     assert list_clipped_sections(browser) == []
     assert evaluate_script(browser, "document.querySelectorAll('img, script, form').length") == 1

@@ -13,7 +13,8 @@ import pytest
 
 from harness.cluster import DODECA_PATH, REPOSITORY_ROOT, JsonObject, run_dodeca, wait_until
 from support.objects import KIB, ObjectSet
-from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, ObservedCluster
+from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, EXIT_USAGE, ObservedCluster
+from support.private_mounts import hold_namespace
 from support.s3_client import BUCKET, create_boto_client
 
 PACKAGING_DIRECTORY = REPOSITORY_ROOT / "packaging"
@@ -88,7 +89,7 @@ def test_role_deploys_a_cluster_and_adds_a_rack(trial_directory: Path) -> None:
     objects.client.create_bucket(Bucket=BUCKET)
     objects.put_object("key", 100 * KIB)
 
-    hosts["127.1.0.4"] = describe_machine("r4")
+    hosts["127.1.0.4"] = {**describe_machine("r4"), "dodeca_fast_capacity": "64MiB"}
     assert "dodeca_rack=r4 is not in dodeca_racks" in run_playbook(trial_directory, hosts, racks)
     assert not (trial_directory / "127.1.0.4").exists()
     output = run_playbook(trial_directory, hosts, [*racks, "r4"])
@@ -101,21 +102,28 @@ def test_role_deploys_a_cluster_and_adds_a_rack(trial_directory: Path) -> None:
     nodes = query_json("status")["nodes"]
     assert len(nodes) == 16 and all(node["up"] and node["slot_count"] > 0 for node in nodes)
     objects.verify_objects()
+    assert len(list(trial_directory.glob("*/srv/dodeca-fast/*/map.journal"))) == 4
+
+
+def create_machine_root(cluster: ObservedCluster, root: Path, *mock_names: str) -> dict[str, str]:
+    """Returns the environment in which dodeca-add-disk uses `root` and the mock programs."""
+    (root / "etc" / "dodeca" / "nodes").mkdir(parents=True)
+    cluster_file = cluster.directory / "cluster.toml"
+    (root / "etc" / "dodeca" / "admin.toml").write_text(f'cluster_file = "{cluster_file}"')
+    (root / "etc" / "fstab").write_text("# No line end")
+    (root / "bin").mkdir()
+    (root / "bin" / "dodeca").symlink_to(DODECA_PATH)
+    for name in ("chown", "systemctl", *mock_names):
+        (root / "bin" / name).write_text(MOCK_PROGRAM)
+        (root / "bin" / name).chmod(0o755)
+    return {"PATH": f"{root}/bin:/usr/bin:/usr/sbin", "DODECA_ROOT": str(root)}
 
 
 def test_script_adds_only_a_blank_disk_of_a_confirmed_rack(
     shared_cluster: ObservedCluster, tmp_path: Path
 ) -> None:
-    (tmp_path / "etc" / "dodeca" / "nodes").mkdir(parents=True)
-    cluster_file = shared_cluster.directory / "cluster.toml"
-    (tmp_path / "etc" / "dodeca" / "admin.toml").write_text(f'cluster_file = "{cluster_file}"')
-    (tmp_path / "etc" / "fstab").write_text("# No line end")
-    (tmp_path / "bin").mkdir()
-    (tmp_path / "bin" / "dodeca").symlink_to(DODECA_PATH)
-    for name in ("blkid", "chown", "cryptsetup", "mkfs.ext4", "mount", "mountpoint", "systemctl"):
-        (tmp_path / "bin" / name).write_text(MOCK_PROGRAM)
-        (tmp_path / "bin" / name).chmod(0o755)
-    environment = {"PATH": f"{tmp_path}/bin:/usr/bin", "DODECA_ROOT": str(tmp_path)}
+    mock_names = ("blkid", "cryptsetup", "mkfs.ext4", "mount", "mountpoint")
+    environment = create_machine_root(shared_cluster, tmp_path, *mock_names)
     device, calls_path = tmp_path / "device", tmp_path / "calls"
 
     def add_disk(expected_status: int, expected_text: str, *arguments: str) -> str:
@@ -149,3 +157,62 @@ def test_script_adds_only_a_blank_disk_of_a_confirmed_rack(
     assert re.search(r"luksFormat.*cryptsetup open.*mkfs[^\n]*/dev/mapper/luks", calls, re.S)
     expected_entry = f"luks LABEL=luks {tmp_path}/key luks,nofail\n"
     assert (tmp_path / "etc" / "crypttab").read_text() == expected_entry
+
+    arguments = (str(device), "new", f"--luks={tmp_path}/key", "--rack=r13")
+    add_disk(0, "already formatted", *arguments, "--new-rack", "--capacity=1GiB")
+    fstab = (tmp_path / "etc" / "fstab").read_text()
+    assert re.findall(r"^[^#\s]+", fstab, re.M) == ["/dev/mapper/new", "/dev/mapper/luks"]
+
+
+def test_disk_is_refused_in_another_rack_than_its_machine(shared_cluster: ObservedCluster) -> None:
+    host = shared_cluster.get_process("r03n01")["host"]
+    command = ("node", "add", "new", f"--listen={host}:7101", "--check")
+    shared_cluster.run_command(*command, "--rack=r03")
+    for flags in [("--rack=r04",), ("--rack=r13", "--new-rack")]:
+        result = shared_cluster.run_command(*command, *flags, check=False)
+        assert result.returncode == EXIT_REFUSED and "r03n01 of rack r03" in result.stdout
+
+
+def test_script_shares_flash_and_swaps_a_disk_on_loop_devices(
+    shared_cluster: ObservedCluster, tmp_path: Path
+) -> None:
+    environment = create_machine_root(shared_cluster, tmp_path)
+    script = 'cd "$1"; truncate -s 128M flash first second third used; mkdir mounted; '
+    script += "/usr/sbin/mkfs.ext4 -q used; mount -o loop used mounted"
+    with hold_namespace(script, str(tmp_path), is_root_required=True) as namespace_root:
+
+        def run_program(expected_status: int, *command: str) -> str:
+            prefix = ["nsenter", f"--target={namespace_root.parent.name}", "--mount", "--wd"]
+            result = subprocess.run(
+                [*prefix, *command], env=environment, capture_output=True, text=True
+            )
+            assert result.returncode == expected_status, result
+            return result.stdout + result.stderr
+
+        def add_disk(expected_status: int, device: str, number: int, quota: str = "32MiB") -> str:
+            return run_program(
+                expected_status, f"{PACKAGING_DIRECTORY}/dodeca-add-disk", "--fast-device=flash",
+                device, f"new{number}", "--rack=r01", f"--listen=127.1.0.1:710{number}",
+                f"--fast-capacity={quota}",
+            )
+
+        root = namespace_root / tmp_path.relative_to("/")
+        assert "must be at least" in add_disk(EXIT_USAGE, "first", 1, "1MiB")
+        assert "must differ" in add_disk(EXIT_FAILURE, "flash", 1)
+        assert "is not blank" in add_disk(EXIT_FAILURE, "used", 1)
+        assert "exceeds" in add_disk(EXIT_FAILURE, "first", 1, "1GiB")
+        for number, device in enumerate(("first", "second"), start=1):
+            assert "Formatted" in add_disk(0, device, number)
+            config_flag = f"--config=etc/dodeca/nodes/new{number}.toml"
+            command = ("dodeca", "node", "run", config_flag, "--name=new", "--check-config")
+            assert f"/srv/dodeca-fast/new{number}" in run_program(0, *command)
+
+        fast_identity = (root / "srv/dodeca-fast/new1/identity").read_bytes()
+        assert "another disk is mounted" in add_disk(EXIT_FAILURE, "third", 1)
+        run_program(0, "umount", "srv/dodeca/new1")
+        assert "is not blank" in add_disk(EXIT_FAILURE, "second", 1)
+        assert "Formatted" in add_disk(0, "third", 1)
+        assert (root / "srv/dodeca/new1/identity").exists()
+        assert (root / "srv/dodeca-fast/new1/identity").read_bytes() == fast_identity
+        labels = re.findall(r"^LABEL=(\S+)", (root / "etc/fstab").read_text(), re.M)
+        assert labels == ["dodeca-fast", "new1", "new2"]

@@ -60,6 +60,7 @@ def test_certificate_is_reported_until_it_is_renewed(start_cluster: ClusterFacto
     result = subprocess.run(command, input=valid_certificate, capture_output=True, check=True)
     path.write_bytes(result.stdout)
     assert "tls_certificate expired" in wait_for_health_message(cluster, "CERTIFICATE_INVALID")
+    assert "invalid certificate fail" in cluster.run_command("status").stdout.splitlines()[0]
     metrics = MonitoringClient(cluster).fetch_metrics(cluster.get_leader())
     assert metrics["dodeca_cluster_certificate_remaining_seconds"] <= 0
     path.write_bytes(valid_certificate)

@@ -23,6 +23,7 @@ from support.observed_cluster import (
 )
 from support.recorded_load import record_load
 from support.s3_client import create_boto_client
+from support.versioned_load import run_versioned_load
 
 NODES_PER_RACK = int(os.environ.get("DODECA_TEST_NODES_PER_RACK", "2"))
 SEED = int(os.environ.get("DODECA_TEST_SEED", "1"))
@@ -62,7 +63,7 @@ def test_rack_maintenance_during_a_rebalance_and_a_failure(start_cluster: Cluste
     cluster = start_cluster(*SIZE_FLAGS)
     objects = cluster.create_objects()
     objects.put_objects("preload", [64 * KIB] * 1000)
-    with record_load(cluster) as load:
+    with run_versioned_load(cluster), record_load(cluster) as load:
         start_slow_rebalance(cluster)
         cluster.control_processes("kill", "r09n01")
         cluster.wait_until_down("r09n01")
@@ -95,7 +96,7 @@ def test_stalls_and_reboots_fail_no_request_and_cause_no_rebuild(
 ) -> None:
     cluster = start_cluster(*SIZE_FLAGS)
     generator = random.Random(SEED)
-    with record_load(cluster) as load:
+    with run_versioned_load(cluster), record_load(cluster) as load:
         for waits_until_down in (True, False, False, True, False, False):
             racks = [f"r{number:02}" for number in generator.sample(range(1, 13), 2)]
             frozen_nodes, rebooted_nodes = (
@@ -124,7 +125,7 @@ def test_rack_is_cut_off_with_the_leader_during_a_rebalance(
     objects = cluster.create_objects()
     objects.put_objects("preload", [64 * KIB] * 300)
     isolated_objects = ObjectSet(create_boto_client(cluster.read_description(), gateway_index=1))
-    with record_load(cluster, allows_errors=True) as load:
+    with run_versioned_load(cluster), record_load(cluster, allows_errors=True) as load:
         start_slow_rebalance(cluster)
         old_leader = cluster.get_leader()
         rack = cluster.get_process(old_leader)["rack"]
@@ -155,7 +156,7 @@ def test_random_faults_beyond_the_budget_give_no_wrong_read(start_cluster: Clust
     """Requests may fail here: up to 4 racks, a gateway and the leader are unavailable at once."""
     cluster = start_cluster(*SIZE_FLAGS)
     generator = random.Random(SEED)
-    with record_load(cluster, allows_errors=True) as load:
+    with run_versioned_load(cluster), record_load(cluster, allows_errors=True) as load:
         start_slow_rebalance(cluster)
         for _ in range(8):
             victims = [f"r{number:02}" for number in generator.sample(range(1, 14), 4)]

@@ -78,8 +78,9 @@ def test_metrics_match_the_cluster_the_rules_and_the_manual(start_cluster: Clust
     for text in texts:
         run_promtool("check", "metrics", standard_input=text)
     all_text = "".join(texts)
-    for private_text in ("private-name", BUCKET, client.token):
+    for private_text in ("private-name", client.token):
         assert private_text not in all_text
+    assert BUCKET not in re.sub(r"dodeca_cluster_bucket_.*", "", all_text)
     alerts = (PROMETHEUS_DIRECTORY / "alerts.yml").read_text()
     manual = (REPOSITORY_ROOT / "docs" / "monitoring.md").read_text()
     used_names = find_metric_names(alerts + GRAFANA_PATH.read_text() + manual)

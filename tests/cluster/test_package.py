@@ -12,6 +12,7 @@ import pytest
 from harness.cluster import BUILD_DIRECTORY, REPOSITORY_ROOT, run_dodeca
 
 DOCS_DIRECTORY = REPOSITORY_ROOT / "docs"
+MANUAL_PATHS = [*REPOSITORY_ROOT.glob("*.md"), *DOCS_DIRECTORY.glob("*.md")]
 UNIT_NAMES = {"node": "dodeca-node@", "monitor": "dodeca-monitor", "gateway": "dodeca-gateway"}
 
 
@@ -57,6 +58,16 @@ def test_unit_command_accepts_the_example_config(package_root: Path, role: str) 
             assert f"{key}: " in output
 
 
+@pytest.mark.parametrize("role", UNIT_NAMES)
+def test_systemd_accepts_the_unit(package_root: Path, tmp_path: Path, role: str) -> None:
+    name = f"{UNIT_NAMES[role]}.service"
+    text = (package_root / "lib/systemd/system" / name).read_text()
+    path = tmp_path / name.replace("@", "@r03n07")
+    path.write_text(text.replace("ExecStart=", f"ExecStart={package_root}"))
+    run_program("systemd-analyze", "verify", "--man=no", "--recursive-errors=no", path)
+    run_program("systemd-analyze", "security", "--offline=yes", "--threshold=20", path)
+
+
 def test_man_page_renders_every_command(package_root: Path) -> None:
     path = package_root / "usr/share/man/man1/dodeca.1.gz"
     page = run_program("sh", "-c", 'zcat "$0" | groff -man -ww -Tascii -P-cbou', path)
@@ -89,26 +100,27 @@ def test_reference_is_current() -> None:
 
 
 def list_documented_commands() -> Iterator[list[str]]:
-    for path in DOCS_DIRECTORY.glob("*.md"):
-        for block in re.findall(r"^```sh\n(.*?)```", path.read_text(), re.M | re.S):
+    for path in MANUAL_PATHS:
+        for block in re.findall(r"^ *```sh\n(.*?)```", path.read_text(), re.M | re.S):
             lines = block.replace("\\\n", "")
-            for line in re.findall(r"(?:^|-- )dodeca (.*)", lines, re.M):
+            for line in re.findall(r"(?:^ *|-- )dodeca (.*)", lines, re.M):
                 yield shlex.split(line, comments=True)
 
 
 def test_manual_uses_only_existing_commands_and_flags() -> None:
     reference = run_dodeca("generate", "reference").stdout
-    sections = dict(re.findall(r"^## (.+)\n((?:(?!## ).*\n)*)", reference, re.M))
+    paths = re.findall(r"^\| \[`(.+?)`", reference, re.M)
+    help_texts = {path: run_dodeca(*path.split(), "--help").stdout for path in paths}
     commands = list(list_documented_commands())
-    assert len(commands) > len(sections)
+    assert len(commands) > len(paths)
     for words in commands:
-        section = sections.get(" ".join(words[:2])) or sections[words[0]]
+        help_text = help_texts.get(" ".join(words[:2])) or help_texts[words[0]]
         flags = {word for word in words if word.startswith("--")}
-        assert flags <= {"--json", *re.findall(r"^\| `(--[a-z-]+)", section, re.M)}, words
+        assert flags <= {"--json", *re.findall(r"^  (--[a-z-]+)", help_text, re.M)}, words
 
 
 def test_links_of_the_manual_resolve() -> None:
-    for path in DOCS_DIRECTORY.glob("*.md"):
+    for path in MANUAL_PATHS:
         for name, anchor in re.findall(r"\]\(([\w./-]*)(?:#([\w-]+))?\)", path.read_text()):
             target = path.parent / name if name else path
             assert target.exists(), f"{path.name}: {name}"

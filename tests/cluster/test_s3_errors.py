@@ -36,18 +36,19 @@ BAD_REQUESTS: list[tuple[str, str, dict[str, str], int, str]] = [
     ("DELETE", KEY, {"If-Match": '"other"'}, 412, "PreconditionFailed"),
     ("GET", f"/{BUCKET}?list-type=2&max-keys=many", {}, 400, "InvalidArgument"),
     ("PATCH", KEY, {}, 405, "MethodNotAllowed"),
+    ("PUT", KEY, {"x-amz-object-lock-legal-hold": "ON"}, 400, "InvalidRequest"),
+    ("PUT", f"{KEY}?retention=", {}, 400, "MalformedXML"),
+    ("PUT", f"/{BUCKET}?versioning=", {}, 400, "MalformedXML"),
+    ("PUT", f"/{BUCKET}?lifecycle=", {}, 400, "MalformedXML"),
+    ("DELETE", f"{KEY}?versionId=1", {}, 400, "InvalidArgument"),
 ]
 UNIMPLEMENTED_REQUESTS: list[tuple[str, str, dict[str, str]]] = [
     ("PUT", KEY, {"Content-Range": "bytes 0-3/1024"}),
     ("PUT", KEY, {"x-amz-acl": "public-read"}),
     ("PUT", KEY, {"x-amz-server-side-encryption": "AES256"}),
-    ("PUT", KEY, {"x-amz-object-lock-legal-hold": "ON"}),
     ("PUT", KEY, {"x-amz-write-offset-bytes": "1024"}),
     ("PUT", f"{KEY}?acl=", {}),
-    ("PUT", f"{KEY}?retention=", {}),
     ("POST", f"{KEY}?restore=", {}),
-    ("PUT", f"/{BUCKET}?versioning=", {}),
-    ("PUT", f"/{BUCKET}?lifecycle=", {}),
     ("PUT", f"/{BUCKET}?policy=", {}),
     ("DELETE", f"/{BUCKET}?replication=", {}),
 ]

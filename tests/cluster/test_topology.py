@@ -69,3 +69,22 @@ def test_stopped_nodes_exchange_their_addresses(cluster: ObservedCluster) -> Non
     cluster.verify_full_redundancy()
     assert cluster.get_traffic("rebuilt_bytes") == 0
     objects.verify_objects()
+
+
+def test_writes_survive_the_loss_of_a_host_in_four_racks(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster("--racks=4", "--nodes-per-rack=9", "--monitors=3", "--groups=128")
+    objects = cluster.create_objects()
+    names = [f"r04n0{number}" for number in range(1, 10)]
+    cluster.control_processes("stop", "r04")
+    for index, name in enumerate(names):
+        cluster.set_address(name, cluster.get_process(names[index % 3])["host"], 7100 + index)
+    cluster.control_processes("start", "r04")
+    cluster.wait_until_caught_up()
+    cluster.run_command("rebalance", "start", "--wait")
+    for name in names[:3]:
+        cluster.run_command(
+            "maintenance", "check", f"--host={name}", "--duration=1h", "--min-pieces=11"
+        )
+    cluster.control_processes("kill", *names[::3])
+    objects.put_objects("object", [1000] * 200)
+    objects.verify_objects()

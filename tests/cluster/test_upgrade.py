@@ -1,6 +1,7 @@
 """A cluster of the previous release is upgraded online. `./dev previous-release` builds it."""
 
 import hashlib
+import os
 import shutil
 import subprocess
 from collections.abc import Iterator
@@ -12,11 +13,14 @@ import harness.cluster
 from harness.cluster import DODECA_PATH, REPOSITORY_ROOT, run_dodeca, wait_until
 from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, ClusterFactory, ObservedCluster
 from support.recorded_load import record_load
-from support.restarts import RACKS, restart_gateway, restart_racks
+from support.restarts import RACKS, move_node, restart_gateway, restart_processes, restart_racks
+from support.s3_client import create_boto_client
 
 PREVIOUS_PATH = REPOSITORY_ROOT / "build" / "previous-release" / "dodeca"
 
-pytestmark = pytest.mark.skipif(not PREVIOUS_PATH.exists(), reason="run ./dev previous-release")
+pytestmark = pytest.mark.skipif(
+    bool(os.environ.get("DODECA_TEST_SKIP_UPGRADE")), reason="DODECA_TEST_SKIP_UPGRADE is set"
+)
 
 
 def select_binary(path: Path) -> None:
@@ -27,6 +31,7 @@ def select_binary(path: Path) -> None:
 @pytest.fixture
 def old_cluster(start_cluster: ClusterFactory) -> Iterator[ObservedCluster]:
     """12 racks of one node, 5 monitors and 2 gateways with a cache, of the previous release."""
+    assert PREVIOUS_PATH.exists(), "run ./dev previous-release"
     select_binary(PREVIOUS_PATH)
     try:
         yield start_cluster("--gateways=2", uses_cache=True)
@@ -97,3 +102,42 @@ def test_upgrade_under_load_with_one_downgrade(old_cluster: ObservedCluster) -> 
         assert result.returncode == EXIT_FAILURE and "upgrade this process" in result.stderr
         load.wait_for_writes()
     cluster.verify_full_redundancy()
+
+
+def test_parts_on_old_nodes_are_no_object_versions(old_cluster: ObservedCluster) -> None:
+    select_binary(DODECA_PATH)
+    restart_processes(old_cluster, "gw1")
+    client = create_boto_client(old_cluster.read_description())
+    client.create_bucket(Bucket="parts")
+    upload_id = client.create_multipart_upload(Bucket="parts", Key="open")["UploadId"]
+    client.upload_part(Bucket="parts", Key="open", UploadId=upload_id, PartNumber=1, Body=b"a")
+    client.put_object(Bucket="parts", Key="saved", Body=b"b")
+    versions = client.list_object_versions(Bucket="parts")["Versions"]
+    assert [version["Key"] for version in versions] == ["saved"]
+    client.delete_object(Bucket="parts", Key="saved")
+    client.delete_bucket(Bucket="parts")
+
+
+def test_old_leader_grants_no_lease_that_costs_the_majority(old_cluster: ObservedCluster) -> None:
+    cluster = old_cluster
+    move_node(cluster, "r03n01", "mon3")
+    cluster.control_processes("kill", "mon1", "mon2")
+    cluster.wait_for_status(lambda status: status["monitors"]["in_quorum"] == 3, "3 monitors")
+    select_binary(DODECA_PATH)
+    for action in ("check", "request"):
+        arguments = ("maintenance", action, "--node=r03n01", "--duration=1h", "--min-pieces=11")
+        result = cluster.run_command(*arguments, check=False)
+        assert result.returncode == EXIT_REFUSED and "MONITOR_MAJORITY" in result.stdout, result
+        cluster.run_command(*arguments, "--process-only")
+    assert cluster.list_leased_nodes() == {"r03n01"}
+
+
+def test_old_leader_grants_no_lease_below_min_pieces(old_cluster: ObservedCluster) -> None:
+    cluster = old_cluster
+    cluster.wait_until_healthy()
+    select_binary(DODECA_PATH)
+    cluster.control_processes("pause", "r08n01")
+    arguments = ("maintenance", "request", "--rack=r07", "--duration=1h", "--min-pieces=11")
+    result = cluster.run_command(*arguments, check=False)
+    assert result.returncode == EXIT_REFUSED and "TOO_FEW_PIECES" in result.stdout, result
+    assert not cluster.list_leased_nodes()

@@ -5,6 +5,8 @@
 #include "protocol/list_protocol.h"
 #include "protocol/reconciliation_protocol.h"
 #include "protocol/recovery_protocol.h"
+#include "protocol/usage_protocol.h"
+#include "protocol/version_protocol.h"
 #include "protocol/witness_protocol.h"
 #include "raft/message.h"
 #include "rpc/handshake.h"
@@ -148,7 +150,9 @@ Inputs make_node_seeds() {
   return encode_requests(
       PutBlocksRequest{header, kSampleWriteId, map.epoch, {make_sample_block()}},
       PutWriteRequest{header, make_sample_record(map.epoch), {make_sample_block()}, true},
-      GetTagRequest{header, kSampleKey}, CheckSealRequest{header},
+      GetUsageRequest{{GroupId{0}}}, GetTagRequest{header, kSampleKey}, CheckSealRequest{header},
+      ValidatingReadRequest{{header, kSampleKey, {}, 1}},
+      FindLatestVersionRequest{header, kSampleKey, {kSampleWriteId}},
       ReadRequest{header, kSampleKey, {}, 1}, GetBlocksRequest{header, kSampleWriteId, 0, 1},
       LocateRequest{header, kSampleKey}, AuditRequest{header, kSampleWriteId},
       ListRequest{map.epoch, BucketId{1}, "k", "/", "k", 10},
@@ -273,7 +277,9 @@ Inputs make_monitor_seeds() {
                        .copied_shards = {{}},
                        .verified_shards = {{}}},
       CreateBucketRequest{"name", 5}, DeleteBucketRequest{BucketId{1}}, SetBucketCorsRequest{},
-      GetStatusRequest{}, InitializePlacementRequest{1}, CheckMaintenanceRequest{selector, 1h},
+      ListBucketsRequest{}, SetBucketQuotaRequest{"name", 1, 2},
+      ConfigureVersioningRequest{"name", BucketId{5}, true, DefaultRetention()}, GetStatusRequest{},
+      InitializePlacementRequest{1}, CheckMaintenanceRequest{selector, 1h},
       RequestMaintenanceRequest{selector, 1h, "reason"}, ExtendMaintenanceRequest{selector, 2h},
       ListMaintenanceRequest{}, GetNodeProgressRequest{{NodeId{}}},
       ReleaseMaintenanceRequest{selector}, PlanRebalanceRequest{},

@@ -12,7 +12,8 @@ namespace {
 constexpr std::string_view kDeleteDocument =
     "<?xml version=\"1.0\"?><Delete xmlns=\"x\"><Quiet>true</Quiet><!-- c "
     "--><Object><Key>a&amp;&#x41;"
-    "<![CDATA[b]]></Key></Object></Delete>";
+    "<![CDATA[b]]></Key></Object><Object><Key>a</Key><ETag>b</ETag><Size>1</Size>"
+    "<LastModifiedTime>2013-05-24T00:00:00Z</LastModifiedTime></Object></Delete>";
 constexpr std::string_view kChunkedBody =
     "5\r\nhello\r\n0\r\nx-amz-checksum-crc32:NhCmhg==\r\n\r\n";
 
@@ -20,7 +21,10 @@ class Gateway final : public s3::GatewayFixture {
  public:
   using GatewayFixture::format_request;
 
-  Gateway() { put_object("key", "content"); }
+  Gateway() {
+    put_object("key", "content");
+    backend_.committed_map.header.feature_version = kLatestFeatureVersion;
+  }
 
   // Returns after the gateway has closed the connection, or has sent something.
   void send_bytes(const std::vector<std::string_view>& parts) {
@@ -66,6 +70,27 @@ std::vector<s3::Request> make_sample_requests() {
        {},
        "<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin><AllowedMethod>GET</"
        "AllowedMethod></CORSRule></CORSConfiguration>"},
+      {"PUT",
+       "/bucket?versioning=",
+       {},
+       "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"},
+      {"PUT",
+       "/bucket?object-lock=",
+       {},
+       "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule>"
+       "<DefaultRetention><Mode>COMPLIANCE</Mode><Days>1</Days></DefaultRetention></Rule>"
+       "</ObjectLockConfiguration>"},
+      {"PUT",
+       "/bucket?lifecycle=",
+       {},
+       "<LifecycleConfiguration><Rule><Filter><Prefix>a</Prefix></Filter><Status>Enabled</Status>"
+       "<NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays>"
+       "</NoncurrentVersionExpiration></Rule></LifecycleConfiguration>"},
+      {"PUT",
+       "/bucket/key?retention=&versionId=" + std::string(48, '1'),
+       {},
+       "<Retention><Mode>GOVERNANCE</Mode><RetainUntilDate>2040-01-31T00:00:00.1234Z"
+       "</RetainUntilDate></Retention>"},
       {"POST", "/bucket/key?uploads="},
       {"POST",
        "/bucket/key?uploadId=0",

@@ -41,9 +41,26 @@ class SimulatedDisk::SimulatedFile final : public File {
       : disk_(disk), runtime_(runtime), content_(std::move(content)) {}
 
   Task<Result<Buffer>> read(std::uint64_t offset, std::size_t size) override {
+    std::optional<DeviceRequest> request;
+    if (!is_range_cached(offset, size)) request = {content_.get(), offset, size};
     return disk_.run_operation(
-        runtime_, [file = *this, offset, size] { return file.apply_read(offset, size); },
-        DeviceRequest{content_.get(), offset, size});
+        runtime_,
+        [file = *this, offset, size, request] {
+          if (request) file.cache_range(offset, size);
+          return file.apply_read(offset, size);
+        },
+        request);
+  }
+  bool is_range_cached(std::uint64_t offset, std::size_t size) override {
+    for (const std::uint64_t end_offset = offset + std::max<std::size_t>(size, 1);
+         offset < end_offset;) {
+      const auto range = std::ranges::find_if(disk_.cached_ranges_, [&](const CachedRange& item) {
+        return item.file == content_ && item.offset <= offset && offset < item.end_offset;
+      });
+      if (range == disk_.cached_ranges_.end()) return false;
+      offset = range->end_offset;
+    }
+    return true;
   }
   Task<Result<Buffer>> read_uncached(std::uint64_t offset, std::size_t size) override {
     return disk_.run_operation(
@@ -118,6 +135,11 @@ class SimulatedDisk::SimulatedFile final : public File {
         DeviceRequest{.size = std::exchange(file.content_->unwritten_bytes, 0)});
   }
 
+  void cache_range(std::uint64_t offset, std::size_t size) const {
+    std::deque<CachedRange>& ranges = disk_.cached_ranges_;
+    ranges.push_back({content_, offset, offset + size});
+    while (ranges.size() > disk_.options_.cached_read_count) ranges.pop_front();
+  }
   Result<Buffer> apply_read(std::uint64_t offset, std::size_t size) const {
     DODECA_RETURN_IF_ERROR(disk_.inject_failure(disk_.options_.read_failure_probability, "read"));
     Buffer data = content_->read_bytes(offset, size);

@@ -26,9 +26,10 @@ struct SimulatedDiskOptions {
   std::optional<ErrorCode> creation_error;
   bool is_stalled = false;             // Holds every asynchronous operation.
   bool loses_unsynced_inodes = false;  // A power loss removes the files that were never synced.
-  // If set, requests also queue for one device, and there is no page cache: each read, sync, direct
-  // write and index flush is a request. A sync pays for the bytes of the buffered writes.
+  // If set, requests also queue for one device, which serves each uncached read, sync, direct
+  // write and index flush. A sync pays for the bytes of the buffered writes.
   std::optional<DeviceModel> device;
+  std::size_t cached_read_count = 0;  // The page cache holds the ranges of this many File::read.
   // The fraction of the index's reads that are not cached. Each of their pages is a disk operation,
   // and with a device, IndexAccess::kBlocking blocks the whole process meanwhile.
   double index_miss_probability = 0;
@@ -121,6 +122,12 @@ class SimulatedDisk {
     std::uint64_t version = 0;
   };
 
+  struct CachedRange {
+    std::shared_ptr<SimulatedFileContent> file;
+    std::uint64_t offset = 0;
+    std::uint64_t end_offset = 0;
+  };
+
   // Calls `effect`, which returns a Result, during the latency of one operation, which starts when
   // the device has served `request`.
   template <class Effect>
@@ -134,6 +141,7 @@ class SimulatedDisk {
   SimulatedDiskOptions options_;
   SimulatedDiskCounters counters_;
   SimulatedDevice device_;
+  std::deque<CachedRange> cached_ranges_;  // Oldest first.
   std::unique_ptr<SimulatedDisk> slow_disk_;
   FileTable files_;
   FileTable durable_files_;

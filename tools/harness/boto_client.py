@@ -29,3 +29,8 @@ def create_boto_client(description: JsonObject, gateway_index: int = 0) -> BotoC
             s3={"addressing_style": "path"},
         ),
     )
+
+
+def create_versioned_bucket(client: BotoClient, bucket: str) -> None:
+    client.create_bucket(Bucket=bucket)
+    client.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})

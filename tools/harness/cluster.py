@@ -1,5 +1,6 @@
 """A local cluster, controlled only through the `dodeca` command."""
 
+import abc
 import contextlib
 import json
 import os
@@ -66,7 +67,38 @@ def wait_until(
     return result
 
 
-class LocalCluster:
+class OperatorClient(abc.ABC):
+    """Runs the operator's commands on one cluster."""
+
+    @abc.abstractmethod
+    def get_config_path(self) -> Path:
+        """Returns the path of the cluster's admin.toml."""
+
+    def make_client_prefix(self) -> list[str]:
+        return []
+
+    def run_command(
+        self, *arguments: str, check: bool = True
+    ) -> "subprocess.CompletedProcess[str]":
+        prefix = self.make_client_prefix()
+        return run_dodeca(
+            *arguments, check=check, config_path=self.get_config_path(), prefix=prefix
+        )
+
+    def query_json(self, *arguments: str) -> JsonObject:
+        output: JsonObject = json.loads(self.run_command(*arguments, "--json").stdout)
+        return output
+
+    def get_status(self) -> JsonObject:
+        return self.query_json("status")
+
+    def has_all_pieces(self) -> bool:
+        """Returns whether every placement group has 12 available pieces."""
+        groups = self.get_status()["placement_groups"]
+        return bool(groups["by_available_pieces"].get("12") == groups["total"])
+
+
+class LocalCluster(OperatorClient):
     """The cluster that `dodeca local` keeps in `directory`."""
 
     def __init__(self, directory: Path) -> None:
@@ -100,26 +132,8 @@ class LocalCluster:
         """Runs `dodeca local COMMAND` on this cluster."""
         run_dodeca("local", command, "--dir", str(self.directory), *arguments)
 
-    def run_command(
-        self, *arguments: str, check: bool = True
-    ) -> "subprocess.CompletedProcess[str]":
-        """Runs an operator command on this cluster."""
-        config_path = Path(self.read_description()["config"])
-        return run_dodeca(
-            *arguments, check=check, config_path=config_path, prefix=self.make_client_prefix()
-        )
-
-    def query_json(self, *arguments: str) -> JsonObject:
-        output: JsonObject = json.loads(self.run_command(*arguments, "--json").stdout)
-        return output
-
-    def get_status(self) -> JsonObject:
-        return self.query_json("status")
-
-    def has_all_pieces(self) -> bool:
-        """Returns whether every placement group has 12 available pieces."""
-        groups = self.get_status()["placement_groups"]
-        return bool(groups["by_available_pieces"].get("12") == groups["total"])
+    def get_config_path(self) -> Path:
+        return Path(self.read_description()["config"])
 
 
 @contextlib.contextmanager

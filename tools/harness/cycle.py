@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from harness.cluster import CommandError, JsonObject, LocalCluster, wait_until
+from harness.cluster import CommandError, JsonObject, LocalCluster, OperatorClient, wait_until
 from harness.host_probe import HostProbe, HostWindow
 from harness.load import LoadOptions, preload_objects, start_load
 
@@ -41,6 +41,64 @@ class CycleResult:
     recovery_duration_s: float = 0
     steps_end_s: float = 0  # When the last maintenance step ended, from the start of the load.
     has_audit_passed: bool = False
+
+
+def throttle_rebalance(cluster: OperatorClient, duration_s: float) -> int:
+    """Sets the throttle at which the plan takes `duration_s`, and returns the planned bytes."""
+    # The plan is estimated from the sizes in the heartbeats, which follow the last write.
+    time.sleep(2)
+    planned_bytes: int = cluster.query_json("rebalance", "plan")["total_bytes"]
+    cluster.run_command("rebalance", "throttle", f"{max(1, round(planned_bytes / duration_s))}B/s")
+    return planned_bytes
+
+
+def finish_rebalance(cluster: OperatorClient, timeout_s: float) -> None:
+    # The writes of the load have added to the planned bytes.
+    cluster.run_command("rebalance", "throttle", "unlimited")
+    wait_until(
+        lambda: bool(cluster.get_status()["rebalance"]["state"] == "idle"),
+        "the rebalance has finished",
+        timeout_s,
+    )
+
+
+def select_loaded_node(cluster: OperatorClient, bucket: str, key: str, excluded_rack: str) -> str:
+    """Returns the owner of the first data slot of `key` outside `excluded_rack`."""
+    pieces = cluster.query_json("object", "locate", bucket, key)["pieces"]
+    return next(str(piece["node"]) for piece in pieces if piece["rack"] != excluded_rack)
+
+
+def request_lease(cluster: OperatorClient, rack: str) -> float:
+    """Returns the seconds until the grant."""
+    request_time = time.monotonic()
+    cluster.run_command("maintenance", "request", "--rack", rack, "--duration", "30m")
+    return time.monotonic() - request_time
+
+
+def request_unsafe_lease(cluster: OperatorClient, racks: list[str]) -> float:
+    """Returns the seconds until the refusal. Any other outcome raises CommandError."""
+    request_time = time.monotonic()
+    flags = [f"--rack={rack}" for rack in racks]
+    request = cluster.run_command("maintenance", "request", *flags, "--duration=30m", check=False)
+    if request.returncode != REFUSED_EXIT_STATUS:
+        raise CommandError(request)
+    return time.monotonic() - request_time
+
+
+def wait_for_catch_up(cluster: OperatorClient) -> float:
+    """Returns the seconds waited. Ignores the new rack, whose switches count as catching up."""
+
+    def has_caught_up() -> bool:
+        nodes = cluster.get_status()["nodes"]
+        new_rack = max(node["rack"] for node in nodes)
+        return all(
+            node["up"] and not node["catching_up"] for node in nodes if node["rack"] != new_rack
+        )
+
+    start_time = time.monotonic()
+    # Each poll starts a process, which takes a CPU from the nodes that are pinned to it.
+    wait_until(has_caught_up, "every node has caught up", timeout_s=600, interval_s=0.5)
+    return time.monotonic() - start_time
 
 
 class MaintenanceCycle:
@@ -87,13 +145,7 @@ class MaintenanceCycle:
         result.host_windows = probe.windows
 
         self._report_step("Waiting for the rebalance to finish, then auditing every piece.")
-        # The writes of the load have added to the planned bytes.
-        cluster.run_command("rebalance", "throttle", "unlimited")
-        wait_until(
-            lambda: bool(cluster.get_status()["rebalance"]["state"] == "idle"),
-            "the rebalance has finished",
-            timeout_s=10 * options.duration_s,
-        )
+        finish_rebalance(cluster, timeout_s=10 * options.duration_s)
         audit = cluster.run_command("audit", "--timeout", "10m", check=False)
         self._report_step((audit.stdout + audit.stderr).strip())
         result.has_audit_passed = audit.returncode == 0
@@ -102,11 +154,8 @@ class MaintenanceCycle:
 
     def _prepare_rebalance(self) -> None:
         self._cluster.run_local("add-rack")
-        # The plan is estimated from the sizes in the heartbeats, which follow the last write.
-        time.sleep(2)
-        planned_bytes = self._cluster.query_json("rebalance", "plan")["total_bytes"]
-        rate = max(1, round(planned_bytes / self._options.duration_s))
-        self._cluster.run_command("rebalance", "throttle", f"{rate}B/s")
+        planned_bytes = throttle_rebalance(self._cluster, self._options.duration_s)
+        rate = planned_bytes / self._options.duration_s
         self._result.planned_bytes = planned_bytes
         self._report_step(
             f"Added an empty rack. The rebalance will move {planned_bytes / 1e6:,.1f} MB to it, "
@@ -118,7 +167,7 @@ class MaintenanceCycle:
         scale = self._options.duration_s / FULL_CYCLE_S
         self._sleep_until(LEASE_TIME_S * scale)
         rack = self._select_rack()
-        frozen_node = self._select_loaded_node(hottest_key, rack)
+        frozen_node = select_loaded_node(cluster, self._options.load.bucket, hottest_key, rack)
         self._record_step("lease")
         self._request_lease(rack)
 
@@ -144,8 +193,7 @@ class MaintenanceCycle:
         self._record_step("rack returns")
         return_time = time.monotonic()
         cluster.run_local("start", "--rack", rack)
-        # Each poll starts a process, which takes a CPU from the nodes that are pinned to it.
-        wait_until(self._has_caught_up, "every node has caught up", timeout_s=600, interval_s=0.5)
+        wait_for_catch_up(cluster)
         self._result.recovery_duration_s = time.monotonic() - return_time
         cluster.run_command("maintenance", "release", "--rack", rack)
         self._report_timed_step(f"Every stripe has 12 pieces again. Released rack {rack}.")
@@ -165,40 +213,14 @@ class MaintenanceCycle:
             if (monitor["name"] == leader) == self._options.takes_leader_rack
         )
 
-    def _select_loaded_node(self, hottest_key: str, excluded_rack: str) -> str:
-        """Returns the owner of the first data slot of `hottest_key` outside `excluded_rack`."""
-        location = self._cluster.query_json(
-            "object", "locate", self._options.load.bucket, hottest_key
-        )
-        return next(
-            str(piece["node"]) for piece in location["pieces"] if piece["rack"] != excluded_rack
-        )
-
     def _request_lease(self, rack: str) -> None:
-        request_time = time.monotonic()
-        self._cluster.run_command("maintenance", "request", "--rack", rack, "--duration", "30m")
-        duration_s = time.monotonic() - request_time
+        duration_s = request_lease(self._cluster, rack)
         self._result.grant_durations_s.append(duration_s)
         self._report_timed_step(f"Rack {rack} got a maintenance lease in {duration_s:.2f} s.")
 
     def _request_unsafe_lease(self, racks: list[str]) -> None:
-        request_time = time.monotonic()
-        selectors = [f"--rack={rack}" for rack in racks]
-        request = self._cluster.run_command(
-            "maintenance", "request", *selectors, "--duration=30m", check=False
-        )
-        self._result.refusal_duration_s = time.monotonic() - request_time
-        if request.returncode != REFUSED_EXIT_STATUS:
-            raise CommandError(request)
+        self._result.refusal_duration_s = request_unsafe_lease(self._cluster, racks)
         self._report_timed_step(f"A lease for racks {' and '.join(racks)} was refused as unsafe.")
-
-    def _has_caught_up(self) -> bool:
-        """Ignores the new rack's nodes, whose switches in progress count as catching up."""
-        nodes = self._cluster.get_status()["nodes"]
-        new_rack = max(node["rack"] for node in nodes)
-        return all(
-            node["up"] and not node["catching_up"] for node in nodes if node["rack"] != new_rack
-        )
 
     def _record_step(self, name: str) -> None:
         self._result.step_times_s[name] = self._get_elapsed_s()

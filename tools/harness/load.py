@@ -1,4 +1,4 @@
-"""Runs the verifying load generator, bench/s3load, against a local cluster."""
+"""Runs the verifying load generator, bench/s3load."""
 
 import contextlib
 import json
@@ -7,7 +7,7 @@ import os
 import subprocess
 import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import IO
@@ -15,6 +15,7 @@ from typing import IO
 from harness.cluster import BUILD_DIRECTORY, REPOSITORY_ROOT, JsonObject, LocalCluster
 
 WORKLOAD_DIRECTORY = REPOSITORY_ROOT / "bench" / "s3load" / "workloads"
+S3LOAD_PATH = BUILD_DIRECTORY / "s3load"
 TIMED_PHASE_MARKER = "timed phase started"
 
 
@@ -59,13 +60,27 @@ class LoadRun:
         self._has_started.set()
 
 
+def start_load(
+    cluster: LocalCluster, options: LoadOptions, *arguments: str
+) -> contextlib.AbstractContextManager[LoadRun]:
+    description, prefix = cluster.read_description(), cluster.make_client_prefix()
+    return start_generator(description, options, arguments, prefix)
+
+
 @contextlib.contextmanager
-def start_load(cluster: LocalCluster, options: LoadOptions, *arguments: str) -> Iterator[LoadRun]:
-    """Starts s3load with the further `arguments`, and kills it if it outlives the context."""
-    description = cluster.read_description()
+def start_generator(
+    description: JsonObject,
+    options: LoadOptions,
+    arguments: Sequence[str],
+    prefix: Sequence[str] = (),
+) -> Iterator[LoadRun]:
+    """Starts s3load with the further `arguments`, and kills it if it outlives the context.
+
+    `description` has the "endpoints", the "access_key" and the "secret_key".
+    """
     command = [
-        *cluster.make_client_prefix(),
-        str(BUILD_DIRECTORY / "s3load"),
+        *prefix,
+        str(S3LOAD_PATH),
         f"--endpoints={','.join(description['endpoints'])}",
         f"--workload={options.workload_path}",
         f"--bucket={options.bucket}",
@@ -89,6 +104,11 @@ def start_load(cluster: LocalCluster, options: LoadOptions, *arguments: str) -> 
     finally:
         process.kill()
         process.wait()
+
+
+def find_hottest_key(workload_path: Path) -> str:
+    command = [str(S3LOAD_PATH), f"--workload={workload_path}", "--print-hottest-key"]
+    return subprocess.check_output(command, text=True).strip()
 
 
 def get_mean_object_size(workload: JsonObject) -> float:

@@ -49,12 +49,16 @@ def measure_usage(cluster: LocalCluster) -> "Counter[str]":
     return usage
 
 
-def restart_with_cold_caches(cluster: LocalCluster) -> None:
-    """Restarts every process, and evicts only the cluster's files from the page cache."""
-    cluster.run_local("down")
-    for path in cluster.directory.rglob("*"):
+def evict_page_cache(directory: Path) -> None:
+    for path in directory.rglob("*"):
         if path.is_file():
             with path.open("rb") as file:
                 os.fsync(file.fileno())  # Dirty pages are not evicted.
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def restart_with_cold_caches(cluster: LocalCluster) -> None:
+    """Restarts every process, and evicts only the cluster's files from the page cache."""
+    cluster.run_local("down")
+    evict_page_cache(cluster.directory)
     cluster.run_local("up")

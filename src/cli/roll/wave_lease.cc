@@ -1,6 +1,6 @@
 #include "cli/roll/wave_lease.h"
 
-#include "cli/lease_request.h"
+#include "cli/lease_verification.h"
 #include "map/id_ranges.h"
 #include "map/wave_planner.h"
 #include "report/admin_reports.h"
@@ -156,9 +156,9 @@ class WaveLease {
         .timeout = timeout,
         .origin = operation_.get_client().get_origin(),
         .min_piece_count = static_cast<std::uint32_t>(min_piece_count_)};
-    response_ =
-        co_await request_leases(operation_.get_client().get_connection(), std::move(request),
-                                operation_.get_time() + timeout + kReplyTimeout);
+    response_ = co_await request_verified_leases(operation_.get_client().get_connection(),
+                                                 std::move(request),
+                                                 operation_.get_time() + timeout + kReplyTimeout);
   }
 
   Status print_blockers(const NodeSelector& selector) {

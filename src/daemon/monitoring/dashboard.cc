@@ -7,6 +7,7 @@
 #include "daemon/monitoring/dashboard_style.h"
 #include "daemon/monitoring/html_writer.h"
 #include "report/admin_reports.h"
+#include "report/bucket_report.h"
 #include "report/node_list_report.h"
 #include "report/status_json.h"
 #include "report/status_report.h"
@@ -48,6 +49,7 @@ class DashboardWriter {
     write_leases();
     write_abnormal_nodes();
     html_.add_markup("</div>");
+    write_buckets();
     write_events();
   }
 
@@ -212,8 +214,9 @@ class DashboardWriter {
                               format_count(status_.nodes.size(), "node")));
     for (std::uint8_t index = kNodeStateCount; index-- > 0;) {
       const NodeState state{index};
-      // As in the CLI, a leased node also counts as down or as catching up.
+      // As in the CLI, a leased node also counts as up or down, and as catching up.
       const auto count = std::ranges::count_if(status_.nodes, [&](const NodeStatus& node) {
+        if (state == NodeState::kUp) return node.is_up;
         if (state == NodeState::kDown) return !node.is_up && node.state != NodeState::kOut;
         return state == NodeState::kCatchingUp ? node.is_catching_up : node.state == state;
       });
@@ -359,9 +362,10 @@ class DashboardWriter {
   }
 
   void write_queue() {
-    begin_records({"Queued request", "Holder", "Reason", "Since (UTC)"});
+    begin_records({"Request", "Holder", "Reason", "Since (UTC)"});
     for (const QueuedRequestStatus& request : overview_.queue | std::views::take(kMaxRowCount)) {
-      add_cell("", format_names(request.nodes, 3));
+      // A narrow screen shows no heading for the first column.
+      add_cell("", "queued: " + format_names(request.nodes, 3));
       add_cell("short", request.holder);
       add_cell("short", request.reason);
       add_cell("nowrap", format_time_of_day(request.arrival_time, status_.time));
@@ -398,6 +402,24 @@ class DashboardWriter {
                        format_countdown(node.transitions.front().time, status_.time));
     }
     end_limited_table(nodes.size(), "dodeca status");
+    html_.add_markup("</section>");
+  }
+
+  void write_buckets() {
+    std::vector<BucketStatus> buckets = overview_.bucket_list.buckets;
+    std::ranges::sort(buckets, std::greater(), [](const BucketStatus& bucket) {
+      return std::pair(bucket.is_full, bucket.usage.get_total_bytes());
+    });
+    begin_section("buckets", "Buckets", describe_missing_usage(overview_.bucket_list));
+    begin_records({"Bucket", "Objects", "Size", "Quota"});
+    for (const auto& [name, usage, quota, is_full] : buckets | std::views::take(kMaxRowCount)) {
+      add_cell("text", name);
+      add_cell("", std::to_string(usage.object_count));
+      add_cell("", format_size(usage.get_total_bytes()));
+      add_cell("", format_quota(quota));
+      if (is_full) html_.add_markup(" <b class=critical>full</b>");
+    }
+    end_limited_table(buckets.size(), "dodeca bucket list");
     html_.add_markup("</section>");
   }
 

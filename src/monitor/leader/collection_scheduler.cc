@@ -15,6 +15,16 @@ constexpr Duration kAttemptTimeout = 1min;
 constexpr Duration kBucketMarkTimeout = 30s;
 // Per abandoned_upload_timeout. A restart of all monitors delays an expiry by at most one step.
 constexpr int kEpochAgeStepCount = 16;
+// A gateway that cannot report for this long may lose its running writes to an early horizon.
+constexpr Duration kWriteReportTimeout = 10s;
+// Of a tombstone in the log and the index, roughly.
+constexpr std::uint64_t kGarbageItemSize = 400;
+
+// The threshold keeps a node that stays full from causing one checkpoint after the other.
+bool is_full_with_garbage(const HeartbeatRequest& heartbeat) {
+  return heartbeat.is_disk_full &&
+         heartbeat.garbage.item_count >= heartbeat.used_bytes / 1000 / kGarbageItemSize;
+}
 
 }  // namespace
 
@@ -44,13 +54,26 @@ std::vector<CheckpointAttempt> CollectionScheduler::get_attempts(NodeId node) co
   return attempts;
 }
 
+void CollectionScheduler::record_running_writes(Epoch min_begin_epoch) {
+  if (min_begin_epoch < context_.map.header.next_write_horizon)
+    old_write_time_ = context_.get_time();
+}
+
+// A deletion of a small object frees no space until its tombstone is collected. So a full node does
+// not wait for max_write_duration if the writes that the horizon would refuse have ended.
 bool CollectionScheduler::is_horizon_due() const {
-  const Duration age = context_.get_time() - context_.timers.get_write_horizon_time();
-  return age >= context_.get_settings().max_write_duration &&
-         std::ranges::any_of(get_node_ids(context_.map), [&](NodeId node) {
-           const HeartbeatRequest* heartbeat = detector_.find_recent_heartbeat(node);
-           return heartbeat != nullptr && heartbeat->garbage.needs_horizon;
-         });
+  const TimePoint now = context_.get_time();
+  const TimePoint advance_time = context_.timers.get_write_horizon_time();
+  const bool has_expired = now - advance_time >= context_.get_settings().max_write_duration;
+  const bool have_writes_ended =
+      context_.map.header.feature_version >= kFeatureVersion2 && detector_.is_grace_period_over() &&
+      now >=
+          std::max({advance_time, old_write_time_, context_.election_time}) + kWriteReportTimeout;
+  return std::ranges::any_of(get_node_ids(context_.map), [&](NodeId node) {
+    const HeartbeatRequest* heartbeat = detector_.find_recent_heartbeat(node);
+    return heartbeat != nullptr && heartbeat->garbage.needs_horizon &&
+           (has_expired || (have_writes_ended && is_full_with_garbage(*heartbeat)));
+  });
 }
 
 // The fence of a commit would restart the pulls of a barrier.

@@ -12,6 +12,8 @@ class CollectionScheduler {
       : context_(context), detector_(detector) {}
 
   void append_commands(std::vector<Command>& commands);
+  // A gateway thread has reported that none of its writes began before `min_begin_epoch`.
+  void record_running_writes(Epoch min_begin_epoch);
   // Returns the running attempts of the groups in which `node` owns a slot.
   std::vector<CheckpointAttempt> get_attempts(NodeId node) const;
 
@@ -31,6 +33,7 @@ class CollectionScheduler {
   const LeaderContext& context_;
   const FailureDetector& detector_;
   TimePoint next_run_time_;
+  TimePoint old_write_time_;  // Of the last report of a write begun before next_write_horizon.
   std::map<GroupId, Attempt> attempts_;
   GroupId last_started_group_{};  // Groups take turns, so that a failing one starves no other.
   std::map<Epoch, TimePoint> mark_deadlines_;

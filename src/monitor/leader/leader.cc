@@ -110,6 +110,7 @@ Task<Result<EmptyResponse>> Leader::handle_traffic_report(ReportTrafficRequest r
   if (!update_leadership()) co_return Failure(context_.check_leadership().error());
   client_load_.add_report(request.traffic, request.gateway_name);
   detector_.record_slow_nodes(request.slow_nodes);
+  collection_scheduler_.record_running_writes(request.min_begin_epoch);
   gateways_.record_report({request.gateway_name, request.version}, context_.get_time());
   co_return EmptyResponse{};
 }

@@ -2,6 +2,7 @@
 
 #include "map/admission.h"
 #include "monitor/leader/process_registry.h"
+#include "monitor/leader/usage_survey.h"
 #include "monitor/state_machine.h"
 
 namespace dodeca {
@@ -44,6 +45,7 @@ class LeaderContext {
   // Raft changes the membership outside of the state machine, so no lease begins meanwhile.
   int monitor_change_count = 0;
   ProcessRegistry processes;
+  UsageSurvey bucket_usage;  // The last one.
   FeatureVersion initial_feature_version = kLatestFeatureVersion;
 
  private:

@@ -13,6 +13,13 @@ namespace {
 constexpr std::uint32_t kMaxRebuildsPerNode = 4;
 constexpr Duration kPlanInterval = 200ms;
 
+// A new owner accepts writes long before it has its pieces.
+bool lacks_write_quorum(const ClusterMap& map, GroupId group) {
+  return std::ranges::count_if(map.get_group(group).slots, [&](const SlotAssignment& slot) {
+           return map.get_node(slot.owner).is_up;
+         }) < kWriteQuorum;
+}
+
 }  // namespace
 
 NodeSet RebuildScheduler::append_timer_commands(std::vector<Command>& commands) const {
@@ -96,10 +103,9 @@ void RebuildScheduler::append_commands(std::vector<Command>& commands) {
       continue;
     }
     std::uint32_t& new_count = new_count_by_node[destination];
-    if (count_running_rebuilds(destination) + new_count >= kMaxRebuildsPerNode ||
-        !started_groups.insert(shard.group).second) {
-      continue;
-    }
+    const bool must_wait = count_running_rebuilds(destination) + new_count >= kMaxRebuildsPerNode &&
+                           !lacks_write_quorum(map, shard.group);
+    if (must_wait || !started_groups.insert(shard.group).second) continue;
     ++new_count;
     commands.emplace_back(command::RebuildSlot{{shard, map.get_slot(shard).ownership_epoch},
                                                {source, map.get_node(source).fence_epoch},

@@ -1,7 +1,7 @@
 #pragma once
 
 // Replaces a monitor group that has lost its majority. docs/monitor-recovery.md has the procedure
-// and the reason why it is safe.
+// and docs/control-protocol.md the reason why it is safe.
 
 #include "monitor/state/monitor_state.h"
 #include "rpc/rpc.h"

@@ -31,11 +31,21 @@ Status validate_credential(std::string_view parameter, std::string_view value, s
                     forbidden);
 }
 
+Status check_versioning_support(const ClusterMap& map) {
+  if (map.header.feature_version >= kFeatureVersion2) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "versioning needs feature version 2, and the cluster has feature_version={}",
+                    map.header.feature_version);
+}
+
 }  // namespace
 
 Task<Result<EpochResponse>> CatalogService::handle_request(CreateBucketRequest request) {
+  if (request.has_object_lock) DODECA_CO_RETURN_IF_ERROR(check_versioning_support(context_.map));
   const Result<Epoch> epoch = co_await context_.commit_command(
-      command::CreateBucket{std::move(request.name), BucketId{request.request_id}}, request.origin);
+      command::CreateBucket{std::move(request.name), BucketId{request.request_id},
+                            request.has_object_lock},
+      request.origin);
   DODECA_CO_RETURN_IF_ERROR(epoch);
   co_return EpochResponse{*epoch};
 }
@@ -60,6 +70,13 @@ Task<Result<EpochResponse>> CatalogService::handle_request(SetBucketCorsRequest 
   const Result<Epoch> epoch = co_await context_.commit_command(
       command::SetBucketCors{std::move(request.name), request.bucket_id, std::move(request.rules)},
       request.origin);
+  co_return epoch.map([](Epoch value) { return EpochResponse{value}; });
+}
+
+Task<Result<EpochResponse>> CatalogService::handle_request(ConfigureVersioningRequest request) {
+  DODECA_CO_RETURN_IF_ERROR(check_versioning_support(context_.map));
+  const Result<Epoch> epoch =
+      co_await context_.commit_command(command::ConfigureVersioning{request}, request.origin);
   co_return epoch.map([](Epoch value) { return EpochResponse{value}; });
 }
 

@@ -13,6 +13,7 @@ class CatalogService {
   Task<Result<EpochResponse>> handle_request(CreateBucketRequest request);
   Task<Result<DeleteBucketResponse>> handle_request(DeleteBucketRequest request);
   Task<Result<EpochResponse>> handle_request(SetBucketCorsRequest request);
+  Task<Result<EpochResponse>> handle_request(ConfigureVersioningRequest request);
   Task<Result<CreateKeyRequest::Response>> handle_request(CreateKeyRequest request);
   Task<Result<ChangeResponse>> handle_request(ImportKeyRequest request);
   Task<Result<ListKeysRequest::Response>> handle_request(ListKeysRequest request);

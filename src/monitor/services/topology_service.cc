@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "common/log.h"
+#include "map/reopening.h"
 #include "monitor/services/node_selector.h"
 #include "monitor/state/command_handlers.h"
 #include "monitor/status/node_status.h"
@@ -30,6 +31,28 @@ Result<command::InitializePlacement> plan_placement(const ClusterMap& map,
                            &SlotAssignment::owner);
   }
   return command;
+}
+
+Refusal make_loss_refusal(const ClusterMap& map, const ReopeningPlan& plan) {
+  constexpr std::size_t kMaxListedGroupCount = 32;
+  Refusal refusal{.unsafe_group_count = static_cast<std::uint32_t>(plan.groups.size()),
+                  .unsafe_groups = plan.groups};
+  refusal.unsafe_groups.resize(std::min(plan.groups.size(), kMaxListedGroupCount));
+  for (const auto& [id, group_count] : plan.group_count_by_blocking_node) {
+    const std::string& name = map.get_node(id).name;
+    refusal.blockers.push_back(
+        {name, "down", group_count, "start it, or run: dodeca node declare-lost " + name});
+  }
+  refusal.code = refusal.blockers.empty() ? "NOT_CONFIRMED" : "OWNERS_DOWN";
+  refusal.message = fmt::format(
+      "{} of {} placement groups are closed, with as few as {} synced owners. {}",
+      plan.groups.size(), map.groups.size(), plan.min_synced_count,
+      refusal.blockers.empty()
+          ? "If they reopen, their objects with fewer than 8 pieces are lost for good, and a key "
+            "whose latest version only the lost disks had vanishes or reverts. Make sure that "
+            "every node that is declared lost is powered off, then pass --confirm."
+          : "Some of their owners are down, and not declared lost.");
+  return refusal;
 }
 
 }  // namespace
@@ -170,6 +193,28 @@ Task<Result<ChangeResponse>> TopologyService::handle_request(RenameRackRequest r
       {command::RenameRack{request.name, request.new_name}}, std::move(request.origin),
       fmt::format("Rack {} is now {}. Change the name in its nodes' config files when convenient.",
                   request.name, request.new_name));
+}
+
+Task<Result<ChangeResponse>> TopologyService::handle_request(AcceptLossRequest request) {
+  const ClusterMap& map = context_.map;
+  if (map.header.feature_version < kFeatureVersion2) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "reopening a group needs feature_version=2; run: dodeca cluster upgrade");
+  }
+  const ReopeningPlan plan = plan_reopening(map);
+  if (plan.groups.empty()) {
+    co_return ChangeResponse{
+        .epoch = map.epoch,
+        .message = fmt::format("No placement group is closed; {} are reopening.",
+                               map.header.reopening_groups.size())};
+  }
+  if (!request.is_confirmed || !plan.group_count_by_blocking_node.empty()) {
+    co_return ChangeResponse{map.epoch, make_loss_refusal(map, plan)};
+  }
+  co_return co_await commit_change(
+      {command::AcceptLoss{plan.groups}}, std::move(request.origin),
+      fmt::format("{} placement groups are reopening. For their lost objects: dodeca audit",
+                  plan.groups.size()));
 }
 
 Task<Result<ChangeResponse>> TopologyService::drain_nodes(NodeSet nodes, std::string subject,

@@ -1,4 +1,5 @@
 #include "common/serialization.h"
+#include "map/map_changes.h"
 #include "monitor/state/command_handlers.h"
 #include "monitor/state/version1_settings.h"
 
@@ -9,8 +10,8 @@ namespace {
 constexpr std::size_t kMaxKeyCount = 10'000;
 constexpr std::size_t kMaxTextSize = 255;
 constexpr std::size_t kMaxBucketsPerKey = 100;
-constexpr std::size_t kMaxCorsSize = 16 << 10;
-constexpr std::size_t kMaxTotalCorsSize = 2 << 20;
+constexpr std::size_t kMaxRulesSize = 16 << 10;
+constexpr std::size_t kMaxTotalRulesSize = 2 << 20;
 // A disk that misses more deletions keeps the open uploads of the oldest ones, which nothing reads.
 constexpr std::size_t kMaxDeletedBucketCount = 4096;
 
@@ -20,8 +21,31 @@ Status check_size(std::string_view parameter, std::size_t size, std::size_t min_
                     parameter, size, min_size, kMaxTextSize);
 }
 
-std::size_t get_cors_size(const std::vector<CorsRule>& rules) {
-  return rules.empty() ? 0 : serialize(rules).size();
+Status check_bucket_exists(const ClusterMap& map, const std::string& name, BucketId id) {
+  const auto entry = map.buckets.find(name);
+  if (entry != map.buckets.end() && entry->second.id == id) return {};
+  return make_error(ErrorCode::kNotFound, "bucket={} does not exist", name);
+}
+
+template <class Rules>
+Status replace_rules(ClusterMap& map, const std::string& bucket_name, std::string_view kind,
+                     Rules Bucket::* member, const Rules& new_rules) {
+  const auto get_size = [](const Rules& rules) {
+    return rules.empty() ? 0 : serialize(rules).size();
+  };
+  const std::size_t size = get_size(new_rules);
+  std::size_t total_size = size;
+  for (const auto& [name, bucket] : map.buckets) {
+    if (name != bucket_name) total_size += get_size(bucket.*member);
+  }
+  if (size > kMaxRulesSize || total_size > kMaxTotalRulesSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the {} rules have size={}, which must be at most {}, and those of all "
+                      "buckets size={}, which must be at most {}",
+                      kind, size, kMaxRulesSize, total_size, kMaxTotalRulesSize);
+  }
+  map.buckets.at(bucket_name).*member = new_rules;
+  return {};
 }
 
 void record_deleted_bucket(ClusterMap& map, BucketId bucket) {
@@ -49,6 +73,10 @@ Status execute_command(CommandContext context, const command::CreateBucket& comm
                       kMaxBucketCount);
   }
   context.map.buckets[command.name] = {command.id, context.time};
+  if (command.has_object_lock) {
+    context.map.header.versioned_buckets[command.id] = {VersioningState::kEnabled,
+                                                        context.map.epoch, true};
+  }
   return {};
 }
 
@@ -71,28 +99,44 @@ Status execute_command(CommandContext context, const command::DeleteBucket& comm
   marks.erase(mark);
   if (step == BucketDeletionStep::kDelete) {
     map.buckets.erase(bucket);
+    map.header.versioned_buckets.erase(id);
     record_deleted_bucket(map, id);
   }
   return {};
 }
 
 Status execute_command(CommandContext context, const command::SetBucketCors& command) {
-  const auto entry = context.map.buckets.find(command.name);
-  if (entry == context.map.buckets.end() || entry->second.id != command.id) {
-    return make_error(ErrorCode::kNotFound, "bucket={} does not exist", command.name);
+  DODECA_RETURN_IF_ERROR(check_bucket_exists(context.map, command.name, command.id));
+  return replace_rules(context.map, command.name, "CORS", &Bucket::cors_rules, command.rules);
+}
+
+Status execute_command(CommandContext context, const command::ConfigureVersioning& command) {
+  ClusterMap& map = context.map;
+  const ConfigureVersioningRequest& request = command.request;
+  DODECA_RETURN_IF_ERROR(check_bucket_exists(map, request.name, request.bucket_id));
+  const BucketVersioning previous = map.header.get_versioning(request.bucket_id);
+  BucketVersioning versioning = previous;
+  if (request.is_enabled) {
+    versioning.state =
+        *request.is_enabled ? VersioningState::kEnabled : VersioningState::kSuspended;
   }
-  const std::size_t size = get_cors_size(command.rules);
-  std::size_t total_size = size;
-  for (const auto& [name, bucket] : context.map.buckets) {
-    if (name != command.name) total_size += get_cors_size(bucket.cors_rules);
+  if (request.default_retention) {
+    versioning.has_object_lock = true;
+    versioning.default_retention = *request.default_retention;
   }
-  if (size > kMaxCorsSize || total_size > kMaxTotalCorsSize) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the CORS rules have size={}, which must be at most {}, and those of all "
-                      "buckets size={}, which must be at most {}",
-                      size, kMaxCorsSize, total_size, kMaxTotalCorsSize);
+  if (versioning.has_object_lock && versioning.state != VersioningState::kEnabled) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "object lock requires that the versioning of bucket={} is and stays enabled",
+                      request.name);
   }
-  entry->second.cors_rules = command.rules;
+  if (request.lifecycle_rules) {
+    DODECA_RETURN_IF_ERROR(replace_rules(map, request.name, "lifecycle", &Bucket::lifecycle_rules,
+                                         *request.lifecycle_rules));
+  }
+  if (versioning == previous) return {};
+  versioning.epoch = map.epoch;
+  map.header.versioned_buckets[request.bucket_id] = versioning;
+  advance_witness_epoch(map);
   return {};
 }
 

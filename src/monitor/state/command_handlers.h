@@ -52,8 +52,10 @@ Status execute_command(CommandContext context, const command::SwitchSlot& comman
 Status execute_command(CommandContext context, const command::SwitchBack& command);
 Status execute_command(CommandContext context, const command::RebuildSlot& command);
 Status execute_command(CommandContext context, const command::ReleaseSlot& command);
+Status execute_command(CommandContext context, const command::AcceptLoss& command);
 void cancel_moves_to_node(ClusterMap& map, NodeId node);
-// Activates the placement and ends the rebalance, if their conditions hold.
+// Activates the placement, and ends the rebalance and the reopening of groups, if their conditions
+// hold.
 void advance_placement(MonitorState& state);
 bool is_present_ownership(const ClusterMap& map, const ShardOwnership& ownership);
 bool can_release_slot(const ClusterMap& map, const command::ReleaseSlot& command);
@@ -65,8 +67,11 @@ Status execute_command(CommandContext context, const command::CommitCheckpoint& 
 
 // catalog_commands.cc
 Status execute_command(CommandContext context, const command::CreateBucket& command);
+Status execute_command(CommandContext context, const command::SetBucketQuota& command);
+Status execute_command(CommandContext context, const command::SetBucketFullness& command);
 Status execute_command(CommandContext context, const command::DeleteBucket& command);
 Status execute_command(CommandContext context, const command::SetBucketCors& command);
+Status execute_command(CommandContext context, const command::ConfigureVersioning& command);
 Status execute_command(CommandContext context, const command::CreateKey& command);
 Status execute_command(CommandContext context, const command::RevokeKey& command);
 Status execute_command(CommandContext context, const command::SetSetting& command);

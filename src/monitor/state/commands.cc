@@ -27,11 +27,14 @@ Status execute_command(CommandContext context, const command::RaiseFeatureVersio
 }  // namespace
 
 BatchResult apply_batch(MonitorState& state, const CommandBatch& batch) {
+  return apply_batch(state, batch, ClusterMap(state.map));
+}
+
+BatchResult apply_batch(MonitorState& state, const CommandBatch& batch,
+                        const ClusterMap& unchanged_map) {
+  DODECA_CHECK(unchanged_map.epoch == state.map.epoch);
   const bool is_new_cluster = state.map.epoch == kFoundingEpoch && state.map.nodes.empty();
-  // Comparing with a copy costs under a millisecond, and no handler can forget to advance the
-  // epoch.
   ++state.map.epoch;
-  const ClusterMap unchanged_map = state.map;
   const std::uint64_t previous_throttle = state.throttle_bytes_per_second;
   const CommandContext context{state, state.map, batch.time};
   if (is_new_cluster) state.map.header.feature_version = batch.initial_feature_version;
@@ -41,9 +44,10 @@ BatchResult apply_batch(MonitorState& state, const CommandBatch& batch) {
         std::visit([&](const auto& value) { return execute_command(context, value); }, command);
   }
   advance_placement(state);
-  if (state.map == unchanged_map) {
-    --state.map.epoch;
-  } else {
+  // With this comparison, no handler can forget to advance the epoch.
+  --state.map.epoch;
+  if (state.map != unchanged_map) {
+    ++state.map.epoch;
     assert_map_transition(unchanged_map, state.map);
   }
   // A plan with the same moves creates no map, so no node would ever report the next epoch.

@@ -122,6 +122,7 @@ struct ReleaseSlot {
 struct CreateBucket {
   std::string name;
   BucketId id{};
+  bool has_object_lock = false;
 };
 struct CreateKey {
   std::string access_key;
@@ -177,6 +178,28 @@ struct RenameRack {
   std::string new_name;
 };
 
+// From kFeatureVersion2.
+struct AcceptLoss {
+  std::vector<GroupId> groups;
+};
+
+struct ConfigureVersioning {
+  ConfigureVersioningRequest request;
+};
+
+// From kFeatureVersion2. See SetBucketQuotaRequest.
+struct SetBucketQuota {
+  std::string name;
+  std::optional<std::uint64_t> max_bytes;
+  std::optional<std::uint64_t> max_object_count;
+};
+// From kFeatureVersion2. It has no effect unless the bucket still has `quota`.
+struct SetBucketFullness {
+  std::string name;
+  BucketQuota quota;
+  bool is_full = false;
+};
+
 }  // namespace command
 
 using Command =
@@ -189,7 +212,8 @@ using Command =
                  command::CreateBucket, command::CreateKey, command::RevokeKey, command::SetSetting,
                  command::AdvanceWriteHorizon, command::CommitCheckpoint, command::DeleteBucket,
                  command::SetBucketCors, command::AdvanceEpochAges, command::AnnounceMonitorChange,
-                 command::RaiseFeatureVersion, command::RenameRack>;
+                 command::RaiseFeatureVersion, command::RenameRack, command::AcceptLoss,
+                 command::ConfigureVersioning, command::SetBucketQuota, command::SetBucketFullness>;
 
 // One log entry. Its commands succeed or fail independently, and produce at most one epoch.
 struct CommandBatch {
@@ -207,5 +231,8 @@ struct BatchResult {
 
 // Deterministic. The epoch advances if and only if the map changes.
 BatchResult apply_batch(MonitorState& state, const CommandBatch& batch);
+// The same without a copy of the map. Requires: `unchanged_map` is another object that equals it.
+BatchResult apply_batch(MonitorState& state, const CommandBatch& batch,
+                        const ClusterMap& unchanged_map);
 
 }  // namespace dodeca

@@ -77,6 +77,7 @@ class EventRecorder {
     compare_slots();
     compare_header();
     compare_buckets();
+    compare_quotas();
     compare_entries(&ClusterMap::access_keys, "KEY_CREATED", "KEY_REVOKED", batch_.origin);
   }
 
@@ -195,12 +196,41 @@ class EventRecorder {
         map_.header.feature_version >= kFeatureVersion2 && !batch_.origin.actor.empty();
     compare_entries(&ClusterMap::buckets, "BUCKET_CREATED", "BUCKET_DELETED",
                     has_origin ? batch_.origin : ChangeOrigin{"gateway"});
-    if (!has_origin || !has_command<command::SetBucketCors>()) return;
+    if (!has_origin ||
+        !(has_command<command::SetBucketCors>() || has_command<command::ConfigureVersioning>())) {
+      return;
+    }
     for (const auto& [name, bucket] : map_.buckets) {
       const auto previous = previous_map_.buckets.find(name);
-      if (previous != previous_map_.buckets.end() &&
-          previous->second.cors_rules != bucket.cors_rules) {
+      if (previous == previous_map_.buckets.end()) continue;
+      if (previous->second.cors_rules != bucket.cors_rules) {
         add_event("BUCKET_CORS_CHANGED", name, "", batch_.origin);
+      }
+      if (previous->second.lifecycle_rules != bucket.lifecycle_rules) {
+        add_event("BUCKET_LIFECYCLE_CHANGED", name, "", batch_.origin);
+      }
+      const BucketVersioning versioning = map_.header.get_versioning(bucket.id);
+      if (versioning == previous_map_.header.get_versioning(bucket.id)) continue;
+      if (versioning.has_object_lock) {
+        add_event("BUCKET_LOCK_CHANGED", name, "", batch_.origin);
+      } else {
+        add_event("BUCKET_VERSIONING_CHANGED", name,
+                  versioning.state == VersioningState::kEnabled ? "enabled" : "suspended",
+                  batch_.origin);
+      }
+    }
+  }
+
+  void compare_quotas() {
+    if (!has_command<command::SetBucketQuota>() && !has_command<command::SetBucketFullness>())
+      return;
+    for (const auto& [name, bucket] : map_.buckets) {
+      const auto previous = previous_map_.buckets.find(name);
+      if (previous == previous_map_.buckets.end()) continue;
+      if (previous->second.quota != bucket.quota) {
+        add_event("BUCKET_QUOTA_CHANGED", name, "", batch_.origin);
+      } else if (bucket.is_full && !previous->second.is_full) {
+        add_event("BUCKET_FULL", name, "", {"", "it has reached its quota"});
       }
     }
   }
@@ -222,6 +252,10 @@ class EventRecorder {
         has_command<command::RaiseFeatureVersion>()) {
       add_event("CLUSTER_UPGRADED", "",
                 fmt::format("to feature version {}", map_.header.feature_version), batch_.origin);
+    }
+    if (has_command<command::AcceptLoss>()) {
+      add_event("LOSS_ACCEPTED", "", fmt::format("{} groups", map_.header.reopening_groups.size()),
+                batch_.origin);
     }
     compare_rebalance(previous.rebalance_state, map_.header.rebalance_state);
   }
@@ -270,7 +304,7 @@ class EventRecorder {
 void record_batch_events(const ClusterMap& previous_map, std::uint64_t previous_throttle,
                          const CommandBatch& batch, MonitorState& state) {
   EventRecorder recorder(previous_map, batch, state);
-  if (state.map.epoch == previous_map.epoch) recorder.compare_maps();
+  if (state.map.epoch != previous_map.epoch) recorder.compare_maps();
   recorder.compare_throttle(previous_throttle);
 }
 

@@ -10,8 +10,7 @@ namespace dodeca {
 // A limit per code keeps a flapping node or a busy bucket creator from evicting other history.
 inline constexpr std::size_t kMaxEventsPerCode = 500;
 
-// Appends the events that describe how `batch` has changed `state`. `previous_map` has
-// the epoch that a change produces.
+// Appends the events that describe how `batch` has changed `state`.
 void record_batch_events(const ClusterMap& previous_map, std::uint64_t previous_throttle,
                          const CommandBatch& batch, MonitorState& state);
 // The same for a change of the Raft membership.

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "map/id_ranges.h"
+#include "map/reopening.h"
 #include "map/role_index.h"
 #include "monitor/state/command_handlers.h"
 #include "protocol/limits.h"
@@ -215,7 +216,10 @@ Status execute_command(CommandContext context, const command::RegisterNode& comm
   NodeInfo& node = map.get_node(*id);
   NodeRecord& record = context.state.get_record(*id);
   record.usage.traffic = {};
-  record.is_refilling |= node.disk_id != request.disk_id;
+  if (node.disk_id != request.disk_id) {
+    record.is_refilling = true;
+    cancel_reopening(map, *id);
+  }
   node.rack = request.rack;
   node.address = request.address;
   node.capacity_bytes = request.capacity_bytes;
@@ -324,6 +328,7 @@ Status execute_command(CommandContext context, const command::ChangeNode& comman
     case NodeAction::kDeclareLost:
       DODECA_RETURN_IF_ERROR(mark_out(context, command.node));
       context.state.get_record(command.node).may_share_rack = command.may_share_rack;
+      cancel_reopening(context.map, command.node);
       context.map.get_node(command.node).is_declared_lost =
           context.map.header.feature_version >= kFeatureVersion2;
       return {};

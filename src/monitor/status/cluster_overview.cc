@@ -14,10 +14,9 @@ constexpr std::uint32_t kEventCount = 10;
 // Returns nothing if the rack has lost its last node meanwhile.
 std::optional<RackSafety> check_rack(const LeaderContext& context, const FailureDetector& detector,
                                      const std::string& rack) {
-  Result<LeaseSelection> selection = resolve_lease_selection(context.map, {.racks = {rack}});
+  const Result<LeaseSelection> selection = resolve_lease_selection(context.map, {.racks = {rack}});
   if (!selection) return std::nullopt;
   MaintenanceResponse answer = check_leases(context, detector, *selection);
-  selection->min_piece_count = kWriteQuorum + 1;
   const bool is_safe = !answer.refusal;
   const NodeSet unleased_nodes = select_unleased_nodes(context.map, selection->nodes);
   return RackSafety{
@@ -25,8 +24,8 @@ std::optional<RackSafety> check_rack(const LeaderContext& context, const Failure
       .is_leased = answer.was_already_granted,
       .has_enough_pieces = is_safe || answer.refusal->unsafe_group_count == 0,
       .keeps_monitor_majority = is_safe || answer.refusal->code != "MONITOR_MAJORITY",
-      .leaves_spare_piece = is_safe && evaluate_leases(context, *selection).pieces.outcome <=
-                                           AdmissionOutcome::kAwaitsSwitches,
+      // Each warning of check_leases means that a group would have at most kWriteQuorum pieces.
+      .leaves_spare_piece = is_safe && answer.warnings.empty(),
       .safe_nodes =
           is_safe ? get_node_names(context.map, unleased_nodes) : answer.refusal->safe_nodes,
       .refusal = std::move(answer.refusal)};
@@ -41,7 +40,8 @@ Task<ClusterOverview> make_cluster_overview(const LeaderContext& context, const 
                            .leases = make_lease_statuses(context, {ids.begin(), ids.end()}),
                            .client_history = {history.begin(), history.end()},
                            .events = list_events(context.state, {kEventCount}).events,
-                           .queue = leader.get_lease_queue().list_waiting_requests()};
+                           .queue = leader.get_lease_queue().list_waiting_requests(),
+                           .bucket_list = make_bucket_list(context.map, context.bucket_usage)};
   const HealthDefinition& objects_lost = get_health_definition(HealthCode::kObjectsLost);
   for (HealthCheck& check : overview.status.health_checks) {
     if (check.code == objects_lost.name) check.message = objects_lost.cause;

@@ -76,7 +76,7 @@ constexpr HealthDefinition kDefinitions[] = {
      "their rebuild starts when a node can receive them"},
     {kRepairStalled, "REPAIR_STALLED", kWarning, "slots that cannot get their missing pieces",
      "free space on full nodes; start the nodes that are down, or give up their disks with: "
-     "dodeca node declare-lost NAME"},
+     "dodeca node declare-lost NAME; if a group has lost 6 disks, run: dodeca cluster accept-loss"},
     {kDrainStalled, "DRAIN_STALLED", kWarning,
      "draining nodes that hold slots while no rebalance runs", "dodeca rebalance start"},
     {kGroupsDegraded, "GROUPS_DEGRADED", kWarning,
@@ -115,6 +115,11 @@ void HealthChecks::add_check(HealthCode code, std::string_view detail,
 void HealthChecks::add_list_check(HealthCode code, const std::vector<std::string>& names,
                                   std::optional<Transition> next_action) {
   if (!names.empty()) add_check(code, format_names(names), std::move(next_action));
+}
+
+void HealthChecks::clear_next_action(HealthCode code) {
+  if (const auto check = checks_.find(code); check != checks_.end())
+    check->second.next_action.clear();
 }
 
 void HealthChecks::fill_status(ClusterStatus& status) const {

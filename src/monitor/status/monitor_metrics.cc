@@ -108,6 +108,27 @@ void write_leases(const LeaderContext& context, MetricsWriter& writer) {
   }
 }
 
+// Incomplete usage is omitted, so that it does not appear as a deletion.
+void write_buckets(const BucketList& list, MetricsWriter& writer) {
+  for (const auto& [name, usage, quota, is_full] : list.buckets) {
+    const auto add_gauge = [&](const char* metric, const char* help, std::uint64_t value) {
+      writer.add_gauge(metric, help,
+                       value == BucketQuota::kUnlimited ? std::numeric_limits<double>::infinity()
+                                                        : double(value),
+                       {{"bucket", name}});
+    };
+    add_gauge("dodeca_cluster_bucket_max_bytes", "The quota. Infinite without one.",
+              quota.max_bytes);
+    add_gauge("dodeca_cluster_bucket_max_objects", "The quota. Infinite without one.",
+              quota.max_object_count);
+    add_gauge("dodeca_cluster_bucket_full", "Whether the quota refuses new data.", is_full);
+    if (list.missing_group_count > 0) continue;
+    add_gauge("dodeca_cluster_bucket_bytes", "The size of all versions and parts.",
+              usage.get_total_bytes());
+    add_gauge("dodeca_cluster_bucket_objects", "Versions and delete markers.", usage.object_count);
+  }
+}
+
 }  // namespace
 
 void write_monitor_metrics(const LeaderContext& context, const Leader& leader,
@@ -123,6 +144,7 @@ void write_monitor_metrics(const LeaderContext& context, const Leader& leader,
   write_availability(status, writer);
   write_background_work(status, writer);
   write_leases(context, writer);
+  write_buckets(make_bucket_list(context.map, context.bucket_usage), writer);
   write_early_warning_metrics(context, writer);
 }
 

@@ -3,14 +3,13 @@
 #include "common/rare_path.h"
 #include "map/availability.h"
 #include "node/reconciliation/digest_exchange.h"
+#include "runtime/work_scheduler.h"
 
 namespace dodeca {
 namespace {
 
 // A round ignores younger writes.
 constexpr Duration kMinWriteAge = 1500ms;
-// Direct comparisons are spread at this mean distance, within half a round.
-constexpr Duration kComparisonSpacing = 5ms;
 // Lets writes in flight arrive, so that they are not mistaken for missed ones.
 constexpr Duration kSettleDelay = 200ms;
 // The digest of an owner that is catching up.
@@ -103,7 +102,6 @@ Task<> AntiEntropy::run_round(std::int64_t number) {
   // The next round has another collector, which is much cheaper than asking every neighbor.
   if (!std::exchange(has_last_exchange_failed_, !classes) && !classes) co_return;
 
-  std::vector<ShardState*> open_shards;
   for (std::size_t index = 0; index < digests.size(); ++index) {
     ShardState* shard = table_.find_state(digests[index].shard.group);
     if (shard == nullptr || shard->id != digests[index].shard || !is_comparison_due(*shard) ||
@@ -111,15 +109,9 @@ Task<> AntiEntropy::run_round(std::int64_t number) {
       continue;
     }
     if (apply_digests(*shard, digests[index].hash, classes ? (*classes)[index] : DigestClasses())) {
-      open_shards.push_back(shard);
+      shard->comparison.request_direct();
+      shard->contents_changed.notify_all();
     }
-  }
-  const Duration window =
-      std::min<Duration>(open_shards.size() * kComparisonSpacing, kRoundInterval / 2);
-  for (ShardState* shard : open_shards) {
-    shard->comparison.schedule_direct(runtime_.get_time() +
-                                      Duration(runtime_.generate_random() % window.count()));
-    shard->contents_changed.notify_all();
   }
 }
 
@@ -148,16 +140,17 @@ bool AntiEntropy::apply_digests(ShardState& shard, std::uint64_t sent_hash,
 Task<> AntiEntropy::run_shard(ShardState& shard) {
   for (TimePoint last_repair_time = runtime_.get_time();;) {
     TimePoint due_time =
-        std::min({shard.comparison.get_direct_time(), shard.backlog.get_pull_time(),
-                  get_repair_time(shard, last_repair_time)});
-    if (shard.comparison.has_offers()) due_time = runtime_.get_time();
+        std::min(shard.backlog.get_pull_time(), get_repair_time(shard, last_repair_time));
+    if (shard.comparison.has_offers() || shard.comparison.is_direct_due()) {
+      due_time = runtime_.get_time();
+    }
     if (shard.is_catch_up_due()) due_time = kNoDeadline;
     if (runtime_.get_time() < due_time) {
       co_await shard.contents_changed.wait_until(runtime_, due_time);
       continue;
     }
     co_await pull_missing_records(shard);
-    if (runtime_.get_time() >= shard.comparison.get_direct_time()) co_await compare_directly(shard);
+    if (shard.comparison.is_direct_due()) co_await compare_directly(shard);
     co_await repair_backlog(shard);
     last_repair_time = runtime_.get_time();
   }
@@ -191,6 +184,7 @@ TimePoint AntiEntropy::get_repair_time(const ShardState& shard, TimePoint last_r
 
 Task<> AntiEntropy::compare_directly(ShardState& shard) {
   count_rare_path("anti-entropy compares directly");
+  co_await runtime_.get_scheduler().wait_for_turn(WorkClass::kRepair, kPullCost);
   if (shard.comparison.start_direct_with_successor() &&
       !co_await compare_with_neighbor(shard, kSuccessorStep)) {
     table_.request_comparisons(shard);
@@ -227,7 +221,7 @@ Task<> AntiEntropy::repair_backlog(ShardState& shard) {
     if (!co_await repairer_.repair_shard(
             shard, shard.skipped_writes.get_recheck_times(runtime_.get_time())) &&
         table_.count_backlog_pieces(shard) > 0) {
-      shard.backlog.record_failed_repair(runtime_.get_time());
+      shard.backlog.start_repair(runtime_.get_time());
       co_return;
     }
   }

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "node/reconciliation/reply_queue.h"
+#include "cluster/owner_round.h"
 #include "node/services/request_validation.h"
 #include "protocol/reconciliation_protocol.h"
 
@@ -11,7 +11,8 @@ namespace {
 
 constexpr Duration kFetchTimeout = 5s;
 // Longer than a client's hedge delay: nobody waits for most repairs, and a hedge adds load.
-constexpr Duration kHedgeDelay = 200ms;
+constexpr Duration kMinHedgeDelay = 200ms;
+constexpr Duration kMaxHedgeDelay = 1s;
 
 using RangeIndexes = std::vector<std::size_t>;
 
@@ -51,22 +52,17 @@ int count_blocks(const RowBlocks& row) {
   return std::ranges::count_if(row, &std::optional<Block>::has_value);
 }
 
-// Asks holders in order of preference, and no more of them than could be needed.
+// Collects blocks in one round, until each row can be decoded or is proven to be lost.
 class BlockRecovery {
  public:
-  BlockRecovery(ClusterConnection& connection, const BlockBatch& batch)
+  BlockRecovery(ClusterConnection& connection, HedgePolicy& hedge_policy, const BlockBatch& batch)
       : connection_(connection),
+        hedge_policy_(hedge_policy),
         batch_(batch),
         route_(make_route(*connection.get_map(), batch.shard.group)) {
     for (const BlockRange& range : batch.ranges) rows_.emplace_back(range.row_count);
-    // The rotation spreads the reads over all sources.
-    const std::uint64_t rotation = batch.ranges[0].blob.id.random + batch.ranges[0].first_row;
-    for (int offset = 0; offset < kSlotCount; ++offset) {
-      const SlotIndex slot = (rotation % kSlotCount + offset) % kSlotCount;
-      if (slot != batch.shard.slot) {
-        add_holder(slot, route_.holders[slot], route_.available_slots.contains(slot));
-      }
-      add_holder(slot, route_.holders[kSlotCount + slot], false);
+    for (HolderIndex holder = 0; holder < kHolderCount; ++holder) {
+      if (is_source(holder)) add_to_unanswered_counts(holder, 1);
     }
   }
 
@@ -86,90 +82,97 @@ class BlockRecovery {
   }
 
  private:
-  enum class Rank { kSameSlot, kAvailable, kResponsive, kUnresponsive };
-  struct Source {
-    SlotIndex slot = 0;
-    Address address;
-    Rank rank = Rank::kAvailable;
-    bool is_counted_as_down = false;
-    bool is_out = false;
-    RangeIndexes requested_ranges;
-  };
-
   // Succeeds when every row is decided.
   Task<Status> collect_blocks() {
-    Runtime& runtime = connection_.get_runtime();
-    if (holders_.empty()) co_return make_error(ErrorCode::kUnavailable, "every holder is lost");
-    ask_holders(holders_.front().rank == Rank::kSameSlot ? 1 : kDataSlotCount);
-    while (replies_.get_pending_count() > 0) {
-      const TimePoint hedge_time =
-          asked_count_ < holders_.size() ? runtime.get_time() + kHedgeDelay : kNoDeadline;
-      auto reply = co_await replies_.receive_reply(runtime, hedge_time);
-      if (!reply) {
-        ask_holders(holders_.size());
-        continue;
-      }
-      auto& [holder_index, response] = *reply;
-      if (has_error_code(response, ErrorCode::kStaleEpoch)) co_return Failure(response.error());
-      store_response(holders_[holder_index], response);
-      int needed_count = 0;
-      for (std::size_t index = 0; index < rows_.size(); ++index) {
-        needed_count = std::max(needed_count, count_needed_blocks(index));
-      }
-      if (needed_count == 0) co_return {};
-      ask_holders(needed_count);
-    }
-    co_return make_error(ErrorCode::kUnavailable, "too few holders of group={} answered",
-                         to_integer(route_.group));
+    const auto send = [this](HolderIndex holder) {
+      requested_ranges_[holder] = list_unrecoverable_ranges();
+      return request_ranges(connection_, route_.holders[holder].address, route_.make_header(holder),
+                            batch_, requested_ranges_[holder]);
+    };
+    // The other holder of the slot may have the blocks that this one lacks.
+    const auto handle = [this](HolderIndex holder, GetPiecesResponse& response) {
+      store_response(holder, std::move(response));
+      return ReplyOutcome::kExhausted;
+    };
+    return run_owner_round(connection_, route_, make_round_options(), send, handle);
   }
 
-  void add_holder(SlotIndex slot, const Holder& peer, bool is_available) {
-    if (peer.node == kNoNode || peer.is_declared_lost) return;
-    Rank rank = is_available ? Rank::kAvailable : Rank::kResponsive;
-    if (slot == batch_.shard.slot) rank = Rank::kSameSlot;
-    if (!peer.is_up ||
-        connection_.get_rpc_client().get_unresponsive_duration(peer.address) > kHedgeDelay) {
-      rank = Rank::kUnresponsive;
+  RoundOptions make_round_options() {
+    // The rotation spreads the reads over all sources.
+    const SlotIndex first_slot = batch_.compute_source_rotation() % kSlotCount;
+    const HolderIndex previous_holder = kSlotCount + batch_.shard.slot;
+    // An urgent request bypasses the queues whose latency the policy follows.
+    RoundOptions options{
+        .includes_previous_holders = true,
+        .preferred_holder = previous_holder,
+        .first_slot = first_slot,
+        .stalled_duration = kMinHedgeDelay,
+        .is_exhaustive = true,
+        .hedge_policy = batch_.work_class == WorkClass::kUrgent ? nullptr : &hedge_policy_,
+        .fixed_hedge_delay = kMinHedgeDelay,
+        .retry_deadline = TimePoint::min()};
+    for (HolderIndex holder = 0; holder < kHolderCount; ++holder) {
+      options.excluded_holders[holder] = !is_source(holder);
     }
+    const bool can_copy = is_responsive_source(previous_holder);
+    options.get_missing_count = [this, can_copy](bool is_degraded) {
+      return can_copy && !is_degraded ? 1 : needed_count_;
+    };
+    return options;
+  }
+
+  bool is_source(HolderIndex holder) const {
+    const Holder& peer = route_.holders[holder];
+    return holder != batch_.shard.slot && peer.node != kNoNode && !peer.is_declared_lost;
+  }
+
+  bool is_responsive_source(HolderIndex holder) const {
+    const Holder& peer = route_.holders[holder];
+    return is_source(holder) && peer.is_up &&
+           connection_.get_rpc_client().get_unresponsive_duration(peer.address) < kMinHedgeDelay;
+  }
+
+  void add_to_unanswered_counts(HolderIndex holder, int change) {
+    const Holder& peer = route_.holders[holder];
+    const SlotIndex slot = get_holder_slot(holder);
     // The source of a move is deleted after a skip, so it is awaited until it is lost.
     const bool is_counted_as_down =
-        !peer.is_up && (slot != batch_.shard.slot || peer.is_out ||
-                        connection_.get_map()->get_slot(batch_.shard).is_rebuild);
-    holders_.insert(std::ranges::upper_bound(holders_, rank, {}, &Source::rank),
-                    {slot, peer.address, rank, is_counted_as_down, peer.is_out});
-    ++unanswered_counts_[slot];
-    down_counts_[slot] += is_counted_as_down;
-    out_counts_[slot] += peer.is_out;
+        !peer.is_up && (slot != batch_.shard.slot || peer.is_out || is_rebuilt_slot_);
+    unanswered_counts_[slot] += change;
+    if (is_counted_as_down) down_counts_[slot] += change;
+    if (peer.is_out) out_counts_[slot] += change;
   }
 
-  // Asks further holders until `pending_count` calls are pending.
-  void ask_holders(int pending_count) {
-    for (; replies_.get_pending_count() < pending_count && asked_count_ < holders_.size();
-         ++asked_count_) {
-      Source& holder = holders_[asked_count_];
-      // The reply is evidence for every row, so it may omit only the ranges that need none.
-      for (std::size_t index = 0; index < rows_.size(); ++index) {
-        if (!std::ranges::all_of(rows_[index],
-                                 [&](const RowBlocks& row) { return is_recoverable(row); })) {
-          holder.requested_ranges.push_back(index);
-        }
+  // A reply is evidence for every row, so it may omit only the ranges that need none.
+  RangeIndexes list_unrecoverable_ranges() const {
+    RangeIndexes indexes;
+    for (std::size_t index = 0; index < rows_.size(); ++index) {
+      if (!std::ranges::all_of(rows_[index],
+                               [&](const RowBlocks& row) { return is_recoverable(row); })) {
+        indexes.push_back(index);
       }
-      replies_.add_call(asked_count_,
-                        request_ranges(connection_, holder.address, route_.make_header(holder.slot),
-                                       batch_, holder.requested_ranges));
     }
+    return indexes;
   }
 
-  void store_response(const Source& holder, Result<GetPiecesResponse>& response) {
-    if (!validate_response(batch_, holder.requested_ranges, holder.slot, response)) return;
-    --unanswered_counts_[holder.slot];
-    down_counts_[holder.slot] -= holder.is_counted_as_down;
-    out_counts_[holder.slot] -= holder.is_out;
-    for (std::size_t position = 0; position < response->blocks.size(); ++position) {
-      const std::size_t index = holder.requested_ranges[position];
+  void store_response(HolderIndex holder, Result<GetPiecesResponse> response) {
+    const RangeIndexes& indexes = requested_ranges_[holder];
+    const SlotIndex slot = get_holder_slot(holder);
+    if (!validate_response(batch_, indexes, slot, response)) return;
+    add_to_unanswered_counts(holder, -1);
+    for (std::size_t position = 0; position < indexes.size(); ++position) {
+      const std::size_t index = indexes[position];
       for (Block& block : response->blocks[position]) {
-        rows_[index][block.row - batch_.ranges[index].first_row][holder.slot] = std::move(block);
+        rows_[index][block.row - batch_.ranges[index].first_row][slot] = std::move(block);
       }
+    }
+    update_needed_count();
+  }
+
+  void update_needed_count() {
+    needed_count_ = 0;
+    for (std::size_t index = 0; index < rows_.size(); ++index) {
+      needed_count_ = std::max(needed_count_, count_needed_blocks(index));
     }
   }
 
@@ -231,15 +234,16 @@ class BlockRecovery {
   }
 
   ClusterConnection& connection_;
+  HedgePolicy& hedge_policy_;
   const BlockBatch& batch_;
   GroupRoute route_;
-  std::vector<Source> holders_;
-  std::size_t asked_count_ = 0;
+  const bool is_rebuilt_slot_ = connection_.get_map()->get_slot(batch_.shard).is_rebuild;
+  std::array<RangeIndexes, kHolderCount> requested_ranges_;
+  int needed_count_ = kDataSlotCount;  // The most blocks that an undecided row lacks.
   std::array<int, kSlotCount> unanswered_counts_{};
   std::array<int, kSlotCount> down_counts_{};  // Among the unanswered holders.
   std::array<int, kSlotCount> out_counts_{};   // Likewise.
   std::vector<std::vector<RowBlocks>> rows_;   // By range.
-  ReplyQueue<std::size_t, Result<GetPiecesResponse>> replies_;
 };
 
 }  // namespace
@@ -258,8 +262,13 @@ Task<BatchBlocks> copy_blocks_from_owner(ClusterConnection& connection, const Bl
                         std::make_move_iterator(response->blocks.end()));
 }
 
-Task<BatchBlocks> recover_blocks(ClusterConnection& connection, const BlockBatch& batch) {
-  BlockRecovery recovery(connection, batch);
+HedgePolicy make_recovery_hedge_policy() {
+  return {kMinHedgeDelay, kMaxHedgeDelay, kMinHedgeDelay};
+}
+
+Task<BatchBlocks> recover_blocks(ClusterConnection& connection, HedgePolicy& hedge_policy,
+                                 const BlockBatch& batch) {
+  BlockRecovery recovery(connection, hedge_policy, batch);
   co_return co_await recovery.recover_batch();
 }
 

@@ -2,6 +2,7 @@
 
 #include "cluster/cluster_connection.h"
 #include "cluster/group_route.h"
+#include "cluster/hedge_policy.h"
 #include "common/work_class.h"
 
 namespace dodeca {
@@ -21,6 +22,12 @@ struct BlockRange {
 
 // The ranges of one shard that share their requests: at most kMaxRowsPerFetch rows.
 struct BlockBatch {
+  // Selects the sources of a recovery. They stay the same for 64 MiB of a piece, because a change
+  // wastes what a source on a hard disk has read ahead.
+  std::uint64_t compute_source_rotation() const {
+    return ranges.back().blob.id.random + ranges.back().first_row / 1024;
+  }
+
   ShardId shard;
   std::vector<BlockRange> ranges;
   WorkClass work_class = WorkClass::kUrgent;
@@ -33,11 +40,15 @@ using BatchBlocks = std::vector<Result<std::vector<Block>>>;
 // Copies the blocks from the owner of the slot, and omits those that it lacks.
 Task<BatchBlocks> copy_blocks_from_owner(ClusterConnection& connection, const BlockBatch& batch);
 
+// Returns the initial `hedge_policy` of recover_blocks, which the batches of a node share.
+HedgePolicy make_recovery_hedge_policy();
+
 // For the owner of the slot: copies the blocks from the previous holder, or else decodes them from
 // 8 other slots. Omits a block only on proof that it cannot be decoded: the fenced holders of 5
 // slots lack it or are declared lost. For a staged write, 3 such slots suffice if the rest of the 5
 // are down. A range fails if too few holders answer for either outcome: with kNotFound if only a
 // holder that is out could make it decodable.
-Task<BatchBlocks> recover_blocks(ClusterConnection& connection, const BlockBatch& batch);
+Task<BatchBlocks> recover_blocks(ClusterConnection& connection, HedgePolicy& hedge_policy,
+                                 const BlockBatch& batch);
 
 }  // namespace dodeca

@@ -1,7 +1,7 @@
 #include "node/reconciliation/digest_exchange.h"
 
+#include "cluster/staggering.h"
 #include "map/id_ranges.h"
-#include "node/reconciliation/staggering.h"
 
 namespace dodeca {
 namespace {
@@ -11,7 +11,6 @@ namespace {
 // the load.
 constexpr Duration kCollectionWindow = 700ms;
 constexpr Duration kExchangeTimeout = kCollectionWindow + 1s;
-constexpr Duration kDelayWindow = 120ms;
 constexpr Duration kRoundRetention = 2s;
 constexpr std::size_t kMaxRoundCount = 16;
 constexpr std::size_t kMaxEntriesPerGroup = 2 * kSlotCount;
@@ -41,7 +40,8 @@ Duration get_start_delay(Runtime& runtime, ExchangeRound round) {
 }  // namespace
 
 Duration draw_exchange_delay(ClusterConnection& connection) {
-  return draw_staggering_delay(connection, kDelayWindow);
+  return draw_staggering_delay(connection.get_runtime(), *connection.get_map(),
+                               StaggeredWork::kShardScan);
 }
 
 Task<Result<std::vector<DigestClasses>>> exchange_digests(ClusterConnection& connection,

@@ -1,10 +1,8 @@
 #pragma once
 
-#include <algorithm>
 #include <utility>
 
 #include "common/ids.h"
-#include "common/time.h"
 
 namespace dodeca {
 
@@ -31,12 +29,12 @@ class NeighborComparison {
     is_predecessor_due_ &= !is_predecessor_equal;
   }
 
-  // When to ask the neighbors directly.
-  TimePoint get_direct_time() const { return direct_time_; }
-  void schedule_direct(TimePoint time) { direct_time_ = std::min(direct_time_, time); }
+  // Whether to ask the neighbors directly.
+  bool is_direct_due() const { return is_direct_due_; }
+  void request_direct() { is_direct_due_ = true; }
   // Each returns whether to ask that neighbor now. A change meanwhile makes it due again.
   bool start_direct_with_successor() {
-    direct_time_ = kNoDeadline;
+    is_direct_due_ = false;
     return std::exchange(is_successor_due_, false);
   }
   bool start_direct_with_predecessor() {
@@ -52,7 +50,7 @@ class NeighborComparison {
   bool is_successor_due_ = false;
   bool is_predecessor_due_ = false;
   bool is_settled_ = false;
-  TimePoint direct_time_ = kNoDeadline;
+  bool is_direct_due_ = false;
   Successor successor_;
   SlotSet offering_slots_;
 };

@@ -137,7 +137,12 @@ Task<Status> PieceRepairer::repair_page(ShardState& shard, const std::vector<Wri
     if (const RateLimiter* limiter = find_limiter(*cause)) {
       run.max_batch_bytes = std::min(kMaxBatchBytes, limiter->get_burst_bytes());
     }
+    if (*cause == Cause::kRebuild &&
+        get_row_count((*write)->record.get_object_size()) >= kMinLargeBlobRowCount) {
+      run.large_piece_permit = co_await rebuilt_large_pieces_.acquire();
+    }
     co_await add_write(run, (*write)->record);
+    run.large_piece_permit.reset();
   }
   co_await finish_run(run);
   Status status;
@@ -210,8 +215,10 @@ Task<> PieceRepairer::start_batch(RepairRun& run) {
     // The slot is unavailable until the remainder has arrived, so it is charged without waiting.
     if (*cause == Cause::kMoveRemainder) move_limiter_.charge_bytes(batch.byte_count);
     const std::uint64_t cost = batch.byte_count + batch.writes.size() * kRangeOverheadBytes;
+    Semaphore& buffered_bytes =
+        run.large_piece_permit ? run.large_piece_buffered_bytes : buffered_bytes_;
     permit =
-        co_await buffered_bytes_.acquire(*cause == Cause::kMoveCopy ? cost : cost * kDataSlotCount);
+        co_await buffered_bytes.acquire(*cause == Cause::kMoveCopy ? cost : cost * kDataSlotCount);
     batch.blocks.work_class = *cause == Cause::kMoveCopy ? WorkClass::kMove : WorkClass::kRepair;
     co_await connection_.get_runtime().get_scheduler().wait_for_turn(
         batch.blocks.work_class,
@@ -230,9 +237,9 @@ Task<> PieceRepairer::start_batch(RepairRun& run) {
 
 Task<> PieceRepairer::fetch_batch(RepairRun& run, PendingBatch batch, Cause cause,
                                   Semaphore::Permit /*permit*/) {
-  BatchBlocks blocks =
-      co_await (cause == Cause::kMoveCopy ? copy_blocks_from_owner(connection_, batch.blocks)
-                                          : recover_blocks(connection_, batch.blocks));
+  BatchBlocks blocks = co_await (cause == Cause::kMoveCopy
+                                     ? copy_blocks_from_owner(connection_, batch.blocks)
+                                     : recover_blocks(connection_, hedge_policy_, batch.blocks));
   TaskScope writes;
   for (std::size_t index = 0; index < blocks.size(); ++index) {
     writes.spawn(store_range(run, batch.blocks.ranges[index], std::move(blocks[index]), cause,

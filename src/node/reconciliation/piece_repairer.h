@@ -47,7 +47,10 @@ class PieceRepairer {
   struct RepairRun {
     ShardId shard;
     bool is_urgent = false;
-    bool is_out_of_space = false;  // Further fetches would be wasted.
+    bool is_out_of_space = false;                         // Further fetches would be wasted.
+    std::optional<Semaphore::Permit> large_piece_permit;  // Of rebuilt_large_pieces_.
+    // Replaces buffered_bytes_ meanwhile, all of which a piece that waits for a seek would take.
+    Semaphore large_piece_buffered_bytes{9 << 20};
     std::uint64_t max_batch_bytes = 0;
     std::deque<WriteRepair> writes;
     PendingBatch batch;
@@ -76,7 +79,11 @@ class PieceRepairer {
   // Each cause has its own limit, so that a throttled one cannot block the others.
   std::array<Semaphore, 4> concurrent_pages_;
   Semaphore buffered_bytes_;
+  // With more at a time, a rebuild would fetch each so slowly that the page caches of its sources
+  // drop what they have read ahead.
+  Semaphore rebuilt_large_pieces_{4};
   TrafficCounters traffic_;
+  HedgePolicy hedge_policy_ = make_recovery_hedge_policy();
 };
 
 }  // namespace dodeca

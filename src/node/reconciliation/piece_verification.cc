@@ -1,5 +1,6 @@
 #include "node/reconciliation/piece_verification.h"
 
+#include "common/object_version.h"
 #include "runtime/work_scheduler.h"
 
 namespace dodeca {
@@ -67,7 +68,7 @@ Task<Result<AuditResponse>> verify_shard_page(Runtime& runtime, Store& store, Sh
     const auto first_result = std::exchange(result, result + std::ssize(record.blobs));
     ++response.record_count;
     const bool is_intact = std::all_of(first_result, result, std::identity());
-    if (lists_objects && record.key.kind == KeyKind::kObject)
+    if (lists_objects && is_object_or_version(record.key.kind))
       response.object_records.push_back({record, is_intact});
     if (is_intact) {
       for (const BlobReference& blob : record.blobs) {

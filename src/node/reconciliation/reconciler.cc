@@ -1,19 +1,17 @@
 #include "node/reconciliation/reconciler.h"
 
 #include "cluster/backoff.h"
+#include "cluster/staggering.h"
 #include "common/log.h"
 #include "common/rare_path.h"
 #include "map/availability.h"
 #include "node/background/garbage_collector.h"
 #include "node/reconciliation/digest_exchange.h"
 #include "node/reconciliation/piece_verification.h"
-#include "node/reconciliation/staggering.h"
 
 namespace dodeca {
 namespace {
 
-// Staggers the direct pulls of a barrier whose exchange has failed.
-constexpr Duration kBarrierPullWindow = 500ms;
 // Lets the writes that were in flight during the exchange arrive.
 constexpr Duration kBarrierSettleDelay = 50ms;
 
@@ -211,8 +209,9 @@ Task<> Reconciler::exchange_barrier_digests(Epoch epoch) {
     shard->set_barrier_digests(std::move((*classes)[index]), digests[index].changed_epoch);
   }
   barrier_pull_time_ =
-      runtime_.get_time() +
-      (classes ? kBarrierSettleDelay : draw_staggering_delay(connection_, kBarrierPullWindow));
+      runtime_.get_time() + (classes ? kBarrierSettleDelay
+                                     : draw_staggering_delay(runtime_, *connection_.get_map(),
+                                                             StaggeredWork::kShardPulls));
   barrier_exchanged_.notify_all();
 }
 

@@ -4,6 +4,7 @@
 #include <boost/range/adaptor/reversed.hpp>
 
 #include "common/rare_path.h"
+#include "map/reopening.h"
 #include "node/reconciliation/reply_queue.h"
 #include "node/services/request_validation.h"
 #include "runtime/work_scheduler.h"
@@ -11,8 +12,8 @@
 namespace dodeca {
 namespace {
 
-// What the summaries and the listings of a sync cost in the scheduler.
-constexpr std::uint64_t kSyncCost = 16;
+// Of the connection and the handshake with a peer.
+constexpr std::uint64_t kConnectionCost = 8;
 
 // Requires: both are sorted by id.
 std::vector<WriteId> find_newer_writes(const std::vector<WriteSummary>& remote_writes,
@@ -49,6 +50,31 @@ std::size_t count_listed_children(const std::vector<RangeSummary>& remote_childr
   return count;
 }
 
+// Decides PulledSources::has_remaining_records from the summaries of the remaining owners.
+class RemainingOwners {
+ public:
+  RemainingOwners(const ClusterMap& map, GroupId group)
+      : is_reopening_(map.header.reopening_groups.contains(group)),
+        unanswered_slots_(get_remaining_slots(map, group)) {}
+
+  void add_summary(SlotIndex slot, bool has_synced_as_owner, std::uint64_t write_count) {
+    unanswered_slots_.erase(slot);
+    has_source_ |= has_synced_as_owner;
+    has_records_ |= write_count > 0;
+  }
+  // An owner with an unverified index is no source. If an empty owner synced from none, the other
+  // would verify its records against that one, and discard them.
+  bool has_remaining_records() const {
+    return is_reopening_ && unanswered_slots_.empty() && (has_source_ || !has_records_);
+  }
+
+ private:
+  bool is_reopening_;
+  SlotSet unanswered_slots_;
+  bool has_source_ = false;
+  bool has_records_ = false;
+};
+
 }  // namespace
 
 Result<std::vector<WriteSummary>> list_write_interval(Store& store, ShardId shard, WriteId first_id,
@@ -66,15 +92,23 @@ Result<std::vector<WriteSummary>> list_write_interval(Store& store, ShardId shar
 }
 
 bool is_sync_quorum(const PulledSources& sources) {
-  return sources.slots.size() >=
-         (sources.synced_slots.size() > kParitySlotCount ? kReadQuorum - 1 : kReadQuorum);
+  return sources.has_remaining_records ||
+         sources.slots.size() >=
+             (sources.synced_slots.size() > kParitySlotCount ? kReadQuorum - 1 : kReadQuorum);
 }
 
 Task<Result<std::vector<RecordPuller::Source>>> RecordPuller::find_sources(
     ShardId shard, SlotSet slots, std::function<bool(const PulledSources&)> is_sufficient,
     Epoch checkpoint_epoch, bool requires_owner_sync) {
-  DODECA_CO_RETURN_IF_ERROR(table_.get_stored_status(shard));
+  const Result<ShardStatus> status = table_.get_stored_status(shard);
+  DODECA_CO_RETURN_IF_ERROR(status);
   const GroupRoute route = make_route(*connection_.get_map(), shard.group);
+  RemainingOwners remaining_owners(*connection_.get_map(), shard.group);
+  if (const ShardState* state = table_.find_state(shard.group);
+      state != nullptr && state->role == ShardRole::kOwner) {
+    remaining_owners.add_summary(shard.slot, table_.has_synced_as_owner(*state),
+                                 status->write_count);
+  }
   ReplyQueue<SlotIndex, Result<ShardSummary>> replies;
   for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
     if (!slots.contains(slot)) continue;
@@ -83,7 +117,7 @@ Task<Result<std::vector<RecordPuller::Source>>> RecordPuller::find_sources(
                                                              kPullTimeout));
   }
 
-  PulledSources pulled;
+  PulledSources pulled{.has_remaining_records = remaining_owners.has_remaining_records()};
   std::vector<Source> sources;
   std::uint64_t max_write_count = 0;
   while (!is_sufficient(pulled)) {
@@ -94,7 +128,10 @@ Task<Result<std::vector<RecordPuller::Source>>> RecordPuller::find_sources(
     }
     const auto& [slot, summary] = *reply;
     if (has_error_code(summary, ErrorCode::kStaleEpoch)) co_return Failure(summary.error());
-    if (!summary || (requires_owner_sync && !summary->has_synced_as_owner)) continue;
+    if (!summary) continue;
+    remaining_owners.add_summary(slot, summary->has_synced_as_owner, summary->write_count);
+    pulled.has_remaining_records = remaining_owners.has_remaining_records();
+    if (requires_owner_sync && !summary->has_synced_as_owner) continue;
     pulled.slots.insert(slot);
     max_write_count = std::max(max_write_count, summary->write_count);
     if (summary->is_synced) pulled.synced_slots.insert(slot);
@@ -142,8 +179,11 @@ Task<Status> RecordPuller::pull_from_quorum(ShardId shard, PullOptions options) 
 // Writes may be waiting for an owner without a lease, so it gives up early on a source that has
 // frozen during the pull. That source sends no summary in the second attempt; a slow one does.
 Task<Status> RecordPuller::pull_for_sync(ShardId shard) {
-  co_await connection_.get_runtime().get_scheduler().wait_for_turn(get_work_class(shard),
-                                                                   kSyncCost);
+  std::uint64_t cost = kPullCost;
+  for (const SlotAssignment& slot : connection_.get_map()->get_group(shard.group).slots) {
+    if (contacted_nodes_.insert(slot.owner).second) cost += kConnectionCost;
+  }
+  co_await connection_.get_runtime().get_scheduler().wait_for_turn(get_work_class(shard), cost);
   if (!connection_.get_map()->get_node(table_.get_node_id()).lease) {
     const Status status = co_await pull_from_quorum(shard, {.timeout = kFirstSyncTimeout});
     if (!has_error_code(status, ErrorCode::kTimeout)) co_return status;

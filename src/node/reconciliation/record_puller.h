@@ -10,15 +10,19 @@
 namespace dodeca {
 
 inline constexpr Duration kPullTimeout = 2s;
+// What the summaries and the listings of a pull cost in the scheduler.
+inline constexpr std::uint64_t kPullCost = 16;
 
 // The sources of a pull. Only previously synced owners are sources.
 struct PulledSources {
   SlotSet slots;
   SlotSet synced_slots;
+  // The group is reopening, and the sources have all records that remain.
+  bool has_remaining_records = false;
 };
 
 // Returns whether `sources` hold every record that a sync must recover: 7 owners of which 5 are
-// synced, or any 8.
+// synced, any 8, or all that remain of a reopening group.
 bool is_sync_quorum(const PulledSources& sources);
 
 // Returns up to `max_count` writes, from `first_id` to the last with `last_timestamp_us`.
@@ -59,7 +63,7 @@ class RecordPuller {
   // Makes the records of a rebuilt index fit for the mark of the checkpoint with `horizon`:
   // discards the collected ones that the log has restored, and pulls the missing ones. One
   // previously synced owner suffices, since each has every live record begun before `horizon`.
-  // Success is durable.
+  // Only a later conditional creation that it lacks needs three. Success is durable.
   Task<Status> verify_rebuilt_records(ShardId shard, Epoch horizon);
 
  private:
@@ -94,16 +98,23 @@ class RecordPuller {
   Task<Result<std::vector<WriteRecord>>> fetch_next_records(const Source& source,
                                                             std::vector<WriteId>& ids);
 
-  Task<Status> discard_collected_writes(ShardId shard, const Source& source, Epoch horizon);
+  // Returns the writes that `source` alone cannot verify.
+  Task<Result<std::vector<WriteRecord>>> discard_collected_writes(ShardId shard,
+                                                                  const Source& source,
+                                                                  Epoch horizon);
+  Task<Status> verify_undecided_writes(ShardId shard, const std::vector<WriteRecord>& writes);
+  Task<Result<GetTagResponse>> fetch_highest_tag(const Source& source, const ObjectKey& key);
   Task<Result<std::set<WriteId>>> find_absent_writes(const Source& source,
                                                      std::vector<WriteId> ids);
   Task<Result<bool>> is_absent_write_obsolete(ShardId shard, const Source& source, WriteId id,
-                                              Epoch horizon);
+                                              Epoch horizon,
+                                              std::vector<WriteRecord>& undecided_writes);
 
   ClusterConnection& connection_;
   Store& store_;
   ShardTable& table_;
   Semaphore concurrent_pulls_{16};
+  std::set<NodeId> contacted_nodes_;  // By the syncs of this process.
   bool has_logged_missing_source_ = false;
 };
 

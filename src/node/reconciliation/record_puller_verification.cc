@@ -11,6 +11,13 @@ namespace dodeca {
 namespace {
 
 constexpr std::size_t kListPageSize = 256;
+// At least one of these owners has each saved write.
+constexpr int kIntersectionSize = kSlotCount - kWriteQuorum + 1;
+
+// Otherwise the tag may descend from a conditional creation that began after the horizon.
+bool has_unconditional_base(const WriteRecord& record) {
+  return std::ranges::count(record.blobs, record.version->tag.write_id, &BlobReference::id) > 0;
+}
 
 }  // namespace
 
@@ -20,7 +27,10 @@ Task<Status> RecordPuller::verify_rebuilt_records(ShardId shard, Epoch horizon) 
       shard, slots, [](const PulledSources& pulled) { return !pulled.slots.empty(); }, 0);
   if (sources) {
     count_rare_path("rebuilt index is verified against another owner");
-    DODECA_CO_RETURN_IF_ERROR(co_await discard_collected_writes(shard, sources->front(), horizon));
+    const auto undecided_writes =
+        co_await discard_collected_writes(shard, sources->front(), horizon);
+    DODECA_CO_RETURN_IF_ERROR(undecided_writes);
+    DODECA_CO_RETURN_IF_ERROR(co_await verify_undecided_writes(shard, *undecided_writes));
   } else if (has_error_code(sources, ErrorCode::kUnavailable)) {
     if (!std::exchange(has_logged_missing_source_, true)) {
       log_warning(
@@ -48,11 +58,13 @@ Task<Status> RecordPuller::verify_rebuilt_records(ShardId shard, Epoch horizon) 
   co_return co_await store_.flush_index();
 }
 
-Task<Status> RecordPuller::discard_collected_writes(ShardId shard, const Source& source,
-                                                    Epoch horizon) {
+Task<Result<std::vector<WriteRecord>>> RecordPuller::discard_collected_writes(ShardId shard,
+                                                                              const Source& source,
+                                                                              Epoch horizon) {
   const Result<ShardStatus> status = table_.get_stored_status(shard);
   DODECA_CO_RETURN_IF_ERROR(status);
-  if (status->root_hash == source.root_hash) co_return {};
+  std::vector<WriteRecord> undecided_writes;
+  if (status->root_hash == source.root_hash) co_return undecided_writes;
   const Semaphore::Permit permit = co_await concurrent_pulls_.acquire();
   std::uint64_t discarded_count = 0;
   // Each page starts at the last write of the previous one.
@@ -67,7 +79,7 @@ Task<Status> RecordPuller::discard_collected_writes(ShardId shard, const Source&
     DODECA_CO_RETURN_IF_ERROR(absent_ids);
     for (const WriteId& id : *absent_ids) {
       const Result<bool> is_obsolete =
-          co_await is_absent_write_obsolete(shard, source, id, horizon);
+          co_await is_absent_write_obsolete(shard, source, id, horizon, undecided_writes);
       DODECA_CO_RETURN_IF_ERROR(is_obsolete);
       if (!*is_obsolete) continue;
       DODECA_CO_RETURN_IF_ERROR(co_await store_.discard_record(shard, id));
@@ -79,7 +91,47 @@ Task<Status> RecordPuller::discard_collected_writes(ShardId shard, const Source&
     log_info("discarded write_count={} records of group={} that were collected before horizon={}",
              discarded_count, to_integer(shard.group), horizon);
   }
+  co_return undecided_writes;
+}
+
+// Each write is below a collected tombstone, or else the source has missed the creation of its key.
+Task<Status> RecordPuller::verify_undecided_writes(ShardId shard,
+                                                   const std::vector<WriteRecord>& writes) {
+  if (writes.empty()) co_return {};
+  count_rare_path("rebuilt index has a write that one owner cannot verify");
+  const auto sources = co_await find_sources(
+      shard, SlotSet::make_all_except(shard.slot),
+      [](const PulledSources& pulled) { return pulled.slots.size() >= kIntersectionSize; }, 0);
+  if (has_error_code(sources, ErrorCode::kUnavailable)) {
+    if (!std::exchange(has_logged_missing_source_, true)) {
+      log_warning(
+          "fewer than owner_count={} other owners of group={} with an intact index answer, which "
+          "key={} needs; if no more exist, see the setting accept_unverified_indexes",
+          kIntersectionSize, to_integer(shard.group), writes.front().key.name);
+    }
+    if (parse_settings(connection_.get_map()->header).accept_unverified_indexes) co_return {};
+  }
+  DODECA_CO_RETURN_IF_ERROR(sources);
+  for (const WriteRecord& write : writes) {
+    bool has_key = false;
+    for (const Source& source : *sources) {
+      const auto response = co_await fetch_highest_tag(source, write.key);
+      DODECA_CO_RETURN_IF_ERROR(response);
+      has_key |= response->highest_tag.has_value();
+    }
+    if (!has_key) DODECA_CO_RETURN_IF_ERROR(co_await store_.discard_record(shard, write.id));
+  }
+  // A version from after the collection supersedes a write that was kept.
+  for (const Source& source : *sources) {
+    DODECA_CO_RETURN_IF_ERROR(co_await pull_differences(shard, source));
+  }
   co_return {};
+}
+
+Task<Result<GetTagResponse>> RecordPuller::fetch_highest_tag(const Source& source,
+                                                             const ObjectKey& key) {
+  co_return co_await connection_.get_rpc_client().call(
+      source.address, GetTagRequest{source.header, key}, kPullTimeout);
 }
 
 Task<Result<std::set<WriteId>>> RecordPuller::find_absent_writes(const Source& source,
@@ -93,8 +145,9 @@ Task<Result<std::set<WriteId>>> RecordPuller::find_absent_writes(const Source& s
   co_return absent_ids;
 }
 
-Task<Result<bool>> RecordPuller::is_absent_write_obsolete(ShardId shard, const Source& source,
-                                                          WriteId id, Epoch horizon) {
+Task<Result<bool>> RecordPuller::is_absent_write_obsolete(
+    ShardId shard, const Source& source, WriteId id, Epoch horizon,
+    std::vector<WriteRecord>& undecided_writes) {
   const auto write = co_await store_.fetch_write(shard, id);
   DODECA_CO_RETURN_IF_ERROR(write);
   if (!*write) co_return false;
@@ -103,15 +156,18 @@ Task<Result<bool>> RecordPuller::is_absent_write_obsolete(ShardId shard, const S
   if (record.begin_epoch < horizon) co_return true;
   if (!record.version || record.version->tag.epoch >= horizon) co_return false;
 
-  // A later write with an earlier tag is a revision or a conditional write. The source may have
-  // missed it, but not its base. A highest version from after the horizon is kept and supersedes
-  // it.
-  const Result<GetTagResponse> response = co_await connection_.get_rpc_client().call(
-      source.address, GetTagRequest{source.header, record.key}, kPullTimeout);
+  // A later write with an earlier tag is a revision, a conditional write or a guard. The source may
+  // have missed it, but not an unconditional base. A highest version from after the horizon is kept
+  // and supersedes it.
+  const Result<GetTagResponse> response = co_await fetch_highest_tag(source, record.key);
   DODECA_CO_RETURN_IF_ERROR(response);
-  const std::optional<Tag>& tag = response->highest_tag;
-  co_return !tag || (tag->epoch < horizon && *tag > record.version->tag &&
-                     tag->write_id != record.version->tag.write_id);
+  if (const std::optional<Tag>& tag = response->highest_tag) {
+    co_return tag->epoch<horizon && *tag> record.version->tag &&
+        tag->write_id != record.version->tag.write_id;
+  }
+  if (has_unconditional_base(record)) co_return true;
+  undecided_writes.push_back(record);
+  co_return false;
 }
 
 }  // namespace dodeca

@@ -1,6 +1,6 @@
 #include "node/services/list_service.h"
 
-#include "node/services/version_scan.h"
+#include "node/services/latest_versions.h"
 
 namespace dodeca {
 namespace {
@@ -9,13 +9,17 @@ namespace {
 constexpr Duration kMaxScanDuration = 500ms;
 
 Result<ListResponse> scan_store(Store& store, const ClusterMap& map, const ShardTable& table,
-                                const ListRequest& request) {
+                                const RecentRemovals& removals, const ListRequest& request) {
   std::vector<GroupId> synced_groups;
   for (const auto& [group, shard] : table.get_states()) {
     if (shard->role == ShardRole::kOwner && shard->is_synced()) synced_groups.push_back(group);
   }
   return scan_index(
       map, synced_groups, request, [&](std::string_view first_name, const VersionVisitor& visitor) {
+        if (request.kind == KeyKind::kObject && !request.lists_null_versions &&
+            map.header.versioned_buckets.contains(request.bucket)) {
+          return scan_latest_versions(store, removals, request.bucket, first_name, visitor);
+        }
         return store.scan_version_summaries(request.bucket, request.kind, first_name, visitor);
       });
 }
@@ -23,11 +27,15 @@ Result<ListResponse> scan_store(Store& store, const ClusterMap& map, const Shard
 }  // namespace
 
 Task<Result<ListResponse>> list_local_versions(ClusterConnection& connection, Store& store,
-                                               const ShardTable& table, ListRequest request) {
+                                               const ShardTable& table, RecentRemovals& removals,
+                                               ListRequest request) {
   Runtime& runtime = connection.get_runtime();
+  removals.expire_removals(runtime.get_time());
   const TimePoint end_time = runtime.get_time() + kMaxScanDuration;
   std::optional<ListRequest> part_request = request;
-  const auto step = [&] { return scan_store(store, *connection.get_map(), table, *part_request); };
+  const auto step = [&] {
+    return scan_store(store, *connection.get_map(), table, removals, *part_request);
+  };
   Result<ListResponse> response = co_await store.run_lookups(step);
   while (response && runtime.get_time() < end_time) {
     part_request = find_remaining_request(request, *response);

@@ -5,6 +5,7 @@
 #include "node/background/lost_objects.h"
 #include "node/reconciliation/piece_verification.h"
 #include "node/services/list_service.h"
+#include "node/services/lock_enforcement.h"
 #include "node/services/multipart_service.h"
 #include "node/services/request_validation.h"
 #include "rpc/handler_registration.h"
@@ -79,10 +80,17 @@ std::optional<KeyState> confirm_write(Store& store, ShardId shard, const WriteRe
 }  // namespace
 
 PieceService::PieceService(RpcServer& server, ClusterConnection& connection, Store& store,
-                           ShardTable& table, RecordPuller& puller, PieceRepairer& repairer)
-    : connection_(connection), store_(store), table_(table), puller_(puller), repairer_(repairer) {
-  register_handlers<PutBlocksRequest, PutWriteRequest, GetTagRequest, ReadRequest, GetBlocksRequest,
-                    LocateRequest, AuditRequest, PingRequest, ListRequest, ListPartsRequest>(
+                           ShardTable& table, RecordPuller& puller, PieceRepairer& repairer,
+                           RecentRemovals& removals)
+    : connection_(connection),
+      store_(store),
+      table_(table),
+      puller_(puller),
+      repairer_(repairer),
+      removals_(removals) {
+  register_handlers<PutBlocksRequest, PutWriteRequest, GetTagRequest, ReadRequest,
+                    ValidatingReadRequest, GetBlocksRequest, LocateRequest, AuditRequest,
+                    PingRequest, ListRequest, ListPartsRequest>(
       server, tasks_, [this]<class Request>(Request&& request) {
         if constexpr (!std::is_same_v<Request, AuditRequest> &&
                       !std::is_same_v<Request, PingRequest>) {
@@ -127,28 +135,37 @@ Task<Result<EmptyResponse>> PieceService::handle_request(PutBlocksRequest reques
 }
 
 Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& request) {
+  DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
   if (MapArchive& map_archive = table_.get_map_archive();
       !map_archive.covers_write(request.record)) {
     DODECA_CO_RETURN_IF_ERROR(co_await table_.admit_request(request.header));
     DODECA_CO_RETURN_IF_ERROR(co_await map_archive.cover_write(request.record));
   }
   const ShardId id = request.header.shard;
-  DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
+  Status lock_status;
   std::optional<KeyState> confirmed_state = co_await store_.run_lookups([&] {
     store_.look_up_write_effects(id, request.record);
+    lock_status =
+        check_object_lock(connection_.get_runtime(), *connection_.get_map(), store_, request);
     return request.is_repeated ? confirm_write(store_, id, request.record) : std::nullopt;
   });
   const Result<ShardState*> shard = table_.check_fence(request.header);
   DODECA_CO_RETURN_IF_ERROR(shard);
   DODECA_CO_RETURN_IF_ERROR(validate_write_request(*connection_.get_map(), request));
   DODECA_CO_RETURN_IF_ERROR(check_write_allowed(*connection_.get_map(), request));
+  DODECA_CO_RETURN_IF_ERROR(lock_status);
   // Sampled first: a sync that completes meanwhile may not be reflected in highest_tag.
   const bool is_synced = (*shard)->is_synced();
+  const ProposalTable::Update proposal_update = proposals_.begin_update(request);
   if (confirmed_state) {
     count_rare_path("owner confirms a repeated write without a sync");
     const bool has_other_versions = true;  // At worst, this costs a needless "saved" notice.
-    co_return PutWriteResponse{is_synced, true, std::move(confirmed_state->highest_tag),
-                               has_other_versions};
+    co_return PutWriteResponse{is_synced,
+                               true,
+                               std::move(confirmed_state->highest_tag),
+                               has_other_versions,
+                               RepairOutcome::kNoProgress,
+                               proposal_update.concurrent_proposal};
   }
   const bool is_notice = request.record.is_saved && !request.is_write_back;
   // In the expression that suspends, the arguments would be part of the frame.
@@ -159,6 +176,8 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& re
   DODECA_CO_RETURN_IF_ERROR(result);
   PutWriteResponse response{is_synced, result->has_pieces || result->is_superseded,
                             std::move(result->highest_tag), result->has_other_versions};
+  response.concurrent_proposal = proposal_update.concurrent_proposal;
+  proposals_.finish_update(proposal_update);
   if (!response.has_pieces && request.should_repair) {
     co_await repair_for_writer(id, std::move(request.record), response);
   }
@@ -207,14 +226,28 @@ Task<Result<ReadResponse>> PieceService::handle_request(const ReadRequest& reque
                                                     rows->first_row, rows->row_count);
   }
   if (rows && !rows->is_optional && response.stored_runs.empty()) {
+    // A response that waited for a seek would be hedged, which makes 12 disks seek instead of 8
+    // or 1.
     auto blocks = co_await store_.read_blocks(request.header.shard, rows->blob.id, rows->first_row,
-                                              rows->row_count);
+                                              rows->row_count, {.may_seek = false});
     if (blocks) response.blocks = std::move(*blocks);
-    if (response.blocks.size() < rows->row_count) response.has_pieces = false;
+    if (response.blocks.size() < rows->row_count &&
+        !has_error_code(blocks, ErrorCode::kUnavailable))
+      response.has_pieces = false;
   }
   response.omits_blob_list = response.record->blobs.size() > request.max_blob_count;
   if (response.omits_blob_list) response.record->blobs.clear();
   co_return response;
+}
+
+Task<Result<ValidatingReadResponse>> PieceService::handle_request(
+    const ValidatingReadRequest& request) {
+  const GetTagRequest tag_request{request.read.header, request.read.key};
+  Result<GetTagResponse> validation = co_await handle_request(tag_request);
+  DODECA_CO_RETURN_IF_ERROR(validation);
+  Result<ReadResponse> read = co_await handle_request(request.read);
+  DODECA_CO_RETURN_IF_ERROR(read);
+  co_return ValidatingReadResponse{std::move(*validation), std::move(*read)};
 }
 
 Task<Result<GetBlocksResponse>> PieceService::handle_request(GetBlocksRequest request) {
@@ -230,7 +263,7 @@ Task<Result<GetBlocksResponse>> PieceService::handle_request(GetBlocksRequest re
     if (!runs.empty()) co_return GetBlocksResponse{.stored_runs = std::move(runs)};
   }
   auto blocks = co_await store_.read_blocks(request.header.shard, request.blob, request.first_row,
-                                            request.row_count);
+                                            request.row_count, {request.read_ahead_row_count});
   DODECA_CO_RETURN_IF_ERROR(blocks);
   co_return GetBlocksResponse{std::move(*blocks)};
 }
@@ -285,7 +318,8 @@ Task<Result<ListPartsResponse>> PieceService::handle_request(ListPartsRequest re
 
 Task<Result<ListResponse>> PieceService::handle_request(ListRequest request) {
   DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.epoch));
-  co_return co_await list_local_versions(connection_, store_, table_, std::move(request));
+  co_return co_await list_local_versions(connection_, store_, table_, removals_,
+                                         std::move(request));
 }
 
 }  // namespace dodeca

@@ -2,8 +2,11 @@
 
 #include "node/reconciliation/piece_repairer.h"
 #include "node/reconciliation/record_puller.h"
+#include "node/services/proposal_table.h"
+#include "node/services/recent_removals.h"
 #include "protocol/list_protocol.h"
 #include "protocol/multipart_protocol.h"
+#include "protocol/witness_protocol.h"
 
 namespace dodeca {
 
@@ -11,7 +14,7 @@ namespace dodeca {
 class PieceService {
  public:
   PieceService(RpcServer& server, ClusterConnection& connection, Store& store, ShardTable& table,
-               RecordPuller& puller, PieceRepairer& repairer);
+               RecordPuller& puller, PieceRepairer& repairer, RecentRemovals& removals);
 
  private:
   // Returns whether it has pulled from all other owners.
@@ -25,6 +28,7 @@ class PieceService {
   Task<Result<PutWriteResponse>> handle_request(PutWriteRequest&& request);
   Task<Result<GetTagResponse>> handle_request(const GetTagRequest& request);
   Task<Result<ReadResponse>> handle_request(const ReadRequest& request);
+  Task<Result<ValidatingReadResponse>> handle_request(const ValidatingReadRequest& request);
   Task<Result<GetBlocksResponse>> handle_request(GetBlocksRequest request);
   Task<Result<LocateResponse>> handle_request(LocateRequest request);
   Task<Result<AuditResponse>> handle_request(AuditRequest request);
@@ -37,6 +41,8 @@ class PieceService {
   ShardTable& table_;
   RecordPuller& puller_;
   PieceRepairer& repairer_;
+  RecentRemovals& removals_;
+  ProposalTable proposals_;
   TaskScope tasks_;
 };
 

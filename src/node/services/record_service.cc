@@ -4,6 +4,7 @@
 
 #include "common/index_name.h"
 #include "rpc/handler_registration.h"
+#include "runtime/work_scheduler.h"
 
 namespace dodeca {
 namespace {
@@ -25,6 +26,9 @@ Task<Result<typename Request::Response>> RecordService::handle_request(Request r
     DODECA_CO_RETURN_IF_ERROR(co_await table_.persist_ownership_epochs(request.header.shard.group));
     DODECA_CO_RETURN_IF_ERROR(co_await collector_.prepare_summary(request));
   }
+  if constexpr (std::same_as<Request, FindLatestVersionRequest>) {
+    runtime_.get_scheduler().record_client_request();
+  }
   DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
   co_return co_await store_.run_lookups([&] {
     return table_.check_fence(request.header).and_then([&](ShardState* shard) {
@@ -34,13 +38,14 @@ Task<Result<typename Request::Response>> RecordService::handle_request(Request r
 }
 
 RecordService::RecordService(RpcServer& server, Runtime& runtime, Store& store, ShardTable& table,
-                             GarbageCollector& collector)
-    : store_(store), table_(table), collector_(collector) {
+                             GarbageCollector& collector, RecentRemovals& removals)
+    : runtime_(runtime), store_(store), table_(table), collector_(collector), removals_(removals) {
   register_handlers<GetSummaryRequest, ListChildrenRequest, ListWritesRequest, GetWritesRequest,
-                    GetSuccessorsRequest>(
+                    GetSuccessorsRequest, FindLatestVersionRequest>(
       server, tasks_, [this](auto request) { return handle_request(std::move(request)); });
   store_.set_saved_key_observer([this, &runtime](GroupId group, const ObjectKey& key) {
     saved_keys_.append_key(group, key, runtime.get_time());
+    if (key.kind == KeyKind::kVersion) removals_.add_removal(group, key, runtime.get_time());
   });
 }
 
@@ -113,6 +118,17 @@ Result<GetSuccessorsResponse> RecordService::execute_request(ShardState& shard,
     response.records.push_back(std::move((*write)->record));
   }
   return response;
+}
+
+Result<FindLatestVersionResponse> RecordService::execute_request(
+    ShardState& shard, const FindLatestVersionRequest& request) {
+  Result<std::optional<VersionCandidate>> candidate = find_local_candidate(store_, request);
+  DODECA_RETURN_IF_ERROR(candidate);
+  removals_.expire_removals(runtime_.get_time());
+  const auto removal = removals_.get_removals().find(request.key);
+  return FindLatestVersionResponse{
+      shard.is_synced(), std::move(*candidate),
+      removal == removals_.get_removals().end() ? 0 : removal->second.number};
 }
 
 Result<std::optional<StoredWrite>> RecordService::find_successor(ShardId shard,

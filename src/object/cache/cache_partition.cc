@@ -17,7 +17,7 @@ CachePartition::CachePartition(std::size_t capacity_bytes)
 CacheValue* CachePartition::find_value(const CacheKey& key) {
   const auto position = entries_.find(key);
   if (position == entries_.end()) return nullptr;
-  Entry& entry = position->second;
+  Entry& entry = *position->second;
   if (entry.use_count < kMaxUseCount) ++entry.use_count;
   return &entry.value;
 }
@@ -28,7 +28,8 @@ void CachePartition::put_value(const CacheKey& key, CacheValue value, std::size_
     return;
   }
   const auto [position, is_new] = entries_.try_emplace(key);
-  Entry& entry = position->second;
+  if (is_new) position->second = std::make_unique<Entry>();
+  Entry& entry = *position->second;
   if (is_new) {
     entry.key = key;
     entry.is_in_main_queue = evicted_keys_.contains_key(key);
@@ -41,7 +42,7 @@ void CachePartition::put_value(const CacheKey& key, CacheValue value, std::size_
 void CachePartition::erase_value(const CacheKey& key) {
   const auto position = entries_.find(key);
   if (position == entries_.end()) return;
-  get_queue(position->second).remove_entry(position->second);
+  get_queue(*position->second).remove_entry(*position->second);
   entries_.erase(position);
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <unordered_map>
 #include <vector>
 
 #include "common/buffer.h"
@@ -78,7 +77,7 @@ class CachePartition {
   void evict_entries();
 
   std::size_t capacity_bytes_;
-  std::unordered_map<CacheKey, Entry, KeyHash> entries_;
+  boost::unordered_flat_map<CacheKey, std::unique_ptr<Entry>, KeyHash> entries_;
   Queue probation_;
   Queue main_;
   RecentKeyFilter evicted_keys_;  // Of the probation queue. They return to the main queue.

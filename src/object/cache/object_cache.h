@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <mutex>
+#include <unordered_map>
 
 #include "object/cache/cache_partition.h"
 #include "protocol/node_protocol.h"

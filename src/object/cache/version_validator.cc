@@ -16,8 +16,7 @@ Task<Result<LatestTag>> VersionValidator::find_latest_tag(const GroupRoute& rout
   LatestTag latest;
   const auto handle = [&latest](HolderIndex, const GetTagResponse& response) {
     if (!response.is_synced) return ReplyOutcome::kRetry;
-    if (response.highest_tag > latest.tag) latest.tag = response.highest_tag;
-    latest.has_staged_writes |= response.has_staged_writes;
+    latest.add_response(response);
     return ReplyOutcome::kAccepted;
   };
   DODECA_CO_RETURN_IF_ERROR(co_await run_owner_round(connection_, route,

@@ -11,6 +11,12 @@ inline constexpr int kValidationQuorum = kSlotCount - (kReadQuorum - 1) + 1;
 static_assert(kValidationQuorum + kAnnouncementQuorum > kSlotCount);
 
 struct LatestTag {
+  // Requires: `response` is synced.
+  void add_response(const GetTagResponse& response) {
+    if (response.highest_tag > tag) tag = response.highest_tag;
+    has_staged_writes |= response.has_staged_writes;
+  }
+
   // No operation that ended before the validation has saved or returned a higher one. No owner has
   // a tag after a tombstone was collected.
   std::optional<Tag> tag;

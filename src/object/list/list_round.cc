@@ -1,8 +1,11 @@
 #include "object/list/list_round.h"
 
 #include <cmath>
+#include <queue>
 
 #include "cluster/group_route.h"
+#include "map/reopening.h"
+#include "object/list/listing.h"
 
 namespace dodeca {
 namespace {
@@ -22,8 +25,10 @@ class ListRound {
  public:
   explicit ListRound(const ClusterMap& map)
       : nodes_(map.nodes.size()), groups_(map.groups.size()), incomplete_count_(groups_.size()) {
+    const bool has_lost_node = std::ranges::any_of(map.nodes, &NodeInfo::is_declared_lost);
     for (std::size_t group = 0; group < map.groups.size(); ++group) {
-      groups_[group].quorum_size = get_list_quorum(map, GroupId(group));
+      if (has_lost_node) groups_[group].quorum_size = get_list_quorum(map, GroupId(group));
+      incomplete_count_ -= groups_[group].quorum_size == 0;
       for (const SlotAssignment& slot : map.groups[group].slots) {
         nodes_[to_integer(slot.owner)].groups.push_back(GroupId(group));
       }
@@ -63,20 +68,28 @@ class ListRound {
                          to_integer(*failed_group_), kReadQuorum);
   }
 
-  ListRoundResult merge_responses() {
+  Task<ListRoundResult> merge_responses(Runtime& runtime) {
+    using Run = std::span<ListedVersion>;
+    const auto is_later = [](Run left, Run right) { return left[0].name > right[0].name; };
+    std::priority_queue<Run, std::vector<Run>, decltype(is_later)> runs;
     ListRoundResult result{.end_name = find_end_name()};
-    std::vector<ListedVersion*> versions;
     for (Node& node : nodes_) {
-      for (ListedVersion& version : node.response.versions) {
-        if (!result.end_name || version.name < *result.end_name) versions.push_back(&version);
-      }
+      node.is_pending = false;  // A later reply is ignored.
+      if (!node.response.versions.empty()) runs.emplace(node.response.versions);
     }
-    std::ranges::sort(versions, [](const ListedVersion* left, const ListedVersion* right) {
-      return std::tie(left->name, right->tag) < std::tie(right->name, left->tag);
-    });
-    result.versions.reserve(versions.size());
-    for (ListedVersion* version : versions) result.versions.push_back(std::move(*version));
-    return result;
+    while (!runs.empty() && (!result.end_name || runs.top()[0].name < *result.end_name)) {
+      std::vector<ListedVersion>& versions = result.keys.emplace_back();
+      versions.reserve(kSlotCount);
+      do {
+        const Run run = runs.top();
+        runs.pop();
+        versions.push_back(std::move(run[0]));
+        if (run.size() > 1) runs.push(run.subspan(1));
+      } while (!runs.empty() && runs.top()[0].name == versions[0].name);
+      std::ranges::sort(versions, std::greater(), &ListedVersion::tag);
+      if (result.keys.size() % kListedKeysPerStep == 0) co_await runtime.yield_to_event_loop();
+    }
+    co_return result;
   }
 
  private:
@@ -150,10 +163,8 @@ class ListRound {
 }  // namespace
 
 int get_list_quorum(const ClusterMap& map, GroupId group) {
-  const auto lost_count = std::ranges::count_if(
-      map.get_group(group).slots,
-      [&](const SlotAssignment& slot) { return map.get_node(slot.owner).is_declared_lost; });
-  return lost_count > kParitySlotCount ? kReadQuorum - 1 : kReadQuorum;
+  const int min_count = map.header.reopening_groups.contains(group) ? 0 : kReadQuorum - 1;
+  return std::clamp(get_remaining_slots(map, group).size(), min_count, kReadQuorum);
 }
 
 Task<Result<ListRoundResult>> run_list_round(ClusterConnection& connection, ListRequest request,
@@ -162,7 +173,7 @@ Task<Result<ListRoundResult>> run_list_round(ClusterConnection& connection, List
   request.epoch = connection.get_map()->epoch;
   ListRound::send_requests(round, connection.get_rpc_client(), std::move(request), version_count);
   DODECA_CO_RETURN_IF_ERROR(co_await round->wait_for_quorums(connection, deadline));
-  co_return round->merge_responses();
+  co_return co_await round->merge_responses(connection.get_runtime());
 }
 
 }  // namespace dodeca

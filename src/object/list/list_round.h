@@ -1,19 +1,25 @@
 #pragma once
 
+#include <deque>
+
 #include "cluster/cluster_connection.h"
 #include "protocol/list_protocol.h"
 
 namespace dodeca {
 
+// By ascending name. Each element has the versions of one key from all responses, by descending
+// tag.
+using ListedKeys = std::deque<std::vector<ListedVersion>>;
+
 struct ListRoundResult {
-  // The versions of all responses by ascending name, and by descending tag within a name.
-  std::vector<ListedVersion> versions;
+  ListedKeys keys;
   // Each group has 8 synced owners that scanned up to this name, exclusive. Empty for the end.
   std::optional<std::string> end_name;
 };
 
-// Returns 7 for a group of which 5 owners are declared lost, and otherwise 8. Seven owners share
-// one with every read quorum, so they miss no version that a client has seen.
+// Returns 8, or 7 for a group of which 5 owners are declared lost: seven owners share one with
+// every read quorum, so they miss no version that a client has seen. For a reopening group with
+// fewer remaining owners, returns their number, which can be 0.
 int get_list_quorum(const ClusterMap& map, GroupId group);
 
 // Sends `request` to every owner, under the latest map, and returns as soon as each group has 8

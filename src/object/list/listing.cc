@@ -20,20 +20,6 @@ struct Candidate {
   Result<std::optional<ListEntry>> entry;  // Empty if the key is deleted.
 };
 
-// `versions` are those of one key, by descending tag.
-Candidate make_candidate(std::span<ListedVersion> versions, std::size_t quorum_size) {
-  ListedVersion& highest = versions.front();
-  Candidate candidate{
-      .name = highest.name,
-      .is_disputed = versions.size() < quorum_size || versions[quorum_size - 1].tag != highest.tag,
-      .is_live_on_any_owner = !std::ranges::all_of(versions, &ListedVersion::is_tombstone)};
-  if (!highest.is_tombstone) {
-    candidate.entry = std::optional(ListEntry{highest.name, false, highest.size,
-                                              std::move(highest.etag), highest.modification_time});
-  }
-  return candidate;
-}
-
 class PageBuilder {
  public:
   PageBuilder(ClusterConnection& connection, ObjectClient& client, ListQuery query)
@@ -51,7 +37,7 @@ class PageBuilder {
       const double missing_count = get_missing_count();
       Result<ListRoundResult> round = co_await run_round(missing_count * scale);
       DODECA_CO_RETURN_IF_ERROR(round);
-      const Result<bool> is_exhausted = co_await consume_versions(round->versions);
+      const Result<bool> is_exhausted = co_await consume_keys(round->keys);
       DODECA_CO_RETURN_IF_ERROR(is_exhausted);
       if (!*is_exhausted) continue;
       if (position_ && (!round->end_name || round->end_name > position_)) {
@@ -61,7 +47,7 @@ class PageBuilder {
       scale *= std::clamp(1.5 * missing_count / (added_count + 1), 1.0, kMaxScaleGrowth);
       scale = std::min(scale, kMaxScale);
     }
-    if (!entries_.empty() && query_.kind == KeyKind::kObject &&
+    if (!entries_.empty() && is_object_or_version(query_.kind) &&
         query_.mark_policy == DeletionMarkPolicy::kWait) {
       const Status status = co_await wait_for_deletion_outcome(connection_, query_.bucket);
       if (has_error_code(status, ErrorCode::kNotFound)) co_return ListPage{};
@@ -84,8 +70,14 @@ class PageBuilder {
     Runtime& runtime = connection_.get_runtime();
     const TimePoint deadline = runtime.get_time() + kRetryTimeout;
     DODECA_CO_RETURN_IF_ERROR(co_await wait_for_placement(connection_, deadline));
-    const ListRequest request{0, query_.bucket, query_.prefix, query_.delimiter, *position_,
-                              0, query_.kind};
+    const ListRequest request{0,
+                              query_.bucket,
+                              query_.prefix,
+                              query_.delimiter,
+                              *position_,
+                              0,
+                              query_.kind,
+                              query_.lists_null_versions};
     for (Backoff backoff(2ms, 200ms);; co_await runtime.sleep_for(backoff.take_delay())) {
       Result<ListRoundResult> round =
           co_await run_list_round(connection_, request, version_count, deadline);
@@ -93,16 +85,21 @@ class PageBuilder {
     }
   }
 
-  // Returns false if it stopped before the end of `versions`.
-  Task<Result<bool>> consume_versions(std::span<ListedVersion> versions) {
-    while (!versions.empty()) {
-      std::vector<Candidate> candidates = take_candidates(versions);
+  // Returns false if it stopped before the end of `keys`.
+  Task<Result<bool>> consume_keys(ListedKeys& keys) {
+    for (std::size_t step_start_size = keys.size(); !keys.empty();) {
+      std::vector<Candidate> candidates = take_candidates(keys);
+      if (step_start_size - keys.size() >= kListedKeysPerStep) {
+        step_start_size = keys.size();
+        co_await connection_.get_runtime().yield_to_event_loop();
+      }
       TaskScope scope;
       for (Candidate& candidate : candidates) {
         if (candidate.is_disputed) scope.spawn(resolve_candidate(candidate));
       }
       co_await scope.join_all();
       for (Candidate& candidate : candidates) {
+        if (!position_ || candidate.name < *position_) continue;
         DODECA_CO_RETURN_IF_ERROR(candidate.entry);
         if (!add_candidate(candidate)) co_return false;
       }
@@ -112,39 +109,68 @@ class PageBuilder {
 
   int get_key_quorum(std::string_view name) const {
     const MapPointer map = connection_.get_map();
-    return get_list_quorum(
-        *map, get_group_of_key(*map, parse_index_name(query_.bucket, query_.kind, name)));
+    const GroupId group =
+        get_group_of_key(*map, parse_index_name(query_.bucket, query_.kind, name));
+    return std::max(get_list_quorum(*map, group), 1);
   }
 
-  // Removes from `versions` a batch of keys whose disputes can be resolved concurrently.
-  std::vector<Candidate> take_candidates(std::span<ListedVersion>& versions) const {
+  bool lists_latest_versions() const {
+    return query_.kind == KeyKind::kObject && !query_.lists_null_versions &&
+           connection_.get_map()->header.versioned_buckets.contains(query_.bucket);
+  }
+
+  Epoch get_listed_epoch(const Tag& tag) const {
+    return query_.lists_null_versions ? tag.epoch : 0;
+  }
+
+  // `versions` are those of one key, by descending tag.
+  Candidate make_candidate(std::span<ListedVersion> versions, std::size_t quorum_size) const {
+    ListedVersion& highest = versions.front();
+    Candidate candidate{
+        .name = highest.name,
+        .is_disputed =
+            versions.size() < quorum_size || versions[quorum_size - 1].tag != highest.tag,
+        .is_live_on_any_owner = !std::ranges::all_of(versions, &ListedVersion::is_tombstone)};
+    if (!highest.is_tombstone) {
+      candidate.entry =
+          std::optional(ListEntry{highest.name, false, highest.size, std::move(highest.etag),
+                                  highest.modification_time, get_listed_epoch(highest.tag)});
+    }
+    const auto is_removal = [](const ListedVersion& version) {
+      return version.is_tombstone && version.etag != kDeleteMarkerEtag;
+    };
+    candidate.is_disputed |= std::ranges::any_of(versions, is_removal) && lists_latest_versions();
+    return candidate;
+  }
+
+  // Removes from `keys` a batch whose disputes can be resolved concurrently.
+  std::vector<Candidate> take_candidates(ListedKeys& keys) const {
     std::vector<Candidate> candidates;
     std::size_t disputed_count = 0;
-    while (!versions.empty() && candidates.size() < get_missing_count() &&
+    while (!keys.empty() && candidates.size() < std::min(get_missing_count(), kListedKeysPerStep) &&
            disputed_count < kMaxConcurrentReadCount) {
-      const std::string& name = versions.front().name;
-      const std::size_t count =
-          std::ranges::find_if(versions, [&](const auto& other) { return other.name != name; }) -
-          versions.begin();
-      const std::span<ListedVersion> key_versions = versions.first(count);
-      versions = versions.subspan(count);
+      std::vector<ListedVersion> key_versions = std::move(keys.front());
+      keys.pop_front();
+      const std::string& name = key_versions.front().name;
       if (!position_ || name < *position_ || !name.starts_with(query_.prefix)) continue;
       disputed_count +=
           candidates.emplace_back(make_candidate(key_versions, get_key_quorum(name))).is_disputed;
       // If this key is live, the other keys of its common prefix do not matter.
-      if (find_prefix(name)) break;
+      if (find_prefix(name) && candidates.back().is_live_on_any_owner) break;
     }
     return candidates;
   }
 
   Task<> resolve_candidate(Candidate& candidate) {
-    const Result<WriteRecord> record =
-        co_await client_.get_record(parse_index_name(query_.bucket, query_.kind, candidate.name));
-    if (record) {
+    ObjectKey key = parse_index_name(query_.bucket, query_.kind, candidate.name);
+    if (query_.lists_null_versions) key = make_version_key(key, {});
+    const Result<WriteRecord> record = co_await client_.get_record(std::move(key));
+    if (record && !(is_delete_marker(*record) && lists_latest_versions())) {
       const ObjectAttributes& attributes = record->version->attributes;
       candidate.entry = std::optional(ListEntry{candidate.name, false, record->get_object_size(),
-                                                attributes.etag, attributes.modification_time});
-    } else if (has_error_code(record, ErrorCode::kNotFound)) {
+                                                attributes.etag, attributes.modification_time,
+                                                get_listed_epoch(record->version->tag)});
+    } else if (record || has_error_code(record, ErrorCode::kNotFound)) {
       candidate.entry = std::optional<ListEntry>();
     } else {
       candidate.entry = Failure(record.error());
@@ -174,11 +200,27 @@ class PageBuilder {
   std::vector<ListEntry> entries_;
 };
 
+bool supports_versions(ClusterConnection& connection) {
+  return connection.get_map()->header.feature_version >= kFeatureVersion2;
+}
+
 }  // namespace
+
+Task<Status> pass_all_fences(ClusterConnection& connection, ObjectClient& client, BucketId bucket) {
+  // No key has this prefix, which is not UTF-8.
+  PageBuilder builder(connection, client, {bucket, "\xff"});
+  DODECA_CO_RETURN_IF_ERROR(co_await builder.build_page());
+  co_return Status{};
+}
 
 Task<Result<ListPage>> list_objects(ClusterConnection& connection, ObjectClient& client,
                                     ListQuery query) {
   if (query.max_entry_count == 0) co_return ListPage{};
+  // A node of feature version 1 would list parts instead. The local map may lack the upgrade.
+  if (query.kind == KeyKind::kVersion && !supports_versions(connection)) {
+    DODECA_CO_RETURN_IF_ERROR(co_await pass_all_fences(connection, client, query.bucket));
+    if (!supports_versions(connection)) co_return ListPage{};
+  }
   query.max_entry_count = std::min(query.max_entry_count, SIZE_MAX - 1);
   PageBuilder builder(connection, client, std::move(query));
   co_return co_await builder.build_page();

@@ -5,6 +5,9 @@
 
 namespace dodeca {
 
+// A page has 12,000 versions, so a listing yields to the event loop after this many keys.
+inline constexpr std::size_t kListedKeysPerStep = 128;
+
 struct ListQuery {
   BucketId bucket{};
   std::string prefix;
@@ -12,9 +15,11 @@ struct ListQuery {
   // Only entries whose name (a key or a common prefix) is greater than this are returned.
   std::string start_after;
   std::size_t max_entry_count = 1000;
-  // kObject or kUpload. `start_after` and the names of the keys are index names.
+  // Not kPart. `start_after` and the names of the keys are index names.
   KeyKind kind = KeyKind::kObject;
   DeletionMarkPolicy mark_policy = DeletionMarkPolicy::kWait;
+  // For kObject: lists the null versions, delete markers included, instead of the latest ones.
+  bool lists_null_versions = false;
 };
 
 struct ListEntry {
@@ -24,6 +29,7 @@ struct ListEntry {
   std::uint64_t size = 0;
   std::string etag;
   WallTime modification_time;
+  Epoch tag_epoch = 0;  // Only with lists_null_versions.
 
   bool operator==(const ListEntry&) const = default;
 };
@@ -36,5 +42,8 @@ struct ListPage {
 // Merges the indexes of all nodes. The result is linearizable for each key.
 Task<Result<ListPage>> list_objects(ClusterConnection& connection, ObjectClient& client,
                                     ListQuery query);
+
+// Runs an empty listing. The connection and 8 owners of each group then agree on its changed_epoch.
+Task<Status> pass_all_fences(ClusterConnection& connection, ObjectClient& client, BucketId bucket);
 
 }  // namespace dodeca

@@ -26,12 +26,18 @@ struct AssembledObject {
 // Selects the parts of the object. Its error ends the completion, which then has no effect.
 using ObjectAssembler = std::function<Result<AssembledObject>(const OpenUpload& upload)>;
 
+struct CompletedObject : ObjectAttributes {
+  VersionId version_id;
+};
+
 // Saves the object that `assembler` builds from the parts in `range`, closes the upload, and
 // returns the object's attributes. If the upload is closed, it writes nothing, and succeeds only if
-// the latest version of the object came from this upload.
-Task<Result<ObjectAttributes>> complete_upload(ObjectClient& client, ObjectKey upload_key,
-                                               PartRange range, ObjectAssembler assembler,
-                                               WriteCondition condition = {});
+// the latest version of the object came from this upload. With `requires_new_version`, it fails
+// unless versioning is enabled.
+Task<Result<CompletedObject>> complete_upload(ObjectClient& client, ObjectKey upload_key,
+                                              PartRange range, ObjectAssembler assembler,
+                                              WriteCondition condition = {},
+                                              bool requires_new_version = false);
 
 // Closes the upload, which frees the parts that no object links.
 Task<Status> abort_upload(ObjectClient& client, ObjectKey upload_key);

@@ -2,12 +2,16 @@
 
 #include "cluster/owner_round.h"
 #include "common/rare_path.h"
+#include "object/bucket_deletion.h"
 
 namespace dodeca {
 namespace {
 
 // An object of up to 1 MiB takes one round trip.
 constexpr RowIndex kFirstRowCount = 2;
+// 8 MiB per disk. The client may abandon its range, and its speed is not yet known.
+constexpr std::uint64_t kFirstDiskReadAhead = 128 * kRowSize;
+constexpr Duration kHardDiskTimeout = 1h;
 constexpr Duration kRunningWriteTimeout = 50ms;
 constexpr Duration kRunningWritePollInterval = 1ms;
 
@@ -25,12 +29,17 @@ bool is_valid_version(const WriteRecord& record, const ObjectKey& key) {
          });
 }
 
+ReadRequest& get_read_request(ReadRequest& request) { return request; }
+ReadRequest& get_read_request(ValidatingReadRequest& request) { return request.read; }
+
 struct ReadParameters {
   const ObjectKey& key;
   ByteRange range;
   TimePoint deadline;
   bool should_cache_rows = true;
   bool returns_tombstone = false;
+  LatestTag* validation =
+      nullptr;  // If set, it gets the result of a validation by the same requests.
 };
 
 // One pass through the steps of a read, under one changed_epoch.
@@ -43,14 +52,18 @@ class ReadAttempt {
         range_(parameters.range),
         deadline_(parameters.deadline),
         should_cache_rows_(parameters.should_cache_rows),
-        returns_tombstone_(parameters.returns_tombstone) {}
+        returns_tombstone_(parameters.returns_tombstone),
+        validation_(parameters.validation) {}
 
   Task<Result<ReadResult>> run();
   // Set if the attempt failed because the chosen version could not be decoded.
   std::optional<Tag> get_undecodable_tag() const { return undecodable_tag_; }
 
  private:
+  template <class Request>
   Task<Status> collect_records();
+  ReplyOutcome handle_response(HolderIndex slot, ReadResponse& response);
+  ReplyOutcome handle_response(HolderIndex slot, ValidatingReadResponse& response);
   void choose_record();
   Task<Status> restore_blob_list();
   Task<Result<BufferChain>> fetch_first_bytes(ByteInterval interval, bool requires_full_stripe);
@@ -63,6 +76,7 @@ class ReadAttempt {
   TimePoint deadline_;
   bool should_cache_rows_;
   bool returns_tombstone_;
+  LatestTag* validation_;
 
   std::array<ReadResponse, kSlotCount> responses_;
   WriteRecord* record_ = nullptr;  // The highest one in a synced response.
@@ -74,7 +88,9 @@ class ReadAttempt {
 };
 
 Task<Result<ReadResult>> ReadAttempt::run() {
-  DODECA_CO_RETURN_IF_ERROR(co_await collect_records());
+  DODECA_CO_RETURN_IF_ERROR(co_await (validation_ != nullptr
+                                          ? collect_records<ValidatingReadRequest>()
+                                          : collect_records<ReadRequest>()));
   choose_record();
   if (lacks_blob_list_) {
     const Status status = co_await restore_blob_list();
@@ -108,27 +124,39 @@ Task<Result<ReadResult>> ReadAttempt::run() {
   co_return result;
 }
 
+template <class Request>
 Task<Status> ReadAttempt::collect_records() {
-  auto send = [this, request = ReadRequest{.key = key_,
-                                           .range = range_,
-                                           .max_row_count = get_first_row_count(range_),
-                                           .max_blob_count = BlobListCache::kMaxUncachedBlobCount,
-                                           .accepts_stored_runs = true}](HolderIndex slot) mutable {
-    request.header = route_.make_header(slot);
+  auto send = [this, request = Request{
+                         ReadRequest{.key = key_,
+                                     .range = range_,
+                                     .max_row_count = get_first_row_count(range_),
+                                     .max_blob_count = BlobListCache::kMaxUncachedBlobCount,
+                                     .accepts_stored_runs = true}}](HolderIndex slot) mutable {
+    get_read_request(request).header = route_.make_header(slot);
     return context_.connection.get_rpc_client().prepare_call(route_.holders[slot].address, request,
                                                              kReadRequestTimeout);
   };
-  const auto handle = [this](HolderIndex slot, ReadResponse& response) {
-    if (response.record && !is_valid_version(*response.record, key_))
-      return ReplyOutcome::kExhausted;
-    append_stored_blocks(response.stored_runs, response.blocks);
-    responses_[slot] = std::move(response);
-    return responses_[slot].is_synced ? ReplyOutcome::kAccepted : ReplyOutcome::kRetry;
+  const auto handle = [this](HolderIndex slot, Request::Response& response) {
+    return handle_response(slot, response);
   };
   return run_owner_round(
       context_.connection, route_,
       {.hedge_policy = &context_.first_round_policy, .retry_deadline = deadline_}, std::move(send),
       handle);
+}
+
+ReplyOutcome ReadAttempt::handle_response(HolderIndex slot, ReadResponse& response) {
+  if (response.record && !is_valid_version(*response.record, key_)) return ReplyOutcome::kExhausted;
+  append_stored_blocks(response.stored_runs, response.blocks);
+  responses_[slot] = std::move(response);
+  return responses_[slot].is_synced ? ReplyOutcome::kAccepted : ReplyOutcome::kRetry;
+}
+
+ReplyOutcome ReadAttempt::handle_response(HolderIndex slot, ValidatingReadResponse& response) {
+  // An owner that has synced between the two lookups counts for neither.
+  response.read.is_synced &= response.validation.is_synced;
+  if (response.validation.is_synced) validation_->add_response(response.validation);
+  return handle_response(slot, response.read);
 }
 
 void ReadAttempt::choose_record() {
@@ -182,12 +210,22 @@ Task<Status> ReadAttempt::restore_blob_list() {
 Task<Result<BufferChain>> ReadAttempt::fetch_first_bytes(ByteInterval interval,
                                                          bool requires_full_stripe) {
   const RowIndex row_count = std::max<RowIndex>(get_first_row_count(range_), 1);
-  RowFetch fetch(context_, find_first_extent(*record_, interval, row_count), requires_full_stripe);
+  BlobExtent extent = find_first_extent(*record_, interval, row_count);
+  extent.read_ahead_size =
+      std::min(interval.end - interval.begin - extent.get_size(), kFirstDiskReadAhead);
+  RowFetch fetch(context_, extent, requires_full_stripe);
+  SlotSet omitting_slots;
   for (int slot = 0; slot < kSlotCount; ++slot) {
+    if (piece_slots_.contains(slot) && responses_[slot].blocks.empty()) omitting_slots.insert(slot);
     fetch.add_blocks(route_, slot, responses_[slot].blocks);
   }
   if (!fetch.is_complete()) {
-    DODECA_CO_RETURN_IF_ERROR(co_await fetch.fetch_missing_blocks(key_, true));
+    if (!requires_full_stripe && !(omitting_slots & fetch.get_missing_required_slots()).empty()) {
+      count_rare_path("an owner defers a seek");
+      context_.hard_disk_deadline = context_.connection.get_runtime().get_time() + kHardDiskTimeout;
+    }
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await fetch.fetch_missing_blocks(key_, requires_full_stripe || omitting_slots.empty()));
   }
   if (should_cache_rows_) fetch.fill_cache();
   co_return fetch.decode_extent();
@@ -271,6 +309,17 @@ Task<std::shared_ptr<const WriteRecord>> wait_for_cached_version(ReadContext& co
   }
 }
 
+// `mark` was taken before the requests whose result is `latest`.
+void mark_validated_version(ReadContext& context, const WriteRecord& record,
+                            const LatestTag& latest, CleanMark mark) {
+  if (latest.tag != record.version->tag || latest.has_staged_writes) return;
+  // A thread that lacks the deletion mark would serve a clean version without awaiting its outcome.
+  if (is_bucket_marked_or_deleted(*context.connection.get_map(), record.key.bucket)) return;
+  // A thread with an older map would serve a clean null version as the latest one.
+  if (context.connection.get_map()->header.versioned_buckets.contains(record.key.bucket)) return;
+  context.cache->mark_version_clean(record, mark);
+}
+
 // Returns nothing if the read needs the owners' records. `result` has the bytes of `record`.
 Task<Result<std::optional<ReadResult>>> validate_at_owners(
     ReadContext& context, const GroupRoute& route, const ReadParameters& parameters,
@@ -295,11 +344,19 @@ Task<Result<std::optional<ReadResult>>> validate_at_owners(
     }
     count_rare_path("cache serves a version that it got during the read");
   }
-  if (!latest->has_staged_writes) cache.mark_version_clean(*record, mark);
+  mark_validated_version(context, *record, *latest, mark);
   count_rare_path("cache serves a read");
   cache.count_read(CacheOutcome::kOwners);
   result->record = *record;
   co_return result;
+}
+
+// Returns an empty mark if the owners would validate the next read anyway.
+CleanMark make_fill_mark(ReadContext& context) {
+  AnnouncementFeeds& feeds = context.cache->get_feeds();
+  const auto token = feeds.acquire_validation_token();
+  if (!context.witness->is_worthwhile()) return {};
+  return feeds.make_clean_mark(*context.connection.get_map());
 }
 
 Task<Result<ReadResult>> read_and_fill_cache(ReadContext& context, const GroupRoute& route,
@@ -317,11 +374,16 @@ Task<Result<ReadResult>> read_and_fill_cache(ReadContext& context, const GroupRo
   }
   cache.count_read(CacheOutcome::kMiss);
   parameters.should_cache_rows = cached.is_stable;
+  const CleanMark mark = cached.is_stable ? make_fill_mark(context) : CleanMark();
+  LatestTag latest;
+  if (mark.time > 0) parameters.validation = &latest;
   Result<ReadResult> result = co_await read_under_route(context, route, parameters);
   if (!result && !has_error_code(result, ErrorCode::kNotFound)) co_return result;
-  if (record && result && result->record.id == record->id) co_return result;
-  if (record) cache.report_outdated_version(*record);
-  if (result) cache.insert_version(result->record);
+  if (!record || !result || result->record.id != record->id) {
+    if (record) cache.report_outdated_version(*record);
+    if (result) cache.insert_version(result->record);
+  }
+  if (result) mark_validated_version(context, result->record, latest, mark);
   co_return result;
 }
 
@@ -362,6 +424,29 @@ Task<Result<std::optional<WriteRecord>>> read_highest_record(ReadContext& contex
   if (has_error_code(result, ErrorCode::kNotFound)) co_return std::nullopt;
   DODECA_CO_RETURN_IF_ERROR(result);
   co_return std::move(result->record);
+}
+
+Task<Result<ReadResult>> read_version_candidate(ReadContext& context, const GroupRoute& route,
+                                                const ObjectKey& key, ByteRange range,
+                                                std::optional<Tag> confirmed_tag) {
+  ObjectCache* const cache = context.cache.get();
+  const auto record = cache != nullptr ? cache->find_version(key).record : nullptr;
+  if (record && record->version->tag == confirmed_tag) {
+    if (std::optional<ReadResult> result = find_cached_bytes(*cache, *record, range)) {
+      count_rare_path("cache serves the latest object version");
+      cache->count_read(CacheOutcome::kOwners);
+      result->record = *record;
+      co_return std::move(*result);
+    }
+  }
+  const TimePoint deadline = context.connection.get_runtime().get_time() + kRetryTimeout;
+  const ReadParameters parameters{key, range, deadline, /*should_cache_rows=*/cache != nullptr,
+                                  /*returns_tombstone=*/true};
+  Result<ReadResult> result = co_await read_under_route(context, route, parameters);
+  if (cache == nullptr) co_return result;
+  cache->count_read(CacheOutcome::kMiss);
+  if (result && !result->record.version->is_tombstone) cache->insert_version(result->record);
+  co_return result;
 }
 
 Task<Result<ReadResult>> read_latest_version(ReadContext& context, const ObjectKey& key,

@@ -20,6 +20,12 @@ Task<Result<std::optional<WriteRecord>>> read_highest_record(ReadContext& contex
                                                              const GroupRoute& route,
                                                              ObjectKey key);
 
+// The same with the first bytes of `range`, which it caches. `confirmed_tag` is the highest tag of
+// `key` on each of 8 synced owners that were asked during the operation, if they agreed.
+Task<Result<ReadResult>> read_version_candidate(ReadContext& context, const GroupRoute& route,
+                                                const ObjectKey& key, ByteRange range,
+                                                std::optional<Tag> confirmed_tag);
+
 inline constexpr ByteRange kEmptyRange{.length = 0};
 
 }  // namespace dodeca

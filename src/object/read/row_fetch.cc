@@ -4,6 +4,12 @@
 #include "common/rare_path.h"
 
 namespace dodeca {
+namespace {
+
+// The turns of over 20 streams on one disk.
+constexpr Duration kHardDiskHedgeDelay = 2s;
+
+}  // namespace
 
 BlobExtent find_first_extent(const WriteRecord& record, ByteInterval interval,
                              RowIndex max_row_count) {
@@ -19,7 +25,9 @@ RowFetch::RowFetch(ReadContext& context, BlobExtent extent, bool requires_full_s
     : context_(context),
       blob_(extent.blob.id),
       blob_size_(extent.blob.size),
-      requires_full_stripe_(requires_full_stripe) {
+      requires_full_stripe_(requires_full_stripe),
+      read_ahead_row_count_(get_row_count(extent.interval.end + extent.read_ahead_size) -
+                            get_row_count(extent.interval.end)) {
   const auto [begin, end] = extent.interval;
   const RowIndex first_index = begin / kRowSize;
   rows_.resize(get_row_count(end) - first_index);
@@ -62,7 +70,8 @@ Future<Result<GetBlocksResponse>> RowFetch::request_blocks(const GroupRoute& rou
                                  .blob = blob_,
                                  .first_row = rows_.front().index,
                                  .row_count = static_cast<RowIndex>(rows_.size()),
-                                 .accepts_stored_runs = accepts_stored_runs};
+                                 .accepts_stored_runs = accepts_stored_runs,
+                                 .read_ahead_row_count = read_ahead_row_count_};
   return context_.connection.get_rpc_client().call(route.holders[holder].address, request,
                                                    kReadRequestTimeout);
 }
@@ -83,7 +92,16 @@ Task<Status> RowFetch::run_round(const GroupRoute& route, bool asks_all_holders,
       .includes_previous_holders = true,
       .hedge_policy = asks_all_holders ? &context_.first_round_policy : &context_.batch_policy,
       .retry_deadline = deadline};
-  const SlotSet responsive_slots = get_responsive_slots(connection, route, kStalledDuration);
+  if (get_row_count(blob_size_) >= kMinLargeBlobRowCount &&
+      connection.get_runtime().get_time() < context_.hard_disk_deadline) {
+    // A wait for several turns of a disk's queue is normal, and another holder would read a run
+    // too.
+    options.hedge_policy = nullptr;
+    options.stalled_duration = kUnreachableDuration;
+    options.min_responsive_hedge_delay = kHardDiskHedgeDelay;
+  }
+  const SlotSet responsive_slots =
+      get_responsive_slots(connection, route, options.stalled_duration);
   const SlotSet direct_slots = get_missing_required_slots();
   const bool is_direct = !asks_all_holders && !requires_full_stripe_ &&
                          (direct_slots - (route.available_slots & responsive_slots)).empty();

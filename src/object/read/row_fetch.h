@@ -19,6 +19,8 @@ struct ReadContext {
   VersionValidator validator{connection};
   HedgePolicy first_round_policy{3ms, 15ms};
   HedgePolicy batch_policy{10ms, 100ms};
+  // Until then, large blobs are assumed to be on hard disks, because an owner has avoided a seek.
+  TimePoint hard_disk_deadline = TimePoint::min();
   BlobListCache blob_lists;
 };
 
@@ -26,6 +28,7 @@ struct ReadContext {
 struct BlobExtent {
   BlobReference blob;
   ByteInterval interval;
+  std::uint64_t read_ahead_size = 0;  // The bytes of the object that will be read soon afterwards.
 
   std::uint64_t get_size() const { return interval.end - interval.begin; }
 };
@@ -45,6 +48,8 @@ class RowFetch {
   // ones to `holder`, which has sent them.
   void add_blocks(const GroupRoute& route, HolderIndex holder, std::vector<Block>& blocks);
   bool is_complete() const { return get_missing_count(true) == 0; }
+  // Returns the slots that hold bytes of the extent, and have not yet contributed them.
+  SlotSet get_missing_required_slots() const;
 
   // Fetches the missing blocks from the holders of `key`. If `asks_all_holders` is set, that takes
   // one round trip whichever of them lack blocks; otherwise it asks as few as possible, and
@@ -71,13 +76,13 @@ class RowFetch {
   bool is_row_complete(const Row& row) const;
   // Returns how many more slots are needed: to decode, or else to read the bytes directly.
   int get_missing_count(bool should_decode) const;
-  SlotSet get_missing_required_slots() const;
   SlotSet get_complete_slots() const;
 
   ReadContext& context_;
   BlobId blob_;
   std::uint64_t blob_size_;
   bool requires_full_stripe_;
+  RowIndex read_ahead_row_count_;
   std::vector<Row> rows_;
 };
 

@@ -9,6 +9,11 @@ constexpr std::uint64_t kMinReadAhead = 2 * kRowSize;
 constexpr std::uint64_t kMaxReadAhead = 16 * kRowSize;
 constexpr RowIndex kMaxBatchRowCount = 4;
 constexpr std::size_t kMaxBatchCount = 8;
+// A hard disk reads ahead what the client consumes in this time. At 130 MB/s, the bytes that wait
+// in its node's page cache are then at most 1 GiB, however many clients share the disk.
+constexpr Duration kDiskReadAheadDuration = 8s;
+// 1 MiB per disk, which takes less time than a seek.
+constexpr std::uint64_t kMinDiskReadAhead = 16 * kRowSize;
 // With more blobs than this, asking whether a renewal is needed is cheaper than the renewal.
 constexpr std::size_t kMaxUncheckedRenewalCount = 2;
 
@@ -91,19 +96,27 @@ void StreamingReader::adapt_read_ahead() {
   read_ahead_ = std::clamp(read_ahead_, kMinReadAhead, kMaxReadAhead);
 }
 
+std::uint64_t StreamingReader::get_disk_read_ahead() const {
+  const Duration duration = context_.connection.get_runtime().get_time() - start_time_;
+  const std::uint64_t bytes_per_ms = (consumed_offset_ - interval_.begin) / (duration / 1ms + 1);
+  return std::min(
+      interval_.end - requested_offset_,
+      std::max<std::uint64_t>(bytes_per_ms * (kDiskReadAheadDuration / 1ms), kMinDiskReadAhead));
+}
+
 void StreamingReader::start_batches(std::uint64_t returned_size) {
   // Two batches fit the limit, so that one is fetched while the other is sent.
   const std::uint64_t batch_size =
       std::min(read_ahead_, std::max<std::uint64_t>(max_buffered_bytes_ / 2, kMaxBlockSize));
   const auto row_count = std::clamp<RowIndex>(batch_size / kRowSize, 1, kMaxBatchRowCount);
   while (requested_offset_ < interval_.end && batches_->size() < kMaxBatchCount) {
-    const BlobExtent extent =
-        trim_to_blocks(trim_to_uniform_rows(find_first_extent(
-                           record_, {requested_offset_, interval_.end}, row_count)),
-                       batch_size);
+    BlobExtent extent = trim_to_blocks(trim_to_uniform_rows(find_first_extent(
+                                           record_, {requested_offset_, interval_.end}, row_count)),
+                                       batch_size);
     const std::uint64_t read_ahead = requested_offset_ + extent.get_size() - consumed_offset_;
     if (read_ahead > read_ahead_ || read_ahead + returned_size > max_buffered_bytes_) break;
     requested_offset_ += extent.get_size();
+    extent.read_ahead_size = get_disk_read_ahead();
     scope_.spawn(fetch_batch(extent, batches_->emplace_back()));
   }
 }

@@ -22,6 +22,8 @@ class StreamingReader final : public ObjectReader {
 
  private:
   void adapt_read_ahead();
+  // Returns the bytes after requested_offset_ that the owners should read ahead.
+  std::uint64_t get_disk_read_ahead() const;
   void begin_streaming();
   // `returned_size` is that of the batch that the caller still holds.
   void start_batches(std::uint64_t returned_size);
@@ -32,6 +34,7 @@ class StreamingReader final : public ObjectReader {
   std::vector<BlobExtent> list_unread_extents() const;
 
   ReadContext& context_;
+  const TimePoint start_time_ = context_.connection.get_runtime().get_time();
   WriteRecord record_;
   ByteInterval interval_;
   BufferChain first_bytes_;

@@ -14,7 +14,6 @@ namespace {
 constexpr int kMaxBallotCount = 64;
 // A writer learns its outcome unless more writes than these have followed its proposal.
 constexpr std::size_t kMaxRecentIdCount = 64;
-constexpr Duration kReconciliationPollInterval = 250ms;
 constexpr const char* kAcceptanceField = "acceptance";
 
 enum class Register : std::uint8_t { kPromise = 1, kAcceptance };
@@ -31,9 +30,11 @@ WriteId increment_id(WriteId id) {
   return id;
 }
 
-Failure make_interruption_error(std::string_view cause) {
-  return make_error(ErrorCode::kUnavailable,
-                    "an interrupted conditional write of the key is unresolved: {}", cause);
+// Returns a tag that follows `tag`, and precedes every write that supersedes its content.
+Tag append_revision(Tag tag, Revision revision) {
+  tag.revisions.resize(kRevisionKindCount);
+  tag.revisions.back() = revision;
+  return tag;
 }
 
 Failure make_stale_route_error(const GroupRoute& route) {
@@ -41,6 +42,10 @@ Failure make_stale_route_error(const GroupRoute& route) {
 }
 
 }  // namespace
+
+Failure make_condition_error() {
+  return make_error(ErrorCode::kConditionFailed, "the condition of the write does not hold");
+}
 
 Task<Result<Version>> ConditionArbiter::choose_version(const GroupRoute& route,
                                                        WriteRecord record) {
@@ -66,8 +71,8 @@ Task<Result<Version>> ConditionArbiter::choose_version(const GroupRoute& route,
     }
     if (proposal_) continue;
     // Most losers can leave without preempting anybody again.
-    DODECA_CO_RETURN_IF_ERROR(co_await read_latest_record());
-    DODECA_CO_RETURN_IF_ERROR(evaluate_condition());
+    DODECA_CO_RETURN_IF_ERROR(co_await read_latest_record(record_.key));
+    DODECA_CO_RETURN_IF_ERROR(co_await evaluate_condition());
   }
   co_return make_error(ErrorCode::kUnavailable,
                        "the conditional write is undecided after ballot_count={} ballots",
@@ -82,24 +87,33 @@ Task<ConditionArbiter::BallotResult> ConditionArbiter::run_ballot() {
   if (!*is_promised) co_return std::nullopt;
   Result<Acceptance> acceptance = co_await read_acceptance();
   DODECA_CO_RETURN_IF_ERROR(acceptance);
-  DODECA_CO_RETURN_IF_ERROR(co_await read_latest_record());
-  const Result<WriteProgress> progress = co_await find_progress(acceptance->last_write);
-  if (has_error_code(progress, ErrorCode::kAlreadyExists)) {
-    co_await connection_.get_runtime().sleep_for(kReconciliationPollInterval);
-    co_return std::nullopt;
+  std::optional<WriteRecord>& last_write = acceptance->last_write;
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await read_latest_record(last_write ? last_write->key : record_.key));
+  const bool is_pending = last_write && is_write_pending(*last_write);
+  if (is_pending && is_write_expired(*last_write)) {
+    DODECA_CO_RETURN_IF_ERROR(co_await renew_write(*last_write));
   }
-  DODECA_CO_RETURN_IF_ERROR(progress);
-  if (*progress != WriteProgress::kPending && !proposal_)
+  if (last_write && last_write->key != record_.key) {
+    DODECA_CO_RETURN_IF_ERROR(co_await read_latest_record(record_.key));
+  }
+  // A guard at the horizon would supersede an earlier proposal that only few owners have accepted.
+  const bool must_settle = settled_horizon_ != horizon_ && !is_latest_record_collected() &&
+                           !has_object() && latest_->version->tag.epoch < horizon_;
+  if (!is_pending && !proposal_ && !must_settle)
     co_return co_await propose_write(std::move(*acceptance));
 
   // The value may be on few owners, so nothing follows from it until it is chosen.
   const Result<bool> is_chosen = co_await write_acceptance(*acceptance);
   DODECA_CO_RETURN_IF_ERROR(is_chosen);
   if (!*is_chosen) co_return std::nullopt;
-  if (*progress == WriteProgress::kPending && acceptance->last_write->id != record_.id) {
-    DODECA_CO_RETURN_IF_ERROR(co_await complete_write(*acceptance->last_write));
+  if (is_pending && last_write->id != record_.id) {
+    const Result<bool> is_completed = co_await complete_write(*last_write);
+    DODECA_CO_RETURN_IF_ERROR(is_completed);
+    if (!*is_completed) co_return std::nullopt;
   }
-  co_return proposal_ ? resolve_proposal(*acceptance, *progress) : std::nullopt;
+  settled_horizon_ = horizon_;
+  co_return proposal_ ? resolve_proposal(*acceptance) : std::nullopt;
 }
 
 Task<Result<bool>> ConditionArbiter::write_promise() {
@@ -153,8 +167,8 @@ Task<Result<ConditionArbiter::Acceptance>> ConditionArbiter::read_acceptance() {
   co_return acceptance;
 }
 
-Task<Status> ConditionArbiter::read_latest_record() {
-  auto record = co_await read_highest_record(context_, *route_, record_.key);
+Task<Status> ConditionArbiter::read_latest_record(const ObjectKey& key) {
+  auto record = co_await read_highest_record(context_, *route_, key);
   DODECA_CO_RETURN_IF_ERROR(record);
   latest_ = std::move(*record);
   co_return Status{};
@@ -166,61 +180,82 @@ bool ConditionArbiter::is_latest_record_collected() const {
                       latest_->version->tag.epoch < horizon_);
 }
 
-Task<Result<ConditionArbiter::WriteProgress>> ConditionArbiter::find_progress(
-    const std::optional<WriteRecord>& write) {
-  if (!write) co_return WriteProgress::kVoid;
-  const Tag& tag = write->version->tag;
-  if (latest_ && latest_->version->tag >= tag) co_return WriteProgress::kCovered;
-  // The checkpoint has copied any commit of it to all owners, or else removed its pieces.
-  if (write->begin_epoch < horizon_) co_return WriteProgress::kVoid;
-  if (tag.epoch >= horizon_ || !is_latest_record_collected()) co_return WriteProgress::kPending;
-  // A collected tombstone may have superseded it, so nobody commits it any more.
-  DODECA_CO_RETURN_IF_ERROR(co_await confirm_absence_on_all_owners(tag));
-  count_rare_path("conditional write is void after a checkpoint");
-  co_return WriteProgress::kVoid;
+bool ConditionArbiter::is_write_pending(const WriteRecord& write) const {
+  // Its base or its guard is collected only together with a tombstone that supersedes it too.
+  if (is_latest_record_collected() || latest_->version->tag >= write.version->tag) return false;
+  // The checkpoint has copied any commit of an earlier write to all owners, or removed its pieces.
+  return write.begin_epoch >= horizon_;
 }
 
-// Returns kAlreadyExists if an owner has `tag` or a higher one, which reconciliation then spreads.
-Task<Status> ConditionArbiter::confirm_absence_on_all_owners(const Tag& tag) {
-  bool is_found = false;
-  const auto send = [this](HolderIndex slot) {
-    return connection_.get_rpc_client().prepare_call(
-        route_->holders[slot].address, GetTagRequest{route_->make_header(slot), record_.key},
-        kReadRequestTimeout);
-  };
-  const auto handle = [&](HolderIndex, const GetTagResponse& response) {
-    is_found |= response.is_synced && response.highest_tag >= tag;
-    return response.is_synced ? ReplyOutcome::kAccepted : ReplyOutcome::kRetry;
-  };
-  const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
-  const Status status = co_await run_owner_round(
-      connection_, *route_, {.quorum_size = kSlotCount, .retry_deadline = deadline}, send, handle);
-  if (has_error_code(status, ErrorCode::kStaleEpoch)) co_return status;
-  if (is_found) co_return make_error(ErrorCode::kAlreadyExists, "an owner has the version");
-  if (!status) co_return make_interruption_error(status.error().message);
+bool ConditionArbiter::is_write_expired(const WriteRecord& write) const {
+  return write.begin_epoch < connection_.get_map()->header.write_horizon;
+}
+
+WriteId ConditionArbiter::draw_record_id() const {
+  return {record_.id.timestamp_us, connection_.get_runtime().generate_random()};
+}
+
+// Guards of one base sort by their begin_epoch, so none is replaced by one that is due earlier.
+Task<Status> ConditionArbiter::write_guard(const ObjectKey& key, Tag base) {
+  const WriteId id = draw_record_id();
+  Tag tag = append_revision(std::move(base), {record_.begin_epoch, id});
+  if (tag.write_id == WriteId()) {
+    // The tag of a horizon holds no time, and a successor must be dated after the deleted object.
+    const std::uint64_t time_ms = latest_ ? get_time_bound_ms(latest_->version->tag) : 0;
+    tag.revisions.front() = {record_.begin_epoch, {.timestamp_us = time_ms * 1000}};
+  }
+  WriteRecord guard{id, record_.begin_epoch, key, {}, Version{std::move(tag), true}};
+  DODECA_CO_RETURN_IF_ERROR(co_await QuorumWrite::commit_record(connection_, *route_, guard));
+  latest_ = std::move(guard);
   co_return Status{};
 }
 
-Status ConditionArbiter::evaluate_condition() const {
-  const bool exists = latest_ && !latest_->version->is_tombstone;
-  if (condition_(exists ? &latest_->version->attributes : nullptr)) return {};
-  return make_error(ErrorCode::kConditionFailed, "the condition of the write does not hold");
+// The copy has the same content and precedes every revision of `write`, so both may be committed.
+Task<Status> ConditionArbiter::renew_write(WriteRecord& write) {
+  count_rare_path("conditional write renews an expired one");
+  write.id = draw_record_id();
+  write.begin_epoch = record_.begin_epoch;
+  write.version->tag = append_revision(write.version->tag, {0, write.id});
+  WriteRecord staged_write = write;
+  staged_write.is_staged_deletion = write.version->is_tombstone;
+  staged_write.version.reset();
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await QuorumWrite::commit_record(connection_, *route_, std::move(staged_write)));
+  if (has_object()) co_return Status{};
+  co_return co_await write_guard(write.key, latest_->version->tag);
+}
+
+Task<Status> ConditionArbiter::evaluate_condition() const {
+  if (condition_ && !condition_(has_object() ? &*latest_ : nullptr)) {
+    co_return make_condition_error();
+  }
+  if (constraints_.check_versions) {
+    DODECA_CO_RETURN_IF_ERROR(co_await constraints_.check_versions(*route_));
+  }
+  co_return check_versioning_epoch(*connection_.get_map(), record_.key.bucket,
+                                   constraints_.versioning_epoch);
 }
 
 Task<ConditionArbiter::BallotResult> ConditionArbiter::propose_write(Acceptance acceptance) {
-  DODECA_CO_RETURN_IF_ERROR(evaluate_condition());
+  DODECA_CO_RETURN_IF_ERROR(co_await evaluate_condition());
   WriteRecord write = record_;
   Version& version = *write.version;
   const Tag base = latest_ ? latest_->version->tag : Tag();
   const VersionTime time = get_revision_time(base, version.attributes.modification_time);
-  version.attributes.modification_time = time.modification_time;
+  if (!constraints_.keeps_modification_time) {
+    version.attributes.modification_time = time.modification_time;
+  }
   // The horizon is above every collected tombstone, and below every write that can still commit.
-  const bool exists = latest_ && !latest_->version->is_tombstone;
-  version.tag = exists ? base : std::max(base, Tag{horizon_});
+  const Tag min_tag{constraints_.min_tag_epoch};
+  if (!has_object()) {
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await write_guard(record_.key, std::max({base, Tag{horizon_}, min_tag})));
+  }
+  version.tag = std::max(latest_->version->tag, min_tag);
   version.tag.write_id = increment_id(version.tag.write_id);
   version.tag.revisions = {{time.counter, write.id}};
 
-  proposal_ = Proposal{version, ++acceptance.write_count, horizon_};
+  proposal_ = Proposal{version, ++acceptance.write_count};
   if (acceptance.recent_ids.size() >= kMaxRecentIdCount)
     acceptance.recent_ids.erase(acceptance.recent_ids.begin());
   acceptance.recent_ids.push_back(write.id);
@@ -231,44 +266,29 @@ Task<ConditionArbiter::BallotResult> ConditionArbiter::propose_write(Acceptance 
   co_return proposal_->version;
 }
 
-ConditionArbiter::BallotResult ConditionArbiter::resolve_proposal(const Acceptance& chosen,
-                                                                  WriteProgress progress) {
-  if (chosen.last_write && chosen.last_write->id == record_.id) {
-    // A commit below a collected tombstone would revive the key.
-    if (progress == WriteProgress::kPending ||
-        (progress == WriteProgress::kCovered && !is_latest_record_collected())) {
-      return proposal_->version;
-    }
-    return make_interruption_error("a checkpoint has passed its proposal");
-  }
-  if (proposal_->horizon != horizon_)
-    return make_interruption_error("a checkpoint has passed its proposal");
+// No checkpoint collects the acceptances that follow a proposal while its writer can still commit.
+ConditionArbiter::BallotResult ConditionArbiter::resolve_proposal(const Acceptance& chosen) {
   if (std::ranges::count(chosen.recent_ids, record_.id) > 0) return proposal_->version;
   if (chosen.write_count >= proposal_->write_number + kMaxRecentIdCount) {
-    return make_interruption_error("too many writes have followed its proposal");
+    return make_error(ErrorCode::kUnavailable,
+                      "the outcome is unknown: write_count={} conditional writes have followed",
+                      chosen.write_count - proposal_->write_number);
   }
   count_rare_path("conditional write loses after its proposal");
   proposal_.reset();
   return std::nullopt;
 }
 
-Task<Status> ConditionArbiter::complete_write(const WriteRecord& write) {
+Task<Result<bool>> ConditionArbiter::complete_write(const WriteRecord& write) {
   count_rare_path("conditional write completes another");
   const Result<Tag> tag = co_await QuorumWrite::commit_record(connection_, *route_, write);
-  if (tag) co_return Status{};
+  if (tag) co_return true;
   if (tag.error().code != ErrorCode::kUnavailable) co_return Failure(tag.error());
-  const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
-  std::ignore = co_await connection_.refresh_map(deadline);
-  if (write.begin_epoch >= connection_.get_map()->header.write_horizon)
-    co_return Failure(tag.error());
-  // The owners refuse a write that began before the write horizon. The next checkpoint decides it.
-  count_rare_path("conditional write waits for a checkpoint");
-  while (!is_route_stale(connection_, *route_)) {
-    const Epoch next_epoch = connection_.get_map()->epoch + 1;
-    if (!co_await connection_.get_map_history().wait_for_epoch(next_epoch, deadline))
-      co_return make_interruption_error(tag.error().message);
-  }
-  co_return make_stale_route_error(*route_);
+  // The owners may have a later write horizon than this gateway.
+  std::ignore =
+      co_await connection_.refresh_map(connection_.get_runtime().get_time() + kRetryTimeout);
+  if (is_write_expired(write)) co_return false;
+  co_return Failure(tag.error());
 }
 
 }  // namespace dodeca

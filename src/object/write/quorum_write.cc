@@ -1,7 +1,7 @@
 #include "object/write/quorum_write.h"
 
 #include "common/index_name.h"
-#include "object/write/version_time.h"
+#include "common/rare_path.h"
 
 namespace dodeca {
 namespace {
@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kProbeTimeout = 3s;
 // An owner may have to decode most of a large piece.
 constexpr Duration kRepairRequestTimeout = 120s;
+// On a key with continuous writes, a stage that takes over a second always finds a later date.
+constexpr int kMaxProposalChangeCount = 2;
 
 WriteId draw_write_id(Runtime& runtime) {
   const auto timestamp_us = runtime.get_wall_time().time_since_epoch() / 1us;
@@ -16,13 +18,18 @@ WriteId draw_write_id(Runtime& runtime) {
           runtime.generate_random()};
 }
 
+// An owner that lacks the new lock of a null version would accept its overwrite, and spread it.
+Status check_no_object_lock(const ClusterMap& map, BucketId bucket) {
+  if (!map.header.get_versioning(bucket).has_object_lock) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "object lock of bucket_id={} was enabled during the write", to_integer(bucket));
+}
+
 }  // namespace
 
-QuorumWrite::QuorumWrite(ClusterConnection& connection, ObjectKey key,
-                         std::unique_ptr<ConditionArbiter> arbiter)
+QuorumWrite::QuorumWrite(ClusterConnection& connection, ObjectKey key)
     : connection_(connection),
-      record_{.id = draw_write_id(connection.get_runtime()), .key = std::move(key)},
-      arbiter_(std::move(arbiter)) {
+      record_{.id = draw_write_id(connection.get_runtime()), .key = std::move(key)} {
   last_batch_receivers_.fill(kNoNode);
 }
 
@@ -31,6 +38,14 @@ Task<Status> QuorumWrite::append(Buffer data) {
     DODECA_CO_RETURN_IF_ERROR(co_await begin_under_active_placement());
   }
   co_return co_await upload_.append(std::move(data));
+}
+
+void QuorumWrite::set_target(WriteTarget target) {
+  if (!target.version_id.is_null()) record_.key = make_version_key(record_.key, target.version_id);
+  versioning_epoch_ = target.versioning_epoch;
+  highest_tag_ = std::move(target.previous_tag);
+  lock_change_ = target.lock_change;
+  arbiter_ = std::move(target.arbiter);
 }
 
 Task<Status> QuorumWrite::commit(ObjectAttributes attributes) {
@@ -71,7 +86,7 @@ Task<Status> QuorumWrite::commit_revision(const WriteRecord& base, RevisionKind 
   revisions.back() = {revisions.back().counter + 1, record_.id};
   if (kind == RevisionKind::kMetadata) {
     const VersionTime time = get_revision_time(base.version->tag, attributes.modification_time);
-    revisions.back().counter = time.counter;
+    revisions.back().counter = proposal_.time_ms = time.counter;
     attributes.modification_time = time.modification_time;
   }
   return commit_links(base.blobs, std::move(attributes));
@@ -82,8 +97,11 @@ Task<Result<Tag>> QuorumWrite::commit_record(ClusterConnection& connection, cons
   QuorumWrite write(connection, record.key);
   write.has_tag_ = true;
   write.has_links_ = true;
+  // Without its notice, a tombstone would delay each search for the object's latest version.
+  write.has_other_versions_ = record.key.kind == KeyKind::kVersion;
   DODECA_CO_RETURN_IF_ERROR(co_await write.put_record(route, record));
-  if (write.has_other_versions_) write.send_saved_notice(route, std::move(record));
+  if (record.version && write.has_other_versions_)
+    write.send_saved_notice(route, std::move(record));
   co_return write.highest_tag_;
 }
 
@@ -101,6 +119,7 @@ Task<Status> QuorumWrite::begin_under_active_placement() {
   DODECA_CO_RETURN_IF_ERROR(
       co_await connection_.fetch_recent_map(connection_.get_runtime().get_time() + kProbeTimeout));
   record_.begin_epoch = connection_.get_map()->epoch;
+  running_token_ = connection_.get_running_writes().add_write(record_.begin_epoch);
   co_return Status{};
 }
 
@@ -136,13 +155,15 @@ Task<> QuorumWrite::run_probe(Future<Status> result) {
   result.set_value(co_await connection_.probe_majority(deadline, compute_key_hash(record_.key)));
 }
 
-// The stage and the commit of one attempt have the same changed_epoch.
-Task<Status> QuorumWrite::run_attempt(const GroupRoute& route) {
-  ++attempt_count_;
+Task<Status> QuorumWrite::stage_and_choose_tag(const GroupRoute& route) {
   staged_owner_count_ = 0;
   if (revision_tag_) highest_tag_ = {};
+  update_proposal(route);
   // Also without blobs: the validation of cached versions relies on the staged record.
-  DODECA_CO_RETURN_IF_ERROR(co_await put_record(route, record_));
+  for (int change_count = 0;; ++change_count, ++attempt_count_) {
+    DODECA_CO_RETURN_IF_ERROR(co_await put_record(route, record_));
+    if (!update_proposal(route) || change_count == kMaxProposalChangeCount) break;
+  }
   // A revision has an old tag, so it would revive a key whose tombstone was collected. A checkpoint
   // advances changed_epoch, so this check holds until the commit of the same attempt.
   if (revision_tag_ && highest_tag_.write_id != revision_tag_->write_id) {
@@ -150,22 +171,67 @@ Task<Status> QuorumWrite::run_attempt(const GroupRoute& route) {
   }
   if (!has_tag_) {
     DODECA_CO_RETURN_IF_ERROR(co_await probe_result_);
-    const VersionTime time =
-        get_successor_time(highest_tag_, version_.attributes.modification_time);
-    if (!revision_tag_ && !arbiter_) version_.attributes.modification_time = time.modification_time;
-    version_.tag = revision_tag_.value_or(
-        Tag{std::max(connection_.get_map()->epoch, highest_tag_.epoch), time.counter, record_.id});
+    if (versioning_epoch_) {
+      DODECA_CO_RETURN_IF_ERROR(
+          check_versioning_epoch(*connection_.get_map(), record_.key.bucket, *versioning_epoch_));
+    }
+    if (!revision_tag_ && !arbiter_) {
+      version_.attributes.modification_time = compute_version_time().modification_time;
+    }
+    version_.tag = revision_tag_.value_or(Tag{proposal_.epoch, proposal_.time_ms, record_.id});
     has_tag_ = true;
+  }
+  staged_epoch_ = route.changed_epoch;
+  co_return Status{};
+}
+
+// The same processes still hold the pieces after a lease or a barrier, so a commit under the new
+// map is like a delayed one under the old. Only a write with an old tag depends on the fence.
+bool QuorumWrite::is_stage_valid(const GroupRoute& route) const {
+  if (!has_tag_ || revision_tag_ || arbiter_) return false;
+  const MapPointer map = connection_.get_map();
+  return std::ranges::all_of(map->get_group(route.group).slots, [&](const SlotAssignment& slot) {
+    return std::max(slot.ownership_epoch, map->get_node(slot.owner).start_epoch) <= staged_epoch_;
+  });
+}
+
+Task<Status> QuorumWrite::run_attempt(const GroupRoute& route) {
+  ++attempt_count_;
+  if (is_stage_valid(route)) {
+    count_rare_path("write repeats only its commit");
+  } else {
+    DODECA_CO_RETURN_IF_ERROR(co_await stage_and_choose_tag(route));
   }
   if (arbiter_) {
     Result<Version> version = co_await arbiter_->choose_version(route, get_committed_record());
     DODECA_CO_RETURN_IF_ERROR(version);
     version_ = std::move(*version);
+    if (arbiter_->is_latest_record_collected()) co_return Status{};
+  } else if (versioning_epoch_ && record_.key.kind == KeyKind::kObject) {
+    DODECA_CO_RETURN_IF_ERROR(check_no_object_lock(*connection_.get_map(), record_.key.bucket));
   }
   WriteRecord committed_record = get_committed_record();
   DODECA_CO_RETURN_IF_ERROR(co_await put_record(route, committed_record));
   if (has_other_versions_) send_saved_notice(route, std::move(committed_record));
   co_return Status{};
+}
+
+VersionTime QuorumWrite::compute_version_time() const {
+  Tag previous = highest_tag_;
+  previous.counter = std::max(previous.counter, concurrent_proposal_.time_ms);
+  return get_successor_time(previous, version_.attributes.modification_time);
+}
+
+// Of two writes whose last proposals were each staged on a quorum, one has seen the other's. So the
+// one with the higher epoch does not have the earlier date.
+bool QuorumWrite::update_proposal(const GroupRoute& route) {
+  if (has_tag_ || revision_tag_) return false;
+  const TagProposal previous = std::exchange(
+      proposal_, {std::max({route.map_epoch, highest_tag_.epoch, concurrent_proposal_.epoch}),
+                  compute_version_time().counter});
+  // The tag of a conditional write follows its base instead.
+  return !arbiter_ &&
+         (proposal_.epoch != previous.epoch || proposal_.time_ms / 1000 != previous.time_ms / 1000);
 }
 
 Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord& record) {
@@ -182,7 +248,9 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
     options = make_write_round_options(connection_, route, charge.lane);
   }
   const TimePoint start_time = connection_.get_runtime().get_time();
-  PutWriteRequest request{.record = record, .is_repeated = attempt_count_ > 1};
+  PutWriteRequest request{
+      .record = record, .is_repeated = attempt_count_ > 1, .lock_change = lock_change_};
+  if (!record.version) request.proposal = proposal_;
   SlotSet asked_slots;
   SlotSet complete_slots;
   bool has_requested_repair = false;
@@ -205,6 +273,7 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
   };
   const auto handle = [&](HolderIndex slot, const PutWriteResponse& response) {
     observe_tag(response.highest_tag, response.is_synced);
+    concurrent_proposal_.merge_proposal(response.concurrent_proposal.value_or(TagProposal{}));
     has_other_versions_ |= response.has_other_versions;
     has_repair_progressed_ |= response.repair_outcome == RepairOutcome::kProgress;
     if (response.repair_outcome == RepairOutcome::kBlobLost) {

@@ -20,7 +20,10 @@ Task<Status> write_revision(ReadContext& context, WriteRecord base, RevisionKind
     const Result<ReadResult> latest = co_await read_latest_version(context, base.key, kEmptyRange);
     if (has_error_code(latest, ErrorCode::kNotFound)) co_return {};
     DODECA_CO_RETURN_IF_ERROR(latest);
-    if (latest->record.version->tag.write_id != base.version->tag.write_id) co_return {};
+    // Conditional creations under different horizons have the same write_id in their tags.
+    const Tag& tag = latest->record.version->tag;
+    if (tag.write_id != base.version->tag.write_id || tag.epoch != base.version->tag.epoch)
+      co_return {};
     co_await runtime.sleep_for(backoff.take_delay());
   }
   co_return make_error(ErrorCode::kUnavailable, "cannot revise the object: {}",

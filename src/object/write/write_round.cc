@@ -23,4 +23,11 @@ RoundOptions make_write_round_options(ClusterConnection& connection, const Group
           .waits_for_busy_owners = true};
 }
 
+Status check_versioning_epoch(const ClusterMap& map, BucketId bucket, Epoch epoch) {
+  if (map.header.get_versioning(bucket).epoch == epoch) return {};
+  return make_error(ErrorCode::kConditionFailed,
+                    "the versioning of bucket_id={} has changed since epoch={}", to_integer(bucket),
+                    epoch);
+}
+
 }  // namespace dodeca

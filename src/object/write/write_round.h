@@ -5,9 +5,6 @@
 
 namespace dodeca {
 
-// Grows with the measured latency; see WriteFlowControl::scale_timeout.
-inline constexpr Duration kMinWriteRequestTimeout = 15s;
-
 // Returns the charge of a request that carries `blocks`.
 WriteCharge compute_write_charge(WriteLane lane, std::span<const Block> blocks);
 
@@ -15,5 +12,8 @@ WriteCharge compute_write_charge(WriteLane lane, std::span<const Block> blocks);
 // and has space in its window.
 RoundOptions make_write_round_options(ClusterConnection& connection, const GroupRoute& route,
                                       WriteLane lane);
+
+// Returns kConditionFailed if the versioning of `bucket` has changed since `epoch`.
+Status check_versioning_epoch(const ClusterMap& map, BucketId bucket, Epoch epoch);
 
 }  // namespace dodeca

@@ -6,7 +6,7 @@ namespace dodeca {
 
 CallbackQueue::CallbackQueue(Poller& poller, FileDescriptor event_descriptor)
     : event_(poller, std::move(event_descriptor)) {
-  poller.add_urgent_input(event_.get());
+  poller.add_urgent_input(event_);
   scope_.spawn(run_callbacks());
 }
 

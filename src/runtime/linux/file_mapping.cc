@@ -35,16 +35,20 @@ bool is_resident(char* mapping, std::uint64_t offset, std::size_t size) {
 
 Buffer FileMapping::map_cached_range(const std::shared_ptr<const FileDescriptor>& file,
                                      std::uint64_t offset, std::size_t size) {
-  if (size < kMinMappedSize) return {};
+  if (size < kMinMappedSize || !is_range_cached(file, offset, size)) return {};
+  return mapping_.get_slice(offset, size);
+}
+
+bool FileMapping::is_range_cached(const std::shared_ptr<const FileDescriptor>& file,
+                                  std::uint64_t offset, std::size_t size) {
   if (offset + size > mapping_.size()) {
     const std::size_t mapping_size = std::max(std::bit_ceil(offset + size), kMinMappingSize);
     auto* address =
         static_cast<char*>(mmap(nullptr, mapping_size, PROT_READ, MAP_SHARED, file->get(), 0));
-    if (address == MAP_FAILED) return {};
+    if (address == MAP_FAILED) return false;
     mapping_ = Buffer({address, MappingDeleter{address, mapping_size, file}}, mapping_size);
   }
-  if (!is_resident(mapping_.get_mutable_data(), offset, size)) return {};
-  return mapping_.get_slice(offset, size);
+  return is_resident(mapping_.get_mutable_data(), offset, size);
 }
 
 std::optional<FilePosition> find_file_position(const Buffer& buffer) {

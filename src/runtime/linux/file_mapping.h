@@ -19,6 +19,8 @@ class FileMapping {
   // pass the same file, which the result keeps open.
   Buffer map_cached_range(const std::shared_ptr<const FileDescriptor>& file, std::uint64_t offset,
                           std::size_t size);
+  bool is_range_cached(const std::shared_ptr<const FileDescriptor>& file, std::uint64_t offset,
+                       std::size_t size);
 
  private:
   Buffer mapping_;  // From offset 0, possibly beyond the end of the file.

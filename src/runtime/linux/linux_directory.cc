@@ -196,6 +196,9 @@ class LinuxFile final : public File {
     return workers_.verifiers.run_function(
         [file = file_, offset, size] { return file->read_uncached(offset, size); });
   }
+  bool is_range_cached(std::uint64_t offset, std::size_t size) override {
+    return mapping_.is_range_cached({file_, &file_->descriptor}, offset, size);
+  }
   Buffer map_cached_range(std::uint64_t offset, std::size_t size) override {
     return mapping_.map_cached_range({file_, &file_->descriptor}, offset, size);
   }

@@ -139,6 +139,13 @@ class TcpStream final : public Stream {
 
   void close_output() override { shutdown(socket_.get(), SHUT_WR); }
   Address get_remote_address() const override { return remote_address_; }
+  Duration get_hang_up_age() const override {
+    if (!socket_.has_hung_up) return {};
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    return info.tcpi_last_data_recv * 1ms;
+  }
 
  private:
   // Uses the thread's receive buffer if `destination` is empty.
@@ -148,7 +155,12 @@ class TcpStream final : public Stream {
       uninterrupted_read_size_ = 0;
       co_await context_.runtime.yield_to_event_loop();
     }
-    while (co_await wait_until_ready(socket_.input, deadline)) {
+    while (true) {
+      // Unlike wait_until_ready, this suspends no further coroutine for an idle stream.
+      if (!socket_.input.is_ready) {
+        co_await socket_.input.became_ready.wait_until(context_.runtime, deadline);
+      }
+      if (!socket_.input.is_ready) break;
       const std::span<char> space =
           destination.empty() ? context_.receive_buffer.get_free_space()
                               : std::span(destination.get_mutable_data(), destination.size());

@@ -98,7 +98,17 @@ class EpollRuntime final : public LinuxRuntime {
     run_ready_tasks();
     monitor_.record_loop_start();
     for (TimePoint poll_time = get_time(), end_time = poll_time; !scope.empty();) {
-      end_time = delay_poll(poll_time, end_time);
+      if (const Duration delay = compute_poll_delay(poll_time, end_time); delay > 0ns) {
+        const bool has_completions = poller_.wait_for_urgent_input(delay);
+        end_time = get_time();
+        // A poll would serve only the few requests that have arrived during the disk operation.
+        if (has_completions) {
+          run_ready_tasks();
+          const TimePoint start_time = std::exchange(end_time, get_time());
+          monitor_.record_iteration(start_time, end_time);
+          continue;
+        }
+      }
       poller_.poll_events(std::max(get_next_deadline(), end_time) - end_time);
       poll_time = get_time();
       // Input goes before timers, so that a reply that arrived in time beats its timeout.
@@ -110,19 +120,16 @@ class EpollRuntime final : public LinuxRuntime {
     }
   }
 
-  // Returns the time afterwards.
-  TimePoint delay_poll(TimePoint last_poll_time, TimePoint now) {
+  Duration compute_poll_delay(TimePoint last_poll_time, TimePoint now) {
     if (!coalesces_polls_ ||
         get_scheduler().get_last_shared_request_time() > now - PollPacer::kMaxInterval)
-      return now;
+      return {};
     const std::uint64_t request_count = get_scheduler().get_client_request_count();
     poll_pacer_.record_poll(request_count - std::exchange(polled_request_count_, request_count));
     const Duration interval = poll_pacer_.get_interval(get_cpu_delay(), monitor_.get_run_time());
     const auto delay =
         std::chrono::round<std::chrono::milliseconds>(last_poll_time + interval - now);
-    if (delay <= 0ms || get_next_deadline() <= now) return now;
-    poller_.wait_for_urgent_input(std::min<Duration>(delay, get_next_deadline() - now));
-    return get_time();
+    return std::min<Duration>(delay, std::max(get_next_deadline(), now) - now);
   }
 
   const bool coalesces_polls_;

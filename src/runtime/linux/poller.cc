@@ -27,14 +27,20 @@ Poller::Poller()
   DODECA_CHECK(epoll_.is_valid() && urgent_epoll_.is_valid());
 }
 
-void Poller::add_urgent_input(int descriptor) {
-  epoll_event event{.events = EPOLLIN | EPOLLET};
-  DODECA_CHECK(epoll_ctl(urgent_epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0);
+void Poller::add_urgent_input(PolledDescriptor& descriptor) {
+  epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = &descriptor}};
+  DODECA_CHECK(epoll_ctl(urgent_epoll_.get(), EPOLL_CTL_ADD, descriptor.get(), &event) == 0);
+  descriptor.is_urgent_ = true;
 }
 
-void Poller::wait_for_urgent_input(Duration timeout) {
+bool Poller::wait_for_urgent_input(Duration timeout) {
   std::array<epoll_event, 16> events;
-  epoll_wait(urgent_epoll_.get(), events.data(), events.size(), convert_timeout(timeout));
+  const int event_count =
+      epoll_wait(urgent_epoll_.get(), events.data(), events.size(), convert_timeout(timeout));
+  for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
+    mark_ready(static_cast<PolledDescriptor*>(event.data.ptr)->input);
+  }
+  return event_count > 0;
 }
 
 void Poller::poll_events(Duration timeout) {
@@ -63,6 +69,7 @@ PolledDescriptor::PolledDescriptor(Poller& poller, FileDescriptor descriptor)
 // Closing is not enough: a child process keeps the registration alive between fork and exec.
 PolledDescriptor::~PolledDescriptor() {
   epoll_ctl(poller_.epoll_.get(), EPOLL_CTL_DEL, get(), nullptr);
+  if (is_urgent_) epoll_ctl(poller_.urgent_epoll_.get(), EPOLL_CTL_DEL, get(), nullptr);
 }
 
 }  // namespace dodeca

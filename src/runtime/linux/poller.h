@@ -6,6 +6,8 @@
 
 namespace dodeca {
 
+class PolledDescriptor;
+
 // An epoll instance.
 class Poller {
  public:
@@ -15,10 +17,9 @@ class Poller {
   // Their waiters become ready but do not run.
   void poll_events(Duration timeout);
   // Blocks like poll_events, but only an event of a descriptor of add_urgent_input ends the wait.
-  // The next poll_events reports that event.
-  void wait_for_urgent_input(Duration timeout);
-  // The registration ends when the descriptor is closed.
-  void add_urgent_input(int descriptor);
+  // Returns whether there was one.
+  bool wait_for_urgent_input(Duration timeout);
+  void add_urgent_input(PolledDescriptor& descriptor);
 
  private:
   friend class PolledDescriptor;
@@ -47,8 +48,10 @@ class PolledDescriptor {
   bool has_hung_up = false;
 
  private:
+  friend class Poller;
   Poller& poller_;
   FileDescriptor descriptor_;
+  bool is_urgent_ = false;
 };
 
 }  // namespace dodeca

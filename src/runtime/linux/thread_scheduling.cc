@@ -1,6 +1,7 @@
 #include "runtime/linux/thread_scheduling.h"
 
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -14,6 +15,7 @@ namespace {
 
 // By ThreadPriority. The first is about the default of Linux.
 constexpr std::array<Duration, 4> kTimeSlices = {3ms, 500us, 200us, 100us};
+constexpr int kLowShareNiceValue = 10;
 
 // The struct sched_attr of sched_setattr(2). Its kernel header conflicts with <sched.h>.
 struct SchedulingAttributes {
@@ -35,6 +37,9 @@ void set_thread_priority(ThreadPriority priority) {
   attributes.runtime_ns = kTimeSlices.at(to_integer(priority)) / 1ns;
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
+
+// On Linux, the nice value belongs to a thread.
+void lower_cpu_share() { setpriority(PRIO_PROCESS, 0, kLowShareNiceValue); }
 
 void pin_thread(std::optional<int> cpu) {
   if (!cpu) return;

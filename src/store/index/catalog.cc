@@ -9,7 +9,6 @@
 namespace dodeca::store {
 namespace {
 
-constexpr std::size_t kEntriesPerStep = 128;
 constexpr std::size_t kMaxChangedGroupCount = 1 << 18;
 
 KeyVersion get_key_version(const WriteRecord& record) { return {record.version->tag, record.id}; }
@@ -214,6 +213,7 @@ void Catalog::insert_write(ShardStatus& shard, ObjectKeyEntry& key, const WriteR
   add_extents(shard, record.id, record.begin_epoch, extents);
   if (record.version) {
     register_version(shard, key, record);
+    count_usage(group, record);
   } else {
     ++key.staged_write_count;
   }
@@ -239,9 +239,14 @@ void Catalog::advance_write(ShardStatus& shard, ObjectKeyEntry& key, WriteEntry&
   update_summaries(shard, {record.id, record.get_state()}, 1);
   if (write.state == WriteState::kStaged) {
     tables_.decrease_counter(key.staged_write_count, 1, "staged_write_count");
+    count_usage(shard.id.group, record);
   }
   register_version(shard, key, record);
   write.set_record(record);
+}
+
+void Catalog::count_usage(GroupId group, const WriteRecord& record) {
+  if (tables_.is_entry_migrated(group, record.id)) tables_.usage.add_record(group, record);
 }
 
 void Catalog::remove_write(ShardStatus& shard, WriteId id, RemovalOptions options) {
@@ -263,6 +268,7 @@ void Catalog::remove_write(ShardStatus& shard, WriteId id, RemovalOptions option
     }
     boost::remove_erase(key.versions, get_key_version(record));
     if (record.is_saved) key.is_lowest_saved = false;
+    if (tables_.is_entry_migrated(group, id)) tables_.usage.remove_record(group, record);
     if (!options.ignores_parts) update_part_garbage_epochs(shard, record);
   } else {
     tables_.decrease_counter(key.staged_write_count, 1, "staged_write_count");
@@ -413,7 +419,7 @@ bool Catalog::advance_removal(GroupId group) {
   tables_.entries.scan_range(make_id_range(KeyPrefix::kEntry, group, cursor),
                              [&](std::string_view key, const IdEntry& /*entry*/) {
                                ids.push_back(parse_trailing_id(key));
-                               return ids.size() < kEntriesPerStep;
+                               return ids.size() < kRemovalsPerStep;
                              });
   for (const WriteId& id : ids) load_removal(tables_, group, id);
   if (!tables_.reader.finish_reads()) return false;
@@ -422,7 +428,7 @@ bool Catalog::advance_removal(GroupId group) {
     take_extents(modify_shard(group), id);
     cursor = id;
   }
-  const bool is_finished = ids.size() < kEntriesPerStep;
+  const bool is_finished = ids.size() < kRemovalsPerStep;
   if (is_finished) {
     tables_.groups.modify_value(group).shard.reset();
     removal_cursors_.erase(group);
@@ -438,7 +444,7 @@ void Catalog::finish_rebuild() {
     keys.clear();
     tables_.id_sets.scan_range(range, [&](std::string_view key) {
       keys.emplace_back(key);
-      return keys.size() < kEntriesPerStep;
+      return keys.size() < kRemovalsPerStep;
     });
     for (const std::string& key : keys) {
       const GroupId group = parse_leading_group(key);

@@ -6,6 +6,8 @@
 
 namespace dodeca::store {
 
+inline constexpr std::size_t kRemovalsPerStep = 128;
+
 // The state machine that applies log records to the index tables. It does no log I/O. To keep an
 // operation from waiting for the disk, run its function of mutation_reads.h in a step before it. A
 // removal that returns a bool does that itself, and is to be called in the step.
@@ -74,6 +76,7 @@ class Catalog {
                      const WriteRecord& record, const RecordLocation& location);
   void remove_write(ShardStatus& shard, WriteId id, RemovalOptions options);
   void remove_write(ShardStatus& shard, WriteId id) { remove_write(shard, id, {}); }
+  void count_usage(GroupId group, const WriteRecord& record);
   void close_upload(ShardStatus& shard, const UploadId& upload);
   void register_version(ShardStatus& shard, ObjectKeyEntry& key, const WriteRecord& record);
   void update_summaries(ShardStatus& shard, const WriteSummary& write, int count_delta);

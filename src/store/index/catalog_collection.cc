@@ -7,8 +7,6 @@
 namespace dodeca::store {
 namespace {
 
-constexpr std::size_t kKeysPerStep = 128;
-
 GarbageSummary& get_summary(ShardStatus& shard, KeyPrefix table) {
   return table == KeyPrefix::kUnlinked ? shard.unlinked_blobs : shard.garbage_records;
 }
@@ -23,11 +21,11 @@ std::optional<std::vector<std::string>> take_keys(IndexReader& reader, Table& ta
   std::vector<std::string> keys;
   table.scan_range(range, [&](std::string_view key, const auto&... /*value*/) {
     keys.emplace_back(key);
-    return keys.size() < kKeysPerStep;
+    return keys.size() < kRemovalsPerStep;
   });
   std::ranges::for_each(keys, load);
   if (!reader.finish_reads()) return std::nullopt;
-  cursor = keys.size() < kKeysPerStep ? "" : keys.back() + '\0';
+  cursor = keys.size() < kRemovalsPerStep ? "" : keys.back() + '\0';
   return keys;
 }
 

@@ -20,6 +20,7 @@ std::uint64_t parse_number(std::string_view key, std::size_t offset) {
 
 KeyPrefix get_key_prefix(KeyKind kind) {
   if (kind == KeyKind::kObject) return KeyPrefix::kObjectKey;
+  if (kind == KeyKind::kVersion) return KeyPrefix::kVersionKey;
   return kind == KeyKind::kUpload ? KeyPrefix::kUploadKey : KeyPrefix::kPartKey;
 }
 

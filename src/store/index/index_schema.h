@@ -10,6 +10,7 @@
 namespace dodeca::store {
 
 enum class KeyPrefix : char {
+  kUsage = 'B',
   kHeader = 'C',
   kEntry = 'E',
   kGroup = 'G',
@@ -21,6 +22,7 @@ enum class KeyPrefix : char {
   kSegment = 'S',
   kSummary = 'T',
   kUnlinked = 'U',
+  kVersionKey = 'V',
   kGarbageWrite = 'W',
   kClosedUpload = 'X',
 };

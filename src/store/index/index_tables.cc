@@ -45,6 +45,7 @@ IndexTables::IndexTables(std::unique_ptr<Index> index, DiskId disk, const StoreO
       object_keys(reader, get_cache_size(options) / 32 * 9, to_integer(disk)),
       summaries(reader, get_cache_size(options) / 32 * 2),
       id_sets(reader),
+      usage(reader),
       index_(std::move(index)),
       failure_(failure) {
   index_->set_cache_size(get_cache_size(options));
@@ -52,7 +53,8 @@ IndexTables::IndexTables(std::unique_ptr<Index> index, DiskId disk, const StoreO
   // An entry takes about four times as much memory as disk space.
   if (failure.has_failed() || index_->get_disk_bytes() > get_cache_size(options) / 4) return;
   entries.load_table({KeyPrefix::kEntry});
-  object_keys.load_table({KeyPrefix::kObjectKey, KeyPrefix::kUploadKey, KeyPrefix::kPartKey});
+  object_keys.load_table(
+      {KeyPrefix::kObjectKey, KeyPrefix::kUploadKey, KeyPrefix::kPartKey, KeyPrefix::kVersionKey});
   summaries.load_table();
 }
 
@@ -218,6 +220,7 @@ Status IndexTables::write_back() {
   DODECA_RETURN_IF_ERROR(failure_.get_status());
   index_header.max_entry_timestamp_us = max_entry_timestamp_us_;
   IndexBatch batch;
+  usage.collect_updates(batch);
   add_encoded_value(batch, NumericKey(KeyPrefix::kHeader), index_header);
   entries.collect_updates(batch, index_header.format_version);
   groups.collect_updates(batch);
@@ -229,7 +232,7 @@ Status IndexTables::write_back() {
   has_write_back_failed_ = !status;
   DODECA_RETURN_IF_ERROR(status);
   std::apply([](auto&... tables) { (tables.mark_clean(), ...); },
-             std::tie(entries, groups, object_keys, segments, summaries, id_sets));
+             std::tie(entries, groups, object_keys, segments, summaries, id_sets, usage));
   dirty_metadata_bytes_ = 0;
   return {};
 }

@@ -3,6 +3,7 @@
 #include "store/index/id_set_table.h"
 #include "store/index/resident_table.h"
 #include "store/index/summary_table.h"
+#include "store/index/usage_table.h"
 
 namespace dodeca::store {
 
@@ -20,6 +21,10 @@ class IndexTables {
 
   const IdEntry& get_entry(GroupId group, const WriteId& id);
   IdEntry& modify_entry(GroupId group, const WriteId& id);
+  bool is_entry_migrated(GroupId group, const WriteId& id) const {
+    return index_header.is_migrated || std::string_view(make_id_key(KeyPrefix::kEntry, group, id)) <
+                                           index_header.migration_cursor;
+  }
   WriteRecord decode_record(const WriteEntry& write);
   // Whether every lookup is answered from the caches until they are trimmed.
   bool is_fully_cached() const {
@@ -77,6 +82,7 @@ class IndexTables {
   CachedTable<ObjectKeyEntry> object_keys;
   SummaryTable summaries;
   IdSetTable id_sets;
+  UsageTable usage;  // Of the migrated entries.
 
  private:
   std::size_t count_dirty_entries() const;

@@ -40,6 +40,7 @@ void rewrite_entry(IndexTables& tables, const MigratedEntry& entry) {
   count_rare_path("migration rewrites an index row");
   tables.entries.modify_value(entry.key);
   if (!entry.record) return;
+  tables.usage.add_record(parse_leading_group(entry.key), *entry.record);
   ObjectKeyEntry& key = tables.object_keys.modify_value(entry.object_key);
   if (entry.record->version && !key.versions.empty() &&
       key.versions.back().id == entry.record->id) {

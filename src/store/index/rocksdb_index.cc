@@ -8,6 +8,8 @@
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <rocksdb/write_batch.h>
 
+#include <fstream>
+
 #include "common/log.h"
 #include "runtime/linux/thread_scheduling.h"
 #include "runtime/linux/worker_pool.h"
@@ -24,6 +26,7 @@ namespace {
 using ValueList = std::vector<std::optional<std::string>>;
 
 constexpr std::size_t kMaxReadThreadCount = 16;
+constexpr std::size_t kPrefetchReadSize = 1 << 20;
 constexpr std::size_t kMinCacheBytes = 8 << 20;
 // A cursor on the event loop passes at most this many deletion markers per row.
 constexpr std::uint64_t kMaxSkippedKeyCount = 1024;
@@ -68,10 +71,12 @@ class ThreadPriorityListener final : public rocksdb::EventListener {
  public:
   void OnFlushBegin(rocksdb::DB* /*database*/, const rocksdb::FlushJobInfo& /*job*/) override {
     set_thread_priority(ThreadPriority::kBackground);
+    lower_cpu_share();
   }
   void OnCompactionBegin(rocksdb::DB* /*database*/,
                          const rocksdb::CompactionJobInfo& /*job*/) override {
     set_thread_priority(ThreadPriority::kBackground);
+    lower_cpu_share();
   }
 };
 
@@ -135,6 +140,26 @@ rocksdb::Options make_options(std::shared_ptr<rocksdb::Cache> cache) {
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   return options;
+}
+
+// Brings the parts of `file` that every write and sync needs into the page cache: all of a newly
+// flushed file, and the filters and block indexes of another. On demand, each 16 KiB of them would
+// cost a seek. Returns false if the file has been deleted or is unreadable.
+bool prefetch_file(rocksdb::DB& database, const rocksdb::LiveFileMetaData& file) {
+  const std::string path = file.db_path + file.name;
+  rocksdb::TablePropertiesCollection tables;
+  if (file.level > 0) {
+    const std::string end_key = file.smallestkey + '\0';
+    const rocksdb::Range range(file.smallestkey, end_key);
+    database.GetPropertiesOfTablesInRange(database.DefaultColumnFamily(), &range, 1, &tables)
+        .PermitUncheckedError();
+    if (!tables.contains(path)) return false;
+  }
+  std::ifstream stream(path, std::ios::binary);
+  if (file.level > 0) stream.seekg(static_cast<std::streamoff>(tables[path]->data_size));
+  std::string buffer(kPrefetchReadSize, '\0');
+  while (stream) stream.read(buffer.data(), kPrefetchReadSize);
+  return stream.eof();
 }
 
 // A batch that RocksDB may not have yet. Reads see it on top of the database.
@@ -269,6 +294,8 @@ class RocksdbIndex final : public CompactableIndex {
   }
   void set_cache_size(std::size_t byte_count) override {
     cache_->SetCapacity(std::max(byte_count, kMinCacheBytes));
+    // The constructor runs on a worker thread, so it must not start a task.
+    tasks_.spawn(prefetch_files());
   }
 
   Status apply(IndexBatch batch) override {
@@ -307,6 +334,13 @@ class RocksdbIndex final : public CompactableIndex {
   }
 
  private:
+  Task<> prefetch_files() {
+    std::vector<rocksdb::LiveFileMetaData> files;
+    database_->GetLiveFilesMetaData(&files);
+    for (const rocksdb::LiveFileMetaData& file : files) {
+      co_await compactor_.run_function([this, file] { return prefetch_file(*database_, file); });
+    }
+  }
   Task<> run_compaction(std::uint64_t min_flushed_bytes) {
     const Status status = co_await compactor_.run_function([this, min_flushed_bytes] {
       return convert_status(compact_files(min_flushed_bytes), "compact", database_->GetName());

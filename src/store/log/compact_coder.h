@@ -70,6 +70,8 @@ class CompactEncoder {
   }
   // Text that often starts with 32 lowercase hexadecimal digits.
   void code_digest_text(const std::string& text);
+  // A flag, and any entries. A common name or value takes one byte.
+  void code_metadata(const std::map<std::string, std::string>& metadata);
 
  private:
   char* extend(std::size_t size) {
@@ -131,6 +133,7 @@ class CompactDecoder {
   }
   void code_bytes(std::string_view& bytes) { bytes = reader_.read_bytes(reader_.read_varint()); }
   void code_digest_text(std::string& text);
+  void code_metadata(std::map<std::string, std::string>& metadata);
 
  private:
   serialization::Reader reader_;
@@ -183,7 +186,7 @@ void code_write_record(Coder& coder, auto& record) {
     code_tag(coder, version.tag, record.id);
     coder.code_bool(version.is_tombstone);
     code_listed_attributes(coder, version.attributes, record.id);
-    coder.code_unless(version.attributes.metadata, {});
+    coder.code_metadata(version.attributes.metadata);
     coder.code_unless(version.attributes.upload_id, std::nullopt);
   }
 }

@@ -35,6 +35,7 @@ struct Extent {
 
   // Requires: [first_row, end_row) is a non-empty part of `rows`.
   Extent get_slice(std::uint64_t first_row, std::uint64_t end_row) const;
+  std::uint64_t get_end_offset() const { return offset + rows.get_stored_size(); }
   // Includes an upper bound of the record header that a relocation adds, so that a segment of
   // relocated extents never looks sparse.
   std::uint64_t get_live_bytes() const { return rows.get_stored_size() + 96; }

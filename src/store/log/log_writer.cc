@@ -11,9 +11,6 @@ constexpr std::size_t kMaxBatchRecordCount = 4096;
 // Clients' records of either size amortize a sync, so their batch starts without a delay.
 constexpr std::size_t kUnpacedRecordCount = 16;
 constexpr std::uint64_t kUnpacedBytes = 256 << 10;
-// On a congested disk, the second copy of a larger paced batch costs more device time than the two
-// further requests of a sync (journal/poll-coalescing.md).
-constexpr std::uint64_t kMaxCongestedJournalBytes = 32 << 10;
 constexpr Duration kMaxDeferral = 20ms;
 // A sync of a segment costs three device writes, which only a batch of this size amortizes.
 constexpr std::uint64_t kStreamedBatchBytes = 2 << 20;
@@ -118,7 +115,9 @@ TimePoint LogWriter::get_next_batch_time() const {
 Task<> LogWriter::run_commit_loop() {
   while (true) {
     scheduled_time_ = get_next_batch_time();
-    if (runtime_.get_time() < scheduled_time_) {
+    if (const TimePoint now = runtime_.get_time(); now < scheduled_time_) {
+      // Records may be waiting in the sockets for a delayed poll, which this timer ends.
+      if (now < paced_time_) scheduled_time_ = std::min(scheduled_time_, paced_time_);
       co_await batch_due_.wait_until(runtime_, scheduled_time_);
       continue;
     }
@@ -187,14 +186,11 @@ Task<Status> LogWriter::write_batch(std::size_t record_count) {
     awaited_count += is_awaited(queued.priority);
   }
   const bool takes_all_records = record_count == queue_.size() && bulk_queue_.empty();
-  const bool should_journal = offset - appender_.get_size() <= kMaxCongestedJournalBytes ||
-                              awaited_client_record_count_ >= kUnpacedRecordCount ||
-                              pacer_.get_interval() < CommitPacer::kMaxInterval / 2;
   const TimePoint start_time = runtime_.get_time();
-  const Result<bool> is_journaled =
-      co_await appender_.append_batch(std::move(bytes), should_journal);
+  const Result<bool> is_journaled = co_await appender_.append_batch(std::move(bytes));
   DODECA_CO_RETURN_IF_ERROR(is_journaled);
-  if (*is_journaled) pacer_.record_batch(runtime_.get_time() - start_time, awaited_count);
+  if (*is_journaled)
+    pacer_.record_batch(start_time, runtime_.get_time() - start_time, awaited_count);
   paced_time_ = start_time + (takes_all_records ? pacer_.get_interval() : 0ns);
   co_return Status();
 }

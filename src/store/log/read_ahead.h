@@ -1,51 +1,49 @@
 #pragma once
 
-#include <algorithm>
-#include <boost/circular_buffer.hpp>
+#include <list>
 
+#include "runtime/disk.h"
+#include "store/log/disk_queue.h"
 #include "store/log/extent.h"
 
 namespace dodeca::store {
 
-// Lengthens the reads that continue an earlier one, so that the page cache serves their successors.
-// The kernel's own read-ahead is usually 128 KiB, for which a hard disk seeks 93% of the time.
+inline constexpr RowIndex kMaxReadAheadRowCount = DiskQueue::kMaxTurnSize / kMaxBlockSize;
+
+// Returns the bytes that follow `extent` in its file and hold the next rows below `end_row`.
+// `extents` are those of its blob below `end_row`. If the blob ends before that row, the result
+// includes up to `max_foreign_row_count` rows of whatever follows it: a cold segment is sorted, so
+// that is probably the next part of the object, or the next piece of the shard.
+std::uint64_t compute_read_ahead_size(const Extent& extent, const ExtentList& extents,
+                                      std::uint64_t end_row, RowIndex max_foreign_row_count);
+
+// Loads long runs of a hard disk into the page cache, each in one turn of its queue. The kernel's
+// own read-ahead is usually 128 KiB, for which a hard disk seeks 93% of the time.
 class ReadAhead {
  public:
-  // A hard disk transfers this in twice the time of its seek.
-  static constexpr std::uint64_t kMaxSize = 3 << 20;
+  explicit ReadAhead(DiskQueue& queue) : queue_(queue) {}
 
-  // Returns the size to read at `offset`, which is at least `size`.
-  std::uint64_t plan_read(SegmentId segment, std::uint64_t offset, std::uint64_t size) {
-    const auto stream = std::ranges::find_if(streams_, [&](const Stream& candidate) {
-      return candidate.segment == segment && offset >= candidate.first_offset &&
-             offset <= candidate.end_offset + kMaxGapSize;
-    });
-    if (stream == streams_.end()) {
-      streams_.push_front({segment, offset, offset + size});
-      return size;
-    }
-    if (offset + size <= stream->end_offset) return size;
-    // A short range wastes little, because the size follows what the stream has consumed.
-    size = std::max(
-        size, std::min(kGrowthFactor * (stream->end_offset - stream->first_offset), kMaxSize));
-    *stream = {segment, std::max(stream->first_offset, offset - std::min(offset, kMaxSize)),
-               offset + size};
-    std::rotate(streams_.begin(), stream, stream + 1);
-    return size;
-  }
+  // Waits until the page cache has `extent` of `file`, or its read has failed. If that needs a new
+  // run, the run continues for `read_ahead_size` bytes afterwards. Returns false, at once, if such
+  // a run would hold only `extent`.
+  Task<bool> load_extent(std::shared_ptr<File> file, Extent extent, std::uint64_t read_ahead_size,
+                         DiskClass disk_class);
 
  private:
-  static constexpr std::size_t kMaxStreamCount = 1024;
-  static constexpr std::uint64_t kGrowthFactor = 4;
-  static constexpr std::uint64_t kMaxGapSize = 16 << 10;
-
-  struct Stream {
+  struct Run {
     SegmentId segment{};
     std::uint64_t first_offset = 0;
     std::uint64_t end_offset = 0;
+    std::uint64_t loaded_offset = first_offset;
+    Notifier advanced;
   };
 
-  boost::circular_buffer<Stream> streams_{kMaxStreamCount};  // Most recently extended first.
+  std::shared_ptr<Run> find_run(SegmentId segment, std::uint64_t offset) const;
+  Task<> load_run(std::shared_ptr<File> file, std::shared_ptr<Run> run, DiskClass disk_class);
+
+  DiskQueue& queue_;
+  std::list<std::shared_ptr<Run>> runs_;  // The unfinished ones.
+  TaskScope tasks_;
 };
 
 }  // namespace dodeca::store

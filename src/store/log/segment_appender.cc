@@ -26,9 +26,9 @@ Task<Status> SegmentAppender::start_segment() {
   co_return Status();
 }
 
-Task<Result<bool>> SegmentAppender::append_batch(BufferChain bytes, bool should_journal) {
+Task<Result<bool>> SegmentAppender::append_batch(BufferChain bytes) {
   const std::uint64_t batch_size = get_total_size(bytes);
-  const Result<bool> is_journaled = co_await write_batch(std::move(bytes), should_journal);
+  const Result<bool> is_journaled = co_await write_batch(std::move(bytes));
   if (has_error_code(is_journaled, ErrorCode::kNoSpace)) {
     DODECA_CO_RETURN_IF_ERROR(latch_fatal_error(co_await roll_back_batch()));
   } else if (!is_journaled) {
@@ -37,7 +37,7 @@ Task<Result<bool>> SegmentAppender::append_batch(BufferChain bytes, bool should_
   }
   if (!is_journaled) co_return Failure(latch_fatal_error(Failure(is_journaled.error())).error());
   size_ += batch_size;
-  if (journal_.is_half_full()) start_background_sync();
+  if (journal_.is_sync_due()) start_background_sync();
   if (get_remaining_size() <= segment_size_ / 4 && !next_file_ && creation_.empty()) {
     creation_.spawn(create_next_segment());
   }
@@ -54,11 +54,11 @@ Task<Status> SegmentAppender::close() {
   co_return latch_fatal_error(co_await journal_.close());
 }
 
-Task<Result<bool>> SegmentAppender::write_batch(BufferChain bytes, bool should_journal) {
+Task<Result<bool>> SegmentAppender::write_batch(BufferChain bytes) {
   std::vector<FileWrite> writes;
   writes.push_back({file_, size_, std::move(bytes), Durability::kBuffered});
   // The segment comes first, so that a batch that is refused for lack of space leaves no entry.
-  if (should_journal && journal_.accepts_batch(get_total_size(writes[0].data))) {
+  if (journal_.accepts_batch(get_total_size(writes[0].data))) {
     writes.push_back(journal_.prepare_entry(segment_, size_, writes[0].data));
   }
   const WriteProgress progress = co_await directory_.write_files(writes);

@@ -26,13 +26,13 @@ class SegmentAppender {
   // Seals the segment, if there is one, and continues with an empty one.
   Task<Status> start_segment();
   // Appends at get_size(). Returns whether the journal has made the batch durable.
-  Task<Result<bool>> append_batch(BufferChain bytes, bool should_journal);
+  Task<Result<bool>> append_batch(BufferChain bytes);
   // Syncs the segments and empties the journal.
   Task<Status> close();
 
  private:
   SegmentId get_last_created_segment() const { return SegmentId{to_integer(unused_segment_) - 1}; }
-  Task<Result<bool>> write_batch(BufferChain bytes, bool should_journal);
+  Task<Result<bool>> write_batch(BufferChain bytes);
   Task<Status> roll_back_batch();
   // Syncs every written segment, and releases the journal entries that this covers.
   Task<Status> sync_segments();

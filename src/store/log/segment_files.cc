@@ -140,13 +140,6 @@ Task<Result<Buffer>> SegmentFiles::read_range(SegmentId segment, std::uint64_t o
   const auto file = co_await open_segment(segment);
   if (has_error_code(file, ErrorCode::kNotFound)) co_return Buffer();
   DODECA_CO_RETURN_IF_ERROR(file);
-  if (mode == ReadMode::kCached && layout_.is_on_slow_tier(segment)) {
-    const std::size_t long_size = read_ahead_.plan_read(segment, offset, size);
-    Result<Buffer> run;
-    if (long_size > size) run = co_await (*file)->read(offset, long_size);
-    // A copy frees the rest. A failure may belong to a later range.
-    if (run && run->size() >= size) co_return Buffer::copy_from(run->get_view().substr(0, size));
-  }
   Result<Buffer> bytes =
       co_await (mode == ReadMode::kCached ? (*file)->read(offset, size)
                                           : (*file)->read_uncached(offset, size));
@@ -177,6 +170,12 @@ Buffer SegmentFiles::map_cached_extent(const Extent& extent) {
   if (cached == open_files_.end()) return {};
   cached->second.last_use = ++use_count_;
   return cached->second.file->map_cached_range(extent.offset, extent.rows.get_stored_size());
+}
+
+bool SegmentFiles::is_extent_cached(const Extent& extent) const {
+  const auto cached = open_files_.find(extent.segment);
+  return cached != open_files_.end() &&
+         cached->second.file->is_range_cached(extent.offset, extent.rows.get_stored_size());
 }
 
 void SegmentFiles::cache_file(SegmentId segment, std::shared_ptr<File> file) {

@@ -5,7 +5,6 @@
 
 #include "runtime/disk.h"
 #include "runtime/synchronization.h"
-#include "store/log/read_ahead.h"
 #include "store/log/store_layout.h"
 
 namespace dodeca::store {
@@ -56,6 +55,8 @@ class SegmentFiles {
                                           ReadMode mode);
   // See File::map_cached_range. The result is also empty if the segment is not open.
   Buffer map_cached_extent(const Extent& extent);
+  // False if the segment is not open.
+  bool is_extent_cached(const Extent& extent) const;
   std::uint64_t get_read_error_count() const { return read_error_count_; }
 
  private:
@@ -72,7 +73,6 @@ class SegmentFiles {
   bool is_replacing_identity_ = false;
   std::map<SegmentId, OpenFile> open_files_;
   std::set<SegmentId> missing_segments_;
-  ReadAhead read_ahead_;
   std::uint64_t use_count_ = 0;
   std::uint64_t read_error_count_ = 0;
   std::map<SegmentId, std::shared_ptr<File>> unsynced_files_;

@@ -12,6 +12,8 @@ using EntryHeader = WriteJournal::EntryHeader;
 
 // A larger batch costs less with a sync of its segment than with a second copy.
 constexpr std::uint64_t kMaxBatchSize = 256 << 10;
+// Amortizes the write of the inode in a sync of the segments.
+constexpr std::uint64_t kMinSyncSize = 512 << 10;
 // Bounds the memory of a recovery if the file has a wrong size.
 constexpr std::uint64_t kMaxFileSize = 64 << 20;
 constexpr std::size_t kHeaderCopyOffset = kPageSize / 2;
@@ -145,6 +147,13 @@ bool WriteJournal::accepts_batch(std::uint64_t size) const {
   const std::uint64_t entry_size = round_up_to_page(sizeof(EntryHeader) + size);
   return size <= kMaxBatchSize && entry_size <= capacity_ / 2 &&
          find_entry_position(entry_size) + entry_size <= tail_ + capacity_;
+}
+
+// The journals of all nodes fill at the same rate, so each sync has a random threshold.
+bool WriteJournal::is_sync_due() const {
+  const std::uint64_t max_size = capacity_ / 2;
+  const std::uint64_t min_size = std::min(max_size, kMinSyncSize);
+  return head_ - tail_ > min_size + mix_bits(nonce_ + tail_) % (max_size - min_size + 1);
 }
 
 FileWrite WriteJournal::prepare_entry(SegmentId segment, std::uint64_t offset,

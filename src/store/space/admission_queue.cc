@@ -48,6 +48,7 @@ AdmissionQueue::AdmissionQueue(StoreContext& context, LogWriter& log)
 Future<Result<MutationResult>> AdmissionQueue::submit_record(LogRecord&& record,
                                                              EncodedRecord encoded,
                                                              WritePriority priority) {
+  DODECA_CHECK(encoded.total_size > 0);
   Status status;
   const auto check = [&] { status = check_space(record, encoded.total_size, priority); };
   const bool is_decided = context_.tables.reader.try_step(std::ref(check));
@@ -117,10 +118,12 @@ Status AdmissionQueue::check_space(const LogRecord& record, std::uint64_t size,
 }
 
 AdmissionQueue::WaitingRecord AdmissionQueue::take_first_record() {
+  DODECA_CHECK(!queue_.empty());
   WaitingRecord waiting = std::move(queue_.front());
   queue_.pop_front();
   DODECA_CHECK(waiting_bytes_ >= waiting.encoded.total_size);
   waiting_bytes_ -= waiting.encoded.total_size;
+  DODECA_CHECK(queue_.empty() == (waiting_bytes_ == 0));
   ++taken_count_;
   record_taken_.notify_all();
   return waiting;

@@ -2,14 +2,15 @@
 
 #include "common/rare_path.h"
 #include "store/index/mutation_reads.h"
+#include "store/log/extent_runs.h"
 
 namespace dodeca::store {
 namespace {
 
 // Bounds the memory, and the time for which the manifest's encoding blocks the event loop.
 constexpr std::size_t kMaxEntryCount = 16384;
-// Each run is synced, so a client's read waits for at most one: 18 ms on a hard disk.
-constexpr std::uint64_t kRunSize = 2 << 20;
+// The bytes that one turn of the disk's queue reads or writes.
+constexpr std::uint64_t kRunSize = 8 << 20;
 // A later compaction reads an entry at once.
 constexpr RowIndex kMaxRowsPerEntry = 64;
 constexpr std::size_t kEntriesPerStep = 64;
@@ -89,11 +90,15 @@ Task<Result<std::uint64_t>> ColdWriter::write_file(File& file, SegmentId segment
   std::size_t source_count = 0;
   for (const auto& [key, source] : sources) {
     if (++source_count % kEntriesPerStep == 0) co_await context_.runtime.yield_to_event_loop();
-    const auto blocks = co_await context_.read_extents(source.record.shard,
-                                                       *source.record.find_id(), {source.extent});
+    const auto& [record, extent] = source;
+    auto read = context_.is_on_slow_tier(extent)
+                    ? context_.read_slow_extent(record.shard, *record.find_id(), extent, kRunSize,
+                                                DiskClass::kReclamation)
+                    : context_.read_extents(record.shard, *record.find_id(), {extent});
+    const Result<std::vector<Block>> blocks = co_await read;
     DODECA_CO_RETURN_IF_ERROR(blocks);
     for (const Block& block : *blocks) {
-      add_to_manifest(manifest, source.record, block);
+      add_to_manifest(manifest, record, block);
       run.push_back(Buffer::copy_from(
           {reinterpret_cast<const char*>(make_block_prefix(block).data()), kBlockPrefixSize}));
       run.push_back(block.data);
@@ -111,17 +116,22 @@ Task<Result<std::uint64_t>> ColdWriter::write_file(File& file, SegmentId segment
 
 Task<Status> ColdWriter::write_run(File& file, std::uint64_t offset, BufferChain bytes) {
   Runtime& runtime = context_.runtime;
-  const TimePoint start_time = runtime.get_time();
-  const std::uint64_t read_count = context_.slow_tier->read_count;
-  {
+  DiskQueue::Turn turn(context_.slow_tier->queue, DiskClass::kReclamation);
+  for (auto next = bytes.begin(); next != bytes.end();) {
+    // Each part is synced, so a client's read waits for at most one: 18 ms on a hard disk.
+    BufferChain part;
+    std::uint64_t size = 0;
+    for (; next != bytes.end() && size < kMaxRunSize; ++next) {
+      size += next->size();
+      part.push_back(std::move(*next));
+    }
+    co_await turn.wait_for_disk(size);
     // A data directory that completes no write is reported as stalled.
+    const TimePoint start_time = runtime.get_time();
     const ReadTracker::PendingRead pending_write(context_.reads, start_time, 0);
-    DODECA_CO_RETURN_IF_ERROR(co_await file.write(offset, std::move(bytes), Durability::kSynced));
+    DODECA_CO_RETURN_IF_ERROR(co_await file.write(offset, std::move(part), Durability::kSynced));
     context_.reads.record_completion(start_time, runtime.get_time());
-  }
-  // Clients that read this disk get half of its time, unless their writes will soon wait for it.
-  if (context_.slow_tier->read_count != read_count && !context_.is_log_nearly_full()) {
-    co_await runtime.sleep_for(runtime.get_time() - start_time);
+    offset += size;
   }
   co_return Status();
 }

@@ -119,6 +119,7 @@ class Compaction {
       });
       if (entry_count == 0) break;
       range.first = last_key + '\0';
+      step_entry_count_ += entry_count - ids.size();
       for (const auto& [group, id] : ids) co_await relocate_entry(group, id);
       if (!co_await finish_step() || purpose_ != Purpose::kRepair) continue;
       const GroupId group = parse_leading_group(last_key);
@@ -170,8 +171,7 @@ class Compaction {
 
   Task<> pass_to_cold_writer(LogRecord record, ExtentList extents) {
     const auto is_source_extent = std::bind_front(&Compaction::is_source, this);
-    if (std::ranges::none_of(extents, is_source_extent) || !filter_(*record.find_id(), extents))
-      co_return;
+    if (std::ranges::none_of(extents, is_source_extent) || !filter_(record, extents)) co_return;
     for (const Extent& extent : extents) {
       if (!is_source(extent) || !is_running()) continue;
       cold_writer_->add_extent(record, extent);
@@ -203,6 +203,10 @@ class Compaction {
     step_results_.clear();
     if (cold_writer_ == nullptr) step_ids_.clear();
     co_await context_.runtime.sleep_for(get_pause_duration());
+    // A damaged segment holds up the repair of its lost blocks.
+    const bool is_repair = purpose_ == Purpose::kRepair || purpose_ == Purpose::kVerification;
+    co_await context_.wait_for_turn(is_repair ? WorkClass::kRepair : WorkClass::kMaintenance,
+                                    step_entry_count_, step_bytes_);
     step_bytes_ = 0;
     step_entry_count_ = 0;
     step_start_time_ = context_.runtime.get_time();
@@ -244,7 +248,7 @@ Task<Status> compact_segment(StoreContext& context, LogWriter& log, SegmentId se
   ColdWriter writer(context);
   if (context.files.get_layout().is_on_slow_tier(segment)) {
     compaction.set_cold_writer(
-        writer, [](const BlobId& /*blob*/, const ExtentList& /*extents*/) { return true; });
+        writer, [](const LogRecord& /*record*/, const ExtentList& /*extents*/) { return true; });
   }
   DODECA_CO_RETURN_IF_ERROR(co_await compaction.relocate_all());
   co_return co_await writer.write_segment();

@@ -9,8 +9,8 @@ namespace dodeca::store {
 // Afterwards the segment has no live bytes, except those of shards that are being removed.
 Task<Status> compact_segment(StoreContext& context, LogWriter& log, SegmentId segment);
 
-// Is called with the id and all extents of a blob.
-using BlobFilter = std::function<bool(const BlobId&, const ExtentList&)>;
+// Is called with the relocation record and all extents of a blob.
+using BlobFilter = std::function<bool(const LogRecord&, const ExtentList&)>;
 // Passes those blocks of the log segment `segment` whose blob `filter` selects to `writer`, and
 // lets that write whenever it is full.
 Task<Status> demote_blocks(StoreContext& context, LogWriter& log, SegmentId segment,

@@ -1,5 +1,8 @@
 #include "store/space/demotion.h"
 
+#include <deque>
+#include <limits>
+
 #include "common/log.h"
 #include "common/rare_path.h"
 #include "store/space/compaction.h"
@@ -8,8 +11,29 @@ namespace dodeca::store {
 namespace {
 
 constexpr std::size_t kMaxSegmentsPerRun = 8;
-constexpr Duration kRevisitInterval = 1min;
 constexpr Duration kRetryInterval = 5s;
+constexpr int kExhausted = std::numeric_limits<int>::max();
+// A visit frees at least this part of a segment, so compaction copies at most 3 bytes per freed
+// one.
+constexpr std::uint64_t kFreedDivisor = 4;
+// A blob that was read recently counts as this many times more likely to be read than another.
+constexpr std::uint64_t kRecentReadFactor = 16;
+constexpr std::size_t kExtentsPerStep = 512;
+
+// A ColdEntry in a fifth of its memory.
+struct Candidate {
+  ShardId shard;
+  std::uint64_t generation = 0;
+  BlocksMutation mutation;
+  Extent extent;
+};
+
+// Returns the binary logarithm of the bytes of flash that a blob takes per seek that it saves.
+int compute_cost_class(const ExtentList& extents, bool was_read_recently) {
+  std::uint64_t size = 0;
+  for (const Extent& extent : extents) size += extent.rows.get_data_size();
+  return static_cast<int>(std::bit_width(was_read_recently ? size : size * kRecentReadFactor));
+}
 
 }  // namespace
 
@@ -46,51 +70,79 @@ std::vector<SegmentId> Demotion::select_segments_with_large_blobs() {
 }
 
 std::vector<SegmentId> Demotion::select_oldest_segments() const {
-  // In a nearly full directory, recently read blobs leave too.
-  const TimePoint now =
-      context_.runtime.get_time() + (context_.is_log_nearly_full() ? kRevisitInterval : 0s);
   const auto& entries = context_.tables.segments.get_values();
   std::vector<SegmentId> segments;
+  int min_visit_count = kExhausted - 1;
   for (auto entry = entries.lower_bound(context_.files.get_layout().first_fast_segment);
-       entry != entries.end() && entry->first < context_.tables.index_header.position.segment &&
-       segments.size() < kMaxSegmentsPerRun;
+       entry != entries.end() && entry->first < context_.tables.index_header.position.segment;
        ++entry) {
-    const auto visit = next_visit_times_.find(entry->first);
-    if (visit == next_visit_times_.end() || visit->second <= now) segments.push_back(entry->first);
+    const auto visits = visit_counts_.find(entry->first);
+    const int visit_count = visits != visit_counts_.end() ? visits->second : 0;
+    if (visit_count < min_visit_count) segments.clear();
+    min_visit_count = std::min(min_visit_count, visit_count);
+    if (visit_count == min_visit_count && segments.size() < kMaxSegmentsPerRun)
+      segments.push_back(entry->first);
   }
   return segments;
 }
 
+Task<Status> Demotion::demote_segment(SegmentId segment, ColdWriter& writer) {
+  const std::uint64_t min_freed_bytes =
+      context_.tables.segments.get_value(segment).live_bytes / kFreedDivisor;
+  std::uint64_t freed_bytes = 0;
+  bool has_small_blobs = false;
+  std::map<int, std::deque<Candidate>, std::greater<>> candidates;  // By cost class.
+  const auto visit_blob = [&](const LogRecord& record, const ExtentList& extents) {
+    const bool is_large = SlowTier::is_large_blob(extents);
+    has_small_blobs |= !is_large;
+    const auto& mutation = std::get<BlocksMutation>(record.mutation);
+    for (const Extent& extent : extents) {
+      if (extent.segment != segment) continue;
+      if (is_large) {
+        freed_bytes += extent.get_live_bytes();
+      } else if (demotes_small_blobs_) {
+        candidates[compute_cost_class(extents, tier_.recent_reads.contains_blob(mutation.blob))]
+            .push_back({record.shard, record.generation, mutation, extent});
+      }
+    }
+    return is_large;
+  };
+  DODECA_CO_RETURN_IF_ERROR(co_await demote_blocks(context_, log_, segment, writer, visit_blob));
+  std::size_t extent_count = 0;
+  for (; !candidates.empty() && freed_bytes <= min_freed_bytes;
+       candidates.erase(candidates.begin())) {
+    for (const Candidate& candidate : candidates.begin()->second) {
+      count_rare_path("a small blob leaves the fast directory");
+      writer.add_extent({candidate.shard, candidate.generation, true, candidate.mutation},
+                        candidate.extent);
+      freed_bytes += candidate.extent.get_live_bytes();
+      if (writer.is_full()) DODECA_CO_RETURN_IF_ERROR(co_await writer.write_segment());
+      if (++extent_count % kExtentsPerStep == 0) co_await context_.runtime.yield_to_event_loop();
+    }
+  }
+  if (demotes_small_blobs_ || !has_small_blobs) {
+    int& visit_count = visit_counts_[segment];
+    visit_count = candidates.empty() ? kExhausted : visit_count + 1;
+  }
+  co_return Status();
+}
+
 Task<Status> Demotion::run_demotion(std::vector<SegmentId> segments) {
   ColdWriter writer(context_);
-  const bool keeps_recent_blobs = !context_.is_log_nearly_full();
   const std::uint64_t move_count = tier_.move_count;
   std::vector<SegmentId> visited_segments;
   Status status;
   for (const SegmentId segment : segments) {
-    bool has_kept_blobs = false;
-    const auto should_demote = [&](const BlobId& blob, const ExtentList& extents) {
-      if (SlowTier::is_large_blob(extents)) return true;
-      const bool is_kept =
-          !demotes_small_blobs_ || (keeps_recent_blobs && tier_.recent_reads.contains_blob(blob));
-      if (!is_kept) count_rare_path("a small blob leaves the fast directory");
-      has_kept_blobs |= is_kept;
-      return !is_kept;
-    };
-    status = co_await demote_blocks(context_, log_, segment, writer, should_demote);
+    status = co_await demote_segment(segment, writer);
     visited_segments.push_back(segment);
     tier_.full_block_bytes.erase(segment);
-    if (!has_kept_blobs || demotes_small_blobs_) {
-      next_visit_times_[segment] =
-          has_kept_blobs ? context_.runtime.get_time() + kRevisitInterval : kNoDeadline;
-    }
     if (!status || tier_.move_count != move_count ||
         writer.get_size() >= tier_.cold_segment_size * 3 / 4)
       break;
   }
   if (status) status = co_await writer.write_segment();
   if (status) co_return status;
-  for (const SegmentId segment : visited_segments) next_visit_times_.erase(segment);
+  for (const SegmentId segment : visited_segments) visit_counts_.erase(segment);
   if (!has_error_code(status, ErrorCode::kNoSpace)) co_return status;
   log_warning("blocks stay in the fast directory: {}", status.error().message);
   retry_time_ = context_.runtime.get_time() + kRetryInterval;
@@ -99,7 +151,7 @@ Task<Status> Demotion::run_demotion(std::vector<SegmentId> segments) {
 
 void Demotion::forget_segment(SegmentId segment) {
   tier_.full_block_bytes.erase(segment);
-  next_visit_times_.erase(segment);
+  visit_counts_.erase(segment);
 }
 
 }  // namespace dodeca::store

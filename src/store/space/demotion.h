@@ -1,12 +1,12 @@
 #pragma once
 
-#include "store/store_context.h"
+#include "store/space/cold_writer.h"
 
 namespace dodeca::store {
 
 // Chooses the blocks that leave the fast directory. Large blobs leave as soon as they fill half of
-// a cold segment. When the live bytes exceed 3/4 of the directory, so do the small blobs of its
-// oldest segments that were not read recently. Compaction then frees the segments.
+// a cold segment. When the live bytes exceed 3/4 of the directory, so do those small blobs of its
+// oldest segments that save the fewest seeks per byte. Compaction then frees the segments.
 class Demotion {
  public:
   // Requires: context.slow_tier.
@@ -23,14 +23,14 @@ class Demotion {
  private:
   std::vector<SegmentId> select_segments_with_large_blobs();
   std::vector<SegmentId> select_oldest_segments() const;
+  Task<Status> demote_segment(SegmentId segment, ColdWriter& writer);
 
   StoreContext& context_;
   SlowTier& tier_;
   LogWriter& log_;
   bool demotes_small_blobs_ = false;  // In the selected segments.
-  // When a segment whose recently read blobs have stayed is examined again. kNoDeadline if it has
-  // no blocks left.
-  std::map<SegmentId, TimePoint> next_visit_times_;
+  // How often small blobs have left a segment. kExhausted if it has no blocks left.
+  std::map<SegmentId, int> visit_counts_;
   TimePoint retry_time_;  // After the data directory was full.
 };
 

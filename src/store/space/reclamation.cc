@@ -144,11 +144,16 @@ class Reclaimer {
       count_rare_path("segments are deleted without an index flush");
     }
     for (const SegmentId segment : segments) {
+      DODECA_CHECK(context_.is_sealed(segment));
       DODECA_CHECK(tables_.segments.get_value(segment).live_bytes == 0);
       DODECA_CO_RETURN_IF_ERROR(co_await context_.files.remove_segment(segment));
       if (context_.files.get_layout().is_on_slow_tier(segment)) {
-        context_.slow_tier->segment_bytes -= tables_.segments.get_value(segment).size;
+        const std::uint64_t size = tables_.segments.get_value(segment).size;
+        DODECA_CHECK(context_.slow_tier->segment_bytes >= size);
+        context_.slow_tier->segment_bytes -= size;
       }
+      // Nothing may have referenced the file during its removal.
+      DODECA_CHECK(tables_.segments.get_value(segment).live_bytes == 0);
       tables_.erase_segment(segment);
       if (demotion_) demotion_->forget_segment(segment);
       context_.segments_to_rewrite.erase(segment);
@@ -190,6 +195,7 @@ class Reclaimer {
       co_return !plan.dead_segments.empty();
     }
     const SegmentId segment = *plan.sparse_segment;
+    DODECA_CHECK(context_.is_sealed(segment) && tables_.segments.get_values().contains(segment));
     DODECA_CO_RETURN_IF_ERROR(co_await compact_segment(context_, log_, segment));
     if (get_used_bytes(segment, tables_.segments.get_value(segment)) > 0)
       blocked_segments_.insert(segment);

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "store/log/cold_segment.h"
+#include "store/log/read_ahead.h"
 #include "store/space/recent_reads.h"
 #include "store/space/space_budget.h"
 
@@ -11,16 +12,16 @@ namespace dodeca::store {
 // What a store with a fast directory knows of its data directory, and of the blocks that move
 // there.
 struct SlowTier {
-  explicit SlowTier(const StoreOptions& options)
+  SlowTier(Runtime& runtime, const StoreOptions& options)
       : budget(options.capacity_bytes, 0),
         cold_segment_size(std::min(budget.get_segment_size(), options.fast_capacity_bytes / 16)),
         // About as many as the small pieces that half of the fast directory holds.
         recent_reads(
-            std::clamp<std::size_t>(options.fast_capacity_bytes / (16 << 10), 64, 8 << 20)) {}
+            std::clamp<std::size_t>(options.fast_capacity_bytes / (16 << 10), 64, 8 << 20)),
+        queue(runtime, 1) {}
 
-  // A piece of over 192 KiB, whose reads are worth a seek.
   static bool is_large_blob(const ExtentList& extents) {
-    return !extents.empty() && extents.back().rows.get_end_row() >= 4;
+    return !extents.empty() && extents.back().rows.get_end_row() >= kMinLargeBlobRowCount;
   }
 
   // Limits the bytes of both directories together to what the data directory can hold, so that
@@ -28,13 +29,16 @@ struct SlowTier {
   SpaceBudget budget;
   const std::uint64_t cold_segment_size;
   std::uint64_t segment_bytes = 0;
-  std::uint64_t read_count = 0;  // Of the requests for its blocks.
   RecentReads recent_reads;
   // The bytes of full blocks that this process has appended, by segment, until their demotion.
   std::map<SegmentId, std::uint64_t> full_block_bytes;
   std::vector<ColdEntry> scrubbed_entries;  // The manifest that the scrub has read last.
   // Counts the changes of the index that a replay would not repeat.
   std::uint64_t move_count = 0;
+  DiskQueue queue;
+  ReadAhead read_ahead{queue};
+  // Keeps consecutive reads in order while their file is opened, so that the first starts the run.
+  Semaphore open_mutex{1};
 };
 
 }  // namespace dodeca::store

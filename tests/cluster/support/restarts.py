@@ -25,3 +25,12 @@ def restart_gateway(cluster: ObservedCluster, load: RecordedLoad, index: int) ->
     load.select_gateways([1 - index])
     restart_processes(cluster, f"gw{index + 1}")
     load.select_gateways([0, 1])
+
+
+def move_node(cluster: ObservedCluster, node: str, neighbor: str) -> None:
+    """Restarts `node` on the IP address of the process `neighbor`."""
+    cluster.control_processes("stop", node)
+    cluster.wait_until_down(node)
+    cluster.set_address(node, cluster.get_process(neighbor)["host"], 7777)
+    cluster.control_processes("start", node)
+    cluster.wait_until_caught_up()

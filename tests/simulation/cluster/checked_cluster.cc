@@ -4,6 +4,7 @@
 #include "simulation/cluster/convergence.h"
 #include "simulation/cluster/garbage_checker.h"
 #include "simulation/cluster/status_checker.h"
+#include "simulation/cluster/usage_checker.h"
 
 namespace dodeca {
 namespace {
@@ -33,7 +34,6 @@ CheckedCluster::~CheckedCluster() {
 
 void CheckedCluster::observe_operation(const Operation& operation, const Status& status) {
   availability_checker_.check_operation(operation, status);
-  was_interrupted_ = availability_checker_.is_interrupted_by_checkpoint(operation, status);
   if (status && operation.is_write()) durability_checker_.observe_acknowledgement(operation);
 }
 
@@ -62,6 +62,7 @@ void CheckedCluster::check_final_state() {
   }
   check_audit();
   check_status_against_disks(*this);
+  check_usage_counters(*this);
   workload.check_history();
   if (report.violation.empty()) durability_checker_.check_disk_copies(kSlotCount, "final state:");
 }
@@ -89,7 +90,6 @@ void CheckedCluster::check_operations_succeed() {
     if (gateway != nullptr) operation.gateway = gateway;
     operation.kind = kind;
     if (!report.violation.empty() || run_operation(operation)) return;
-    if (was_interrupted_ && run_operation(operation)) return;
     report.add_violation("liveness: after convergence, {}", workload.get_last_error());
   };
   for (int index = 0; index < workload.get_key_count(); ++index) {

@@ -70,15 +70,12 @@ TEST_P(SaturatingWriterTest, NodesAtHalfSpeedKeepUpAndALeaseIsGranted) {
   load_->start_closed_loop(case_.writer_count);
   EXPECT_GT(load_->measure_interval(40s).success_count, case_.writer_count);
   EXPECT_EQ(get_slow_node_message(), "");
+  EXPECT_EQ(cluster_.call_leader(GetStatusRequest{}).value().traffic.catch_up_bytes, 0);
   const NodeSelector rack{.racks = {get_node(5).rack}};
-  // The first request may queue behind the repairs from before the pacing. The second may not.
-  for (const bool should_wait : {true, false}) {
-    const MaintenanceResponse lease =
-        cluster_.call_leader(RequestMaintenanceRequest{rack, 10min, "", should_wait}).value();
-    ASSERT_FALSE(lease.refusal) << lease.refusal->message;
-    ASSERT_TRUE(cluster_.call_leader(ReleaseMaintenanceRequest{rack}));
-    EXPECT_GT(load_->measure_interval(should_wait ? 15s : 5s).success_count, 0);
-  }
+  const MaintenanceResponse lease =
+      cluster_.call_leader(RequestMaintenanceRequest{rack, 10min}).value();
+  ASSERT_FALSE(lease.refusal) << lease.refusal->message;
+  ASSERT_TRUE(cluster_.call_leader(ReleaseMaintenanceRequest{rack}));
   ASSERT_TRUE(load_->stop_load());
   cluster_.simulator.run_for(5s);
   EXPECT_EQ(load_->count_missing_pieces(), 0);

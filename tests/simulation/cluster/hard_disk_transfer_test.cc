@@ -72,5 +72,76 @@ TEST_F(DiskOrderTest, RebuildReadsManyPiecesPerSeekAndSkipsACorruptOne) {
   EXPECT_TRUE(cluster_.run_audit().is_clean());
 }
 
+// A video whose pieces of 4 MiB have left the nodes' fast directories.
+class ColdVideoTest : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kVideoSize = 32 << 20;
+
+  ColdVideoTest() {
+    EXPECT_TRUE(cluster_.put_object("video", kVideoSize));
+    EXPECT_TRUE(cluster_.put_object("seals the segment", kVideoSize / 2));
+    cluster_.simulator.run_for(5s);
+    for (Machine* node : cluster_.get_nodes()) {
+      SimulatedDiskOptions& options = node->disk->find_slow_disk()->get_options();
+      // The seek stands for the wait in a busy disk's queue.
+      options.device = DeviceModel{150ms, kHardDiskModel.bytes_per_second};
+      options.cached_read_count = 16;
+    }
+  }
+
+  std::uint64_t read_video(ByteRange range) {
+    Machine& machine = cluster_.get_operator();
+    const auto run_task = [&](auto task) {
+      return cluster_.simulator.run_task(*machine.process, std::move(task)).value();
+    };
+    const auto reader = run_task(machine.client->open_object(cluster_.make_key("video"), range));
+    std::uint64_t total_size = 0;
+    while (const std::uint64_t size = get_total_size(run_task(reader->read_next())))
+      total_size += size;
+    cluster_.simulator.run_for(1s);
+    return total_size;
+  }
+  // Omits the hard disks without a seek.
+  std::vector<std::uint64_t> list_seek_counts() {
+    std::vector<std::uint64_t> counts;
+    for (Machine* node : cluster_.get_nodes()) {
+      if (const std::uint64_t count = node->disk->find_slow_disk()->get_device().get_seek_count())
+        counts.push_back(count);
+    }
+    return counts;
+  }
+
+  ScriptedCluster cluster_{{.fast_capacity_bytes = 160 << 20}};
+};
+
+TEST_F(ColdVideoTest, SmallRangeCostsOneSeek) {
+  EXPECT_EQ(read_video({.offset = 10 << 20, .length = 16 << 10}), 16 << 10);
+  EXPECT_THAT(list_seek_counts(), testing::ElementsAre(1));
+}
+
+TEST_F(ColdVideoTest, WholeReadCostsOneSeekOnEachOfEightDisks) {
+  EXPECT_EQ(read_video({}), kVideoSize);
+  EXPECT_EQ(list_seek_counts(), std::vector<std::uint64_t>(kDataSlotCount, 1));
+}
+
+TEST_F(ColdVideoTest, ReadDecodesAroundStalledHardDisks) {
+  for (int index = 0; index < kParitySlotCount; ++index)
+    cluster_.get_nodes()[index]->disk->find_slow_disk()->get_options().is_stalled = true;
+  EXPECT_EQ(read_video({}), kVideoSize);
+}
+
+TEST_F(ColdVideoTest, RebuildReadsEachPieceInOneRun) {
+  for (Machine* source : cluster_.get_nodes())
+    source->disk->find_slow_disk()->get_options().device = kHardDiskModel;
+  Machine& node = *cluster_.get_nodes()[0];
+  cluster_.replace_disk(node, {});
+  node.disk->find_slow_disk()->get_options().device.reset();
+  cluster_.start_machine(node);
+  cluster_.simulator.run_for(8s);
+  ASSERT_TRUE(cluster_.wait_for_all_pieces(1min));
+  EXPECT_THAT(list_seek_counts(), testing::AllOf(testing::SizeIs(testing::Ge(kDataSlotCount)),
+                                                 testing::Each(testing::Le(2))));
+}
+
 }  // namespace
 }  // namespace dodeca

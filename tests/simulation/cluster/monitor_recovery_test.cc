@@ -161,6 +161,26 @@ TEST_P(MonitorRecoveryTest, KeepsFinishedMovesAndABucketWithOneWrite) {
   }
 }
 
+TEST_P(MonitorRecoveryTest, KeepsTheVersioningOfABucketWithOneVersion) {
+  constexpr BucketId kBucket{2};
+  ASSERT_TRUE(cluster_.call_leader(CreateBucketRequest{"versioned", to_integer(kBucket)}));
+  run_for(100ms);
+  Machine& gateway = *cluster_.get_gateways()[0];
+  const auto delete_key = [&] {
+    return cluster_.simulator.run_task(*gateway.process,
+                                       gateway.client->delete_object({kBucket, "key"}));
+  };
+  ASSERT_TRUE(delete_key());
+  ASSERT_TRUE(cluster_.call_leader(ConfigureVersioningRequest{"versioned", kBucket, true}));
+  run_for(100ms);
+  ASSERT_TRUE(delete_key());
+  destroy_monitors();
+  restart_machines(cluster_.get_nodes());
+
+  ASSERT_TRUE(recover_from_backup());
+  EXPECT_EQ(cluster_.get_map().header.get_versioning(kBucket).state, VersioningState::kEnabled);
+}
+
 TEST_P(MonitorRecoveryTest, RefusesUntilEveryGroupHasEightWitnesses) {
   EXPECT_THAT(recover_from_backup().error().message, HasSubstr("the monitors have a majority"));
   destroy_monitors();

@@ -7,6 +7,7 @@
 #include "simulation/cluster/multipart_workload.h"
 #include "simulation/cluster/random_operator.h"
 #include "simulation/cluster/status_checker.h"
+#include "simulation/cluster/version_workload.h"
 
 namespace dodeca {
 namespace {
@@ -52,6 +53,7 @@ ClusterOptions draw_cluster_options(Random& random) {
     options.index_miss_probability = draw_choice(index_random, {0.1, 0.5, 1.0});
     options.index_filter_miss_probability = draw_choice(index_random, {0.0, 0.2});
   }
+  options.has_relays = index_random.draw_bool(0.5);
   return options;
 }
 
@@ -77,6 +79,10 @@ RunReport run_cluster(std::uint64_t seed) {
   if (!cluster.report.violation.empty()) return cluster.report;
   if (!import_checked_key(cluster)) cluster.report.add_violation("the key import fails");
   MultipartWorkload multipart(cluster);
+  std::optional<VersionWorkload> versions;
+  if (seed % 5 < 2 && cluster_options.initial_feature_version >= kFeatureVersion2) {
+    versions.emplace(cluster);
+  }
   FaultInjector faults(cluster);
   RandomOperator random_operator(cluster);
 
@@ -92,12 +98,15 @@ RunReport run_cluster(std::uint64_t seed) {
   log_info("the faults end");
   cluster.workload.set_enabled(false);
   multipart.set_enabled(false);
+  if (versions) versions->stop_operations();
   faults.stop_faults();
   cluster.simulator.get_network().get_options().reset_probability = 0;
   random_operator.stop_commands();
   random_operator.resume_rebalance();
+  if (versions) versions->wait_for_operations();
   multipart.close_uploads_and_check();
   cluster.check_final_state();
+  if (versions) versions->check_versions();
   check_disks_lack_secret(cluster);
   if (has_short_write_horizon(cluster.get_map())) multipart.check_no_parts();
   if (cluster.report.violation.empty() && random.draw_bool(0.25)) {

@@ -3,7 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "cluster/group_route.h"
-#include "simulation/cluster/simulated_cluster.h"
+#include "common/rare_path.h"
+#include "simulation/cluster/checked_cluster.h"
 
 namespace dodeca {
 namespace {
@@ -97,6 +98,61 @@ TEST_F(RepeatedWriteTest, MissingCommitIsStored) {
   advance_fence(0, CrashMode::kPowerLoss);
   EXPECT_EQ(get_store().find_key_state({}, key_).value().highest_tag,
             committed_record_.version->tag);
+}
+
+// A write is staged on all owners, and its commit waits for three stalled disks.
+class FencedCommitTest : public testing::Test {
+ protected:
+  FencedCommitTest() { rare_path_counts = &path_counts_; }
+  ~FencedCommitTest() override { rare_path_counts = nullptr; }
+
+  void SetUp() override {
+    ASSERT_FALSE(
+        cluster_.call_leader(RequestMaintenanceRequest{{{owners_[0]->name}}, 1h}).value().refusal);
+    ASSERT_TRUE(cluster_.run_operation({OperationKind::kPut, &gateway_, 0, 100}));
+    const auto partition = cluster_.add_partition({{&gateway_}, cluster_.get_monitors()});
+    cluster_.workload.start_operation({OperationKind::kPut, &gateway_, 0, 100});
+    cluster_.simulator.run_for(100ms);
+    set_disks_stalled(true);
+    cluster_.remove_partition(partition);
+    cluster_.simulator.run_for(1500ms);
+    ASSERT_EQ(cluster_.workload.get_pending_count(), 1);
+  }
+  void release_lease() {
+    ASSERT_TRUE(cluster_.call_leader(ReleaseMaintenanceRequest{{{owners_[0]->name}}}));
+  }
+  void set_disks_stalled(bool is_stalled) {
+    for (const int slot : {9, 10, 11}) cluster_.set_disk_stalled(*owners_[slot], is_stalled);
+  }
+  // Returns how often the write has skipped the repetition of its stage.
+  std::uint64_t finish_write() {
+    cluster_.simulator.run_for(1s);
+    set_disks_stalled(false);
+    EXPECT_TRUE(
+        cluster_.wait_until([&] { return cluster_.workload.get_pending_count() == 0; }, 5s));
+    EXPECT_EQ(cluster_.workload.get_failure_count(), 0);
+    const std::uint64_t skip_count = path_counts_["write repeats only its commit"];
+    if (cluster_.get_map().get_node(cluster_.get_map().get_slot({}).owner).lease) release_lease();
+    cluster_.check_final_state();
+    EXPECT_EQ(cluster_.report.violation, "");
+    return skip_count;
+  }
+
+  RarePathCounts path_counts_;
+  CheckedCluster cluster_{1, {.group_count = 1}};
+  Machine& gateway_ = *cluster_.get_gateways()[0];
+  const MachineList owners_ = cluster_.list_owners(cluster_.workload.get_key(0));
+};
+
+TEST_F(FencedCommitTest, ChangeOfALeaseKeepsTheStage) {
+  release_lease();
+  EXPECT_EQ(finish_write(), 1);
+}
+
+TEST_F(FencedCommitTest, RestartOfAnOwnerRepeatsTheStage) {
+  cluster_.crash_machine(*owners_[1], CrashMode::kPowerLoss);
+  cluster_.start_machine(*owners_[1]);
+  EXPECT_EQ(finish_write(), 0);
 }
 
 }  // namespace

@@ -3,9 +3,13 @@
 #include <algorithm>
 
 #include "cluster/client_traffic.h"
+#include "support/simulated_relays.h"
 
 namespace dodeca {
 namespace {
+
+// Low enough for the simulated load to make the relays delay calls.
+constexpr int kRelayMessageRate = 300;
 
 constexpr Duration kBootstrapTimeout = 60s;
 constexpr Duration kPollInterval = 10ms;
@@ -94,7 +98,9 @@ Machine& SimulatedCluster::add_node(const std::string& rack) {
   Machine& machine = add_machine(MachineKind::kNode, fmt::format("{}n{}", rack, index + 1), rack);
   machine.disk->get_options().device = options_.node_device;
   if (options_.fast_capacity_bytes > 0) {
-    machine.disk->add_slow_disk().get_options().latency = options_.disk_latency;
+    SimulatedDiskOptions& slow_options = machine.disk->add_slow_disk().get_options();
+    slow_options.latency = options_.disk_latency;
+    slow_options.cached_read_count = nodes_.size() % 3 * 4;
     machine.has_faulty_slow_disk = nodes_.size() % 2 == 1;
   }
   nodes_.push_back(&machine);
@@ -129,8 +135,17 @@ void SimulatedCluster::start_machine(Machine& machine) {
   } else if (machine.kind == MachineKind::kNode) {
     process.spawn(run_node(machine));
   } else {
-    machine.connection = &process.create_object<ClusterConnection>(
-        process, ConnectionOptions{make_credentials(), list_monitor_addresses()});
+    ConnectionOptions options{make_credentials(), list_monitor_addresses()};
+    if (options_.has_relays) {
+      // The only caller is thread 0, which owns no connection if sender_count is 2.
+      const std::size_t sender_count = 2 + process.generate_random() % 2;
+      options.relay =
+          &process
+               .create_object<SimulatedRelays>(process, options.credentials, /*thread_count=*/3,
+                                               sender_count, kRelayMessageRate)
+               .get_relay(0);
+    }
+    machine.connection = &process.create_object<ClusterConnection>(process, std::move(options));
     machine.client = &process.adopt_object(
         ObjectClient::create(*machine.connection, make_client_options(machine)));
     if (&machine != operator_) {

@@ -43,6 +43,7 @@ struct ClusterOptions {
   std::size_t cache_bytes = 0;            // Of each gateway.
   // The first two gateways share their cache and its feeds, as the threads of one process do.
   bool shares_cache = false;
+  bool has_relays = false;  // The small calls of each gateway pass through SimulatedRelays.
   WitnessOptions witness;
   std::size_t announcement_capacity = MonitorOptions{}.announcement_capacity;
   FeatureVersion initial_feature_version = kLatestFeatureVersion;

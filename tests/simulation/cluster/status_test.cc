@@ -54,6 +54,22 @@ TEST_P(FullOwnerTest, StatusCountsNoPieceThatAFullOwnerLacks) {
 
 INSTANTIATE_TEST_SUITE_P(ReserveFile, FullOwnerTest, testing::Values(0, 1 << 20));
 
+TEST(StatusScenarioTest, OwnerWithASlowRepairDoesNotCount) {
+  ScriptedCluster cluster({.group_count = 1});
+  Machine& node = *cluster.get_nodes()[3];
+  node.disk->get_options().device = {1ms, 500'000};
+  cluster.add_partition({{&cluster.get_operator()}, {&node}});
+  for (int index = 0; index < 64; ++index) {
+    ASSERT_TRUE(cluster.put_object(std::to_string(index), kObjectSize));
+  }
+  cluster.simulator.run_for(12s);
+  const ClusterStatus status = cluster.get_status();
+  ASSERT_TRUE(status.nodes[3].is_up);
+  ASSERT_GT(status.nodes[3].backlog_pieces, 0);
+  EXPECT_THAT(status.group_count_by_available_pieces, ElementsAre(Pair(11, 1)));
+  EXPECT_TRUE(cluster.wait_for_all_pieces(20s));
+}
+
 TEST(StatusScenarioTest, FullClusterIsCriticalAndKeepsItsPieces) {
   CheckedCluster cluster(1, {.group_count = kGroupCount});
   ASSERT_TRUE(cluster.run_operation({OperationKind::kPut, cluster.get_gateways()[0], 0, 1000}));

@@ -22,6 +22,30 @@ TEST(NewClusterTest, RegistersItsFirstNodeAtTheLatestFeatureVersion) {
   }
 }
 
+TEST(FastDirectoryUpgradeTest, NodeServesTheOldReleaseUntilTheFeatureVersionRises) {
+  SimulatedCluster cluster(
+      1, {.fast_capacity_bytes = kMinFastCapacity, .initial_feature_version = kFeatureVersion1});
+  ASSERT_TRUE(cluster.bootstrap_cluster());
+  Machine& node = *cluster.get_nodes()[0];
+  const auto can_old_process_call = [&] {
+    SimulatedProcess process(cluster.simulator, "old", make_host(200));
+    ConnectionOptions options{make_credentials(), {cluster.get_monitors()[0]->address}};
+    options.credentials.wire_versions = {1, 1};
+    RpcClient& client = process.create_object<ClusterConnection>(process, options).get_rpc_client();
+    bool has_succeeded = false;
+    client.call(node.address, PingRequest{}, 1s)
+        .set_callback(
+            [&](const Result<EmptyResponse>& reply) { has_succeeded = reply.has_value(); });
+    cluster.simulator.run_for(2s);
+    return has_succeeded;
+  };
+  EXPECT_TRUE(can_old_process_call());
+  cluster.simulator.run_for(6s);
+  ASSERT_FALSE(cluster.call_leader(RaiseFeatureVersionRequest{}).value().refusal);
+  cluster.simulator.run_for(1s);
+  EXPECT_FALSE(can_old_process_call());
+}
+
 class UpgradeTest : public testing::Test {
  protected:
   // Returns the message of the refusal, or the empty string.

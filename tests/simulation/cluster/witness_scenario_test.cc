@@ -162,6 +162,33 @@ TEST_P(PartialStageTest, ValidationDuringTheStageDoesNotHideTheWrite) {
   EXPECT_FALSE(run_operation(kGet, reader_));
 }
 
+TEST_F(WitnessScenarioTest, FullReadLeavesTheVersionClean) {
+  ASSERT_TRUE(run_operation(kPut, writer_, kOtherKey));
+  run_for(1s);
+  ASSERT_TRUE(run_operation(kGet, reader_));  // Its round receives the announcement.
+  run_for(1s);
+  ASSERT_TRUE(run_operation(kGet, reader_, kOtherKey));
+  const std::uint64_t initial_count = count_confirmed_reads();
+  ASSERT_TRUE(run_operation(kGet, reader_, kOtherKey));
+  EXPECT_EQ(count_confirmed_reads() - initial_count, 1);
+}
+
+TEST_F(WitnessScenarioTest, FullReadDuringTheStageDoesNotHideTheWrite) {
+  ASSERT_TRUE(run_operation(kPut, writer_, kOtherKey));
+  const MachineList owners = cluster_.list_owners(cluster_.workload.get_key(kOtherKey));
+  const auto partition =
+      cluster_.add_partition({{&writer_}, MachineList(owners.begin() + 9, owners.end())});
+  cluster_.workload.start_operation({kPut, &writer_, kOtherKey, 100});
+  run_for(20ms);
+  read_concurrently(0, 80ms);  // Its round receives the announcement.
+  read_concurrently(kOtherKey, 80ms);
+  ASSERT_EQ(cluster_.workload.get_pending_count(), 1);
+  cluster_.remove_partition(partition);
+  wait_for_operations();
+  ASSERT_EQ(cluster_.workload.get_failure_count(), 0);
+  EXPECT_TRUE(run_operation(kGet, reader_, kOtherKey));
+}
+
 TEST_F(WitnessScenarioTest, WriteDuringAValidationLeavesTheVersionDirty) {
   ASSERT_TRUE(run_operation(kPut, reader_, kOtherKey));
   run_for(1s);
@@ -311,6 +338,46 @@ TEST_F(WitnessConcurrencyTest, OnlyConcurrentReadsOfSlowOwnersWaitForTheMonitors
   EXPECT_GE(count_confirmed_reads(), (kBurstCount - 5) * (kReadsPerBurst - 3));
   EXPECT_LE(path_counts_["witness begins a round"], kBurstCount + 2);
   EXPECT_FALSE(read_until_confirmed());
+}
+
+class WitnessBucketDeletionTest : public WitnessScenarioTest {
+ protected:
+  WitnessBucketDeletionTest()
+      : WitnessScenarioTest({.gateway_count = 3,
+                             .cache_bytes = 1 << 20,
+                             .shares_cache = true,
+                             .witness = kEagerWitness}) {}
+
+  Task<> read_key(Machine& gateway, ObjectKey key) {
+    if (co_await gateway.client->get_record(std::move(key))) ++served_count_;
+  }
+
+  int served_count_ = 0;
+};
+
+// The listing of the deletion has missed a commit that only one owner has.
+TEST_F(WitnessBucketDeletionTest, ThreadWithoutTheMarkServesNothingThatAnotherHasCachedUnderIt) {
+  const ObjectKey key{BucketId{77}, "key"};
+  ASSERT_TRUE(cluster_.call_leader(CreateBucketRequest{"other", to_integer(key.bucket)}));
+  run_for(1s);
+  const GroupRoute route = make_route(*writer_.connection, key);
+  WriteRecord record{{1, 1}, cluster_.get_map().epoch, key};
+  record.version = Version{{record.begin_epoch, 1, record.id}};
+  ASSERT_TRUE(
+      call_machine(*cluster_.list_owners(key)[0], PutWriteRequest{route.make_header(0), record}));
+  Machine& stale_thread = *cluster_.get_gateways()[1];
+  freeze_map(stale_thread);
+  const Epoch mark_epoch = cluster_.call_leader(DeleteBucketRequest{key.bucket}).value().mark_epoch;
+  for (int count = 0; count < 20; ++count) {
+    run_for(100ms);
+    if (count >= 10) stale_thread.process->spawn(read_key(stale_thread, key));
+    reader_.process->spawn(read_key(reader_, key));  // Its rounds confirm the other's reads too.
+  }
+  ASSERT_TRUE(cluster_.call_leader(
+      DeleteBucketRequest{key.bucket, BucketDeletionStep::kDelete, mark_epoch}));
+  run_for(30s);
+  EXPECT_GT(path_counts_["read writes a record back"], 0);
+  EXPECT_EQ(served_count_, 0);
 }
 
 class WitnessUpgradeTest : public WitnessScenarioTest {

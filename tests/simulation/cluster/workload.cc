@@ -154,8 +154,9 @@ Task<Status> Workload::run_write(const Operation& operation) {
   if (operation.is_conditional &&
       operation.gateway->connection->get_map()->header.feature_version >= kFeatureVersion2) {
     access.expected_value = last_read_values_[operation.key_index];
-    condition = [&](const ObjectAttributes* attributes) {
-      found_value = attributes != nullptr ? std::stoull(attributes->etag) : kAbsentValue;
+    condition = [&](const WriteRecord* record) {
+      found_value =
+          record != nullptr ? std::stoull(record->version->attributes.etag) : kAbsentValue;
       return found_value == access.expected_value;
     };
   }

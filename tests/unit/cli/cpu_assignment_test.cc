@@ -45,6 +45,19 @@ TEST(CpuAssignmentTest, SeparatesTheGatewayFromEvenlySpreadNodes) {
   EXPECT_THAT(node_counts, Each(Pair(AllOf(Ge(109), Le(130)), AllOf(Ge(11), Le(12)))));
 }
 
+TEST(CpuAssignmentTest, DividesTheGatewayCpusAmongTheGateways) {
+  std::vector<LocalProcess> processes = make_processes(260);
+  const LocalProcess gateway = processes[1];
+  processes.insert(processes.begin() + 1, 3, gateway);
+  const std::vector<int> cpus = make_cpus(100, 32);
+  EXPECT_THAT(assign_cpus(processes, 1, cpus), ElementsAre(100, 101));
+  EXPECT_THAT(assign_cpus(processes, 2, cpus), ElementsAre(102, 103));
+  EXPECT_THAT(assign_cpus(processes, 4, cpus), ElementsAre(106, 107, 108));
+  processes.insert(processes.begin() + 1, 12, gateway);
+  EXPECT_THAT(assign_cpus(processes, 1, cpus), ElementsAre(100));
+  EXPECT_THAT(assign_cpus(processes, 16, cpus), ElementsAre(108));
+}
+
 TEST(CpuAssignmentTest, LeavesFewNodesAndSmallMachinesToTheScheduler) {
   EXPECT_THAT(assign_cpus(make_processes(36), 2, make_cpus(0, 32)), IsEmpty());
   EXPECT_THAT(assign_cpus(make_processes(240), 2, make_cpus(0, 2)), IsEmpty());

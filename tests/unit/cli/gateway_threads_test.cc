@@ -27,9 +27,13 @@ TEST(GatewayThreadsTest, GivesEachDedicatedCpuOneThread) {
   EXPECT_THAT(plan.event_loops, ElementsAre(14, 15, 16, 17, 18, 19, 20, 21));
 }
 
+TEST(GatewayThreadsTest, GivesFewCpusOnlyEventLoops) {
+  EXPECT_THAT(plan_threads(1, true).event_loops, ElementsAre(10));
+  EXPECT_THAT(plan_threads(5, true).event_loops, ElementsAre(10, 11, 12, 13, 14));
+  EXPECT_THAT(plan_threads(5, true).relays, SizeIs(0));
+}
+
 TEST(GatewayThreadsTest, PinsNothingIfThreadsWouldShareACpu) {
-  EXPECT_THAT(plan_threads(1, true).event_loops, is_unpinned(1));
-  EXPECT_THAT(plan_threads(1, true).relays, is_unpinned(1));
   EXPECT_THAT(plan_threads(4, true, 6).event_loops, is_unpinned(6));
 }
 

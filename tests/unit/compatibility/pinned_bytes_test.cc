@@ -1,5 +1,6 @@
 // The bytes of every serialized type of each feature version. A sample sets the fields of that
-// version by name, so appended fields pass, and a moved, retyped or removed one fails.
+// version by name, so a moved, retyped or removed one fails, and an appended one changes only the
+// latest version.
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -27,6 +28,8 @@
 #include "protocol/reconciliation_protocol.h"
 #include "protocol/recovery_protocol.h"
 #include "protocol/upgrade_protocol.h"
+#include "protocol/usage_protocol.h"
+#include "protocol/version_protocol.h"
 #include "protocol/witness_protocol.h"
 #include "raft/message.h"
 #include "raft/persistent_state.h"
@@ -108,6 +111,8 @@ struct SampleGenerator {
 
 template <class Variant, class... Alternatives>
 std::vector<std::size_t> list_variant_indexes() {
+  EXPECT_EQ(sizeof...(Alternatives), std::variant_size_v<Variant>)
+      << "a variant has an alternative that pinned_types.inc lacks";
   return {Variant(std::in_place_type<Alternatives>).index()...};
 }
 
@@ -126,6 +131,9 @@ class PinnedBytesTest : public testing::TestWithParam<FeatureVersion> {
   void check_struct(const std::string& name) {
     if (GetParam() == kFeatureVersion1 && PinnedStruct<T>::kVersion1Count == kNew) return;
     T sample{};
+    EXPECT_EQ(std::tuple_size_v<decltype(PinnedStruct<T>::tie_fields(sample))>,
+              boost::pfr::tuple_size_v<T>)
+        << name << " has a field that pinned_types.inc lacks";
     SampleGenerator{GetParam()}.fill_value(sample);
     // Decoding adds the defaults of the fields that were appended since.
     const Result<T> decoded = deserialize<T>(boost::algorithm::unhex(texts_by_name_[name]));

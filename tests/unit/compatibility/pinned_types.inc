@@ -1,6 +1,7 @@
 // Each entry has a type, the number of its members in feature version 1, and its members in the
 // order of their introduction. docs/wire-protocol.md says how to extend it.
 
+PIN_STRUCT(AcceptLossRequest, kNew, value.is_confirmed, value.origin)
 PIN_STRUCT(AccessKey, 4, value.secret, value.description, value.creation_time, value.scope)
 PIN_STRUCT(AddMonitorRequest, 5, value.id, value.name, value.rack, value.address, value.origin)
 PIN_STRUCT(Address, 2, value.host, value.port)
@@ -16,7 +17,15 @@ PIN_STRUCT(BlobRows, 3, value.blob, value.first_row, value.row_count)
 PIN_STRUCT(Block, 3, value.row, value.checksums, value.data)
 PIN_STRUCT(Blocker, 6, value.name, value.state, value.group_count, value.action, value.transition,
     value.lease_reason)
-PIN_STRUCT(Bucket, 3, value.id, value.creation_time, value.cors_rules)
+PIN_STRUCT(Bucket, 3, value.id, value.creation_time, value.cors_rules, value.lifecycle_rules,
+    value.quota, value.is_full)
+PIN_STRUCT(BucketList, kNew, value.buckets, value.missing_group_count)
+PIN_STRUCT(BucketQuota, kNew, value.max_bytes, value.max_object_count)
+PIN_STRUCT(BucketStatus, kNew, value.name, value.usage, value.quota, value.is_full)
+PIN_STRUCT(BucketUsage, kNew, value.object_count, value.object_bytes, value.upload_count,
+    value.part_bytes)
+PIN_STRUCT(BucketVersioning, kNew, value.state, value.epoch, value.has_object_lock,
+    value.default_retention)
 PIN_STRUCT(ByteRange, 2, value.offset, value.length)
 PIN_STRUCT(CertificateValidity, kNew, value.start_time, value.expiry_time, value.serves_clients)
 PIN_STRUCT(ChangeNodeRequest, 4, value.action, value.name, value.may_share_rack, value.origin,
@@ -34,19 +43,24 @@ PIN_STRUCT(ClusterEvent, 7, value.epoch, value.time, value.code, value.origin, v
 PIN_STRUCT(ClusterMap, 8, value.epoch, value.header, value.nodes, value.groups, value.barrier,
     value.buckets, value.access_keys, value.deleted_buckets)
 PIN_STRUCT(ClusterOverview, 5, value.status, value.leases, value.racks, value.client_history,
-    value.events, value.queue)
+    value.events, value.queue, value.bucket_list)
 PIN_STRUCT(ClusterStatus, 19, value.epoch, value.time, value.health, value.summary,
     value.health_checks, value.placement_state, value.monitors, value.nodes, value.raw_used_bytes,
     value.raw_capacity_bytes, value.group_count, value.group_count_by_available_pieces,
     value.rebalance, value.rebuilding_slot_count, value.traffic, value.clients,
-    value.client_latency_target, value.rebuild_rate_percent, value.gateways, value.feature_version)
+    value.client_latency_target, value.rebuild_rate_percent, value.gateways, value.feature_version,
+    value.raw_reclaimable_bytes, value.usable, value.lost_object_count)
 PIN_STRUCT(CommandBatch, 3, value.time, value.commands, value.origin, value.initial_feature_version)
+PIN_STRUCT(ConfigureVersioningRequest, kNew, value.name, value.bucket_id, value.is_enabled,
+    value.default_retention, value.lifecycle_rules, value.origin)
 PIN_STRUCT(ControlRebalanceRequest, 2, value.action, value.origin)
 PIN_STRUCT(CorsRule, 6, value.id, value.origins, value.methods, value.request_headers,
     value.exposed_headers, value.max_age_s)
-PIN_STRUCT(CreateBucketRequest, 2, value.name, value.request_id, value.origin)
+PIN_STRUCT(CreateBucketRequest, 2, value.name, value.request_id, value.origin,
+    value.has_object_lock)
 PIN_STRUCT(CreateKeyRequest, 4, value.request_id, value.description, value.scope, value.origin)
 PIN_STRUCT(CreateKeyRequest::Response, 3, value.epoch, value.access_key, value.secret_key)
+PIN_STRUCT(DefaultRetention, kNew, value.mode, value.day_count, value.year_count)
 PIN_STRUCT(DeleteBucketRequest, 3, value.bucket, value.step, value.mark_epoch, value.origin)
 PIN_STRUCT(DeleteBucketResponse, 2, value.epoch, value.mark_epoch)
 PIN_STRUCT(DigestClass, 2, value.hash, value.slots)
@@ -58,6 +72,8 @@ PIN_STRUCT(ExchangeDigestsRequest, 3, value.round, value.sender, value.digests)
 PIN_STRUCT(ExchangeRound, 2, value.kind, value.number)
 PIN_STRUCT(ExtendMaintenanceRequest, 3, value.selector, value.duration, value.origin)
 PIN_STRUCT(FeedCursor, kNew, value.process_id, value.position)
+PIN_STRUCT(FindLatestVersionRequest, kNew, value.header, value.key, value.excluded_records)
+PIN_STRUCT(FindLatestVersionResponse, kNew, value.is_synced, value.candidate, value.removal_number)
 PIN_STRUCT(GarbageReport, 4, value.needs_horizon, value.checkpoint_groups, value.marked_attempts,
     value.item_count)
 PIN_STRUCT(GarbageSummary, 3, value.count, value.min_epoch, value.max_epoch)
@@ -65,7 +81,7 @@ PIN_STRUCT(GatewayStatus, 2, value.name, value.version)
 PIN_STRUCT(GetBackupRequest, 0)
 PIN_STRUCT(GetBackupRequest::Response, 2, value.epoch, value.content)
 PIN_STRUCT(GetBlocksRequest, 5, value.header, value.blob, value.first_row, value.row_count,
-    value.accepts_stored_runs)
+    value.accepts_stored_runs, value.read_ahead_row_count)
 PIN_STRUCT(GetBlocksResponse, 2, value.blocks, value.stored_runs)
 PIN_STRUCT(GetEpochRequest, 0)
 PIN_STRUCT(GetFeatureSupportRequest, kNew, value.directory_version)
@@ -88,6 +104,8 @@ PIN_STRUCT(GetSuccessorsResponse, 2, value.records, value.remaining_interval)
 PIN_STRUCT(GetSummaryRequest, 3, value.header, value.offer, value.checkpoint_epoch)
 PIN_STRUCT(GetTagRequest, 2, value.header, value.key)
 PIN_STRUCT(GetTagResponse, 3, value.is_synced, value.highest_tag, value.has_staged_writes)
+PIN_STRUCT(GetUsageRequest, kNew, value.groups)
+PIN_STRUCT(GetUsageRequest::Response, kNew, value.usage, value.omitted_groups)
 PIN_STRUCT(GetWritesRequest, 2, value.header, value.ids)
 PIN_STRUCT(GetWritesResponse, 2, value.processed_count, value.records)
 PIN_STRUCT(GroupCheckpoint, 2, value.epoch, value.horizon)
@@ -100,7 +118,7 @@ PIN_STRUCT(HeartbeatRequest, 21, value.node, value.boot_id, value.sequence_numbe
     value.incomplete_groups, value.completed_barrier_epoch, value.copied_shards,
     value.runnable_copy_count, value.verified_shards, value.garbage, value.unreachable_nodes,
     value.lost_keys, value.is_disk_full, value.is_disk_stalled, value.disk_failure, value.version,
-    value.write_probe_age)
+    value.write_probe_age, value.space, value.lost_count_by_group, value.stalled_groups)
 PIN_STRUCT(HeartbeatResponse, 5, value.epoch, value.move_bytes_per_second,
     value.rebuild_bytes_per_second, value.checkpoint_attempts, value.suspected_nodes,
     value.should_probe_writes)
@@ -109,7 +127,7 @@ PIN_STRUCT(ImportKeyRequest, kNew, value.access_key, value.secret_key, value.des
 PIN_STRUCT(InitializePlacementRequest, 2, value.group_count, value.origin)
 PIN_STRUCT(InitializePlacementRequest::Response, 2, value.epoch, value.group_count)
 PIN_STRUCT(InstallMapRequest, 1, value.update)
-PIN_STRUCT(KeyScope, 2, value.is_read_only, value.buckets, value.prefix)
+PIN_STRUCT(KeyScope, 2, value.is_read_only, value.buckets, value.prefix, value.is_append_only)
 PIN_STRUCT(KeyStatus, 4, value.access_key, value.description, value.creation_time, value.scope)
 PIN_STRUCT(LatencyHistogram, 2, value.counts, value.total_microseconds)
 PIN_STRUCT(Lease, 6, value.state, value.epoch, value.duration, value.expiry_time, value.reason,
@@ -118,6 +136,9 @@ PIN_STRUCT(LeaseListResponse, 3, value.epoch, value.leases, value.queue)
 PIN_STRUCT(LeaseStatus, 10, value.node, value.rack, value.state, value.reason, value.covers_rack,
     value.is_up, value.is_overrun, value.duration, value.expiry_time, value.rebuild_time,
     value.holder, value.is_process_only)
+PIN_STRUCT(LifecycleRule, kNew, value.id, value.prefix, value.has_filter, value.is_enabled,
+    value.noncurrent_day_count, value.kept_version_count, value.expires_delete_markers)
+PIN_STRUCT(ListBucketsRequest, kNew, value.name)
 PIN_STRUCT(ListChildrenRequest, 2, value.header, value.parent)
 PIN_STRUCT(ListChildrenResponse, 2, value.children, value.log_position)
 PIN_STRUCT(ListEventsRequest, 3, value.max_count, value.subject, value.code_prefix)
@@ -128,13 +149,14 @@ PIN_STRUCT(ListMaintenanceRequest, 0)
 PIN_STRUCT(ListPartsRequest, 3, value.header, value.upload_key, value.range)
 PIN_STRUCT(ListPartsResponse, 2, value.is_synced, value.parts)
 PIN_STRUCT(ListRequest, 7, value.epoch, value.bucket, value.prefix, value.delimiter,
-    value.first_name, value.max_version_count, value.kind)
+    value.first_name, value.max_version_count, value.kind, value.lists_null_versions)
 PIN_STRUCT(ListResponse, 4, value.epoch, value.groups, value.versions, value.next_name)
 PIN_STRUCT(ListWritesRequest, 3, value.header, value.first_id, value.last_timestamp_us)
 PIN_STRUCT(ListedVersion, 6, value.name, value.tag, value.is_tombstone, value.size, value.etag,
     value.modification_time)
 PIN_STRUCT(LocateRequest, 2, value.header, value.key)
 PIN_STRUCT(LocateResponse, 3, value.is_synced, value.record, value.has_verified_pieces)
+PIN_STRUCT(LockChange, kNew, value.new_lock, value.bypasses_governance, value.earliest_time)
 PIN_STRUCT(LogInterval, 2, value.first_position, value.end_position)
 PIN_STRUCT(MaintenanceResponse, 8, value.epoch, value.refusal, value.nodes,
     value.affected_group_count, value.min_available_pieces, value.warnings,
@@ -144,7 +166,7 @@ PIN_STRUCT(MapDelta, 8, value.epoch, value.header, value.nodes, value.groups, va
 PIN_STRUCT(MapHeader, 10, value.placement_state, value.monitors, value.rebalance_state,
     value.settings, value.write_horizon, value.next_write_horizon, value.deleting_buckets,
     value.fence_epoch, value.placement_id, value.epoch_ages, value.feature_version,
-    value.witness_epoch)
+    value.witness_epoch, value.versioned_buckets, value.reopening_groups)
 PIN_STRUCT(MapUpdate, 3, value.snapshot, value.deltas, value.placement_id, value.lacks_access_keys)
 PIN_STRUCT(MonitorChange, 2, value.time, value.origin)
 PIN_STRUCT(MonitorIdentity, 2, value.cluster_id, value.id)
@@ -157,7 +179,7 @@ PIN_STRUCT(MonitorStatus, 8, value.name, value.rack, value.address, value.is_lea
 PIN_STRUCT(NodeInfo, 15, value.name, value.rack, value.address, value.capacity_bytes, value.disk_id,
     value.boot_id, value.is_up, value.membership, value.start_epoch, value.fence_epoch,
     value.catch_up_epoch, value.has_reported, value.incomplete_groups, value.lease,
-    value.is_disk_full)
+    value.is_disk_full, value.is_declared_lost)
 PIN_STRUCT(NodeProcess, 2, value.node, value.boot_id)
 PIN_STRUCT(NodeProgress, 8, value.info, value.is_serving, value.is_refilling,
     value.heartbeat_sequence_number, value.backlog_pieces, value.slot_count, value.piece_bytes,
@@ -165,15 +187,18 @@ PIN_STRUCT(NodeProgress, 8, value.info, value.is_serving, value.is_refilling,
 PIN_STRUCT(NodeRecord, 7, value.usage, value.down_time, value.lease_time, value.lease_end_epoch,
     value.is_draining, value.is_refilling, value.may_share_rack, value.former_racks)
 PIN_STRUCT(NodeSelector, 2, value.nodes, value.racks, value.is_process_only)
+PIN_STRUCT(NodeSpace, kNew, value.reclaimable_bytes, value.capacity_bytes,
+    value.writable_capacity_bytes, value.file_system_free_bytes, value.file_system_id)
 PIN_STRUCT(NodeStatus, 16, value.name, value.rack, value.address, value.state, value.is_up,
     value.is_in, value.is_leased, value.is_catching_up, value.used_bytes, value.capacity_bytes,
     value.slot_count, value.backlog_pieces, value.state_time, value.transitions,
-    value.garbage_items, value.version)
+    value.garbage_items, value.version, value.reclaimable_bytes)
 PIN_STRUCT(NodeUsage, 3, value.used_bytes, value.piece_bytes, value.traffic)
 PIN_STRUCT(NodeVersion, 2, value.node, value.fence_epoch)
 PIN_STRUCT(ObjectAttributes, 4, value.etag, value.modification_time, value.metadata,
     value.upload_id)
 PIN_STRUCT(ObjectKey, 5, value.bucket, value.name, value.kind, value.upload_id, value.part_number)
+PIN_STRUCT(ObjectLock, kNew, value.mode, value.retain_until_ms, value.legal_hold)
 PIN_STRUCT(PartRange, 2, value.first, value.last)
 PIN_STRUCT(PartVersion, 5, value.number, value.tag, value.is_saved, value.blob, value.attributes)
 PIN_STRUCT(PingRequest, 0)
@@ -189,9 +214,9 @@ PIN_STRUCT(ProbeResponse, 7, value.monitor, value.is_recovered, value.epoch, val
     value.placement_id, value.has_unapplied_entries, value.version, value.start_time)
 PIN_STRUCT(PutBlocksRequest, 4, value.header, value.blob, value.begin_epoch, value.blocks)
 PIN_STRUCT(PutWriteRequest, 6, value.header, value.record, value.blocks, value.should_repair,
-    value.is_write_back, value.is_repeated)
+    value.is_write_back, value.is_repeated, value.lock_change, value.proposal)
 PIN_STRUCT(PutWriteResponse, 5, value.is_synced, value.has_pieces, value.highest_tag,
-    value.has_other_versions, value.repair_outcome)
+    value.has_other_versions, value.repair_outcome, value.concurrent_proposal)
 PIN_STRUCT(QueuedRequestStatus, 3, value.nodes, value.reason, value.arrival_time, value.holder)
 PIN_STRUCT(RackPlan, 7, value.rack, value.slot_count, value.planned_slot_count,
     value.capacity_bytes, value.used_bytes, value.planned_used_bytes, value.node_count)
@@ -224,7 +249,7 @@ PIN_STRUCT(ReportHealthRequest, kNew, value.process, value.clock_offset, value.c
     value.monitor_free_bytes, value.read_error_count, value.read_error_age)
 PIN_STRUCT(ReportHealthRequest::Response, kNew, value.time)
 PIN_STRUCT(ReportTrafficRequest, 3, value.traffic, value.gateway_name, value.version,
-    value.slow_nodes)
+    value.slow_nodes, value.min_begin_epoch)
 PIN_STRUCT(RequestLoad, 5, value.request_count, value.server_error_count, value.body_bytes,
     value.median_latency, value.p99_latency)
 PIN_STRUCT(RequestMaintenanceRequest, 8, value.selector, value.duration, value.reason,
@@ -234,6 +259,8 @@ PIN_STRUCT(RequestStatistics, 4, value.latency, value.client_error_count, value.
 PIN_STRUCT(Revision, 2, value.counter, value.write_id)
 PIN_STRUCT(RevokeKeyRequest, 2, value.access_key, value.origin)
 PIN_STRUCT(SetBucketCorsRequest, 3, value.name, value.bucket_id, value.rules, value.origin)
+PIN_STRUCT(SetBucketQuotaRequest, kNew, value.name, value.max_bytes, value.max_object_count,
+    value.origin)
 PIN_STRUCT(SetSettingRequest, 3, value.name, value.value, value.origin)
 PIN_STRUCT(SettingStatus, 4, value.name, value.value, value.default_value, value.description)
 PIN_STRUCT(SettingsResponse, 2, value.epoch, value.settings)
@@ -246,7 +273,8 @@ PIN_STRUCT(ShardOwnership, 2, value.shard, value.ownership_epoch)
 PIN_STRUCT(ShardStatus, 9, value.id, value.marks, value.root_hash, value.write_count,
     value.incomplete_write_count, value.piece_bytes, value.is_being_removed, value.garbage_records,
     value.unlinked_blobs)
-PIN_STRUCT(ShardSummary, 3, value.is_synced, value.has_synced_as_owner, value.root_hash)
+PIN_STRUCT(ShardSummary, 3, value.is_synced, value.has_synced_as_owner, value.root_hash,
+    value.write_count)
 PIN_STRUCT(SlotAssignment, 5, value.owner, value.previous_holder, value.destination,
     value.is_rebuild, value.ownership_epoch)
 PIN_STRUCT(SlotDelta, 2, value.index, value.assignment)
@@ -258,17 +286,24 @@ PIN_STRUCT(SurveyNodeRequest, 2, value.placement_id, value.seal_epoch)
 PIN_STRUCT(SurveyResponse, 5, value.name, value.disk_id, value.placement_id, value.epoch,
     value.seal_epoch)
 PIN_STRUCT(Tag, 4, value.epoch, value.counter, value.write_id, value.revisions)
+PIN_STRUCT(TagProposal, kNew, value.epoch, value.time_ms)
 PIN_STRUCT(ThrottleRebalanceRequest, 2, value.bytes_per_second, value.origin)
 PIN_STRUCT(TrafficCounters, 4, value.rebuilt_bytes, value.catch_up_bytes, value.moved_bytes,
     value.scrub_repaired_bytes)
 PIN_STRUCT(Transition, 2, value.description, value.time)
 PIN_STRUCT(UploadId, 2, value.write_id, value.begin_epoch)
+PIN_STRUCT(UsableCapacity, kNew, value.used_bytes, value.capacity_bytes, value.limiting_node)
+PIN_STRUCT(ValidatingReadRequest, kNew, value.read)
+PIN_STRUCT(ValidatingReadResponse, kNew, value.validation, value.read)
 PIN_STRUCT(Version, 3, value.tag, value.is_tombstone, value.attributes)
+PIN_STRUCT(VersionCandidate, kNew, value.id, value.tag)
+PIN_STRUCT(VersionId, kNew, value.epoch, value.counter, value.fraction)
 PIN_STRUCT(WireVersionRange, 2, value.min_version, value.max_version)
 PIN_STRUCT(WriteId, 2, value.timestamp_us, value.random)
 PIN_STRUCT(WriteRecord, 7, value.id, value.begin_epoch, value.key, value.blobs, value.version,
     value.is_saved, value.is_staged_deletion)
 PIN_STRUCT(WriteSummary, 2, value.id, value.state)
+PIN_STRUCT(command::AcceptLoss, kNew, value.groups)
 PIN_STRUCT(command::AdvanceEpochAges, 2, value.last_epoch, value.elapsed_time)
 PIN_STRUCT(command::AdvanceWriteHorizon, 1, value.horizon)
 PIN_STRUCT(command::AnnounceMonitorChange, 1, value.origin)
@@ -276,7 +311,8 @@ PIN_STRUCT(command::BeginLease, 5, value.nodes, value.racks, value.duration, val
     value.down_monitors, value.is_process_only, value.holder)
 PIN_STRUCT(command::ChangeNode, 3, value.node, value.action, value.may_share_rack)
 PIN_STRUCT(command::CommitCheckpoint, 2, value.group, value.checkpoint)
-PIN_STRUCT(command::CreateBucket, 2, value.name, value.id)
+PIN_STRUCT(command::ConfigureVersioning, kNew, value.request)
+PIN_STRUCT(command::CreateBucket, 2, value.name, value.id, value.has_object_lock)
 PIN_STRUCT(command::CreateKey, 4, value.access_key, value.secret, value.description, value.scope)
 PIN_STRUCT(command::DeleteBucket, 1, value.request)
 PIN_STRUCT(command::ExpireLease, 1, value.version)
@@ -286,7 +322,8 @@ PIN_STRUCT(command::InitializePlacement, 2, value.owners_by_group, value.placeme
 PIN_STRUCT(command::MarkOut, 1, value.version)
 PIN_STRUCT(command::PlanMoves, 2, value.moves, value.total_bytes)
 PIN_STRUCT(command::RaiseFeatureVersion, kNew, value.version)
-PIN_STRUCT(command::RebuildSlot, 3, value.ownership, value.owner, value.destination)
+PIN_STRUCT(command::RebuildSlot, 3, value.ownership, value.owner, value.destination,
+    value.stalled_slots)
 PIN_STRUCT(command::RegisterNode, 1, value.request)
 PIN_STRUCT(command::ReleaseLeases, 1, value.nodes)
 PIN_STRUCT(command::ReleaseSlot, 3, value.owner, value.map_epoch, value.ownership)
@@ -296,6 +333,8 @@ PIN_STRUCT(command::ReportGroups, 4, value.process, value.map_epoch, value.incom
 PIN_STRUCT(command::ReportUsage, 2, value.process, value.usage)
 PIN_STRUCT(command::RevokeKey, 1, value.access_key)
 PIN_STRUCT(command::SetBucketCors, 3, value.name, value.id, value.rules)
+PIN_STRUCT(command::SetBucketFullness, kNew, value.name, value.quota, value.is_full)
+PIN_STRUCT(command::SetBucketQuota, kNew, value.name, value.max_bytes, value.max_object_count)
 PIN_STRUCT(command::SetLiveness, 3, value.process, value.is_up, value.reason)
 PIN_STRUCT(command::SetRebalanceState, 1, value.state)
 PIN_STRUCT(command::SetSetting, 2, value.name, value.value, value.is_default)
@@ -330,7 +369,7 @@ PIN_STRUCT(store::LogPosition, 2, value.segment, value.offset)
 PIN_STRUCT(store::LogRecord, 5, value.shard, value.generation, value.is_relocation, value.mutation,
     value.runs)
 PIN_STRUCT(store::ObjectKeyEntry, 3, value.versions, value.is_lowest_saved,
-    value.staged_write_count)
+    value.staged_write_count, value.is_highest_tombstone, value.highest_attributes)
 PIN_STRUCT(store::RecordLocation, 3, value.segment, value.offset, value.size)
 PIN_STRUCT(store::RowRun, 3, value.first_row, value.row_count, value.block_size)
 PIN_STRUCT(store::SegmentEntry, 3, value.size, value.live_bytes, value.is_damaged)
@@ -347,7 +386,7 @@ PIN_ENUM(ErrorCode, 17, kInternal, kInvalidArgument, kNotFound, kAlreadyExists, 
     kNotLeader, kNoMajority, kStaleEpoch, kUnsafe, kInvalidRange, kConnectionLost)
 PIN_ENUM(ExchangeKind, 2, kAntiEntropy, kBarrier)
 PIN_ENUM(Health, 3, kOk, kWarning, kCritical)
-PIN_ENUM(KeyKind, 3, kObject, kUpload, kPart)
+PIN_ENUM(KeyKind, 3, kObject, kUpload, kPart, kVersion)
 PIN_ENUM(LeaseState, 2, kPending, kGranted)
 PIN_ENUM(MethodId, 53, kDeliverMessage, kGetMap, kProbe, kGetEpoch, kRegisterNode, kHeartbeat,
     kCreateBucket, kDeleteBucket, kReportTraffic, kSetBucketCors, kGetStatus, kInitializePlacement,
@@ -358,7 +397,9 @@ PIN_ENUM(MethodId, 53, kDeliverMessage, kGetMap, kProbe, kGetEpoch, kRegisterNod
     kPutBlocks, kPutWrite, kGetTag, kRead, kGetBlocks, kLocate, kAudit, kList, kListParts,
     kGetSummary, kListChildren, kListWrites, kGetWrites, kGetPieces, kExchangeDigests,
     kGetSuccessors, kSurveyNode, kInstallMap, kPing, kRaiseFeatureVersion, kGetFeatureSupport,
-    kGetStateHash, kImportKey, kReportHealth, kRenameRack, kPollFeed, kCheckSeal)
+    kGetStateHash, kImportKey, kReportHealth, kRenameRack, kPollFeed, kCheckSeal, kAcceptLoss,
+    kConfigureVersioning, kFindLatestVersion,
+    kValidatingRead)
 PIN_ENUM(NodeAction, 4, kDrain, kRemove, kDeclareLost, kUndrain)
 PIN_ENUM(NodeMembership, 4, kIn, kDraining, kOut, kRemoved)
 PIN_ENUM(NodeState, 6, kMaintenance, kOut, kDown, kCatchingUp, kDraining, kUp)
@@ -366,6 +407,9 @@ PIN_ENUM(PlacementState, 3, kNone, kInitializing, kActive)
 PIN_ENUM(RebalanceAction, 4, kStart, kPause, kResume, kCancel)
 PIN_ENUM(RebalanceState, 3, kIdle, kRunning, kPaused)
 PIN_ENUM(RepairOutcome, 3, kNoProgress, kProgress, kBlobLost)
+PIN_ENUM(RetentionMode, kNew, kNone, kGovernance, kCompliance)
+PIN_ENUM(StallReason, kNew, kMissingSources, kNoSpace, kHoldersOut)
+PIN_ENUM(VersioningState, kNew, kUnversioned, kEnabled, kSuspended)
 PIN_ENUM(WorkClass, kNew, kUrgent, kRepair, kMove, kMaintenance)
 PIN_ENUM(WriteState, 3, kStaged, kCommitted, kSaved)
 PIN_ENUM(command::BarrierOutcome, 3, kGrant, kRetry, kWithdraw)
@@ -378,7 +422,9 @@ PIN_VARIANT(Command, 29, command::RegisterNode, command::SetLiveness, command::R
     command::ReleaseSlot, command::CreateBucket, command::CreateKey, command::RevokeKey,
     command::SetSetting, command::AdvanceWriteHorizon, command::CommitCheckpoint,
     command::DeleteBucket, command::SetBucketCors, command::AdvanceEpochAges,
-    command::AnnounceMonitorChange, command::RaiseFeatureVersion, command::RenameRack)
+    command::AnnounceMonitorChange, command::RaiseFeatureVersion, command::RenameRack,
+    command::AcceptLoss, command::ConfigureVersioning, command::SetBucketQuota,
+    command::SetBucketFullness)
 PIN_VARIANT(decltype(store::LogRecord::mutation), 3, store::WriteMutation, store::BlocksMutation,
     store::ShardMutation)
 PIN_VARIANT(raft::LogEntry::Payload, 3, raft::StartEntry, Buffer, raft::Membership)

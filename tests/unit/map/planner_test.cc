@@ -58,9 +58,27 @@ std::vector<double> compute_shares(const ClusterMap& map) {
                              map.groups.size());
 }
 
+using HostKey = std::pair<std::string, std::uint32_t>;
+
+HostKey get_host_key(const NodeInfo& node) { return {node.rack, node.address.host}; }
+
+// No failure domain both gains and loses a piece of one group.
+template <class Function>
+void expect_paired_moves(const ClusterMap& map, const std::vector<PlannedMove>& moves,
+                         const Function& get_domain) {
+  std::map<std::pair<GroupId, decltype(get_domain(NodeInfo()))>, std::set<int>> changes;
+  for (const PlannedMove& move : moves) {
+    const auto source = get_domain(map.get_node(move.source));
+    const auto destination = get_domain(map.get_node(move.destination));
+    if (source == destination) continue;
+    changes[{move.shard.group, source}].insert(-1);
+    changes[{move.shard.group, destination}].insert(1);
+  }
+  for (const auto& [key, signs] : changes) ASSERT_EQ(signs.size(), 1);
+}
+
 // Also checks that the moves are valid in any order.
 void apply_moves(ClusterMap& map, const std::vector<PlannedMove>& moves) {
-  std::set<std::pair<GroupId, std::string>> departed_racks;
   for (const PlannedMove& move : moves) {
     ASSERT_EQ(map.get_slot(move.shard).owner, move.source);
     ASSERT_EQ(map.get_node(move.destination).membership, NodeMembership::kIn);
@@ -68,15 +86,54 @@ void apply_moves(ClusterMap& map, const std::vector<PlannedMove>& moves) {
       ASSERT_NE(slot.owner, move.destination);
       ASSERT_NE(slot.previous_holder, move.destination);
     }
-    const std::string& rack = map.get_node(move.source).rack;
-    if (rack != map.get_node(move.destination).rack) departed_racks.emplace(move.shard.group, rack);
   }
-  for (const PlannedMove& move : moves) {
-    const std::string& rack = map.get_node(move.destination).rack;
-    ASSERT_TRUE(rack == map.get_node(move.source).rack ||
-                !departed_racks.contains({move.shard.group, rack}));
-    map.get_slot(move.shard).owner = move.destination;
+  expect_paired_moves(map, moves, [](const NodeInfo& node) { return node.rack; });
+  expect_paired_moves(map, moves, get_host_key);
+  for (const PlannedMove& move : moves) map.get_slot(move.shard).owner = move.destination;
+}
+
+// Returns the most pieces that each host has of any one group.
+std::map<HostKey, int> find_max_pieces_by_host(const ClusterMap& map) {
+  std::map<HostKey, int> max_counts;
+  for (const PlacementGroup& group : map.groups) {
+    std::map<HostKey, int> counts;
+    for (const SlotAssignment& slot : group.slots) {
+      const HostKey host = get_host_key(map.get_node(slot.owner));
+      max_counts[host] = std::max(max_counts[host], ++counts[host]);
+    }
   }
+  return max_counts;
+}
+
+int find_max_pieces_per_host(const ClusterMap& map) {
+  int max_count = 0;
+  for (const auto& [host, count] : find_max_pieces_by_host(map)) {
+    max_count = std::max(max_count, count);
+  }
+  return max_count;
+}
+
+void expect_host_limits(const ClusterMap& map) {
+  std::map<HostKey, int> max_counts = find_max_pieces_by_host(map);
+  const PlacementTopology topology = build_topology(map.nodes, is_eligible_node);
+  for (std::size_t node = 0; node < map.nodes.size(); ++node) {
+    ASSERT_LE(max_counts[get_host_key(map.nodes[node])],
+              topology.hosts[topology.host_by_node[node]].max_piece_count)
+        << "node=" << node;
+  }
+}
+
+void assign_hosts(ClusterMap& map, std::uint32_t nodes_per_host) {
+  for (std::uint32_t node = 0; node < map.nodes.size(); ++node) {
+    map.nodes[node].address.host = node / nodes_per_host;
+  }
+}
+
+ClusterMap make_cluster_of_hosts(int rack_count, int hosts_per_rack, int nodes_per_host) {
+  ClusterMap map = make_cluster(rack_count, hosts_per_rack * nodes_per_host, 1);
+  assign_hosts(map, nodes_per_host);
+  map.groups = plan_initial_placement(map.nodes, 512).value();
+  return map;
 }
 
 // Owners are distinct, and no rack with an unused node has 2 pieces fewer than another rack.
@@ -99,6 +156,7 @@ void expect_even_spread(const ClusterMap& map) {
 
 void expect_balanced(const ClusterMap& map) {
   expect_even_spread(map);
+  expect_host_limits(map);
   const std::vector<int> counts = count_slots(map);
   const std::vector<double> shares = compute_shares(map);
   for (std::size_t node = 0; node < counts.size(); ++node) {
@@ -282,23 +340,38 @@ void apply_random_change(ClusterMap& map, Random& random) {
   }
 }
 
-TEST(RebalanceTest, BalancesRandomClustersAfterRandomChanges) {
-  for (std::uint64_t seed = 0; seed < 200 && !HasFailure(); ++seed) {
+// Each node is on one of `host_count` hosts of its rack.
+void check_random_clusters(std::uint32_t host_count) {
+  for (std::uint64_t seed = 0; seed < 200 && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     Random random(seed);
     ClusterMap map;
+    const auto assign_random_hosts = [&] {
+      for (std::size_t node = 0; node < map.nodes.size(); ++node) {
+        map.nodes[node].address.host = hash_to_index(seed, node, host_count);
+      }
+    };
     const auto rack_count = random.draw_between(1, 16);
     for (int rack = 0; rack < rack_count || map.nodes.size() < kSlotCount; ++rack) {
       add_random_nodes(map, random, static_cast<int>(rack % rack_count));
     }
+    assign_random_hosts();
     map.groups = plan_initial_placement(map.nodes, 1 << random.draw_below(9)).value();
     expect_balanced(map);
     for (int round = 0; round < 3; ++round) {
       for (auto count = random.draw_between(1, 4); count > 0; --count) {
         apply_random_change(map, random);
       }
+      assign_random_hosts();
       rebalance_and_check(map);
     }
+  }
+}
+
+TEST(RebalanceTest, BalancesRandomClustersAfterRandomChanges) {
+  for (const std::uint32_t host_count : {1, 2, 3, 6}) {
+    SCOPED_TRACE(fmt::format("host_count={}", host_count));
+    check_random_clusters(host_count);
   }
 }
 
@@ -306,6 +379,55 @@ std::vector<ShardId> lose_node(ClusterMap& map, NodeId node) {
   map.get_node(node).membership = NodeMembership::kOut;
   map.get_node(node).is_up = false;
   return list_shards(map, node);
+}
+
+TEST(HostSpreadTest, HoldsAfterActivationExpansionAndDrain) {
+  const struct {
+    int rack_count;
+    int hosts_per_rack;
+    int expected_piece_count;
+  } cases[] = {{4, 3, 1}, {4, 5, 1}, {6, 2, 1}, {1, 12, 1}, {4, 2, 2}, {2, 3, 2}, {12, 5, 1}};
+  for (const auto& [rack_count, hosts_per_rack, expected_piece_count] : cases) {
+    SCOPED_TRACE(fmt::format("rack_count={} hosts_per_rack={}", rack_count, hosts_per_rack));
+    ClusterMap map = make_cluster_of_hosts(rack_count, hosts_per_rack, 3);
+    expect_balanced(map);
+    EXPECT_EQ(find_max_pieces_per_host(map), expected_piece_count);
+    add_nodes(map, rack_count, hosts_per_rack * 3);
+    assign_hosts(map, 3);
+    EXPECT_LE(rebalance_and_check(map).size(), 1.02 * kSlotCount * 512 / (rack_count + 1));
+    map.nodes[0].membership = NodeMembership::kDraining;
+    rebalance_and_check(map);
+    EXPECT_EQ(find_max_pieces_per_host(map), expected_piece_count);
+  }
+}
+
+TEST(HostSpreadTest, RebalanceRepairsTableThatIgnoredHosts) {
+  ClusterMap map = make_cluster(4, 9, 512);
+  assign_hosts(map, 3);
+  ASSERT_EQ(find_max_pieces_per_host(map), 3);
+  std::size_t excess_count = 0;
+  for (const PlacementGroup& group : map.groups) {
+    std::set<HostKey> hosts;
+    for (const SlotAssignment& slot : group.slots)
+      hosts.insert(get_host_key(map.get_node(slot.owner)));
+    excess_count += kSlotCount - hosts.size();
+  }
+  EXPECT_EQ(rebalance_and_check(map).size(), excess_count);
+  EXPECT_EQ(find_max_pieces_per_host(map), 1);
+}
+
+TEST(HostSpreadTest, RebuildSharesHostOnlyAfterLossOfHost) {
+  for (const auto& [lost_node_count, expected_piece_count] : {std::pair(2, 1), std::pair(3, 2)}) {
+    ClusterMap map = make_cluster_of_hosts(4, 3, 3);
+    std::vector<ShardId> shards;
+    for (int node = 0; node < lost_node_count; ++node) {
+      std::ranges::copy(lose_node(map, NodeId(node)), std::back_inserter(shards));
+    }
+    const std::vector<PlannedMove> moves = plan_rebuild(map, shards, {}, false);
+    EXPECT_EQ(moves.size(), shards.size());
+    apply_moves(map, moves);
+    EXPECT_EQ(find_max_pieces_per_host(map), expected_piece_count);
+  }
 }
 
 TEST(RebuildTest, SpreadsLostNodeOverItsRack) {

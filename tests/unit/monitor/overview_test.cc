@@ -38,6 +38,14 @@ TEST_F(OverviewTest, CountsFailuresAndLeasesLikeACheck) {
   EXPECT_TRUE(get_rack("r6").is_leased);
 }
 
+TEST_F(OverviewTest, RackThatIsAlreadyDownLeavesNoSparePieceBesideALease) {
+  stop_nodes({"r5n0", "r5n1"});
+  EXPECT_TRUE(get_rack("r5").leaves_spare_piece);
+  lease_rack("r6");
+  EXPECT_TRUE(get_rack("r5").is_safe());
+  EXPECT_FALSE(get_rack("r5").leaves_spare_piece);
+}
+
 TEST_F(OverviewTest, CountsMonitorsLikeACheck) {
   for (const int index : {3, 4}) get_monitor_process(index).crash(CrashMode::kKill);
   simulator_.run_for(5s);

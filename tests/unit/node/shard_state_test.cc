@@ -104,13 +104,25 @@ TEST(ShardStateTest, MissingRecordsMakeTheSlotUnavailableUntilAQuorumPull) {
   EXPECT_EQ(backlog.get_pull_time(), kNoDeadline);
 }
 
-TEST(ShardStateTest, FailedRepairIsOverdueSoonerThanASlowOne) {
+TEST(ShardStateTest, RepairIsOverdueFromItsFirstStartUntilItFinishes) {
   ShardBacklog backlog;
   backlog.start_repair(kStartTime);
-  EXPECT_FALSE(backlog.is_overdue(kStartTime + ShardBacklog::kOverdueDuration));
-  EXPECT_TRUE(backlog.is_overdue(kStartTime + ShardBacklog::kSlowRepairDuration));
-  backlog.record_failed_repair(kStartTime + 1s);
+  backlog.start_repair(kStartTime + 1s);
+  EXPECT_FALSE(backlog.is_overdue(kStartTime + ShardBacklog::kOverdueDuration - 1ms));
   EXPECT_TRUE(backlog.is_overdue(kStartTime + ShardBacklog::kOverdueDuration));
+  backlog.finish_repair();
+  EXPECT_FALSE(backlog.is_overdue(kStartTime + ShardBacklog::kOverdueDuration));
+}
+
+TEST(ShardStateTest, RepairIsOverdueOnlyWhilePiecesAreMissing) {
+  ShardBacklog backlog;
+  backlog.start_repair(kStartTime);
+  backlog.update_repair(/*lacks_pieces=*/false, kStartTime + 1s);
+  EXPECT_FALSE(backlog.is_overdue(kStartTime + 10s));
+  backlog.update_repair(/*lacks_pieces=*/true, kStartTime + 10s);
+  backlog.update_repair(/*lacks_pieces=*/true, kStartTime + 11s);
+  EXPECT_FALSE(backlog.is_overdue(kStartTime + 11s));
+  EXPECT_TRUE(backlog.is_overdue(kStartTime + 10s + ShardBacklog::kOverdueDuration));
 }
 
 TEST(ShardStateTest, CatchUpIsStalledOnlyWhileItStoresNothing) {
@@ -139,10 +151,10 @@ TEST(NeighborComparisonTest, AsksThePredecessorOnlyAfterTheRecordsHaveSettled) {
   NeighborComparison comparison;
   comparison.request_both();
   comparison.finish_unsettled_round();
-  comparison.schedule_direct(kStartTime);
+  comparison.request_direct();
   EXPECT_TRUE(comparison.start_direct_with_successor());
   EXPECT_FALSE(comparison.start_direct_with_predecessor());
-  EXPECT_EQ(comparison.get_direct_time(), kNoDeadline);
+  EXPECT_FALSE(comparison.is_direct_due());
   comparison.finish_settled_round(true, false);
   EXPECT_TRUE(comparison.start_direct_with_predecessor());
   EXPECT_FALSE(comparison.is_due());

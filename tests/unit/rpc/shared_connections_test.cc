@@ -1,8 +1,10 @@
-#include "rpc/shared_connections.h"
-
 #include <future>
+#include <thread>
 
+#include "rpc/thread_relay.h"
+#include "runtime/linux/linux_runtime.h"
 #include "simulated_rpc_fixture.h"
+#include "support/simulated_relays.h"
 
 namespace dodeca {
 namespace {
@@ -35,9 +37,18 @@ struct CountingRelay final : CallRelay {
   int call_count = 0;
 };
 
+std::unique_ptr<CallRelay> create_relay(LinuxRuntime& runtime, SharedConnections& connections,
+                                        RelayThreadIndex thread_index) {
+  return std::make_unique<ThreadRelay>(
+      runtime, connections,
+      ThreadRelayOptions{thread_index, kTestCredentials, 0,
+                         std::bind_front(&LinuxRuntime::post_callback, &runtime)});
+}
+
 // One calling thread.
 struct Caller {
-  explicit Caller(SharedConnections& connections) : relay(connections.create_relay(*runtime)) {}
+  Caller(SharedConnections& connections, RelayThreadIndex thread_index)
+      : relay(create_relay(*runtime, connections, thread_index)) {}
 
   Result<EchoResponse> run_call(Address address, const RelayedEchoRequest& request,
                                 Duration timeout = 60s) {
@@ -53,18 +64,18 @@ class LinuxSharedConnectionsTest : public testing::Test {
  protected:
   bool is_unresponsive() { return caller_.client.get_unresponsive_duration(address_) > 0ns; }
 
-  SharedConnections connections_{kTestCredentials, 0, std::array<std::optional<int>, 2>()};
-  Caller caller_{connections_};
+  SharedConnections connections_{/*thread_count=*/5, /*sender_count=*/1};
+  Caller caller_{connections_, /*thread_index=*/4};
   LinuxRuntime& runtime_ = *caller_.runtime;
   std::optional<EchoService> service_{std::in_place, runtime_, Address{kLoopbackHost, 0}};
   Address address_ = service_->get_address();
 };
 
 // Returns the number of calls that got their own payload back.
-int run_echo_calls(SharedConnections& connections, std::array<Address, 2> addresses, int seed,
-                   int call_count) {
-  Caller caller(connections);
-  Random random(seed);
+int run_echo_calls(SharedConnections& connections, std::array<Address, 2> addresses,
+                   int thread_index, int call_count) {
+  Caller caller(connections, thread_index);
+  Random random(thread_index + 1);
   std::vector<std::pair<Buffer, EchoFuture>> calls;
   for (int index = 0; index < call_count; ++index) {
     const Buffer payload(random.draw_bytes(8 + random.draw_below(5000)));
@@ -82,9 +93,9 @@ int run_echo_calls(SharedConnections& connections, std::array<Address, 2> addres
 TEST_F(LinuxSharedConnectionsTest, ReturnsEachReplyToItsThread) {
   const EchoService other_service(runtime_, {kLoopbackHost, 0});
   std::vector<std::future<int>> results(4);
-  for (int seed = 0; std::future<int> & result : results) {
+  for (int thread_index = 0; std::future<int> & result : results) {
     result = std::async(std::launch::async, run_echo_calls, std::ref(connections_),
-                        std::array{address_, other_service.get_address()}, ++seed, 2000);
+                        std::array{address_, other_service.get_address()}, thread_index++, 2000);
   }
   for (std::future<int>& result : results) {
     while (result.wait_for(0s) != std::future_status::ready) {
@@ -137,12 +148,109 @@ TEST_F(LinuxSharedConnectionsTest, SilenceEndsWithoutFurtherCalls) {
 
 TEST_F(LinuxSharedConnectionsTest, ReplyForFinishedThreadIsDropped) {
   std::jthread([&] {
-    Caller caller(connections_);
+    Caller caller(connections_, /*thread_index=*/0);
     std::ignore = caller.client.call(address_, RelayedEchoRequest{}, 60s);
     caller.runtime->run_task(caller.runtime->yield_to_event_loop());
   }).join();
   ASSERT_TRUE(caller_.run_call(address_, {}));
   EXPECT_EQ(service_->request_sizes.size(), 2);
+}
+
+class SimulatedRelayTest : public testing::TestWithParam<std::size_t>, protected SimulatedRpcPair {
+ protected:
+  static constexpr std::size_t kThreadCount = 3;
+  static constexpr int kMaxMessageRate = 100;
+
+  SimulatedRelayTest() {
+    network.get_options().latency = {50us, 100us};
+    for (std::size_t index = 0; index < 2; ++index) {
+      clients_.emplace_back(client_process, kTestCredentials, 0, &relays_.get_relay(index));
+    }
+  }
+
+  // Sends a call with a larger payload every 200 us. Returns the longest latency after a warm-up.
+  Duration run_open_loop(int call_count) {
+    Duration max_latency{};
+    int reply_count = 0;
+    for (int index = 0; index < call_count; ++index) {
+      clients_[0]
+          .call(kAddress, RelayedEchoRequest{make_payload(index + 1)}, 1s)
+          .set_callback(
+              [&, index, start_time = simulator.get_time()](const Result<EchoResponse>& reply) {
+                reply_count += reply.has_value();
+                if (index < call_count / 2) return;
+                max_latency = std::max(max_latency, simulator.get_time() - start_time);
+              });
+      simulator.run_task(client_process, client_process.sleep_for(200us));
+    }
+    simulator.run_for(2s);
+    EXPECT_EQ(reply_count, call_count);
+    return max_latency;
+  }
+
+  SimulatedRelays relays_{client_process, kTestCredentials, kThreadCount, GetParam(),
+                          kMaxMessageRate};
+  std::deque<RpcClient> clients_;
+};
+
+TEST_P(SimulatedRelayTest, ThreadsShareOneConnection) {
+  for (RpcClient& thread_client : clients_) {
+    EXPECT_TRUE(wait_for_reply(thread_client.call(kAddress, RelayedEchoRequest{}, 1s)));
+  }
+  EXPECT_EQ(get_connection_count(), 1);
+}
+
+TEST_P(SimulatedRelayTest, DelayedCallsKeepTheirOrderAndABoundedLatency) {
+  constexpr Duration kPollInterval = 5ms;
+  for (int index = 0; index < 200; ++index) {
+    simulator.schedule_event(index * kPollInterval, [&] {
+      server_process->block_until(simulator.get_time() + kPollInterval - 100us);
+    });
+  }
+  const Duration max_latency = run_open_loop(/*call_count=*/4000);
+  EXPECT_TRUE(std::ranges::is_sorted(service->request_sizes));
+  EXPECT_GT(max_latency, kPollInterval + RelaySender::kMinSendInterval);
+  EXPECT_LT(max_latency,
+            kPollInterval + MessagePacer::kMaxDelay + 3 * RelaySender::kMinSendInterval);
+}
+
+TEST_P(SimulatedRelayTest, CallsToAFastPeerAreNotDelayed) {
+  EXPECT_LT(run_open_loop(/*call_count=*/1000), RelaySender::kMinSendInterval);
+}
+
+TEST_P(SimulatedRelayTest, EveryThreadSeesTheSilenceOfAFrozenPeer) {
+  ASSERT_TRUE(wait_for_reply(clients_[0].call(kAddress, RelayedEchoRequest{}, 1s)));
+  server_process->pause();
+  const EchoFuture call = clients_[0].call(kAddress, RelayedEchoRequest{}, 1s);
+  simulator.run_task(client_process, client_process.sleep_for(21ms));
+  EXPECT_GE(clients_[1].get_unresponsive_duration(kAddress), 20ms);
+  server_process->resume();
+  EXPECT_TRUE(wait_for_reply(call));
+  EXPECT_EQ(clients_[1].get_unresponsive_duration(kAddress), 0ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(SenderCounts, SimulatedRelayTest, testing::Values(1, 3));
+
+TEST(MessagePacerTest, DelaysOnlyAboveTheRateAndUpToThePeersLatency) {
+  const struct {
+    const char* name;
+    Duration message_interval;
+    Duration peer_latency;
+    Duration expected_delay;
+  } cases[] = {{"at the rate", 1ms, 1s, 0ms},
+               {"above the rate", 500us, 1s, MessagePacer::kMaxDelay},
+               {"fast peers", 500us, 300us, 300us}};
+  for (const auto& [name, message_interval, peer_latency, expected_delay] : cases) {
+    MessagePacer pacer(/*max_message_rate=*/1000);
+    TimePoint now;
+    for (int index = 0; index < 1000; ++index) {
+      pacer.record_message(now += message_interval);
+      pacer.record_latency(peer_latency);
+    }
+    EXPECT_EQ(std::chrono::round<std::chrono::microseconds>(pacer.get_delay(now)), expected_delay)
+        << name;
+    EXPECT_EQ(pacer.get_delay(now + 2 * MessagePacer::kMaxDelay), 0ms) << name;
+  }
 }
 
 }  // namespace

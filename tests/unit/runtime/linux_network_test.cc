@@ -124,6 +124,19 @@ TEST_P(LinuxStreamTest, TransfersLargeChainsInBothDirectionsAtOnce) {
   runtime_->run_task(scope_.join_all());
 }
 
+TEST_P(LinuxStreamTest, HangUpAgeCountsFromTheLastBytesEvenIfTheyAreUnread) {
+  complete_handshake();
+  ASSERT_TRUE(write_text(*client_, "request"));
+  runtime_->run_task(runtime_->sleep_for(100ms));
+  EXPECT_EQ(server_->get_hang_up_age(), 0s);
+  client_.reset();
+  for (const TimePoint deadline = get_deadline();
+       server_->get_hang_up_age() == 0s && runtime_->get_time() < deadline;) {
+    runtime_->run_task(runtime_->sleep_for(1ms));
+  }
+  EXPECT_GE(server_->get_hang_up_age(), 80ms);
+}
+
 TEST_P(LinuxStreamTest, SendsMappedRangesWithZerosForUnreadableBytes) {
   constexpr std::size_t kFileSize = 8 << 20;
   constexpr std::size_t kTruncatedSize = kFileSize - 100'000;

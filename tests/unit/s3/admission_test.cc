@@ -34,13 +34,14 @@ class QueueModel {
           ++counts.refusal_count;
         }
       }
-      service_credit_ = queue_.empty() ? 0 : service_credit_ + service_rate / 1000;
+      service_credit_ += service_rate / 1000;
       for (; service_credit_ >= 1 && !queue_.empty(); --service_credit_, queue_.pop_front()) {
         const Duration latency = now_ - queue_.front().start_time;
         controller_.record_completion(latency, now_);
         ++counts.success_count;
         counts.max_latency = std::max(counts.max_latency, latency);
       }
+      if (queue_.empty()) service_credit_ = 0;
     }
     return counts;
   }
@@ -76,6 +77,42 @@ TEST(AdmissionControllerTest, KeepsGoodputAndLatencyAtFiveTimesTheCapacity) {
   }
 }
 
+TEST(AdmissionControllerTest, RefusesTheExcessOfASurgeWithinHalfASecond) {
+  for (const double capacity : {100, 1000, 10'000}) {
+    for (const double initial_load : {0.0, 0.1, 0.9}) {
+      QueueModel model(100'000);
+      model.run_load(10s, initial_load * capacity, capacity);
+      EXPECT_GT(model.run_load(500ms, 5 * capacity, capacity).refusal_count, 0) << capacity;
+      const QueueModel::Counts counts = model.run_load(10s, 5 * capacity, capacity);
+      EXPECT_GE(counts.success_count, 0.95 * 10 * capacity) << capacity;
+      EXPECT_LT(counts.max_latency, 2s) << capacity;
+    }
+  }
+}
+
+TEST(AdmissionControllerTest, RefusesNothingOfASurgeThatOnlyMeetsAConstantLatency) {
+  for (const Duration latency : {50ms, 300ms, 900ms}) {
+    AdmissionController controller;
+    std::list<std::pair<TimePoint, AdmissionController::Ticket>> requests;
+    for (TimePoint now; now < TimePoint(20s); now += 2ms) {
+      for (; !requests.empty() && requests.front().first <= now; requests.pop_front()) {
+        controller.record_completion(latency, now);
+      }
+      // The rate rises from 10 to 500 requests per second.
+      if (now < TimePoint(10s) && now.time_since_epoch() % 100ms != 0s) continue;
+      ASSERT_TRUE(controller.try_admit(now)) << "latency_ms=" << latency / 1ms;
+      requests.emplace_back(now + latency, &controller);
+    }
+  }
+}
+
+TEST(AdmissionControllerTest, RefusesNothingWhileTheCapacityFallsForASecond) {
+  QueueModel model(100'000);
+  model.run_load(5s, 4000, 10'000);
+  EXPECT_EQ(model.run_load(1s, 4000, 400).refusal_count, 0);
+  EXPECT_EQ(model.run_load(5s, 4000, 10'000).refusal_count, 0);
+}
+
 TEST(AdmissionControllerTest, LimitEndsWhileNoRequestArrives) {
   QueueModel model(2000);
   ASSERT_GT(model.run_load(30s, 500, 100).refusal_count, 0);
@@ -89,7 +126,8 @@ TEST(AdmissionControllerTest, RefusesNothingForRepeatedStallsBelowTheCapacity) {
     std::size_t connection_count;
     double arrival_rate;
     Duration stall_duration;
-  } cases[] = {{1024, 9000, 1300ms}, {1024, 5000, 10s}, {100'000, 7000, 1300ms}};
+  } cases[] = {
+      {1024, 9000, 1300ms}, {1024, 5000, 10s}, {100'000, 7000, 1300ms}, {100'000, 9000, 200ms}};
   for (const auto& [connection_count, arrival_rate, stall_duration] : cases) {
     QueueModel model(connection_count);
     for (int stall_count = 0; stall_count < 5; ++stall_count) {
@@ -156,6 +194,49 @@ TEST_F(AdmissionTest, ExcessUploadsAreRefusedQuicklyBeforeTheirBodyAndAdmittedOn
   EXPECT_LT(simulator_.get_time() - start_time, 100ms);
   ASSERT_TRUE(admitted_connection.send_bytes(upload.body));
   EXPECT_EQ(admitted_connection.read_response().status, 200);
+}
+
+TEST_F(AdmissionTest, UploadIsRefusedQuicklyIfTheQueueIsTooLongForItsTimeout) {
+  const Request upload{"PUT", "/bucket/key", {{"content-length", std::to_string(8 << 20)}}};
+  for (int index = 0; index < 20; ++index) start_request(upload);
+  simulator_.run_for(200ms);
+  start_request(upload);
+  simulator_.run_for(800ms);
+  for (const RequestClass id : {RequestClass::kLargeWrite, RequestClass::kOther}) {
+    EXPECT_EQ(service_.get_traffic_meter().select_statistics(id).server_error_count, 0)
+        << "a stall of 200 ms must refuse nothing";
+  }
+
+  const TimePoint start_time = simulator_.get_time();
+  EXPECT_EQ(start_request(upload).read_response().get_outcome(), "503 SlowDown");
+  EXPECT_LT(simulator_.get_time() - start_time, 100ms);
+}
+
+TEST_F(AdmissionTest, QueuedRequestIsDroppedOnlyIfItsClientHasGone) {
+  server_process_.pause();
+  start_request({"PUT", "/bucket/abandoned", {}, "content"});
+  start_request({"PUT", "/bucket/awaited", {}, "content"});
+  simulator_.run_for(3s);
+  connections_.pop_front();
+  start_request({"PUT", "/bucket/half-closed", {}, "content"}).close_output();
+  simulator_.run_for(100ms);
+  server_process_.resume();
+  for (TestConnection& connection : connections_) EXPECT_EQ(connection.read_response().status, 200);
+  simulator_.run_for(1s);
+  EXPECT_EQ(get_content("abandoned"), "404 NoSuchKey");
+}
+
+TEST_F(AdmissionTest, CopyIsDroppedIfItsClientLeavesDuringTheWaitForBuffers) {
+  put_object("source", "content");
+  start_request({"PUT", "/bucket/key", {{"content-length", std::to_string(8 << 20)}}});
+  simulator_.run_for(100ms);
+  start_request({"PUT", "/bucket/copy", {{"x-amz-copy-source", "/bucket/source"}}});
+  simulator_.run_for(1500ms);
+  connections_.pop_back();
+  simulator_.run_for(100ms);
+  connections_.clear();
+  simulator_.run_for(1s);
+  EXPECT_EQ(get_content("copy"), "404 NoSuchKey");
 }
 
 TEST_F(AdmissionTest, PausedDownloadsAreBoundedAndDelayNoOtherRequest) {

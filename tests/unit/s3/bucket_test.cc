@@ -37,6 +37,7 @@ TEST_F(BucketTest, CreatesAndListsBuckets) {
   };
   EXPECT_EQ(get_outcome({"PUT", "/a.b-c/", {}, make_configuration("us-east-1")}), "200");
   EXPECT_EQ(get_outcome({"PUT", "/a.b-c", {{"x-amz-acl", "private"}}}), "200");
+  EXPECT_EQ(get_outcome({"PUT", "/a.b-c", {{"x-amz-acl", ""}}}), "200");
   EXPECT_EQ(get_outcome({"PUT", "/other", {}, make_configuration("eu-west-1")}),
             "400 InvalidLocationConstraint");
   for (const std::string name : {"ab", "Upper", "a_b", "-ab", "ab.", "a..b", "1.2.3.4", "a%0Ab"}) {
@@ -106,7 +107,7 @@ TEST_F(BucketTest, DeletesSeveralObjects) {
     </Delete>
   )");
   EXPECT_THAT(response.select_texts("//Deleted/Key"), ElementsAre("a&b", " ", "a<b", "missing"));
-  EXPECT_THAT(response.select_texts("//Error/Code"), ElementsAre("NotImplemented"));
+  EXPECT_THAT(response.select_texts("//Error/Code"), ElementsAre("NoSuchVersion"));
   EXPECT_THAT(send_request({"GET", "/bucket"}).select_texts("//Key"), ElementsAre("a", "c"));
 
   const std::string quiet = "<Delete><Quiet>true</Quiet><Object><Key>c</Key></Object></Delete>";
@@ -147,8 +148,9 @@ TEST_F(BucketTest, InvalidXmlDeletesNothing) {
   }
   EXPECT_EQ(delete_objects(make_document("a") + std::string(kMaxXmlSize, ' ')).get_outcome(),
             "400 EntityTooLarge");
-  EXPECT_EQ(delete_objects(make_document("a</Key><ETag>b</ETag><Key>")).get_outcome(),
-            "501 NotImplemented");
+  EXPECT_EQ(
+      delete_objects("<Delete><Object><Key>a</Key><ETag>b</ETag></Object></Delete>").get_outcome(),
+      "501 NotImplemented");
   EXPECT_EQ(get_content("a"), "content");
 }
 

@@ -54,8 +54,9 @@ TEST_P(ConditionalWriteTest, IfNoneMatchCreatesOnly) {
   EXPECT_EQ(get_outcome(request), GetParam() == "completion" ? "200" : "412 PreconditionFailed");
   put_object("key", "a");
   EXPECT_EQ(get_outcome(make_write({{"if-none-match", "*"}})), "412 PreconditionFailed");
-  EXPECT_EQ(get_outcome(make_write({{"if-none-match", kEtagOfA}})), "501 NotImplemented");
+  EXPECT_EQ(get_outcome(make_write({{"if-none-match", kEtagOfA}})), "412 PreconditionFailed");
   EXPECT_EQ(get_content("key"), "a");
+  EXPECT_EQ(get_outcome(make_write({{"if-none-match", "other"}})), "200");
 }
 
 TEST_P(ConditionalWriteTest, IfMatchReplacesOnlyThatVersion) {
@@ -106,6 +107,80 @@ TEST_P(ConditionalWriteTest, AppendOnlyKeyLosesARace) {
   make_key_append_only();
   EXPECT_EQ(get_outcome_of_race(make_write({})), "403 AccessDenied");
   EXPECT_EQ(get_content("key"), "");
+}
+
+// A part that is sent again stands for one with other bytes and the same MD5.
+TEST_F(ConditionalWriteTest, AppendOnlyKeyRepeatsACompletionOnlyWithTheSameBlobs) {
+  make_key_append_only();
+  const std::string id =
+      send_request({"POST", "/bucket/key?uploads="}).select_texts("//UploadId").at(0);
+  const Request part{"PUT", "/bucket/key?partNumber=1&uploadId=" + id, {}, "a"};
+  const Request completion{
+      "POST",
+      "/bucket/key?uploadId=" + id,
+      {},
+      fmt::format("<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{}</ETag></"
+                  "Part></CompleteMultipartUpload>",
+                  kEtagOfA)};
+  // The object is written, and the deletion of the upload fails.
+  const auto get_outcome_of_interruption = [&] {
+    backend_.before_append = [this] {
+      backend_.before_object_operation = [this] {
+        backend_.object_status = make_error(ErrorCode::kUnavailable, "injected failure");
+        return skip_step();
+      };
+      return skip_step();
+    };
+    std::string outcome = get_outcome(completion);
+    backend_.before_append = backend_.before_object_operation = nullptr;
+    backend_.object_status = {};
+    return outcome;
+  };
+  ASSERT_EQ(get_outcome(part), "200");
+  ASSERT_EQ(get_outcome_of_interruption(), "503 ServiceUnavailable");
+  ASSERT_EQ(get_content("key"), "a");
+  EXPECT_EQ(get_outcome_of_interruption(), "503 ServiceUnavailable");
+  ASSERT_EQ(get_outcome(part), "200");
+  EXPECT_EQ(get_outcome(completion), "403 AccessDenied");
+}
+
+TEST_F(ConditionalWriteTest, DeletionChecksTheEtagTheSizeAndTheDate) {
+  const auto delete_in_batch = [&](const std::string& element, const std::string& value) {
+    return send_request({"POST",
+                         "/bucket?delete=",
+                         {},
+                         fmt::format("<Delete><Object><Key>key</Key><{0}>{1}</{0}></"
+                                     "Object><Object><Key>other</Key></Object></Delete>",
+                                     element, value)});
+  };
+  const struct {
+    std::string header, element, other_value, response_header;
+  } cases[] = {{"if-match", "ETag", "other", "etag"},
+               {"x-amz-if-match-size", "Size", "2", "content-length"},
+               {"x-amz-if-match-last-modified-time", "LastModifiedTime",
+                "Fri, 24 May 2002 00:00:00 GMT", "last-modified"}};
+  using Texts = std::vector<std::string>;
+  for (const auto& [header, element, other_value, response_header] : cases) {
+    SCOPED_TRACE(header);
+    const auto create_object = [&] {
+      put_object("key", "a");
+      return send_request({"GET", "/bucket/key"}).headers.at(response_header);
+    };
+    const std::string value = create_object();
+    EXPECT_EQ(get_outcome({"DELETE", "/bucket/key", {{header, other_value}}}),
+              "412 PreconditionFailed");
+    EXPECT_EQ(delete_in_batch(element, other_value).select_texts("//Error/Code"),
+              Texts{"PreconditionFailed"});
+    EXPECT_EQ(get_content("key"), "a");
+    EXPECT_EQ(delete_in_batch(element, value).select_texts("//Deleted/Key"),
+              (Texts{"key", "other"}));
+    EXPECT_EQ(delete_in_batch(element, other_value).select_texts("//Error/Code"),
+              element == "ETag" ? Texts{"NoSuchKey"} : Texts{});
+    EXPECT_EQ(get_outcome({"DELETE", "/bucket/key", {{header, create_object()}}}), "204");
+    EXPECT_EQ(get_outcome({"GET", "/bucket/key"}), "404 NoSuchKey");
+  }
+  EXPECT_EQ(delete_in_batch("Size", "-1").get_outcome(), "400 InvalidArgument");
+  EXPECT_EQ(delete_in_batch("LastModifiedTime", "today").get_outcome(), "400 InvalidArgument");
 }
 
 INSTANTIATE_TEST_SUITE_P(Operations, ConditionalWriteTest,

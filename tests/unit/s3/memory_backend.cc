@@ -49,6 +49,12 @@ class MemoryBackend::Writer final : public ObjectWriter {
     backend_.objects_[key_] = {std::move(record), backend_.blobs_[blob]};
     co_return {};
   }
+  Task<Status> commit_deletion() override { return backend_.erase_key(key_, condition_); }
+  Task<Status> commit_links(std::vector<BlobReference> blobs,
+                            ObjectAttributes attributes) override {
+    return backend_.store_links(key_, std::move(blobs), std::move(attributes), condition_);
+  }
+  VersionId get_version_id() const override { return {}; }
   WallTime get_modification_time() const override { return modification_time_; }
 
  private:
@@ -65,18 +71,31 @@ Task<Status> MemoryBackend::set_bucket_cors(SetBucketCorsRequest request) {
   co_return co_await refresh_map();
 }
 
+Task<Status> MemoryBackend::configure_versioning(ConfigureVersioningRequest request) {
+  DODECA_CO_RETURN_IF_ERROR(monitor_status);
+  BucketVersioning& versioning = committed_map.header.versioned_buckets[request.bucket_id];
+  versioning.state =
+      request.is_enabled.value_or(true) ? VersioningState::kEnabled : VersioningState::kSuspended;
+  if (request.default_retention)
+    versioning = {versioning.state, 0, true, *request.default_retention};
+  if (request.lifecycle_rules) {
+    committed_map.buckets.at(request.name).lifecycle_rules = std::move(*request.lifecycle_rules);
+  }
+  co_return co_await refresh_map();
+}
+
 Task<Status> MemoryBackend::refresh_map() {
   ++refresh_count;
   if (monitor_status) local_map_ = std::make_shared<ClusterMap>(committed_map);
   co_return monitor_status;
 }
 
-Task<Status> MemoryBackend::create_bucket(std::string name, ChangeOrigin /*origin*/) {
+Task<Status> MemoryBackend::create_bucket(CreateBucketRequest request) {
   DODECA_CO_RETURN_IF_ERROR(monitor_status);
   const Bucket bucket{
       BucketId(committed_map.buckets.size() + committed_map.deleted_buckets.size() + 1)};
-  if (committed_map.buckets.emplace(name, bucket).second) co_return {};
-  co_return make_error(ErrorCode::kAlreadyExists, "bucket={} exists", name);
+  if (committed_map.buckets.emplace(request.name, bucket).second) co_return {};
+  co_return make_error(ErrorCode::kAlreadyExists, "bucket={} exists", request.name);
 }
 
 Task<Status> MemoryBackend::delete_bucket(BucketId bucket, ChangeOrigin /*origin*/) {
@@ -116,11 +135,24 @@ std::unique_ptr<ObjectWriter> MemoryBackend::begin_write(ObjectKey key, WriteCon
   return std::make_unique<Writer>(*this, std::move(key), std::move(condition));
 }
 
-Task<Status> MemoryBackend::delete_object(ObjectKey key, WriteCondition condition) {
+Task<Status> MemoryBackend::erase_key(ObjectKey key, WriteCondition condition) {
   if (before_object_operation) co_await before_object_operation();
   DODECA_CO_RETURN_IF_ERROR(check_condition(key, condition));
   if (object_status) objects_.erase(key);
   co_return object_status;
+}
+
+Task<Result<std::optional<WriteRecord>>> MemoryBackend::change_version(ObjectKey version_key,
+                                                                       VersionChange change) {
+  const ObjectKey key = make_stored_version_key(version_key, get_version_id(version_key));
+  if (!objects_.contains(key)) co_return std::nullopt;
+  WriteRecord record = objects_.at(key).record;
+  if (change.update) {
+    change.update(objects_.at(key).record.version->attributes);
+  } else {
+    DODECA_CO_RETURN_IF_ERROR(co_await erase_key(key, change.condition));
+  }
+  co_return record;
 }
 
 Task<Result<WriteRecord>> MemoryBackend::get_record(ObjectKey key) {
@@ -133,6 +165,7 @@ Task<Result<std::unique_ptr<ObjectReader>>> MemoryBackend::open_object(ObjectKey
                                                                        ByteRange range) {
   if (before_object_operation) co_await before_object_operation();
   DODECA_CO_RETURN_IF_ERROR(object_status);
+  if (key.kind == KeyKind::kVersion) key = make_stored_version_key(key, get_version_id(key));
   const auto entry = objects_.find(key);
   if (entry == objects_.end()) co_return make_error(ErrorCode::kNotFound, "the key is absent");
   co_return std::make_unique<Reader>(*this, entry->second, range);
@@ -163,8 +196,8 @@ Task<Result<std::vector<PartVersion>>> MemoryBackend::list_parts(ObjectKey uploa
   co_return parts;
 }
 
-Task<Status> MemoryBackend::link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
-                                       ObjectAttributes attributes, WriteCondition condition) {
+Task<Status> MemoryBackend::store_links(ObjectKey key, std::vector<BlobReference> blobs,
+                                        ObjectAttributes attributes, WriteCondition condition) {
   if (before_append) co_await before_append();
   DODECA_CO_RETURN_IF_ERROR(object_status);
   DODECA_CO_RETURN_IF_ERROR(check_condition(key, condition));
@@ -179,9 +212,7 @@ Task<Status> MemoryBackend::link_blobs(ObjectKey key, std::vector<BlobReference>
 
 Status MemoryBackend::check_condition(const ObjectKey& key, const WriteCondition& condition) const {
   const auto entry = objects_.find(key);
-  if (!condition ||
-      condition(entry == objects_.end() ? nullptr : &entry->second.record.version->attributes))
-    return {};
+  if (!condition || condition(entry == objects_.end() ? nullptr : &entry->second.record)) return {};
   return make_error(ErrorCode::kConditionFailed, "the condition does not hold");
 }
 

@@ -5,16 +5,18 @@
 namespace dodeca::s3 {
 
 // A cluster in memory, with injectable failures. Its local map changes only in refresh_map.
+// It stores the configuration of versioning, but keeps only null versions.
 class MemoryBackend final : public Backend, private ObjectClient {
  public:
   static constexpr std::size_t kReadSize = 64 * 1024;
 
   MapPointer get_map() override { return local_map_; }
   Task<Status> refresh_map() override;
-  Task<Status> create_bucket(std::string name, ChangeOrigin origin) override;
+  Task<Status> create_bucket(CreateBucketRequest request) override;
   Task<Status> delete_bucket(BucketId bucket, ChangeOrigin origin) override;
   Task<Result<ListPage>> list_objects(ListQuery query) override;
   Task<Status> set_bucket_cors(SetBucketCorsRequest request) override;
+  Task<Status> configure_versioning(ConfigureVersioningRequest request) override;
   ObjectClient& get_object_client() override { return *this; }
 
   ClusterMap committed_map;
@@ -34,16 +36,18 @@ class MemoryBackend final : public Backend, private ObjectClient {
   };
 
   std::unique_ptr<ObjectWriter> begin_write(ObjectKey key, WriteCondition condition) override;
-  Task<Status> delete_object(ObjectKey key, WriteCondition condition) override;
+  Task<Result<std::optional<WriteRecord>>> change_version(ObjectKey version_key,
+                                                          VersionChange change) override;
   Task<Result<WriteRecord>> get_record(ObjectKey key) override;
   Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectKey key, ByteRange range) override;
   Task<Status> revise_version(WriteRecord base, RevisionKind kind,
                               ObjectAttributes attributes) override;
   Task<Result<UploadId>> create_upload(ObjectKey key, ObjectAttributes attributes) override;
   Task<Result<std::vector<PartVersion>>> list_parts(ObjectKey upload_key, PartRange range) override;
-  Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
-                          ObjectAttributes attributes, WriteCondition condition) override;
 
+  Task<Status> erase_key(ObjectKey key, WriteCondition condition);
+  Task<Status> store_links(ObjectKey key, std::vector<BlobReference> blobs,
+                           ObjectAttributes attributes, WriteCondition condition);
   Status check_condition(const ObjectKey& key, const WriteCondition& condition) const;
 
   MapPointer local_map_ = std::make_shared<ClusterMap>();

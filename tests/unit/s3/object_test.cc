@@ -288,12 +288,11 @@ TEST_F(ObjectTest, NeverIgnoresAnUnimplementedFeature) {
       {"POST", "/bucket/a?restore="},
       {"DELETE", "/bucket/a", {{"if-match", "other"}}},
       {"PUT", "/bucket/a?partNumber=1"},
-      {"PUT", "/bucket?versioning="},
+      {"PUT", "/bucket?replication="},
       {"GET", "/bucket?policy="},
       {"PUT", "/other", {{"x-amz-bucket-object-lock-enabled", "true"}}}};
   for (const char* method : {"GET", "PUT", "DELETE"}) {
-    for (const std::string query :
-         {"acl=", "attributes=", "retention=", "versionId=1", "x-amz-acl=public-read"}) {
+    for (const std::string query : {"acl=", "attributes=", "torrent=", "x-amz-acl=public-read"}) {
       requests.push_back({method, "/bucket/a?" + query});
     }
   }
@@ -304,7 +303,7 @@ TEST_F(ObjectTest, NeverIgnoresAnUnimplementedFeature) {
                                     {"x-amz-checksum-xxhash64", "AAAAAAAAAAA="},
                                     {"x-amz-copy-source-range", "bytes=0-0"},
                                     {"x-amz-grant-read", "id=a"},
-                                    {"x-amz-object-lock-mode", "COMPLIANCE"},
+                                    {"x-amz-mfa", "device 123456"},
                                     {"x-amz-server-side-encryption", "AES256"},
                                     {"x-amz-storage-class", "GLACIER"},
                                     {"x-amz-write-offset-bytes", "9"}}) {
@@ -371,7 +370,7 @@ TEST_F(ObjectTest, RejectsInvalidCopies) {
       {{{source, "missing/a"}}, "404 NoSuchBucket"},
       {{{source, "bucket"}}, "400 InvalidArgument"},
       {{{source, "bucket/b"}}, "400 InvalidRequest"},
-      {{{source, "bucket/a?versionId=1"}}, "501 NotImplemented"},
+      {{{source, "bucket/a?versionId=1"}}, "400 InvalidArgument"},
       {{{source, "bucket/a"}, {"x-amz-metadata-directive", "MERGE"}}, "400 InvalidArgument"},
       {{{source, "bucket/a"}, {source + "-if-unmodified-since", "2001-01-01T00:00:00Z"}},
        "400 InvalidArgument"},

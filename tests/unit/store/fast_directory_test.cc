@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "simulated_store.h"
-#include "store/log/read_ahead.h"
 
 namespace dodeca {
 namespace {
@@ -125,12 +124,108 @@ TEST_F(FastDirectoryTest, ColdSmallPiecesLeaveAndReturnWhenTheyAreRead) {
     ASSERT_EQ(count_slow_reads(records_["1"]), 0);
     ASSERT_LE(disk.get_used_bytes(), kFastCapacity);
   }
-  for (const std::uint64_t expected_count : {1, 1, 0}) {
+  for (const std::uint64_t expected_count : {1, 0}) {
     EXPECT_EQ(count_slow_reads(records_["2"]), expected_count);
     simulator.run_for(1s);
   }
   ASSERT_TRUE(restart_without_index());
   EXPECT_EQ(count_missing_objects(), 0);
+}
+
+TEST_F(FastDirectoryTest, LargestSmallPiecesLeaveFirst) {
+  open_pair();
+  // The larger pieces are a tenth of all, and have 2/3 of the bytes.
+  const auto get_size = [](int number) -> std::size_t { return number % 10 == 0 ? 36'000 : 2000; };
+  constexpr int kWriteCount = 1200;
+  for (int number = 1; number <= kWriteCount; ++number)
+    ASSERT_TRUE(put_write(make_write(number, std::to_string(number), kSaved), get_size(number)));
+  simulator.run_for(10s);
+  std::map<std::size_t, std::uint64_t> slow_counts;
+  for (int number = 1; number <= kWriteCount; ++number) {
+    const BlobId blob = make_write(number, "", kSaved).id;
+    slow_counts[get_size(number)] +=
+        has_error_code(run_task(store->read_blocks(kShard, blob, 0, 1, {.may_seek = false})),
+                       ErrorCode::kUnavailable);
+  }
+  // The pieces exceed 3/4 of the fast directory's limit by 780 KB.
+  EXPECT_GT(slow_counts[36'000] * 36'000, 780'000);
+  EXPECT_EQ(slow_counts[2000], 0);
+}
+
+// One piece of 24 MiB in one cold segment of a hard disk.
+class ReadAheadTest : public FastDirectoryTest {
+ protected:
+  static constexpr RowIndex kRowCount = 384;
+  static constexpr RowIndex kRowsPerRead = 4;
+
+  ReadAheadTest() {
+    options.capacity_bytes = 2ULL << 30;
+    add_fast_directory(512 << 20);
+    EXPECT_TRUE(open_store());
+    EXPECT_TRUE(put_write(record_, 0));
+    for (RowIndex row = 0; row < kRowCount; row += kRowsPerRead)
+      EXPECT_TRUE(run_task(store->put_blocks(kShard, record_.id, make_rows(row), {})));
+    // These seal the last segment of the piece.
+    for (int index = 0; index < 40; ++index)
+      EXPECT_TRUE(put_object(std::to_string(index), kLargeRowCount));
+    simulator.run_for(10s);
+    get_slow_disk().get_options().device = kHardDiskModel;
+    get_slow_disk().get_options().cached_read_count = 8;
+    first_read_bytes_ = get_slow_disk().get_counters().read_bytes;
+  }
+
+  std::vector<Block> make_rows(RowIndex first_row) const {
+    std::vector<Block> blocks;
+    for (RowIndex row = first_row; row < first_row + kRowsPerRead; ++row)
+      blocks.push_back(make_block(record_.id, kShard.slot, row, kMaxBlockSize));
+    return blocks;
+  }
+  // Reads every fourth range from `first_row`, as a client or for a move.
+  Task<> read_ranges(RowIndex first_row, bool is_move) {
+    for (RowIndex row = first_row; row < kRowCount; row += 4 * kRowsPerRead) {
+      if (is_move) {
+        const std::vector<BlobRows> ranges{{record_.id, row, kRowsPerRead}};
+        const auto blocks = co_await store->read_block_ranges(kShard, ranges, WorkClass::kMove);
+        EXPECT_TRUE(blocks.value().at(0) == make_rows(row));
+      } else {
+        const auto blocks = co_await store->read_blocks(kShard, record_.id, row, kRowsPerRead,
+                                                        {kRowCount - row - kRowsPerRead});
+        EXPECT_TRUE(blocks == make_rows(row));
+      }
+    }
+  }
+  std::uint64_t get_read_bytes() const {
+    return get_slow_disk().get_counters().read_bytes - first_read_bytes_;
+  }
+
+  const WriteRecord record_ = make_write(++write_count_, "video", kSaved, kRowCount);
+  std::uint64_t first_read_bytes_ = 0;
+};
+
+TEST_F(ReadAheadTest, ConcurrentReadsOfAClientOrAMoveShareLongRuns) {
+  for (const bool is_move : {false, true}) {
+    const std::uint64_t seek_count = get_slow_disk().get_device().get_seek_count();
+    const std::uint64_t read_bytes = get_read_bytes();
+    for (RowIndex index = 0; index < 4; ++index)
+      process->spawn(read_ranges(index * kRowsPerRead, is_move));
+    simulator.run_for(5s);
+    EXPECT_LE(get_slow_disk().get_device().get_seek_count() - seek_count, 4) << is_move;
+    EXPECT_THAT(get_read_bytes() - read_bytes, testing::Ge(kRowCount * kMaxBlockSize));
+  }
+}
+
+TEST_F(ReadAheadTest, RangeReadsOnlyItsOwnRows) {
+  EXPECT_TRUE(run_task(store->read_blocks(kShard, record_.id, 100, kRowsPerRead)) ==
+              make_rows(100));
+  EXPECT_EQ(get_read_bytes(), kRowsPerRead * (kBlockPrefixSize + kMaxBlockSize));
+}
+
+TEST_F(ReadAheadTest, FailedReadAheadDiscardsOnlyTheRequestedRows) {
+  get_slow_disk().get_options().read_failure_probability = 1;
+  EXPECT_THAT(run_task(store->read_blocks(kShard, record_.id, 0, 2, {kRowCount})).value(),
+              testing::IsEmpty());
+  EXPECT_THAT(store->find_missing_rows(kShard, record_.blobs[0]).value(),
+              testing::ElementsAre(0, 1));
 }
 
 TEST_F(FastDirectoryTest, NodeGainsTheDirectoryAfterACrashAtAnyPoint) {
@@ -329,18 +424,6 @@ TEST_P(FastDirectoryPropertyTest, SurvivesCrashesAndOldDirectories) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FastDirectoryPropertyTest, testing::Range(0, 8));
-
-TEST(ReadAheadTest, LengthensOnlyReadsThatContinueAStream) {
-  constexpr std::uint64_t kSize = 256 << 10;
-  store::ReadAhead read_ahead;
-  std::vector<std::uint64_t> long_sizes;
-  for (std::uint64_t offset = 0; offset < 8 << 20; offset += kSize) {
-    const std::uint64_t size = read_ahead.plan_read(store::SegmentId{1}, offset, kSize);
-    if (size > kSize) long_sizes.push_back(size);
-    EXPECT_EQ(read_ahead.plan_read(store::SegmentId{2}, offset * 2, kSize), kSize);
-  }
-  EXPECT_THAT(long_sizes, testing::ElementsAre(1 << 20, 3 << 20, 3 << 20, 3 << 20));
-}
 
 }  // namespace
 }  // namespace dodeca

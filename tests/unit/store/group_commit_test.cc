@@ -16,17 +16,18 @@ TEST(CommitPacerTest, KeepsAnIntervalOnlyIfSyncsQueueAndRecordsAccumulate) {
     Duration expected_interval;
   } cases[] = {
       {"idle disk", 300us, 400us, 4, 0ms},
-      {"slightly busy disk", 300us, 1150us, 4, 4ms},
-      {"busy disk", 300us, 2400us, 4, 12ms},
+      {"slightly busy disk", 300us, 1150us, 4, 8500us},
+      {"busy disk", 300us, 2400us, 4, 15ms},
+      {"very busy disk", 300us, 4500us, 4, 15ms},
       {"saturated disk", 300us, 12ms, 4, CommitPacer::kMaxInterval},
       {"one sequential writer", 300us, 8ms, 1, 0ms},
       {"hard disk", 8ms, 30ms, 4, 0ms},
   };
   for (const auto& [name, best_latency, latency, record_count, expected_interval] : cases) {
     CommitPacer pacer;
-    pacer.record_batch(best_latency, 1);
+    pacer.record_batch({}, best_latency, 1);
     for (int count = 0; count < 400; ++count) {
-      pacer.record_batch(count % 100 == 0 ? best_latency : latency, record_count);
+      pacer.record_batch({}, count % 100 == 0 ? best_latency : latency, record_count);
     }
     EXPECT_NEAR(pacer.get_interval() / 1us, expected_interval / 1us, expected_interval / 10us)
         << name;
@@ -35,9 +36,30 @@ TEST(CommitPacerTest, KeepsAnIntervalOnlyIfSyncsQueueAndRecordsAccumulate) {
 
 TEST(CommitPacerTest, RecoversWhenTheDiskIsFastAgain) {
   CommitPacer pacer;
-  pacer.record_batch(300us, 1);
-  for (int count = 0; count < 50; ++count) pacer.record_batch(1s, 4);
-  for (int count = 0; count < 40; ++count) pacer.record_batch(300us, 4);
+  pacer.record_batch({}, 300us, 1);
+  for (int count = 0; count < 50; ++count) pacer.record_batch({}, 1s, 4);
+  for (int count = 0; count < 40; ++count) pacer.record_batch({}, 300us, 4);
+  EXPECT_EQ(pacer.get_interval(), 0ms);
+}
+
+CommitPacer make_congested_pacer() {
+  CommitPacer pacer;
+  pacer.record_batch({}, 300us, 1);
+  for (int count = 0; count < 100; ++count) pacer.record_batch({}, 1500us, 4);
+  return pacer;
+}
+
+TEST(CommitPacerTest, OneStallHardlyChangesTheInterval) {
+  CommitPacer pacer = make_congested_pacer();
+  const Duration interval = pacer.get_interval();
+  pacer.record_batch({}, 200ms, 4);
+  EXPECT_LT(pacer.get_interval(), interval * 1.1);
+}
+
+TEST(CommitPacerTest, ForgetsTheQueueOfAnEarlierLoad) {
+  CommitPacer pacer = make_congested_pacer();
+  EXPECT_GT(pacer.get_interval(), 5ms);
+  pacer.record_batch(TimePoint() + 2s, 400us, 4);
   EXPECT_EQ(pacer.get_interval(), 0ms);
 }
 
@@ -186,22 +208,6 @@ TEST_F(GroupCommitTest, SlowSyncsLeadToFewerBatches) {
   }
   // Without an interval there would be a batch every 4.5 ms.
   EXPECT_LT(disk.get_counters().sync_count - sync_count, 1s / 9ms);
-}
-
-TEST_F(GroupCommitTest, CongestedDiskGetsNoSecondCopyOfAMediumBatch) {
-  const auto measure_written_bytes = [this](int number) {
-    simulator.run_for(100ms);
-    const std::uint64_t written_bytes = disk.get_counters().written_bytes;
-    EXPECT_TRUE(put_write(make_write(number, "medium", kSaved), kMaxBlockSize));
-    return disk.get_counters().written_bytes - written_bytes;
-  };
-  EXPECT_GT(measure_written_bytes(1000), 2 * kMaxBlockSize);
-  disk.get_options().latency = {.minimum = 1500us, .maximum = 1500us};
-  for (int count = 0; count < 200; ++count) {
-    start_write(WritePriority::kClient);
-    simulator.run_for(2ms);
-  }
-  EXPECT_LT(measure_written_bytes(1001), kMaxBlockSize + kPageSize);
 }
 
 TEST_F(GroupCommitTest, ClientRecordOvertakesBackgroundBlocksButMarksDoNot) {

@@ -1,3 +1,4 @@
+#include "runtime/work_scheduler.h"
 #include "simulated_store.h"
 #include "store/log/read_tracker.h"
 
@@ -233,11 +234,13 @@ TEST_F(StoreDiskTest, CompactionYieldsToRequests) {
   }
   ASSERT_TRUE(run_task(store->close()));
   const SimulatedDisk::Snapshot snapshot = disk.take_snapshot();
-  const auto measure_compaction = [&](bool has_requests) {
+  const auto measure_compaction = [&](bool has_requests, Duration cpu_delay = {}) {
     crash_process(CrashMode::kKill);
     disk.restore_snapshot(snapshot);
     disk.get_options().latency = {.minimum = 10us, .maximum = 10us};
     EXPECT_TRUE(open_store());
+    process->set_cpu_delay(cpu_delay);
+    process->get_scheduler().record_client_request();
     const TimePoint start_time = simulator.get_time();
     while (has_file(kFirstSegment) && simulator.get_time() < start_time + 1s) {
       if (has_requests) EXPECT_TRUE(has_write(kept_record));
@@ -249,6 +252,7 @@ TEST_F(StoreDiskTest, CompactionYieldsToRequests) {
   // 1.5 MiB are live, which takes 23 ms of virtual time at 64 MiB/s.
   EXPECT_LT(measure_compaction(false), 10ms);
   EXPECT_GT(measure_compaction(true), 20ms);
+  EXPECT_GT(measure_compaction(false, 1ms), 20ms) << "the scheduler pauses on a saturated CPU";
 }
 
 }  // namespace

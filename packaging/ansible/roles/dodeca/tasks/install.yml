@@ -35,7 +35,7 @@
     path: "{{ dodeca_trial_root }}/{{ item }}"
     state: directory
     mode: "0700"
-  loop: [etc/dodeca/nodes, var/lib/dodeca/monitor]
+  loop: [etc/dodeca/nodes, srv/dodeca-fast, var/lib/dodeca/monitor]
   when: dodeca_is_trial
 
 # If the admin directory was lost, its new identity must not replace that of the running cluster.
