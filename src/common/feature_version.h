@@ -9,7 +9,8 @@ namespace dodeca {
 using FeatureVersion = std::uint32_t;
 
 inline constexpr FeatureVersion kFeatureVersion1 = 1;  // Release 0.1.
-inline constexpr FeatureVersion kFeatureVersion2 = 2;
-inline constexpr FeatureVersion kLatestFeatureVersion = kFeatureVersion2;
+inline constexpr FeatureVersion kFeatureVersion2 = 2;  // Release 0.2.
+inline constexpr FeatureVersion kFeatureVersion3 = 3;
+inline constexpr FeatureVersion kLatestFeatureVersion = kFeatureVersion3;
 
 }  // namespace dodeca
