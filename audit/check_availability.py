@@ -1,11 +1,8 @@
 """P1, P2 and P4: which requests had to succeed, and which had to be refused."""
 
-import math
-from collections import defaultdict
-
-from audit.record import Record, Request
+from audit.record import Request
 from audit.report import Report
-from audit.timeline import Timeline, parse_seconds
+from audit.timeline import Timeline
 from audit.workload import MIN_OBJECT_SIZE
 
 READ_OPERATIONS = ("get", "head", "list")
@@ -20,29 +17,6 @@ def is_answered(request: Request) -> bool:
         request.is_not_found() and request.operation in ("get", "head", "copy", "tag"))
 
 
-def is_interrupted_by_checkpoint(request: Request) -> bool:
-    return bool(request.condition) and request.status == 503 and (
-        "a checkpoint has passed its proposal" in request.message)
-
-
-def check_interruptions(record: Record, report: Report) -> None:
-    """A checkpoint may fail the conditional writes that overlap it.
-
-    A group has at most one checkpoint per `max_write_duration`. That bounds the number of such
-    failures of one key that do not overlap each other.
-    """
-    period_seconds = next(parse_seconds(setting["value"]) for setting in record.find_commands(
-        "config", "get")[0].output["settings"] if setting["name"] == "max_write_duration")
-    end_times: dict[str, list[float]] = defaultdict(list)
-    for request in sorted(filter(is_interrupted_by_checkpoint, record.requests),
-                          key=lambda request: request.end):
-        if request.start > max(end_times[request.key], default=0):
-            end_times[request.key].append(request.end)
-        max_count = math.ceil((request.end - record.requests[0].start) / period_seconds)
-        report.expect("checkpoint_interruption", len(end_times[request.key]) <= max_count,
-                      lambda: f"more than checkpoint_count={max_count}: {request.describe()}")
-
-
 def check_progress(requests: list[Request], timeline: Timeline, report: Report) -> None:
     write_outages = timeline.find_intervals(lambda time: not timeline.is_write_owed(time))
     read_outages = timeline.find_read_outages()
@@ -52,8 +26,6 @@ def check_progress(requests: list[Request], timeline: Timeline, report: Report) 
     for request in requests:
         report.expect("valid_status", is_answered(request) or request.status in (0, 503)
                       or request.error == "IncompleteRead", request.describe)
-        if is_interrupted_by_checkpoint(request):
-            continue
         is_read = request.operation in READ_OPERATIONS
         outages = read_outages if is_read else write_outages
         if outages.overlaps(request.start, request.end) or timeline.is_gateway_impaired(

@@ -4,7 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Iterable
 
-from audit.check_availability import check_interruptions, check_progress, check_refusals
+from audit.check_availability import check_progress, check_refusals
 from audit.check_data import DataChecker
 from audit.check_leases import RebuildChecker, check_decisions, check_granted_leases
 from audit.check_map import check_map_history, check_rebalance
@@ -68,7 +68,6 @@ def check_record(record: Record, required_checks: Iterable[str] = ()) -> Report:
     refused_ids = check_refusals(record.requests, timeline, report)
     DataChecker(record.requests, refused_ids, report).check_requests()
     check_progress(record.requests, timeline, report)
-    check_interruptions(record, report)
     check_decisions(record, timeline, report)
     check_granted_leases(record, timeline, report)
     RebuildChecker(record, timeline).check_rebuilds(report)

@@ -131,10 +131,10 @@ def plant_failed_write(record: Record) -> None:
     find_request(record, "put", 200).status = 503
 
 
-def plant_repeated_interruption(record: Record) -> None:
-    write = replace(find_replacement(record), status=503, content_id="another", etag="0" * 32,
-                    body_md5="0" * 32, message="a checkpoint has passed its proposal")
-    record.requests += [write, replace(write, start=write.end + 1, end=write.end + 2)]
+def plant_interruption(record: Record) -> None:
+    record.requests.append(replace(
+        find_replacement(record), status=503, content_id="another", etag="0" * 32,
+        body_md5="0" * 32, message="a checkpoint has passed its proposal"))
 
 
 def plant_failed_read(record: Record) -> None:
@@ -241,7 +241,7 @@ def test_check_that_examined_nothing_fails_the_run(clean_record: Record) -> None
     (plant_unordered_listing, "ordered_listing"),
     (plant_minority_acknowledgement, "minority_write"),
     (plant_failed_write, "write_within_budget"),
-    (plant_repeated_interruption, "checkpoint_interruption"),
+    (plant_interruption, "write_within_budget"),
     (plant_failed_read, "read_within_budget"),
     (plant_failed_read_back, "read_with_eight_pieces"),
     (plant_internal_error, "valid_status"),

@@ -2,6 +2,7 @@
 
 #include "object/bucket_deletion.h"
 #include "object/cache/caching_writer.h"
+#include "object/multipart/decided_completion.h"
 #include "object/multipart/part_listing.h"
 #include "object/read/streaming_reader.h"
 #include "object/write/quorum_write.h"
@@ -52,9 +53,9 @@ class QuorumClient final : public ObjectClient {
     co_return std::make_unique<StreamingReader>(context_, std::move(*result));
   }
 
-  Task<Status> revise_version(WriteRecord base, RevisionKind kind,
-                              ObjectAttributes attributes) override {
-    return write_revision(context_, std::move(base), kind, std::move(attributes));
+  Task<Result<ObjectAttributes>> revise_version(WriteRecord base, RevisionKind kind,
+                                                AttributeUpdate update) override {
+    return write_revision(context_, std::move(base), kind, std::move(update));
   }
 
   Task<Result<UploadId>> create_upload(ObjectKey key, ObjectAttributes attributes) override {
@@ -69,13 +70,21 @@ class QuorumClient final : public ObjectClient {
 
   Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
                           ObjectAttributes attributes, WriteCondition condition) override {
-    QuorumWrite write(context_.connection, std::move(key), make_arbiter(std::move(condition)));
+    QuorumWrite write(context_.connection, std::move(key),
+                      make_arbiter(std::move(condition), attributes.upload_id));
     co_return co_await write.commit_links(std::move(blobs), std::move(attributes));
   }
 
+  Task<Status> finish_completion(ObjectKey upload_key) override {
+    return finish_decided_completion(context_, std::move(upload_key));
+  }
+
  private:
-  std::unique_ptr<ConditionArbiter> make_arbiter(WriteCondition condition) {
-    return condition ? std::make_unique<ConditionArbiter>(context_, std::move(condition)) : nullptr;
+  std::unique_ptr<ConditionArbiter> make_arbiter(WriteCondition condition,
+                                                 std::optional<UploadId> upload_id = {}) {
+    if (!condition && !upload_id) return nullptr;
+    return std::make_unique<ConditionArbiter>(context_,
+                                              WriteIntent{std::move(condition), upload_id});
   }
 
   bool must_wait_for_deletion(const ObjectKey& key) const {

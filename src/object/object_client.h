@@ -20,6 +20,14 @@ namespace dodeca {
 // means an unconditional write.
 using WriteCondition = std::function<bool(const ObjectAttributes* attributes)>;
 
+// Changes the latest `attributes` of a version. It may be called again, and is otherwise like a
+// WriteCondition.
+using AttributeUpdate = std::function<bool(ObjectAttributes& attributes)>;
+
+inline Failure make_condition_error() {
+  return make_error(ErrorCode::kConditionFailed, "the condition of the write does not hold");
+}
+
 // One upload. Destroying it before commit leaves the key unchanged.
 class ObjectWriter {
  public:
@@ -80,10 +88,10 @@ class ObjectClient {
   // small object cannot fail after its response header was sent.
   virtual Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectKey key,
                                                                   ByteRange range) = 0;
-  // Replaces the attributes of `base`, which a read has returned since the operation began, and
-  // keeps its blobs. If another write has superseded `base`, it succeeds without an effect.
-  virtual Task<Status> revise_version(WriteRecord base, RevisionKind kind,
-                                      ObjectAttributes attributes) = 0;
+  // Atomically updates the attributes of `base`, which a read has returned since the operation
+  // began, and returns them. If a write has replaced its content, it succeeds without an effect.
+  virtual Task<Result<ObjectAttributes>> revise_version(WriteRecord base, RevisionKind kind,
+                                                        AttributeUpdate update) = 0;
 
   // The primitives of multipart uploads, which object/multipart/multipart.h combines.
 
@@ -94,9 +102,12 @@ class ObjectClient {
   virtual Task<Result<std::vector<PartVersion>>> list_parts(ObjectKey upload_key,
                                                             PartRange range) = 0;
   // Saves an object that consists of existing blobs of its placement group. Returns
-  // kFailedPrecondition, and never takes effect, if one of them has been freed.
+  // kFailedPrecondition, and never takes effect, if one of them has been freed. It also closes
+  // attributes.upload_id, if set. Returns kNotFound, and never takes effect, if that is closed.
   virtual Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
                                   ObjectAttributes attributes, WriteCondition condition = {}) = 0;
+  // If a call of link_blobs for the upload has been decided, saves its object.
+  virtual Task<Status> finish_completion(ObjectKey upload_key) = 0;
 };
 
 }  // namespace dodeca

@@ -1,4 +1,3 @@
-#include "object/write/version_time.h"
 #include "s3/checksum_headers.h"
 #include "s3/keep_alive.h"
 #include "s3/multipart_request.h"
@@ -122,25 +121,41 @@ HttpResponse make_copy_response(const ObjectAttributes& attributes, bool is_part
   return response;
 }
 
-// A copy to the same key is a revision: a new write could undo a concurrent overwrite or delete.
-OperationTask revise_metadata(OperationContext& context, ObjectReader& reader, Metadata metadata,
-                              const ChecksumAlgorithm* algorithm) {
-  ObjectAttributes attributes = reader.get_record().version->attributes;
-  std::optional<Checksum> checksum = find_checksum(attributes.metadata);
-  if (checksum.value_or(Checksum()).algorithm != algorithm) {
-    ObjectHasher hasher(algorithm);
-    DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(context.runtime, reader, nullptr, hasher));
-    checksum = hasher.finish().checksum;
-  }
-  if (checksum) store_checksum(*checksum, metadata);
-  attributes.metadata = std::move(metadata);
+// `checksum` is set if the request names an algorithm.
+S3Status apply_self_copy(OperationContext& context, const std::optional<Checksum>& checksum,
+                         ObjectAttributes& attributes) {
+  DODECA_RETURN_IF_ERROR(validate_copy_conditions(context.request, attributes));
+  S3Result<Metadata> metadata = derive_copy_metadata(context.request, attributes.metadata);
+  DODECA_RETURN_IF_ERROR(metadata);
+  if (const auto kept_checksum = checksum ? checksum : find_checksum(attributes.metadata))
+    store_checksum(*kept_checksum, *metadata);
+  attributes.metadata = std::move(*metadata);
   attributes.modification_time = context.runtime.get_wall_time();
-  DODECA_CO_RETURN_IF_ERROR(co_await context.get_object_client().revise_version(
-      reader.get_record(), RevisionKind::kMetadata, attributes));
-  attributes.modification_time =
-      get_revision_time(reader.get_record().version->tag, attributes.modification_time)
-          .modification_time;
-  co_return make_copy_response(attributes, /*is_part=*/false);
+  return {};
+}
+
+// A copy to the same key is a revision: a new write could undo a concurrent overwrite or delete.
+OperationTask revise_metadata(OperationContext& context, ObjectReader& reader,
+                              const ChecksumAlgorithm* algorithm) {
+  std::optional<Checksum> checksum;
+  if (context.request.find_header(kAlgorithmHeader)) {
+    checksum = find_checksum(reader.get_record().version->attributes.metadata);
+    if (checksum.value_or(Checksum()).algorithm != algorithm) {
+      ObjectHasher hasher(algorithm);
+      DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(context.runtime, reader, nullptr, hasher));
+      checksum = hasher.finish().checksum;
+    }
+  }
+  S3Status update_status;
+  const auto update = [&](ObjectAttributes& attributes) {
+    update_status = apply_self_copy(context, checksum, attributes);
+    return update_status.has_value();
+  };
+  const Result<ObjectAttributes> attributes = co_await context.get_object_client().revise_version(
+      reader.get_record(), RevisionKind::kMetadata, update);
+  DODECA_CO_RETURN_IF_ERROR(update_status);
+  DODECA_CO_RETURN_IF_ERROR(attributes);
+  co_return make_copy_response(*attributes, /*is_part=*/false);
 }
 
 // Writes an object or a part. `algorithm` may be null.
@@ -181,7 +196,7 @@ OperationTask copy_object(OperationContext& context) {
     // A revision directly follows its base, so the conditions apply to that.
     DODECA_CO_RETURN_IF_ERROR(conditions.evaluate(&(*reader)->get_record().version->attributes));
     co_return co_await run_with_keep_alive(
-        context, revise_metadata(context, **reader, std::move(*metadata), *algorithm));
+        context, revise_metadata(context, **reader, *algorithm));
   }
   co_return co_await run_with_keep_alive(
       context,

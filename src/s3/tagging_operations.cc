@@ -7,10 +7,15 @@ namespace {
 OperationTask replace_tags(OperationContext& context, std::string tags, int http_status) {
   S3Result<WriteRecord> record = co_await read_record(context);
   DODECA_CO_RETURN_IF_ERROR(record);
-  ObjectAttributes attributes = record->version->attributes;
-  DODECA_CO_RETURN_IF_ERROR(set_tags(tags, attributes.metadata));
+  Metadata tag_metadata;
+  DODECA_CO_RETURN_IF_ERROR(set_tags(tags, tag_metadata));
+  const auto update = [&](ObjectAttributes& attributes) {
+    attributes.metadata.erase(std::string(kTaggingHeader));
+    attributes.metadata.insert(tag_metadata.begin(), tag_metadata.end());
+    return true;
+  };
   DODECA_CO_RETURN_IF_ERROR(co_await context.get_object_client().revise_version(
-      std::move(*record), RevisionKind::kTags, std::move(attributes)));
+      std::move(*record), RevisionKind::kTags, update));
   co_return HttpResponse(http_status);
 }
 

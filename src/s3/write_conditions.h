@@ -11,11 +11,9 @@ class WriteConditions {
   // `context` must outlive the object.
   explicit WriteConditions(OperationContext& context);
 
-  // An object from this upload with this ETag satisfies them, so that a completion can be repeated.
-  void exempt_upload(UploadId upload_id, std::string etag) {
-    own_upload_.emplace(upload_id, std::move(etag));
-  }
   bool empty() const { return !if_match_ && !if_none_match_ && !context_.key_scope.is_append_only; }
+  // Fails if the cluster has no conditional writes yet.
+  Task<S3Status> check_feature_version();
   // Fails if they do not hold now, which saves the transfer. Requires: they are not empty.
   Task<S3Status> check_early();
   // Returns the condition for the object client, which refers to this object.
@@ -29,7 +27,6 @@ class WriteConditions {
   OperationContext& context_;
   std::optional<std::string_view> if_match_;
   std::optional<std::string_view> if_none_match_;
-  std::optional<std::pair<UploadId, std::string>> own_upload_;
   S3Status last_result_;
 };
 

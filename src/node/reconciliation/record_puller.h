@@ -99,6 +99,8 @@ class RecordPuller {
                                                      std::vector<WriteId> ids);
   Task<Result<bool>> is_absent_write_obsolete(ShardId shard, const Source& source, WriteId id,
                                               Epoch horizon);
+  Task<Result<bool>> is_key_collected(ShardId shard, const Source& source, ObjectKey key);
+  Task<Result<std::optional<Tag>>> fetch_highest_tag(const Source& source, ObjectKey key);
 
   ClusterConnection& connection_;
   Store& store_;

@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "common/rare_path.h"
+#include "common/register_key.h"
 #include "map/settings.h"
 #include "node/reconciliation/record_puller.h"
 
@@ -11,6 +12,16 @@ namespace dodeca {
 namespace {
 
 constexpr std::size_t kListPageSize = 256;
+// At least one of this many owners has each saved write.
+constexpr int kIntersectionSize = kSlotCount - kWriteQuorum + 1;
+
+// Returns whether the key of `record` may have been created by a write with a later begin_epoch
+// than the epoch of its tag.
+bool may_follow_late_creation(const WriteRecord& record) {
+  const bool is_withdrawn = record.version->is_tombstone && !record.blobs.empty();
+  return !is_withdrawn &&
+         std::ranges::count(record.blobs, record.version->tag.write_id, &BlobReference::id) == 0;
+}
 
 }  // namespace
 
@@ -103,15 +114,60 @@ Task<Result<bool>> RecordPuller::is_absent_write_obsolete(ShardId shard, const S
   if (record.begin_epoch < horizon) co_return true;
   if (!record.version || record.version->tag.epoch >= horizon) co_return false;
 
-  // A later write with an earlier tag is a revision or a conditional write. The source may have
-  // missed it, but not its base. A highest version from after the horizon is kept and supersedes
-  // it.
-  const Result<GetTagResponse> response = co_await connection_.get_rpc_client().call(
-      source.address, GetTagRequest{source.header, record.key}, kPullTimeout);
+  // A later write with an earlier tag is a revision, a conditional write or a guard. The source may
+  // have missed it, but not an unconditional base. A highest version from after the horizon is kept
+  // and supersedes it.
+  const Result<std::optional<Tag>> tag = co_await fetch_highest_tag(source, record.key);
+  DODECA_CO_RETURN_IF_ERROR(tag);
+  if (*tag) {
+    const bool is_superseded =
+        record.version->tag < **tag && (*tag)->write_id != record.version->tag.write_id;
+    co_return is_superseded && (*tag)->epoch < horizon;
+  }
+  if (!may_follow_late_creation(record)) co_return true;
+  co_return co_await is_key_collected(shard, source, record.key);
+}
+
+// `source` has collected a tombstone of `key`, or else it has missed the creation of `key`.
+Task<Result<bool>> RecordPuller::is_key_collected(ShardId shard, const Source& source,
+                                                  ObjectKey key) {
+  count_rare_path("rebuilt index has a write that one owner cannot verify");
+  const auto sources = co_await find_sources(
+      shard, SlotSet::make_all_except(shard.slot),
+      [](const PulledSources& pulled) { return pulled.slots.size() >= kIntersectionSize; }, 0);
+  if (!has_error_code(sources, ErrorCode::kUnavailable)) {
+    DODECA_CO_RETURN_IF_ERROR(sources);
+    for (const Source& other_source : *sources) {
+      const Result<std::optional<Tag>> tag = co_await fetch_highest_tag(other_source, key);
+      DODECA_CO_RETURN_IF_ERROR(tag);
+      if (!*tag) continue;
+      // If that version is from after the collection, it must supersede the one that is kept.
+      DODECA_CO_RETURN_IF_ERROR(co_await pull_writes(shard, other_source, {(*tag)->get_record_id()}));
+      co_return false;
+    }
+    co_return true;
+  }
+  // The checkpoint has given the source the acceptance of each write that preceded its pull.
+  const Result<std::optional<Tag>> acceptance_tag =
+      co_await fetch_highest_tag(source, make_register_key(key, Register::kAcceptance));
+  DODECA_CO_RETURN_IF_ERROR(acceptance_tag);
+  if (!*acceptance_tag || parse_settings(connection_.get_map()->header).accept_unverified_indexes)
+    co_return false;
+  if (!std::exchange(has_logged_missing_source_, true)) {
+    log_warning(
+        "fewer than owner_count={} other owners of group={} with an intact index answer, which "
+        "key={:?} needs; if no more exist, see the setting accept_unverified_indexes",
+        kIntersectionSize, to_integer(shard.group), key.name);
+  }
+  co_return Failure(sources.error());
+}
+
+Task<Result<std::optional<Tag>>> RecordPuller::fetch_highest_tag(const Source& source,
+                                                                 ObjectKey key) {
+  Result<GetTagResponse> response = co_await connection_.get_rpc_client().call(
+      source.address, GetTagRequest{source.header, std::move(key)}, kPullTimeout);
   DODECA_CO_RETURN_IF_ERROR(response);
-  const std::optional<Tag>& tag = response->highest_tag;
-  co_return !tag || (tag->epoch < horizon && *tag > record.version->tag &&
-                     tag->write_id != record.version->tag.write_id);
+  co_return std::move(response->highest_tag);
 }
 
 }  // namespace dodeca

@@ -5,12 +5,21 @@ namespace {
 
 constexpr int kMaxCompletionAttemptCount = 3;
 
+Task<Status> close_open_upload(ObjectClient& client, ObjectKey upload_key) {
+  DODECA_CO_RETURN_IF_ERROR(co_await client.get_record(upload_key));
+  co_return co_await client.delete_object(upload_key);
+}
+
 Task<Result<ObjectAttributes>> repeat_completion(ObjectClient& client, ObjectKey upload_key) {
+  DODECA_CO_RETURN_IF_ERROR(co_await client.finish_completion(upload_key));
   Result<WriteRecord> object = co_await client.get_record({upload_key.bucket, upload_key.name});
   DODECA_CO_RETURN_IF_ERROR(object);
   if (object->version->attributes.upload_id != upload_key.upload_id) {
     co_return make_error(ErrorCode::kNotFound, "the upload is closed, and the object is another");
   }
+  // The tombstone of the upload may have reached fewer owners than the object.
+  const Status status = co_await close_open_upload(client, upload_key);
+  if (!has_error_code(status, ErrorCode::kNotFound)) DODECA_CO_RETURN_IF_ERROR(status);
   co_return std::move(object->version->attributes);
 }
 
@@ -30,23 +39,30 @@ Task<Result<OpenUpload>> read_open_upload(ObjectClient& client, ObjectKey upload
 Task<Result<ObjectAttributes>> complete_upload(ObjectClient& client, ObjectKey upload_key,
                                                PartRange range, ObjectAssembler assembler,
                                                WriteCondition condition) {
+  const ObjectKey key{upload_key.bucket, upload_key.name};
   for (int attempt = 0; attempt < kMaxCompletionAttemptCount; ++attempt) {
+    // Read first, so that a condition fails only on an object from while the upload was open.
+    const Result<WriteRecord> latest = co_await client.get_record(key);
+    if (!has_error_code(latest, ErrorCode::kNotFound)) DODECA_CO_RETURN_IF_ERROR(latest);
+    const ObjectAttributes* attributes = latest ? &latest->version->attributes : nullptr;
     const Result<OpenUpload> upload = co_await read_open_upload(client, upload_key, range);
-    if (has_error_code(upload, ErrorCode::kNotFound)) {
+    if (has_error_code(upload, ErrorCode::kNotFound) ||
+        (attributes != nullptr && attributes->upload_id == upload_key.upload_id)) {
       co_return co_await repeat_completion(client, upload_key);
     }
     DODECA_CO_RETURN_IF_ERROR(upload);
+    if (condition && !condition(attributes)) co_return make_condition_error();
     Result<AssembledObject> object = assembler(*upload);
     DODECA_CO_RETURN_IF_ERROR(object);
     object->attributes.upload_id = upload_key.upload_id;
     const Status status =
-        co_await client.link_blobs({upload_key.bucket, upload_key.name}, std::move(object->blobs),
+        co_await client.link_blobs(key, std::move(object->blobs),
                                    object->attributes, condition);
     // A replacement or an abort has freed a part since the listing. The next listing shows which.
     if (has_error_code(status, ErrorCode::kFailedPrecondition)) continue;
+    if (has_error_code(status, ErrorCode::kNotFound))
+      co_return co_await repeat_completion(client, upload_key);
     DODECA_CO_RETURN_IF_ERROR(status);
-    // If the upload stayed open, a later completion could overwrite a newer version of the object.
-    DODECA_CO_RETURN_IF_ERROR(co_await client.delete_object(upload_key));
     co_return std::move(object->attributes);
   }
   co_return make_error(ErrorCode::kUnavailable,
@@ -55,8 +71,9 @@ Task<Result<ObjectAttributes>> complete_upload(ObjectClient& client, ObjectKey u
 }
 
 Task<Status> abort_upload(ObjectClient& client, ObjectKey upload_key) {
-  DODECA_CO_RETURN_IF_ERROR(co_await client.get_record(upload_key));
-  co_return co_await client.delete_object(upload_key);
+  // Otherwise the object of a failed completion could appear long after the abort.
+  DODECA_CO_RETURN_IF_ERROR(co_await client.finish_completion(upload_key));
+  co_return co_await close_open_upload(client, std::move(upload_key));
 }
 
 }  // namespace dodeca

@@ -3,32 +3,31 @@
 #include "cluster/owner_round.h"
 #include "common/index_name.h"
 #include "common/rare_path.h"
-#include "common/serialization.h"
-#include "object/read/quorum_read.h"
 #include "object/write/quorum_write.h"
 #include "object/write/version_time.h"
 
 namespace dodeca {
 namespace {
 
+// A write fails after this many own ballots during which the object has not changed.
 constexpr int kMaxBallotCount = 64;
 // A writer learns its outcome unless more writes than these have followed its proposal.
-constexpr std::size_t kMaxRecentIdCount = 64;
+constexpr std::size_t kMaxRecentIdCount = 128;
+// A ballot is preempted only after this time, plus 8 durable rounds, without a step.
+constexpr Duration kMinBallotTimeout = 100ms;
+constexpr Duration kMaxSyncDuration = 1s;
+constexpr Duration kMaxPollInterval = 1s;
 constexpr Duration kReconciliationPollInterval = 250ms;
-constexpr const char* kAcceptanceField = "acceptance";
 
-enum class Register : std::uint8_t { kPromise = 1, kAcceptance };
-
-// A register is the highest tombstone of an upload that never exists. So no listing shows it, and
-// reconciliation and checkpoints treat it like any other record.
-ObjectKey make_register_key(const ObjectKey& key, Register name) {
-  return make_upload_key(key, {{0, to_integer(name)}, 0});
+// Returns a tag of the record `revision.write_id` that has the content and the metadata of `tag`.
+Tag replace_last_revision(Tag tag, Revision revision) {
+  tag.revisions.resize(kRevisionKindCount);
+  tag.revisions.back() = revision;
+  return tag;
 }
 
-// No write has this id, so the tags that contain it directly follow those that contain `id`.
-WriteId increment_id(WriteId id) {
-  if (++id.random == 0) ++id.timestamp_us;
-  return id;
+std::uint64_t get_last_revision_counter(const Tag& tag) {
+  return tag.revisions.size() == kRevisionKindCount ? tag.revisions.back().counter : 0;
 }
 
 Failure make_interruption_error(std::string_view cause) {
@@ -36,239 +35,416 @@ Failure make_interruption_error(std::string_view cause) {
                     "an interrupted conditional write of the key is unresolved: {}", cause);
 }
 
-Failure make_stale_route_error(const GroupRoute& route) {
-  return make_error(ErrorCode::kStaleEpoch, "changed_epoch={} is outdated", route.changed_epoch);
+bool is_rejection(const auto& status) {
+  return has_error_code(status, ErrorCode::kConditionFailed) ||
+         has_error_code(status, ErrorCode::kNotFound);
 }
 
 }  // namespace
 
-Task<Result<Version>> ConditionArbiter::choose_version(const GroupRoute& route,
-                                                       WriteRecord record) {
-  // A checkpoint advances changed_epoch, so horizon_ holds for every round under `route`.
-  if (is_route_stale(connection_, route)) co_return make_stale_route_error(route);
-  horizon_ = connection_.get_map()->groups[to_integer(route.group)].checkpoint.horizon;
-  route_ = &route;
+bool has_same_content(const Tag& first, const Tag& second) {
+  return first.epoch == second.epoch && first.counter == second.counter &&
+         first.write_id == second.write_id;
+}
+
+Task<Result<ConditionArbiter::Decision>> ConditionArbiter::choose_version(WriteRecord record,
+                                                                          Duration stage_duration) {
   record_ = std::move(record);
+  sync_duration_ = stage_duration;
+  if (registers_.refresh_horizon()) is_decided_ = false;
+  DODECA_CO_RETURN_IF_ERROR(co_await run_until_decided());
+  const bool is_collected = proposal_->version.tag.epoch < registers_.get_horizon() &&
+                            registers_.is_record_collected(latest_);
+  co_return Decision{proposal_->version, is_collected, upload_tombstone_};
+}
+
+Task<Status> ConditionArbiter::finish_pending_write(ObjectKey key, WriteFilter is_selected) {
   Runtime& runtime = connection_.get_runtime();
-  Duration max_delay{};
-  for (int count = 0; count < kMaxBallotCount; ++count) {
-    const TimePoint start_time = runtime.get_time();
-    is_contended_ = false;
-    BallotResult version = co_await run_ballot();
-    DODECA_CO_RETURN_IF_ERROR(version);
-    if (*version) co_return std::move(**version);
-    if (is_contended_) {
-      count_rare_path("conditional write backs off");
-      // A writer with a proposal must return before its id leaves recent_ids.
-      const Duration step = 4 * (runtime.get_time() - start_time + 1us);
-      max_delay = proposal_ ? step : std::min(max_delay + step, std::max(max_delay, 8 * step));
-      co_await runtime.sleep_for(Duration(runtime.generate_random() % max_delay.count()));
-    }
-    if (proposal_) continue;
-    // Most losers can leave without preempting anybody again.
-    DODECA_CO_RETURN_IF_ERROR(co_await read_latest_record());
-    DODECA_CO_RETURN_IF_ERROR(evaluate_condition());
-  }
-  co_return make_error(ErrorCode::kUnavailable,
-                       "the conditional write is undecided after ballot_count={} ballots",
-                       kMaxBallotCount);
-}
-
-Task<ConditionArbiter::BallotResult> ConditionArbiter::run_ballot() {
-  Result<bool> is_promised = co_await write_promise();
-  // A ballot also loses to a finished one of a gateway with a faster clock.
-  if (is_promised && !*is_promised) is_promised = co_await write_promise();
-  DODECA_CO_RETURN_IF_ERROR(is_promised);
-  if (!*is_promised) co_return std::nullopt;
-  Result<Acceptance> acceptance = co_await read_acceptance();
-  DODECA_CO_RETURN_IF_ERROR(acceptance);
-  DODECA_CO_RETURN_IF_ERROR(co_await read_latest_record());
-  const Result<WriteProgress> progress = co_await find_progress(acceptance->last_write);
-  if (has_error_code(progress, ErrorCode::kAlreadyExists)) {
-    co_await connection_.get_runtime().sleep_for(kReconciliationPollInterval);
-    co_return std::nullopt;
-  }
-  DODECA_CO_RETURN_IF_ERROR(progress);
-  if (*progress != WriteProgress::kPending && !proposal_)
-    co_return co_await propose_write(std::move(*acceptance));
-
-  // The value may be on few owners, so nothing follows from it until it is chosen.
-  const Result<bool> is_chosen = co_await write_acceptance(*acceptance);
-  DODECA_CO_RETURN_IF_ERROR(is_chosen);
-  if (!*is_chosen) co_return std::nullopt;
-  if (*progress == WriteProgress::kPending && acceptance->last_write->id != record_.id) {
-    DODECA_CO_RETURN_IF_ERROR(co_await complete_write(*acceptance->last_write));
-  }
-  co_return proposal_ ? resolve_proposal(*acceptance, *progress) : std::nullopt;
-}
-
-Task<Result<bool>> ConditionArbiter::write_promise() {
-  Runtime& runtime = connection_.get_runtime();
-  // The id is even, which leaves the next one for the acceptance.
-  const WriteId id{record_.id.timestamp_us, runtime.generate_random() << 1};
-  const Tag ballot{std::max(connection_.get_map()->epoch, ballot_.epoch),
-                   get_successor_time(ballot_, runtime.get_wall_time()).counter, id};
-  WriteRecord promise{id,
-                      record_.begin_epoch,
-                      make_register_key(record_.key, Register::kPromise),
-                      {},
-                      Version{ballot, true}};
-  const Result<Tag> highest_ballot =
-      co_await QuorumWrite::commit_record(connection_, *route_, std::move(promise));
-  DODECA_CO_RETURN_IF_ERROR(highest_ballot);
-  ballot_ = std::max(ballot, *highest_ballot);
-  is_contended_ = ballot_ != ballot;
-  co_return !is_contended_;
-}
-
-Task<Result<bool>> ConditionArbiter::write_acceptance(const Acceptance& acceptance) {
-  Version version{{ballot_.epoch, ballot_.counter, increment_id(ballot_.write_id)}, true};
-  version.attributes.metadata[kAcceptanceField] = serialize(acceptance);
-  WriteRecord record{version.tag.write_id,
-                     record_.begin_epoch,
-                     make_register_key(record_.key, Register::kAcceptance),
-                     {},
-                     version};
   DODECA_CO_RETURN_IF_ERROR(
-      co_await QuorumWrite::commit_record(connection_, *route_, std::move(record)));
-  // A ballot that this read misses is promised later, and so reads the acceptance.
-  const auto promise = co_await read_highest_record(
-      context_, *route_, make_register_key(record_.key, Register::kPromise));
-  DODECA_CO_RETURN_IF_ERROR(promise);
-  is_contended_ = !*promise || (*promise)->version->tag != ballot_;
-  if (*promise) ballot_ = std::max(ballot_, (*promise)->version->tag);
-  co_return !is_contended_;
+      co_await wait_for_placement(connection_, runtime.get_time() + kRetryTimeout));
+  record_ = {draw_write_id(runtime), connection_.get_map()->epoch, std::move(key)};
+  is_selected_ = std::move(is_selected);
+  co_return co_await run_until_decided();
 }
 
-Task<Result<ConditionArbiter::Acceptance>> ConditionArbiter::read_acceptance() {
-  auto record = co_await read_highest_record(context_, *route_,
-                                             make_register_key(record_.key, Register::kAcceptance));
-  DODECA_CO_RETURN_IF_ERROR(record);
-  if (!*record) co_return Acceptance();
-  Result<Acceptance> acceptance =
-      deserialize<Acceptance>((*record)->version->attributes.metadata[kAcceptanceField]);
-  if (acceptance && acceptance->last_write && !acceptance->last_write->version) {
-    co_return make_error(ErrorCode::kCorruption, "the accepted conditional write has no version");
+// No tag is lower than this one, so an owner that has a saved version removes the write.
+Task<> ConditionArbiter::withdraw_write(WriteRecord record) {
+  if (proposal_) co_return;
+  record_ = std::move(record);
+  registers_.refresh_horizon();
+  const auto latest = co_await registers_.read_record(record_.key);
+  if (!latest || registers_.is_record_collected(*latest) || registers_.refresh_horizon()) co_return;
+  count_rare_path("rejected write releases its links");
+  record_.version = Version{{.revisions = {{0, record_.id}}}, true};
+  QuorumWrite::send_record(connection_, make_route(connection_, record_.key), record_);
+}
+
+Task<Status> ConditionArbiter::run_until_decided() {
+  start_time_ = connection_.get_runtime().get_time();
+  registers_.refresh_horizon();
+  while (!is_decided_) {
+    const Result<bool> is_decided = co_await run_step();
+    if (is_rejection(is_decided)) co_return Failure(is_decided.error());
+    if (registers_.refresh_horizon()) continue;
+    DODECA_CO_RETURN_IF_ERROR(is_decided);
+    is_decided_ = *is_decided;
   }
-  co_return acceptance;
+  co_return Status{};
+}
+
+// Most writers that lose leave here, without preempting anybody.
+Task<Result<bool>> ConditionArbiter::run_step() {
+  Runtime& runtime = connection_.get_runtime();
+  const TimePoint read_time = runtime.get_time();
+  // In this order, the acceptance includes the write that is latest_.
+  DODECA_CO_RETURN_IF_ERROR(co_await read_latest_record());
+  if (!proposal_ && !is_selected_) DODECA_CO_RETURN_IF_ERROR(co_await evaluate_condition());
+  DODECA_CO_RETURN_IF_ERROR(co_await read_acceptance());
+  if (is_selected_ &&
+      (find_progress() != WriteProgress::kPending || !is_selected_(*acceptance_.last_write))) {
+    // latest_ may precede the guard of the last write.
+    DODECA_CO_RETURN_IF_ERROR(co_await read_latest_record());
+    if (find_progress() != WriteProgress::kPending || !is_selected_(*acceptance_.last_write))
+      co_return true;
+  }
+  if (proposal_ && count_chosen_writes() >= proposal_->write_number) {
+    count_rare_path("conditional write learns its outcome without a ballot");
+    co_return resolve_proposal();
+  }
+  const Result<Tag> ballot = co_await registers_.read_promise();
+  DODECA_CO_RETURN_IF_ERROR(ballot);
+  if (co_await wait_for_ballot(*ballot, runtime.get_time() - read_time)) co_return false;
+  if (++ballot_count_ > kMaxBallotCount) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the conditional write is undecided after ballot_count={} ballots",
+                         kMaxBallotCount);
+  }
+  co_return co_await run_ballot(*ballot);
 }
 
 Task<Status> ConditionArbiter::read_latest_record() {
-  auto record = co_await read_highest_record(context_, *route_, record_.key);
+  auto record = co_await registers_.read_record(record_.key);
   DODECA_CO_RETURN_IF_ERROR(record);
+  if (*record && latest_ && !has_same_content((*record)->version->tag, latest_->version->tag))
+    ballot_count_ = 0;
+  if (*record && has_object() && (*record)->id != latest_->id) ballot_count_ = 0;
   latest_ = std::move(*record);
   co_return Status{};
 }
 
-// Owners collect a tombstone at different times, so one that is due counts as collected.
-bool ConditionArbiter::is_latest_record_collected() const {
-  return !latest_ || (latest_->version->is_tombstone && latest_->begin_epoch < horizon_ &&
-                      latest_->version->tag.epoch < horizon_);
+Task<Status> ConditionArbiter::read_acceptance() {
+  auto value = co_await registers_.read_acceptance();
+  DODECA_CO_RETURN_IF_ERROR(value);
+  std::tie(acceptance_, acceptance_tag_) = std::move(*value);
+  co_return Status{};
 }
 
-Task<Result<ConditionArbiter::WriteProgress>> ConditionArbiter::find_progress(
-    const std::optional<WriteRecord>& write) {
-  if (!write) co_return WriteProgress::kVoid;
+Task<bool> ConditionArbiter::wait_for_ballot(Tag ballot, Duration read_duration) {
+  const bool has_ended = acceptance_tag_ >= ballot && find_progress() != WriteProgress::kPending;
+  if (has_ended || ballot == registers_.get_own_ballot()) co_return false;
+  Runtime& runtime = connection_.get_runtime();
+  const TimePoint now = runtime.get_time();
+  if (const Tag& tag = std::max(ballot, acceptance_tag_); tag != register_tag_) {
+    register_tag_ = tag;
+    register_change_time_ = now;
+  }
+  const Duration round_duration = std::min(sync_duration_, kMaxSyncDuration) + read_duration + 1us;
+  if (now - register_change_time_ >= kMinBallotTimeout + 8 * round_duration) co_return false;
+  count_rare_path("conditional write backs off");
+  // A writer with a proposal must look again before its id leaves recent_ids.
+  const Duration max_delay =
+      round_duration + (proposal_ ? 0s : std::min((now - start_time_) / 2, kMaxPollInterval));
+  co_await runtime.sleep_for(Duration(runtime.generate_random() % max_delay.count()));
+  co_return true;
+}
+
+Task<Result<bool>> ConditionArbiter::run_ballot(Tag previous_ballot) {
+  Runtime& runtime = connection_.get_runtime();
+  const TimePoint promise_time = runtime.get_time();
+  const Result<bool> is_promised = co_await registers_.write_promise(
+      std::move(previous_ballot), /*priority=*/(promise_time - start_time_) / 1ms);
+  if (is_promised != true) co_return is_promised;
+  sync_duration_ = std::max(sync_duration_, runtime.get_time() - promise_time);
+  DODECA_CO_RETURN_IF_ERROR(co_await read_acceptance());
+  DODECA_CO_RETURN_IF_ERROR(co_await read_latest_record());
+  std::optional<WriteRecord>& last_write = acceptance_.last_write;
+  const WriteProgress progress = find_progress();
+  if (progress == WriteProgress::kDoubtful) {
+    const Status status = co_await registers_.run_round(
+        [this](const GroupRoute& route, bool) { return confirm_absence_on_all_owners(route); });
+    if (has_error_code(status, ErrorCode::kAlreadyExists)) {
+      co_await runtime.sleep_for(kReconciliationPollInterval);
+      co_return false;
+    }
+    DODECA_CO_RETURN_IF_ERROR(status);
+    count_rare_path("conditional write is void after a checkpoint");
+  }
+  const bool is_pending = progress == WriteProgress::kPending;
+  if (is_pending && last_write->id == lost_write_) {
+    DODECA_CO_RETURN_IF_ERROR(co_await cancel_write());
+  } else if (is_pending && (is_write_expired() || last_write->id == incomplete_write_)) {
+    const WriteId id = last_write->id;
+    const Status status = co_await renew_write();
+    if (has_error_code(status, ErrorCode::kFailedPrecondition)) {
+      // The next ballot shows whether a later write has freed the pieces.
+      lost_write_ = id;
+      co_return false;
+    }
+    DODECA_CO_RETURN_IF_ERROR(status);
+  }
+  // Otherwise a second completion of that upload would not learn of this one.
+  Result<std::optional<WriteRecord>> upload_tombstone;
+  if (last_write && (is_pending || progress == WriteProgress::kCovered)) {
+    upload_tombstone = co_await prepare_upload_tombstone(last_write->version->attributes.upload_id);
+    DODECA_CO_RETURN_IF_ERROR(upload_tombstone);
+  }
+  // A guard at the horizon would supersede an earlier proposal that only few owners have accepted.
+  const Epoch horizon = registers_.get_horizon();
+  const bool must_settle = settled_horizon_ != horizon && !has_object() &&
+                           !registers_.is_record_collected(latest_) &&
+                           latest_->version->tag.epoch < horizon;
+  if (!is_pending && !proposal_ && !must_settle && !*upload_tombstone && !is_selected_)
+    co_return co_await propose_write();
+
+  // The value may be on few owners, so nothing follows from it until it is chosen.
+  const Result<bool> is_chosen = co_await registers_.write_acceptance(acceptance_);
+  if (is_chosen != true) co_return is_chosen;
+  if (last_write && last_write->id != record_.id) {
+    if (is_pending) {
+      const Result<bool> is_completed = co_await complete_write(std::move(*upload_tombstone));
+      if (is_completed != true) co_return is_completed;
+    } else if (*upload_tombstone) {
+      DODECA_CO_RETURN_IF_ERROR(co_await registers_.commit_record(std::move(**upload_tombstone)));
+    }
+  }
+  settled_horizon_ = horizon;
+  co_return proposal_ ? resolve_proposal() : false;
+}
+
+ConditionArbiter::WriteProgress ConditionArbiter::find_progress() const {
+  const std::optional<WriteRecord>& write = acceptance_.last_write;
+  if (!write) return WriteProgress::kVoid;
   const Tag& tag = write->version->tag;
-  if (latest_ && latest_->version->tag >= tag) co_return WriteProgress::kCovered;
+  if (latest_ && latest_->version->tag >= tag) return WriteProgress::kCovered;
+  // The write was to cancel one that has become visible after all.
+  if (has_object() && has_same_content(latest_->version->tag, tag) &&
+      latest_->blobs != write->blobs) {
+    return WriteProgress::kVoid;
+  }
   // The checkpoint has copied any commit of it to all owners, or else removed its pieces.
-  if (write->begin_epoch < horizon_) co_return WriteProgress::kVoid;
-  if (tag.epoch >= horizon_ || !is_latest_record_collected()) co_return WriteProgress::kPending;
-  // A collected tombstone may have superseded it, so nobody commits it any more.
-  DODECA_CO_RETURN_IF_ERROR(co_await confirm_absence_on_all_owners(tag));
-  count_rare_path("conditional write is void after a checkpoint");
-  co_return WriteProgress::kVoid;
+  if (write->begin_epoch < registers_.get_horizon()) return WriteProgress::kVoid;
+  if (tag.epoch >= registers_.get_horizon() || !registers_.is_record_collected(latest_))
+    return WriteProgress::kPending;
+  return acceptance_.has_stored_base ? WriteProgress::kCovered : WriteProgress::kDoubtful;
 }
 
-// Returns kAlreadyExists if an owner has `tag` or a higher one, which reconciliation then spreads.
-Task<Status> ConditionArbiter::confirm_absence_on_all_owners(const Tag& tag) {
+std::uint64_t ConditionArbiter::count_chosen_writes() const {
+  // The numbers start again once a checkpoint has collected the acceptance.
+  if (!latest_ || latest_->begin_epoch < registers_.get_horizon()) return 0;
+  const std::vector<WriteId>& ids = acceptance_.recent_ids;
+  const auto position = std::ranges::find(ids, latest_->id);
+  return position == ids.end() ? 0 : acceptance_.write_count - (ids.end() - position - 1);
+}
+
+// Returns kAlreadyExists if an owner has the last write or a higher version, which reconciliation
+// then spreads.
+Task<Status> ConditionArbiter::confirm_absence_on_all_owners(const GroupRoute& route) {
   bool is_found = false;
-  const auto send = [this](HolderIndex slot) {
+  const auto send = [&](HolderIndex slot) {
     return connection_.get_rpc_client().prepare_call(
-        route_->holders[slot].address, GetTagRequest{route_->make_header(slot), record_.key},
+        route.holders[slot].address, GetTagRequest{route.make_header(slot), record_.key},
         kReadRequestTimeout);
   };
   const auto handle = [&](HolderIndex, const GetTagResponse& response) {
-    is_found |= response.is_synced && response.highest_tag >= tag;
+    is_found |= response.is_synced && response.highest_tag >= acceptance_.last_write->version->tag;
     return response.is_synced ? ReplyOutcome::kAccepted : ReplyOutcome::kRetry;
   };
   const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
   const Status status = co_await run_owner_round(
-      connection_, *route_, {.quorum_size = kSlotCount, .retry_deadline = deadline}, send, handle);
+      connection_, route, {.quorum_size = kSlotCount, .retry_deadline = deadline}, send, handle);
   if (has_error_code(status, ErrorCode::kStaleEpoch)) co_return status;
   if (is_found) co_return make_error(ErrorCode::kAlreadyExists, "an owner has the version");
   if (!status) co_return make_interruption_error(status.error().message);
   co_return Status{};
 }
 
-Status ConditionArbiter::evaluate_condition() const {
-  const bool exists = latest_ && !latest_->version->is_tombstone;
-  if (condition_(exists ? &latest_->version->attributes : nullptr)) return {};
-  return make_error(ErrorCode::kConditionFailed, "the condition of the write does not hold");
+Task<Status> ConditionArbiter::evaluate_condition() {
+  const ObjectAttributes* attributes = has_object() ? &latest_->version->attributes : nullptr;
+  if (intent_.upload_id) {
+    auto tombstone = co_await prepare_upload_tombstone(intent_.upload_id);
+    DODECA_CO_RETURN_IF_ERROR(tombstone);
+    if (!*tombstone || (attributes != nullptr && attributes->upload_id == intent_.upload_id))
+      co_return make_error(ErrorCode::kNotFound, "the upload is completed or aborted");
+    upload_tombstone_ = std::move(*tombstone);
+  }
+  if (intent_.revision) {
+    if (attributes == nullptr || !has_same_content(latest_->version->tag, intent_.revision->base))
+      co_return make_error(ErrorCode::kNotFound, "the base of the revision is superseded");
+    record_.version->attributes = *attributes;
+  }
+  const bool holds = intent_.revision ? intent_.revision->update(record_.version->attributes)
+                                      : !intent_.condition || intent_.condition(attributes);
+  if (holds) co_return Status{};
+  co_return make_condition_error();
 }
 
-Task<ConditionArbiter::BallotResult> ConditionArbiter::propose_write(Acceptance acceptance) {
-  DODECA_CO_RETURN_IF_ERROR(evaluate_condition());
-  WriteRecord write = record_;
-  Version& version = *write.version;
+Task<Result<std::optional<WriteRecord>>> ConditionArbiter::prepare_upload_tombstone(
+    std::optional<UploadId> upload_id) {
+  if (!upload_id) co_return std::nullopt;
+  const ObjectKey key = make_upload_key(record_.key, *upload_id);
+  const auto upload = co_await registers_.read_record(key);
+  DODECA_CO_RETURN_IF_ERROR(upload);
+  if (!*upload || (*upload)->version->is_tombstone) co_return std::nullopt;
+  const WriteId id = draw_record_id();
+  const Tag& tag = (*upload)->version->tag;
+  co_return WriteRecord{
+      id, record_.begin_epoch, key, {}, Version{{tag.epoch, tag.counter + 1, id}, true}};
+}
+
+// Guards of one base sort by their begin_epoch, so none is replaced by one that is due earlier.
+Task<Status> ConditionArbiter::write_guard(Tag base) {
+  const WriteId id = draw_record_id();
+  Tag tag = replace_last_revision(std::move(base), {record_.begin_epoch, id});
+  if (tag.write_id == WriteId()) {
+    // The tag of a horizon holds no time, and a successor must be dated after the deleted object.
+    const std::uint64_t time_ms = latest_ ? get_time_bound_ms(latest_->version->tag) : 0;
+    tag.revisions.front() = {record_.begin_epoch, {.timestamp_us = time_ms * 1000}};
+  }
+  WriteRecord guard{id, record_.begin_epoch, record_.key, {}, Version{std::move(tag), true}};
+  DODECA_CO_RETURN_IF_ERROR(co_await registers_.commit_record(guard));
+  latest_ = std::move(guard);
+  co_return Status{};
+}
+
+Version ConditionArbiter::derive_version() const {
+  Version version = *record_.version;
+  if (!follows_base()) return version;
   const Tag base = latest_ ? latest_->version->tag : Tag();
+  if (intent_.revision && intent_.revision->kind == RevisionKind::kTags) {
+    version.tag = replace_last_revision(base, {get_last_revision_counter(base) + 1, record_.id});
+    return version;
+  }
   const VersionTime time = get_revision_time(base, version.attributes.modification_time);
   version.attributes.modification_time = time.modification_time;
   // The horizon is above every collected tombstone, and below every write that can still commit.
-  const bool exists = latest_ && !latest_->version->is_tombstone;
-  version.tag = exists ? base : std::max(base, Tag{horizon_});
-  version.tag.write_id = increment_id(version.tag.write_id);
-  version.tag.revisions = {{time.counter, write.id}};
-
-  proposal_ = Proposal{version, ++acceptance.write_count, horizon_};
-  if (acceptance.recent_ids.size() >= kMaxRecentIdCount)
-    acceptance.recent_ids.erase(acceptance.recent_ids.begin());
-  acceptance.recent_ids.push_back(write.id);
-  acceptance.last_write = std::move(write);
-  const Result<bool> is_chosen = co_await write_acceptance(acceptance);
-  DODECA_CO_RETURN_IF_ERROR(is_chosen);
-  if (!*is_chosen) co_return std::nullopt;
-  co_return proposal_->version;
+  version.tag = has_object() ? base : std::max(base, Tag{registers_.get_horizon()});
+  if (!intent_.revision) version.tag.write_id = increment_id(version.tag.write_id);
+  version.tag.revisions = {{time.counter, record_.id}};
+  return version;
 }
 
-ConditionArbiter::BallotResult ConditionArbiter::resolve_proposal(const Acceptance& chosen,
-                                                                  WriteProgress progress) {
-  if (chosen.last_write && chosen.last_write->id == record_.id) {
-    // A commit below a collected tombstone would revive the key.
-    if (progress == WriteProgress::kPending ||
-        (progress == WriteProgress::kCovered && !is_latest_record_collected())) {
-      return proposal_->version;
-    }
-    return make_interruption_error("a checkpoint has passed its proposal");
+Task<Result<bool>> ConditionArbiter::propose_write() {
+  if (const Status status = co_await evaluate_condition(); !status) {
+    // This ends the ballot, for which other writers may be waiting.
+    if (is_rejection(status)) std::ignore = co_await registers_.write_acceptance(acceptance_);
+    co_return Failure(status.error());
   }
-  if (proposal_->horizon != horizon_)
-    return make_interruption_error("a checkpoint has passed its proposal");
-  if (std::ranges::count(chosen.recent_ids, record_.id) > 0) return proposal_->version;
-  if (chosen.write_count >= proposal_->write_number + kMaxRecentIdCount) {
+  WriteRecord write = record_;
+  write.version = derive_version();
+  // A gateway of feature version 2 would take a guard for proof that its own proposal succeeded.
+  const bool needs_guard = intent_.condition && !has_object() &&
+                           connection_.get_map()->header.feature_version >= kFeatureVersion3;
+  if (needs_guard) {
+    const Tag base = latest_ ? latest_->version->tag : Tag();
+    DODECA_CO_RETURN_IF_ERROR(co_await write_guard(std::max(base, Tag{registers_.get_horizon()})));
+  }
+  acceptance_.has_stored_base =
+      needs_guard || (has_object() && follows_base());
+  proposal_ = Proposal{*write.version, ++acceptance_.write_count, acceptance_.has_stored_base};
+  if (acceptance_.recent_ids.size() >= kMaxRecentIdCount)
+    acceptance_.recent_ids.erase(acceptance_.recent_ids.begin());
+  acceptance_.recent_ids.push_back(write.id);
+  acceptance_.last_write = std::move(write);
+  co_return co_await registers_.write_acceptance(acceptance_);
+}
+
+// No checkpoint collects the acceptances that follow a proposal while its writer can still commit.
+Result<bool> ConditionArbiter::resolve_proposal() {
+  const std::vector<WriteId>& ids = acceptance_.recent_ids;
+  if (record_.begin_epoch < registers_.get_horizon())
+    return make_interruption_error("the write has exceeded max_write_duration");
+  if (std::ranges::count(ids, increment_id(record_.id)) > 0)
+    return make_interruption_error("its pieces were lost");
+  if (std::ranges::count(ids, record_.id) > 0) {
+    const bool may_be_void =
+        !proposal_->has_stored_base && proposal_->version.tag.epoch < registers_.get_horizon() &&
+        (!latest_ || latest_->id != record_.id) &&
+        (ids.back() != record_.id || find_progress() != WriteProgress::kPending);
+    if (may_be_void) return make_interruption_error("a checkpoint has passed its proposal");
+    return true;
+  }
+  if (acceptance_.write_count >= proposal_->write_number + ids.size())
     return make_interruption_error("too many writes have followed its proposal");
-  }
   count_rare_path("conditional write loses after its proposal");
   proposal_.reset();
-  return std::nullopt;
+  return false;
 }
 
-Task<Status> ConditionArbiter::complete_write(const WriteRecord& write) {
-  count_rare_path("conditional write completes another");
-  const Result<Tag> tag = co_await QuorumWrite::commit_record(connection_, *route_, write);
-  if (tag) co_return Status{};
-  if (tag.error().code != ErrorCode::kUnavailable) co_return Failure(tag.error());
-  const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
-  std::ignore = co_await connection_.refresh_map(deadline);
-  if (write.begin_epoch >= connection_.get_map()->header.write_horizon)
-    co_return Failure(tag.error());
-  // The owners refuse a write that began before the write horizon. The next checkpoint decides it.
-  count_rare_path("conditional write waits for a checkpoint");
-  while (!is_route_stale(connection_, *route_)) {
-    const Epoch next_epoch = connection_.get_map()->epoch + 1;
-    if (!co_await connection_.get_map_history().wait_for_epoch(next_epoch, deadline))
-      co_return make_interruption_error(tag.error().message);
+Task<Status> ConditionArbiter::stage_copy(WriteRecord write, Tag tag, std::uint64_t counter) {
+  write.id = draw_record_id();
+  write.begin_epoch = record_.begin_epoch;
+  write.is_saved = false;
+  write.version->tag = replace_last_revision(std::move(tag), {counter, write.id});
+  DODECA_CO_RETURN_IF_ERROR(co_await registers_.run_round([&](const GroupRoute& route, bool) {
+    return QuorumWrite::stage_record(connection_, route, write);
+  }));
+  if (!has_object()) {
+    const bool is_collected = registers_.is_record_collected(latest_);
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await write_guard(is_collected ? Tag{registers_.get_horizon()} : latest_->version->tag));
   }
-  co_return make_stale_route_error(*route_);
+  acceptance_.last_write = std::move(write);
+  co_return Status{};
+}
+
+// The copy has the same content and precedes every successor, so both may be committed.
+Task<Status> ConditionArbiter::renew_write() {
+  count_rare_path("conditional write renews another");
+  const Tag& tag = acceptance_.last_write->version->tag;
+  return stage_copy(*acceptance_.last_write, tag, get_last_revision_counter(tag));
+}
+
+Task<Status> ConditionArbiter::cancel_write() {
+  count_rare_path("conditional write cancels one without pieces");
+  const Tag tag = std::exchange(acceptance_.last_write, {})->version->tag;
+  acceptance_.recent_ids.back() = increment_id(acceptance_.recent_ids.back());
+  const bool is_unconditional = tag.revisions.empty() || tag.revisions.front() == Revision();
+  if (is_unconditional || (has_object() && has_same_content(latest_->version->tag, tag)))
+    co_return Status{};
+  // A lost disk may return with a commit of the write, so a copy of its base supersedes it.
+  const WriteRecord base =
+      has_object() ? *latest_ : WriteRecord{.key = record_.key, .version = Version{{}, true}};
+  const Status status = co_await stage_copy(base, tag, get_last_revision_counter(tag) + 1);
+  if (!has_error_code(status, ErrorCode::kFailedPrecondition)) co_return status;
+  co_return make_interruption_error("the object is lost; delete or overwrite it");
+}
+
+Task<Result<bool>> ConditionArbiter::complete_write(std::optional<WriteRecord> upload_tombstone) {
+  count_rare_path("conditional write completes another");
+  const WriteRecord& write = *acceptance_.last_write;
+  const Status status = co_await registers_.run_round([&](const GroupRoute& route, bool) {
+    return QuorumWrite::complete_record(connection_, route, write, upload_tombstone);
+  });
+  if (status) co_return true;
+  if (status.error().code == ErrorCode::kFailedPrecondition) {
+    incomplete_write_ = write.id;
+    co_return false;
+  }
+  if (status.error().code == ErrorCode::kUnavailable) {
+    // The owners may have a later write horizon than this gateway.
+    std::ignore =
+        co_await connection_.refresh_map(connection_.get_runtime().get_time() + kRetryTimeout);
+    if (is_write_expired()) co_return false;
+  }
+  co_return Failure(status.error());
+}
+
+bool ConditionArbiter::is_write_expired() const {
+  return acceptance_.last_write->begin_epoch < connection_.get_map()->header.write_horizon;
+}
+
+WriteId ConditionArbiter::draw_record_id() const {
+  return {record_.id.timestamp_us, connection_.get_runtime().generate_random()};
 }
 
 }  // namespace dodeca

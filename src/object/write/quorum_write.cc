@@ -10,13 +10,23 @@ constexpr Duration kProbeTimeout = 3s;
 // An owner may have to decode most of a large piece.
 constexpr Duration kRepairRequestTimeout = 120s;
 
+Failure make_lost_blob_error() {
+  return make_error(ErrorCode::kFailedPrecondition, "a linked blob has fewer than {} pieces",
+                    kDataSlotCount);
+}
+
+Task<> close_upload(ClusterConnection& connection, const GroupRoute& route, WriteRecord tombstone,
+                    bool is_repeated, Result<Tag>& result) {
+  result = co_await QuorumWrite::commit_record(connection, route, std::move(tombstone), is_repeated);
+}
+
+}  // namespace
+
 WriteId draw_write_id(Runtime& runtime) {
   const auto timestamp_us = runtime.get_wall_time().time_since_epoch() / 1us;
   return {static_cast<std::uint64_t>(std::max<std::int64_t>(timestamp_us, 0)),
           runtime.generate_random()};
 }
-
-}  // namespace
 
 QuorumWrite::QuorumWrite(ClusterConnection& connection, ObjectKey key,
                          std::unique_ptr<ConditionArbiter> arbiter)
@@ -58,33 +68,69 @@ Task<Status> QuorumWrite::commit_links(std::vector<BlobReference> blobs,
   record_.blobs = std::move(blobs);
   has_links_ = true;
   const Status status = co_await commit(std::move(attributes));
+  if (arbiter_ && (has_lost_blob_ || has_error_code(status, ErrorCode::kConditionFailed) ||
+                   has_error_code(status, ErrorCode::kNotFound))) {
+    co_await arbiter_->withdraw_write(record_);
+  }
   // Without a tag, no commit was sent.
-  if (status || has_tag_ || !has_lost_blob_) co_return status;
-  co_return make_error(ErrorCode::kFailedPrecondition, "a linked blob has fewer than {} pieces",
-                       kDataSlotCount);
+  if (status || has_error_code(status, ErrorCode::kConditionFailed) || (has_tag_ && !base_tag_) ||
+ !has_lost_blob_) {
+co_return status;
+}
+  co_return make_lost_blob_error();
 }
 
-Task<Status> QuorumWrite::commit_revision(const WriteRecord& base, RevisionKind kind,
-                                          ObjectAttributes attributes) {
-  std::vector<Revision>& revisions = revision_tag_.emplace(base.version->tag).revisions;
-  revisions.resize(to_integer(kind) + 1);
-  revisions.back() = {revisions.back().counter + 1, record_.id};
-  if (kind == RevisionKind::kMetadata) {
-    const VersionTime time = get_revision_time(base.version->tag, attributes.modification_time);
-    revisions.back().counter = time.counter;
-    attributes.modification_time = time.modification_time;
-  }
-  return commit_links(base.blobs, std::move(attributes));
+Task<Status> QuorumWrite::commit_revision(const WriteRecord& base) {
+  base_tag_ = base.version->tag;
+  return commit_links(base.blobs, base.version->attributes);
 }
 
 Task<Result<Tag>> QuorumWrite::commit_record(ClusterConnection& connection, const GroupRoute& route,
-                                             WriteRecord record) {
+                                             WriteRecord record, bool is_repeated) {
   QuorumWrite write(connection, record.key);
-  write.has_tag_ = true;
-  write.has_links_ = true;
-  DODECA_CO_RETURN_IF_ERROR(co_await write.put_record(route, record));
-  if (write.has_other_versions_) write.send_saved_notice(route, std::move(record));
+  write.adopt_record(is_repeated);
+  DODECA_CO_RETURN_IF_ERROR(co_await write.commit_version(route, std::move(record), {}));
   co_return write.highest_tag_;
+}
+
+Task<Status> QuorumWrite::stage_record(ClusterConnection& connection, const GroupRoute& route,
+                                       WriteRecord record) {
+  record.is_staged_deletion = std::exchange(record.version, {})->is_tombstone;
+  QuorumWrite write(connection, record.key);
+  write.adopt_record(/*is_repeated=*/true);
+  // Owners report the progress and the outcome of a repair only for linked blobs.
+  write.may_repair_ = record.blobs.empty() || record.blobs.front().id != record.id;
+  Status status;
+  do {
+    status = co_await write.put_record(route, record);
+  } while (has_error_code(status, ErrorCode::kUnavailable) && !write.has_lost_blob_ &&
+           std::exchange(write.has_repair_progressed_, false));
+  if (has_error_code(status, ErrorCode::kUnavailable) && write.has_lost_blob_)
+    co_return make_lost_blob_error();
+  co_return status;
+}
+
+Task<Status> QuorumWrite::complete_record(ClusterConnection& connection, const GroupRoute& route,
+                                          WriteRecord record,
+                                          std::optional<WriteRecord> upload_tombstone) {
+  DODECA_CO_RETURN_IF_ERROR(co_await stage_record(connection, route, record));
+  QuorumWrite write(connection, record.key);
+  write.adopt_record(/*is_repeated=*/true);
+  co_return co_await write.commit_version(route, std::move(record), std::move(upload_tombstone));
+}
+
+Task<Status> QuorumWrite::save_read_record(ClusterConnection& connection, const GroupRoute& route,
+                                           WriteRecord record) {
+  QuorumWrite write(connection, record.key);
+  write.adopt_record(/*is_repeated=*/true);
+  write.is_write_back_ = true;
+  co_return co_await write.commit_version(route, std::move(record), {});
+}
+
+void QuorumWrite::adopt_record(bool is_repeated) {
+  has_tag_ = true;
+  has_links_ = true;
+  attempt_count_ = is_repeated ? 2 : 0;
 }
 
 WriteRecord QuorumWrite::get_committed_record() const {
@@ -140,31 +186,46 @@ Task<> QuorumWrite::run_probe(Future<Status> result) {
 Task<Status> QuorumWrite::run_attempt(const GroupRoute& route) {
   ++attempt_count_;
   staged_owner_count_ = 0;
-  if (revision_tag_) highest_tag_ = {};
+  const TimePoint start_time = connection_.get_runtime().get_time();
   // Also without blobs: the validation of cached versions relies on the staged record.
   DODECA_CO_RETURN_IF_ERROR(co_await put_record(route, record_));
-  // A revision has an old tag, so it would revive a key whose tombstone was collected. A checkpoint
-  // advances changed_epoch, so this check holds until the commit of the same attempt.
-  if (revision_tag_ && highest_tag_.write_id != revision_tag_->write_id) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "a later write of the key has begun");
-  }
+  const Duration stage_duration = connection_.get_runtime().get_time() - start_time;
   if (!has_tag_) {
     DODECA_CO_RETURN_IF_ERROR(co_await probe_result_);
     const VersionTime time =
         get_successor_time(highest_tag_, version_.attributes.modification_time);
-    if (!revision_tag_ && !arbiter_) version_.attributes.modification_time = time.modification_time;
-    version_.tag = revision_tag_.value_or(
-        Tag{std::max(connection_.get_map()->epoch, highest_tag_.epoch), time.counter, record_.id});
+    if (!arbiter_ || !arbiter_->follows_base())
+      version_.attributes.modification_time = time.modification_time;
+    version_.tag = {std::max(connection_.get_map()->epoch, highest_tag_.epoch), time.counter,
+                    record_.id};
     has_tag_ = true;
   }
-  if (arbiter_) {
-    Result<Version> version = co_await arbiter_->choose_version(route, get_committed_record());
-    DODECA_CO_RETURN_IF_ERROR(version);
-    version_ = std::move(*version);
+  if (!arbiter_) co_return co_await commit_version(route, get_committed_record(), {});
+  auto decision = co_await arbiter_->choose_version(get_committed_record(), stage_duration);
+  DODECA_CO_RETURN_IF_ERROR(decision);
+  version_ = std::move(decision->version);
+  std::optional<WriteRecord>& upload_tombstone = decision->upload_tombstone;
+  if (!decision->is_collected)
+    co_return co_await commit_version(route, get_committed_record(), std::move(upload_tombstone));
+  if (upload_tombstone) co_return co_await commit_version(route, std::move(*upload_tombstone), {});
+  co_return Status{};
+}
+
+// Each owner gets the tombstone directly before `record`. With a round between them, a crash would
+// leave an upload that can be completed again, or one that is closed without its object.
+Task<Status> QuorumWrite::commit_version(const GroupRoute& route, WriteRecord record,
+                                         std::optional<WriteRecord> upload_tombstone) {
+  Result<Tag> upload_result;
+  TaskScope scope;
+  if (upload_tombstone) {
+    scope.spawn(close_upload(connection_, route, std::move(*upload_tombstone), attempt_count_ > 1,
+                             upload_result));
+    has_other_versions_ = true;  // The notice spares a repeated completion its write-back.
   }
-  WriteRecord committed_record = get_committed_record();
-  DODECA_CO_RETURN_IF_ERROR(co_await put_record(route, committed_record));
-  if (has_other_versions_) send_saved_notice(route, std::move(committed_record));
+  DODECA_CO_RETURN_IF_ERROR(co_await put_record(route, record));
+  if (has_other_versions_) send_saved_notice(route, std::move(record));
+  if (!scope.empty()) co_await scope.join_all();
+  DODECA_CO_RETURN_IF_ERROR(upload_result);
   co_return Status{};
 }
 
@@ -182,7 +243,7 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
     options = make_write_round_options(connection_, route, charge.lane);
   }
   const TimePoint start_time = connection_.get_runtime().get_time();
-  PutWriteRequest request{.record = record, .is_repeated = attempt_count_ > 1};
+  PutWriteRequest request{.record = record, .is_write_back = is_write_back_, .is_repeated = attempt_count_ > 1};
   SlotSet asked_slots;
   SlotSet complete_slots;
   bool has_requested_repair = false;
@@ -204,10 +265,11 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
                                                                       : kMinWriteRequestTimeout));
   };
   const auto handle = [&](HolderIndex slot, const PutWriteResponse& response) {
-    observe_tag(response.highest_tag, response.is_synced);
+    if (response.highest_tag > highest_tag_) highest_tag_ = *response.highest_tag;
     has_other_versions_ |= response.has_other_versions;
     has_repair_progressed_ |= response.repair_outcome == RepairOutcome::kProgress;
-    if (response.repair_outcome == RepairOutcome::kBlobLost) {
+    if (response.repair_outcome == RepairOutcome::kBlobLost ||
+ (response.is_synced && !response.has_pieces && !is_repair_useful(response))) {
       has_lost_blob_ = true;
       return ReplyOutcome::kExhausted;
     }
@@ -232,9 +294,10 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
   co_return status;
 }
 
-void QuorumWrite::observe_tag(const std::optional<Tag>& tag, bool is_synced) {
-  // An old disk may still hold the base of a revision after its deletion.
-  if (tag && (is_synced || !revision_tag_)) highest_tag_ = std::max(highest_tag_, *tag);
+bool QuorumWrite::is_repair_useful(const PutWriteResponse& response) const {
+  const bool is_base_superseded = base_tag_ && response.highest_tag > base_tag_ &&
+                                  !has_same_content(*response.highest_tag, *base_tag_);
+  return may_repair_ && !is_base_superseded;
 }
 
 WriteLane QuorumWrite::get_lane() const {
@@ -244,13 +307,18 @@ WriteLane QuorumWrite::get_lane() const {
 // Best effort, and never repeated under a newer map: an owner that misses the notice only keeps the
 // lower versions for longer.
 void QuorumWrite::send_saved_notice(const GroupRoute& route, WriteRecord record) {
+  record.is_saved = true;
+  send_record(connection_, route, std::move(record));
+}
+
+void QuorumWrite::send_record(ClusterConnection& connection, const GroupRoute& route,
+                              WriteRecord record) {
   PutWriteRequest request{.record = std::move(record)};
-  request.record.is_saved = true;
-  const SlotSet slots = get_responsive_slots(connection_, route, kUnreachableDuration);
+  const SlotSet slots = get_responsive_slots(connection, route, kUnreachableDuration);
   for (int slot = 0; slot < kSlotCount; ++slot) {
     if (!slots.contains(slot)) continue;
     request.header = route.make_header(slot);
-    connection_.get_rpc_client()
+    connection.get_rpc_client()
         .prepare_call(route.holders[slot].address, request, kMinWriteRequestTimeout)
         .set_callback([](const Result<PutWriteResponse>& /*reply*/) {});
   }

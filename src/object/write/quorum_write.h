@@ -6,17 +6,33 @@
 
 namespace dodeca {
 
+WriteId draw_write_id(Runtime& runtime);
+
 // One write of one key: stage, majority probe, commit, and the "saved" notice.
 class QuorumWrite final : public ObjectWriter {
  public:
-  // `arbiter` is null for an unconditional write.
+  // `arbiter` is null for a write that requires nothing of its key.
   QuorumWrite(ClusterConnection& connection, ObjectKey key,
               std::unique_ptr<ConditionArbiter> arbiter = nullptr);
 
   // Runs only the commit and the notice for `record`, whose pieces must be staged. Returns the
   // highest tag of its key that an owner reported.
   static Task<Result<Tag>> commit_record(ClusterConnection& connection, const GroupRoute& route,
-                                         WriteRecord record);
+                                         WriteRecord record, bool is_repeated);
+  // Runs only the stage for the committed `record` of another writer. Returns kFailedPrecondition
+  // if owners lack pieces of its own blob, or if a linked blob has fewer than 8 pieces.
+  static Task<Status> stage_record(ClusterConnection& connection, const GroupRoute& route,
+                                   WriteRecord record);
+  // Runs stage_record, the commit and the notice.
+  static Task<Status> complete_record(ClusterConnection& connection, const GroupRoute& route,
+                                      WriteRecord record,
+                                      std::optional<WriteRecord> upload_tombstone);
+  // Saves `record`, which a read has returned under `route`.
+  static Task<Status> save_read_record(ClusterConnection& connection, const GroupRoute& route,
+                                       WriteRecord record);
+  // Sends `record` to the reachable owners, and ignores their replies.
+  static void send_record(ClusterConnection& connection, const GroupRoute& route,
+                          WriteRecord record);
 
   Task<Status> append(Buffer data) override;
   Task<Status> commit(ObjectAttributes attributes) override;
@@ -27,22 +43,26 @@ class QuorumWrite final : public ObjectWriter {
   Task<Result<UploadId>> commit_new_upload(ObjectAttributes attributes);
   // See ObjectClient::link_blobs.
   Task<Status> commit_links(std::vector<BlobReference> blobs, ObjectAttributes attributes);
-  // Returns kFailedPrecondition if an owner holds a later write, or has freed the blobs of `base`.
-  Task<Status> commit_revision(const WriteRecord& base, RevisionKind kind,
-                               ObjectAttributes attributes);
+  // Returns kFailedPrecondition if the owners have freed or lost the blobs of `base`. Requires: the
+  // arbiter has a RevisionIntent.
+  Task<Status> commit_revision(const WriteRecord& base);
   const ObjectKey& get_key() const { return record_.key; }
   WriteId get_id() const { return record_.id; }
   // Requires: the write has a tag, as it has after a successful commit.
   WriteRecord get_committed_record() const;
 
  private:
+  // Prepares for the rounds of a record that has its tag, and whose blocks this does not have.
+  void adopt_record(bool is_repeated);
   Task<Status> begin_under_active_placement();
   Task<Status> save_version(Version version);
   void count_staged_owner();
   Task<> run_probe(Future<Status> result);
   Task<Status> run_attempt(const GroupRoute& route);
   Task<Status> put_record(const GroupRoute& route, const WriteRecord& record);
-  void observe_tag(const std::optional<Tag>& tag, bool is_synced);
+  Task<Status> commit_version(const GroupRoute& route, WriteRecord record,
+ std::optional<WriteRecord> upload_tombstone);
+  bool is_repair_useful(const PutWriteResponse& response) const;
   WriteLane get_lane() const;
   void send_saved_notice(const GroupRoute& route, WriteRecord record);
 
@@ -57,11 +77,13 @@ class QuorumWrite final : public ObjectWriter {
   Version version_;
   bool has_tag_ = false;
   Tag highest_tag_;
-  std::optional<Tag> revision_tag_;
+  std::optional<Tag> base_tag_;  // Of a revision.
   int attempt_count_ = 0;
   int staged_owner_count_ = 0;  // In the present attempt.
   bool has_other_versions_ = false;
   bool has_links_ = false;
+  bool may_repair_ = true;
+  bool is_write_back_ = false;
   bool has_repair_progressed_ = false;  // Of links, in the present series of attempts.
   bool has_lost_blob_ = false;
   bool has_begun_save_ = false;

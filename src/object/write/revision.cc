@@ -1,30 +1,38 @@
 #include "object/write/revision.h"
 
-#include "cluster/backoff.h"
 #include "object/read/quorum_read.h"
 #include "object/write/quorum_write.h"
 
 namespace dodeca {
 
-Task<Status> write_revision(ReadContext& context, WriteRecord base, RevisionKind kind,
-                            ObjectAttributes attributes) {
-  Runtime& runtime = context.connection.get_runtime();
-  QuorumWrite write(context.connection, base.key);
-  const Status status = co_await write.commit_revision(base, kind, std::move(attributes));
-  if (!has_error_code(status, ErrorCode::kFailedPrecondition)) co_return status;
-
-  // Once a read returns another write, that write has replaced the revision too, whether or not the
-  // revision was committed.
-  const TimePoint deadline = runtime.get_time() + kRetryTimeout;
-  for (Backoff backoff(2ms, 200ms); runtime.get_time() < deadline;) {
-    const Result<ReadResult> latest = co_await read_latest_version(context, base.key, kEmptyRange);
-    if (has_error_code(latest, ErrorCode::kNotFound)) co_return {};
-    DODECA_CO_RETURN_IF_ERROR(latest);
-    if (latest->record.version->tag.write_id != base.version->tag.write_id) co_return {};
-    co_await runtime.sleep_for(backoff.take_delay());
+Task<Result<ObjectAttributes>> write_revision(ReadContext& context, WriteRecord base,
+                                              RevisionKind kind, AttributeUpdate update) {
+  for (Status status;;) {
+    // A link to the blobs of a superseded version would make the owners decode them again.
+    Result<ReadResult> latest = co_await read_latest_version(context, base.key, kEmptyRange);
+    if (!has_error_code(latest, ErrorCode::kNotFound)) DODECA_CO_RETURN_IF_ERROR(latest);
+    // The cancellation of a write copies its base to another tag.
+    if (!latest || latest->record.blobs != base.blobs ||
+        latest->record.version->attributes.etag != base.version->attributes.etag) {
+      // The revision directly precedes the write that has superseded `base`.
+      if (!update(base.version->attributes)) co_return make_condition_error();
+      co_return std::move(base.version->attributes);
+    }
+    if (!status && has_same_content(latest->record.version->tag, base.version->tag)) {
+      co_return make_error(ErrorCode::kUnavailable, "cannot revise the object: {}",
+                           status.error().message);
+    }
+    base = std::move(latest->record);
+    QuorumWrite write(context.connection, base.key,
+                      std::make_unique<ConditionArbiter>(
+                          context, WriteIntent{.revision = {{base.version->tag, kind, update}}}));
+    status = co_await write.commit_revision(base);
+    if (status) co_return write.get_committed_record().version->attributes;
+    if (!has_error_code(status, ErrorCode::kNotFound) &&
+        !has_error_code(status, ErrorCode::kFailedPrecondition)) {
+      co_return Failure(status.error());
+    }
   }
-  co_return make_error(ErrorCode::kUnavailable, "cannot revise the object: {}",
-                       status.error().message);
 }
 
 }  // namespace dodeca

@@ -13,14 +13,6 @@ Revision get_metadata_revision(const Tag& tag) {
   return tag.revisions.empty() ? Revision() : tag.revisions.front();
 }
 
-// Returns a time in or after the second of the version's date. The counters of feature version 1
-// hold no time, so the start of the write stands in.
-std::uint64_t get_time_bound_ms(const Tag& tag) {
-  const Revision revision = get_metadata_revision(tag);
-  return std::min(kMaxTimeMs, std::max({tag.counter, tag.write_id.timestamp_us / 1000,
-                                        revision.counter, revision.write_id.timestamp_us / 1000}));
-}
-
 // Advancing the date by a second instead would move a frequently written key into the future.
 VersionTime advance_time(const Tag& previous, std::uint64_t previous_counter, WallTime now) {
   const std::uint64_t bound_ms = get_time_bound_ms(previous);
@@ -33,6 +25,13 @@ VersionTime advance_time(const Tag& previous, std::uint64_t previous_counter, Wa
 }
 
 }  // namespace
+
+// The counters of feature version 1 hold no time, so the start of the write stands in.
+std::uint64_t get_time_bound_ms(const Tag& tag) {
+  const Revision revision = get_metadata_revision(tag);
+  return std::min(kMaxTimeMs, std::max({tag.counter, tag.write_id.timestamp_us / 1000,
+                                        revision.counter, revision.write_id.timestamp_us / 1000}));
+}
 
 VersionTime get_successor_time(const Tag& previous, WallTime now) {
   return advance_time(previous, previous.counter, now);

@@ -13,6 +13,9 @@ struct VersionTime {
   WallTime modification_time;
 };
 
+// Returns a time in or after the second of the version's date.
+std::uint64_t get_time_bound_ms(const Tag& tag);
+
 // For a write that supersedes `previous`, which is Tag{} if the key has no version.
 VersionTime get_successor_time(const Tag& previous, WallTime now);
 // For a metadata revision of `base`. The counter is that of the revision.

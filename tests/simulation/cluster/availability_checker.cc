@@ -11,18 +11,12 @@ namespace {
 
 // The time in which the peers of a machine must notice that a fault has ended.
 constexpr Duration kRecoveryTime = 2s;
-constexpr std::string_view kInterruptionMessage = "an interrupted conditional write";
 
 }  // namespace
 
 AvailabilityChecker::AvailabilityChecker(SimulatedCluster& cluster, const DamageTracker& damage)
     : cluster_(cluster), damage_(damage) {
-  cluster.add_map_observer([this](const ClusterMap& previous, const ClusterMap& next) {
-    for (std::size_t index = 0; index < previous.groups.size(); ++index) {
-      if (previous.groups[index].checkpoint.epoch != next.groups[index].checkpoint.epoch) {
-        checkpoint_times_[GroupId(index)] = cluster_.simulator.get_time();
-      }
-    }
+  cluster.add_map_observer([this](const ClusterMap& /*previous*/, const ClusterMap& next) {
     for (const ShardId shard : list_map_shards(next)) {
       // During a barrier, an owner that became available later is not counted.
       if ((get_available_slots(next, shard.group) & get_counted_slots(next, shard.group))
@@ -60,29 +54,10 @@ void AvailabilityChecker::check_operation(const Operation& operation, const Stat
     cluster_.report.count_event("check: write refused after max_write_duration");
     return;
   }
-  if (is_interrupted_by_checkpoint(operation, status)) {
-    cluster_.report.count_event("check: conditional write meets a checkpoint");
-    return;
-  }
-  // The proposal of a failed gateway may need all owners and the next checkpoint.
-  if (operation.is_conditional && status.error().message.starts_with(kInterruptionMessage) &&
-      !status.error().message.ends_with("its proposal")) {
-    cluster_.report.count_event("check: conditional write meets an expired proposal");
-    return;
-  }
   cluster_.report.add_violation(
       "availability: kind={} of key={} on gateway={} failed after {} ms with a healthy quorum: {}",
       to_integer(operation.kind), operation.key.name, operation.gateway->name,
       (cluster_.simulator.get_time() - operation.start_time) / 1ms, status.error().message);
-}
-
-bool AvailabilityChecker::is_interrupted_by_checkpoint(const Operation& operation,
-                                                       const Status& status) const {
-  const auto entry = checkpoint_times_.find(get_group_of_key(cluster_.get_map(), operation.key));
-  // A write begins under a map that may be one second old.
-  return !status && operation.is_conditional &&
-         status.error().message.ends_with("a checkpoint has passed its proposal") &&
-         entry != checkpoint_times_.end() && entry->second >= operation.start_time - 1s;
 }
 
 bool AvailabilityChecker::is_group_healthy(GroupId group, TimePoint start_time) {

@@ -12,9 +12,6 @@ class AvailabilityChecker {
   AvailabilityChecker(SimulatedCluster& cluster, const DamageTracker& damage);
 
   void check_operation(const Operation& operation, const Status& status);
-  // Returns whether `operation`, which has just ended, is a conditional write that failed because
-  // a checkpoint of its group committed meanwhile. docs/s3-api.md tells the client to repeat it.
-  bool is_interrupted_by_checkpoint(const Operation& operation, const Status& status) const;
 
  private:
   bool is_group_healthy(GroupId group, TimePoint start_time);
@@ -23,7 +20,6 @@ class AvailabilityChecker {
   const DamageTracker& damage_;
   // Since when each slot has been available. An unavailable slot has no entry.
   std::map<ShardId, TimePoint> available_times_;
-  std::map<GroupId, TimePoint> checkpoint_times_;  // Of the last one.
 };
 
 }  // namespace dodeca

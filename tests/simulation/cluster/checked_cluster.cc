@@ -33,7 +33,6 @@ CheckedCluster::~CheckedCluster() {
 
 void CheckedCluster::observe_operation(const Operation& operation, const Status& status) {
   availability_checker_.check_operation(operation, status);
-  was_interrupted_ = availability_checker_.is_interrupted_by_checkpoint(operation, status);
   if (status && operation.is_write()) durability_checker_.observe_acknowledgement(operation);
 }
 
@@ -88,9 +87,9 @@ void CheckedCluster::check_operations_succeed() {
     Operation operation = workload.draw_operation(key_index);
     if (gateway != nullptr) operation.gateway = gateway;
     operation.kind = kind;
-    if (!report.violation.empty() || run_operation(operation)) return;
-    if (was_interrupted_ && run_operation(operation)) return;
-    report.add_violation("liveness: after convergence, {}", workload.get_last_error());
+    if (report.violation.empty() && !run_operation(operation)) {
+      report.add_violation("liveness: after convergence, {}", workload.get_last_error());
+    }
   };
   for (int index = 0; index < workload.get_key_count(); ++index) {
     require_success(OperationKind::kGet, index);

@@ -32,7 +32,6 @@ class CheckedCluster : public SimulatedCluster {
   void check_audit();
 
   DurabilityChecker durability_checker_;
-  bool was_interrupted_ = false;  // The last operation, by a checkpoint.
   AvailabilityChecker availability_checker_{*this, damage};
 };
 

@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "common/rare_path.h"
+#include "common/serialization.h"
+#include "map/availability.h"
 #include "object/write/version_time.h"
 #include "simulation/cluster/checked_cluster.h"
 #include "simulation/cluster/garbage_checker.h"
@@ -9,6 +11,7 @@ namespace dodeca {
 namespace {
 
 constexpr BucketId kBucket{77};  // The workload lists its own bucket.
+constexpr int kAnyNumber = -1;
 
 // The ETag of the object is a number, and an absent object counts as 0.
 class ConditionalWriteTest : public testing::Test {
@@ -33,7 +36,8 @@ class ConditionalWriteTest : public testing::Test {
   }
   Task<Status> replace_number(Machine& gateway, int expected_number, int number) {
     const WriteCondition condition = [&](const ObjectAttributes* attributes) {
-      return (attributes != nullptr ? std::stoi(attributes->etag) : 0) == expected_number;
+      return expected_number == kAnyNumber ||
+             (attributes != nullptr ? std::stoi(attributes->etag) : 0) == expected_number;
     };
     if (number == 0) co_return co_await gateway.client->delete_object(get_key(), condition);
     const auto writer = gateway.client->begin_write(get_key(), condition);
@@ -50,8 +54,24 @@ class ConditionalWriteTest : public testing::Test {
     }
     ++finished_count_;
   }
-  Task<> try_creation(Machine& gateway) {
-    std::ignore = co_await replace_number(gateway, 0, 1);
+  Task<> replace_any_number(Machine& gateway, int number) {
+    const Status status = co_await replace_number(gateway, kAnyNumber, number);
+    EXPECT_TRUE(status) << status.error().message;
+    ++finished_count_;
+  }
+  // Each deletion mark fences every group.
+  Task<> mark_bucket_repeatedly(BucketId bucket) {
+    ClusterConnection& connection = *cluster_.get_operator().connection;
+    while (finished_count_ == 0) {
+      const TimePoint deadline = connection.get_runtime().get_time() + 5s;
+      const Epoch mark_epoch =
+          (co_await connection.call_leader(DeleteBucketRequest{bucket}, deadline)).value().mark_epoch;
+      EXPECT_TRUE(co_await connection.call_leader(
+          DeleteBucketRequest{bucket, BucketDeletionStep::kUnmark, mark_epoch}, deadline));
+    }
+  }
+  Task<> try_creation(Machine& gateway, int number) {
+    creation_status_ = co_await replace_number(gateway, replaced_number_, number);
     ++finished_count_;
   }
   template <class T>
@@ -62,14 +82,99 @@ class ConditionalWriteTest : public testing::Test {
     cluster_.simulator.run_for(5s);
     ASSERT_TRUE(cluster_.wait_until([&] { return check_no_garbage(cluster_).has_value(); }, 90s));
   }
-  // Returns false if the creation has finished before the crash.
-  bool interrupt_creation(Duration delay) {
+  void start_creation(int number) {
     finished_count_ = 0;
-    get_gateway(1).process->spawn(try_creation(get_gateway(1)));
-    cluster_.simulator.run_for(delay);
+    get_gateway(1).process->spawn(try_creation(get_gateway(1), number));
+  }
+  void restart_gateway() {
     cluster_.crash_machine(get_gateway(1), CrashMode::kPowerLoss);
     cluster_.start_machine(get_gateway(1));
+  }
+  // Returns false if the creation has finished before the crash.
+  bool interrupt_creation(Duration delay) {
+    start_creation(1);
+    cluster_.simulator.run_for(delay);
+    restart_gateway();
     return finished_count_ == 0;
+  }
+  // Crashes the gateway once the owner of slot 0 has accepted its proposal, which is the result.
+  std::optional<WriteRecord> interrupt_proposal(int number) {
+    struct AcceptancePrefix {
+      std::optional<WriteRecord> last_write;
+    };
+    std::optional<WriteRecord> proposal;
+    const auto is_proposed = [&] {
+      for (WriteRecord& record : list_records(get_store(0), {get_group(), 0})) {
+        if (!record.version || record.version->attributes.metadata.empty()) continue;
+        const auto write =
+            deserialize<AcceptancePrefix>(record.version->attributes.metadata["acceptance"])
+                .value()
+                .last_write;
+        if (write && write->version->attributes.etag == std::to_string(number)) proposal = write;
+      }
+      return proposal || finished_count_ > 0;
+    };
+    start_creation(number);
+    EXPECT_TRUE(cluster_.simulator.run_until(is_proposed, 30s));
+    restart_gateway();
+    return proposal;
+  }
+  GroupId get_group() const { return get_group_of_key(cluster_.get_map(), get_key()); }
+  GroupCheckpoint get_checkpoint() const {
+    return cluster_.get_map().get_group(get_group()).checkpoint;
+  }
+  Machine& get_owner(int slot) { return *cluster_.list_owners(get_key())[slot]; }
+  Store& get_store(int slot) { return get_owner(slot).node->get_store(); }
+  void store_record(SlotIndex slot, const WriteRecord& record) {
+    ASSERT_TRUE(cluster_.simulator.run_task(
+        *get_owner(slot).process,
+        get_store(slot).put_write({get_group(), slot}, record, {}, WritePriority::kClient)));
+  }
+  // Leaves a tombstone of the key, and returns when all owners have pulled for the checkpoint that
+  // will collect it.
+  void start_checkpoint() {
+    ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"max_write_duration", "3s"}));
+    ASSERT_TRUE(run_on_gateway(get_gateway(0).client->delete_object(get_key())));
+    const Epoch epoch = cluster_.get_map().epoch;
+    const auto have_owners_pulled = [&] {
+      const MapHeader& header = cluster_.get_map().header;
+      for (int slot = 0; slot < kSlotCount; ++slot) {
+        if (get_store(slot).find_shard(get_group())->marks.checkpoint_epoch <
+            header.next_write_horizon)
+          return false;
+      }
+      return header.write_horizon > epoch;
+    };
+    ASSERT_TRUE(cluster_.wait_until(have_owners_pulled, 30s));
+    ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"max_write_duration", "60s"}));
+    ASSERT_LT(get_checkpoint().horizon, cluster_.get_map().header.write_horizon);
+  }
+  void finish_checkpoint() {
+    ASSERT_TRUE(cluster_.simulator.run_until(
+        [&] { return get_checkpoint().horizon == cluster_.get_map().header.write_horizon; }, 30s));
+  }
+  bool wait_for_all_owners() {
+    cluster_.simulator.run_for(2s);
+    return cluster_.wait_until(
+        [&] {
+          return get_available_slots(cluster_.get_map(), get_group()) == SlotSet::make_full();
+        },
+        15s);
+  }
+  // The owner of slot 11 misses a creation, and those below `lost_index_count` lose their indexes.
+  void lose_indexes_after_creation(int lost_index_count) {
+    start_checkpoint();
+    const auto partition = cluster_.add_partition({{&get_gateway(0)}, {&get_owner(11)}});
+    ASSERT_TRUE(run_on_gateway(replace_number(get_gateway(0), 0, 1)));
+    finish_checkpoint();
+    for (int slot = 0; slot < kSlotCount; ++slot) {
+      cluster_.crash_machine(get_owner(slot), CrashMode::kKill);
+      SimulatedDisk::Snapshot contents = get_owner(slot).disk->take_snapshot();
+      contents.indexes.clear();
+      if (slot < lost_index_count) cluster_.replace_disk(get_owner(slot), contents);
+      cluster_.start_machine(get_owner(slot));
+    }
+    cluster_.remove_partition(partition);
   }
   void expect_one_creation() {
     const Status status = run_on_gateway(replace_number(get_gateway(0), 0, 2));
@@ -83,6 +188,8 @@ class ConditionalWriteTest : public testing::Test {
   CheckedCluster cluster_{1, {.settings = {{"max_write_duration", "60s"}}}};
   std::string key_name_ = "counter";
   int finished_count_ = 0;
+  int replaced_number_ = 0;  // By try_creation.
+  Status creation_status_;
 };
 
 TEST_F(ConditionalWriteTest, ConcurrentIncrementsAreNeitherLostNorRepeatedWithTwoOwnersDown) {
@@ -98,6 +205,47 @@ TEST_F(ConditionalWriteTest, ConcurrentIncrementsAreNeitherLostNorRepeatedWithTw
   for (const int slot : {0, 11}) cluster_.start_machine(*owners[slot]);
 }
 
+TEST_F(ConditionalWriteTest, ManyIncrementsOfOneKeyAllGetAnAnswer) {
+  constexpr int kWriterCount = 32;
+  for (int index = 0; index < kWriterCount; ++index)
+    get_gateway(index).process->spawn(run_increments(get_gateway(index), 2));
+  ASSERT_TRUE(cluster_.wait_until([&] { return finished_count_ == kWriterCount; }, 3s));
+  EXPECT_EQ(run_on_gateway(read_number(get_gateway(0))), 2 * kWriterCount);
+}
+
+TEST_F(ConditionalWriteTest, ManyWritersWhoseConditionsAlwaysHoldAllSucceed) {
+  constexpr int kWriterCount = 150;
+  for (int index = 0; index < kWriterCount; ++index)
+    get_gateway(index).process->spawn(replace_any_number(get_gateway(index), index + 1));
+  EXPECT_TRUE(cluster_.wait_until([&] { return finished_count_ == kWriterCount; }, 10s));
+}
+
+TEST_F(ConditionalWriteTest, ContinualFencesDoNotFailTheWrite) {
+  ASSERT_TRUE(cluster_.call_leader(CreateBucketRequest{"scratch", 78}));
+  cluster_.get_operator().process->spawn(mark_bucket_repeatedly(BucketId{78}));
+  start_creation(1);
+  ASSERT_TRUE(cluster_.wait_until([&] { return finished_count_ > 0; }, 30s));
+  EXPECT_TRUE(creation_status_) << creation_status_.error().message;
+}
+
+TEST_F(ConditionalWriteTest, ProposalWithSevenPiecesDoesNotReplaceASavedVersion) {
+  ASSERT_TRUE(run_on_gateway(replace_number(get_gateway(0), 0, 1)));
+  cluster_.simulator.run_for(1s);
+  for (const int slot : {10, 11}) cluster_.crash_machine(get_owner(slot), CrashMode::kKill);
+  replaced_number_ = 1;
+  ASSERT_TRUE(interrupt_proposal(2));
+  cluster_.simulator.run_for(1s);
+  for (const int slot : {1, 2, 3}) cluster_.replace_disk(get_owner(slot), {});
+  for (const int slot : {1, 2, 3, 10, 11}) cluster_.start_machine(get_owner(slot));
+  ASSERT_TRUE(wait_for_all_owners());
+  ASSERT_EQ(run_on_gateway(read_number(get_gateway(0))), 1);
+
+  const Status status = run_on_gateway(replace_number(get_gateway(0), 1, 3));
+  EXPECT_TRUE(status) << status.error().message;
+  EXPECT_TRUE(run_on_gateway(get_gateway(0).client->open_object(get_key(), {})));
+  EXPECT_EQ(run_on_gateway(read_number(get_gateway(0))), 3);
+}
+
 TEST_F(ConditionalWriteTest, CrashAtAnyStepLeavesTheKeyWritable) {
   for (Duration delay = 500us; interrupt_creation(delay); delay += 500us) {
     expect_one_creation();
@@ -106,50 +254,105 @@ TEST_F(ConditionalWriteTest, CrashAtAnyStepLeavesTheKeyWritable) {
   EXPECT_GT(path_counts_["conditional write completes another"], 0);
 }
 
-TEST_F(ConditionalWriteTest, CrashAtAnyStepAndThenACheckpointLeaveTheKeyWritable) {
-  ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"max_write_duration", "3s"}));
-  const auto get_checkpoint = [&] {
-    return cluster_.get_map()
-        .groups[to_integer(get_group_of_key(cluster_.get_map(), get_key()))]
-        .checkpoint;
-  };
-  for (Duration delay = 500us;; delay += 500us) {
-    cluster_.simulator.run_for(1s);  // The gateways get the latest map.
-    // The next checkpoint collects this tombstone, and has a horizon before the creation.
-    ASSERT_TRUE(run_on_gateway(get_gateway(0).client->delete_object(get_key())));
-    const Epoch next_horizon = cluster_.get_map().header.next_write_horizon;
-    ASSERT_TRUE(cluster_.wait_until(
-        [&] { return cluster_.get_map().header.next_write_horizon != next_horizon; }, 30s));
-    cluster_.simulator.run_for(2s);
-    const Epoch initial_horizon = cluster_.get_map().header.write_horizon;
-    if (!interrupt_creation(delay)) break;
-    ASSERT_TRUE(
-        cluster_.wait_until([&] { return get_checkpoint().horizon > initial_horizon; }, 30s));
-    expect_one_creation();
+TEST_F(ConditionalWriteTest, CheckpointAtAnyStepDoesNotFailTheWrite) {
+  for (Duration delay = 1ms;; delay += 1ms) {
+    start_checkpoint();
+    start_creation(1);
+    cluster_.simulator.run_for(delay);
+    if (finished_count_ > 0) break;
+    cluster_.set_paused(get_gateway(1), true);
+    finish_checkpoint();
+    cluster_.simulator.run_for(200ms);
+    cluster_.set_paused(get_gateway(1), false);
+    ASSERT_TRUE(cluster_.wait_until([&] { return finished_count_ > 0; }, 30s));
+    ASSERT_TRUE(creation_status_) << creation_status_.error().message;
+    EXPECT_EQ(run_on_gateway(read_number(get_gateway(0))), 1);
   }
-  EXPECT_GT(path_counts_["conditional write is void after a checkpoint"], 0);
 }
 
-// The stopped owner holds the checkpoint back until the write horizon has passed the creation.
-TEST_F(ConditionalWriteTest, WaitsForTheCheckpointThatDecidesAnExpiredWrite) {
+TEST_F(ConditionalWriteTest, CrashAtAnyStepAndThenACheckpointLeaveTheKeyWritableOnTenOwners) {
+  for (Duration delay = 500us;; delay += 500us) {
+    start_checkpoint();
+    if (!interrupt_creation(delay)) break;
+    finish_checkpoint();
+    for (const int slot : {0, 11}) cluster_.crash_machine(get_owner(slot), CrashMode::kKill);
+    expect_one_creation();
+    for (const int slot : {0, 11}) cluster_.start_machine(get_owner(slot));
+    ASSERT_TRUE(wait_for_all_owners());
+  }
+  EXPECT_GT(path_counts_["conditional write completes another"], 0);
+}
+
+// The stopped owner holds the checkpoint back while the write horizon passes the creation.
+TEST_F(ConditionalWriteTest, ExpiredProposalNeedsNoCheckpoint) {
   ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"max_write_duration", "6s"}));
-  Machine& owner = *cluster_.list_owners(get_key())[11];
-  for (Duration delay = 1ms; path_counts_["conditional write waits for a checkpoint"] == 0;
-       delay += 1ms) {
+  Machine& owner = get_owner(11);
+  for (Duration delay = 1ms;; delay += 1ms) {
     ASSERT_TRUE(run_on_gateway(get_gateway(0).client->delete_object(get_key())));
     cluster_.crash_machine(owner, CrashMode::kPowerLoss);
     cluster_.simulator.run_for(1s);
-    ASSERT_TRUE(interrupt_creation(delay));
+    if (!interrupt_creation(delay)) break;
     const Epoch epoch = cluster_.get_map().epoch;
     // The deletions keep the horizon advancing.
     for (int count = 0; count < 30 && cluster_.get_map().header.write_horizon <= epoch; ++count) {
       ASSERT_TRUE(run_on_gateway(get_gateway(0).client->delete_object({kBucket, "garbage"})));
       cluster_.simulator.run_for(1s);
     }
-    cluster_.start_machine(owner);
     expect_one_creation();
+    cluster_.start_machine(owner);
     cluster_.simulator.run_for(3s);
   }
+  cluster_.start_machine(owner);
+  EXPECT_GT(path_counts_["conditional write renews an expired one"], 0);
+}
+
+TEST_F(ConditionalWriteTest, CollectedDeletionOfACreationIsNotUndone) {
+  start_checkpoint();
+  ASSERT_TRUE(run_on_gateway(replace_number(get_gateway(0), 0, 1)));
+  // A DELETE from before the horizon that overlaps the creation.
+  const Epoch epoch = cluster_.get_map().header.write_horizon - 1;
+  const WriteId id{1, 1};
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot)
+    store_record(slot, {id, epoch, get_key(), {}, Version{{epoch, UINT64_MAX / 2, id}, true}});
+  finish_checkpoint();
+  cluster_.simulator.run_for(1s);
+  EXPECT_TRUE(run_on_gateway(replace_number(get_gateway(0), 0, 2)));
+  EXPECT_EQ(run_on_gateway(read_number(get_gateway(0))), 2);
+}
+
+TEST_F(ConditionalWriteTest, CommitOnlyOnAReturningDiskAllowsNoSecondCreation) {
+  start_checkpoint();
+  const WriteRecord first_write = interrupt_proposal(1).value();
+  finish_checkpoint();
+  store_record(0, first_write);  // The owner has not received the checkpoint's map yet.
+  Machine& owner = get_owner(0);
+  cluster_.crash_machine(owner, CrashMode::kKill);
+  const SimulatedDisk::Snapshot old_disk = owner.disk->take_snapshot();
+  cluster_.replace_disk(owner, {});
+  cluster_.start_machine(owner);
+  ASSERT_TRUE(wait_for_all_owners());
+  interrupt_proposal(2);
+  cluster_.replace_disk(owner, old_disk);
+  cluster_.start_machine(owner);
+  ASSERT_TRUE(wait_for_all_owners());
+  cluster_.simulator.run_for(5s);
+
+  EXPECT_EQ(run_on_gateway(read_number(get_gateway(0))).value(), 1);
+  EXPECT_TRUE(has_error_code(run_on_gateway(replace_number(get_gateway(0), 0, 3)),
+                             ErrorCode::kConditionFailed));
+  EXPECT_EQ(run_on_gateway(read_number(get_gateway(0))).value(), 1);
+}
+
+TEST_F(ConditionalWriteTest, CreationDuringACheckpointSurvivesTheLossOfNineIndexes) {
+  lose_indexes_after_creation(9);
+  ASSERT_TRUE(wait_for_all_owners());
+  EXPECT_EQ(run_on_gateway(read_number(get_gateway(0))).value(), 1);
+}
+
+TEST_F(ConditionalWriteTest, OneOwnerThatMissedACreationDoesNotMakeTheOthersDropIt) {
+  lose_indexes_after_creation(11);
+  ASSERT_TRUE(wait_for_all_owners());
+  EXPECT_EQ(run_on_gateway(read_number(get_gateway(0))).value(), 1);
 }
 
 TEST_F(ConditionalWriteTest, VersionsAndDatesAdvanceAcrossCollections) {

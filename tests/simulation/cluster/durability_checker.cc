@@ -7,6 +7,13 @@ namespace {
 
 // Grants are about this many times rarer than acknowledgements.
 constexpr double kGrantSamplingWeight = 50;
+constexpr std::size_t kMaxRecordsPerOperation = 256;
+
+// The guards of a conditional write, and its copies of expired writes, have its timestamp too.
+bool is_own_version(const WriteRecord& record, const Operation& operation) {
+  return record.key == operation.key && record.version &&
+         record.version->tag.revisions.size() < kRevisionKindCount;
+}
 
 bool has_granted_lease(const NodeInfo& node) {
   return node.lease && node.lease->state == LeaseState::kGranted;
@@ -50,12 +57,13 @@ std::optional<WriteRecord> DurabilityChecker::find_record(const Operation& opera
     const Machine& owner = cluster_.get_node(map.get_slot({group, slot}).owner);
     if (owner.node == nullptr) continue;
     Store& store = owner.node->get_store();
-    const auto writes = store.list_writes({group, slot}, first_id, 1);
-    if (!writes || writes->empty() || writes->front().id.timestamp_us != first_id.timestamp_us) {
-      continue;
+    const auto summaries = store.list_writes({group, slot}, first_id, kMaxRecordsPerOperation);
+    if (!summaries) continue;
+    for (const WriteSummary& summary : *summaries) {
+      if (summary.id.timestamp_us != first_id.timestamp_us) break;
+      const auto write = store.find_write({group, slot}, summary.id).value_or(std::nullopt);
+      if (write && is_own_version(write->record, operation)) return write->record;
     }
-    const auto write = store.find_write({group, slot}, writes->front().id).value_or(std::nullopt);
-    if (write && write->record.version && write->record.key == operation.key) return write->record;
   }
   return std::nullopt;
 }

@@ -23,10 +23,13 @@ class RevisionTest : public testing::TestWithParam<std::size_t> {
                                        gateway_.client->get_record(cluster_.workload.get_key(0)));
   }
   void revise_label(const WriteRecord& base, RevisionKind kind, const std::string& label) {
-    ObjectAttributes attributes = base.version->attributes;
-    attributes.metadata["label"] = label;
-    const Status status = cluster_.simulator.run_task(
-        *gateway_.process, gateway_.client->revise_version(base, kind, attributes));
+    const auto update = [&](ObjectAttributes& attributes) {
+      attributes.metadata["label"] = label;
+      attributes.metadata["history"] += label;
+      return true;
+    };
+    const Result<ObjectAttributes> status = cluster_.simulator.run_task(
+        *gateway_.process, gateway_.client->revise_version(base, kind, update));
     ASSERT_TRUE(status) << status.error().message;
   }
   std::string read_label() { return read_record().value().version->attributes.metadata["label"]; }
@@ -50,11 +53,12 @@ TEST_P(RevisionTest, SuccessiveRevisionsKeepTheContent) {
   run_operation(OperationKind::kGet);
 }
 
-TEST_P(RevisionTest, TagRevisionDoesNotUndoMetadataRevision) {
+TEST_P(RevisionTest, RevisionsOfOneBaseDoNotUndoEachOther) {
   const WriteRecord base = read_record().value();
-  revise_label(base, RevisionKind::kMetadata, "metadata");
-  revise_label(base, RevisionKind::kTags, "tags");
-  EXPECT_EQ(read_label(), "metadata");
+  revise_label(base, RevisionKind::kTags, "1");
+  revise_label(base, RevisionKind::kMetadata, "2");
+  revise_label(base, RevisionKind::kTags, "3");
+  EXPECT_EQ(read_record().value().version->attributes.metadata["history"], "123");
 }
 
 TEST_P(RevisionTest, DoesNotUndoAnOverwrite) {

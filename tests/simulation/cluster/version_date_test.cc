@@ -28,11 +28,13 @@ class VersionDateTest : public testing::TestWithParam<Duration> {
   void revise_metadata(int gateway_index) {
     Machine& gateway = get_gateway(gateway_index);
     const WriteRecord base = read_record();
-    ObjectAttributes attributes = base.version->attributes;
-    attributes.modification_time = gateway.process->get_wall_time();
+    const auto update = [&](ObjectAttributes& attributes) {
+      attributes.modification_time = gateway.process->get_wall_time();
+      return true;
+    };
     ASSERT_TRUE(cluster_.simulator.run_task(
         *gateway.process,
-        gateway.client->revise_version(base, RevisionKind::kMetadata, attributes)));
+        gateway.client->revise_version(base, RevisionKind::kMetadata, update)));
   }
   void expect_modification() {
     const WallTime time = read_record().version->attributes.modification_time;

@@ -138,11 +138,11 @@ Task<Result<std::unique_ptr<ObjectReader>>> MemoryBackend::open_object(ObjectKey
   co_return std::make_unique<Reader>(*this, entry->second, range);
 }
 
-Task<Status> MemoryBackend::revise_version(WriteRecord base, RevisionKind /*kind*/,
-                                           ObjectAttributes attributes) {
+Task<Result<ObjectAttributes>> MemoryBackend::revise_version(WriteRecord base, RevisionKind /*kind*/, AttributeUpdate update) {
   DODECA_CO_RETURN_IF_ERROR(object_status);
-  objects_.at(base.key).record.version->attributes = std::move(attributes);
-  co_return {};
+  ObjectAttributes& attributes = objects_.at(base.key).record.version->attributes;
+  if (!update(attributes)) co_return make_condition_error();
+  co_return attributes;
 }
 
 Task<Result<UploadId>> MemoryBackend::create_upload(ObjectKey key, ObjectAttributes attributes) {
@@ -168,6 +168,7 @@ Task<Status> MemoryBackend::link_blobs(ObjectKey key, std::vector<BlobReference>
   if (before_append) co_await before_append();
   DODECA_CO_RETURN_IF_ERROR(object_status);
   DODECA_CO_RETURN_IF_ERROR(check_condition(key, condition));
+  if (attributes.upload_id) objects_.erase(make_upload_key(key, *attributes.upload_id));
   std::string content;
   for (const BlobReference& blob : blobs) content += blobs_.at(blob.id).get_view();
   objects_[key] = {{.key = key,

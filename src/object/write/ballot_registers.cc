@@ -1,0 +1,98 @@
+#include "object/write/ballot_registers.h"
+
+#include "common/register_key.h"
+#include "common/serialization.h"
+#include "object/read/quorum_read.h"
+#include "object/write/quorum_write.h"
+
+namespace dodeca {
+namespace {
+
+constexpr const char* kAcceptanceField = "acceptance";
+
+}  // namespace
+
+WriteId increment_id(WriteId id) {
+  if (++id.random == 0) ++id.timestamp_us;
+  return id;
+}
+
+Epoch BallotRegisters::get_checkpoint_horizon() const {
+  const MapPointer map = connection_.get_map();
+  return map->get_group(get_group_of_key(*map, writer_.key)).checkpoint.horizon;
+}
+
+bool BallotRegisters::refresh_horizon() {
+  const Epoch previous_horizon = std::exchange(horizon_, get_checkpoint_horizon());
+  return horizon_ != previous_horizon;
+}
+
+bool BallotRegisters::is_record_collected(const std::optional<WriteRecord>& record) const {
+  return !record || (record->version->is_tombstone && record->begin_epoch < horizon_ &&
+                     record->version->tag.epoch < horizon_);
+}
+
+Task<Result<std::optional<WriteRecord>>> BallotRegisters::read_record(ObjectKey key) {
+  co_return co_await run_round([&](const GroupRoute& route, bool /*is_repeated*/) {
+    return read_highest_record(context_, route, key);
+  });
+}
+
+Task<Result<Tag>> BallotRegisters::commit_record(WriteRecord record) {
+  co_return co_await run_round([&](const GroupRoute& route, bool is_repeated) {
+    return QuorumWrite::commit_record(connection_, route, record, is_repeated);
+  });
+}
+
+Task<Result<Tag>> BallotRegisters::read_promise() {
+  const auto record = co_await read_record(make_register_key(writer_.key, Register::kPromise));
+  DODECA_CO_RETURN_IF_ERROR(record);
+  co_return is_record_collected(*record) ? Tag() : (*record)->version->tag;
+}
+
+Task<Result<std::pair<Acceptance, Tag>>> BallotRegisters::read_acceptance() {
+  auto record = co_await read_record(make_register_key(writer_.key, Register::kAcceptance));
+  DODECA_CO_RETURN_IF_ERROR(record);
+  if (is_record_collected(*record)) co_return std::pair<Acceptance, Tag>();
+  Version& version = *(*record)->version;
+  auto acceptance = deserialize<Acceptance>(version.attributes.metadata[kAcceptanceField]);
+  DODECA_CO_RETURN_IF_ERROR(acceptance);
+  if (acceptance->last_write &&
+      (!acceptance->last_write->version || acceptance->recent_ids.empty())) {
+    co_return make_error(ErrorCode::kCorruption, "the accepted write has no version or no id");
+  }
+  co_return std::pair(std::move(*acceptance), std::move(version.tag));
+}
+
+Task<Result<bool>> BallotRegisters::write_promise(Tag previous, std::uint64_t priority) {
+  // The id is even, which leaves the next one for the acceptance.
+  const WriteId id{writer_.id.timestamp_us, connection_.get_runtime().generate_random() << 1};
+  previous = std::max(previous, own_ballot_);
+  own_ballot_ = {std::max(connection_.get_map()->epoch, previous.epoch),
+                 previous.counter + 1 + priority, id};
+  WriteRecord promise{id,
+                      writer_.begin_epoch,
+                      make_register_key(writer_.key, Register::kPromise),
+                      {},
+                      Version{own_ballot_, true}};
+  const Result<Tag> highest_ballot = co_await commit_record(std::move(promise));
+  DODECA_CO_RETURN_IF_ERROR(highest_ballot);
+  co_return *highest_ballot <= own_ballot_;
+}
+
+Task<Result<bool>> BallotRegisters::write_acceptance(const Acceptance& acceptance) {
+  const WriteId id = increment_id(own_ballot_.write_id);
+  WriteRecord record{id,
+                     writer_.begin_epoch,
+                     make_register_key(writer_.key, Register::kAcceptance),
+                     {},
+                     Version{{own_ballot_.epoch, own_ballot_.counter, id}, true}};
+  record.version->attributes.metadata[kAcceptanceField] = serialize(acceptance);
+  DODECA_CO_RETURN_IF_ERROR(co_await commit_record(std::move(record)));
+  // A ballot that this read misses is promised later, and so reads the acceptance.
+  const Result<Tag> highest_ballot = co_await read_promise();
+  DODECA_CO_RETURN_IF_ERROR(highest_ballot);
+  co_return *highest_ballot == own_ballot_;
+}
+
+}  // namespace dodeca

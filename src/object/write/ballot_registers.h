@@ -1,0 +1,76 @@
+#pragma once
+
+#include "object/read/row_fetch.h"
+
+namespace dodeca {
+
+// The value of the acceptance register.
+struct Acceptance {
+  std::optional<WriteRecord> last_write;
+  std::uint64_t write_count = 0;
+  // Of the last writes, in their order. A cancelled write appears as increment_id of its id.
+  std::vector<WriteId> recent_ids;
+  // The key keeps a record until a tombstone that supersedes `last_write` is collected.
+  bool has_stored_base = false;
+};
+
+// No write has this id, so the tags that contain it directly follow those that contain `id`.
+WriteId increment_id(WriteId id);
+
+// The rounds of one proposer on the registers and records of one object. Each continues through
+// fences, and fails if the group has committed a checkpoint since refresh_horizon.
+class BallotRegisters {
+ public:
+  // `writer` gives the key, the timestamp and the begin_epoch. The references must outlive this.
+  BallotRegisters(ReadContext& context, const WriteRecord& writer)
+      : context_(context), connection_(context.connection), writer_(writer) {}
+
+  // Adopts the horizon of the group's last checkpoint, and returns whether it has changed.
+  bool refresh_horizon();
+  Epoch get_horizon() const { return horizon_; }
+  // Owners collect a tombstone at different times, so one that is due counts as collected.
+  bool is_record_collected(const std::optional<WriteRecord>& record) const;
+  const Tag& get_own_ballot() const { return own_ballot_; }
+
+  // The result may be a tombstone.
+  Task<Result<std::optional<WriteRecord>>> read_record(ObjectKey key);
+  // Returns the highest ballot, or Tag{}.
+  Task<Result<Tag>> read_promise();
+  // Also returns the tag of the register, which directly follows its ballot.
+  Task<Result<std::pair<Acceptance, Tag>>> read_acceptance();
+  // Begins a ballot above `previous`, and returns whether it is the highest. Among the ballots that
+  // follow the same one, the highest `priority` wins.
+  Task<Result<bool>> write_promise(Tag previous, std::uint64_t priority);
+  // Returns whether `acceptance` is chosen.
+  Task<Result<bool>> write_acceptance(const Acceptance& acceptance);
+  // Returns the highest tag of the key. Requires: `record` has no blobs.
+  Task<Result<Tag>> commit_record(WriteRecord record);
+
+  // Runs `round`, of type Task<Result<T>>(const GroupRoute&, bool is_repeated), until it is not
+  // fenced.
+  template <class Round, class RoundTask = std::invoke_result_t<Round, const GroupRoute&, bool>>
+  RoundTask run_round(Round round) {
+    bool is_repeated = false;
+    const auto attempt = [&](const GroupRoute& route) -> RoundTask {
+      if (get_checkpoint_horizon() != horizon_) return report_checkpoint<RoundTask>();
+      return round(route, std::exchange(is_repeated, true));
+    };
+    const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
+    co_return co_await retry_while_fenced(connection_, writer_.key, deadline, attempt);
+  }
+
+ private:
+  Epoch get_checkpoint_horizon() const;
+  template <class RoundTask>
+  RoundTask report_checkpoint() {
+    co_return make_error(ErrorCode::kUnavailable, "a checkpoint has passed horizon={}", horizon_);
+  }
+
+  ReadContext& context_;
+  ClusterConnection& connection_;
+  const WriteRecord& writer_;
+  Epoch horizon_ = 0;
+  Tag own_ballot_;
+};
+
+}  // namespace dodeca
