@@ -171,7 +171,7 @@ struct Model {
       if (record && !is_write_back && record->begin_epoch < owner.map.write_horizon) return false;
       if (record && record->tag != Tag()) owner.records[key].emplace(record->tag, *record);
       if (record && record->tag == Tag()) owner.pieces.insert(record->value);
-      if (record && (!is_write_back || record->tag == Tag()))
+      if (record)
         owner.is_upload_closed |= record->closes_upload;
       return true;
     };

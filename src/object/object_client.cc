@@ -55,7 +55,7 @@ class QuorumClient final : public ObjectClient {
 
   Task<Result<ObjectAttributes>> revise_version(WriteRecord base, RevisionKind kind,
                                                 AttributeUpdate update) override {
-    return write_revision(context_, std::move(base), kind, std::move(update));
+    return write_revision(context_, finisher_, std::move(base), kind, std::move(update));
   }
 
   Task<Result<UploadId>> create_upload(ObjectKey key, ObjectAttributes attributes) override {
@@ -84,7 +84,7 @@ class QuorumClient final : public ObjectClient {
                                                  std::optional<UploadId> upload_id = {}) {
     if (!condition && !upload_id) return nullptr;
     return std::make_unique<ConditionArbiter>(context_,
-                                              WriteIntent{std::move(condition), upload_id});
+                                              WriteIntent{std::move(condition), upload_id, {}, &finisher_});
   }
 
   bool must_wait_for_deletion(const ObjectKey& key) const {
@@ -94,6 +94,7 @@ class QuorumClient final : public ObjectClient {
 
   ReadContext context_;
   DeletionMarkPolicy mark_policy_;
+  ProposalFinisher finisher_{context_};
 };
 
 }  // namespace

@@ -93,11 +93,14 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
     admission->record_completion(now - std::max(record.start_time, exchange.last_wait_end_time),
                                  now);
   }
-  // A successful write was saved before any deletion of its bucket.
   const bool is_read = is_read_method(request.http.method);
   const MapPointer map = backend_.get_map();
   const bool may_be_deleted = map->epoch != initial_epoch || !map->header.deleting_buckets.empty();
-  if (has_bucket && may_be_deleted && (is_read || !response)) {
+  // The owners refuse writes only while the map names the deleted bucket.
+  const bool is_unverified_write =
+      (*route)->target == TargetKind::kObject && !map->deleted_buckets.contains(context.bucket_id) &&
+      !map->header.deleting_buckets.contains(context.bucket_id);
+  if (has_bucket && may_be_deleted && (is_read || !response || is_unverified_write)) {
     DODECA_CO_RETURN_IF_ERROR(co_await confirm_bucket(backend_, request.bucket, context.bucket_id));
   }
   if (response && form != nullptr) response = form->convert_response(*response);

@@ -3,6 +3,7 @@
 #include "cluster/owner_round.h"
 #include "common/index_name.h"
 #include "common/rare_path.h"
+#include "object/multipart/upload_tombstone.h"
 #include "object/write/quorum_write.h"
 #include "object/write/version_time.h"
 
@@ -65,6 +66,10 @@ Task<Status> ConditionArbiter::finish_pending_write(ObjectKey key, WriteFilter i
   record_ = {draw_write_id(runtime), connection_.get_map()->epoch, std::move(key)};
   is_selected_ = std::move(is_selected);
   co_return co_await run_until_decided();
+}
+
+void ConditionArbiter::abandon_write() {
+  if (proposal_ && intent_.finisher != nullptr) intent_.finisher->add_key(record_.key);
 }
 
 // No tag is lower than this one, so an owner that has a saved version removes the write.
@@ -295,10 +300,7 @@ Task<Result<std::optional<WriteRecord>>> ConditionArbiter::prepare_upload_tombst
   const auto upload = co_await registers_.read_record(key);
   DODECA_CO_RETURN_IF_ERROR(upload);
   if (!*upload || (*upload)->version->is_tombstone) co_return std::nullopt;
-  const WriteId id = draw_record_id();
-  const Tag& tag = (*upload)->version->tag;
-  co_return WriteRecord{
-      id, record_.begin_epoch, key, {}, Version{{tag.epoch, tag.counter + 1, id}, true}};
+  co_return make_upload_tombstone(**upload, draw_record_id(), connection_.get_map()->epoch);
 }
 
 // Guards of one base sort by their begin_epoch, so none is replaced by one that is due earlier.

@@ -2,6 +2,7 @@
 
 #include "object/object_client.h"
 #include "object/write/ballot_registers.h"
+#include "object/write/proposal_finisher.h"
 
 namespace dodeca {
 
@@ -16,6 +17,7 @@ struct WriteIntent {
   WriteCondition condition;
   std::optional<UploadId> upload_id;  // Of the open upload that the write completes.
   std::optional<RevisionIntent> revision;
+  ProposalFinisher* finisher = nullptr;
 };
 
 // Returns whether both tags belong to one version or its revisions.
@@ -47,6 +49,8 @@ class ConditionArbiter {
   Task<Status> finish_pending_write(ObjectKey key, WriteFilter is_selected);
   // Releases the links of the staged `record`, unless it may still take effect. Best effort.
   Task<> withdraw_write(WriteRecord record);
+  // Passes the proposal of a failed write, if any, to the finisher.
+  void abandon_write();
   // Otherwise the write keeps the tag and the date from its stage, as an unconditional one does.
   bool follows_base() const { return intent_.condition || intent_.revision; }
 

@@ -168,6 +168,7 @@ Task<Status> QuorumWrite::save_version(Version version) {
         co_await retry_while_fenced(connection_, record_.key, deadline,
                                     [this](const GroupRoute& route) { return run_attempt(route); });
   } while (!status && !has_lost_blob_ && std::exchange(has_repair_progressed_, false));
+  if (!status && arbiter_) arbiter_->abandon_write();
   // A failed batch explains why the owners lack pieces.
   co_return status || upload_.get_status() ? status : upload_.get_status();
 }
@@ -218,6 +219,7 @@ Task<Status> QuorumWrite::commit_version(const GroupRoute& route, WriteRecord re
   Result<Tag> upload_result;
   TaskScope scope;
   if (upload_tombstone) {
+    upload_tombstone->begin_epoch = record.begin_epoch;  // An owner refuses both or neither.
     scope.spawn(close_upload(connection_, route, std::move(*upload_tombstone), attempt_count_ > 1,
                              upload_result));
     has_other_versions_ = true;  // The notice spares a repeated completion its write-back.

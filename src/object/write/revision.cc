@@ -5,7 +5,7 @@
 
 namespace dodeca {
 
-Task<Result<ObjectAttributes>> write_revision(ReadContext& context, WriteRecord base,
+Task<Result<ObjectAttributes>> write_revision(ReadContext& context, ProposalFinisher& finisher, WriteRecord base,
                                               RevisionKind kind, AttributeUpdate update) {
   for (Status status;;) {
     // A link to the blobs of a superseded version would make the owners decode them again.
@@ -23,9 +23,8 @@ Task<Result<ObjectAttributes>> write_revision(ReadContext& context, WriteRecord 
                            status.error().message);
     }
     base = std::move(latest->record);
-    QuorumWrite write(context.connection, base.key,
-                      std::make_unique<ConditionArbiter>(
-                          context, WriteIntent{.revision = {{base.version->tag, kind, update}}}));
+    WriteIntent intent{.revision = {{base.version->tag, kind, update}}, .finisher = &finisher};
+    QuorumWrite write(context.connection, base.key, std::make_unique<ConditionArbiter>(context, std::move(intent)));
     status = co_await write.commit_revision(base);
     if (status) co_return write.get_committed_record().version->attributes;
     if (!has_error_code(status, ErrorCode::kNotFound) &&

@@ -1,12 +1,12 @@
 #pragma once
 
 #include "object/object_client.h"
-#include "object/read/row_fetch.h"
+#include "object/write/proposal_finisher.h"
 
 namespace dodeca {
 
 // See ObjectClient::revise_version.
-Task<Result<ObjectAttributes>> write_revision(ReadContext& context, WriteRecord base,
+Task<Result<ObjectAttributes>> write_revision(ReadContext& context, ProposalFinisher& finisher, WriteRecord base,
                                               RevisionKind kind, AttributeUpdate update);
 
 }  // namespace dodeca

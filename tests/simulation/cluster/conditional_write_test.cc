@@ -246,6 +246,21 @@ TEST_F(ConditionalWriteTest, ProposalWithSevenPiecesDoesNotReplaceASavedVersion)
   EXPECT_EQ(run_on_gateway(read_number(get_gateway(0))), 3);
 }
 
+TEST_F(ConditionalWriteTest, ReadShowsTheOutcomeOfAFailedWriteSoonAfterTheOutage) {
+  for (Duration delay = 1ms; finished_count_ == 0 || !creation_status_; delay += 1ms) {
+    key_name_ = std::to_string(delay.count());
+    start_creation(1);
+    cluster_.simulator.run_for(delay);
+    for (const int slot : {0, 1, 2}) cluster_.crash_machine(get_owner(slot), CrashMode::kKill);
+    ASSERT_TRUE(cluster_.wait_until([&] { return finished_count_ > 0; }, 30s));
+    for (const int slot : {0, 1, 2}) cluster_.start_machine(get_owner(slot));
+    ASSERT_TRUE(wait_for_all_owners());
+    cluster_.simulator.run_for(5s);
+    const int number = run_on_gateway(read_number(get_gateway(0))).value();
+    EXPECT_TRUE(run_on_gateway(replace_number(get_gateway(0), number, 2)));
+  }
+}
+
 TEST_F(ConditionalWriteTest, CrashAtAnyStepLeavesTheKeyWritable) {
   for (Duration delay = 500us; interrupt_creation(delay); delay += 500us) {
     expect_one_creation();
@@ -303,7 +318,7 @@ TEST_F(ConditionalWriteTest, ExpiredProposalNeedsNoCheckpoint) {
     cluster_.simulator.run_for(3s);
   }
   cluster_.start_machine(owner);
-  EXPECT_GT(path_counts_["conditional write renews an expired one"], 0);
+  EXPECT_GT(path_counts_["conditional write renews another"], 0);
 }
 
 TEST_F(ConditionalWriteTest, CollectedDeletionOfACreationIsNotUndone) {

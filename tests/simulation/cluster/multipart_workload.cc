@@ -166,6 +166,7 @@ Task<Status> MultipartWorkload::run_completion(ObjectClient& client, Upload& upl
   const Result<ObjectAttributes> object =
       co_await complete_upload(client, upload.key, {1, kPartCount}, assembler);
   if (!object && !is_closed_error(object)) co_return Failure(object.error());
+  if (object) check_single_completion(*object);
   if (object && access && get_value(*object) == history[*access].value) {
     history[*access].end_time = ++sequence_number_;
     upload.history[closing].end_time = ++sequence_number_;
@@ -223,6 +224,7 @@ Task<Status> MultipartWorkload::read_object(ObjectClient& client, int key_index)
   DODECA_CO_RETURN_IF_ERROR(reader);
   const std::uint64_t value = get_value((*reader)->get_record().version->attributes);
   record_read(history, value, start_time);
+  check_single_completion((*reader)->get_record().version->attributes);
   const Result<std::string> content = co_await read_content(**reader);
   DODECA_CO_RETURN_IF_ERROR(content);
   std::string expected;
@@ -312,6 +314,16 @@ void MultipartWorkload::record_parts(Upload& upload, const OpenUpload& listing,
     record_read(upload.part_histories.at(index),
                 part == listing.parts.end() ? kAbsentValue : get_value(part->attributes),
                 start_time);
+  }
+}
+
+void MultipartWorkload::check_single_completion(const ObjectAttributes& object) {
+  const std::uint64_t value = get_value(object);
+  const std::uint64_t first_value =
+      completed_values_.emplace(object.upload_id.value(), value).first->second;
+  if (value != first_value) {
+    cluster_.report.add_violation("P2: one upload has produced value={} and value={}", first_value,
+                                  value);
   }
 }
 

@@ -57,6 +57,8 @@ class MultipartWorkload {
   std::size_t begin_write(History& history, std::uint64_t value);
   void record_read(History& history, std::uint64_t value, std::uint64_t start_time);
   void record_parts(Upload& upload, const OpenUpload& listing, std::uint64_t start_time);
+  // Reports a violation if the upload of `object` has produced another one.
+  void check_single_completion(const ObjectAttributes& object);
   void check_history(const History& history, const std::string& name);
 
   SimulatedCluster& cluster_;
@@ -66,6 +68,7 @@ class MultipartWorkload {
   std::array<History, kKeyCount> object_histories_;
   std::array<std::vector<std::vector<PartVersion>>, kKeyCount> listings_;  // Of completions.
   std::deque<Upload> uploads_;
+  std::map<UploadId, std::uint64_t> completed_values_;
   std::array<Upload*, kKeyCount> current_uploads_{};
   std::vector<Value> values_{1};  // Indexed by value, which is also the ETag.
   std::uint64_t sequence_number_ = 0;

@@ -6,6 +6,11 @@
 namespace dodeca {
 namespace {
 
+Task<> repeat_attributes(ObjectClient& client, WriteRecord base) {
+  const auto update = [](ObjectAttributes&) { return true; };
+  EXPECT_TRUE(co_await client.revise_version(std::move(base), RevisionKind::kMetadata, update));
+}
+
 // The parameter is the size of the object. An empty one has no blob whose loss stops a revision.
 class RevisionTest : public testing::TestWithParam<std::size_t> {
  protected:
@@ -75,6 +80,25 @@ TEST_P(RevisionTest, DoesNotReviveAKeyWhoseTombstoneWasCollected) {
   wait_for_collection();
   revise_label(base, RevisionKind::kTags, "late");
   EXPECT_TRUE(has_error_code(read_record(), ErrorCode::kNotFound));
+}
+
+TEST_P(RevisionTest, OverlappingDeletionFreesThePieces) {
+  for (Duration delay = -3ms; delay <= 5ms; delay += 250us) {
+    const WriteRecord base = read_record().value();
+    const auto start_deletion = [&] {
+      cluster_.workload.start_operation({OperationKind::kDelete, &gateway_});
+    };
+    if (delay < 0ms) start_deletion();
+    cluster_.simulator.run_for(std::max<Duration>(-delay, 0ms));
+    gateway_.process->spawn(repeat_attributes(*gateway_.client, base));
+    cluster_.simulator.run_for(std::max<Duration>(delay, 0ms));
+    if (delay >= 0ms) start_deletion();
+    cluster_.simulator.run_for(200ms);
+    const GroupId group = get_group_of_key(cluster_.get_map(), base.key);
+    for (const Machine* node : cluster_.get_nodes())
+      ASSERT_EQ(node->node->get_store().find_shard(group)->piece_bytes, 0) << delay.count();
+    run_operation(OperationKind::kPut);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Sizes, RevisionTest, testing::Values(0, 4000, 3 * kRowSize));

@@ -44,6 +44,15 @@ TEST_F(BucketDeletionTest, ReportsDeletionByAnotherGateway) {
   EXPECT_EQ(get_content("key"), "404 NoSuchBucket");
 }
 
+TEST_F(BucketDeletionTest, UploadFailsAfterADeletionThatTheMapNoLongerNames) {
+  backend_.before_append = [this] {
+    backend_.committed_map.buckets.clear();
+    ++backend_.committed_map.epoch;
+    return refresh_local_map(backend_);
+  };
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/key", {}, "content"}), "404 NoSuchBucket");
+}
+
 TEST_F(BucketDeletionTest, CreatesBucketThatAnotherGatewayDeleted) {
   delete_through_other_gateway();
   EXPECT_EQ(get_outcome({"PUT", "/bucket"}), "200");

@@ -1,0 +1,32 @@
+#include "object/write/proposal_finisher.h"
+
+#include "cluster/backoff.h"
+#include "object/write/condition_arbiter.h"
+
+namespace dodeca {
+namespace {
+
+constexpr std::size_t kMaxKeyCount = 1024;
+// Each failed attempt leaves a record on the reachable owners.
+constexpr int kMaxAttemptCount = 16;
+
+}  // namespace
+
+void ProposalFinisher::add_key(const ObjectKey& key) {
+  if (keys_.size() < kMaxKeyCount && keys_.insert(key).second) tasks_.spawn(finish_proposal(key));
+}
+
+Task<> ProposalFinisher::finish_proposal(ObjectKey key) {
+  Backoff backoff(250ms, 2s);
+  for (int attempt_count = 0; attempt_count < kMaxAttemptCount;) {
+    co_await context_.connection.get_runtime().sleep_for(backoff.take_delay());
+    const GroupRoute route = make_route(context_.connection, key);
+    if ((route.available_slots & route.counted_slots).size() < kWriteQuorum) continue;
+    ++attempt_count;
+    ConditionArbiter arbiter(context_, {});
+    if (co_await arbiter.finish_pending_write(key, [](const WriteRecord&) { return true; })) break;
+  }
+  keys_.erase(key);
+}
+
+}  // namespace dodeca
