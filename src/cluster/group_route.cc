@@ -5,11 +5,11 @@
 namespace dodeca {
 namespace {
 
-Holder make_holder(const ClusterMap& map, NodeId id) {
-  if (id == kNoNode) return {};
+Holder make_holder(const ClusterMap& map, NodeId id, SlotIndex slot) {
+  if (id == kNoNode) return {.slot = slot};
   const NodeInfo& node = map.get_node(id);
   return {id, node.address, node.is_up, node.membership == NodeMembership::kOut,
-          node.is_declared_lost};
+          node.is_declared_lost, slot};
 }
 
 }  // namespace
@@ -19,8 +19,11 @@ GroupRoute make_route(const ClusterMap& map, GroupId group) {
                    get_available_slots(map, group)};
   for (int slot = 0; slot < kSlotCount; ++slot) {
     const SlotAssignment& assignment = map.get_group(group).slots[slot];
-    route.holders[slot] = make_holder(map, assignment.owner);
-    route.holders[kSlotCount + slot] = make_holder(map, assignment.previous_holder);
+    route.holders[slot] = make_holder(map, assignment.owner, slot);
+    route.holders[kSlotCount + slot] = make_holder(map, assignment.previous_holder, slot);
+  }
+  for (const auto& [slot, node] : map.get_group(group).retained_holders) {
+    route.holders.push_back(make_holder(map, node, slot));
   }
   return route;
 }

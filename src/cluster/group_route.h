@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include "cluster/cluster_connection.h"
 #include "protocol/node_protocol.h"
 
@@ -20,11 +22,10 @@ inline constexpr int kAnnouncementQuorum = 7;
 // fenced only if the map changes faster than the owners can answer.
 inline constexpr int kMaxFencedAttemptCount = 32;
 
-// Holder i < kSlotCount is the owner of slot i; holder kSlotCount + i is its previous holder.
+// Holder i < kSlotCount is the owner of slot i; holder kSlotCount + i is its previous holder. The
+// retained holders of the group follow from kHolderCount on.
 using HolderIndex = int;
 inline constexpr int kHolderCount = 2 * kSlotCount;
-
-constexpr SlotIndex get_holder_slot(HolderIndex holder) { return holder % kSlotCount; }
 
 struct Holder {
   NodeId node = kNoNode;
@@ -32,7 +33,10 @@ struct Holder {
   bool is_up = false;
   bool is_out = false;
   bool is_declared_lost = false;
+  SlotIndex slot = 0;
 };
+
+using HolderList = boost::container::small_vector<Holder, kHolderCount>;
 
 // What a request needs to know of one placement group under one map.
 struct GroupRoute {
@@ -41,8 +45,11 @@ struct GroupRoute {
   Epoch changed_epoch = 0;
   SlotSet counted_slots;
   SlotSet available_slots;
-  std::array<Holder, kHolderCount> holders;
+  HolderList holders = HolderList(kHolderCount);
 
+  SlotIndex get_holder_slot(HolderIndex holder) const {
+    return holder < kHolderCount ? holder % kSlotCount : holders[holder].slot;
+  }
   ShardHeader make_header(HolderIndex holder) const {
     return {{group, get_holder_slot(holder)}, changed_epoch};
   }

@@ -1,6 +1,5 @@
 #include "cluster/owner_round.h"
 
-#include <boost/container/static_vector.hpp>
 
 #include "cluster/write_flow_control.h"
 
@@ -42,8 +41,8 @@ OwnerRound::OwnerRound(ClusterConnection& connection, const GroupRoute& route, R
       options_(std::move(options)),
       hedge_delay_(options_.hedge_policy != nullptr ? options_.hedge_policy->get_delay()
                                                     : options_.fixed_hedge_delay) {
-  const int holder_count = options_.includes_previous_holders ? kHolderCount : kSlotCount;
-  for (HolderIndex holder = 0; holder < holder_count; ++holder) {
+  holders_.resize(options_.includes_previous_holders ? route.holders.size() : kSlotCount);
+  for (HolderIndex holder = 0; holder < std::ssize(holders_); ++holder) {
     if (route.holders[holder].node != kNoNode) holders_[holder].phase = Phase::kIdle;
   }
 }
@@ -52,9 +51,9 @@ Task<Status> OwnerRound::run_until_quorum() {
   const TimePoint start_time = runtime_.get_time();
   // A writer may have waited for credit since it made the route.
   if (is_route_stale(connection_, route_)) options_.initial_slots = {};
-  for (HolderIndex holder = 0; holder < kHolderCount; ++holder) {
+  for (HolderIndex holder = 0; holder < std::ssize(holders_); ++holder) {
     if (holders_[holder].phase == Phase::kIdle &&
-        options_.initial_slots.contains(get_holder_slot(holder))) {
+        options_.initial_slots.contains(route_.get_holder_slot(holder))) {
       send_request(holder);
     }
   }
@@ -101,9 +100,9 @@ void OwnerRound::send_missing_requests() {
     Duration silence;
     auto operator<=>(const Candidate&) const = default;
   };
-  boost::container::static_vector<Candidate, kHolderCount> candidates;
+  boost::container::small_vector<Candidate, kHolderCount> candidates;
   const TimePoint now = runtime_.get_time();
-  for (HolderIndex holder = 0; holder < kHolderCount; ++holder) {
+  for (HolderIndex holder = 0; holder < std::ssize(holders_); ++holder) {
     const HolderState& state = holders_[holder];
     if (!is_needed(holder, Phase::kIdle)) continue;
     if (state.first_send_time && (now < state.event_time || !may_retry(holder, now))) continue;
@@ -113,7 +112,7 @@ void OwnerRound::send_missing_requests() {
   std::ranges::sort(candidates);
 
   for (const Candidate& candidate : candidates) {
-    const SlotIndex slot = get_holder_slot(candidate.holder);
+    const SlotIndex slot = route_.get_holder_slot(candidate.holder);
     if (pending.timely.size() >= hedged_count) break;
     if (pending.timely.contains(slot)) continue;
     if (candidate.silence >= kUnreachableDuration) {
@@ -132,9 +131,9 @@ void OwnerRound::send_missing_requests() {
 OwnerRound::PendingSlots OwnerRound::classify_pending_slots() const {
   PendingSlots pending;
   const TimePoint now = runtime_.get_time();
-  for (HolderIndex holder = 0; holder < kHolderCount; ++holder) {
+  for (HolderIndex holder = 0; holder < std::ssize(holders_); ++holder) {
     if (!is_needed(holder, Phase::kPending)) continue;
-    const SlotIndex slot = get_holder_slot(holder);
+    const SlotIndex slot = route_.get_holder_slot(holder);
     const Duration age = now - holders_[holder].event_time;
     const bool is_timely = age < hedge_delay_;
     const Duration silence = is_timely ? 0ns : get_unresponsive_duration(holder);
@@ -183,8 +182,8 @@ bool OwnerRound::is_viable(HolderIndex holder) const {
 
 bool OwnerRound::can_reach_quorum() const {
   SlotSet viable_slots;
-  for (HolderIndex holder = 0; holder < kHolderCount; ++holder) {
-    if (is_viable(holder)) viable_slots.insert(get_holder_slot(holder));
+  for (HolderIndex holder = 0; holder < std::ssize(holders_); ++holder) {
+    if (is_viable(holder)) viable_slots.insert(route_.get_holder_slot(holder));
   }
   return viable_slots.size() >= get_missing_count(is_degraded_);
 }
@@ -207,7 +206,7 @@ int OwnerRound::get_missing_count(bool is_degraded) const {
 
 bool OwnerRound::is_needed(HolderIndex holder, Phase phase) const {
   return holders_[holder].phase == phase &&
-         (options_.eligible_slots - options_.accepted_slots).contains(get_holder_slot(holder));
+         (options_.eligible_slots - options_.accepted_slots).contains(route_.get_holder_slot(holder));
 }
 
 Duration OwnerRound::get_unresponsive_duration(HolderIndex holder) const {
@@ -232,7 +231,7 @@ void OwnerRound::handle_outcome(HolderIndex holder, ReplyOutcome outcome) {
     return reject_reply(holder, outcome == ReplyOutcome::kRetry);
   }
   state.phase = Phase::kFinished;
-  options_.accepted_slots.insert(get_holder_slot(holder));
+  options_.accepted_slots.insert(route_.get_holder_slot(holder));
   // One response fewer is missing and one fewer is pending, which calls for no decision.
   if (is_degraded_ || get_missing_count(true) <= 0) changed_.notify_all();
 }

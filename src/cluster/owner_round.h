@@ -107,7 +107,7 @@ class OwnerRound {
   RoundOptions options_;
   Duration hedge_delay_;
   std::function<void(HolderIndex)> send_;
-  std::array<HolderState, kHolderCount> holders_;
+  boost::container::small_vector<HolderState, kHolderCount> holders_;
   bool is_degraded_ = false;
   bool is_fenced_ = false;
   std::optional<Error> error_;  // The most informative one.

@@ -6,6 +6,7 @@
 #include "map/availability.h"
 #include "map/id_ranges.h"
 #include "map/settings.h"
+#include "map/slot_holders.h"
 
 namespace dodeca {
 namespace {
@@ -47,11 +48,7 @@ class MaintenanceEvaluator {
 
   MaintenanceDecision evaluate_groups() && {
     for (const GroupId group : get_group_ids(map_)) {
-      if (std::ranges::any_of(map_.get_group(group).slots, [&](const SlotAssignment& slot) {
-            return is_requested(slot.owner) || is_requested(slot.previous_holder);
-          })) {
-        evaluate_group(group);
-      }
+      if (has_requested_holder(map_.get_group(group))) evaluate_group(group);
     }
     return std::move(decision_);
   }
@@ -59,6 +56,16 @@ class MaintenanceEvaluator {
  private:
   bool is_requested(NodeId node) const {
     return node != kNoNode && is_requested_[to_integer(node)];
+  }
+
+  // After the release of its slot, a retained holder adds a piece only to lost objects.
+  bool has_requested_holder(const PlacementGroup& group) const {
+    for (const auto& [slot, node] : group.retained_holders) {
+      if (is_requested(node) && group.slots[slot].previous_holder != kNoNode) return true;
+    }
+    return std::ranges::any_of(group.slots, [&](const SlotAssignment& slot) {
+      return is_requested(slot.owner) || is_requested(slot.previous_holder);
+    });
   }
 
   void evaluate_group(GroupId group) {
@@ -217,6 +224,7 @@ bool has_caught_up(const NodeInfo& node) {
 }
 
 bool is_holder(const PlacementGroup& group, NodeId node) {
+  if (std::ranges::count(group.retained_holders, node, &RetainedHolder::node) > 0) return true;
   return std::ranges::any_of(group.slots, [&](const SlotAssignment& slot) {
     return slot.owner == node || slot.previous_holder == node;
   });
@@ -241,10 +249,22 @@ bool can_switch_to_destination(const ClusterMap& map, ShardId shard) {
          count_other_slots(get_available_slots(map, shard.group), shard.slot) >= kWriteQuorum;
 }
 
+std::optional<NodeId> find_switch_back_holder(const ClusterMap& map, ShardId shard) {
+  if (map.get_slot(shard).previous_holder == kNoNode || !can_replace_failed_owner(map, shard)) {
+    return std::nullopt;
+  }
+  for (const NodeId node : list_former_owners(map.get_group(shard.group), shard.slot)) {
+    // Another slot may have taken the holder's rack since the switch.
+    if (is_usable(map.get_node(node)) &&
+        (map.header.feature_version < kFeatureVersion3 || keeps_rack_spread(map, shard, node))) {
+      return node;
+    }
+  }
+  return std::nullopt;
+}
+
 bool can_switch_back(const ClusterMap& map, ShardId shard) {
-  const NodeId previous_holder = map.get_slot(shard).previous_holder;
-  return previous_holder != kNoNode && is_usable(map.get_node(previous_holder)) &&
-         can_replace_failed_owner(map, shard);
+  return find_switch_back_holder(map, shard).has_value();
 }
 
 bool has_rebuild_sources(const ClusterMap& map, ShardId shard, SlotSet stalled_slots) {
@@ -266,9 +286,12 @@ bool can_rebuild_shard(const ClusterMap& map, ShardId shard, SlotSet stalled_slo
 }
 
 bool can_receive_rebuild(const ClusterMap& map, ShardId shard, NodeId destination) {
-  return can_receive_slot(map.get_node(destination)) &&
-         (map.get_slot(shard).destination == destination ||
-          !has_role(map.get_group(shard.group), destination));
+  if (!can_receive_slot(map.get_node(destination))) return false;
+  const PlacementGroup& group = map.get_group(shard.group);
+  if (map.header.feature_version < kFeatureVersion3) {
+    return map.get_slot(shard).destination == destination || !has_role(group, destination);
+  }
+  return !is_holder(group, destination) || is_former_owner(group, shard.slot, destination);
 }
 
 }  // namespace dodeca

@@ -73,7 +73,7 @@ std::set<std::string> get_leased_racks(const ClusterMap& map);
 // Returns whether `node` is up, and has reported that none of its slots is unsynced or has a
 // backlog.
 bool has_caught_up(const NodeInfo& node);
-// Returns whether `node` is an owner or a previous holder in `group`.
+// Returns whether `node` is an owner, a previous holder or a retained holder in `group`.
 bool is_holder(const PlacementGroup& group, NodeId node);
 // Returns whether `node` is a holder or a destination in `group`.
 bool has_role(const PlacementGroup& group, NodeId node);
@@ -84,7 +84,8 @@ bool is_move_runnable(const ClusterMap& map, const SlotAssignment& slot);
 
 // Returns whether the destination of `shard` may become its owner now.
 bool can_switch_to_destination(const ClusterMap& map, ShardId shard);
-// Returns whether the owner of `shard` is down and the previous holder may replace it now.
+// Returns the former owner that may replace the owner of `shard` now, if that one is down.
+std::optional<NodeId> find_switch_back_holder(const ClusterMap& map, ShardId shard);
 bool can_switch_back(const ClusterMap& map, ShardId shard);
 // Returns whether `shard` may be rebuilt elsewhere now, once the timers of its owner have expired:
 // the owner is out, or it is down and the group has fewer than kWriteQuorum available slots.

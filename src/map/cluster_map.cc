@@ -45,6 +45,9 @@ Epoch get_changed_epoch(const ClusterMap& map, GroupId group) {
       if (holder != kNoNode) epoch = std::max(epoch, map.get_node(holder).fence_epoch);
     }
   }
+  for (const RetainedHolder& holder : placement.retained_holders) {
+    epoch = std::max(epoch, map.get_node(holder.node).fence_epoch);
+  }
   return epoch;
 }
 

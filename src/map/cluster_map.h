@@ -60,13 +60,14 @@ struct NodeInfo {
   std::vector<GroupId> incomplete_groups;
   std::optional<Lease> lease;
   bool is_disk_full = false;  // It has recently reported that it may refuse new pieces.
-  // From kFeatureVersion2. It is out, and the operator has given up the pieces on its disk.
+  // From kFeatureVersion2. It is out, and no repair waits for the pieces on its disk.
   bool is_declared_lost = false;
 
   bool operator==(const NodeInfo&) const = default;
 };
 
-// The nodes in all fields of all slots of one group are distinct.
+// The nodes in all fields of all slots of one group are distinct, and so are its retained holders.
+// Only a retained holder can have a second role, as the destination of its own slot.
 struct SlotAssignment {
   NodeId owner = kNoNode;
   // Set from a switch until the owner has verified its pieces. It serves piece reads only.
@@ -88,12 +89,23 @@ struct GroupCheckpoint {
   bool operator==(const GroupCheckpoint&) const = default;
 };
 
+// A former owner of `slot` besides its previous holder. It serves piece reads only.
+struct RetainedHolder {
+  SlotIndex slot = 0;
+  NodeId node = kNoNode;
+
+  bool operator==(const RetainedHolder&) const = default;
+};
+
 struct PlacementGroup {
   std::array<SlotAssignment, kSlotCount> slots;
   // A lower bound of get_changed_epoch. An epoch that changes an owner sets it to that epoch. An
   // epoch that drops a previous holder sets it to the former value of get_changed_epoch.
   Epoch min_changed_epoch = 0;
   GroupCheckpoint checkpoint;  // The last committed one.
+  // From kFeatureVersion3. The holders that a switch has displaced before their release, and those
+  // that may have a piece of a lost object which the owner of their slot lacks.
+  std::vector<RetainedHolder> retained_holders;
 
   bool operator==(const PlacementGroup&) const = default;
 };

@@ -1,7 +1,10 @@
 #include "map/map_changes.h"
 
+#include <algorithm>
+
 #include "map/availability.h"
 #include "map/id_ranges.h"
+#include "map/slot_holders.h"
 
 namespace dodeca {
 namespace {
@@ -16,12 +19,24 @@ void fence_barrier_groups(ClusterMap& map) {
   }
 }
 
+void set_retained_holders(ClusterMap& map, ShardId shard, const std::vector<NodeId>& nodes) {
+  std::vector<RetainedHolder>& holders = map.get_group(shard.group).retained_holders;
+  std::erase_if(holders, [&](const RetainedHolder& holder) { return holder.slot == shard.slot; });
+  for (const NodeId node : nodes) holders.push_back({shard.slot, node});
+}
+
 }  // namespace
 
 void switch_slot(ClusterMap& map, ShardId shard, NodeId owner, NodeId previous_holder,
                  bool is_rebuild) {
   SlotAssignment& slot = map.get_slot(shard);
   std::erase(map.get_node(slot.owner).incomplete_groups, shard.group);
+  if (map.header.feature_version >= kFeatureVersion3) {
+    std::vector<NodeId> nodes = list_former_owners(map.get_group(shard.group), shard.slot);
+    nodes.push_back(slot.owner);
+    std::erase_if(nodes, [&](NodeId node) { return node == owner || node == previous_holder; });
+    set_retained_holders(map, shard, nodes);
+  }
   slot = {.owner = owner,
           .previous_holder = previous_holder,
           .destination = slot.destination == owner ? kNoNode : slot.destination,
@@ -30,11 +45,24 @@ void switch_slot(ClusterMap& map, ShardId shard, NodeId owner, NodeId previous_h
   map.get_group(shard.group).min_changed_epoch = map.epoch;
 }
 
-void drop_previous_holder(ClusterMap& map, ShardId shard) {
+void drop_previous_holder(ClusterMap& map, ShardId shard, const std::set<NodeId>& needed_holders) {
   map.get_group(shard.group).min_changed_epoch = get_changed_epoch(map, shard.group);
+  std::vector<NodeId> nodes = list_former_owners(map.get_group(shard.group), shard.slot);
+  std::erase_if(nodes, [&](NodeId node) { return !needed_holders.contains(node); });
+  set_retained_holders(map, shard, nodes);
   SlotAssignment& slot = map.get_slot(shard);
   slot.previous_holder = kNoNode;
   slot.is_rebuild = false;
+}
+
+void drop_retained_holder(ClusterMap& map, NodeId node) {
+  for (const GroupId id : get_group_ids(map)) {
+    PlacementGroup& group = map.get_group(id);
+    const auto holder = std::ranges::find(group.retained_holders, node, &RetainedHolder::node);
+    if (holder == group.retained_holders.end()) continue;
+    group.min_changed_epoch = get_changed_epoch(map, id);
+    group.retained_holders.erase(holder);
+  }
 }
 
 void set_lease(ClusterMap& map, NodeId node, std::optional<Lease> lease) {

@@ -7,10 +7,14 @@
 
 namespace dodeca {
 
-// Gives `shard` a new ownership under `owner`. A destination equal to `owner` is cleared.
+// Gives `shard` a new ownership under `owner`. A destination equal to `owner` is cleared. From
+// kFeatureVersion3, every other former owner of the slot becomes a retained holder.
 void switch_slot(ClusterMap& map, ShardId shard, NodeId owner, NodeId previous_holder,
                  bool is_rebuild);
-void drop_previous_holder(ClusterMap& map, ShardId shard);
+// Ends the switch of `shard`. Of its former owners, only `needed_holders` are retained.
+void drop_previous_holder(ClusterMap& map, ShardId shard,
+                          const std::set<NodeId>& needed_holders = {});
+void drop_retained_holder(ClusterMap& map, NodeId node);
 
 // Sets, changes or removes the lease of `node`.
 void set_lease(ClusterMap& map, NodeId node, std::optional<Lease> lease);

@@ -54,7 +54,7 @@ std::map<GroupId, GroupDelta> find_changed_groups(const ClusterMap& previous,
                                                   const ClusterMap& next) {
   std::map<GroupId, GroupDelta> changes;
   for (const auto& [id, group] : find_changed_elements<GroupId>(previous.groups, next.groups)) {
-    GroupDelta& delta = changes[id] = {{}, group.min_changed_epoch, group.checkpoint};
+    GroupDelta& delta = changes[id] = {{}, group.min_changed_epoch, group.checkpoint, group.retained_holders};
     const bool is_new = !previous.contains_shard({id, 0});
     for (SlotIndex index = 0; index < kSlotCount; ++index) {
       if (is_new || previous.get_slot({id, index}) != group.slots[index]) {
@@ -70,12 +70,16 @@ void apply_group_delta(PlacementGroup& group, const GroupDelta& delta) {
   for (const auto& [index, assignment] : delta.slots) group.slots[index] = assignment;
   group.min_changed_epoch = delta.min_changed_epoch;
   group.checkpoint = delta.checkpoint;
+  group.retained_holders = delta.retained_holders;
 }
 
 bool is_valid_group(const PlacementGroup& group, std::size_t node_count) {
   const auto is_valid = [&](NodeId node) {
     return node == kNoNode || to_integer(node) < node_count;
   };
+  for (const auto& [slot, node] : group.retained_holders) {
+    if (slot >= kSlotCount || to_integer(node) >= node_count) return false;
+  }
   return std::ranges::all_of(group.slots, [&](const SlotAssignment& slot) {
     return slot.owner != kNoNode && is_valid(slot.owner) && is_valid(slot.previous_holder) &&
            is_valid(slot.destination);

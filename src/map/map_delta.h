@@ -15,6 +15,7 @@ struct GroupDelta {
   std::vector<SlotDelta> slots;
   Epoch min_changed_epoch = 0;
   GroupCheckpoint checkpoint;
+  std::vector<RetainedHolder> retained_holders;
 };
 
 // The difference between the maps of epoch - 1 and `epoch`.

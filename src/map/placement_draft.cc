@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "map/admission.h"
+
 namespace dodeca {
 
 PlacementDraft::PlacementDraft(const ClusterMap& map, const PlacementTopology& topology,
@@ -42,10 +44,7 @@ bool PlacementDraft::can_move_to_rack(int group, int source, int rack) const {
 bool PlacementDraft::can_join(int group, int node) const {
   if (!is_eligible_node(map_.nodes[node]) || find_slot(owners_[group], node) >= 0) return false;
   if (is_original(group, node)) return true;
-  return has_free_space(node) &&
-         std::ranges::none_of(map_.groups[group].slots, [&](const SlotAssignment& slot) {
-           return to_integer(slot.previous_holder) == node;
-         });
+  return has_free_space(node) && !is_holder(map_.groups[group], static_cast<NodeId>(node));
 }
 
 void PlacementDraft::replace_owner(int group, int source, int destination) {

@@ -107,6 +107,7 @@ std::vector<std::int64_t> compute_free_slot_counts(const ClusterMap& map,
       --free_counts.at(to_integer(slot.owner));
       if (slot.previous_holder != kNoNode) --free_counts.at(to_integer(slot.previous_holder));
     }
+    for (const auto& [slot, node] : group.retained_holders) --free_counts.at(to_integer(node));
   }
   return free_counts;
 }

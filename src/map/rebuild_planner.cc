@@ -88,7 +88,8 @@ class RebuildPlanner {
       const std::tuple candidate{piece_counts[rack],
                                  (slot_counts_[node] + 1.0) / (info.capacity_bytes + 1.0),
                                  parity_surpluses_[node] * get_parity_weight(slot), id};
-      if (candidate < best && !has_role(group, id) && !has_role(map_.get_group(shard.group), id)) {
+      if (candidate < best && can_receive_rebuild(map_, shard, id) &&
+          (!has_role(group, id) || is_former_owner(group, slot, id))) {
         best = candidate;
       }
     }

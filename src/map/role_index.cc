@@ -27,6 +27,13 @@ RoleIndex build_role_index(const ClusterMap& map) {
       ++index.roles_by_node[to_integer(slot.destination)].runnable_move_count;
     }
   }
+  for (const PlacementGroup& group : map.groups) {
+    for (const auto& [slot, node] : group.retained_holders) {
+      if (group.slots[slot].previous_holder != kNoNode || !map.get_node(node).is_declared_lost) {
+        ++index.roles_by_node[to_integer(node)].previous_slot_count;
+      }
+    }
+  }
   return index;
 }
 

@@ -6,7 +6,7 @@ namespace dodeca {
 
 struct NodeRoles {
   std::uint32_t slot_count = 0;             // Owned.
-  std::uint32_t previous_slot_count = 0;    // As previous holder.
+  std::uint32_t previous_slot_count = 0;    // As a former owner that a repair may wait for.
   std::uint32_t switching_slot_count = 0;   // Owned, with a previous holder. Includes rebuilds.
   std::uint32_t rebuilding_slot_count = 0;  // Owned, and being rebuilt.
   std::uint32_t runnable_move_count = 0;    // As destination; see is_move_runnable.

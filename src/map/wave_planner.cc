@@ -4,6 +4,7 @@
 #include <span>
 
 #include "map/id_ranges.h"
+#include "map/slot_holders.h"
 
 namespace dodeca {
 namespace {
@@ -186,9 +187,9 @@ NodeSet find_largest_safe_subset(const ClusterMap& map, const NodeSet& nodes, in
       if (limited_slots.contains(index) || (is_below_quorum && !map.get_node(slot.owner).lease)) {
         groups_by_node[to_integer(slot.owner)].push_back(group);
       }
-      const NodeId holder = slot.previous_holder;
-      if (is_below_quorum && holder != kNoNode && !map.get_node(holder).lease) {
-        groups_by_node[to_integer(holder)].push_back(group);
+      if (!is_below_quorum || slot.previous_holder == kNoNode) continue;
+      for (const NodeId holder : list_former_owners(map.get_group(group), index)) {
+        if (!map.get_node(holder).lease) groups_by_node[to_integer(holder)].push_back(group);
       }
     }
   }

@@ -25,6 +25,11 @@ struct Assignment {
 };
 
 std::optional<Assignment> find_assignment(const PlacementGroup& group, NodeId node) {
+  for (const auto& [index, holder] : group.retained_holders) {
+    if (holder == node) {
+      return {{index, ShardRole::kPreviousHolder, group.slots[index].ownership_epoch}};
+    }
+  }
   for (SlotIndex index = 0; index < kSlotCount; ++index) {
     const SlotAssignment& slot = group.slots[index];
     if (slot.owner == node) return {{index, ShardRole::kOwner, slot.ownership_epoch}};
@@ -43,14 +48,18 @@ bool is_assigned(const ClusterMap& map, ShardId shard, NodeId node) {
 
 HolderVersion get_holder_version(const ClusterMap& map, GroupId group) {
   HolderVersion version;
+  const auto add_holder = [&](NodeId holder) {
+    if (holder == kNoNode) return;
+    const NodeInfo& node = map.get_node(holder);
+    version.epoch = std::max(version.epoch, node.catch_up_epoch);
+    version.declared_lost_count += node.is_declared_lost;
+  };
   for (const SlotAssignment& slot : map.get_group(group).slots) {
-    for (const NodeId holder : {slot.owner, slot.previous_holder}) {
-      if (holder == kNoNode) continue;
-      const NodeInfo& node = map.get_node(holder);
-      version.epoch = std::max({version.epoch, slot.ownership_epoch, node.catch_up_epoch});
-      version.declared_lost_count += node.is_declared_lost;
-    }
+    version.epoch = std::max(version.epoch, slot.ownership_epoch);
+    add_holder(slot.owner);
+    add_holder(slot.previous_holder);
   }
+  for (const auto& [slot, node] : map.get_group(group).retained_holders) add_holder(node);
   return version;
 }
 

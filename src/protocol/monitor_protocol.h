@@ -166,7 +166,7 @@ struct HeartbeatRequest {
   // source is up and has no lease.
   std::vector<ShardOwnership> copied_shards;
   std::uint32_t runnable_copy_count = 0;
-  // Slots of this node that have a previous holder, and whose pieces are all durable and verified.
+  // Slots of this node that have a former owner, and whose pieces are all durable and verified.
   std::vector<ShardOwnership> verified_shards;
   GarbageReport garbage;
 
@@ -181,6 +181,8 @@ struct HeartbeatRequest {
   std::optional<NodeSpace> space;
   std::map<GroupId, std::uint64_t> lost_count_by_group;  // lost_keys names some of them.
   std::map<GroupId, StallReason> stalled_groups;
+  // For verified_shards: the former owners that may have a piece of a version that the node lacks.
+  std::map<GroupId, std::set<NodeId>> needed_holders;
 };
 
 // For the leader. Replaces the rules of a bucket. Returns kNotFound unless `name` has `bucket_id`,

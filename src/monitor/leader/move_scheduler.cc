@@ -111,11 +111,13 @@ void MoveScheduler::add_node_commands(const HeartbeatRequest& heartbeat, const N
   const NodeProcess process{heartbeat.node, heartbeat.boot_id};
   std::int64_t switch_count = context_.role_index.get_roles(process.node).switching_slot_count;
   for (const ShardOwnership& ownership : heartbeat.verified_shards) {
-    const command::ReleaseSlot release{process, heartbeat.map_epoch, ownership};
+    command::ReleaseSlot release{process, heartbeat.map_epoch, ownership};
+    const auto needed = heartbeat.needed_holders.find(ownership.shard.group);
+    if (needed != heartbeat.needed_holders.end()) release.needed_holders = needed->second;
     if (!can_release_slot(map, release)) continue;
     batch.releases.emplace_back(release);
     batch.has_rebuild_release |= map.get_slot(ownership.shard).is_rebuild;
-    --switch_count;
+    switch_count -= map.get_slot(ownership.shard).previous_holder != kNoNode;
   }
   // The copies in an older report belong to a cancelled plan, and the node will remove them.
   if (heartbeat.map_epoch < context_.state.rebalance.start_epoch) return;

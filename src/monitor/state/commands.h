@@ -117,6 +117,7 @@ struct ReleaseSlot {
   NodeProcess owner;
   Epoch map_epoch = 0;  // Of the report.
   ShardOwnership ownership;
+  NodeSet needed_holders;  // From kFeatureVersion3. See HeartbeatRequest.
 };
 
 struct CreateBucket {

@@ -1,7 +1,9 @@
 #include <algorithm>
 
 #include "map/id_ranges.h"
+#include "map/map_changes.h"
 #include "map/role_index.h"
+#include "map/slot_holders.h"
 #include "monitor/state/command_handlers.h"
 #include "protocol/limits.h"
 
@@ -53,6 +55,7 @@ Status remove_node(CommandContext context, NodeId id) {
     return make_error(ErrorCode::kUnsafe, "node={} still holds slots", node.name);
   }
   end_lease(context.map, id);
+  drop_retained_holder(context.map, id);
   set_membership(context.map, id, NodeMembership::kRemoved);
   node.is_up = false;
   return {};
@@ -62,6 +65,15 @@ void set_draining(CommandContext context, NodeId id, bool is_draining) {
   context.state.get_record(id).is_draining = is_draining;
   if (context.map.get_node(id).membership == NodeMembership::kOut) return;
   set_membership(context.map, id, is_draining ? NodeMembership::kDraining : NodeMembership::kIn);
+}
+
+// The remainder of a move has no budget, so it must not include the refill of an empty disk.
+void convert_switches_to_rebuilds(ClusterMap& map, NodeId node) {
+  for (const ShardId shard : build_role_index(map).switching_shards) {
+    SlotAssignment& slot = map.get_slot(shard);
+    slot.is_rebuild |=
+        slot.owner == node || is_former_owner(map.get_group(shard.group), shard.slot, node);
+  }
 }
 
 // A node that is known by its disk may start at the address of another one.
@@ -215,7 +227,10 @@ Status execute_command(CommandContext context, const command::RegisterNode& comm
   NodeInfo& node = map.get_node(*id);
   NodeRecord& record = context.state.get_record(*id);
   record.usage.traffic = {};
-  record.is_refilling |= node.disk_id != request.disk_id;
+  if (node.disk_id != request.disk_id) {
+    record.is_refilling = true;
+    if (map.header.feature_version >= kFeatureVersion3) convert_switches_to_rebuilds(map, *id);
+  }
   node.rack = request.rack;
   node.address = request.address;
   node.capacity_bytes = request.capacity_bytes;

@@ -4,6 +4,7 @@
 #include "map/id_ranges.h"
 #include "map/map_changes.h"
 #include "map/role_index.h"
+#include "map/slot_holders.h"
 #include "monitor/state/command_handlers.h"
 
 namespace dodeca {
@@ -50,6 +51,16 @@ void cancel_moves_into_rack(ClusterMap& map, GroupId group, const std::string& r
   }
 }
 
+// The previous holder of a slot that was switched back is the destination of its move.
+bool can_repeat_move(const ClusterMap& map, ShardId shard, NodeId destination) {
+  if (map.header.feature_version < kFeatureVersion3) {
+    return can_become_destination(map, shard, destination);
+  }
+  return map.header.rebalance_state != RebalanceState::kIdle &&
+         map.get_node(destination).membership == NodeMembership::kIn &&
+         map.get_slot(shard).destination == kNoNode && keeps_rack_spread(map, shard, destination);
+}
+
 bool has_every_owner_reported(const ClusterMap& map) {
   const RoleIndex index = build_role_index(map);
   for (const NodeId id : get_node_ids(map)) {
@@ -94,7 +105,12 @@ bool can_release_slot(const ClusterMap& map, const command::ReleaseSlot& command
     return false;
   const SlotAssignment& slot = map.get_slot(command.ownership.shard);
   const NodeInfo& owner = map.get_node(command.owner.node);
-  return slot.owner == command.owner.node && slot.previous_holder != kNoNode && owner.is_up &&
+  const ShardId shard = command.ownership.shard;
+  const bool has_effect =
+      slot.previous_holder != kNoNode ||
+      std::ranges::any_of(list_former_owners(map.get_group(shard.group), shard.slot),
+                          [&](NodeId node) { return !command.needed_holders.contains(node); });
+  return slot.owner == command.owner.node && has_effect && owner.is_up &&
          command.map_epoch >= owner.catch_up_epoch;
 }
 
@@ -187,9 +203,10 @@ Status execute_command(CommandContext context, const command::SwitchSlot& comman
 Status execute_command(CommandContext context, const command::SwitchBack& command) {
   ClusterMap& map = context.map;
   const ShardId shard = command.ownership.shard;
-  if (!is_present_ownership(map, command.ownership) || !can_switch_back(map, shard)) {
-    return make_shard_error("switch back", shard);
-  }
+  const std::optional<NodeId> holder = is_present_ownership(map, command.ownership)
+                                           ? find_switch_back_holder(map, shard)
+                                           : std::nullopt;
+  if (!holder) return make_shard_error("switch back", shard);
   const SlotAssignment slot = map.get_slot(shard);
   std::set<ShardId>& interrupted_shards = context.state.rebalance.interrupted_shards;
   // A second switch back returns the slot to the destination of the move.
@@ -197,7 +214,12 @@ Status execute_command(CommandContext context, const command::SwitchBack& comman
       map.header.rebalance_state != RebalanceState::kIdle) {
     interrupted_shards.insert(shard);
   }
-  switch_slot(map, shard, slot.previous_holder, slot.owner, false);
+  const bool has_version3 = map.header.feature_version >= kFeatureVersion3;
+  switch_slot(map, shard, *holder, slot.owner, has_version3 && slot.is_rebuild);
+  const std::string& rack = map.get_node(*holder).rack;
+  if (has_version3 && rack != map.get_node(slot.owner).rack) {
+    cancel_moves_into_rack(map, shard.group, rack);
+  }
   return {};
 }
 
@@ -214,9 +236,13 @@ Status execute_command(CommandContext context, const command::RebuildSlot& comma
   SlotAssignment& slot = map.get_slot(shard);
   // An owner that failed before its verification holds fewer pieces than its previous holder.
   const bool was_switched_back = context.state.rebalance.interrupted_shards.erase(shard) > 0;
-  const NodeId previous_holder =
-      slot.previous_holder == kNoNode || was_switched_back ? slot.owner : slot.previous_holder;
+  const bool keeps_previous_holder = slot.previous_holder != kNoNode && !was_switched_back &&
+                                     slot.previous_holder != command.destination;
+  const NodeId previous_holder = keeps_previous_holder ? slot.previous_holder : slot.owner;
   slot.destination = kNoNode;
+  for (SlotAssignment& other : map.get_group(shard.group).slots) {
+    if (other.destination == command.destination) other.destination = kNoNode;
+  }
   switch_slot(map, shard, command.destination, previous_holder, true);
   cancel_moves_into_rack(map, shard.group, map.get_node(command.destination).rack);
   return {};
@@ -227,9 +253,10 @@ Status execute_command(CommandContext context, const command::ReleaseSlot& comma
   const ShardId shard = command.ownership.shard;
   if (!can_release_slot(map, command)) return make_shard_error("release", shard);
   const NodeId previous_holder = map.get_slot(shard).previous_holder;
-  drop_previous_holder(map, shard);
-  if (context.state.rebalance.interrupted_shards.erase(shard) > 0 &&
-      can_become_destination(map, shard, previous_holder)) {
+  const bool has_version3 = map.header.feature_version >= kFeatureVersion3;
+  drop_previous_holder(map, shard, has_version3 ? command.needed_holders : NodeSet());
+  if (context.state.rebalance.interrupted_shards.erase(shard) > 0 && previous_holder != kNoNode &&
+      can_repeat_move(map, shard, previous_holder)) {
     map.get_slot(shard).destination = previous_holder;
   }
   return {};

@@ -68,6 +68,13 @@ class BlockRecovery {
       }
       add_holder(slot, route_.holders[kSlotCount + slot], false);
     }
+    for (HolderIndex index = kHolderCount; index < std::ssize(route_.holders); ++index) {
+      const Holder& holder = route_.holders[index];
+      // After the release of its slot, no repair waits for a retained holder that is down.
+      if (holder.is_up || route_.holders[kSlotCount + holder.slot].node != kNoNode) {
+        add_holder(holder.slot, holder, false);
+      }
+    }
   }
 
   Task<BatchBlocks> recover_batch() {
@@ -93,6 +100,7 @@ class BlockRecovery {
     Rank rank = Rank::kAvailable;
     bool is_counted_as_down = false;
     bool is_out = false;
+    bool is_required = false;
     RangeIndexes requested_ranges;
   };
 
@@ -135,8 +143,11 @@ class BlockRecovery {
     const bool is_counted_as_down =
         !peer.is_up && (slot != batch_.shard.slot || peer.is_out ||
                         connection_.get_map()->get_slot(batch_.shard).is_rebuild);
+    // A former owner of this slot that is up is released after a skip, so each proof needs its reply.
+    const bool is_required = slot == batch_.shard.slot && peer.is_up;
     holders_.insert(std::ranges::upper_bound(holders_, rank, {}, &Source::rank),
-                    {slot, peer.address, rank, is_counted_as_down, peer.is_out});
+                    {slot, peer.address, rank, is_counted_as_down, peer.is_out, is_required});
+    required_count_ += is_required;
     ++unanswered_counts_[slot];
     down_counts_[slot] += is_counted_as_down;
     out_counts_[slot] += peer.is_out;
@@ -163,6 +174,7 @@ class BlockRecovery {
   void store_response(const Source& holder, Result<GetPiecesResponse>& response) {
     if (!validate_response(batch_, holder.requested_ranges, holder.slot, response)) return;
     --unanswered_counts_[holder.slot];
+    required_count_ -= holder.is_required;
     down_counts_[holder.slot] -= holder.is_counted_as_down;
     out_counts_[holder.slot] -= holder.is_out;
     for (std::size_t position = 0; position < response->blocks.size(); ++position) {
@@ -192,6 +204,7 @@ class BlockRecovery {
   }
 
   bool is_proven_lost(const RowBlocks& row, bool is_staged) const {
+    if (required_count_ > 0 && !is_staged) return false;
     int lacking_count = 0;
     int down_count = 0;
     for (int slot = 0; slot < kSlotCount; ++slot) {
@@ -209,6 +222,7 @@ class BlockRecovery {
   // Returns whether every row of the range would be decided if the holders that are out had no
   // blocks. A row that another silent holder could decide needs a retry instead of a skip.
   bool needs_only_out_holders(std::size_t index) const {
+    if (required_count_ > 0) return false;
     return std::ranges::all_of(rows_[index], [&](const RowBlocks& row) {
       int absent_count = 0;
       for (int slot = 0; slot < kSlotCount; ++slot) {
@@ -238,6 +252,7 @@ class BlockRecovery {
   std::array<int, kSlotCount> unanswered_counts_{};
   std::array<int, kSlotCount> down_counts_{};  // Among the unanswered holders.
   std::array<int, kSlotCount> out_counts_{};   // Likewise.
+  int required_count_ = 0;  // Likewise.
   std::vector<std::vector<RowBlocks>> rows_;   // By range.
   ReplyQueue<std::size_t, Result<GetPiecesResponse>> replies_;
 };

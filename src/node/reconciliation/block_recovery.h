@@ -33,7 +33,7 @@ using BatchBlocks = std::vector<Result<std::vector<Block>>>;
 // Copies the blocks from the owner of the slot, and omits those that it lacks.
 Task<BatchBlocks> copy_blocks_from_owner(ClusterConnection& connection, const BlockBatch& batch);
 
-// For the owner of the slot: copies the blocks from the previous holder, or else decodes them from
+// For the owner of the slot: copies the blocks from a former owner, or else decodes them from
 // 8 other slots. Omits a block only on proof that it cannot be decoded: the fenced holders of 5
 // slots lack it or are declared lost. For a staged write, 3 such slots suffice if the rest of the 5
 // are down. A range fails if too few holders answer for either outcome: with kNotFound if only a

@@ -4,6 +4,7 @@
 #include "common/log.h"
 #include "common/rare_path.h"
 #include "map/availability.h"
+#include "map/slot_holders.h"
 #include "node/background/garbage_collector.h"
 #include "node/reconciliation/digest_exchange.h"
 #include "node/reconciliation/piece_verification.h"
@@ -18,6 +19,18 @@ constexpr Duration kBarrierPullWindow = 500ms;
 constexpr Duration kBarrierSettleDelay = 50ms;
 
 Backoff make_pass_backoff() { return {10ms, 1s}; }
+
+// Returns the former owners that have not answered that they lack the piece of each skipped version.
+std::set<NodeId> find_needed_holders(const ClusterMap& map, const ShardState& shard) {
+  std::set<NodeId> nodes;
+  if (!shard.skipped_writes.has_versions()) return nodes;
+  for (const NodeId node : list_former_owners(map.get_group(shard.id.group), shard.id.slot)) {
+    if (!map.get_node(node).is_up || shard.skipped_writes.has_outdated_versions()) {
+      nodes.insert(node);
+    }
+  }
+  return nodes;
+}
 
 }  // namespace
 
@@ -69,10 +82,13 @@ void Reconciler::fill_report(HeartbeatRequest& request) const {
     }
     is_barrier_complete = is_barrier_complete && !is_barrier_due(*shard, *map);
     const bool is_complete = shard->is_available(runtime_.get_time());
-    if (map->get_slot(shard->id).previous_holder == kNoNode) {
-      if (!is_complete) request.incomplete_groups.push_back(group);
-    } else if (is_complete) {
+    if (!is_complete) {
+      if (map->get_slot(shard->id).previous_holder == kNoNode) {
+        request.incomplete_groups.push_back(group);
+      }
+    } else if (!list_former_owners(map->get_group(group), shard->id.slot).empty()) {
       request.verified_shards.push_back(ownership);
+      request.needed_holders[group] = find_needed_holders(*map, *shard);
     }
   }
   if (is_barrier_complete) request.completed_barrier_epoch = map->barrier->epoch;

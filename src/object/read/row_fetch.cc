@@ -36,7 +36,7 @@ RowFetch::RowFetch(ReadContext& context, BlobExtent extent, bool requires_full_s
 }
 
 void RowFetch::add_blocks(const GroupRoute& route, HolderIndex holder, std::vector<Block>& blocks) {
-  const SlotIndex slot = get_holder_slot(holder);
+  const SlotIndex slot = route.get_holder_slot(holder);
   bool has_corrupt_block = false;
   for (Block& block : blocks) {
     const RowIndex position = block.row - rows_.front().index;
@@ -96,7 +96,7 @@ Task<Status> RowFetch::run_round(const GroupRoute& route, bool asks_all_holders,
     return request_blocks(route, holder, /*accepts_stored_runs=*/!asks_all_holders);
   };
   const auto handle = [this, &route](HolderIndex holder, GetBlocksResponse& response) {
-    const SlotIndex slot = get_holder_slot(holder);
+    const SlotIndex slot = route.get_holder_slot(holder);
     append_stored_blocks(response.stored_runs, response.blocks);
     add_blocks(route, holder, response.blocks);
     return get_complete_slots().contains(slot) ? ReplyOutcome::kAccepted : ReplyOutcome::kExhausted;

@@ -133,7 +133,7 @@ Task<> StreamingReader::renew_retention() {
       continue;
     for (const BlobExtent& extent : extents) {
       const GroupRoute route = make_route(connection, record_.key);
-      for (HolderIndex holder = 0; holder < kHolderCount; ++holder) {
+      for (HolderIndex holder = 0; holder < std::ssize(route.holders); ++holder) {
         if (route.holders[holder].node == kNoNode) continue;
         std::ignore = connection.get_rpc_client().call(
             route.holders[holder].address,

@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "map/slot_holders.h"
+
 namespace dodeca {
 namespace {
 
-bool has_slot_role(const SlotAssignment& slot, NodeId node) {
-  return slot.owner == node || slot.previous_holder == node || slot.destination == node;
+bool has_slot_role(const ClusterMap& map, ShardId shard, NodeId node) {
+  const SlotAssignment& slot = map.get_slot(shard);
+  return slot.owner == node || slot.destination == node ||
+         is_former_owner(map.get_group(shard.group), shard.slot, node);
 }
 
 }  // namespace
@@ -21,7 +25,7 @@ std::vector<DamageTracker::Damage> DamageTracker::list_node_damage(const Machine
   const std::optional<NodeId> id = find_node_by_name(map, machine.name);
   std::vector<Damage> damages;
   for (const ShardId shard : list_map_shards(map)) {
-    if (id && has_slot_role(map.get_slot(shard), *id)) {
+    if (id && has_slot_role(map, shard, *id)) {
       damages.push_back({shard, *id, map.epoch, is_latent});
     }
   }
@@ -52,8 +56,15 @@ SlotSet DamageTracker::get_damaged_slots(GroupId group) const {
   return slots;
 }
 
+bool DamageTracker::is_shard_damaged(ShardId shard, NodeId node) const {
+  return std::ranges::any_of(damages_, [&](const Damage& damage) {
+    return damage.shard == shard && (damage.node == node || damage.node == kNoNode);
+  });
+}
+
 SlotSet DamageTracker::get_declared_slots(GroupId group) const {
   const ClusterMap& map = cluster_.get_map();
+  if (map.header.feature_version >= kFeatureVersion3) return {};
   const auto is_declared = [&](NodeId id) {
     return id != kNoNode && (map.get_node(id).is_declared_lost ||
                              pending_declarations_.contains(map.get_node(id).name));
@@ -71,11 +82,11 @@ bool DamageTracker::has_latent_damage() const {
 }
 
 void DamageTracker::observe_map(const ClusterMap& previous, const ClusterMap& next) {
-  // A slot has room for two holders, so a rebuild in the middle of a switch abandons one.
+  // Below kFeatureVersion3 a slot has two holders, so a rebuild during a switch abandons one.
   for (const ShardId shard : list_map_shards(previous)) {
     const SlotAssignment& before = previous.get_slot(shard);
     const SlotAssignment& after = next.get_slot(shard);
-    if (before.previous_holder != kNoNode && after.owner != before.owner &&
+    if (previous.header.feature_version < kFeatureVersion3 && before.previous_holder != kNoNode && after.owner != before.owner &&
         after.owner != before.previous_holder) {
       damages_.push_back({shard, kNoNode, next.epoch});
       cluster_.report.count_event("map: rebuild abandons a holder");
@@ -84,7 +95,7 @@ void DamageTracker::observe_map(const ClusterMap& previous, const ClusterMap& ne
   std::erase_if(damages_, [&](const Damage& damage) {
     const SlotAssignment& slot = next.get_slot(damage.shard);
     const NodeInfo& owner = next.get_node(slot.owner);
-    if (damage.is_latent && has_slot_role(slot, damage.node)) return false;
+    if (damage.is_latent && has_slot_role(next, damage.shard, damage.node)) return false;
     if (slot.owner == damage.node && owner.start_epoch <= damage.epoch) return false;
     return slot.previous_holder == kNoNode && owner.has_reported &&
            !std::ranges::binary_search(owner.incomplete_groups, damage.shard.group);

@@ -20,12 +20,13 @@ class DamageTracker {
   // remain until an audit.
   void record_damage(const Machine& machine, bool is_latent);
   void clear_latent_damage();
-  // `node declare-lost` gives up the pieces of a disk, so can_damage_node counts such a node from
-  // the request on. It is not damaged: the checks still expect its pieces.
+  // Below kFeatureVersion3, `node declare-lost` gives up the pieces of a disk, so can_damage_node
+  // counts such a node from the request on. It is not damaged: the checks still expect its pieces.
   void begin_declaration(const std::string& name) { pending_declarations_.insert(name); }
   void end_declaration(const std::string& name) { pending_declarations_.extract(name); }
 
   SlotSet get_damaged_slots(GroupId group) const;
+  bool is_shard_damaged(ShardId shard, NodeId node) const;
   bool has_latent_damage() const;
 
  private:

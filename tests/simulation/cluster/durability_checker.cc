@@ -1,5 +1,7 @@
 #include "simulation/cluster/durability_checker.h"
 
+#include "map/admission.h"
+#include "map/slot_holders.h"
 #include "simulation/cluster/garbage_checker.h"
 
 namespace dodeca {
@@ -67,18 +69,15 @@ void DurabilityChecker::check_map_change(const ClusterMap& previous, const Clust
     cluster_.report.count_event("map: checkpoint");
     record_collected_tombstones(GroupId(index), checkpoint.horizon);
   }
+  std::erase_if(retained_shards_, [&](const auto& entry) {
+    const auto [shard, node] = entry.first;
+    if (is_holder(next.get_group(shard.group), node)) return next.get_slot(shard).owner == node;
+    check_release(shard, node, entry.second);
+    return true;
+  });
   for (const ShardId shard : list_map_shards(previous)) {
-    const NodeId old_holder = previous.get_slot(shard).previous_holder;
-    const NodeId new_holder = next.get_slot(shard).previous_holder;
-    if (old_holder == new_holder) continue;
-    if (new_holder == kNoNode) check_release(shard, old_holder);
-    retained_shards_.erase(shard);
-    if (new_holder == kNoNode) continue;
-    const Machine& machine = cluster_.get_node(new_holder);
-    if (machine.node != nullptr && inspector_.has_shard(machine, shard) &&
-        !damage_.get_damaged_slots(shard.group).contains(shard.slot)) {
-      retained_shards_[shard] = {new_holder, machine.disk_damage_count};
-    }
+    const NodeId old_owner = previous.get_slot(shard).owner;
+    if (old_owner != next.get_slot(shard).owner) record_displaced_owner(next, shard, old_owner);
   }
   bool is_grant = false;
   for (std::size_t index = 0; index < previous.nodes.size(); ++index) {
@@ -132,14 +131,27 @@ bool DurabilityChecker::is_collected(const WriteRecord& record) const {
   return entry != collected_tags_.end() && record.version->tag <= entry->second;
 }
 
-void DurabilityChecker::check_release(ShardId shard, NodeId previous_holder) {
-  if (damage_.get_damaged_slots(shard.group).contains(shard.slot)) return;
+void DurabilityChecker::record_displaced_owner(const ClusterMap& map, ShardId shard, NodeId node) {
+  const Machine& machine = cluster_.get_node(node);
+  const RetainedShard retained{machine.node != nullptr && inspector_.has_shard(machine, shard) &&
+                                   !damage_.get_damaged_slots(shard.group).contains(shard.slot),
+                               machine.disk_damage_count};
+  if (is_holder(map.get_group(shard.group), node)) {
+    retained_shards_[{shard, node}] = retained;
+  } else {
+    check_release(shard, node, retained);
+  }
+}
+
+void DurabilityChecker::check_release(ShardId shard, NodeId holder, RetainedShard retained) {
   const ClusterMap& map = cluster_.get_map();
-  const Machine& source = cluster_.get_node(previous_holder);
+  if (damage_.is_shard_damaged(shard, holder) ||
+      damage_.is_shard_damaged(shard, map.get_slot(shard).owner)) {
+    return;
+  }
+  const Machine& source = cluster_.get_node(holder);
   const Machine& owner = cluster_.get_node(map.get_slot(shard).owner);
-  const auto retained = retained_shards_.find(shard);
-  if (retained != retained_shards_.end() &&
-      retained->second.disk_damage_count == source.disk_damage_count &&
+  if (retained.was_stored && retained.disk_damage_count == source.disk_damage_count &&
       !inspector_.has_shard(source, shard)) {
     cluster_.report.add_violation("P5: node={} removed group={} before its release at epoch={}",
                                   source.name, to_integer(shard.group), map.epoch);
@@ -170,9 +182,10 @@ void DurabilityChecker::check_record(DiskInspector& inspector, const WriteRecord
   // The running nodes come first, since the others need a copy of their disk.
   for (const bool is_running : {true, false}) {
     for (SlotIndex slot = 0; slot < kSlotCount && slots.size() < slot_count; ++slot) {
-      const SlotAssignment& assignment = map.get_slot({group, slot});
-      for (const NodeId id : {assignment.owner, assignment.previous_holder}) {
-        if (id == kNoNode || slots.contains(slot)) continue;
+      std::vector<NodeId> holders = list_former_owners(map.get_group(group), slot);
+      holders.insert(holders.begin(), map.get_slot({group, slot}).owner);
+      for (const NodeId id : holders) {
+        if (slots.contains(slot)) continue;
         // A quorum must not depend on a leased node, but a complete stripe includes its piece.
         if (slot_count < kSlotCount && has_granted_lease(map.get_node(id))) continue;
         const Machine& machine = cluster_.get_node(id);

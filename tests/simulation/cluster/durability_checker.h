@@ -9,8 +9,8 @@ namespace dodeca {
 // Checks the acknowledged writes against the contents of the disks.
 //
 // At all times, 10 slots are damaged or hold the latest acknowledged write of a key, or a higher
-// version, on a node without a granted lease (P1 and P3). When a previous holder is dropped, it
-// still has its shard, and the owner has each of its pieces (P5). Versions below a tombstone that
+// version, on a node without a granted lease (P1 and P3). When any map drops a former owner
+// of a slot, that node still has its shard, and the present owner has each of its pieces (P5). Versions below a tombstone that
 // a checkpoint collects are exempt, and no undamaged owner may then have one as its highest.
 class DurabilityChecker {
  public:
@@ -24,9 +24,9 @@ class DurabilityChecker {
   void check_disk_copies(int slot_count, const char* occasion);
 
  private:
-  // The previous holder of a slot, if it had the shard when the slot was switched.
+  // The disk of a former owner when it lost the slot.
   struct RetainedShard {
-    NodeId node = kNoNode;
+    bool was_stored = false;
     std::uint64_t disk_damage_count = 0;
   };
 
@@ -36,7 +36,8 @@ class DurabilityChecker {
   void record_collected_tombstones(GroupId group, Epoch horizon);
   void check_tombstone_is_shared(GroupId group, const WriteRecord& tombstone);
   bool is_collected(const WriteRecord& record) const;
-  void check_release(ShardId shard, NodeId previous_holder);
+  void record_displaced_owner(const ClusterMap& map, ShardId shard, NodeId node);
+  void check_release(ShardId shard, NodeId holder, RetainedShard retained);
   void check_record(DiskInspector& inspector, const WriteRecord& record, int slot_count,
                     const char* occasion);
   void sample_disk_copies(double weight, const char* occasion);
@@ -47,7 +48,7 @@ class DurabilityChecker {
   DiskInspector inspector_{cluster_, false};
   std::map<ObjectKey, WriteRecord> acknowledged_records_;  // The highest of each key.
   std::map<ObjectKey, Tag> collected_tags_;  // The writes up to this tag need no record.
-  std::map<ShardId, RetainedShard> retained_shards_;
+  std::map<std::pair<ShardId, NodeId>, RetainedShard> retained_shards_;
 };
 
 }  // namespace dodeca

@@ -4,6 +4,7 @@
 
 #include "map/admission.h"
 #include "map/availability.h"
+#include "map/slot_holders.h"
 
 namespace dodeca {
 namespace {
@@ -114,7 +115,11 @@ void MapChecker::check_grant(const ClusterMap& next) {
   };
   for (const ShardId shard : list_map_shards(next)) {
     const SlotAssignment& slot = next.get_slot(shard);
-    if (!is_newly_leased(slot.owner) && !is_newly_leased(slot.previous_holder)) continue;
+    const bool has_leased_former_owner =
+        slot.previous_holder != kNoNode &&
+        std::ranges::any_of(list_former_owners(next.get_group(shard.group), shard.slot),
+                            is_newly_leased);
+    if (!is_newly_leased(slot.owner) && !has_leased_former_owner) continue;
     const int slot_count = get_available_slots(next, shard.group).size();
     if (slot_count < kWriteQuorum) {
       report_.add_violation("P3: the grant at epoch={} leaves group={} with slot_count={}",
@@ -137,15 +142,18 @@ void MapChecker::check_slot(ShardId shard, const ClusterMap& previous, const Clu
   if (next.get_node(after.owner).lease) {
     report_.add_violation("P3: a leased node receives a slot: {}", description);
   }
+  if (list_former_owners(next.get_group(shard.group), shard.slot).size() > 1) {
+    report_.count_event("map: slot has several former owners");
+  }
   const int available_count = get_available_slots(next, shard.group).size();
-  if (after.is_rebuild) {
+  if (is_former_owner(previous.get_group(shard.group), shard.slot, after.owner)) {
+    report_.count_event("map: switch back");
+  } else if (after.is_rebuild) {
     const bool is_out = next.get_node(before.owner).membership == NodeMembership::kOut;
     if (!is_out) {
       check_rebuild_timers(previous, before.owner, min_settings_.urgent_down_out_timeout);
     }
     report_.count_event(is_out ? "map: rebuild" : "map: urgent rebuild");
-  } else if (after.owner == before.previous_holder) {
-    report_.count_event("map: switch back");
   } else {
     if (available_count < kWriteQuorum ||
         previous.header.rebalance_state != RebalanceState::kRunning) {

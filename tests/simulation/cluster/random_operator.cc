@@ -215,7 +215,10 @@ void RandomOperator::declare_node_lost() {
   const auto name = draw_node_name([](const NodeInfo& node) { return !node.is_up; });
   if (!name) return;
   const NodeId id = find_node_by_name(cluster_.get_map(), *name).value();
-  if (!cluster_.damage.can_damage_node(cluster_.get_node(id))) return;
+  if (cluster_.get_map().header.feature_version < kFeatureVersion3 &&
+      !cluster_.damage.can_damage_node(cluster_.get_node(id))) {
+    return;
+  }
   cluster_.map_checker.allow_rebuild(*name);
   cluster_.get_operator().process->spawn(
       run_declaration({NodeAction::kDeclareLost, *name, random_.draw_bool(0.3)}));

@@ -1,0 +1,184 @@
+#include "map/admission.h"
+#include "simulation/cluster/scripted_cluster.h"
+
+namespace dodeca {
+namespace {
+
+constexpr ShardId kShard{GroupId{0}, 0};
+constexpr int kOldObjectCount = 40;
+constexpr std::size_t kObjectSize = 80'000;
+
+// One group, with three spare nodes in each rack.
+class RetainedHolderTest : public testing::Test {
+ protected:
+  RetainedHolderTest() {
+    for (int index = 0; index < kOldObjectCount; ++index) {
+      EXPECT_TRUE(cluster_.put_object(fmt::format("old{}", index), kObjectSize));
+    }
+  }
+
+  Machine& get_owner() { return cluster_.get_node(cluster_.get_map().get_slot(kShard).owner); }
+  bool is_holder_in_map(const Machine& node) {
+    const ClusterMap& map = cluster_.get_map();
+    return is_holder(map.get_group(kShard.group), find_node_by_name(map, node.name).value());
+  }
+  static bool has_shard(const Machine& node) {
+    return node.node->get_store().find_shard(kShard.group) != nullptr;
+  }
+  void set_setting(const char* name, const char* value) {
+    ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{name, value}));
+  }
+  void kill_nodes(const MachineList& nodes) {
+    for (Machine* node : nodes) cluster_.crash_machine(*node, CrashMode::kKill);
+  }
+  void start_all_nodes() {
+    for (Machine* node : cluster_.get_nodes()) cluster_.start_machine(*node);
+  }
+  // Returns the killed owner.
+  Machine& kill_owner_until_replaced() {
+    Machine& owner = get_owner();
+    kill_nodes({&owner});
+    EXPECT_TRUE(cluster_.wait_until([&] { return &get_owner() != &owner; }, 30s));
+    return owner;
+  }
+  // Saves an object on the slots 0 to 9 while slot 0 is being rebuilt, and then displaces the
+  // destination of that rebuild by another one. Returns the first destination, which is down.
+  Machine& save_object_between_two_rebuilds() {
+    set_setting("rebuild_bytes_per_second", "1KiB/s");
+    const NodeSelector selector{.nodes = {owners_[10]->name, owners_[11]->name}};
+    EXPECT_FALSE(cluster_.call_leader(RequestMaintenanceRequest{selector, 1h}).value().refusal);
+    kill_nodes({owners_[10], owners_[11]});
+    kill_owner_until_replaced();
+    cluster_.simulator.run_for(1s);
+    EXPECT_TRUE(cluster_.put_object("saved", kObjectSize));
+    return kill_owner_until_replaced();
+  }
+  // Saves an object on the slots 0 to 9, and rebuilds the first three after `declare-lost`.
+  void lose_object_by_declaration() {
+    set_setting("urgent_down_out_timeout", "5m");
+    kill_nodes({owners_[10], owners_[11]});
+    ASSERT_TRUE(cluster_.put_object("saved", kObjectSize));
+    kill_nodes({owners_[0], owners_[1], owners_[2]});
+    for (const int slot : {10, 11}) cluster_.start_machine(*owners_[slot]);
+    for (const int slot : {0, 1, 2}) {
+      ASSERT_TRUE(cluster_.change_node(NodeAction::kDeclareLost, *owners_[slot]));
+    }
+    ASSERT_TRUE(cluster_.wait_for_all_pieces(30s));
+    cluster_.simulator.run_for(15s);
+    ASSERT_EQ(cluster_.get_status().lost_object_count, 1);
+  }
+  void expect_object_is_restored() {
+    cluster_.simulator.run_for(10s);
+    EXPECT_TRUE(cluster_.wait_for_all_pieces(30s));
+    EXPECT_EQ(cluster_.read_object("saved").value_or(0), kObjectSize);
+    EXPECT_TRUE(cluster_.run_audit().is_clean());
+    EXPECT_EQ(std::ranges::count_if(cluster_.get_nodes(),
+                                    [](const Machine* node) { return has_shard(*node); }),
+              kSlotCount);
+  }
+
+  ScriptedCluster cluster_{{.node_count = 48,
+                            .group_count = 1,
+                            .settings = {{"urgent_down_out_timeout", "3s"}}}};
+  MachineList owners_ = cluster_.list_owners(cluster_.make_key("saved"));
+};
+
+TEST_F(RetainedHolderTest, DisplacedRebuildDestinationServesReadsAndRepairs) {
+  Machine& first_destination = save_object_between_two_rebuilds();
+  set_setting("urgent_down_out_timeout", "5m");
+  cluster_.start_machine(first_destination);
+  cluster_.simulator.run_for(3s);
+  EXPECT_TRUE(has_shard(first_destination));
+
+  for (const int slot : {1, 2}) cluster_.replace_disk(*owners_[slot], {});
+  EXPECT_EQ(cluster_.read_object("saved").value_or(0), kObjectSize);
+
+  start_all_nodes();
+  const NodeSelector selector{.nodes = {owners_[10]->name, owners_[11]->name}};
+  ASSERT_TRUE(cluster_.call_leader(ReleaseMaintenanceRequest{selector}));
+  set_setting("rebuild_bytes_per_second", "1GiB/s");
+  expect_object_is_restored();
+}
+
+TEST_F(RetainedHolderTest, SlotSwitchesBackToADisplacedDestination) {
+  Machine& first_destination = save_object_between_two_rebuilds();
+  EXPECT_TRUE(cluster_.change_node(NodeAction::kRemove, first_destination).value().refusal);
+  cluster_.start_machine(first_destination);
+  cluster_.simulator.run_for(3s);
+  const Machine& second_destination = kill_owner_until_replaced();
+  EXPECT_EQ(&get_owner(), &first_destination);
+  EXPECT_TRUE(is_holder_in_map(second_destination));
+  EXPECT_TRUE(is_holder_in_map(*owners_[0]));
+}
+
+TEST_F(RetainedHolderTest, SwitchBackToAnEmptyDiskKeepsTheRebuildBudget) {
+  set_setting("rebuild_bytes_per_second", "1KiB/s");
+  cluster_.replace_disk(*owners_[0], {});
+  ASSERT_TRUE(cluster_.change_node(NodeAction::kDeclareLost, *owners_[0]));
+  ASSERT_TRUE(cluster_.wait_until([&] { return &get_owner() != owners_[0]; }, 30s));
+  cluster_.start_machine(*owners_[0]);
+  cluster_.simulator.run_for(3s);
+  kill_owner_until_replaced();
+  ASSERT_EQ(&get_owner(), owners_[0]);
+  EXPECT_FALSE(cluster_.wait_for_all_pieces(10s));
+  EXPECT_EQ(cluster_.get_status().traffic.moved_bytes, 0);
+}
+
+TEST_F(RetainedHolderTest, NodesThatReturnAfterDeclareLostRestoreTheObject) {
+  lose_object_by_declaration();
+  start_all_nodes();
+  expect_object_is_restored();
+}
+
+TEST_F(RetainedHolderTest, DeclaredNodeIsRetainedThroughARestartAndAMoveOfTheOwner) {
+  lose_object_by_declaration();
+  Machine& source = get_owner();
+  kill_nodes({&source});
+  cluster_.start_machine(source);
+  cluster_.simulator.run_for(5s);
+  ASSERT_TRUE(cluster_.change_node(NodeAction::kDrain, source));
+  ASSERT_TRUE(cluster_.wait_until([&] { return !has_shard(source); }, 30s));
+
+  cluster_.start_machine(*owners_[0]);
+  EXPECT_TRUE(cluster_.wait_until([&] { return !is_holder_in_map(*owners_[0]); }, 30s));
+  EXPECT_EQ(cluster_.read_object("saved").value_or(0), kObjectSize);
+}
+
+TEST_F(RetainedHolderTest, ReturnedNodeIsRetainedUntilTheOwnerReachesIt) {
+  lose_object_by_declaration();
+  MachineList peers = cluster_.list_owners(cluster_.make_key("saved"));
+  const auto partition = cluster_.add_partition({{owners_[0]}, std::move(peers)});
+  cluster_.start_machine(*owners_[0]);
+  cluster_.simulator.run_for(20s);
+  EXPECT_TRUE(has_shard(*owners_[0]));
+  cluster_.remove_partition(partition);
+  EXPECT_TRUE(cluster_.wait_until([&] { return !has_shard(*owners_[0]); }, 2min));
+  EXPECT_EQ(cluster_.read_object("saved").value_or(0), kObjectSize);
+}
+
+class InterruptedMoveTest : public RetainedHolderTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(InterruptedMoveTest, RebuildRetainsSourceAndDestination) {
+  const auto is_switched = [&] { return &get_owner() != owners_[0]; };
+  ASSERT_TRUE(cluster_.change_node(NodeAction::kDrain, *owners_[0]));
+  ASSERT_TRUE(cluster_.simulator.run_until(is_switched, 30s));
+  Machine& destination = get_owner();
+  kill_nodes({&destination});
+  ASSERT_TRUE(cluster_.simulator.run_until(std::not_fn(is_switched), 30s));
+  kill_nodes({owners_[0]});
+  if (const bool should_cancel = GetParam(); should_cancel) {
+    ASSERT_TRUE(cluster_.call_leader(ControlRebalanceRequest{RebalanceAction::kCancel}));
+  }
+  set_setting("rebuild_bytes_per_second", "1KiB/s");
+  set_setting("down_out_timeout", "5s");
+  ASSERT_TRUE(cluster_.wait_until(is_switched, 30s));
+  start_all_nodes();
+  cluster_.simulator.run_for(3s);
+  EXPECT_TRUE(has_shard(*owners_[0]));
+  EXPECT_TRUE(has_shard(destination));
+}
+
+INSTANTIATE_TEST_SUITE_P(Cancellation, InterruptedMoveTest, testing::Bool());
+
+}  // namespace
+}  // namespace dodeca
