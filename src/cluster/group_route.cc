@@ -8,8 +8,9 @@ namespace {
 Holder make_holder(const ClusterMap& map, NodeId id, SlotIndex slot) {
   if (id == kNoNode) return {.slot = slot};
   const NodeInfo& node = map.get_node(id);
-  return {id, node.address, node.is_up, node.membership == NodeMembership::kOut,
-          node.is_declared_lost, slot};
+  return {
+      id,  node.address, node.is_up, node.membership == NodeMembership::kOut, node.is_declared_lost,
+      slot};
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 #include "cluster/owner_round.h"
 
-
 #include "cluster/write_flow_control.h"
 
 namespace dodeca {
@@ -205,8 +204,8 @@ int OwnerRound::get_missing_count(bool is_degraded) const {
 }
 
 bool OwnerRound::is_needed(HolderIndex holder, Phase phase) const {
-  return holders_[holder].phase == phase &&
-         (options_.eligible_slots - options_.accepted_slots).contains(route_.get_holder_slot(holder));
+  return holders_[holder].phase == phase && (options_.eligible_slots - options_.accepted_slots)
+                                                .contains(route_.get_holder_slot(holder));
 }
 
 Duration OwnerRound::get_unresponsive_duration(HolderIndex holder) const {

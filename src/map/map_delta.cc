@@ -54,7 +54,8 @@ std::map<GroupId, GroupDelta> find_changed_groups(const ClusterMap& previous,
                                                   const ClusterMap& next) {
   std::map<GroupId, GroupDelta> changes;
   for (const auto& [id, group] : find_changed_elements<GroupId>(previous.groups, next.groups)) {
-    GroupDelta& delta = changes[id] = {{}, group.min_changed_epoch, group.checkpoint, group.retained_holders};
+    GroupDelta& delta =
+        changes[id] = {{}, group.min_changed_epoch, group.checkpoint, group.retained_holders};
     const bool is_new = !previous.contains_shard({id, 0});
     for (SlotIndex index = 0; index < kSlotCount; ++index) {
       if (is_new || previous.get_slot({id, index}) != group.slots[index]) {

@@ -4,6 +4,7 @@
 #include "map/admission.h"
 #include "map/placement_topology.h"
 #include "map/planner.h"
+#include "map/slot_holders.h"
 
 namespace dodeca {
 namespace {

@@ -143,7 +143,8 @@ class BlockRecovery {
     const bool is_counted_as_down =
         !peer.is_up && (slot != batch_.shard.slot || peer.is_out ||
                         connection_.get_map()->get_slot(batch_.shard).is_rebuild);
-    // A former owner of this slot that is up is released after a skip, so each proof needs its reply.
+    // A former owner of this slot that is up is released after a skip, so each proof needs its
+    // reply.
     const bool is_required = slot == batch_.shard.slot && peer.is_up;
     holders_.insert(std::ranges::upper_bound(holders_, rank, {}, &Source::rank),
                     {slot, peer.address, rank, is_counted_as_down, peer.is_out, is_required});
@@ -252,7 +253,7 @@ class BlockRecovery {
   std::array<int, kSlotCount> unanswered_counts_{};
   std::array<int, kSlotCount> down_counts_{};  // Among the unanswered holders.
   std::array<int, kSlotCount> out_counts_{};   // Likewise.
-  int required_count_ = 0;  // Likewise.
+  int required_count_ = 0;                     // Likewise.
   std::vector<std::vector<RowBlocks>> rows_;   // By range.
   ReplyQueue<std::size_t, Result<GetPiecesResponse>> replies_;
 };

@@ -20,7 +20,8 @@ constexpr Duration kBarrierSettleDelay = 50ms;
 
 Backoff make_pass_backoff() { return {10ms, 1s}; }
 
-// Returns the former owners that have not answered that they lack the piece of each skipped version.
+// Returns the former owners that have not answered that they lack the piece of each skipped
+// version.
 std::set<NodeId> find_needed_holders(const ClusterMap& map, const ShardState& shard) {
   std::set<NodeId> nodes;
   if (!shard.skipped_writes.has_versions()) return nodes;

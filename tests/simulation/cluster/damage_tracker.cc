@@ -86,8 +86,8 @@ void DamageTracker::observe_map(const ClusterMap& previous, const ClusterMap& ne
   for (const ShardId shard : list_map_shards(previous)) {
     const SlotAssignment& before = previous.get_slot(shard);
     const SlotAssignment& after = next.get_slot(shard);
-    if (previous.header.feature_version < kFeatureVersion3 && before.previous_holder != kNoNode && after.owner != before.owner &&
-        after.owner != before.previous_holder) {
+    if (previous.header.feature_version < kFeatureVersion3 && before.previous_holder != kNoNode &&
+        after.owner != before.owner && after.owner != before.previous_holder) {
       damages_.push_back({shard, kNoNode, next.epoch});
       cluster_.report.count_event("map: rebuild abandons a holder");
     }

@@ -10,8 +10,9 @@ namespace dodeca {
 //
 // At all times, 10 slots are damaged or hold the latest acknowledged write of a key, or a higher
 // version, on a node without a granted lease (P1 and P3). When any map drops a former owner
-// of a slot, that node still has its shard, and the present owner has each of its pieces (P5). Versions below a tombstone that
-// a checkpoint collects are exempt, and no undamaged owner may then have one as its highest.
+// of a slot, that node still has its shard, and the present owner has each of its pieces (P5).
+// Versions below a tombstone that a checkpoint collects are exempt, and no undamaged owner may then
+// have one as its highest.
 class DurabilityChecker {
  public:
   // A check uses copies of all disks after a power loss with `disk_copy_probability`.

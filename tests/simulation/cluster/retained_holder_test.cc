@@ -77,9 +77,8 @@ class RetainedHolderTest : public testing::Test {
               kSlotCount);
   }
 
-  ScriptedCluster cluster_{{.node_count = 48,
-                            .group_count = 1,
-                            .settings = {{"urgent_down_out_timeout", "3s"}}}};
+  ScriptedCluster cluster_{
+      {.node_count = 48, .group_count = 1, .settings = {{"urgent_down_out_timeout", "3s"}}}};
   MachineList owners_ = cluster_.list_owners(cluster_.make_key("saved"));
 };
 
