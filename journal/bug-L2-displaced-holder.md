@@ -20,7 +20,7 @@ displaced node. They serve gateways and repairs, are fenced, count in lease admi
 
 **Tests.** `retained_holder_test.cc`; each case failed before the fix. The durability checker now compares the disks whenever any map
 drops a former owner, and the damage tracker excuses an abandoned holder only below feature version 3. That check alone found nothing in 200
-seeds of the old code, because no seed rebuilt a slot twice.
+seeds of the old code: about one seed in 100 displaces a second holder of a slot.
 
 **Cost.** One byte per group in the map, and a field each in the heartbeat and in `ReleaseSlot`. A displaced shard keeps its space until the
 release. The bug remains until `dodeca cluster upgrade`, because nodes of release 0.2 would ignore the list.
