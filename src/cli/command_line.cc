@@ -3,6 +3,7 @@
 #include "cli/command_line.h"
 
 #include <CLI/CLI.hpp>
+#include <span>
 
 #include "common/version.h"
 #include "config/config_file.h"
@@ -140,6 +141,38 @@ Failure make_usage_error(const CLI::App& root, std::string_view message) {
   return make_error(ErrorCode::kInvalidArgument, "{}\nFor usage, run: {} --help", message, path);
 }
 
+// CLI11 reads "--name=" as "--name", and would take the next word as its value.
+std::vector<std::string> separate_empty_values(const std::vector<std::string>& words) {
+  std::vector<std::string> separated_words;
+  const auto flags_end = std::ranges::find(words, "--");
+  for (const std::string& word : std::span(words.begin(), flags_end)) {
+    separated_words.push_back(word);
+    if (word.size() <= 3 || !word.starts_with("--") || word.find('=') != word.size() - 1) continue;
+    separated_words.back().pop_back();
+    separated_words.emplace_back();
+  }
+  separated_words.insert(separated_words.end(), flags_end, words.end());
+  return separated_words;
+}
+
+// An unquoted empty variable leaves an option without its value, and CLI11 then takes the next
+// flag.
+Status check_option_values(const CLI::App& app, const std::vector<std::string>& words) {
+  const auto find_option = [&](const std::string& name) {
+    return name.starts_with("--") ? app.get_option_no_throw(name) : nullptr;
+  };
+  for (std::size_t index = 0; index + 1 < words.size() && words[index] != "--"; ++index) {
+    const CLI::Option* option = find_option(words[index]);
+    if (option == nullptr || option->get_items_expected_max() == 0) continue;
+    const std::string& value = words[++index];
+    if (find_option(value.substr(0, value.find('='))) == nullptr) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{0} has no value before {1}; if that is the value, write {0}={1}",
+                      words[index - 1], value);
+  }
+  return {};
+}
+
 Result<Report> parse_and_run(const Commands& commands, std::vector<std::string> words) {
   CLI::App root("Dodeca: an S3-compatible storage cluster with 8+4 erasure coding", "dodeca");
   root.require_subcommand(0, 1);
@@ -154,9 +187,9 @@ Result<Report> parse_and_run(const Commands& commands, std::vector<std::string> 
       fmt::format("Exit status: {}.\n\nExample:\n  dodeca local up --dir cluster\n  dodeca status "
                   "--config cluster/admin.toml",
                   kExitStatusSummary));
+  words = separate_empty_values(words);
   try {
-    std::ranges::reverse(words);
-    root.parse(words);
+    root.parse(std::vector(words.rbegin(), words.rend()));
   } catch (const CLI::CallForHelp&) {
     const bool is_nested = !root.get_subcommands().empty();
     const std::string help =
@@ -168,7 +201,11 @@ Result<Report> parse_and_run(const Commands& commands, std::vector<std::string> 
     return make_usage_error(root, error.what());
   }
   for (std::size_t index = 0; index < commands.size(); ++index) {
-    if (apps[index]->parsed()) return run_command(*apps[index], commands[index]);
+    if (!apps[index]->parsed()) continue;
+    if (const Status status = check_option_values(*apps[index], words); !status) {
+      return make_usage_error(root, status.error().message);
+    }
+    return run_command(*apps[index], commands[index]);
   }
   return make_usage_error(root, "a command is required");
 }

@@ -1,5 +1,6 @@
 #include <boost/algorithm/string/trim.hpp>
 
+#include "cli/removal_history.h"
 #include "command/admin_client.h"
 #include "config/files.h"
 #include "config/secure_random.h"
@@ -102,7 +103,13 @@ Result<Report> run_list(AdminClient& client, const Arguments& /*arguments*/) {
 }
 
 Result<Report> run_revoke(AdminClient& client, const Arguments& arguments) {
-  return make_change_report(client.call_leader(RevokeKeyRequest{arguments.get_text("access_key")}));
+  const std::string access_key = arguments.get_text("access_key");
+  const Result<MapPointer> map = client.fetch_map();
+  DODECA_RETURN_IF_ERROR(map);
+  if (!(*map)->access_keys.contains(access_key)) {
+    DODECA_RETURN_IF_ERROR(check_earlier_removal(client, "access_key", access_key, "KEY_REVOKED"));
+  }
+  return make_change_report(client.call_leader(RevokeKeyRequest{access_key}));
 }
 
 }  // namespace

@@ -8,16 +8,15 @@ Status validate_min_pieces(const std::string& text) {
   return make_error(ErrorCode::kInvalidArgument, "\"{}\" must be 10 or 11", text);
 }
 
-Task<> send_renewals(ClusterConnection& connection, std::uint64_t renewal_id) {
+}  // namespace
+
+Task<> send_renewals(ClusterConnection& connection, RenewMaintenanceRequest request) {
   Runtime& runtime = connection.get_runtime();
   while (true) {
     co_await runtime.sleep_for(kRenewalInterval);
-    std::ignore = co_await connection.call_leader(RenewMaintenanceRequest{renewal_id},
-                                                  runtime.get_time() + 1s);
+    std::ignore = co_await connection.call_leader(request, runtime.get_time() + 1s);
   }
 }
-
-}  // namespace
 
 Parameter make_min_pieces_parameter(int default_count) {
   return {.name = "min-pieces",
@@ -41,7 +40,7 @@ Task<Result<MaintenanceResponse>> request_leases(ClusterConnection& connection,
   Runtime& runtime = connection.get_runtime();
   TaskScope renewals;
   request.renewal_id = runtime.generate_random() | 1;
-  renewals.spawn(send_renewals(connection, request.renewal_id));
+  renewals.spawn(send_renewals(connection, {request.renewal_id}));
   const TimePoint decision_deadline = runtime.get_time() + request.timeout;
   co_return co_await connection.call_leader(
       std::move(request), deadline, [&](RequestMaintenanceRequest& attempt) {

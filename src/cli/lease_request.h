@@ -13,6 +13,9 @@ Parameter make_min_pieces_parameter(int default_count);
 // Returns "--rack r01 --node r02n01". Requires: `selector` is not empty.
 std::string format_selector(const NodeSelector& selector);
 
+// Sends `request` every kRenewalInterval, and never completes.
+Task<> send_renewals(ClusterConnection& connection, RenewMaintenanceRequest request);
+
 // Sends `request` and its renewals. If the task or the process ends first, no lease is granted.
 // A new leader gets only the remainder of `request.timeout`, so its refusal precedes `deadline`.
 Task<Result<MaintenanceResponse>> request_leases(ClusterConnection& connection,

@@ -1,5 +1,6 @@
 #include "cli/machine_selection.h"
 
+#include <arpa/inet.h>
 #include <netdb.h>
 #include <netinet/in.h>
 
@@ -25,11 +26,24 @@ HostSet look_up_addresses(const std::string& name) {
   return hosts;
 }
 
-HostSet resolve_host(const ClusterMap& map, const std::string& name) {
+// The resolver reads 10.0.010.1 as 10.0.8.1, and 10.1 as 10.0.0.1.
+bool is_ambiguous_address(const std::string& name) {
+  in_addr address{};
+  const bool is_numeric =
+      name.find_first_not_of("0123456789.") == name.npos || inet_aton(name.c_str(), &address) != 0;
+  return is_numeric && inet_pton(AF_INET, name.c_str(), &address) != 1;
+}
+
+Result<HostSet> resolve_host(const ClusterMap& map, const std::string& name) {
   if (const std::optional<NodeId> id = find_node_by_name(map, name)) return get_hosts(map, {*id});
   const std::vector<MonitorInfo>& monitors = map.header.monitors;
   const auto monitor = std::ranges::find(monitors, name, &MonitorInfo::name);
-  if (monitor != monitors.end()) return {monitor->address.host};
+  if (monitor != monitors.end()) return HostSet{monitor->address.host};
+  if (is_ambiguous_address(name)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "host=\"{}\" must be a name, or four decimal numbers without leading zeros",
+                      name);
+  }
   HostSet hosts = look_up_addresses(name);
   std::erase_if(hosts, [&](std::uint32_t host) {
     return find_nodes_on_hosts(map, {host}).empty() &&
@@ -66,13 +80,14 @@ Result<HostSet> resolve_hosts(const ClusterMap& map, const Arguments& arguments)
   }
   HostSet hosts;
   for (const std::string& name : names) {
-    HostSet matches = resolve_host(map, name);
-    if (matches.empty()) {
+    Result<HostSet> matches = resolve_host(map, name);
+    DODECA_RETURN_IF_ERROR(matches);
+    if (matches->empty()) {
       return make_error(
           ErrorCode::kNotFound,
           "host=\"{}\" has no node and no monitor; dodeca node list shows the addresses", name);
     }
-    hosts.merge(matches);
+    hosts.merge(*matches);
   }
   return hosts;
 }

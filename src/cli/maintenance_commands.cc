@@ -1,7 +1,9 @@
 #include "cli/lease_request.h"
 #include "cli/machine_selection.h"
+#include "cli/roll/roll_presence.h"
 #include "command/admin_client.h"
 #include "common/units.h"
+#include "map/lease_owner.h"
 #include "monitor/services/node_selector.h"
 #include "report/admin_reports.h"
 
@@ -13,15 +15,28 @@ constexpr Duration kCheckInterval = 250ms;
 // Returns whether a selected `node` brings `other`, a node of its machine, into the selection.
 using MachinePredicate = bool (*)(const NodeInfo& node, const NodeInfo& other);
 
-// A lease on a node that is down would postpone its rebuild.
+// A node that is down may only be stalled, and return before its machine stops. A lease on one that
+// is out would interrupt its rebuild.
 bool stops_with_node(const NodeInfo& /*node*/, const NodeInfo& other) {
-  return other.is_up || other.lease;
+  return other.is_up || other.lease || other.membership != NodeMembership::kOut;
 }
 
 bool was_leased_with_node(const NodeInfo& node, const NodeInfo& other) {
   return node.lease && other.lease && !node.lease->covers_rack && !node.lease->is_process_only &&
          !other.lease->is_process_only && node.lease->holder == other.lease->holder &&
          node.lease->reason == other.lease->reason;
+}
+
+// A lease covers a monitor only through its rack or through a node on its machine.
+Status check_monitors_are_covered(const ClusterMap& map, const HostSet& hosts,
+                                  const MaintenanceScope& scope) {
+  for (const MonitorInfo& monitor : map.header.monitors) {
+    if (!hosts.contains(monitor.address.host) || scope.contains_monitor(monitor)) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "host={} runs monitor={} and no node that can hold its lease; add --rack {}",
+                      format_host(monitor.address), monitor.name, monitor.rack);
+  }
+  return {};
 }
 
 // Resolves machines here, so that the monitors of the previous release lease them too.
@@ -48,10 +63,14 @@ Result<NodeSelector> get_selector(AdminClient& client, const Arguments& argument
       if (is_included((*map)->get_node(id), (*map)->get_node(other))) nodes.insert(other);
     }
   }
+  if (is_included == stops_with_node) {
+    DODECA_RETURN_IF_ERROR(check_monitors_are_covered(
+        **map, *hosts, {{selector.racks.begin(), selector.racks.end()}, get_hosts(**map, nodes)}));
+  }
   selector.nodes = get_node_names(**map, nodes);
   if (!selector.nodes.empty() || !selector.racks.empty()) return selector;
   return make_error(ErrorCode::kFailedPrecondition,
-                    "the selected machines have no node that is up or leased");
+                    "the selected machines have no node that is in or leased");
 }
 
 // Returns the flags that repeat a check or a request for `selector`.
@@ -114,6 +133,9 @@ Report make_decision_report(const MaintenanceResponse& response, const char* dec
   if (!response.refusal) return report;
   add_refusal(report, *response.refusal, response.epoch);
   report.add_line("");
+  if (std::ranges::any_of(response.leases, &LeaseStatus::is_up)) {
+    report.add_line("The existing leases remain, but do not stop the selected nodes now.");
+  }
   report.add_line("To evaluate it again, run: dodeca maintenance check {}",
                   format_lease_flags(selector, arguments));
   if (const auto& safe_nodes = response.refusal->safe_nodes; !safe_nodes.empty()) {
@@ -142,8 +164,9 @@ Duration get_decision_timeout(const AdminClient& client) {
 Result<Report> run_check(AdminClient& client, const Arguments& arguments) {
   const Result<NodeSelector> selector = get_selector(client, arguments, stops_with_node);
   DODECA_RETURN_IF_ERROR(selector);
-  const CheckMaintenanceRequest request{*selector, arguments.get_duration("duration"),
-                                        arguments.get_count("min-pieces")};
+  const CheckMaintenanceRequest request{
+      *selector, arguments.get_duration("duration"), arguments.get_count("min-pieces"),
+      get_lease_owner(client.get_origin().actor, arguments.get_text("reason"))};
   const TimePoint retry_deadline = client.get_runtime().get_time() + get_decision_timeout(client);
   Result<MaintenanceResponse> response = client.call_leader(request);
   while (response && response->refusal && arguments.is_specified("wait") &&
@@ -203,17 +226,89 @@ Result<Report> run_extend(AdminClient& client, const Arguments& arguments) {
   DODECA_RETURN_IF_ERROR(response);
   Report report = make_lease_list_report(*response);
   report.add_line("Extended {}.", format_count(response->leases.size(), "lease"));
+  // An extension is never refused, because it also keeps stopped nodes from being rebuilt.
+  const Result<MaintenanceResponse> check =
+      client.call_leader(CheckMaintenanceRequest{*selector, arguments.get_duration("duration")});
+  DODECA_RETURN_IF_ERROR(check);
+  report.json["safe"] = !check->refusal;
+  if (check->refusal) {
+    report.add_line("Warning: stop no further process under this lease. {}",
+                    check->refusal->message);
+  }
   add_lease_table(report, response->leases);
   return report;
+}
+
+// Returns the caller, its rolls that no longer run, and the unknown owner.
+Result<std::set<std::string>> list_releasable_owners(const ClusterMap& map,
+                                                     const std::string& actor) {
+  const std::string holder = get_lease_holder(actor);
+  std::set<std::string> owners = {holder, ""};
+  for (const NodeInfo& node : map.nodes) {
+    if (!node.lease || (node.lease->holder != holder && !node.lease->holder.empty())) continue;
+    const std::string owner = get_lease_owner(*node.lease);
+    if (owners.contains(owner)) continue;
+    const Result<bool> is_running = is_roll_running(owner);
+    DODECA_RETURN_IF_ERROR(is_running);
+    if (!*is_running) owners.insert(owner);
+  }
+  return owners;
+}
+
+// Limits `request` to the caller's leases. Returns a description of the selected leases that
+// remain.
+Result<std::optional<Refusal>> exclude_foreign_leases(AdminClient& client,
+                                                      ReleaseMaintenanceRequest& request) {
+  const Result<MapPointer> map = client.fetch_map();
+  DODECA_RETURN_IF_ERROR(map);
+  const auto owners = list_releasable_owners(**map, client.get_origin().actor);
+  DODECA_RETURN_IF_ERROR(owners);
+  request.lease_owners = *owners;
+  const Result<NodeSet> nodes = resolve_node_selector(**map, request.selector);
+  DODECA_RETURN_IF_ERROR(nodes);
+  // The monitors of the previous release ignore lease_owners.
+  request.selector = {};
+  Refusal refusal{"LEASE_HELD", "The leases belong to another holder or to a running roll."};
+  for (const NodeId id : *nodes) {
+    const NodeInfo& node = (*map)->get_node(id);
+    if (!node.lease || owners->contains(get_lease_owner(*node.lease))) {
+      request.selector.nodes.push_back(node.name);
+      continue;
+    }
+    refusal.blockers.push_back({.name = node.name,
+                                .state = "maintenance",
+                                .action = fmt::format("if the work of {} is over, pass --force",
+                                                      get_lease_owner(*node.lease)),
+                                .lease_reason = node.lease->reason});
+  }
+  return refusal.blockers.empty() ? std::nullopt : std::optional(refusal);
 }
 
 Result<Report> run_release(AdminClient& client, const Arguments& arguments) {
   const Result<NodeSelector> selector = get_selector(client, arguments, was_leased_with_node);
   DODECA_RETURN_IF_ERROR(selector);
-  const auto response = client.call_leader(ReleaseMaintenanceRequest{*selector});
+  ReleaseMaintenanceRequest request{*selector};
+  Result<std::optional<Refusal>> refusal = std::nullopt;
+  if (!arguments.is_specified("force")) refusal = exclude_foreign_leases(client, request);
+  DODECA_RETURN_IF_ERROR(refusal);
+  Result<LeaseListResponse> response = LeaseListResponse{client.get_connection().get_map()->epoch};
+  if (!*refusal || !request.selector.nodes.empty()) response = client.call_leader(request);
   DODECA_RETURN_IF_ERROR(response);
   Report report = make_lease_list_report(*response);
+  std::vector<std::string> kept_nodes;
+  for (const Blocker& blocker : refusal->value_or(Refusal{}).blockers)
+    kept_nodes.push_back(blocker.name);
+  report.json["kept_nodes"] = kept_nodes;
+  report.json["refusal"] = nullptr;
+  if (*refusal && response->leases.empty()) {
+    add_refusal(report, **refusal, response->epoch);
+    return report;
+  }
   report.add_line("Released {}.", format_count(response->leases.size(), "lease"));
+  if (*refusal) {
+    report.add_line("Still leased by another holder or a running roll: {}.",
+                    format_names(kept_nodes));
+  }
   std::vector<std::string> down_nodes;
   for (const LeaseStatus& lease : response->leases) {
     if (!lease.is_up) down_nodes.push_back(lease.node);
@@ -272,8 +367,11 @@ Commands make_maintenance_commands() {
                          add_selectors({duration, reason, wait, min_pieces}), run_request),
       make_admin_command("maintenance extend", "Extend leases", "--rack r03 --duration 1h",
                          add_selectors({duration}), run_extend),
-      make_admin_command("maintenance release", "End leases", "--rack r03", add_selectors({}),
-                         run_release),
+      make_admin_command(
+          "maintenance release", "End leases", "--rack r03",
+          add_selectors({{"force", ValueType::kFlag,
+                          "Also end the leases of other holders and of running rolls"}}),
+          run_release),
       make_admin_command("maintenance list", "List the leases", "", {}, run_list),
   };
 }

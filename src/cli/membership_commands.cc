@@ -1,7 +1,9 @@
 #include "cli/rebalance_progress.h"
+#include "cli/removal_history.h"
 #include "command/admin_client.h"
 #include "map/id_ranges.h"
 #include "map/role_index.h"
+#include "monitor/services/node_selector.h"
 #include "report/admin_reports.h"
 #include "report/node_list_report.h"
 
@@ -74,11 +76,21 @@ Result<Report> run_drain(AdminClient& client, const Arguments& arguments) {
                       is_rack ? "--rack " : "")});
 }
 
+// A removed node stays in the map, which tells a repetition from a mistyped name.
+Result<Report> remove_named_node(AdminClient& client, const Arguments& arguments) {
+  const std::string name = arguments.get_text("name");
+  const Result<MapPointer> map = client.fetch_map();
+  DODECA_RETURN_IF_ERROR(map);
+  if (std::ranges::count((*map)->nodes, name, &NodeInfo::name) == 0) {
+    DODECA_RETURN_IF_ERROR(resolve_node_name(**map, name));
+  }
+  return run_node_action(NodeAction::kRemove, client, arguments);
+}
+
 // A node that holds slots goes first, so that its refusal leaves the whole rack in place.
 Result<Report> run_remove(AdminClient& client, const Arguments& arguments) {
-  if (arguments.is_specified("name"))
-    return run_node_action(NodeAction::kRemove, client, arguments);
   DODECA_RETURN_IF_ERROR(check_selection(client, arguments));
+  if (arguments.is_specified("name")) return remove_named_node(client, arguments);
   const MapPointer map = client.get_connection().get_map();
   const std::string rack = arguments.get_text("rack");
   std::vector<std::string> names = list_holders(*map, arguments);
@@ -118,7 +130,13 @@ Result<Report> run_add_monitor(AdminClient& client, const Arguments& arguments) 
 }
 
 Result<Report> run_remove_monitor(AdminClient& client, const Arguments& arguments) {
-  return make_change_report(client.call_leader(RemoveMonitorRequest{arguments.get_text("name")}));
+  const std::string name = arguments.get_text("name");
+  const Result<MapPointer> map = client.fetch_map();
+  DODECA_RETURN_IF_ERROR(map);
+  if (std::ranges::count((*map)->header.monitors, name, &MonitorInfo::name) == 0) {
+    DODECA_RETURN_IF_ERROR(check_earlier_removal(client, "monitor", name, "MONITOR_REMOVED"));
+  }
+  return make_change_report(client.call_leader(RemoveMonitorRequest{name}));
 }
 
 }  // namespace

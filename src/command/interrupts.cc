@@ -11,6 +11,8 @@ std::atomic<int> global_signal_count = 0;
 std::atomic<int> global_last_signal = 0;
 
 void record_signal(int signal_number) {
+  // When a terminal closes, both the shell and the kernel send SIGHUP.
+  if (signal_number == SIGHUP && global_signal_count > 0) return;
   global_last_signal = signal_number;
   ++global_signal_count;
 }

@@ -152,9 +152,26 @@ Status validate_lease_duration(const ClusterMap& map, Duration duration) {
                     format_duration(max_duration));
 }
 
+Status check_granted_lease(const NodeInfo& node) {
+  if (node.lease && node.lease->state == LeaseState::kGranted) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "node={} has no granted lease; use: dodeca maintenance request", node.name);
+}
+
 MaintenanceDecision evaluate_maintenance(const ClusterMap& map, const NodeSet& requested_nodes,
                                          int min_piece_count) {
   return MaintenanceEvaluator(map, requested_nodes, min_piece_count).evaluate_groups();
+}
+
+MaintenanceDecision evaluate_as_new_request(const ClusterMap& map, const NodeSet& requested_nodes,
+                                            int min_piece_count) {
+  const auto has_lease = [&](NodeId id) { return map.get_node(id).lease.has_value(); };
+  if (std::ranges::none_of(requested_nodes, has_lease)) {
+    return evaluate_maintenance(map, requested_nodes, min_piece_count);
+  }
+  ClusterMap unleased_map{.header = map.header, .nodes = map.nodes, .groups = map.groups};
+  for (const NodeId id : requested_nodes) unleased_map.get_node(id).lease.reset();
+  return evaluate_maintenance(unleased_map, requested_nodes, min_piece_count);
 }
 
 SlotSet get_full_slots(const ClusterMap& map, GroupId group) {
@@ -195,7 +212,7 @@ bool would_delay_request(const ClusterMap& map, const NodeSet& nodes,
       if (!slots.contains(index)) continue;
       const NodeId owner = map.get_group(group).slots[index].owner;
       if (nodes.contains(owner)) {
-        is_reduced = true;
+        is_reduced |= get_expected_slots(map, group).contains(index);
       } else if (!map.get_node(owner).lease || request.earlier_leased_nodes.contains(owner)) {
         ++remaining_count;
       }

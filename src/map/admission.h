@@ -17,6 +17,8 @@ using NodeSet = std::set<NodeId>;
 std::vector<std::string> get_node_names(const ClusterMap& map, const NodeSet& nodes);
 
 Status validate_lease_duration(const ClusterMap& map, Duration duration);
+// Returns kFailedPrecondition unless `node` has a granted lease.
+Status check_granted_lease(const NodeInfo& node);
 
 // In ascending order of severity.
 enum class AdmissionOutcome : std::uint8_t {
@@ -47,6 +49,10 @@ struct MaintenanceDecision {
 MaintenanceDecision evaluate_maintenance(const ClusterMap& map, const NodeSet& requested_nodes,
                                          int min_piece_count = kWriteQuorum);
 
+// Like evaluate_maintenance, as if `requested_nodes` had no leases.
+MaintenanceDecision evaluate_as_new_request(const ClusterMap& map, const NodeSet& requested_nodes,
+                                            int min_piece_count);
+
 // Returns the slots of `group` whose owners have a full disk, and so cannot keep it writable during
 // a lease. Returns the empty set if the group would accept no writes even without any lease.
 SlotSet get_full_slots(const ClusterMap& map, GroupId group);
@@ -65,7 +71,8 @@ struct QueuedRequest {
 // Otherwise it waits for the repair of a failure, or can never be safe.
 bool is_safe_after_leases(const ClusterMap& map, const QueuedRequest& request);
 // Returns whether a lease on `nodes`, together with the other leases that are younger than
-// `request`, would keep it unsafe after the earlier leases have ended.
+// `request`, would keep it unsafe after the earlier leases have ended. The lease of a node that is
+// catching up delays nothing: `request` waits for that node anyway, and the work may be its repair.
 bool would_delay_request(const ClusterMap& map, const NodeSet& nodes, const QueuedRequest& request);
 
 std::set<std::string> get_leased_racks(const ClusterMap& map);

@@ -214,8 +214,8 @@ struct Blocker {
 
 struct Refusal {
   // "TOO_FEW_PIECES", "DISK_FULL", "MONITOR_MAJORITY", "BARRIER_TIMEOUT", "WAIT_TIMEOUT",
-  // "LEASE_WITHDRAWN" or "NODE_HAS_SLOTS". If several apply, this is the first, and `message`
-  // covers all.
+  // "LEASE_WITHDRAWN", "LEASE_HELD" or "NODE_HAS_SLOTS". If several apply, this is the first, and
+  // `message` covers all.
   std::string code;
   std::string message;
   std::uint32_t unsafe_group_count = 0;
@@ -270,10 +270,12 @@ struct CheckMaintenanceRequest {
   NodeSelector selector;
   Duration duration{};
   std::uint32_t min_piece_count = kWriteQuorum;  // As in RequestMaintenanceRequest.
+  // See get_lease_owner. If it is set, the check fails for a node that another owner has leased.
+  std::optional<std::string> lease_owner;
 };
 
 // Completes when every selected node has a granted lease, or with a refusal that leaves no new
-// lease. A node keeps a lease that it already has.
+// lease. The caller's existing leases are admitted again, and extended to `duration` from now.
 struct RequestMaintenanceRequest {
   static constexpr MethodId kMethod = MethodId::kRequestMaintenance;
   using Response = MaintenanceResponse;
@@ -300,6 +302,8 @@ struct RenewMaintenanceRequest {
   using Response = EmptyResponse;
 
   std::uint64_t renewal_id = 0;
+  // Takes or renews the MonitorReservation for this id. Fails with kUnsafe if another id has it.
+  std::optional<MonitorId> reserved_monitor;
 };
 
 struct QueuedRequestStatus {
@@ -333,6 +337,8 @@ struct ReleaseMaintenanceRequest {
 
   NodeSelector selector;
   ChangeOrigin origin;
+  // See get_lease_owner. If it is set, the leases of all other owners remain.
+  std::optional<std::set<std::string>> lease_owners;
 };
 
 struct ListMaintenanceRequest {

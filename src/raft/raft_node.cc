@@ -221,7 +221,16 @@ class Driver final : public RaftNode {
     const std::optional<Address> address = find_address(message.destination);
     if (!address) return;
     const DeliverMessageRequest request{*find_address(id_), std::move(message)};
-    std::ignore = client_.call(*address, request, kMessageTimeout);  // The core tolerates loss.
+    // The core tolerates loss, but no retry overcomes another release or secret.
+    client_.prepare_call(*address, request, kMessageTimeout)
+        .set_callback([refused = refused_addresses_, address = *address](const auto& response) {
+          if (response) refused->erase(address);
+          if (has_error_code(response, ErrorCode::kPermissionDenied) &&
+              refused->insert(address).second) {
+            log_warning("cannot authenticate with the monitor at address={}: {}",
+                        format_address(address), response.error().message);
+          }
+        });
   }
 
   void log_leader_change() {
@@ -283,6 +292,8 @@ class Driver final : public RaftNode {
 
   std::map<LogPosition, Future<Result<Buffer>>> proposals_;
   std::map<MonitorId, Address> addresses_;  // For ids that the membership does not list.
+  // Shared with the callbacks of calls, which can outlive this object.
+  std::shared_ptr<std::set<Address>> refused_addresses_ = std::make_shared<std::set<Address>>();
   std::size_t command_bytes_since_snapshot_ = 0;
   std::optional<MonitorId> logged_leader_;
   std::optional<Error> failure_;

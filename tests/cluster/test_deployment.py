@@ -100,6 +100,15 @@ def test_role_deploys_a_cluster_and_adds_a_rack(trial_directory: Path) -> None:
     )
     nodes = query_json("status")["nodes"]
     assert len(nodes) == 16 and all(node["up"] and node["slot_count"] > 0 for node in nodes)
+
+    # The same state as after a run that added a disk and was interrupted.
+    query_json("node", "drain", "r4n0", "--wait")
+    query_json("node", "undrain", "r4n0")
+    assert run_playbook(trial_directory, hosts, [*racks, "r4"]).count("failed=0") == 4
+    wait_until(
+        lambda: all(node["slot_count"] > 0 for node in query_json("status")["nodes"]),
+        "every node has slots",
+    )
     objects.verify_objects()
 
 

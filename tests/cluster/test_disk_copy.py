@@ -1,10 +1,11 @@
 """`node replace-disk` of a disk that still reads."""
 
 import shlex
+import time
 
 from harness.cluster import DODECA_PATH
 from support.background_command import start_command
-from support.observed_cluster import ClusterFactory, ObservedCluster, find_node
+from support.observed_cluster import EXIT_FAILURE, ClusterFactory, ObservedCluster, find_node
 
 CLUSTER_FLAGS = ("--nodes-per-rack=2", "--groups=16")
 
@@ -60,3 +61,53 @@ def test_repeated_swap_follows_the_copy_and_keeps_the_new_disk(
     cluster.run_command("node", "replace-disk", "r07n01", "--no-copy", make_swap_flag(cluster))
     assert cluster.get_status()["traffic"]["rebuilt_bytes"] > 0
     objects.verify_objects()
+
+
+def test_swap_continues_after_a_copy_that_outlasts_the_default_timeout(
+    start_cluster: ClusterFactory,
+) -> None:
+    default_timeout_s = 30
+    cluster = start_cluster("--racks=13", "--groups=16")
+    cluster.create_objects().put_objects("object", [200_000] * 40)
+    cluster.run_command("rebalance", "throttle", "1KiB/s")
+    with start_command(cluster, "node", "replace-disk", "r06n01", make_swap_flag(cluster)) as swap:
+        swap.wait_for_progress("Copying the slots")
+        time.sleep(default_timeout_s)
+        assert find_node(cluster.get_status(), "r06n01")["slot_count"] > 0
+        cluster.run_command("rebalance", "throttle", "unlimited")
+        assert swap.wait_for_report()["finished_nodes"] == ["r06n01"]
+
+
+def test_swap_of_a_leased_node_still_copies_its_disk(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster("--racks=13", "--groups=16")
+    cluster.create_objects().put_objects("object", [200_000] * 10)
+    cluster.request_lease("r06n01")
+    with start_command(cluster, "node", "replace-disk", "r06n01", make_swap_flag(cluster)) as swap:
+        swap.wait_for_progress("another lease")
+        cluster.release_lease("r06n01")
+        swap.wait_for_progress("Copying the slots")
+        swap.wait_for_report()
+    assert cluster.get_traffic("rebuilt_bytes") == 0
+
+
+def test_new_disk_that_fails_during_the_copy_back_is_replaced_again(
+    start_cluster: ClusterFactory,
+) -> None:
+    cluster = start_cluster(*CLUSTER_FLAGS)
+    cluster.create_objects().put_objects("object", [200_000] * 40)
+    arguments = ("node", "replace-disk", "r06n01")
+    with start_command(cluster, *arguments) as swap:
+        swap.wait_for_progress("r06n01 may be stopped now")
+        cluster.run_command("rebalance", "throttle", "1KiB/s")
+        for command in ("stop", "replace-disk", "start"):
+            cluster.control_processes(command, "r06n01")
+        swap.wait_for_progress("to copy to r06n01")
+        cluster.control_processes("stop", "r06n01")
+        cluster.run_command("node", "declare-lost", "r06n01")
+        cluster.run_command("rebalance", "throttle", "unlimited")
+        swap.wait_for_report(EXIT_FAILURE)
+    with start_command(cluster, *arguments) as swap:
+        swap.wait_for_progress("r06n01 may be stopped now")
+        for command in ("replace-disk", "start"):
+            cluster.control_processes(command, "r06n01")
+        assert swap.wait_for_report()["finished_nodes"] == ["r06n01"]

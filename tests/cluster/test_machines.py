@@ -21,19 +21,11 @@ from support.observed_cluster import (
     make_selector,
 )
 from support.recorded_load import record_load
+from support.restarts import move_node
 
 ROLL = ("maintenance", "roll")
 PROCESS_ONLY_REQUEST = ("maintenance", "request", "--duration=1h", "--process-only")
 THREE_RACKS = ("--rack=r06", "--rack=r07", "--rack=r08")
-
-
-def move_node(cluster: ObservedCluster, node: str, neighbor: str) -> None:
-    """Restarts `node` on the IP address of the process `neighbor`."""
-    cluster.control_processes("stop", node)
-    cluster.wait_until_down(node)
-    cluster.set_address(node, cluster.get_process(neighbor)["host"], 7777)
-    cluster.control_processes("start", node)
-    cluster.wait_until_caught_up()
 
 
 def make_reboot_command(cluster: ObservedCluster, *selector: str, downtime_s: int = 1) -> str:

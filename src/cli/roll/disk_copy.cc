@@ -1,5 +1,6 @@
 #include "cli/roll/disk_copy.h"
 
+#include "map/admission.h"
 #include "map/role_index.h"
 #include "protocol/admin_protocol.h"
 #include "report/admin_reports.h"
@@ -56,19 +57,46 @@ Status wait_for_moves(LongOperation& operation, const std::string& name, std::st
   }
 }
 
+// Returns what the node has yet to do, or the empty string.
+using NodeCondition = std::function<std::string(const NodeProgress&)>;
+
+Result<NodeProgress> wait_for_node(LongOperation& operation, NodeId id,
+                                   const NodeCondition& find_missing_step) {
+  for (operation.begin_wait();; operation.sleep_for(250ms)) {
+    const auto response = operation.call_leader(GetNodeProgressRequest{{id}});
+    DODECA_RETURN_IF_ERROR(response);
+    const NodeProgress& node = response->progress_by_node.at(id);
+    const std::string missing_step = find_missing_step(node);
+    if (missing_step.empty()) return node;
+    const std::string progress = fmt::format("{} has yet to {}", node.info.name, missing_step);
+    DODECA_RETURN_IF_ERROR(check_interrupts());
+    DODECA_RETURN_IF_ERROR(operation.check_timeout(progress));
+    if (operation.is_progress_due()) operation.print_line("{}", progress);
+  }
+}
+
+bool has_swap_begun(const NodeProgress& node, const std::optional<RollState>& state) {
+  if (node.is_refilling) return true;
+  if (!state) return false;
+  const auto entry = state->nodes.find(node.info.name);
+  return state->owns_lease(node.info) ||
+         (entry != state->nodes.end() && entry->second.disk_id != node.info.disk_id);
+}
+
 }  // namespace
 
-Status copy_slots_from_node(LongOperation& operation, const std::string& name) {
-  const Result<MapPointer> map = operation.fetch_map();
-  DODECA_RETURN_IF_ERROR(map);
-  const std::optional<NodeId> id = find_node_by_name(**map, name);
-  if (!id) return {};  // The swap reports it.
-  const auto progress = operation.call_leader(GetNodeProgressRequest{{*id}});
-  DODECA_RETURN_IF_ERROR(progress);
-  const NodeProgress& node = progress->progress_by_node.at(*id);
-  // A lease or a refill belongs to a swap that has begun.
-  if (!node.is_serving || node.info.lease || node.is_refilling) return {};
-  if (node.slot_count > 0) {
+Status copy_slots_from_node(LongOperation& operation, NodeId id,
+                            const std::optional<RollState>& saved_state) {
+  // Neither a stop under another lease nor a new leader's lack of heartbeats shows a failed disk.
+  const Result<NodeProgress> node = wait_for_node(operation, id, [&](const NodeProgress& progress) {
+    if (has_swap_begun(progress, saved_state)) return "";
+    if (progress.info.lease) return "be released from another lease";
+    return progress.info.is_up && !progress.is_serving ? "send a heartbeat or be marked down" : "";
+  });
+  DODECA_RETURN_IF_ERROR(node);
+  if (!node->info.is_up || has_swap_begun(*node, saved_state)) return {};
+  const std::string& name = node->info.name;
+  if (node->slot_count > 0) {
     const Result<ChangeResponse> drain =
         operation.call_leader(ChangeNodeRequest{NodeAction::kDrain, name});
     if (has_error_code(drain, ErrorCode::kFailedPrecondition)) {
@@ -81,21 +109,38 @@ Status copy_slots_from_node(LongOperation& operation, const std::string& name) {
   DODECA_RETURN_IF_ERROR(wait_for_moves(operation, name, "from", count_outgoing_slots));
   const Result<MapPointer> last_map = operation.fetch_map();
   DODECA_RETURN_IF_ERROR(last_map);
-  if ((*last_map)->get_node(*id).membership != NodeMembership::kDraining ||
-      !build_role_index(**last_map).get_roles(*id).holds_slots()) {
+  if ((*last_map)->get_node(id).membership == NodeMembership::kOut ||
+      !build_role_index(**last_map).get_roles(id).holds_slots()) {
     return {};
   }
   return make_error(ErrorCode::kFailedPrecondition,
-                    "the rebalance ended while node={} still holds slots; run the command again, "
+                    "the drain ended while node={} still holds slots; run the command again, "
                     "or pass --no-copy",
                     name);
 }
 
-Status copy_slots_to_node(LongOperation& operation, const std::string& name) {
+bool awaits_copy_to_node(const ClusterMap& map, NodeId id) {
+  return map.get_node(id).membership == NodeMembership::kDraining ||
+         count_incoming_slots(map, id) > 0;
+}
+
+Status copy_slots_to_node(LongOperation& operation, NodeId id) {
+  const std::string name = operation.get_client().get_connection().get_map()->get_node(id).name;
   DODECA_RETURN_IF_ERROR(operation.call_leader(ChangeNodeRequest{NodeAction::kUndrain, name}));
   DODECA_RETURN_IF_ERROR(operation.call_leader(ControlRebalanceRequest{RebalanceAction::kStart}));
   operation.print_line("Copying slots to the new disk of {}", name);
-  return wait_for_moves(operation, name, "to", count_incoming_slots);
+  DODECA_RETURN_IF_ERROR(wait_for_moves(operation, name, "to", count_incoming_slots));
+  const Result<NodeProgress> node = wait_for_node(operation, id, [](const NodeProgress& progress) {
+    if (progress.info.membership >= NodeMembership::kOut) return "";
+    if (!progress.is_serving) return "come up";
+    return has_caught_up(progress.info) ? "" : "catch up";
+  });
+  DODECA_RETURN_IF_ERROR(node);
+  if (node->info.membership < NodeMembership::kOut) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "node={} was marked out while its new disk was filled; to replace that disk "
+                    "too, run the command again",
+                    name);
 }
 
 }  // namespace dodeca

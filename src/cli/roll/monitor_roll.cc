@@ -1,5 +1,6 @@
 #include "cli/roll/monitor_roll.h"
 
+#include "cli/lease_request.h"
 #include "cli/roll/wave_lease.h"
 #include "cli/roll/wave_runner.h"
 #include "common/units.h"
@@ -28,10 +29,72 @@ std::string find_obstacle(const RollContext& context, const ClusterMap& map,
   return "";
 }
 
-// Returns nothing once no monitor remains.
+Task<Result<ProbeResponse>> probe_monitor(ClusterConnection& connection, Address address) {
+  co_return co_await connection.get_rpc_client().call(address, ProbeRequest{}, 1s);
+}
+
+// Holds the leader's MonitorReservation.
+class ReservationHolder {
+ public:
+  explicit ReservationHolder(RollContext& context) : context_(context) {}
+
+  // Returns why `monitor` must not be stopped now, or the empty string once it is reserved.
+  Result<std::string> reserve_monitor(const MonitorInfo& monitor) {
+    LongOperation& operation = context_.operation;
+    const RenewMaintenanceRequest request{renewal_id_, monitor.id};
+    const Result<EmptyResponse> response = operation.call_leader(request);
+    if (has_error_code(response, ErrorCode::kUnsafe)) return response.error().message;
+    DODECA_RETURN_IF_ERROR(response);
+    renewals_.spawn(send_renewals(operation.get_client().get_connection(), request));
+    Result<std::string> obstacle = find_current_obstacle(monitor);
+    if (obstacle && !obstacle->empty()) DODECA_RETURN_IF_ERROR(release_monitor());
+    return obstacle;
+  }
+
+  Status release_monitor() {
+    renewals_.cancel_all();
+    DODECA_RETURN_IF_ERROR(context_.operation.call_leader(RenewMaintenanceRequest{renewal_id_}));
+    return {};
+  }
+
+ private:
+  Result<std::string> find_current_obstacle(const MonitorInfo& monitor) {
+    AdminClient& client = context_.operation.get_client();
+    const Result<MapPointer> map = context_.operation.fetch_map();
+    DODECA_RETURN_IF_ERROR(map);
+    const Result<ClusterStatus> status = context_.operation.call_leader(GetStatusRequest{});
+    DODECA_RETURN_IF_ERROR(status);
+    // The status counts a failed monitor for an election timeout.
+    for (const MonitorStatus& other : status->monitors) {
+      if (other.id != monitor.id && other.is_voter &&
+          !client.run_task(probe_monitor(client.get_connection(), other.address))) {
+        return other.name + " does not answer";
+      }
+    }
+    return find_obstacle(context_, **map, *status, monitor);
+  }
+
+  RollContext& context_;
+  const std::uint64_t renewal_id_ = context_.operation.get_runtime().generate_random() | 1;
+  TaskScope renewals_;
+};
+
+Status wait_after_obstacle(LongOperation& operation, const MonitorInfo& monitor,
+                           const std::string& obstacle) {
+  if (operation.is_progress_due()) {
+    operation.print_line("Monitor {}: waiting, because {}", monitor.name, obstacle);
+  }
+  if (const Status timeout = operation.check_timeout(obstacle); !timeout) {
+    return make_error(ErrorCode::kUnsafe, "{}", timeout.error().message);
+  }
+  operation.sleep_for(kStatusInterval);
+  return {};
+}
+
+// Returns nothing once no monitor remains. Continues the present wait.
 Result<std::optional<MonitorInfo>> wait_for_next_monitor(RollContext& context) {
   LongOperation& operation = context.operation;
-  for (operation.begin_wait();; operation.sleep_for(kStatusInterval)) {
+  while (true) {
     const Result<MapPointer> map = operation.fetch_map();
     DODECA_RETURN_IF_ERROR(map);
     std::vector<MonitorInfo> monitors =
@@ -54,17 +117,8 @@ Result<std::optional<MonitorInfo>> wait_for_next_monitor(RollContext& context) {
     });
     const std::string obstacle = find_obstacle(context, **map, *status, monitor);
     if (obstacle.empty()) return monitor;
-    if (operation.is_progress_due()) {
-      operation.print_line("Monitor {}: waiting, because {}", monitor.name, obstacle);
-    }
-    if (const Status timeout = operation.check_timeout(obstacle); !timeout) {
-      return make_error(ErrorCode::kUnsafe, "{}", timeout.error().message);
-    }
+    DODECA_RETURN_IF_ERROR(wait_after_obstacle(operation, monitor, obstacle));
   }
-}
-
-Task<Result<ProbeResponse>> probe_monitor(ClusterConnection& connection, Address address) {
-  co_return co_await connection.get_rpc_client().call(address, ProbeRequest{}, 1s);
 }
 
 // Follows a monitor through a restart. The leader counts a stopped monitor for an election timeout,
@@ -72,7 +126,7 @@ Task<Result<ProbeResponse>> probe_monitor(ClusterConnection& connection, Address
 class MonitorWatcher {
  public:
   MonitorWatcher(AdminClient& client, Address address, bool must_restart)
-      : client_(client), address_(address) {
+      : client_(client), address_(address), awaits_restart_(must_restart) {
     if (!must_restart) return;
     if (const Result<ProbeResponse> response = probe()) old_start_time_ = response->start_time;
   }
@@ -80,11 +134,14 @@ class MonitorWatcher {
   // Returns what the monitor has yet to do, or the empty string.
   std::string_view find_missing_step() {
     const Result<ProbeResponse> response = probe();
-    // The previous release reports no start time, so only an absence shows its restart.
-    if (response ? response->start_time != old_start_time_ : old_start_time_ == WallTime()) {
-      old_start_time_.reset();
+    if (response && awaits_restart_) {
+      // A monitor that missed the first probe may only have been stalled.
+      if (!old_start_time_ && response->start_time < creation_time_) {
+        old_start_time_ = response->start_time;
+      }
+      awaits_restart_ = response->start_time == old_start_time_;
+      if (awaits_restart_) return "restart";
     }
-    if (response && old_start_time_) return "restart";
     return response && response->is_recovered && response->leader ? "" : "recover";
   }
 
@@ -95,7 +152,9 @@ class MonitorWatcher {
 
   AdminClient& client_;
   Address address_;
-  std::optional<WallTime> old_start_time_;  // Empty once no restart is awaited.
+  bool awaits_restart_;
+  WallTime creation_time_ = client_.get_runtime().get_wall_time();
+  std::optional<WallTime> old_start_time_;
 };
 
 Status run_monitor_command(RollContext& context, const MonitorInfo& monitor, const NodeSet& nodes) {
@@ -151,6 +210,8 @@ std::vector<MonitorInfo> list_remaining_monitors(const ClusterMap& map, const Ro
 }
 
 Status roll_monitors(RollContext& context) {
+  ReservationHolder reservation(context);
+  context.operation.begin_wait();
   while (context.failures.empty()) {
     const Result<std::optional<MonitorInfo>> monitor = wait_for_next_monitor(context);
     DODECA_RETURN_IF_ERROR(monitor);
@@ -170,7 +231,17 @@ Status roll_monitors(RollContext& context) {
     }
     const Result<bool> is_granted = acquire_wave_lease(context, nodes, *piece_count);
     DODECA_RETURN_IF_ERROR(is_granted);
-    if (*is_granted) DODECA_RETURN_IF_ERROR(run_monitor_command(context, **monitor, nodes));
+    if (!*is_granted) continue;
+    const Result<std::string> obstacle = reservation.reserve_monitor(**monitor);
+    DODECA_RETURN_IF_ERROR(obstacle);
+    if (!obstacle->empty()) {
+      DODECA_RETURN_IF_ERROR(context.release_leases(nodes));
+      DODECA_RETURN_IF_ERROR(wait_after_obstacle(context.operation, **monitor, *obstacle));
+      continue;
+    }
+    DODECA_RETURN_IF_ERROR(run_monitor_command(context, **monitor, nodes));
+    if (context.failures.empty()) DODECA_RETURN_IF_ERROR(reservation.release_monitor());
+    context.operation.begin_wait();
   }
   return {};
 }

@@ -3,13 +3,17 @@
 #include "cli/roll/disk_copy.h"
 #include "cli/roll/monitor_roll.h"
 #include "cli/roll/node_roll.h"
+#include "cli/roll/roll_presence.h"
 #include "cli/roll/wave_lease.h"
 #include "common/units.h"
+#include "common/version.h"
+#include "config/cluster_file.h"
 #include "config/files.h"
 #include "map/id_ranges.h"
 #include "map/role_index.h"
 #include "map/wave_planner.h"
 #include "report/admin_reports.h"
+#include "rpc/handshake.h"
 
 namespace dodeca {
 namespace {
@@ -23,6 +27,7 @@ struct Roll {
   MapPointer map;
   NodeSet nodes;  // Selected. Empty if only monitors have a command.
   std::filesystem::path state_directory;
+  std::string command_digest;
 };
 
 Status validate_reason(const std::string& text) {
@@ -36,8 +41,12 @@ Status validate_command(const std::string& text) {
   return make_error(ErrorCode::kInvalidArgument, "the command must not be empty");
 }
 
-std::string get_command_digest(const RollOptions& options) {
-  return compute_digest({options.node_command, options.monitor_command});
+// The same restart is other work once another release or secret is installed.
+Result<std::string> get_command_digest(const RollOptions& options, const Arguments& arguments) {
+  const Result<ClusterFile> cluster = load_admin_file(get_admin_file_path(arguments));
+  DODECA_RETURN_IF_ERROR(cluster);
+  return compute_digest({options.node_command, options.monitor_command, get_release_version(),
+                         compute_secret_fingerprint(cluster->connection.credentials)});
 }
 
 Status check_monitor_hosts(const ClusterMap& map, const RollOptions& options) {
@@ -57,7 +66,8 @@ std::filesystem::path get_state_parent(const Arguments& arguments) {
 
 // A selection has one state, whatever the command, so that a corrected command finds the leases
 // that the failed one has left. A narrowed or widened selection continues that of the same command.
-Result<Roll> prepare_roll(AdminClient& client, const Arguments& arguments, RollOptions options) {
+Result<Roll> prepare_roll(LongOperation& operation, const Arguments& arguments,
+                          RollOptions options) {
   if (arguments.is_specified("resume") && arguments.is_specified("restart")) {
     return make_error(ErrorCode::kInvalidArgument, "--resume and --restart exclude each other");
   }
@@ -66,7 +76,7 @@ Result<Roll> prepare_roll(AdminClient& client, const Arguments& arguments, RollO
   options.lease_duration = arguments.get_duration("duration");
   options.node_timeout = arguments.get_duration("node-timeout");
   options.reason = arguments.get_text("reason");
-  const Result<MapPointer> map = client.fetch_map();
+  const Result<MapPointer> map = operation.fetch_map();
   DODECA_RETURN_IF_ERROR(map);
   DODECA_RETURN_IF_ERROR(validate_lease_duration(**map, options.lease_duration));
   Result<HostSet> hosts = resolve_hosts(**map, arguments);
@@ -88,14 +98,14 @@ Result<Roll> prepare_roll(AdminClient& client, const Arguments& arguments, RollO
                       options.selects_all ? "--all" : format_selector(selector)});
   const std::filesystem::path parent = get_state_parent(arguments);
   std::filesystem::path directory = parent / name;
+  const Result<std::string> digest = get_command_digest(options, arguments);
+  DODECA_RETURN_IF_ERROR(digest);
   if (!is_disk_swap && !load_roll_state(directory).value_or(RollState())) {
     const std::vector<std::string> names = get_node_names(**map, *nodes);
-    directory = find_related_roll(parent, get_command_digest(options), {names.begin(), names.end()},
-                                  kMaxResumeAge)
+    directory = find_related_roll(parent, *digest, {names.begin(), names.end()}, kMaxResumeAge)
                     .value_or(directory);
   }
-  DODECA_RETURN_IF_ERROR(check_machines(**map, options, *nodes));
-  return Roll{std::move(options), *map, std::move(*nodes), directory};
+  return Roll{std::move(options), *map, std::move(*nodes), directory, *digest};
 }
 
 // Returns the saved state if it applies to this run, and a new one otherwise.
@@ -103,7 +113,7 @@ Result<RollState> load_saved_state(const Roll& roll, const Arguments& arguments,
                                    LongOperation& operation) {
   const Result<std::optional<RollState>> saved = load_roll_state(roll.state_directory);
   DODECA_RETURN_IF_ERROR(saved);
-  const std::string digest = get_command_digest(roll.options);
+  const std::string& digest = roll.command_digest;
   const std::string now = format_timestamp(operation.get_runtime().get_wall_time());
   if (!*saved) {
     return RollState{static_cast<std::uint32_t>(operation.get_runtime().generate_random()), now,
@@ -124,9 +134,10 @@ Result<RollState> load_saved_state(const Roll& roll, const Arguments& arguments,
     operation.print_line("Resuming the work begun at {}", state.start_time);
     return state;
   }
-  operation.print_line(
-      "Starting from the beginning; the roll begun at {} {}", state.start_time,
-      is_same_work ? "is discarded" : "had another command, and --resume is not set");
+  operation.print_line("Starting from the beginning; the roll begun at {} {}", state.start_time,
+                       is_same_work
+                           ? "is discarded"
+                           : "had another command, release or secret, and --resume is not set");
   state.discard_progress();
   state.start_time = now;
   return state;
@@ -328,10 +339,12 @@ Status detect_replaced_disk(const Roll& roll, RollContext& context) {
   return {};
 }
 
-Result<Report> execute_roll(AdminClient& client, const Arguments& arguments, RollOptions options) {
-  const Result<Roll> roll = prepare_roll(client, arguments, std::move(options));
+Result<Report> execute_roll(LongOperation& operation, const Arguments& arguments,
+                            RollOptions options) {
+  AdminClient& client = operation.get_client();
+  const Result<Roll> roll = prepare_roll(operation, arguments, std::move(options));
   DODECA_RETURN_IF_ERROR(roll);
-  LongOperation operation(client, arguments);
+  DODECA_RETURN_IF_ERROR(check_machines(*roll->map, roll->options, roll->nodes));
   if (arguments.is_specified("dry-run")) {
     const Result<RollState> state = load_state(*roll, arguments, operation);
     DODECA_RETURN_IF_ERROR(state);
@@ -341,6 +354,8 @@ Result<Report> execute_roll(AdminClient& client, const Arguments& arguments, Rol
   DODECA_RETURN_IF_ERROR(file);
   Result<RollState> state = load_state(*roll, arguments, operation);
   DODECA_RETURN_IF_ERROR(state);
+  const Result<FileDescriptor> presence = announce_running_roll(state->get_lease_tag());
+  DODECA_RETURN_IF_ERROR(presence);
   RollContext context{operation, roll->options, *file, std::move(*state), roll->nodes};
   if (roll->options.expected_change == ExpectedChange::kNewDisk) {
     DODECA_RETURN_IF_ERROR(detect_replaced_disk(*roll, context));
@@ -385,58 +400,70 @@ Result<Report> run_roll(AdminClient& client, const Arguments& arguments) {
   if (arguments.is_specified("no-restart") && arguments.is_specified("expect-restart")) {
     return make_usage_error("--no-restart and --expect-restart exclude each other");
   }
-  if (arguments.is_specified("exec") || !options.monitor_command.empty()) {
-    return execute_roll(client, arguments, options);
+  Arguments roll_arguments = arguments;
+  if (!arguments.is_specified("exec") && options.monitor_command.empty()) {
+    if (!arguments.is_specified("dry-run")) return make_usage_error("--exec is required");
+    roll_arguments.set_values("exec", {"true"});
   }
-  if (!arguments.is_specified("dry-run")) return make_usage_error("--exec is required");
-  Arguments planning_arguments = arguments;
-  planning_arguments.set_values("exec", {"true"});
-  return execute_roll(client, planning_arguments, options);
+  DODECA_RETURN_IF_ERROR(client.fetch_map());
+  LongOperation operation(client, arguments);
+  return execute_roll(operation, roll_arguments, options);
 }
 
-Result<Report> swap_disk(AdminClient& client, const Arguments& arguments) {
-  return execute_roll(
-      client, arguments,
-      {.selector = {{arguments.get_text("name")}, {}, arguments.is_specified("process-only")},
-       .expected_change = ExpectedChange::kNewDisk});
+// The file `marker_path` names the new disk while its slots are copied back. It remains after an
+// interruption, so it alone does not show that this command continues that swap.
+Result<bool> should_continue_copy_back(const Roll& roll, NodeId id, const Arguments& arguments,
+                                       const std::filesystem::path& marker_path) {
+  const NodeInfo& node = roll.map->get_node(id);
+  if (arguments.is_specified("restart") ||
+      read_text_file(marker_path) != std::to_string(to_integer(node.disk_id))) {
+    return false;
+  }
+  if (arguments.is_specified("resume")) return true;
+  if (!node.is_up) return false;
+  if (awaits_copy_to_node(*roll.map, id) ||
+      std::chrono::file_clock::now() <=
+          std::filesystem::last_write_time(marker_path) + kMaxResumeAge) {
+    return true;
+  }
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "the disk of node={} was swapped over {} ago by a command that was interrupted; "
+      "pass --resume to finish that swap, or --restart to begin another one",
+      node.name, format_duration(kMaxResumeAge));
 }
 
 Result<Report> run_replace_disk(AdminClient& client, const Arguments& arguments) {
   const std::string name = arguments.get_text("name");
   DODECA_RETURN_IF_ERROR(client.fetch_map());
   LongOperation operation(client, arguments);
-  const auto find_node = [&]() -> std::optional<NodeInfo> {
-    const MapPointer map = client.get_connection().get_map();
-    const std::optional<NodeId> id = find_node_by_name(*map, name);
-    return id ? std::optional(map->get_node(*id)) : std::nullopt;
-  };
-  // Names the new disk while its slots are copied back, so that a repeated command keeps that disk.
+  const RollOptions options{.selector = {{name}, {}, arguments.is_specified("process-only")},
+                            .expected_change = ExpectedChange::kNewDisk};
+  const Result<Roll> roll = prepare_roll(operation, arguments, options);
+  DODECA_RETURN_IF_ERROR(roll);
+  const NodeId id = *roll->nodes.begin();
+  const auto get_node = [&] { return client.get_connection().get_map()->get_node(id); };
   const std::filesystem::path marker_path = get_state_parent(arguments) / ("refill-" + name);
-  const auto format_disk_id = [&] {
-    return std::to_string(to_integer(find_node().value_or(NodeInfo{}).disk_id));
-  };
-  bool is_copy_back_due =
-      !arguments.is_specified("restart") && read_text_file(marker_path) == format_disk_id();
+  Result<bool> is_copy_back_due = should_continue_copy_back(*roll, id, arguments, marker_path);
+  DODECA_RETURN_IF_ERROR(is_copy_back_due);
   Result<Report> report = Report{.json = {{"state", "finished"}}};
-  if (!is_copy_back_due) {
-    if (!arguments.is_specified("no-copy"))
-      DODECA_RETURN_IF_ERROR(copy_slots_from_node(operation, name));
-    report = swap_disk(client, arguments);
+  if (!*is_copy_back_due) {
+    if (!arguments.is_specified("no-copy")) {
+      const Result<std::optional<RollState>> state = load_roll_state(roll->state_directory);
+      DODECA_RETURN_IF_ERROR(state);
+      DODECA_RETURN_IF_ERROR(copy_slots_from_node(operation, id, *state));
+    }
+    report = execute_roll(operation, arguments, options);
     if (!report || report->exit_status != ExitStatus::kSuccess) return report;
-    is_copy_back_due = find_node().value_or(NodeInfo{}).membership == NodeMembership::kDraining;
+    is_copy_back_due = get_node().membership == NodeMembership::kDraining;
   }
-  if (is_copy_back_due) {
-    DODECA_RETURN_IF_ERROR(replace_text_file(marker_path, format_disk_id(), kPrivateFileMode));
-    DODECA_RETURN_IF_ERROR(copy_slots_to_node(operation, name));
-    std::error_code error;
-    std::filesystem::remove(marker_path, error);
-    if (error)
-      return make_error(ErrorCode::kIoError, "cannot remove {}: {}", marker_path.native(),
-                        error.message());
+  if (*is_copy_back_due) {
+    DODECA_RETURN_IF_ERROR(replace_text_file(
+        marker_path, std::to_string(to_integer(get_node().disk_id)), kPrivateFileMode));
+    DODECA_RETURN_IF_ERROR(copy_slots_to_node(operation, id));
   }
-  const ClusterMap& map = *client.get_connection().get_map();
-  const std::optional<NodeId> id = find_node_by_name(map, name);
-  if (id && build_role_index(map).get_roles(*id).slot_count == 0) {
+  std::filesystem::remove(marker_path);
+  if (build_role_index(*client.get_connection().get_map()).get_roles(id).slot_count == 0) {
     report->add_line("{} holds no slots. To fill it, run: dodeca rebalance start --wait", name);
   } else {
     report->add_line("The new disk of {} holds all pieces of its slots.", name);

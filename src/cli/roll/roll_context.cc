@@ -21,7 +21,7 @@ Result<std::map<NodeId, NodeProgress>> RollContext::fetch_progress(const NodeSet
 Status RollContext::release_leases(const NodeSet& nodes) const {
   const auto progress_by_node = fetch_progress(nodes);
   DODECA_RETURN_IF_ERROR(progress_by_node);
-  ReleaseMaintenanceRequest request;
+  ReleaseMaintenanceRequest request{.lease_owners = std::set{state.get_lease_tag()}};
   for (const auto& [id, progress] : *progress_by_node) {
     if (state.owns_lease(progress.info)) request.selector.nodes.push_back(progress.info.name);
   }

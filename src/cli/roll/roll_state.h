@@ -6,7 +6,7 @@
 #include <set>
 
 #include "config/files.h"
-#include "map/cluster_map.h"
+#include "map/lease_owner.h"
 
 namespace dodeca {
 
@@ -41,9 +41,9 @@ struct RollState {
   bool is_in_progress(const std::string& node) const {
     return nodes.contains(node) && !has_phase(node, NodePhase::kFinished);
   }
-  std::string get_lease_tag() const { return fmt::format("roll {:08x}", roll_id); }
+  std::string get_lease_tag() const { return format_roll_tag(roll_id); }
   bool owns_lease(const NodeInfo& node) const {
-    return node.lease && node.lease->reason.starts_with(get_lease_tag());
+    return node.lease && get_lease_owner(*node.lease) == get_lease_tag();
   }
   // Makes every command run again. The nodes that were in progress still go first.
   void discard_progress();

@@ -239,16 +239,21 @@ Status check_machines(const ClusterMap& map, const RollOptions& options, const N
 
 std::optional<int> select_min_piece_count(const ClusterMap& map, const RollOptions& options,
                                           const RollState& state, const NodeSet& wave) {
+  // A lease of this roll outside the wave is left from a failure in an earlier run.
   const auto has_failed = [&](const auto& blocker) {
-    return state.failed_nodes.contains(map.get_node(blocker.first).name);
+    const NodeInfo& node = map.get_node(blocker.first);
+    return state.failed_nodes.contains(node.name) || state.owns_lease(node);
   };
-  if (state.failed_nodes.empty()) return options.min_piece_count;
-  // The wave's own pending leases must not change the answer.
-  ClusterMap unleased_map = map;
-  for (const NodeId id : wave) unleased_map.get_node(id).lease.reset();
+  NodeSet nodes = wave;
+  std::erase_if(nodes, [&](NodeId id) {
+    const NodeInfo& node = map.get_node(id);
+    return state.has_phase(node.name, NodePhase::kExecuted) ||
+           (!node.is_up && state.owns_lease(node));
+  });
   const auto is_blocked_by_failures = [&](int min_piece_count) {
+    // The wave's own pending leases must not change the answer.
     const auto blockers =
-        evaluate_maintenance(unleased_map, wave, min_piece_count).group_count_by_blocking_node;
+        evaluate_as_new_request(map, nodes, min_piece_count).group_count_by_blocking_node;
     return !blockers.empty() && std::ranges::all_of(blockers, has_failed);
   };
   if (!is_blocked_by_failures(options.min_piece_count)) return options.min_piece_count;

@@ -5,6 +5,7 @@
 #include "map/availability.h"
 #include "map/id_ranges.h"
 #include "map/machines.h"
+#include "monitor/leader/monitor_reservation.h"
 #include "monitor/state/command_handlers.h"
 
 namespace dodeca {
@@ -16,14 +17,14 @@ using command::BarrierOutcome;
 constexpr Duration kBacklogTimeout = 1s;
 
 // Evaluates the pending leases as a new request, to which alone `min_piece_count` applies.
-AdmissionOutcome evaluate_pending_leases(ClusterMap map, int min_piece_count) {
-  const NodeSet nodes = get_pending_nodes(map);
-  for (const NodeId id : nodes) map.get_node(id).lease.reset();
-  return evaluate_maintenance(map, nodes, min_piece_count).outcome;
+AdmissionOutcome evaluate_pending_leases(const ClusterMap& map, const GrantConditions& conditions) {
+  NodeSet nodes = conditions.leased_nodes;
+  nodes.merge(get_pending_nodes(map));
+  return evaluate_as_new_request(map, nodes, conditions.min_piece_count).outcome;
 }
 
 std::optional<BarrierOutcome> decide_after_failure(const LeaderContext& context,
-                                                   int min_piece_count,
+                                                   const GrantConditions& conditions,
                                                    const NodeSet& failed_owners) {
   const ClusterMap& map = context.map;
   const bool has_lost_owner = std::ranges::any_of(failed_owners, [&](NodeId id) {
@@ -32,7 +33,7 @@ std::optional<BarrierOutcome> decide_after_failure(const LeaderContext& context,
   if (!has_lost_owner && context.get_time() < context.timers.get_barrier_time() + kBacklogTimeout) {
     return std::nullopt;
   }
-  if (evaluate_pending_leases(map, min_piece_count) == AdmissionOutcome::kSafe)
+  if (evaluate_pending_leases(map, conditions) == AdmissionOutcome::kSafe)
     return BarrierOutcome::kRetry;
   // Only barrier owners count toward writes, so a barrier that has lost one must not be kept.
   if (has_lost_owner) return BarrierOutcome::kWithdraw;
@@ -47,11 +48,14 @@ std::optional<BarrierOutcome> decide_outcome(const LeaderContext& context,
   DODECA_CHECK(!pending_nodes.empty());
   const NodeSet failed_owners = find_failed_barrier_owners(map);
   if (failed_owners.empty() && find_incomplete_barrier_owners(map, detector).empty() &&
-      keeps_monitor_majority(map, context.get_down_monitors(conditions.min_reply_round),
-                             get_leased_scope(map, pending_nodes)) &&
+      keeps_monitor_majority(
+          map,
+          add_reserved_monitor(context.get_down_monitors(conditions.min_reply_round),
+                               conditions.reserved_monitor),
+          get_leased_scope(map, pending_nodes)) &&
       conditions.confirm_caller()) {
     // A barrier owner may have run out of space since the request.
-    return evaluate_pending_leases(map, conditions.min_piece_count) == AdmissionOutcome::kUnsafe
+    return evaluate_pending_leases(map, conditions) == AdmissionOutcome::kUnsafe
                ? BarrierOutcome::kWithdraw
                : BarrierOutcome::kGrant;
   }
@@ -59,9 +63,8 @@ std::optional<BarrierOutcome> decide_outcome(const LeaderContext& context,
   if (context.get_time() >= request_time + context.get_settings().barrier_timeout) {
     return BarrierOutcome::kWithdraw;
   }
-  return failed_owners.empty()
-             ? std::nullopt
-             : decide_after_failure(context, conditions.min_piece_count, failed_owners);
+  return failed_owners.empty() ? std::nullopt
+                               : decide_after_failure(context, conditions, failed_owners);
 }
 
 }  // namespace

@@ -7,9 +7,12 @@ namespace dodeca {
 // What a grant needs besides a completed barrier.
 struct GrantConditions {
   int min_piece_count = kWriteQuorum;
+  // The requested nodes that are admitted together with the pending ones.
+  NodeSet leased_nodes;
   // The remaining monitors have replied in this Raft round or a later one. It follows the entry
   // that began the barrier, so a monitor that cannot write its log does not count.
   std::uint64_t min_reply_round = 0;
+  std::optional<MonitorId> reserved_monitor;  // It is not among the remaining ones.
   // Called when nothing else is missing. Returns whether the requesting process is still running.
   std::function<bool()> confirm_caller;
 };

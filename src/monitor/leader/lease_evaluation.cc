@@ -1,7 +1,9 @@
 #include "monitor/leader/lease_evaluation.h"
 
 #include "map/id_ranges.h"
+#include "map/lease_owner.h"
 #include "map/wave_planner.h"
+#include "monitor/leader/monitor_reservation.h"
 #include "monitor/leader/refusals.h"
 #include "monitor/services/node_selector.h"
 #include "monitor/state/command_handlers.h"
@@ -13,12 +15,16 @@ namespace {
 // Returns selected nodes that could get a lease by name now, whole machines unless process-only.
 NodeSet find_safe_nodes(const ClusterMap& map, const LeaseSelection& selection,
                         const LeaseEvaluation& evaluation) {
-  NodeSet nodes = find_largest_safe_subset(map, selection.nodes, selection.min_piece_count);
+  NodeSet candidates = selection.nodes;
+  std::erase_if(candidates, [&](NodeId id) { return evaluation.foreign_nodes.contains(id); });
+  NodeSet nodes = find_largest_safe_subset(map, candidates, selection.min_piece_count);
   if (selection.is_process_only) return nodes;
   HostSet unsafe_hosts;
   for (const NodeId id : add_colocated_nodes(map, nodes)) {
     const NodeInfo& node = map.get_node(id);
-    if (!nodes.contains(id) && !node.lease) unsafe_hosts.insert(node.address.host);
+    if (!nodes.contains(id) && (!node.lease || evaluation.foreign_nodes.contains(id))) {
+      unsafe_hosts.insert(node.address.host);
+    }
   }
   for (const MonitorInfo& monitor : map.header.monitors) {
     if (!evaluation.monitors.is_safe) unsafe_hosts.insert(monitor.address.host);
@@ -49,19 +55,36 @@ Result<LeaseSelection> resolve_lease_selection(const ClusterMap& map, const Node
                         .min_piece_count = static_cast<int>(min_piece_count)};
 }
 
+NodeSet select_nodes_to_admit(const ClusterMap& map, NodeSet nodes) {
+  std::erase_if(nodes, [&](NodeId id) {
+    const NodeInfo& node = map.get_node(id);
+    return !node.is_up && node.lease && node.lease->state == LeaseState::kGranted;
+  });
+  return nodes;
+}
+
 LeaseEvaluation evaluate_leases(const LeaderContext& context, const LeaseSelection& selection) {
   const ClusterMap& map = context.map;
   LeaseEvaluation evaluation{.new_nodes = select_unleased_nodes(map, selection.nodes)};
+  for (const NodeId id : selection.nodes) {
+    if (selection.lease_owner && has_foreign_lease(map.get_node(id), *selection.lease_owner)) {
+      evaluation.foreign_nodes.insert(id);
+    }
+  }
   evaluation.is_pending = std::ranges::any_of(
       get_pending_nodes(map), [&](NodeId node) { return selection.nodes.contains(node); });
   const MaintenanceScope leased_scope = get_leased_scope(map, selection.nodes);
   evaluation.is_granted = evaluation.new_nodes.empty() && !evaluation.is_pending &&
                           std::ranges::includes(leased_scope.racks, selection.scope.racks) &&
                           std::ranges::includes(leased_scope.hosts, selection.scope.hosts);
-  if (evaluation.is_granted) return evaluation;
-  evaluation.pieces = evaluate_maintenance(map, evaluation.new_nodes, selection.min_piece_count);
-  evaluation.monitors =
-      evaluate_monitor_maintenance(map, context.get_down_monitors(), selection.scope);
+  evaluation.evaluated_nodes = selection.has_admitted_leases
+                                   ? evaluation.new_nodes
+                                   : select_nodes_to_admit(map, selection.nodes);
+  evaluation.pieces =
+      evaluate_as_new_request(map, evaluation.evaluated_nodes, selection.min_piece_count);
+  evaluation.monitors = evaluate_monitor_maintenance(
+      map, add_reserved_monitor(context.get_down_monitors(), selection.reserved_monitor),
+      selection.scope);
   return evaluation;
 }
 
@@ -69,7 +92,7 @@ MaintenanceResponse check_leases(const LeaderContext& context, const FailureDete
                                  const LeaseSelection& selection) {
   const LeaseEvaluation evaluation = evaluate_leases(context, selection);
   if (evaluation.pieces.outcome > AdmissionOutcome::kAwaitsSwitches ||
-      !evaluation.monitors.is_safe) {
+      !evaluation.monitors.is_safe || !evaluation.foreign_nodes.empty()) {
     return make_lease_refusal(context, detector, selection, evaluation, {});
   }
   MaintenanceResponse response = make_lease_response(context, selection);
@@ -117,7 +140,11 @@ MaintenanceResponse make_lease_refusal(const LeaderContext& context,
   if (evaluation.pieces.outcome != AdmissionOutcome::kSafe) {
     add_piece_refusal(context, detector, evaluation.pieces, refusal);
   }
-  if (!evaluation.monitors.is_safe) add_monitor_refusal(context, evaluation.monitors, refusal);
+  if (!evaluation.monitors.is_safe)
+    add_monitor_refusal(context, evaluation.monitors, refusal, selection.reserved_monitor);
+  if (!evaluation.foreign_nodes.empty()) {
+    add_foreign_lease_refusal(context, detector, evaluation.foreign_nodes, refusal);
+  }
   if (refusal.code.empty()) {
     refusal = std::move(default_refusal);
   } else {

@@ -12,10 +12,16 @@ struct LeaseSelection {
   MaintenanceScope scope;  // Has no hosts if the selection is process-only.
   bool is_process_only = false;
   int min_piece_count = kWriteQuorum;
+  std::optional<std::string> lease_owner;  // If it is empty, every lease counts as the caller's.
+  // A barrier of this request has just admitted the existing leases of `nodes`.
+  bool has_admitted_leases = false;
+  std::optional<MonitorId> reserved_monitor;  // See MonitorReservation.
 };
 
 struct LeaseEvaluation {
-  NodeSet new_nodes;  // The selected nodes that have no lease.
+  NodeSet new_nodes;        // The selected nodes that have no lease.
+  NodeSet foreign_nodes;    // The selected nodes that another owner has leased.
+  NodeSet evaluated_nodes;  // See select_nodes_to_admit.
   MaintenanceDecision pieces;
   MonitorDecision monitors;
   bool is_pending = false;  // A selected node has a pending lease.
@@ -24,6 +30,9 @@ struct LeaseEvaluation {
 
 Result<LeaseSelection> resolve_lease_selection(const ClusterMap& map, const NodeSelector& selector,
                                                std::uint32_t min_piece_count = kWriteQuorum);
+// Returns `nodes` without those that are already stopped under a granted lease. An earlier grant
+// says nothing about a stop now, because other nodes may have failed since.
+NodeSet select_nodes_to_admit(const ClusterMap& map, NodeSet nodes);
 LeaseEvaluation evaluate_leases(const LeaderContext& context, const LeaseSelection& selection);
 // The answer of `maintenance check`, which the dashboard shows too.
 MaintenanceResponse check_leases(const LeaderContext& context, const FailureDetector& detector,

@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "common/units.h"
 #include "map/id_ranges.h"
+#include "map/lease_owner.h"
 #include "monitor/leader/barrier_driver.h"
 #include "monitor/state/command_handlers.h"
 #include "monitor/status/node_status.h"
@@ -40,6 +41,7 @@ LeaseQueue::QueueEntry::QueueEntry(RequestMaintenanceRequest new_request, TimePo
       state(now, request.renewal_id != 0) {}
 
 bool LeaseQueue::is_ready(const QueueEntry& entry, const LeaseEvaluation& evaluation) const {
+  if (!evaluation.foreign_nodes.empty()) return false;
   const TimePoint now = context_.get_time();
   if (!evaluation.monitors.is_safe &&
       (now >= context_.election_time + kMonitorDiscoveryTimeout ||
@@ -124,20 +126,25 @@ NodeSet LeaseQueue::find_unconfirmed_nodes(const QueueEntry& entry,
       context_.map,
       detector_.find_unconfirmed_nodes(*ready_time, context_.get_time() - kMaxHeartbeatAge));
   std::erase_if(unconfirmed_nodes, [&](NodeId id) { return evaluation.new_nodes.contains(id); });
-  if (unconfirmed_nodes.empty() || evaluation.new_nodes.empty()) return {};
-  NodeSet nodes = evaluation.new_nodes;
+  if (unconfirmed_nodes.empty() || evaluation.evaluated_nodes.empty()) return {};
+  NodeSet nodes = evaluation.evaluated_nodes;
   nodes.insert(unconfirmed_nodes.begin(), unconfirmed_nodes.end());
   const MaintenanceDecision decision =
-      evaluate_maintenance(context_.map, nodes, entry.selection.min_piece_count);
+      evaluate_as_new_request(context_.map, nodes, entry.selection.min_piece_count);
   return decision.outcome == AdmissionOutcome::kSafe ? NodeSet() : unconfirmed_nodes;
 }
 
 // A failed monitor stays in the quorum for an election timeout, which can outlast the barrier.
 bool LeaseQueue::awaits_monitor_replies(const QueueEntry& entry) const {
-  const std::set<MonitorId> down_monitors =
-      context_.get_down_monitors(entry.state.get_min_reply_round());
-  return entry.state.get_phase() == Phase::kReady && !context_.map.barrier &&
-         !evaluate_monitor_maintenance(context_.map, down_monitors, entry.selection.scope).is_safe;
+  const std::set<MonitorId> down_monitors = add_reserved_monitor(
+      context_.get_down_monitors(entry.state.get_min_reply_round()), get_reserved_monitor());
+  if (entry.state.get_phase() != Phase::kReady || context_.map.barrier) return false;
+  const MonitorDecision decision =
+      evaluate_monitor_maintenance(context_.map, down_monitors, entry.selection.scope);
+  const bool may_miss_reservation =
+      context_.get_time() < context_.election_time + MonitorReservation::kDiscoveryTimeout;
+  return !decision.is_safe ||
+         (may_miss_reservation && decision.available_count == decision.voter_count / 2 + 1);
 }
 
 LeaseQueue::Withdrawal LeaseQueue::make_barrier_timeout(const NodeSet& blocking_nodes,
@@ -175,13 +182,16 @@ std::optional<command::FinishBarrier> LeaseQueue::decide_pending_leases() {
   }
   // A second request for the same leases must not make the first one fail.
   int min_piece_count = kSlotCount;
+  NodeSet leased_nodes;
   for (const QueueEntry& entry : queue_) {
     if (!entry.state.is_in_barrier()) continue;
     min_piece_count = std::min(min_piece_count, entry.selection.min_piece_count);
+    leased_nodes.merge(select_nodes_to_admit(context_.map, entry.selection.nodes));
   }
-  return decide_barrier(context_, detector_,
-                        {min_piece_count == kSlotCount ? kWriteQuorum : min_piece_count,
-                         barrier_round_, [this] { return confirm_caller(); }});
+  return decide_barrier(
+      context_, detector_,
+      {min_piece_count == kSlotCount ? kWriteQuorum : min_piece_count, std::move(leased_nodes),
+       barrier_round_, get_reserved_monitor(), [this] { return confirm_caller(); }});
 }
 
 bool LeaseQueue::can_begin_lease(const QueueEntry& entry, const LeaseEvaluation& evaluation) const {
@@ -235,6 +245,7 @@ Task<Result<MaintenanceResponse>> LeaseQueue::request_leases(RequestMaintenanceR
                          kMaxQueueSize);
   }
   QueueEntry entry(std::move(request), context_.get_time());
+  entry.arrival_epoch = context_.map.epoch;
   for (const NodeId id : get_node_ids(context_.map)) {
     if (context_.map.get_node(id).lease) {
       entry.earlier_lease_times[id] = context_.state.get_record(id).lease_time;
@@ -260,6 +271,8 @@ void LeaseQueue::renew_request(std::uint64_t renewal_id) {
 Task<Result<MaintenanceResponse>> LeaseQueue::acquire_leases(QueueEntry& entry) {
   const RequestMaintenanceRequest& request = entry.request;
   bool has_new_lease = false;
+  // Not set by the barrier of another request, which may have had a lower min_piece_count.
+  bool has_admitted_leases = false;
   std::optional<Withdrawal> withdrawal;
   while (true) {
     co_await wait_for_evaluation_turn();
@@ -268,8 +281,14 @@ Task<Result<MaintenanceResponse>> LeaseQueue::acquire_leases(QueueEntry& entry) 
         resolve_lease_selection(context_.map, request.selector, request.min_piece_count);
     DODECA_CO_RETURN_IF_ERROR(selection);
     entry.selection = std::move(*selection);
+    entry.selection.lease_owner = get_lease_owner(request.origin.actor, request.reason);
+    entry.selection.reserved_monitor = get_reserved_monitor();
+    entry.selection.has_admitted_leases = has_admitted_leases;
     const LeaseEvaluation evaluation = evaluate_leases(context_, entry.selection);
-    if (evaluation.is_granted) co_return co_await complete_request(entry, has_new_lease);
+    const bool owns_leases = evaluation.foreign_nodes.empty();
+    if (evaluation.is_granted && owns_leases && has_admitted_leases) {
+      co_return co_await complete_request(entry, has_new_lease);
+    }
 
     const TimePoint now = context_.get_time();
     if (now >= entry.state.get_renewal_deadline()) {
@@ -277,13 +296,14 @@ Task<Result<MaintenanceResponse>> LeaseQueue::acquire_leases(QueueEntry& entry) 
                            format_duration(LeaseRequestState::kRenewalTimeout));
     }
     update_queue_entry(entry, evaluation);
-    if (evaluation.is_pending && evaluation.new_nodes.empty()) {
+    if (evaluation.is_pending && evaluation.new_nodes.empty() && owns_leases) {
       has_new_lease = true;
       entry.state.enter_barrier();
       const Result<std::optional<Withdrawal>> outcome = co_await wait_for_barrier(entry);
       entry.state.leave_barrier();
       DODECA_CO_RETURN_IF_ERROR(outcome);
       withdrawal = *outcome;
+      has_admitted_leases &= !withdrawal;
       continue;
     }
     const NodeSet unconfirmed_nodes = find_unconfirmed_nodes(entry, evaluation);
@@ -295,6 +315,7 @@ Task<Result<MaintenanceResponse>> LeaseQueue::acquire_leases(QueueEntry& entry) 
     // If the leases were withdrawn although they are safe, an operator has released them. That also
     // ends a request that waits.
     const bool has_turn = entry.state.get_phase() == Phase::kReady;
+    has_admitted_leases &= has_turn;
     const bool is_final = request.should_wait ? withdrawal && !withdrawal->is_timeout && has_turn
                                               : withdrawal || !has_turn;
     if (now >= entry.deadline || is_final) {
@@ -305,9 +326,11 @@ Task<Result<MaintenanceResponse>> LeaseQueue::acquire_leases(QueueEntry& entry) 
     withdrawal.reset();
     const bool has_evidence = unconfirmed_nodes.empty() && !awaits_monitor_replies(entry);
     if (has_evidence && entry.state.take_confirmation() && can_begin_lease(entry, evaluation)) {
+      if (evaluation.is_granted) co_return co_await complete_request(entry, has_new_lease);
       const Result<bool> has_begun = co_await begin_leases(entry);
       DODECA_CO_RETURN_IF_ERROR(has_begun);
       has_new_lease |= *has_begun;
+      has_admitted_leases |= *has_begun;
     } else {
       co_await context_.changed.wait_until(
           context_.runtime, std::min(entry.deadline, now + (has_turn ? kRecheckInterval : 1s)));
@@ -327,7 +350,7 @@ Task<Result<bool>> LeaseQueue::begin_leases(const QueueEntry& entry) {
                               request.reason, context_.get_down_monitors()};
   if (context_.map.header.feature_version >= kFeatureVersion2) {
     command.is_process_only = entry.selection.is_process_only;
-    command.holder = request.origin.actor.substr(0, kMaxReasonSize);
+    command.holder = get_lease_holder(request.origin.actor);
   }
   const Result<Epoch> epoch = co_await context_.commit_command(std::move(command), request.origin);
   if (!epoch && epoch.error().code != ErrorCode::kUnsafe) co_return Failure(epoch.error());
@@ -366,16 +389,14 @@ Task<Result<std::optional<LeaseQueue::Withdrawal>>> LeaseQueue::wait_for_barrier
   co_return make_barrier_timeout(incomplete_owners, now - start_time);
 }
 
-// A repeated request reports the existing leases. Any other request must not succeed with a lease
-// that ends before the requested duration.
+// No request succeeds with a lease that ends before the requested duration.
 Task<Result<MaintenanceResponse>> LeaseQueue::complete_request(const QueueEntry& entry,
                                                                bool has_new_lease) {
   const Duration duration = entry.request.duration;
   NodeSet short_nodes = entry.selection.nodes;
   std::erase_if(short_nodes, [&](NodeId id) {
-    const TimePoint expiry = *context_.timers.get_deadlines(context_.state, id).lease_expiry;
-    if (has_new_lease) return expiry >= entry.start_time + duration;
-    return context_.map.get_node(id).lease->duration >= duration && expiry > context_.get_time();
+    const Lease& lease = *context_.map.get_node(id).lease;
+    return lease.epoch > entry.arrival_epoch && lease.duration >= duration;
   });
   DODECA_CO_RETURN_IF_ERROR(
       co_await extend_leases(context_, std::move(short_nodes), duration, entry.request.origin));
@@ -384,15 +405,27 @@ Task<Result<MaintenanceResponse>> LeaseQueue::complete_request(const QueueEntry&
   co_return response;
 }
 
+// A monitor's timers start again when it restarts, so a later leader may have an earlier expiry
+// than this one. The extension is therefore committed even if it changes nothing on this leader.
 Task<Status> extend_leases(LeaderContext& context, NodeSet nodes, Duration duration,
                            ChangeOrigin origin) {
-  std::erase_if(nodes, [&](NodeId id) {
-    return context.timers.get_deadlines(context.state, id).lease_expiry >=
-           context.get_time() + duration;
-  });
-  if (nodes.empty()) co_return Status{};
-  DODECA_CO_RETURN_IF_ERROR(co_await context.commit_command(
-      command::ExtendLeases{std::move(nodes), duration}, std::move(origin)));
+  const Duration max_duration = context.get_settings().max_lease_duration;
+  std::map<Duration, NodeSet> nodes_by_duration;
+  for (const NodeId id : nodes) {
+    DODECA_CO_RETURN_IF_ERROR(check_granted_lease(context.map.get_node(id)));
+    const Duration remaining_duration = std::chrono::ceil<std::chrono::seconds>(
+        *context.timers.get_deadlines(context.state, id).lease_expiry - context.get_time());
+    // After max_lease_duration was lowered, a commit would shorten such a lease.
+    if (remaining_duration > max_duration &&
+        context.map.get_node(id).lease->expiry_time > context.runtime.get_wall_time() + duration) {
+      continue;
+    }
+    nodes_by_duration[std::max(duration, std::min(remaining_duration, max_duration))].insert(id);
+  }
+  for (auto& [new_duration, ids] : nodes_by_duration) {
+    DODECA_CO_RETURN_IF_ERROR(co_await context.commit_command(
+        command::ExtendLeases{std::move(ids), new_duration}, origin));
+  }
   co_return Status{};
 }
 

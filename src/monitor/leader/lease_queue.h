@@ -2,6 +2,7 @@
 
 #include "monitor/leader/lease_evaluation.h"
 #include "monitor/leader/lease_request_state.h"
+#include "monitor/leader/monitor_reservation.h"
 
 namespace dodeca {
 
@@ -18,6 +19,13 @@ class LeaseQueue {
 
   Task<Result<MaintenanceResponse>> request_leases(RequestMaintenanceRequest request);
   void renew_request(std::uint64_t renewal_id);
+  // See MonitorReservation.
+  Status reserve_monitor(std::uint64_t renewal_id, std::optional<MonitorId> monitor) {
+    return monitor_reservation_.update_reservation(renewal_id, monitor, context_.get_time());
+  }
+  std::optional<MonitorId> get_reserved_monitor() const {
+    return monitor_reservation_.get_monitor(context_.get_time());
+  }
   // In order of arrival, without those whose leases are pending.
   std::vector<QueuedRequestStatus> list_waiting_requests() const;
 
@@ -39,6 +47,7 @@ class LeaseQueue {
     TimePoint deadline;
     LeaseRequestState state;
     LeaseSelection selection;
+    Epoch arrival_epoch = 0;
     Epoch evaluated_epoch = 0;
     std::map<NodeId, WallTime> earlier_lease_times;  // Of the leases that existed at its arrival.
     // Set while only leases delay the request. Later queued requests must not delay it further.
@@ -78,12 +87,13 @@ class LeaseQueue {
   const FailureDetector& detector_;
   std::function<void()> request_scheduling_;
   UnlinkingList<QueueEntry> queue_;  // In order of arrival.
+  MonitorReservation monitor_reservation_;
   Semaphore evaluation_mutex_{1};
   Epoch observed_barrier_epoch_ = 0;
   std::uint64_t barrier_round_ = 0;  // The first Raft round after that barrier began.
 };
 
-// Makes the granted leases of `nodes` end `duration` from now, except those that end later.
+// Makes the granted leases of `nodes` end no sooner than `duration` from now, and shortens none.
 Task<Status> extend_leases(LeaderContext& context, NodeSet nodes, Duration duration,
                            ChangeOrigin origin);
 

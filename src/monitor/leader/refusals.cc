@@ -1,6 +1,7 @@
 #include "monitor/leader/refusals.h"
 
 #include "map/id_ranges.h"
+#include "map/lease_owner.h"
 #include "monitor/status/node_status.h"
 
 namespace dodeca {
@@ -83,8 +84,21 @@ void add_piece_refusal(const LeaderContext& context, const FailureDetector& dete
   });
 }
 
+void add_foreign_lease_refusal(const LeaderContext& context, const FailureDetector& detector,
+                               const NodeSet& leased_nodes, Refusal& refusal) {
+  std::set<std::string> owners;
+  for (const NodeId id : leased_nodes) {
+    owners.insert(get_lease_owner(*context.map.get_node(id).lease));
+    refusal.blockers.push_back(make_node_blocker(context, detector, id, 0));
+  }
+  add_cause(refusal, "LEASE_HELD",
+            fmt::format("The lease of {} belongs to {}, who may end it at any time.",
+                        format_names(get_node_names(context.map, leased_nodes)),
+                        format_names({owners.begin(), owners.end()})));
+}
+
 void add_monitor_refusal(const LeaderContext& context, const MonitorDecision& decision,
-                         Refusal& refusal) {
+                         Refusal& refusal, std::optional<MonitorId> reserved_monitor) {
   add_cause(
       refusal, "MONITOR_MAJORITY",
       fmt::format("{} of {} monitors would be available; a majority is {}.",
@@ -100,7 +114,11 @@ void add_monitor_refusal(const LeaderContext& context, const MonitorDecision& de
     const auto node = std::ranges::find_if(ids, [&](NodeId id) {
       return get_leased_scope(context.map, {id}).contains_monitor(monitor);
     });
-    if (node == ids.end()) {
+    if (reserved_monitor == monitor.id) {
+      refusal.blockers.push_back({monitor.name,
+                                  std::string(get_node_state_name(NodeState::kMaintenance)), 0,
+                                  "wait until the roll has restarted the monitor"});
+    } else if (node == ids.end()) {
       refusal.blockers.push_back({monitor.name, std::string(get_node_state_name(NodeState::kDown)),
                                   0, "restart the monitor"});
     } else {

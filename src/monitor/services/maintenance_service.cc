@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "map/id_ranges.h"
+#include "map/lease_owner.h"
 #include "monitor/status/node_status.h"
 
 namespace dodeca {
@@ -9,9 +10,11 @@ namespace dodeca {
 Task<Result<MaintenanceResponse>> MaintenanceService::handle_request(
     CheckMaintenanceRequest request) {
   DODECA_CO_RETURN_IF_ERROR(validate_lease_duration(context_.map, request.duration));
-  const Result<LeaseSelection> selection =
+  Result<LeaseSelection> selection =
       resolve_lease_selection(context_.map, request.selector, request.min_piece_count);
   DODECA_CO_RETURN_IF_ERROR(selection);
+  selection->lease_owner = request.lease_owner;
+  selection->reserved_monitor = queue_.get_reserved_monitor();
   co_return check_leases(context_, detector_, *selection);
 }
 
@@ -22,6 +25,7 @@ Task<Result<MaintenanceResponse>> MaintenanceService::handle_request(
 
 Task<Result<EmptyResponse>> MaintenanceService::handle_request(RenewMaintenanceRequest request) {
   queue_.renew_request(request.renewal_id);
+  DODECA_CO_RETURN_IF_ERROR(queue_.reserve_monitor(request.renewal_id, request.reserved_monitor));
   co_return EmptyResponse{};
 }
 
@@ -39,12 +43,18 @@ Task<Result<LeaseListResponse>> MaintenanceService::handle_request(
     ReleaseMaintenanceRequest request) {
   const Result<LeaseSelection> selection = resolve_lease_selection(context_.map, request.selector);
   DODECA_CO_RETURN_IF_ERROR(selection);
-  std::vector<LeaseStatus> leases = make_lease_statuses(context_, selection->nodes);
+  NodeSet nodes = selection->nodes;
+  if (request.lease_owners) {
+    std::erase_if(nodes, [&](NodeId id) {
+      const std::optional<Lease>& lease = context_.map.get_node(id).lease;
+      return !lease || !request.lease_owners->contains(get_lease_owner(*lease));
+    });
+  }
+  std::vector<LeaseStatus> leases = make_lease_statuses(context_, nodes);
   const Result<Epoch> epoch =
-      co_await context_.commit_command(command::ReleaseLeases{selection->nodes}, request.origin);
+      co_await context_.commit_command(command::ReleaseLeases{nodes}, request.origin);
   DODECA_CO_RETURN_IF_ERROR(epoch);
-  log_info("released the leases of nodes {}",
-           format_names(get_node_names(context_.map, selection->nodes)));
+  log_info("released the leases of nodes {}", format_names(get_node_names(context_.map, nodes)));
   co_return LeaseListResponse{*epoch, std::move(leases)};
 }
 

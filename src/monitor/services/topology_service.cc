@@ -26,6 +26,15 @@ Result<command::InitializePlacement> plan_placement(const ClusterMap& map,
   DODECA_RETURN_IF_ERROR(groups);
   command::InitializePlacement command;
   for (const PlacementGroup& group : *groups) {
+    NodeSet down_owners;
+    for (const SlotAssignment& slot : group.slots) {
+      if (!map.get_node(slot.owner).is_up) down_owners.insert(slot.owner);
+    }
+    if (kSlotCount - std::ssize(down_owners) < kReadQuorum) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "too many nodes are down, among them {}; start or remove them",
+                        format_names(get_node_names(map, down_owners)));
+    }
     std::ranges::transform(group.slots, command.owners_by_group.emplace_back().begin(),
                            &SlotAssignment::owner);
   }

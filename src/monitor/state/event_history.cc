@@ -161,7 +161,13 @@ class EventRecorder {
   void compare_membership(NodeId id) {
     const NodeInfo& previous = previous_map_.get_node(id);
     const NodeInfo& node = map_.get_node(id);
-    if (node.membership == previous.membership) return;
+    if (node.membership == previous.membership) {
+      if (map_.header.feature_version >= kFeatureVersion3 && node.is_declared_lost &&
+          !previous.is_declared_lost) {
+        add_event("NODE_DECLARED_LOST", node.name, "", batch_.origin);
+      }
+      return;
+    }
     constexpr std::array kCodes = {"NODE_IN", "NODE_DRAINING", "NODE_OUT", "NODE_REMOVED"};
     const char* reason = node.is_up       ? "it is up again"
                          : previous.lease ? "it is down after lease_grace_period"

@@ -159,11 +159,7 @@ Status execute_command(CommandContext context, const command::ExtendLeases& comm
   DODECA_RETURN_IF_ERROR(check_nodes(context.map, command.nodes));
   DODECA_RETURN_IF_ERROR(validate_lease_duration(context.map, command.duration));
   for (const NodeId id : command.nodes) {
-    const NodeInfo& node = context.map.get_node(id);
-    if (!node.lease || node.lease->state != LeaseState::kGranted) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "node={} has no granted lease; use: dodeca maintenance request", node.name);
-    }
+    DODECA_RETURN_IF_ERROR(check_granted_lease(context.map.get_node(id)));
   }
   for (const NodeId id : command.nodes) start_lease_term(context, id, command.duration);
   return {};

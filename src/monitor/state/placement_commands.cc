@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "map/availability.h"
 #include "map/id_ranges.h"
 #include "map/map_changes.h"
 #include "map/role_index.h"
@@ -50,6 +51,15 @@ void cancel_moves_into_rack(ClusterMap& map, GroupId group, const std::string& r
   }
 }
 
+// From kFeatureVersion3, an owner that is down is treated as if it had failed after the activation.
+bool can_activate_without_down_owners(const ClusterMap& map) {
+  return map.header.feature_version >= kFeatureVersion3 &&
+         std::ranges::all_of(get_group_ids(map), [&](GroupId group) {
+           const SlotSet synced_slots = get_synced_slots(map, group);
+           return synced_slots == get_up_slots(map, group) && synced_slots.size() >= kReadQuorum;
+         });
+}
+
 bool has_every_owner_reported(const ClusterMap& map) {
   const RoleIndex index = build_role_index(map);
   for (const NodeId id : get_node_ids(map)) {
@@ -73,7 +83,7 @@ void cancel_moves_to_node(ClusterMap& map, NodeId node) {
 void advance_placement(MonitorState& state) {
   MapHeader& header = state.map.header;
   if (header.placement_state == PlacementState::kInitializing &&
-      has_every_owner_reported(state.map)) {
+      (has_every_owner_reported(state.map) || can_activate_without_down_owners(state.map))) {
     header.placement_state = PlacementState::kActive;
   }
   if (header.rebalance_state != RebalanceState::kIdle &&

@@ -12,11 +12,12 @@ namespace {
 constexpr std::uint32_t kEventCount = 10;
 
 // Returns nothing if the rack has lost its last node meanwhile.
-std::optional<RackSafety> check_rack(const LeaderContext& context, const FailureDetector& detector,
+std::optional<RackSafety> check_rack(const LeaderContext& context, const Leader& leader,
                                      const std::string& rack) {
   Result<LeaseSelection> selection = resolve_lease_selection(context.map, {.racks = {rack}});
   if (!selection) return std::nullopt;
-  MaintenanceResponse answer = check_leases(context, detector, *selection);
+  selection->reserved_monitor = leader.get_lease_queue().get_reserved_monitor();
+  MaintenanceResponse answer = check_leases(context, leader.get_detector(), *selection);
   selection->min_piece_count = kWriteQuorum + 1;
   const bool is_safe = !answer.refusal;
   const NodeSet unleased_nodes = select_unleased_nodes(context.map, selection->nodes);
@@ -50,7 +51,7 @@ Task<ClusterOverview> make_cluster_overview(const LeaderContext& context, const 
   for (const NodeStatus& node : overview.status.nodes) racks.insert(node.rack);
   for (const std::string& rack : racks) {
     co_await context.runtime.yield_to_event_loop();
-    if (std::optional<RackSafety> safety = check_rack(context, leader.get_detector(), rack)) {
+    if (std::optional<RackSafety> safety = check_rack(context, leader, rack)) {
       overview.racks.push_back(std::move(*safety));
     }
   }

@@ -41,7 +41,7 @@ def start_command(cluster: ObservedCluster, *arguments: str) -> Iterator[Backgro
     with tempfile.NamedTemporaryFile(dir=cluster.directory) as progress:
         process = subprocess.Popen(
             # A shell starts a background job, which the test run may be, with SIGINT ignored.
-            ["env", "--default-signal=INT", DODECA_PATH, *arguments, config_flag, "--json"],
+            ["env", "--default-signal=INT,HUP", DODECA_PATH, *arguments, config_flag, "--json"],
             stdout=subprocess.PIPE,
             stderr=progress,
             text=True,

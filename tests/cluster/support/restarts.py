@@ -11,6 +11,15 @@ def restart_processes(cluster: ObservedCluster, *names: str) -> None:
     cluster.control_processes("start", *names)
 
 
+def move_node(cluster: ObservedCluster, node: str, neighbor: str) -> None:
+    """Restarts `node` on the IP address of the process `neighbor`."""
+    cluster.control_processes("stop", node)
+    cluster.wait_until_down(node)
+    cluster.set_address(node, cluster.get_process(neighbor)["host"], 7777)
+    cluster.control_processes("start", node)
+    cluster.wait_until_caught_up()
+
+
 def restart_racks(cluster: ObservedCluster, racks: list[str]) -> None:
     for rack in racks:
         cluster.request_lease(rack)

@@ -64,6 +64,27 @@ TEST_F(CommandLineTest, EveryCommandHasHelpWithValidExampleAndJson) {
   }
 }
 
+TEST_F(CommandLineTest, EmptyValueLeavesTheNextFlagInEffect) {
+  ASSERT_EQ(run_line("key create --description= --read-only"), ExitStatus::kSuccess);
+  EXPECT_EQ(arguments_.get_text("description"), "");
+  EXPECT_TRUE(arguments_.is_specified("read-only"));
+  ASSERT_EQ(run_line("maintenance roll --all --reason= --dry-run"), ExitStatus::kSuccess);
+  EXPECT_TRUE(arguments_.is_specified("dry-run"));
+  EXPECT_EQ(run_line("key create --read-only --description="), ExitStatus::kSuccess);
+  EXPECT_EQ(run_line("key create --bucket= videos"), ExitStatus::kUsageError);
+  ASSERT_EQ(run_line("object locate -- videos --key="), ExitStatus::kSuccess);
+  EXPECT_EQ(arguments_.get_text("key"), "--key=");
+}
+
+TEST_F(CommandLineTest, FlagIsNotTakenAsAMissingValue) {
+  for (const char* flag : {"--read-only", "--bucket=videos", "--json", "--help"}) {
+    EXPECT_EQ(run_line(fmt::format("key create --description {}", flag)), ExitStatus::kUsageError);
+    EXPECT_EQ(executed_path_, "");
+    ASSERT_EQ(run_line(fmt::format("key create --description={}", flag)), ExitStatus::kSuccess);
+    EXPECT_EQ(arguments_.get_text("description"), flag);
+  }
+}
+
 TEST_F(CommandLineTest, SelectorsRepeatAndMix) {
   ASSERT_EQ(run_line("maintenance request --node a --rack r1 --node=b --duration 90s --wait"),
             ExitStatus::kSuccess);

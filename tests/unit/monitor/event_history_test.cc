@@ -42,10 +42,11 @@ TEST_F(EventHistoryTest, LeaseHistorySurvivesALeaderChange) {
   call_leader(ExtendMaintenanceRequest{.selector = rack, .duration = 2h, .origin = {"ada@host"}});
   crash_leader();
   call_leader(ReleaseMaintenanceRequest{.selector = rack, .origin = {"bob@host", "done"}});
-  EXPECT_THAT(describe_events("r7n1", "LEASE"),
-              ElementsAre("LEASE_REQUESTED/ada@host/kernel",
-                          "LEASE_GRANTED//other nodes hold at least 10 pieces",
-                          "LEASE_EXTENDED/ada@host/", "LEASE_RELEASED/bob@host/done"));
+  EXPECT_THAT(
+      describe_events("r7n1", "LEASE"),
+      ElementsAre("LEASE_REQUESTED/ada@host/kernel",
+                  "LEASE_GRANTED//other nodes hold at least 10 pieces", "LEASE_EXTENDED/ada@host/",
+                  "LEASE_EXTENDED/ada@host/", "LEASE_RELEASED/bob@host/done"));
   for (const ClusterEvent& event : fetch_events("", "LEASE")) {
     EXPECT_THAT(event.subjects, ElementsAre("r7n0", "r7n1"));
   }

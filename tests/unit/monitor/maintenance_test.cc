@@ -1,3 +1,4 @@
+#include "map/admission.h"
 #include "unit/monitor/monitor_fixture.h"
 
 namespace dodeca {
@@ -78,7 +79,7 @@ TEST_F(MaintenanceTest, TwoOfSeveralConcurrentRackRequestsAreGranted) {
 
   const MaintenanceResponse repeated = call_leader(make_request(5));
   EXPECT_TRUE(repeated.was_already_granted);
-  EXPECT_EQ(repeated.leases.at(0).expiry_time, responses[0].leases.at(0).expiry_time);
+  EXPECT_GT(repeated.leases.at(0).expiry_time, responses[0].leases.at(0).expiry_time);
   EXPECT_EQ(list_leases().size(), 4);
 }
 
@@ -186,6 +187,19 @@ TEST_F(MaintenanceTest, RequestThatLeasesDoNotBlockDelaysNoOther) {
   EXPECT_TRUE(enqueue_request({{"r9n0"}}).is_ready());
   EXPECT_TRUE(get_node("r9n0").lease);
   EXPECT_FALSE(impossible_call.is_ready() || repair_call.is_ready());
+}
+
+TEST_F(MaintenanceTest, NodeThatIsCatchingUpPassesTheRequestThatWaitsForIt) {
+  for (std::uint32_t group = 0; group < get_map().groups.size(); ++group) {
+    if (is_holder(get_map().groups[group], nodes_["r9n0"].id)) {
+      nodes_["r9n0"].incomplete_groups.push_back(GroupId{group});
+    }
+  }
+  ASSERT_TRUE(wait_until([&] { return !has_caught_up(get_node("r9n0")); }));
+  const auto blocked_call = enqueue_request({.racks = {"r6", "r7"}});
+  EXPECT_TRUE(enqueue_request({{"r9n0"}}).is_ready());
+  EXPECT_TRUE(get_node("r9n0").lease);
+  EXPECT_FALSE(blocked_call.is_ready());
 }
 
 TEST_F(MaintenanceTest, CallerThatEndsDuringTheBarrierGetsNoLease) {

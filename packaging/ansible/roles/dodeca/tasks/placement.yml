@@ -25,7 +25,14 @@
       ansible.builtin.command:
         argv: ["{{ dodeca_binary }}", rebalance, start, "{{ dodeca_admin_flag }}"]
       changed_when: true
+      vars:
+        # The run that added them may have been interrupted before this task.
+        dodeca_has_unfilled_disks: >-
+          {{ (dodeca_status.stdout | from_json).nodes | selectattr('name', 'in', dodeca_disk_names)
+             | selectattr('state', 'in', ['up', 'catching-up']) | selectattr('slot_count', 'eq', 0)
+             | list | length > 0 }}
       when:
         - dodeca_activation is skipped
         - dodeca_machines | selectattr('dodeca_additions.changed', 'defined')
           | selectattr('dodeca_additions.changed') | list | length > 0
+          or dodeca_has_unfilled_disks

@@ -1,0 +1,91 @@
+"""A lease covers the whole selection, and lasts until its holder ends it."""
+
+import signal
+
+import pytest
+
+from harness.cluster import wait_until
+from support.background_command import (
+    make_gate_command,
+    make_log_command,
+    read_names,
+    start_command,
+)
+from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, EXIT_USAGE, ObservedCluster
+from support.restarts import move_node
+
+NODE = "r07n01"
+ROLL = ("maintenance", "roll", f"--node={NODE}", "--no-restart")
+REQUEST = ("maintenance", "request", "--duration=1h")
+RELEASE = ("maintenance", "release", "--rack=r07")
+
+
+def assert_lease_is_held(cluster: ObservedCluster) -> None:
+    for arguments in (RELEASE, (*REQUEST, "--rack=r07"), ("maintenance", "check", "--rack=r07")):
+        result = cluster.run_command(*arguments, check=False)
+        assert result.returncode == EXIT_REFUSED and "LEASE_HELD" in result.stdout
+        assert cluster.list_leased_nodes() == {NODE}
+
+
+def test_only_its_holder_or_force_ends_a_lease(
+    cluster: ObservedCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    log_path = cluster.directory / "executed"
+    command = f"{make_log_command(log_path)}; {make_gate_command(cluster.directory / 'gate')}"
+    with start_command(cluster, *ROLL, f"--exec={command}"):
+        wait_until(log_path.exists, "the command runs")
+        assert_lease_is_held(cluster)
+    cluster.run_command(*RELEASE)
+    assert not cluster.list_leased_nodes()
+
+    cluster.request_lease("r07")
+    monkeypatch.setenv("SUDO_USER", "second-operator")
+    assert_lease_is_held(cluster)
+    cluster.request_lease("r08")
+    assert cluster.query_json(*RELEASE, "--rack=r08")["kept_nodes"] == [NODE]
+    assert cluster.list_leased_nodes() == {NODE}
+    cluster.run_command(*RELEASE, "--force")
+    assert not cluster.list_leased_nodes()
+
+
+def test_resumed_roll_waits_for_nodes_that_failed_after_its_grant(cluster: ObservedCluster) -> None:
+    log_path, gate_path = cluster.directory / "executed", cluster.directory / "gate"
+    arguments = (*ROLL, f"--exec={make_log_command(log_path)}; {make_gate_command(gate_path)}")
+    with start_command(cluster, *arguments):
+        wait_until(lambda: read_names(log_path), "the command runs")
+    gate_path.touch()
+    cluster.control_processes("stop", "r09n01", "r10n01")
+    cluster.wait_until_down("r09n01", "r10n01")
+    assert cluster.run_command(*arguments, "--timeout=5s", check=False).returncode == EXIT_REFUSED
+    assert read_names(log_path) == [NODE]
+    cluster.control_processes("start")
+    cluster.run_command(*arguments)
+    assert read_names(log_path) == [NODE, NODE]
+
+
+def test_repeated_hangup_lets_the_wave_finish(cluster: ObservedCluster) -> None:
+    log_path, gate_path = cluster.directory / "executed", cluster.directory / "gate"
+    command = f"echo begun; {make_gate_command(gate_path)}; sleep 1; {make_log_command(log_path)}"
+    with start_command(cluster, *ROLL, "--node=r08n01", f"--exec={command}") as roll:
+        roll.wait_for_progress("| begun")
+        roll.process.send_signal(signal.SIGHUP)
+        roll.wait_for_progress("stopping after this step")
+        roll.process.send_signal(signal.SIGHUP)
+        gate_path.touch()
+        assert roll.wait_for_report(EXIT_FAILURE)["finished_nodes"] == [NODE]
+    assert read_names(log_path) == [NODE] and not cluster.list_leased_nodes()
+
+
+def test_lease_covers_each_selected_machine_or_is_refused(cluster: ObservedCluster) -> None:
+    prefix = cluster.get_process("r10n01")["host"].removesuffix(".10.1")
+    for host, expected_text in [("mon3", "--rack r03"), (f"{prefix}.010.001", "leading zeros")]:
+        result = cluster.run_command(*REQUEST, f"--host={host}", f"--host={NODE}", check=False)
+        assert result.returncode == EXIT_USAGE and expected_text in result.stderr
+        assert not cluster.list_leased_nodes()
+
+    move_node(cluster, "r08n01", NODE)
+    cluster.control_processes("pause", "r08n01")
+    cluster.wait_until_down("r08n01")
+    cluster.run_command(*REQUEST, f"--host={NODE}")
+    cluster.control_processes("resume", "r08n01")
+    assert cluster.list_leased_nodes() == {NODE, "r08n01"}
