@@ -3,6 +3,7 @@
 from typing import Any
 
 import boto3
+import urllib3.util.ssl_
 from botocore.config import Config
 
 from harness.cluster import JsonObject
@@ -10,6 +11,10 @@ from harness.cluster import JsonObject
 BotoClient = Any
 REGION = "us-east-1"
 REQUEST_TIMEOUT_S = 60
+
+# For each connection, urllib3 replaces this list in the SSLContext that a client's threads share.
+# Another thread can copy the freed list into its ClientHello. An empty list allocates nothing.
+urllib3.util.ssl_.ALPN_PROTOCOLS = []
 
 
 def create_boto_client(description: JsonObject, gateway_index: int = 0) -> BotoClient:
