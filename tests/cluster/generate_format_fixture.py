@@ -5,6 +5,7 @@ and expected.json, which describes what was stored. docs/storage-format.md says 
 """
 
 import argparse
+import contextlib
 import hashlib
 import json
 import os
@@ -19,21 +20,24 @@ from typing import Any, Optional
 from harness.cluster import REPOSITORY_ROOT, JsonObject, run_dodeca, wait_until
 from support.objects import KIB, MIB
 from support.observed_cluster import ObservedCluster
-from support.s3_client import BotoClient, create_boto_client
+from support.s3_client import BotoClient, HttpClient, create_boto_client
 
 UP_ARGUMENTS = ("--monitors=3", "--groups=4", "--node-capacity=128MiB", "--no-gateway-cache")
 # More than the monitors' entries per Raft snapshot.
 SETTING_CHANGE_COUNT = 300
 UPLOAD_TIMEOUT_DAYS = 365  # The maximum of abandoned_upload_timeout.
 CORS_RULES = [{"AllowedMethods": ["GET"], "AllowedOrigins": ["https://example.test"]}]
+FAST_NODE = "r03n01"
 CLUSTER_SECRET = "0" * 64 + "\n"
 S3_SECRET = "0" * 40
-# An S3 secret is the only draw of 20 bytes. It is stored under checksums, so it cannot be edited.
+# An S3 secret is a draw of 20 bytes, and the cluster secret one of 32. Neither can be edited later.
 ZERO_SECRET_LIBRARY = """
 #include <string.h>
 #include <sys/random.h>
+#include <unistd.h>
 int RAND_bytes(unsigned char* bytes, int size) {
   memset(bytes, 0, size);
+  if (size == 32 && access(SECRET_PATH, F_OK) != 0) return 1;
   return size == 20 || getrandom(bytes, size, 0) == size;
 }
 """
@@ -90,6 +94,23 @@ class BucketWriter:
         self.client.put_object_tagging(Bucket=self.name, Key=key, Tagging={"TagSet": tags})
         self.objects[key] = {**(self.objects[key] or {}), "tags": tags}
 
+    def put_object_if(self, http_client: HttpClient, key: str, size: int) -> None:
+        """Writes on the condition that the key has the recorded object, or none."""
+        previous = self.objects.get(key)
+        etag = previous and previous["headers"]["ETag"]
+        condition = {"If-Match": etag} if etag else {"If-None-Match": "*"}
+        body = make_body(f"{key} {size}", size)
+        response = http_client.send_request("PUT", f"/{self.name}/{key}", body, condition)
+        assert response.status == 200, response.body
+        self.record_object(key, body, response.headers["ETag"], {})
+
+    def replace_metadata(self, key: str) -> None:
+        location, metadata = {"Bucket": self.name, "Key": key}, {"revision": "2"}
+        self.client.copy_object(
+            **location, CopySource=location, MetadataDirective="REPLACE", Metadata=metadata
+        )
+        (self.objects[key] or {})["headers"]["Metadata"] = metadata
+
     def delete_object(self, key: str) -> None:
         self.client.delete_object(Bucket=self.name, Key=key)
         self.objects[key] = None
@@ -112,11 +133,38 @@ def change_objects(bucket: BucketWriter, prefix: str) -> None:
     bucket.delete_object(f"{prefix}/deleted")
 
 
+def write_conditional_objects(cluster: ObservedCluster, bucket: BucketWriter, prefix: str) -> None:
+    http_client = HttpClient(cluster.read_description())
+    with contextlib.closing(http_client.connection):
+        for suffix in ("created", "replaced", "revised", "removed"):
+            bucket.put_object_if(http_client, f"{prefix}/{suffix}", 3 * KIB)
+        bucket.put_object_if(http_client, f"{prefix}/replaced", 5 * KIB)
+    bucket.replace_metadata(f"{prefix}/revised")
+    bucket.tag_object(f"{prefix}/revised")
+    bucket.delete_object(f"{prefix}/removed")
+
+
+def add_fast_directory(cluster: ObservedCluster, bucket: BucketWriter, node: str) -> None:
+    """Leaves `node` with segments from before the pairing, fast ones and cold ones."""
+    config_path = cluster.get_process(node)["config_file"]
+    with open(config_path, "a") as config:
+        config.write(f'fast_directory = "../{node}-fast"\nfast_capacity = "8MiB"\n')
+    run_dodeca("node", "format", f"--config={config_path}")
+    cluster.control_processes("stop", node)
+    cluster.control_processes("start", node)
+    cluster.wait_until_caught_up()
+    for index in range(8):
+        bucket.put_object(f"cold/{index}", 5 * MIB)
+    directory = cluster.get_data_directory(node)
+    wait_until(lambda: list(directory.glob("segment-cold-*")), "a cold segment exists")
+
+
 def simulate_power_loss(cluster: ObservedCluster, synced_segments: set[Path]) -> None:
     """Only the journal then has the bytes of the other segments."""
     cluster.control_processes("kill")
     for path in set(cluster.directory.glob("*/segment-*")) - synced_segments:
-        os.truncate(path, 0)
+        if not path.parent.name.startswith(FAST_NODE):  # It syncs segments when it demotes pieces.
+            os.truncate(path, 0)
 
 
 def populate_cluster(cluster: ObservedCluster, backup_path: Path) -> JsonObject:
@@ -130,6 +178,8 @@ def populate_cluster(cluster: ObservedCluster, backup_path: Path) -> JsonObject:
     archive = BucketWriter(client, "archive")
     client.put_bucket_cors(Bucket=archive.name, CORSConfiguration={"CORSRules": CORS_RULES})
     write_indexed_objects(archive)
+    write_conditional_objects(cluster, archive, "indexed")
+    add_fast_directory(cluster, archive, FAST_NODE)
     upload = archive.start_upload("unfinished", 10 * KIB)
     for number in range(1, SETTING_CHANGE_COUNT + 1):
         settings["scrub_bytes_per_second"] = f"{number}MiB/s"
@@ -146,6 +196,7 @@ def populate_cluster(cluster: ObservedCluster, backup_path: Path) -> JsonObject:
     late.put_object("journaled/new", 20 * KIB)
     archive.client = late.client
     change_objects(archive, "journaled")
+    write_conditional_objects(cluster, archive, "journaled")
     cluster.verify_full_redundancy()
     expected = {
         "buckets": {bucket.name: bucket.objects for bucket in (archive, late)},
@@ -174,6 +225,7 @@ def main() -> None:
         root = Path(temporary_directory)
         library_path = root / "zero_secret.so"
         command = ["clang-19", "-shared", "-fPIC", "-xc", "-", f"-o{library_path}"]
+        command.append(f'-DSECRET_PATH="{root}/cluster/cluster.secret"')
         subprocess.run(command, input=ZERO_SECRET_LIBRARY, text=True, check=True)
         os.environ["LD_PRELOAD"] = str(library_path)
         cluster = ObservedCluster(root / "cluster")
@@ -181,7 +233,7 @@ def main() -> None:
             expected = populate_cluster(cluster, root / "backup")
         finally:
             run_dodeca("local", "down", f"--dir={cluster.directory}", check=False)
-        (cluster.directory / "cluster.secret").write_text(CLUSTER_SECRET)
+        assert (cluster.directory / "cluster.secret").read_text() == CLUSTER_SECRET
         (root / "expected.json").write_text(json.dumps(expected, indent=1))
         with tarfile.open(output_path, "w:xz") as archive:
             for name in ("expected.json", "backup", "cluster"):

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import REPOSITORY_ROOT, JsonObject, run_dodeca
+from harness.cluster import REPOSITORY_ROOT, JsonObject, run_dodeca, wait_until
 from support.daemon import run_daemon
 from support.objects import capture_error
 from support.observed_cluster import ObservedCluster
@@ -24,10 +24,8 @@ FALLBACK_PATTERN = r".*(corrupt|torn|truncated|ignoring|renamed file).*"
 
 # The maps contain loopback addresses that another cluster may use, so each test needs the network
 # namespace of `firewall`.
-pytestmark = [
-    pytest.mark.usefixtures("firewall"),
-    pytest.mark.parametrize("version", [1]),
-]
+pytestmark = pytest.mark.usefixtures("firewall")
+VERSIONS = [1, 2]
 
 
 @contextlib.contextmanager
@@ -100,6 +98,7 @@ def list_rebuilt_nodes(cluster: ObservedCluster) -> list[str]:
     return [name for name in names if "rebuilding the index" in cluster.read_log(name)]
 
 
+@pytest.mark.parametrize("version", VERSIONS)
 def test_cluster_starts_and_decodes_every_object(version: int, scratch_directory: Path) -> None:
     with extract_fixture(version, scratch_directory) as (cluster, expected):
         cluster.run_local("up")
@@ -113,6 +112,7 @@ def test_cluster_starts_and_decodes_every_object(version: int, scratch_directory
             cluster.wait_until_caught_up()
 
 
+@pytest.mark.parametrize("version", VERSIONS)
 def test_index_is_rebuilt_from_the_segments(version: int, scratch_directory: Path) -> None:
     with extract_fixture(version, scratch_directory) as (cluster, expected):
         for path in cluster.directory.glob("*/index"):
@@ -122,6 +122,7 @@ def test_index_is_rebuilt_from_the_segments(version: int, scratch_directory: Pat
         assert len(list_rebuilt_nodes(cluster)) == 12
 
 
+@pytest.mark.parametrize("version", VERSIONS)
 def test_monitors_are_recovered_from_the_backup_and_the_map_journals(
     version: int, scratch_directory: Path
 ) -> None:
@@ -146,3 +147,28 @@ def test_monitors_are_recovered_from_the_backup_and_the_map_journals(
             cluster.control_processes("start", "gw1")
             cluster.verify_full_redundancy()
             verify_cluster(cluster, expected)
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+def test_upgraded_cluster_decodes_every_object(version: int, scratch_directory: Path) -> None:
+    with extract_fixture(version, scratch_directory) as (cluster, expected):
+        cluster.run_local("up")
+        assert cluster.get_status()["feature_version"] == version
+        cluster.upgrade_feature_version()
+        cluster.run_local("down")
+        cluster.run_local("up")
+        verify_cluster(cluster, expected)
+
+
+def test_upgrade_of_format_1_erases_the_clear_text_keys(scratch_directory: Path) -> None:
+    with extract_fixture(1, scratch_directory) as (cluster, _):
+        cluster.run_local("up")
+        secret_key = cluster.query_json("key", "create")["secret_key"]
+        wait_until(lambda: len(cluster.find_node_files(secret_key)) == 12, "each disk has the key")
+        archive_path = cluster.get_data_directory("r02n01") / "map.journal"
+        shutil.copy(archive_path, archive_path.with_name("doubtful-1-map.journal"))
+        linked_path = cluster.directory / "replaced-archive"
+        linked_path.hardlink_to(archive_path)
+        cluster.upgrade_feature_version()
+        assert cluster.find_node_files(secret_key) == []
+        assert secret_key.encode() not in linked_path.read_bytes()

@@ -1,7 +1,6 @@
 """A cluster of the previous release is upgraded online. `./dev previous-release` builds it."""
 
 import hashlib
-import shutil
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -9,7 +8,7 @@ from pathlib import Path
 import pytest
 
 import harness.cluster
-from harness.cluster import DODECA_PATH, REPOSITORY_ROOT, run_dodeca, wait_until
+from harness.cluster import DODECA_PATH, REPOSITORY_ROOT, run_dodeca
 from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, ClusterFactory, ObservedCluster
 from support.recorded_load import record_load
 from support.restarts import RACKS, restart_gateway, restart_racks
@@ -37,7 +36,7 @@ def old_cluster(start_cluster: ClusterFactory) -> Iterator[ObservedCluster]:
 def expect_refused_upgrade(cluster: ObservedCluster, expected_text: str) -> None:
     result = cluster.run_command("cluster", "upgrade", check=False)
     assert result.returncode == EXIT_REFUSED and expected_text in result.stdout, result
-    assert cluster.get_status()["feature_version"] == 1
+    assert cluster.get_status()["feature_version"] == 2
 
 
 def hash_files(directory: Path) -> dict[Path, bytes]:
@@ -51,7 +50,7 @@ def expect_refused_start(cluster: ObservedCluster, role: str, name: str) -> None
     command = [str(PREVIOUS_PATH), role, "run", f"--config={cluster.directory}/config/{name}.toml"]
     result = subprocess.run(command, capture_output=True, text=True, timeout=60)
     assert result.returncode == EXIT_FAILURE
-    assert "format_version=2 is not the supported 1" in result.stderr
+    assert "format_version=3 is not the supported 2" in result.stderr
     assert hash_files(cluster.get_data_directory(name)) == expected_hashes
     cluster.control_processes("start", name)
 
@@ -72,19 +71,7 @@ def test_upgrade_under_load_with_one_downgrade(old_cluster: ObservedCluster) -> 
                 load.wait_for_writes()
 
         assert "run: dodeca cluster upgrade" in cluster.run_command("status").stdout
-        secret_key = cluster.read_description()["secret_key"]
-        archive_path = cluster.get_data_directory("r02n01") / "map.journal"
-        shutil.copy(archive_path, archive_path.with_name("doubtful-1-map.journal"))
-        assert len(cluster.find_node_files(secret_key)) == 13
-        linked_path = cluster.directory / "replaced-archive"
-        linked_path.hardlink_to(archive_path)
-        cluster.run_command("cluster", "upgrade")
-        assert cluster.get_status()["feature_version"] == 2
-        for node in cluster.list_processes("node"):
-            identity_path = cluster.get_data_directory(node["name"]) / "identity"
-            wait_until(lambda: identity_path.read_bytes()[8] == 2, "the disk has format 2")
-        assert cluster.find_node_files(secret_key) == []
-        assert secret_key.encode() not in linked_path.read_bytes()
+        cluster.upgrade_feature_version()
         load.wait_for_writes()
 
         cluster.request_lease("r01")

@@ -16,6 +16,7 @@ EXIT_USAGE = 2
 EXIT_REFUSED = 3
 EXIT_NO_MAJORITY = 4
 LOG_TAIL_LINE_COUNT = 6
+LATEST_FEATURE_VERSION = 3
 
 ClusterFactory = Callable[..., "ObservedCluster"]
 
@@ -183,6 +184,14 @@ class ObservedCluster(LocalCluster):
             lambda status: get_min_available_pieces(status) == 12, "every group has 12 pieces"
         )
         self.run_command("audit", "--timeout=10m")
+
+    def upgrade_feature_version(self) -> None:
+        """Runs `cluster upgrade`, and waits until every disk has the latest format."""
+        self.run_command("cluster", "upgrade")
+        assert self.get_status()["feature_version"] == LATEST_FEATURE_VERSION
+        for node in self.list_processes("node"):
+            path = self.get_data_directory(node["name"]) / "identity"
+            wait_until(lambda: path.read_bytes()[8] == LATEST_FEATURE_VERSION, f"{path} is raised")
 
     def print_diagnostics(self) -> None:
         for path in sorted(self.directory.glob("logs/*.log")):
