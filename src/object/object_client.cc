@@ -83,8 +83,8 @@ class QuorumClient final : public ObjectClient {
   std::unique_ptr<ConditionArbiter> make_arbiter(WriteCondition condition,
                                                  std::optional<UploadId> upload_id = {}) {
     if (!condition && !upload_id) return nullptr;
-    return std::make_unique<ConditionArbiter>(context_,
-                                              WriteIntent{std::move(condition), upload_id, {}, &finisher_});
+    return std::make_unique<ConditionArbiter>(
+        context_, WriteIntent{std::move(condition), upload_id, {}, &finisher_});
   }
 
   bool must_wait_for_deletion(const ObjectKey& key) const {

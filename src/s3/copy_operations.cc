@@ -195,8 +195,7 @@ OperationTask copy_object(OperationContext& context) {
   if ((*reader)->get_record().key == context.get_object_key()) {
     // A revision directly follows its base, so the conditions apply to that.
     DODECA_CO_RETURN_IF_ERROR(conditions.evaluate(&(*reader)->get_record().version->attributes));
-    co_return co_await run_with_keep_alive(
-        context, revise_metadata(context, **reader, *algorithm));
+    co_return co_await run_with_keep_alive(context, revise_metadata(context, **reader, *algorithm));
   }
   co_return co_await run_with_keep_alive(
       context,

@@ -97,9 +97,9 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
   const MapPointer map = backend_.get_map();
   const bool may_be_deleted = map->epoch != initial_epoch || !map->header.deleting_buckets.empty();
   // The owners refuse writes only while the map names the deleted bucket.
-  const bool is_unverified_write =
-      (*route)->target == TargetKind::kObject && !map->deleted_buckets.contains(context.bucket_id) &&
-      !map->header.deleting_buckets.contains(context.bucket_id);
+  const bool is_unverified_write = (*route)->target == TargetKind::kObject &&
+                                   !map->deleted_buckets.contains(context.bucket_id) &&
+                                   !map->header.deleting_buckets.contains(context.bucket_id);
   if (has_bucket && may_be_deleted && (is_read || !response || is_unverified_write)) {
     DODECA_CO_RETURN_IF_ERROR(co_await confirm_bucket(backend_, request.bucket, context.bucket_id));
   }

@@ -142,7 +142,8 @@ Task<Result<bool>> RecordPuller::is_key_collected(ShardId shard, const Source& s
       DODECA_CO_RETURN_IF_ERROR(tag);
       if (!*tag) continue;
       // If that version is from after the collection, it must supersede the one that is kept.
-      DODECA_CO_RETURN_IF_ERROR(co_await pull_writes(shard, other_source, {(*tag)->get_record_id()}));
+      DODECA_CO_RETURN_IF_ERROR(
+          co_await pull_writes(shard, other_source, {(*tag)->get_record_id()}));
       co_return false;
     }
     co_return true;

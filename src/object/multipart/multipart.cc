@@ -56,8 +56,7 @@ Task<Result<ObjectAttributes>> complete_upload(ObjectClient& client, ObjectKey u
     DODECA_CO_RETURN_IF_ERROR(object);
     object->attributes.upload_id = upload_key.upload_id;
     const Status status =
-        co_await client.link_blobs(key, std::move(object->blobs),
-                                   object->attributes, condition);
+        co_await client.link_blobs(key, std::move(object->blobs), object->attributes, condition);
     // A replacement or an abort has freed a part since the listing. The next listing shows which.
     if (has_error_code(status, ErrorCode::kFailedPrecondition)) continue;
     if (has_error_code(status, ErrorCode::kNotFound))

@@ -350,8 +350,7 @@ Task<Result<bool>> ConditionArbiter::propose_write() {
     const Tag base = latest_ ? latest_->version->tag : Tag();
     DODECA_CO_RETURN_IF_ERROR(co_await write_guard(std::max(base, Tag{registers_.get_horizon()})));
   }
-  acceptance_.has_stored_base =
-      needs_guard || (has_object() && follows_base());
+  acceptance_.has_stored_base = needs_guard || (has_object() && follows_base());
   proposal_ = Proposal{*write.version, ++acceptance_.write_count, acceptance_.has_stored_base};
   if (acceptance_.recent_ids.size() >= kMaxRecentIdCount)
     acceptance_.recent_ids.erase(acceptance_.recent_ids.begin());

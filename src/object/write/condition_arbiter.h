@@ -86,7 +86,8 @@ class ConditionArbiter {
   // Also sets upload_tombstone_, and the attributes of a revision.
   Task<Status> evaluate_condition();
   // Returns the tombstone that closes the upload, or nothing if it is closed.
-  Task<Result<std::optional<WriteRecord>>> prepare_upload_tombstone(std::optional<UploadId> upload_id);
+  Task<Result<std::optional<WriteRecord>>> prepare_upload_tombstone(
+      std::optional<UploadId> upload_id);
   // Commits a tombstone after the absent `base`, which stays as long as the own write can commit.
   Task<Status> write_guard(Tag base);
   // Makes a staged copy of `write` the last write, as revision `counter` of `tag`.
@@ -119,9 +120,9 @@ class ConditionArbiter {
 
   // Only progress depends on these.
   TimePoint start_time_;
-  Duration sync_duration_{};         // Of a durable round.
-  int ballot_count_ = 0;  // Since the last change of latest_.
-  Tag register_tag_;                 // The highest of both registers.
+  Duration sync_duration_{};  // Of a durable round.
+  int ballot_count_ = 0;      // Since the last change of latest_.
+  Tag register_tag_;          // The highest of both registers.
   TimePoint register_change_time_;
 };
 

@@ -17,7 +17,8 @@ Failure make_lost_blob_error() {
 
 Task<> close_upload(ClusterConnection& connection, const GroupRoute& route, WriteRecord tombstone,
                     bool is_repeated, Result<Tag>& result) {
-  result = co_await QuorumWrite::commit_record(connection, route, std::move(tombstone), is_repeated);
+  result =
+      co_await QuorumWrite::commit_record(connection, route, std::move(tombstone), is_repeated);
 }
 
 }  // namespace
@@ -74,9 +75,9 @@ Task<Status> QuorumWrite::commit_links(std::vector<BlobReference> blobs,
   }
   // Without a tag, no commit was sent.
   if (status || has_error_code(status, ErrorCode::kConditionFailed) || (has_tag_ && !base_tag_) ||
- !has_lost_blob_) {
-co_return status;
-}
+      !has_lost_blob_) {
+    co_return status;
+  }
   co_return make_lost_blob_error();
 }
 
@@ -245,7 +246,8 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
     options = make_write_round_options(connection_, route, charge.lane);
   }
   const TimePoint start_time = connection_.get_runtime().get_time();
-  PutWriteRequest request{.record = record, .is_write_back = is_write_back_, .is_repeated = attempt_count_ > 1};
+  PutWriteRequest request{
+      .record = record, .is_write_back = is_write_back_, .is_repeated = attempt_count_ > 1};
   SlotSet asked_slots;
   SlotSet complete_slots;
   bool has_requested_repair = false;
@@ -271,7 +273,7 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
     has_other_versions_ |= response.has_other_versions;
     has_repair_progressed_ |= response.repair_outcome == RepairOutcome::kProgress;
     if (response.repair_outcome == RepairOutcome::kBlobLost ||
- (response.is_synced && !response.has_pieces && !is_repair_useful(response))) {
+        (response.is_synced && !response.has_pieces && !is_repair_useful(response))) {
       has_lost_blob_ = true;
       return ReplyOutcome::kExhausted;
     }

@@ -61,7 +61,7 @@ class QuorumWrite final : public ObjectWriter {
   Task<Status> run_attempt(const GroupRoute& route);
   Task<Status> put_record(const GroupRoute& route, const WriteRecord& record);
   Task<Status> commit_version(const GroupRoute& route, WriteRecord record,
- std::optional<WriteRecord> upload_tombstone);
+                              std::optional<WriteRecord> upload_tombstone);
   bool is_repair_useful(const PutWriteResponse& response) const;
   WriteLane get_lane() const;
   void send_saved_notice(const GroupRoute& route, WriteRecord record);

@@ -5,8 +5,9 @@
 
 namespace dodeca {
 
-Task<Result<ObjectAttributes>> write_revision(ReadContext& context, ProposalFinisher& finisher, WriteRecord base,
-                                              RevisionKind kind, AttributeUpdate update) {
+Task<Result<ObjectAttributes>> write_revision(ReadContext& context, ProposalFinisher& finisher,
+                                              WriteRecord base, RevisionKind kind,
+                                              AttributeUpdate update) {
   for (Status status;;) {
     // A link to the blobs of a superseded version would make the owners decode them again.
     Result<ReadResult> latest = co_await read_latest_version(context, base.key, kEmptyRange);
@@ -24,7 +25,8 @@ Task<Result<ObjectAttributes>> write_revision(ReadContext& context, ProposalFini
     }
     base = std::move(latest->record);
     WriteIntent intent{.revision = {{base.version->tag, kind, update}}, .finisher = &finisher};
-    QuorumWrite write(context.connection, base.key, std::make_unique<ConditionArbiter>(context, std::move(intent)));
+    QuorumWrite write(context.connection, base.key,
+                      std::make_unique<ConditionArbiter>(context, std::move(intent)));
     status = co_await write.commit_revision(base);
     if (status) co_return write.get_committed_record().version->attributes;
     if (!has_error_code(status, ErrorCode::kNotFound) &&

@@ -6,7 +6,8 @@
 namespace dodeca {
 
 // See ObjectClient::revise_version.
-Task<Result<ObjectAttributes>> write_revision(ReadContext& context, ProposalFinisher& finisher, WriteRecord base,
-                                              RevisionKind kind, AttributeUpdate update);
+Task<Result<ObjectAttributes>> write_revision(ReadContext& context, ProposalFinisher& finisher,
+                                              WriteRecord base, RevisionKind kind,
+                                              AttributeUpdate update);
 
 }  // namespace dodeca

@@ -86,7 +86,8 @@ TEST_F(CompletionTest, ConcurrentCompletionsAgreeOnOneObject) {
 
 TEST_P(RepeatedCompletionTest, NeverUndoesAnOverwrite) {
   std::vector<ObjectKey> uploads = interrupt_completions();
-  std::erase_if(uploads, [&](const ObjectKey& upload) { return !cluster_.read_object(upload.name); });
+  std::erase_if(uploads,
+                [&](const ObjectKey& upload) { return !cluster_.read_object(upload.name); });
   ASSERT_GT(uploads.size(), 1);
   for (const ObjectKey& upload : uploads)
     ASSERT_TRUE(cluster_.put_object(upload.name, kOverwriteSize));

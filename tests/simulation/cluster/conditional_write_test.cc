@@ -65,7 +65,9 @@ class ConditionalWriteTest : public testing::Test {
     while (finished_count_ == 0) {
       const TimePoint deadline = connection.get_runtime().get_time() + 5s;
       const Epoch mark_epoch =
-          (co_await connection.call_leader(DeleteBucketRequest{bucket}, deadline)).value().mark_epoch;
+          (co_await connection.call_leader(DeleteBucketRequest{bucket}, deadline))
+              .value()
+              .mark_epoch;
       EXPECT_TRUE(co_await connection.call_leader(
           DeleteBucketRequest{bucket, BucketDeletionStep::kUnmark, mark_epoch}, deadline));
     }

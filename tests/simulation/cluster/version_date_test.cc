@@ -33,8 +33,7 @@ class VersionDateTest : public testing::TestWithParam<Duration> {
       return true;
     };
     ASSERT_TRUE(cluster_.simulator.run_task(
-        *gateway.process,
-        gateway.client->revise_version(base, RevisionKind::kMetadata, update)));
+        *gateway.process, gateway.client->revise_version(base, RevisionKind::kMetadata, update)));
   }
   void expect_modification() {
     const WallTime time = read_record().version->attributes.modification_time;

@@ -233,7 +233,7 @@ Task<> Workload::run_revision(Machine& gateway, WriteRecord base) {
   const PendingGuard guard(pending_count_);
   const RevisionKind kind = draw_choice(random_, {RevisionKind::kMetadata, RevisionKind::kTags});
   const Result<ObjectAttributes> status =
- co_await gateway.client->revise_version(base, kind, [](ObjectAttributes&) { return true; });
+      co_await gateway.client->revise_version(base, kind, [](ObjectAttributes&) { return true; });
   cluster_.report.count_event(status ? "operation: revision" : "operation: revision, failed");
 }
 

@@ -138,7 +138,9 @@ Task<Result<std::unique_ptr<ObjectReader>>> MemoryBackend::open_object(ObjectKey
   co_return std::make_unique<Reader>(*this, entry->second, range);
 }
 
-Task<Result<ObjectAttributes>> MemoryBackend::revise_version(WriteRecord base, RevisionKind /*kind*/, AttributeUpdate update) {
+Task<Result<ObjectAttributes>> MemoryBackend::revise_version(WriteRecord base,
+                                                             RevisionKind /*kind*/,
+                                                             AttributeUpdate update) {
   DODECA_CO_RETURN_IF_ERROR(object_status);
   ObjectAttributes& attributes = objects_.at(base.key).record.version->attributes;
   if (!update(attributes)) co_return make_condition_error();

@@ -37,7 +37,8 @@ class MemoryBackend final : public Backend, private ObjectClient {
   Task<Status> delete_object(ObjectKey key, WriteCondition condition) override;
   Task<Result<WriteRecord>> get_record(ObjectKey key) override;
   Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectKey key, ByteRange range) override;
-  Task<Result<ObjectAttributes>> revise_version(WriteRecord base, RevisionKind kind, AttributeUpdate update) override;
+  Task<Result<ObjectAttributes>> revise_version(WriteRecord base, RevisionKind kind,
+                                                AttributeUpdate update) override;
   Task<Result<UploadId>> create_upload(ObjectKey key, ObjectAttributes attributes) override;
   Task<Result<std::vector<PartVersion>>> list_parts(ObjectKey upload_key, PartRange range) override;
   Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
