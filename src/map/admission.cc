@@ -233,12 +233,17 @@ bool is_move_runnable(const ClusterMap& map, const SlotAssignment& slot) {
 }
 
 bool can_switch_to_destination(const ClusterMap& map, ShardId shard) {
+  SlotSet slots = get_available_slots(map, shard.group);
+  // Only a switch may free the space for a full owner's backlog. The source keeps its pieces until
+  // the destination has verified its own.
+  if (map.header.feature_version >= kFeatureVersion3)
+    slots = slots | get_slots_on_full_disks(map, shard.group);
   return map.header.rebalance_state == RebalanceState::kRunning &&
          is_move_runnable(map, map.get_slot(shard)) &&
          get_barrier_slots(map, shard.group).empty() &&
          std::ranges::count(map.get_group(shard.group).slots, kNoNode,
                             &SlotAssignment::previous_holder) == kSlotCount &&
-         count_other_slots(get_available_slots(map, shard.group), shard.slot) >= kWriteQuorum;
+         count_other_slots(slots, shard.slot) >= kWriteQuorum;
 }
 
 bool can_switch_back(const ClusterMap& map, ShardId shard) {

@@ -16,10 +16,13 @@ SlotSet select_slots(const ClusterMap& map, GroupId group, Predicate predicate) 
   return selected;
 }
 
-bool is_synced(GroupId group, const SlotAssignment& slot, const NodeInfo& owner) {
+bool is_serving(const SlotAssignment& slot, const NodeInfo& owner) {
   return owner.is_up && owner.membership != NodeMembership::kOut && owner.has_reported &&
-         !std::ranges::binary_search(owner.incomplete_groups, group) &&
          slot.previous_holder == kNoNode;
+}
+
+bool is_synced(GroupId group, const SlotAssignment& slot, const NodeInfo& owner) {
+  return is_serving(slot, owner) && !std::ranges::binary_search(owner.incomplete_groups, group);
 }
 
 }  // namespace
@@ -33,6 +36,12 @@ SlotSet get_available_slots(const ClusterMap& map, GroupId group) {
 SlotSet get_synced_slots(const ClusterMap& map, GroupId group) {
   return select_slots(map, group, [&](const SlotAssignment& slot, const NodeInfo& owner) {
     return is_synced(group, slot, owner);
+  });
+}
+
+SlotSet get_slots_on_full_disks(const ClusterMap& map, GroupId group) {
+  return select_slots(map, group, [](const SlotAssignment& slot, const NodeInfo& owner) {
+    return owner.is_disk_full && !owner.lease && is_serving(slot, owner);
   });
 }
 

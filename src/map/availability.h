@@ -11,6 +11,8 @@ SlotSet get_available_slots(const ClusterMap& map, GroupId group);
 
 // Returns the slots that would be available if no node had a lease: the sources of a rebuild.
 SlotSet get_synced_slots(const ClusterMap& map, GroupId group);
+// The slots whose owners are full, and that are available or would be without their backlog.
+SlotSet get_slots_on_full_disks(const ClusterMap& map, GroupId group);
 
 // Returns the slots whose owners count toward a write quorum once they are synced. It changes only
 // together with get_changed_epoch, and does not depend on failure detection.

@@ -97,6 +97,8 @@ class ShardState {
   SkippedWrites skipped_writes;
   CollectionState collection;
 
+  // Held while a catch-up or a checkpoint reads, changes and stores the ShardMarks.
+  Semaphore marks_mutex{1};
   Notifier map_changed;
   Notifier contents_changed;
 

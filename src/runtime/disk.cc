@@ -33,14 +33,31 @@ Task<Status> rewrite_file_tail(File& file, std::uint64_t first_offset) {
   constexpr std::uint64_t kChunkSize = 1 << 20;
   const Result<std::uint64_t> size = co_await file.get_size();
   DODECA_CO_RETURN_IF_ERROR(size);
-  for (std::uint64_t offset = first_offset; offset < *size; offset += kChunkSize) {
+  std::uint64_t offset = first_offset;
+  for (; offset < *size; offset += kChunkSize) {
     const Result<Buffer> bytes = co_await file.read(offset, std::min(kChunkSize, *size - offset));
     DODECA_CO_RETURN_IF_ERROR(bytes);
     const Status status = co_await file.write(offset, {*bytes}, Durability::kBuffered);
     if (has_error_code(status, ErrorCode::kNoSpace)) break;
     DODECA_CO_RETURN_IF_ERROR(status);
   }
-  co_return co_await file.sync();
+  DODECA_CO_RETURN_IF_ERROR(co_await file.sync());
+  for (; offset < *size; offset += kChunkSize) {
+    const Result<Buffer> cached = co_await file.read(offset, std::min(kChunkSize, *size - offset));
+    DODECA_CO_RETURN_IF_ERROR(cached);
+    DODECA_CO_RETURN_IF_ERROR(co_await verify_durable_range(file, offset, *cached));
+  }
+  co_return {};
+}
+
+Task<Status> verify_durable_range(File& file, std::uint64_t offset, Buffer expected) {
+  const Result<Buffer> stored = co_await file.read_uncached(offset, expected.size());
+  DODECA_CO_RETURN_IF_ERROR(stored);
+  if (*stored == expected) co_return {};
+  co_return make_error(ErrorCode::kNoSpace,
+                       "the disk lacks size={} bytes of a file at offset={}, and the file system "
+                       "is too full to write them again; free some space",
+                       expected.size(), offset);
 }
 
 Task<Status> replace_file(Directory& directory, std::string name, BufferChain content) {

@@ -1,6 +1,7 @@
 #pragma once
 
-// Errors are kNotFound, kAlreadyExists, kNoSpace, kCorruption or kIoError. After a power loss, any
+// Errors are kNotFound, kAlreadyExists, kNoSpace, kCorruption or kIoError. A read, or the open of an
+// existing file, returns kUnavailable if its failure says nothing about the stored bytes. After a power loss, any
 // subset of the 4 KiB pages and of the directory changes that were not synced may be missing.
 // Concurrent operations complete in any order, and a cancelled operation may still take effect.
 
@@ -43,7 +44,6 @@ class File {
   // Returns fewer than `size` bytes only at the end of the file.
   virtual Task<Result<Buffer>> read(std::uint64_t offset, std::size_t size) = 0;
   // Like read, but from the disk even if the page cache has the range, which it does not fill.
-  // Returns kUnavailable if it cannot open a further descriptor.
   virtual Task<Result<Buffer>> read_uncached(std::uint64_t offset, std::size_t size) = 0;
   // Returns a buffer that Stream::write sends from the page cache, or an empty one if the range is
   // not cached or is below kMinMappedSize. Nothing else may access its bytes. They are read when
@@ -170,8 +170,11 @@ class Directory {
 Task<Result<Buffer>> read_whole_file(Directory& directory, std::string name);
 // Makes the bytes of `file` from `first_offset` on durable, whichever process wrote them. A failed
 // sync leaves its pages readable but clean, so they are written again before the sync. If a full
-// copy-on-write file system refuses that, the file is only synced.
+// copy-on-write file system refuses that, they are synced and verified instead.
 Task<Status> rewrite_file_tail(File& file, std::uint64_t first_offset);
+// For a range whose write has failed with kNoSpace: returns that error unless the disk, and not
+// only the page cache, has `expected` at `offset`.
+Task<Status> verify_durable_range(File& file, std::uint64_t offset, Buffer expected);
 // Replaces the content of `name` atomically and durably, by way of the file "`name`.tmp".
 Task<Status> replace_file(Directory& directory, std::string name, BufferChain content);
 Task<Status> check_directory_is_empty(Directory& directory, std::string ignored_name = "");

@@ -88,12 +88,19 @@ Task<Status> adopt_cold_entry(SegmentFiles& files, IndexTables& tables, Catalog&
   const RowRun& rows = entry.extent.rows;
   const IdEntry& stored = tables.get_entry(record.shard.group, mutation.blob);
   if (stored.is_empty() && !tables.index_header.is_rebuilding) co_return Status();
-  if (!clip_extents(stored.blob.extents, rows.first_row, rows.get_end_row()).empty()) {
+  if (!clip_stored_extents(stored.blob.extents, rows.first_row, rows.get_end_row()).empty()) {
     // The other copy may be the repair of this one.
-    const auto decoded = co_await files.read_extent(mutation.blob, record.shard.slot, entry.extent,
-                                                    ReadMode::kCached);
-    DODECA_CO_RETURN_IF_ERROR(decoded);
-    extents.assign(decoded->intact_extents.begin(), decoded->intact_extents.end());
+    const Result<Buffer> bytes = co_await files.read_range(
+        entry.extent.segment, entry.extent.offset, rows.get_stored_size(), ReadMode::kCached);
+    if (has_error_code(bytes, ErrorCode::kUnavailable)) co_return Failure(bytes.error());
+    const DecodedExtent decoded =
+        decode_extent(mutation.blob, record.shard.slot, entry.extent, bytes.value_or(Buffer()));
+    // A row without another copy is kept even if this read has failed.
+    ExtentList adopted_extents{entry.extent};
+    for (const Extent& other : tables.get_entry(record.shard.group, mutation.blob).blob.extents)
+      erase_rows(adopted_extents, other.rows);
+    for (const Extent& intact : decoded.intact_extents) insert_extent(adopted_extents, intact);
+    extents.assign(adopted_extents.begin(), adopted_extents.end());
   }
   catalog.apply_cold_record(record, extents);
   tables.limit_memory();
@@ -134,6 +141,12 @@ Task<Result<std::set<SegmentId>>> mark_damaged_segments(SegmentFiles& files, Ind
   for (const auto& [id, segment] : tables.segments.get_values()) {
     if (segment.live_bytes == 0) continue;
     const auto file = co_await files.open_segment(id);
+    if (has_error_code(file, ErrorCode::kIoError)) {
+      log_warning("file={} is unreadable: {}", format_segment_name(id), file.error().message);
+      segments.insert(id);
+      tables.segments.modify_value(id).is_damaged = true;
+      continue;
+    }
     if (!file && !has_error_code(file, ErrorCode::kNotFound)) co_return Failure(file.error());
     Result<std::uint64_t> size = 0;
     if (file) size = co_await (*file)->get_size();

@@ -58,6 +58,10 @@ Task<Result<PutWriteResult>> wait_for_write(Future<Result<MutationResult>> mutat
 Task<Status> SegmentStore::start() {
   DODECA_CO_RETURN_IF_ERROR(context_.failure.get_status());
   DODECA_CO_RETURN_IF_ERROR(co_await context_.files.open_identity_files());
+  DODECA_CO_RETURN_IF_ERROR(co_await tables_.attach_flush_marker(context_.directory));
+  context_.quarantine_observer = [this](ShardId shard, const BlobId& blob) {
+    rechecker_.schedule_blob(shard, blob, QuarantineRechecker::kMaxAttemptCount);
+  };
   tables_.raise_format_version(get_format_version());
   DODECA_CO_RETURN_IF_ERROR(co_await journal_.open(
       context_.runtime, context_.budget.get_journal_size(),
@@ -99,6 +103,7 @@ Task<Status> SegmentStore::raise_format_version(FeatureVersion version) {
 Task<Status> SegmentStore::close() {
   is_closed_ = true;
   tasks_.cancel_all();
+  rechecker_.stop_rechecks();
   tasks_.spawn(report_failure());
   removal_finished_.notify_all();
   admission_->close();
@@ -201,13 +206,15 @@ Result<ExtentList> SegmentStore::begin_read(ShardId shard, BlobId blob, RowIndex
   const std::uint64_t end_row = std::uint64_t{first_row} + row_count;
   tables_.trim_caches();
   ExtentList extents =
-      clip_extents(tables_.get_entry(shard.group, blob).blob.extents, first_row, end_row);
+      clip_stored_extents(tables_.get_entry(shard.group, blob).blob.extents, first_row, end_row);
   DODECA_RETURN_IF_ERROR(context_.failure.get_status());
   if (retained_extents != nullptr) {
     for (const Extent& extent :
          std::exchange(extents, clip_extents(*retained_extents, first_row, end_row))) {
       insert_extent(extents, extent);
     }
+    for (const Extent& extent : *retained_extents)
+      erase_rows(extents, extent.toggle_quarantine().rows);
   }
   return extents;
 }
@@ -231,6 +238,7 @@ std::vector<StoredRun> SegmentStore::map_cached_blocks(ShardId shard, BlobId blo
   };
   if (!tables_.reader.try_step(std::ref(find_extents))) return runs;
   for (const Extent& extent : extents) {
+    if (extent.is_quarantined()) break;
     Buffer bytes = context_.files.map_cached_extent(extent);
     if (bytes.empty()) break;
     runs.push_back({extent.rows.first_row, extent.rows.block_size, std::move(bytes)});
@@ -266,6 +274,9 @@ Result<std::vector<RowIndex>> SegmentStore::find_missing_rows(ShardId shard,
                                                               const BlobReference& blob) {
   DODECA_RETURN_IF_ERROR(validate_blob(blob));
   return run_query(shard, [&](IndexTables& tables, GroupId group) {
+    // The other owners may be unable to replace these rows.
+    if (tables.get_entry(group, blob.id).blob.has_quarantined_rows())
+      rechecker_.schedule_blob(shard, blob.id, /*attempt_count=*/1);
     std::vector<RowIndex> rows;
     std::ranges::merge(query_missing_rows(tables, group, blob),
                        context_.find_suspect_rows(group, blob.id), std::back_inserter(rows));
@@ -333,8 +344,8 @@ Status SegmentStore::scan_versions(
 
 Status SegmentStore::scan_version_summaries(
     BucketId bucket, KeyKind kind, std::string_view first_name,
-    const std::function<bool(GroupId, VersionSummary&&)>& visitor) {
-  query_version_summaries(tables_, make_object_key_range(bucket, kind, first_name), visitor);
+    const std::function<bool(GroupId, VersionSummary&&)>& visitor, const std::function<bool(GroupId, std::string)>& skip_key) {
+  query_version_summaries(tables_, make_object_key_range(bucket, kind, first_name), visitor, skip_key);
   tables_.trim_caches();
   return context_.failure.get_status();
 }
@@ -399,13 +410,13 @@ void SegmentStore::finish_batch(bool is_disk_full) {
 Future<Result<MutationResult>> SegmentStore::submit_record(LogRecord&& record,
                                                            const std::vector<Block>& blocks,
                                                            WritePriority priority) {
-  Result<EncodedRecord> encoded = prepare_record(record, blocks, priority);
+  Result<EncodedRecord> encoded = prepare_record(record, blocks, get_log_priority(priority));
   if (!encoded) return make_completed_mutation(Failure(encoded.error()));
   if (priority == WritePriority::kStreamed &&
       log_->get_queued_bytes(priority) >= kMaxWriteBehindBytes) {
     priority = WritePriority::kClient;
   }
-  context_.request_count += is_client_write(priority);
+  context_.request_count += is_client_write(get_log_priority(priority));
   return admission_->submit_record(std::move(record), std::move(*encoded), priority);
 }
 

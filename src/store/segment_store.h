@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/quarantine_rechecker.h"
 #include "store/space/admission_queue.h"
 
 namespace dodeca::store {
@@ -91,11 +92,11 @@ class SegmentStore final : public Store, private LogListener {
                        const std::function<bool(GroupId, const StoredWrite&)>& visitor) override;
   Status scan_version_summaries(
       BucketId bucket, KeyKind kind, std::string_view first_name,
-      const std::function<bool(GroupId, VersionSummary&&)>& visitor) override;
+      const std::function<bool(GroupId, VersionSummary&&)>& visitor, const std::function<bool(GroupId, std::string)>& skip_key) override;
 
  private:
   IndexStepRunner& get_step_runner() override { return tables_.reader; }
-  // Admits a read of the rows, and renews the retention of `blob`.
+  // Admits a read of the rows, quarantined ones included, and renews the retention of `blob`.
   Result<store::ExtentList> begin_read(ShardId shard, BlobId blob, RowIndex first_row,
                                        RowIndex row_count);
   Task<> prepare_batch(std::vector<const LogRecord*> records) override;
@@ -143,6 +144,7 @@ class SegmentStore final : public Store, private LogListener {
   WriteJournal journal_{context_.directory, context_.files};
   std::optional<LogWriter> log_;
   std::optional<AdmissionQueue> admission_;
+  QuarantineRechecker rechecker_{context_};
   bool is_closed_ = false;
   Notifier flush_due_;
   Notifier space_check_due_;

@@ -1,5 +1,6 @@
 // The operations of SegmentStore that verify the disk.
 
+#include "common/log.h"
 #include "store/log/extent_runs.h"
 #include "store/log/segment_scanner.h"
 #include "store/segment_store.h"
@@ -31,13 +32,15 @@ Task<Result<std::vector<BlobExtent>>> find_suspect_extents(StoreContext& context
     const std::span<const BlobExtent> run = take_extent_run(extents, kMaxGapSize);
     extents = extents.subspan(run.size());
     const Extent& first = run.front().extent;
-    const Result<Buffer> bytes = co_await context.read_range(
+    const Result<Buffer> result = co_await context.read_range(
         first.segment, first.offset, run.back().get_end_offset() - first.offset,
         ReadMode::kUncached);
-    DODECA_CO_RETURN_IF_ERROR(bytes);
+    if (has_error_code(result, ErrorCode::kUnavailable)) co_return Failure(result.error());
+    const Buffer bytes = result.value_or(Buffer());
     for (const BlobExtent& item : run) {
-      const std::uint64_t offset = std::min(item.extent.offset - first.offset, bytes->size());
-      if (!decode_extent(item.blob, item.shard.slot, item.extent, bytes->get_suffix(offset))
+      const std::uint64_t offset = std::min(item.extent.offset - first.offset, bytes.size());
+      if (item.extent.is_quarantined() ||
+          !decode_extent(item.blob, item.shard.slot, item.extent, bytes.get_suffix(offset))
                .damaged_extents.empty())
         suspects.push_back(item);
     }
@@ -53,7 +56,7 @@ void append_slices(std::vector<BlobExtent>& extents, const BlobExtent& item) {
   }
 }
 
-// Reads again those rows of `damaged_extent` that are live, which discards them.
+// Reads again those rows of `damaged_extent` that are live, which quarantines them.
 Task<Status> confirm_damage(StoreContext& context, ShardId shard, BlobId blob,
                             Extent damaged_extent) {
   context.tables.trim_caches();
@@ -171,6 +174,14 @@ Task<Result<std::vector<bool>>> SegmentStore::verify_blobs(ShardId shard,
   for (std::size_t index = 0; index < blobs.size(); ++index) {
     results[index] = intact_row_counts[index] == get_row_count(blobs[index].size);
   }
+  SegmentId segment{};
+  Result<bool> is_unlinked = false;
+  for (const BlobExtent& item : extents) {
+    if (std::exchange(segment, item.extent.segment) != item.extent.segment)
+      is_unlinked = context_.rewrite_unlinked_segment(segment);
+    DODECA_CO_RETURN_IF_ERROR(is_unlinked);
+    if (*is_unlinked) results[item.blob_index] = false;
+  }
   co_return results;
 }
 
@@ -202,10 +213,15 @@ Task<Result<std::uint64_t>> SegmentStore::scrub_next_range(ScrubCursor& cursor,
   const auto is_readable =
       co_await (is_cold_segment(segment) ? verify_cold_entries : verify_log_records)(
           context_, segment, cursor.offset, std::min(entry.size, first_offset + size));
+  DODECA_CO_RETURN_IF_ERROR(context_.rewrite_unlinked_segment(segment));
   if (!is_readable.value_or(false) && tables_.segments.get_value(segment).live_bytes > 0) {
     DODECA_CO_RETURN_IF_ERROR(context_.files.verify_directory());
     if (has_error_code(is_readable, ErrorCode::kUnavailable))
       co_return Failure(is_readable.error());
+    if (!is_readable) {
+      log_warning("the scrub cannot read file={}: {}", format_segment_name(segment),
+                  is_readable.error().message);
+    }
     // Only the index knows all blocks of this segment. Its compaction restores the lost records.
     context_.segments_to_rewrite.insert(segment);
     DODECA_CO_RETURN_IF_ERROR(co_await discard_lost_blocks(context_, *log_, segment));

@@ -42,6 +42,10 @@ Task<Result<std::unique_ptr<Store>>> open_layout(Runtime& runtime, StoreLayout l
           .has_value();
   if (!is_rebuild_requested) {
     auto store = co_await start_store(runtime, layout, options);
+    if (has_error_code(store, ErrorCode::kCorruption)) {
+      co_await runtime.sleep_for(kIndexRetryDelay);
+      store = co_await start_store(runtime, layout, options);
+    }
     if (!has_error_code(store, ErrorCode::kCorruption)) co_return store;
     log_warning("discarding the corrupt index: {}", store.error().message);
   }

@@ -70,6 +70,9 @@ enum class WritePriority {
   // blocks are queued. They become durable and visible with a later mutation, with further blocks
   // that fill a large batch, or after 400 ms. A crash or a failed write drops them silently.
   kStreamed,
+  // For put_write without blocks only. Like kBackground, but only a full file system refuses it,
+  // and not the quota. It is for the records without which the node could not serve or free space.
+  kRequired,
 };
 
 // Durable facts about a shard that the node records.
@@ -265,7 +268,8 @@ class Store {
                                                  PutBlocksOptions options) = 0;
 
   // Returns the requested blocks that are present and pass verify_block, by ascending row. A block
-  // that is corrupt or unreadable is discarded, which makes its writes incomplete. Renews the
+  // that is corrupt or unreadable is quarantined: it counts as absent, which makes its writes
+  // incomplete, but is kept and read again until it is intact, replaced or freed. Renews the
   // retention of a freed blob before the first suspension, even if row_count is 0. Returns
   // kOverloaded if too many bytes are being read.
   virtual Task<Result<std::vector<Block>>> read_blocks(ShardId shard, BlobId blob,
@@ -278,9 +282,10 @@ class Store {
   // read covers nearby ranges. Requires: the ranges have few rows in total.
   virtual Task<Result<std::vector<std::vector<Block>>>> read_block_ranges(
       ShardId shard, std::vector<BlobRows> ranges) = 0;
-  // The next two read the disk in its own order, not the page cache, and discard damaged blocks.
+  // The next two read the disk in its own order, not the page cache, and quarantine damaged
+  // blocks. They also start the rewrite of a segment that another program has unlinked.
   //
-  // Returns for each of `blobs` whether all of its blocks are present and intact.
+  // Returns for each of `blobs` whether all of its blocks are present, intact and in a linked file.
   virtual Task<Result<std::vector<bool>>> verify_blobs(ShardId shard,
                                                        std::vector<BlobReference> blobs) = 0;
   // Verifies about `size` bytes of one segment or of the index, advances `cursor`, and returns the
@@ -309,7 +314,7 @@ class Store {
   // Looks up what put_write(shard, record) will read. Otherwise later mutations wait for that.
   virtual void look_up_write_effects(ShardId shard, const WriteRecord& record) = 0;
 
-  // Returns whether a block of `blob` was ever discarded as corrupt or unreadable.
+  // Returns whether a block of `blob` was ever found to be corrupt or unreadable.
   virtual bool has_discarded_rows(ShardId shard, const BlobId& blob) = 0;
   // Returns the rows of `blob` that are absent, in ascending order.
   virtual Result<std::vector<RowIndex>> find_missing_rows(ShardId shard,
@@ -343,10 +348,15 @@ class Store {
   // It may omit saved tombstones, and from format version 2, they cost it nothing.
   virtual Status scan_versions(BucketId bucket, KeyKind kind, std::string_view first_name,
                                const std::function<bool(GroupId, const StoredWrite&)>& visitor) = 0;
-  // Like scan_versions, but from format version 2, it makes no lookup per key.
+  // Like scan_versions, but from format version 2, it makes no lookup per key. `skip_key`
+  // gets the index name of each key without a visible version, and can end the scan like `visitor`.
   virtual Status scan_version_summaries(
       BucketId bucket, KeyKind kind, std::string_view first_name,
-      const std::function<bool(GroupId, VersionSummary&&)>& visitor) = 0;
+      const std::function<bool(GroupId, VersionSummary&&)>& visitor, const std::function<bool(GroupId, std::string)>& skip_key) = 0;
+  Status scan_version_summaries(BucketId bucket, KeyKind kind, std::string_view first_name,
+                                const std::function<bool(GroupId, VersionSummary&&)>& visitor) {
+    return scan_version_summaries(bucket, kind, first_name, visitor, [](GroupId /*group*/, const std::string& /*name*/) { return true; });
+  }
 
  private:
   virtual IndexStepRunner& get_step_runner() = 0;

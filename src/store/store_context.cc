@@ -1,8 +1,61 @@
 #include "store/store_context.h"
 
+#include "common/log.h"
 #include "store/index/mutation_reads.h"
 
 namespace dodeca::store {
+namespace {
+
+// Appends the intact blocks of `extent` to `blocks`, and records the outcome in the index.
+Task<Status> read_extent(StoreContext& context, ShardId shard, BlobId blob, Extent extent,
+                         ReadMode mode, std::vector<Block>& blocks) {
+  const TimePoint start_time = context.runtime.get_time();
+  const Result<Buffer> bytes = co_await context.files.read_range(
+      extent.segment, extent.offset, extent.rows.get_stored_size(), mode);
+  context.reads.record_completion(start_time, context.runtime.get_time());
+  if (has_error_code(bytes, ErrorCode::kUnavailable)) co_return Failure(bytes.error());
+  DecodedExtent decoded =
+      decode_extent(blob, shard.slot, extent.is_quarantined() ? extent.toggle_quarantine() : extent,
+                    bytes.value_or(Buffer()));
+  std::ranges::move(decoded.blocks, std::back_inserter(blocks));
+  if (decoded.damaged_extents.empty() != extent.is_quarantined()) co_return Status();
+
+  // The files of a missing disk may be intact elsewhere.
+  DODECA_CO_RETURN_IF_ERROR(context.files.verify_directory());
+  const auto load_entries = [&] { load_blob(context.tables, shard.group, blob); };
+  if (extent.is_quarantined()) {
+    co_await context.tables.run_step(load_entries);
+    if (!context.catalog.toggle_quarantine(shard.group, blob, extent)) co_return Status();
+    ++context.restored_row_count;
+    if (context.segments_held_by_quarantine.erase(extent.segment) > 0)
+      context.request_reclamation();
+    context.notify_observer();
+    co_return Status();
+  }
+  // The start has found the file missing or truncated, and this read confirms it.
+  const auto is_absent = [&](const Extent& part) {
+    return bytes && part.offset >= extent.offset + bytes->size() &&
+           context.tables.segments.get_value(extent.segment).is_damaged;
+  };
+  if (!is_absent(extent)) {
+    log_warning("corrupt or unreadable blocks: file={} offset={} block_count={} {}",
+                format_segment_name(extent.segment), extent.offset,
+                extent.rows.row_count - decoded.blocks.size(),
+                bytes ? fmt::format("read_size={}", bytes->size()) : bytes.error().message);
+  }
+  for (const Extent& part : decoded.damaged_extents) {
+    co_await context.tables.run_step(load_entries);
+    if (is_absent(part)) {
+      context.catalog.discard_extent(shard.group, blob, part);
+    } else if (context.catalog.toggle_quarantine(shard.group, blob, part)) {
+      context.quarantine_observer(shard, blob);
+    }
+    context.notify_observer();
+  }
+  co_return Status();
+}
+
+}  // namespace
 
 StoreContext::StoreContext(Runtime& store_runtime, const StoreLayout& layout,
                            std::unique_ptr<Index> index, const StoreOptions& options)
@@ -27,18 +80,24 @@ Task<Result<std::vector<Block>>> StoreContext::read_extents(ShardId shard, BlobI
   const ReadTracker::PendingRead pending_read(reads, runtime.get_time(), size);
   std::vector<Block> blocks;
   for (const Extent& extent : pin.get_extents()) {
-    const TimePoint start_time = runtime.get_time();
-    auto decoded = co_await files.read_extent(blob, shard.slot, extent, mode);
-    reads.record_completion(start_time, runtime.get_time());
-    DODECA_CO_RETURN_IF_ERROR(decoded);
-    std::ranges::move(decoded->blocks, std::back_inserter(blocks));
-    for (const Extent& damaged_extent : decoded->damaged_extents) {
-      co_await tables.run_step([&] { load_blob(tables, shard.group, blob); });
-      catalog.discard_extent(shard.group, blob, damaged_extent);
-      notify_observer();
+    if (!extent.is_quarantined()) {
+      DODECA_CO_RETURN_IF_ERROR(co_await read_extent(*this, shard, blob, extent, mode, blocks));
+      continue;
     }
+    // One bad sector fails a whole read, and the page cache can hide it.
+    for (RowIndex row = extent.rows.first_row; row < extent.rows.get_end_row(); ++row) {
+      DODECA_CO_RETURN_IF_ERROR(co_await read_extent(
+          *this, shard, blob, extent.get_slice(row, row + 1), ReadMode::kUncached, blocks));
+    }
+    std::ranges::sort(blocks, {}, &Block::row);
   }
   co_return blocks;
+}
+
+Result<bool> StoreContext::rewrite_unlinked_segment(SegmentId segment) {
+  Result<bool> is_unlinked = files.detect_unlinked_segment(segment);
+  if (is_unlinked == true && segments_to_rewrite.insert(segment).second) request_reclamation();
+  return is_unlinked;
 }
 
 Task<Result<Buffer>> StoreContext::read_range(SegmentId segment, std::uint64_t offset,
@@ -54,7 +113,7 @@ std::vector<RowIndex> StoreContext::find_suspect_rows(GroupId group, const BlobI
   std::vector<RowIndex> rows;
   if (!is_damage_scan_pending(group)) return rows;
   for (const Extent& extent : tables.get_entry(group, blob).blob.extents) {
-    if (!tables.segments.get_value(extent.segment).is_damaged) continue;
+    if (extent.is_quarantined() || !tables.segments.get_value(extent.segment).is_damaged) continue;
     for (RowIndex row = extent.rows.first_row; row < extent.rows.get_end_row(); ++row)
       rows.push_back(row);
   }
@@ -86,6 +145,7 @@ Task<Status> StoreContext::measure_space() {
     slow_tier->segment_bytes = slow_tier_bytes;
     slow_tier->budget.update_measurements(slow_tier_bytes, 0, *data_free_bytes);
   }
+  budget.set_index_margin(tables.index_header.is_migrated);
   budget.update_measurements(get_log_size(), tables.get_index_size(), *log_free_bytes);
   co_return Status();
 }

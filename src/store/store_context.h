@@ -12,12 +12,15 @@ struct StoreContext {
   StoreContext(Runtime& store_runtime, const StoreLayout& layout, std::unique_ptr<Index> index,
                const StoreOptions& options);
 
-  // Reads and verifies `extents` of a blob, and discards the damaged rows from the index.
+  // Reads `extents` of a blob, and returns the intact blocks by ascending row. It quarantines the
+  // other rows, and restores the quarantined ones that are intact on the disk.
   Task<Result<std::vector<Block>>> read_extents(ShardId shard, BlobId blob, ExtentList extents,
                                                 ReadMode mode = ReadMode::kCached);
   // See SegmentFiles::read_range.
   Task<Result<Buffer>> read_range(SegmentId segment, std::uint64_t offset, std::size_t size,
                                   ReadMode mode);
+  // Starts the rewrite of `segment` if another program has unlinked it, and returns whether one has.
+  Result<bool> rewrite_unlinked_segment(SegmentId segment);
   // Whether the search for the lost blocks of the damaged segments has yet to pass `group`.
   bool is_damage_scan_pending(GroupId group) const {
     return damage_scan_group && group >= *damage_scan_group;
@@ -71,6 +74,10 @@ struct StoreContext {
   std::set<SegmentId> segments_to_rewrite;   // The scrub could not read all of their records.
   std::optional<GroupId> damage_scan_group;  // Empty unless the search runs.
   Notifier damage_scan_advanced;
+  std::function<void(ShardId, const BlobId&)> quarantine_observer;
+  // A compaction has left only quarantined blocks in these, so another one would free nothing.
+  std::set<SegmentId> segments_held_by_quarantine;
+  std::uint64_t restored_row_count = 0;  // Those that have left the quarantine in place.
 };
 
 }  // namespace dodeca::store

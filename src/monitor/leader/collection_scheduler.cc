@@ -53,10 +53,12 @@ bool CollectionScheduler::is_horizon_due() const {
          });
 }
 
-// The fence of a commit would restart the pulls of a barrier.
+// A checkpoint needs only the records, and may be what frees the space for an owner's pieces. The
+// fence of a commit would restart the pulls of a barrier.
 bool CollectionScheduler::can_run_checkpoint(GroupId group) const {
-  return get_synced_slots(context_.map, group) == SlotSet::make_full() &&
-         get_barrier_slots(context_.map, group).empty();
+  const ClusterMap& map = context_.map;
+  return (get_synced_slots(map, group) | get_slots_on_full_disks(map, group)) == SlotSet::make_full() &&
+         get_barrier_slots(map, group).empty();
 }
 
 bool CollectionScheduler::have_owners_marked(const CheckpointAttempt& attempt) const {

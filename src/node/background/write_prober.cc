@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kRetryInterval = 1s;
 constexpr Duration kFullQueueDelay = 50ms;
+// The probe of a file has three operations, each of which can be slow on a loaded disk.
+constexpr Duration kFileProbeTimeout = 5s;
 // Older than any lease request.
 constexpr Duration kInitialProbeAge = 24h * 365;
 
@@ -29,6 +31,11 @@ void WriteProber::request_probe() {
   is_requested_ = true;
   next_request_time_ = runtime_.get_time() + kHeartbeatInterval;
   requested_.notify_all();
+}
+
+Duration WriteProber::get_stall_duration() const {
+  if (!file_probe_start_time_) return {};
+  return std::max(runtime_.get_time() - *file_probe_start_time_ - kFileProbeTimeout, Duration());
 }
 
 Task<> WriteProber::run_probes() {
@@ -77,8 +84,10 @@ Task<Status> WriteProber::probe_disk(bool includes_log) {
 
 Task<> WriteProber::record_file_probe(bool includes_sync, Status& status, Notifier& finished) {
   for (Directory* directory : directories_) {
+    file_probe_start_time_ = runtime_.get_time();
     if (status) status = co_await probe_file(*directory, includes_sync);
   }
+  file_probe_start_time_.reset();
   finished.notify_all();
 }
 

@@ -26,6 +26,9 @@ class WriteProber {
   const Status& get_status() const { return status_; }
   // The time since the end of the last requested probe.
   Duration get_probe_age() const { return runtime_.get_time() - end_time_; }
+  // For how long the running probe of a file has been overdue. It reveals a data directory that has
+  // stopped answering while the log is in the fast directory.
+  Duration get_stall_duration() const;
 
  private:
   Task<> run_probes();
@@ -45,6 +48,7 @@ class WriteProber {
   bool is_requested_ = false;
   TimePoint next_request_time_;
   TimePoint end_time_;
+  std::optional<TimePoint> file_probe_start_time_;  // Empty unless one is running.
   std::uint64_t commit_count_ = 0;  // At the last probe.
   Notifier requested_;
   TaskScope tasks_;

@@ -72,6 +72,7 @@ class BlockRecovery {
 
   Task<BatchBlocks> recover_batch() {
     const Status status = co_await collect_blocks();
+    is_collection_finished_ = true;
     BatchBlocks blocks;
     for (std::size_t index = 0; index < rows_.size(); ++index) {
       if (count_needed_blocks(index) == 0) {
@@ -150,7 +151,7 @@ class BlockRecovery {
       // The reply is evidence for every row, so it may omit only the ranges that need none.
       for (std::size_t index = 0; index < rows_.size(); ++index) {
         if (!std::ranges::all_of(rows_[index],
-                                 [&](const RowBlocks& row) { return is_recoverable(row); })) {
+                                 [&](const RowBlocks& row) { return has_enough_blocks(row, index); })) {
           holder.requested_ranges.push_back(index);
         }
       }
@@ -178,13 +179,32 @@ class BlockRecovery {
     int needed_count = 0;
     for (const RowBlocks& row : rows_[index]) {
       if (is_decided(row, index)) continue;
-      needed_count = std::max(needed_count, kDataSlotCount - count_blocks(row));
+      needed_count = std::max(needed_count, get_required_count(index) - count_blocks(row));
     }
     return needed_count;
   }
 
   bool is_decided(const RowBlocks& row, std::size_t range_index) const {
-    return is_recoverable(row) || is_proven_lost(row, batch_.ranges[range_index].is_staged);
+    return (is_collection_finished_ ? is_recoverable(row) : has_enough_blocks(row, range_index)) ||
+           lacks_write_quorum(row, range_index) ||
+           is_proven_lost(row, batch_.ranges[range_index].is_staged);
+  }
+
+  int get_required_count(std::size_t range_index) const {
+    return batch_.requires_write_quorum && batch_.ranges[range_index].is_staged ? kWriteQuorum
+                                                                                : kDataSlotCount;
+  }
+
+  bool has_enough_blocks(const RowBlocks& row, std::size_t range_index) const {
+    return row[batch_.shard.slot] || count_blocks(row) >= get_required_count(range_index);
+  }
+
+  bool lacks_write_quorum(const RowBlocks& row, std::size_t range_index) const {
+    if (get_required_count(range_index) != kWriteQuorum || row[batch_.shard.slot]) return false;
+    int lacking_count = 0;
+    for (int slot = 0; slot < kSlotCount; ++slot)
+      lacking_count += !row[slot] && unanswered_counts_[slot] == 0;
+    return lacking_count > kSlotCount - kWriteQuorum;
   }
 
   bool is_recoverable(const RowBlocks& row) const {
@@ -223,7 +243,7 @@ class BlockRecovery {
     own_slot.insert(batch_.shard.slot);
     std::vector<Block> blocks;
     for (RowBlocks& row : rows_[index]) {
-      if (!is_recoverable(row)) continue;
+      if (!is_recoverable(row) || lacks_write_quorum(row, index)) continue;
       DODECA_RETURN_IF_ERROR(reconstruct_blocks(batch_.ranges[index].blob.id, row, own_slot));
       blocks.push_back(std::move(*row[batch_.shard.slot]));
     }
@@ -235,6 +255,7 @@ class BlockRecovery {
   GroupRoute route_;
   std::vector<Source> holders_;
   std::size_t asked_count_ = 0;
+  bool is_collection_finished_ = false;
   std::array<int, kSlotCount> unanswered_counts_{};
   std::array<int, kSlotCount> down_counts_{};  // Among the unanswered holders.
   std::array<int, kSlotCount> out_counts_{};   // Likewise.

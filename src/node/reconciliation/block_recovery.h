@@ -25,6 +25,8 @@ struct BlockBatch {
   std::vector<BlockRange> ranges;
   WorkClass work_class = WorkClass::kUrgent;
   bool is_rebuild = false;  // The sources charge the reads to the rebuild budget.
+  // recover_blocks decodes no row of a staged write that 3 slots lack, as after a refused PUT.
+  bool requires_write_quorum = false;
 };
 
 // For each range of a batch, blocks that match the writer's checksums, by ascending row.

@@ -114,6 +114,13 @@ RateLimiter* PieceRepairer::find_limiter(Cause cause) {
   return cause == Cause::kRebuild ? &rebuild_limiter_ : nullptr;
 }
 
+bool PieceRepairer::detect_space_shortage() {
+  const StoreUsage usage = store_.get_usage();
+  has_lacked_space_ |=
+      usage.is_full || usage.get_live_bytes() >= usage.writable_capacity_bytes / 8 * 7;
+  return has_lacked_space_;
+}
+
 Task<Status> PieceRepairer::repair_page(ShardState& shard, const std::vector<WriteId>& ids,
                                         MinProofTimes min_proof_times) {
   const Result<Cause> cause = find_cause(shard.id);
@@ -223,6 +230,9 @@ Task<> PieceRepairer::start_batch(RepairRun& run) {
     for (WriteRepair* repair : batch.writes) repair->status = Failure(cause.error());
     co_return;
   }
+  // In a rebuild, the lost disk may have been one of the 10.
+  batch.blocks.requires_write_quorum =
+      !run.is_urgent && *cause != Cause::kRebuild && detect_space_shortage();
   run.fetches.spawn(fetch_batch(run, std::move(batch), *cause, std::move(permit)));
   // No permit bounds the memory of an urgent repair.
   if (run.is_urgent) co_await run.fetches.join_all();

@@ -56,6 +56,9 @@ class PieceRepairer {
 
   Result<Cause> find_cause(ShardId shard);
   RateLimiter* find_limiter(Cause cause);
+  // Returns whether the disk is or was nearly full. The pieces of refused writes would then take
+  // the space that deletions free.
+  bool detect_space_shortage();
   Task<Status> repair_pages(ShardState& shard, MinProofTimes min_proof_times);
   Task<Status> repair_page(ShardState& shard, const std::vector<WriteId>& ids,
                            MinProofTimes min_proof_times);
@@ -77,6 +80,7 @@ class PieceRepairer {
   std::array<Semaphore, 4> concurrent_pages_;
   Semaphore buffered_bytes_;
   TrafficCounters traffic_;
+  bool has_lacked_space_ = false;
 };
 
 }  // namespace dodeca

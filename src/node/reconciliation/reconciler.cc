@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kBarrierPullWindow = 500ms;
 // Lets the writes that were in flight during the exchange arrive.
 constexpr Duration kBarrierSettleDelay = 50ms;
+// Per barrier and node. Each proof costs a disk read on up to 9 other nodes.
+constexpr std::size_t kMaxRepeatedProofCount = 64;
 
 Backoff make_pass_backoff() { return {10ms, 1s}; }
 
@@ -36,6 +38,7 @@ void Reconciler::handle_role_update(const RoleUpdate& update) {
   if (map->barrier && map->barrier->epoch != barrier_epoch_) {
     barrier_epoch_ = map->barrier->epoch;
     barrier_pull_time_.reset();
+    barrier_proof_budget_ = kMaxRepeatedProofCount;
     barrier_exchange_.cancel_all();
     barrier_exchange_.spawn(exchange_barrier_digests(barrier_epoch_));
   }
@@ -149,9 +152,13 @@ Task<Status> Reconciler::run_barrier_pass(ShardState& shard) {
   const Epoch epoch = connection_.get_map()->barrier->epoch;
   if (const SlotSet slots = find_barrier_sources(shard); !slots.empty()) {
     count_rare_path("barrier pulls directly");
-    DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_from_all(shard.id, slots));
+    DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_from_all(shard.id, slots, {.priority = WritePriority::kRequired}));
   }
-  DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, {runtime_.get_time()}));
+  // The pull has given every saved write its version, which voids a proof from its staged state.
+  // Repeating the other proofs only adds pieces to unacknowledged writes, so that work is bounded.
+  const bool repeats_proofs = shard.skipped_writes.size() <= barrier_proof_budget_;
+  if (repeats_proofs) barrier_proof_budget_ -= shard.skipped_writes.size();
+  DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, {repeats_proofs ? runtime_.get_time() : TimePoint::min()}));
   if (shard.skipped_writes.has_provisional_proofs()) {
     co_return make_error(ErrorCode::kUnavailable, "a piece needs a holder that is out");
   }
@@ -182,6 +189,7 @@ Task<Status> Reconciler::run_copy_pass(ShardState& shard) {
 }
 
 Task<Status> Reconciler::advance_marks(ShardState& shard, bool is_filled) {
+  const Semaphore::Permit permit = co_await shard.marks_mutex.acquire();
   const Result<ShardStatus> status = table_.get_stored_status(shard.id);
   DODECA_CO_RETURN_IF_ERROR(status);
   ShardMarks marks = status->marks;

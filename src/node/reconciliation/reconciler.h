@@ -44,6 +44,7 @@ class Reconciler {
   Semaphore concurrent_copies_{4};
   // Each running pass of an owner holds a copy, which also its cancellation releases.
   std::shared_ptr<int> owner_pass_token_ = std::make_shared<int>();
+  std::size_t barrier_proof_budget_ = 0;  // The proofs that the present barrier may still repeat.
   Epoch barrier_epoch_ = 0;
   // When the shards that the exchange has left open start to pull. Empty during the exchange.
   std::optional<TimePoint> barrier_pull_time_;

@@ -30,6 +30,7 @@ struct PullOptions {
   Epoch checkpoint_epoch = 0;  // See GetSummaryRequest.
   // A staged write that a full disk refuses fails no pull. It is no stripe until it has a version.
   bool ignores_refused_stages = false;
+  WritePriority priority = WritePriority::kBackground;  // Of the records that fail the pull.
   Duration timeout = kPullTimeout;  // Of each call to a source after its summary.
 };
 

@@ -97,7 +97,7 @@ Task<Result<bool>> PieceService::pull_for_audit(const AuditRequest& request) {
   SlotSet slots = request.allows_missing_sources ? get_up_slots(*connection_.get_map(), id.group)
                                                  : SlotSet::make_full();
   slots.erase(id.slot);
-  const Status status = co_await puller_.pull_from_all(id, slots);
+  const Status status = co_await puller_.pull_from_all(id, slots, {.ignores_refused_stages = true});
   if (!request.allows_missing_sources || has_error_code(status, ErrorCode::kStaleEpoch)) {
     DODECA_CO_RETURN_IF_ERROR(status);
   }

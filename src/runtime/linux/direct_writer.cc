@@ -72,7 +72,10 @@ int DirectWriter::write_pages(std::uint64_t offset, const BufferChain& data) {
     position += count;
   }
   const bool needs_only_flush = flush_descriptor_.is_valid() && offset + size <= synced_size_;
-  return needs_only_flush ? flush_descriptor_.get() : descriptor;
+  if (!needs_only_flush) return descriptor;
+  // ext4 can fall back to the page cache, whose errors only this file's descriptor reports.
+  if (sync_file_range(descriptor, offset, size, SYNC_FILE_RANGE_WAIT_AFTER) != 0) return -1;
+  return flush_descriptor_.get();
 }
 
 void DirectWriter::record_sync(std::uint64_t offset, std::uint64_t size) {
@@ -83,6 +86,7 @@ void DirectWriter::record_sync(std::uint64_t offset, std::uint64_t size) {
 void DirectWriter::forget_synced_range() { synced_size_ = 0; }
 
 void DirectWriter::open_descriptors() {
+  if (get_direct_io_alignment(file_descriptor_) > kPageSize) return;
   const std::string path = fmt::format("/proc/self/fd/{}", file_descriptor_);
   direct_descriptor_ = FileDescriptor(open(path.c_str(), O_WRONLY | O_DIRECT | O_CLOEXEC));
   if (!direct_descriptor_.is_valid()) return;

@@ -30,7 +30,7 @@ class DirectWriter {
   const int file_descriptor_;
   const int directory_descriptor_;
   std::once_flag open_flag_;
-  FileDescriptor direct_descriptor_{-1};  // Invalid if the file system has no O_DIRECT.
+  FileDescriptor direct_descriptor_{-1};  // Invalid without O_DIRECT for single pages.
   FileDescriptor flush_descriptor_{-1};   // See open_flush_descriptor.
   // The file's first bytes up to this size are allocated, and the allocation is durable.
   std::atomic<std::uint64_t> synced_size_ = 0;

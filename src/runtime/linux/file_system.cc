@@ -1,5 +1,6 @@
 #include "runtime/linux/file_system.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <sys/utsname.h>
@@ -8,6 +9,8 @@
 #include <array>
 #include <cstring>
 #include <fstream>
+
+#include "runtime/disk.h"
 
 namespace dodeca {
 namespace {
@@ -33,6 +36,13 @@ std::optional<FileSystemInfo> find_file_system(const std::filesystem::path& path
   const std::uint64_t id = std::hash<std::string>()(fmt::format(
       "{}/{}/{}", static_cast<const char*>(kernel.nodename), boot_id, attributes.st_dev));
   return FileSystemInfo{boot_id.empty() ? 0 : id, space.capacity};
+}
+
+std::size_t get_direct_io_alignment(int file_descriptor) {
+  struct statx attributes{};  // The fields stay 0 if the kernel reports no alignment.
+  statx(file_descriptor, "", AT_EMPTY_PATH, STATX_DIOALIGN, &attributes);
+  return std::max<std::size_t>(
+      {kPageSize, attributes.stx_dio_offset_align, attributes.stx_dio_mem_align});
 }
 
 bool is_ext4_without_journal(dev_t device) {

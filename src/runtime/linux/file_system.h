@@ -19,6 +19,9 @@ struct FileSystemInfo {
 // Returns nothing if `path` cannot be examined.
 std::optional<FileSystemInfo> find_file_system(const std::filesystem::path& path);
 
+// Returns what O_DIRECT requires of the offsets, sizes and buffers of a file: at least kPageSize.
+std::size_t get_direct_io_alignment(int file_descriptor);
+
 bool is_ext4_without_journal(dev_t device);
 // Returns whether syncs on that file system are durable under `kernel_release`, as `uname -r`
 // prints it.

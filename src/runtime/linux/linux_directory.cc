@@ -8,6 +8,7 @@
 
 #include "runtime/linux/direct_writer.h"
 #include "runtime/linux/file_mapping.h"
+#include "runtime/linux/file_system.h"
 #include "runtime/linux/gather_list.h"
 #include "runtime/linux/worker_pool.h"
 
@@ -42,6 +43,16 @@ Failure make_disk_error(std::string_view operation, const std::filesystem::path&
                     std::system_category().message(error_number));
 }
 
+// Like make_disk_error, but kUnavailable if the error says nothing about the stored bytes.
+Failure make_read_error(std::string_view operation, const std::filesystem::path& path,
+                        int error_number) {
+  constexpr std::array kRequestErrors{EAGAIN, EINTR, EINVAL, EMFILE, ENFILE, ENOBUFS, ENOMEM};
+  Failure failure = make_disk_error(operation, path, error_number);
+  if (std::ranges::count(kRequestErrors, error_number) > 0)
+    failure.value().code = ErrorCode::kUnavailable;
+  return failure;
+}
+
 // An open file or directory, with blocking operations that any thread may call.
 struct OpenFile {
   // Converts the result of a system call.
@@ -61,7 +72,7 @@ struct OpenFile {
     while (filled_size < buffer.size()) {
       const ssize_t size = pread(descriptor.get(), buffer.get_mutable_data() + filled_size,
                                  buffer.size() - filled_size, offset + filled_size);
-      DODECA_RETURN_IF_ERROR(check_result(size, "read"));
+      if (size < 0) return make_read_error("read", path, errno);
       if (size == 0) break;
       filled_size += size;
     }
@@ -69,10 +80,11 @@ struct OpenFile {
   }
 
   Result<Buffer> read_uncached(std::uint64_t offset, std::size_t size) const {
+    const std::size_t alignment = get_direct_io_alignment(descriptor.get());
     const std::string link = fmt::format("/proc/self/fd/{}", descriptor.get());
     const FileDescriptor direct_descriptor(open(link.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
-    const std::size_t head_size = offset % kPageSize;
-    const std::size_t aligned_size = round_up_to_page(head_size + size);
+    const std::size_t head_size = offset % alignment;
+    const std::size_t aligned_size = (head_size + size + alignment - 1) / alignment * alignment;
     if (!direct_descriptor.is_valid() && errno == EINVAL) {
       // The file system lacks O_DIRECT. It may keep dirty and mapped pages.
       posix_fadvise(descriptor.get(), offset - head_size, aligned_size, POSIX_FADV_DONTNEED);
@@ -81,11 +93,11 @@ struct OpenFile {
     if (const Status status = check_result(direct_descriptor.get(), "open"); !status) {
       return Failure(Error{ErrorCode::kUnavailable, status.error().message});
     }
-    Buffer buffer = Buffer::allocate(aligned_size + kPageSize);
-    const std::size_t padding = -reinterpret_cast<std::uintptr_t>(buffer.data()) % kPageSize;
+    Buffer buffer = Buffer::allocate(aligned_size + alignment);
+    const std::size_t padding = -reinterpret_cast<std::uintptr_t>(buffer.data()) % alignment;
     const ssize_t count = pread(direct_descriptor.get(), buffer.get_mutable_data() + padding,
                                 aligned_size, offset - head_size);
-    DODECA_RETURN_IF_ERROR(check_result(count, "read"));
+    if (count < 0) return make_read_error("read", path, errno);
     return buffer.get_slice(padding + head_size,
                             std::min(size, count - std::min<std::size_t>(count, head_size)));
   }
@@ -178,6 +190,8 @@ struct DiskWorkers {
   CallbackQueue completions;
   WorkerPool readers{completions, kMaxReadThreadCount};
   WorkerPool verifiers{completions, kMaxReadThreadCount};  // No client waits for their reads.
+  // Opens and lists files. A write that begins with that must not wait in the queue of `readers`.
+  WorkerPool name_readers{completions, kMaxReadThreadCount};
   WorkerPool writers{completions, kMaxWriteThreadCount};
   std::size_t inline_read_bytes = 0;
 };
@@ -270,11 +284,14 @@ class LinuxDirectory final : public Directory {
 
   Task<Result<std::shared_ptr<File>>> open_file(std::string name, OpenMode mode) override {
     const bool creates = mode == OpenMode::kCreateNew;
-    return (creates ? workers_.writers : workers_.readers)
+    return (creates ? workers_.writers : workers_.name_readers)
         .run_function([this, name, creates]() -> Result<std::shared_ptr<File>> {
           const int flags = O_RDWR | O_CLOEXEC | (creates ? O_CREAT | O_EXCL : 0);
           FileDescriptor file(openat(get_descriptor(), name.c_str(), flags, 0600));
-          DODECA_RETURN_IF_ERROR(directory_.check_result(file.get(), "open", name));
+          if (const int error_number = errno; !file.is_valid()) {
+            return (creates ? make_disk_error : make_read_error)("open", directory_.path / name,
+                                                                 error_number);
+          }
           auto direct_writer = std::make_unique<DirectWriter>(file.get(), get_descriptor());
           return std::make_shared<LinuxFile>(
               workers_,
@@ -298,7 +315,7 @@ class LinuxDirectory final : public Directory {
     });
   }
   Task<Result<std::vector<std::string>>> list_names() override {
-    return workers_.readers.run_function([this] { return directory_.list_names(); });
+    return workers_.name_readers.run_function([this] { return directory_.list_names(); });
   }
   Task<Status> remove_file(std::string name) override {
     return workers_.writers.run_function([this, name] {

@@ -149,8 +149,9 @@ void Catalog::apply_relocation(const LogRecord& record, const RecordLocation& lo
   // The blob may have been freed since the copy was read, and then stored again with other rows.
   std::vector<Extent> present_extents;
   for (const Extent& copy : extents) {
-    for (const Extent& present :
-         clip_extents(entry.blob.extents, copy.rows.first_row, copy.rows.get_end_row())) {
+    for (Extent present :
+         clip_stored_extents(entry.blob.extents, copy.rows.first_row, copy.rows.get_end_row())) {
+      if (present.is_quarantined()) present = present.toggle_quarantine();
       present_extents.push_back(copy.get_slice(present.rows.first_row, present.rows.get_end_row()));
     }
   }
@@ -358,9 +359,14 @@ void Catalog::account_extents(ShardStatus& shard, const ExtentChange& change) {
 std::uint64_t Catalog::add_extents(ShardStatus& shard, const BlobId& id, Epoch begin_epoch,
                                    const std::vector<Extent>& extents) {
   if (extents.empty()) return 0;
-  const std::uint64_t old_bytes = shard.piece_bytes;
+  std::uint64_t old_bytes = 0;
   update_blob(shard, id, [&](BlobEntry& blob) {
     if (blob.extents.empty()) blob.begin_epoch = begin_epoch;
+    for (const Extent& extent : extents) {
+      if (!blob.has_quarantined_rows()) break;
+      account_extents(shard, erase_rows(blob.extents, extent.toggle_quarantine().rows));
+    }
+    old_bytes = shard.piece_bytes;
     // The later copy of a row wins, since the earlier one may be corrupt or being compacted.
     for (const Extent& extent : extents)
       account_extents(shard, insert_extent(blob.extents, extent));
@@ -375,7 +381,8 @@ void Catalog::release_blob_if_unlinked(ShardStatus& shard, const BlobId& id) {
   } else if (is_rebuilding()) {
     tables_.modify_entry(shard.id.group, id).blob.was_released = true;
   } else {
-    retained_blobs_.retain_blob(shard.id.group, id, take_extents(shard, id));
+    retained_blobs_.retain_blob(shard.id.group, id,
+                                clip_extents(take_extents(shard, id), 0, kQuarantineRowOffset));
   }
 }
 
@@ -389,22 +396,41 @@ ExtentList Catalog::take_extents(ShardStatus& shard, const BlobId& id) {
   return std::move(change.removed);
 }
 
-void Catalog::discard_extent(GroupId group, const BlobId& blob, const Extent& damaged_extent) {
-  const RowRun& rows = damaged_extent.rows;
-  const ExtentList stored_extents =
-      clip_extents(tables_.get_entry(group, blob).blob.extents, rows.first_row, rows.get_end_row());
-  for (const Extent& extent : stored_extents) {
-    if (extent != damaged_extent.get_slice(extent.rows.first_row, extent.rows.get_end_row())) {
-      continue;
-    }
-    count_rare_path("store discards a corrupt block");
+ExtentList Catalog::find_stored_parts(GroupId group, const BlobId& blob, const Extent& extent) {
+  ExtentList parts = clip_extents(tables_.get_entry(group, blob).blob.extents,
+                                  extent.rows.first_row, extent.rows.get_end_row());
+  boost::remove_erase_if(parts, [&](const Extent& part) {
+    return part != extent.get_slice(part.rows.first_row, part.rows.get_end_row());
+  });
+  return parts;
+}
+
+void Catalog::discard_extent(GroupId group, const BlobId& blob, const Extent& extent) {
+  const ExtentList parts = find_stored_parts(group, blob, extent);
+  for (const Extent& part : parts) {
     ShardStatus& shard = modify_shard(group);
     update_blob(shard, blob, [&](BlobEntry& entry) {
-      account_extents(shard, erase_rows(entry.extents, extent.rows));
+      account_extents(shard, erase_rows(entry.extents, part.rows));
       entry.has_discarded_rows = true;
     });
   }
   tables_.limit_memory();
+}
+
+bool Catalog::toggle_quarantine(GroupId group, const BlobId& blob, const Extent& extent) {
+  const ExtentList parts = find_stored_parts(group, blob, extent);
+  for (const Extent& part : parts) {
+    if (!part.is_quarantined()) count_rare_path("store discards a corrupt block");
+    ShardStatus& shard = modify_shard(group);
+    update_blob(shard, blob, [&](BlobEntry& entry) {
+      account_extents(shard, erase_rows(entry.extents, part.rows));
+      account_extents(shard, insert_extent(entry.extents, part.toggle_quarantine()));
+      entry.has_discarded_rows = true;
+    });
+    mark_changed(shard);
+  }
+  tables_.limit_memory();
+  return !parts.empty();
 }
 
 bool Catalog::advance_removal(GroupId group) {

@@ -25,9 +25,12 @@ class Catalog {
   void apply_cold_record(const LogRecord& record, const std::vector<Extent>& extents) {
     std::ignore = apply_mutation(record, {}, extents);
   }
-  // Removes the rows of a blob that are still stored at `damaged_extent`. This is not logged: after
-  // a crash the damage is detected again, and a repair replaces the rows in either case.
-  void discard_extent(GroupId group, const BlobId& blob, const Extent& damaged_extent);
+  // The next two affect the rows of a blob that are still stored at `extent`.
+  // They are not logged: after a crash, the next read has the same effect, and a
+  // repair replaces the rows in either case.
+  void discard_extent(GroupId group, const BlobId& blob, const Extent& extent);
+  // See Extent::toggle_quarantine. Returns whether there are such rows.
+  bool toggle_quarantine(GroupId group, const BlobId& blob, const Extent& extent);
   // Removes a bounded part of a shard that is being removed. Returns whether it is gone.
   bool advance_removal(GroupId group);
   // Frees the blobs that an index rebuild has left without a link, and ends the rebuild.
@@ -83,6 +86,7 @@ class Catalog {
   // Runs change(blob), and updates the unlinked set and the completeness of the linking writes.
   template <class Change>
   void update_blob(ShardStatus& shard, const BlobId& id, const Change& change);
+  ExtentList find_stored_parts(GroupId group, const BlobId& blob, const Extent& extent);
   void account_extents(ShardStatus& shard, const ExtentChange& change);
   // Returns the data bytes of the rows that were absent.
   std::uint64_t add_extents(ShardStatus& shard, const BlobId& id, Epoch begin_epoch,

@@ -28,6 +28,8 @@ enum class KeyPrefix : char {
 struct LogPosition {
   SegmentId segment{1};
   std::uint64_t offset = 0;
+
+  auto operator<=>(const LogPosition&) const = default;
 };
 
 struct IndexHeader {
@@ -38,6 +40,7 @@ struct IndexHeader {
   std::uint64_t max_entry_timestamp_us = 0;  // No kEntry key of the index has a later id.
   bool is_migrated = false;                  // No row has format version 1.
   std::string migration_cursor;              // Nor has any kEntry row below this key.
+  std::uint64_t flush_count = 0;  // See flush_marker.h. Release 0.2.0 resets it to 0.
 };
 
 struct SegmentEntry {
@@ -80,6 +83,7 @@ struct BlobEntry {
   bool was_released = false;  // Only in an index rebuild, which frees it unless a link follows.
   bool has_discarded_rows = false;
 
+  bool has_quarantined_rows() const { return !extents.empty() && extents.back().is_quarantined(); }
   bool is_unlinked() const { return links.empty() && !extents.empty(); }
 };
 

@@ -179,6 +179,7 @@ Task<Status> IndexTables::flush() {
   while (index_->is_busy()) co_await index_->wait_for_batch();
   unflushed_log_bytes_ = 0;
   unflushed_record_count_ = 0;
+  ++index_header.flush_count;
   Status status = write_back();
   if (has_error_code(status, ErrorCode::kNoSpace)) {
     DODECA_CO_RETURN_IF_ERROR(latch_fatal_error(co_await index_->flush()));
@@ -186,9 +187,11 @@ Task<Status> IndexTables::flush() {
     status = write_back();
   }
   DODECA_CO_RETURN_IF_ERROR(status);
-  const SegmentId segment = index_header.position.segment;
+  const IndexHeader header = index_header;
   DODECA_CO_RETURN_IF_ERROR(latch_fatal_error(co_await index_->flush()));
-  flushed_segment_ = segment;
+  if (flush_marker_)
+    DODECA_CO_RETURN_IF_ERROR(latch_fatal_error(co_await flush_marker_->record_flush(header)));
+  flushed_segment_ = header.position.segment;
   co_return Status();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/index/flush_marker.h"
 #include "store/index/id_set_table.h"
 #include "store/index/resident_table.h"
 #include "store/index/summary_table.h"
@@ -15,6 +16,10 @@ class IndexTables {
   IndexTables(std::unique_ptr<Index> index, DiskId disk, const StoreOptions& options,
               FailureLatch& failure);
 
+  // Each later flush updates the FlushMarker in `directory`. See FlushMarker::check_header.
+  Task<Status> attach_flush_marker(Directory& directory) {
+    return flush_marker_.emplace(directory).check_header(index_header);
+  }
   // Rows are written in `format` from now on. Requires: the disk is marked with it.
   void raise_format_version(FeatureVersion format);
 
@@ -89,6 +94,7 @@ class IndexTables {
   bool has_write_back_failed_ = false;
   TimePoint next_early_write_back_time_;
   Semaphore flush_mutex_{1};
+  std::optional<FlushMarker> flush_marker_;
   SegmentId flushed_segment_ = index_header.position.segment;
   std::uint64_t max_entry_timestamp_us_ = index_header.max_entry_timestamp_us;
   std::uint64_t total_segment_size_ = 0;

@@ -8,6 +8,8 @@
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <rocksdb/write_batch.h>
 
+#include <thread>
+
 #include "common/log.h"
 #include "runtime/linux/thread_scheduling.h"
 #include "runtime/linux/worker_pool.h"
@@ -28,13 +30,37 @@ constexpr std::size_t kMinCacheBytes = 8 << 20;
 // A cursor on the event loop passes at most this many deletion markers per row.
 constexpr std::uint64_t kMaxSkippedKeyCount = 1024;
 
+// Whether the disk has failed to read a file of the index. RocksDB keeps the operation and errno
+// only in its message.
+bool is_read_error(const rocksdb::Status& status) {
+  if (!status.IsIOError()) return false;
+  const std::string message = status.ToString();
+  const auto contains_text = [&](std::string_view text) {
+    return message.find(text) != std::string::npos;
+  };
+  return std::ranges::any_of(std::array{"While pread", "for random read", "reading"}, contains_text) &&
+         std::ranges::any_of(std::array{EIO, ENODATA, EILSEQ, EUCLEAN, EBADMSG}, [&](int number) {
+           return contains_text(std::system_category().message(number));
+         });
+}
+
+// A rebuild reads the whole disk, so a transient error must not cause one. Blocks the thread.
+template <class Read>
+auto read_with_retry(const Read& read) {
+  auto result = read();
+  if (!has_error_code(result, ErrorCode::kCorruption)) return result;
+  std::this_thread::sleep_for(kIndexRetryDelay);
+  return read();
+}
+
 Status convert_status(const rocksdb::Status& status, std::string_view operation,
                       const std::string& path) {
   if (status.ok()) return {};
   if (status.IsIncomplete()) return Failure(Error{ErrorCode::kUnavailable, "not cached"});
-  const ErrorCode code = status.IsNoSpace()                                 ? ErrorCode::kNoSpace
-                         : status.IsCorruption() || status.IsPathNotFound() ? ErrorCode::kCorruption
-                                                                            : ErrorCode::kIoError;
+  const bool is_corrupt = status.IsCorruption() || status.IsPathNotFound() || is_read_error(status);
+  const ErrorCode code = status.IsNoSpace() ? ErrorCode::kNoSpace
+                         : is_corrupt       ? ErrorCode::kCorruption
+                                            : ErrorCode::kIoError;
   return make_error(code, "{} index path={}: {}", operation, path, status.ToString());
 }
 
@@ -258,13 +284,15 @@ class RocksdbIndex final : public CompactableIndex {
       }
       return values;
     };
-    co_return co_await readers_.run_function(std::move(read));
+    co_return co_await readers_.run_function([read = std::move(read)] { return read_with_retry(read); });
   }
   Task<Result<IndexPage>> read_page(std::string first_key, std::string end_key,
                                     std::size_t max_row_count) override {
     co_return co_await readers_.run_function([=, this, batch = pending_batch_] {
+      return read_with_retry([&] {
       RocksdbCursor cursor(*database_, batch.get(), end_key, IndexAccess::kBlocking);
       return read_cursor_page(cursor, first_key, end_key, max_row_count);
+      });
     });
   }
   void set_cache_size(std::size_t byte_count) override {

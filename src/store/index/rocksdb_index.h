@@ -1,8 +1,12 @@
 #pragma once
 
+#include "common/time.h"
 #include "runtime/disk.h"
 
 namespace dodeca {
+
+// An index that fails to open or to read is tried once more after this time.
+inline constexpr Duration kIndexRetryDelay = 1s;
 
 // An index whose files keep replaced and removed rows until a compaction.
 class CompactableIndex : public Index {

@@ -28,6 +28,16 @@ ExtentList clip_extents(const ExtentList& extents, std::uint64_t first_row, std:
   return result;
 }
 
+ExtentList clip_stored_extents(const ExtentList& extents, std::uint64_t first_row,
+                               std::uint64_t end_row) {
+  end_row = std::min<std::uint64_t>(end_row, kQuarantineRowOffset);
+  ExtentList result = clip_extents(extents, first_row, end_row);
+  std::ranges::copy(
+      clip_extents(extents, first_row + kQuarantineRowOffset, end_row + kQuarantineRowOffset),
+      std::back_inserter(result));
+  return result;
+}
+
 ExtentChange erase_rows(ExtentList& extents, const RowRun& rows) {
   const auto begin = find_extent_from(extents, rows.first_row);
   const auto end = std::find_if(begin, extents.cend(), [&](const Extent& extent) {

@@ -27,6 +27,10 @@ struct RowRun {
   bool operator==(const RowRun&) const = default;
 };
 
+// The index keeps a block that has failed a read under its row plus this offset, until a read
+// succeeds or a replacement is stored. The row then counts as absent, but its bytes stay live.
+inline constexpr RowIndex kQuarantineRowOffset = 1 << 30;
+
 // A run of rows that is stored contiguously.
 struct Extent {
   RowRun rows;
@@ -38,6 +42,13 @@ struct Extent {
   // Includes an upper bound of the record header that a relocation adds, so that a segment of
   // relocated extents never looks sparse.
   std::uint64_t get_live_bytes() const { return rows.get_stored_size() + 96; }
+  bool is_quarantined() const { return rows.first_row >= kQuarantineRowOffset; }
+  // Converts between the true rows and the quarantined ones, in both directions.
+  Extent toggle_quarantine() const {
+    return {{rows.first_row ^ kQuarantineRowOffset, rows.row_count, rows.block_size},
+            segment,
+            offset};
+  }
   bool operator==(const Extent&) const = default;
 };
 
@@ -46,6 +57,9 @@ using ExtentList = boost::container::small_vector<Extent, 1>;
 
 // Returns the parts of `extents` in the rows [first_row, end_row).
 ExtentList clip_extents(const ExtentList& extents, std::uint64_t first_row, std::uint64_t end_row);
+// Like clip_extents, followed by the quarantined parts of the same rows.
+ExtentList clip_stored_extents(const ExtentList& extents, std::uint64_t first_row,
+                               std::uint64_t end_row);
 
 struct ExtentChange {
   ExtentList removed;

@@ -79,6 +79,7 @@ Task<Result<std::shared_ptr<File>>> SegmentFiles::open_segment(SegmentId segment
     cached->second.last_use = ++use_count_;
     co_return cached->second.file;
   }
+  if (is_unlinked(segment)) co_return unlinked_files_.at(segment);
   auto file = co_await layout_.get_directory(segment).open_file(format_segment_name(segment),
                                                                 OpenMode::kExisting);
   if (file) cache_file(segment, *file);
@@ -121,6 +122,7 @@ Task<Status> SegmentFiles::remove_segment(SegmentId segment) {
     unsynced_files_.erase(segment);
   }
   open_files_.erase(segment);
+  unlinked_files_.erase(segment);
   missing_segments_.erase(segment);
   Directory& directory = layout_.get_directory(segment);
   const Status status = co_await directory.remove_file(format_segment_name(segment));
@@ -139,6 +141,7 @@ Task<Result<Buffer>> SegmentFiles::read_range(SegmentId segment, std::uint64_t o
   if (missing_segments_.contains(segment)) co_return Buffer();
   const auto file = co_await open_segment(segment);
   if (has_error_code(file, ErrorCode::kNotFound)) co_return Buffer();
+  read_error_count_ += has_error_code(file, ErrorCode::kIoError);
   DODECA_CO_RETURN_IF_ERROR(file);
   if (mode == ReadMode::kCached && layout_.is_on_slow_tier(segment)) {
     const std::size_t long_size = read_ahead_.plan_read(segment, offset, size);
@@ -150,26 +153,23 @@ Task<Result<Buffer>> SegmentFiles::read_range(SegmentId segment, std::uint64_t o
   Result<Buffer> bytes =
       co_await (mode == ReadMode::kCached ? (*file)->read(offset, size)
                                           : (*file)->read_uncached(offset, size));
-  // An uncached read opens the file again, so a lack of descriptors can fail it.
-  if (has_error_code(bytes, ErrorCode::kUnavailable)) co_return bytes;
-  read_error_count_ += !bytes;
-  co_return std::move(bytes).value_or(Buffer());
+  read_error_count_ += has_error_code(bytes, ErrorCode::kIoError);
+  co_return bytes;
 }
 
-Task<Result<DecodedExtent>> SegmentFiles::read_extent(BlobId blob, SlotIndex slot, Extent extent,
-                                                      ReadMode mode) {
-  const Result<Buffer> bytes =
-      co_await read_range(extent.segment, extent.offset, extent.rows.get_stored_size(), mode);
-  DODECA_CO_RETURN_IF_ERROR(bytes);
-  DecodedExtent decoded = decode_extent(blob, slot, extent, *bytes);
-  if (!decoded.damaged_extents.empty() && !missing_segments_.contains(extent.segment)) {
-    // The files of a missing disk may be intact elsewhere.
-    DODECA_CO_RETURN_IF_ERROR(verify_directory());
-    log_warning("corrupt or unreadable blocks: file={} offset={} read_size={} block_count={}",
-                format_segment_name(extent.segment), extent.offset, bytes->size(),
-                extent.rows.row_count - decoded.blocks.size());
+Result<bool> SegmentFiles::detect_unlinked_segment(SegmentId segment) {
+  if (is_unlinked(segment)) return true;
+  const auto cached = open_files_.find(segment);
+  if (cached == open_files_.end() ||
+      !has_error_code(cached->second.file->verify_path(), ErrorCode::kNotFound)) {
+    return false;
   }
-  co_return decoded;
+  DODECA_RETURN_IF_ERROR(verify_directory());
+  log_warning("file={} was removed or replaced by another program; copying its live bytes",
+              format_segment_name(segment));
+  unlinked_files_[segment] = cached->second.file;
+  unsynced_files_.erase(segment);  // Its sync would fail.
+  return true;
 }
 
 Buffer SegmentFiles::map_cached_extent(const Extent& extent) {

@@ -47,13 +47,14 @@ class SegmentFiles {
   Task<Status> quarantine_segment(SegmentId segment, std::string reason);
   // Later reads of the segment report damage without an access to the disk or a warning.
   void mark_missing(SegmentId segment) { missing_segments_.insert(segment); }
-  // Returns fewer than `size` bytes if the file is missing, short or unreadable.
+  // Returns fewer than `size` bytes if the file is missing or short. kUnavailable says nothing
+  // about the stored bytes, and any other error means that they are unreadable.
   Task<Result<Buffer>> read_range(SegmentId segment, std::uint64_t offset, std::size_t size,
                                   ReadMode mode);
-  // Reads and verifies blocks. A missing file or an unreadable range counts as damage. A failure
-  // to open the file, which may be a lack of descriptors, is an error.
-  Task<Result<DecodedExtent>> read_extent(BlobId blob, SlotIndex slot, Extent extent,
-                                          ReadMode mode);
+  // Finds out whether another program has removed or replaced the open file of `segment`, and
+  // returns that. Such a file stays open until remove_segment, because its bytes end with that.
+  Result<bool> detect_unlinked_segment(SegmentId segment);
+  bool is_unlinked(SegmentId segment) const { return unlinked_files_.contains(segment); }
   // See File::map_cached_range. The result is also empty if the segment is not open.
   Buffer map_cached_extent(const Extent& extent);
   std::uint64_t get_read_error_count() const { return read_error_count_; }
@@ -71,6 +72,7 @@ class SegmentFiles {
   std::shared_ptr<File> fast_identity_file_;
   bool is_replacing_identity_ = false;
   std::map<SegmentId, OpenFile> open_files_;
+  std::map<SegmentId, std::shared_ptr<File>> unlinked_files_;
   std::set<SegmentId> missing_segments_;
   ReadAhead read_ahead_;
   std::uint64_t use_count_ = 0;

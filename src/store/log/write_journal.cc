@@ -63,9 +63,7 @@ Task<Status> restore_range(File& file, std::uint64_t offset, BufferChain bytes) 
   const Status status = co_await file.write(offset, bytes, Durability::kBuffered);
   if (!has_error_code(status, ErrorCode::kNoSpace)) co_return status;
   // A full copy-on-write file system refuses even the bytes that the file has.
-  const Buffer expected = join_buffers(bytes);
-  const Result<Buffer> present = co_await file.read(offset, expected.size());
-  co_return present == expected ? Status() : status;
+  co_return co_await verify_durable_range(file, offset, join_buffers(bytes));
 }
 
 // Writes also the bytes that are present: a failed sync leaves its pages readable but clean.

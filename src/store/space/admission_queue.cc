@@ -27,9 +27,14 @@ std::optional<SpaceClass> classify_record(const LogRecord& record, WritePriority
 // live bytes in the end. That covers the deletion of an object and a read's write-back.
 bool replaces_stored_write(IndexTables& tables, const LogRecord& record) {
   const auto* mutation = std::get_if<WriteMutation>(&record.mutation);
-  return mutation != nullptr &&
-         !tables.object_keys.get_value(make_object_key(mutation->write.key, record.shard.group))
-              .is_empty();
+  if (mutation == nullptr) return false;
+  const auto is_stored = [&](const ObjectKey& key) {
+    return !tables.object_keys.get_value(make_object_key(key, record.shard.group)).is_empty();
+  };
+  const ObjectKey& key = mutation->write.key;
+  // A conditional DELETE first writes the two registers of the object's key.
+  const bool is_register = key.kind == KeyKind::kUpload && key.upload_id.begin_epoch == 0;
+  return is_stored(key) || (is_register && is_stored({key.bucket, key.name}));
 }
 
 }  // namespace
@@ -49,12 +54,12 @@ Future<Result<MutationResult>> AdmissionQueue::submit_record(LogRecord&& record,
                                                              EncodedRecord encoded,
                                                              WritePriority priority) {
   Status status;
-  const auto check = [&] { status = check_space(record, encoded.total_size, priority); };
+  const auto check = [&] { status = check_space(record, encoded.total_size, priority, /*is_overdue=*/false); };
   const bool is_decided = context_.tables.reader.try_step(std::ref(check));
   if (is_decided && has_error_code(status, ErrorCode::kNoSpace))
     return make_completed_mutation(Failure(status.error()));
   if (is_decided && status && queue_.empty()) {
-    auto mutation = log_.append_record(std::move(record), std::move(encoded), priority);
+    auto mutation = log_.append_record(std::move(record), std::move(encoded), get_log_priority(priority));
     return priority == WritePriority::kStreamed ? make_completed_mutation(MutationResult())
                                                 : mutation;
   }
@@ -84,36 +89,40 @@ void AdmissionQueue::close() {
 }
 
 Status AdmissionQueue::check_space(const LogRecord& record, std::uint64_t size,
-                                   WritePriority priority) {
+                                   WritePriority priority, bool is_overdue) {
   const std::optional<SpaceClass> space_class = classify_record(record, priority);
   if (!space_class) return {};
   const std::uint64_t queued_bytes = log_.get_queued_bytes(WritePriority::kClient) +
                                      log_.get_queued_bytes(WritePriority::kBackground);
   const auto refuse_record = [&](std::uint64_t used_bytes, std::uint64_t limit) {
-    context_.request_reclamation();
     return make_error(context_.is_reclaiming ? ErrorCode::kOverloaded : ErrorCode::kNoSpace,
                       "disk is full: used_bytes={} record_size={} limit={} is_reclaiming={}",
                       used_bytes, size, limit, context_.is_reclaiming);
   };
-  if (context_.slow_tier && !record.runs.empty()) {
-    const std::uint64_t total_bytes = context_.get_used_bytes() + queued_bytes;
-    const std::uint64_t total_limit = context_.slow_tier->budget.get_limit(*space_class);
-    if (total_bytes + size > total_limit) return refuse_record(total_bytes, total_limit);
-  }
-  const std::uint64_t used_bytes = context_.get_log_directory_bytes() + queued_bytes;
-  const auto has_room = [&](std::uint64_t limit) {
-    return used_bytes + size <= limit && !context_.tables.is_write_back_blocked();
+  const auto check_limit = [&](std::uint64_t stored_bytes, std::uint64_t limit) -> Status {
+    if (stored_bytes + queued_bytes + size <= limit && !context_.tables.is_write_back_blocked())
+      return {};
+    return refuse_record(stored_bytes + queued_bytes, limit);
   };
   const SpaceBudget& budget = context_.budget;
-  std::uint64_t limit = budget.get_limit(*space_class);
-  if (has_room(limit)) return {};
-  context_.request_reclamation();
-  if (*space_class <= SpaceClass::kMetadata && replaces_stored_write(context_.tables, record)) {
-    limit = context_.is_reclaiming ? budget.get_limit(SpaceClass::kDeletion)
-                                   : budget.get_file_system_limit();
-    if (has_room(limit)) return {};
+  const std::uint64_t log_bytes = context_.get_log_directory_bytes();
+  Status status = check_limit(log_bytes, budget.get_limit(*space_class));
+  if (status && context_.slow_tier) {
+    status =
+        check_limit(context_.get_used_bytes(), context_.slow_tier->budget.get_limit(*space_class));
   }
-  return refuse_record(used_bytes, limit);
+  if (status) return status;
+  context_.request_reclamation();
+  const bool is_replacement =
+      *space_class <= SpaceClass::kMetadata && replaces_stored_write(context_.tables, record);
+  if (!is_replacement && (priority != WritePriority::kRequired || !record.runs.empty()))
+    return status;
+  // A sync that waited would hold up every later record, and each of its group's requests.
+  if (priority == WritePriority::kRequired)
+    return check_limit(log_bytes, budget.get_file_system_limit(is_replacement ? SpaceClass::kDeletion : SpaceClass::kMetadata));
+  return check_limit(log_bytes, context_.is_reclaiming && !is_overdue
+                                    ? budget.get_limit(SpaceClass::kDeletion)
+                                    : budget.get_file_system_limit());
 }
 
 AdmissionQueue::WaitingRecord AdmissionQueue::take_first_record() {
@@ -130,10 +139,11 @@ Task<> AdmissionQueue::run_admissions() {
   while (true) {
     while (queue_.empty()) co_await record_added_.wait();
     const WaitingRecord& first = queue_.front();
-    const Status status = co_await context_.tables.run_step(
-        [&] { return check_space(first.record, first.encoded.total_size, first.priority); });
-    if (has_error_code(status, ErrorCode::kOverloaded) &&
-        context_.runtime.get_time() < first.deadline) {
+    const bool is_overdue = context_.runtime.get_time() >= first.deadline;
+    const Status status = co_await context_.tables.run_step([&] {
+      return check_space(first.record, first.encoded.total_size, first.priority, is_overdue);
+    });
+    if (has_error_code(status, ErrorCode::kOverloaded) && !is_overdue) {
       co_await context_.reclamation_advanced.wait_until(context_.runtime, first.deadline);
       continue;
     }
@@ -142,7 +152,7 @@ Task<> AdmissionQueue::run_admissions() {
       waiting.result.set_value(Failure(status.error()));
       continue;
     }
-    log_.append_record(std::move(waiting.record), std::move(waiting.encoded), waiting.priority)
+    log_.append_record(std::move(waiting.record), std::move(waiting.encoded), get_log_priority(waiting.priority))
         .set_callback([result = waiting.result](Result<MutationResult> outcome) {
           result.set_value(std::move(outcome));
         });

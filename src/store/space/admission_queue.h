@@ -33,7 +33,9 @@ class AdmissionQueue {
   };
 
   // An index step. Returns kOverloaded if reclamation is making room, and kNoSpace if it is not.
-  Status check_space(const LogRecord& record, std::uint64_t size, WritePriority priority);
+  // A record that may exceed the quota waits for that room too, unless `is_overdue`.
+  Status check_space(const LogRecord& record, std::uint64_t size, WritePriority priority,
+                     bool is_overdue);
   WaitingRecord take_first_record();
   Task<> run_admissions();
 
@@ -46,6 +48,11 @@ class AdmissionQueue {
   Notifier record_taken_;
   TaskScope tasks_;
 };
+
+// Returns the priority with which the log queues a record of `priority`.
+inline WritePriority get_log_priority(WritePriority priority) {
+  return priority == WritePriority::kRequired ? WritePriority::kBackground : priority;
+}
 
 Future<Result<MutationResult>> make_completed_mutation(Result<MutationResult> result);
 

@@ -43,6 +43,8 @@ class Compaction {
     co_return co_await finish_step();
   }
 
+  bool has_skipped_quarantined_blocks() const { return has_skipped_quarantined_blocks_; }
+
  private:
   bool is_running() const { return status_ && !context_.failure.has_failed(); }
   bool has_live_bytes() {
@@ -152,6 +154,8 @@ class Compaction {
   }
 
   Task<> relocate_extents(LogRecord record, ExtentList extents) {
+    for (; !extents.empty() && extents.back().is_quarantined(); extents.pop_back())
+      has_skipped_quarantined_blocks_ |= is_source(extents.back());
     if (cold_writer_ != nullptr) {
       co_await pass_to_cold_writer(std::move(record), std::move(extents));
       co_return;
@@ -228,6 +232,7 @@ class Compaction {
   std::set<SegmentId>::const_iterator first_live_segment_ = segments_.begin();
   ColdWriter* cold_writer_ = nullptr;
   BlobFilter filter_;
+  bool has_skipped_quarantined_blocks_ = false;
   Status status_;
   std::vector<Future<Result<MutationResult>>> step_results_;
   std::set<std::pair<GroupId, WriteId>> step_ids_;  // Their copies are not yet in the index.
@@ -246,8 +251,14 @@ Task<Status> compact_segment(StoreContext& context, LogWriter& log, SegmentId se
     compaction.set_cold_writer(
         writer, [](const BlobId& /*blob*/, const ExtentList& /*extents*/) { return true; });
   }
+  const std::uint64_t restored_row_count = context.restored_row_count;
   DODECA_CO_RETURN_IF_ERROR(co_await compaction.relocate_all());
-  co_return co_await writer.write_segment();
+  DODECA_CO_RETURN_IF_ERROR(co_await writer.write_segment());
+  if (compaction.has_skipped_quarantined_blocks() &&
+      context.restored_row_count == restored_row_count) {
+    context.segments_held_by_quarantine.insert(segment);
+  }
+  co_return Status();
 }
 
 Task<Status> demote_blocks(StoreContext& context, LogWriter& log, SegmentId segment,

@@ -73,6 +73,10 @@ class Reclaimer {
     return segment.live_bytes + context_.retained_blobs.get_pinned_bytes(id);
   }
 
+  bool needs_rewrite(SegmentId id) const {
+    return tables_.segments.get_value(id).is_damaged || context_.segments_to_rewrite.contains(id);
+  }
+
   bool can_compact(SegmentId segment, std::uint64_t used_bytes) const {
     if (!context_.files.get_layout().is_on_slow_tier(segment))
       return context_.budget.can_compact(context_.get_log_size(), used_bytes);
@@ -83,17 +87,16 @@ class Reclaimer {
   // Returns whether the segment is dead.
   bool survey_segment(SegmentId id, const SegmentEntry& segment, DirectorySurvey& survey) const {
     const std::uint64_t used_bytes = get_used_bytes(id, segment);
-    if (used_bytes == 0) return true;
+    if (used_bytes == 0) return context_.is_sealed(id) && !undeletable_segments_.contains(id);
     survey.used_bytes += used_bytes;
     // Retained blobs expire by themselves.
-    if (blocked_segments_.contains(id) || (segment.is_damaged && context_.damage_scan_group) ||
+    if (blocked_segments_.contains(id) || context_.segments_held_by_quarantine.contains(id) || (segment.is_damaged && context_.damage_scan_group) ||
         (segment.live_bytes == 0 && !is_nearly_full())) {
       return false;
     }
     survey.garbage_bytes += segment.size - std::min(segment.size, used_bytes);
-    const bool needs_rewrite = segment.is_damaged || context_.segments_to_rewrite.contains(id);
     const double fraction =
-        needs_rewrite ? 0 : static_cast<double>(used_bytes) / static_cast<double>(segment.size);
+        needs_rewrite(id) ? 0 : static_cast<double>(used_bytes) / static_cast<double>(segment.size);
     if (fraction < survey.lowest_fraction && can_compact(id, used_bytes)) {
       survey.lowest_fraction = fraction;
       survey.sparse_segment = id;
@@ -107,7 +110,7 @@ class Reclaimer {
     DirectorySurvey slow;
     for (const auto& [id, segment] : tables_.segments.get_values()) {
       DirectorySurvey& survey = context_.files.get_layout().is_on_slow_tier(id) ? slow : log;
-      if (context_.is_sealed(id) && survey_segment(id, segment, survey))
+      if ((context_.is_sealed(id) || context_.files.is_unlinked(id)) && survey_segment(id, segment, survey))
         plan.dead_segments.push_back(id);
     }
     const std::uint64_t divisor = demotion_ ? kFastHeadroomDivisor : kHeadroomDivisor;
@@ -145,13 +148,17 @@ class Reclaimer {
     }
     for (const SegmentId segment : segments) {
       DODECA_CHECK(tables_.segments.get_value(segment).live_bytes == 0);
-      DODECA_CO_RETURN_IF_ERROR(co_await context_.files.remove_segment(segment));
+      const Status removal = co_await context_.files.remove_segment(segment);
+      if (has_error_code(removal, ErrorCode::kIoError) && needs_rewrite(segment))
+        undeletable_segments_.insert(segment);
+      DODECA_CO_RETURN_IF_ERROR(removal);
       if (context_.files.get_layout().is_on_slow_tier(segment)) {
         context_.slow_tier->segment_bytes -= tables_.segments.get_value(segment).size;
       }
       tables_.erase_segment(segment);
       if (demotion_) demotion_->forget_segment(segment);
       context_.segments_to_rewrite.erase(segment);
+      context_.segments_held_by_quarantine.erase(segment);
       log_info("removed file={}: it has no live bytes", format_segment_name(segment));
     }
     co_return Status();
@@ -213,6 +220,8 @@ class Reclaimer {
   std::uint64_t flushed_move_count_ = 0;  // SlowTier::move_count at the last flush by this class.
   // A running read or a shard's removal has kept their compaction from freeing them.
   std::set<SegmentId> blocked_segments_;
+  // A damaged inode can refuse its removal, which must not hold up that of the other segments.
+  std::set<SegmentId> undeletable_segments_;
 };
 
 }  // namespace

@@ -40,13 +40,17 @@ class SpaceBudget {
     capacity_bytes_ = std::min(quota_bytes_, file_system_bytes_);
   }
 
+  // Release 0.1.0 had no such margin. The migration of its rows frees about as much.
+  void set_index_margin(bool has_index_margin) { has_index_margin_ = has_index_margin; }
+
   // Returns the largest size of the log and the index that admits a record of `space_class`.
   std::uint64_t get_limit(SpaceClass space_class) const {
     const int part_count = static_cast<int>(space_class);
     const std::uint64_t margin = get_reserve() / 6 * part_count;
     if (space_class > SpaceClass::kMetadata) {
       // Deletions grow the index until its own compaction has merged them with what they remove.
-      return capacity_bytes_ - margin - std::min(index_size_ / 2, capacity_bytes_ / 4);
+      const std::uint64_t index_margin = has_index_margin_ ? index_size_ / 2 : 0;
+      return capacity_bytes_ - margin - std::min(index_margin, capacity_bytes_ / 4);
     }
     if (reserve_file_bytes_ == 0) return capacity_bytes_ - margin;
     // If another program has taken the reserve, records without blocks use that of the file.
@@ -54,10 +58,11 @@ class SpaceBudget {
     return std::min(quota_bytes_ - margin,
                     file_system_bytes_ - std::min(file_margin, file_system_bytes_));
   }
-  // The limit for a record that replaces another, which the quota never refuses.
-  std::uint64_t get_file_system_limit() const {
+  // The limit for a record without blocks that the quota never refuses.
+  std::uint64_t get_file_system_limit(SpaceClass space_class = SpaceClass::kDeletion) const {
     const std::uint64_t margin =
-        reserve_file_bytes_ > 0 ? reserve_file_bytes_ / 4 : get_reserve() / 6;
+        (reserve_file_bytes_ > 0 ? reserve_file_bytes_ / 4 : get_reserve() / 6) *
+        (static_cast<int>(space_class) - 1);
     return file_system_bytes_ - std::min(margin, file_system_bytes_);
   }
   // Whether the file system has room for copies of `copied_bytes`, and then for an index flush. A
@@ -86,6 +91,7 @@ class SpaceBudget {
   std::uint64_t capacity_bytes_;
   std::uint64_t file_system_bytes_;  // Used by the store, or free.
   std::uint64_t index_size_ = 0;
+  bool has_index_margin_ = true;
 };
 
 }  // namespace dodeca::store

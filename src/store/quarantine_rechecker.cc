@@ -1,0 +1,39 @@
+#include "store/quarantine_rechecker.h"
+
+namespace dodeca::store {
+namespace {
+
+// Most blocks are repaired within this time, which spares the disk a second read of a bad sector.
+constexpr Duration kFirstDelay = 2s;
+constexpr std::size_t kMaxBlobCount = 16384;
+
+}  // namespace
+
+void QuarantineRechecker::schedule_blob(ShardId shard, const BlobId& blob, int attempt_count) {
+  if (is_stopped_ || scheduled_blobs_.size() >= kMaxBlobCount) return;
+  if (scheduled_blobs_.emplace(shard.group, blob).second)
+    tasks_.spawn(recheck_blob(shard, blob, attempt_count));
+}
+
+void QuarantineRechecker::stop_rechecks() {
+  is_stopped_ = true;
+  tasks_.cancel_all();
+}
+
+Task<> QuarantineRechecker::recheck_blob(ShardId shard, BlobId blob, int attempt_count) {
+  IndexTables& tables = context_.tables;
+  for (int attempt = 0; attempt < attempt_count; ++attempt) {
+    co_await context_.runtime.sleep_for(kFirstDelay * (1 << attempt));
+    const Semaphore::Permit permit = co_await read_mutex_.acquire();
+    tables.trim_caches();
+    ExtentList extents = co_await tables.run_step([&] {
+      return clip_extents(tables.get_entry(shard.group, blob).blob.extents, kQuarantineRowOffset,
+                          UINT64_MAX);
+    });
+    if (extents.empty() || !tables.check_shard(shard)) break;
+    std::ignore = co_await context_.read_extents(shard, blob, std::move(extents));
+  }
+  scheduled_blobs_.erase({shard.group, blob});
+}
+
+}  // namespace dodeca::store
