@@ -145,8 +145,8 @@ Task<> MonitorSession::send_heartbeat(bool is_stopping) {
   request.is_disk_full = usage.is_full || lacks_space;
   request.write_probe_age = write_prober_.get_probe_age();
   request.is_disk_stalled =
-      std::max({usage.stall_duration, table_.get_map_archive().get_stall_duration(), write_prober_.get_stall_duration()}) >=
-      kDiskStallThreshold;
+      std::max({usage.stall_duration, table_.get_map_archive().get_stall_duration(),
+                write_prober_.get_stall_duration()}) >= kDiskStallThreshold;
   if (!disk_status) request.disk_failure = disk_status.error().message;
   request.is_serving = !is_stopping && !request.is_disk_stalled && disk_status;
   reconciler_.fill_report(request);

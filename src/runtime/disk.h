@@ -1,9 +1,10 @@
 #pragma once
 
-// Errors are kNotFound, kAlreadyExists, kNoSpace, kCorruption or kIoError. A read, or the open of an
-// existing file, returns kUnavailable if its failure says nothing about the stored bytes. After a power loss, any
-// subset of the 4 KiB pages and of the directory changes that were not synced may be missing.
-// Concurrent operations complete in any order, and a cancelled operation may still take effect.
+// Errors are kNotFound, kAlreadyExists, kNoSpace, kCorruption or kIoError. A read, or the open of
+// an existing file, returns kUnavailable if its failure says nothing about the stored bytes. After
+// a power loss, any subset of the 4 KiB pages and of the directory changes that were not synced may
+// be missing. Concurrent operations complete in any order, and a cancelled operation may still take
+// effect.
 
 #include <cstdint>
 #include <map>

@@ -344,8 +344,10 @@ Status SegmentStore::scan_versions(
 
 Status SegmentStore::scan_version_summaries(
     BucketId bucket, KeyKind kind, std::string_view first_name,
-    const std::function<bool(GroupId, VersionSummary&&)>& visitor, const std::function<bool(GroupId, std::string)>& skip_key) {
-  query_version_summaries(tables_, make_object_key_range(bucket, kind, first_name), visitor, skip_key);
+    const std::function<bool(GroupId, VersionSummary&&)>& visitor,
+    const std::function<bool(GroupId, std::string)>& skip_key) {
+  query_version_summaries(tables_, make_object_key_range(bucket, kind, first_name), visitor,
+                          skip_key);
   tables_.trim_caches();
   return context_.failure.get_status();
 }
@@ -484,7 +486,9 @@ Task<> SegmentStore::run_space_checks() {
     Status status = co_await context_.reserve_file.adjust_allocation();
     if (status) status = co_await context_.measure_space();
     if (!status) log_debug("space check failed: {}", status.error().message);
-    if (get_usage().is_full) context_.request_reclamation();
+    const auto is_dead = [&](SegmentId id) { return tables_.segments.get_value(id).live_bytes == 0; };
+    if (get_usage().is_full || std::ranges::any_of(context_.segments_held_by_quarantine, is_dead))
+      context_.request_reclamation();
   }
 }
 

@@ -90,9 +90,9 @@ class SegmentStore final : public Store, private LogListener {
                                                          SummaryRange parent) override;
   Status scan_versions(BucketId bucket, KeyKind kind, std::string_view first_name,
                        const std::function<bool(GroupId, const StoredWrite&)>& visitor) override;
-  Status scan_version_summaries(
-      BucketId bucket, KeyKind kind, std::string_view first_name,
-      const std::function<bool(GroupId, VersionSummary&&)>& visitor, const std::function<bool(GroupId, std::string)>& skip_key) override;
+  Status scan_version_summaries(BucketId bucket, KeyKind kind, std::string_view first_name,
+                                const std::function<bool(GroupId, VersionSummary&&)>& visitor,
+                                const std::function<bool(GroupId, std::string)>& skip_key) override;
 
  private:
   IndexStepRunner& get_step_runner() override { return tables_.reader; }

@@ -352,10 +352,13 @@ class Store {
   // gets the index name of each key without a visible version, and can end the scan like `visitor`.
   virtual Status scan_version_summaries(
       BucketId bucket, KeyKind kind, std::string_view first_name,
-      const std::function<bool(GroupId, VersionSummary&&)>& visitor, const std::function<bool(GroupId, std::string)>& skip_key) = 0;
+      const std::function<bool(GroupId, VersionSummary&&)>& visitor,
+      const std::function<bool(GroupId, std::string)>& skip_key) = 0;
   Status scan_version_summaries(BucketId bucket, KeyKind kind, std::string_view first_name,
                                 const std::function<bool(GroupId, VersionSummary&&)>& visitor) {
-    return scan_version_summaries(bucket, kind, first_name, visitor, [](GroupId /*group*/, const std::string& /*name*/) { return true; });
+    return scan_version_summaries(
+        bucket, kind, first_name, visitor,
+        [](GroupId /*group*/, const std::string& /*name*/) { return true; });
   }
 
  private:

@@ -145,7 +145,9 @@ Task<Status> StoreContext::measure_space() {
     slow_tier->segment_bytes = slow_tier_bytes;
     slow_tier->budget.update_measurements(slow_tier_bytes, 0, *data_free_bytes);
   }
-  budget.set_index_margin(tables.index_header.is_migrated);
+  const IndexHeader& header = tables.index_header;
+  const bool has_version_1_rows = !header.is_migrated && header.max_entry_timestamp_us > 0;
+  budget.set_index_margin(!has_version_1_rows);
   budget.update_measurements(get_log_size(), tables.get_index_size(), *log_free_bytes);
   co_return Status();
 }

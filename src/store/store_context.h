@@ -19,7 +19,8 @@ struct StoreContext {
   // See SegmentFiles::read_range.
   Task<Result<Buffer>> read_range(SegmentId segment, std::uint64_t offset, std::size_t size,
                                   ReadMode mode);
-  // Starts the rewrite of `segment` if another program has unlinked it, and returns whether one has.
+  // Starts the rewrite of `segment` if another program has unlinked it, and returns whether one
+  // has.
   Result<bool> rewrite_unlinked_segment(SegmentId segment);
   // Whether the search for the lost blocks of the damaged segments has yet to pass `group`.
   bool is_damage_scan_pending(GroupId group) const {

@@ -132,7 +132,7 @@ def test_pieces_survive_the_loss_of_the_cache_of_either_directory(
 
 
 @pytest.mark.parametrize("file_system", ["ext4", "ext4-without-journal"])
-def test_node_refuses_an_old_kernel_only_without_a_file_system_journal(
+def test_deployed_node_refuses_ext4_only_without_a_journal(
     shared_cluster: ObservedCluster, scratch_directory: Path, file_system: str
 ) -> None:
     mount_point = scratch_directory / "disk"
@@ -141,7 +141,7 @@ def test_node_refuses_an_old_kernel_only_without_a_file_system_journal(
         for host in ("127.0.0.1", "192.0.2.1"):
             # The network namespace is empty. The directory is unformatted, so every start fails.
             command = [
-                "unshare", "--net", "setarch", "--uname-2.6", str(DODECA_PATH), "node", "run",
+                "unshare", "--net", str(DODECA_PATH), "node", "run",
                 f"--cluster-file={shared_cluster.directory / 'cluster.toml'}", "--name=node",
                 f"--data-directory={root}", "--rack=rack", "--capacity=64MiB", f"--listen={host}:1",
             ]

@@ -57,7 +57,8 @@ bool CollectionScheduler::is_horizon_due() const {
 // fence of a commit would restart the pulls of a barrier.
 bool CollectionScheduler::can_run_checkpoint(GroupId group) const {
   const ClusterMap& map = context_.map;
-  return (get_synced_slots(map, group) | get_slots_on_full_disks(map, group)) == SlotSet::make_full() &&
+  return (get_synced_slots(map, group) | get_slots_on_full_disks(map, group)) ==
+             SlotSet::make_full() &&
          get_barrier_slots(map, group).empty();
 }
 

@@ -170,8 +170,7 @@ void GarbageCollector::start_attempts(const std::vector<CheckpointAttempt>& atte
   for (const auto& [group, epoch] : attempts) {
     ShardState* shard = table_.find_state(group);
     // A full owner may lack pieces until the checkpoint has freed space.
-    if (shard == nullptr || !shard->is_synced() ||
-        !shard->collection.can_start_checkpoint(epoch)) {
+    if (shard == nullptr || !shard->is_synced() || !shard->collection.can_start_checkpoint(epoch)) {
       continue;
     }
     shard->collection.start_checkpoint(epoch);
@@ -200,9 +199,11 @@ Task<Status> GarbageCollector::store_checkpoint(ShardState& shard, Epoch epoch) 
   DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(epoch));
   DODECA_CO_RETURN_IF_ERROR(check_attempt());
   // No removal depends on another owner's staged write.
-  const PullOptions options{.checkpoint_epoch = epoch, .ignores_refused_stages = true, .priority = WritePriority::kRequired};
-  DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_from_all(
-      shard.id, SlotSet::make_all_except(shard.id.slot), options));
+  const PullOptions options{.checkpoint_epoch = epoch,
+                            .ignores_refused_stages = true,
+                            .priority = WritePriority::kRequired};
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await puller_.pull_from_all(shard.id, SlotSet::make_all_except(shard.id.slot), options));
   co_await store_.wait_for_mutations();
   DODECA_CO_RETURN_IF_ERROR(co_await store_.flush_index());
   const Semaphore::Permit permit = co_await shard.marks_mutex.acquire();

@@ -49,7 +49,7 @@ class WriteProber {
   TimePoint next_request_time_;
   TimePoint end_time_;
   std::optional<TimePoint> file_probe_start_time_;  // Empty unless one is running.
-  std::uint64_t commit_count_ = 0;  // At the last probe.
+  std::uint64_t commit_count_ = 0;                  // At the last probe.
   Notifier requested_;
   TaskScope tasks_;
 };

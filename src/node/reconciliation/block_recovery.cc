@@ -150,8 +150,9 @@ class BlockRecovery {
       Source& holder = holders_[asked_count_];
       // The reply is evidence for every row, so it may omit only the ranges that need none.
       for (std::size_t index = 0; index < rows_.size(); ++index) {
-        if (!std::ranges::all_of(rows_[index],
-                                 [&](const RowBlocks& row) { return has_enough_blocks(row, index); })) {
+        if (!std::ranges::all_of(rows_[index], [&](const RowBlocks& row) {
+              return has_enough_blocks(row, index);
+            })) {
           holder.requested_ranges.push_back(index);
         }
       }

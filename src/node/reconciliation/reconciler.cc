@@ -152,13 +152,15 @@ Task<Status> Reconciler::run_barrier_pass(ShardState& shard) {
   const Epoch epoch = connection_.get_map()->barrier->epoch;
   if (const SlotSet slots = find_barrier_sources(shard); !slots.empty()) {
     count_rare_path("barrier pulls directly");
-    DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_from_all(shard.id, slots, {.priority = WritePriority::kRequired}));
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await puller_.pull_from_all(shard.id, slots, {.priority = WritePriority::kRequired}));
   }
   // The pull has given every saved write its version, which voids a proof from its staged state.
   // Repeating the other proofs only adds pieces to unacknowledged writes, so that work is bounded.
   const bool repeats_proofs = shard.skipped_writes.size() <= barrier_proof_budget_;
   if (repeats_proofs) barrier_proof_budget_ -= shard.skipped_writes.size();
-  DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, {repeats_proofs ? runtime_.get_time() : TimePoint::min()}));
+  DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(
+      shard, {repeats_proofs ? runtime_.get_time() : TimePoint::min()}));
   if (shard.skipped_writes.has_provisional_proofs()) {
     co_return make_error(ErrorCode::kUnavailable, "a piece needs a holder that is out");
   }

@@ -145,7 +145,8 @@ Task<Status> RecordPuller::pull_for_sync(ShardId shard) {
   co_await connection_.get_runtime().get_scheduler().wait_for_turn(get_work_class(shard),
                                                                    kSyncCost);
   if (!connection_.get_map()->get_node(table_.get_node_id()).lease) {
-    const Status status = co_await pull_from_quorum(shard, {.priority = WritePriority::kRequired, .timeout = kFirstSyncTimeout});
+    const Status status = co_await pull_from_quorum(
+        shard, {.priority = WritePriority::kRequired, .timeout = kFirstSyncTimeout});
     if (!has_error_code(status, ErrorCode::kTimeout)) co_return status;
     count_rare_path("sync replaces a silent source");
   }
@@ -315,7 +316,8 @@ Task<> RecordPuller::store_write(ShardId shard, const Source& source, WriteRecor
   if (connection_.get_map()->deleted_buckets.contains(record.key.bucket)) co_return;
   const bool is_optional = source.options.ignores_refused_stages && !record.version;
   const auto result =
-      co_await store_.put_write(shard, std::move(record), {}, is_optional ? WritePriority::kBackground : source.options.priority);
+      co_await store_.put_write(shard, std::move(record), {},
+                                is_optional ? WritePriority::kBackground : source.options.priority);
   if (result || (is_optional && has_error_code(result, ErrorCode::kNoSpace))) co_return;
   status = Failure(result.error());
 }

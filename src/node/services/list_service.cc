@@ -16,11 +16,14 @@ Result<ListResponse> scan_store(Store& store, const ClusterMap& map, const Shard
   }
   return scan_index(
       map, synced_groups, request, [&](std::string_view first_name, const VersionVisitor& visitor) {
-        // Like a saved tombstone, such a key is not listed, but counts toward the limit of the step.
+        // Like a saved tombstone, such a key is not listed, but counts toward the limit of the
+        // step.
         const auto skip_key = [&](GroupId group, std::string name) {
-          return visitor(group, {.index_name = std::move(name), .is_saved = true, .is_tombstone = true});
+          return visitor(group,
+                         {.index_name = std::move(name), .is_saved = true, .is_tombstone = true});
         };
-        return store.scan_version_summaries(request.bucket, request.kind, first_name, visitor, skip_key);
+        return store.scan_version_summaries(request.bucket, request.kind, first_name, visitor,
+                                            skip_key);
       });
 }
 

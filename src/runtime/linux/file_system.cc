@@ -6,22 +6,11 @@
 #include <sys/utsname.h>
 
 #include <algorithm>
-#include <array>
-#include <cstring>
 #include <fstream>
 
 #include "runtime/disk.h"
 
 namespace dodeca {
-namespace {
-
-// In Linux 6.1, a sync of an inode that is not dirty sends no cache flush. Until a fix of 2026, a
-// sync could also leave the inode unwritten. These are the releases that are known to have neither
-// fault: each range ends before its second element.
-constexpr std::array<std::pair<const char*, const char*>, 3> kReliableReleases = {
-    {{"6.12.124", "6.13"}, {"6.18.21", "6.19"}, {"7.1", "999"}}};
-
-}  // namespace
 
 std::optional<FileSystemInfo> find_file_system(const std::filesystem::path& path) {
   struct stat attributes{};
@@ -54,25 +43,15 @@ bool is_ext4_without_journal(dev_t device) {
   return journal_task == "<none>";
 }
 
-bool can_sync_without_journal(const char* kernel_release) {
-  return std::ranges::any_of(kReliableReleases, [&](const auto& range) {
-    return strverscmp(kernel_release, range.first) >= 0 &&
-           strverscmp(kernel_release, range.second) < 0;
-  });
-}
-
 Status check_sync_durability(const std::filesystem::path& directory) {
   struct stat attributes{};
-  utsname kernel{};
-  if (stat(directory.c_str(), &attributes) != 0 || !is_ext4_without_journal(attributes.st_dev) ||
-      (uname(&kernel) == 0 && can_sync_without_journal(kernel.release))) {
+  if (stat(directory.c_str(), &attributes) != 0 || !is_ext4_without_journal(attributes.st_dev))
     return {};
-  }
+  // The inode of a removed file can still claim the blocks of a synced one, which e2fsck destroys.
   return make_error(ErrorCode::kFailedPrecondition,
-                    "path={} is on ext4 without a journal, where kernel_release={} can lose synced "
-                    "data in a power loss; use Linux 7.1 or later, or unmount the device and run: "
-                    "tune2fs -O has_journal DEVICE",
-                    directory.native(), static_cast<const char*>(kernel.release));
+                    "path={} is on ext4 without a journal, which can lose synced data in a power "
+                    "loss; unmount the device and run: tune2fs -O has_journal DEVICE",
+                    directory.native());
 }
 
 }  // namespace dodeca

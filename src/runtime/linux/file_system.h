@@ -23,11 +23,7 @@ std::optional<FileSystemInfo> find_file_system(const std::filesystem::path& path
 std::size_t get_direct_io_alignment(int file_descriptor);
 
 bool is_ext4_without_journal(dev_t device);
-// Returns whether syncs on that file system are durable under `kernel_release`, as `uname -r`
-// prints it.
-bool can_sync_without_journal(const char* kernel_release);
-// Returns kFailedPrecondition if a sync in `directory` is known to succeed on this kernel without
-// making the data durable.
+// Returns kFailedPrecondition if the file system of `directory` is known to lose synced data.
 Status check_sync_durability(const std::filesystem::path& directory);
 
 }  // namespace dodeca

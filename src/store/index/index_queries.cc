@@ -4,7 +4,8 @@ namespace dodeca::store {
 namespace {
 
 // Calls visitor(group, key, entry) for the keys of `range` that have a visible version, and
-// skip_key(group, key) for the others, until either returns false. After a miss of the visitor, the scan continues only to collect further ones.
+// skip_key(group, key) for the others, until either returns false. After a miss of the visitor, the
+// scan continues only to collect further ones.
 template <class SkipKey, class Visitor>
 void scan_versioned_keys(IndexTables& tables, const KeyRange& range, const SkipKey& skip_key,
                          const Visitor& visitor) {
@@ -13,7 +14,8 @@ void scan_versioned_keys(IndexTables& tables, const KeyRange& range, const SkipK
   tables.object_keys.scan_range(range, [&](std::string_view key, const ObjectKeyEntry& entry) {
     const auto group = GroupId(parse_trailing_number(key));
     const ShardStatus* shard = tables.find_shard(group);
-    if (shard == nullptr || shard->is_being_removed || entry.versions.empty()) return skip_key(group, key);
+    if (shard == nullptr || shard->is_being_removed || entry.versions.empty())
+      return skip_key(group, key);
     const std::size_t miss_count = tables.reader.get_miss_count();
     const bool should_continue = visitor(group, key, entry);
     if (tables.reader.get_miss_count() == miss_count) return should_continue;
@@ -106,16 +108,18 @@ std::vector<RangeSummary> query_child_summaries(IndexTables& tables, GroupId gro
 
 void query_versions(IndexTables& tables, const KeyRange& range,
                     const std::function<bool(GroupId, const StoredWrite&)>& visitor) {
-  scan_versioned_keys(tables, range, [](GroupId /*group*/, std::string_view /*key*/) { return true; },
-                      [&](GroupId group, std::string_view /*key*/, const ObjectKeyEntry& entry) {
-                        const std::optional<StoredWrite> write =
-                            query_write(tables, group, entry.versions.back().id);
-                        return write && visitor(group, *write);
-                      });
+  scan_versioned_keys(
+      tables, range, [](GroupId /*group*/, std::string_view /*key*/) { return true; },
+      [&](GroupId group, std::string_view /*key*/, const ObjectKeyEntry& entry) {
+        const std::optional<StoredWrite> write =
+            query_write(tables, group, entry.versions.back().id);
+        return write && visitor(group, *write);
+      });
 }
 
 void query_version_summaries(IndexTables& tables, const KeyRange& range,
-                             const std::function<bool(GroupId, VersionSummary&&)>& visitor, const std::function<bool(GroupId, std::string)>& skip_key) {
+                             const std::function<bool(GroupId, VersionSummary&&)>& visitor,
+                             const std::function<bool(GroupId, std::string)>& skip_key) {
   const auto skip_row = [&](GroupId group, std::string_view key) {
     return skip_key(group, parse_object_key_name(key));
   };

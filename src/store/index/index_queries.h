@@ -27,6 +27,7 @@ std::vector<RangeSummary> query_child_summaries(IndexTables& tables, GroupId gro
 void query_versions(IndexTables& tables, const KeyRange& range,
                     const std::function<bool(GroupId, const StoredWrite&)>& visitor);
 void query_version_summaries(IndexTables& tables, const KeyRange& range,
-                             const std::function<bool(GroupId, VersionSummary&&)>& visitor, const std::function<bool(GroupId, std::string)>& skip_key);
+                             const std::function<bool(GroupId, VersionSummary&&)>& visitor,
+                             const std::function<bool(GroupId, std::string)>& skip_key);
 
 }  // namespace dodeca::store

@@ -40,7 +40,7 @@ struct IndexHeader {
   std::uint64_t max_entry_timestamp_us = 0;  // No kEntry key of the index has a later id.
   bool is_migrated = false;                  // No row has format version 1.
   std::string migration_cursor;              // Nor has any kEntry row below this key.
-  std::uint64_t flush_count = 0;  // See flush_marker.h. Release 0.2.0 resets it to 0.
+  std::uint64_t flush_count = 0;             // See flush_marker.h. Release 0.2.0 resets it to 0.
 };
 
 struct SegmentEntry {

@@ -38,7 +38,8 @@ bool is_read_error(const rocksdb::Status& status) {
   const auto contains_text = [&](std::string_view text) {
     return message.find(text) != std::string::npos;
   };
-  return std::ranges::any_of(std::array{"While pread", "for random read", "reading"}, contains_text) &&
+  return std::ranges::any_of(std::array{"While pread", "for random read", "reading"},
+                             contains_text) &&
          std::ranges::any_of(std::array{EIO, ENODATA, EILSEQ, EUCLEAN, EBADMSG}, [&](int number) {
            return contains_text(std::system_category().message(number));
          });
@@ -284,14 +285,15 @@ class RocksdbIndex final : public CompactableIndex {
       }
       return values;
     };
-    co_return co_await readers_.run_function([read = std::move(read)] { return read_with_retry(read); });
+    co_return co_await readers_.run_function(
+        [read = std::move(read)] { return read_with_retry(read); });
   }
   Task<Result<IndexPage>> read_page(std::string first_key, std::string end_key,
                                     std::size_t max_row_count) override {
     co_return co_await readers_.run_function([=, this, batch = pending_batch_] {
       return read_with_retry([&] {
-      RocksdbCursor cursor(*database_, batch.get(), end_key, IndexAccess::kBlocking);
-      return read_cursor_page(cursor, first_key, end_key, max_row_count);
+        RocksdbCursor cursor(*database_, batch.get(), end_key, IndexAccess::kBlocking);
+        return read_cursor_page(cursor, first_key, end_key, max_row_count);
       });
     });
   }

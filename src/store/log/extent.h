@@ -45,9 +45,8 @@ struct Extent {
   bool is_quarantined() const { return rows.first_row >= kQuarantineRowOffset; }
   // Converts between the true rows and the quarantined ones, in both directions.
   Extent toggle_quarantine() const {
-    return {{rows.first_row ^ kQuarantineRowOffset, rows.row_count, rows.block_size},
-            segment,
-            offset};
+    return {
+        {rows.first_row ^ kQuarantineRowOffset, rows.row_count, rows.block_size}, segment, offset};
   }
   bool operator==(const Extent&) const = default;
 };

@@ -20,7 +20,8 @@ class SegmentAppender {
   SegmentId get_unused_segment() const { return unused_segment_; }
   // Returns the bytes until the segment is full. A batch may exceed them.
   std::uint64_t get_remaining_size() const {
-    return file_ && !files_.is_unlinked(segment_) ? segment_size_ - std::min(size_, segment_size_) : 0;
+    return file_ && !files_.is_unlinked(segment_) ? segment_size_ - std::min(size_, segment_size_)
+                                                  : 0;
   }
 
   // Seals the segment, if there is one, and continues with an empty one.

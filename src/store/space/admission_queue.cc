@@ -54,12 +54,15 @@ Future<Result<MutationResult>> AdmissionQueue::submit_record(LogRecord&& record,
                                                              EncodedRecord encoded,
                                                              WritePriority priority) {
   Status status;
-  const auto check = [&] { status = check_space(record, encoded.total_size, priority, /*is_overdue=*/false); };
+  const auto check = [&] {
+    status = check_space(record, encoded.total_size, priority, /*is_overdue=*/false);
+  };
   const bool is_decided = context_.tables.reader.try_step(std::ref(check));
   if (is_decided && has_error_code(status, ErrorCode::kNoSpace))
     return make_completed_mutation(Failure(status.error()));
   if (is_decided && status && queue_.empty()) {
-    auto mutation = log_.append_record(std::move(record), std::move(encoded), get_log_priority(priority));
+    auto mutation =
+        log_.append_record(std::move(record), std::move(encoded), get_log_priority(priority));
     return priority == WritePriority::kStreamed ? make_completed_mutation(MutationResult())
                                                 : mutation;
   }
@@ -119,7 +122,9 @@ Status AdmissionQueue::check_space(const LogRecord& record, std::uint64_t size,
     return status;
   // A sync that waited would hold up every later record, and each of its group's requests.
   if (priority == WritePriority::kRequired)
-    return check_limit(log_bytes, budget.get_file_system_limit(is_replacement ? SpaceClass::kDeletion : SpaceClass::kMetadata));
+    return check_limit(log_bytes,
+                       budget.get_file_system_limit(is_replacement ? SpaceClass::kDeletion
+                                                                   : SpaceClass::kMetadata));
   return check_limit(log_bytes, context_.is_reclaiming && !is_overdue
                                     ? budget.get_limit(SpaceClass::kDeletion)
                                     : budget.get_file_system_limit());
@@ -152,7 +157,8 @@ Task<> AdmissionQueue::run_admissions() {
       waiting.result.set_value(Failure(status.error()));
       continue;
     }
-    log_.append_record(std::move(waiting.record), std::move(waiting.encoded), get_log_priority(waiting.priority))
+    log_.append_record(std::move(waiting.record), std::move(waiting.encoded),
+                       get_log_priority(waiting.priority))
         .set_callback([result = waiting.result](Result<MutationResult> outcome) {
           result.set_value(std::move(outcome));
         });

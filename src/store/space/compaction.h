@@ -18,7 +18,8 @@ Task<Status> demote_blocks(StoreContext& context, LogWriter& log, SegmentId segm
                            ColdWriter& writer, BlobFilter filter);
 
 // Discards the absent blocks of `segments`, quarantines the unreadable ones, and copies the rest
-// while there is room for it, in one scan of the index. It advances context.damage_scan_group, and stops the store on an error.
+// while there is room for it, in one scan of the index. It advances context.damage_scan_group, and
+// stops the store on an error.
 Task<> repair_damaged_segments(StoreContext& context, LogWriter& log, std::set<SegmentId> segments);
 
 // Reads the live blocks of `segment` from the disk and quarantines the unreadable ones.

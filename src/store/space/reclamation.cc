@@ -90,7 +90,8 @@ class Reclaimer {
     if (used_bytes == 0) return context_.is_sealed(id) && !undeletable_segments_.contains(id);
     survey.used_bytes += used_bytes;
     // Retained blobs expire by themselves.
-    if (blocked_segments_.contains(id) || context_.segments_held_by_quarantine.contains(id) || (segment.is_damaged && context_.damage_scan_group) ||
+    if (blocked_segments_.contains(id) || context_.segments_held_by_quarantine.contains(id) ||
+        (segment.is_damaged && context_.damage_scan_group) ||
         (segment.live_bytes == 0 && !is_nearly_full())) {
       return false;
     }
@@ -110,7 +111,8 @@ class Reclaimer {
     DirectorySurvey slow;
     for (const auto& [id, segment] : tables_.segments.get_values()) {
       DirectorySurvey& survey = context_.files.get_layout().is_on_slow_tier(id) ? slow : log;
-      if ((context_.is_sealed(id) || context_.files.is_unlinked(id)) && survey_segment(id, segment, survey))
+      if ((context_.is_sealed(id) || context_.files.is_unlinked(id)) &&
+          survey_segment(id, segment, survey))
         plan.dead_segments.push_back(id);
     }
     const std::uint64_t divisor = demotion_ ? kFastHeadroomDivisor : kHeadroomDivisor;

@@ -221,11 +221,17 @@ TEST_F(GroupCommitTest, ClientRecordOvertakesBackgroundBlocksButMarksDoNot) {
 TEST_F(StoreTest, CreatesTheNextSegmentAheadAndRemovesItAtClose) {
   ASSERT_TRUE(put_write(make_write(1, "key", kSaved), 55'000));
   simulator.run_for(1s);
-  std::vector<std::string> names = disk.list_file_names();
+  // The name of the flush marker changes at each flush.
+  const auto list_names = [&] {
+    std::vector<std::string> names = disk.list_file_names();
+    std::ranges::replace_if(names, [](const std::string& name) { return name.starts_with("index-flush-"); }, "index-flush");
+    return names;
+  };
+  std::vector<std::string> names = list_names();
   ASSERT_EQ(std::erase(names, "segment-000000000002"), 1);
   ASSERT_TRUE(run_task(store->close()));
   ASSERT_TRUE(restart_store());
-  EXPECT_EQ(disk.list_file_names(), names);
+  EXPECT_EQ(list_names(), names);
 }
 
 }  // namespace

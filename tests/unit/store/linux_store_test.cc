@@ -51,6 +51,23 @@ class LinuxStoreTest : public testing::Test {
     EXPECT_EQ(store_->find_shard(kShard.group)->incomplete_write_count, 0);
     EXPECT_EQ(store_->list_writes(kShard, {}, kWriteCount).value().size(), kKeyCount);
   }
+  void put_records() {
+    ASSERT_NO_FATAL_FAILURE(reopen_store());
+    for (std::uint64_t number = 0; number < kWriteCount; ++number) {
+      const WriteRecord record = make_record(number);
+      ASSERT_TRUE(runtime_->run_task(store_->put_write(
+          kShard, record, SimulatedStore::make_blocks(record, kBlockSize), WritePriority::kClient)));
+    }
+  }
+  void put_records_and_close() {
+    ASSERT_NO_FATAL_FAILURE(put_records());
+    ASSERT_TRUE(runtime_->run_task(store_->close()));
+    store_.reset();
+  }
+  void replace_with_symlink(const std::string& name, const std::string& target) {
+    ASSERT_TRUE(std::filesystem::remove(path_ + "/" + name));
+    std::filesystem::create_symlink(target, path_ + "/" + name);
+  }
   void truncate_index_tables() {
     store_.reset();
     for (const auto& entry : std::filesystem::directory_iterator(path_ + "/index")) {
@@ -64,13 +81,32 @@ class LinuxStoreTest : public testing::Test {
   std::unique_ptr<Store> store_;
 };
 
-TEST_F(LinuxStoreTest, RecoversFromACrashAndFromACorruptRocksdbIndex) {
+TEST_F(LinuxStoreTest, RebuildsAnIndexWithAnUnreadableFile) {
+  ASSERT_NO_FATAL_FAILURE(put_records_and_close());
+  // The first page of a process is not mapped, so a read of it fails with EIO.
+  replace_with_symlink("index/CURRENT", "/proc/self/mem");
   ASSERT_NO_FATAL_FAILURE(reopen_store());
-  for (std::uint64_t number = 0; number < kWriteCount; ++number) {
-    const WriteRecord record = make_record(number);
-    ASSERT_TRUE(runtime_->run_task(store_->put_write(
-        kShard, record, SimulatedStore::make_blocks(record, kBlockSize), WritePriority::kClient)));
+  check_latest_versions();
+}
+
+TEST_F(LinuxStoreTest, StartsAndScrubsWithASegmentThatCannotBeOpened) {
+  ASSERT_NO_FATAL_FAILURE(put_records_and_close());
+  const std::string name = "segment-000000000008";
+  ASSERT_TRUE(std::filesystem::copy_file(path_ + "/" + name, path_ + "/copy"));
+  replace_with_symlink(name, name);
+  ASSERT_NO_FATAL_FAILURE(reopen_store());
+  runtime_->run_task(store_->wait_for_damage_scan(kShard.group));
+  for (ScrubCursor cursor;
+       runtime_->run_task(store_->scrub_next_range(cursor, 50'000)).value() > 0;) {
   }
+  EXPECT_GT(store_->find_shard(kShard.group)->incomplete_write_count, 0);
+  EXPECT_GT(store_->get_read_error_count(), 0);
+  std::filesystem::rename(path_ + "/copy", path_ + "/" + name);
+  check_latest_versions();
+}
+
+TEST_F(LinuxStoreTest, RecoversFromACrashAndFromACorruptRocksdbIndex) {
+  ASSERT_NO_FATAL_FAILURE(put_records());
   check_latest_versions();
   ASSERT_NO_FATAL_FAILURE(reopen_store());
   check_latest_versions();

@@ -1,0 +1,159 @@
+// Clients keep writing after some owners are full, or while too few owners are up.
+
+#include "simulation/cluster/scripted_cluster.h"
+
+namespace dodeca {
+namespace {
+
+std::string make_long_name(int number) { return fmt::format("{:0900}", number); }
+
+class FullClusterTest : public testing::Test {
+ protected:
+  void restart_node(Machine& node) {
+    cluster_.crash_machine(node, CrashMode::kKill);
+    cluster_.start_machine(node);
+  }
+  void set_quotas(int node_count, std::uint64_t capacity_bytes) {
+    for (Machine* node : std::span(cluster_.get_nodes()).first(node_count)) {
+      node->capacity_bytes = capacity_bytes;
+      restart_node(*node);
+      cluster_.simulator.run_for(3s);
+    }
+    ASSERT_TRUE(cluster_.wait_for_all_pieces(1min));
+  }
+  void put_until_refused(std::size_t size, int refusal_count) {
+    while (refusal_count > 0) {
+      const std::string name = make_long_name(++put_count_);
+      const Status status = cluster_.put_object(name, size);
+      if (status) saved_names_.push_back(name);
+      refusal_count -= has_error_code(status, ErrorCode::kNoSpace);
+      ASSERT_LT(put_count_, 20'000);
+    }
+    cluster_.simulator.run_for(20s);
+  }
+  void delete_saved_objects() {
+    for (const std::string& name : std::exchange(saved_names_, {})) {
+      const Status status = cluster_.delete_object(name);
+      ASSERT_TRUE(status) << status.error().message;
+    }
+  }
+  bool collect_garbage() {
+    EXPECT_TRUE(cluster_.call_leader(SetSettingRequest{"max_write_duration", "5s"}));
+    const auto has_garbage = [](const Machine* node) {
+      const Store& store = node->node->get_store();
+      return std::ranges::any_of(store.list_shards(), [&](ShardId shard) {
+        return store.find_shard(shard.group)->garbage_records.count > 0;
+      });
+    };
+    return cluster_.wait_until(
+        [&] { return std::ranges::none_of(cluster_.get_nodes(), has_garbage); }, 2min);
+  }
+  // Each of the first three nodes misses saved writes, and returns with no room for them.
+  void make_three_full_owners_with_backlogs() {
+    for (int count = 0; count < 24; ++count) put_saved_object();
+    for (Machine* node : std::span(cluster_.get_nodes()).first(3)) {
+      cluster_.crash_machine(*node, CrashMode::kKill);
+      snapshots_.push_back(node->disk->take_snapshot());
+      cluster_.start_machine(*node);
+      cluster_.simulator.run_for(5s);
+    }
+    for (int count = 0; count < 8; ++count) put_saved_object();
+    cluster_.simulator.run_for(10s);
+    for (int index = 0; index < 3; ++index) {
+      Machine& node = *cluster_.get_nodes()[index];
+      cluster_.replace_disk(node, snapshots_[index]);
+      node.capacity_bytes = 2 << 20;
+      cluster_.start_machine(node);
+    }
+    cluster_.simulator.run_for(20s);
+    ASSERT_FALSE(cluster_.wait_for_all_pieces(1s));
+  }
+  void put_saved_object() {
+    ASSERT_TRUE(cluster_.put_object(saved_names_.emplace_back(make_long_name(++put_count_)), kRowSize));
+  }
+
+  ScriptedCluster cluster_{{.group_count = 1, .node_capacity_bytes = 8 << 20}};
+  std::vector<SimulatedDisk::Snapshot> snapshots_;
+  std::vector<std::string> saved_names_;
+  int put_count_ = 0;
+};
+
+TEST_F(FullClusterTest, ReadsListsAndDeletesAfterARestart) {
+  set_quotas(6, 2 << 20);
+  put_until_refused(kRowSize, 1);
+  put_until_refused(0, 200);
+  for (Machine* node : cluster_.get_nodes()) restart_node(*node);
+  cluster_.simulator.run_for(20s);
+  ASSERT_EQ(cluster_.read_object(saved_names_.front()), kRowSize);
+  EXPECT_EQ(cluster_.list_names(), saved_names_);
+  delete_saved_objects();
+}
+
+TEST_F(FullClusterTest, RefusedWritesDoNotTakeTheSpaceThatDeletionsFree) {
+  set_quotas(3, 2 << 20);
+  put_until_refused(kRowSize, 60);
+  delete_saved_objects();
+  cluster_.simulator.run_for(45s);
+  for (int count = 0; count < 8; ++count) put_saved_object();
+  EXPECT_TRUE(collect_garbage());
+}
+
+TEST_F(FullClusterTest, CollectsTombstonesThatTheFullOwnersHaveRefused) {
+  set_quotas(2, 2 << 20);
+  for (int number = 0; number < 700; ++number) ASSERT_TRUE(cluster_.delete_object(make_long_name(number)));
+  cluster_.simulator.run_for(20s);
+  ASSERT_FALSE(cluster_.wait_for_all_pieces(1s));
+  EXPECT_TRUE(collect_garbage());
+  EXPECT_TRUE(cluster_.wait_for_all_pieces(1min));
+}
+
+TEST_F(FullClusterTest, MovesTheSlotsOfThreeOwnersThatHaveNoRoomForTheirBacklogs) {
+  ASSERT_NO_FATAL_FAILURE(make_three_full_owners_with_backlogs());
+  for (const char* rack : {"r13", "r14", "r15"}) cluster_.add_node(rack);
+  cluster_.simulator.run_for(5s);
+  for (int index = 0; index < 3; ++index)
+    ASSERT_TRUE(cluster_.change_node(NodeAction::kDrain, *cluster_.get_nodes()[index]));
+  ASSERT_TRUE(cluster_.wait_for_all_pieces(2min));
+  EXPECT_TRUE(cluster_.run_audit().is_clean());
+}
+
+class RefusedWritesTest : public testing::Test {
+ protected:
+  static constexpr int kRefusedCount = 1500;
+
+  // Each write is staged on the 7 owners that are up.
+  RefusedWritesTest() {
+    EXPECT_TRUE(cluster_.put_object("saved", 16));
+    const MachineList owners = cluster_.list_owners(cluster_.make_key("saved"));
+    for (std::uint64_t number = 1; number <= kRefusedCount; ++number) {
+      WriteRecord record{.id = {number, number},
+                         .begin_epoch = cluster_.get_map().epoch,
+                         .key = cluster_.make_key(std::to_string(number))};
+      record.blobs.push_back({record.id, 16});
+      const auto blocks = encode_row(record.id, 0, Buffer(std::string(16, 'x')));
+      for (SlotIndex slot = 0; slot < kDataSlotCount - 1; ++slot) {
+        owners[slot]->process->spawn(stage_write(owners[slot]->node->get_store(), slot, record, blocks[slot]));
+      }
+    }
+    cluster_.simulator.run_for(1min);
+  }
+
+  static Task<> stage_write(Store& store, SlotIndex slot, WriteRecord record, Block block) {
+    std::vector<Block> blocks{std::move(block)};
+    const auto result = co_await store.put_write({GroupId{0}, slot}, std::move(record), std::move(blocks), WritePriority::kClient);
+    EXPECT_TRUE(result);
+  }
+
+  ScriptedCluster cluster_{{.group_count = 1}};
+};
+
+TEST_F(RefusedWritesTest, LeaseReadsNoneOfTheirPieces) {
+  const SimulatedDisk& disk = *cluster_.list_owners(cluster_.make_key("saved"))[0]->disk;
+  const std::uint64_t read_count = disk.get_counters().read_count;
+  const RequestMaintenanceRequest request{.selector = {.racks = {"r12"}}, .duration = 1h};
+  EXPECT_FALSE(cluster_.call_leader(request).value().refusal);
+  EXPECT_LT(disk.get_counters().read_count - read_count, kRefusedCount / 10);
+}
+
+}  // namespace
+}  // namespace dodeca
