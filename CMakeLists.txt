@@ -59,6 +59,9 @@ add_module(map dodeca_common)
 add_module(protocol dodeca_map dodeca_codec)
 add_module(rpc dodeca_runtime dodeca_protocol)
 add_module(http dodeca_runtime)
+# Beast 1.81 asserts on a valid empty chunked body that arrives in several segments.
+set_source_files_properties(src/http/http_parser.cc PROPERTIES
+                            COMPILE_DEFINITIONS BOOST_DISABLE_ASSERTS)
 add_module(raft dodeca_rpc)
 add_module(store dodeca_runtime dodeca_codec rocksdb)
 add_module(cluster dodeca_rpc)

@@ -1,5 +1,4 @@
 #include <sys/stat.h>
-#include <toml++/toml.h>
 #include <unistd.h>
 
 #include <sstream>
@@ -9,6 +8,7 @@
 #include "common/name_list.h"
 #include "config/cluster_file.h"
 #include "config/files.h"
+#include "config/toml.h"
 #include "report/admin_reports.h"
 #include "store/log/log_format.h"
 

@@ -1,11 +1,11 @@
 #include "config/config_file.h"
 
 #include <fmt/format.h>
-#include <toml++/toml.h>
 
 #include <algorithm>
 
 #include "config/files.h"
+#include "config/toml.h"
 
 namespace dodeca {
 namespace {

@@ -66,6 +66,21 @@ TEST_F(ConfigFileTest, ErrorNamesFileLineAndKey) {
   }
 }
 
+TEST_F(ConfigFileTest, EveryTypoIsAcceptedOrNamesItsLine) {
+  const std::string text = "capacity = \"2GiB\"\nthreads = 8\nracks = ['a',]\n[a.b]\nc = {d = 1.5}";
+  for (std::size_t offset = 0; offset <= text.size(); ++offset) {
+    for (const char character : std::string_view("[]{},.=#\"'\\ \r\n-+:_0T\xff")) {
+      for (const std::size_t replaced_size : {std::size_t{0}, std::size_t{1}, text.size()}) {
+        const std::string typo = std::string(text).replace(offset, replaced_size, 1, character);
+        const Result<Arguments> values = load_text(typo);
+        if (values) continue;
+        ASSERT_EQ(values.error().code, ErrorCode::kInvalidArgument) << typo;
+        ASSERT_THAT(values.error().message, testing::ContainsRegex("node.toml:[1-6]: ")) << typo;
+      }
+    }
+  }
+}
+
 class ClusterFileTest : public ScratchDirectoryTest {
  protected:
   Result<ClusterId> create_files() {
