@@ -26,4 +26,11 @@ Task<Result<MemoryPool::Reservation>> MemoryPool::reserve(std::size_t size) {
   co_return make_error(ErrorCode::kOverloaded, "the gateway has no free buffer of size={}", size);
 }
 
+Task<Result<MemoryBudget::Reservation>> MemoryBudget::reserve_for_read(std::size_t size) {
+  for (MemoryPool* pool : {&read_pool_, &small_pool_}) {
+    if (auto reservation = pool->try_reserve(size)) co_return std::move(*reservation);
+  }
+  co_return co_await read_pool_.reserve(size);
+}
+
 }  // namespace dodeca::s3

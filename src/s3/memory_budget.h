@@ -35,7 +35,8 @@ class MemoryBudget {
   using Reservation = MemoryPool::Reservation;
 
   MemoryBudget(Runtime& runtime, std::size_t capacity_bytes)
-      : small_pool_(runtime, capacity_bytes / 4),
+      : read_pool_(runtime, capacity_bytes / 16),
+        small_pool_(runtime, capacity_bytes / 16 * 3),
         large_pool_(runtime, capacity_bytes / 8 * 3),
         download_capacity_(capacity_bytes / 8 * 3),
         download_pool_(runtime, download_capacity_) {}
@@ -43,11 +44,15 @@ class MemoryBudget {
   Task<Result<Reservation>> reserve(std::size_t size) {
     return (size <= kMaxSmallSize ? small_pool_ : large_pool_).reserve(size);
   }
+  // A read may use free space of the small requests, but never waits for them: a write keeps its
+  // buffer for seconds while the cluster cannot write.
+  Task<Result<Reservation>> reserve_for_read(std::size_t size);
 
  private:
   friend class DownloadWindow;
   static constexpr std::size_t kMaxSmallSize = 2 << 20;
 
+  MemoryPool read_pool_;
   MemoryPool small_pool_;
   MemoryPool large_pool_;
   std::size_t download_capacity_;

@@ -134,7 +134,10 @@ OperationTask get_object(OperationContext& context) {
   std::unique_ptr<ObjectStream> stream;
   // Each repetition either adapts the range to the version or has waited for a window.
   while (true) {
-    DODECA_CO_RETURN_IF_ERROR(co_await context.reserve_memory(kInitialReservationSize));
+    context.reservation = {};
+    auto reservation = co_await context.memory_budget.reserve_for_read(kInitialReservationSize);
+    DODECA_CO_RETURN_IF_ERROR(reservation);
+    context.reservation = std::move(*reservation);
     Result<std::unique_ptr<ObjectReader>> reader =
         co_await context.get_object_client().open_object(context.get_object_key(), range);
     if (!reader) co_return convert_read_error(reader.error(), context.request.key);

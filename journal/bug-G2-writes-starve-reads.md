@@ -1,0 +1,12 @@
+# G2: waiting writes took the buffers of reads
+
+**Found by** an independent model-run stress test. Without a monitor majority, a third of the GETs got `SlowDown`.
+
+**Cause.** PUTs of up to 1 MiB and GETs queued for the same pool, and each PUT held its buffer for the 3 s of its probe.
+
+**Fix.** A quarter of that pool is now only for GETs. A GET also takes free space of the rest, but never waits for it. Checking the
+majority before the reservation would have left the same effect of frozen nodes, slow disks and slow listings.
+
+**Test.** `HttpTest.WaitingWritesDelayNoRead`.
+
+**Cost.** Small writes and listings have 3/16 of `buffer_memory` instead of 4/16.
