@@ -3,19 +3,65 @@
 #include "http/text.h"
 
 namespace dodeca::s3 {
+namespace {
 
-// Browsers percent-encode a quote and send a backslash as it is, so there is no escape sequence.
-std::optional<std::string_view> find_header_parameter(std::string_view text,
-                                                      std::string_view name) {
-  for (take_token(text, ';'); !text.empty();) {
-    const std::string_view parameter_name = trim_whitespace(take_token(text, '='));
-    const bool is_quoted = consume_prefix(text, "\"");
-    const std::string_view value =
-        is_quoted ? take_token(text, '"') : trim_whitespace(take_token(text, ';'));
-    if (is_equal_ignoring_case(parameter_name, name)) return value;
-    if (is_quoted) take_token(text, ';');
+// `text` follows an opening quote. Advances it to the next parameter, unless the result is nothing.
+std::optional<std::string> take_quoted_value(std::string_view& text, bool has_escapes) {
+  std::string value;
+  for (std::string_view rest = text; !rest.empty(); rest.remove_prefix(1)) {
+    if (consume_prefix(rest, "\"")) {
+      if (!trim_whitespace(take_token(rest, ';')).empty()) break;
+      text = rest;
+      return value;
+    }
+    if (has_escapes && (rest.starts_with("\\\"") || rest.starts_with("\\\\")))
+      rest.remove_prefix(1);
+    value += rest.front();
   }
   return std::nullopt;
+}
+
+struct PartHeader {
+  std::string field_name;  // Lowercase.
+  std::string file_path;
+};
+
+S3Result<PartHeader> decode_part_header(std::string_view text) {
+  while (!text.empty()) {
+    std::string_view line = take_token(text, '\n');
+    if (!is_equal_ignoring_case(take_token(line, ':'), "content-disposition")) continue;
+    line = take_token(line, '\r');
+    const S3Result<std::string> name = find_header_parameter(line, "name");
+    DODECA_RETURN_IF_ERROR(name);
+    if (name->empty()) break;
+    const S3Result<std::string> path = find_header_parameter(line, "filename");
+    DODECA_RETURN_IF_ERROR(path);
+    return PartHeader{convert_to_lowercase(*name), *path};
+  }
+  return make_s3_error(kMalformedPostRequest,
+                       "each part of the form must have a Content-Disposition with a name");
+}
+
+}  // namespace
+
+S3Result<std::string> find_header_parameter(std::string_view text, std::string_view name) {
+  for (take_token(text, ';'); !text.empty();) {
+    const std::string_view parameter_name = trim_whitespace(take_token(text, '='));
+    std::optional<std::string> value;
+    if (consume_prefix(text, "\"")) {
+      // MIME libraries escape quotes and backslashes. Browsers send a backslash as it is.
+      value = take_quoted_value(text, /*has_escapes=*/true);
+      if (!value) value = take_quoted_value(text, /*has_escapes=*/false);
+    } else {
+      value = trim_whitespace(take_token(text, ';'));
+    }
+    if (!value) {
+      return make_s3_error(kMalformedPostRequest, "parameter={} has an unescaped or missing quote",
+                           parameter_name);
+    }
+    if (is_equal_ignoring_case(parameter_name, name)) return *value;
+  }
+  return "";
 }
 
 S3Result<Buffer> FormDecoder::decode(std::string_view input) {
@@ -71,20 +117,42 @@ S3Result<bool> FormDecoder::parse_section() {
 }
 
 S3Status FormDecoder::parse_part_header(std::string_view text) {
-  while (!text.empty()) {
-    std::string_view line = take_token(text, '\n');
-    if (!is_equal_ignoring_case(take_token(line, ':'), "content-disposition")) continue;
-    line = take_token(line, '\r');
-    field_name_ = convert_to_lowercase(find_header_parameter(line, "name").value_or(""));
-    if (field_name_.empty()) break;
-    state_ = field_name_ == "file" ? State::kFile : State::kFieldValue;
-    // Some browsers send a whole path.
-    const std::string_view path = find_header_parameter(line, "filename").value_or("");
-    file_name_ = path.substr(path.find_last_of("/\\") + 1);
-    return {};
+  S3Result<PartHeader> header = decode_part_header(text);
+  DODECA_RETURN_IF_ERROR(header);
+  field_name_ = std::move(header->field_name);
+  file_path_ = std::move(header->file_path);
+  state_ = field_name_ == "file" ? State::kFile : State::kFieldValue;
+  return {};
+}
+
+S3Result<bool> FormDecoder::skip_trailing_parts(std::string_view input) {
+  input_ += input;
+  std::string_view rest = input_;
+  while (true) {
+    const bool is_header = state_ == State::kTrailingHeader;
+    if (is_header && rest.starts_with("--")) return true;
+    const std::string_view terminator = is_header ? "\r\n\r\n" : std::string_view(delimiter_);
+    const std::size_t index = rest.find(terminator);
+    if (index == rest.npos) {
+      if (!is_header) rest.remove_prefix(rest.size() - std::min(rest.size(), terminator.size()));
+      if (rest.size() > kMaxFormFieldsSize) {
+        return make_s3_error(kMalformedPostRequest, "the header of a part exceeds max_size={}",
+                             kMaxFormFieldsSize);
+      }
+      input_ = std::string(rest);
+      return false;
+    }
+    if (is_header) {
+      const S3Result<PartHeader> header = decode_part_header(rest.substr(0, index));
+      DODECA_RETURN_IF_ERROR(header);
+      if (header->field_name == "file" || !header->file_path.empty()) {
+        return make_argument_error(header->field_name, header->file_path,
+                                   "is a second file; a form uploads exactly one");
+      }
+    }
+    rest.remove_prefix(index + terminator.size());
+    state_ = is_header ? State::kComplete : State::kTrailingHeader;
   }
-  return make_s3_error(kMalformedPostRequest,
-                       "each part of the form must have a Content-Disposition with a name");
 }
 
 }  // namespace dodeca::s3

@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
+#include "s3/features.h"
 #include "s3/object_metadata.h"
 
 namespace dodeca::s3 {
@@ -17,6 +18,14 @@ std::string_view get_content_type(const S3Request& request) {
 bool is_transport_header(std::string_view name) {
   return name.starts_with("x-amz-copy-source") || name == "x-amz-content-sha256" ||
          name == "x-amz-decoded-content-length" || name == "x-amz-trailer";
+}
+
+// For input that the equivalent PutObject would not receive.
+S3Status validate_ignored_header(std::string_view name, std::string_view value) {
+  if (!is_feature_header("PUT", name, value)) return {};
+  return add_elements(
+      make_s3_error(kNotImplemented, "header={} is not implemented for a form upload", name),
+      {{"Header", name}});
 }
 
 }  // namespace
@@ -89,6 +98,11 @@ S3Result<Authorization> FormUpload::parse_authorization(std::string_view region)
 S3Result<const S3Request*> FormUpload::convert_request(WallSeconds now) {
   FormFields fields = decoder_.get_fields();
   std::string& key = fields["key"];
+  if (key.find("${filename}") != key.npos && !decoder_.get_file_path().empty() &&
+      decoder_.get_file_name().empty()) {
+    return make_argument_error("filename", decoder_.get_file_path(),
+                               "must not end with a slash or a backslash");
+  }
   boost::replace_all(key, "${filename}", decoder_.get_file_name());
   if (key.empty())
     return make_argument_error("key", get_field("key"), "must not result in an empty key");
@@ -104,6 +118,8 @@ S3Result<const S3Request*> FormUpload::convert_request(WallSeconds now) {
                                           request_.bucket, key};
   put_request_.uri_path_offset = request_.uri_path_offset;
   for (auto& [name, value] : fields) DODECA_RETURN_IF_ERROR(add_header(name, std::move(value)));
+  for (const auto& [name, value] : request_.get_headers())
+    DODECA_RETURN_IF_ERROR(validate_ignored_header(name, value));
   return &put_request_;
 }
 
@@ -116,7 +132,7 @@ S3Status FormUpload::add_header(std::string_view field_name, std::string value) 
   }
   if (name == "tagging" || name == "acl") name.insert(0, kAmzPrefix);
   if (!name.starts_with(kAmzPrefix) && !is_descriptive_header(name) && name != "content-md5")
-    return {};
+    return validate_ignored_header(name, value);
   if (name.starts_with(kUserMetadataPrefix))
     boost::replace_all(value, "${filename}", decoder_.get_file_name());
   if (encode_uri_component(name) != name || !is_valid_header_value(value) ||
@@ -135,6 +151,18 @@ Task<HttpResult<Buffer>> FormUpload::read_next() {
     file_bytes_ = decoder_.decode(input->get_view()).value();
   }
   co_return std::exchange(file_bytes_, {});
+}
+
+Task<S3Status> FormUpload::read_trailing_parts() {
+  HttpResult<Buffer> input;
+  do {
+    const S3Result<bool> has_ended = decoder_.skip_trailing_parts(input->get_view());
+    DODECA_CO_RETURN_IF_ERROR(has_ended);
+    if (*has_ended) break;
+    input = co_await exchange_.read_next();
+    DODECA_CO_RETURN_IF_ERROR(input);
+  } while (!input->empty());
+  co_return {};
 }
 
 HttpResponse FormUpload::convert_response(const HttpResponse& put_response) const {

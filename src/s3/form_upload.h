@@ -23,6 +23,8 @@ class FormUpload final : public RequestBody {
   std::string_view get_policy() const { return get_field("policy"); }
   const SizeRange& get_size_range() const { return size_range_; }
   Task<HttpResult<Buffer>> read_next() override;
+  // Reads the form after the end of the file. Fails if it has a second one.
+  Task<S3Status> read_trailing_parts();
   // Returns the response that the form asks for, given that of the PutObject.
   HttpResponse convert_response(const HttpResponse& put_response) const;
 
@@ -33,7 +35,7 @@ class FormUpload final : public RequestBody {
 
   const S3Request& request_;
   HttpExchange& exchange_;
-  std::string_view boundary_;
+  std::string boundary_;
   FormDecoder decoder_;
   Buffer file_bytes_;
   SizeRange size_range_;

@@ -198,8 +198,10 @@ OperationTask list_multipart_uploads(OperationContext& context) {
     xml.add_element("Initiated", format_xml_date(entry.modification_time));
     xml.close_element();
   }
-  listing->add_name("NextKeyMarker", last_name);
-  xml.add_element("NextUploadIdMarker", last_id);
+  if (listing->page.is_truncated) {
+    listing->add_name("NextKeyMarker", last_name);
+    xml.add_element("NextUploadIdMarker", last_id);
+  }
   co_return listing->finish_with_common_prefixes();
 }
 

@@ -39,6 +39,8 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
     if (bytes->empty()) break;
     DODECA_CO_RETURN_IF_ERROR(co_await writer->append(std::move(*bytes)));
   }
+  if (context.form != nullptr)
+    DODECA_CO_RETURN_IF_ERROR(co_await context.form->read_trailing_parts());
   const ObjectHasher::Hashes& hashes = payload->get_hashes();
   ObjectAttributes attributes =
       make_attributes(hashes, std::move(metadata), context.runtime.get_wall_time());

@@ -1,5 +1,6 @@
 #include <openssl/hmac.h>
 
+#include <boost/algorithm/string/replace.hpp>
 #include <list>
 
 #include "gateway_fixture.h"
@@ -142,6 +143,48 @@ TEST_F(FormUploadTest, UnsignedFormsCannotHoldTheConnections) {
   const TimePoint start_time = simulator_.get_time();
   EXPECT_EQ(get_outcome({"GET", "/"}), "200");
   EXPECT_LT(simulator_.get_time() - start_time, 5s);
+}
+
+TEST_F(FormUploadTest, FileNameKeepsEscapedQuotes) {
+  const auto post_file = [&](const std::string& name) {
+    return post_form(boost::replace_first_copy(format_form({}, "", name), "C:\\a;b.txt", name))
+        .get_outcome();
+  };
+  const std::pair<std::string, std::string> cases[] = {{R"(12\" a.wav)", R"(12" a.wav)"},
+                                                       {R"(a\";b)", R"(a";b)"},
+                                                       {R"(c\")", R"(c")"},
+                                                       {R"(C:\\d\\e)", "e"},
+                                                       {R"(\\server\f)", "f"}};
+  for (const auto& [name, expected_name] : cases) {
+    EXPECT_EQ(post_file(name), "204");
+    EXPECT_EQ(get_content("in/" + expected_name), name);
+  }
+  for (const char* name : {"a\\", "a\\\\", "a/"}) EXPECT_EQ(post_file(name), "400 InvalidArgument");
+  EXPECT_EQ(post_file(R"(12" a.wav)"), "400 MalformedPOSTRequest");
+  EXPECT_EQ(get_content("in/"), "404 NoSuchKey");
+}
+
+TEST_F(FormUploadTest, RefusesConditionsFeatureHeadersAndASecondFile) {
+  const std::string form = format_form({}, "", "first");
+  for (const char* header : {"If-None-Match: *", "x-amz-server-side-encryption: AES256"}) {
+    const std::string start = boost::replace_first_copy(format_post_header(form.size()), "Host",
+                                                        fmt::format("{}\r\nHost", header));
+    EXPECT_EQ(send_raw(start + form).get_outcome(), "501 NotImplemented");
+  }
+  EXPECT_EQ(post_form(format_form({{"If-None-Match", "*"}}, R"(, {"If-None-Match": "*"})", ""))
+                .get_outcome(),
+            "501 NotImplemented");
+  const auto append_part = [](const std::string& body, const char* parameters) {
+    return fmt::format("{}\r\nContent-Disposition: form-data; {}\r\n\r\n{}\r\n--edge--\r\n",
+                       body.substr(0, body.size() - 4), parameters, std::string(50'000, 'x'));
+  };
+  const std::string longer_form = append_part(form, R"(name="submit")");
+  for (const char* parameters : {R"(name="file")", R"(name="other"; filename="b")"}) {
+    EXPECT_EQ(post_form(append_part(longer_form, parameters)).get_outcome(), "400 InvalidArgument");
+  }
+  EXPECT_EQ(get_content("in/a;b.txt"), "404 NoSuchKey");
+  EXPECT_EQ(post_form(longer_form).get_outcome(), "204");
+  EXPECT_EQ(get_content("in/a;b.txt"), "first");
 }
 
 }  // namespace
