@@ -72,6 +72,27 @@ Result<ServerCertificate::Context> create_context(const std::filesystem::path& c
   return context;
 }
 
+std::pair<WallTime, WallTime> compute_validity(const ServerCertificate::Context& context) {
+  std::pair validity(WallTime(), WallTime::max());
+  const auto add_certificate = [&](const X509* certificate) {
+    validity.first = std::max(validity.first, convert_time(X509_get0_notBefore(certificate)));
+    validity.second = std::min(validity.second, convert_time(X509_get0_notAfter(certificate)));
+  };
+  add_certificate(SSL_CTX_get0_certificate(context.get()));
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context.get(), static_cast<void*>(&chain));
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    add_certificate(sk_X509_value(chain, index));
+  }
+  return validity;
+}
+
+bool is_valid_now(const ServerCertificate::Context& context) {
+  const auto [start_time, expiry_time] = compute_validity(context);
+  const WallTime now = std::chrono::system_clock::now();
+  return start_time <= now && now < expiry_time;
+}
+
 }  // namespace
 
 Result<std::shared_ptr<ServerCertificate>> ServerCertificate::load(std::filesystem::path chain_path,
@@ -101,19 +122,7 @@ ServerCertificate::Context ServerCertificate::get_context(TimePoint now) {
 }
 
 std::pair<WallTime, WallTime> ServerCertificate::get_validity(TimePoint now) {
-  const Context context = get_context(now);
-  std::pair validity(WallTime(), WallTime::max());
-  const auto add_certificate = [&](const X509* certificate) {
-    validity.first = std::max(validity.first, convert_time(X509_get0_notBefore(certificate)));
-    validity.second = std::min(validity.second, convert_time(X509_get0_notAfter(certificate)));
-  };
-  add_certificate(SSL_CTX_get0_certificate(context.get()));
-  STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(context.get(), static_cast<void*>(&chain));
-  for (int index = 0; index < sk_X509_num(chain); ++index) {
-    add_certificate(sk_X509_value(chain, index));
-  }
-  return validity;
+  return compute_validity(get_context(now));
 }
 
 Status ServerCertificate::reload_if_changed() {
@@ -121,6 +130,11 @@ Status ServerCertificate::reload_if_changed() {
   if (versions == file_versions_) return {};
   Result<Context> context = create_context(chain_path_, key_path_, min_version_);
   DODECA_RETURN_IF_ERROR(context);
+  if (context_ && is_valid_now(context_) && !is_valid_now(*context)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "tls_certificate={} has a certificate that has expired or is not valid yet",
+                      chain_path_.native());
+  }
   context_ = std::move(*context);
   file_versions_ = versions;
   log_info("loaded tls_certificate={}", chain_path_.native());

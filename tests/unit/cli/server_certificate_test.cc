@@ -1,5 +1,6 @@
 #include "runtime/linux/server_certificate.h"
 
+#include <openssl/pem.h>
 #include <sys/resource.h>
 
 #include "local/self_signed_certificate.h"
@@ -33,6 +34,43 @@ TEST_F(ServerCertificateTest, RenewalIsRepeatedAfterATemporaryFailure) {
   ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
   EXPECT_EQ(context, old_context);
   EXPECT_NE(certificate->get_context(TimePoint(4s)), old_context);
+}
+
+// Replaces `path` by a new key and a self-signed certificate that is valid from `start_offset`
+// to `end_offset` after the present time.
+void write_certificate(const std::filesystem::path& path, std::chrono::seconds start_offset,
+                       std::chrono::seconds end_offset) {
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(EVP_EC_gen("P-256"), EVP_PKEY_free);
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate(X509_new(), X509_free);
+  X509_gmtime_adj(X509_getm_notBefore(certificate.get()), start_offset.count());
+  X509_gmtime_adj(X509_getm_notAfter(certificate.get()), end_offset.count());
+  X509_set_pubkey(certificate.get(), key.get());
+  ASSERT_GT(X509_sign(certificate.get(), key.get(), EVP_sha256()), 0);
+  const std::string new_path = path.native() + ".new";
+  const std::unique_ptr<BIO, decltype(&BIO_free)> file(BIO_new_file(new_path.c_str(), "w"),
+                                                       BIO_free);
+  PEM_write_bio_X509(file.get(), certificate.get());
+  PEM_write_bio_PrivateKey(file.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  std::filesystem::permissions(new_path, std::filesystem::perms::owner_read);
+  // The link keeps the inode in use, so that each version of the file has another one.
+  std::filesystem::create_hard_link(new_path, new_path + std::to_string(end_offset.count()));
+  std::filesystem::rename(new_path, path);
+}
+
+TEST_F(ServerCertificateTest, ValidCertificateIsNotReplacedByAnExpiredOrFutureOne) {
+  const std::filesystem::path path = directory_ / "certificate.pem";
+  write_certificate(path, -2h, -1h);
+  const auto certificate = ServerCertificate::load(path, path).value();
+  const ServerCertificate::Context expired_context = certificate->get_context(TimePoint());
+  write_certificate(path, -1h, 1h);
+  const ServerCertificate::Context valid_context = certificate->get_context(TimePoint(2s));
+  EXPECT_NE(valid_context, expired_context);
+  write_certificate(path, -3h, -2h);
+  EXPECT_EQ(certificate->get_context(TimePoint(4s)), valid_context);
+  write_certificate(path, 1h, 2h);
+  EXPECT_EQ(certificate->get_context(TimePoint(6s)), valid_context);
+  write_certificate(path, -1h, 3h);
+  EXPECT_NE(certificate->get_context(TimePoint(8s)), valid_context);
 }
 
 }  // namespace
