@@ -211,8 +211,9 @@ class S3Client:
                 self._connection.close()
             request.end = time.monotonic()
             request.status = response.status
-            # A long copy or completion sends 200 early, and a later error in the body.
-            if method in ("PUT", "POST") and response.status == 200 and b"<Error>" in response_body:
+            # A long copy or completion sends 200 early, and a later error in a truncated body.
+            if method in ("PUT", "POST") and request.error and response_body.endswith(b"HostId>"):
+                response_body, request.error = response_body + b"</Error>", ""
                 request.status = LATE_ERROR_STATUSES.get(find_text(response_body, "Code"), 500)
             if request.status >= 300 and response_body and not request.error:
                 request.error = find_text(response_body, "Code")

@@ -70,11 +70,12 @@ Task<bool> HttpConnection::serve_request(const HttpResult<HttpRequest>& request)
 
   is_processing_request_ = true;
   HttpResponse response = co_await handler_.handle_request(*request, *this);
-  is_processing_request_ = response.status < 400 && request->method != "OPTIONS";
+  is_processing_request_ &= response.status < 400 && request->method != "OPTIONS";
   if (!parser_.is_body_complete() &&
       (is_continue_pending_ || request->content_length.value_or(UINT64_MAX) > kMaxDiscardedSize)) {
     is_keep_alive_ = false;
   }
+  if (!is_processing_request_ && !parser_.shrink_input()) is_keep_alive_ = false;
   Task<bool> sending = early_body_size_
                            ? finish_early_response(std::move(response))
                            : send_response(std::move(response), request->method != "HEAD");
@@ -169,6 +170,12 @@ Task<Status> HttpConnection::send_early_response(const HttpResponse& start,
 Task<bool> HttpConnection::finish_early_response(HttpResponse response) {
   if (is_stream_broken_) co_return false;
   const Buffer body = join_buffers(response.body).get_suffix(*std::exchange(early_body_size_, {}));
+  if (response.status >= 400) {
+    // Some clients accept any complete response, and others any complete document.
+    const std::string_view text = body.get_view();
+    std::ignore = co_await send_bytes({Buffer(format_chunk(text.substr(0, text.rfind("</"))))});
+    co_return false;
+  }
   co_return (co_await send_bytes({Buffer(format_chunk(body.get_view()) + "0\r\n\r\n")}))
       .has_value();
 }

@@ -98,11 +98,12 @@ class RequestBody {
 class HttpExchange : public RequestBody {
  public:
   virtual Address get_remote_address() const = 0;
-  // While set, the server may cancel the handler to admit another connection.
+  // While set, the server may cancel the handler or its response to admit another connection.
   virtual void set_replaceable(bool is_replaceable) = 0;
   // Sends the header and the body of `start` at the first call, and `padding` at each call. Of the
   // handler's response, which must begin with the same body, only the rest of the body is then
-  // sent. Fails if the client has disconnected. Requires: the request has version 1.1.
+  // sent; of an error, without its last closing tag and the last chunk. Fails if the client has
+  // disconnected. Requires: the request has version 1.1.
   virtual Task<Status> send_early_response(const HttpResponse& start, std::string_view padding) = 0;
 };
 

@@ -136,6 +136,19 @@ void HttpParser::consume_input(std::size_t size) {
   scanned_size_ = 0;
 }
 
+// A slice keeps the whole allocation of its read alive.
+void HttpParser::detach_input() {
+  if (!input_.empty()) input_ = Buffer::copy_from(input_.get_view().substr(0, kMaxHeaderSize));
+}
+
+bool HttpParser::shrink_input() {
+  HttpResult<Buffer> bytes = parse_body();
+  while (bytes && !bytes->empty()) bytes = parse_body();
+  const bool is_intact = bytes && input_.size() <= kMaxHeaderSize;
+  detach_input();
+  return is_intact;
+}
+
 HttpResult<std::optional<HttpRequest>> HttpParser::parse_header() {
   constexpr std::string_view kTerminator = "\r\n\r\n";
   while (input_.get_view().starts_with("\r\n")) consume_input(2);
@@ -144,27 +157,32 @@ HttpResult<std::optional<HttpRequest>> HttpParser::parse_header() {
   if (terminator_offset == text.npos) {
     if (text.size() == kMaxHeaderSize) return tl::unexpected(HttpError::kHeaderTooLarge);
     scanned_size_ = text.size() - std::min(text.size(), kTerminator.size());
+    detach_input();
     return std::nullopt;
   }
-  Buffer bytes = input_.get_slice(0, terminator_offset + kTerminator.size());
+  Buffer bytes = Buffer::copy_from(text.substr(0, terminator_offset + kTerminator.size()));
   consume_input(bytes.size());
   parser_ = std::make_unique<BeastParser>();
   return parser_->parse_header(std::move(bytes));
 }
 
 HttpResult<Buffer> HttpParser::parse_body() {
+  // Beast's parser must not be called again after an error.
+  if (is_body_malformed_) return tl::unexpected(HttpError::kMalformed);
   Buffer body;
   while (body.empty() && !input_.empty() && !parser_->is_done()) {
     error_code error;
     const std::size_t size =
         parser_->put(boost::asio::const_buffer(input_.data(), input_.size()), error);
-    if (error && error != http::error::need_more) return tl::unexpected(HttpError::kMalformed);
+    is_body_malformed_ = error && error != http::error::need_more;
+    if (is_body_malformed_) return tl::unexpected(HttpError::kMalformed);
     if (const std::string_view bytes = parser_->take_body_bytes(); !bytes.empty()) {
       body = input_.get_slice(bytes.data() - input_.data(), bytes.size());
     }
     consume_input(size);
     if (!error) continue;
     if (input_.size() > kMaxHeaderSize) return tl::unexpected(HttpError::kHeaderTooLarge);
+    detach_input();
     break;
   }
   return body;

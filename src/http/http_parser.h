@@ -23,14 +23,19 @@ class HttpParser {
   // input.
   HttpResult<Buffer> parse_body();
   bool is_body_complete() const;
+  // Discards the received bytes of the body, and releases the receive buffer. Returns false if it
+  // has dropped other input too, so that no further request may be parsed.
+  bool shrink_input();
 
  private:
   class BeastParser;
 
   void consume_input(std::size_t size);
+  void detach_input();
 
   Buffer input_;
   std::size_t scanned_size_ = 0;  // No header terminator starts in this prefix of input_.
+  bool is_body_malformed_ = false;
   std::unique_ptr<BeastParser> parser_;
 };
 

@@ -20,6 +20,7 @@ HttpServer::HttpServer(Runtime& runtime, std::unique_ptr<Listener> listener, Htt
 }
 
 void HttpServer::disable_keep_alive() {
+  is_keep_alive_enabled_ = false;
   for (UnlinkingList<Session>* sessions : {&idle_sessions_, &busy_sessions_}) {
     for (Session& session : *sessions) session.connection.disable_keep_alive();
   }
@@ -68,6 +69,7 @@ void HttpServer::close_replaceable_session() {
 Task<> HttpServer::run_session(std::unique_ptr<Stream> stream) {
   ++connection_count_;
   Session session{.connection = {runtime_, std::move(stream), handler_}};
+  if (!is_keep_alive_enabled_) session.connection.disable_keep_alive();
   session.task.spawn(serve_requests(session));
   if (!session.task.empty()) co_await session.closed.wait();
   --connection_count_;

@@ -15,7 +15,7 @@ class HttpServer {
              std::size_t max_connection_count);
 
   std::size_t get_connection_count() const { return connection_count_; }
-  // Makes the next response of each open connection its last.
+  // Makes the next response of each open or later connection its last.
   void disable_keep_alive();
   // Closes the listener and the idle connections, and the others after their response or after
   // `timeout`.
@@ -40,6 +40,7 @@ class HttpServer {
   HttpHandler& handler_;
   std::size_t max_connection_count_;
   std::size_t connection_count_ = 0;
+  bool is_keep_alive_enabled_ = true;
   UnlinkingList<Session> idle_sessions_;  // Oldest first.
   UnlinkingList<Session> busy_sessions_;
   Notifier session_changed_;  // A session has ended or has become idle.

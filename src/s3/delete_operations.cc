@@ -1,4 +1,5 @@
 #include "s3/access_control.h"
+#include "s3/cancellation_guard.h"
 #include "s3/keep_alive.h"
 #include "s3/write_conditions.h"
 
@@ -78,8 +79,11 @@ Task<> run_deletions(OperationContext& context, DeletionBatch& batch) {
     }
     Status status = batch.cluster_status;
     if (status) {
+      CancellationGuard guard(
+          [&] { context.record.add_deletion(deletion.key, make_s3_error(kCancelled, "")); });
       status =
           co_await context.get_object_client().delete_object({context.bucket_id, deletion.key});
+      guard.mark_finished();
     }
     if (!status) deletion.status = S3Failure(status.error());
     context.record.add_deletion(deletion.key, deletion.status);
@@ -96,11 +100,11 @@ HttpResponse make_batch_response(const DeletionBatch& batch) {
   for (const auto& [key, version_id, status] : batch.deletions) {
     if (status && batch.is_quiet) continue;
     xml.open_element(status ? "Deleted" : "Error");
-    xml.add_element("Key", key);
-    if (version_id) xml.add_element("VersionId", *version_id);
+    xml.add_element("Key", truncate_error_text(key));
+    if (version_id) xml.add_element("VersionId", truncate_error_text(*version_id));
     if (!status) {
       xml.add_element("Code", status.error().code.name);
-      xml.add_element("Message", escape_unprintable(status.error().message));
+      xml.add_element("Message", escape_unprintable(truncate_error_text(status.error().message)));
     }
     xml.close_element();
   }

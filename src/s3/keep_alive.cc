@@ -37,7 +37,7 @@ OperationTask run_with_keep_alive(OperationContext& context, OperationTask opera
     if (result) break;
     const HttpResponse start = make_response_start(context);
     if (!co_await context.exchange.send_early_response(start, kPadding) && !result) {
-      co_return make_s3_error(kRequestTimeout,
+      co_return make_s3_error(kCancelled,
                               "the client disconnected, so the operation was cancelled");
     }
   }

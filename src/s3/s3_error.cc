@@ -46,11 +46,11 @@ S3Error convert_http_error(HttpError error) {
 }
 
 // XML 1.0 can express only UTF-8 without most control characters.
-std::string escape_element_text(const std::string& text) {
+std::string escape_element_text(std::string_view text) {
   const auto is_forbidden = [](unsigned char byte) { return byte < ' ' && byte != '\n'; };
   const bool is_valid = count_code_points(text) && std::ranges::none_of(text, is_forbidden) &&
                         text.find("\uFFFE") == text.npos && text.find("\uFFFF") == text.npos;
-  return is_valid ? text : escape_unprintable(text);
+  return is_valid ? std::string(text) : escape_unprintable(text);
 }
 
 }  // namespace
@@ -86,9 +86,10 @@ HttpResponse format_error(const S3Error& error, std::string_view path, std::stri
                           std::string_view host_id) {
   XmlWriter xml("Error", XmlWriter::Namespace::kNone);
   xml.add_element("Code", error.code.name);
-  xml.add_element("Message", escape_unprintable(error.message));
-  for (const auto& [name, text] : error.elements) xml.add_element(name, escape_element_text(text));
-  xml.add_element("Resource", escape_unprintable(path));
+  xml.add_element("Message", escape_unprintable(truncate_error_text(error.message)));
+  for (const auto& [name, text] : error.elements)
+    xml.add_element(name, escape_element_text(truncate_error_text(text)));
+  xml.add_element("Resource", escape_unprintable(truncate_error_text(path)));
   xml.add_element("RequestId", request_id);
   xml.add_element("HostId", host_id);
   HttpResponse response = xml.finish_response(error.code.status);

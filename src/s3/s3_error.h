@@ -37,6 +37,8 @@ inline constexpr S3ErrorCode kMaxPostPreDataLengthExceeded{400,
 inline constexpr S3ErrorCode kMetadataTooLarge{400, "MetadataTooLarge"};
 inline constexpr S3ErrorCode kRequestHeaderSectionTooLarge{400, "RequestHeaderSectionTooLarge"};
 inline constexpr S3ErrorCode kRequestTimeout{400, "RequestTimeout"};
+// Only in the access log, because the connection has ended.
+inline constexpr S3ErrorCode kCancelled{499, "Cancelled"};
 inline constexpr S3ErrorCode kTooManyBuckets{400, "TooManyBuckets"};
 inline constexpr S3ErrorCode kAccessDenied{403, "AccessDenied"};
 inline constexpr S3ErrorCode kAccessForbidden{403, "AccessForbidden"};
@@ -100,6 +102,9 @@ S3Failure make_argument_error(std::string_view name, std::string_view value,
 // `condition` is the name of the header that does not hold.
 S3Failure make_precondition_error(std::string_view condition);
 S3Failure make_missing_bucket_error(std::string_view bucket);
+
+// Returns the part of `text` that a response may repeat, outside the memory budget.
+inline std::string_view truncate_error_text(std::string_view text) { return text.substr(0, 4096); }
 
 // Returns the error document with the status and the headers of `error`.
 HttpResponse format_error(const S3Error& error, std::string_view path, std::string_view request_id,

@@ -148,7 +148,7 @@ MonitoringServer::MonitoringServer(Runtime& runtime, std::unique_ptr<Listener> l
       server_(runtime, std::move(listener), *this, kMaxConnectionCount) {}
 
 Task<HttpResponse> MonitoringServer::handle_request(const HttpRequest& request,
-                                                    HttpExchange& /*exchange*/) {
+                                                    HttpExchange& exchange) {
   // OPTIONS is the default method of HAProxy's health checks.
   if (request.method != "GET" && request.method != "HEAD" && request.method != "OPTIONS") {
     HttpResponse response = make_response(405, "this endpoint is read-only\n");
@@ -156,11 +156,12 @@ Task<HttpResponse> MonitoringServer::handle_request(const HttpRequest& request,
     co_return response;
   }
   const std::string_view path = request.target.substr(0, request.target.find('?'));
-  if (path == "/health/live") co_return make_health_response({});
-  if (path == "/health/ready") co_return make_health_response(co_await check_readiness());
-  if (path == "/health/writable" && sources_.check_writes) {
-    Status status = co_await check_readiness();
-    if (status) status = co_await sources_.check_writes();
+  const bool checks_writes = path == "/health/writable" && sources_.check_writes;
+  if (path == "/health/live" || path == "/health/ready" || checks_writes) {
+    Status status;
+    if (path != "/health/live") status = co_await check_readiness();
+    if (status && checks_writes) status = co_await sources_.check_writes();
+    exchange.set_replaceable(true);  // The client has shown no token.
     co_return make_health_response(status);
   }
   if (path != "/metrics" && (path != "/" || !sources_.render_dashboard)) {

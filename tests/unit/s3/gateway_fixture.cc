@@ -103,7 +103,7 @@ Response TestConnection::read_response(bool has_body) {
   }
   if (response.headers.contains("transfer-encoding")) {
     input_.erase(0, header_size);
-    return read_chunks(response.body) ? response : Response();
+    return read_chunks(response.body) ? response : Response{.body = response.body};
   }
   const bool has_length = has_body && response.headers.contains("content-length");
   const std::size_t body_size = has_length ? std::stoull(response.headers["content-length"]) : 0;

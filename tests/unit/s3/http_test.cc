@@ -204,5 +204,112 @@ TEST_F(HttpTest, MethodNotAllowedListsTheAllowedMethods) {
   EXPECT_EQ(send_request({"PUT", "/"}).headers["allow"], "GET");
 }
 
+TEST_F(HttpTest, StoresAnEmptyChunkedBodyThatArrivesByteByByte) {
+  TestConnection connection = open_connection();
+  ASSERT_TRUE(connection.send_bytes(
+      format_header({"PUT", "/bucket/a", {{"transfer-encoding", "chunked"}}})));
+  for (const char byte : std::string_view("0\r\n\r\n")) {
+    simulator_.run_for(10ms);
+    ASSERT_TRUE(connection.send_bytes({&byte, 1}));
+  }
+  EXPECT_EQ(connection.read_response().status, 200);
+}
+
+// Returns the body, or nothing if it is malformed or incomplete.
+std::optional<std::string> parse_chunked_body(std::string_view bytes, std::size_t segment_size) {
+  HttpParser parser;
+  parser.append_input(Buffer::copy_from("PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"));
+  DODECA_CHECK(parser.parse_header().value().has_value());
+  std::string body;
+  for (std::size_t offset = 0; offset < bytes.size(); offset += segment_size) {
+    parser.append_input(Buffer::copy_from(bytes.substr(offset, segment_size)));
+    while (true) {
+      const HttpResult<Buffer> part = parser.parse_body();
+      if (!part) return std::nullopt;
+      if (part->empty()) break;
+      body += part->get_view();
+    }
+    if (parser.is_body_complete()) return body;
+  }
+  return std::nullopt;
+}
+
+TEST(HttpParserTest, SegmentationChangesNoShortChunkedBody) {
+  constexpr std::array kTokens = {"0", "1", "\r", "\n", "\r\n", ";a", "a:", " "};
+  int complete_count = 0;
+  for (const char* prefix : {"", "0", "1\r\na\r\n0"}) {
+    for (std::size_t number = 0; number < 1 << 15; ++number) {
+      std::string bytes = prefix;
+      for (int shift = 0; shift < 15; shift += 3) bytes += kTokens[(number >> shift) % 8];
+      const std::optional<std::string> body = parse_chunked_body(bytes, bytes.size());
+      complete_count += body.has_value();
+      ASSERT_EQ(parse_chunked_body(bytes, 1), body) << escape_unprintable(bytes);
+    }
+  }
+  EXPECT_GT(complete_count, 0);
+}
+
+TEST(HttpParserTest, RequestAndPartialHeaderDoNotRetainTheReceiveBuffer) {
+  std::string bytes = "GET / HTTP/1.1\r\n\r\nGET /";
+  const std::shared_ptr<char> allocation(bytes.data(), [](char*) {});
+  HttpParser parser;
+  parser.append_input({allocation, bytes.size()});
+  const std::optional<HttpRequest> request = parser.parse_header().value();
+  EXPECT_EQ(parser.parse_header().value(), std::nullopt);
+  EXPECT_EQ(allocation.use_count(), 1);
+}
+
+TEST_F(HttpTest, ClientWithoutAKeyCannotQueueMoreThanOneHeaderSection) {
+  simulator_.get_network().get_options().split_probability = 0;
+  std::string bytes;
+  while (bytes.size() < 2 * kMaxHeaderSize) bytes += "GET / HTTP/1.1\r\nHost: gateway\r\n\r\n";
+  Response response = send_raw(bytes);
+  EXPECT_EQ(response.get_outcome(), "403 AccessDenied");
+  EXPECT_EQ(response.headers["connection"], "close");
+}
+
+TEST_F(HttpTest, ErrorDocumentsRepeatBoundedInput) {
+  const std::string text(1 << 20, '"');
+  const std::string upload_id =
+      send_request({"POST", "/bucket/a?uploads="}).select_texts("//UploadId").at(0);
+  const Response completion =
+      send_request({"POST",
+                    "/bucket/a?uploadId=" + upload_id,
+                    {},
+                    "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + text +
+                        "</ETag></Part></CompleteMultipartUpload>"});
+  EXPECT_EQ(completion.get_outcome(), "400 InvalidPart");
+  EXPECT_LT(completion.body.size(), 64 << 10);
+  const Response deletion = send_request(
+      {"POST",
+       "/bucket?delete=",
+       {},
+       "<Delete><Object><Key>a</Key><VersionId>" + text + "</VersionId></Object></Delete>"});
+  EXPECT_THAT(deletion.select_texts("//Error/Code"), testing::ElementsAre("NotImplemented"));
+  EXPECT_LT(deletion.body.size(), 64 << 10);
+}
+
+TEST_F(HttpTest, DrainingServerClosesConnectionsThatOpenLater) {
+  server_.disable_keep_alive();
+  EXPECT_EQ(send_request({"HEAD", "/bucket"}).headers["connection"], "close");
+}
+
+Task<> wait_for_majority(Runtime& runtime) { co_await runtime.sleep_for(1min); }
+
+TEST_F(HttpTest, WaitingWritesDelayNoRead) {
+  put_object("a", "content");
+  backend_.before_append = [this] { return wait_for_majority(server_process_); };
+  const Request write{"PUT", "/bucket/b", {}, std::string(1 << 20, 'b')};
+  std::vector<TestConnection> connections;
+  while (connections.size() + 1 < kMaxConnectionCount) {
+    connections.push_back(open_connection());
+    ASSERT_TRUE(connections.back().send_bytes(format_header(write) + "b"));
+  }
+  simulator_.run_for(100ms);
+  const TimePoint start_time = simulator_.get_time();
+  EXPECT_EQ(get_content("a"), "content");
+  EXPECT_LT(simulator_.get_time() - start_time, 500ms);
+}
+
 }  // namespace
 }  // namespace dodeca::s3

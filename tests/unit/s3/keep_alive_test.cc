@@ -27,6 +27,14 @@ class KeepAliveTest : public GatewayFixture {
     EXPECT_LT(connection_.get_max_read_duration(), 2s);
     return response;
   }
+  void expect_truncated_error(const Request& request, const std::string& expected_code) {
+    TestConnection connection = open_connection();
+    ASSERT_TRUE(connection.send_bytes(format_request(request)));
+    const Response response = connection.read_response();
+    EXPECT_EQ(response.get_outcome(), "closed");
+    EXPECT_THAT(response.body, testing::HasSubstr("<Error><Code>" + expected_code + "</Code>"));
+    EXPECT_THAT(response.body, testing::Not(testing::HasSubstr("</Error>")));
+  }
 
   const Headers copy_headers_ = {{"x-amz-copy-source", "bucket/source"}};
   TestConnection connection_ = open_connection();
@@ -60,12 +68,25 @@ TEST_F(KeepAliveTest, EveryLongOperationSendsBytesWhileItRuns) {
       ElementsAre("copy"));
 }
 
-TEST_F(KeepAliveTest, LateErrorArrivesInTheBody) {
+TEST_F(KeepAliveTest, LateErrorCompletesNeitherTheResponseNorItsDocument) {
   delay_writes();
-  simulator_.schedule_event(
-      6s, [this] { backend_.object_status = make_error(ErrorCode::kNoSpace, "full"); });
-  EXPECT_THAT(send_slow_request({"PUT", "/bucket/copy", copy_headers_}).select_texts("/Error/Code"),
-              ElementsAre("InsufficientStorage"));
+  const std::pair<ErrorCode, std::string> cases[] = {{ErrorCode::kNoSpace, "InsufficientStorage"},
+                                                     {ErrorCode::kNoMajority, "ServiceUnavailable"},
+                                                     {ErrorCode::kOverloaded, "SlowDown"}};
+  for (const auto& [code, expected_code] : cases) {
+    backend_.object_status = {};
+    simulator_.schedule_event(6s, [&] { backend_.object_status = make_error(code, "injected"); });
+    expect_truncated_error({"PUT", "/bucket/copy", copy_headers_}, expected_code);
+  }
+}
+
+TEST_F(KeepAliveTest, LateClientErrorIsTruncatedToo) {
+  backend_.committed_map.header.feature_version = kLatestFeatureVersion;
+  delay_writes();
+  ASSERT_TRUE(connection_.send_bytes(format_request({"PUT", "/bucket/copy", {}, "other"})));
+  Headers headers = copy_headers_;
+  headers["if-none-match"] = "*";
+  expect_truncated_error({"PUT", "/bucket/copy", headers}, "PreconditionFailed");
 }
 
 TEST_F(KeepAliveTest, QuickOperationKeepsItsStatusAndLength) {
