@@ -261,8 +261,9 @@ bool can_switch_to_destination(const ClusterMap& map, ShardId shard) {
   SlotSet slots = get_available_slots(map, shard.group);
   // Only a switch may free the space for a full owner's backlog. The source keeps its pieces until
   // the destination has verified its own.
-  if (map.header.feature_version >= kFeatureVersion3)
-    slots = slots | get_slots_on_full_disks(map, shard.group);
+  const SlotSet full_slots = get_slots_on_full_disks(map, shard.group);
+  if (map.header.feature_version >= kFeatureVersion3 && full_slots.contains(shard.slot))
+    slots = slots | full_slots;
   return map.header.rebalance_state == RebalanceState::kRunning &&
          is_move_runnable(map, map.get_slot(shard)) &&
          get_barrier_slots(map, shard.group).empty() &&

@@ -486,7 +486,9 @@ Task<> SegmentStore::run_space_checks() {
     Status status = co_await context_.reserve_file.adjust_allocation();
     if (status) status = co_await context_.measure_space();
     if (!status) log_debug("space check failed: {}", status.error().message);
-    const auto is_dead = [&](SegmentId id) { return tables_.segments.get_value(id).live_bytes == 0; };
+    const auto is_dead = [&](SegmentId id) {
+      return tables_.segments.get_value(id).live_bytes == 0;
+    };
     if (get_usage().is_full || std::ranges::any_of(context_.segments_held_by_quarantine, is_dead))
       context_.request_reclamation();
   }

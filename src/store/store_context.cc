@@ -87,7 +87,7 @@ Task<Result<std::vector<Block>>> StoreContext::read_extents(ShardId shard, BlobI
     // One bad sector fails a whole read, and the page cache can hide it.
     for (RowIndex row = extent.rows.first_row; row < extent.rows.get_end_row(); ++row) {
       DODECA_CO_RETURN_IF_ERROR(co_await read_extent(
-          *this, shard, blob, extent.get_slice(row, row + 1), ReadMode::kUncached, blocks));
+          *this, shard, blob, extent.get_slice(row, row + 1), ReadMode::kRecheck, blocks));
     }
     std::ranges::sort(blocks, {}, &Block::row);
   }

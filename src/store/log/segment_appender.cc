@@ -15,7 +15,7 @@ SegmentAppender::SegmentAppender(Directory& directory, SegmentFiles& files, Writ
 Task<Status> SegmentAppender::start_segment() {
   co_await creation_.join_all();
   if (!next_file_ || has_error_code(*next_file_, ErrorCode::kNoSpace) ||
- (*next_file_ && has_error_code((**next_file_)->verify_path(), ErrorCode::kNotFound))) {
+      (*next_file_ && has_error_code((**next_file_)->verify_path(), ErrorCode::kNotFound))) {
     co_await create_next_segment();
   }
   Result<std::shared_ptr<File>> file = *std::exchange(next_file_, std::nullopt);

@@ -141,7 +141,7 @@ Task<Result<Buffer>> SegmentFiles::read_range(SegmentId segment, std::uint64_t o
   if (missing_segments_.contains(segment)) co_return Buffer();
   const auto file = co_await open_segment(segment);
   if (has_error_code(file, ErrorCode::kNotFound)) co_return Buffer();
-  read_error_count_ += has_error_code(file, ErrorCode::kIoError);
+  read_error_count_ += mode != ReadMode::kRecheck && has_error_code(file, ErrorCode::kIoError);
   DODECA_CO_RETURN_IF_ERROR(file);
   if (mode == ReadMode::kCached && layout_.is_on_slow_tier(segment)) {
     const std::size_t long_size = read_ahead_.plan_read(segment, offset, size);
@@ -153,7 +153,7 @@ Task<Result<Buffer>> SegmentFiles::read_range(SegmentId segment, std::uint64_t o
   Result<Buffer> bytes =
       co_await (mode == ReadMode::kCached ? (*file)->read(offset, size)
                                           : (*file)->read_uncached(offset, size));
-  read_error_count_ += has_error_code(bytes, ErrorCode::kIoError);
+  read_error_count_ += mode != ReadMode::kRecheck && has_error_code(bytes, ErrorCode::kIoError);
   co_return bytes;
 }
 

@@ -10,7 +10,11 @@
 
 namespace dodeca::store {
 
-enum class ReadMode { kCached, kUncached };
+enum class ReadMode {
+  kCached,
+  kUncached,
+  kRecheck,  // Like kUncached, for a range whose failure is counted already.
+};
 
 // The segment files of a store, of which a bounded number stay open.
 class SegmentFiles {

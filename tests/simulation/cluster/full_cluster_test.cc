@@ -69,7 +69,8 @@ class FullClusterTest : public testing::Test {
     ASSERT_FALSE(cluster_.wait_for_all_pieces(1s));
   }
   void put_saved_object() {
-    ASSERT_TRUE(cluster_.put_object(saved_names_.emplace_back(make_long_name(++put_count_)), kRowSize));
+    ASSERT_TRUE(
+        cluster_.put_object(saved_names_.emplace_back(make_long_name(++put_count_)), kRowSize));
   }
 
   ScriptedCluster cluster_{{.group_count = 1, .node_capacity_bytes = 8 << 20}};
@@ -100,7 +101,8 @@ TEST_F(FullClusterTest, RefusedWritesDoNotTakeTheSpaceThatDeletionsFree) {
 
 TEST_F(FullClusterTest, CollectsTombstonesThatTheFullOwnersHaveRefused) {
   set_quotas(2, 2 << 20);
-  for (int number = 0; number < 700; ++number) ASSERT_TRUE(cluster_.delete_object(make_long_name(number)));
+  for (int number = 0; number < 700; ++number)
+    ASSERT_TRUE(cluster_.delete_object(make_long_name(number)));
   cluster_.simulator.run_for(20s);
   ASSERT_FALSE(cluster_.wait_for_all_pieces(1s));
   EXPECT_TRUE(collect_garbage());
@@ -132,7 +134,8 @@ class RefusedWritesTest : public testing::Test {
       record.blobs.push_back({record.id, 16});
       const auto blocks = encode_row(record.id, 0, Buffer(std::string(16, 'x')));
       for (SlotIndex slot = 0; slot < kDataSlotCount - 1; ++slot) {
-        owners[slot]->process->spawn(stage_write(owners[slot]->node->get_store(), slot, record, blocks[slot]));
+        owners[slot]->process->spawn(
+            stage_write(owners[slot]->node->get_store(), slot, record, blocks[slot]));
       }
     }
     cluster_.simulator.run_for(1min);
@@ -140,11 +143,12 @@ class RefusedWritesTest : public testing::Test {
 
   static Task<> stage_write(Store& store, SlotIndex slot, WriteRecord record, Block block) {
     std::vector<Block> blocks{std::move(block)};
-    const auto result = co_await store.put_write({GroupId{0}, slot}, std::move(record), std::move(blocks), WritePriority::kClient);
+    const auto result = co_await store.put_write({GroupId{0}, slot}, std::move(record),
+                                                 std::move(blocks), WritePriority::kClient);
     EXPECT_TRUE(result);
   }
 
-  ScriptedCluster cluster_{{.group_count = 1}};
+  ScriptedCluster cluster_{{.group_count = 1, .index_cache_bytes = 64 << 10}};
 };
 
 TEST_F(RefusedWritesTest, LeaseReadsNoneOfTheirPieces) {
@@ -153,6 +157,24 @@ TEST_F(RefusedWritesTest, LeaseReadsNoneOfTheirPieces) {
   const RequestMaintenanceRequest request{.selector = {.racks = {"r12"}}, .duration = 1h};
   EXPECT_FALSE(cluster_.call_leader(request).value().refusal);
   EXPECT_LT(disk.get_counters().read_count - read_count, kRefusedCount / 10);
+}
+
+TEST_F(RefusedWritesTest, ListingOfANodeWithASlowDiskStopsAmongTheirKeys) {
+  Machine& node = *cluster_.get_nodes()[0];
+  ASSERT_TRUE(cluster_.simulator.run_task(*node.process, node.node->get_store().flush_index()));
+  node.disk->get_options().index_miss_probability = 1;
+  node.disk->get_options().latency = {.minimum = 600ms, .maximum = 600ms};
+  Machine& machine = cluster_.get_operator();
+  const ListRequest request{
+      .epoch = cluster_.get_map().epoch, .bucket = cluster_.get_bucket(), .max_version_count = 10};
+  const auto list_versions = [&]() -> Task<Result<ListResponse>> {
+    co_return co_await machine.connection->get_rpc_client().call(node.address, request, 1min);
+  };
+  const ListResponse response =
+      cluster_.simulator.run_task(*machine.process, list_versions()).value();
+  EXPECT_TRUE(response.versions.empty());
+  EXPECT_TRUE(response.next_name);
+  EXPECT_EQ(cluster_.list_names(), std::vector<std::string>{"saved"});
 }
 
 }  // namespace

@@ -145,7 +145,13 @@ void MapChecker::check_slot(ShardId shard, const ClusterMap& previous, const Clu
   if (list_former_owners(next.get_group(shard.group), shard.slot).size() > 1) {
     report_.count_event("map: slot has several former owners");
   }
-  const int available_count = get_available_slots(next, shard.group).size();
+  // A switch away from a full disk is what frees it, so there the other full owners count.
+  const bool is_source_full =
+      previous.get_node(before.owner).is_disk_full || next.get_node(before.owner).is_disk_full;
+  const int available_count =
+      (get_available_slots(next, shard.group) |
+       (is_source_full ? get_slots_on_full_disks(next, shard.group) : SlotSet()))
+          .size();
   if (is_former_owner(previous.get_group(shard.group), shard.slot, after.owner)) {
     report_.count_event("map: switch back");
   } else if (after.is_rebuild) {

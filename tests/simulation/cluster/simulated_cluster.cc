@@ -198,9 +198,10 @@ Task<> SimulatedCluster::run_node(Machine& machine) {
   disk_options.forbids_blocking_index_access = false;
   auto node = co_await StorageNode::start(
       process, *directory,
-      {machine.name, machine.rack, machine.address, machine.capacity_bytes.value_or(options_.node_capacity_bytes),
-       make_credentials(), list_monitor_addresses(), options_.reserve_file_bytes,
-       options_.index_cache_bytes, fast_directory, options_.fast_capacity_bytes});
+      {machine.name, machine.rack, machine.address,
+       machine.capacity_bytes.value_or(options_.node_capacity_bytes), make_credentials(),
+       list_monitor_addresses(), options_.reserve_file_bytes, options_.index_cache_bytes,
+       fast_directory, options_.fast_capacity_bytes});
   disk_options.forbids_blocking_index_access = true;
   if (node) machine.node = &process.adopt_object(std::move(*node));
   const Error error = node ? co_await machine.node->wait_for_failure() : node.error();

@@ -71,7 +71,7 @@ struct Machine {
   std::unique_ptr<SimulatedDisk> disk;
   MonitorId added_monitor_id{};
   std::optional<std::uint64_t> capacity_bytes;  // Replaces node_capacity_bytes at the next start.
-  std::unique_ptr<SimulatedProcess> process;  // Null while the machine is down.
+  std::unique_ptr<SimulatedProcess> process;    // Null while the machine is down.
   // Owned by `process`, and null until it has started.
   StorageNode* node = nullptr;
   ClusterConnection* connection = nullptr;

@@ -19,7 +19,8 @@ class FullFile final : public File {
     co_return durable_.get_slice(offset, size);
   }
   Buffer map_cached_range(std::uint64_t /*offset*/, std::size_t /*size*/) override { return {}; }
-  Task<Status> write(std::uint64_t /*offset*/, BufferChain /*data*/, Durability /*durability*/) override {
+  Task<Status> write(std::uint64_t /*offset*/, BufferChain /*data*/,
+                     Durability /*durability*/) override {
     co_return make_error(ErrorCode::kNoSpace, "the file system is full");
   }
   Task<Status> sync() override { co_return {}; }
@@ -55,7 +56,8 @@ TEST_F(DiskFaultTest, OpensAndReadsShareNoQueue) {
   ASSERT_EQ(fcntl(lease.get(), F_SETLEASE, F_RDLCK), 0);
   int finished_count = 0;
   TaskScope opens;
-  for (int count = 0; count < 16; ++count) opens.spawn(count_finished_open(*directory_, finished_count));
+  for (int count = 0; count < 16; ++count)
+    opens.spawn(count_finished_open(*directory_, finished_count));
   EXPECT_TRUE(run_task(file->read(0, 8 << 20)));  // Too large for the event loop.
   EXPECT_EQ(finished_count, 0);
 }

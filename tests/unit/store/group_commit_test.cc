@@ -224,7 +224,9 @@ TEST_F(StoreTest, CreatesTheNextSegmentAheadAndRemovesItAtClose) {
   // The name of the flush marker changes at each flush.
   const auto list_names = [&] {
     std::vector<std::string> names = disk.list_file_names();
-    std::ranges::replace_if(names, [](const std::string& name) { return name.starts_with("index-flush-"); }, "index-flush");
+    std::ranges::replace_if(
+        names, [](const std::string& name) { return name.starts_with("index-flush-"); },
+        "index-flush");
     return names;
   };
   std::vector<std::string> names = list_names();

@@ -55,8 +55,9 @@ class LinuxStoreTest : public testing::Test {
     ASSERT_NO_FATAL_FAILURE(reopen_store());
     for (std::uint64_t number = 0; number < kWriteCount; ++number) {
       const WriteRecord record = make_record(number);
-      ASSERT_TRUE(runtime_->run_task(store_->put_write(
-          kShard, record, SimulatedStore::make_blocks(record, kBlockSize), WritePriority::kClient)));
+      ASSERT_TRUE(runtime_->run_task(
+          store_->put_write(kShard, record, SimulatedStore::make_blocks(record, kBlockSize),
+                            WritePriority::kClient)));
     }
   }
   void put_records_and_close() {

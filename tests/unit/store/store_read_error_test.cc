@@ -97,9 +97,10 @@ TEST_F(StoreReadErrorTest, CorruptBlockHoldsItsSegmentWithoutFurtherWorkUntilItI
   simulator.run_for(1min);
   EXPECT_EQ(disk.get_counters().read_count, read_count);
 
-  EXPECT_EQ(run_task(store->put_blocks(kShard, records_[0].id,
-                                       {make_blocks(records_[0], kBlockSize)[0]}, {.requires_link = true})),
-            kBlockSize);
+  EXPECT_EQ(
+      run_task(store->put_blocks(kShard, records_[0].id, {make_blocks(records_[0], kBlockSize)[0]},
+                                 {.requires_link = true})),
+      kBlockSize);
   ASSERT_TRUE(store->check_disk());
   simulator.run_for(1min);
   EXPECT_FALSE(has_first_segment());

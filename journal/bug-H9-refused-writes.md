@@ -1,0 +1,29 @@
+# H9: refused PUTs blocked leases and listings
+
+## How it showed
+
+An independent model-run test at scale kept writing while too few owners were up. On the healthy cluster afterwards, 461,000 refused PUTs made every lease
+fail with `BARRIER_TIMEOUT`, and 300,000 made the listing of their empty bucket fail with 503.
+
+## Cause
+
+1. Each barrier proved again that every such write cannot be decoded, by reading its pieces from all holders.
+2. A listing's step counted only the keys with a version, so one step covered all keys that had only a staged write.
+
+## Fix
+
+1. A barrier repeats at most 64 proofs per node. No promise needs the others. A write that was acknowledged or read has a version on some barrier owner. The pull
+   copies that version, which voids the proof. A commit after the barrier's fence needs a new stage on 10 counted owners. Any other write was never saved; if
+   it surfaces, it has the 10 pieces of its stage, and is repaired then.
+2. The step counts every row, and returns the name at which to continue.
+
+Having each owner report the oldest write that it has staged since a proof would keep all proofs exact. It was rejected for its new message, as no promise gains from it.
+
+## Tests
+
+`RefusedWritesTest`.
+
+## Cost
+
+With more than 64 undecodable writes on a node, an unacknowledged write whose pieces arrived after its proof may have only 8 pieces outside of a lease.
+The barrier and the listing still take time in proportion to the refused writes, for their index rows.
