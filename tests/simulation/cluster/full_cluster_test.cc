@@ -1,5 +1,6 @@
 // Clients keep writing after some owners are full, or while too few owners are up.
 
+#include "protocol/list_protocol.h"
 #include "simulation/cluster/scripted_cluster.h"
 
 namespace dodeca {
