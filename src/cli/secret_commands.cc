@@ -1,3 +1,4 @@
+#include "cluster/client_traffic.h"
 #include "cluster/process_survey.h"
 #include "command/admin_client.h"
 #include "common/name_list.h"
@@ -28,8 +29,19 @@ SecretFile advance_rotation(const SecretFile& file) {
   return {file.secret};
 }
 
+// A new leader knows a gateway only from its next report.
+Task<> wait_for_reports(Runtime& runtime) {
+  co_await runtime.sleep_for(2 * kTrafficReportInterval);
+}
+
+Result<std::vector<GatewayStatus>> list_gateways(AdminClient& client) {
+  client.run_task(wait_for_reports(client.get_runtime()));
+  return client.call_leader(GetStatusRequest{}).map(&ClusterStatus::gateways);
+}
+
 // Processes can connect only while their secret files are at most one step apart.
 std::optional<Refusal> check_loaded_secrets(AdminClient& client, const ClusterMap& map,
+                                            const std::vector<GatewayStatus>& gateways,
                                             const ClusterFile& cluster) {
   const std::string fingerprint = compute_secret_fingerprint(cluster.connection.credentials);
   std::vector<std::string> names;
@@ -37,9 +49,14 @@ std::optional<Refusal> check_loaded_secrets(AdminClient& client, const ClusterMa
        client.run_task(survey_feature_support(client.get_connection().get_rpc_client(), map, {}))) {
     if (!support || support->secret_fingerprint != fingerprint) names.push_back(name);
   }
+  for (const GatewayStatus& gateway : gateways) {
+    if (!gateway.secret_fingerprint.empty() && gateway.secret_fingerprint != fingerprint) {
+      names.push_back(gateway.name);
+    }
+  }
   if (names.empty()) return std::nullopt;
   return Refusal{"OUTDATED_PROCESSES",
-                 fmt::format("these monitors and nodes are down or have not loaded the present {}: "
+                 fmt::format("these processes are down or have not loaded the present {}: "
                              "{}; copy it to their machines, and restart them",
                              cluster.secret_path.native(), format_names(names))};
 }
@@ -63,7 +80,9 @@ Result<Report> run_rotation_step(AdminClient& client, const Arguments& arguments
     return make_error(ErrorCode::kFailedPrecondition,
                       "a rotation needs feature version 2; run: dodeca cluster upgrade");
   }
-  ChangeResponse response{(*map)->epoch, check_loaded_secrets(client, **map, *cluster)};
+  const Result<std::vector<GatewayStatus>> gateways = list_gateways(client);
+  DODECA_RETURN_IF_ERROR(gateways);
+  ChangeResponse response{(*map)->epoch, check_loaded_secrets(client, **map, *gateways, *cluster)};
   if (response.refusal) return make_change_report(response);
   DODECA_RETURN_IF_ERROR(
       replace_text_file(path, format_secret_file(advance_rotation(*file)), kPrivateFileMode));

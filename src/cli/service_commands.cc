@@ -67,6 +67,11 @@ Result<Report> run_monitor(const Arguments& arguments) {
   const std::vector<RaftMember>& founders = cluster->founding_monitors;
   MonitorOptions options{.credentials = cluster->connection.credentials,
                          .initial_members = founders};
+  // Only a group that exists can have gained a monitor, so an empty directory must not found one.
+  if (!cluster->added_monitors.empty()) {
+    options.initial_members.clear();
+    log_info("added_monitors is set, so an empty data directory waits for the existing monitors");
+  }
   const std::string name = arguments.get_text("name");
   const auto founder = std::ranges::find(founders, name, &RaftMember::name);
   if (arguments.is_specified("id")) {

@@ -31,7 +31,8 @@ Task<> TrafficMeter::send_reports(ClusterConnection& connection, std::string gat
     std::ignore = co_await connection.call_leader(
         ReportTrafficRequest{std::exchange(unreported_traffic_, {}), gateway_name,
                              get_release_version(),
-                             connection.get_write_flow_control().list_slow_nodes()},
+                             connection.get_write_flow_control().list_slow_nodes(),
+                             connection.get_secret_fingerprint()},
         runtime.get_time() + kTrafficReportInterval / 2);
     // A fixed period puts the same number of reports in each of the leader's windows.
     const TimePoint now = runtime.get_time();

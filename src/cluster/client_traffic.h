@@ -52,6 +52,7 @@ struct ReportTrafficRequest {
   std::string gateway_name;
   std::string version;             // Of the release.
   std::vector<NodeId> slow_nodes;  // See WriteFlowControl::list_slow_nodes.
+  std::string secret_fingerprint;
 };
 
 // Counts the requests of one event loop.

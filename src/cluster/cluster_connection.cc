@@ -1,14 +1,18 @@
 #include "cluster/cluster_connection.h"
 
 #include "cluster/write_flow_control.h"
+#include "rpc/handshake.h"
 
 namespace dodeca {
 
 ClusterConnection::ClusterConnection(Runtime& runtime, ConnectionOptions options)
     : runtime_(runtime),
+      needs_node_confirmation_(options.needs_node_confirmation),
+      secret_fingerprint_(compute_secret_fingerprint(options.credentials)),
       rpc_client_(runtime, std::move(options.credentials), options.source_host, options.relay),
       map_history_(runtime),
-      subscription_(runtime, rpc_client_, map_history_, std::move(options.monitor_addresses)),
+      subscription_(runtime, rpc_client_, map_history_, std::move(options.monitor_addresses),
+                    std::move(options.read_added_monitors)),
       majority_probe_(runtime, rpc_client_, map_history_, subscription_),
       leader_client_(runtime, rpc_client_, map_history_, subscription_),
       write_flow_control_(std::make_shared<WriteFlowControl>(runtime, rpc_client_)) {}
@@ -30,6 +34,7 @@ Task<Status> ClusterConnection::refresh_map(TimePoint deadline) {
     co_await round->finished.wait_until(runtime_, deadline);
   }
   if (round->status) co_return *round->status;
+  DODECA_CO_RETURN_IF_ERROR(leader_client_.check_history_conflict());
   co_return make_error(ErrorCode::kNoMajority, "no monitor leader confirmed known_epoch={}",
                        get_map()->epoch);
 }
@@ -45,7 +50,8 @@ Task<Status> ClusterConnection::fetch_recent_map(TimePoint deadline) {
 
 Task<> ClusterConnection::run_refresh_rounds() {
   while (const std::shared_ptr<RefreshRound> round = std::exchange(next_refresh_, nullptr)) {
-    const Result<EpochResponse> latest = co_await call_leader(GetEpochRequest{}, round->deadline);
+    const Result<EpochResponse> latest =
+        co_await call_leader(GetEpochRequest{needs_node_confirmation_}, round->deadline);
     if (latest) {
       round->status =
           co_await fetch_epoch(latest->epoch, round->deadline, leader_client_.get_leader());

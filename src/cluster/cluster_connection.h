@@ -12,7 +12,10 @@ struct ConnectionOptions {
   // Where to look for monitors until a map names the present ones.
   std::vector<Address> monitor_addresses;
   std::uint32_t source_host = 0;
-  CallRelay* relay = nullptr;  // See RpcClient.
+  CallRelay* relay = nullptr;              // See RpcClient.
+  AddedMonitorSource read_added_monitors;  // May be empty.
+  // Makes refresh_map fail unless the nodes confirm the monitors. See GetEpochRequest.
+  bool needs_node_confirmation = false;
 };
 
 // One thread's access to a cluster: RPC, the subscription to the map, and the monitor leader.
@@ -25,6 +28,7 @@ class ClusterConnection {
   RpcClient& get_rpc_client() { return rpc_client_; }
   MapHistory& get_map_history() { return map_history_; }
   WriteFlowControl& get_write_flow_control() { return *write_flow_control_; }
+  const std::string& get_secret_fingerprint() const { return secret_fingerprint_; }
   MapPointer get_map() const { return map_history_.get_map(); }
 
   // Waits for a map of at least `epoch`, which is known to be committed. If the subscription does
@@ -51,21 +55,17 @@ class ClusterConnection {
   Task<Result<typename Request::Response>> call_leader(
       Request request, TimePoint deadline,
       std::function<void(std::type_identity_t<Request>&)> update_request = nullptr) {
-    using Response = typename Request::Response;
-    const auto response = std::make_shared<Response>();
-    const Status status = co_await leader_client_.call_leader(
-        [&](Address leader, Duration timeout, std::function<void(Status)> callback) {
+    const Result<Buffer> reply = co_await leader_client_.call_leader(
+        Request::kMethod,
+        [&] {
           if (update_request) update_request(request);
-          auto call = rpc_client_.prepare_call(leader, request, timeout);
-          call.reports_connection_loss = true;
-          std::move(call).set_callback(
-              [response, callback = std::move(callback)](Result<Response> reply) {
-                callback(reply.map([&](Response& value) { *response = std::move(value); }));
-              });
+          BufferChain payload;
+          serialize_to_chain(request, payload);
+          return payload;
         },
         deadline);
-    DODECA_CO_RETURN_IF_ERROR(status);
-    co_return std::move(*response);
+    DODECA_CO_RETURN_IF_ERROR(reply);
+    co_return deserialize<typename Request::Response>(*reply);
   }
 
  private:
@@ -78,6 +78,8 @@ class ClusterConnection {
   Task<> run_refresh_rounds();
 
   Runtime& runtime_;
+  const bool needs_node_confirmation_;
+  const std::string secret_fingerprint_;
   RpcClient rpc_client_;
   MapHistory map_history_;
   MapSubscription subscription_;

@@ -7,10 +7,6 @@ namespace dodeca {
 // Finds the monitor leader and sends requests to it.
 class LeaderClient {
  public:
-  // Starts one attempt, and passes its status to `callback`, possibly after it was abandoned.
-  using Sender =
-      std::function<void(Address leader, Duration timeout, std::function<void(Status)> callback)>;
-
   // `rpc_client` must be destroyed together with this client.
   LeaderClient(Runtime& runtime, RpcClient& rpc_client, const MapHistory& history,
                MapSubscription& subscription)
@@ -20,8 +16,11 @@ class LeaderClient {
         subscription_(subscription) {}
 
   // See ClusterConnection::call_leader.
-  Task<Status> call_leader(Sender sender, TimePoint deadline);
+  Task<Result<Buffer>> call_leader(MethodId method, std::function<BufferChain()> serialize_request,
+                                   TimePoint deadline);
   std::optional<Address> get_leader() const { return leader_; }
+  // Returns kUnavailable, with the remedy, if the last probe found a leader of another history.
+  Status check_history_conflict() const;
 
  private:
   struct MonitorState {
@@ -30,13 +29,26 @@ class LeaderClient {
     // kInternal before the first one completes.
     Result<std::optional<Address>> reported_leader = Failure(Error{});
     bool is_recovered = false;
+    TimePoint probe_time;                   // When the last completed probe was sent.
+    std::optional<TimePoint> failure_time;  // When the first of consecutive failed ones was.
 
     bool supports(Address leader) const { return reported_leader && *reported_leader == leader; }
   };
 
-  Task<Result<Address>> find_leader(TimePoint deadline);
-  Task<Status> run_attempt(const Sender& sender, Address leader, TimePoint deadline);
+  struct Route {
+    Address leader;
+    std::optional<Address> forwarder;  // A follower that reaches the leader, unlike this process.
+  };
+
+  Task<Result<Route>> wait_for_route(TimePoint deadline);
+  std::optional<Route> find_route() const;
+  bool is_outdated(const Route& route) const;
+  void send_request(const Route& route, MethodId method, BufferChain payload, Duration timeout,
+                    ReplyCallback callback);
+  Task<Result<Buffer>> run_attempt(Route route, MethodId method, BufferChain payload,
+                                   TimePoint deadline);
   void probe_monitors();
+  void record_probe(Address address, TimePoint send_time, const Result<ProbeResponse>& reply);
   void update_leader();
   bool claims_leadership(Address monitor) const;
   int count_supporters(Address leader) const;
@@ -49,6 +61,7 @@ class LeaderClient {
   MapSubscription& subscription_;
   std::map<Address, MonitorState> monitors_;
   std::optional<Address> leader_;
+  TimePoint last_probe_time_;
   Notifier changed_;  // A probe or an attempt has completed.
 };
 

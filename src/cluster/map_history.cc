@@ -68,6 +68,10 @@ Status MapHistory::apply_update(const MapUpdate& update) {
     DODECA_RETURN_IF_ERROR(map);
     DODECA_RETURN_IF_ERROR(validate_map(*map));
     DODECA_RETURN_IF_ERROR(check_seal(map->epoch));
+    // Nothing depends on a map without a placement, so any other history may replace it.
+    if (map->epoch >= map_->epoch && placement_id != kNoPlacement) {
+      DODECA_RETURN_IF_ERROR(check_ancestor(*map, get_map_identity(*map_)));
+    }
     apply_snapshot(std::move(*map), update.lacks_access_keys);
   }
   const Epoch initial_epoch = map_->epoch;
@@ -77,6 +81,7 @@ Status MapHistory::apply_update(const MapUpdate& update) {
     status = deserialize<MapDelta>(bytes).and_then([&](MapDelta delta) -> Status {
       if (delta.epoch <= map_->epoch) return {};
       DODECA_RETURN_IF_ERROR(check_seal(delta.epoch));
+      DODECA_RETURN_IF_ERROR(check_segments(update.history_segments, get_map_identity(*map_)));
       key_change_count_ += !delta.access_keys.empty();
       change.affects_all_groups |= affects_all_groups(*map_, delta);
       for (const auto& [group, group_delta] : delta.groups) change.changed_groups.push_back(group);
@@ -115,6 +120,8 @@ MapUpdate MapHistory::make_update(Epoch known_epoch) {
   const Epoch missing_count = map_->epoch - known_epoch;
   if (known_epoch > 0 && missing_count <= deltas_.size()) {
     update.deltas.assign(deltas_.end() - missing_count, deltas_.end());
+    const auto segments = select_segments_from(map_->header.history_segments, known_epoch);
+    update.history_segments.assign(segments.begin(), segments.end());
   } else {
     if (snapshot_.empty()) snapshot_ = Buffer(serialize(*map_));
     update.snapshot = snapshot_;

@@ -20,17 +20,21 @@ constexpr Duration kSearchDelay = 100ms;
 constexpr std::size_t kLargeUpdateSize = 32 << 10;
 constexpr Duration kMaxLargeUpdateDelay = 250ms;
 constexpr Duration kWarningInterval = 10s;
+constexpr Duration kAddedMonitorTimeout = 500ms;
+constexpr Duration kReloadInterval = 1s;
 
 Backoff make_poll_backoff() { return {5ms, 400ms}; }
 
 }  // namespace
 
 MapSubscription::MapSubscription(Runtime& runtime, RpcClient& rpc_client, MapHistory& history,
-                                 std::vector<Address> initial_monitors)
+                                 std::vector<Address> initial_monitors,
+                                 AddedMonitorSource read_added_monitors)
     : runtime_(runtime),
       rpc_client_(rpc_client),
       history_(history),
       initial_monitors_(std::move(initial_monitors)),
+      read_added_monitors_(std::move(read_added_monitors)),
       monitor_index_(runtime.generate_random() >> 32) {
   scope_.spawn(poll_monitors());
 }
@@ -40,10 +44,38 @@ std::vector<Address> MapSubscription::get_monitor_addresses() const {
   for (const MonitorInfo& monitor : history_.get_map()->header.monitors) {
     addresses.push_back(monitor.address);
   }
-  return addresses.empty() ? initial_monitors_ : addresses;
+  return addresses.empty() && !is_asking_added_monitors_ ? initial_monitors_ : addresses;
+}
+
+// After a recovery, the other configured addresses can belong to a replaced group with a leader.
+Task<> MapSubscription::fetch_map_from_added_monitors(std::vector<Address> addresses) {
+  is_asking_added_monitors_ = true;
+  std::map<Address, Future<Result<ProbeResponse>>> probes;
+  for (const Address address : addresses) {
+    probes[address] = rpc_client_.call(address, ProbeRequest{}, kAddedMonitorTimeout);
+  }
+  std::pair<Epoch, Address> newest;
+  for (const auto& [address, probe] : probes) {
+    const Result<ProbeResponse> reply = co_await probe;
+    if (reply) newest = std::max(newest, {reply->epoch, address});
+  }
+  const auto [epoch, source] = newest;
+  if (epoch > 0) {
+    apply_reply(source, co_await rpc_client_.call(source, GetMapRequest{}, kFetchTimeout));
+  }
+  is_asking_added_monitors_ = false;
+}
+
+void MapSubscription::reload_added_monitors() {
+  if (!read_added_monitors_ || runtime_.get_time() < next_reload_time_) return;
+  next_reload_time_ = runtime_.get_time() + kReloadInterval;
+  for (const Address address : read_added_monitors_()) {
+    if (std::ranges::count(initial_monitors_, address) == 0) initial_monitors_.push_back(address);
+  }
 }
 
 Task<> MapSubscription::poll_monitors() {
+  if (read_added_monitors_) co_await fetch_map_from_added_monitors(read_added_monitors_());
   Backoff backoff = make_poll_backoff();
   std::size_t failure_count = 0;
   for (std::uint64_t poll_count = 1;; ++poll_count) {
@@ -80,16 +112,22 @@ Task<> MapSubscription::poll_monitors() {
 // Every monitor of the map may have been replaced. The configured ones or the nodes know by whom.
 void MapSubscription::search_newer_map() {
   const MapPointer map = history_.get_map();
-  if (map->nodes.empty()) return;
-  std::vector<Address> sources = {
-      map->nodes[runtime_.generate_random() % map->nodes.size()].address};
+  // A map without a placement may be that of monitors on empty disks, to which no delta applies.
+  const bool has_placement = map->header.placement_id != kNoPlacement;
+  if (!has_placement) reload_added_monitors();
+  if (map->epoch == 0) return;
+  std::vector<Address> sources;
+  if (!map->nodes.empty()) {
+    sources.push_back(map->nodes[runtime_.generate_random() % map->nodes.size()].address);
+  }
   for (const Address address : initial_monitors_) {
-    if (std::ranges::count(map->header.monitors, address, &MonitorInfo::address) == 0) {
+    if (!has_placement ||
+        std::ranges::count(map->header.monitors, address, &MonitorInfo::address) == 0) {
       sources.push_back(address);
     }
   }
   for (const Address source : sources) {
-    rpc_client_.call(source, GetMapRequest{map->epoch}, kPollTimeout)
+    rpc_client_.call(source, GetMapRequest{has_placement ? map->epoch : 0}, kPollTimeout)
         .set_callback([this, source](Result<MapUpdate> reply) { apply_reply(source, reply); });
   }
 }

@@ -4,22 +4,29 @@
 
 namespace dodeca {
 
+// Returns the added_monitors that the cluster file has now.
+using AddedMonitorSource = std::function<std::vector<Address>()>;
+
 // Keeps a MapHistory up to date by long polls on one monitor at a time.
 class MapSubscription {
  public:
   // `rpc_client` must be destroyed together with the subscription.
   MapSubscription(Runtime& runtime, RpcClient& rpc_client, MapHistory& history,
-                  std::vector<Address> initial_monitors);
+                  std::vector<Address> initial_monitors, AddedMonitorSource read_added_monitors);
 
-  // Returns the monitors of the map, or the initial ones while no map names any.
+  // Returns the monitors of the map, or the initial ones while no map names any. Returns none
+  // until the added monitors have been asked for the first map.
   std::vector<Address> get_monitor_addresses() const;
 
   // Fetches `epoch` in the background until `deadline`, from `peer` first.
   void request_epoch(Epoch epoch, TimePoint deadline, std::optional<Address> peer);
+  // Asks a node, and the configured monitors that the map lacks, in the background.
+  void search_newer_map();
 
  private:
+  Task<> fetch_map_from_added_monitors(std::vector<Address> addresses);
+  void reload_added_monitors();
   Task<> poll_monitors();
-  void search_newer_map();
   Task<> fetch_requested_epoch();
   Status apply_reply(Address source, const Result<MapUpdate>& reply);
 
@@ -27,6 +34,9 @@ class MapSubscription {
   RpcClient& rpc_client_;
   MapHistory& history_;
   std::vector<Address> initial_monitors_;
+  AddedMonitorSource read_added_monitors_;  // May be empty.
+  bool is_asking_added_monitors_ = false;
+  TimePoint next_reload_time_ = TimePoint::min();
   std::size_t monitor_index_;  // Modulo the monitor count.
   TimePoint next_warning_time_ = TimePoint::min();
 

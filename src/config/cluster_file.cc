@@ -145,8 +145,14 @@ Result<ClusterFile> load_cluster_file(const std::filesystem::path& path) {
     file.connection.monitor_addresses.push_back(monitor.address);
   }
   for (const std::string& address : values->get_list("added-monitors")) {
-    file.connection.monitor_addresses.push_back(*parse_address(address));
+    file.added_monitors.push_back(*parse_address(address));
+    file.connection.monitor_addresses.push_back(file.added_monitors.back());
   }
+  file.connection.read_added_monitors = [path] {
+    return load_cluster_file(path)
+        .map(&ClusterFile::added_monitors)
+        .value_or(std::vector<Address>());
+  };
   return file;
 }
 

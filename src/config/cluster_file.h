@@ -22,6 +22,7 @@ struct ClusterFile {
   // Each permits reading metrics and the dashboard. They are derived from the secret and, during a
   // rotation, from the alternate one, and do not reveal them.
   std::vector<std::string> viewer_tokens;
+  std::vector<Address> added_monitors;
 };
 
 // Parses "NAME,RACK,ADDRESS" values and numbers them from 1. Names and addresses must be distinct.

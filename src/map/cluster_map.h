@@ -133,6 +133,15 @@ struct EpochAge {
   bool operator==(const EpochAge&) const = default;
 };
 
+// The consecutive maps that one leader has committed. Monitors that continue from an older map give
+// the following epochs another id.
+struct HistorySegment {
+  Epoch first_epoch = 0;
+  std::uint64_t id = 0;  // Random, and never 0.
+
+  bool operator==(const HistorySegment&) const = default;
+};
+
 // The small fields of the map. A delta carries all of them if one has changed.
 struct MapHeader {
   PlacementState placement_state = PlacementState::kNone;
@@ -155,6 +164,8 @@ struct MapHeader {
   // The last epoch that changed the monitors to which writes are announced, or made announcements
   // mandatory. See advance_witness_epoch.
   Epoch witness_epoch = 0;
+  // From kFeatureVersion3. The latest ones, by ascending epoch.
+  std::vector<HistorySegment> history_segments;
 
   Epoch get_last_aged_epoch() const { return epoch_ages.empty() ? 0 : epoch_ages.back().epoch; }
   bool operator==(const MapHeader&) const = default;

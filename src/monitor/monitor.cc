@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/leader_call.h"
 #include "common/version.h"
 #include "monitor/feature_upgrade.h"
 #include "monitor/leader/leader.h"
@@ -20,6 +21,7 @@ namespace dodeca {
 namespace {
 
 constexpr Duration kOverviewTimeout = 3s;
+constexpr Duration kMaxForwardingTimeout = 24h;
 // A restart replays this many entries at most, each of which can copy the map.
 constexpr std::uint64_t kEntriesPerSnapshot = 256;
 
@@ -30,6 +32,7 @@ class MonitorServer {
                 RpcServer& server, RpcClient& client, const MonitorOptions& options)
       : options_(options),
         server_(server),
+        client_(client),
         map_history_(state_machine.get_map_history()),
         context_(runtime, state_machine, raft),
         upgrade_service_(context_, client) {
@@ -41,6 +44,7 @@ class MonitorServer {
     });
     register_all_handlers();
     scope_.spawn(leader_.run_schedulers());
+    scope_.spawn(verifier_.run_surveys());
   }
   ~MonitorServer() { map_history_.set_observer(nullptr); }
 
@@ -56,6 +60,7 @@ class MonitorServer {
     find_address(context_.map.header.monitors);
     return address;
   }
+  Status check_history() const { return verifier_.check_history(); }
   void write_metrics(MetricsWriter& writer) const {
     write_monitor_metrics(context_, leader_, writer);
   }
@@ -68,8 +73,12 @@ class MonitorServer {
     });
     server_.register_handler<ProbeRequest>(scope_, [this](const ProbeRequest& request) {
       witness_service_.record_announcements(request.announcements);
-      return serve_probe();
+      if (request.forwards_heartbeat) leader_.count_forwarded_heartbeat();
+      return serve_probe(request.caller_map);
     });
+    server_.register_handler<ForwardToLeaderRequest>(
+        scope_,
+        [this](ForwardToLeaderRequest request) { return forward_request(std::move(request)); });
     server_.register_handler<PollFeedRequest>(scope_, [this](PollFeedRequest request) {
       return witness_service_.handle_request(request);
     });
@@ -134,27 +143,50 @@ class MonitorServer {
     co_return co_await make_cluster_overview(context_, leader_);
   }
 
-  Task<Result<ProbeResponse>> serve_probe() {
+  Task<Result<ForwardToLeaderRequest::Response>> forward_request(ForwardToLeaderRequest request) {
+    const std::optional<Address> leader = find_leader();
+    if (!leader) co_return make_error(ErrorCode::kNotLeader, "the forwarder knows no leader");
+    const Future<Result<Buffer>> call;
+    start_leader_call(client_, *leader,
+                      {.caller_map = request.caller_map,
+                       .forwards_heartbeat = request.method == MethodId::kHeartbeat},
+                      request.method, {std::move(request.payload)},
+                      std::clamp<Duration>(request.timeout, 0s, kMaxForwardingTimeout),
+                      [call](Result<Buffer> reply) { call.set_value(std::move(reply)); });
+    Result<Buffer> reply = co_await call;
+    if (has_error_code(reply, ErrorCode::kConnectionLost))
+      reply.error().code = ErrorCode::kNotLeader;
+    DODECA_CO_RETURN_IF_ERROR(reply);
+    co_return ForwardToLeaderRequest::Response{std::move(*reply)};
+  }
+
+  Task<Result<ProbeResponse>> serve_probe(std::optional<MapIdentity> caller_map) {
     const RaftStatus status = context_.raft.get_status();
-    co_return ProbeResponse{.monitor = options_.id,
-                            .is_recovered = status.is_recovered,
-                            .epoch = context_.map.epoch,
-                            .leader = find_leader(),
-                            .placement_id = context_.map.header.placement_id,
-                            .has_unapplied_entries = !status.is_log_applied,
-                            .version = get_release_version(),
-                            .start_time = start_time_};
+    const Status history_status =
+        caller_map && status.leader == options_.id ? verifier_.check_caller(*caller_map) : Status();
+    co_return ProbeResponse{
+        .monitor = options_.id,
+        .is_recovered = status.is_recovered,
+        .epoch = context_.map.epoch,
+        .leader = find_leader(),
+        .placement_id = context_.map.header.placement_id,
+        .has_unapplied_entries = !status.is_log_applied,
+        .version = get_release_version(),
+        .start_time = start_time_,
+        .history_conflict = history_status ? "" : history_status.error().message};
   }
 
   const MonitorOptions& options_;
   RpcServer& server_;
+  RpcClient& client_;
   MapHistory& map_history_;
   LeaderContext context_;
   const WallTime start_time_ = context_.runtime.get_wall_time();
-  Leader leader_{context_};
+  HistoryVerifier verifier_{context_, client_};
+  Leader leader_{context_, verifier_};
   TopologyService topology_service_{context_, leader_.get_detector(), leader_.get_move_scheduler()};
   MonitorGroupService monitor_group_service_{context_};
-  CatalogService catalog_service_{context_};
+  CatalogService catalog_service_{context_, verifier_};
   UpgradeService upgrade_service_;
   WitnessService witness_service_{context_, options_.id, options_.announcement_capacity};
   TaskScope scope_;
@@ -214,7 +246,7 @@ class MonitorProcess final : public Monitor {
     const RaftStatus status = raft_->get_status();
     if (!status.leader) return make_error(ErrorCode::kNoMajority, "no leader");
     if (!status.is_recovered) return make_error(ErrorCode::kUnavailable, "catching up");
-    return {};
+    return server_->check_history();
   }
 
   void write_metrics(MetricsWriter& writer) const override {

@@ -25,6 +25,7 @@ class MapArchive {
   // without an intact map aside, and fails for one of a later format version.
   static Task<Result<Buffer>> read_content(Directory& directory);
 
+  Epoch get_durable_epoch() const { return durable_epoch_; }
   bool is_durable(Epoch epoch) const { return durable_epoch_ >= epoch; }
   // Makes a map of at least `epoch` durable, together with the seal of the map history. Concurrent
   // calls share a write. Requires: the map history has reached `epoch`.

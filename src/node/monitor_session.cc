@@ -142,6 +142,7 @@ Task<> MonitorSession::send_heartbeat(bool is_stopping) {
   request.space = {usage.reclaimable_bytes, usage.capacity_bytes, usage.writable_capacity_bytes,
                    usage.file_system_free_bytes, file_system_id_};
   request.version = get_release_version();
+  request.durable_map_epoch = table_.get_map_archive().get_durable_epoch();
   request.is_disk_full = usage.is_full || lacks_space;
   request.write_probe_age = write_prober_.get_probe_age();
   request.is_disk_stalled =
@@ -166,6 +167,17 @@ Task<> MonitorSession::send_heartbeat(bool is_stopping) {
   if (response->epoch > connection_.get_map()->epoch && map_fetches_.empty()) {
     map_fetches_.spawn(fetch_leader_epoch(response->epoch));
   }
+  if (!table_.get_map_archive().is_durable(response->required_durable_epoch) &&
+      map_writes_.empty()) {
+    map_writes_.spawn(persist_required_epoch(response->required_durable_epoch));
+  }
+}
+
+Task<> MonitorSession::persist_required_epoch(Epoch epoch) {
+  if (!co_await connection_.fetch_epoch(epoch, runtime_.get_time() + kHeartbeatTimeout)) co_return;
+  if (!co_await table_.get_map_archive().persist_epoch(epoch)) co_return;
+  has_progress_ = true;
+  progress_made_.notify_all();
 }
 
 // Bounds the lag of a node whose subscription is on a monitor that has fallen behind.

@@ -29,6 +29,7 @@ class MonitorSession {
   Task<Status> register_start();
   Task<> send_heartbeat(bool is_stopping);
   Task<> fetch_leader_epoch(Epoch epoch);
+  Task<> persist_required_epoch(Epoch epoch);
 
   ClusterConnection& connection_;
   Runtime& runtime_;
@@ -49,6 +50,7 @@ class MonitorSession {
   bool has_progress_ = false;
   Notifier progress_made_;
   TaskScope map_fetches_;
+  TaskScope map_writes_;
   TaskScope tasks_;
 };
 

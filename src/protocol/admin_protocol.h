@@ -89,6 +89,7 @@ struct MonitorStatus {
 struct GatewayStatus {
   std::string name;
   std::string version;
+  std::string secret_fingerprint;  // See compute_secret_fingerprint. Empty before release 0.3.
 };
 
 struct RebalanceStatus {

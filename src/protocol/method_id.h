@@ -23,6 +23,7 @@ enum class MethodId : std::uint16_t {
   kDeleteBucket = 30,
   kReportTraffic = 34,
   kSetBucketCors = 37,
+  kForwardToLeader = 39,
 
   // Administration.
   kGetStatus = 40,

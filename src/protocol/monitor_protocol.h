@@ -3,7 +3,7 @@
 // The requests that nodes and gateways send to monitors. A request for the leader gets kNotLeader
 // from any other monitor.
 
-#include "map/cluster_map.h"
+#include "map/map_identity.h"
 #include "protocol/cluster_event.h"
 #include "protocol/method_id.h"
 
@@ -15,6 +15,8 @@ struct MapUpdate {
   std::vector<Buffer> deltas;               // Serialized MapDelta values of consecutive epochs.
   PlacementId placement_id = kNoPlacement;  // Of the sender's map.
   bool lacks_access_keys = false;           // Of `snapshot`. See MapHistory::lacks_access_keys.
+  // Of the sender's map, from the one that contains the requested epoch.
+  std::vector<HistorySegment> history_segments;
 };
 
 // Served by every monitor and every node. Waits up to `max_wait` for an epoch above `known_epoch`.
@@ -37,6 +39,8 @@ struct ProbeResponse {
   bool has_unapplied_entries = false;  // Only gateways of release 0.1 read it.
   std::string version;                 // Of the release.
   WallTime start_time;                 // Changes with each start of the process.
+  // If it is not empty, this monitor leads, but not the history of the caller or of the nodes.
+  std::string history_conflict;
 };
 
 // Served by every monitor from memory: the majority probe, and the discovery of the leader.
@@ -44,7 +48,22 @@ struct ProbeRequest {
   static constexpr MethodId kMethod = MethodId::kProbe;
   using Response = ProbeResponse;
 
-  std::vector<KeyHash> announcements;  // Of the writes that wait for this probe.
+  std::vector<KeyHash> announcements;     // Of the writes that wait for this probe.
+  std::optional<MapIdentity> caller_map;  // Set to ask for the history_conflict.
+  bool forwards_heartbeat = false;        // It precedes the heartbeat of a ForwardToLeaderRequest.
+};
+
+// Served by every monitor from kFeatureVersion3, for a caller that cannot reach the leader.
+struct ForwardToLeaderRequest {
+  static constexpr MethodId kMethod = MethodId::kForwardToLeader;
+  struct Response {
+    Buffer payload;
+  };
+
+  MapIdentity caller_map;
+  MethodId method{};
+  Buffer payload;
+  Duration timeout{};
 };
 
 struct EpochResponse {
@@ -55,6 +74,9 @@ struct EpochResponse {
 struct GetEpochRequest {
   static constexpr MethodId kMethod = MethodId::kGetEpoch;
   using Response = EpochResponse;
+
+  // Returns kUnavailable unless the nodes confirm that these monitors have not been replaced.
+  bool needs_node_confirmation = false;
 };
 
 // For the leader. Registers a process start, adding the node if its name is new. Repeating it with
@@ -117,6 +139,7 @@ struct HeartbeatResponse {
   std::vector<CheckpointAttempt> checkpoint_attempts;  // Running in groups of this node.
   std::vector<NodeId> suspected_nodes;  // The node must check whether it can reach them.
   bool should_probe_writes = false;     // A lease request needs to know that the node can write.
+  Epoch required_durable_epoch = 0;     // The node must make a map of at least this epoch durable.
 };
 
 // Why the catch-up, refill or rebuild of a slot makes no progress.
@@ -181,6 +204,7 @@ struct HeartbeatRequest {
   std::optional<NodeSpace> space;
   std::map<GroupId, std::uint64_t> lost_count_by_group;  // lost_keys names some of them.
   std::map<GroupId, StallReason> stalled_groups;
+  std::optional<Epoch> durable_map_epoch;  // Empty from a node of release 0.2.
 };
 
 // For the leader. Replaces the rules of a bucket. Returns kNotFound unless `name` has `bucket_id`,

@@ -13,6 +13,7 @@ struct SurveyResponse {
   PlacementId placement_id{};  // Of the node's map.
   Epoch epoch = 0;             // Of the node's map.
   Epoch seal_epoch = 0;
+  std::uint64_t segment_id = 0;  // See MapIdentity.
 };
 
 // With a seal_epoch, the node durably stops accepting maps below it. It returns kFailedPrecondition

@@ -40,6 +40,18 @@ Status Core::handle_message(Message message) {
     return make_error(ErrorCode::kInvalidArgument, "message for destination={} reached id={}",
                       to_integer(message.destination), to_integer(id_));
   }
+  const FoundingId founding_id = log_.get_committed_founding_id();
+  if (founding_id != FoundingId::kUnknown && message.founding_id != FoundingId::kUnknown &&
+      message.founding_id != founding_id) {
+    // Another leader of this group may have replaced the first entries of the sender.
+    if (!message.is_founding_committed) return {};
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "source={} has founding_id={:016x}, expected {:016x}: monitors on empty "
+                      "directories have founded a second group; stop all of those, then start each "
+                      "on its own disk or on an empty directory",
+                      to_integer(message.source), to_integer(message.founding_id),
+                      to_integer(founding_id));
+  }
   if (message.term < get_term()) {
     if (is_request(message.body)) send_when_durable(message.source, TermNotice{});
     return {};
@@ -53,7 +65,7 @@ Status Core::handle_message(Message message) {
     return handle_append_request(message.source, std::move(*append_request));
   }
   if (auto* snapshot = std::get_if<Snapshot>(&message.body)) {
-    return handle_snapshot(message.source, std::move(*snapshot));
+    return handle_snapshot(message.source, message.founding_id, std::move(*snapshot));
   }
   if (const auto* reply = std::get_if<AppendReply>(&message.body)) {
     return handle_append_reply(message, *reply);
@@ -66,8 +78,16 @@ Status Core::handle_message(Message message) {
   return {};
 }
 
+std::optional<Write> Core::take_write() {
+  std::optional<Write> write = log_.take_write();
+  if (write) submitted_round_ = round_;
+  return write;
+}
+
 void Core::complete_write() {
   log_.complete_write();
+  durable_round_ = log_.is_durable() ? round_ : submitted_round_;
+  stalled_ticks_ = 0;
   if (role_ == Role::kLeader) {
     advance_commit_index();
   } else if (role_ != Role::kFollower) {
@@ -101,6 +121,7 @@ std::optional<CommittedEntry> Core::take_committed_entry() {
   if (applied_index_ >= commit_index_) return std::nullopt;
   const LogEntry& entry = log_.get_entry(++applied_index_);
   const auto* start_entry = std::get_if<StartEntry>(&entry.payload);
+  if (start_entry != nullptr) log_.set_founding_id(log_.find_founding_id());
   if (start_entry != nullptr && start_entry->boot_id == boot_id_ && !start_entry_index_) {
     start_entry_index_ = applied_index_;
   }
@@ -113,7 +134,17 @@ bool Core::is_recovering() const {
 }
 
 Message Core::make_message(MonitorId destination, Message::Body body) const {
-  return {id_, destination, get_term(), boot_id_, is_recovering(), std::move(body)};
+  // A leader must receive the replies of a follower whose uncommitted first entries it replaces.
+  const FoundingId committed_id = log_.get_committed_founding_id();
+  const FoundingId founding_id = is_request(body) ? log_.find_founding_id() : committed_id;
+  return {id_,
+          destination,
+          get_term(),
+          boot_id_,
+          is_recovering(),
+          std::move(body),
+          founding_id,
+          committed_id != FoundingId::kUnknown};
 }
 
 void Core::send_when_durable(MonitorId destination, Message::Body body) {
@@ -161,11 +192,12 @@ Status Core::handle_append_request(MonitorId source, AppendRequest request) {
   return {};
 }
 
-Status Core::handle_snapshot(MonitorId source, Snapshot snapshot) {
+Status Core::handle_snapshot(MonitorId source, FoundingId founding_id, Snapshot snapshot) {
   DODECA_RETURN_IF_ERROR(follow_leader(source));
   const LogIndex index = snapshot.last.index;
   if (!log_.matches_position(snapshot.last)) {
     DODECA_RETURN_IF_ERROR(check_uncommitted(index));
+    if (founding_id != FoundingId::kUnknown) log_.set_founding_id(founding_id);
     log_.set_snapshot(std::move(snapshot));
   }
   commit_index_ = std::max(commit_index_, index);

@@ -49,9 +49,11 @@ class Core {
   // membership is already as requested. The leader promotes a learner when it has caught up.
   Status add_learner(RaftMember member);
   Status remove_member(MonitorId id);
+  // Steps down if this member leads, and lets the others campaign first.
+  void resign_leadership();
 
   // Outputs.
-  std::optional<Write> take_write() { return log_.take_write(); }
+  std::optional<Write> take_write();
   // A message is returned only when the state that it depends on is durable.
   std::vector<Message> take_messages();
   // Returns a snapshot that the state machine must load before it applies another entry.
@@ -87,7 +89,7 @@ class Core {
   void become_follower();
   Status follow_leader(MonitorId leader);
   Status handle_append_request(MonitorId source, AppendRequest request);
-  Status handle_snapshot(MonitorId source, Snapshot snapshot);
+  Status handle_snapshot(MonitorId source, FoundingId founding_id, Snapshot snapshot);
   Status check_uncommitted(LogIndex conflict_index) const;
   LogIndex find_probe_index(LogIndex rejected_index) const;
 
@@ -99,6 +101,7 @@ class Core {
   void count_votes();
 
   void become_leader();
+  std::uint64_t start_round();
   void handle_leader_tick();
   Status handle_append_reply(const Message& message, const AppendReply& reply);
   void advance_commit_index();
@@ -136,6 +139,10 @@ class Core {
   std::uint64_t round_ = 0;
   std::uint64_t quorum_check_round_ = 0;
   int heartbeat_ticks_ = 0;
+  // Like a follower, the leader acknowledges a round when its earlier changes are durable.
+  std::uint64_t durable_round_ = 0;
+  std::uint64_t submitted_round_ = 0;  // When the last write began.
+  int stalled_ticks_ = 0;              // For which the present write has been pending.
 };
 
 }  // namespace dodeca::raft

@@ -10,17 +10,34 @@ void Core::become_leader() {
   role_ = Role::kLeader;
   leader_ = id_;
   elapsed_ticks_ = heartbeat_ticks_ = 0;
-  quorum_check_round_ = ++round_;
+  quorum_check_round_ = start_round();
   update_followers();
-  if (log_.get_last_index() == 0) append_membership(log_.get_membership());
-  term_start_index_ = log_.append_entry({get_term(), StartEntry{boot_id_}});
+  StartEntry start_entry{boot_id_};
+  if (log_.get_last_index() == 0) {
+    append_membership(log_.get_membership());
+    start_entry.founding_id = FoundingId{mix_bits(to_integer(boot_id_)) | 2};
+  }
+  term_start_index_ = log_.append_entry({get_term(), start_entry});
+}
+
+void Core::resign_leadership() {
+  if (role_ != Role::kLeader) return;
+  become_follower();
+  election_timeout_ticks_ += 2 * kMaxElectionTicks;
+}
+
+std::uint64_t Core::start_round() {
+  ++round_;
+  if (log_.is_durable()) durable_round_ = round_;
+  return round_;
 }
 
 void Core::handle_leader_tick() {
   for (auto& [id, follower] : followers_) follower.handle_tick();
+  stalled_ticks_ += !log_.is_durable();
   if (++heartbeat_ticks_ >= kHeartbeatTicks) {
     heartbeat_ticks_ = 0;
-    ++round_;
+    start_round();
   }
   if (get_confirmed_round() >= quorum_check_round_) {
     elapsed_ticks_ = 0;
@@ -29,7 +46,8 @@ void Core::handle_leader_tick() {
   advance_commit_index();  // The own acknowledgement gains weight when this member recovers.
   // A non-voter leads only until the voters have its log.
   const bool must_resign = is_membership_settled() && !is_voter(log_.get_membership(), id_);
-  if (must_resign || ++elapsed_ticks_ > kMaxElectionTicks) become_follower();
+  if (must_resign || stalled_ticks_ > kMaxStalledTicks || ++elapsed_ticks_ > kMaxElectionTicks)
+    become_follower();
 }
 
 Status Core::handle_append_reply(const Message& message, const AppendReply& reply) {
@@ -61,7 +79,7 @@ void Core::advance_commit_index() {
 
 std::uint64_t Core::get_confirmed_round() const {
   return find_quorum_value(log_.get_membership(), [&](MonitorId id) {
-    return id == id_ ? make_acknowledgement(round_, is_recovering())
+    return id == id_ ? make_acknowledgement(durable_round_, is_recovering())
                      : followers_.at(id).get_acknowledged_round();
   });
 }
@@ -90,7 +108,7 @@ Result<LogPosition> Core::propose_command(Buffer command) {
 
 Result<ReadRequest> Core::start_read() {
   DODECA_RETURN_IF_ERROR(check_leadership());
-  return ReadRequest{get_term(), ++round_, std::max(commit_index_, term_start_index_)};
+  return ReadRequest{get_term(), start_round(), std::max(commit_index_, term_start_index_)};
 }
 
 bool Core::is_read_complete(const ReadRequest& request) const {
@@ -168,7 +186,8 @@ bool Core::is_membership_settled() const {
 }
 
 bool Core::is_active_member(MonitorId id) const {
-  return id == id_ ? !is_recovering() : followers_.at(id).is_active();
+  return id == id_ ? !is_recovering() && stalled_ticks_ < kMaxElectionTicks
+                   : followers_.at(id).is_active();
 }
 
 std::vector<MonitorId> Core::get_active_voters(std::uint64_t min_round) const {
@@ -176,10 +195,10 @@ std::vector<MonitorId> Core::get_active_voters(std::uint64_t min_round) const {
   if (role_ != Role::kLeader) return voters;
   for (const RaftMember& member : log_.get_membership()) {
     if (!member.is_voter || !is_active_member(member.id)) continue;
-    if (member.id == id_ ||
-        followers_.at(member.id).get_acknowledged_round().recovered_value >= min_round) {
-      voters.push_back(member.id);
-    }
+    const std::uint64_t round =
+        member.id == id_ ? durable_round_
+                         : followers_.at(member.id).get_acknowledged_round().recovered_value;
+    if (round >= min_round) voters.push_back(member.id);
   }
   return voters;
 }

@@ -44,7 +44,25 @@ LogIndex Log::get_membership_index() const {
   return membership_indexes_.empty() ? 0 : membership_indexes_.back();
 }
 
+FoundingId Log::get_committed_founding_id() const {
+  const FoundingId id = state_.hard_state.founding_id;
+  return id == FoundingId::kUnknown && get_snapshot_index() > 0 ? FoundingId::kUnspecified : id;
+}
+
+FoundingId Log::find_founding_id() const {
+  if (const FoundingId id = get_committed_founding_id(); id != FoundingId::kUnknown) return id;
+  for (const LogEntry& entry : state_.entries) {
+    if (const auto* start = std::get_if<StartEntry>(&entry.payload)) return start->founding_id;
+  }
+  return FoundingId::kUnknown;
+}
+
+void Log::set_founding_id(FoundingId id) {
+  is_dirty_ |= std::exchange(state_.hard_state.founding_id, id) != id;
+}
+
 void Log::set_hard_state(HardState hard_state) {
+  hard_state.founding_id = state_.hard_state.founding_id;
   is_dirty_ |= hard_state != state_.hard_state;
   state_.hard_state = hard_state;
 }

@@ -29,6 +29,13 @@ class Log {
   // Returns 0 if no entry after the snapshot holds a membership.
   LogIndex get_membership_index() const;
 
+  // Returns kUnknown until the id is known to be committed.
+  FoundingId get_committed_founding_id() const;
+  // Returns kUnknown only if the log has never had a start entry.
+  FoundingId find_founding_id() const;
+
+  void set_founding_id(FoundingId id);
+  // Keeps the founding id.
   void set_hard_state(HardState hard_state);
   LogIndex append_entry(LogEntry entry);
   // Removes the entries from `first_index` on. Requires: `first_index` is after the snapshot.

@@ -49,6 +49,8 @@ struct Message {
   BootId boot_id{};
   bool is_recovering = false;
   Body body;
+  FoundingId founding_id = FoundingId::kUnknown;  // In a request, it may be uncommitted.
+  bool is_founding_committed = false;
 };
 
 // Checks what can be checked without the state of the receiver.

@@ -13,6 +13,12 @@ namespace dodeca::raft {
 using Term = std::uint64_t;
 using LogIndex = std::uint64_t;  // The first entry has index 1.
 
+// Tells apart groups that were founded separately with the same members.
+enum class FoundingId : std::uint64_t {
+  kUnknown = 0,
+  kUnspecified = 1,  // Of a group that a recovery, or a release before 0.3, has founded.
+};
+
 // A log whose last position is greater is more up to date.
 struct LogPosition {
   Term term = 0;
@@ -25,6 +31,7 @@ struct LogPosition {
 // begins its term with its own start entry, which also commits the entries of earlier terms.
 struct StartEntry {
   BootId boot_id{};
+  FoundingId founding_id = FoundingId::kUnspecified;  // Counts only in a log's first start entry.
 
   bool operator==(const StartEntry&) const = default;
 };
@@ -50,6 +57,7 @@ struct Snapshot {
 struct HardState {
   Term term = 0;
   std::optional<BootId> voted_boot_id;
+  FoundingId founding_id = FoundingId::kUnknown;  // Set once it is known to be committed.
 
   bool operator==(const HardState&) const = default;
 };

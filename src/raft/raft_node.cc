@@ -9,6 +9,7 @@ namespace raft {
 namespace {
 
 constexpr Duration kMessageTimeout = 10s;
+constexpr Duration kRefusalLogInterval = 10s;
 constexpr Duration kMembershipChangeTimeout = 60s;
 // Large commands trigger a snapshot before RaftOptions::entries_per_snapshot does.
 constexpr std::size_t kCommandBytesPerSnapshot = 32 << 20;
@@ -78,6 +79,11 @@ class Driver final : public RaftNode {
         [&](const Membership& members) { return find_member(members, id) == nullptr; });
   }
 
+  void resign_leadership() override {
+    core_.resign_leadership();
+    input_notifier_.notify_all();
+  }
+
   RaftStatus get_status() const override {
     if (failure_) return {.term = core_.get_term()};
     return {.term = core_.get_term(),
@@ -122,8 +128,11 @@ class Driver final : public RaftNode {
     const MonitorId source = request.message.source;
     const Status status = core_.handle_message(std::move(request.message));
     if (!status) {
-      log_warning("refused a Raft message from address={}: {}",
-                  format_address(request.source_address), status.error().message);
+      if (runtime_.get_time() >= next_refusal_log_time_) {
+        next_refusal_log_time_ = runtime_.get_time() + kRefusalLogInterval;
+        log_warning("refused a Raft message from address={}: {}",
+                    format_address(request.source_address), status.error().message);
+      }
     } else if (addresses_.size() < kMaxPeerAddresses) {
       addresses_[source] = request.source_address;
     }
@@ -285,6 +294,7 @@ class Driver final : public RaftNode {
   std::map<MonitorId, Address> addresses_;  // For ids that the membership does not list.
   std::size_t command_bytes_since_snapshot_ = 0;
   std::optional<MonitorId> logged_leader_;
+  TimePoint next_refusal_log_time_ = TimePoint::min();
   std::optional<Error> failure_;
   Notifier input_notifier_;   // The core has received an input.
   Notifier output_notifier_;  // The committed entries are applied and the messages are sent.

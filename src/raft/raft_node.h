@@ -72,6 +72,8 @@ class RaftNode {
   // removal returns kUnsafe if the remaining active voters would not be a quorum.
   virtual Task<Status> add_member(RaftMember member) = 0;
   virtual Task<Status> remove_member(MonitorId id) = 0;
+  // Steps down if this member leads, and lets the others campaign first.
+  virtual void resign_leadership() = 0;
 
   virtual RaftStatus get_status() const = 0;
   // Returns the commands that the log holds and the state machine lacks. Returns nothing if it

@@ -116,14 +116,16 @@ Result<PersistentState> decode_file(std::string_view content) {
 
 }  // namespace
 
+Task<Result<PersistentState>> read_persistent_state(Directory& directory) {
+  const Result<Buffer> content = co_await read_whole_file(directory, kStorageFileName);
+  if (has_error_code(content, ErrorCode::kNotFound)) co_return PersistentState{};
+  DODECA_CO_RETURN_IF_ERROR(content);
+  co_return decode_file(content->get_view());
+}
+
 Task<Result<PersistentState>> Storage::load_state() {
-  const Result<Buffer> content = co_await read_whole_file(directory_, kStorageFileName);
-  Result<PersistentState> state = PersistentState{};
-  if (!has_error_code(content, ErrorCode::kNotFound)) {
-    DODECA_CO_RETURN_IF_ERROR(content);
-    state = decode_file(content->get_view());
-    DODECA_CO_RETURN_IF_ERROR(state);
-  }
+  Result<PersistentState> state = co_await read_persistent_state(directory_);
+  DODECA_CO_RETURN_IF_ERROR(state);
   // The rewrite removes a torn tail, and syncs records that a killed process left in the cache.
   DODECA_CO_RETURN_IF_ERROR(co_await replace_state(*state));
   co_return state;

@@ -9,6 +9,9 @@ namespace dodeca::raft {
 
 inline constexpr const char* kStorageFileName = "raft.log";
 
+// Like Storage::load_state, but writes nothing.
+Task<Result<PersistentState>> read_persistent_state(Directory& directory);
+
 // Keeps a PersistentState in one file; docs/consensus.md specifies the format.
 class Storage {
  public:

@@ -22,7 +22,7 @@ Result<IndexPage> read_cursor_page(IndexCursor& cursor, std::string_view first_k
 }
 
 Task<Result<Buffer>> read_whole_file(Directory& directory, std::string name) {
-  const auto file = co_await directory.open_file(std::move(name), OpenMode::kExisting);
+  const auto file = co_await directory.open_file(std::move(name), OpenMode::kReadOnly);
   DODECA_CO_RETURN_IF_ERROR(file);
   const Result<std::uint64_t> size = co_await (*file)->get_size();
   DODECA_CO_RETURN_IF_ERROR(size);

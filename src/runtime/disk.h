@@ -140,7 +140,7 @@ class CallbackQueue;
 using IndexOpener = Result<std::unique_ptr<Index>> (*)(const std::string& path,
                                                        CallbackQueue& completions);
 
-enum class OpenMode { kExisting, kCreateNew };
+enum class OpenMode { kExisting, kCreateNew, kReadOnly };
 
 // A flat directory, locked exclusively by this process. It must outlive its files and indexes.
 class Directory {

@@ -13,6 +13,9 @@ class Backend {
   virtual MapPointer get_map() = 0;
   // Waits for a map that includes every change committed before the call.
   virtual Task<Status> refresh_map() = 0;
+  // Until this holds, the local map can be of any age, and must not authenticate a request.
+  virtual bool is_map_confirmed() const { return true; }
+  virtual Task<Status> wait_for_confirmed_map() { return refresh_map(); }
   // Returns kAlreadyExists if the name is in use.
   virtual Task<Status> create_bucket(std::string name, ChangeOrigin origin) = 0;
   // Returns kFailedPrecondition if the bucket has an object. Updates the local map.
@@ -27,6 +30,9 @@ class Backend {
 template <class Value>
 Task<Result<std::shared_ptr<const Value>>> find_map_entry(
     Backend& backend, std::map<std::string, Value> ClusterMap::* table, const std::string& name) {
+  if (!backend.is_map_confirmed()) {
+    DODECA_CO_RETURN_IF_ERROR(co_await backend.wait_for_confirmed_map());
+  }
   const auto find_locally = [&]() -> std::shared_ptr<const Value> {
     MapPointer map = backend.get_map();
     const auto entry = ((*map).*table).find(name);

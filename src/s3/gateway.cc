@@ -1,5 +1,6 @@
 #include "s3/gateway.h"
 
+#include "cluster/map_confirmation.h"
 #include "http/http_server.h"
 #include "object/bucket_deletion.h"
 #include "object/multipart/upload_expiry.h"
@@ -12,11 +13,17 @@ namespace {
 constexpr Duration kMonitorTimeout = 5s;
 constexpr Duration kHealthProbeTimeout = 1s;
 
+// A refreshed map proves to a client that a bucket or an access key does not exist.
+ConnectionOptions require_node_confirmation(ConnectionOptions options) {
+  options.needs_node_confirmation = true;
+  return options;
+}
+
 class ClusterBackend final : public s3::Backend {
  public:
   ClusterBackend(Runtime& runtime, ConnectionOptions options, ObjectClientOptions client_options,
                  bool expires_uploads)
-      : connection_(runtime, std::move(options)),
+      : connection_(runtime, require_node_confirmation(std::move(options))),
         client_(ObjectClient::create(connection_, std::move(client_options))) {
     if (expires_uploads) tasks_.spawn(run_upload_expiry(connection_, *client_));
   }
@@ -24,6 +31,10 @@ class ClusterBackend final : public s3::Backend {
   ClusterConnection& get_connection() { return connection_; }
   MapPointer get_map() override { return connection_.get_map(); }
   Task<Status> refresh_map() override { return connection_.refresh_map(get_deadline()); }
+  bool is_map_confirmed() const override { return confirmation_.is_confirmed(); }
+  Task<Status> wait_for_confirmed_map() override {
+    return confirmation_.wait_until_confirmed(get_deadline());
+  }
   ObjectClient& get_object_client() override { return *client_; }
 
   Task<Status> create_bucket(std::string name, ChangeOrigin origin) override {
@@ -50,6 +61,7 @@ class ClusterBackend final : public s3::Backend {
   TimePoint get_deadline() { return connection_.get_runtime().get_time() + kMonitorTimeout; }
 
   ClusterConnection connection_;
+  MapConfirmation confirmation_{connection_};
   std::unique_ptr<ObjectClient> client_;
   TaskScope tasks_;
 };
@@ -87,8 +99,11 @@ GatewayMetrics Gateway::get_metrics() const {
 }
 
 Status Gateway::check_readiness() const {
-  if (components_->backend.get_map()->header.placement_state == PlacementState::kActive) return {};
-  return make_error(ErrorCode::kUnavailable, "no map with an active placement");
+  if (components_->backend.get_map()->header.placement_state != PlacementState::kActive) {
+    return make_error(ErrorCode::kUnavailable, "no map with an active placement");
+  }
+  if (components_->backend.is_map_confirmed()) return {};
+  return make_error(ErrorCode::kUnavailable, "the first map is not confirmed");
 }
 
 Task<Status> Gateway::check_majority() {

@@ -20,7 +20,7 @@ class GatewayRegistry {
 
  private:
   struct Entry {
-    std::string version;
+    GatewayStatus gateway;
     TimePoint expiry_time;
   };
 

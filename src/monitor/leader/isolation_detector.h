@@ -7,7 +7,7 @@
 namespace dodeca {
 
 // Decides which nodes are isolated: they reach the leader, but peers in two racks cannot reach
-// them.
+// them. A failed link is blamed on the end that has more failed links.
 class IsolationDetector {
  public:
   struct Report {
@@ -22,6 +22,9 @@ class IsolationDetector {
   static constexpr std::size_t kMinReportingRackCount = 2;
   // Reports outlive a restart or a pause of their subject by less than this.
   static constexpr Duration kConfirmationDelay = 2s;
+  // If most racks do not report a node, the reporters may be at fault. They get this long to find
+  // that they cannot reach their other peers either.
+  static constexpr Duration kMinorityConfirmationDelay = 10s;
   // A node stays isolated until it has been reachable for this long.
   static constexpr Duration kRecoveryDelay = 10s;
 

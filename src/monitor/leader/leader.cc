@@ -13,6 +13,7 @@ constexpr Duration kMinSchedulingInterval = 50ms;
 // The resolution of the timers.
 constexpr Duration kMaxSchedulingInterval = 250ms;
 constexpr Duration kUsageInterval = 2s;
+constexpr Duration kReachabilityInterval = 5s;
 // A longer gap in the execution of this process may have kept heartbeats from being received.
 constexpr Duration kMaxExecutionGap = 3 * kMaxSchedulingInterval;
 
@@ -30,10 +31,24 @@ bool Leader::update_leadership() {
     context_.timers.clear_failure_histories();
     client_load_ = ClientLoadTracker(now);
     context_.election_time = now;
+    context_.segment_id = context_.runtime.generate_random() | 1;
+    verifier_.clear_observations();
+    heartbeat_count_ = forwarded_heartbeat_count_ = 0;
   }
   if (has_changed || was_paused) detector_.restart_grace_period();
   if (has_changed || previous.leader != last_status_.leader) context_.changed.notify_all();
   return last_status_.is_leader;
+}
+
+void Leader::resign_if_unreachable() {
+  if (context_.get_time() < next_reachability_time_) return;
+  next_reachability_time_ = context_.get_time() + kReachabilityInterval;
+  if (forwarded_heartbeat_count_ * 4 > heartbeat_count_ * 3) {
+    log_warning("resigning, because other monitors had to forward {} of heartbeat_count={}",
+                forwarded_heartbeat_count_, heartbeat_count_);
+    context_.raft.resign_leadership();
+  }
+  heartbeat_count_ = forwarded_heartbeat_count_ = 0;
 }
 
 std::vector<Command> Leader::collect_commands() {
@@ -62,7 +77,8 @@ std::vector<Command> Leader::collect_commands() {
 Task<> Leader::run_schedulers() {
   while (true) {
     const TimePoint start_time = context_.get_time();
-    if (update_leadership()) {
+    resign_if_unreachable();
+    if (update_leadership() && verifier_.check_history()) {
       if (std::vector<Command> commands = collect_commands(); !commands.empty()) {
         // A rejected command was based on an outdated map; the next iteration decides again.
         const Result<Epoch> epoch = co_await context_.commit_commands(std::move(commands));
@@ -84,16 +100,18 @@ void Leader::request_scheduling() {
 Task<Status> Leader::confirm_leadership() {
   const Status status = co_await context_.raft.confirm_leadership();
   update_leadership();
-  co_return status;
+  co_return status ? verifier_.check_history() : status;
 }
 
 Task<Result<HeartbeatResponse>> Leader::handle_heartbeat(HeartbeatRequest request) {
+  ++heartbeat_count_;
   if (!update_leadership()) co_return Failure(context_.check_leadership().error());
   if (request.map_epoch > context_.map.epoch) {
     co_return make_error(ErrorCode::kNotLeader, "map_epoch={} is above this monitor's epoch={}",
                          request.map_epoch, context_.map.epoch);
   }
   const NodeProcess process{request.node, request.boot_id};
+  if (check_process(context_.map, process)) verifier_.record_heartbeat(request);
   if (detector_.record_heartbeat(std::move(request))) request_scheduling();
   // A process that has been replaced or removed learns that from the map of this epoch.
   if (!check_process(context_.map, process)) co_return HeartbeatResponse{context_.map.epoch, 1, 1};
@@ -103,14 +121,16 @@ Task<Result<HeartbeatResponse>> Leader::handle_heartbeat(HeartbeatRequest reques
       rebuild_scheduler_.get_rebuild_rate(process.node),
       collection_scheduler_.get_attempts(process.node),
       detector_.get_suspects(),
-      lease_queue_.needs_write_probes()};
+      lease_queue_.needs_write_probes(),
+      verifier_.get_required_durable_epoch()};
 }
 
 Task<Result<EmptyResponse>> Leader::handle_traffic_report(ReportTrafficRequest request) {
   if (!update_leadership()) co_return Failure(context_.check_leadership().error());
   client_load_.add_report(request.traffic, request.gateway_name);
   detector_.record_slow_nodes(request.slow_nodes);
-  gateways_.record_report({request.gateway_name, request.version}, context_.get_time());
+  gateways_.record_report({request.gateway_name, request.version, request.secret_fingerprint},
+                          context_.get_time());
   co_return EmptyResponse{};
 }
 
@@ -121,7 +141,10 @@ Task<Result<ReportHealthRequest::Response>> Leader::handle_health_report(
   co_return ReportHealthRequest::Response{context_.runtime.get_wall_time()};
 }
 
-Task<Result<EpochResponse>> Leader::handle_request(GetEpochRequest /*request*/) {
+Task<Result<EpochResponse>> Leader::handle_request(GetEpochRequest request) {
+  if (request.needs_node_confirmation) {
+    DODECA_CO_RETURN_IF_ERROR(co_await verifier_.wait_for_confirmation());
+  }
   co_return EpochResponse{context_.map.epoch};
 }
 

@@ -2,6 +2,7 @@
 
 #include "monitor/leader/collection_scheduler.h"
 #include "monitor/leader/gateway_registry.h"
+#include "monitor/leader/history_verifier.h"
 #include "monitor/leader/rebuild_scheduler.h"
 #include "monitor/services/maintenance_service.h"
 #include "monitor/services/registration_service.h"
@@ -12,14 +13,18 @@ namespace dodeca {
 // batches. Nothing that it holds in memory needs to survive a change of the leader.
 class Leader {
  public:
-  explicit Leader(LeaderContext& context) : context_(context) {}
+  Leader(LeaderContext& context, HistoryVerifier& verifier)
+      : context_(context), verifier_(verifier) {}
 
   // Never completes.
   Task<> run_schedulers();
   // Makes the schedulers run as soon as the minimum interval allows.
   void request_scheduling();
-  // Succeeds if this monitor was the leader at some time after the call.
+  // Succeeds if this monitor was the leader at some time after the call, and the nodes are not
+  // known to have another history.
   Task<Status> confirm_leadership();
+  // Call before handle_heartbeat, if another monitor has forwarded the heartbeat.
+  void count_forwarded_heartbeat() { ++forwarded_heartbeat_count_; }
 
   Task<Result<HeartbeatResponse>> handle_heartbeat(HeartbeatRequest request);
   Task<Result<EmptyResponse>> handle_traffic_report(ReportTrafficRequest request);
@@ -31,6 +36,7 @@ class Leader {
 
   // Requires: this monitor is the leader.
   ClusterStatus make_status() const;
+  const HistoryVerifier& get_verifier() const { return verifier_; }
   const FailureDetector& get_detector() const { return detector_; }
   const ClientLoadTracker& get_client_load() const { return client_load_; }
   const MoveScheduler& get_move_scheduler() const { return move_scheduler_; }
@@ -41,9 +47,11 @@ class Leader {
  private:
   // Notices a new term or a pause of this process. Returns whether this monitor leads.
   bool update_leadership();
+  void resign_if_unreachable();
   std::vector<Command> collect_commands();
 
   LeaderContext& context_;
+  HistoryVerifier& verifier_;
   FailureDetector detector_{context_};
   ClientLoadTracker client_load_{context_.get_time()};
   MoveScheduler move_scheduler_{context_, detector_, client_load_};
@@ -56,6 +64,10 @@ class Leader {
   RaftStatus last_status_;
   TimePoint last_update_time_;
   TimePoint next_usage_time_;
+  // Since the last check of the reachability.
+  int heartbeat_count_ = 0;
+  int forwarded_heartbeat_count_ = 0;
+  TimePoint next_reachability_time_;
   Notifier scheduling_requested_;
 };
 

@@ -41,7 +41,7 @@ bool LeaderContext::needs_urgent_rebuild(NodeId node) const {
 Task<Result<Epoch>> LeaderContext::commit_commands(std::vector<Command> commands,
                                                    ChangeOrigin origin) {
   const CommandBatch batch{runtime.get_wall_time(), std::move(commands), std::move(origin),
-                           initial_feature_version};
+                           initial_feature_version, segment_id};
   const Result<Buffer> reply = co_await raft.propose_command(Buffer(serialize(batch)));
   DODECA_CO_RETURN_IF_ERROR(reply);
   const Result<BatchResult> result = deserialize<BatchResult>(*reply);

@@ -40,7 +40,8 @@ class LeaderContext {
   const RoleIndex& role_index;
   // Notified after each change of the map or of the leader.
   Notifier changed;
-  TimePoint election_time;  // When this monitor became the leader.
+  TimePoint election_time;       // When this monitor became the leader.
+  std::uint64_t segment_id = 0;  // Of the HistorySegment of this term.
   // Raft changes the membership outside of the state machine, so no lease begins meanwhile.
   int monitor_change_count = 0;
   ProcessRegistry processes;

@@ -40,8 +40,7 @@ Task<Result<MonitorState>> load_survivor_state(Runtime& runtime, Directory& dire
   const Result<MonitorIdentity> identity = co_await read_monitor_identity(directory);
   DODECA_CO_RETURN_IF_ERROR(identity);
   DODECA_CO_RETURN_IF_ERROR(check_cluster_id(identity->cluster_id, cluster_id));
-  raft::Storage storage(directory, static_cast<std::uint32_t>(runtime.generate_random()));
-  const Result<raft::PersistentState> log = co_await storage.load_state();
+  const Result<raft::PersistentState> log = co_await raft::read_persistent_state(directory);
   DODECA_CO_RETURN_IF_ERROR(log);
 
   MonitorStateMachine state_machine(runtime);

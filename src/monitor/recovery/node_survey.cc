@@ -17,7 +17,7 @@ Task<Status> NodeSurvey::fetch_map(Address address) {
       co_await rpc_client_.call(address, GetMapRequest{}, kCallTimeout);
   DODECA_CO_RETURN_IF_ERROR(update);
   if (update->placement_id == kNoPlacement) co_return {};
-  co_return history_.apply_update(*update);
+  co_return history_->apply_update(*update);
 }
 
 Task<Status> NodeSurvey::survey_nodes(std::optional<Epoch> seal_epoch) {
@@ -49,6 +49,12 @@ Task<Status> NodeSurvey::survey_addresses(std::vector<Address> addresses,
     if (!response || response->placement_id == kNoPlacement) continue;
     const PlacementId placement_id = get_map()->header.placement_id;
     if (placement_id != kNoPlacement && placement_id != response->placement_id) continue;
+    if (!check_ancestor(*get_map(),
+                        {response->placement_id, response->epoch, response->segment_id})) {
+      // The other sources may descend from monitors that were restored from copies.
+      if (!std::exchange(has_node_map_, true)) history_ = std::make_unique<MapHistory>(runtime_);
+      if (response->epoch <= get_map()->epoch) continue;
+    }
     if (response->epoch > get_map()->epoch ||
         (response->epoch == get_map()->epoch && lacks_access_keys())) {
       const Status status = co_await fetch_map(address);

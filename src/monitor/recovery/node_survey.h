@@ -10,10 +10,10 @@ class NodeSurvey {
  public:
   // The references must outlive the survey.
   NodeSurvey(Runtime& runtime, RpcClient& rpc_client)
-      : rpc_client_(rpc_client), history_(runtime) {}
+      : runtime_(runtime), rpc_client_(rpc_client) {}
 
   // Without a committed map, the first node that has a placement decides which one is recovered.
-  void add_committed_map(ClusterMap map) { history_.publish_map(std::move(map)); }
+  void add_committed_map(ClusterMap map) { history_->publish_map(std::move(map)); }
   void add_node_address(Address address) { addresses_.insert(address); }
   // Adopts the map of the monitor or node at `address`, if it is newer and of the same placement.
   Task<Status> fetch_map(Address address);
@@ -23,8 +23,8 @@ class NodeSurvey {
   // Returns kUnsafe unless the last survey proves that no later map has been acted upon.
   Status check_witnesses() const;
 
-  MapPointer get_map() const { return history_.get_map(); }
-  bool lacks_access_keys() const { return history_.lacks_access_keys(); }
+  MapPointer get_map() const { return history_->get_map(); }
+  bool lacks_access_keys() const { return history_->lacks_access_keys(); }
   // Returns the highest epoch or seal that the last survey has seen.
   Epoch get_highest_epoch() const;
   // Returns the names of the nodes in the map that are no witnesses of the last survey.
@@ -35,8 +35,10 @@ class NodeSurvey {
   bool is_witness(const NodeInfo& node) const;
   Task<Status> survey_addresses(std::vector<Address> addresses, std::optional<Epoch> seal_epoch);
 
+  Runtime& runtime_;
   RpcClient& rpc_client_;
-  MapHistory history_;
+  std::unique_ptr<MapHistory> history_ = std::make_unique<MapHistory>(runtime_);
+  bool has_node_map_ = false;  // The map is, or continues, that of a node.
   std::set<Address> addresses_;
   std::map<Address, SurveyResponse> responses_;
 };

@@ -36,11 +36,15 @@ Status replace_monitors(MonitorState& state, MonitorInfo monitor) {
 void fence_node(MonitorState& state, NodeId id) {
   NodeInfo& node = state.map.get_node(id);
   if (node.lease && node.lease->state == LeaseState::kPending) node.lease.reset();
+  // The map has no grace periods, but the end of a lease fences its node, and a return ends them.
+  const bool may_have_grace_period = !node.lease && node.membership < NodeMembership::kOut &&
+                                     node.fence_epoch >= node.catch_up_epoch &&
+                                     node.fence_epoch != node.start_epoch;
   node.fence_epoch = node.catch_up_epoch = state.map.epoch;
   node.has_reported = false;
   node.incomplete_groups.clear();
   NodeRecord& record = state.get_record(id);
-  record.lease_end_epoch = 0;
+  record.lease_end_epoch = may_have_grace_period ? state.map.epoch : 0;
   if (node.membership != NodeMembership::kOut) {
     record.is_draining = node.membership == NodeMembership::kDraining;
     record.may_share_rack = false;
@@ -64,6 +68,9 @@ Result<MonitorState> make_recovered_state(MonitorState base, const ClusterMap& m
   state.map = map;
   state.map.epoch = epoch;
   state.map.barrier.reset();
+  // Every process must accept this map, also one that has followed another history.
+  state.map.header.history_segments.clear();
+  record_segment(state.map, epoch);
   // A node that missed the recovery may have collected garbage under a later horizon.
   state.map.header.write_horizon = state.map.header.next_write_horizon = epoch;
   state.node_records.resize(map.nodes.size());

@@ -1,5 +1,7 @@
 #include "monitor/recovery/recovery.h"
 
+#include "common/monitor_quorum.h"
+#include "monitor/leader/history_verifier.h"
 #include "monitor/recovery/backup.h"
 #include "monitor/recovery/node_survey.h"
 #include "monitor/recovery/recovered_state.h"
@@ -9,6 +11,8 @@ namespace {
 
 constexpr Duration kMonitorTimeout = 2s;
 constexpr Duration kInstallTimeout = 10s;
+constexpr Duration kMaxElectionDuration = 10s;
+constexpr Duration kElectionPollInterval = 200ms;
 
 class Recovery {
  public:
@@ -46,6 +50,8 @@ class Recovery {
     if (informed_node_count == 0) {
       co_return make_error(ErrorCode::kUnavailable, "no node accepted the map of epoch={}", epoch);
     }
+    // An old leader must have lost the confirmation of the nodes before the new one decides.
+    co_await runtime_.sleep_for(HistoryVerifier::kConfirmationLifetime);
     co_return RecoveryOutcome{state->map.header.monitors.front().id,
                               survey_.get_map()->epoch,
                               epoch,
@@ -92,9 +98,35 @@ class Recovery {
     return addresses;
   }
 
+  // Returns whether a quorum of the monitors answers, and none of them claims to lead.
+  Task<bool> is_election_pending() {
+    std::map<MonitorId, Future<Result<ProbeResponse>>> calls;
+    for (const MonitorInfo& monitor : survey_.get_map()->header.monitors) {
+      if (!monitor.is_voter) continue;
+      calls[monitor.id] = rpc_client_.call(monitor.address, ProbeRequest{}, kMonitorTimeout);
+    }
+    const std::vector<MonitorInfo> monitors = survey_.get_map()->header.monitors;
+    int reply_count = 0;
+    int recovered_count = 0;
+    for (const auto& [id, call] : calls) {
+      const Result<ProbeResponse> reply = co_await call;
+      if (!reply || reply->monitor != id) continue;
+      if (reply->leader == std::ranges::find(monitors, id, &MonitorInfo::id)->address)
+        co_return false;
+      ++reply_count;
+      recovered_count += reply->is_recovered;
+    }
+    co_return reply_count > 0 && is_monitor_quorum(calls.size(), recovered_count, reply_count);
+  }
+
   // Safety does not depend on this check. It keeps a mistake from replacing a working group. A
   // leader that is behind the nodes has lost its state, and a sealed node never follows one.
   Task<Status> check_no_leader() {
+    const TimePoint deadline = runtime_.get_time() + kMaxElectionDuration;
+    while (runtime_.get_time() < deadline) {
+      if (!co_await is_election_pending()) break;
+      co_await runtime_.sleep_for(kElectionPollInterval);
+    }
     std::map<Address, Future<Result<EpochResponse>>> calls;
     for (const MonitorInfo& monitor : survey_.get_map()->header.monitors) {
       calls[monitor.address] =

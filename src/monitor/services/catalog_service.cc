@@ -8,6 +8,9 @@
 namespace dodeca {
 namespace {
 
+// Leaves the rest of a gateway's timeout for the commit.
+constexpr Duration kMaxQueueDelay = 2s;
+
 // Returns 160 random bits as 40 hexadecimal digits, the length of an AWS secret key.
 std::string generate_secret(Runtime& runtime) {
   std::array<unsigned char, 20> bytes{};
@@ -33,16 +36,30 @@ Status validate_credential(std::string_view parameter, std::string_view value, s
 
 }  // namespace
 
+Task<Result<Epoch>> CatalogService::commit_bucket_command(Command command, ChangeOrigin origin,
+                                                          bool may_refuse) {
+  const TimePoint deadline = context_.get_time() + kMaxQueueDelay;
+  DODECA_CO_RETURN_IF_ERROR(co_await verifier_.wait_for_confirmation());
+  const Semaphore::Permit permit = co_await command_permits_.acquire();
+  if (may_refuse && context_.get_time() > deadline) {
+    co_return make_error(ErrorCode::kOverloaded,
+                         "other bucket changes delayed this one beyond max_queue_delay={}s",
+                         kMaxQueueDelay / 1s);
+  }
+  co_return co_await context_.commit_command(std::move(command), std::move(origin));
+}
+
 Task<Result<EpochResponse>> CatalogService::handle_request(CreateBucketRequest request) {
-  const Result<Epoch> epoch = co_await context_.commit_command(
+  const Result<Epoch> epoch = co_await commit_bucket_command(
       command::CreateBucket{std::move(request.name), BucketId{request.request_id}}, request.origin);
   DODECA_CO_RETURN_IF_ERROR(epoch);
   co_return EpochResponse{*epoch};
 }
 
 Task<Result<DeleteBucketResponse>> CatalogService::handle_request(DeleteBucketRequest request) {
-  DODECA_CO_RETURN_IF_ERROR(
-      co_await context_.commit_command(command::DeleteBucket{request}, request.origin));
+  // A refusal of a later step would leave the mark, which suspends the bucket's writes.
+  DODECA_CO_RETURN_IF_ERROR(co_await commit_bucket_command(
+      command::DeleteBucket{request}, request.origin, request.step == BucketDeletionStep::kMark));
   const ClusterMap& map = context_.map;
   const auto mark = map.header.deleting_buckets.find(request.bucket);
   if (mark != map.header.deleting_buckets.end())
@@ -57,7 +74,7 @@ Task<Result<DeleteBucketResponse>> CatalogService::handle_request(DeleteBucketRe
 }
 
 Task<Result<EpochResponse>> CatalogService::handle_request(SetBucketCorsRequest request) {
-  const Result<Epoch> epoch = co_await context_.commit_command(
+  const Result<Epoch> epoch = co_await commit_bucket_command(
       command::SetBucketCors{std::move(request.name), request.bucket_id, std::move(request.rules)},
       request.origin);
   co_return epoch.map([](Epoch value) { return EpochResponse{value}; });
@@ -65,6 +82,7 @@ Task<Result<EpochResponse>> CatalogService::handle_request(SetBucketCorsRequest 
 
 Task<Result<CreateKeyRequest::Response>> CatalogService::handle_request(CreateKeyRequest request) {
   DODECA_CO_RETURN_IF_ERROR(validate_key_scope(context_.map, request.scope));
+  DODECA_CO_RETURN_IF_ERROR(co_await verifier_.wait_for_confirmation());
   const std::string access_key = fmt::format("DKEY{:016X}", request.request_id);
   const Result<Epoch> epoch = co_await context_.commit_command(
       command::CreateKey{access_key, generate_secret(context_.runtime),
@@ -84,6 +102,7 @@ Task<Result<ChangeResponse>> CatalogService::handle_request(ImportKeyRequest req
   DODECA_CO_RETURN_IF_ERROR(
       validate_credential("the access key id", request.access_key, 3, "/,:="));
   DODECA_CO_RETURN_IF_ERROR(validate_credential("the secret key", request.secret_key, 8, ""));
+  DODECA_CO_RETURN_IF_ERROR(co_await verifier_.wait_for_confirmation());
   const Result<Epoch> epoch =
       co_await context_.commit_command(command::CreateKey{request.access_key, request.secret_key,
                                                           request.description, request.scope},
@@ -115,6 +134,8 @@ Task<Result<ListKeysRequest::Response>> CatalogService::handle_request(
 
 Task<Result<ChangeResponse>> CatalogService::handle_request(RevokeKeyRequest request) {
   if (!context_.map.access_keys.contains(request.access_key)) {
+    // An earlier attempt may have ended after its commit.
+    DODECA_CO_RETURN_IF_ERROR(co_await verifier_.persist_map_on_nodes());
     co_return ChangeResponse{
         .epoch = context_.map.epoch,
         .message = fmt::format("The cluster has no access key {}.", request.access_key)};
@@ -123,6 +144,7 @@ Task<Result<ChangeResponse>> CatalogService::handle_request(RevokeKeyRequest req
       co_await context_.commit_command(command::RevokeKey{request.access_key}, request.origin);
   DODECA_CO_RETURN_IF_ERROR(epoch);
   log_info("revoked access_key={}", request.access_key);
+  DODECA_CO_RETURN_IF_ERROR(co_await verifier_.persist_map_on_nodes());
   co_return ChangeResponse{.epoch = *epoch,
                            .message = fmt::format("Access key {} is revoked.", request.access_key)};
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "monitor/leader/leader_context.h"
+#include "monitor/leader/history_verifier.h"
 
 namespace dodeca {
 
@@ -8,7 +8,8 @@ namespace dodeca {
 // confirmed the leadership.
 class CatalogService {
  public:
-  explicit CatalogService(LeaderContext& context) : context_(context) {}
+  CatalogService(LeaderContext& context, HistoryVerifier& verifier)
+      : context_(context), verifier_(verifier) {}
 
   Task<Result<EpochResponse>> handle_request(CreateBucketRequest request);
   Task<Result<DeleteBucketResponse>> handle_request(DeleteBucketRequest request);
@@ -21,7 +22,17 @@ class CatalogService {
   Task<Result<SettingsResponse>> handle_request(SetSettingRequest request);
 
  private:
+  // Each applied command copies the map, and a monitor applies all committed ones in one step.
+  static constexpr std::size_t kMaxRunningCommandCount = 8;
+
+  // Waits for its turn among the requests of S3 clients. With `may_refuse`, it returns kOverloaded
+  // instead of waiting for long.
+  Task<Result<Epoch>> commit_bucket_command(Command command, ChangeOrigin origin,
+                                            bool may_refuse = true);
+
   LeaderContext& context_;
+  HistoryVerifier& verifier_;
+  Semaphore command_permits_{kMaxRunningCommandCount};
 };
 
 }  // namespace dodeca

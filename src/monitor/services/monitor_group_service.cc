@@ -4,6 +4,7 @@
 #include "monitor/leader/refusals.h"
 #include "monitor/state/command_handlers.h"
 #include "protocol/limits.h"
+#include "raft/timing.h"
 
 namespace dodeca {
 
@@ -68,7 +69,29 @@ Task<Result<ChangeResponse>> MonitorGroupService::handle_request(AddMonitorReque
       request.origin, fmt::format("Monitor {} is a member.", request.name));
 }
 
+Task<Result<MonitorDecision>> MonitorGroupService::evaluate_membership(
+    std::vector<MonitorInfo> monitors) {
+  const std::uint64_t min_round = context_.raft.get_status().next_round;
+  for (int tick_count = 0;; ++tick_count) {
+    DODECA_CO_RETURN_IF_ERROR(co_await context_.raft.confirm_leadership());
+    const MonitorDecision decision = evaluate_monitor_majority(
+        monitors, context_.get_down_monitors(min_round), get_leased_scope(context_.map), {});
+    if (decision.is_safe || tick_count == raft::kMaxElectionTicks) co_return decision;
+    co_await context_.runtime.sleep_for(raft::kTickInterval);
+  }
+}
+
+// Neither another removal nor a new lease may come between the evaluation and the change.
 Task<Result<ChangeResponse>> MonitorGroupService::handle_request(RemoveMonitorRequest request) {
+  const Semaphore::Permit permit = co_await removal_permit_.acquire();
+  DODECA_CO_RETURN_IF_ERROR(co_await context_.raft.confirm_leadership());
+  ++context_.monitor_change_count;
+  Result<ChangeResponse> response = co_await remove_monitor(std::move(request));
+  --context_.monitor_change_count;
+  co_return response;
+}
+
+Task<Result<ChangeResponse>> MonitorGroupService::remove_monitor(RemoveMonitorRequest request) {
   std::vector<MonitorInfo> monitors = context_.map.header.monitors;
   const auto entry = std::ranges::find(monitors, request.name, &MonitorInfo::name);
   ChangeResponse response{.epoch = context_.map.epoch};
@@ -78,10 +101,10 @@ Task<Result<ChangeResponse>> MonitorGroupService::handle_request(RemoveMonitorRe
   }
   const MonitorId id = entry->id;
   monitors.erase(entry);
-  const MonitorDecision decision = evaluate_monitor_majority(monitors, context_.get_down_monitors(),
-                                                             get_leased_scope(context_.map), {});
-  if (!decision.is_safe) {
-    add_monitor_refusal(context_, decision, response.refusal.emplace());
+  const Result<MonitorDecision> decision = co_await evaluate_membership(std::move(monitors));
+  DODECA_CO_RETURN_IF_ERROR(decision);
+  if (!decision->is_safe) {
+    add_monitor_refusal(context_, *decision, response.refusal.emplace());
     co_return response;
   }
   co_return co_await change_monitors(context_.raft.remove_member(id), request.origin,

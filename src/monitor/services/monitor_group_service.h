@@ -1,5 +1,6 @@
 #pragma once
 
+#include "map/machines.h"
 #include "monitor/leader/leader_context.h"
 
 namespace dodeca {
@@ -14,11 +15,15 @@ class MonitorGroupService {
   Task<Result<ChangeResponse>> handle_request(RemoveMonitorRequest request);
 
  private:
+  Task<Result<ChangeResponse>> remove_monitor(RemoveMonitorRequest request);
+  // Counts only the `monitors` that reply after the call.
+  Task<Result<MonitorDecision>> evaluate_membership(std::vector<MonitorInfo> monitors);
   Task<Result<ChangeResponse>> change_monitors(Task<Status> change, ChangeOrigin origin,
                                                std::string message);
   Status validate_new_monitor(const AddMonitorRequest& request) const;
 
   LeaderContext& context_;
+  Semaphore removal_permit_{1};
 };
 
 }  // namespace dodeca

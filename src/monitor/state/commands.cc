@@ -33,6 +33,7 @@ BatchResult apply_batch(MonitorState& state, const CommandBatch& batch) {
   ++state.map.epoch;
   const ClusterMap unchanged_map = state.map;
   const std::uint64_t previous_throttle = state.throttle_bytes_per_second;
+  const MonitorChange previous_change = state.monitor_change;
   const CommandContext context{state, state.map, batch.time};
   if (is_new_cluster) state.map.header.feature_version = batch.initial_feature_version;
   Status status;
@@ -41,9 +42,12 @@ BatchResult apply_batch(MonitorState& state, const CommandBatch& batch) {
         std::visit([&](const auto& value) { return execute_command(context, value); }, command);
   }
   advance_placement(state);
+  // The membership that follows an announcement makes a map without a batch.
+  if (state.monitor_change != previous_change) record_segment(state.map, batch.segment_id);
   if (state.map == unchanged_map) {
     --state.map.epoch;
   } else {
+    record_segment(state.map, batch.segment_id);
     assert_map_transition(unchanged_map, state.map);
   }
   // A plan with the same moves creates no map, so no node would ever report the next epoch.

@@ -198,6 +198,7 @@ struct CommandBatch {
   ChangeOrigin origin;
   // Applies only to a map that holds nothing but the founding monitors.
   FeatureVersion initial_feature_version = kFeatureVersion1;
+  std::uint64_t segment_id = 0;  // Of the leader's HistorySegment.
 };
 
 struct BatchResult {

@@ -113,10 +113,11 @@ void write_leases(const LeaderContext& context, MetricsWriter& writer) {
 void write_monitor_metrics(const LeaderContext& context, const Leader& leader,
                            MetricsWriter& writer) {
   const RaftStatus raft = context.raft.get_status();
+  const bool is_leader = raft.is_leader && leader.get_verifier().check_history();
   write_map_epoch(context.map.epoch, writer);
-  writer.add_gauge("dodeca_monitor_is_leader", "Whether this monitor leads.", raft.is_leader);
+  writer.add_gauge("dodeca_monitor_is_leader", "Whether this monitor leads.", is_leader);
   writer.add_gauge("dodeca_monitor_term", "The Raft term, which each election raises.", raft.term);
-  if (!raft.is_leader) return;
+  if (!is_leader) return;
   const ClusterStatus status = leader.make_status();
   write_health(status, writer);
   write_racks(status, writer);

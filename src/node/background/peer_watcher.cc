@@ -24,6 +24,14 @@ std::vector<NodeId> PeerWatcher::check_peers(NodeId self, Duration timeout) {
     std::erase_if(suspicion_end_times_, [now](const auto& entry) { return entry.second <= now; });
     const MapPointer map = connection_.get_map();
     RpcClient& client = connection_.get_rpc_client();
+    // The leader must learn whether this node is the faulty end of its links to the suspects.
+    const bool checks_all_peers = now >= next_full_check_time_ &&
+                                  std::ranges::any_of(missed_check_counts_, [&](const auto& entry) {
+                                    return suspicion_end_times_.contains(entry.first) &&
+                                           contains_node(*map, entry.first) &&
+                                           map->get_node(entry.first).is_up;
+                                  });
+    if (checks_all_peers) next_full_check_time_ = now + kSuspicionDuration;
     for (const NodeId id : get_node_ids(*map)) {
       const NodeInfo& node = map->get_node(id);
       const bool is_suspect = id != self && suspicion_end_times_.contains(id);
@@ -34,7 +42,9 @@ std::vector<NodeId> PeerWatcher::check_peers(NodeId self, Duration timeout) {
         continue;
       }
       missed_check_counts_.erase(id);
-      if (is_suspect) std::ignore = client.call(node.address, PingRequest{}, timeout);
+      if (is_suspect || (checks_all_peers && node.is_up && id != self)) {
+        std::ignore = client.call(node.address, PingRequest{}, timeout);
+      }
     }
   }
   std::vector<NodeId> unresponsive_nodes;

@@ -5,7 +5,8 @@
 namespace dodeca {
 
 // Finds the nodes that this one cannot reach, for the leader's IsolationDetector. It relies on the
-// ordinary traffic, and pings only the nodes that the leader suspects.
+// ordinary traffic, and pings the nodes that the leader suspects. If it cannot reach one of them
+// that is up, it pings all of its peers once.
 class PeerWatcher {
  public:
   explicit PeerWatcher(ClusterConnection& connection) : connection_(connection) {}
@@ -21,6 +22,7 @@ class PeerWatcher {
   // time for which the peer was down or this process was paused.
   std::map<NodeId, int> missed_check_counts_;
   TimePoint next_check_time_;
+  TimePoint next_full_check_time_;
 };
 
 }  // namespace dodeca

@@ -20,8 +20,9 @@ RecoveryService::RecoveryService(RpcServer& server, Runtime& runtime, MapHistory
 }
 
 Task<Result<SurveyResponse>> RecoveryService::handle_request(SurveyNodeRequest request) {
-  const SurveyResponse response{name_, disk_id_, history_.get_map()->header.placement_id,
-                                history_.get_map()->epoch, history_.get_seal_epoch()};
+  const MapIdentity map = get_map_identity(*history_.get_map());
+  const SurveyResponse response{
+      name_, disk_id_, map.placement_id, map.epoch, history_.get_seal_epoch(), map.segment_id};
   if (!request.seal_epoch || request.placement_id != response.placement_id) co_return response;
   if (*request.seal_epoch <= std::max(response.epoch, response.seal_epoch)) {
     co_return make_error(ErrorCode::kFailedPrecondition,

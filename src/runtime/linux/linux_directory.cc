@@ -271,8 +271,9 @@ class LinuxDirectory final : public Directory {
   Task<Result<std::shared_ptr<File>>> open_file(std::string name, OpenMode mode) override {
     const bool creates = mode == OpenMode::kCreateNew;
     return (creates ? workers_.writers : workers_.readers)
-        .run_function([this, name, creates]() -> Result<std::shared_ptr<File>> {
-          const int flags = O_RDWR | O_CLOEXEC | (creates ? O_CREAT | O_EXCL : 0);
+        .run_function([this, name, mode, creates]() -> Result<std::shared_ptr<File>> {
+          const int flags = (mode == OpenMode::kReadOnly ? O_RDONLY : O_RDWR) | O_CLOEXEC |
+                            (creates ? O_CREAT | O_EXCL : 0);
           FileDescriptor file(openat(get_descriptor(), name.c_str(), flags, 0600));
           DODECA_RETURN_IF_ERROR(directory_.check_result(file.get(), "open", name));
           auto direct_writer = std::make_unique<DirectWriter>(file.get(), get_descriptor());

@@ -220,6 +220,9 @@ TEST_P(MonitorRecoveryTest, OldMajorityThatKeepsRunningCannotSplitTheCluster) {
   ASSERT_TRUE(cluster_.simulator.run_task(
       *gateway.process, gateway.connection->refresh_map(gateway.process->get_time() + 10s)));
   ASSERT_TRUE(recover_from_backup());
+  // Only the old monitors know the nodes that were added meanwhile, so these exit at the new map.
+  const MachineList added_nodes(cluster_.get_nodes().end() - 4, cluster_.get_nodes().end());
+  for (Machine* node : added_nodes) node->has_disk_failed = true;
   cluster_.remove_partition(node_partition);
   run_for(10s);
   cluster_.remove_partition(partition);
@@ -230,9 +233,9 @@ TEST_P(MonitorRecoveryTest, OldMajorityThatKeepsRunningCannotSplitTheCluster) {
       *gateway.process, gateway.connection->call_leader(CreateBucketRequest{"late", 2},
                                                         gateway.process->get_time() + 10s)));
   EXPECT_TRUE(cluster_.get_map().buckets.contains("late"));
-  // Only the old monitors know the nodes that were added meanwhile.
+  for (Machine* node : added_nodes) node->has_disk_failed = false;
   cut_power({old_side.begin(), old_side.begin() + 5});
-  restart_machines({cluster_.get_nodes().end() - 4, cluster_.get_nodes().end()});
+  restart_machines(added_nodes);
   restart_machines({&cluster_.get_operator()});
   ASSERT_TRUE(cluster_.call_leader(ControlRebalanceRequest{RebalanceAction::kCancel}));
 }
@@ -257,6 +260,9 @@ TEST_P(MonitorRecoveryTest, MonitorsOnEmptyDisksCauseNoDeletion) {
   workload_.set_enabled(false);
   run_for(1s);
   destroy_monitors();
+  // They serve no request while a process with the old map reaches them.
+  const auto partition = cluster_.add_partition({cluster_.get_monitors()});
+  restart_machines({&cluster_.get_operator()});
   std::deque<SimulatedProcess> processes;
   MonitorOptions options{.credentials = make_credentials()};
   for (const MonitorInfo& monitor : backup_.map.header.monitors) {
@@ -284,6 +290,7 @@ TEST_P(MonitorRecoveryTest, MonitorsOnEmptyDisksCauseNoDeletion) {
   for (Epoch epoch = 0; epoch < cluster_.get_map().epoch; ++epoch) {
     ASSERT_TRUE(cluster_.call_leader(CreateBucketRequest{fmt::format("b{}", epoch), epoch}));
   }
+  cluster_.remove_partition(partition);
   workload_.set_enabled(true);
   run_for(2s);
   const MachineList restarted(cluster_.get_nodes().begin(), cluster_.get_nodes().begin() + 12);
@@ -296,6 +303,39 @@ TEST_P(MonitorRecoveryTest, MonitorsOnEmptyDisksCauseNoDeletion) {
 
   processes.clear();
   ASSERT_TRUE(recover_on(*monitor_, {.node_addresses = {restarted[0]->address}}));
+  restart_machines({&cluster_.get_operator()});
+}
+
+TEST_P(MonitorRecoveryTest, IsRefusedDuringAnElection) {
+  Machine& leader = cluster_.get_leader();
+  cluster_.crash_machine(leader, CrashMode::kKill);
+  const Result<RecoveryOutcome> outcome = recover_from_backup();
+  ASSERT_FALSE(outcome);
+  EXPECT_THAT(outcome.error().message, HasSubstr("the monitors have a majority"));
+  cluster_.start_machine(leader);
+}
+
+TEST_P(MonitorRecoveryTest, KeepsTheGracePeriodOfAReleasedLease) {
+  ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"down_out_timeout", "5s"}));
+  Machine& node = *cluster_.get_nodes()[11];
+  RequestMaintenanceRequest request;
+  request.selector.nodes = {node.name};
+  request.duration = 1h;
+  ASSERT_FALSE(cluster_.call_leader(request).value().refusal);
+  workload_.set_enabled(false);
+  cut_power({&node});
+  run_for(5s);
+  ASSERT_TRUE(cluster_.call_leader(ReleaseMaintenanceRequest{request.selector}));
+  run_for(1s);
+  destroy_monitors();
+
+  ASSERT_TRUE(recover_from_backup());
+  run_for(15s);
+  const ClusterMap& map = cluster_.get_map();
+  const NodeInfo& info = map.get_node(find_node_by_name(map, node.name).value());
+  EXPECT_FALSE(info.lease);
+  EXPECT_EQ(info.membership, NodeMembership::kIn);
+  start_machines({&node});
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MonitorRecoveryTest, testing::Range(0, 4));

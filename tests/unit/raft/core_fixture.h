@@ -106,6 +106,7 @@ class CoreTest : public testing::Test {
     acknowledge_index({2, 3}, 2);
     flush_outputs();
     ASSERT_FALSE(core_->is_recovering());
+    flush_outputs();  // Writes the committed founding id.
   }
 
   LogIndex get_last_index() const { return core_->get_log().get_last_index(); }

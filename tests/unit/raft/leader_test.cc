@@ -7,7 +7,8 @@ using LeaderTest = CoreTest;
 
 TEST_F(LeaderTest, BeginsLogWithInitialMembershipAndOwnStartEntry) {
   become_leader();
-  const std::vector<LogEntry> expected = {{1, make_membership(3)}, {1, StartEntry{kOwnBootId}}};
+  const std::vector<LogEntry> expected = {
+      {1, make_membership(3)}, {1, StartEntry{kOwnBootId, core_->get_log().find_founding_id()}}};
   EXPECT_EQ(disk_.entries, expected);
 }
 

@@ -1,0 +1,180 @@
+#include "monitor/leader/history_verifier.h"
+
+#include "common/log.h"
+#include "map/id_ranges.h"
+#include "map/owner_count.h"
+#include "monitor/recovery/recovered_state.h"
+
+namespace dodeca {
+namespace {
+
+// A recovery seals kReadQuorum owners of every group, so it reaches one of any this many.
+constexpr int kConfirmationQuorum = kSlotCount - kReadQuorum + 1;
+// Tolerates two disks per group that are rolled back afterwards.
+constexpr int kTargetDurableCount = kConfirmationQuorum + 2;
+constexpr Duration kSurveyInterval = 1s;
+constexpr Duration kCheckInterval = 25ms;
+constexpr Duration kConfirmationTimeout = 2s;
+constexpr Duration kPersistenceTimeout = 5s;
+
+Failure make_lost_state_error(std::string_view cause) {
+  return make_error(ErrorCode::kNotLeader,
+                    "the monitors lack the cluster's history ({}): stop them, and start them on "
+                    "their own disks; if those are lost, run: dodeca monitor recover",
+                    cause);
+}
+
+}  // namespace
+
+void HistoryVerifier::clear_observations() {
+  observations_.clear();
+  conflicts_.clear();
+  confirmation_expiry_time_ = missing_placement_expiry_time_ = TimePoint::min();
+}
+
+void HistoryVerifier::record_heartbeat(const HeartbeatRequest& heartbeat) {
+  // A node that has yet to learn of a conflict may still send one.
+  if (conflicts_.contains(heartbeat.node)) return;
+  observations_[heartbeat.node] = {context_.get_time() + kConfirmationLifetime,
+                                   heartbeat.durable_map_epoch.value_or(heartbeat.map_epoch)};
+}
+
+Task<> HistoryVerifier::run_surveys() {
+  TimePoint survey_time;
+  bool had_conflict = false;
+  while (true) {
+    co_await context_.changed.wait_until(context_.runtime, survey_time);
+    if (!context_.check_leadership()) {
+      survey_time = context_.get_time() + kSurveyInterval;
+      continue;
+    }
+    const bool is_new_leader = survey_time - kSurveyInterval < context_.election_time;
+    if (context_.get_time() < survey_time && !is_new_leader) continue;
+    survey_time = context_.get_time() + kSurveyInterval;
+    const Status status = check_history();
+    if (!std::exchange(had_conflict, !status) && !status) log_error("{}", status.error().message);
+    if (context_.map.header.placement_id == kNoPlacement) continue;
+    for (const NodeId node : get_node_ids(context_.map)) {
+      if (observations_[node].expiry_time <= survey_time) surveys_.spawn(survey_node(node));
+    }
+  }
+}
+
+Task<> HistoryVerifier::survey_node(NodeId node) {
+  const Result<SurveyResponse> response = co_await client_.call(
+      context_.map.get_node(node).address, SurveyNodeRequest{}, kSurveyInterval);
+  if (!response) co_return;
+  const MapIdentity node_map{response->placement_id, response->epoch, response->segment_id};
+  // A node has later maps than a leader that has been deposed.
+  if (!check_ancestor(context_.map, node_map)) {
+    if (!co_await context_.raft.confirm_leadership()) co_return;
+  }
+  const Status status = check_ancestor(context_.map, node_map);
+  const bool has_same_placement = node_map.placement_id == context_.map.header.placement_id;
+  if (status || node_map.placement_id == kNoPlacement) {
+    conflicts_.erase(node);
+    if (has_same_placement && response->seal_epoch <= context_.map.epoch) {
+      observations_[node].expiry_time = context_.get_time() + kConfirmationLifetime;
+    }
+    co_return;
+  }
+  observations_.erase(node);
+  conflicts_[node] = fmt::format("{} by node={}", status.error().message, response->name);
+  if (has_same_placement &&
+      node_map.epoch / kEpochsPerRecovery > context_.map.epoch / kEpochsPerRecovery) {
+    recovered_epoch_ = node_map.epoch;
+  }
+}
+
+Status HistoryVerifier::check_caller(const MapIdentity& caller_map) {
+  if (caller_map.placement_id != kNoPlacement && context_.check_leadership()) {
+    missing_placement_expiry_time_ = context_.get_time() + kPersistenceTimeout;
+  }
+  DODECA_RETURN_IF_ERROR(check_history());
+  const Status status = check_ancestor(context_.map, caller_map);
+  return status ? status : make_lost_state_error(status.error().message);
+}
+
+Status HistoryVerifier::check_history() const {
+  if (recovered_epoch_) {
+    return make_error(ErrorCode::kNotLeader,
+                      "a recovery has replaced these monitors, and the nodes have epoch={}: stop "
+                      "them for good, and list the new ones in added_monitors of cluster.toml",
+                      *recovered_epoch_);
+  }
+  if (context_.map.header.placement_id == kNoPlacement &&
+      context_.get_time() < missing_placement_expiry_time_) {
+    return make_lost_state_error("a node or gateway has a placement, and they have none");
+  }
+  // Single nodes can have followed another history, which must not stop the cluster.
+  if (conflicts_.empty() || conflicts_.size() < list_following_nodes().size()) return {};
+  return make_lost_state_error(conflicts_.begin()->second);
+}
+
+NodeSet HistoryVerifier::select_nodes(
+    const std::function<bool(const Observation&)>& is_included) const {
+  NodeSet nodes;
+  for (const auto& [node, observation] : observations_) {
+    if (is_included(observation)) nodes.insert(node);
+  }
+  return nodes;
+}
+
+NodeSet HistoryVerifier::list_following_nodes() const {
+  const TimePoint now = context_.get_time();
+  return select_nodes([now](const Observation& entry) { return now < entry.expiry_time; });
+}
+
+bool HistoryVerifier::is_confirmed() {
+  if (context_.map.header.placement_state != PlacementState::kActive) return true;
+  if (context_.get_time() < confirmation_expiry_time_) return true;
+  const NodeSet nodes = list_following_nodes();
+  if (std::ssize(nodes) < kConfirmationQuorum ||
+      count_owners_per_group(context_.map, nodes).maximum < kConfirmationQuorum) {
+    return false;
+  }
+  confirmation_expiry_time_ = TimePoint::max();
+  for (const NodeId node : nodes) {
+    confirmation_expiry_time_ =
+        std::min(confirmation_expiry_time_, observations_.at(node).expiry_time);
+  }
+  return true;
+}
+
+Task<Status> HistoryVerifier::wait_for_confirmation() {
+  const TimePoint deadline = context_.get_time() + kConfirmationTimeout;
+  while (true) {
+    DODECA_CO_RETURN_IF_ERROR(context_.check_leadership());
+    DODECA_CO_RETURN_IF_ERROR(check_history());
+    if (is_confirmed()) co_return {};
+    if (context_.get_time() >= deadline) break;
+    co_await context_.runtime.sleep_for(kCheckInterval);
+  }
+  co_return make_error(ErrorCode::kUnavailable,
+                       "the monitors reach fewer than {} owners of each placement group, so a "
+                       "recovery may have replaced them; start the nodes, or check the network",
+                       kConfirmationQuorum);
+}
+
+Task<Status> HistoryVerifier::persist_map_on_nodes() {
+  if (context_.map.header.placement_state != PlacementState::kActive) co_return {};
+  const Epoch epoch = required_durable_epoch_ = context_.map.epoch;
+  const TimePoint deadline = context_.get_time() + kPersistenceTimeout;
+  OwnerCountRange counts;
+  do {
+    co_await context_.runtime.sleep_for(kCheckInterval);
+    DODECA_CO_RETURN_IF_ERROR(context_.check_leadership());
+    DODECA_CO_RETURN_IF_ERROR(check_history());
+    counts = count_owners_per_group(context_.map, select_nodes([epoch](const Observation& entry) {
+                                      return entry.durable_epoch >= epoch;
+                                    }));
+  } while (counts.minimum < kTargetDurableCount && context_.get_time() < deadline);
+  if (counts.maximum >= kConfirmationQuorum) co_return {};
+  co_return make_error(ErrorCode::kUnavailable,
+                       "the monitors have the change, but fewer than {} owners of each placement "
+                       "group have stored epoch={}, so a recovery could undo it; start the nodes, "
+                       "and repeat the command",
+                       kConfirmationQuorum, epoch);
+}
+
+}  // namespace dodeca

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "monitor/leader/leader_context.h"
+#include "protocol/recovery_protocol.h"
+
+namespace dodeca {
+
+// Compares the leader's map with those of the nodes. A Raft majority does not prove that it has the
+// cluster's history: it may have been replaced by a recovery, restored from copies, or started on
+// empty disks.
+class HistoryVerifier {
+ public:
+  // How long a node counts as following this leader. A recovery waits this long after its seal.
+  static constexpr Duration kConfirmationLifetime = 2s;
+
+  HistoryVerifier(LeaderContext& context, RpcClient& client) : context_(context), client_(client) {}
+
+  // Never completes. Asks the nodes that send no heartbeats for their maps.
+  Task<> run_surveys();
+  // Call at each change of the leader.
+  void clear_observations();
+  void record_heartbeat(const HeartbeatRequest& heartbeat);
+  // Returns an error that names the remedy if the leader must not serve a process with
+  // `caller_map`.
+  Status check_caller(const MapIdentity& caller_map);
+  // Returns kNotLeader, with the remedy, if the cluster is known to have another history.
+  Status check_history() const;
+  Epoch get_required_durable_epoch() const { return required_durable_epoch_; }
+
+  // Waits until so many nodes follow this leader that no recovery can have replaced it.
+  Task<Status> wait_for_confirmation();
+  // Waits until every later recovery will find the present map, or a newer one, on the nodes.
+  Task<Status> persist_map_on_nodes();
+
+ private:
+  struct Observation {
+    TimePoint expiry_time = TimePoint::min();  // The node follows this leader until then.
+    Epoch durable_epoch = 0;
+  };
+
+  Task<> survey_node(NodeId node);
+  NodeSet select_nodes(const std::function<bool(const Observation&)>& is_included) const;
+  NodeSet list_following_nodes() const;
+  bool is_confirmed();
+
+  LeaderContext& context_;
+  RpcClient& client_;
+  std::map<NodeId, Observation> observations_;
+  std::map<NodeId, std::string> conflicts_;  // Why the map does not continue that of the node.
+  std::optional<Epoch> recovered_epoch_;     // Of a node that follows the monitors of a recovery.
+  // A caller had a placement, unlike the leader.
+  TimePoint missing_placement_expiry_time_ = TimePoint::min();
+  TimePoint confirmation_expiry_time_ = TimePoint::min();
+  Epoch required_durable_epoch_ = 0;
+  TaskScope surveys_;
+};
+
+}  // namespace dodeca

@@ -1,0 +1,218 @@
+"""Only the cluster's own history decides, and a revoked key stays revoked."""
+
+import contextlib
+import json
+import shutil
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+from botocore.exceptions import ClientError
+
+from harness.cluster import JsonObject, wait_until
+from support.firewall import CLIENT_HOST, Firewall
+from support.monitor_operator import FOUNDERS, MonitorOperator
+from support.objects import KIB
+from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, ClusterFactory, ObservedCluster
+from support.s3_client import BUCKET, create_boto_client
+
+
+@pytest.fixture
+def operator(cluster: ObservedCluster) -> Iterator[MonitorOperator]:
+    with contextlib.ExitStack() as stack:
+        yield MonitorOperator(cluster, stack)
+
+
+def get_http_status(send_request: Callable[[], object]) -> int:
+    """Returns 200 for any success."""
+    try:
+        send_request()
+    except ClientError as error:
+        return int(error.response["ResponseMetadata"]["HTTPStatusCode"])
+    return 200
+
+
+def read_with_key(cluster: ObservedCluster, key: JsonObject) -> int:
+    client = create_boto_client({**cluster.read_description(), **key})
+    return get_http_status(lambda: client.get_object(Bucket=BUCKET, Key="saved"))
+
+
+def create_tested_key(cluster: ObservedCluster) -> JsonObject:
+    cluster.create_objects().put_object("saved", KIB)
+    key = cluster.query_json("key", "create")
+    assert read_with_key(cluster, key) == 200
+    return key
+
+
+def list_node_names(cluster: ObservedCluster) -> list[str]:
+    return [process["name"] for process in cluster.list_processes("node")]
+
+
+def recover_one_monitor(operator: MonitorOperator) -> None:
+    result = operator.run_recovery(
+        f"--node-address={operator.cluster.get_process('r12n01')['host']}:7100"
+    )
+    assert result.returncode == 0, result.stderr
+    operator.list_in_cluster_file(6)
+    operator.start_monitor(6, json.loads(result.stdout)["monitor_id"])
+
+
+def wait_until_commands_fail_with(cluster: ObservedCluster, remedy: str) -> None:
+    def is_refused() -> bool:
+        result = cluster.run_command("status", "--timeout=1s", check=False)
+        return result.returncode == EXIT_FAILURE and remedy in result.stderr
+
+    wait_until(is_refused, f"the status fails with {remedy!r}")
+
+
+def get_saved_directory(cluster: ObservedCluster, monitor: str) -> Path:
+    return cluster.get_data_directory(monitor).with_suffix(".saved")
+
+
+def restore_directory(cluster: ObservedCluster, monitor: str) -> None:
+    shutil.rmtree(cluster.get_data_directory(monitor))
+    get_saved_directory(cluster, monitor).rename(cluster.get_data_directory(monitor))
+
+
+def test_restarted_gateway_refuses_a_key_that_the_monitors_snapshot_has(
+    cluster: ObservedCluster,
+) -> None:
+    key = create_tested_key(cluster)
+    client = create_boto_client(cluster.read_description())
+    for index in range(256):  # The entries per snapshot.
+        client.create_bucket(Bucket=f"bucket{index}")
+    cluster.run_command("key", "revoke", key["access_key"])
+    cluster.control_processes("kill", *FOUNDERS, "gw1")
+    # Without a leader, the monitor never gets beyond its snapshot.
+    cluster.control_processes("start", "mon1", "gw1")
+    wait_until(lambda: read_with_key(cluster, {}) == 200, "the gateway serves a valid key")
+    assert read_with_key(cluster, key) == 503
+
+
+def test_recovery_keeps_a_revocation_and_reaches_a_gateway_without_a_map(
+    cluster: ObservedCluster, operator: MonitorOperator
+) -> None:
+    key = create_tested_key(cluster)
+    cluster.run_command("key", "revoke", key["access_key"])
+    cluster.control_processes("kill", *FOUNDERS, *list_node_names(cluster), "gw1")
+    cluster.control_processes("start", *list_node_names(cluster), "gw1")
+    recover_one_monitor(operator)
+    assert key["access_key"] not in cluster.run_command("key", "list").stdout
+    wait_until(lambda: read_with_key(cluster, {}) == 200, "the gateway has found the new monitor")
+    assert read_with_key(cluster, key) == 403
+
+
+def test_gateway_that_is_cut_off_from_the_monitors_learns_of_a_revocation(
+    firewall: Firewall, cluster: ObservedCluster
+) -> None:
+    key = create_tested_key(cluster)
+    firewall.partition_hosts(cluster.get_hosts("gw1"), cluster.get_hosts(*FOUNDERS))
+    cluster.run_command("key", "revoke", key["access_key"])
+    wait_until(lambda: read_with_key(cluster, key) == 503, "the gateway refuses the key")
+    assert read_with_key(cluster, {}) == 200
+
+
+def test_monitors_that_a_recovery_has_replaced_decide_nothing(
+    firewall: Firewall, cluster: ObservedCluster, operator: MonitorOperator
+) -> None:
+    client = create_boto_client(cluster.read_description())
+    client.list_buckets()
+    old_side = cluster.get_hosts(*FOUNDERS, "gw1")
+    firewall.partition_hosts(old_side, cluster.get_hosts() - old_side)
+    firewall.drop_packets({CLIENT_HOST}, cluster.get_hosts(*FOUNDERS))
+    original_text = operator.cluster_file.read_text()
+    recover_one_monitor(operator)
+    assert get_http_status(lambda: client.create_bucket(Bucket="refused")) == 503
+
+    firewall.heal_partitions()
+    assert {cluster.get_leader() for _ in range(8)} == {"mon6"}
+    key = cluster.query_json("key", "create")
+    wait_until(lambda: read_with_key(cluster, key) == 404, "the gateway accepts the new key")
+    operator.cluster_file.write_text(original_text)
+    wait_until(
+        lambda: any("recovery has replaced" in cluster.read_log(name) for name in FOUNDERS),
+        "the old leader has asked the nodes",
+    )
+    assert cluster.get_leader() == "mon6"
+
+
+def test_monitors_on_empty_directories_decide_and_overwrite_nothing(
+    cluster: ObservedCluster,
+) -> None:
+    objects = cluster.create_objects()
+    objects.put_object("saved", KIB)
+    cluster.control_processes("stop", *FOUNDERS)
+    for name in FOUNDERS:
+        cluster.get_data_directory(name).rename(get_saved_directory(cluster, name))
+        cluster.get_data_directory(name).mkdir()
+    for _ in range(2):  # The second start gives the new group the higher term.
+        cluster.control_processes("stop", *FOUNDERS)
+        cluster.control_processes("start", *FOUNDERS)
+        wait_until_commands_fail_with(cluster, "dodeca monitor recover")
+    assert get_http_status(lambda: objects.client.create_bucket(Bucket="refused")) == 503
+
+    for name in FOUNDERS:
+        cluster.control_processes("stop", name)
+        restore_directory(cluster, name)
+        cluster.control_processes("start", name)
+        if name == "mon1":
+            wait_until(
+                lambda: "founded a second group" in cluster.read_log("mon1"),
+                "mon1 has refused the new group",
+            )
+    assert len(cluster.wait_until_healthy()["nodes"]) == 12
+    objects.put_object("later", KIB)
+    objects.verify_objects()
+
+
+def test_founder_on_an_empty_directory_joins_the_group_that_it_founded(
+    start_cluster: ClusterFactory,
+) -> None:
+    cluster = start_cluster("--monitors=1")
+    with contextlib.ExitStack() as stack:
+        operator = MonitorOperator(cluster, stack)
+        for number in (2, 3):
+            operator.add_monitor(number, number)
+        operator.list_in_cluster_file(2)
+        cluster.wait_until_healthy()
+        stack.close()
+        operator.destroy_monitors("mon1")
+        cluster.control_processes("start", "mon1")
+        assert cluster.run_command("key", "create", "--timeout=3s", check=False).returncode != 0
+        for number in (2, 3):
+            operator.start_monitor(number, number)
+        assert cluster.wait_until_healthy()["monitors"]["in_quorum"] == 3
+
+
+def test_monitors_from_old_copies_deny_no_saved_object(
+    cluster: ObservedCluster, operator: MonitorOperator
+) -> None:
+    for name in FOUNDERS:
+        shutil.copytree(cluster.get_data_directory(name), get_saved_directory(cluster, name))
+    objects = cluster.create_objects()
+    objects.put_object("saved", KIB)
+    nodes = list_node_names(cluster)
+    last_epoch = cluster.get_status()["epoch"]
+    cluster.control_processes("kill", *FOUNDERS, *nodes, "gw1")
+    for name in FOUNDERS:
+        restore_directory(cluster, name)
+    cluster.control_processes("start", *FOUNDERS)
+    # The epochs alone then no longer tell the histories apart.
+    while (epoch := cluster.get_status()["epoch"]) < last_epoch + 10:
+        cluster.run_command("config", "set", "lease_grace_period", f"{epoch}h")
+
+    cluster.control_processes("start", *nodes, "gw1")
+    assert read_with_key(cluster, {}) == 503
+    wait_until_commands_fail_with(cluster, "dodeca monitor recover")
+    recover_one_monitor(operator)
+    wait_until(lambda: read_with_key(cluster, {}) == 200, "the object is readable")
+
+
+def test_rotation_of_the_secret_waits_for_the_gateways(cluster: ObservedCluster) -> None:
+    cluster.run_command("cluster", "rotate-secret", "add")
+    cluster.control_processes("kill", *FOUNDERS, *list_node_names(cluster))
+    cluster.control_processes("start", *FOUNDERS, *list_node_names(cluster))
+    status = cluster.wait_for_status(lambda status: status["gateways"], "the gateway has reported")
+    result = cluster.run_command("cluster", "rotate-secret", "switch", check=False)
+    assert result.returncode == EXIT_REFUSED
+    assert f": {status['gateways'][0]['name']};" in result.stdout
