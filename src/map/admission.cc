@@ -6,6 +6,7 @@
 #include "map/availability.h"
 #include "map/id_ranges.h"
 #include "map/settings.h"
+#include "map/slot_holders.h"
 
 namespace dodeca {
 namespace {
@@ -47,11 +48,7 @@ class MaintenanceEvaluator {
 
   MaintenanceDecision evaluate_groups() && {
     for (const GroupId group : get_group_ids(map_)) {
-      if (std::ranges::any_of(map_.get_group(group).slots, [&](const SlotAssignment& slot) {
-            return is_requested(slot.owner) || is_requested(slot.previous_holder);
-          })) {
-        evaluate_group(group);
-      }
+      if (has_requested_holder(map_.get_group(group))) evaluate_group(group);
     }
     return std::move(decision_);
   }
@@ -59,6 +56,16 @@ class MaintenanceEvaluator {
  private:
   bool is_requested(NodeId node) const {
     return node != kNoNode && is_requested_[to_integer(node)];
+  }
+
+  // After the release of its slot, a retained holder adds a piece only to lost objects.
+  bool has_requested_holder(const PlacementGroup& group) const {
+    for (const auto& [slot, node] : group.retained_holders) {
+      if (is_requested(node) && group.slots[slot].previous_holder != kNoNode) return true;
+    }
+    return std::ranges::any_of(group.slots, [&](const SlotAssignment& slot) {
+      return is_requested(slot.owner) || is_requested(slot.previous_holder);
+    });
   }
 
   void evaluate_group(GroupId group) {
@@ -152,9 +159,26 @@ Status validate_lease_duration(const ClusterMap& map, Duration duration) {
                     format_duration(max_duration));
 }
 
+Status check_granted_lease(const NodeInfo& node) {
+  if (node.lease && node.lease->state == LeaseState::kGranted) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "node={} has no granted lease; use: dodeca maintenance request", node.name);
+}
+
 MaintenanceDecision evaluate_maintenance(const ClusterMap& map, const NodeSet& requested_nodes,
                                          int min_piece_count) {
   return MaintenanceEvaluator(map, requested_nodes, min_piece_count).evaluate_groups();
+}
+
+MaintenanceDecision evaluate_as_new_request(const ClusterMap& map, const NodeSet& requested_nodes,
+                                            int min_piece_count) {
+  const auto has_lease = [&](NodeId id) { return map.get_node(id).lease.has_value(); };
+  if (std::ranges::none_of(requested_nodes, has_lease)) {
+    return evaluate_maintenance(map, requested_nodes, min_piece_count);
+  }
+  ClusterMap unleased_map{.header = map.header, .nodes = map.nodes, .groups = map.groups};
+  for (const NodeId id : requested_nodes) unleased_map.get_node(id).lease.reset();
+  return evaluate_maintenance(unleased_map, requested_nodes, min_piece_count);
 }
 
 SlotSet get_full_slots(const ClusterMap& map, GroupId group) {
@@ -195,7 +219,7 @@ bool would_delay_request(const ClusterMap& map, const NodeSet& nodes,
       if (!slots.contains(index)) continue;
       const NodeId owner = map.get_group(group).slots[index].owner;
       if (nodes.contains(owner)) {
-        is_reduced = true;
+        is_reduced |= get_expected_slots(map, group).contains(index);
       } else if (!map.get_node(owner).lease || request.earlier_leased_nodes.contains(owner)) {
         ++remaining_count;
       }
@@ -217,6 +241,7 @@ bool has_caught_up(const NodeInfo& node) {
 }
 
 bool is_holder(const PlacementGroup& group, NodeId node) {
+  if (std::ranges::count(group.retained_holders, node, &RetainedHolder::node) > 0) return true;
   return std::ranges::any_of(group.slots, [&](const SlotAssignment& slot) {
     return slot.owner == node || slot.previous_holder == node;
   });
@@ -241,10 +266,22 @@ bool can_switch_to_destination(const ClusterMap& map, ShardId shard) {
          count_other_slots(get_available_slots(map, shard.group), shard.slot) >= kWriteQuorum;
 }
 
+std::optional<NodeId> find_switch_back_holder(const ClusterMap& map, ShardId shard) {
+  if (map.get_slot(shard).previous_holder == kNoNode || !can_replace_failed_owner(map, shard)) {
+    return std::nullopt;
+  }
+  for (const NodeId node : list_former_owners(map.get_group(shard.group), shard.slot)) {
+    // Another slot may have taken the holder's rack since the switch.
+    if (is_usable(map.get_node(node)) &&
+        (map.header.feature_version < kFeatureVersion3 || keeps_rack_spread(map, shard, node))) {
+      return node;
+    }
+  }
+  return std::nullopt;
+}
+
 bool can_switch_back(const ClusterMap& map, ShardId shard) {
-  const NodeId previous_holder = map.get_slot(shard).previous_holder;
-  return previous_holder != kNoNode && is_usable(map.get_node(previous_holder)) &&
-         can_replace_failed_owner(map, shard);
+  return find_switch_back_holder(map, shard).has_value();
 }
 
 bool has_rebuild_sources(const ClusterMap& map, ShardId shard, SlotSet stalled_slots) {
@@ -266,9 +303,12 @@ bool can_rebuild_shard(const ClusterMap& map, ShardId shard, SlotSet stalled_slo
 }
 
 bool can_receive_rebuild(const ClusterMap& map, ShardId shard, NodeId destination) {
-  return can_receive_slot(map.get_node(destination)) &&
-         (map.get_slot(shard).destination == destination ||
-          !has_role(map.get_group(shard.group), destination));
+  if (!can_receive_slot(map.get_node(destination))) return false;
+  const PlacementGroup& group = map.get_group(shard.group);
+  if (map.header.feature_version < kFeatureVersion3) {
+    return map.get_slot(shard).destination == destination || !has_role(group, destination);
+  }
+  return !is_holder(group, destination) || is_former_owner(group, shard.slot, destination);
 }
 
 }  // namespace dodeca
