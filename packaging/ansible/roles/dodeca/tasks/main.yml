@@ -18,13 +18,7 @@
   ansible.builtin.import_tasks: install.yml
 
 - name: Start the monitor
-  ansible.builtin.include_tasks: daemon.yml
-  vars:
-    dodeca_role: monitor
-    dodeca_settings:
-      name: "{{ dodeca_monitor }}"
-      data_directory: "{{ dodeca_trial_root }}/var/lib/dodeca/monitor"
-      monitoring_listen: "{{ dodeca_address }}:7200"
+  ansible.builtin.include_tasks: monitor.yml
   when: dodeca_monitor | length > 0
 
 - name: Start the nodes
