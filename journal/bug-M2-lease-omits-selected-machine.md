@@ -24,6 +24,9 @@ that it sees change.
 The roll also checked the other monitors only before it queued for a lease. It now checks and probes them again just before
 the command.
 
+A node that comes up on a leased machine has no lease of its own. Further requests count it as unavailable, which
+`test_node_that_returns_on_a_leased_machine_does_not_count` checks.
+
 ## Tests
 
 `test_lease_covers_each_selected_machine_or_is_refused` and `test_roll_awaits_the_restart_of_a_stalled_monitor`.

@@ -21,14 +21,17 @@ constexpr std::chrono::duration<double> kTargetQueueingDelay = 250ms;
 constexpr Duration kLateReplyMargin = 2s;
 // Pacing ends this long after the last sign that the owner is behind.
 constexpr Duration kPacingHoldTime = 5s;
-// Two wait timeouts within this time make the owner slow for this time.
+// Two aborts of the pacing within this time make the owner slow for this time.
 constexpr Duration kSlowHoldTime = 60s;
 
 }  // namespace
 
 void OwnerWindow::record_send(WriteCharge charge, TimePoint now) {
   const bool is_idle = get_total_cost() == 0;
-  if (is_idle && !has_failed_) progress_time_ = now;
+  if (is_idle && !has_failed_) {
+    progress_time_ = now;
+    unmatched_quorum_cost_ = 0;
+  }
   reserve_credit(charge);
   if (is_full(charge.lane)) mark_behind(now);
 }
@@ -43,6 +46,7 @@ void OwnerWindow::record_reply(WriteCharge charge, std::optional<ErrorCode> erro
   if (!error_code) {
     sample_.max_gap = std::max(sample_.max_gap, now - std::exchange(progress_time_, now));
     sample_.completed_cost += charge.cost;
+    unmatched_quorum_cost_ = 0;
   } else if (is_rejected && !std::exchange(sample_.has_rejection, true)) {
     // The owner's queue is shared with other threads, and is shorter than the sum of their windows.
     window_ = std::max(std::min(window_, get_pending_cost(charge.lane)) / 2, kMinWindow);
@@ -53,6 +57,7 @@ void OwnerWindow::record_reply(WriteCharge charge, std::optional<ErrorCode> erro
 void OwnerWindow::record_quorum(WriteCharge charge, TimePoint now,
                                 const WriteLatencies& latencies) {
   sample_.quorum_cost += charge.cost;
+  unmatched_quorum_cost_ += charge.cost;
   if (is_full(charge.lane)) mark_behind(now);
   finish_due_sample(now, latencies);
 }
@@ -67,10 +72,14 @@ void OwnerWindow::record_wait(Duration duration, TimePoint now, const WriteLaten
           kMaxSlowdown * unpaced_latency_ + 2 * get_sample_duration(now, latencies)) {
     return;
   }
-  if (now < last_timeout_time_ + kSlowHoldTime && relative_speed_ < kPeerSpeed) {
+  abort_pacing(now);
+}
+
+void OwnerWindow::abort_pacing(TimePoint now) {
+  if (now < last_abort_time_ + kSlowHoldTime && relative_speed_ < kPeerSpeed) {
     slow_until_ = now + kSlowHoldTime;
   }
-  last_timeout_time_ = now;
+  last_abort_time_ = now;
   enter_state(now < slow_until_ ? State::kSlow : State::kObserved, now);
 }
 
@@ -99,7 +108,7 @@ void OwnerWindow::enter_state(State state, TimePoint now) {
   if (std::exchange(state_, state) != state) state_time_ = now;
   if (state == State::kKeepingUp) window_ = kMaxWindow;
   recent_gap_ = std::max(recent_gap_ / 2, sample_.max_gap);
-  sample_ = {now};
+  sample_ = {.start_time = now, .earlier_quorum_cost = unmatched_quorum_cost_};
 }
 
 Duration OwnerWindow::get_sample_duration(TimePoint now, const WriteLatencies& latencies) const {
@@ -108,9 +117,17 @@ Duration OwnerWindow::get_sample_duration(TimePoint now, const WriteLatencies& l
   return std::clamp(kGapsPerSample * gap, kMinSampleDuration, kMaxSampleDuration);
 }
 
+// The rest of the first sample would cost an owner that has kept pace so far some of the writes.
+bool OwnerWindow::needs_early_pacing() const {
+  return state_ == State::kObserved && tolerated_cost_ > 0 &&
+         std::ranges::max(pending_costs_) >= kMaxWindow * 3 / 2 && sample_.quorum_cost > 0 &&
+         kMaxSlowdown * sample_.completed_cost >= sample_.earlier_quorum_cost + sample_.quorum_cost;
+}
+
 void OwnerWindow::finish_due_sample(TimePoint now, const WriteLatencies& latencies) {
   const Duration duration = now - sample_.start_time;
-  if (state_ == State::kKeepingUp || duration < get_sample_duration(now, latencies)) {
+  if (state_ == State::kKeepingUp ||
+      (duration < get_sample_duration(now, latencies) && !needs_early_pacing())) {
     return;
   }
   // A stall of the quorums says nothing about this owner.
@@ -132,6 +149,7 @@ void OwnerWindow::finish_due_sample(TimePoint now, const WriteLatencies& latenci
         std::clamp(window, std::max(window_ / 2, kMinWindow), std::min(max_window, kMaxWindow));
     tolerated_cost_ = 0;
   }
+  if (state_ == State::kPacing && state == State::kObserved) return abort_pacing(now);
   enter_state(state, now);
 }
 

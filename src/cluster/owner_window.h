@@ -56,8 +56,9 @@ class OwnerWindow {
   bool is_pacing(TimePoint now) const;
   bool is_full(WriteLane lane) const { return get_pending_cost(lane) >= window_; }
   // Whether a write that does not need this owner leaves it out.
-  bool is_overflowing(WriteLane lane) const {
-    return get_pending_cost(lane) >= 2 * (state_ == State::kSlow ? window_ : kMaxWindow);
+  bool is_overflowing(WriteLane lane, TimePoint now) const {
+    return get_pending_cost(lane) >= 2 * (state_ == State::kSlow ? window_ : kMaxWindow) &&
+           !is_pacing(now);
   }
   // How long requests have been pending or have failed without any success.
   Duration get_stall_duration(TimePoint now) const;
@@ -69,6 +70,8 @@ class OwnerWindow {
     TimePoint start_time;
     std::uint64_t completed_cost = 0;  // By the owner.
     std::uint64_t quorum_cost = 0;
+    // What the quorums completed before the sample, while the owner worked on its first batch.
+    std::uint64_t earlier_quorum_cost = 0;
     Duration max_gap{};  // Between two completions.
     bool has_rejection = false;
   };
@@ -79,8 +82,11 @@ class OwnerWindow {
   }
   std::uint64_t get_total_cost() const { return pending_costs_[0] + pending_costs_[1]; }
   void mark_behind(TimePoint now);
+  // Stops the waits for an owner that is still behind, after a wait timeout or two slow samples.
+  void abort_pacing(TimePoint now);
   void enter_state(State state, TimePoint now);
   Duration get_sample_duration(TimePoint now, const WriteLatencies& latencies) const;
+  bool needs_early_pacing() const;
   void finish_due_sample(TimePoint now, const WriteLatencies& latencies);
   State select_next_state(TimePoint now, bool keeps_pace) const;
 
@@ -89,8 +95,9 @@ class OwnerWindow {
   std::array<std::uint64_t, 2> pending_costs_{};
   std::uint64_t window_ = kMaxWindow;
   TimePoint progress_time_;
-  bool has_failed_ = false;  // The last reply was an error.
-  TimePoint behind_time_;    // The last sign that the owner is behind.
+  std::uint64_t unmatched_quorum_cost_ = 0;  // Since progress_time_.
+  bool has_failed_ = false;                  // The last reply was an error.
+  TimePoint behind_time_;                    // The last sign that the owner is behind.
   // An observed owner whose pending cost stays below this has a high latency, but keeps up.
   std::uint64_t tolerated_cost_ = 0;
   bool has_kept_pace_ = true;  // In the previous sample.
@@ -100,7 +107,7 @@ class OwnerWindow {
   double unpaced_rate_ = 0;     // Of the quorums, in cost per second.
   double relative_speed_ = 1;   // The owner's share of that.
   Duration unpaced_latency_{};  // Of a round with its wait for credit.
-  TimePoint last_timeout_time_ = TimePoint::min();
+  TimePoint last_abort_time_ = TimePoint::min();
   TimePoint slow_until_ = TimePoint::min();
 };
 

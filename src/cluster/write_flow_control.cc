@@ -43,8 +43,9 @@ Task<> WriteFlowControl::wait_for_credit(const GroupRoute& route, SlotSet slots,
 
 SlotSet WriteFlowControl::get_overflowing_slots(const GroupRoute& route, WriteLane lane) {
   SlotSet slots;
+  const TimePoint now = runtime_.get_time();
   for (int slot = 0; slot < kSlotCount; ++slot) {
-    if (get_window(route.holders[slot].node).is_overflowing(lane)) slots.insert(slot);
+    if (get_window(route.holders[slot].node).is_overflowing(lane, now)) slots.insert(slot);
   }
   return slots;
 }

@@ -163,17 +163,6 @@ MaintenanceDecision evaluate_maintenance(const ClusterMap& map, const NodeSet& r
   return MaintenanceEvaluator(map, requested_nodes, min_piece_count).evaluate_groups();
 }
 
-MaintenanceDecision evaluate_as_new_request(const ClusterMap& map, const NodeSet& requested_nodes,
-                                            int min_piece_count) {
-  const auto has_lease = [&](NodeId id) { return map.get_node(id).lease.has_value(); };
-  if (std::ranges::none_of(requested_nodes, has_lease)) {
-    return evaluate_maintenance(map, requested_nodes, min_piece_count);
-  }
-  ClusterMap unleased_map{.header = map.header, .nodes = map.nodes, .groups = map.groups};
-  for (const NodeId id : requested_nodes) unleased_map.get_node(id).lease.reset();
-  return evaluate_maintenance(unleased_map, requested_nodes, min_piece_count);
-}
-
 SlotSet get_full_slots(const ClusterMap& map, GroupId group) {
   SlotSet full;
   SlotSet serving;

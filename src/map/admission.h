@@ -49,10 +49,6 @@ struct MaintenanceDecision {
 MaintenanceDecision evaluate_maintenance(const ClusterMap& map, const NodeSet& requested_nodes,
                                          int min_piece_count = kWriteQuorum);
 
-// Like evaluate_maintenance, as if `requested_nodes` had no leases.
-MaintenanceDecision evaluate_as_new_request(const ClusterMap& map, const NodeSet& requested_nodes,
-                                            int min_piece_count);
-
 // Returns the slots of `group` whose owners have a full disk, and so cannot keep it writable during
 // a lease. Returns the empty set if the group would accept no writes even without any lease.
 SlotSet get_full_slots(const ClusterMap& map, GroupId group);

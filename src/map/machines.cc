@@ -58,6 +58,24 @@ MaintenanceScope get_leased_scope(const ClusterMap& map) {
   return scope;
 }
 
+MaintenanceDecision evaluate_as_new_request(const ClusterMap& map, const NodeSet& requested_nodes,
+                                            int min_piece_count) {
+  std::map<NodeId, std::optional<Lease>> assumed_leases;
+  if (map.header.feature_version >= kFeatureVersion2) {
+    for (const NodeId id : find_nodes_on_hosts(map, get_leased_scope(map).hosts)) {
+      if (map.get_node(id).is_up && !map.get_node(id).lease) assumed_leases[id] = Lease{};
+    }
+  }
+  for (const NodeId id : requested_nodes) {
+    assumed_leases.erase(id);
+    if (map.get_node(id).lease) assumed_leases[id] = std::nullopt;
+  }
+  if (assumed_leases.empty()) return evaluate_maintenance(map, requested_nodes, min_piece_count);
+  ClusterMap assumed_map = map;
+  for (auto& [id, lease] : assumed_leases) assumed_map.get_node(id).lease = std::move(lease);
+  return evaluate_maintenance(assumed_map, requested_nodes, min_piece_count);
+}
+
 MonitorDecision evaluate_monitor_majority(const std::vector<MonitorInfo>& monitors,
                                           const std::set<MonitorId>& down_monitors,
                                           const MaintenanceScope& leased_scope,

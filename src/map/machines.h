@@ -30,6 +30,11 @@ MaintenanceScope get_leased_scope(const ClusterMap& map, const NodeSet& nodes);
 // Of all pending and granted leases.
 MaintenanceScope get_leased_scope(const ClusterMap& map);
 
+// Like evaluate_maintenance, as if `requested_nodes` had no leases. A node that has come up on a
+// leased machine has no lease, but stops with that machine, so it counts as unavailable too.
+MaintenanceDecision evaluate_as_new_request(const ClusterMap& map, const NodeSet& requested_nodes,
+                                            int min_piece_count);
+
 struct MonitorDecision {
   bool is_safe = true;
   int voter_count = 0;

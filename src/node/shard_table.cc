@@ -241,6 +241,10 @@ void ShardTable::handle_store_change(GroupId group) {
     if (self_ != kNoNode) request_removals();
   } else if (state->role == ShardRole::kOwner) {
     request_comparisons(*state);
+    if (state->backlog.is_repairing()) {
+      state->backlog.update_repair(count_backlog_pieces(*state) > 0,
+                                   connection_.get_runtime().get_time());
+    }
     // The change may have superseded a skipped write, which would hide a missing piece.
     state->skipped_writes.request_scan();
     if ((status != nullptr && status->incomplete_write_count > 0) ||

@@ -43,11 +43,13 @@ void PeerConnection::start_call(OutgoingFrame request, Duration timeout, ReplyCa
   unsent_requests_.push_back(std::move(request));
   schedule_expiry(deadline);
   mark_unresponsive();
+  schedule_ping();
   output_queued_.notify_all();
   ensure_connection();
 }
 
 Duration PeerConnection::probe_responsiveness() {
+  is_probed_ = true;
   if (!is_unresponsive()) return {};
   const TimePoint now = get_time();
   const Duration silence = now - *unresponsive_since_;
@@ -118,6 +120,15 @@ void PeerConnection::expire_calls() {
   }
   const TimePoint min_time = now + kExpiryDelayPerCall * calls_.size();
   for (const auto& [id, call] : calls_) schedule_expiry(std::max(call.deadline, min_time));
+  schedule_ping();
+}
+
+// Without this ping, the first query after a pause would take a peer with slow calls for dead.
+void PeerConnection::schedule_ping() {
+  if (!is_probed_ || calls_.empty() || !is_unresponsive()) return;
+  const TimePoint ping_time = *unresponsive_since_ + kIdlePingDelay;
+  if (get_time() >= ping_time) return send_ping();
+  schedule_expiry(ping_time);
 }
 
 // The server answers a ping without a handler, which tells a slow call from a dead connection.

@@ -51,6 +51,7 @@ class PeerConnection {
   std::vector<std::uint64_t> list_call_ids(TimePoint max_deadline) const;
   void schedule_expiry(TimePoint deadline);
   void expire_calls();
+  void schedule_ping();
   void send_ping();
 
   void ensure_connection();
@@ -78,6 +79,7 @@ class PeerConnection {
   std::size_t unsent_bytes_ = 0;
   std::size_t writing_bytes_ = 0;
   std::size_t large_request_count_ = 0;  // In `calls_`.
+  bool is_probed_ = false;               // A caller routes by the responsiveness of this peer.
   bool is_ping_queued_ = false;
   Notifier output_queued_;
 

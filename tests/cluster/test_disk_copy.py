@@ -1,20 +1,11 @@
 """`node replace-disk` of a disk that still reads."""
 
-import shlex
 import time
 
-from harness.cluster import DODECA_PATH
-from support.background_command import start_command
-from support.observed_cluster import EXIT_FAILURE, ClusterFactory, ObservedCluster, find_node
+from support.background_command import make_swap_flag, start_command
+from support.observed_cluster import EXIT_FAILURE, ClusterFactory, find_node
 
 CLUSTER_FLAGS = ("--nodes-per-rack=2", "--groups=16")
-
-
-def make_swap_flag(cluster: ObservedCluster) -> str:
-    prefix = shlex.join([str(DODECA_PATH), "local"])
-    flags = f"--dir={shlex.quote(str(cluster.directory))} --node {{node}}"
-    steps = (f"{prefix} {command} {flags}" for command in ("stop", "replace-disk", "start"))
-    return "--exec=" + " && ".join(steps)
 
 
 def test_readable_disks_of_three_racks_are_copied_at_once(start_cluster: ClusterFactory) -> None:
@@ -111,3 +102,13 @@ def test_new_disk_that_fails_during_the_copy_back_is_replaced_again(
         for command in ("replace-disk", "start"):
             cluster.control_processes(command, "r06n01")
         assert swap.wait_for_report()["finished_nodes"] == ["r06n01"]
+
+
+def test_undrain_ends_a_swap_before_its_command(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster("--racks=13", "--groups=16")
+    cluster.create_objects().put_objects("object", [200_000] * 40)
+    cluster.run_command("rebalance", "throttle", "1KiB/s")
+    with start_command(cluster, "node", "replace-disk", "r06n01", make_swap_flag(cluster)) as swap:
+        swap.wait_for_progress("Copying the slots")
+        cluster.run_command("node", "undrain", "r06n01")
+        assert "still holds slots" in swap.wait_for_report(EXIT_FAILURE)["error"]["message"]

@@ -11,7 +11,13 @@ from support.background_command import (
     read_names,
     start_command,
 )
-from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, EXIT_USAGE, ObservedCluster
+from support.observed_cluster import (
+    EXIT_FAILURE,
+    EXIT_REFUSED,
+    EXIT_USAGE,
+    ObservedCluster,
+    get_min_available_pieces,
+)
 from support.restarts import move_node
 
 NODE = "r07n01"
@@ -89,3 +95,16 @@ def test_lease_covers_each_selected_machine_or_is_refused(cluster: ObservedClust
     cluster.run_command(*REQUEST, f"--host={NODE}")
     cluster.control_processes("resume", "r08n01")
     assert cluster.list_leased_nodes() == {NODE, "r08n01"}
+
+
+def test_node_that_returns_on_a_leased_machine_does_not_count(cluster: ObservedCluster) -> None:
+    move_node(cluster, "r08n01", NODE)
+    cluster.control_processes("stop", "r08n01")
+    cluster.wait_until_down("r08n01")
+    arguments = ("maintenance", "roll", f"--host={NODE}", "--min-pieces=10", "--exec=echo begun")
+    with start_command(cluster, *arguments) as roll:
+        roll.wait_for_progress("| begun")
+        cluster.control_processes("start", "r08n01")
+        cluster.wait_for_status(lambda status: get_min_available_pieces(status) == 11, "11 pieces")
+        result = cluster.request_lease("r09", check=False)
+        assert result.returncode == EXIT_REFUSED and "r08n01" in result.stdout

@@ -1,6 +1,7 @@
 """`maintenance roll --monitor-exec` never costs the monitors their majority."""
 
 from support.background_command import make_gate_command, make_local_command, start_command
+from support.known_bugs import check_known_bug, expect_known_bug
 from support.observed_cluster import EXIT_REFUSED, ClusterFactory
 from support.restarts import restart_processes
 
@@ -35,3 +36,15 @@ def test_leases_and_rolls_count_the_monitor_of_a_running_command(
             second_roll.wait_for_report()
         roll.wait_for_report()
     cluster.request_lease("r02")
+
+
+@expect_known_bug("U7")
+def test_killed_roll_keeps_its_monitor_reserved(start_cluster: ClusterFactory) -> None:
+    renewal_timeout_s = 5
+    cluster = start_cluster(*CLUSTER_FLAGS)
+    with start_command(cluster, *ROLL, "--host=mon1", "--monitor-exec=true") as roll:
+        roll.wait_for_progress("waiting for it to restart")
+    check = ("maintenance", "check", "--rack=r02", "--wait", f"--timeout={6 * renewal_timeout_s}s")
+    result = cluster.run_command(*check, check=False)
+    assert result.returncode in (0, EXIT_REFUSED)
+    check_known_bug(result.returncode == EXIT_REFUSED, "mon2 may stop before mon1 has restarted")

@@ -75,18 +75,15 @@ Result<NodeProgress> wait_for_node(LongOperation& operation, NodeId id,
   }
 }
 
-bool has_swap_begun(const NodeProgress& node, const std::optional<RollState>& state) {
-  if (node.is_refilling) return true;
-  if (!state) return false;
-  const auto entry = state->nodes.find(node.info.name);
-  return state->owns_lease(node.info) ||
-         (entry != state->nodes.end() && entry->second.disk_id != node.info.disk_id);
+bool has_swap_begun(const NodeProgress& node, const RollState& state) {
+  const auto entry = state.nodes.find(node.info.name);
+  return node.is_refilling || state.owns_lease(node.info) ||
+         (entry != state.nodes.end() && entry->second.disk_id != node.info.disk_id);
 }
 
 }  // namespace
 
-Status copy_slots_from_node(LongOperation& operation, NodeId id,
-                            const std::optional<RollState>& saved_state) {
+Status copy_slots_from_node(LongOperation& operation, NodeId id, const RollState& saved_state) {
   // Neither a stop under another lease nor a new leader's lack of heartbeats shows a failed disk.
   const Result<NodeProgress> node = wait_for_node(operation, id, [&](const NodeProgress& progress) {
     if (has_swap_begun(progress, saved_state)) return "";

@@ -123,7 +123,11 @@ Result<RollState> load_saved_state(const Roll& roll, const Arguments& arguments,
   const bool is_same_work = std::exchange(state.command_digest, digest) == digest ||
                             arguments.is_specified("resume") ||
                             roll.options.expected_change == ExpectedChange::kNewDisk;
-  if (is_same_work && !arguments.is_specified("restart")) {
+  const bool is_finished = std::exchange(state.is_finished, false) &&
+                           !arguments.is_specified("resume") &&
+                           list_remaining_monitors(*roll.map, roll.options, state).empty() &&
+                           plan_remaining_waves(*roll.map, roll.options, state, roll.nodes).empty();
+  if (is_same_work && !is_finished && !arguments.is_specified("restart")) {
     if (!arguments.is_specified("resume") &&
         get_roll_state_age(roll.state_directory) > kMaxResumeAge) {
       return make_error(
@@ -139,6 +143,8 @@ Result<RollState> load_saved_state(const Roll& roll, const Arguments& arguments,
                            ? "is discarded"
                            : "had another command, release or secret, and --resume is not set");
   state.discard_progress();
+  // Otherwise the disk of the earlier swap would count as the new one.
+  if (roll.options.expected_change == ExpectedChange::kNewDisk) state.nodes.clear();
   state.start_time = now;
   return state;
 }
@@ -344,7 +350,10 @@ Result<Report> execute_roll(LongOperation& operation, const Arguments& arguments
   AdminClient& client = operation.get_client();
   const Result<Roll> roll = prepare_roll(operation, arguments, std::move(options));
   DODECA_RETURN_IF_ERROR(roll);
-  DODECA_RETURN_IF_ERROR(check_machines(*roll->map, roll->options, roll->nodes));
+  const bool is_disk_swap = roll->options.expected_change == ExpectedChange::kNewDisk;
+  const NodeId drained_node =
+      is_disk_swap && !arguments.is_specified("no-copy") ? *roll->nodes.begin() : kNoNode;
+  DODECA_RETURN_IF_ERROR(check_machines(*roll->map, roll->options, roll->nodes, drained_node));
   if (arguments.is_specified("dry-run")) {
     const Result<RollState> state = load_state(*roll, arguments, operation);
     DODECA_RETURN_IF_ERROR(state);
@@ -357,9 +366,10 @@ Result<Report> execute_roll(LongOperation& operation, const Arguments& arguments
   const Result<FileDescriptor> presence = announce_running_roll(state->get_lease_tag());
   DODECA_RETURN_IF_ERROR(presence);
   RollContext context{operation, roll->options, *file, std::move(*state), roll->nodes};
-  if (roll->options.expected_change == ExpectedChange::kNewDisk) {
-    DODECA_RETURN_IF_ERROR(detect_replaced_disk(*roll, context));
+  if (drained_node != kNoNode) {
+    DODECA_RETURN_IF_ERROR(copy_slots_from_node(operation, drained_node, context.state));
   }
+  if (is_disk_swap) DODECA_RETURN_IF_ERROR(detect_replaced_disk(*roll, context));
   DODECA_RETURN_IF_ERROR(context.save_state());
 
   std::vector<WaveRecord> records;
@@ -368,7 +378,10 @@ Result<Report> execute_roll(LongOperation& operation, const Arguments& arguments
     status = roll_nodes(context, records);
     if (status) add_down_machines(*client.get_connection().get_map(), context);
   }
-  if (status && context.failures.empty() && !has_postponed_nodes(*roll, context.state)) {
+  context.state.is_finished = status && context.failures.empty();
+  if (context.state.is_finished && has_postponed_nodes(*roll, context.state)) {
+    DODECA_RETURN_IF_ERROR(context.save_state());
+  } else if (context.state.is_finished) {
     file->remove_state();
   }
   // Without a monitor majority, the last known map serves for the report.
@@ -438,7 +451,8 @@ Result<Report> run_replace_disk(AdminClient& client, const Arguments& arguments)
   DODECA_RETURN_IF_ERROR(client.fetch_map());
   LongOperation operation(client, arguments);
   const RollOptions options{.selector = {{name}, {}, arguments.is_specified("process-only")},
-                            .expected_change = ExpectedChange::kNewDisk};
+                            .expected_change = ExpectedChange::kNewDisk,
+                            .may_use_spare_piece = !arguments.is_specified("min-pieces")};
   const Result<Roll> roll = prepare_roll(operation, arguments, options);
   DODECA_RETURN_IF_ERROR(roll);
   const NodeId id = *roll->nodes.begin();
@@ -448,11 +462,6 @@ Result<Report> run_replace_disk(AdminClient& client, const Arguments& arguments)
   DODECA_RETURN_IF_ERROR(is_copy_back_due);
   Result<Report> report = Report{.json = {{"state", "finished"}}};
   if (!*is_copy_back_due) {
-    if (!arguments.is_specified("no-copy")) {
-      const Result<std::optional<RollState>> state = load_roll_state(roll->state_directory);
-      DODECA_RETURN_IF_ERROR(state);
-      DODECA_RETURN_IF_ERROR(copy_slots_from_node(operation, id, *state));
-    }
     report = execute_roll(operation, arguments, options);
     if (!report || report->exit_status != ExitStatus::kSuccess) return report;
     is_copy_back_due = get_node().membership == NodeMembership::kDraining;

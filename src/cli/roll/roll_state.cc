@@ -49,6 +49,7 @@ Result<std::optional<RollState>> load_roll_state(const std::filesystem::path& di
     if (version == kFormatVersion) {
       RollState state = json.get<RollState>();
       state.selected_nodes = json.value("selected_nodes", state.selected_nodes);
+      state.is_finished = json.value("is_finished", false);
       return state;
     }
     return make_error(ErrorCode::kFailedPrecondition,
@@ -107,6 +108,7 @@ Result<RollStateFile> RollStateFile::open(const std::filesystem::path& directory
 Status RollStateFile::save_state(const RollState& state) const {
   nlohmann::json json = state;
   json["selected_nodes"] = state.selected_nodes;  // The previous release does not write it.
+  json["is_finished"] = state.is_finished;
   json["format_version"] = kFormatVersion;
   return replace_text_file(directory_ / kStateFileName, json.dump(2) + '\n', kPrivateFileMode);
 }

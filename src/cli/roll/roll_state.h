@@ -32,6 +32,8 @@ struct RollState {
   std::map<std::string, RolledNode> nodes;  // By name.
   std::set<std::string> finished_monitors;
   std::set<std::string> selected_nodes;  // Of all runs.
+  // The last run has finished, and the state remains only for nodes that it has left out.
+  bool is_finished = false;
   // Not saved: the nodes that this run has given up on or leaves out, with their machines' leases.
   std::set<std::string> failed_nodes;
 

@@ -24,6 +24,19 @@ std::set<std::string> find_rebuilding_racks(const ClusterMap& map) {
   return racks;
 }
 
+// The swaps of two failed disks would otherwise wait for each other, because each lease includes
+// the running nodes of its machine.
+bool may_swap_use_spare_piece(const ClusterMap& map, const RollOptions& options,
+                              const NodeSet& wave, const NodeSet& evaluated_nodes) {
+  const auto is_down = [&](NodeId id) { return !map.get_node(id).is_up; };
+  if (!options.may_use_spare_piece || std::ranges::none_of(wave, is_down)) return false;
+  const auto blockers = evaluate_as_new_request(map, evaluated_nodes, options.min_piece_count)
+                            .group_count_by_blocking_node;
+  return !blockers.empty() && std::ranges::all_of(blockers, [&](const auto& blocker) {
+    return is_down(blocker.first) && !map.get_node(blocker.first).lease;
+  });
+}
+
 class WaveLease {
  public:
   WaveLease(RollContext& context, const NodeSet& wave, NodeSet nodes, int min_piece_count)
@@ -100,6 +113,10 @@ class WaveLease {
     const std::set<std::string> rebuilding_racks = find_rebuilding_racks(map);
     const auto progress_by_node = context_.fetch_progress(nodes_);
     DODECA_RETURN_IF_ERROR(progress_by_node);
+    NodeSet named_nodes = wave_;
+    std::erase_if(named_nodes,
+                  [&](NodeId id) { return !options_.names_node(map.get_node(id).name); });
+    named_nodes.merge(find_affected_nodes(map, named_nodes));
     owns_all_leases_ = true;
     for (const auto& [id, progress] : *progress_by_node) {
       const NodeInfo& node = progress.info;
@@ -111,7 +128,7 @@ class WaveLease {
       }
       // In the other cases a lease would postpone a repair.
       if (node.is_up && progress.is_refilling) return node.name + " is refilling a new disk";
-      if (options_.names_node(node.name) || context_.state.is_in_progress(node.name)) continue;
+      if (named_nodes.contains(id) || context_.state.is_in_progress(node.name)) continue;
       if (rebuilding_racks.contains(node.rack)) return "a rebuild runs in rack " + node.rack;
       if (!node.is_up) {
         return fmt::format("{0} is down; start it, or skip it with: dodeca node declare-lost {0}",
@@ -205,7 +222,8 @@ NodeSet find_affected_nodes(const ClusterMap& map, const RollOptions& options,
   return nodes;
 }
 
-Status check_machines(const ClusterMap& map, const RollOptions& options, const NodeSet& nodes) {
+Status check_machines(const ClusterMap& map, const RollOptions& options, const NodeSet& nodes,
+                      NodeId drained_node) {
   if (options.is_process_only()) return {};
   const auto make_refusal = [](std::uint32_t host, const std::string& cause) {
     return make_error(ErrorCode::kUnsafe,
@@ -217,7 +235,7 @@ Status check_machines(const ClusterMap& map, const RollOptions& options, const N
   for (const PlacementGroup& group : map.groups) {
     std::map<std::uint32_t, int> piece_counts;
     for (const SlotAssignment& slot : group.slots) {
-      ++piece_counts[map.get_node(slot.owner).address.host];
+      if (slot.owner != drained_node) ++piece_counts[map.get_node(slot.owner).address.host];
     }
     for (const auto& [host, count] : piece_counts) {
       if (kSlotCount - count >= options.min_piece_count || !hosts.contains(host)) continue;
@@ -242,7 +260,11 @@ std::optional<int> select_min_piece_count(const ClusterMap& map, const RollOptio
   // A lease of this roll outside the wave is left from a failure in an earlier run.
   const auto has_failed = [&](const auto& blocker) {
     const NodeInfo& node = map.get_node(blocker.first);
-    return state.failed_nodes.contains(node.name) || state.owns_lease(node);
+    const auto is_leased_by_roll = [&](NodeId id) { return state.owns_lease(map.get_node(id)); };
+    return state.failed_nodes.contains(node.name) || state.owns_lease(node) ||
+           (node.is_up &&
+            std::ranges::any_of(find_affected_nodes(map, options, state, {node.address.host}),
+                                is_leased_by_roll));
   };
   NodeSet nodes = wave;
   std::erase_if(nodes, [&](NodeId id) {
@@ -256,6 +278,10 @@ std::optional<int> select_min_piece_count(const ClusterMap& map, const RollOptio
         evaluate_as_new_request(map, nodes, min_piece_count).group_count_by_blocking_node;
     return !blockers.empty() && std::ranges::all_of(blockers, has_failed);
   };
+  if (options.expected_change == ExpectedChange::kNewDisk) {
+    return may_swap_use_spare_piece(map, options, wave, nodes) ? kWriteQuorum
+                                                               : options.min_piece_count;
+  }
   if (!is_blocked_by_failures(options.min_piece_count)) return options.min_piece_count;
   if (options.may_use_spare_piece && !is_blocked_by_failures(kWriteQuorum)) return kWriteQuorum;
   return std::nullopt;
@@ -272,6 +298,14 @@ Result<bool> acquire_wave_lease(RollContext& context, const NodeSet& wave, int m
     return context.state.has_phase(map->get_node(id).name, NodePhase::kExecuted);
   });
   if (nodes.empty()) return true;
+  // A further command can reboot a machine on which another one has already succeeded.
+  HostSet hosts;
+  for (const NodeId id : nodes) {
+    if (context.has_work(id, map->get_node(id))) hosts.insert(map->get_node(id).address.host);
+  }
+  for (const NodeId id : wave) {
+    if (hosts.contains(map->get_node(id).address.host)) nodes.insert(id);
+  }
   WaveLease lease(context, wave, std::move(nodes), min_piece_count);
   Result<bool> is_granted = lease.wait_for_grant();
   if (is_granted.value_or(false)) return true;

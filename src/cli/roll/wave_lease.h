@@ -13,17 +13,20 @@ bool is_skipped(const RollOptions& options, const NodeInfo& node);
 NodeSet find_affected_nodes(const ClusterMap& map, const RollOptions& options,
                             const RollState& state, const HostSet& hosts);
 
-// Returns kUnsafe if a machine of `nodes` could not be stopped even in a healthy cluster.
-Status check_machines(const ClusterMap& map, const RollOptions& options, const NodeSet& nodes);
+// Returns kUnsafe if a machine of `nodes` could not be stopped even in a healthy cluster. The
+// pieces of `drained_node` do not count.
+Status check_machines(const ClusterMap& map, const RollOptions& options, const NodeSet& nodes,
+                      NodeId drained_node = kNoNode);
 
 // Returns the pieces that the lease of `wave` must leave. That is options.min_piece_count, unless
 // only the nodes that have failed in this roll block it. Then it is one fewer if that is permitted
-// and suffices, and nothing otherwise.
+// and suffices, and nothing otherwise. The swap of a failed disk may leave one fewer if only other
+// failed nodes block it.
 std::optional<int> select_min_piece_count(const ClusterMap& map, const RollOptions& options,
                                           const RollState& state, const NodeSet& wave);
 
-// Waits in the monitors' queue until every node of `wave` whose command has not succeeded has a
-// granted lease of this roll, and sets the context's lease_time. Returns false if the wave has to
+// Waits in the monitors' queue until every node of `wave` on a machine with a remaining command has
+// a granted lease of this roll, and sets the context's lease_time. Returns false if the wave has to
 // be planned again, because its nodes, its blockers or the placement have changed. Unless it
 // returns true, it leaves no lease on a machine whose command has not begun.
 Result<bool> acquire_wave_lease(RollContext& context, const NodeSet& wave, int min_piece_count);

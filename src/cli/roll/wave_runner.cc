@@ -307,7 +307,9 @@ class WaveRunner {
     }
     if (descriptions.empty()) return "";
     return fmt::format("waiting for {}{}", format_names(descriptions, 2),
-                       lacks_restart ? "; a command that restarts nothing needs --no-restart" : "");
+                       lacks_restart ? "; use --no-restart only if the command neither restarts a "
+                                       "node nor schedules a reboot"
+                                     : "");
   }
 
   RollContext& context_;

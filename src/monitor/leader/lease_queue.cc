@@ -94,6 +94,10 @@ void LeaseQueue::update_queue_entry(QueueEntry& entry, const LeaseEvaluation& ev
   const bool should_wait = entry.request.should_wait;
   const bool has_turn = is_ready(entry, evaluation) &&
                         (!should_wait || !find_delayed_request(entry, evaluation.new_nodes));
+  entry.awaits_switches = should_wait &&
+                          evaluation.pieces.outcome == AdmissionOutcome::kAwaitsSwitches &&
+                          evaluation.monitors.is_safe && evaluation.foreign_nodes.empty() &&
+                          (has_turn || entry.awaits_switches);
   entry.evaluated_epoch = context_.map.epoch;
   entry.state.update_turn(has_turn, context_.get_time(), context_.raft.get_status().next_round,
                           context_.map.barrier.has_value());
@@ -217,7 +221,7 @@ bool LeaseQueue::needs_write_probes() const {
 NodeSet LeaseQueue::get_held_nodes() const {
   NodeSet nodes;
   for (const QueueEntry& entry : queue_) {
-    if (entry.state.get_ready_time())
+    if (entry.state.get_ready_time() || entry.awaits_switches)
       nodes.insert(entry.selection.nodes.begin(), entry.selection.nodes.end());
   }
   return nodes;

@@ -52,6 +52,8 @@ class LeaseQueue {
     std::map<NodeId, WallTime> earlier_lease_times;  // Of the leases that existed at its arrival.
     // Set while only leases delay the request. Later queued requests must not delay it further.
     std::optional<QueuedRequest> reservation;
+    // Set while only switches delay a waiting request. New ones would starve it.
+    bool awaits_switches = false;
   };
 
   // Why a request has ended or lost its pending leases.

@@ -49,6 +49,10 @@ Blocker make_node_blocker(const LeaderContext& context, const FailureDetector& d
     blocker.state = "full";
     blocker.action = fmt::format("free space on it, or run: dodeca node drain {}", node.name);
   }
+  if (is_switching && get_leased_scope(context.map).hosts.contains(node.address.host)) {
+    blocker.state = get_node_state_name(NodeState::kMaintenance);
+    blocker.action = "wait until the other nodes of its machine are released";
+  }
   if (!status.transitions.empty()) blocker.transition = status.transitions.front();
   if (node.lease) blocker.lease_reason = node.lease->reason;
   return blocker;

@@ -227,7 +227,7 @@ Task<> AntiEntropy::repair_backlog(ShardState& shard) {
     if (!co_await repairer_.repair_shard(
             shard, shard.skipped_writes.get_recheck_times(runtime_.get_time())) &&
         table_.count_backlog_pieces(shard) > 0) {
-      shard.backlog.record_failed_repair(runtime_.get_time());
+      shard.backlog.start_repair(runtime_.get_time());
       co_return;
     }
   }

@@ -6,18 +6,22 @@ bool ShardBacklog::is_overdue(TimePoint now) const {
   return (missing_records_ &&
           missing_records_->last_failure_time - missing_records_->first_failure_time >=
               kOverdueDuration) ||
-         (repair_start_time_ && now - *repair_start_time_ >=
-                                    (has_repair_failed_ ? kOverdueDuration : kSlowRepairDuration));
+         (missing_piece_time_ && now - *missing_piece_time_ >= kOverdueDuration);
 }
 
-void ShardBacklog::record_failed_repair(TimePoint now) {
-  start_repair(now);
-  has_repair_failed_ = true;
+void ShardBacklog::start_repair(TimePoint now) {
+  is_repairing_ = true;
+  update_repair(/*lacks_pieces=*/true, now);
+}
+
+void ShardBacklog::update_repair(bool lacks_pieces, TimePoint now) {
+  if (!lacks_pieces) missing_piece_time_.reset();
+  if (lacks_pieces && is_repairing_ && !missing_piece_time_) missing_piece_time_ = now;
 }
 
 void ShardBacklog::finish_repair() {
-  repair_start_time_.reset();
-  has_repair_failed_ = false;
+  is_repairing_ = false;
+  missing_piece_time_.reset();
 }
 
 void ShardBacklog::record_failed_pull(TimePoint now) {

@@ -11,8 +11,6 @@ class ShardBacklog {
  public:
   // A shorter backlog is normal under load. A longer one makes the slot unavailable.
   static constexpr Duration kOverdueDuration = 5s;
-  // The same for a repair that has not failed. On saturated disks, each of its steps takes seconds.
-  static constexpr Duration kSlowRepairDuration = 30s;
   static constexpr Duration kRetryInterval = 3s;
 
   // A pull must have failed again after that duration: one that is merely slow proves nothing.
@@ -28,10 +26,11 @@ class ShardBacklog {
   // Returns a lower bound, since the writes of a source may have replaced some of `write_count`.
   std::uint64_t count_missing_records(std::uint64_t write_count) const;
 
-  void start_repair(TimePoint now) { repair_start_time_ = repair_start_time_.value_or(now); }
-  void record_failed_repair(TimePoint now);
+  void start_repair(TimePoint now);
+  // The writers can deliver the missing pieces long before a slow repair of them ends.
+  void update_repair(bool lacks_pieces, TimePoint now);
   void finish_repair();
-  bool is_repairing() const { return repair_start_time_.has_value(); }
+  bool is_repairing() const { return is_repairing_; }
 
   void record_failed_pass(StallReason reason, TimePoint now);
   void record_stored_blocks() { stall_.reset(); }
@@ -50,8 +49,8 @@ class ShardBacklog {
 
   std::optional<MissingRecords> missing_records_;
   std::uint64_t source_write_count_ = 0;
-  std::optional<TimePoint> repair_start_time_;
-  bool has_repair_failed_ = false;
+  bool is_repairing_ = false;
+  std::optional<TimePoint> missing_piece_time_;  // Since when the repair has always lacked one.
   std::optional<Stall> stall_;
 };
 

@@ -61,6 +61,10 @@ def make_local_command(cluster: ObservedCluster, *commands: str, role: str = "no
     return " && ".join(f"{prefix} {command} {flags}" for command in commands)
 
 
+def make_swap_flag(cluster: ObservedCluster) -> str:
+    return "--exec=" + make_local_command(cluster, "stop", "replace-disk", "start")
+
+
 def make_log_command(path: Path, role: str = "node") -> str:
     return f"echo {{{role}}} >> {shlex.quote(str(path))}"
 

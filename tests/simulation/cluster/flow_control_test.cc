@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "map/admission.h"
 #include "simulation/cluster/write_load.h"
 
 namespace dodeca {
@@ -71,14 +72,10 @@ TEST_P(SaturatingWriterTest, NodesAtHalfSpeedKeepUpAndALeaseIsGranted) {
   EXPECT_GT(load_->measure_interval(40s).success_count, case_.writer_count);
   EXPECT_EQ(get_slow_node_message(), "");
   const NodeSelector rack{.racks = {get_node(5).rack}};
-  // The first request may queue behind the repairs from before the pacing. The second may not.
-  for (const bool should_wait : {true, false}) {
-    const MaintenanceResponse lease =
-        cluster_.call_leader(RequestMaintenanceRequest{rack, 10min, "", should_wait}).value();
-    ASSERT_FALSE(lease.refusal) << lease.refusal->message;
-    ASSERT_TRUE(cluster_.call_leader(ReleaseMaintenanceRequest{rack}));
-    EXPECT_GT(load_->measure_interval(should_wait ? 15s : 5s).success_count, 0);
-  }
+  const MaintenanceResponse lease =
+      cluster_.call_leader(RequestMaintenanceRequest{rack, 10min}).value();
+  ASSERT_FALSE(lease.refusal) << lease.refusal->message;
+  ASSERT_TRUE(cluster_.call_leader(ReleaseMaintenanceRequest{rack}));
   ASSERT_TRUE(load_->stop_load());
   cluster_.simulator.run_for(5s);
   EXPECT_EQ(load_->count_missing_pieces(), 0);
@@ -95,6 +92,31 @@ TEST_P(SaturatingWriterTest, ManyTimesTheQueuesOfTheNodesFailNothingAndMarkNoNod
 
 INSTANTIATE_TEST_SUITE_P(Sizes, SaturatingWriterTest, testing::Values(kSmallObjects, kLargeObjects),
                          testing::PrintToStringParamName());
+
+class HalfSpeedIngestTest : public testing::Test, public FlowControlFixture {
+ protected:
+  HalfSpeedIngestTest() : FlowControlFixture(kLargeObjects) {}
+};
+
+TEST_F(HalfSpeedIngestTest, NodesMissNoWriteOfALongIngest) {
+  slow_down_disk(0, 2);
+  slow_down_disk(1, 2);
+  load_->start_closed_loop(case_.writer_count);
+  const auto has_backlog = [this] {
+    return !std::ranges::all_of(cluster_.get_map().nodes, has_caught_up);
+  };
+  const auto get_repaired_bytes = [this] {
+    return cluster_.call_leader(GetStatusRequest{}).value().traffic.catch_up_bytes;
+  };
+  // Until then, the nodes work off the queue from before the pacing began.
+  cluster_.simulator.run_for(40s);
+  const std::uint64_t initial_repaired_bytes = get_repaired_bytes();
+  EXPECT_FALSE(cluster_.wait_until(has_backlog, 90s));
+  EXPECT_EQ(get_repaired_bytes(), initial_repaired_bytes);
+  const RequestMaintenanceRequest request{{.racks = {get_node(5).rack}}, 10min};
+  const MaintenanceResponse lease = cluster_.call_leader(request).value();
+  EXPECT_FALSE(lease.refusal) << lease.refusal->message;
+}
 
 // The disks take about 700 writes per second.
 class SlowNodeTest : public testing::Test, public FlowControlFixture {

@@ -391,5 +391,21 @@ TEST_F(MaintenanceTest, RequestWaitsForRunningSwitchesAndHoldsNewOnes) {
   EXPECT_FALSE(wait_for_result(call)->refusal);
 }
 
+TEST_F(MaintenanceTest, WaitingRequestHoldsNewSwitchesUntilTheSlowOnesEnd) {
+  add_rack(12, 2);
+  nodes_["r12n0"].verifies_slots = false;
+  nodes_["r12n1"].completes_copies = false;
+  call_leader(make_request(5));
+  call_leader(ControlRebalanceRequest{});
+  ASSERT_TRUE(wait_until([&] { return count_slots("r12n0") > 0; }));
+  const auto call = enqueue_request(make_request(6).selector);
+  nodes_["r12n1"].completes_copies = true;
+  simulator_.run_for(30s);
+  EXPECT_FALSE(call.is_ready());
+  EXPECT_EQ(count_slots("r12n1"), 0);
+  nodes_["r12n0"].verifies_slots = true;
+  EXPECT_FALSE(wait_for_result(call)->refusal);
+}
+
 }  // namespace
 }  // namespace dodeca

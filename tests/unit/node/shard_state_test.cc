@@ -104,13 +104,25 @@ TEST(ShardStateTest, MissingRecordsMakeTheSlotUnavailableUntilAQuorumPull) {
   EXPECT_EQ(backlog.get_pull_time(), kNoDeadline);
 }
 
-TEST(ShardStateTest, FailedRepairIsOverdueSoonerThanASlowOne) {
+TEST(ShardStateTest, RepairIsOverdueFromItsFirstStartUntilItFinishes) {
   ShardBacklog backlog;
   backlog.start_repair(kStartTime);
-  EXPECT_FALSE(backlog.is_overdue(kStartTime + ShardBacklog::kOverdueDuration));
-  EXPECT_TRUE(backlog.is_overdue(kStartTime + ShardBacklog::kSlowRepairDuration));
-  backlog.record_failed_repair(kStartTime + 1s);
+  backlog.start_repair(kStartTime + 1s);
+  EXPECT_FALSE(backlog.is_overdue(kStartTime + ShardBacklog::kOverdueDuration - 1ms));
   EXPECT_TRUE(backlog.is_overdue(kStartTime + ShardBacklog::kOverdueDuration));
+  backlog.finish_repair();
+  EXPECT_FALSE(backlog.is_overdue(kStartTime + ShardBacklog::kOverdueDuration));
+}
+
+TEST(ShardStateTest, RepairIsOverdueOnlyWhilePiecesAreMissing) {
+  ShardBacklog backlog;
+  backlog.start_repair(kStartTime);
+  backlog.update_repair(/*lacks_pieces=*/false, kStartTime + 1s);
+  EXPECT_FALSE(backlog.is_overdue(kStartTime + 10s));
+  backlog.update_repair(/*lacks_pieces=*/true, kStartTime + 10s);
+  backlog.update_repair(/*lacks_pieces=*/true, kStartTime + 11s);
+  EXPECT_FALSE(backlog.is_overdue(kStartTime + 11s));
+  EXPECT_TRUE(backlog.is_overdue(kStartTime + 10s + ShardBacklog::kOverdueDuration));
 }
 
 TEST(ShardStateTest, CatchUpIsStalledOnlyWhileItStoresNothing) {

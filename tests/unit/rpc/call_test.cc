@@ -113,6 +113,15 @@ TEST_F(RpcCallTest, CallWithLongTimeoutSurvivesPausedPeer) {
   EXPECT_TRUE(wait_for_reply(future));
 }
 
+TEST_F(RpcCallTest, PeerWithASlowCallIsResponsiveAfterAPauseOfTheQueries) {
+  ASSERT_TRUE(run_call());
+  EXPECT_EQ(get_unresponsive_duration(), 0s);
+  const EchoFuture future = start_call(EchoRequest{.delay = 5s}, 60s);
+  simulator.run_for(2s);
+  EXPECT_EQ(get_unresponsive_duration(), 0s);
+  EXPECT_TRUE(wait_for_reply(future));
+}
+
 TEST_F(RpcCallTest, ReplacesSilentConnection) {
   ASSERT_TRUE(run_call());
   network.isolate_host(kAddress.host);

@@ -1,0 +1,42 @@
+# U7: four suspected gaps of rolls and leases
+
+## Found by
+
+A model-made comparison of the documents with the promises.
+
+## Symptom
+
+- `--monitor-exec` took no lease for a monitor without nodes on its machine. Reproduced: with 3 monitors, a lease of another
+  monitor's rack was granted during the command.
+- A default roll lowers `--min-pieces` to 10 beside a failed machine, and an explicit 11 does not.
+- A request that is killed between its confirmation and the reply leaves a lease.
+- One failure among exactly 10 barrier owners refuses writes.
+
+## Cause
+
+Leases are stored per node, so nothing recorded the turn of such a monitor.
+
+## Fix
+
+The roll renews a reservation of the monitor on the leader. Checks, requests, barriers and the dashboard count that monitor
+as unavailable, and a second roll waits. For 2 s after an election, a new leader begins no lease that leaves exactly a
+majority, so that the renewal can arrive.
+
+The other three break no promise, and are unchanged.
+
+- 10 pieces is the promised minimum, each such wave says so, and the explicit flag exists to forbid it. The manual's table
+  now states that default.
+- No protocol can make a grant and its reply atomic. The lease only withholds slack, expires, and is taken over by a repeated
+  request.
+- The same failure a moment later, under the granted lease, refuses writes too. The grant warns of that, and the pending
+  lease is withdrawn once the failure is detected.
+
+## Tests
+
+`test_leases_and_rolls_count_the_monitor_of_a_running_command`.
+
+## Cost and rejected options
+
+The reservation is not replicated. It ends 5 s after the roll is killed or cut off, although a scheduled reboot may follow;
+`test_killed_roll_keeps_its_monitor_reserved` shows that as an expected failure. A replicated lease of a monitor needs a new
+map field, timers and commands, and would not protect the upgrade to that format.
