@@ -60,13 +60,14 @@ struct NodeInfo {
   std::vector<GroupId> incomplete_groups;
   std::optional<Lease> lease;
   bool is_disk_full = false;  // It has recently reported that it may refuse new pieces.
-  // From kFeatureVersion2. It is out, and the operator has given up the pieces on its disk.
+  // From kFeatureVersion2. It is out, and no repair waits for the pieces on its disk.
   bool is_declared_lost = false;
 
   bool operator==(const NodeInfo&) const = default;
 };
 
-// The nodes in all fields of all slots of one group are distinct.
+// The nodes in all fields of all slots of one group are distinct, and so are its retained holders.
+// Only a retained holder can have a second role, as the destination of its own slot.
 struct SlotAssignment {
   NodeId owner = kNoNode;
   // Set from a switch until the owner has verified its pieces. It serves piece reads only.
@@ -88,12 +89,23 @@ struct GroupCheckpoint {
   bool operator==(const GroupCheckpoint&) const = default;
 };
 
+// A former owner of `slot` besides its previous holder. It serves piece reads only.
+struct RetainedHolder {
+  SlotIndex slot = 0;
+  NodeId node = kNoNode;
+
+  bool operator==(const RetainedHolder&) const = default;
+};
+
 struct PlacementGroup {
   std::array<SlotAssignment, kSlotCount> slots;
   // A lower bound of get_changed_epoch. An epoch that changes an owner sets it to that epoch. An
   // epoch that drops a previous holder sets it to the former value of get_changed_epoch.
   Epoch min_changed_epoch = 0;
   GroupCheckpoint checkpoint;  // The last committed one.
+  // From kFeatureVersion3. The holders that a switch has displaced before their release, and those
+  // that may have a piece of a lost object which the owner of their slot lacks.
+  std::vector<RetainedHolder> retained_holders;
 
   bool operator==(const PlacementGroup&) const = default;
 };
@@ -133,6 +145,15 @@ struct EpochAge {
   bool operator==(const EpochAge&) const = default;
 };
 
+// The consecutive maps that one leader has committed. Monitors that continue from an older map give
+// the following epochs another id.
+struct HistorySegment {
+  Epoch first_epoch = 0;
+  std::uint64_t id = 0;  // Random, and never 0.
+
+  bool operator==(const HistorySegment&) const = default;
+};
+
 // The small fields of the map. A delta carries all of them if one has changed.
 struct MapHeader {
   PlacementState placement_state = PlacementState::kNone;
@@ -155,6 +176,8 @@ struct MapHeader {
   // The last epoch that changed the monitors to which writes are announced, or made announcements
   // mandatory. See advance_witness_epoch.
   Epoch witness_epoch = 0;
+  // From kFeatureVersion3. The latest ones, by ascending epoch.
+  std::vector<HistorySegment> history_segments;
 
   Epoch get_last_aged_epoch() const { return epoch_ages.empty() ? 0 : epoch_ages.back().epoch; }
   bool operator==(const MapHeader&) const = default;
