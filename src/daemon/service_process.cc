@@ -86,11 +86,12 @@ Status run_node_process(const std::filesystem::path& data_directory,
                         const std::filesystem::path& fast_directory, NodeOptions options,
                         const MonitoringOptions& monitoring) {
   const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create({.coalesces_polls = true});
-  Result<std::unique_ptr<Directory>> opened_fast_directory;
-  if (!fast_directory.empty()) opened_fast_directory = runtime->open_directory(fast_directory);
-  DODECA_RETURN_IF_ERROR(opened_fast_directory);
-  options.fast_directory = opened_fast_directory->get();
   for (TimePoint min_restart_time = runtime->get_time();;) {
+    // Its destruction waits for its threads, so no write of a stopped store follows the next start.
+    Result<std::unique_ptr<Directory>> opened_fast_directory;
+    if (!fast_directory.empty()) opened_fast_directory = runtime->open_directory(fast_directory);
+    DODECA_RETURN_IF_ERROR(opened_fast_directory);
+    options.fast_directory = opened_fast_directory->get();
     Status status = runtime->run_task(
         serve_until_signal<StorageNode>(*runtime, data_directory, options, monitoring));
     if (!has_error_code(status, ErrorCode::kCorruption) || runtime->get_time() < min_restart_time) {

@@ -49,7 +49,13 @@ class ClusterBackend final : public s3::Backend {
   }
 
   Task<Result<ListPage>> list_objects(ListQuery query) override {
-    return dodeca::list_objects(connection_, *client_, std::move(query));
+    const auto reservation = co_await running_listings_.reserve(1);
+    if (!reservation) {
+      co_return make_error(ErrorCode::kOverloaded,
+                           "too many listings: concurrency_limit={} per thread",
+                           kMaxRunningListingCount);
+    }
+    co_return co_await dodeca::list_objects(connection_, *client_, std::move(query));
   }
 
   Task<Status> set_bucket_cors(SetBucketCorsRequest request) override {
@@ -58,11 +64,15 @@ class ClusterBackend final : public s3::Backend {
   }
 
  private:
+  // Each listing buffers a response of every node, and makes every node scan its index.
+  static constexpr std::size_t kMaxRunningListingCount = 32;
+
   TimePoint get_deadline() { return connection_.get_runtime().get_time() + kMonitorTimeout; }
 
   ClusterConnection connection_;
   MapConfirmation confirmation_{connection_};
   std::unique_ptr<ObjectClient> client_;
+  s3::MemoryPool running_listings_{connection_.get_runtime(), kMaxRunningListingCount};
   TaskScope tasks_;
 };
 

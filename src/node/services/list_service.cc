@@ -7,6 +7,8 @@ namespace {
 
 // No step starts after this time, so that a slow disk gives a short page instead of a timeout.
 constexpr Duration kMaxScanDuration = 500ms;
+// Half of the timeout of a gateway's request, so that no scan runs for an expired one.
+constexpr Duration kMaxQueueDuration = 5s;
 
 Result<ListResponse> scan_store(Store& store, const ClusterMap& map, const ShardTable& table,
                                 const ListRequest& request) {
@@ -30,9 +32,19 @@ Result<ListResponse> scan_store(Store& store, const ClusterMap& map, const Shard
 }  // namespace
 
 Task<Result<ListResponse>> list_local_versions(ClusterConnection& connection, Store& store,
-                                               const ShardTable& table, ListRequest request) {
+                                               const ShardTable& table, Semaphore& running_scans,
+                                               ListRequest request) {
   Runtime& runtime = connection.get_runtime();
-  const TimePoint end_time = runtime.get_time() + kMaxScanDuration;
+  const TimePoint arrival_time = runtime.get_time();
+  const TimePoint end_time = arrival_time + kMaxScanDuration;
+  const Semaphore::Permit permit = co_await running_scans.acquire();
+  if (runtime.get_time() - arrival_time > kMaxQueueDuration) {
+    co_return make_error(ErrorCode::kOverloaded,
+                         "the listing has waited over {}s for one of {} scans",
+                         kMaxQueueDuration / 1s, kMaxRunningScanCount);
+  }
+  // Otherwise any number of scans with one step each could run in one iteration.
+  co_await runtime.yield_to_event_loop();
   std::optional<ListRequest> part_request = request;
   const auto step = [&] { return scan_store(store, *connection.get_map(), table, *part_request); };
   Result<ListResponse> response = co_await store.run_lookups(step);

@@ -259,6 +259,7 @@ Task<Result<AuditResponse>> PieceService::handle_request(AuditRequest request) {
     co_return make_error(ErrorCode::kUnavailable, "group={} slot={} is syncing",
                          to_integer(id.group), id.slot);
   }
+  const Epoch ownership_epoch = (*shard)->ownership_epoch;
   Result<bool> has_all_sources = true;
   if (!request.cursor) has_all_sources = co_await pull_for_audit(request);
   DODECA_CO_RETURN_IF_ERROR(has_all_sources);
@@ -270,7 +271,11 @@ Task<Result<AuditResponse>> PieceService::handle_request(AuditRequest request) {
     response->lost_keys =
         co_await select_lost_keys(table_, store_, repairer_, id, response->damaged_keys);
   }
-  DODECA_CO_RETURN_IF_ERROR(table_.check_fence(request.header));
+  // A page can take minutes, and only the loss of the shard or of its records voids it.
+  const ShardState* state = table_.find_state(id.group);
+  if (state == nullptr || state->id != id || state->ownership_epoch != ownership_epoch ||
+      !state->is_synced())
+    DODECA_CO_RETURN_IF_ERROR(table_.check_fence(request.header));
   co_return response;
 }
 
@@ -285,7 +290,8 @@ Task<Result<ListPartsResponse>> PieceService::handle_request(ListPartsRequest re
 
 Task<Result<ListResponse>> PieceService::handle_request(ListRequest request) {
   DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.epoch));
-  co_return co_await list_local_versions(connection_, store_, table_, std::move(request));
+  co_return co_await list_local_versions(connection_, store_, table_, running_scans_,
+                                         std::move(request));
 }
 
 }  // namespace dodeca

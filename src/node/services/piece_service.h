@@ -2,6 +2,7 @@
 
 #include "node/reconciliation/piece_repairer.h"
 #include "node/reconciliation/record_puller.h"
+#include "node/services/list_service.h"
 #include "protocol/list_protocol.h"
 #include "protocol/multipart_protocol.h"
 
@@ -37,6 +38,7 @@ class PieceService {
   ShardTable& table_;
   RecordPuller& puller_;
   PieceRepairer& repairer_;
+  Semaphore running_scans_{kMaxRunningScanCount};
   TaskScope tasks_;
 };
 

@@ -28,5 +28,34 @@ TEST(DiskErrorTest, IdleNodeReportsAStalledDataDirectoryBesideItsFastDirectory) 
   EXPECT_TRUE(cluster.wait_for_all_pieces(1min));
 }
 
+Task<> send_audit_request(RpcClient& client, Address address, AuditRequest request,
+                          std::optional<Result<AuditResponse>>& response) {
+  response = co_await client.call(address, request, 10min);
+}
+
+TEST(SlowAuditTest, PageOutlastsAFenceThatLeavesTheOwner) {
+  ScriptedCluster cluster({.group_count = 1});
+  ASSERT_TRUE(cluster.put_object("key", kRowSize));
+  const MachineList owners = cluster.list_owners(cluster.make_key("key"));
+  const Epoch changed_epoch = get_changed_epoch(cluster.get_map(), GroupId{0});
+  cluster.simulator.run_for(5s);
+  owners[0]->disk->get_options().is_stalled = true;
+  std::optional<Result<AuditResponse>> response;
+  Machine& machine = cluster.get_operator();
+  machine.process->spawn(send_audit_request(
+      machine.connection->get_rpc_client(), owners[0]->address,
+      {.header = {.shard = {GroupId{0}, 0}, .changed_epoch = changed_epoch}}, response));
+  cluster.simulator.run_for(100ms);
+  cluster.crash_machine(*owners[1], CrashMode::kKill);
+  cluster.start_machine(*owners[1]);
+  cluster.simulator.run_for(4s);
+  EXPECT_GT(get_changed_epoch(cluster.get_map(), GroupId{0}), changed_epoch);
+  EXPECT_FALSE(response);
+  owners[0]->disk->get_options().is_stalled = false;
+  ASSERT_TRUE(cluster.wait_until([&] { return response.has_value(); }, 1min));
+  ASSERT_TRUE(*response) << response->error().message;
+  EXPECT_EQ((*response)->verified_bytes, kMaxBlockSize);
+}
+
 }  // namespace
 }  // namespace dodeca

@@ -149,6 +149,29 @@ class RefusedWritesTest : public testing::Test {
     EXPECT_TRUE(result);
   }
 
+  // Sends the requests at once, to a node whose index is neither cached nor fast.
+  std::vector<Result<ListResponse>> list_on_slow_node(std::size_t request_count) {
+    Machine& node = *cluster_.get_nodes()[0];
+    EXPECT_TRUE(cluster_.simulator.run_task(*node.process, node.node->get_store().flush_index()));
+    node.disk->get_options().index_miss_probability = 1;
+    node.disk->get_options().latency = {.minimum = 600ms, .maximum = 600ms};
+    return cluster_.simulator.run_task(*cluster_.get_operator().process,
+                                       send_list_requests(node.address, request_count));
+  }
+  Task<std::vector<Result<ListResponse>>> send_list_requests(Address address,
+                                                             std::size_t request_count) {
+    const ListRequest request{.epoch = cluster_.get_map().epoch,
+                              .bucket = cluster_.get_bucket(),
+                              .max_version_count = 10};
+    RpcClient& client = cluster_.get_operator().connection->get_rpc_client();
+    std::vector<Future<Result<ListResponse>>> calls(request_count);
+    for (auto& call : calls) call = client.call(address, request, 1min);
+    std::vector<Result<ListResponse>> responses;
+    responses.reserve(request_count);
+    for (const auto& call : calls) responses.push_back(co_await call);
+    co_return responses;
+  }
+
   ScriptedCluster cluster_{{.group_count = 1, .index_cache_bytes = 64 << 10}};
 };
 
@@ -161,21 +184,16 @@ TEST_F(RefusedWritesTest, LeaseReadsNoneOfTheirPieces) {
 }
 
 TEST_F(RefusedWritesTest, ListingOfANodeWithASlowDiskStopsAmongTheirKeys) {
-  Machine& node = *cluster_.get_nodes()[0];
-  ASSERT_TRUE(cluster_.simulator.run_task(*node.process, node.node->get_store().flush_index()));
-  node.disk->get_options().index_miss_probability = 1;
-  node.disk->get_options().latency = {.minimum = 600ms, .maximum = 600ms};
-  Machine& machine = cluster_.get_operator();
-  const ListRequest request{
-      .epoch = cluster_.get_map().epoch, .bucket = cluster_.get_bucket(), .max_version_count = 10};
-  const auto list_versions = [&]() -> Task<Result<ListResponse>> {
-    co_return co_await machine.connection->get_rpc_client().call(node.address, request, 1min);
-  };
-  const ListResponse response =
-      cluster_.simulator.run_task(*machine.process, list_versions()).value();
+  const ListResponse response = list_on_slow_node(1).front().value();
   EXPECT_TRUE(response.versions.empty());
   EXPECT_TRUE(response.next_name);
   EXPECT_EQ(cluster_.list_names(), std::vector<std::string>{"saved"});
+}
+
+TEST_F(RefusedWritesTest, NodeServesSomeListingsOfABurstAndRefusesTheExcess) {
+  const std::vector<Result<ListResponse>> responses = list_on_slow_node(1000);
+  EXPECT_TRUE(responses.front());
+  EXPECT_TRUE(has_error_code(responses.back(), ErrorCode::kOverloaded));
 }
 
 }  // namespace
