@@ -1,7 +1,9 @@
 #include "cli/fixity_manifest.h"
 #include "cluster/inspection.h"
 #include "command/admin_client.h"
+#include "common/index_name.h"
 #include "common/units.h"
+#include "map/key_description.h"
 
 namespace dodeca {
 namespace {
@@ -43,11 +45,9 @@ Result<Report> run_locate(AdminClient& client, const Arguments& arguments) {
   if (!(*map)->buckets.contains(bucket)) {
     return make_error(ErrorCode::kNotFound, "bucket \"{}\" does not exist", bucket);
   }
-  // A paused owner delays the answer until this deadline.
+  // The owners read whole pieces, so the default timeout limits only the search for the monitors.
   const TimePoint deadline =
-      arguments.is_specified("timeout")
-          ? client.get_deadline()
-          : std::min(client.get_deadline(), client.get_runtime().get_time() + 10s);
+      arguments.is_specified("timeout") ? client.get_deadline() : kNoDeadline;
   const Result<ObjectLocation> location = client.run_task(
       locate_object(client.get_connection(), {(*map)->buckets.at(bucket).id, key}, deadline));
   DODECA_RETURN_IF_ERROR(location);
@@ -71,6 +71,12 @@ Result<Report> run_locate(AdminClient& client, const Arguments& arguments) {
                     format_size(record->get_object_size()), record->version->attributes.etag,
                     format_timestamp(record->version->attributes.modification_time),
                     verified_count);
+  } else if (const auto synced_count = std::ranges::count(location->pieces, true, &PieceLocation::is_synced);
+             synced_count < kReadQuorum) {
+    report.exit_status = ExitStatus::kFailure;
+    report.json["exists"] = nullptr;
+    report.add_line("Whether it exists is unknown: {} synced owners answered, and {} are needed.",
+                    synced_count, kReadQuorum);
   } else {
     report.add_text_line(record ? "The latest version is a deletion."
                                 : "No owner that answered has a version of it.");
@@ -79,16 +85,23 @@ Result<Report> run_locate(AdminClient& client, const Arguments& arguments) {
   return report;
 }
 
+Json make_key_json(const ClusterMap& map, const ObjectKey& key) {
+  Json json = {{"bucket", find_bucket_name(map, key.bucket)}, {"key", key.name}};
+  if (key.kind != KeyKind::kObject) json["upload_id"] = format_upload_id(key.upload_id);
+  if (key.kind == KeyKind::kPart) json["part_number"] = key.part_number;
+  return json;
+}
+
 void add_lost_objects(Report& report, const AuditReport& audit) {
-  report.json["lost_object_count"] = audit.lost_keys.size();
+  const auto object_count = std::ranges::count(audit.lost_keys, KeyKind::kObject, &ObjectKey::kind);
+  report.json["lost_object_count"] = object_count;
   report.json["lost_objects"] = Json::array();
-  if (!audit.lost_keys.empty()) {
-    report.add_line("{} lost.", format_count(audit.lost_keys.size(), "object"));
-  }
+  report.json["lost_parts"] = Json::array();
+  if (object_count > 0) report.add_line("{} lost.", format_count(object_count, "object"));
   for (const ObjectKey& key : audit.lost_keys) {
-    const std::string bucket = find_bucket_name(*audit.map, key.bucket);
-    report.json["lost_objects"].push_back({{"bucket", bucket}, {"key", key.name}});
-    report.add_line("Lost, with fewer than 8 intact pieces: {}/{}", bucket, key.name);
+    report.json[key.kind == KeyKind::kObject ? "lost_objects" : "lost_parts"].push_back(
+        make_key_json(*audit.map, key));
+    report.add_line("Lost, with fewer than 8 intact pieces: {}", describe_key(*audit.map, key));
   }
 }
 
@@ -104,10 +117,9 @@ void add_audit_findings(Report& report, const AuditReport& audit) {
                     std::move(description)});
   };
   for (const DamagedPiece& piece : audit.damaged_pieces) {
-    const std::string bucket = find_bucket_name(*audit.map, piece.key.bucket);
     add_finding("damaged_pieces", piece.shard, piece.owner,
-                {{"bucket", bucket}, {"key", piece.key.name}},
-                fmt::format("missing or corrupt piece of {}/{}", bucket, piece.key.name));
+                make_key_json(*audit.map, piece.key),
+                "missing or corrupt piece of " + describe_key(*audit.map, piece.key));
   }
   for (const FailedShard& shard : audit.failed_shards) {
     add_finding("failed_shards", shard.shard, shard.owner, {{"error", shard.error.message}},

@@ -10,6 +10,8 @@
 #include "config/files.h"
 #include "config/toml.h"
 #include "report/admin_reports.h"
+#include "node/disk_ownership.h"
+#include "store/directory_pair.h"
 #include "store/log/log_format.h"
 
 namespace dodeca {
@@ -61,6 +63,22 @@ std::optional<Refusal> check_against_cluster(const ClusterMap& map, const Argume
                              rack, format_names({racks.begin(), racks.end()}, racks.size()))};
 }
 
+// The node would start with the file of an earlier attempt, and not with the flags.
+Result<std::optional<Refusal>> check_against_config(const std::filesystem::path& path,
+                                                    const Arguments& arguments) {
+  if (std::error_code error; !std::filesystem::exists(path, error)) return std::nullopt;
+  const Result<toml::table> table = parse_toml_file(path);
+  DODECA_RETURN_IF_ERROR(table);
+  for (const char* key : {"rack", "listen"}) {
+    const std::string expected_value = arguments.get_text(key);
+    const std::string value = (*table)[key].value_or(expected_value);
+    if (value == expected_value) continue;
+    return Refusal{"CONFIG_DIFFERS", fmt::format("{} has {}={}, not {}; correct or remove that file",
+                                                 path.native(), key, value, expected_value)};
+  }
+  return std::nullopt;
+}
+
 Result<std::string> format_node_config(const Arguments& arguments, const ClusterFile& cluster,
                                        const std::filesystem::path& data_directory) {
   const Result<std::string> capacity = choose_capacity(arguments, data_directory);
@@ -84,9 +102,20 @@ Result<std::string> format_node_config(const Arguments& arguments, const Cluster
   return text.str();
 }
 
+// Fails unless the formatted directory at `path` can be that of the node `name`.
+Status check_formatted_directory(const std::filesystem::path& path, ClusterId cluster_id,
+                                 const std::string& name) {
+  const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create();
+  const Result<std::unique_ptr<Directory>> directory = runtime->open_directory(path);
+  // A running node holds the lock, and has made these checks.
+  if (has_error_code(directory, ErrorCode::kAlreadyExists)) return {};
+  DODECA_RETURN_IF_ERROR(directory);
+  DODECA_RETURN_IF_ERROR(runtime->run_task(store::read_layout(**directory, "data", cluster_id)));
+  return runtime->run_task(check_disk_owner(**directory, name));
+}
+
 // The node runs as the owner of its directory, and this command usually as root.
-Status format_for_owner(const std::filesystem::path& directory, ClusterId cluster_id) {
-  DODECA_RETURN_IF_ERROR(format_node_directory(directory, cluster_id));
+Status change_identity_owner(const std::filesystem::path& directory) {
   const Result<struct stat> status = get_file_status(directory);
   DODECA_RETURN_IF_ERROR(status);
   const std::filesystem::path path = directory / store::kIdentityFileName;
@@ -94,8 +123,12 @@ Status format_for_owner(const std::filesystem::path& directory, ClusterId cluste
   return make_errno_error("change the owner of", path.native());
 }
 
-// Returns whether it changed anything.
-Result<bool> prepare_node(const Arguments& arguments, const std::filesystem::path& config_path) {
+struct NodeChanges {
+  bool has_formatted = false;
+  bool has_written_config = false;
+};
+
+Result<NodeChanges> prepare_node(const Arguments& arguments, const std::filesystem::path& config_path) {
   const Result<ClusterFile> cluster = load_admin_file(get_admin_file_path(arguments));
   DODECA_RETURN_IF_ERROR(cluster);
   const std::filesystem::path directory =
@@ -105,14 +138,18 @@ Result<bool> prepare_node(const Arguments& arguments, const std::filesystem::pat
   const Result<std::string> present_config = read_text_file(config_path);
   if (!has_error_code(present_config, ErrorCode::kNotFound)) DODECA_RETURN_IF_ERROR(present_config);
   const bool is_formatted = std::filesystem::exists(directory / store::kIdentityFileName);
-  if (present_config && is_formatted) return false;
+  const ClusterId cluster_id = cluster->connection.credentials.cluster_id;
+  if (is_formatted) {
+    DODECA_RETURN_IF_ERROR(check_formatted_directory(directory, cluster_id, arguments.get_text("name")));
+  }
   if (!present_config)
     DODECA_RETURN_IF_ERROR(create_text_file(config_path, *config, kPublicFileMode));
-  const Status status = format_for_owner(directory, cluster->connection.credentials.cluster_id);
+  const Status status = is_formatted ? Status() : format_node_directory(directory, cluster_id);
   if (!status && !present_config) std::filesystem::remove(config_path);
   DODECA_RETURN_IF_ERROR(status);
   DODECA_RETURN_IF_ERROR(sync_directory(config_path.parent_path()));
-  return true;
+  DODECA_RETURN_IF_ERROR(change_identity_owner(directory));
+  return NodeChanges{!is_formatted, !present_config};
 }
 
 Result<Report> run_add(AdminClient& client, const Arguments& arguments) {
@@ -121,17 +158,22 @@ Result<Report> run_add(AdminClient& client, const Arguments& arguments) {
   const std::string name = arguments.get_text("name");
   ChangeResponse response{(*map)->epoch, check_against_cluster(**map, arguments),
                           fmt::format("Node {} can be added.", name)};
-  if (response.refusal || arguments.is_specified("check")) return make_change_report(response);
   const std::filesystem::path config_path =
       arguments.get_path("config-directory") / (name + ".toml");
-  const Result<bool> has_changed = prepare_node(arguments, config_path);
-  DODECA_RETURN_IF_ERROR(has_changed);
+  if (!response.refusal) {
+    const Result<std::optional<Refusal>> refusal = check_against_config(config_path, arguments);
+    DODECA_RETURN_IF_ERROR(refusal);
+    response.refusal = *refusal;
+  }
+  if (response.refusal || arguments.is_specified("check")) return make_change_report(response);
+  const Result<NodeChanges> changes = prepare_node(arguments, config_path);
+  DODECA_RETURN_IF_ERROR(changes);
   response.message =
-      *has_changed
+      changes->has_formatted
           ? fmt::format("Formatted node {}, with {}.", name, config_path.native())
           : fmt::format("Node {} is already formatted, with {}.", name, config_path.native());
   Result<Report> report = make_change_report(response);
-  report->json["changed"] = *has_changed;
+  report->json["changed"] = changes->has_formatted || changes->has_written_config;
   return report;
 }
 

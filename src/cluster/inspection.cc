@@ -1,18 +1,20 @@
 #include "cluster/inspection.h"
 
 #include "cluster/backoff.h"
-#include "cluster/group_route.h"
+#include "cluster/loss_check.h"
 
 namespace dodeca {
 namespace {
 
-constexpr Duration kLocateTimeout = 20s;
-constexpr Duration kAuditPageTimeout = 120s;
+// An owner replies after it has read whole pieces, of up to 6.1 TiB each.
+constexpr Duration kVerificationTimeout = 30 * 24h;
+constexpr int kMaxMissingSlotCount = kSlotCount - kDataSlotCount;
 constexpr Duration kMapFetchTimeout = 1s;
 // A node that is silent this long, although it is pinged, is frozen and not just reading its disk.
 constexpr Duration kMaxUnresponsiveDuration = 3s;
 
-// Like RpcClient::call, but gives up on a silent owner, and fetches the map after a rejection.
+// Like RpcClient::call, but gives up on an owner that is silent or down, and fetches the map after
+// a rejection.
 template <class Request>
 Task<Result<typename Request::Response>> call_owner(ClusterConnection& connection, GroupRoute route,
                                                     SlotIndex slot, Request request,
@@ -32,12 +34,18 @@ Task<Result<typename Request::Response>> call_owner(ClusterConnection& connectio
         state->reply = std::move(reply);
         state->changed.notify_all();
       });
+  const TimePoint start_time = runtime.get_time();
   while (!state->reply) {
     co_await state->changed.wait_until(runtime, runtime.get_time() + kUnreachableDuration);
     if (!state->reply && connection.get_rpc_client().get_unresponsive_duration(owner.address) >=
                              kMaxUnresponsiveDuration) {
       co_return make_error(ErrorCode::kTimeout, "owner={} is silent",
                            format_address(owner.address));
+    }
+    // A node with a stalled disk still answers pings.
+    if (!state->reply && !connection.get_map()->get_node(owner.node).is_up &&
+        runtime.get_time() - start_time >= 2 * kRetryTimeout) {
+      co_return make_error(ErrorCode::kTimeout, "owner={} is down", format_address(owner.address));
     }
   }
   if (has_error_code(*state->reply, ErrorCode::kStaleEpoch) && !is_route_stale(connection, route)) {
@@ -50,6 +58,11 @@ Task<Result<typename Request::Response>> call_owner(ClusterConnection& connectio
 
 Task<> locate_piece(ClusterConnection& connection, GroupRoute route, SlotIndex slot, ObjectKey key,
                     Duration timeout, Result<LocateResponse>& reply) {
+  const Holder& owner = route.holders[slot];
+  if (owner.is_declared_lost && !get_responsive_slots(connection, route, kMaxUnresponsiveDuration).contains(slot)) {
+    reply = make_error(ErrorCode::kUnavailable, "owner={} is declared lost", format_address(owner.address));
+    co_return;
+  }
   reply =
       co_await call_owner(connection, route, slot, LocateRequest{.key = std::move(key)}, timeout);
 }
@@ -78,6 +91,19 @@ void merge_replies(const std::array<Result<LocateResponse>, kSlotCount>& replies
   }
 }
 
+Task<bool> is_key_lost(ClusterConnection& connection, ObjectKey key) {
+  const Result<ObjectLocation> location = co_await locate_object(connection, key, kNoDeadline);
+  if (!location || !location->record) co_return false;
+  SlotSet verified_slots;
+  for (int slot = 0; slot < kSlotCount; ++slot) {
+    if (location->pieces[slot].has_verified_piece) verified_slots.insert(slot);
+  }
+  if (!co_await has_undecodable_row(connection, *location->record, verified_slots)) co_return false;
+  // The blocks of a version also vanish after an overwrite.
+  const Result<ObjectLocation> latest = co_await locate_object(connection, key, kNoDeadline);
+  co_return latest.has_value() && latest->record && latest->record->blobs == location->record->blobs;
+}
+
 class ClusterAudit {
  public:
   ClusterAudit(ClusterConnection& connection, AuditOptions options)
@@ -96,19 +122,36 @@ class ClusterAudit {
   }
 
  private:
+  struct GroupFindings {
+    int finished_count = 0;
+    std::map<ObjectKey, SlotSet> damaged_slots_by_key;
+  };
+
   Task<> run_worker() {
     while (next_shard_index_ < report_.shard_count) {
       const std::uint64_t index = next_shard_index_++;
       const ShardId shard{GroupId(index / kSlotCount), SlotIndex(index % kSlotCount)};
       const bool is_finished = co_await audit_shard(shard);
       if (options_.fixity != nullptr) options_.fixity->finish_shard(shard, !is_finished);
+      if (++findings_[shard.group].finished_count == kSlotCount) co_await find_lost_keys(shard.group);
+    }
+  }
+
+  // An owner names only the lost keys that it has tried to repair.
+  Task<> find_lost_keys(GroupId group) {
+    const auto findings = findings_.extract(group);
+    const SlotSet abandoned_slots = find_abandoned_slots(*connection_.get_map(), group);
+    for (const auto& [key, slots] : findings.mapped().damaged_slots_by_key) {
+      if ((slots | abandoned_slots).size() <= kMaxMissingSlotCount) continue;
+      if (report_.lost_keys.contains(key)) continue;
+      if (co_await is_key_lost(connection_, key)) report_.lost_keys.insert(key);
     }
   }
 
   // Returns whether it reached the end of the shard.
   Task<bool> audit_shard(ShardId shard) {
     Runtime& runtime = connection_.get_runtime();
-    AuditRequest request{.lists_objects = options_.fixity != nullptr};
+    AuditRequest request{.lists_objects = options_.fixity != nullptr || is_abandoned(shard.group)};
     NodeId owner = kNoNode;
     Backoff backoff(5ms, 500ms);
     TimePoint progress_time = runtime.get_time();
@@ -119,11 +162,13 @@ class ClusterAudit {
       owner = route.holders[shard.slot].node;
       request.allows_missing_sources |= has_unreachable_owner(route);
       const Result<AuditResponse> page =
-          co_await call_owner(connection_, route, shard.slot, request, kAuditPageTimeout);
+          co_await call_owner(connection_, route, shard.slot, request, kVerificationTimeout);
       if (page) {
         add_page(shard, owner, *page);
         if (page->next_cursor <= request.cursor) co_return true;
         request.cursor = page->next_cursor;
+        progress_time = runtime.get_time();
+      } else if (page.error().code == ErrorCode::kStaleEpoch && is_route_stale(connection_, route)) {
         progress_time = runtime.get_time();
       } else if (runtime.get_time() - progress_time >= options_.retry_timeout ||
                  (has_unreachable_owner(route) && page.error().code != ErrorCode::kStaleEpoch)) {
@@ -147,7 +192,16 @@ class ClusterAudit {
            connection_.get_runtime().get_time() - start_time_ >= options_.retry_timeout;
   }
 
+  // No owner of such a group need have a damaged piece, although every object is lost.
+  bool is_abandoned(GroupId group) const {
+    return find_abandoned_slots(*connection_.get_map(), group).size() > kMaxMissingSlotCount;
+  }
+
   void add_page(ShardId shard, NodeId owner, const AuditResponse& page) {
+    std::map<ObjectKey, SlotSet>& damaged_slots = findings_[shard.group].damaged_slots_by_key;
+    if (is_abandoned(shard.group)) {
+      for (const AuditedRecord& entry : page.object_records) damaged_slots.try_emplace(entry.record.key);
+    }
     if (options_.fixity != nullptr)
       options_.fixity->add_page(shard, page.object_records,
                                 connection_.get_runtime().get_wall_time());
@@ -156,6 +210,7 @@ class ClusterAudit {
     report_.partial_shard_count += page.has_missing_sources;
     report_.lost_keys.insert(page.lost_keys.begin(), page.lost_keys.end());
     for (const ObjectKey& key : page.damaged_keys) {
+      damaged_slots[key].insert(shard.slot);
       if (report_.damaged_piece_count++ < kMaxAuditListSize) {
         report_.damaged_pieces.push_back({key, shard, owner});
       }
@@ -175,6 +230,7 @@ class ClusterAudit {
   AuditOptions options_;
   TimePoint start_time_ = connection_.get_runtime().get_time();
   AuditReport report_;
+  std::map<GroupId, GroupFindings> findings_;  // Of the groups that are being audited.
   std::uint64_t next_shard_index_ = 0;
 };
 
@@ -188,14 +244,17 @@ Task<Result<ObjectLocation>> locate_object(ClusterConnection& connection, Object
     const GroupRoute route = make_route(connection, key);
     ObjectLocation location{connection.get_map(), route.group};
     const Duration timeout =
-        std::clamp<Duration>(deadline - runtime.get_time(), 1ms, kLocateTimeout);
+        std::clamp<Duration>(deadline - runtime.get_time(), 1ms, kVerificationTimeout);
     std::array<Result<LocateResponse>, kSlotCount> replies;
     TaskScope scope;
     for (int slot = 0; slot < kSlotCount; ++slot) {
       scope.spawn(locate_piece(connection, route, slot, key, timeout, replies[slot]));
     }
     co_await scope.join_all();
-    if (is_route_stale(connection, route) && runtime.get_time() < deadline) continue;
+    // A later fence does not void the replies, and another pass may take just as long.
+    const bool is_fenced = std::ranges::any_of(
+        replies, [](const auto& reply) { return has_error_code(reply, ErrorCode::kStaleEpoch); });
+    if (is_fenced && is_route_stale(connection, route) && runtime.get_time() < deadline) continue;
     merge_replies(replies, location);
     co_return location;
   }

@@ -1,5 +1,6 @@
 #include "common/index_name.h"
 
+#include <boost/algorithm/hex.hpp>
 #include <boost/endian/conversion.hpp>
 
 namespace dodeca {
@@ -35,6 +36,10 @@ Status validate_key(const ObjectKey& key) {
 std::string encode_upload_id(const UploadId& upload_id) {
   return encode_number(upload_id.write_id.timestamp_us) + encode_number(upload_id.write_id.random) +
          encode_number(upload_id.begin_epoch);
+}
+
+std::string format_upload_id(const UploadId& upload_id) {
+  return boost::algorithm::hex_lower(encode_upload_id(upload_id));
 }
 
 std::optional<UploadId> decode_upload_id(std::string_view bytes) {

@@ -22,6 +22,8 @@ ObjectKey make_part_key(const ObjectKey& upload_key, std::uint32_t part_number);
 Status validate_key(const ObjectKey& key);
 
 std::string encode_upload_id(const UploadId& upload_id);
+// Returns the id as S3 clients see it.
+std::string format_upload_id(const UploadId& upload_id);
 std::optional<UploadId> decode_upload_id(std::string_view bytes);
 
 std::string make_index_name(const ObjectKey& key);

@@ -44,6 +44,8 @@ Result<std::vector<std::string>> convert_values(const toml::node& node, const Pa
   return values;
 }
 
+}  // namespace
+
 Result<toml::table> parse_toml_file(const std::filesystem::path& path) {
   const Result<std::string> text = read_text_file(path);
   if (!text) return make_error(ErrorCode::kInvalidArgument, "{}", text.error().message);
@@ -55,8 +57,6 @@ Result<toml::table> parse_toml_file(const std::filesystem::path& path) {
                       error.description());
   }
 }
-
-}  // namespace
 
 Result<Arguments> load_config_file(const std::filesystem::path& path,
                                    const std::vector<Parameter>& parameters) {

@@ -53,7 +53,7 @@ Status create_text_file(const std::filesystem::path& path, std::string_view cont
     if (size < 0) break;
     content.remove_prefix(size);
   }
-  if (content.empty() && fsync(file->get()) == 0) return {};
+  if (content.empty() && fchmod(file->get(), mode) == 0 && fsync(file->get()) == 0) return {};
   Failure failure = make_errno_error("write", path.native());
   unlink(path.c_str());
   return failure;

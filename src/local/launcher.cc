@@ -9,6 +9,8 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
+#include <map>
 #include <thread>
 
 #include "common/serialization.h"
@@ -155,7 +157,9 @@ SpawnResponse serve_spawn_request(SpawnRequest request) {
   return {.process = identify_process(*pid).value_or(ProcessIdentity{*pid})};
 }
 
-void serve_connection(const FileDescriptor& socket) {
+using LogFilesByPid = std::map<pid_t, std::string>;
+
+void serve_connection(const FileDescriptor& socket, LogFilesByPid& log_files) {
   std::error_code error;  // The directory may have been removed.
   const Greeting greeting{std::filesystem::current_path(error),
                           identify_process(getpid()).value_or(ProcessIdentity{})};
@@ -164,16 +168,27 @@ void serve_connection(const FileDescriptor& socket) {
   while (const Result<LauncherRequest> request = receive_message<LauncherRequest>(socket)) {
     if (!request->has_value()) return;
     const SpawnResponse response = serve_spawn_request(**request);
-    if (!response.error) uncommitted_pids.push_back(response.process.pid);
+    if (!response.error) {
+      uncommitted_pids.push_back(response.process.pid);
+      log_files[response.process.pid] = (*request)->log_file;
+    }
     if (!send_message(socket, response)) break;
   }
   for (const pid_t pid : uncommitted_pids) kill(pid, SIGKILL);
 }
 
-// Returns whether a child remains.
-bool reap_children() {
+// Logs the status of each child that has failed. Returns whether a child remains.
+bool reap_children(LogFilesByPid& log_files) {
   while (true) {
-    if (const pid_t pid = waitpid(-1, nullptr, WNOHANG); pid <= 0) return pid == 0;
+    int status = 0;
+    const pid_t pid = waitpid(-1, &status, WNOHANG);
+    if (pid <= 0) return pid == 0;
+    const auto log_file = log_files.extract(pid);
+    if (status == 0 || log_file.empty()) continue;
+    std::ofstream(log_file.mapped(), std::ios::app)
+        << "launcher: the process ended with "
+        << (WIFSIGNALED(status) ? fmt::format("signal={}\n", WTERMSIG(status))
+                                : fmt::format("exit_status={}\n", WEXITSTATUS(status)));
   }
 }
 
@@ -264,15 +279,16 @@ Status run_launcher() {
   const FileDescriptor child_events(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
   if (!child_events.is_valid()) return make_errno_error("create", "a signalfd");
 
+  LogFilesByPid log_files;
   do {
     std::array<pollfd, 2> events = {{{STDIN_FILENO, POLLIN}, {child_events.get(), POLLIN}}};
     poll(events.data(), events.size(), -1);
     if (events[0].revents != 0) {
-      serve_connection(FileDescriptor(accept4(STDIN_FILENO, nullptr, nullptr, SOCK_CLOEXEC)));
+      serve_connection(FileDescriptor(accept4(STDIN_FILENO, nullptr, nullptr, SOCK_CLOEXEC)), log_files);
     }
     for (signalfd_siginfo event{}; read(child_events.get(), &event, sizeof(event)) > 0;) {
     }
-  } while (reap_children());
+  } while (reap_children(log_files));
   return {};
 }
 

@@ -17,6 +17,12 @@ Task<S3Result<BucketId>> find_bucket(Backend& backend, std::string name) {
   co_return (*bucket)->id;
 }
 
+Task<Status> pass_deletion_fence(Backend& backend, BucketId bucket) {
+  const Result<WriteRecord> record = co_await backend.get_object_client().get_record({bucket, ""});
+  if (record || record.error().code == ErrorCode::kNotFound) co_return {};
+  co_return co_await backend.refresh_map();
+}
+
 Task<S3Status> confirm_bucket(Backend& backend, std::string name, BucketId bucket) {
   const S3Result<BucketId> present_bucket = co_await find_bucket(backend, name);
   DODECA_CO_RETURN_IF_ERROR(present_bucket);

@@ -36,12 +36,6 @@ S3Status validate_configuration(const XmlElement& configuration, std::string_vie
   return {};
 }
 
-// Brings the mark of a finished deletion of `bucket` into the local map, without the leader. If no
-// quorum answers, the local map is the best answer.
-Task<> pass_deletion_fence(Backend& backend, BucketId bucket) {
-  std::ignore = co_await backend.get_object_client().get_record({bucket, ""});
-}
-
 }  // namespace
 
 OperationTask list_buckets(OperationContext& context) {
@@ -92,7 +86,7 @@ OperationTask create_bucket(OperationContext& context) {
   bool is_existing = false;
   if (const MapPointer map = context.backend.get_map(); map->buckets.contains(name)) {
     const BucketId bucket = map->buckets.at(name).id;
-    co_await pass_deletion_fence(context.backend, bucket);
+    DODECA_CO_RETURN_IF_ERROR(co_await pass_deletion_fence(context.backend, bucket));
     is_existing = (co_await confirm_bucket(context.backend, name, bucket)).has_value();
   }
   if (!is_existing && !context.key_scope.prefix.empty()) {
@@ -142,19 +136,21 @@ OperationTask delete_bucket(OperationContext& context) {
 }
 
 OperationTask head_bucket(OperationContext& context) {
-  co_await pass_deletion_fence(context.backend, context.bucket_id);
+  DODECA_CO_RETURN_IF_ERROR(co_await pass_deletion_fence(context.backend, context.bucket_id));
   HttpResponse response;
   response.add_header("x-amz-bucket-region", context.region);
   co_return response;
 }
 
 OperationTask get_bucket_location(OperationContext& context) {
+  DODECA_CO_RETURN_IF_ERROR(co_await pass_deletion_fence(context.backend, context.bucket_id));
   XmlWriter xml("LocationConstraint");
   if (context.region != kDefaultRegion) xml.add_text(context.region);
   co_return xml.finish_response();
 }
 
-OperationTask get_bucket_versioning(OperationContext& /*context*/) {
+OperationTask get_bucket_versioning(OperationContext& context) {
+  DODECA_CO_RETURN_IF_ERROR(co_await pass_deletion_fence(context.backend, context.bucket_id));
   co_return XmlWriter("VersioningConfiguration").finish_response();
 }
 

@@ -93,6 +93,8 @@ Task<S3Result<Listing>> begin_listing(OperationContext& context, std::string_vie
     DODECA_CO_RETURN_IF_ERROR(page);
     DODECA_CHECK(!page->is_truncated || !page->entries.empty());
     listing.page = std::move(*page);
+  } else {
+    DODECA_CO_RETURN_IF_ERROR(co_await pass_deletion_fence(context.backend, context.bucket_id));
   }
   listing.xml.add_element(kind == KeyKind::kUpload ? "Bucket" : "Name", context.request.bucket);
   listing.add_name("Prefix", query->prefix);

@@ -16,10 +16,6 @@ S3Failure make_missing_upload_error(const S3Request& request) {
 
 }  // namespace
 
-std::string format_upload_id(const UploadId& upload_id) {
-  return encode_hex(encode_upload_id(upload_id));
-}
-
 std::optional<UploadId> parse_upload_id(std::string_view text) {
   return decode_upload_id(decode_hex(text).value_or(""));
 }

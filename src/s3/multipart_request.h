@@ -7,7 +7,6 @@
 
 namespace dodeca::s3 {
 
-std::string format_upload_id(const UploadId& upload_id);
 std::optional<UploadId> parse_upload_id(std::string_view text);
 
 // Returns the key of the upload that the request names. A malformed id is NoSuchUpload.

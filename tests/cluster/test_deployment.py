@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 from collections.abc import Iterator
@@ -81,6 +82,9 @@ def test_role_deploys_a_cluster_and_adds_a_rack(trial_directory: Path) -> None:
         for rack in racks
     }
     hosts["127.1.0.1"]["dodeca_gateway"] = True
+    key_path = trial_directory / "disks.key"
+    key_path.write_text("first key")
+    hosts["127.1.0.1"]["dodeca_files"] = [str(key_path)]
     output = run_playbook(trial_directory, hosts, racks)
     assert output.count("failed=0") == 3, output
     description = {**query_json("key", "create"), "endpoints": ["http://127.1.0.1:9000"]}
@@ -88,11 +92,21 @@ def test_role_deploys_a_cluster_and_adds_a_rack(trial_directory: Path) -> None:
     objects.client.create_bucket(Bucket=BUCKET)
     objects.put_object("key", 100 * KIB)
 
+    etc_directory = trial_directory / "127.1.0.1" / "etc" / "dodeca"
+    secret_path = trial_directory / "admin" / "cluster.secret"
+    secret = secret_path.read_text()
+    secret_path.write_text("0" * 64)
+    output = run_playbook(trial_directory, hosts, racks)
+    assert (etc_directory / "cluster.secret").read_text() == secret, output
+    secret_path.write_text(secret)
+    key_path.write_text("second key")
+
     hosts["127.1.0.4"] = describe_machine("r4")
     assert "dodeca_rack=r4 is not in dodeca_racks" in run_playbook(trial_directory, hosts, racks)
     assert not (trial_directory / "127.1.0.4").exists()
     output = run_playbook(trial_directory, hosts, [*racks, "r4"])
     assert output.count("failed=0") == 4, output
+    assert (etc_directory / "disks.key").read_text() == "first key"
     # The first machine also starts the rebalance.
     assert re.findall(r"changed=(\d+)", output)[:3] == ["1", "0", "0"], output
     wait_until(
@@ -131,7 +145,7 @@ def test_script_adds_only_a_blank_disk_of_a_confirmed_rack(
         """Returns the calls of the system's programs."""
         calls_path.write_text("")
         command = [f"{PACKAGING_DIRECTORY}/dodeca-add-disk", *arguments, "--listen=127.1.0.1:7100"]
-        result = subprocess.run(command, env=environment, capture_output=True, text=True)
+        result = subprocess.run(command, env=environment, capture_output=True, text=True, umask=0o27)
         assert result.returncode == expected_status, result
         assert expected_text in result.stdout + result.stderr
         return calls_path.read_text()
@@ -142,6 +156,8 @@ def test_script_adds_only_a_blank_disk_of_a_confirmed_rack(
     arguments = (str(device), "new", "--rack=r13", "--new-rack")
     assert "mkfs" not in add_disk(EXIT_FAILURE, "is not blank", *arguments)
     device.write_text("")
+    assert add_disk(0, "can be added", *arguments, "--check") == ""
+    assert add_disk(0, "Usage: dodeca-add-disk", *arguments, "--help") == ""
     assert "mkfs" in add_disk(EXIT_FAILURE, "is not a mount point", *arguments)
     for expected_text in ("Formatted node new", "already formatted"):
         calls = add_disk(0, expected_text, *arguments, "--capacity=1GiB")
@@ -150,6 +166,21 @@ def test_script_adds_only_a_blank_disk_of_a_confirmed_rack(
     assert (tmp_path / "etc" / "fstab").read_text() == f"# No line end\n{expected_entry}\n"
     config_flag = f"--config={tmp_path}/etc/dodeca/nodes/new.toml"
     run_dodeca("node", "run", config_flag, "--name=new", "--check-config")
+    config_path = tmp_path / "etc" / "dodeca" / "nodes" / "new.toml"
+    assert config_path.stat().st_mode & 0o777 == 0o644
+    assert add_disk(EXIT_REFUSED, "CONFIG_DIFFERS", str(device), "new", "--rack=r01") == ""
+
+    # The system disk is reinstalled, after a run that ended before it changed the file's owner.
+    config_path.unlink()
+    identity_path = tmp_path / "srv" / "dodeca" / "new" / "identity"
+    identity = identity_path.read_bytes()
+    owner_id = os.geteuid() or 1
+    os.chown(identity_path.parent, owner_id, -1)
+    add_disk(0, "already formatted", *arguments, "--capacity=1GiB")
+    assert config_path.exists() and identity_path.read_bytes() == identity
+    assert identity_path.stat().st_uid == owner_id
+    shutil.copy(shared_cluster.get_data_directory("r01n01") / "owner", identity_path.parent)
+    add_disk(EXIT_FAILURE, "belongs to node=r01n01", *arguments, "--capacity=1GiB")
 
     device.write_text("")
     (tmp_path / "key").write_text("key")

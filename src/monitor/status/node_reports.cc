@@ -1,5 +1,6 @@
 #include "monitor/status/node_reports.h"
 
+#include "map/key_description.h"
 #include "common/name_list.h"
 #include "map/id_ranges.h"
 #include "monitor/status/node_status.h"
@@ -47,7 +48,7 @@ std::uint64_t check_lost_objects(const LeaderContext& context, const FailureDete
     const HeartbeatRequest* heartbeat = detector.find_heartbeat(id);
     if (heartbeat == nullptr || !context.map.get_node(id).is_up) continue;
     for (const ObjectKey& key : heartbeat->lost_keys) {
-      names.insert(find_bucket_name(context.map, key.bucket) + "/" + key.name);
+      names.insert(describe_key(context.map, key));
     }
     for (const auto& [group, count] : heartbeat->lost_count_by_group) {
       count_by_group[group] = std::max(count_by_group[group], count);

@@ -164,6 +164,8 @@ Result<AuditResponse> FakeNode::handle_request(const AuditRequest& request) {
   if (entry == shard_records.end()) return AuditResponse{};
   AuditResponse response{.record_count = 1};
   if (!has_pieces(*entry->second)) response.damaged_keys = {entry->second->key};
+  if (request.lists_objects)
+    response.object_records = {{*entry->second, response.damaged_keys.empty()}};
   if (++entry != shard_records.end()) response.next_cursor = entry->first;
   return response;
 }

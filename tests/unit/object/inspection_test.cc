@@ -65,5 +65,64 @@ TEST_F(AuditTest, NamesUnreachableOwnersWithoutWaitingForEachShard) {
   EXPECT_LT(elapsed_time, 20s);
 }
 
+TEST(LocateObjectTest, WaitsForOwnersThatReadALargePiece) {
+  FakeCluster cluster;
+  const WriteRecord record = cluster.insert_version(kKey, {"content"});
+  for (FakeNode& node : cluster.nodes) node.delay = 10min;
+  const ObjectLocation location =
+      cluster.run_task(locate_object(*cluster.connection, kKey, kNoDeadline)).value();
+  EXPECT_EQ(location.record, record);
+  EXPECT_EQ(std::ranges::count(location.pieces, true, &PieceLocation::has_verified_piece), 12);
+}
+
+TEST(LargeAuditTest, OutlastsLongPagesAndSeveralFences) {
+  FakeCluster cluster;
+  cluster.insert_version(kKey, {"content"});
+  for (FakeNode& node : cluster.nodes) node.delay = 10min;
+  for (const Duration delay : {5min, 15min, 25min})
+    cluster.simulator.schedule_event(delay, [&] { cluster.fence_groups(); });
+  EXPECT_TRUE(cluster.run_task(audit_cluster(*cluster.connection)).value().is_clean());
+}
+
+TEST(LargeAuditTest, GivesUpOnAnOwnerThatIsMarkedDown) {
+  FakeCluster cluster;
+  cluster.nodes[3].delay = 24h;
+  cluster.simulator.schedule_event(20s, [&] {
+    cluster.map.nodes[3].is_up = false;
+    cluster.commit_map();
+  });
+  EXPECT_EQ(cluster.run_task(audit_cluster(*cluster.connection)).value().failed_shard_count, 1);
+  EXPECT_LT(cluster.elapsed_time, 1min);
+}
+
+TEST(AuditLossTest, NamesExactlyTheKeysWithARowOfFewerThan8Blocks) {
+  FakeCluster cluster;
+  const ObjectKey readable_key{kBucket, "readable"};
+  const std::string content = cluster.draw_content(2 * kRowSize);
+  const BlobId lost_blob = cluster.insert_version(kKey, {content}).blobs[0].id;
+  const BlobId readable_blob = cluster.insert_version(readable_key, {content}).blobs[0].id;
+  for (int slot = 0; slot < 5; ++slot) {
+    cluster.nodes[slot].blobs[lost_blob].erase(1);
+    cluster.nodes[slot].blobs[readable_blob].erase(slot % 2);
+  }
+  EXPECT_THAT(cluster.run_task(audit_cluster(*cluster.connection)).value().lost_keys,
+              testing::ElementsAre(kKey));
+}
+
+TEST(AuditLossTest, NamesTheKeysOfFiveDeadNodesOnlyOnceTheyAreDeclaredLost) {
+  FakeCluster cluster;
+  cluster.insert_version(kKey, {"content"});
+  cluster.insert_version({kBucket, "deleted"}, {"content"});
+  cluster.insert_version({kBucket, "deleted"}, {});
+  for (int slot = 0; slot < 5; ++slot) cluster.nodes[slot].kill_process();
+  EXPECT_THAT(cluster.run_task(audit_cluster(*cluster.connection)).value().lost_keys,
+              testing::IsEmpty());
+  for (int slot = 0; slot < 5; ++slot) cluster.map.nodes[slot].is_declared_lost = true;
+  cluster.commit_map();
+  cluster.simulator.run_for(1s);
+  EXPECT_THAT(cluster.run_task(audit_cluster(*cluster.connection)).value().lost_keys,
+              testing::ElementsAre(kKey));
+}
+
 }  // namespace
 }  // namespace dodeca

@@ -37,6 +37,10 @@ class AccessLogTest : public GatewayFixture {
     }
   }
 
+  const RequestStatistics& get_statistics(RequestClass request_class) {
+    return service_.get_traffic_meter().select_statistics(request_class);
+  }
+
   std::shared_ptr<MemoryLog> log_ = std::make_shared<MemoryLog>();
 };
 
@@ -72,6 +76,62 @@ TEST_F(AccessLogTest, RecordsEachKeyOfABatchDeletion) {
                {{{"operation", "DeleteObject"}, {"key", "a"}, {"status", 204}},
                 {{"key", "b"}, {"error", "NotImplemented"}},
                 {{"operation", "DeleteObjects"}, {"status", 200}}});
+}
+
+TEST_F(AccessLogTest, RecordsRejectedRequestsCompletely) {
+  expect_lines({"GET", "/bucket/a", {{"cookie", std::string(kMaxHeaderSize, 'a')}}},
+               {{{"status", 400}, {"error", "RequestHeaderSectionTooLarge"}}});
+  expect_lines({"GET", "/bucket/%zz"}, {{{"status", 400}}});
+  EXPECT_EQ(get_statistics(RequestClass::kOther).client_error_count, 2);
+  expect_lines({"GET", "/bucket/a", {{"x-amz-date", "20120101T000000Z"}}},
+               {{{"access_key", kAccessKeyId}, {"error", "RequestTimeTooSkewed"}}});
+  for (const char* query : {"AWSAccessKeyId=KEY&Expires=1&Signature=a",
+                            "X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Credential=KEY%2Fa"}) {
+    expect_lines({"GET", fmt::format("/bucket/a?{}", query), {{"authorization", kOmitted}}},
+                 {{{"access_key", "KEY"}, {"authenticated", false}}});
+  }
+  const std::string source = "bucket/" + encode_uri_path(std::string(kMaxKeySize, '*'));
+  expect_lines({"PUT", "/bucket/b", {{"x-amz-copy-source", source}}}, {{{"copy_source", source}}});
+}
+
+Task<> delay_operation(Runtime& runtime) { co_await runtime.sleep_for(1min); }
+
+TEST_F(AccessLogTest, RecordsTheRunningDeletionsOfADisconnectedClient) {
+  backend_.before_object_operation = [this] { return delay_operation(server_process_); };
+  ASSERT_TRUE(open_connection().send_bytes(format_request(
+      {"POST", "/bucket?delete=", {}, "<Delete><Object><Key>a</Key></Object></Delete>"})));
+  simulator_.run_for(10s);
+  ASSERT_EQ(log_->lines.size(), 2);
+  EXPECT_EQ(log_->lines[0]["key"], "a");
+  EXPECT_EQ(log_->lines[0]["error"], "Cancelled");
+  EXPECT_EQ(log_->lines[1]["error"], "Cancelled");
+}
+
+TEST_F(AccessLogTest, RecordsARequestThatTheStopCancels) {
+  backend_.before_object_operation = [this] { return delay_operation(server_process_); };
+  TestConnection connection = open_connection();
+  ASSERT_TRUE(connection.send_bytes(format_request({"DELETE", "/bucket/a"})));
+  simulator_.run_for(1s);
+  simulator_.run_task(server_process_, server_.stop(1s));
+  ASSERT_EQ(log_->lines.size(), 1);
+  EXPECT_EQ(log_->lines[0]["key"], "a");
+  EXPECT_EQ(log_->lines[0]["error"], "Cancelled");
+}
+
+TEST_F(AccessLogTest, RecordsAndCountsADownloadThatFailsWithinItsBody) {
+  put_object("a", std::string(4 << 20, 'a'));
+  TestConnection connection = open_connection();
+  ASSERT_TRUE(connection.send_bytes(format_request({"GET", "/bucket/a"})));
+  simulator_.run_for(1s);
+  backend_.object_status = make_error(ErrorCode::kUnavailable, "injected");
+  ASSERT_EQ(connection.read_response().get_outcome(), "closed");
+  ASSERT_EQ(log_->lines.size(), 3);
+  Json& line = log_->lines[2];
+  for (const char* name : {"request_id", "access_key", "key"})
+    EXPECT_EQ(line[name], log_->lines[1][name]);
+  EXPECT_EQ(line["error"], "ServiceUnavailable");
+  EXPECT_EQ(line["response_bytes"], backend_.read_size);
+  EXPECT_EQ(get_statistics(RequestClass::kLargeRead).server_error_count, 1);
 }
 
 }  // namespace

@@ -184,5 +184,18 @@ TEST_F(BucketTest, AcceptsListingOptionsThatSelectNothing) {
   EXPECT_THAT(response.select_texts("//Name"), IsEmpty());
 }
 
+TEST_F(BucketTest, IsolatedGatewayConfirmsNoBucket) {
+  const Request requests[] = {{"PUT", "/bucket"},           {"HEAD", "/bucket"},
+                              {"GET", "/bucket?location="}, {"GET", "/bucket?versioning="},
+                              {"GET", "/bucket?max-keys=0"}};
+  backend_.object_status = make_error(ErrorCode::kUnavailable, "no quorum");
+  for (const Request& request : requests) EXPECT_EQ(send_request(request).status, 200);
+  backend_.monitor_status = make_error(ErrorCode::kNoMajority, "no majority");
+  for (const Request& request : requests)
+    EXPECT_EQ(send_request(request).status, 503) << request.method << " " << request.target;
+  backend_.object_status = {};
+  for (const Request& request : requests) EXPECT_EQ(send_request(request).status, 200);
+}
+
 }  // namespace
 }  // namespace dodeca::s3

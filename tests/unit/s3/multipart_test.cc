@@ -198,8 +198,8 @@ TEST_F(MultipartTest, ListsPartsInPages) {
         .select_texts("/*/NextPartNumberMarker | /*/IsTruncated | /*/Part/PartNumber");
   };
   EXPECT_THAT(list_page(0), ElementsAre("2", "true", "1", "2"));
-  EXPECT_THAT(list_page(2), ElementsAre("10000", "false", "7", "10000"));
-  EXPECT_THAT(list_page(20'000), ElementsAre("20000", "false"));
+  EXPECT_THAT(list_page(2), ElementsAre("false", "7", "10000"));
+  EXPECT_THAT(list_page(20'000), ElementsAre("false"));
 }
 
 TEST_F(MultipartTest, ListsUploadsApartFromObjects) {
@@ -275,6 +275,13 @@ TEST(CombineChecksumsTest, FullObjectChecksumEqualsTheCrcOfTheData) {
               compute_hashes(data, name).checksum->value)
         << name;
   }
+}
+
+TEST_F(MultipartTest, LastPageOfUploadsHasNoNextMarker) {
+  create_upload();
+  EXPECT_THAT(send_request({"GET", "/bucket?uploads="})
+                  .select_texts("//NextKeyMarker | //NextUploadIdMarker | //IsTruncated"),
+              ElementsAre("false"));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 # On the admin machine: gets cluster.toml, cluster.secret and admin.toml at the first run.
 dodeca_admin_directory: "{{ lookup('ansible.builtin.env', 'HOME') }}/dodeca"
 # On the admin machine: keys and certificates, which every machine gets in /etc/dodeca.
+# A file that a machine already has is never replaced.
 dodeca_files: []
 dodeca_racks: []
 dodeca_luks_key_file: ""

@@ -47,7 +47,24 @@
   failed_when: >-
     dodeca_present_id.stdout not in lookup('ansible.builtin.file', dodeca_admin_directory ~ '/cluster.toml')
 
-- name: Copy the cluster's identity, keys and certificates
+- name: Compare the machine's cluster secret
+  ansible.builtin.stat:
+    path: "{{ dodeca_etc }}/cluster.secret"
+  register: dodeca_present_secret
+
+# An admin directory from before a rotation must not replace the secret that is in use.
+- name: Check that the cluster accepts a secret that replaces another
+  ansible.builtin.command:
+    argv: ["{{ dodeca_binary }}", node, list, "{{ dodeca_admin_flag }}", --timeout=10s]
+  changed_when: false
+  delegate_to: localhost
+  become: false
+  when:
+    - dodeca_present_secret.stat.exists
+    - dodeca_present_secret.stat.checksum !=
+      lookup('ansible.builtin.file', dodeca_admin_directory ~ '/cluster.secret', rstrip=false) | hash('sha1')
+
+- name: Copy the cluster's identity
   ansible.builtin.copy:
     src: "{{ item }}"
     dest: "{{ dodeca_etc }}/"
@@ -56,4 +73,15 @@
   diff: false
   loop: >-
     {{ ['/cluster.toml', '/cluster.secret', '/admin.toml']
-       | map('regex_replace', '^', dodeca_admin_directory) | list + dodeca_files }}
+       | map('regex_replace', '^', dodeca_admin_directory) | list }}
+
+# A machine's file may be a renewed certificate, or the only key that opens its disks.
+- name: Copy the keys and certificates that the machine lacks
+  ansible.builtin.copy:
+    src: "{{ item }}"
+    dest: "{{ dodeca_etc }}/{{ item | basename }}"
+    owner: "{{ omit if dodeca_is_trial else 'dodeca' }}"
+    mode: "0600"
+    force: false
+  diff: false
+  loop: "{{ dodeca_files }}"

@@ -1,0 +1,14 @@
+#include "map/key_description.h"
+
+#include "common/index_name.h"
+
+namespace dodeca {
+
+std::string describe_key(const ClusterMap& map, const ObjectKey& key) {
+  std::string text = find_bucket_name(map, key.bucket) + "/" + key.name;
+  if (key.kind == KeyKind::kObject) return text;
+  text = fmt::format("upload {} to {}", format_upload_id(key.upload_id), text);
+  return key.kind == KeyKind::kPart ? fmt::format("part {} of {}", key.part_number, text) : text;
+}
+
+}  // namespace dodeca
