@@ -108,7 +108,7 @@ Status check_formatted_directory(const std::filesystem::path& path, ClusterId cl
   const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create();
   const Result<std::unique_ptr<Directory>> directory = runtime->open_directory(path);
   // A running node holds the lock, and has made these checks.
-  if (has_error_code(directory, ErrorCode::kAlreadyExists)) return {};
+  if (has_error_code(directory, ErrorCode::kFailedPrecondition)) return {};
   DODECA_RETURN_IF_ERROR(directory);
   DODECA_RETURN_IF_ERROR(runtime->run_task(store::read_layout(**directory, "data", cluster_id)));
   return runtime->run_task(check_disk_owner(**directory, name));
@@ -160,7 +160,11 @@ Result<Report> run_add(AdminClient& client, const Arguments& arguments) {
                           fmt::format("Node {} can be added.", name)};
   const std::filesystem::path config_path =
       arguments.get_path("config-directory") / (name + ".toml");
-  if (!response.refusal) {
+  // A member's file may have the former name of a renamed rack.
+  const bool is_member = std::ranges::any_of((*map)->nodes, [&](const NodeInfo& node) {
+    return node.name == name && node.membership != NodeMembership::kRemoved;
+  });
+  if (!response.refusal && !is_member) {
     const Result<std::optional<Refusal>> refusal = check_against_config(config_path, arguments);
     DODECA_RETURN_IF_ERROR(refusal);
     response.refusal = *refusal;

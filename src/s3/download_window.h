@@ -20,7 +20,8 @@ class DownloadWindow {
   // One of these must succeed before read_next. They do nothing if one already has.
   bool try_reserve_minimum();
   Task<Status> reserve_minimum();
-  // Resizes the window, and reads within it. Requires: the last result has been sent.
+  // Resizes the window, and reads within it. Requires: the last result has been sent, and `reader`
+  // is the same in each call and is not destroyed while the event loop can reach the window.
   Task<Result<BufferChain>> read_next(ObjectReader& reader);
 
  private:
@@ -32,10 +33,16 @@ class DownloadWindow {
   std::uint64_t compute_target_size();
   void add_reservation(MemoryPool::Reservation reservation);
   bool try_grow();
+  void shrink_to_size(std::uint64_t required_size);
+  bool is_pool_scarce() const { return 2 * budget_.download_bytes_ >= budget_.download_capacity_; }
+  Task<Status> read_batch(ObjectReader& reader);
+  void start_pause_timer(ObjectReader& reader, std::uint64_t sending_size);
 
   Runtime& runtime_;
   MemoryBudget& budget_;
   boost::container::static_vector<MemoryPool::Reservation, kMaxReservationCount> reservations_;
+  BufferChain unsent_bytes_;  // In reverse order.
+  Timer pause_timer_;
   std::uint64_t returned_bytes_ = 0;
   double recent_bytes_ = 0;  // Sent bytes, which decay by the factor e per second.
   TimePoint decay_time_;

@@ -11,6 +11,8 @@ namespace dodeca {
 
 inline constexpr Duration kReadRequestTimeout = 10s;
 
+struct RetainerRegistry;
+
 // What the reads of one client share.
 struct ReadContext {
   ClusterConnection& connection;
@@ -20,6 +22,7 @@ struct ReadContext {
   HedgePolicy first_round_policy{3ms, 15ms};
   HedgePolicy batch_policy{10ms, 100ms};
   BlobListCache blob_lists;
+  std::shared_ptr<RetainerRegistry> retainer_registry;  // Null before the first long read.
 };
 
 // A non-empty byte interval of one blob.

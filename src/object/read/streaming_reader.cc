@@ -1,7 +1,5 @@
 #include "object/read/streaming_reader.h"
 
-#include "object/write/piece_backfill.h"
-
 namespace dodeca {
 namespace {
 
@@ -9,8 +7,6 @@ constexpr std::uint64_t kMinReadAhead = 2 * kRowSize;
 constexpr std::uint64_t kMaxReadAhead = 16 * kRowSize;
 constexpr RowIndex kMaxBatchRowCount = 4;
 constexpr std::size_t kMaxBatchCount = 8;
-// With more blobs than this, asking whether a renewal is needed is cheaper than the renewal.
-constexpr std::size_t kMaxUncheckedRenewalCount = 2;
 
 // A partial row gets a batch of its own, so that only its required blocks are fetched.
 BlobExtent trim_to_uniform_rows(BlobExtent extent) {
@@ -46,12 +42,13 @@ StreamingReader::StreamingReader(ReadContext& context, ReadResult result)
 
 void StreamingReader::begin_streaming() {
   batches_.emplace();
-  scope_.spawn(renew_retention());
-  scope_.spawn(restore_superseded_pieces());
+  retained_bytes_.interval = interval_;
+  retainer_ = VersionRetainer::add_reader(context_, record_, retained_bytes_);
 }
 
 Task<Result<BufferChain>> StreamingReader::read_next() {
   DODECA_CO_RETURN_IF_ERROR(status_);
+  retained_bytes_.interval.begin = consumed_offset_;
   if (consumed_offset_ == interval_.end) co_return BufferChain{};
   if (!first_bytes_.empty()) {
     consumed_offset_ += get_total_size(first_bytes_);
@@ -79,6 +76,17 @@ std::uint64_t StreamingReader::limit_buffered_bytes(std::uint64_t size) {
     if (!batches_) begin_streaming();
   }
   return std::max(size, requested_offset_ - consumed_offset_);
+}
+
+bool StreamingReader::discard_buffers(std::uint64_t unread_size) {
+  if (!batches_) return false;  // Nothing has retained the version.
+  scope_.cancel_all();
+  batches_->clear();
+  first_bytes_.clear();
+  consumed_offset_ -= unread_size;
+  requested_offset_ = consumed_offset_;
+  read_ahead_ = kMinReadAhead;
+  return true;
 }
 
 // More read-ahead helps only a caller that waits for the nodes.
@@ -121,66 +129,6 @@ Task<> StreamingReader::fetch_batch(BlobExtent extent, Future<Result<BufferChain
   if (!status) status = co_await fetch.fetch_missing_blocks(record_.key, true);
   output.set_value(status.and_then([&] { return fetch.decode_extent(); }));
   fetch.fill_cache();
-}
-
-Task<> StreamingReader::renew_retention() {
-  ClusterConnection& connection = context_.connection;
-  while (true) {
-    co_await connection.get_runtime().sleep_for(kBlobRetention / 4);
-    const std::vector<BlobExtent> extents = list_unread_extents();
-    if (extents.empty()) co_return;
-    if (extents.size() > kMaxUncheckedRenewalCount && co_await check_superseded() == false)
-      continue;
-    for (const BlobExtent& extent : extents) {
-      const GroupRoute route = make_route(connection, record_.key);
-      for (HolderIndex holder = 0; holder < std::ssize(route.holders); ++holder) {
-        if (route.holders[holder].node == kNoNode) continue;
-        std::ignore = connection.get_rpc_client().call(
-            route.holders[holder].address,
-            GetBlocksRequest{route.make_header(holder), extent.blob.id}, kReadRequestTimeout);
-      }
-      co_await connection.get_runtime().yield_to_event_loop();
-    }
-  }
-}
-
-// An owner retains a superseded blob only until its process ends, and a new owner never gets it.
-Task<> StreamingReader::restore_superseded_pieces() {
-  ClusterConnection& connection = context_.connection;
-  OwnerChangeWatcher watcher(connection, record_.key, OwnerChange::kNewProcess);
-  while (true) {
-    const SlotSet slots = co_await watcher.wait_for_change();
-    const Result<bool> is_superseded = co_await check_superseded();
-    if (!is_superseded) watcher.retry_slots(slots);
-    if (is_superseded != true) continue;
-    for (const BlobExtent& extent : list_unread_extents()) {
-      if (!co_await backfill_pieces(connection, record_.key, extent, slots,
-                                    connection.get_map()->epoch)) {
-        watcher.retry_slots(slots);
-      }
-    }
-  }
-}
-
-Task<Result<bool>> StreamingReader::check_superseded() {
-  if (is_superseded_) co_return true;
-  const Result<ReadResult> latest =
-      co_await read_latest_version(context_, record_.key, kEmptyRange);
-  if (!latest && latest.error().code != ErrorCode::kNotFound) co_return Failure(latest.error());
-  is_superseded_ |= !latest || latest->record.blobs != record_.blobs;
-  co_return is_superseded_;
-}
-
-std::vector<BlobExtent> StreamingReader::list_unread_extents() const {
-  std::vector<BlobExtent> extents;
-  std::uint64_t offset = 0;
-  for (const BlobReference& blob : record_.blobs) {
-    const std::uint64_t begin = std::max(offset, consumed_offset_);
-    const std::uint64_t end = std::min(offset + blob.size, interval_.end);
-    if (begin < end) extents.push_back({blob, {begin - offset, end - offset}});
-    offset += blob.size;
-  }
-  return extents;
 }
 
 }  // namespace dodeca

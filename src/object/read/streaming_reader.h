@@ -4,6 +4,7 @@
 
 #include "object/object_client.h"
 #include "object/read/quorum_read.h"
+#include "object/read/version_retainer.h"
 
 namespace dodeca {
 
@@ -19,6 +20,7 @@ class StreamingReader final : public ObjectReader {
   ByteInterval get_interval() const override { return interval_; }
   Task<Result<BufferChain>> read_next() override;
   std::uint64_t limit_buffered_bytes(std::uint64_t size) override;
+  bool discard_buffers(std::uint64_t unread_size) override;
 
  private:
   void adapt_read_ahead();
@@ -26,10 +28,6 @@ class StreamingReader final : public ObjectReader {
   // `returned_size` is that of the batch that the caller still holds.
   void start_batches(std::uint64_t returned_size);
   Task<> fetch_batch(BlobExtent extent, Future<Result<BufferChain>> output);
-  Task<> renew_retention();
-  Task<> restore_superseded_pieces();
-  Task<Result<bool>> check_superseded();
-  std::vector<BlobExtent> list_unread_extents() const;
 
   ReadContext& context_;
   WriteRecord record_;
@@ -40,7 +38,8 @@ class StreamingReader final : public ObjectReader {
   std::uint64_t read_ahead_;        // The limit of requested_offset_ - consumed_offset_.
   std::uint64_t max_buffered_bytes_ = kMaxReaderBufferSize;
   std::optional<std::deque<Future<Result<BufferChain>>>> batches_;  // Absent for a small read.
-  bool is_superseded_ = false;
+  VersionRetainer::ReaderInterval retained_bytes_;
+  std::shared_ptr<VersionRetainer> retainer_;
   Status status_;
   TaskScope scope_;
 };

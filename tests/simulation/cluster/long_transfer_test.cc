@@ -4,6 +4,7 @@
 
 #include "map/availability.h"
 #include "simulation/cluster/simulated_cluster.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -97,6 +98,31 @@ TEST_F(LongTransferTest, DownloadOfAnOverwrittenObjectSpansARoll) {
 
 TEST_F(LongTransferTest, DownloadOfAnOverwrittenObjectSpansDrains) {
   download_overwritten_object_across([this](int slot) { drain_owner(slot); });
+}
+
+TEST_F(LongTransferTest, DownloadOfAnOverwrittenObjectSpansSuccessivePartitions) {
+  download_overwritten_object_across([this](int slot) {
+    if (slot >= kReplacedOwnerCount) return;
+    cluster_.simulator.run_for(1s);
+    const auto partition = cluster_.add_partition({{cluster_.list_owners(key_)[slot]}});
+    cluster_.simulator.run_for(kBlobRetention + 3s);
+    cluster_.remove_partition(partition);
+    wait_for_available_slots();
+    cluster_.simulator.run_for(2s);
+  });
+}
+
+// The gateway cannot restore the rows before the sources are released.
+TEST_F(LongTransferTest, UploadSpansFiveDrainsWhileItsGatewayIsPaused) {
+  const std::unique_ptr<ObjectWriter> writer = gateway_->client->begin_write(key_);
+  ASSERT_TRUE(run_task(writer->append(Buffer(content_))));
+  cluster_.simulator.run_for(1s);
+  gateway_->process->pause();
+  for (int slot = 0; slot < kReplacedOwnerCount; ++slot) drain_owner(slot);
+  cluster_.simulator.run_for(1min);
+  gateway_->process->resume();
+  cluster_.simulator.run_for(10s);
+  EXPECT_KNOWN_BUG("G1", run_task(writer->commit({})));
 }
 
 using RangeReadTest = LongTransferTest;

@@ -316,5 +316,23 @@ TEST_F(ReadTest, RenewsTheRetentionOfUnreadBlobsWhileTheReaderLives) {
   EXPECT_THAT(renewal_counts, testing::IsEmpty());
 }
 
+TEST_F(ReadTest, ReadersOfOneVersionShareItsRenewalAndItsRestoration) {
+  insert_version(kKey, {draw_content(3 * kRowSize), "second", "third", "fourth"});
+  std::vector<std::unique_ptr<ObjectReader>> readers(50);
+  for (auto& reader : readers) reader = run_task(client->open_object(kKey, {})).value();
+  insert_version(kKey, {"new"});
+  simulator.run_for(1s);
+  FakeNode& node = nodes[11];
+  node.request_counts.clear();
+  simulator.run_for(kBlobRetention);
+  EXPECT_EQ(node.count_requests<GetBlocksRequest>(), 4 * 4);
+
+  node.blobs.clear();
+  map.nodes[11].boot_id = BootId{77};
+  commit_map();
+  simulator.run_for(5s);
+  EXPECT_EQ(node.count_requests<PutBlocksRequest>(), 4);
+}
+
 }  // namespace
 }  // namespace dodeca

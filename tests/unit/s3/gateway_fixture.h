@@ -49,6 +49,10 @@ class TestConnection {
 
   Status send_bytes(std::string_view bytes);
   Response read_response(bool has_body = true);
+  // Receives at least `size` bytes, which the next read_response includes.
+  void receive_bytes(std::size_t size) {
+    while (input_.size() < size) ASSERT_TRUE(receive_input());
+  }
   // Returns whether the server closes the connection within `timeout`, without sending a byte.
   bool wait_for_close(Duration timeout = 1s);
   void close_output() { stream_->close_output(); }

@@ -13,6 +13,10 @@ class MemoryBackend::Reader final : public ObjectReader {
   const WriteRecord& get_record() const override { return object_.record; }
   ByteInterval get_interval() const override { return interval_; }
   std::uint64_t limit_buffered_bytes(std::uint64_t size) override { return size; }
+  bool discard_buffers(std::uint64_t unread_size) override {
+    offset_ -= unread_size;
+    return true;
+  }
   Task<Result<BufferChain>> read_next() override {
     DODECA_CO_RETURN_IF_ERROR(backend_.object_status);
     const std::size_t size = std::min(kReadSize, interval_.end - offset_);
