@@ -10,6 +10,9 @@
 namespace dodeca {
 namespace {
 
+// Each period can nest a table, and toml++ recurses without a limit.
+constexpr int kMaxPeriodCount = 4096;
+
 Result<std::string> convert_value(const toml::node& node, const Parameter& parameter,
                                   const std::filesystem::path& directory) {
   const bool is_count = parameter.type == ValueType::kCount;
@@ -49,6 +52,10 @@ Result<std::vector<std::string>> convert_values(const toml::node& node, const Pa
 Result<toml::table> parse_toml_file(const std::filesystem::path& path) {
   const Result<std::string> text = read_text_file(path);
   if (!text) return make_error(ErrorCode::kInvalidArgument, "{}", text.error().message);
+  if (const auto count = std::ranges::count(*text, '.'); count > kMaxPeriodCount) {
+    return make_error(ErrorCode::kInvalidArgument, "{}: period_count={} exceeds max_count={}",
+                      path.native(), count, kMaxPeriodCount);
+  }
   try {
     return toml::parse(*text);
   } catch (const toml::parse_error& error) {

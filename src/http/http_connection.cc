@@ -54,7 +54,7 @@ Task<std::optional<HttpResult<HttpRequest>>> HttpConnection::read_request() {
 Task<bool> HttpConnection::serve_request(const HttpResult<HttpRequest>& request) {
   if (!request) {
     is_keep_alive_ = false;
-    if (co_await send_response(handler_.handle_error(request.error()), true)) {
+    if (co_await send_response(handler_.handle_error(request.error(), *this), true)) {
       co_await close_gracefully();
     }
     co_return false;

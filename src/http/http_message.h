@@ -98,6 +98,8 @@ class RequestBody {
 class HttpExchange : public RequestBody {
  public:
   virtual Address get_remote_address() const = 0;
+  // Whether the client has stopped waiting for the response, so that no write should begin.
+  virtual bool is_abandoned() const = 0;
   // While set, the server may cancel the handler or its response to admit another connection.
   virtual void set_replaceable(bool is_replaceable) = 0;
   // Sends the header and the body of `start` at the first call, and `padding` at each call. Of the
@@ -114,7 +116,7 @@ class HttpHandler {
   // The handler need not read all of the body.
   virtual Task<HttpResponse> handle_request(const HttpRequest& request, HttpExchange& exchange) = 0;
   // Returns the response to a request whose header could not be received.
-  virtual HttpResponse handle_error(HttpError error) = 0;
+  virtual HttpResponse handle_error(HttpError error, HttpExchange& exchange) = 0;
 };
 
 }  // namespace dodeca

@@ -31,6 +31,8 @@ class Stream {
   // Signals the end of the stream to the peer. Reads continue to work.
   virtual void close_output() = 0;
   virtual Address get_remote_address() const = 0;
+  // If the peer has closed its output, returns the time since its last bytes arrived; else zero.
+  virtual Duration get_hang_up_age() const { return {}; }
 };
 
 class Listener {

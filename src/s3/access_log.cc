@@ -10,8 +10,9 @@ namespace {
 
 using Line = nlohmann::ordered_json;
 
-// A client without a key must not be able to fill the log with long lines.
-constexpr std::size_t kMaxFieldSize = 2048;
+// A client without a key must not be able to fill the log with long lines. An encoded copy source
+// has up to 3 bytes for each byte of its bucket and key.
+constexpr std::size_t kMaxFieldSize = 4096;
 
 void set_text(Line& line, const char* name, std::string_view text) {
   if (!text.empty()) line[name] = text.substr(0, kMaxFieldSize);

@@ -7,12 +7,17 @@ ChangeOrigin OperationContext::get_origin() const {
   return {fmt::format("{}@{}", record.access_key_id, address.substr(0, address.rfind(':')))};
 }
 
-Task<Status> OperationContext::reserve_memory(std::uint64_t size) {
+S3Status OperationContext::check_client_waits() const {
+  if (is_read_method(request.http.method) || !exchange.is_abandoned()) return {};
+  return make_s3_error(kRequestTimeout, "the client closed the connection before the write began");
+}
+
+Task<S3Status> OperationContext::reserve_memory(std::uint64_t size) {
   reservation = {};
   Result<MemoryBudget::Reservation> result = co_await memory_budget.reserve(size);
   DODECA_CO_RETURN_IF_ERROR(result);
   reservation = std::move(*result);
-  co_return {};
+  co_return check_client_waits();
 }
 
 Task<S3Result<std::optional<XmlElement>>> OperationContext::read_xml_body(

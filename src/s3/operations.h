@@ -29,8 +29,10 @@ struct OperationContext {
   ObjectClient& get_object_client() const { return backend.get_object_client(); }
   // For the event of a change of a bucket.
   ChangeOrigin get_origin() const;
+  // Fails for a write whose client has timed out: it may have repeated the write and gone on.
+  S3Status check_client_waits() const;
   // Replaces `reservation`. The old one is released first, so that waiters cannot deadlock.
-  Task<Status> reserve_memory(std::uint64_t size);
+  Task<S3Status> reserve_memory(std::uint64_t size);
   // Reads and verifies the body. Returns nothing if it is empty.
   Task<S3Result<std::optional<XmlElement>>> read_xml_body(std::string_view root_name,
                                                           XmlBodyOptions options = {});

@@ -244,6 +244,17 @@ S3Result<Authorization> parse_authorization(const S3Request& request, std::strin
   return authorization;
 }
 
+std::string_view find_access_key_id(const S3Request& request) {
+  if (request.query_signature_v2) return request.query_signature_v2->access_key_id;
+  constexpr std::string_view kField = "Credential=";
+  const std::string_view header = request.http.find_header("authorization").value_or("");
+  const std::size_t offset = header.find(kField);
+  const std::string_view credential = offset != header.npos
+                                    ? header.substr(offset + kField.size())
+                                    : request.find_parameter("X-Amz-Credential").value_or("");
+  return credential.substr(0, credential.find_first_of("/, "));
+}
+
 S3Status SignatureChain::verify_chunk(std::string_view hash, std::string_view signature) {
   return verify_next("PAYLOAD", fmt::format("{}\n{}", kEmptySha256, encode_hex(hash)), signature);
 }

@@ -31,6 +31,9 @@ struct Authorization {
 S3Result<Authorization> parse_authorization(const S3Request& request, std::string_view region,
                                             WallTime now);
 
+// Returns the access key id that the request states, also if parse_authorization rejects it.
+std::string_view find_access_key_id(const S3Request& request);
+
 // For a signature that states only its expiry time, which is `remaining_s` seconds from now.
 S3Status validate_remaining_lifetime(std::uint64_t remaining_s);
 // Checks the date, the region and the service of a version 4 credential. An error has `code`.

@@ -126,6 +126,15 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
   }
 
   Address get_remote_address() const override { return peer_.address; }
+  Duration get_hang_up_age() const override {
+    TimePoint data_time = last_data_time_;
+    for (const Segment& segment : endpoint_->input) {
+      if (segment.arrival_time > get_time()) break;
+      if (segment.kind != SegmentKind::kData) return get_time() - data_time;
+      data_time = segment.arrival_time;
+    }
+    return {};
+  }
 
  private:
   TimePoint get_time() const { return network_.simulator_.get_time(); }
@@ -146,6 +155,7 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
          input.front().arrival_time <= get_time();
          input.pop_front()) {
       endpoint_->input_size -= input.front().data.size();
+      last_data_time_ = input.front().arrival_time;
       chain.push_back(std::move(input.front().data));
     }
     return join_buffers({chain.data(), chain.size()});
@@ -171,6 +181,7 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
   SimulatedNetwork& network_;
   std::shared_ptr<Endpoint> endpoint_;  // Shares ownership of the Connection.
   Endpoint& peer_;
+  TimePoint last_data_time_ = get_time();  // The arrival of the last segment that was read.
 };
 
 class SimulatedNetwork::SimulatedListener final : public Listener {

@@ -172,7 +172,7 @@ Task<HttpResponse> MonitoringServer::handle_request(const HttpRequest& request,
   co_return make_response(200, co_await sources_.render_dashboard(), "text/html; charset=utf-8");
 }
 
-HttpResponse MonitoringServer::handle_error(HttpError /*error*/) {
+HttpResponse MonitoringServer::handle_error(HttpError /*error*/, HttpExchange& /*exchange*/) {
   return make_response(400, "malformed request\n");
 }
 

@@ -49,7 +49,7 @@ class MonitoringServer final : private HttpHandler {
 
  private:
   Task<HttpResponse> handle_request(const HttpRequest& request, HttpExchange& exchange) override;
-  HttpResponse handle_error(HttpError error) override;
+  HttpResponse handle_error(HttpError error, HttpExchange& exchange) override;
   Task<HttpResponse> serve_metrics();
   Task<Status> check_readiness();
   std::optional<HttpResponse> refuse_viewer(const HttpRequest& request) const;

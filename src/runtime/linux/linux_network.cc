@@ -139,6 +139,12 @@ class TcpStream final : public Stream {
 
   void close_output() override { shutdown(socket_.get(), SHUT_WR); }
   Address get_remote_address() const override { return remote_address_; }
+  Duration get_hang_up_age() const override {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    return info.tcpi_state == TCP_ESTABLISHED ? 0ms : info.tcpi_last_data_recv * 1ms;
+  }
 
  private:
   // Uses the thread's receive buffer if `destination` is empty.

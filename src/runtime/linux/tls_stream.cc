@@ -147,6 +147,7 @@ class TlsStream final : public Stream {
 
   void close_output() override { transport_->close_output(); }
   Address get_remote_address() const override { return transport_->get_remote_address(); }
+  Duration get_hang_up_age() const override { return transport_->get_hang_up_age(); }
 
  private:
   // Marks the handshake as driven by one operation, until that completes or is cancelled.

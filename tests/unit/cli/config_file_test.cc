@@ -81,6 +81,13 @@ TEST_F(ConfigFileTest, EveryTypoIsAcceptedOrNamesItsLine) {
   }
 }
 
+TEST_F(ConfigFileTest, RefusesDeeplyNestedKeys) {
+  for (const std::size_t depth : {4096, 400'000}) {
+    const std::string text = fmt::format("{} = 1", fmt::join(std::vector(depth, 'a'), "."));
+    EXPECT_TRUE(has_error_code(load_text(text), ErrorCode::kInvalidArgument));
+  }
+}
+
 class ClusterFileTest : public ScratchDirectoryTest {
  protected:
   Result<ClusterId> create_files() {

@@ -190,5 +190,43 @@ TEST_F(AdmissionTest, PlayersThatPauseAfterAFastStartReturnTheirBuffers) {
   EXPECT_TRUE(connections_.front().read_response().body == std::string(24 << 20, 'a'));
 }
 
+TEST_F(AdmissionTest, SmallCopyDoesNotWaitForLargeUploads) {
+  put_object("source", "a");
+  start_request({"PUT", "/bucket/upload", {{"content-length", "9000000"}}});
+  simulator_.run_for(100ms);
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/copy", {{"x-amz-copy-source", "bucket/source"}}}), "200");
+}
+
+TEST_F(AdmissionTest, CopyThatWaitsForBuffersEndsWithItsClient) {
+  put_object("source", std::string(4 << 20, 'a'));
+  start_request({"PUT", "/bucket/upload", {{"content-length", "9000000"}}});
+  simulator_.run_for(100ms);
+  start_request({"PUT", "/bucket/copy", {{"x-amz-copy-source", "bucket/source"}}});
+  simulator_.run_for(1500ms);
+  connections_.pop_back();
+  put_object("copy", "newer");
+  connections_.pop_back();
+  simulator_.run_for(10s);
+  EXPECT_EQ(get_content("copy").substr(0, 10), "newer");
+}
+
+TEST_F(AdmissionTest, ResumedGatewayBeginsNoWriteOfAClientThatHasTimedOut) {
+  put_object("source", "source");
+  const Request requests[] = {{"PUT", "/bucket/a", {{"x-amz-copy-source", "bucket/source"}}},
+                              {"PUT", "/bucket/a", {}, "older"},
+                              {"DELETE", "/bucket/a"}};
+  for (const Request& request : requests) {
+    put_object("a", "newer");
+    server_process_.pause();
+    start_request(request);
+    simulator_.run_for(3s);
+    connections_.clear();
+    simulator_.run_for(1s);
+    server_process_.resume();
+    simulator_.run_for(1s);
+    EXPECT_EQ(get_content("a"), "newer");
+  }
+}
+
 }  // namespace
 }  // namespace dodeca::s3
