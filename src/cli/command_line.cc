@@ -96,6 +96,11 @@ Result<Arguments> collect_arguments(const CLI::App& app, const Command& command)
     arguments.merge_missing(std::move(*file_arguments));
   }
   for (const Parameter& parameter : command.parameters) {
+    for (const std::string& other : parameter.required_parameters) {
+      if (!arguments.is_specified(parameter.name) || arguments.is_specified(other)) continue;
+      return make_error(ErrorCode::kInvalidArgument, "{} is set, but {} is not",
+                        get_config_key(parameter), get_config_key({other}));
+    }
     if (parameter.occurrence != Occurrence::kRequired || arguments.is_specified(parameter.name)) {
       continue;
     }

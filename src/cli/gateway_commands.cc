@@ -50,9 +50,6 @@ std::shared_ptr<ObjectCache> create_cache(const Arguments& arguments) {
 
 // The result is null for plain HTTP.
 Result<std::shared_ptr<ServerCertificate>> load_certificate(const Arguments& arguments) {
-  if (arguments.is_specified("tls-certificate") != arguments.is_specified("tls-key")) {
-    return make_error(ErrorCode::kInvalidArgument, "HTTPS needs both tls_certificate and tls_key");
-  }
   if (!arguments.is_specified("tls-key")) {
     if (!arguments.get_address("listen").is_loopback()) {
       log_warning("listen={} serves unencrypted HTTP; set tls_certificate and tls_key",
@@ -119,9 +116,8 @@ Commands make_gateway_commands() {
            {"threads", ValueType::kCount,
             "Event loops (default: 2/3 of --cpus, else 3/8 of the cores and at most 12)",
             Occurrence::kOptional, "", 256},
-           {"tls-certificate", ValueType::kPath,
-            "Serve HTTPS with this PEM chain; reloaded when it changes"},
-           {"tls-key", ValueType::kPath, "The PEM private key of the certificate"},
+           {.name = "tls-certificate", .type = ValueType::kPath, .description = "Serve HTTPS with this PEM chain; reloaded when it changes", .required_parameters = {"tls-key"}},
+           {.name = "tls-key", .type = ValueType::kPath, .description = "The PEM private key of the certificate", .required_parameters = {"tls-certificate"}},
            {.name = "domain",
             .description = "A host name of the endpoint; BUCKET.DOMAIN addresses a bucket",
             .occurrence = Occurrence::kRepeated,

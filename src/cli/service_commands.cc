@@ -19,10 +19,6 @@ using RunProcess =
 
 // Returns the empty path for a node with one directory.
 Result<std::filesystem::path> get_fast_directory(const Arguments& arguments) {
-  if (arguments.is_specified("fast-directory") != arguments.is_specified("fast-capacity")) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "fast_directory and fast_capacity must be set together");
-  }
   if (!arguments.is_specified("fast-directory")) return std::filesystem::path();
   // The empty component gives both paths a trailing separator.
   const auto resolve_path = [&](const char* name) {
@@ -169,9 +165,8 @@ std::vector<Parameter> make_node_parameters(Occurrence occurrence) {
           {"rack", ValueType::kName, "The node's failure domain", occurrence},
           make_peer_address_parameter("listen", "The address that peers connect to", occurrence),
           {"capacity", ValueType::kSize, "The quota of the data directory", occurrence},
-          {"fast-directory", ValueType::kPath,
-           "A directory on flash for the index, the records and the small pieces"},
-          {"fast-capacity", ValueType::kSize, "The quota of the fast directory"}};
+          {.name = "fast-directory", .type = ValueType::kPath, .description = "A directory on flash for the index, the records and the small pieces", .required_parameters = {"fast-capacity"}},
+          {.name = "fast-capacity", .type = ValueType::kSize, .description = "The quota of the fast directory", .required_parameters = {"fast-directory"}}};
 }
 
 }  // namespace

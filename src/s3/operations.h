@@ -14,6 +14,13 @@ namespace dodeca::s3 {
 inline constexpr std::uint64_t kMaxObjectSize = std::uint64_t{5} << 30;
 // The batches that an ObjectWriter has in flight or is filling, with their parity.
 inline constexpr std::uint64_t kUploadWindowSize = 8 << 20;
+// What a GET or a copy reserves before it knows the size of the object.
+inline constexpr std::uint64_t kInitialReservationSize = 128 * 1024;
+
+// The data, its parity and a partial row.
+inline std::uint64_t get_upload_window_size(std::uint64_t object_size) {
+  return std::min(2 * object_size, kUploadWindowSize);
+}
 
 struct XmlBodyOptions {
   std::size_t max_size = kMaxXmlSize;

@@ -8,9 +8,6 @@
 namespace dodeca::s3 {
 namespace {
 
-// What a GET reserves before it knows the size of the object.
-constexpr std::uint64_t kInitialReservationSize = 128 * 1024;
-
 struct ObjectStream final : ResponseStream {
   ObjectStream(Runtime& runtime, MemoryBudget& budget) : window(runtime, budget) {}
 

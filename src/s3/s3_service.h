@@ -24,7 +24,7 @@ class S3Service final : public HttpHandler {
   TrafficMeter& get_traffic_meter() { return traffic_meter_; }
 
   Task<HttpResponse> handle_request(const HttpRequest& request, HttpExchange& exchange) override;
-  HttpResponse handle_error(HttpError error) override;
+  HttpResponse handle_error(HttpError error, HttpExchange& exchange) override;
 
  private:
   struct Identity {
@@ -38,6 +38,10 @@ class S3Service final : public HttpHandler {
   Task<S3Result<Identity>> authenticate_request(FormUpload* form, AccessRecord& record);
   AdmissionController* find_admission_controller(const S3Request& request);
   std::string generate_request_id();
+  // Answers, counts and logs a request that could not be parsed.
+  HttpResponse reject_request(const AccessRecord& record, const S3Error& error);
+  // Makes a failure within the body of `response` reach the logs and the metrics.
+  void observe_download(const AccessRecord& record, HttpResponse& response);
   HttpResponse finish_response(S3Result<HttpResponse> result, std::string_view path,
                                std::string_view request_id);
   void log_server_error(const S3Error& error, std::string_view path, std::string_view request_id);

@@ -6,11 +6,6 @@
 namespace dodeca::s3 {
 namespace {
 
-// The data, its parity and a partial row.
-std::uint64_t get_upload_window_size(std::uint64_t object_size) {
-  return std::min(2 * object_size, kUploadWindowSize);
-}
-
 // Writes an object or a part.
 OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata metadata,
                             PayloadOptions options) {

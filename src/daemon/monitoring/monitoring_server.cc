@@ -83,9 +83,8 @@ void write_process_metrics(WallTime start_time, MetricsWriter& writer) {
 std::vector<Parameter> make_monitoring_parameters() {
   return {{"monitoring-listen", ValueType::kAddress,
            "Serve health checks and metrics here; a monitor also serves the dashboard"},
-          {"monitoring-certificate", ValueType::kPath,
-           "Serve them over TLS 1.3 with this PEM chain; metrics need it beyond loopback"},
-          {"monitoring-key", ValueType::kPath, "The PEM private key of that certificate"}};
+          {.name = "monitoring-certificate", .type = ValueType::kPath, .description = "Serve them over TLS 1.3 with this PEM chain; metrics need it beyond loopback", .required_parameters = {"monitoring-key", "monitoring-listen"}},
+          {.name = "monitoring-key", .type = ValueType::kPath, .description = "The PEM private key of that certificate", .required_parameters = {"monitoring-certificate"}}};
 }
 
 Result<MonitoringOptions> parse_monitoring_options(const Arguments& arguments) {
@@ -93,12 +92,6 @@ Result<MonitoringOptions> parse_monitoring_options(const Arguments& arguments) {
   const bool has_key = arguments.is_specified("monitoring-key");
   if (arguments.is_specified("monitoring-listen")) {
     options.listen_address = arguments.get_address("monitoring-listen");
-  }
-  if (has_key != arguments.is_specified("monitoring-certificate") ||
-      (has_key && !options.listen_address)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "monitoring over TLS needs monitoring_listen, monitoring_certificate and "
-                      "monitoring_key");
   }
   if (!has_key) return options;
   const auto certificate =

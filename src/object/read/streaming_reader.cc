@@ -79,7 +79,8 @@ std::uint64_t StreamingReader::limit_buffered_bytes(std::uint64_t size) {
 }
 
 bool StreamingReader::discard_buffers(std::uint64_t unread_size) {
-  if (!batches_) return false;  // Nothing has retained the version.
+  if (!batches_ && first_bytes_.empty()) return false;  // Nothing has retained the version.
+  if (!batches_) begin_streaming();
   scope_.cancel_all();
   batches_->clear();
   first_bytes_.clear();

@@ -1,0 +1,15 @@
+# L17: an abandoned copy ran later, with later bytes
+
+**Found by** an independent model-run test of the clients, without a fault. pyarrow gave up on a copy that waited silently for
+buffers, repeated it, and rewrote the source. The first copy then opened that source and overwrote the moved file: 2 of 828 moves.
+
+**Cause.** The wait preceded both the keep-alive and the read of the source. Only a failed write showed a disconnect, so a
+request that had waited, also in the socket of a paused gateway, began whenever its turn came.
+
+**Fix.** A copy opens its source first, and waits for buffers under the keep-alive. No write of any kind begins, or continues after a
+wait for buffers, if the client has closed its side and its last byte is over 1 s old. `TCP_INFO` gives both without an event of the loop,
+which a gateway that has just resumed has not seen yet. A write that has begun can still take effect after its client has left.
+
+**Tests.** `AdmissionTest.CopyThatWaitsForBuffersEndsWithItsClient` and `ResumedGatewayBeginsNoWriteOfAClientThatHasTimedOut`.
+
+**Cost.** Two system calls per write. A client that closes only its output gets `RequestTimeout` if its write waits for over 1 s.

@@ -1,0 +1,17 @@
+# O5: `dodeca-add-disk` did more or less than it said
+
+**Found by** an independent model-run test of the operator's tools.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `--check` and `--help` formatted the device | They were only passed on to `node add` | The script ends after them |
+| A corrected rack was ignored | An existing config file was kept unread | `CONFIG_DIFFERS`, before any change |
+| The node's own disk was refused after a new system disk | A missing config file implied a format | A disk of this cluster and this node is accepted |
+| The node could not read its files | The umask applied, and the `chown` followed only a format | `fchmod`, and a `chown` in every run |
+
+My first version of `CONFIG_DIFFERS` would also have refused a disk swap after `rack rename`, which leaves the old name in the config
+files. It now applies only to a node that is no member.
+
+**Test.** `test_script_adds_only_a_blank_disk_of_a_confirmed_rack`.
+
+**Cost.** None.
