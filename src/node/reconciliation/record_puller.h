@@ -30,6 +30,7 @@ struct PullOptions {
   Epoch checkpoint_epoch = 0;  // See GetSummaryRequest.
   // A staged write that a full disk refuses fails no pull. It is no stripe until it has a version.
   bool ignores_refused_stages = false;
+  WritePriority priority = WritePriority::kBackground;  // Of the records that fail the pull.
   Duration timeout = kPullTimeout;  // Of each call to a source after its summary.
 };
 
@@ -99,6 +100,8 @@ class RecordPuller {
                                                      std::vector<WriteId> ids);
   Task<Result<bool>> is_absent_write_obsolete(ShardId shard, const Source& source, WriteId id,
                                               Epoch horizon);
+  Task<Result<bool>> is_key_collected(ShardId shard, const Source& source, ObjectKey key);
+  Task<Result<std::optional<Tag>>> fetch_highest_tag(const Source& source, ObjectKey key);
 
   ClusterConnection& connection_;
   Store& store_;
