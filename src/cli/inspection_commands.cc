@@ -71,7 +71,8 @@ Result<Report> run_locate(AdminClient& client, const Arguments& arguments) {
                     format_size(record->get_object_size()), record->version->attributes.etag,
                     format_timestamp(record->version->attributes.modification_time),
                     verified_count);
-  } else if (const auto synced_count = std::ranges::count(location->pieces, true, &PieceLocation::is_synced);
+  } else if (const auto synced_count =
+                 std::ranges::count(location->pieces, true, &PieceLocation::is_synced);
              synced_count < kReadQuorum) {
     report.exit_status = ExitStatus::kFailure;
     report.json["exists"] = nullptr;
@@ -117,8 +118,7 @@ void add_audit_findings(Report& report, const AuditReport& audit) {
                     std::move(description)});
   };
   for (const DamagedPiece& piece : audit.damaged_pieces) {
-    add_finding("damaged_pieces", piece.shard, piece.owner,
-                make_key_json(*audit.map, piece.key),
+    add_finding("damaged_pieces", piece.shard, piece.owner, make_key_json(*audit.map, piece.key),
                 "missing or corrupt piece of " + describe_key(*audit.map, piece.key));
   }
   for (const FailedShard& shard : audit.failed_shards) {

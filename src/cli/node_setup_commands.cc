@@ -9,8 +9,8 @@
 #include "config/cluster_file.h"
 #include "config/files.h"
 #include "config/toml.h"
-#include "report/admin_reports.h"
 #include "node/disk_ownership.h"
+#include "report/admin_reports.h"
 #include "store/directory_pair.h"
 #include "store/log/log_format.h"
 
@@ -73,8 +73,9 @@ Result<std::optional<Refusal>> check_against_config(const std::filesystem::path&
     const std::string expected_value = arguments.get_text(key);
     const std::string value = (*table)[key].value_or(expected_value);
     if (value == expected_value) continue;
-    return Refusal{"CONFIG_DIFFERS", fmt::format("{} has {}={}, not {}; correct or remove that file",
-                                                 path.native(), key, value, expected_value)};
+    return Refusal{"CONFIG_DIFFERS",
+                   fmt::format("{} has {}={}, not {}; correct or remove that file", path.native(),
+                               key, value, expected_value)};
   }
   return std::nullopt;
 }
@@ -128,7 +129,8 @@ struct NodeChanges {
   bool has_written_config = false;
 };
 
-Result<NodeChanges> prepare_node(const Arguments& arguments, const std::filesystem::path& config_path) {
+Result<NodeChanges> prepare_node(const Arguments& arguments,
+                                 const std::filesystem::path& config_path) {
   const Result<ClusterFile> cluster = load_admin_file(get_admin_file_path(arguments));
   DODECA_RETURN_IF_ERROR(cluster);
   const std::filesystem::path directory =
@@ -140,7 +142,8 @@ Result<NodeChanges> prepare_node(const Arguments& arguments, const std::filesyst
   const bool is_formatted = std::filesystem::exists(directory / store::kIdentityFileName);
   const ClusterId cluster_id = cluster->connection.credentials.cluster_id;
   if (is_formatted) {
-    DODECA_RETURN_IF_ERROR(check_formatted_directory(directory, cluster_id, arguments.get_text("name")));
+    DODECA_RETURN_IF_ERROR(
+        check_formatted_directory(directory, cluster_id, arguments.get_text("name")));
   }
   if (!present_config)
     DODECA_RETURN_IF_ERROR(create_text_file(config_path, *config, kPublicFileMode));

@@ -165,8 +165,14 @@ std::vector<Parameter> make_node_parameters(Occurrence occurrence) {
           {"rack", ValueType::kName, "The node's failure domain", occurrence},
           make_peer_address_parameter("listen", "The address that peers connect to", occurrence),
           {"capacity", ValueType::kSize, "The quota of the data directory", occurrence},
-          {.name = "fast-directory", .type = ValueType::kPath, .description = "A directory on flash for the index, the records and the small pieces", .required_parameters = {"fast-capacity"}},
-          {.name = "fast-capacity", .type = ValueType::kSize, .description = "The quota of the fast directory", .required_parameters = {"fast-directory"}}};
+          {.name = "fast-directory",
+           .type = ValueType::kPath,
+           .description = "A directory on flash for the index, the records and the small pieces",
+           .required_parameters = {"fast-capacity"}},
+          {.name = "fast-capacity",
+           .type = ValueType::kSize,
+           .description = "The quota of the fast directory",
+           .required_parameters = {"fast-directory"}}};
 }
 
 }  // namespace

@@ -59,8 +59,10 @@ Task<Result<typename Request::Response>> call_owner(ClusterConnection& connectio
 Task<> locate_piece(ClusterConnection& connection, GroupRoute route, SlotIndex slot, ObjectKey key,
                     Duration timeout, Result<LocateResponse>& reply) {
   const Holder& owner = route.holders[slot];
-  if (owner.is_declared_lost && !get_responsive_slots(connection, route, kMaxUnresponsiveDuration).contains(slot)) {
-    reply = make_error(ErrorCode::kUnavailable, "owner={} is declared lost", format_address(owner.address));
+  if (owner.is_declared_lost &&
+      !get_responsive_slots(connection, route, kMaxUnresponsiveDuration).contains(slot)) {
+    reply = make_error(ErrorCode::kUnavailable, "owner={} is declared lost",
+                       format_address(owner.address));
     co_return;
   }
   reply =
@@ -101,7 +103,8 @@ Task<bool> is_key_lost(ClusterConnection& connection, ObjectKey key) {
   if (!co_await has_undecodable_row(connection, *location->record, verified_slots)) co_return false;
   // The blocks of a version also vanish after an overwrite.
   const Result<ObjectLocation> latest = co_await locate_object(connection, key, kNoDeadline);
-  co_return latest.has_value() && latest->record && latest->record->blobs == location->record->blobs;
+  co_return latest.has_value() && latest->record &&
+      latest->record->blobs == location->record->blobs;
 }
 
 class ClusterAudit {
@@ -133,7 +136,8 @@ class ClusterAudit {
       const ShardId shard{GroupId(index / kSlotCount), SlotIndex(index % kSlotCount)};
       const bool is_finished = co_await audit_shard(shard);
       if (options_.fixity != nullptr) options_.fixity->finish_shard(shard, !is_finished);
-      if (++findings_[shard.group].finished_count == kSlotCount) co_await find_lost_keys(shard.group);
+      if (++findings_[shard.group].finished_count == kSlotCount)
+        co_await find_lost_keys(shard.group);
     }
   }
 
@@ -168,7 +172,8 @@ class ClusterAudit {
         if (page->next_cursor <= request.cursor) co_return true;
         request.cursor = page->next_cursor;
         progress_time = runtime.get_time();
-      } else if (page.error().code == ErrorCode::kStaleEpoch && is_route_stale(connection_, route)) {
+      } else if (page.error().code == ErrorCode::kStaleEpoch &&
+                 is_route_stale(connection_, route)) {
         progress_time = runtime.get_time();
       } else if (runtime.get_time() - progress_time >= options_.retry_timeout ||
                  (has_unreachable_owner(route) && page.error().code != ErrorCode::kStaleEpoch)) {
@@ -200,7 +205,8 @@ class ClusterAudit {
   void add_page(ShardId shard, NodeId owner, const AuditResponse& page) {
     std::map<ObjectKey, SlotSet>& damaged_slots = findings_[shard.group].damaged_slots_by_key;
     if (is_abandoned(shard.group)) {
-      for (const AuditedRecord& entry : page.object_records) damaged_slots.try_emplace(entry.record.key);
+      for (const AuditedRecord& entry : page.object_records)
+        damaged_slots.try_emplace(entry.record.key);
     }
     if (options_.fixity != nullptr)
       options_.fixity->add_page(shard, page.object_records,

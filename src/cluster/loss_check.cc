@@ -63,11 +63,12 @@ Task<bool> has_undecodable_row(ClusterConnection& connection, WriteRecord record
       TaskScope scope;
       for (int slot = 0; slot < kSlotCount; ++slot) {
         if (verified_slots.contains(slot)) continue;
-        scope.spawn(add_possible_rows(connection, *map,
-                                      {route.make_header(slot), blob.id, row, row_count}, slots_by_row));
+        scope.spawn(add_possible_rows(
+            connection, *map, {route.make_header(slot), blob.id, row, row_count}, slots_by_row));
       }
       co_await scope.join_all();
-      if (std::ranges::min(slots_by_row, {}, &SlotSet::size).size() < kDataSlotCount) co_return true;
+      if (std::ranges::min(slots_by_row, {}, &SlotSet::size).size() < kDataSlotCount)
+        co_return true;
     }
   }
   co_return false;

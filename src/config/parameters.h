@@ -36,7 +36,7 @@ struct Parameter {
   std::uint32_t max_count = 1'000'000;  // A kCount is in [1, max_count].
   bool is_positional = false;
   Status (*validate)(const std::string& value) = nullptr;  // A check besides that of the type.
-  std::vector<std::string> required_parameters;  // Must be set if this one is.
+  std::vector<std::string> required_parameters;            // Must be set if this one is.
 };
 
 Parameter make_positional_parameter(std::string name, ValueType type, std::string description,

@@ -284,7 +284,8 @@ Status run_launcher() {
     std::array<pollfd, 2> events = {{{STDIN_FILENO, POLLIN}, {child_events.get(), POLLIN}}};
     poll(events.data(), events.size(), -1);
     if (events[0].revents != 0) {
-      serve_connection(FileDescriptor(accept4(STDIN_FILENO, nullptr, nullptr, SOCK_CLOEXEC)), log_files);
+      serve_connection(FileDescriptor(accept4(STDIN_FILENO, nullptr, nullptr, SOCK_CLOEXEC)),
+                       log_files);
     }
     for (signalfd_siginfo event{}; read(child_events.get(), &event, sizeof(event)) > 0;) {
     }

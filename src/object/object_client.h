@@ -57,6 +57,9 @@ class ObjectReader {
   // Replaces kMaxReaderBufferSize by `size`, which is at least kMaxBlockSize. Returns the bound
   // that holds for the next call of read_next, which is higher while earlier read-ahead remains.
   virtual std::uint64_t limit_buffered_bytes(std::uint64_t size) = 0;
+  // Drops the read-ahead, and moves the cursor back by `unread_size` bytes of the last result.
+  // Returns false, without an effect, if it might be unable to fetch them again.
+  virtual bool discard_buffers(std::uint64_t unread_size) = 0;
 };
 
 // What a read does if it finds an object in a bucket that is marked for deletion.

@@ -55,6 +55,19 @@ S3Status validate_self_copy(const S3Request& request, const Resource& source) {
   return {};
 }
 
+// The source is open before this wait, so that a delayed copy cannot read a later version.
+Task<S3Status> reserve_copy_buffers(OperationContext& context, ObjectReader& reader) {
+  const auto [begin, end] = reader.get_interval();
+  const std::uint64_t size =
+      std::min(end - begin, kMaxReaderBufferSize) + get_upload_window_size(end - begin);
+  if (auto reservation = context.memory_budget.try_reserve(size)) {
+    context.reservation = std::move(*reservation);
+    co_return {};
+  }
+  reader.discard_buffers(0);
+  co_return co_await context.reserve_memory(size);
+}
+
 // `writer` may be null.
 Task<Status> copy_bytes(Runtime& runtime, ObjectReader& reader, ObjectWriter* writer,
                         ObjectHasher& hasher) {
@@ -84,8 +97,7 @@ Task<S3Result<std::unique_ptr<ObjectReader>>> open_copy_source(OperationContext&
   DODECA_CO_RETURN_IF_ERROR(range);
   const S3Result<BucketId> source_bucket = co_await find_bucket(context.backend, source.bucket);
   DODECA_CO_RETURN_IF_ERROR(source_bucket);
-  DODECA_CO_RETURN_IF_ERROR(
-      co_await context.reserve_memory(kMaxReaderBufferSize + kUploadWindowSize));
+  DODECA_CO_RETURN_IF_ERROR(co_await context.reserve_memory(kInitialReservationSize));
   Result<std::unique_ptr<ObjectReader>> reader = co_await context.get_object_client().open_object(
       {*source_bucket, source.key}, range->value_or(ByteRange()));
   if (!reader) {
@@ -94,6 +106,7 @@ Task<S3Result<std::unique_ptr<ObjectReader>>> open_copy_source(OperationContext&
     co_return convert_read_error(reader.error(), source.key);
   }
 
+  DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
   const WriteRecord& record = (*reader)->get_record();
   DODECA_CO_RETURN_IF_ERROR(validate_copy_conditions(request, record.version->attributes));
   const auto [begin, end] = (*reader)->get_interval();
@@ -141,6 +154,7 @@ OperationTask revise_metadata(OperationContext& context, ObjectReader& reader,
   if (context.request.find_header(kAlgorithmHeader)) {
     checksum = find_checksum(reader.get_record().version->attributes.metadata);
     if (checksum.value_or(Checksum()).algorithm != algorithm) {
+      DODECA_CO_RETURN_IF_ERROR(co_await reserve_copy_buffers(context, reader));
       ObjectHasher hasher(algorithm);
       DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(context.runtime, reader, nullptr, hasher));
       checksum = hasher.finish().checksum;
@@ -161,6 +175,7 @@ OperationTask revise_metadata(OperationContext& context, ObjectReader& reader,
 // Writes an object or a part. `algorithm` may be null.
 OperationTask store_copy(OperationContext& context, ObjectReader& reader, ObjectKey key,
                          Metadata metadata, const ChecksumAlgorithm* algorithm) {
+  DODECA_CO_RETURN_IF_ERROR(co_await reserve_copy_buffers(context, reader));
   const bool is_part = key.kind == KeyKind::kPart;
   WriteConditions conditions(context);
   const std::unique_ptr<ObjectWriter> writer = context.get_object_client().begin_write(

@@ -65,13 +65,14 @@ void DownloadWindow::shrink_to_size(std::uint64_t required_size) {
 
 // While buffers are scarce, a client that has paused keeps only the bytes of its blocked write.
 void DownloadWindow::start_pause_timer(ObjectReader& reader, std::uint64_t sending_size) {
-  runtime_.start_timer(pause_timer_, runtime_.get_time() + kPauseTimeout, [this, &reader, sending_size] {
-    if (!is_pool_scarce()) return start_pause_timer(reader, sending_size);
-    if (!reader.discard_buffers(get_total_size(unsent_bytes_))) return;
-    unsent_bytes_.clear();
-    recent_bytes_ = 0;
-    shrink_to_size(sending_size);
-  });
+  runtime_.start_timer(pause_timer_, runtime_.get_time() + kPauseTimeout,
+                       [this, &reader, sending_size] {
+                         if (!is_pool_scarce()) return start_pause_timer(reader, sending_size);
+                         if (!reader.discard_buffers(get_total_size(unsent_bytes_))) return;
+                         unsent_bytes_.clear();
+                         recent_bytes_ = 0;
+                         shrink_to_size(sending_size);
+                       });
 }
 
 std::uint64_t DownloadWindow::compute_size(std::size_t reservation_count) {
@@ -86,9 +87,9 @@ std::uint64_t DownloadWindow::compute_target_size() {
   const std::chrono::duration<double> elapsed_time = now - std::exchange(decay_time_, now);
   recent_bytes_ *= std::exp(-elapsed_time.count());
   const auto recent_bytes = static_cast<std::uint64_t>(recent_bytes_);
-  return std::min(
-      is_pool_scarce() ? std::bit_floor(recent_bytes / 4) : std::max(2 * recent_bytes, kPreferredSize),
-      kMaxReaderBufferSize);
+  return std::min(is_pool_scarce() ? std::bit_floor(recent_bytes / 4)
+                                   : std::max(2 * recent_bytes, kPreferredSize),
+                  kMaxReaderBufferSize);
 }
 
 void DownloadWindow::add_reservation(MemoryPool::Reservation reservation) {

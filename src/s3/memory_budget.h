@@ -41,10 +41,10 @@ class MemoryBudget {
         download_capacity_(capacity_bytes / 8 * 3),
         download_pool_(runtime, download_capacity_) {}
 
-  Task<Result<Reservation>> reserve(std::size_t size) {
-    return select_pool(size).reserve(size);
+  Task<Result<Reservation>> reserve(std::size_t size) { return select_pool(size).reserve(size); }
+  std::optional<Reservation> try_reserve(std::size_t size) {
+    return select_pool(size).try_reserve(size);
   }
-  std::optional<Reservation> try_reserve(std::size_t size) { return select_pool(size).try_reserve(size); }
   // A read may use free space of the small requests, but never waits for them: a write keeps its
   // buffer for seconds while the cluster cannot write.
   Task<Result<Reservation>> reserve_for_read(std::size_t size);
@@ -53,7 +53,9 @@ class MemoryBudget {
   friend class DownloadWindow;
   static constexpr std::size_t kMaxSmallSize = 2 << 20;
 
-  MemoryPool& select_pool(std::size_t size) { return size <= kMaxSmallSize ? small_pool_ : large_pool_; }
+  MemoryPool& select_pool(std::size_t size) {
+    return size <= kMaxSmallSize ? small_pool_ : large_pool_;
+  }
 
   MemoryPool read_pool_;
   MemoryPool small_pool_;

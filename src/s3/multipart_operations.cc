@@ -162,8 +162,10 @@ OperationTask list_parts(OperationContext& context) {
   add_owner_element(xml);
   xml.add_element("StorageClass", "STANDARD");
   xml.add_element("PartNumberMarker", std::to_string(*marker));
-  xml.add_element("NextPartNumberMarker",
-                  std::to_string(upload->parts.empty() ? *marker : upload->parts.back().number));
+  if (is_truncated) {
+    xml.add_element("NextPartNumberMarker",
+                    std::to_string(upload->parts.empty() ? *marker : upload->parts.back().number));
+  }
   xml.add_element("MaxParts", std::to_string(max_count));
   xml.add_element("IsTruncated", is_truncated ? "true" : "false");
   if (const auto [algorithm, type] = take_upload_checksum(upload->attributes.metadata);

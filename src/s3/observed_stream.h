@@ -13,7 +13,9 @@ class ObservedStream final : public ResponseStream {
 
   ObservedStream(std::unique_ptr<ResponseStream> stream, std::uint64_t sent_size,
                  FailureCallback report_failure)
-      : stream_(std::move(stream)), sent_size_(sent_size), report_failure_(std::move(report_failure)) {}
+      : stream_(std::move(stream)),
+        sent_size_(sent_size),
+        report_failure_(std::move(report_failure)) {}
 
   Task<Result<BufferChain>> read_next() override {
     Result<BufferChain> bytes = co_await stream_->read_next();

@@ -46,7 +46,8 @@ void count_request(const S3Request& request, const HttpResponse& response, Durat
 }
 
 void count_failed_download(const S3Request& request, std::uint64_t size, TrafficMeter& meter) {
-  ++meter.select_statistics(classify_request(request, kServiceUnavailable.status, size)).server_error_count;
+  ++meter.select_statistics(classify_request(request, kServiceUnavailable.status, size))
+        .server_error_count;
 }
 
 }  // namespace dodeca::s3

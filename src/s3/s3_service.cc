@@ -4,8 +4,10 @@
 
 #include "common/log.h"
 #include "s3/access_control.h"
+#include "s3/cancellation_guard.h"
 #include "s3/cors.h"
 #include "s3/form_upload.h"
+#include "s3/observed_stream.h"
 #include "s3/request_metrics.h"
 
 namespace dodeca::s3 {
@@ -13,37 +15,70 @@ namespace {
 
 constexpr Duration kMinLogInterval = 1s;
 
+// The query is left out because it can hold a signature.
+std::string_view get_path(const HttpRequest& request) {
+  return request.target.substr(0, request.target.find('?'));
+}
+
 }  // namespace
 
 Task<HttpResponse> S3Service::handle_request(const HttpRequest& request, HttpExchange& exchange) {
-  // The query is left out because it can hold a signature.
-  const std::string_view path = request.target.substr(0, request.target.find('?'));
   AccessRecord record{access_log_.get(),    runtime_, request, exchange, runtime_.get_time(),
                       generate_request_id()};
   const S3Result<S3Request> s3_request = parse_s3_request(request, domains_);
-  if (!s3_request) {
-    HttpResponse response = finish_response(S3Failure(s3_request.error()), path, record.request_id);
-    record.add_response(response, s3_request.error().code.name);
-    co_return response;
-  }
+  if (!s3_request) co_return reject_request(record, s3_request.error());
   record.request = &*s3_request;
+  if (access_log_) record.access_key_id = find_access_key_id(*s3_request);
   const std::unique_ptr<FormUpload> form =
       is_form_upload(*s3_request) ? std::make_unique<FormUpload>(*s3_request, exchange) : nullptr;
+  CancellationGuard guard(
+      [&] { record.add_response(HttpResponse(kCancelled.status), kCancelled.name); });
   S3Result<HttpResponse> result =
       co_await (request.method == "OPTIONS" ? answer_preflight(backend_, *s3_request)
                                             : run_operation(exchange, form.get(), record));
+  guard.mark_finished();
   const std::string_view error_code = result ? "" : result.error().code.name;
-  HttpResponse response = finish_response(std::move(result), path, record.request_id);
+  HttpResponse response = finish_response(std::move(result), get_path(request), record.request_id);
   add_cors_headers(backend_, *s3_request, response);
   count_request(*s3_request, response,
                 runtime_.get_time() - std::max(record.start_time, exchange.last_wait_end_time),
                 traffic_meter_);
   record.add_response(response, error_code);
+  if (response.stream) observe_download(record, response);
   co_return response;
 }
 
-HttpResponse S3Service::handle_error(HttpError error) {
-  return finish_response(S3Failure(error), "", generate_request_id());
+HttpResponse S3Service::handle_error(HttpError error, HttpExchange& exchange) {
+  const HttpRequest request;
+  return reject_request(
+      {access_log_.get(), runtime_, request, exchange, runtime_.get_time(), generate_request_id()},
+      error);
+}
+
+HttpResponse S3Service::reject_request(const AccessRecord& record, const S3Error& error) {
+  HttpResponse response =
+      finish_response(S3Failure(error), get_path(record.http), record.request_id);
+  count_request({{}, record.http}, response, {}, traffic_meter_);
+  record.add_response(response, error.code.name);
+  return response;
+}
+
+void S3Service::observe_download(const AccessRecord& record, HttpResponse& response) {
+  auto report_failure = [this, record = AccessRecord(record), size = response.content_length](
+                            const Error& cause, std::uint64_t sent_size) mutable {
+    // The first S3Request has ended with handle_request.
+    const S3Request request = parse_s3_request(record.http, domains_).value();
+    record.request = &request;
+    record.access_key_id = find_access_key_id(request);
+    const S3Error error(cause);
+    log_server_error(error, get_path(record.http), record.request_id);
+    count_failed_download(request, size, traffic_meter_);
+    HttpResponse outcome(error.code.status);
+    outcome.content_length = sent_size;
+    record.add_response(outcome, error.code.name);
+  };
+  response.stream = std::make_unique<ObservedStream>(
+      std::move(response.stream), get_total_size(response.body), std::move(report_failure));
 }
 
 OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
@@ -87,6 +122,7 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
     DODECA_CO_RETURN_IF_ERROR(bucket_id);
     context.bucket_id = *bucket_id;
   }
+  DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
   S3Result<HttpResponse> response = co_await (*route)->operation(context);
   if (admission != nullptr && (response || response.error().code.status < 500)) {
     const TimePoint now = runtime_.get_time();

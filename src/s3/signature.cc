@@ -250,8 +250,8 @@ std::string_view find_access_key_id(const S3Request& request) {
   const std::string_view header = request.http.find_header("authorization").value_or("");
   const std::size_t offset = header.find(kField);
   const std::string_view credential = offset != header.npos
-                                    ? header.substr(offset + kField.size())
-                                    : request.find_parameter("X-Amz-Credential").value_or("");
+                                          ? header.substr(offset + kField.size())
+                                          : request.find_parameter("X-Amz-Credential").value_or("");
   return credential.substr(0, credential.find_first_of("/, "));
 }
 

@@ -83,8 +83,15 @@ void write_process_metrics(WallTime start_time, MetricsWriter& writer) {
 std::vector<Parameter> make_monitoring_parameters() {
   return {{"monitoring-listen", ValueType::kAddress,
            "Serve health checks and metrics here; a monitor also serves the dashboard"},
-          {.name = "monitoring-certificate", .type = ValueType::kPath, .description = "Serve them over TLS 1.3 with this PEM chain; metrics need it beyond loopback", .required_parameters = {"monitoring-key", "monitoring-listen"}},
-          {.name = "monitoring-key", .type = ValueType::kPath, .description = "The PEM private key of that certificate", .required_parameters = {"monitoring-certificate"}}};
+          {.name = "monitoring-certificate",
+           .type = ValueType::kPath,
+           .description =
+               "Serve them over TLS 1.3 with this PEM chain; metrics need it beyond loopback",
+           .required_parameters = {"monitoring-key", "monitoring-listen"}},
+          {.name = "monitoring-key",
+           .type = ValueType::kPath,
+           .description = "The PEM private key of that certificate",
+           .required_parameters = {"monitoring-certificate"}}};
 }
 
 Result<MonitoringOptions> parse_monitoring_options(const Arguments& arguments) {

@@ -1,8 +1,8 @@
 #include "monitor/status/node_reports.h"
 
-#include "map/key_description.h"
 #include "common/name_list.h"
 #include "map/id_ranges.h"
+#include "map/key_description.h"
 #include "monitor/status/node_status.h"
 
 namespace dodeca {

@@ -83,7 +83,8 @@ Task<> VersionRetainer::restore_superseded_pieces() {
     unrestored_slots_ = unrestored_slots_ - slots;
     if (!slots.empty() && co_await restore_slots(slots)) continue;
     unrestored_slots_ = unrestored_slots_ | slots;
-    co_await connection.get_runtime().sleep_for(slots.empty() ? kUnreachableDuration / 4 : kRetryDelay);
+    co_await connection.get_runtime().sleep_for(slots.empty() ? kUnreachableDuration / 4
+                                                              : kRetryDelay);
   }
 }
 

@@ -22,7 +22,8 @@ class VersionRetainer {
   };
 
   // Returns the retainer of `record`, which covers `reader` until that is destroyed.
-  static std::shared_ptr<VersionRetainer> add_reader(ReadContext& context, const WriteRecord& record,
+  static std::shared_ptr<VersionRetainer> add_reader(ReadContext& context,
+                                                     const WriteRecord& record,
                                                      ReaderInterval& reader);
   VersionRetainer(ReadContext& context, WriteRecord record);
   ~VersionRetainer() { registry_->retainers.erase(record_.id); }

@@ -168,9 +168,10 @@ TEST_F(CommandLineTest, ErrorCodeDeterminesExitStatus) {
 
 TEST_F(CommandLineTest, CheckOfAConfigRefusesHalfOfAPair) {
   for (const char* flag : {"tls-certificate", "tls-key", "monitoring-certificate"}) {
-    EXPECT_EQ(run_line(fmt::format(
-                  "gateway run --cluster-file=a --listen=127.0.0.1:9000 --{}=b --check-config", flag)),
-              ExitStatus::kUsageError);
+    EXPECT_EQ(
+        run_line(fmt::format(
+            "gateway run --cluster-file=a --listen=127.0.0.1:9000 --{}=b --check-config", flag)),
+        ExitStatus::kUsageError);
     EXPECT_THAT(error_output_.str(), HasSubstr(" is set, but "));
   }
 }

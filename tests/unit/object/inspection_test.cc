@@ -80,7 +80,10 @@ TEST(LargeAuditTest, OutlastsLongPagesAndSeveralFences) {
   cluster.insert_version(kKey, {"content"});
   for (FakeNode& node : cluster.nodes) node.delay = 10min;
   for (const Duration delay : {5min, 15min, 25min})
-    cluster.simulator.schedule_event(delay, [&] { cluster.fence_groups(); cluster.commit_map(); });
+    cluster.simulator.schedule_event(delay, [&] {
+      cluster.fence_groups();
+      cluster.commit_map();
+    });
   EXPECT_TRUE(cluster.run_task(audit_cluster(*cluster.connection)).value().is_clean());
 }
 

@@ -182,11 +182,13 @@ TEST_F(AdmissionTest, PausedDownloadsAreBoundedAndDelayNoOtherRequest) {
 
 TEST_F(AdmissionTest, PlayersThatPauseAfterAFastStartReturnTheirBuffers) {
   put_object("large", std::string(24 << 20, 'a'));
-  for (int index = 0; index < 3; ++index) start_request({"GET", "/bucket/large"}).receive_bytes(8 << 20);
+  for (int index = 0; index < 3; ++index)
+    start_request({"GET", "/bucket/large"}).receive_bytes(8 << 20);
   const std::size_t max_download_count = kMaxBufferedBytes * 3 / 8 / DownloadWindow::kMinSize;
   while (connections_.size() < max_download_count * 9 / 10) start_request({"GET", "/bucket/large"});
   simulator_.run_for(2 * MemoryPool::kWaitTimeout);
-  EXPECT_EQ(service_.get_traffic_meter().select_statistics(RequestClass::kRead).server_error_count, 0);
+  EXPECT_EQ(service_.get_traffic_meter().select_statistics(RequestClass::kRead).server_error_count,
+            0);
   EXPECT_TRUE(connections_.front().read_response().body == std::string(24 << 20, 'a'));
 }
 

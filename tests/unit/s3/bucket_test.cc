@@ -185,8 +185,10 @@ TEST_F(BucketTest, AcceptsListingOptionsThatSelectNothing) {
 }
 
 TEST_F(BucketTest, IsolatedGatewayConfirmsNoBucket) {
-  const Request requests[] = {{"PUT", "/bucket"},           {"HEAD", "/bucket"},
-                              {"GET", "/bucket?location="}, {"GET", "/bucket?versioning="},
+  const Request requests[] = {{"PUT", "/bucket"},
+                              {"HEAD", "/bucket"},
+                              {"GET", "/bucket?location="},
+                              {"GET", "/bucket?versioning="},
                               {"GET", "/bucket?max-keys=0"}};
   backend_.object_status = make_error(ErrorCode::kUnavailable, "no quorum");
   for (const Request& request : requests) EXPECT_EQ(send_request(request).status, 200);
