@@ -145,7 +145,9 @@ def test_script_adds_only_a_blank_disk_of_a_confirmed_rack(
         """Returns the calls of the system's programs."""
         calls_path.write_text("")
         command = [f"{PACKAGING_DIRECTORY}/dodeca-add-disk", *arguments, "--listen=127.1.0.1:7100"]
-        result = subprocess.run(command, env=environment, capture_output=True, text=True, umask=0o27)
+        result = subprocess.run(
+            command, env=environment, capture_output=True, text=True, umask=0o27
+        )
         assert result.returncode == expected_status, result
         assert expected_text in result.stdout + result.stderr
         return calls_path.read_text()

@@ -155,7 +155,8 @@ std::string GatewayFixture::format_header(const Request& request) const {
     headers.emplace("content-length", std::to_string(request.body.size()));
   }
   std::erase_if(headers, [](const auto& header) { return header.second == kOmitted; });
-  headers.emplace("authorization", format_authorization(request, headers, timestamp));
+  if (!request.headers.contains("authorization"))
+    headers.emplace("authorization", format_authorization(request, headers, timestamp));
   std::string text = fmt::format("{} {} HTTP/1.1\r\n", request.method, request.target);
   for (const auto& [name, value] : headers) text += fmt::format("{}: {}\r\n", name, value);
   return text + "\r\n";
