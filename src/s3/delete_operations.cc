@@ -25,6 +25,7 @@ struct DeletionBatch {
   // After kNoMajority, or a failure after `deadline`, the remaining keys fail without waiting for
   // their own timeouts.
   Status cluster_status;
+  Status last_failure;
 };
 
 S3Result<Deletion> parse_deletion(const XmlElement& object) {
@@ -88,6 +89,7 @@ Task<> run_deletions(OperationContext& context, DeletionBatch& batch) {
     if (!status) deletion.status = S3Failure(status.error());
     context.record.add_deletion(deletion.key, deletion.status);
     if (status) continue;
+    batch.last_failure = status;
     if (status.error().code == ErrorCode::kNoMajority ||
         context.runtime.get_time() >= batch.deadline) {
       batch.cluster_status = status;
@@ -118,6 +120,8 @@ OperationTask run_batch(OperationContext& context, DeletionBatch& batch) {
     workers.spawn(run_deletions(context, batch));
   }
   co_await workers.join_all();
+  // Clients repeat a failed request, but some ignore the errors of single keys.
+  DODECA_CO_RETURN_IF_ERROR(batch.last_failure);
   co_return make_batch_response(batch);
 }
 

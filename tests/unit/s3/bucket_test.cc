@@ -199,5 +199,11 @@ TEST_F(BucketTest, IsolatedGatewayConfirmsNoBucket) {
   for (const Request& request : requests) EXPECT_EQ(send_request(request).status, 200);
 }
 
+TEST_F(BucketTest, ClusterErrorFailsTheWholeBatchDeletion) {
+  backend_.object_status = make_error(ErrorCode::kNoMajority, "injected");
+  EXPECT_EQ(delete_objects("<Delete><Object><Key>a</Key></Object></Delete>").get_outcome(),
+            "503 ServiceUnavailable");
+}
+
 }  // namespace
 }  // namespace dodeca::s3
