@@ -17,6 +17,55 @@ TEST(DiskErrorTest, TransientReadErrorsOnFiveNodesLoseNoObject) {
   EXPECT_TRUE(cluster.run_audit().is_clean());
 }
 
+TEST(DiskErrorTest, DrainOfFiveNodesWithReadErrorsLosesNoObject) {
+  ScriptedCluster cluster({.rack_count = 17, .node_count = 17, .group_count = 1});
+  ASSERT_TRUE(cluster.put_object("key", kRowSize));
+  MachineList nodes = cluster.list_owners(cluster.make_key("key"));
+  nodes.resize(kParitySlotCount + 1);
+  for (Machine* node : nodes) node->disk->get_options().read_failure_probability = 1;
+  for (const Machine* node : nodes) ASSERT_TRUE(cluster.change_node(NodeAction::kDrain, *node));
+  cluster.simulator.run_for(1min);
+  for (Machine* node : nodes) node->disk->get_options().read_failure_probability = 0;
+  ASSERT_EQ(cluster.read_object("key"), kRowSize);
+  EXPECT_TRUE(cluster.wait_until(
+      [&] { return cluster.get_map().header.rebalance_state == RebalanceState::kIdle; }, 10min));
+  EXPECT_TRUE(cluster.run_audit().is_clean());
+}
+
+TEST(DiskErrorTest, RebuiltIndexIsVerifiedBetweenFrequentFences) {
+  ScriptedCluster cluster({.group_count = 1, .settings = {{"max_write_duration", "3s"}},
+                           .network = {.latency = {.minimum = 20ms, .maximum = 20ms}}});
+  const MachineList owners = cluster.list_owners(cluster.make_key("key"));
+  // Each page of 256 records costs a round trip, so one verification takes over 1 s.
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+    for (std::uint64_t number = 1; number <= 8000; ++number) {
+      WriteRecord record{.id = {number, number}, .key = cluster.make_key(std::to_string(number)), .is_saved = true};
+      record.version = {{1, number, record.id}};
+      std::ignore = owners[slot]->node->get_store().put_write({GroupId{0}, slot}, record, {}, WritePriority::kClient);
+    }
+  }
+  ASSERT_TRUE(cluster.delete_object("1"));
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_map().get_group(GroupId{0}).checkpoint.epoch > 0; }, 1min));
+  cluster.simulator.run_for(5s);
+  cluster.crash_machine(*owners[0], CrashMode::kKill);
+  SimulatedDisk::Snapshot contents = owners[0]->disk->take_snapshot();
+  contents.indexes.clear();
+  cluster.replace_disk(*owners[0], contents);
+  cluster.start_machine(*owners[0]);
+  const auto is_verified = [&] {
+    return owners[0]->node != nullptr &&
+           owners[0]->node->get_store().find_shard(GroupId{0})->marks.checkpoint_epoch > 0;
+  };
+  // The start of an owner fences its group.
+  for (int count = 0; count < 30 && !is_verified(); ++count) {
+    Machine& node = *owners[kSlotCount - 1 - count % 2];
+    cluster.crash_machine(node, CrashMode::kKill);
+    cluster.start_machine(node);
+    cluster.simulator.run_for(700ms);
+  }
+  EXPECT_TRUE(is_verified());
+}
+
 TEST(DiskErrorTest, IdleNodeReportsAStalledDataDirectoryBesideItsFastDirectory) {
   ScriptedCluster cluster({.group_count = 1, .fast_capacity_bytes = kMinFastCapacity});
   cluster.simulator.run_for(1min);
