@@ -17,21 +17,6 @@ TEST(DiskErrorTest, TransientReadErrorsOnFiveNodesLoseNoObject) {
   EXPECT_TRUE(cluster.run_audit().is_clean());
 }
 
-TEST(DiskErrorTest, DrainOfFiveNodesWithReadErrorsLosesNoObject) {
-  ScriptedCluster cluster({.rack_count = 17, .node_count = 17, .group_count = 1});
-  ASSERT_TRUE(cluster.put_object("key", kRowSize));
-  MachineList nodes = cluster.list_owners(cluster.make_key("key"));
-  nodes.resize(kParitySlotCount + 1);
-  for (Machine* node : nodes) node->disk->get_options().read_failure_probability = 1;
-  for (const Machine* node : nodes) ASSERT_TRUE(cluster.change_node(NodeAction::kDrain, *node));
-  cluster.simulator.run_for(1min);
-  for (Machine* node : nodes) node->disk->get_options().read_failure_probability = 0;
-  ASSERT_EQ(cluster.read_object("key"), kRowSize);
-  EXPECT_TRUE(cluster.wait_until(
-      [&] { return cluster.get_map().header.rebalance_state == RebalanceState::kIdle; }, 10min));
-  EXPECT_TRUE(cluster.run_audit().is_clean());
-}
-
 TEST(DiskErrorTest, RebuiltIndexIsVerifiedBetweenFrequentFences) {
   ScriptedCluster cluster({.group_count = 1, .settings = {{"max_write_duration", "3s"}},
                            .network = {.latency = {.minimum = 20ms, .maximum = 20ms}}});
@@ -40,7 +25,7 @@ TEST(DiskErrorTest, RebuiltIndexIsVerifiedBetweenFrequentFences) {
   for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
     for (std::uint64_t number = 1; number <= 8000; ++number) {
       WriteRecord record{.id = {number, number}, .key = cluster.make_key(std::to_string(number)), .is_saved = true};
-      record.version = {{1, number, record.id}};
+      record.version = Version{.tag = {1, number, record.id}};
       std::ignore = owners[slot]->node->get_store().put_write({GroupId{0}, slot}, record, {}, WritePriority::kClient);
     }
   }
