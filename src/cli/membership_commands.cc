@@ -1,6 +1,7 @@
 #include "cli/rebalance_progress.h"
 #include "cli/removal_history.h"
 #include "command/admin_client.h"
+#include "map/admission.h"
 #include "map/id_ranges.h"
 #include "map/role_index.h"
 #include "monitor/services/node_selector.h"
@@ -39,18 +40,20 @@ Result<Report> run_node_action(NodeAction action, AdminClient& client, const Arg
                                            .rack = arguments.get_text("rack")}));
 }
 
-// Returns the names of the selected nodes that hold slots in `map`.
-std::vector<std::string> list_holders(const ClusterMap& map, const Arguments& arguments) {
-  const RoleIndex role_index = build_role_index(map);
-  std::vector<std::string> names;
+NodeSet select_nodes(const ClusterMap& map, bool is_rack, const std::string& name) {
+  NodeSet nodes;
   for (const NodeId id : get_node_ids(map)) {
     const NodeInfo& node = map.get_node(id);
-    if ((node.name == arguments.get_text("name") || node.rack == arguments.get_text("rack")) &&
-        role_index.get_roles(id).holds_slots()) {
-      names.push_back(node.name);
-    }
+    if ((is_rack ? node.rack : node.name) == name) nodes.insert(id);
   }
-  return names;
+  return nodes;
+}
+
+// Returns the names of those of `nodes` that hold slots in `map`.
+std::vector<std::string> list_holders(const ClusterMap& map, NodeSet nodes) {
+  const RoleIndex role_index = build_role_index(map);
+  std::erase_if(nodes, [&](NodeId id) { return !role_index.get_roles(id).holds_slots(); });
+  return get_node_names(map, nodes);
 }
 
 Result<Report> run_drain(AdminClient& client, const Arguments& arguments) {
@@ -58,22 +61,25 @@ Result<Report> run_drain(AdminClient& client, const Arguments& arguments) {
   if (!report || report->exit_status != ExitStatus::kSuccess || !arguments.is_specified("wait")) {
     return report;
   }
+  const bool is_rack = arguments.is_specified("rack");
+  std::string name = arguments.get_text(is_rack ? "rack" : "name");
+  // The rack can be renamed during the wait.
+  NodeSet nodes = select_nodes(*client.get_connection().get_map(), is_rack, name);
   LongOperation operation(client, arguments);
   DODECA_RETURN_IF_ERROR(wait_for_rebalance(operation));
   const Result<MapPointer> map = operation.fetch_map();
   DODECA_RETURN_IF_ERROR(map);
-  if (const std::vector<std::string> names = list_holders(**map, arguments); !names.empty()) {
+  if (is_rack && !nodes.empty()) name = (*map)->get_node(*nodes.begin()).rack;
+  nodes.merge(select_nodes(**map, is_rack, name));
+  if (const std::vector<std::string> names = list_holders(**map, nodes); !names.empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the rebalance has ended, and node={} still holds slots",
                       format_names(names));
   }
-  const bool is_rack = arguments.is_specified("rack");
   return make_change_report(ChangeResponse{
       .epoch = (*map)->epoch,
-      .message =
-          fmt::format("{0} {1} is empty. Stop it, then run: dodeca node remove {2}{1}",
-                      is_rack ? "Rack" : "Node", arguments.get_text(is_rack ? "rack" : "name"),
-                      is_rack ? "--rack " : "")});
+      .message = fmt::format("{0} {1} is empty. Stop it, then run: dodeca node remove {2}{1}",
+                             is_rack ? "Rack" : "Node", name, is_rack ? "--rack " : "")});
 }
 
 // A removed node stays in the map, which tells a repetition from a mistyped name.
@@ -93,7 +99,7 @@ Result<Report> run_remove(AdminClient& client, const Arguments& arguments) {
   if (arguments.is_specified("name")) return remove_named_node(client, arguments);
   const MapPointer map = client.get_connection().get_map();
   const std::string rack = arguments.get_text("rack");
-  std::vector<std::string> names = list_holders(*map, arguments);
+  std::vector<std::string> names = list_holders(*map, select_nodes(*map, /*is_rack=*/true, rack));
   for (const NodeId id : get_node_ids(*map)) {
     const NodeInfo& node = map->get_node(id);
     if (contains_node(*map, id) && node.rack == rack) names.push_back(node.name);
@@ -121,6 +127,11 @@ Result<Report> run_list(AdminClient& client, const Arguments& arguments) {
 Result<Report> run_rename_rack(AdminClient& client, const Arguments& arguments) {
   return make_change_report(client.call_leader(
       RenameRackRequest{arguments.get_text("name"), arguments.get_text("new-name")}));
+}
+
+Result<Report> run_accept_loss(AdminClient& client, const Arguments& arguments) {
+  return make_change_report(
+      client.call_leader(AcceptLossRequest{arguments.is_specified("confirm")}));
 }
 
 Result<Report> run_add_monitor(AdminClient& client, const Arguments& arguments) {
@@ -165,6 +176,10 @@ Commands make_membership_commands() {
           "node declare-lost", "Rebuild the pieces of a down node now", "r03n07",
           {node, {"share-rack", ValueType::kFlag, "Rebuild even if a rack gets a further piece"}},
           std::bind_front(run_node_action, NodeAction::kDeclareLost)),
+      make_admin_command(
+          "cluster accept-loss", "Reopen the groups that have lost too many disks", "--confirm",
+          {{"confirm", ValueType::kFlag, "Reopen them; the default only describes the loss"}},
+          run_accept_loss),
       make_admin_command(
           "monitor add", "Add a running monitor to the group",
           "mon6 --id 6 --rack r06 --address 10.0.6.2:7000",

@@ -13,6 +13,8 @@ constexpr Duration kPollTimeout = 2s;
 constexpr int kPollsPerMonitor = 256;
 constexpr Duration kSubscriptionGracePeriod = 2ms;
 constexpr Duration kFetchTimeout = 5s;
+// The first map has megabytes, so a second source is asked only after this silence of the first.
+constexpr Duration kSnapshotHedgeDelay = 300ms;
 // Monitors that lack a committed epoch for this long may have been replaced.
 constexpr Duration kSearchDelay = 100ms;
 // A rebalance plan takes milliseconds to apply, and all processes of a machine must not do so at
@@ -55,9 +57,11 @@ Task<> MapSubscription::poll_monitors() {
     }
     const Address monitor = monitors[monitor_index_ % monitors.size()];
     const TimePoint start_time = runtime_.get_time();
+    if (known_epoch == 0) pending_sources_.insert(monitor);
     const Result<MapUpdate> reply = co_await rpc_client_.call(
         monitor, GetMapRequest{history_.lacks_access_keys() ? 0 : known_epoch, kPollWait},
         kPollTimeout);
+    if (known_epoch == 0) pending_sources_.extract(monitor);
     if (reply && get_total_size(reply->deltas) >= kLargeUpdateSize) {
       co_await runtime_.sleep_for(
           Duration(runtime_.generate_random() % kMaxLargeUpdateDelay.count()));
@@ -112,16 +116,28 @@ Task<> MapSubscription::fetch_requested_epoch() {
     const Epoch known_epoch = history_.get_map()->epoch;
     if (known_epoch >= requested_epoch_ || runtime_.get_time() >= fetch_deadline_) break;
     const std::vector<Address> monitors = get_monitor_addresses();
-    if (!fetch_peer_ && monitors.empty()) continue;
+    if ((!fetch_peer_ && monitors.empty()) || is_map_arriving()) continue;
     const Address source = fetch_peer_ ? *fetch_peer_ : monitors[index++ % monitors.size()];
     fetch_peer_.reset();
     if (delay >= kSearchDelay) search_newer_map();
+    if (pending_sources_.contains(source)) continue;
+    pending_sources_.insert(source);
     rpc_client_.call(source, GetMapRequest{known_epoch}, kFetchTimeout)
-        .set_callback([this, source](Result<MapUpdate> reply) { apply_reply(source, reply); });
+        .set_callback([this, source](Result<MapUpdate> reply) {
+          pending_sources_.extract(source);
+          apply_reply(source, reply);
+        });
   }
   requested_epoch_ = 0;
   fetch_deadline_ = {};
   fetch_peer_.reset();
+}
+
+bool MapSubscription::is_map_arriving() const {
+  const Duration max_silence = history_.get_map()->epoch == 0 ? kSnapshotHedgeDelay : 0s;
+  return std::ranges::any_of(pending_sources_, [&](Address source) {
+    return rpc_client_.get_unresponsive_duration(source) <= max_silence;
+  });
 }
 
 Status MapSubscription::apply_reply(Address source, const Result<MapUpdate>& reply) {

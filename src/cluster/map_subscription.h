@@ -21,6 +21,7 @@ class MapSubscription {
   Task<> poll_monitors();
   void search_newer_map();
   Task<> fetch_requested_epoch();
+  bool is_map_arriving() const;
   Status apply_reply(Address source, const Result<MapUpdate>& reply);
 
   Runtime& runtime_;
@@ -33,6 +34,7 @@ class MapSubscription {
   Epoch requested_epoch_ = 0;  // 0 while no fetch is running.
   TimePoint fetch_deadline_;
   std::optional<Address> fetch_peer_;
+  std::multiset<Address> pending_sources_;  // Of the fetches, and of a poll for the first map.
   TaskScope scope_;
 };
 

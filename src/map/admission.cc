@@ -287,6 +287,7 @@ bool can_switch_back(const ClusterMap& map, ShardId shard) {
 bool has_rebuild_sources(const ClusterMap& map, ShardId shard, SlotSet stalled_slots) {
   // Seven owners decode nothing, but they have every record, so the group can reopen.
   const bool is_declared_lost = map.get_node(map.get_slot(shard).owner).is_declared_lost;
+  if (is_declared_lost && map.header.reopening_groups.contains(shard.group)) return true;
   SlotSet slots = get_synced_slots(map, shard.group);
   if (map.header.feature_version >= kFeatureVersion2) {
     slots = slots | (stalled_slots & get_up_slots(map, shard.group));

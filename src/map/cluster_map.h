@@ -167,6 +167,8 @@ struct MapHeader {
   // The last epoch that changed the monitors to which writes are announced, or made announcements
   // mandatory. See advance_witness_epoch.
   Epoch witness_epoch = 0;
+  // From kFeatureVersion3. See map/reopening.h.
+  std::set<GroupId> reopening_groups;
 
   Epoch get_last_aged_epoch() const { return epoch_ages.empty() ? 0 : epoch_ages.back().epoch; }
   bool operator==(const MapHeader&) const = default;

@@ -10,6 +10,7 @@ PlacementDraft::PlacementDraft(const ClusterMap& map, const PlacementTopology& t
                                const PlannerLimits& limits)
     : map_(map),
       topology_(topology),
+      limits_(limits),
       original_owners_(map.groups.size()),
       owners_(map.groups.size()),
       groups_by_node_(map.nodes.size()),
@@ -44,7 +45,8 @@ bool PlacementDraft::can_move_to_rack(int group, int source, int rack) const {
 bool PlacementDraft::can_join(int group, int node) const {
   if (!is_eligible_node(map_.nodes[node]) || find_slot(owners_[group], node) >= 0) return false;
   if (is_original(group, node)) return true;
-  return has_free_space(node) && !is_holder(map_.groups[group], static_cast<NodeId>(node));
+  return free_slot_counts_[node] >= get_slot_weight(limits_, GroupId(group)) &&
+         !is_holder(map_.groups[group], static_cast<NodeId>(node));
 }
 
 void PlacementDraft::replace_owner(int group, int source, int destination) {
@@ -80,7 +82,8 @@ void PlacementDraft::add_owner(int group, int slot, int node) {
   list_indexes_[group][slot] = get_slot_count(node);
   groups_by_node_[node].push_back(group);
   parity_surpluses_[node] += get_parity_weight(slot);
-  if (node != original_owners_[group][slot]) --free_slot_counts_[node];
+  if (node != original_owners_[group][slot])
+    free_slot_counts_[node] -= get_slot_weight(limits_, GroupId(group));
 }
 
 void PlacementDraft::remove_owner(int group, int slot) {
@@ -93,7 +96,8 @@ void PlacementDraft::remove_owner(int group, int slot) {
   groups.pop_back();
   owners_[group][slot] = -1;
   parity_surpluses_[node] -= get_parity_weight(slot);
-  if (node != original_owners_[group][slot]) ++free_slot_counts_[node];
+  if (node != original_owners_[group][slot])
+    free_slot_counts_[node] += get_slot_weight(limits_, GroupId(group));
 }
 
 // If one move left a rack and another entered it, the second could run first and exceed the piece

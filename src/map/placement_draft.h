@@ -52,6 +52,7 @@ class PlacementDraft {
 
   const ClusterMap& map_;
   const PlacementTopology& topology_;
+  PlannerLimits limits_;
   std::vector<Owners> original_owners_;
   std::vector<Owners> owners_;
   std::vector<std::vector<int>> groups_by_node_;

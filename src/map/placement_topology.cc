@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "map/id_ranges.h"
+
 namespace dodeca {
 namespace {
 
@@ -102,14 +104,24 @@ std::vector<std::int64_t> compute_free_slot_counts(const ClusterMap& map,
                                  : limits.full_ratio * capacity_bytes / limits.bytes_per_slot;
     free_counts.push_back(static_cast<std::int64_t>(std::min(kUnlimitedSlotCount, max_count)));
   }
-  for (const PlacementGroup& group : map.groups) {
+  for (const GroupId id : get_group_ids(map)) {
+    const PlacementGroup& group = map.get_group(id);
+    const std::int64_t weight = get_slot_weight(limits, id);
     for (const SlotAssignment& slot : group.slots) {
-      --free_counts.at(to_integer(slot.owner));
-      if (slot.previous_holder != kNoNode) --free_counts.at(to_integer(slot.previous_holder));
+      free_counts.at(to_integer(slot.owner)) -= weight;
+      if (slot.previous_holder != kNoNode)
+        free_counts.at(to_integer(slot.previous_holder)) -= weight;
     }
-    for (const auto& [slot, node] : group.retained_holders) --free_counts.at(to_integer(node));
+    for (const auto& [slot, node] : group.retained_holders)
+      free_counts.at(to_integer(node)) -= weight;
   }
   return free_counts;
+}
+
+std::int64_t get_slot_weight(const PlannerLimits& limits, GroupId group) {
+  const auto excess = limits.excess_bytes_by_group.find(group);
+  if (excess == limits.excess_bytes_by_group.end() || limits.bytes_per_slot == 0) return 1;
+  return static_cast<std::int64_t>(1 + excess->second / limits.bytes_per_slot);
 }
 
 }  // namespace dodeca

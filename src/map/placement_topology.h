@@ -40,6 +40,8 @@ std::vector<double> compute_slot_shares(const std::vector<NodeInfo>& nodes,
 // Returns how many more slots each node may receive. A previous holder still uses its space.
 std::vector<std::int64_t> compute_free_slot_counts(const ClusterMap& map,
                                                    const PlannerLimits& limits);
+// Returns how many of those free slots one slot of `group` takes.
+std::int64_t get_slot_weight(const PlannerLimits& limits, GroupId group);
 
 // The sum over the slots of a node is its parity surplus, in twelfths of a slot. It is zero if the
 // node has data and parity slots in the ratio of the code.

@@ -25,6 +25,8 @@ struct PlannerLimits {
   double full_ratio = 0.9;
   // By node id: what each file system offers, if it is less than NodeInfo::capacity_bytes.
   std::map<NodeId, std::uint64_t> reduced_capacities;
+  // The groups with unusually large slots, and the bytes by which each exceeds bytes_per_slot.
+  std::map<GroupId, std::uint64_t> excess_bytes_by_group;
 };
 
 // Returns the first table, with only the owners set. Fails with fewer than 12 eligible nodes, and
@@ -40,9 +42,10 @@ Result<std::vector<PlacementGroup>> plan_initial_placement(const std::vector<Nod
 std::vector<PlannedMove> plan_rebalance(const ClusterMap& map, const PlannerLimits& limits);
 
 // Returns a new owner for as many of `shards` as possible, whose owners are lost. Each destination
-// is up, has no lease and has no role in the group. A group gets more pieces in one rack than an
-// even spread requires only if `may_share_rack` is set; a rack counts until its nodes are removed.
-// Earlier shards take precedence. Repeated shards and those outside the map are skipped.
+// is up, has no lease and holds no other slot of the group. Planned moves yield if they leave no
+// such node. A group gets more pieces in one rack than an even spread requires only if
+// `may_share_rack` is set; a rack counts until its nodes are removed. Earlier shards take
+// precedence. Repeated shards and those outside the map are skipped.
 std::vector<PlannedMove> plan_rebuild(const ClusterMap& map, const std::vector<ShardId>& shards,
                                       const PlannerLimits& limits, bool may_share_rack);
 

@@ -2,6 +2,7 @@
 #include <tuple>
 
 #include "map/admission.h"
+#include "map/id_ranges.h"
 #include "map/placement_topology.h"
 #include "map/planner.h"
 #include "map/slot_holders.h"
@@ -13,22 +14,22 @@ class RebuildPlanner {
  public:
   RebuildPlanner(const ClusterMap& map, const PlannerLimits& limits, bool may_share_rack)
       : map_(map),
+        limits_(limits),
         // Lost nodes are included, so that the loss of a rack does not relax the spread.
         topology_(build_topology(
             map.nodes,
             [](const NodeInfo& node) { return node.membership != NodeMembership::kRemoved; })),
         may_share_rack_(may_share_rack),
         free_slot_counts_(compute_free_slot_counts(map, limits)),
+        planned_slot_counts_(map.nodes.size()),
         slot_counts_(map.nodes.size()),
         parity_surpluses_(map.nodes.size()) {
-    for (const PlacementGroup& group : map.groups) {
-      for (int slot = 0; slot < kSlotCount; ++slot) {
-        const SlotAssignment& assignment = group.slots[slot];
-        count_slot(to_integer(get_final_owner(assignment)), slot);
-        if (assignment.destination != kNoNode) {
-          --free_slot_counts_.at(to_integer(assignment.destination));
-        }
-      }
+    for (const ShardId shard : get_shard_ids(map)) {
+      const SlotAssignment& assignment = map.get_slot(shard);
+      count_slot(to_integer(get_final_owner(assignment)), shard.slot);
+      if (assignment.destination == kNoNode) continue;
+      planned_slot_counts_.at(to_integer(assignment.destination)) +=
+          get_slot_weight(limits, shard.group);
     }
   }
 
@@ -38,11 +39,17 @@ class RebuildPlanner {
         changed_groups_.try_emplace(shard.group, map_.get_group(shard.group)).first->second;
     SlotAssignment& assignment = group.slots[shard.slot];
     if (assignment.owner != map_.get_slot(shard).owner) return kNoNode;
-    const NodeId destination = find_best_destination(group, shard);
+    NodeId destination = find_best_destination(group, shard, /*respects_moves=*/true);
+    if (destination == kNoNode) {
+      // The rebuild cancels the moves that conflict with it.
+      PlacementGroup unplanned_group = group;
+      for (SlotAssignment& slot : unplanned_group.slots) slot.destination = kNoNode;
+      destination = find_best_destination(unplanned_group, shard, /*respects_moves=*/false);
+    }
     if (destination == kNoNode) return kNoNode;
     assignment.owner = destination;
     count_slot(to_integer(destination), shard.slot);
-    --free_slot_counts_[to_integer(destination)];
+    free_slot_counts_[to_integer(destination)] -= get_slot_weight(limits_, shard.group);
     return destination;
   }
 
@@ -70,22 +77,23 @@ class RebuildPlanner {
   }
 
   // Prefers the rack with the fewest pieces, then the lowest utilization, then the parity ratio.
-  NodeId find_best_destination(const PlacementGroup& group, ShardId shard) const {
+  NodeId find_best_destination(const PlacementGroup& group, ShardId shard,
+                               bool respects_moves) const {
     const int slot = shard.slot;
+    const std::int64_t weight = get_slot_weight(limits_, shard.group);
     const std::vector<int> piece_counts = count_other_pieces_by_rack(group, slot);
     const int lost_rack = topology_.rack_by_node[to_integer(group.slots[slot].owner)];
     std::tuple<int, double, int, NodeId> best{INT32_MAX, 0, 0, kNoNode};
     for (int node = 0; node < std::ssize(map_.nodes); ++node) {
       const auto id = static_cast<NodeId>(node);
       const NodeInfo& info = map_.nodes[node];
+      if (!is_eligible_node(info)) continue;
       const int rack = topology_.rack_by_node[node];
       // The rack of the lost piece always qualifies, since the spread then stays as it is.
       const bool has_rack_room = may_share_rack_ || rack == lost_rack ||
                                  piece_counts[rack] < topology_.racks[rack].max_piece_count;
-      if (!is_eligible_node(info) || !info.is_up || info.lease || free_slot_counts_[node] <= 0 ||
-          !has_rack_room) {
-        continue;
-      }
+      const std::int64_t planned_count = respects_moves ? planned_slot_counts_[node] : 0;
+      if (!has_rack_room || free_slot_counts_[node] - planned_count < weight) continue;
       const std::tuple candidate{piece_counts[rack],
                                  (slot_counts_[node] + 1.0) / (info.capacity_bytes + 1.0),
                                  parity_surpluses_[node] * get_parity_weight(slot), id};
@@ -98,10 +106,12 @@ class RebuildPlanner {
   }
 
   const ClusterMap& map_;
+  const PlannerLimits& limits_;
   PlacementTopology topology_;
   bool may_share_rack_;
   std::vector<std::int64_t> free_slot_counts_;
-  std::vector<int> slot_counts_;  // After the planned moves.
+  std::vector<std::int64_t> planned_slot_counts_;  // The free slots that planned moves will take.
+  std::vector<int> slot_counts_;                   // After the planned moves.
   std::vector<int> parity_surpluses_;
   std::map<GroupId, PlacementGroup> changed_groups_;
 };

@@ -95,7 +95,7 @@ class MonitorServer {
     register_leader_handlers<InitializePlacementRequest, PlanRebalanceRequest,
                              ControlRebalanceRequest, ThrottleRebalanceRequest,
                              GetRebalanceStatusRequest, ChangeNodeRequest>(topology_service_);
-    register_leader_handlers<RenameRackRequest>(topology_service_);
+    register_leader_handlers<RenameRackRequest, AcceptLossRequest>(topology_service_);
     register_leader_handlers<AddMonitorRequest, RemoveMonitorRequest>(monitor_group_service_);
     register_leader_handlers<CreateBucketRequest, DeleteBucketRequest, CreateKeyRequest,
                              ImportKeyRequest, ListKeysRequest, RevokeKeyRequest,

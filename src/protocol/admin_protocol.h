@@ -466,6 +466,16 @@ struct RenameRackRequest {
   ChangeOrigin origin;
 };
 
+// From kFeatureVersion3. Reopens the closed groups; see map/reopening.h. Refused with
+// "OWNERS_DOWN" or "NOT_CONFIRMED".
+struct AcceptLossRequest {
+  static constexpr MethodId kMethod = MethodId::kAcceptLoss;
+  using Response = ChangeResponse;
+
+  bool is_confirmed = false;
+  ChangeOrigin origin;
+};
+
 // The new monitor must be running, with this id, which no other monitor has ever had.
 struct AddMonitorRequest {
   static constexpr MethodId kMethod = MethodId::kAddMonitor;

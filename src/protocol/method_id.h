@@ -84,6 +84,9 @@ enum class MethodId : std::uint16_t {
   // Validation of cached reads.
   kPollFeed = 190,
   kCheckSeal = 191,
+
+  // Lost groups, from kFeatureVersion3.
+  kAcceptLoss = 200,
 };
 
 // Lets fmt print the number.

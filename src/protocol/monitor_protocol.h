@@ -183,6 +183,9 @@ struct HeartbeatRequest {
   std::map<GroupId, StallReason> stalled_groups;
   // For verified_shards: the former owners that may have a piece of a version that the node lacks.
   std::map<GroupId, std::set<NodeId>> needed_holders;
+  std::map<GroupId, StallReason> stalled_copies;  // Among the moves to this node.
+  // Its unusually large shards, and the bytes by which each exceeds the mean.
+  std::map<GroupId, std::uint64_t> excess_bytes_by_group;
 };
 
 // For the leader. Replaces the rules of a bucket. Returns kNotFound unless `name` has `bucket_id`,

@@ -96,8 +96,21 @@ void PeerConnection::schedule_expiry(TimePoint deadline) {
   context_.runtime.start_timer(expiry_timer_, deadline, [this] { expire_calls(); });
 }
 
+// A caller cannot know the size of a map, so its call does not expire while a frame is arriving.
+void PeerConnection::extend_map_transfers(TimePoint now) {
+  if (!stream_ || stream_->get_received_bytes() == last_frame_received_bytes_) return;
+  const std::uint64_t received_bytes = stream_->get_received_bytes();
+  for (auto& [id, call] : calls_) {
+    if (call.method == MethodId::kGetMap && call.deadline <= now &&
+        std::exchange(call.extension_received_bytes, received_bytes) != received_bytes) {
+      call.deadline = now + call.timeout;
+    }
+  }
+}
+
 void PeerConnection::expire_calls() {
   const TimePoint now = get_time();
+  extend_map_transfers(now);
   const std::vector<std::uint64_t> ids = list_call_ids(now);
   if (!ids.empty()) {
     mark_unresponsive();
@@ -242,6 +255,7 @@ std::vector<OutgoingFrame> PeerConnection::take_batch() {
 
 Task<> PeerConnection::read_replies() {
   while (true) {
+    last_frame_received_bytes_ = stream_->get_received_bytes();
     Result<IncomingFrame> frame = co_await stream_->read_frame(kMaxMessageSize, kNoDeadline);
     Status handled = frame ? handle_reply(std::move(*frame)) : Failure(std::move(frame.error()));
     if (!handled) co_return report_failure(handled.error());

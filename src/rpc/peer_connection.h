@@ -39,6 +39,7 @@ class PeerConnection {
     Duration timeout{};
     MethodId method{};
     bool is_large = false;
+    std::uint64_t extension_received_bytes = 0;  // Of the stream, when the deadline was extended.
   };
   using CallMap = boost::unordered_flat_map<std::uint64_t, Call>;
 
@@ -50,6 +51,7 @@ class PeerConnection {
   void complete_call(CallMap::iterator call, Result<Buffer> reply);
   std::vector<std::uint64_t> list_call_ids(TimePoint max_deadline) const;
   void schedule_expiry(TimePoint deadline);
+  void extend_map_transfers(TimePoint now);
   void expire_calls();
   void send_ping();
 
@@ -84,6 +86,7 @@ class PeerConnection {
   // When a call first waited for the peer after its last bytes. Obsolete once more bytes arrive.
   std::optional<TimePoint> unresponsive_since_;
   std::uint64_t acknowledged_bytes_ = 0;
+  std::uint64_t last_frame_received_bytes_ = 0;  // Of the stream, when its last frame was complete.
   bool has_timed_out_unanswered_ = false;
   Timer ping_timer_;
 

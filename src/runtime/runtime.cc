@@ -14,6 +14,8 @@ void Runtime::start_timer(Timer& timer, TimePoint deadline, std::function<void()
   timers_.insert(timer);
 }
 
+Task<> Runtime::run_computation(std::function<void()> function) { co_return function(); }
+
 Task<> Runtime::sleep_until(TimePoint deadline) {
   Notifier notifier;
   co_await notifier.wait_until(*this, deadline);

@@ -69,6 +69,9 @@ class Runtime {
   Task<> sleep_for(Duration duration) { return sleep_until(get_time() + duration); }
   // Lets pending I/O and timers run. A long computation calls this between its steps.
   Task<> yield_to_event_loop() { return sleep_for(1ns); }
+  // Runs `function` on another thread, except in the simulator. It runs even if the caller is
+  // cancelled meanwhile, so it must own what it uses.
+  virtual Task<> run_computation(std::function<void()> function);
 
  protected:
   // Returns kNoDeadline if no timer is pending.

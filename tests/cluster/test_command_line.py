@@ -21,7 +21,7 @@ DOCUMENTED_COMMANDS = {
     "node": "run format drain remove declare-lost",
     "monitor": "run add remove",
     "gateway": "run",
-    "cluster": "init",
+    "cluster": "accept-loss init",
     "config": "get set",
     "key": "create list revoke",
     "object": "locate",

@@ -167,6 +167,7 @@ class SimulatedDisk::SimulatedIndex final : public Index {
   }
   std::unique_ptr<IndexCursor> create_cursor(std::string end_key, IndexAccess access) override {
     return content_->create_cursor(std::move(end_key), [this, access](std::string_view key) {
+      ++disk_.counters_.index_page_count;
       return access_page(key, /*is_present=*/true, access);
     });
   }

@@ -46,6 +46,7 @@ struct SimulatedDiskCounters {
   std::uint64_t directory_sync_count = 0;
   std::uint64_t index_get_count = 0;
   std::uint64_t index_read_count = 0;  // Asynchronous reads of one key or of one page of a range.
+  std::uint64_t index_page_count = 0;  // Visits of a page by a cursor, whether it is cached or not.
   std::uint64_t index_flush_count = 0;
   std::uint64_t blocking_index_read_count = 0;  // Those that were not cached.
   std::uint64_t injected_failure_count = 0;

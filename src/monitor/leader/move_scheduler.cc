@@ -50,18 +50,49 @@ PlannerLimits MoveScheduler::get_planner_limits() const {
     if (capacity_bytes < node.capacity_bytes) limits.reduced_capacities[id] = capacity_bytes;
     const std::uint32_t node_slot_count = context_.role_index.get_roles(id).slot_count;
     if (!node.is_up || node_slot_count == 0) continue;
-    live_bytes += detector_.get_live_bytes(id);
+    std::uint64_t node_bytes = detector_.get_live_bytes(id);
+    if (const HeartbeatRequest* heartbeat = detector_.find_heartbeat(id)) {
+      for (const auto& [group, bytes] : heartbeat->excess_bytes_by_group) {
+        std::uint64_t& excess_bytes = limits.excess_bytes_by_group[group];
+        excess_bytes = std::max(excess_bytes, bytes);
+        node_bytes -= std::min(node_bytes, bytes);
+      }
+    }
+    live_bytes += node_bytes;
     slot_count += node_slot_count;
   }
   limits.bytes_per_slot = live_bytes / std::max<std::uint64_t>(slot_count, 1);
   return limits;
 }
 
-Result<MovePlan> MoveScheduler::plan_moves(const ClusterMap& map) const {
+Task<Result<MovePlan>> MoveScheduler::plan_moves(ClusterMap map) const {
   if (map.header.placement_state != PlacementState::kActive) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the placement is not active; dodeca status names the reason");
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the placement is not active; dodeca status names the reason");
   }
+  struct Planning {
+    ClusterMap map;
+    PlannerLimits limits;
+    std::vector<PlannedMove> moves;
+  };
+  const auto planning = std::make_shared<Planning>(std::move(map), get_planner_limits());
+  const std::vector<std::uint64_t> capacities = get_placement_capacities(context_.map);
+  const std::shared_ptr<int> token = planning_token_;
+  co_await context_.runtime.run_computation(
+      [planning] { planning->moves = plan_rebalance(planning->map, planning->limits); });
+  if (capacities != get_placement_capacities(context_.map) ||
+      std::ranges::any_of(planning->moves, [&](const PlannedMove& move) {
+        return get_ownership_epoch(context_.map, move.shard.group) > planning->map.epoch;
+      })) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the placement of epoch={} has changed during the planning; try again",
+                         planning->map.epoch);
+  }
+  co_return summarize_plan(planning->map, std::move(planning->moves));
+}
+
+MovePlan MoveScheduler::summarize_plan(const ClusterMap& map,
+                                       std::vector<PlannedMove> moves) const {
   std::map<std::string, RackPlan> racks;
   for (const NodeId id : get_node_ids(map)) {
     if (!contains_node(map, id)) continue;
@@ -73,7 +104,7 @@ Result<MovePlan> MoveScheduler::plan_moves(const ClusterMap& map) const {
     rack.capacity_bytes += detector_.get_space(id).capacity_bytes;
     ++rack.node_count;
   }
-  command::PlanMoves command{plan_rebalance(map, get_planner_limits())};
+  command::PlanMoves command{std::move(moves)};
   for (const PlannedMove& move : command.moves) {
     const std::uint32_t slot_count = context_.role_index.get_roles(move.source).slot_count;
     command.total_bytes += detector_.get_usage(move.source).piece_bytes / slot_count;
@@ -152,7 +183,8 @@ void MoveScheduler::append_commands(const NodeSet& held_nodes, std::vector<Comma
   const bool is_last_batch =
       batch.releases.size() + batch.switches.size() == context_.role_index.moving_shards.size();
   const bool is_batch_due = now >= next_batch_time_ || is_last_batch;
-  const bool should_switch = is_batch_due && (batch.has_urgent_switch || now >= next_switch_time_);
+  const bool should_switch =
+      is_batch_due && !is_planning() && (batch.has_urgent_switch || now >= next_switch_time_);
   // Lease requests and rebuilds do not wait for the interval.
   const bool should_release = is_batch_due || !held_nodes.empty() || batch.has_rebuild_release;
   if (should_switch) next_switch_time_ = now + kSwitchInterval;
@@ -225,7 +257,9 @@ RebalanceStatus MoveScheduler::get_status() const {
     const SlotAssignment& slot = map.get_slot(shard);
     ++status.remaining_move_count;
     if (slot.destination == kNoNode) continue;
-    status.waiting_move_count += !is_move_runnable(map, slot);
+    const HeartbeatRequest* heartbeat = detector_.find_heartbeat(slot.destination);
+    const bool is_stalled = heartbeat != nullptr && heartbeat->stalled_copies.contains(shard.group);
+    status.waiting_move_count += is_stalled || !is_move_runnable(map, slot);
     racks.insert(map.get_node(slot.destination).rack);
   }
   status.destination_racks.assign(racks.begin(), racks.end());

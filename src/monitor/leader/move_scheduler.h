@@ -22,7 +22,10 @@ class MoveScheduler {
       : context_(context), detector_(detector), client_load_(client_load) {}
 
   // Plans a rebalance of `map`, which is the present map or a copy with other memberships.
-  Result<MovePlan> plan_moves(const ClusterMap& map) const;
+  // That can take seconds, during which switches and rebuilds wait. Returns kUnavailable if the
+  // owners or the nodes of the present map have changed by then.
+  Task<Result<MovePlan>> plan_moves(ClusterMap map) const;
+  bool is_planning() const { return planning_token_.use_count() > 1; }
   PlannerLimits get_planner_limits() const;
 
   // Appends the releases, switches and switches back that are due, also those of rebuilds. No new
@@ -45,6 +48,7 @@ class MoveScheduler {
     bool has_urgent_switch = false;  // Its destination has no other copy to run, or many that wait.
   };
 
+  MovePlan summarize_plan(const ClusterMap& map, std::vector<PlannedMove> moves) const;
   void add_node_commands(const HeartbeatRequest& heartbeat, const NodeSet& held_nodes,
                          CommandBatch& batch) const;
   bool is_switch_held(ShardId shard, const NodeSet& held_nodes) const;
@@ -55,6 +59,8 @@ class MoveScheduler {
   const FailureDetector& detector_;
   const ClientLoadTracker& client_load_;
   RateMeter move_rate_{5s};
+  // Each running plan_moves holds a copy, which also its cancellation releases.
+  std::shared_ptr<int> planning_token_ = std::make_shared<int>();
   TimePoint next_switch_time_;
   TimePoint next_batch_time_;
 };

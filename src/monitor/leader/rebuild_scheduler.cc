@@ -12,6 +12,13 @@ namespace {
 // Few at a time, so that the order by risk holds and a returning node keeps most of its slots.
 constexpr std::uint32_t kMaxRebuildsPerNode = 4;
 constexpr Duration kPlanInterval = 200ms;
+// A series of rebuilds waits this long for the plan of a rebalance, which each would invalidate.
+constexpr Duration kMaxPlanningDelay = 10s;
+
+// A new owner accepts writes long before it has its pieces.
+bool lacks_write_quorum(const ClusterMap& map, GroupId group) {
+  return get_up_slots(map, group).size() < kWriteQuorum;
+}
 
 }  // namespace
 
@@ -31,7 +38,7 @@ NodeSet RebuildScheduler::append_timer_commands(std::vector<Command>& commands) 
     } else if (has_passed(deadlines.mark_out)) {
       log_warning("marking node={} out; its slots will be rebuilt", node.name);
       commands.emplace_back(command::MarkOut{{id, node.fence_epoch}});
-    } else if ((is_out || has_passed(deadlines.urgent_rebuild)) &&
+    } else if (has_passed(is_out ? deadlines.out_rebuild : deadlines.urgent_rebuild) &&
                context_.role_index.get_roles(id).slot_count > 0) {
       lost_nodes.insert(id);
     }
@@ -82,6 +89,8 @@ void RebuildScheduler::append_commands(std::vector<Command>& commands) {
   const NodeSet lost_nodes = append_timer_commands(commands);
   if (lost_nodes.empty()) blocked_slot_count_ = sourceless_slot_count_ = 0;
   if (lost_nodes.empty() || context_.get_time() < next_plan_time_) return;
+  if (move_scheduler_.is_planning() && context_.get_time() < next_plan_time_ + kMaxPlanningDelay)
+    return;
   next_plan_time_ = context_.get_time() + kPlanInterval;
 
   const ClusterMap& map = context_.map;
@@ -96,10 +105,9 @@ void RebuildScheduler::append_commands(std::vector<Command>& commands) {
       continue;
     }
     std::uint32_t& new_count = new_count_by_node[destination];
-    if (count_running_rebuilds(destination) + new_count >= kMaxRebuildsPerNode ||
-        !started_groups.insert(shard.group).second) {
-      continue;
-    }
+    const bool must_wait = count_running_rebuilds(destination) + new_count >= kMaxRebuildsPerNode &&
+                           !lacks_write_quorum(map, shard.group);
+    if (must_wait || !started_groups.insert(shard.group).second) continue;
     ++new_count;
     commands.emplace_back(command::RebuildSlot{{shard, map.get_slot(shard).ownership_epoch},
                                                {source, map.get_node(source).fence_epoch},

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "common/log.h"
+#include "map/reopening.h"
 #include "monitor/services/node_selector.h"
 #include "monitor/state/command_handlers.h"
 #include "monitor/status/node_status.h"
@@ -41,6 +42,28 @@ Result<command::InitializePlacement> plan_placement(const ClusterMap& map,
   return command;
 }
 
+Refusal make_loss_refusal(const ClusterMap& map, const ReopeningPlan& plan) {
+  constexpr std::size_t kMaxListedGroupCount = 32;
+  Refusal refusal{.unsafe_group_count = static_cast<std::uint32_t>(plan.groups.size()),
+                  .unsafe_groups = plan.groups};
+  refusal.unsafe_groups.resize(std::min(plan.groups.size(), kMaxListedGroupCount));
+  for (const auto& [id, group_count] : plan.group_count_by_blocking_node) {
+    const std::string& name = map.get_node(id).name;
+    refusal.blockers.push_back(
+        {name, "down", group_count, "start it, or run: dodeca node declare-lost " + name});
+  }
+  refusal.code = refusal.blockers.empty() ? "NOT_CONFIRMED" : "OWNERS_DOWN";
+  refusal.message = fmt::format(
+      "{} of {} placement groups are closed, with as few as {} synced owners. {}",
+      plan.groups.size(), map.groups.size(), plan.min_synced_count,
+      refusal.blockers.empty()
+          ? "If they reopen, their objects with fewer than 8 pieces are lost for good, and a key "
+            "whose latest version only the lost disks had vanishes or reverts. Make sure that "
+            "every node that is declared lost is powered off, then pass --confirm."
+          : "Some of their owners are down, and not declared lost.");
+  return refusal;
+}
+
 }  // namespace
 
 std::uint32_t get_default_group_count(std::size_t node_count) {
@@ -70,7 +93,7 @@ Task<Result<InitializePlacementRequest::Response>> TopologyService::handle_reque
 }
 
 Task<Result<RebalancePlan>> TopologyService::handle_request(PlanRebalanceRequest request) {
-  Result<MovePlan> plan = move_scheduler_.plan_moves(context_.map);
+  Result<MovePlan> plan = co_await move_scheduler_.plan_moves(context_.map);
   DODECA_CO_RETURN_IF_ERROR(plan);
   RebalancePlan& summary = plan->summary;
   if (const std::optional<std::uint64_t> throttle = request.throttle_bytes_per_second) {
@@ -108,7 +131,7 @@ Task<Result<RebalanceStatus>> TopologyService::handle_request(ControlRebalanceRe
           context_.state.rebalance.planned_capacities == get_placement_capacities(context_.map)) {
         co_return move_scheduler_.get_status();
       }
-      Result<MovePlan> plan = move_scheduler_.plan_moves(context_.map);
+      Result<MovePlan> plan = co_await move_scheduler_.plan_moves(context_.map);
       DODECA_CO_RETURN_IF_ERROR(plan);
       log_info("starting a rebalance of move_count={} total_bytes={}", plan->summary.move_count,
                plan->summary.total_bytes);
@@ -181,6 +204,28 @@ Task<Result<ChangeResponse>> TopologyService::handle_request(RenameRackRequest r
                   request.name, request.new_name));
 }
 
+Task<Result<ChangeResponse>> TopologyService::handle_request(AcceptLossRequest request) {
+  const ClusterMap& map = context_.map;
+  if (map.header.feature_version < kFeatureVersion3) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "reopening a group needs feature_version=3; run: dodeca cluster upgrade");
+  }
+  const ReopeningPlan plan = plan_reopening(map);
+  if (plan.groups.empty()) {
+    co_return ChangeResponse{
+        .epoch = map.epoch,
+        .message = fmt::format("No placement group is closed; {} are reopening.",
+                               map.header.reopening_groups.size())};
+  }
+  if (!request.is_confirmed || !plan.group_count_by_blocking_node.empty()) {
+    co_return ChangeResponse{map.epoch, make_loss_refusal(map, plan)};
+  }
+  co_return co_await commit_change(
+      {command::AcceptLoss{plan.groups}}, std::move(request.origin),
+      fmt::format("{} placement groups are reopening. For their lost objects: dodeca audit",
+                  plan.groups.size()));
+}
+
 Task<Result<ChangeResponse>> TopologyService::drain_nodes(NodeSet nodes, std::string subject,
                                                           bool is_draining, ChangeOrigin origin) {
   const Semaphore::Permit permit = co_await planning_mutex_.acquire();
@@ -203,7 +248,7 @@ Task<Result<ChangeResponse>> TopologyService::drain_nodes(NodeSet nodes, std::st
           ? is_draining && slot_count > 0
           : context_.state.rebalance.planned_capacities != get_placement_capacities(map);
   if (needs_plan) {
-    Result<MovePlan> plan = move_scheduler_.plan_moves(map);
+    Result<MovePlan> plan = co_await move_scheduler_.plan_moves(map);
     DODECA_CO_RETURN_IF_ERROR(plan);
     const auto move_count = std::ranges::count_if(
         plan->command.moves, [&](const PlannedMove& move) { return nodes.contains(move.source); });

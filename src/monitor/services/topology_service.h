@@ -23,6 +23,7 @@ class TopologyService {
   Task<Result<RebalanceStatus>> handle_request(GetRebalanceStatusRequest request);
   Task<Result<ChangeResponse>> handle_request(ChangeNodeRequest request);
   Task<Result<ChangeResponse>> handle_request(RenameRackRequest request);
+  Task<Result<ChangeResponse>> handle_request(AcceptLossRequest request);
 
  private:
   Task<Result<RebalanceStatus>> commit_rebalance_command(Command command, ChangeOrigin origin);

@@ -52,8 +52,10 @@ Status execute_command(CommandContext context, const command::SwitchSlot& comman
 Status execute_command(CommandContext context, const command::SwitchBack& command);
 Status execute_command(CommandContext context, const command::RebuildSlot& command);
 Status execute_command(CommandContext context, const command::ReleaseSlot& command);
+Status execute_command(CommandContext context, const command::AcceptLoss& command);
 void cancel_moves_to_node(ClusterMap& map, NodeId node);
-// Activates the placement and ends the rebalance, if their conditions hold.
+// Activates the placement and ends the rebalance and the reopening of groups, if their conditions
+// hold.
 void advance_placement(MonitorState& state);
 bool is_present_ownership(const ClusterMap& map, const ShardOwnership& ownership);
 bool can_release_slot(const ClusterMap& map, const command::ReleaseSlot& command);

@@ -119,6 +119,10 @@ struct ReleaseSlot {
   ShardOwnership ownership;
   NodeSet needed_holders;  // From kFeatureVersion3. See HeartbeatRequest.
 };
+// From kFeatureVersion3.
+struct AcceptLoss {
+  std::vector<GroupId> groups;
+};
 
 struct CreateBucket {
   std::string name;
@@ -190,7 +194,7 @@ using Command =
                  command::CreateBucket, command::CreateKey, command::RevokeKey, command::SetSetting,
                  command::AdvanceWriteHorizon, command::CommitCheckpoint, command::DeleteBucket,
                  command::SetBucketCors, command::AdvanceEpochAges, command::AnnounceMonitorChange,
-                 command::RaiseFeatureVersion, command::RenameRack>;
+                 command::RaiseFeatureVersion, command::RenameRack, command::AcceptLoss>;
 
 // One log entry. Its commands succeed or fail independently, and produce at most one epoch.
 struct CommandBatch {

@@ -229,6 +229,10 @@ class EventRecorder {
       add_event("CLUSTER_UPGRADED", "",
                 fmt::format("to feature version {}", map_.header.feature_version), batch_.origin);
     }
+    if (has_command<command::AcceptLoss>()) {
+      add_event("LOSS_ACCEPTED", "", fmt::format("{} groups", map_.header.reopening_groups.size()),
+                batch_.origin);
+    }
     compare_rebalance(previous.rebalance_state, map_.header.rebalance_state);
   }
 

@@ -13,6 +13,8 @@ struct NodeDeadlines {
   // From then on, its slots in groups with fewer than 10 available pieces are rebuilt.
   std::optional<TimePoint> urgent_rebuild;
   std::optional<TimePoint> mark_out;
+  std::optional<TimePoint>
+      out_rebuild;  // From then on, the slots of a node that is out are rebuilt.
 };
 
 // The times, on the monotonic clock of this monitor, at which it applied the changes that start
@@ -59,9 +61,13 @@ class MapTimers {
     ChangeTimer lease;
     ChangeTimer lease_end;
     FailureHistory failures;
+    // During its present outage: when the first and the last node returned from one of its rack.
+    std::optional<TimePoint> first_rack_return_time;
+    std::optional<TimePoint> last_rack_return_time;
   };
 
   const NodeTimers& get_timers(NodeId node) const { return nodes_.at(to_integer(node)); }
+  void observe_rack_returns(const ClusterMap& map, TimePoint now);
   void observe_racks(const ClusterMap& map, TimePoint now);
   TimePoint get_rack_deadline(const std::string& rack, TimePoint down_time, Duration timeout) const;
 

@@ -2,6 +2,7 @@
 
 #include "map/id_ranges.h"
 #include "map/map_changes.h"
+#include "map/reopening.h"
 #include "map/role_index.h"
 #include "map/slot_holders.h"
 #include "monitor/state/command_handlers.h"
@@ -229,6 +230,7 @@ Status execute_command(CommandContext context, const command::RegisterNode& comm
   record.usage.traffic = {};
   if (node.disk_id != request.disk_id) {
     record.is_refilling = true;
+    cancel_reopening(map, *id);
     if (map.header.feature_version >= kFeatureVersion3) convert_switches_to_rebuilds(map, *id);
   }
   node.rack = request.rack;
@@ -339,6 +341,7 @@ Status execute_command(CommandContext context, const command::ChangeNode& comman
     case NodeAction::kDeclareLost:
       DODECA_RETURN_IF_ERROR(mark_out(context, command.node));
       context.state.get_record(command.node).may_share_rack = command.may_share_rack;
+      cancel_reopening(context.map, command.node);
       context.map.get_node(command.node).is_declared_lost =
           context.map.header.feature_version >= kFeatureVersion2;
       return {};

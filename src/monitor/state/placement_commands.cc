@@ -4,6 +4,7 @@
 #include "map/availability.h"
 #include "map/id_ranges.h"
 #include "map/map_changes.h"
+#include "map/reopening.h"
 #include "map/role_index.h"
 #include "map/slot_holders.h"
 #include "monitor/state/command_handlers.h"
@@ -103,6 +104,7 @@ void advance_placement(MonitorState& state) {
       })) {
     header.rebalance_state = RebalanceState::kIdle;
   }
+  finish_reopening(state.map);
 }
 
 bool is_present_ownership(const ClusterMap& map, const ShardOwnership& ownership) {
@@ -269,6 +271,15 @@ Status execute_command(CommandContext context, const command::ReleaseSlot& comma
       can_repeat_move(map, shard, previous_holder)) {
     map.get_slot(shard).destination = previous_holder;
   }
+  return {};
+}
+
+Status execute_command(CommandContext context, const command::AcceptLoss& command) {
+  for (const GroupId group : command.groups) {
+    if (context.map.contains_shard({group})) context.map.header.reopening_groups.insert(group);
+  }
+  // No write announces the disappearance of a version that a gateway has cached.
+  advance_witness_epoch(context.map);
   return {};
 }
 

@@ -38,6 +38,7 @@ class StatusBuilder {
     check_node_reports(context_, detector_, checks_);
     status_.lost_object_count = check_lost_objects(context_, detector_, checks_);
     check_stalled_repairs(context_, detector_, rebuilds.get_sourceless_slot_count(), checks_);
+    check_stalled_moves(context_, detector_, checks_);
     if (const std::size_t count = rebuilds.get_blocked_slot_count(); count > 0) {
       checks_.add_check(HealthCode::kRebuildBlocked, std::to_string(count));
     }

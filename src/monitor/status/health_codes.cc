@@ -76,9 +76,12 @@ constexpr HealthDefinition kDefinitions[] = {
      "their rebuild starts when a node can receive them"},
     {kRepairStalled, "REPAIR_STALLED", kWarning, "slots that cannot get their missing pieces",
      "free space on full nodes; start the nodes that are down, or give up their disks with: "
-     "dodeca node declare-lost NAME"},
+     "dodeca node declare-lost NAME; if a group has lost 6 disks, run: dodeca cluster accept-loss"},
     {kDrainStalled, "DRAIN_STALLED", kWarning,
      "draining nodes that hold slots while no rebalance runs", "dodeca rebalance start"},
+    {kMoveStalled, "MOVE_STALLED", kWarning, "moves whose copies keep failing",
+     "repair the network between the nodes, or free space on the destination; or plan again with: "
+     "dodeca rebalance cancel, and then dodeca rebalance start"},
     {kGroupsDegraded, "GROUPS_DEGRADED", kWarning,
      "placement groups with fewer than 12 available pieces", kRestorePieces, kRepairPieces},
     {kCertificateExpiring, "CERTIFICATE_EXPIRING", kWarning,

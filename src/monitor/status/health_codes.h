@@ -35,6 +35,7 @@ enum class HealthCode : std::uint8_t {
   kRebuildBlocked,
   kRepairStalled,
   kDrainStalled,
+  kMoveStalled,
   kGroupsDegraded,
   kCertificateExpiring,
   kClockSkew,

@@ -94,4 +94,21 @@ void check_stalled_repairs(const LeaderContext& context, const FailureDetector& 
   checks.add_check(HealthCode::kRepairStalled, fmt::to_string(fmt::join(causes, "; ")));
 }
 
+void check_stalled_moves(const LeaderContext& context, const FailureDetector& detector,
+                         HealthChecks& checks) {
+  const ClusterMap& map = context.map;
+  std::set<std::string> causes;
+  for (const ShardId shard : context.role_index.moving_shards) {
+    const SlotAssignment& slot = map.get_slot(shard);
+    if (!is_move_runnable(map, slot)) continue;
+    const HeartbeatRequest* heartbeat = detector.find_heartbeat(slot.destination);
+    if (heartbeat == nullptr || !heartbeat->stalled_copies.contains(shard.group)) continue;
+    causes.insert(map.get_node(slot.destination).name +
+                  (heartbeat->stalled_copies.at(shard.group) == StallReason::kNoSpace
+                       ? " has no space"
+                       : " cannot copy from " + map.get_node(slot.owner).name));
+  }
+  checks.add_list_check(HealthCode::kMoveStalled, {causes.begin(), causes.end()});
+}
+
 }  // namespace dodeca

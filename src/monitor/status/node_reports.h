@@ -15,5 +15,7 @@ std::uint64_t check_lost_objects(const LeaderContext& context, const FailureDete
 // See RebuildScheduler::get_sourceless_slot_count.
 void check_stalled_repairs(const LeaderContext& context, const FailureDetector& detector,
                            std::size_t sourceless_slot_count, HealthChecks& checks);
+void check_stalled_moves(const LeaderContext& context, const FailureDetector& detector,
+                         HealthChecks& checks);
 
 }  // namespace dodeca

@@ -3,13 +3,13 @@
 #include <numeric>
 
 #include "node/reconciliation/reply_queue.h"
+#include "node/services/piece_source.h"
 #include "node/services/request_validation.h"
 #include "protocol/reconciliation_protocol.h"
 
 namespace dodeca {
 namespace {
 
-constexpr Duration kFetchTimeout = 5s;
 // Longer than a client's hedge delay: nobody waits for most repairs, and a hedge adds load.
 constexpr Duration kHedgeDelay = 200ms;
 
@@ -24,7 +24,7 @@ Future<Result<GetPiecesResponse>> request_ranges(ClusterConnection& connection, 
     request.ranges.push_back({range.blob.id, range.first_row, range.row_count});
     if (batch.is_rebuild) request.rebuild_bytes += range.get_byte_count();
   }
-  return connection.get_rpc_client().call(address, request, kFetchTimeout);
+  return connection.get_rpc_client().call(address, request, PieceSource::kRequestTimeout);
 }
 
 Status validate_response(const BlockBatch& batch, const RangeIndexes& indexes, SlotIndex slot,
@@ -109,16 +109,27 @@ class BlockRecovery {
     Runtime& runtime = connection_.get_runtime();
     if (holders_.empty()) co_return make_error(ErrorCode::kUnavailable, "every holder is lost");
     ask_holders(holders_.front().rank == Rank::kSameSlot ? 1 : kDataSlotCount);
-    while (replies_.get_pending_count() > 0) {
+    // Giving up on a holder that is only busy would waste the reads of the others.
+    std::vector<std::size_t> busy_indexes;
+    TimePoint retry_time = kNoDeadline;
+    while (replies_.get_pending_count() > 0 || !busy_indexes.empty()) {
+      if (replies_.get_pending_count() == 0) co_await runtime.sleep_until(retry_time);
       const TimePoint hedge_time =
           asked_count_ < holders_.size() ? runtime.get_time() + kHedgeDelay : kNoDeadline;
-      auto reply = co_await replies_.receive_reply(runtime, hedge_time);
+      auto reply = co_await replies_.receive_reply(runtime, std::min(hedge_time, retry_time));
       if (!reply) {
         ask_holders(holders_.size());
+        for (const std::size_t index : std::exchange(busy_indexes, {})) send_request(index);
+        retry_time = kNoDeadline;
         continue;
       }
       auto& [holder_index, response] = *reply;
       if (has_error_code(response, ErrorCode::kStaleEpoch)) co_return Failure(response.error());
+      if (has_error_code(response, ErrorCode::kOverloaded) &&
+          batch_.work_class != WorkClass::kUrgent) {
+        busy_indexes.push_back(holder_index);
+        retry_time = std::min(retry_time, runtime.get_time() + kOverloadRetryDelay);
+      }
       store_response(holders_[holder_index], response);
       int needed_count = 0;
       for (std::size_t index = 0; index < rows_.size(); ++index) {
@@ -166,10 +177,15 @@ class BlockRecovery {
           holder.requested_ranges.push_back(index);
         }
       }
-      replies_.add_call(asked_count_,
-                        request_ranges(connection_, holder.address, route_.make_header(holder.slot),
-                                       batch_, holder.requested_ranges));
+      send_request(asked_count_);
     }
+  }
+
+  void send_request(std::size_t holder_index) {
+    const Source& holder = holders_[holder_index];
+    replies_.add_call(holder_index,
+                      request_ranges(connection_, holder.address, route_.make_header(holder.slot),
+                                     batch_, holder.requested_ranges));
   }
 
   void store_response(const Source& holder, Result<GetPiecesResponse>& response) {

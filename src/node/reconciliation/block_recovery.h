@@ -6,6 +6,9 @@
 
 namespace dodeca {
 
+// After this delay, a source that has refused a read with kOverloaded is asked again.
+inline constexpr Duration kOverloadRetryDelay = 200ms;
+
 // Consecutive rows of a piece.
 struct BlockRange {
   std::uint64_t get_byte_count() const {

@@ -2,6 +2,8 @@
 
 #include "common/log.h"
 #include "common/rare_path.h"
+#include "map/admission.h"
+#include "node/services/multipart_service.h"
 #include "protocol/reconciliation_protocol.h"
 #include "runtime/work_scheduler.h"
 
@@ -32,8 +34,8 @@ std::vector<BlockRange> split_into_ranges(const BlobReference& blob,
 }  // namespace
 
 bool is_copy_runnable(const ClusterMap& map, ShardId shard) {
-  const NodeInfo& source = map.get_node(map.get_slot(shard).owner);
-  return map.header.rebalance_state == RebalanceState::kRunning && source.is_up && !source.lease;
+  return map.header.rebalance_state == RebalanceState::kRunning &&
+         is_move_runnable(map, map.get_slot(shard));
 }
 
 PieceRepairer::PieceRepairer(ClusterConnection& connection, Store& store, ShardTable& table)
@@ -44,7 +46,8 @@ PieceRepairer::PieceRepairer(ClusterConnection& connection, Store& store, ShardT
       rebuild_limiter_(connection.get_runtime()),
       concurrent_pages_{Semaphore(kConcurrentPageCount), Semaphore(kConcurrentPageCount),
                         Semaphore(kConcurrentPageCount), Semaphore(kConcurrentPageCount)},
-      buffered_bytes_(kMaxBufferedBytes) {}
+      buffered_bytes_(kMaxBufferedBytes),
+      buffered_copy_bytes_(kMaxBufferedBytes) {}
 
 void PieceRepairer::set_budgets(const HeartbeatResponse& response) {
   move_limiter_.set_rate(response.move_bytes_per_second);
@@ -53,13 +56,20 @@ void PieceRepairer::set_budgets(const HeartbeatResponse& response) {
 
 Task<Status> PieceRepairer::repair_shard(ShardState& shard, MinProofTimes min_proof_times) {
   shard.skipped_writes.start_scan();
-  const Status status = co_await repair_pages(shard, min_proof_times);
+  Scan scan{min_proof_times};
+  Status status = co_await repair_pages(shard, scan);
+  // A completion or a revision takes over the blobs of a write, under an id that a running scan
+  // does not list.
+  while (status && (!scan.is_repetition || scan.has_found_link)) {
+    scan = {.min_proof_times = min_proof_times, .is_repetition = true};
+    status = co_await repair_pages(shard, scan);
+  }
   shard.skipped_writes.finish_scan(connection_.get_runtime().get_time());
   if (!status) shard.skipped_writes.request_scan();
   co_return status;
 }
 
-Task<Status> PieceRepairer::repair_pages(ShardState& shard, MinProofTimes min_proof_times) {
+Task<Status> PieceRepairer::repair_pages(ShardState& shard, Scan& scan) {
   co_await store_.wait_for_damage_scan(shard.id.group);
   Status status;
   for (WriteId cursor;;) {
@@ -71,7 +81,7 @@ Task<Status> PieceRepairer::repair_pages(ShardState& shard, MinProofTimes min_pr
     if (ids->empty()) co_return status;
     DODECA_CO_RETURN_IF_ERROR(find_cause(shard.id));
     // A write that cannot be repaired yet does not delay the later ones.
-    if (const Status result = co_await repair_page(shard, *ids, min_proof_times); !result) {
+    if (const Status result = co_await repair_page(shard, *ids, scan); !result) {
       status = result;
     }
     if (is_last_page || has_error_code(status, ErrorCode::kNoSpace)) co_return status;
@@ -115,21 +125,28 @@ RateLimiter* PieceRepairer::find_limiter(Cause cause) {
 }
 
 Task<Status> PieceRepairer::repair_page(ShardState& shard, const std::vector<WriteId>& ids,
-                                        MinProofTimes min_proof_times) {
+                                        Scan& scan) {
   const Result<Cause> cause = find_cause(shard.id);
   DODECA_CO_RETURN_IF_ERROR(cause);
   const Semaphore::Permit permit = co_await concurrent_pages_.at(to_integer(*cause)).acquire();
   RepairRun run{.shard = shard.id, .max_batch_bytes = kMaxBatchBytes};
   for (const WriteId& id : ids) {
     if (run.is_out_of_space) break;
+    if (scan.is_repetition && shard.skipped_writes.contains_write(id)) continue;
     const auto write = co_await store_.fetch_write(shard.id, id);
     DODECA_CO_RETURN_IF_ERROR(write);
+    scan.has_found_link |= !*write;
     if (!*write || (*write)->has_pieces) {
       shard.skipped_writes.erase_write(id);
       continue;
     }
+    if (has_linked_blobs((*write)->record)) {
+      scan.has_found_link = true;
+    } else if (scan.is_repetition) {
+      continue;
+    }
     const bool is_skipped =
-        shard.skipped_writes.check_proof({id, (*write)->record.get_state()}, min_proof_times);
+        shard.skipped_writes.check_proof({id, (*write)->record.get_state()}, scan.min_proof_times);
     if (shard.skipped_writes.contains_write(id)) {
       DODECA_CO_RETURN_IF_ERROR(co_await update_lost_version(shard, (*write)->record));
     }
@@ -210,8 +227,8 @@ Task<> PieceRepairer::start_batch(RepairRun& run) {
     // The slot is unavailable until the remainder has arrived, so it is charged without waiting.
     if (*cause == Cause::kMoveRemainder) move_limiter_.charge_bytes(batch.byte_count);
     const std::uint64_t cost = batch.byte_count + batch.writes.size() * kRangeOverheadBytes;
-    permit =
-        co_await buffered_bytes_.acquire(*cause == Cause::kMoveCopy ? cost : cost * kDataSlotCount);
+    permit = co_await (*cause == Cause::kMoveCopy ? buffered_copy_bytes_.acquire(cost)
+                                                  : buffered_bytes_.acquire(cost * kDataSlotCount));
     batch.blocks.work_class = *cause == Cause::kMoveCopy ? WorkClass::kMove : WorkClass::kRepair;
     co_await connection_.get_runtime().get_scheduler().wait_for_turn(
         batch.blocks.work_class,
@@ -231,7 +248,7 @@ Task<> PieceRepairer::start_batch(RepairRun& run) {
 Task<> PieceRepairer::fetch_batch(RepairRun& run, PendingBatch batch, Cause cause,
                                   Semaphore::Permit /*permit*/) {
   BatchBlocks blocks =
-      co_await (cause == Cause::kMoveCopy ? copy_blocks_from_owner(connection_, batch.blocks)
+      co_await (cause == Cause::kMoveCopy ? copy_batch(batch.blocks)
                                           : recover_blocks(connection_, batch.blocks));
   TaskScope writes;
   for (std::size_t index = 0; index < blocks.size(); ++index) {
@@ -239,6 +256,15 @@ Task<> PieceRepairer::fetch_batch(RepairRun& run, PendingBatch batch, Cause caus
                              *batch.writes[index]));
   }
   co_await writes.join_all();
+}
+
+Task<BatchBlocks> PieceRepairer::copy_batch(const BlockBatch& batch) {
+  while (true) {
+    BatchBlocks blocks = co_await copy_blocks_from_owner(connection_, batch);
+    if (!has_error_code(blocks.front(), ErrorCode::kOverloaded)) co_return blocks;
+    co_await connection_.get_runtime().sleep_for(kOverloadRetryDelay);
+    if (find_cause(batch.shard) != Cause::kMoveCopy) co_return blocks;
+  }
 }
 
 Task<> PieceRepairer::store_range(RepairRun& run, BlockRange range,

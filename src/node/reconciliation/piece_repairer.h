@@ -9,7 +9,7 @@
 namespace dodeca {
 
 // Returns whether the background copy of `shard` may run: the rebalance is not paused, and the
-// source is up and has no lease. A move waits for its source; it never turns into a rebuild.
+// source and the destination are up and have no lease. A move never turns into a rebuild.
 bool is_copy_runnable(const ClusterMap& map, ShardId shard);
 
 // Fetches the missing pieces of stored writes, within the bandwidth budgets, and counts the bytes.
@@ -18,7 +18,8 @@ class PieceRepairer {
   PieceRepairer(ClusterConnection& connection, Store& store, ShardTable& table);
 
   // Succeeds when each write of the shard that was incomplete at the call has its pieces or is in
-  // shard.skipped_writes. A skip whose proof is older than `min_proof_times` is checked again.
+  // shard.skipped_writes, and so has each later write that links its blobs. A skip whose proof is
+  // older than `min_proof_times` is checked again.
   Task<Status> repair_shard(ShardState& shard, MinProofTimes min_proof_times);
   // Repairs a write that a client waits for, ignoring the budgets. Returns whether it is complete.
   Task<Result<bool>> repair_write_now(ShardId shard, WriteRecord record);
@@ -54,15 +55,23 @@ class PieceRepairer {
     TaskScope fetches;
   };
 
+  // One traversal of the incomplete writes of a shard.
+  struct Scan {
+    MinProofTimes min_proof_times;
+    bool is_repetition = false;  // It repairs only the unskipped writes that link other blobs.
+    // It has met such a write, or one that was removed after its listing.
+    bool has_found_link = false;
+  };
+
   Result<Cause> find_cause(ShardId shard);
   RateLimiter* find_limiter(Cause cause);
-  Task<Status> repair_pages(ShardState& shard, MinProofTimes min_proof_times);
-  Task<Status> repair_page(ShardState& shard, const std::vector<WriteId>& ids,
-                           MinProofTimes min_proof_times);
+  Task<Status> repair_pages(ShardState& shard, Scan& scan);
+  Task<Status> repair_page(ShardState& shard, const std::vector<WriteId>& ids, Scan& scan);
   Task<> add_write(RepairRun& run, const WriteRecord& record);
   Task<> finish_run(RepairRun& run);
   Task<> start_batch(RepairRun& run);
   Task<> fetch_batch(RepairRun& run, PendingBatch batch, Cause cause, Semaphore::Permit permit);
+  Task<BatchBlocks> copy_batch(const BlockBatch& batch);
   Task<> store_range(RepairRun& run, BlockRange range, Result<std::vector<Block>> blocks,
                      Cause cause, WriteRepair& repair);
   Task<Status> update_lost_version(ShardState& shard, const WriteRecord& record);
@@ -76,6 +85,7 @@ class PieceRepairer {
   // Each cause has its own limit, so that a throttled one cannot block the others.
   std::array<Semaphore, 4> concurrent_pages_;
   Semaphore buffered_bytes_;
+  Semaphore buffered_copy_bytes_;  // A copy can wait long for its source, and must delay no repair.
   TrafficCounters traffic_;
 };
 

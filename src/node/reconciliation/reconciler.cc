@@ -33,6 +33,20 @@ std::set<NodeId> find_needed_holders(const ClusterMap& map, const ShardState& sh
   return nodes;
 }
 
+// Selects at most 64 of `piece_bytes_by_group`, whose sum is `total_bytes`.
+std::map<GroupId, std::uint64_t> find_excess_bytes(
+    const std::vector<std::pair<GroupId, std::uint64_t>>& piece_bytes_by_group,
+    std::uint64_t total_bytes) {
+  std::map<GroupId, std::uint64_t> excess_bytes_by_group;
+  for (const auto& [group, bytes] : piece_bytes_by_group) {
+    const std::uint64_t mean_bytes = total_bytes / piece_bytes_by_group.size();
+    if (bytes > std::max(2 * mean_bytes, total_bytes / 64)) {
+      excess_bytes_by_group[group] = bytes - mean_bytes;
+    }
+  }
+  return excess_bytes_by_group;
+}
+
 }  // namespace
 
 Reconciler::Reconciler(ClusterConnection& connection, Store& store, ShardTable& table,
@@ -66,16 +80,22 @@ void Reconciler::handle_role_update(const RoleUpdate& update) {
 void Reconciler::fill_report(HeartbeatRequest& request) const {
   const MapPointer map = connection_.get_map();
   bool is_barrier_complete = map->barrier.has_value();
+  std::vector<std::pair<GroupId, std::uint64_t>> piece_bytes_by_group;
   for (const auto& [group, shard] : table_.get_states()) {
     const ShardOwnership ownership{shard->id, shard->ownership_epoch};
     if (shard->role == ShardRole::kDestination) {
       if (shard->get_phase() == ShardPhase::kCopied) request.copied_shards.push_back(ownership);
-      request.runnable_copy_count += is_pass_due(*shard);
+      if (!is_pass_due(*shard)) continue;
+      ++request.runnable_copy_count;
+      if (const auto reason = shard->get_stall_reason(runtime_.get_time())) {
+        request.stalled_copies[group] = *reason;
+      }
     }
     if (shard->role != ShardRole::kOwner) continue;
 
     const ShardStatus status = table_.get_stored_status(shard->id).value_or(ShardStatus{});
     request.piece_bytes += status.piece_bytes;
+    piece_bytes_by_group.emplace_back(group, status.piece_bytes);
     request.backlog_pieces += table_.count_backlog_pieces(*shard) +
                               shard->backlog.count_missing_records(status.write_count);
     if (const auto reason = shard->get_stall_reason(runtime_.get_time())) {
@@ -92,6 +112,7 @@ void Reconciler::fill_report(HeartbeatRequest& request) const {
       request.needed_holders[group] = find_needed_holders(*map, *shard);
     }
   }
+  request.excess_bytes_by_group = find_excess_bytes(piece_bytes_by_group, request.piece_bytes);
   if (is_barrier_complete) request.completed_barrier_epoch = map->barrier->epoch;
 }
 
@@ -124,7 +145,7 @@ Task<> Reconciler::run_required_passes(ShardState& shard) {
       if (owner_pass_token_.use_count() == 1) observer_();
       continue;
     }
-    if (shard.is_catch_up_due()) {
+    if (shard.role == ShardRole::kDestination ? is_pass_due(shard) : shard.is_catch_up_due()) {
       shard.backlog.record_failed_pass(has_error_code(status, ErrorCode::kNoSpace)
                                            ? StallReason::kNoSpace
                                            : StallReason::kMissingSources,

@@ -4,9 +4,11 @@
 #include <boost/range/adaptor/reversed.hpp>
 
 #include "common/rare_path.h"
+#include "map/reopening.h"
 #include "node/reconciliation/reply_queue.h"
 #include "node/services/request_validation.h"
 #include "runtime/work_scheduler.h"
+#include "store/index/upload_parts.h"
 
 namespace dodeca {
 namespace {
@@ -14,15 +16,14 @@ namespace {
 // What the summaries and the listings of a sync cost in the scheduler.
 constexpr std::uint64_t kSyncCost = 16;
 
-// Requires: both are sorted by id.
-std::vector<WriteId> find_newer_writes(const std::vector<WriteSummary>& remote_writes,
-                                       const std::vector<WriteSummary>& local_writes) {
+// A listing of the local writes would also visit every blob whose record a checkpoint has
+// discarded.
+std::vector<WriteId> find_newer_writes(Store& store, ShardId shard,
+                                       const std::vector<WriteSummary>& remote_writes) {
   std::vector<WriteId> ids;
   for (const WriteSummary& remote : remote_writes) {
-    const auto local = std::ranges::lower_bound(local_writes, remote.id, {}, &WriteSummary::id);
-    if (local == local_writes.end() || local->id != remote.id || local->state < remote.state) {
-      ids.push_back(remote.id);
-    }
+    const auto local = store.find_write(shard, remote.id);
+    if (!local || !*local || (*local)->record.get_state() < remote.state) ids.push_back(remote.id);
   }
   return ids;
 }
@@ -49,6 +50,31 @@ std::size_t count_listed_children(const std::vector<RangeSummary>& remote_childr
   return count;
 }
 
+// Decides PulledSources::has_remaining_records from the summaries of the remaining owners.
+class RemainingOwners {
+ public:
+  RemainingOwners(const ClusterMap& map, GroupId group)
+      : is_reopening_(map.header.reopening_groups.contains(group)),
+        unanswered_slots_(get_remaining_slots(map, group)) {}
+
+  void add_summary(SlotIndex slot, bool has_synced_as_owner, std::uint64_t write_count) {
+    unanswered_slots_.erase(slot);
+    has_source_ |= has_synced_as_owner;
+    has_records_ |= write_count > 0;
+  }
+  // An owner with an unverified index is no source. If an empty owner synced from none, the other
+  // would verify its records against that one, and discard them.
+  bool has_remaining_records() const {
+    return is_reopening_ && unanswered_slots_.empty() && (has_source_ || !has_records_);
+  }
+
+ private:
+  bool is_reopening_;
+  SlotSet unanswered_slots_;
+  bool has_source_ = false;
+  bool has_records_ = false;
+};
+
 }  // namespace
 
 Result<std::vector<WriteSummary>> list_write_interval(Store& store, ShardId shard, WriteId first_id,
@@ -66,15 +92,23 @@ Result<std::vector<WriteSummary>> list_write_interval(Store& store, ShardId shar
 }
 
 bool is_sync_quorum(const PulledSources& sources) {
-  return sources.slots.size() >=
-         (sources.synced_slots.size() > kParitySlotCount ? kReadQuorum - 1 : kReadQuorum);
+  return sources.has_remaining_records ||
+         sources.slots.size() >=
+             (sources.synced_slots.size() > kParitySlotCount ? kReadQuorum - 1 : kReadQuorum);
 }
 
 Task<Result<std::vector<RecordPuller::Source>>> RecordPuller::find_sources(
     ShardId shard, SlotSet slots, std::function<bool(const PulledSources&)> is_sufficient,
     Epoch checkpoint_epoch, bool requires_owner_sync) {
-  DODECA_CO_RETURN_IF_ERROR(table_.get_stored_status(shard));
+  const Result<ShardStatus> status = table_.get_stored_status(shard);
+  DODECA_CO_RETURN_IF_ERROR(status);
   const GroupRoute route = make_route(*connection_.get_map(), shard.group);
+  RemainingOwners remaining_owners(*connection_.get_map(), shard.group);
+  if (const ShardState* state = table_.find_state(shard.group);
+      state != nullptr && state->role == ShardRole::kOwner) {
+    remaining_owners.add_summary(shard.slot, table_.has_synced_as_owner(*state),
+                                 status->write_count);
+  }
   ReplyQueue<SlotIndex, Result<ShardSummary>> replies;
   for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
     if (!slots.contains(slot)) continue;
@@ -83,7 +117,7 @@ Task<Result<std::vector<RecordPuller::Source>>> RecordPuller::find_sources(
                                                              kPullTimeout));
   }
 
-  PulledSources pulled;
+  PulledSources pulled{.has_remaining_records = remaining_owners.has_remaining_records()};
   std::vector<Source> sources;
   std::uint64_t max_write_count = 0;
   while (!is_sufficient(pulled)) {
@@ -94,7 +128,10 @@ Task<Result<std::vector<RecordPuller::Source>>> RecordPuller::find_sources(
     }
     const auto& [slot, summary] = *reply;
     if (has_error_code(summary, ErrorCode::kStaleEpoch)) co_return Failure(summary.error());
-    if (!summary || (requires_owner_sync && !summary->has_synced_as_owner)) continue;
+    if (!summary) continue;
+    remaining_owners.add_summary(slot, summary->has_synced_as_owner, summary->write_count);
+    pulled.has_remaining_records = remaining_owners.has_remaining_records();
+    if (requires_owner_sync && !summary->has_synced_as_owner) continue;
     pulled.slots.insert(slot);
     max_write_count = std::max(max_write_count, summary->write_count);
     if (summary->is_synced) pulled.synced_slots.insert(slot);
@@ -179,8 +216,17 @@ Task<Status> RecordPuller::pull_differences(ShardId shard, Source source) {
   DODECA_CO_RETURN_IF_ERROR(status);
   if (status->root_hash == source.root_hash) co_return {};
   const Semaphore::Permit permit = co_await concurrent_pulls_.acquire();
+  std::vector<WriteId> deferred_ids;
+  source.deferred_ids = &deferred_ids;
   const Result<std::uint64_t> log_position = co_await pull_range(shard, source, {});
   DODECA_CO_RETURN_IF_ERROR(log_position);
+  source.deferred_ids = nullptr;
+  for (std::span<const WriteId> ids = deferred_ids; !ids.empty();) {
+    const std::span<const WriteId> page =
+        ids.first(std::min<std::size_t>(ids.size(), kWritePageSize));
+    DODECA_CO_RETURN_IF_ERROR(co_await pull_writes(shard, source, {page.begin(), page.end()}));
+    ids = ids.subspan(page.size());
+  }
   co_return co_await pull_successors(shard, source, *log_position);
 }
 
@@ -227,13 +273,9 @@ Task<Status> RecordPuller::pull_interval(ShardId shard, const Source& source, Su
         source.address, ListWritesRequest{source.header, first_id, last_timestamp_us},
         source.options.timeout);
     DODECA_CO_RETURN_IF_ERROR(remote_writes);
-    // A write past the end of the local page is fetched needlessly, which is harmless.
-    const auto local_writes = co_await store_.run_lookups([&] {
-      return list_write_interval(store_, shard, first_id, last_timestamp_us, 2 * kWritePageSize);
-    });
-    DODECA_CO_RETURN_IF_ERROR(local_writes);
-    DODECA_CO_RETURN_IF_ERROR(
-        co_await pull_writes(shard, source, find_newer_writes(*remote_writes, *local_writes)));
+    std::vector<WriteId> ids = co_await store_.run_lookups(
+        [&] { return find_newer_writes(store_, shard, *remote_writes); });
+    DODECA_CO_RETURN_IF_ERROR(co_await pull_writes(shard, source, std::move(ids)));
     if (remote_writes->size() < kWritePageSize) co_return {};
     first_id = remote_writes->back().id;
   }
@@ -297,7 +339,11 @@ Task<Status> RecordPuller::store_records(ShardId shard, const Source& source,
   TaskScope writes;
   for (WriteRecord& record : records) {
     DODECA_CO_RETURN_IF_ERROR(validate_record(*connection_.get_map(), shard.group, record));
-    writes.spawn(store_write(shard, source, std::move(record), status));
+    if (source.deferred_ids != nullptr && store::closes_upload(record)) {
+      source.deferred_ids->push_back(record.id);
+    } else {
+      writes.spawn(store_write(shard, source, std::move(record), status));
+    }
   }
   co_await writes.join_all();
   co_return status;

@@ -15,10 +15,12 @@ inline constexpr Duration kPullTimeout = 2s;
 struct PulledSources {
   SlotSet slots;
   SlotSet synced_slots;
+  // The group is reopening, and the sources have all records that remain.
+  bool has_remaining_records = false;
 };
 
 // Returns whether `sources` hold every record that a sync must recover: 7 owners of which 5 are
-// synced, or any 8.
+// synced, any 8, or all that remain of a reopening group.
 bool is_sync_quorum(const PulledSources& sources);
 
 // Returns up to `max_count` writes, from `first_id` to the last with `last_timestamp_us`.
@@ -70,6 +72,8 @@ class RecordPuller {
     ShardHeader header;
     std::uint64_t root_hash = 0;
     PullOptions options;
+    // Collects the tombstones of uploads, which free the parts that another record may still link.
+    std::vector<WriteId>* deferred_ids = nullptr;
   };
 
   WorkClass get_work_class(ShardId shard) const;

@@ -7,10 +7,17 @@ namespace {
 
 // Below the timeout of a fetch, so that no budget is spent on a request that was given up.
 constexpr Duration kMaxRebuildDelay = 3s;
+// The part of kRequestTimeout that is left for the transfer of the request and the response.
+constexpr Duration kTransferAllowance = 1s;
 
-Status validate_request(const GetPiecesRequest& request) {
+std::uint64_t count_rows(const GetPiecesRequest& request) {
   std::uint64_t row_count = 0;
   for (const BlobRows& rows : request.ranges) row_count += std::max<RowIndex>(rows.row_count, 1);
+  return row_count;
+}
+
+Status validate_request(const GetPiecesRequest& request) {
+  const std::uint64_t row_count = count_rows(request);
   if (row_count <= kMaxRowsPerFetch) return {};
   return make_error(ErrorCode::kInvalidArgument, "row_count={} exceeds {}", row_count,
                     kMaxRowsPerFetch);
@@ -28,6 +35,7 @@ PieceSource::PieceSource(RpcServer& server, Runtime& runtime, Store& store, Shar
 }
 
 Task<Result<GetPiecesResponse>> PieceSource::handle_request(GetPiecesRequest request) {
+  const TimePoint deadline = runtime_.get_time() + kRequestTimeout - kTransferAllowance;
   DODECA_CO_RETURN_IF_ERROR(validate_request(request));
   DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
   if (request.rebuild_bytes > 0) {
@@ -35,7 +43,15 @@ Task<Result<GetPiecesResponse>> PieceSource::handle_request(GetPiecesRequest req
   }
   co_await runtime_.get_scheduler().wait_for_turn(request.work_class, estimate_cost(request));
   DODECA_CO_RETURN_IF_ERROR(table_.check_holder(request.header, /*is_fenced=*/true));
+  ReadQueue& queue = request.work_class == WorkClass::kMove ? move_queue_ : repair_queue_;
+  Result<ReadQueue::Admission> admission = ReadQueue::Admission{};
+  if (request.work_class != WorkClass::kUrgent) {
+    admission = co_await queue.admit_read(count_rows(request), deadline);
+    DODECA_CO_RETURN_IF_ERROR(admission);
+    DODECA_CO_RETURN_IF_ERROR(table_.check_holder(request.header, /*is_fenced=*/true));
+  }
   auto blocks = co_await store_.read_block_ranges(request.header.shard, std::move(request.ranges));
+  queue.finish_read(std::move(*admission));
   DODECA_CO_RETURN_IF_ERROR(blocks);
   DODECA_CO_RETURN_IF_ERROR(table_.check_holder(request.header, /*is_fenced=*/true));
   co_return GetPiecesResponse{std::move(*blocks)};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/background/rate_limiter.h"
+#include "node/services/read_queue.h"
 #include "node/shard_table.h"
 #include "protocol/reconciliation_protocol.h"
 
@@ -9,6 +10,9 @@ namespace dodeca {
 // Serves the block reads of other nodes' repairs and copies.
 class PieceSource {
  public:
+  // Of a requester's call. The source starts no read that it expects to finish later.
+  static constexpr Duration kRequestTimeout = 5s;
+
   PieceSource(RpcServer& server, Runtime& runtime, Store& store, ShardTable& table);
 
   // A rebuild reads from one source at most what it writes, so no source serves more than the
@@ -25,6 +29,8 @@ class PieceSource {
   Store& store_;
   ShardTable& table_;
   RateLimiter rebuild_limiter_{runtime_};
+  ReadQueue move_queue_{runtime_};
+  ReadQueue repair_queue_{runtime_};
   TaskScope tasks_;
 };
 

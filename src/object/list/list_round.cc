@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "cluster/group_route.h"
+#include "map/reopening.h"
 
 namespace dodeca {
 namespace {
@@ -24,6 +25,7 @@ class ListRound {
       : nodes_(map.nodes.size()), groups_(map.groups.size()), incomplete_count_(groups_.size()) {
     for (std::size_t group = 0; group < map.groups.size(); ++group) {
       groups_[group].quorum_size = get_list_quorum(map, GroupId(group));
+      incomplete_count_ -= groups_[group].quorum_size == 0;
       for (const SlotAssignment& slot : map.groups[group].slots) {
         nodes_[to_integer(slot.owner)].groups.push_back(GroupId(group));
       }
@@ -150,10 +152,8 @@ class ListRound {
 }  // namespace
 
 int get_list_quorum(const ClusterMap& map, GroupId group) {
-  const auto lost_count = std::ranges::count_if(
-      map.get_group(group).slots,
-      [&](const SlotAssignment& slot) { return map.get_node(slot.owner).is_declared_lost; });
-  return lost_count > kParitySlotCount ? kReadQuorum - 1 : kReadQuorum;
+  const int min_count = map.header.reopening_groups.contains(group) ? 0 : kReadQuorum - 1;
+  return std::clamp(get_remaining_slots(map, group).size(), min_count, kReadQuorum);
 }
 
 Task<Result<ListRoundResult>> run_list_round(ClusterConnection& connection, ListRequest request,

@@ -13,7 +13,8 @@ struct ListRoundResult {
 };
 
 // Returns 7 for a group of which 5 owners are declared lost, and otherwise 8. Seven owners share
-// one with every read quorum, so they miss no version that a client has seen.
+// one with every read quorum, so they miss no version that a client has seen. For a reopening group
+// with fewer remaining owners, returns their number, which can be 0.
 int get_list_quorum(const ClusterMap& map, GroupId group);
 
 // Sends `request` to every owner, under the latest map, and returns as soon as each group has 8

@@ -14,6 +14,7 @@
 #include "runtime/linux/loop_monitor.h"
 #include "runtime/linux/poll_pacer.h"
 #include "runtime/linux/thread_scheduling.h"
+#include "runtime/linux/worker_pool.h"
 #include "runtime/work_scheduler.h"
 
 namespace dodeca {
@@ -72,6 +73,12 @@ class EpollRuntime final : public LinuxRuntime {
   Duration get_cpu_delay() const override { return monitor_.get_cpu_delay(); }
   void set_priority(ThreadPriority priority) override {
     if (std::exchange(priority_, priority) != priority) set_thread_priority(priority);
+  }
+  Task<> run_computation(std::function<void()> function) override {
+    co_await computation_pool_.run_function([function = std::move(function)] {
+      function();
+      return true;
+    });
   }
 
   Result<std::unique_ptr<Directory>> open_directory(const std::filesystem::path& path) override {
@@ -132,6 +139,7 @@ class EpollRuntime final : public LinuxRuntime {
   Poller poller_;
   LinuxNetwork network_;
   CallbackQueue callbacks_;
+  WorkerPool computation_pool_{callbacks_, 1, ThreadPriority::kBackground};
   std::optional<TerminationSignal> termination_signal_;
   std::mt19937_64 random_;
   std::optional<ThreadPriority> priority_;

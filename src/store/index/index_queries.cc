@@ -20,6 +20,17 @@ void scan_versioned_keys(IndexTables& tables, const KeyRange& range, const Visit
   });
 }
 
+// Returns the first leaf below `parent` that has a write and does not end before `id`.
+std::optional<SummaryRange> find_next_leaf(IndexTables& tables, GroupId group, SummaryRange parent,
+                                           const WriteId& id) {
+  if (parent.level == kLeafLevel) return parent;
+  for (const RangeSummary& child : tables.summaries.list_children(group, parent)) {
+    if (child.range < get_summary_range(id, child.range.level)) continue;
+    if (const auto leaf = find_next_leaf(tables, group, child.range, id)) return leaf;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::vector<RowIndex> query_missing_rows(IndexTables& tables, GroupId group,
@@ -73,11 +84,27 @@ std::vector<WriteSummary> query_writes(IndexTables& tables, GroupId group, const
         first_id.timestamp_us | ((1ULL << kSummaryShifts.at(level - 1)) - 1);
     range.end = get_next_key(make_id_key(KeyPrefix::kEntry, group, {last_timestamp, UINT64_MAX}));
   }
-  tables.entries.scan_range(range, [&](std::string_view key, const IdEntry& entry) {
-    if (entry.write) writes.push_back({parse_trailing_id(key), entry.write->state});
-    return writes.size() < max_count;
-  });
-  return writes;
+  // After a discard of the records, a shard can have any number of blobs without a write.
+  constexpr std::size_t kMaxGapCount = 128;
+  const std::size_t miss_count = tables.reader.get_miss_count();
+  for (std::optional<SummaryRange> leaf;;) {
+    std::optional<WriteId> next_id;
+    std::size_t gap_count = 0;
+    tables.entries.scan_range(range, [&](std::string_view key, const IdEntry& entry) {
+      const WriteId id = parse_trailing_id(key);
+      if (entry.write) {
+        writes.push_back({id, entry.write->state});
+      } else if (++gap_count >= kMaxGapCount && get_summary_range(id, kLeafLevel) != leaf) {
+        next_id = id;
+      }
+      return !next_id && writes.size() < max_count;
+    });
+    leaf = next_id ? find_next_leaf(tables, group, {}, *next_id) : std::nullopt;
+    if (!leaf || tables.reader.get_miss_count() != miss_count) return writes;
+    range.first = make_id_key(KeyPrefix::kEntry, group,
+                              std::max(*next_id, WriteId{leaf->prefix << kSummaryShifts.back()}));
+    if (range.first >= range.end) return writes;
+  }
 }
 
 std::vector<WriteId> query_incomplete_writes(IndexTables& tables, GroupId group,

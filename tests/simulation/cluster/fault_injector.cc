@@ -24,6 +24,12 @@ Task<> fetch_recent_map(ClusterConnection& connection) {
   std::ignore = co_await connection.fetch_recent_map(connection.get_runtime().get_time() + 1s);
 }
 
+Task<> declare_node_lost(ClusterConnection& connection, std::string name) {
+  std::ignore = co_await connection.call_leader(
+      ChangeNodeRequest{NodeAction::kDeclareLost, std::move(name), /*may_share_rack=*/true},
+      connection.get_runtime().get_time() + 10s);
+}
+
 MachineList subtract_machines(MachineList machines, const MachineList& excluded) {
   std::erase_if(machines,
                 [&](Machine* machine) { return std::ranges::count(excluded, machine) > 0; });
@@ -162,6 +168,11 @@ void FaultInjector::observe_map(const ClusterMap& previous, const ClusterMap& ne
     if (previous.get_group(shard.group).checkpoint != next.get_group(shard.group).checkpoint) {
       participants.push_back(&cluster_.get_node(after.owner));
     }
+    if (before.owner != after.owner && random_.draw_bool(targeting_probability_ / 4)) {
+      cluster_.simulator.schedule_event(
+          draw_round_trip_delay(),
+          [this, shard, owner = after.owner] { displace_new_owner(shard, owner); });
+    }
     if (before.previous_holder == after.previous_holder) continue;
     participants.push_back(&cluster_.get_node(after.owner));
     participants.push_back(&cluster_.get_node(before.owner));
@@ -175,6 +186,23 @@ void FaultInjector::observe_map(const ClusterMap& previous, const ClusterMap& ne
     inject_random_fault();
     targets_.clear();
   });
+}
+
+// Kills `owner` before its release and declares it lost, so that its slot gets a further holder.
+void FaultInjector::displace_new_owner(ShardId shard, NodeId owner) {
+  const ClusterMap& map = cluster_.get_map();
+  const SlotAssignment& slot = map.get_slot(shard);
+  if (!is_enabled_ || map.header.feature_version < kFeatureVersion3 || slot.owner != owner ||
+      slot.previous_holder == kNoNode || undo_actions_.size() > max_active_count_ ||
+      should_skip_fault()) {
+    return;
+  }
+  Machine& node = cluster_.get_node(owner);
+  if (!crash_machines({&node}, CrashMode::kKill)) return;
+  cluster_.report.count_event("fault: new owner killed and declared lost");
+  cluster_.map_checker.allow_rebuild(node.name);
+  cluster_.get_operator().process->spawn(
+      declare_node_lost(*cluster_.get_operator().connection, node.name));
 }
 
 void FaultInjector::schedule_undo(std::function<void()> undo) {

@@ -52,6 +52,7 @@ class FaultInjector {
   Task<> wait_for_recovery(Machine& monitor);
 
   bool crash_machines(const MachineList& machines, CrashMode mode);
+  void displace_new_owner(ShardId shard, NodeId owner);
   bool kill_node();
   bool cut_node_power();
   bool stop_node();

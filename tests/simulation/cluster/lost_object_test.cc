@@ -59,6 +59,28 @@ class LostObjectTest : public testing::Test {
     const NodeSelector selector{.nodes = {node.name}};
     return !cluster_.call_leader(RequestMaintenanceRequest{selector, 1h}).value().refusal;
   }
+  void replace_disks(const MachineList& nodes) {
+    for (Machine* node : nodes) cluster_.replace_disk(*node, {});
+    start_nodes(nodes);
+  }
+  // Returns the code of the refusal, or the empty string.
+  std::string accept_loss(bool is_confirmed = true) {
+    const ChangeResponse response = cluster_.call_leader(AcceptLossRequest{is_confirmed}).value();
+    return response.refusal ? response.refusal->code : "";
+  }
+  void expect_reopened_group(std::size_t lost_object_count) {
+    ASSERT_TRUE(cluster_.wait_for_all_pieces(30s));
+    EXPECT_THAT(cluster_.get_map().header.reopening_groups, ElementsAre());
+    cluster_.simulator.run_for(20s);
+    EXPECT_EQ(cluster_.get_status().lost_object_count, lost_object_count);
+    EXPECT_EQ(cluster_.run_audit().lost_keys.size(), lost_object_count);
+    EXPECT_EQ(cluster_.list_names().value().size(), lost_object_count);
+    if (lost_object_count > 0) expect_read_is_unavailable("old1");
+    EXPECT_TRUE(cluster_.delete_object("old2"));
+    EXPECT_TRUE(cluster_.put_object("old1", kNewSize));
+    EXPECT_EQ(cluster_.read_object("old1").value_or(0), kNewSize);
+    EXPECT_TRUE(request_lease(*cluster_.list_owners(cluster_.make_key("any"))[0]));
+  }
 
   ScriptedCluster cluster_;
   MachineList owners_;
@@ -159,7 +181,7 @@ TEST_F(LostObjectTest, GroupWithFiveLostDisksReopensAndNamesEveryObject) {
 }
 
 // Six owners that are declared lost, and still run behind a partition, could serve an old version.
-TEST_F(LostObjectTest, GroupWithSixLostDisksStaysClosed) {
+TEST_F(LostObjectTest, GroupWithSixLostDisksStaysClosedUntilTheLossIsAccepted) {
   kill_nodes(get_owners(0, 6));
   declare_lost(get_owners(0, 6));
   cluster_.simulator.run_for(30s);
@@ -167,7 +189,77 @@ TEST_F(LostObjectTest, GroupWithSixLostDisksStaysClosed) {
   expect_read_is_unavailable("old0");
   expect_read_is_unavailable("absent");
   EXPECT_FALSE(cluster_.list_names());
+  EXPECT_THAT(cluster_.get_health_check("REPAIR_STALLED").remedy, HasSubstr("accept-loss"));
+  EXPECT_EQ(accept_loss(/*is_confirmed=*/false), "NOT_CONFIRMED");
+  EXPECT_FALSE(cluster_.list_names());
+  ASSERT_EQ(accept_loss(), "");
+  EXPECT_EQ(accept_loss(), "");
+  expect_reopened_group(kOldObjectCount);
 }
+
+TEST_F(LostObjectTest, ReopenedGroupHasTheRecordsOfEveryRemainingOwner) {
+  kill_nodes(get_owners(0, 2));
+  ASSERT_TRUE(cluster_.delete_object("old0"));
+  kill_nodes(get_owners(2, kSlotCount));
+  start_nodes(get_owners(0, 2));
+  replace_disks(get_owners(3, kSlotCount));
+  cluster_.simulator.run_for(5s);
+  EXPECT_EQ(accept_loss(), "OWNERS_DOWN");
+  start_nodes({owners_[2]});
+  cluster_.simulator.run_for(2s);
+  // The only owner with the tombstone answers last.
+  cluster_.set_paused(*owners_[2], true);
+  ASSERT_EQ(accept_loss(), "");
+  expect_read_is_unavailable("absent");
+  EXPECT_FALSE(cluster_.list_names());
+  cluster_.set_paused(*owners_[2], false);
+  expect_reopened_group(kOldObjectCount - 1);
+}
+
+// Each has only 7 sources, none of them synced.
+TEST_F(LostObjectTest, EightRestartedOwnersReopenWithEveryObject) {
+  kill_nodes(owners_);
+  declare_lost(get_owners(0, 4));
+  start_nodes(get_owners(4, kSlotCount));
+  cluster_.simulator.run_for(10s);
+  expect_read_is_unavailable("old0");
+  ASSERT_EQ(accept_loss(), "");
+  ASSERT_TRUE(cluster_.wait_for_all_pieces(30s));
+  expect_old_objects_are_readable();
+  EXPECT_TRUE(cluster_.run_audit().is_clean());
+}
+
+// The parameter is the number of lost disks.
+class LostGroupTest : public LostObjectTest, public testing::WithParamInterface<int> {
+ protected:
+  LostGroupTest() : LostObjectTest(kSlotCount) {}
+
+  void lose_disks() {
+    kill_nodes(get_owners(0, GetParam()));
+    declare_lost(get_owners(0, GetParam()));
+    ASSERT_EQ(accept_loss(), "");
+    cluster_.simulator.run_for(1s);
+    EXPECT_EQ(cluster_.list_names().value().size(), known_key_count_);
+  }
+
+  const std::size_t known_key_count_ = GetParam() < kSlotCount ? kOldObjectCount : 0;
+};
+
+TEST_P(LostGroupTest, IsListedAtOnceAndWritableWithNewDisks) {
+  lose_disks();
+  replace_disks(get_owners(0, GetParam()));
+  expect_reopened_group(known_key_count_);
+}
+
+TEST_P(LostGroupTest, IsRebuiltOnNewNodes) {
+  lose_disks();
+  for (const Machine* node : get_owners(0, GetParam())) {
+    cluster_.start_machine(cluster_.add_node(node->rack));
+  }
+  expect_reopened_group(known_key_count_);
+}
+
+INSTANTIATE_TEST_SUITE_P(DiskCounts, LostGroupTest, testing::Values(6, 9, 11, 12));
 
 // The first row has 7 blocks. The second has 11, of which the repairing owner can first reach 7.
 TEST(LostRowTest, LostRowDoesNotEndTheRetriesOfAnotherRow) {
@@ -207,6 +299,47 @@ TEST_F(LostObjectWithoutSpareNodesTest, SevenOwnersListTheKeysAfterDeclareLost) 
   EXPECT_EQ(names.size(), kOldObjectCount - 1);
   EXPECT_EQ(names.front(), "old1");
   expect_read_is_unavailable("old1");
+}
+
+TEST_F(LostObjectWithoutSpareNodesTest, RemainingOwnersThatDisagreeAreListed) {
+  kill_nodes(get_owners(0, 2));
+  ASSERT_TRUE(cluster_.delete_object("old0"));
+  kill_nodes(get_owners(4, kSlotCount));
+  start_nodes(get_owners(0, 2));
+  declare_lost(get_owners(4, kSlotCount));
+  cluster_.simulator.run_for(2s);
+  ASSERT_EQ(accept_loss(), "");
+  cluster_.simulator.run_for(2s);
+  EXPECT_EQ(cluster_.list_names().value().size(), kOldObjectCount - 1);
+}
+
+TEST_F(LostObjectWithoutSpareNodesTest, FurtherLossMustBeAcceptedAgain) {
+  kill_nodes(get_owners(0, 6));
+  declare_lost(get_owners(0, 6));
+  ASSERT_EQ(accept_loss(), "");
+  kill_nodes({owners_[6]});
+  declare_lost({owners_[6]});
+  EXPECT_FALSE(cluster_.list_names());
+  ASSERT_EQ(accept_loss(), "");
+  kill_nodes({owners_[7]});
+  replace_disks({owners_[7]});
+  cluster_.simulator.run_for(5s);
+  EXPECT_FALSE(cluster_.list_names());
+  ASSERT_EQ(accept_loss(), "");
+  EXPECT_EQ(cluster_.list_names().value().size(), kOldObjectCount);
+}
+
+TEST_F(LostObjectWithoutSpareNodesTest, DisksThatReturnAfterTheAcceptanceRestoreTheObjects) {
+  kill_nodes(get_owners(0, 6));
+  declare_lost(get_owners(0, 6));
+  ASSERT_EQ(accept_loss(), "");
+  replace_disks(get_owners(0, 4));
+  cluster_.simulator.run_for(20s);
+  start_nodes(get_owners(4, 6));
+  ASSERT_TRUE(cluster_.wait_for_all_pieces(30s));
+  cluster_.simulator.run_for(5s);
+  expect_old_objects_are_readable();
+  EXPECT_TRUE(cluster_.run_audit().is_clean());
 }
 
 }  // namespace

@@ -150,6 +150,9 @@ void MapChecker::check_slot(ShardId shard, const ClusterMap& previous, const Clu
     report_.count_event("map: switch back");
   } else if (after.is_rebuild) {
     const bool is_out = next.get_node(before.owner).membership == NodeMembership::kOut;
+    if (previous.get_node(before.owner).lease && next.get_node(before.owner).lease) {
+      report_.add_violation("P3: a leased node is rebuilt: {}", description);
+    }
     if (!is_out) {
       check_rebuild_timers(previous, before.owner, min_settings_.urgent_down_out_timeout);
     }

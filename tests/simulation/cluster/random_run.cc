@@ -6,6 +6,7 @@
 #include "simulation/cluster/garbage_checker.h"
 #include "simulation/cluster/multipart_workload.h"
 #include "simulation/cluster/random_operator.h"
+#include "simulation/cluster/seed_watchdog.h"
 #include "simulation/cluster/status_checker.h"
 
 namespace dodeca {
@@ -13,6 +14,8 @@ namespace {
 
 constexpr std::uint64_t kMinOperationCount = 1000;
 constexpr Duration kFaultPhaseTimeout = 2h;
+// In real time. A seed takes about a second, and a test case is killed after 15 minutes.
+constexpr Duration kSeedTimeout = 10min;
 // Per acknowledgement. Opening a copy of every disk costs a tenth of a run.
 constexpr double kDiskCopyProbability = 0.001;
 
@@ -117,6 +120,7 @@ RunReport run_cluster(std::uint64_t seed) {
 }  // namespace
 
 RunReport run_random_seed(std::uint64_t seed) {
+  const SeedWatchdog watchdog(seed, kSeedTimeout);
   RarePathCounts counts;
   rare_path_counts = &counts;
   RunReport report = run_cluster(seed);
