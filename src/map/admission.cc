@@ -170,17 +170,6 @@ MaintenanceDecision evaluate_maintenance(const ClusterMap& map, const NodeSet& r
   return MaintenanceEvaluator(map, requested_nodes, min_piece_count).evaluate_groups();
 }
 
-MaintenanceDecision evaluate_as_new_request(const ClusterMap& map, const NodeSet& requested_nodes,
-                                            int min_piece_count) {
-  const auto has_lease = [&](NodeId id) { return map.get_node(id).lease.has_value(); };
-  if (std::ranges::none_of(requested_nodes, has_lease)) {
-    return evaluate_maintenance(map, requested_nodes, min_piece_count);
-  }
-  ClusterMap unleased_map{.header = map.header, .nodes = map.nodes, .groups = map.groups};
-  for (const NodeId id : requested_nodes) unleased_map.get_node(id).lease.reset();
-  return evaluate_maintenance(unleased_map, requested_nodes, min_piece_count);
-}
-
 SlotSet get_full_slots(const ClusterMap& map, GroupId group) {
   SlotSet full;
   SlotSet serving;
@@ -258,12 +247,18 @@ bool is_move_runnable(const ClusterMap& map, const SlotAssignment& slot) {
 }
 
 bool can_switch_to_destination(const ClusterMap& map, ShardId shard) {
+  SlotSet slots = get_available_slots(map, shard.group);
+  // Only a switch may free the space for a full owner's backlog. The source keeps its pieces until
+  // the destination has verified its own.
+  const SlotSet full_slots = get_slots_on_full_disks(map, shard.group);
+  if (map.header.feature_version >= kFeatureVersion3 && full_slots.contains(shard.slot))
+    slots = slots | full_slots;
   return map.header.rebalance_state == RebalanceState::kRunning &&
          is_move_runnable(map, map.get_slot(shard)) &&
          get_barrier_slots(map, shard.group).empty() &&
          std::ranges::count(map.get_group(shard.group).slots, kNoNode,
                             &SlotAssignment::previous_holder) == kSlotCount &&
-         count_other_slots(get_available_slots(map, shard.group), shard.slot) >= kWriteQuorum;
+         count_other_slots(slots, shard.slot) >= kWriteQuorum;
 }
 
 std::optional<NodeId> find_switch_back_holder(const ClusterMap& map, ShardId shard) {

@@ -53,6 +53,7 @@ class PeerConnection {
   void schedule_expiry(TimePoint deadline);
   void extend_map_transfers(TimePoint now);
   void expire_calls();
+  void schedule_ping();
   void send_ping();
 
   void ensure_connection();
@@ -80,6 +81,7 @@ class PeerConnection {
   std::size_t unsent_bytes_ = 0;
   std::size_t writing_bytes_ = 0;
   std::size_t large_request_count_ = 0;  // In `calls_`.
+  bool is_probed_ = false;               // A caller routes by the responsiveness of this peer.
   bool is_ping_queued_ = false;
   Notifier output_queued_;
 

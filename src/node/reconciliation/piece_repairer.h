@@ -65,6 +65,9 @@ class PieceRepairer {
 
   Result<Cause> find_cause(ShardId shard);
   RateLimiter* find_limiter(Cause cause);
+  // Returns whether the disk is or was nearly full. The pieces of refused writes would then take
+  // the space that deletions free.
+  bool detect_space_shortage();
   Task<Status> repair_pages(ShardState& shard, Scan& scan);
   Task<Status> repair_page(ShardState& shard, const std::vector<WriteId>& ids, Scan& scan);
   Task<> add_write(RepairRun& run, const WriteRecord& record);
@@ -87,6 +90,7 @@ class PieceRepairer {
   Semaphore buffered_bytes_;
   Semaphore buffered_copy_bytes_;  // A copy can wait long for its source, and must delay no repair.
   TrafficCounters traffic_;
+  bool has_lacked_space_ = false;
 };
 
 }  // namespace dodeca

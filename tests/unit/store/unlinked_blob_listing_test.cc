@@ -7,6 +7,8 @@ using UnlinkedBlobListingTest = StoreTest;
 
 TEST_F(UnlinkedBlobListingTest, ListingSkipsTheBlobsOfDiscardedRecords) {
   constexpr int kBlobCount = 10000;
+  options.capacity_bytes = 1 << 30;
+  ASSERT_TRUE(restart_store());
   std::vector<WriteRecord> records;
   for (std::uint64_t index = 0; index < kBlobCount; ++index) {
     // About 16 in each leaf of the summary tree, and in three of its ranges of level 2.
