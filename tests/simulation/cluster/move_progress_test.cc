@@ -17,13 +17,13 @@ T run_client_task(ScriptedCluster& cluster, Task<T> task) {
   return cluster.simulator.run_task(*cluster.get_operator().process, std::move(task));
 }
 
-Status revise_tags(ScriptedCluster& cluster, const std::string& name) {
+Result<ObjectAttributes> revise_tags(ScriptedCluster& cluster, const std::string& name) {
   ObjectClient& client = *cluster.get_operator().client;
   const Result<WriteRecord> base =
       run_client_task(cluster, client.get_record(cluster.make_key(name)));
   DODECA_RETURN_IF_ERROR(base);
-  return run_client_task(
-      cluster, client.revise_version(*base, RevisionKind::kTags, base->version->attributes));
+  return run_client_task(cluster, client.revise_version(*base, RevisionKind::kTags,
+                                                        [](ObjectAttributes&) { return true; }));
 }
 
 // Each piece costs the disk one request, and the destinations together ask for 38 s of them at

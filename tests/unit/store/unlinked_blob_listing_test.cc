@@ -27,9 +27,7 @@ TEST_F(UnlinkedBlobListingTest, ListingSkipsTheBlobsOfDiscardedRecords) {
   disk.get_options().index_miss_probability = 1;
 
   const auto list_writes = [&]() -> Task<Result<std::vector<WriteSummary>>> {
-    co_return co_await store->run_lookups([&] {
-      return store->list_writes(kShard, {}, 100);
-    });
+    co_return co_await store->run_lookups([&] { return store->list_writes(kShard, {}, 100); });
   };
   const std::uint64_t read_count = disk.get_counters().index_read_count;
   EXPECT_EQ(run_task(list_writes()), expected_writes);
