@@ -178,6 +178,8 @@ struct MapHeader {
   Epoch witness_epoch = 0;
   // From kFeatureVersion3. The latest ones, by ascending epoch.
   std::vector<HistorySegment> history_segments;
+  // From kFeatureVersion3. See map/reopening.h.
+  std::set<GroupId> reopening_groups;
 
   Epoch get_last_aged_epoch() const { return epoch_ages.empty() ? 0 : epoch_ages.back().epoch; }
   bool operator==(const MapHeader&) const = default;
