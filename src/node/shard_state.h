@@ -96,6 +96,9 @@ class ShardState {
   ShardBacklog backlog;
   SkippedWrites skipped_writes;
   CollectionState collection;
+  // Where the verification of a rebuilt index continues after a fence. No checkpoint can commit
+  // without this owner, so it stays valid. Empty at the end.
+  std::optional<WriteId> verification_cursor = WriteId{};
 
   // Held while a catch-up or a checkpoint reads, changes and stores the ShardMarks.
   Semaphore marks_mutex{1};

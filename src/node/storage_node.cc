@@ -3,6 +3,7 @@
 #include "node/background/scrubber.h"
 #include "node/disk_ownership.h"
 #include "node/feature_upgrade.h"
+#include "node/index_rebuild.h"
 #include "node/monitor_session.h"
 #include "node/node_metrics.h"
 #include "node/reconciliation/digest_exchange.h"
@@ -10,6 +11,7 @@
 #include "node/services/piece_source.h"
 #include "node/services/record_service.h"
 #include "node/services/recovery_service.h"
+#include "store/unreadable_index.h"
 
 namespace dodeca {
 namespace {
@@ -149,11 +151,20 @@ Task<Result<std::unique_ptr<StorageNode>>> StorageNode::start(Runtime& runtime,
     for (Directory* checked : directories)
       DODECA_CO_RETURN_IF_ERROR(co_await check_disk_owner(*checked, options.name));
   }
-  auto store =
-      co_await Store::open(runtime, directory,
-                           {options.credentials.cluster_id, options.capacity_bytes, kBlobRetention,
-                            options.reserve_file_bytes, options.index_cache_bytes,
-                            options.fast_directory, options.fast_capacity_bytes});
+  const StoreOptions store_options{
+      options.credentials.cluster_id, options.capacity_bytes,    kBlobRetention,
+      options.reserve_file_bytes,     options.index_cache_bytes, options.fast_directory,
+      options.fast_capacity_bytes};
+  auto store = co_await Store::open(runtime, directory, store_options);
+  if (!store && is_index_unreadable(store.error())) {
+    if (const Status status = co_await request_index_rebuild(runtime, *directories.back(), options);
+        !status) {
+      co_return make_error(ErrorCode::kIoError, "{}; it is not rebuilt yet: {}",
+                           store.error().message, status.error().message);
+    }
+    log_warning("discarding the index: {}", store.error().message);
+    store = co_await Store::open(runtime, directory, store_options);
+  }
   DODECA_CO_RETURN_IF_ERROR(store);
   for (Directory* claimed : directories)
     DODECA_CO_RETURN_IF_ERROR(co_await claim_disk(*claimed, **store, options.name));

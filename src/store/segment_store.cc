@@ -8,6 +8,7 @@
 #include "store/recovery.h"
 #include "store/space/compaction.h"
 #include "store/space/reclamation.h"
+#include "store/unreadable_index.h"
 
 namespace dodeca::store {
 namespace {
@@ -514,9 +515,11 @@ Task<> SegmentStore::report_failure() {
   Error error = co_await context_.failure.wait_for_error();
   log_error("the store has stopped: {}", error.message);
   removal_finished_.notify_all();
-  if (error.code == ErrorCode::kCorruption && context_.files.verify_directory()) {
-    // If this fails, the next process detects the corruption again.
-    std::ignore = co_await replace_file(context_.directory, kRebuildFileName, {});
+  const bool is_corrupt = error.code == ErrorCode::kCorruption;
+  if ((is_corrupt || is_index_unreadable(error)) && context_.files.verify_directory()) {
+    // If this fails, the next process detects the damage again.
+    std::ignore = co_await replace_file(
+        context_.directory, is_corrupt ? kRebuildIndexFileName : kVerifyIndexFileName, {});
   }
   reported_failure_.set_error(std::move(error));
 }

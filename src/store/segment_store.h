@@ -8,9 +8,6 @@ namespace dodeca::store {
 // The implementation of Store: admits mutations to the log and runs the background tasks.
 class SegmentStore final : public Store, private LogListener {
  public:
-  // If this file exists, the index is corrupt and the next start rebuilds it.
-  static constexpr const char* kRebuildFileName = "rebuild-index";
-
   SegmentStore(Runtime& runtime, const StoreLayout& layout, std::unique_ptr<Index> index,
                const StoreOptions& options)
       : context_(runtime, layout, std::move(index), options) {}

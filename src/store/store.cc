@@ -5,6 +5,7 @@
 #include "store/directory_pair.h"
 #include "store/index/rocksdb_index.h"
 #include "store/segment_store.h"
+#include "store/unreadable_index.h"
 
 namespace dodeca {
 namespace {
@@ -16,14 +17,19 @@ using store::StoreLayout;
 Task<Status> discard_index(Directory& directory) {
   DODECA_CO_RETURN_IF_ERROR(ignore_not_found(co_await directory.remove_index(kIndexName)));
   DODECA_CO_RETURN_IF_ERROR(co_await directory.sync());
-  co_return ignore_not_found(co_await directory.remove_file(store::SegmentStore::kRebuildFileName));
+  co_return ignore_not_found(co_await directory.remove_file(kRebuildIndexFileName));
 }
 
 Task<Result<std::unique_ptr<Store>>> start_store(Runtime& runtime, StoreLayout layout,
                                                  StoreOptions options) {
   Directory& directory = layout.get_log_directory();
-  auto index = co_await directory.open_index(kIndexName, open_rocksdb_index);
+  const bool has_read_failed =
+      (co_await directory.open_file(kVerifyIndexFileName, OpenMode::kExisting)).has_value();
+  auto index = co_await directory.open_index(
+      kIndexName, has_read_failed ? read_and_open_rocksdb_index : open_rocksdb_index);
   DODECA_CO_RETURN_IF_ERROR(index);
+  if (has_read_failed)
+    DODECA_CO_RETURN_IF_ERROR(co_await directory.remove_file(kVerifyIndexFileName));
   // A killed process may have left names that are not durable.
   DODECA_CO_RETURN_IF_ERROR(co_await directory.sync());
   auto store = std::make_unique<store::SegmentStore>(runtime, layout, std::move(*index), options);
@@ -38,14 +44,9 @@ Task<Result<std::unique_ptr<Store>>> open_layout(Runtime& runtime, StoreLayout l
   store::ReserveFile reserve_file(directory, options.reserve_file_bytes);
   std::ignore = co_await reserve_file.adjust_allocation();
   const bool is_rebuild_requested =
-      (co_await directory.open_file(store::SegmentStore::kRebuildFileName, OpenMode::kExisting))
-          .has_value();
+      (co_await directory.open_file(kRebuildIndexFileName, OpenMode::kExisting)).has_value();
   if (!is_rebuild_requested) {
     auto store = co_await start_store(runtime, layout, options);
-    if (has_error_code(store, ErrorCode::kCorruption)) {
-      co_await runtime.sleep_for(kIndexRetryDelay);
-      store = co_await start_store(runtime, layout, options);
-    }
     if (!has_error_code(store, ErrorCode::kCorruption)) co_return store;
     log_warning("discarding the corrupt index: {}", store.error().message);
   }

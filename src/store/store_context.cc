@@ -95,9 +95,9 @@ Task<Result<std::vector<Block>>> StoreContext::read_extents(ShardId shard, BlobI
 }
 
 Result<bool> StoreContext::rewrite_unlinked_segment(SegmentId segment) {
-  Result<bool> is_unlinked = files.detect_unlinked_segment(segment);
-  if (is_unlinked == true && segments_to_rewrite.insert(segment).second) request_reclamation();
-  return is_unlinked;
+  DODECA_RETURN_IF_ERROR(files.detect_unlinked_segments(segment));
+  if (files.is_unlinked(segment)) request_reclamation();
+  return files.is_unlinked(segment);
 }
 
 Task<Result<Buffer>> StoreContext::read_range(SegmentId segment, std::uint64_t offset,

@@ -53,7 +53,8 @@ Task<Status> RecordPuller::verify_rebuilt_records(ShardId shard, Epoch horizon) 
     }
   }
   DODECA_CO_RETURN_IF_ERROR(sources);
-  for (const Source& source : *sources) {
+  for (Source source : *sources) {
+    source.options.priority = WritePriority::kRequired;
     DODECA_CO_RETURN_IF_ERROR(co_await pull_differences(shard, source));
   }
   co_return co_await store_.flush_index();
@@ -64,10 +65,16 @@ Task<Status> RecordPuller::discard_collected_writes(ShardId shard, const Source&
   const Result<ShardStatus> status = table_.get_stored_status(shard);
   DODECA_CO_RETURN_IF_ERROR(status);
   if (status->root_hash == source.root_hash) co_return {};
+  ShardState* state = table_.find_state(shard.group);
+  if (state == nullptr) {
+    co_return make_error(ErrorCode::kUnavailable, "the node has no role in group={}",
+                         to_integer(shard.group));
+  }
   const Semaphore::Permit permit = co_await concurrent_pulls_.acquire();
   std::uint64_t discarded_count = 0;
   // Each page starts at the last write of the previous one.
-  for (std::optional<WriteId> first_id = WriteId{}; first_id;) {
+  for (std::optional<WriteId> first_id = state->verification_cursor; first_id;
+       state->verification_cursor = first_id) {
     const auto page = co_await store_.run_lookups(
         [&] { return store_.list_writes(shard, *first_id, kListPageSize); });
     DODECA_CO_RETURN_IF_ERROR(page);

@@ -8,11 +8,10 @@
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <rocksdb/write_batch.h>
 
-#include <thread>
-
 #include "common/log.h"
 #include "runtime/linux/thread_scheduling.h"
 #include "runtime/linux/worker_pool.h"
+#include "store/unreadable_index.h"
 
 #if __has_feature(thread_sanitizer)
 // Debian's RocksDB is not instrumented, so the sanitizer sees its memcpy and memcmp calls, but not
@@ -45,24 +44,16 @@ bool is_read_error(const rocksdb::Status& status) {
          });
 }
 
-// A rebuild reads the whole disk, so a transient error must not cause one. Blocks the thread.
-template <class Read>
-auto read_with_retry(const Read& read) {
-  auto result = read();
-  if (!has_error_code(result, ErrorCode::kCorruption)) return result;
-  std::this_thread::sleep_for(kIndexRetryDelay);
-  return read();
-}
-
 Status convert_status(const rocksdb::Status& status, std::string_view operation,
                       const std::string& path) {
   if (status.ok()) return {};
   if (status.IsIncomplete()) return Failure(Error{ErrorCode::kUnavailable, "not cached"});
-  const bool is_corrupt = status.IsCorruption() || status.IsPathNotFound() || is_read_error(status);
-  const ErrorCode code = status.IsNoSpace() ? ErrorCode::kNoSpace
-                         : is_corrupt       ? ErrorCode::kCorruption
-                                            : ErrorCode::kIoError;
-  return make_error(code, "{} index path={}: {}", operation, path, status.ToString());
+  const ErrorCode code = status.IsNoSpace()                                 ? ErrorCode::kNoSpace
+                         : status.IsCorruption() || status.IsPathNotFound() ? ErrorCode::kCorruption
+                                                                            : ErrorCode::kIoError;
+  return make_error(code, "{}{} index path={}: {}",
+                    is_read_error(status) ? kUnreadableIndexPrefix : "", operation, path,
+                    status.ToString());
 }
 
 // The automatic recovery from ENOSPC polls for more free space than a flush needs, and excludes a
@@ -285,16 +276,13 @@ class RocksdbIndex final : public CompactableIndex {
       }
       return values;
     };
-    co_return co_await readers_.run_function(
-        [read = std::move(read)] { return read_with_retry(read); });
+    co_return co_await readers_.run_function(std::move(read));
   }
   Task<Result<IndexPage>> read_page(std::string first_key, std::string end_key,
                                     std::size_t max_row_count) override {
     co_return co_await readers_.run_function([=, this, batch = pending_batch_] {
-      return read_with_retry([&] {
-        RocksdbCursor cursor(*database_, batch.get(), end_key, IndexAccess::kBlocking);
-        return read_cursor_page(cursor, first_key, end_key, max_row_count);
-      });
+      RocksdbCursor cursor(*database_, batch.get(), end_key, IndexAccess::kBlocking);
+      return read_cursor_page(cursor, first_key, end_key, max_row_count);
     });
   }
   void set_cache_size(std::size_t byte_count) override {
@@ -401,7 +389,28 @@ class RocksdbIndex final : public CompactableIndex {
   TaskScope tasks_;
 };
 
+rocksdb::Status read_all_files(const std::string& path) {
+  rocksdb::Env& environment = *rocksdb::Env::Default();
+  std::vector<std::string> names;
+  rocksdb::Status status = environment.GetChildren(path, &names);
+  std::string buffer(1 << 20, '\0');
+  for (const std::string& name : names) {
+    std::unique_ptr<rocksdb::SequentialFile> file;
+    if (status.ok())
+      status = environment.NewSequentialFile(fmt::format("{}/{}", path, name), &file, {});
+    for (rocksdb::Slice bytes = buffer; status.ok() && !bytes.empty();)
+      status = file->Read(buffer.size(), &bytes, buffer.data());
+  }
+  return status;
+}
+
 }  // namespace
+
+Result<std::unique_ptr<Index>> read_and_open_rocksdb_index(const std::string& path,
+                                                           CallbackQueue& completions) {
+  DODECA_RETURN_IF_ERROR(convert_status(read_all_files(path), "verify", path));
+  return open_rocksdb_index(path, completions);
+}
 
 Result<std::unique_ptr<Index>> open_rocksdb_index(const std::string& path,
                                                   CallbackQueue& completions) {

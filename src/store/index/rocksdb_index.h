@@ -1,12 +1,8 @@
 #pragma once
 
-#include "common/time.h"
 #include "runtime/disk.h"
 
 namespace dodeca {
-
-// An index that fails to open or to read is tried once more after this time.
-inline constexpr Duration kIndexRetryDelay = 1s;
 
 // An index whose files keep replaced and removed rows until a compaction.
 class CompactableIndex : public Index {
@@ -20,5 +16,8 @@ class CompactableIndex : public Index {
 // An IndexOpener, which opens or creates a RocksDB database as a CompactableIndex.
 Result<std::unique_ptr<Index>> open_rocksdb_index(const std::string& path,
                                                   CallbackQueue& completions);
+// The same, but it first reads all files, and fails if one is unreadable.
+Result<std::unique_ptr<Index>> read_and_open_rocksdb_index(const std::string& path,
+                                                           CallbackQueue& completions);
 
 }  // namespace dodeca

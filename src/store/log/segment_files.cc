@@ -157,19 +157,23 @@ Task<Result<Buffer>> SegmentFiles::read_range(SegmentId segment, std::uint64_t o
   co_return bytes;
 }
 
-Result<bool> SegmentFiles::detect_unlinked_segment(SegmentId segment) {
-  if (is_unlinked(segment)) return true;
-  const auto cached = open_files_.find(segment);
-  if (cached == open_files_.end() ||
-      !has_error_code(cached->second.file->verify_path(), ErrorCode::kNotFound)) {
-    return false;
-  }
+Status SegmentFiles::detect_unlinked_segments(SegmentId segment) {
+  const auto has_lost_path = [&](SegmentId id) {
+    const auto cached = open_files_.find(id);
+    return !is_unlinked(id) && cached != open_files_.end() &&
+           has_error_code(cached->second.file->verify_path(), ErrorCode::kNotFound);
+  };
+  if (!has_lost_path(segment)) return {};
   DODECA_RETURN_IF_ERROR(verify_directory());
-  log_warning("file={} was removed or replaced by another program; copying its live bytes",
-              format_segment_name(segment));
-  unlinked_files_[segment] = cached->second.file;
-  unsynced_files_.erase(segment);  // Its sync would fail.
-  return true;
+  // The segment that would receive the copies may be among them.
+  for (const auto& [id, open_file] : open_files_) {
+    if (!has_lost_path(id)) continue;
+    log_warning("file={} was removed or replaced by another program; copying its live bytes",
+                format_segment_name(id));
+    unlinked_files_[id] = open_file.file;
+    unsynced_files_.erase(id);  // Its sync would fail.
+  }
+  return {};
 }
 
 Buffer SegmentFiles::map_cached_extent(const Extent& extent) {

@@ -55,9 +55,10 @@ class SegmentFiles {
   // about the stored bytes, and any other error means that they are unreadable.
   Task<Result<Buffer>> read_range(SegmentId segment, std::uint64_t offset, std::size_t size,
                                   ReadMode mode);
-  // Finds out whether another program has removed or replaced the open file of `segment`, and
-  // returns that. Such a file stays open until remove_segment, because its bytes end with that.
-  Result<bool> detect_unlinked_segment(SegmentId segment);
+  // If another program has removed or replaced the open file of `segment`, finds all open files to
+  // which that has happened. They stay open until remove_segment, because their bytes end with
+  // that.
+  Status detect_unlinked_segments(SegmentId segment);
   bool is_unlinked(SegmentId segment) const { return unlinked_files_.contains(segment); }
   // See File::map_cached_range. The result is also empty if the segment is not open.
   Buffer map_cached_extent(const Extent& extent);

@@ -109,7 +109,10 @@ Status AdmissionQueue::check_space(const LogRecord& record, std::uint64_t size,
   };
   const SpaceBudget& budget = context_.budget;
   const std::uint64_t log_bytes = context_.get_log_directory_bytes();
-  Status status = check_limit(log_bytes, budget.get_limit(*space_class));
+  const auto get_limit = [&](SpaceClass limit_class) {
+    return std::min(budget.get_limit(limit_class), budget.get_compaction_limit());
+  };
+  Status status = check_limit(log_bytes, get_limit(*space_class));
   if (status && context_.slow_tier) {
     status =
         check_limit(context_.get_used_bytes(), context_.slow_tier->budget.get_limit(*space_class));
@@ -118,16 +121,17 @@ Status AdmissionQueue::check_space(const LogRecord& record, std::uint64_t size,
   context_.request_reclamation();
   const bool is_replacement =
       *space_class <= SpaceClass::kMetadata && replaces_stored_write(context_.tables, record);
-  if (!is_replacement && (priority != WritePriority::kRequired || !record.runs.empty()))
-    return status;
-  // A sync that waited would hold up every later record, and each of its group's requests.
-  if (priority == WritePriority::kRequired)
+  const bool is_required = priority == WritePriority::kRequired && record.runs.empty();
+  if (!is_replacement && !is_required) return status;
+  if (!context_.is_reclaiming) {
     return check_limit(log_bytes,
                        budget.get_file_system_limit(is_replacement ? SpaceClass::kDeletion
                                                                    : SpaceClass::kMetadata));
-  return check_limit(log_bytes, context_.is_reclaiming && !is_overdue
-                                    ? budget.get_limit(SpaceClass::kDeletion)
-                                    : budget.get_file_system_limit());
+  }
+  // A compaction that has lost its room would never run again. A sync does not wait for the quota,
+  // because that would hold up each of its group's requests.
+  return check_limit(log_bytes, is_required || is_overdue ? budget.get_compaction_limit()
+                                                          : get_limit(SpaceClass::kDeletion));
 }
 
 AdmissionQueue::WaitingRecord AdmissionQueue::take_first_record() {

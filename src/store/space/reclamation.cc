@@ -74,7 +74,8 @@ class Reclaimer {
   }
 
   bool needs_rewrite(SegmentId id) const {
-    return tables_.segments.get_value(id).is_damaged || context_.segments_to_rewrite.contains(id);
+    return tables_.segments.get_value(id).is_damaged || context_.segments_to_rewrite.contains(id) ||
+           context_.files.is_unlinked(id);
   }
 
   bool can_compact(SegmentId segment, std::uint64_t used_bytes) const {
@@ -168,10 +169,12 @@ class Reclaimer {
 
   // Each copy of a record replaces a row of the index. The index compacts itself only after further
   // flushes, and a store that refuses writes has none.
-  void reclaim_index_space() {
+  // `copied_bytes` must fit beside the compaction.
+  void reclaim_index_space(std::uint64_t copied_bytes) {
     const SpaceBudget& budget = context_.budget;
     if (context_.is_log_nearly_full() &&
-        budget.can_compact(context_.get_log_size(), budget.get_index_size())) {
+        budget.can_compact(context_.get_log_size(),
+                           budget.get_index_compaction_size() + copied_bytes)) {
       tables_.request_index_compaction(budget.get_segment_size() / 8);
     }
   }
@@ -195,10 +198,11 @@ class Reclaimer {
     }
     if (!plan.sparse_segment) {
       blocked_segments_.clear();
-      if (plan.dead_segments.empty()) reclaim_index_space();
+      if (plan.dead_segments.empty()) reclaim_index_space(0);
       co_return !plan.dead_segments.empty();
     }
     const SegmentId segment = *plan.sparse_segment;
+    reclaim_index_space(tables_.segments.get_value(segment).size);
     DODECA_CO_RETURN_IF_ERROR(co_await compact_segment(context_, log_, segment));
     if (get_used_bytes(segment, tables_.segments.get_value(segment)) > 0)
       blocked_segments_.insert(segment);

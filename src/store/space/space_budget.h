@@ -50,20 +50,29 @@ class SpaceBudget {
     if (space_class > SpaceClass::kMetadata) {
       // Deletions grow the index until its own compaction has merged them with what they remove.
       const std::uint64_t index_margin = has_index_margin_ ? index_size_ / 2 : 0;
-      return capacity_bytes_ - margin - std::min(index_margin, capacity_bytes_ / 4);
+      const std::uint64_t total_margin = margin + std::min(index_margin, capacity_bytes_ / 4);
+      return std::min(capacity_bytes_ - total_margin,
+                      subtract_from_file_system(total_margin + get_index_compaction_size()));
     }
     if (reserve_file_bytes_ == 0) return capacity_bytes_ - margin;
     // If another program has taken the reserve, records without blocks use that of the file.
     const std::uint64_t file_margin = std::min(margin, reserve_file_bytes_ / 4 * (part_count - 1));
-    return std::min(quota_bytes_ - margin,
-                    file_system_bytes_ - std::min(file_margin, file_system_bytes_));
+    return std::min(quota_bytes_ - margin, subtract_from_file_system(file_margin));
   }
   // The limit for a record without blocks that the quota never refuses.
   std::uint64_t get_file_system_limit(SpaceClass space_class = SpaceClass::kDeletion) const {
     const std::uint64_t margin =
         (reserve_file_bytes_ > 0 ? reserve_file_bytes_ / 4 : get_reserve() / 6) *
         (static_cast<int>(space_class) - 1);
-    return file_system_bytes_ - std::min(margin, file_system_bytes_);
+    return subtract_from_file_system(margin);
+  }
+  // The limit that leaves the file system room to compact a segment and the index.
+  std::uint64_t get_compaction_limit() const {
+    return subtract_from_file_system(get_reserve() / 3 + get_index_compaction_size());
+  }
+  // RocksDB compacts a larger index in parts.
+  std::uint64_t get_index_compaction_size() const {
+    return std::min<std::uint64_t>(index_size_, 4ULL << 30);
   }
   // Whether the file system has room for copies of `copied_bytes`, and then for an index flush. A
   // compaction that ends midway consumes space and frees none.
@@ -82,6 +91,9 @@ class SpaceBudget {
   }
 
  private:
+  std::uint64_t subtract_from_file_system(std::uint64_t margin) const {
+    return file_system_bytes_ - std::min(margin, file_system_bytes_);
+  }
   std::uint64_t get_reserve() const {
     return std::min(capacity_bytes_ / 2, std::max(6 * get_segment_size(), capacity_bytes_ / 50));
   }

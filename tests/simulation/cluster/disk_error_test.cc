@@ -18,19 +18,24 @@ TEST(DiskErrorTest, TransientReadErrorsOnFiveNodesLoseNoObject) {
 }
 
 TEST(DiskErrorTest, RebuiltIndexIsVerifiedBetweenFrequentFences) {
-  ScriptedCluster cluster({.group_count = 1, .settings = {{"max_write_duration", "3s"}},
+  ScriptedCluster cluster({.group_count = 1,
+                           .settings = {{"max_write_duration", "3s"}},
                            .network = {.latency = {.minimum = 20ms, .maximum = 20ms}}});
   const MachineList owners = cluster.list_owners(cluster.make_key("key"));
   // Each page of 256 records costs a round trip, so one verification takes over 1 s.
   for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
     for (std::uint64_t number = 1; number <= 8000; ++number) {
-      WriteRecord record{.id = {number, number}, .key = cluster.make_key(std::to_string(number)), .is_saved = true};
+      WriteRecord record{.id = {number, number},
+                         .key = cluster.make_key(std::to_string(number)),
+                         .is_saved = true};
       record.version = Version{.tag = {1, number, record.id}};
-      std::ignore = owners[slot]->node->get_store().put_write({GroupId{0}, slot}, record, {}, WritePriority::kClient);
+      std::ignore = owners[slot]->node->get_store().put_write({GroupId{0}, slot}, record, {},
+                                                              WritePriority::kClient);
     }
   }
   ASSERT_TRUE(cluster.delete_object("1"));
-  ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_map().get_group(GroupId{0}).checkpoint.epoch > 0; }, 1min));
+  ASSERT_TRUE(cluster.wait_until(
+      [&] { return cluster.get_map().get_group(GroupId{0}).checkpoint.epoch > 0; }, 1min));
   cluster.simulator.run_for(5s);
   cluster.crash_machine(*owners[0], CrashMode::kKill);
   SimulatedDisk::Snapshot contents = owners[0]->disk->take_snapshot();

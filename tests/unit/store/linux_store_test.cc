@@ -82,31 +82,6 @@ class LinuxStoreTest : public testing::Test {
   std::unique_ptr<Store> store_;
 };
 
-TEST_F(LinuxStoreTest, RebuildsAnIndexWithAnUnreadableFile) {
-  ASSERT_NO_FATAL_FAILURE(put_records_and_close());
-  // The first page of a process is not mapped, so a read of it fails with EIO.
-  replace_with_symlink("index/CURRENT", "/proc/self/mem");
-  ASSERT_NO_FATAL_FAILURE(reopen_store());
-  check_latest_versions();
-}
-
-Task<> restore_file(Runtime& runtime, std::string copy_path, std::string path) {
-  co_await runtime.sleep_for(2 * kIndexRetryDelay);
-  std::filesystem::rename(copy_path, path);
-}
-
-TEST_F(LinuxStoreTest, KeepsAnIndexThatIsUnreadableForTwoSeconds) {
-  ASSERT_NO_FATAL_FAILURE(reopen_store());
-  ASSERT_TRUE(runtime_->run_task(store_->set_marks(kShard, {.checkpoint_epoch = 7})));
-  store_.reset();
-  ASSERT_TRUE(std::filesystem::copy_file(path_ + "/index/CURRENT", path_ + "/copy"));
-  replace_with_symlink("index/CURRENT", "/proc/self/mem");
-  TaskScope scope;
-  scope.spawn(restore_file(*runtime_, path_ + "/copy", path_ + "/index/CURRENT"));
-  ASSERT_NO_FATAL_FAILURE(reopen_store());
-  EXPECT_EQ(store_->find_shard(kShard.group)->marks.checkpoint_epoch, 7);
-}
-
 TEST_F(LinuxStoreTest, StartsAndScrubsWithASegmentThatCannotBeOpened) {
   ASSERT_NO_FATAL_FAILURE(put_records_and_close());
   const std::string name = "segment-000000000008";

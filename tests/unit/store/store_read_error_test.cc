@@ -122,7 +122,8 @@ TEST_F(StoreReadErrorTest, ScrubSavesUnlinkedSegmentsAgain) {
   put_records(31);
   simulator.run_for(1s);
   remove_files("segment-");
-  run_scrub_pass();
+  ScrubCursor cursor;
+  ASSERT_TRUE(run_task(store->scrub_next_range(cursor, 1)));
   simulator.run_for(10s);
   ASSERT_TRUE(restart_store());
   EXPECT_EQ(count_verified_blobs(), records_.size());
@@ -163,6 +164,30 @@ TEST_F(StoreTest, EmptyObjectsStayWithinTheCapacityBesideAFastDirectory) {
   simulator.run_for(10s);
   while (put_write(make_write(number, fmt::format("{:40}", number), kStaged, 0))) ++number;
   EXPECT_LE(store->get_usage().used_bytes, options.capacity_bytes);
+}
+
+TEST_F(StoreTest, DeletionsLeaveRoomForCompactionIfTheFileSystemIsBelowTheQuota) {
+  options.capacity_bytes = 16 << 20;
+  options.reserve_file_bytes = 128 << 10;
+  disk.get_options().capacity_bytes = 6 << 20;
+  ASSERT_TRUE(restart_store());
+  std::uint64_t key_count = 0;
+  while (put_write(make_write(key_count + 1, std::to_string(key_count), kSaved), 16)) ++key_count;
+  // They arrive faster than compaction returns their space, and in no order of the log.
+  std::vector<std::optional<Result<PutWriteResult>>> results(3 * key_count);
+  auto result = results.begin();
+  for (std::uint64_t index = 0; index < key_count; ++index) {
+    for (const WriteState state : {kStaged, kCommitted, kSaved}) {
+      WriteRecord record = make_write(key_count + index + 1,
+                                      std::to_string(index * 1'000'003 % key_count), state, 0);
+      record.is_staged_deletion = state == kStaged;
+      process->spawn(
+          capture_result(store->put_write(kShard, record, {}, WritePriority::kClient), *result++));
+    }
+    if (index % 1024 == 0) run_task(store->wait_for_mutations());
+  }
+  simulator.run_for(1min);
+  for (const auto& outcome : results) ASSERT_TRUE(outcome.value()) << outcome->error().message;
 }
 
 TEST_F(StoreTest, IndexOfFormatVersion1LeavesTheWritableCapacityOfItsRelease) {

@@ -1,0 +1,45 @@
+#include "node/index_rebuild.h"
+
+#include "cluster/cluster_connection.h"
+#include "map/availability.h"
+#include "map/id_ranges.h"
+#include "store/log/log_format.h"
+#include "store/unreadable_index.h"
+
+namespace dodeca {
+namespace {
+
+constexpr Duration kMapTimeout = 5s;
+
+Status check_other_owners(const ClusterMap& map, const std::string& name) {
+  // A map that does not show this node's failure may not show that of the others either.
+  const std::optional<NodeId> self = find_node_by_name(map, name);
+  if (!self || map.get_node(*self).is_up)
+    return make_error(ErrorCode::kUnavailable, "the map does not show node={} as down", name);
+  for (const GroupId group : get_group_ids(map)) {
+    const int synced_count = get_synced_slots(map, group).size();
+    if (synced_count > kParitySlotCount ||
+        std::ranges::count(map.get_group(group).slots, *self, &SlotAssignment::owner) == 0)
+      continue;
+    return make_error(ErrorCode::kUnavailable, "group={} has only synced_owner_count={}",
+                      to_integer(group), synced_count);
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Status> request_index_rebuild(Runtime& runtime, Directory& log_directory,
+                                   const NodeOptions& options) {
+  const auto identity =
+      co_await log_directory.open_file(store::kIdentityFileName, OpenMode::kExisting);
+  DODECA_CO_RETURN_IF_ERROR(identity);
+  DODECA_CO_RETURN_IF_ERROR(co_await (*identity)->read_uncached(0, store::kFileHeaderSize));
+  ClusterConnection connection(
+      runtime, {options.credentials, options.monitor_addresses, options.listen_address.host});
+  DODECA_CO_RETURN_IF_ERROR(co_await connection.refresh_map(runtime.get_time() + kMapTimeout));
+  DODECA_CO_RETURN_IF_ERROR(check_other_owners(*connection.get_map(), options.name));
+  co_return co_await replace_file(log_directory, kRebuildIndexFileName, {});
+}
+
+}  // namespace dodeca
