@@ -1,5 +1,6 @@
 #include "node/storage_node.h"
 
+#include "common/log.h"
 #include "node/background/scrubber.h"
 #include "node/disk_ownership.h"
 #include "node/feature_upgrade.h"
