@@ -26,6 +26,10 @@ A refused write stays staged on the owners that had room. Four rules then made a
 
 A deletion above the quota also got `SlowDown` while compaction ran. It is now admitted after its 3 s of waiting.
 
+An independent model-run test of this fix then found the deadlock again where the file system, and not the quota, is the limit: 70 to 93% of the DELETEs got 507.
+Deletions outran compaction until it had no room for one segment, and RocksDB had none to merge its files. All writes now leave the file system room for both.
+Deletions wait for compaction instead of taking it, and the index is also compacted while segments are.
+
 | Option | Outcome |
 |---|---|
 | A sync ignores refused staged records | Rejected by reading: cache validation and the collection of blobs rely on them |
@@ -34,11 +38,18 @@ A deletion above the quota also got `SlowDown` while compaction ran. It is now a
 
 ## Tests
 
-`FullClusterTest` has one test for each rule.
+`FullClusterTest` has one test for each rule, and `StoreTest.DeletionsLeaveRoomForCompactionIfTheFileSystemIsBelowTheQuota` covers the file system.
 
 ## Cost
 
 Records can take a node above its quota. A nearly full node asks up to 11 holders for a staged piece instead of 8. During a switch, a group with full owners
 can have fewer than 10 available slots, as it had before; the source still serves its pieces.
 
-Tombstones and the pieces of refused writes still wait for the write horizon. A sync still fails if its records do not fit the file system.
+Where the file system is the limit, clients lose the size of the index, up to 4 GiB.
+
+## Still open
+
+A sync fails if its records do not fit the file system; `ReadsAfterARestartIfTheRefusedRecordsExceedTheFileSystem` is expected to fail. Owners could refuse a stage while
+the map shows 3 full owners, but that flag lags behind deletions, and would also refuse completions that succeed today.
+
+Tombstones and the pieces of refused writes still wait for the write horizon.

@@ -19,14 +19,23 @@ Independent model-run tests of the store and of known leads found them.
 1. A probe of either directory that takes 10 s is a stall.
 2. Such a segment's blocks are [quarantined](bug-L4-read-errors.md) and repaired, also at a start, and count as read errors. If the file cannot be removed
    afterwards, the other segments still are.
-3. A failed read of the index counts as corruption, if it fails again after 1 s. RocksDB names the operation and the errno only in its message, so the store matches that text.
+3. A node exits on a failed read of its index, and its next start reads all files of the index. If that fails too, it rebuilds the index, provided that `identity`
+   reads and each of its groups has 5 other synced owners. RocksDB names the operation and the errno only in its message, so the store matches that text.
+
+The first attempt rebuilt after one retry. An independent model-run test of the fix failed those reads for 4 s on all 12 nodes. All discarded their indexes,
+and the groups stayed closed. No delay is long enough for every fault, so the decision now depends on the other owners.
 
 ## Tests
 
 `DiskErrorTest.IdleNodeReportsAStalledDataDirectoryBesideItsFastDirectory`, `LinuxStoreTest.StartsAndScrubsWithASegmentThatCannotBeOpened` and
-`LinuxStoreTest.RebuildsAnIndexWithAnUnreadableFile`.
+`test_unreadable_index.py`.
 
 ## Cost
 
-A read error of the index that lasts over 1 s, or that hits RocksDB's own compaction, costs an index rebuild. An unreadable segment that must be replayed still fails
-the start, and the node's slots are rebuilt after `down_out_timeout`.
+A start after a read error reads the whole index.
+
+## Still open
+
+An unreadable segment that must be replayed, as every segment must in an index rebuild, fails the start. The node's slots are then rebuilt after `down_out_timeout`.
+Skipping the segment would give up its blocks on a transient error, and the index could not quarantine blocks that it has never seen.
+`RebuildsTheIndexWithASegmentThatCannotBeOpened` is expected to fail.

@@ -9,6 +9,7 @@ fail with `BARRIER_TIMEOUT`, and 300,000 made the listing of their empty bucket 
 
 1. Each barrier proved again that every such write cannot be decoded, by reading its pieces from all holders.
 2. A listing's step counted only the keys with a version, so one step covered all keys that had only a staged write.
+3. A rerun on a busy machine showed a third cause. One timeout failed a returning node's catch-up pass, and the next pass repeated every proof, so the nodes had not caught up after 400 s.
 
 ## Fix
 
@@ -16,6 +17,7 @@ fail with `BARRIER_TIMEOUT`, and 300,000 made the listing of their empty bucket 
    copies that version, which voids the proof. A commit after the barrier's fence needs a new stage on 10 counted owners. Any other write was never saved; if
    it surfaces, it has the 10 pieces of its stage, and is repaired then.
 2. The step counts every row, and returns the name at which to continue.
+3. The passes of one catch-up share their proofs.
 
 Having each owner report the oldest write that it has staged since a proof would keep all proofs exact. It was rejected for its new message, as no promise gains from it.
 

@@ -14,6 +14,7 @@ Both now check the path of each segment that they have read. An unlinked segment
 verification until then. Treating it as damage would have lost the objects of the test although their bytes were readable.
 
 The first attempt missed the empty segment that the log creates ahead. It was unlinked too, and the copies went into it. The log now checks it before use.
+An independent model-run test of the fix found the same for the active segment, so the first detection now checks all open files.
 
 ## Tests
 

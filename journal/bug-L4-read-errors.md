@@ -56,6 +56,6 @@ not repaired within 2 s is read up to 8 more times. `piece_bytes` includes the q
 | `SegmentAppender::close` | The segment that was created ahead | It is empty |
 | `SegmentAppender::sync_segments`, `WriteJournal::open` | Journal entries, or the journal | Their segments are synced |
 | `remove_unfinished_segments`, `ColdWriter::write_segment` | `segment-cold-*.tmp` | The index refers to a cold segment only after its rename |
-| `discard_index` | The index | It has failed twice, or a counter has underflowed. The log rebuilds it, without the checkpoint marks |
+| `discard_index` | The index | It is corrupt or rolled back, or [unreadable](bug-H10-unrepaired-disk-faults.md) while other owners can verify a new one. The log rebuilds it, without the checkpoint marks |
 | `remove_moved_files` | The data directory's index and journal | The store was closed, the copy is flushed, and both directories are paired |
 | `quarantine_segment` | Nothing: it renames the file | |

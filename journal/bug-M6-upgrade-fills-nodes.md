@@ -21,4 +21,4 @@ Waiving the margin for every store of format version 1 broke `WritesResumeWhenRe
 
 ## Cost
 
-Until the migration, deletions on a full node can take it above its quota, as in 0.1.0.
+Until the migration, deletions on a full node can take it above its quota, as in 0.1.0. A rolling upgrade from 0.1.0 must pass through 0.2.0, which keeps the bug, so the first test cannot be repeated.

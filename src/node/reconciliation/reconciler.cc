@@ -171,10 +171,10 @@ Task<Status> Reconciler::run_catch_up_pass(ShardState& shard) {
     DODECA_CO_RETURN_IF_ERROR(
         co_await discard_unmarked_records(connection_, store_, table_, puller_, shard));
     DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_for_sync(shard.id));
-    const TimePoint pull_time = runtime_.get_time();
     DODECA_CO_RETURN_IF_ERROR(co_await advance_marks(shard, /*is_filled=*/false));
     shard.finish_sync();
-    DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, {.staged = pull_time}));
+    // The start of the catch-up has voided the older proofs, and a retry keeps those made since.
+    DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, {.staged = TimePoint::min()}));
   }
   DODECA_CO_RETURN_IF_ERROR(co_await advance_marks(shard, /*is_filled=*/true));
   if (!shard.is_synced()) shard.finish_sync();

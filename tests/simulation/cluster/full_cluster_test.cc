@@ -2,6 +2,7 @@
 
 #include "protocol/list_protocol.h"
 #include "simulation/cluster/scripted_cluster.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -91,6 +92,17 @@ TEST_F(FullClusterTest, ReadsListsAndDeletesAfterARestart) {
   delete_saved_objects();
 }
 
+TEST_F(FullClusterTest, ReadsAfterARestartIfTheRefusedRecordsExceedTheFileSystem) {
+  set_quotas(6, 2 << 20);
+  put_until_refused(kRowSize, 1);
+  for (Machine* node : std::span(cluster_.get_nodes()).first(6))
+    cluster_.set_free_bytes(*node, 384 << 10);
+  put_until_refused(0, 400);
+  for (Machine* node : cluster_.get_nodes()) restart_node(*node);
+  cluster_.simulator.run_for(20s);
+  EXPECT_KNOWN_BUG("H1", cluster_.read_object(saved_names_.front()));
+}
+
 TEST_F(FullClusterTest, RefusedWritesDoNotTakeTheSpaceThatDeletionsFree) {
   set_quotas(3, 2 << 20);
   put_until_refused(kRowSize, 60);
@@ -172,7 +184,9 @@ class RefusedWritesTest : public testing::Test {
     co_return responses;
   }
 
-  ScriptedCluster cluster_{{.group_count = 1, .index_cache_bytes = 64 << 10}};
+  ScriptedCluster cluster_{{.group_count = 1,
+                            .network = {.latency = {.minimum = 50ms, .maximum = 50ms}},
+                            .index_cache_bytes = 64 << 10}};
 };
 
 TEST_F(RefusedWritesTest, LeaseReadsNoneOfTheirPieces) {
@@ -181,6 +195,20 @@ TEST_F(RefusedWritesTest, LeaseReadsNoneOfTheirPieces) {
   const RequestMaintenanceRequest request{.selector = {.racks = {"r12"}}, .duration = 1h};
   EXPECT_FALSE(cluster_.call_leader(request).value().refusal);
   EXPECT_LT(disk.get_counters().read_count - read_count, kRefusedCount / 10);
+}
+
+TEST_F(RefusedWritesTest, CatchUpKeepsItsProofsAcrossFailedPasses) {
+  const MachineList owners = cluster_.list_owners(cluster_.make_key("saved"));
+  cluster_.crash_machine(*owners[11], CrashMode::kKill);
+  cluster_.simulator.run_for(10s);
+  cluster_.start_machine(*owners[11]);
+  // Each proof needs this owner's reply, and a whole pass takes longer than a connection lasts.
+  bool has_caught_up = false;
+  for (int count = 0; count < 40 && !has_caught_up; ++count) {
+    cluster_.reset_connections(*owners[10]);
+    has_caught_up = cluster_.wait_for_all_pieces(800ms);
+  }
+  EXPECT_TRUE(has_caught_up);
 }
 
 TEST_F(RefusedWritesTest, ListingOfANodeWithASlowDiskStopsAmongTheirKeys) {

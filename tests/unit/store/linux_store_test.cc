@@ -3,6 +3,7 @@
 #include "runtime/linux/linux_runtime.h"
 #include "simulated_store.h"
 #include "store/index/rocksdb_index.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -96,6 +97,14 @@ TEST_F(LinuxStoreTest, StartsAndScrubsWithASegmentThatCannotBeOpened) {
   EXPECT_GT(store_->get_read_error_count(), 0);
   std::filesystem::rename(path_ + "/copy", path_ + "/" + name);
   check_latest_versions();
+}
+
+TEST_F(LinuxStoreTest, RebuildsTheIndexWithASegmentThatCannotBeOpened) {
+  ASSERT_NO_FATAL_FAILURE(put_records_and_close());
+  replace_with_symlink("segment-000000000008", "segment-000000000008");
+  ASSERT_GT(std::filesystem::remove_all(path_ + "/index"), 0);
+  EXPECT_KNOWN_BUG("H10", runtime_->run_task(Store::open(*runtime_, *directory_,
+                                                         {kIdentity.cluster_id, 16 << 20})));
 }
 
 TEST_F(LinuxStoreTest, RecoversFromACrashAndFromACorruptRocksdbIndex) {
