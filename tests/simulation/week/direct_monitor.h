@@ -16,6 +16,7 @@ class DirectLog final : public RaftNode {
 
   Task<Result<Buffer>> propose_command(Buffer command) override;
   Task<Status> confirm_leadership() override;
+  void resign_leadership() override { change_leader(); }
   Task<Status> add_member(RaftMember /*member*/) override { return refuse_membership_change(); }
   Task<Status> remove_member(MonitorId /*id*/) override { return refuse_membership_change(); }
   RaftStatus get_status() const override;

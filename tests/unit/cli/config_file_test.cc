@@ -1,5 +1,6 @@
 #include "config/config_file.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "config/cluster_file.h"

@@ -167,7 +167,9 @@ TEST_F(BucketTest, DeletionWithoutAQuorumEndsBeforeTheClientTimesOut) {
   for (int index = 0; index < 1000; ++index)
     body += fmt::format("<Object><Key>{}</Key></Object>", index);
   const TimePoint start_time = simulator_.get_time();
-  EXPECT_EQ(delete_objects(body + "</Delete>").select_texts("//Error/Key").size(), 1000);
+  const Response response = delete_objects(body + "</Delete>");
+  EXPECT_EQ(response.get_outcome(), "closed");
+  EXPECT_THAT(response.body, testing::HasSubstr("<Error><Code>ServiceUnavailable</Code>"));
   EXPECT_LT(simulator_.get_time() - start_time, 30s);
 }
 
