@@ -4,7 +4,8 @@
 
 **Cause.** PUTs of up to 1 MiB and GETs queued for the same pool, and each PUT held its buffer for the 3 s of its probe.
 
-**Fix.** A quarter of that pool is now only for GETs. A GET also takes free space of the rest, but never waits for it. Checking the
+**Fix.** An eighth of that pool is now only for GETs, and another only for listings, which my first fix had left with the writes, as an
+independent model-run test showed. Both also take free space of the rest, but never wait for it. Checking the
 majority before the reservation would have left the same effect of frozen nodes, slow disks and slow listings.
 
 **Test.** `HttpTest.WaitingWritesDelayNoRead`.

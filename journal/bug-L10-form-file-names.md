@@ -8,6 +8,8 @@
 backslashes literally, as browsers send them. A value that is neither gets 400, and so does a name that ends with a separator if the
 key uses `${filename}`. The proposed rule, that `\"` is an escape unless `;` follows, fails for `a";b`.
 
+An independent model-run test then found the same effect for `filename*=` and for a space before the quote. Both are decoded now.
+
 **Test.** `FormUploadTest.FileNameKeepsEscapedQuotes`.
 
 **Cost.** A name with an unescaped quote, which was cut there, is now refused.

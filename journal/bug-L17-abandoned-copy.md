@@ -10,6 +10,9 @@ request that had waited, also in the socket of a paused gateway, began whenever 
 wait for buffers, if the client has closed its side and its last byte is over 1 s old. `TCP_INFO` gives both without an event of the loop,
 which a gateway that has just resumed has not seen yet. A write that has begun can still take effect after its client has left.
 
-**Tests.** `AdmissionTest.CopyThatWaitsForBuffersEndsWithItsClient` and `ResumedGatewayBeginsNoWriteOfAClientThatHasTimedOut`.
+An independent model-run test broke that twice: after a partition, the request and its FIN arrive together, and a TLS `close_notify`
+counts as a last byte. So a request without a body, such as a copy or a DELETE, now gets no such second.
 
-**Cost.** Two system calls per write. A client that closes only its output gets `RequestTimeout` if its write waits for over 1 s.
+**Tests.** `AdmissionTest.NoCopyOrDeletionBeginsOnAClosedConnection`, `AdmissionTest.CopyThatWaitsForBuffersEndsWithItsClient` and `ResumedGatewayBeginsNoWriteOfAClientThatHasTimedOut`.
+
+**Cost.** Two system calls per write. A client that closes only its output gets `RequestTimeout` if its write has no body, or waits for over 1 s.

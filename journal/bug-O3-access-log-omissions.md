@@ -9,9 +9,10 @@
 | The key of an expired URL | It was noted after the validation | It is noted first |
 | The end of a long copy source | Fields had 2,048 bytes | They have 4,096 |
 | A failure within a download's body | The request was logged before its body | A second line, a server error in the metrics, and a warning |
+| A download that a stop or its client ends, found by a test of this fix | The same | A second line with `499 Cancelled` |
 
 Letting the running deletions finish would give their true outcome after a disconnect, but not at `drain_timeout`.
 
-**Tests.** Four cases of `AccessLogTest`.
+**Tests.** Five cases of `AccessLogTest`.
 
 **Cost.** Three allocations per streamed download.

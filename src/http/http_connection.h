@@ -11,9 +11,6 @@ inline constexpr Duration kHeaderTimeout = 20s;  // From the first byte of a req
 // A body in either direction may fall behind kMinBytesPerSecond by at most kBodyTimeout.
 inline constexpr Duration kBodyTimeout = 60s;
 inline constexpr std::uint64_t kMinBytesPerSecond = 4096;
-// A client may close its output after its request and still read. If the request waits this long,
-// it is more likely that the client has timed out.
-inline constexpr Duration kHalfCloseTimeout = 1s;
 
 // The server side of one HTTP/1.1 connection.
 class HttpConnection : private HttpExchange {
@@ -33,7 +30,7 @@ class HttpConnection : private HttpExchange {
  private:
   Task<HttpResult<Buffer>> read_next() override;
   Address get_remote_address() const override { return stream_->get_remote_address(); }
-  bool is_abandoned() const override { return stream_->get_hang_up_age() >= kHalfCloseTimeout; }
+  Duration get_hang_up_age() const override { return stream_->get_hang_up_age(); }
   void set_replaceable(bool is_replaceable) override { is_processing_request_ = !is_replaceable; }
   Task<Status> send_early_response(const HttpResponse& start, std::string_view padding) override;
   Task<bool> finish_early_response(HttpResponse response);

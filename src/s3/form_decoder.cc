@@ -21,6 +21,19 @@ std::optional<std::string> take_quoted_value(std::string_view& text, bool has_es
   return std::nullopt;
 }
 
+S3Result<std::string> find_file_path(std::string_view disposition) {
+  S3Result<std::string> path = find_header_parameter(disposition, "filename");
+  if (!path || !path->empty()) return path;
+  path = find_header_parameter(disposition, "filename*");  // RFC 8187: CHARSET'LANGUAGE'TEXT.
+  if (!path || path->empty()) return path;
+  std::string_view text = *path;
+  const bool is_utf8 = is_equal_ignoring_case(take_token(text, '\''), "utf-8");
+  take_token(text, '\'');
+  const std::optional<std::string> decoded_path = decode_uri_path(text);
+  if (is_utf8 && decoded_path) return *decoded_path;
+  return make_s3_error(kMalformedPostRequest, "filename* must be percent-encoded UTF-8");
+}
+
 struct PartHeader {
   std::string field_name;  // Lowercase.
   std::string file_path;
@@ -34,7 +47,7 @@ S3Result<PartHeader> decode_part_header(std::string_view text) {
     const S3Result<std::string> name = find_header_parameter(line, "name");
     DODECA_RETURN_IF_ERROR(name);
     if (name->empty()) break;
-    const S3Result<std::string> path = find_header_parameter(line, "filename");
+    const S3Result<std::string> path = find_file_path(line);
     DODECA_RETURN_IF_ERROR(path);
     return PartHeader{convert_to_lowercase(*name), *path};
   }
@@ -48,6 +61,7 @@ S3Result<std::string> find_header_parameter(std::string_view text, std::string_v
   for (take_token(text, ';'); !text.empty();) {
     const std::string_view parameter_name = trim_whitespace(take_token(text, '='));
     std::optional<std::string> value;
+    text = trim_whitespace(text);
     if (consume_prefix(text, "\"")) {
       // MIME libraries escape quotes and backslashes. Browsers send a backslash as it is.
       value = take_quoted_value(text, /*has_escapes=*/true);

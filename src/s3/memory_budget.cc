@@ -26,11 +26,12 @@ Task<Result<MemoryPool::Reservation>> MemoryPool::reserve(std::size_t size) {
   co_return make_error(ErrorCode::kOverloaded, "the gateway has no free buffer of size={}", size);
 }
 
-Task<Result<MemoryBudget::Reservation>> MemoryBudget::reserve_for_read(std::size_t size) {
-  for (MemoryPool* pool : {&read_pool_, &small_pool_}) {
+Task<Result<MemoryBudget::Reservation>> MemoryBudget::reserve_or_borrow(MemoryPool& own_pool,
+                                                                        std::size_t size) {
+  for (MemoryPool* pool : {&own_pool, &small_pool_}) {
     if (auto reservation = pool->try_reserve(size)) co_return std::move(*reservation);
   }
-  co_return co_await read_pool_.reserve(size);
+  co_return co_await own_pool.reserve(size);
 }
 
 }  // namespace dodeca::s3

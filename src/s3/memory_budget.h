@@ -35,7 +35,8 @@ class MemoryBudget {
   using Reservation = MemoryPool::Reservation;
 
   MemoryBudget(Runtime& runtime, std::size_t capacity_bytes)
-      : read_pool_(runtime, capacity_bytes / 16),
+      : read_pool_(runtime, capacity_bytes / 32),
+        listing_pool_(runtime, capacity_bytes / 32),
         small_pool_(runtime, capacity_bytes / 16 * 3),
         large_pool_(runtime, capacity_bytes / 8 * 3),
         download_capacity_(capacity_bytes / 8 * 3),
@@ -47,7 +48,12 @@ class MemoryBudget {
   }
   // A read may use free space of the small requests, but never waits for them: a write keeps its
   // buffer for seconds while the cluster cannot write.
-  Task<Result<Reservation>> reserve_for_read(std::size_t size);
+  Task<Result<Reservation>> reserve_for_read(std::size_t size) {
+    return reserve_or_borrow(read_pool_, size);
+  }
+  Task<Result<Reservation>> reserve_for_listing(std::size_t size) {
+    return reserve_or_borrow(listing_pool_, size);
+  }
 
  private:
   friend class DownloadWindow;
@@ -56,8 +62,10 @@ class MemoryBudget {
   MemoryPool& select_pool(std::size_t size) {
     return size <= kMaxSmallSize ? small_pool_ : large_pool_;
   }
+  Task<Result<Reservation>> reserve_or_borrow(MemoryPool& own_pool, std::size_t size);
 
   MemoryPool read_pool_;
+  MemoryPool listing_pool_;
   MemoryPool small_pool_;
   MemoryPool large_pool_;
   std::size_t download_capacity_;

@@ -1,6 +1,13 @@
 #include "s3/operations.h"
 
 namespace dodeca::s3 {
+namespace {
+
+// A client may close its output to end its body, and still read. If the request then waits this
+// long, it is more likely that the client has timed out.
+constexpr Duration kHalfCloseTimeout = 1s;
+
+}  // namespace
 
 ChangeOrigin OperationContext::get_origin() const {
   const std::string address = format_address(exchange.get_remote_address());
@@ -8,13 +15,17 @@ ChangeOrigin OperationContext::get_origin() const {
 }
 
 S3Status OperationContext::check_client_waits() const {
-  if (is_read_method(request.http.method) || !exchange.is_abandoned()) return {};
+  if (is_read_method(request.http.method)) return {};
+  const bool has_body = request.http.is_chunked || request.http.content_length > 0;
+  if (exchange.get_hang_up_age() <= (has_body ? kHalfCloseTimeout : 0s)) return {};
   return make_s3_error(kRequestTimeout, "the client closed the connection before the write began");
 }
 
 Task<S3Status> OperationContext::reserve_memory(std::uint64_t size) {
   reservation = {};
-  Result<MemoryBudget::Reservation> result = co_await memory_budget.reserve(size);
+  Result<MemoryBudget::Reservation> result =
+      co_await (is_read_method(request.http.method) ? memory_budget.reserve_for_listing(size)
+                                                    : memory_budget.reserve(size));
   DODECA_CO_RETURN_IF_ERROR(result);
   reservation = std::move(*result);
   co_return check_client_waits();

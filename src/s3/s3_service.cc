@@ -65,20 +65,18 @@ HttpResponse S3Service::reject_request(const AccessRecord& record, const S3Error
 
 void S3Service::observe_download(const AccessRecord& record, HttpResponse& response) {
   auto report_failure = [this, record = AccessRecord(record), size = response.content_length](
-                            const Error& cause, std::uint64_t sent_size) mutable {
+                            const S3Error& error, std::uint64_t sent_size) mutable {
     // The first S3Request has ended with handle_request.
     const S3Request request = parse_s3_request(record.http, domains_).value();
     record.request = &request;
     record.access_key_id = find_access_key_id(request);
-    const S3Error error(cause);
     log_server_error(error, get_path(record.http), record.request_id);
-    count_failed_download(request, size, traffic_meter_);
+    if (error.code.status >= 500) count_failed_download(request, size, traffic_meter_);
     HttpResponse outcome(error.code.status);
     outcome.content_length = sent_size;
     record.add_response(outcome, error.code.name);
   };
-  response.stream = std::make_unique<ObservedStream>(
-      std::move(response.stream), get_total_size(response.body), std::move(report_failure));
+  response.stream = std::make_unique<ObservedStream>(response, std::move(report_failure));
 }
 
 OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,

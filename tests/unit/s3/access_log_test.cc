@@ -134,5 +134,15 @@ TEST_F(AccessLogTest, RecordsAndCountsADownloadThatFailsWithinItsBody) {
   EXPECT_EQ(get_statistics(RequestClass::kLargeRead).server_error_count, 1);
 }
 
+TEST_F(AccessLogTest, RecordsADownloadThatTheStopCancels) {
+  put_object("a", std::string(4 << 20, 'a'));
+  TestConnection connection = open_connection();
+  ASSERT_TRUE(connection.send_bytes(format_request({"GET", "/bucket/a"})));
+  simulator_.run_for(1s);
+  simulator_.run_task(server_process_, server_.stop(1s));
+  EXPECT_EQ(log_->lines.back()["error"], "Cancelled");
+  EXPECT_EQ(get_statistics(RequestClass::kLargeRead).server_error_count, 0);
+}
+
 }  // namespace
 }  // namespace dodeca::s3

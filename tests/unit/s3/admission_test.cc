@@ -230,5 +230,18 @@ TEST_F(AdmissionTest, ResumedGatewayBeginsNoWriteOfAClientThatHasTimedOut) {
   }
 }
 
+// After a partition, TCP delivers an old request and its FIN together.
+TEST_F(AdmissionTest, NoCopyOrDeletionBeginsOnAClosedConnection) {
+  put_object("source", "source");
+  put_object("a", "newer");
+  server_process_.pause();
+  start_request({"PUT", "/bucket/a", {{"x-amz-copy-source", "bucket/source"}}}).close_output();
+  start_request({"DELETE", "/bucket/a"}).close_output();
+  simulator_.run_for(100ms);
+  server_process_.resume();
+  simulator_.run_for(1s);
+  EXPECT_EQ(get_content("a"), "newer");
+}
+
 }  // namespace
 }  // namespace dodeca::s3

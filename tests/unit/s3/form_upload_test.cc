@@ -161,6 +161,13 @@ TEST_F(FormUploadTest, FileNameKeepsEscapedQuotes) {
   }
   for (const char* name : {"a\\", "a\\\\", "a/"}) EXPECT_EQ(post_file(name), "400 InvalidArgument");
   EXPECT_EQ(post_file(R"(12" a.wav)"), "400 MalformedPOSTRequest");
+  for (const char* parameter : {"filename*=utf-8''g%3Bh", R"(filename= "g;h")"}) {
+    const std::string form = format_form({}, "", parameter);
+    EXPECT_EQ(
+        post_form(boost::replace_first_copy(form, R"(filename="C:\a;b.txt")", parameter)).status,
+        204);
+    EXPECT_EQ(get_content("in/g;h"), parameter);
+  }
   EXPECT_EQ(get_content("in/"), "404 NoSuchKey");
 }
 

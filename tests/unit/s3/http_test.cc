@@ -308,6 +308,7 @@ TEST_F(HttpTest, WaitingWritesDelayNoRead) {
   simulator_.run_for(100ms);
   const TimePoint start_time = simulator_.get_time();
   EXPECT_EQ(get_content("a"), "content");
+  EXPECT_EQ(get_outcome({"GET", "/bucket"}), "200");
   EXPECT_LT(simulator_.get_time() - start_time, 500ms);
 }
 
