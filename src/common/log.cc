@@ -3,11 +3,12 @@
 #include <fmt/chrono.h>
 
 #include <array>
-#include <cstdio>
+#include <atomic>
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 
 #include "common/check.h"
+#include "common/log_output.h"
 
 namespace dodeca {
 namespace {
@@ -15,6 +16,7 @@ namespace {
 LogLevel global_minimum_level = LogLevel::kInfo;
 LogFormat global_format = LogFormat::kText;
 LogSink global_sink;
+std::atomic<std::uint64_t> global_dropped_line_count = 0;
 
 std::string format_text_line(std::string_view time, std::string_view level,
                              std::string_view message) {
@@ -64,7 +66,7 @@ std::string format_json_line(std::string_view time, std::string_view level, std:
   return json.dump(-1, ' ', /*ensure_ascii=*/true, nlohmann::json::error_handler_t::replace);
 }
 
-void write_to_standard_error(LogLevel level, fmt::string_view format, fmt::format_args arguments) {
+std::string format_line(LogLevel level, fmt::string_view format, fmt::format_args arguments) {
   constexpr std::array kLevelNames = {"DEBUG", "INFO", "WARNING", "ERROR"};
   const char* level_name = kLevelNames.at(static_cast<std::size_t>(level));
   const auto now = std::chrono::system_clock::now();
@@ -75,7 +77,19 @@ void write_to_standard_error(LogLevel level, fmt::string_view format, fmt::forma
       global_format == LogFormat::kJson
           ? format_json_line(time, level_name, {format.data(), format.size()}, arguments)
           : format_text_line(time, level_name, fmt::vformat(format, arguments));
-  std::fputs((line + '\n').c_str(), stderr);
+  return line + '\n';
+}
+
+void write_to_standard_error(LogLevel level, fmt::string_view format, fmt::format_args arguments) {
+  const std::uint64_t dropped_count = global_dropped_line_count.exchange(0);
+  std::string text;
+  if (dropped_count > 0) {
+    text =
+        format_line(LogLevel::kWarning, "dropped line_count={} while standard error was not read",
+                    fmt::make_format_args(dropped_count));
+  }
+  text += format_line(level, format, arguments);
+  if (!write_log_line(text)) global_dropped_line_count += dropped_count + 1;
 }
 
 }  // namespace

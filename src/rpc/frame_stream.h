@@ -46,6 +46,7 @@ class FrameStream {
 
   // Includes the bytes of an incomplete frame.
   std::uint64_t get_received_bytes() const { return received_bytes_; }
+  int count_retransmission_timeouts() const { return stream_->count_retransmission_timeouts(); }
   // The version that the handshake has negotiated, or 0.
   std::uint32_t get_wire_version() const { return wire_version_; }
   void set_wire_version(std::uint32_t version) { wire_version_ = version; }

@@ -6,6 +6,11 @@ namespace dodeca {
 namespace {
 
 constexpr Duration kConnectTimeout = 3s;
+// With kMaxBackoff, a peer that has failed gets one SYN per second.
+constexpr Duration kReconnectTimeout = 1500ms;
+// These take 3 s or more, and TCP's next attempt would come after requests have given up.
+constexpr int kMaxRetransmissionTimeoutCount = 4;
+constexpr Duration kProbeInterval = 100ms;
 // A peer that loses power after it has received the first message leaves the connection half-open.
 // No ping can provoke a reset during a handshake, so the client opens a second connection instead.
 constexpr Duration kFirstHandshakeTimeout = 500ms;
@@ -135,6 +140,7 @@ void PeerConnection::schedule_ping() {
 void PeerConnection::send_ping() {
   if (!stream_ || ping_timer_.is_pending()) return;
   is_ping_queued_ = true;
+  ping_sent_.notify_all();
   output_queued_.notify_all();
   context_.runtime.start_timer(ping_timer_, get_time() + kPingTimeout, [this] {
     // Calls that are all within their timeouts may still survive a pause of the peer.
@@ -159,6 +165,7 @@ Task<> PeerConnection::run_connection() {
     TaskScope transfers;
     transfers.spawn(write_requests());
     transfers.spawn(read_replies());
+    transfers.spawn(detect_dead_connection());
     while (!failure_) co_await failure_reported_.wait();
   } else {
     report_failure(opened.error());
@@ -176,14 +183,50 @@ Task<Status> PeerConnection::open_connection_with_any_secret() {
   co_return co_await open_connection();
 }
 
-Task<Status> PeerConnection::open_connection() {
-  Runtime& runtime = context_.runtime;
+ClusterCredentials PeerConnection::get_credentials() const {
   ClusterCredentials credentials = context_.credentials;
   if (uses_alternate_secret_) credentials.secret = credentials.alternate_secret;
+  return credentials;
+}
+
+// After a partition or a reboot, TCP stays silent for up to as long again as the outage has lasted.
+// A paused or busy peer still acknowledges segments, and so keeps its connection and its calls.
+Task<> PeerConnection::detect_dead_connection() {
+  const auto is_backing_off = [this] {
+    return is_unresponsive() &&
+           stream_->count_retransmission_timeouts() >= kMaxRetransmissionTimeoutCount;
+  };
+  while (!has_peer_returned_) {
+    if (!is_unresponsive() || get_time() < *unresponsive_since_ + kIdlePingDelay) {
+      co_await ping_sent_.wait();
+    }
+    co_await context_.runtime.sleep_for(kProbeInterval);
+    if (!is_backing_off()) continue;
+    const Status status = co_await probe_with_new_connection();
+    has_peer_returned_ =
+        (status || status.error().code == ErrorCode::kPermissionDenied) && is_backing_off();
+  }
+  report_failure({ErrorCode::kTimeout, "the peer answers only on a new connection"});
+}
+
+Task<Status> PeerConnection::probe_with_new_connection() {
+  const ClusterCredentials credentials = get_credentials();
+  auto transport = co_await context_.runtime.get_network().connect(
+      address_, context_.source_host, make_stream_options(credentials),
+      get_time() + kFirstHandshakeTimeout);
+  DODECA_CO_RETURN_IF_ERROR(transport);
+  FrameStream stream(std::move(*transport));
+  co_return co_await run_client_handshake(context_.runtime, credentials, stream);
+}
+
+Task<Status> PeerConnection::open_connection() {
+  Runtime& runtime = context_.runtime;
+  const ClusterCredentials credentials = get_credentials();
+  const Duration connect_timeout = backoff_ > 0s ? kReconnectTimeout : kConnectTimeout;
   for (Duration timeout = kFirstHandshakeTimeout; !stream_; timeout = kHandshakeTimeout) {
     auto transport = co_await runtime.get_network().connect(address_, context_.source_host,
                                                             make_stream_options(credentials),
-                                                            get_time() + kConnectTimeout);
+                                                            get_time() + connect_timeout);
     DODECA_CO_RETURN_IF_ERROR(transport);
     auto stream = std::make_unique<FrameStream>(std::move(*transport));
     const Status status =
@@ -208,11 +251,11 @@ void PeerConnection::report_failure(const Error& cause) {
 
 void PeerConnection::close_connection() {
   if (!calls_.empty()) mark_unresponsive();
-  if (is_unresponsive()) {
+  if (!std::exchange(has_peer_returned_, false) && is_unresponsive()) {
     backoff_ = std::clamp(2 * backoff_, kMinBackoff, kMaxBackoff);
     reconnect_time_ = get_time() + backoff_;
   } else {
-    mark_responsive();  // The peer closed an idle connection, so the next call reconnects at once.
+    mark_responsive();  // The peer has not failed, so the next call reconnects at once.
   }
   stream_.reset();
   ping_timer_.cancel();

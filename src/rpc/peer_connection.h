@@ -58,6 +58,9 @@ class PeerConnection {
   Task<> run_connection();
   Task<Status> open_connection_with_any_secret();
   Task<Status> open_connection();
+  ClusterCredentials get_credentials() const;
+  Task<> detect_dead_connection();
+  Task<Status> probe_with_new_connection();
   void close_connection();
   void report_failure(const Error& cause);
 
@@ -88,6 +91,8 @@ class PeerConnection {
   std::uint64_t acknowledged_bytes_ = 0;
   bool has_timed_out_unanswered_ = false;
   Timer ping_timer_;
+  Notifier ping_sent_;
+  bool has_peer_returned_ = false;  // It answers on a new connection, but not on the present one.
 
   bool is_active_ = false;        // Connecting or connected.
   std::optional<Error> failure_;  // Of the present connection, or of the last one if not active.

@@ -31,6 +31,8 @@ class Stream {
   // Signals the end of the stream to the peer. Reads continue to work.
   virtual void close_output() = 0;
   virtual Address get_remote_address() const = 0;
+  // How many retransmission timeouts have expired in a row. Each one doubles the next.
+  virtual int count_retransmission_timeouts() const { return 0; }
 };
 
 class Listener {

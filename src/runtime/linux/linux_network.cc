@@ -139,6 +139,12 @@ class TcpStream final : public Stream {
 
   void close_output() override { shutdown(socket_.get(), SHUT_WR); }
   Address get_remote_address() const override { return remote_address_; }
+  int count_retransmission_timeouts() const override {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    return info.tcpi_retransmits;
+  }
 
  private:
   // Uses the thread's receive buffer if `destination` is empty.

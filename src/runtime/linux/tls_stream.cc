@@ -147,6 +147,9 @@ class TlsStream final : public Stream {
 
   void close_output() override { transport_->close_output(); }
   Address get_remote_address() const override { return transport_->get_remote_address(); }
+  int count_retransmission_timeouts() const override {
+    return transport_->count_retransmission_timeouts();
+  }
 
  private:
   // Marks the handshake as driven by one operation, until that completes or is cancelled.

@@ -62,7 +62,7 @@ Task<> WriteLoad::run_arrivals(Machine& gateway, Duration interval) {
 }
 
 Task<> WriteLoad::write_object(Machine& gateway) {
-  const ObjectKey key{cluster_.get_bucket(), std::to_string(++started_count_)};
+  const ObjectKey key{cluster_.get_bucket(), std::to_string(++started_count_ % key_count_)};
   const TimePoint start_time = gateway.process->get_time();
   const std::unique_ptr<ObjectWriter> writer = gateway.client->begin_write(key);
   Status status = co_await writer->append(content_);

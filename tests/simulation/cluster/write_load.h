@@ -18,6 +18,8 @@ class WriteLoad {
   // Requires: the cluster is bootstrapped.
   WriteLoad(SimulatedCluster& cluster, std::size_t object_size);
 
+  // Later writes overwrite this many keys.
+  void limit_key_count(std::uint64_t count) { key_count_ = count; }
   // Each writer starts its next write when its last one has ended.
   void start_closed_loop(int writer_count);
   void start_open_loop(Duration interval);
@@ -38,6 +40,7 @@ class WriteLoad {
   Buffer content_;
   std::map<Address, TrafficMeter*> meters_;  // Owned by the gateways' processes.
   bool is_stopped_ = false;
+  std::uint64_t key_count_ = UINT64_MAX;
   std::uint64_t started_count_ = 0;
   std::vector<ObjectKey> written_keys_;
   Statistics total_;
