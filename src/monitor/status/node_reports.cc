@@ -2,6 +2,7 @@
 
 #include "common/name_list.h"
 #include "map/id_ranges.h"
+#include "map/key_description.h"
 #include "monitor/status/node_status.h"
 
 namespace dodeca {
@@ -47,7 +48,7 @@ std::uint64_t check_lost_objects(const LeaderContext& context, const FailureDete
     const HeartbeatRequest* heartbeat = detector.find_heartbeat(id);
     if (heartbeat == nullptr || !context.map.get_node(id).is_up) continue;
     for (const ObjectKey& key : heartbeat->lost_keys) {
-      names.insert(find_bucket_name(context.map, key.bucket) + "/" + key.name);
+      names.insert(describe_key(context.map, key));
     }
     for (const auto& [group, count] : heartbeat->lost_count_by_group) {
       count_by_group[group] = std::max(count_by_group[group], count);
@@ -92,6 +93,23 @@ void check_stalled_repairs(const LeaderContext& context, const FailureDetector& 
   }
   if (causes.empty()) return;
   checks.add_check(HealthCode::kRepairStalled, fmt::to_string(fmt::join(causes, "; ")));
+}
+
+void check_stalled_moves(const LeaderContext& context, const FailureDetector& detector,
+                         HealthChecks& checks) {
+  const ClusterMap& map = context.map;
+  std::set<std::string> causes;
+  for (const ShardId shard : context.role_index.moving_shards) {
+    const SlotAssignment& slot = map.get_slot(shard);
+    if (!is_move_runnable(map, slot)) continue;
+    const HeartbeatRequest* heartbeat = detector.find_heartbeat(slot.destination);
+    if (heartbeat == nullptr || !heartbeat->stalled_copies.contains(shard.group)) continue;
+    causes.insert(map.get_node(slot.destination).name +
+                  (heartbeat->stalled_copies.at(shard.group) == StallReason::kNoSpace
+                       ? " has no space"
+                       : " cannot copy from " + map.get_node(slot.owner).name));
+  }
+  checks.add_list_check(HealthCode::kMoveStalled, {causes.begin(), causes.end()});
 }
 
 }  // namespace dodeca

@@ -150,6 +150,7 @@ class TlsStream final : public Stream {
   int count_retransmission_timeouts() const override {
     return transport_->count_retransmission_timeouts();
   }
+  Duration get_hang_up_age() const override { return transport_->get_hang_up_age(); }
 
  private:
   // Marks the handshake as driven by one operation, until that completes or is cancelled.
