@@ -58,7 +58,9 @@ def test_certificate_is_reported_until_it_is_renewed(start_cluster: ClusterFacto
     valid_certificate = path.read_bytes()
     command = ["openssl", "x509", "-signkey", str(cluster.directory / "gateway.key"), "-days", "0"]
     result = subprocess.run(command, input=valid_certificate, capture_output=True, check=True)
+    cluster.control_processes("stop", "gw1")  # A running gateway would keep its valid certificate.
     path.write_bytes(result.stdout)
+    cluster.control_processes("start", "gw1")
     assert "tls_certificate expired" in wait_for_health_message(cluster, "CERTIFICATE_INVALID")
     metrics = MonitoringClient(cluster).fetch_metrics(cluster.get_leader())
     assert metrics["dodeca_cluster_certificate_remaining_seconds"] <= 0

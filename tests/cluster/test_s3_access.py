@@ -75,7 +75,7 @@ def test_gateway_refuses_unusable_tls_files(
     certificate_path, key_path = create_certificate(scratch_directory)
     key_path.chmod(0o644)
     cases: list[tuple[list[str], str]] = [
-        ([], "both tls_certificate and tls_key"),
+        ([], "but tls_key is not"),
         ([f"--tls-key={key_path}"], "chmod o="),
         ([f"--tls-key={key_path}.absent"], "No such file"),
         ([f"--tls-key={certificate_path}"], "cannot load tls_key"),

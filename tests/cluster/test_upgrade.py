@@ -1,6 +1,7 @@
 """A cluster of the previous release is upgraded online. `./dev previous-release` builds it."""
 
 import hashlib
+import os
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -15,7 +16,9 @@ from support.restarts import RACKS, restart_gateway, restart_racks
 
 PREVIOUS_PATH = REPOSITORY_ROOT / "build" / "previous-release" / "dodeca"
 
-pytestmark = pytest.mark.skipif(not PREVIOUS_PATH.exists(), reason="run ./dev previous-release")
+pytestmark = pytest.mark.skipif(
+    bool(os.environ.get("DODECA_TEST_SKIP_UPGRADE")), reason="DODECA_TEST_SKIP_UPGRADE is set"
+)
 
 
 def select_binary(path: Path) -> None:
@@ -26,6 +29,7 @@ def select_binary(path: Path) -> None:
 @pytest.fixture
 def old_cluster(start_cluster: ClusterFactory) -> Iterator[ObservedCluster]:
     """12 racks of one node, 5 monitors and 2 gateways with a cache, of the previous release."""
+    assert PREVIOUS_PATH.exists(), "run ./dev previous-release"
     select_binary(PREVIOUS_PATH)
     try:
         yield start_cluster("--gateways=2", uses_cache=True)
