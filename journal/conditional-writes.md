@@ -59,12 +59,31 @@ The first run of 200 seeds found no wrong answer, and four writes that failed de
 before the horizon; the round had replaced the owners' error code, so they did not report the cause. One was fenced after 5.6 s of contention
 on a slow network, which the limit of 32 fenced attempts now covers.
 
+## The second protocol
+
+The 503 at a checkpoint, the livelock and three gaps that we had only argued were then shown on real processes. The files of
+[L3](bug-L3-repeated-completion.md), [L5](bug-L5-index-rebuild-drops-creation.md), [L14](bug-L14-pending-write-without-pieces.md),
+[H4](bug-H4-contended-conditional-writes.md) and [G3](bug-G3-conditional-writes-fail.md) have the fixes. The figures above are those of the first model.
+It now also has guards, renewals, pieces, replaced and returning disks, and the completions of one upload.
+
+| Variant | First violation |
+|---|---|
+| All rules | None in 1,500,000 seeds, with 1,333,628 conditional successes, 63,607 renewals and 20,315 cancellations |
+| An upload is closed after the commit | 6 |
+| No read of the promise; no completion | 25; 36 |
+| No stage check before a commit | 91 |
+| An outcome is inferred from a value that is not chosen, by a read or in a ballot | 172; 1,067 |
+| No guard | 508 |
+| A fresh tag | 951 |
+| An absent key starts at tag zero | 12,925 |
+| An expired write is completed without a renewal | 15,220 |
+| Guards do not sort by their begin epoch | 33,609 |
+| A write is completed although the key has no record | 34,922 |
+| A ballot continues through a checkpoint | 65,234 |
+| A guard rises before a value is chosen; a due tombstone counts; a renewal has no guard; a cancellation has no copy | None in 100,000 seeds each, so these rules are argued |
+
 ## What remains
 
-- An interrupted proposal that meets a horizon or a checkpoint can need all 12 owners, or leave its writer without an outcome. The
-  availability check counts these errors and does not fail on them. Proposing the write again under a new id would remove the first case.
-- The poll of all 12 owners misses a commit that is only on a disk that was replaced and later returns. A wrong answer then also needs a second
-  interrupted conditional write.
-- An owner that has lost its index drops a record with an old tag if its reference owner lacks the key. That also drops a conditional creation
-  which committed during a checkpoint and which that owner has missed, so such a write relies on the other owners keeping their indexes.
-- Writers of one key back off at random. Queueing those of one gateway would save ballots.
+- A writer that pauses while 128 other conditional writes of its key succeed gets 503 with an unknown outcome.
+- A proposal without a stored base can need all 12 owners after a checkpoint. That is a creation from feature version 2, or an unconditional
+  completion that was interrupted, renewed and interrupted again.

@@ -25,7 +25,7 @@ removes the wrong 304 after two writes within one second, which needs no skew.
 
 ## What remains
 
-- Two overlapping writes do not see each other. Under one epoch the later date wins, but a higher epoch wins regardless.
+- [U4](bug-U4-dates-of-overlapping-writes.md) has the overlapping writes.
 - After a tombstone is collected, nothing remembers the key's date.
 - `If-Unmodified-Since` passes for an equal date. Failing it would make a client's own `Last-Modified` fail for good.
 - For a version of the previous release, the start of its write stands in for its date.

@@ -40,6 +40,17 @@ enum class RepairOutcome : std::uint8_t {
   kBlobLost,  // A linked blob has fewer than 8 pieces.
 };
 
+// The epoch and the date that a staged write intends to put into its tag.
+struct TagProposal {
+  void merge_proposal(const TagProposal& other) {
+    epoch = std::max(epoch, other.epoch);
+    time_ms = std::max(time_ms, other.time_ms);
+  }
+
+  Epoch epoch = 0;
+  std::uint64_t time_ms = 0;
+};
+
 struct PutWriteResponse {
   bool is_synced = false;
   // Every block of the write's blobs is durable, or a saved higher version supersedes the write.
@@ -47,6 +58,8 @@ struct PutWriteResponse {
   std::optional<Tag> highest_tag;   // Of the key, after the request.
   bool has_other_versions = false;  // The key has a version besides this write's.
   RepairOutcome repair_outcome = RepairOutcome::kNoProgress;
+  // The maximum over the other writes of the key that are not committed yet.
+  std::optional<TagProposal> concurrent_proposal;
 };
 
 // Merges `record` into the owner's durable state. By the state of the record this is a stage, a
@@ -67,6 +80,7 @@ struct PutWriteRequest {
   bool is_write_back = false;
   // The owner may have stored the record under an earlier map. It then replies without a sync.
   bool is_repeated = false;
+  std::optional<TagProposal> proposal;  // Only in a stage.
 };
 
 struct GetTagResponse {

@@ -53,7 +53,8 @@ Task<Status> RecordPuller::verify_rebuilt_records(ShardId shard, Epoch horizon) 
     }
   }
   DODECA_CO_RETURN_IF_ERROR(sources);
-  for (const Source& source : *sources) {
+  for (Source& source : *sources) {
+    source.options.priority = WritePriority::kRequired;
     DODECA_CO_RETURN_IF_ERROR(co_await pull_differences(shard, source));
   }
   co_return co_await store_.flush_index();
@@ -137,7 +138,8 @@ Task<Result<bool>> RecordPuller::is_key_collected(ShardId shard, const Source& s
       [](const PulledSources& pulled) { return pulled.slots.size() >= kIntersectionSize; }, 0);
   if (!has_error_code(sources, ErrorCode::kUnavailable)) {
     DODECA_CO_RETURN_IF_ERROR(sources);
-    for (const Source& other_source : *sources) {
+    for (Source other_source : *sources) {
+      other_source.options.priority = WritePriority::kRequired;
       const Result<std::optional<Tag>> tag = co_await fetch_highest_tag(other_source, key);
       DODECA_CO_RETURN_IF_ERROR(tag);
       if (!*tag) continue;

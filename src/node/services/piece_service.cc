@@ -144,11 +144,16 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& re
   DODECA_CO_RETURN_IF_ERROR(check_write_allowed(*connection_.get_map(), request));
   // Sampled first: a sync that completes meanwhile may not be reflected in highest_tag.
   const bool is_synced = (*shard)->is_synced();
+  const ProposalTable::Update proposal_update = proposals_.begin_update(request);
   if (confirmed_state) {
     count_rare_path("owner confirms a repeated write without a sync");
     const bool has_other_versions = true;  // At worst, this costs a needless "saved" notice.
-    co_return PutWriteResponse{is_synced, true, std::move(confirmed_state->highest_tag),
-                               has_other_versions};
+    co_return PutWriteResponse{is_synced,
+                               true,
+                               std::move(confirmed_state->highest_tag),
+                               has_other_versions,
+                               RepairOutcome::kNoProgress,
+                               proposal_update.concurrent_proposal};
   }
   const bool is_notice = request.record.is_saved && !request.is_write_back;
   // In the expression that suspends, the arguments would be part of the frame.
@@ -159,6 +164,8 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& re
   DODECA_CO_RETURN_IF_ERROR(result);
   PutWriteResponse response{is_synced, result->has_pieces || result->is_superseded,
                             std::move(result->highest_tag), result->has_other_versions};
+  response.concurrent_proposal = proposal_update.concurrent_proposal;
+  proposals_.finish_update(proposal_update);
   if (!response.has_pieces && request.should_repair) {
     co_await repair_for_writer(id, std::move(request.record), response);
   }

@@ -2,6 +2,7 @@
 
 #include "node/reconciliation/piece_repairer.h"
 #include "node/reconciliation/record_puller.h"
+#include "node/services/proposal_table.h"
 #include "protocol/list_protocol.h"
 #include "protocol/multipart_protocol.h"
 
@@ -37,6 +38,7 @@ class PieceService {
   ShardTable& table_;
   RecordPuller& puller_;
   PieceRepairer& repairer_;
+  ProposalTable proposals_;
   TaskScope tasks_;
 };
 

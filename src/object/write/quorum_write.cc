@@ -1,12 +1,12 @@
 #include "object/write/quorum_write.h"
 
 #include "common/index_name.h"
-#include "object/write/version_time.h"
 
 namespace dodeca {
 namespace {
 
 constexpr Duration kProbeTimeout = 3s;
+constexpr int kMaxProposalChangeCount = 2;
 // An owner may have to decode most of a large piece.
 constexpr Duration kRepairRequestTimeout = 120s;
 
@@ -189,17 +189,18 @@ Task<Status> QuorumWrite::run_attempt(const GroupRoute& route) {
   ++attempt_count_;
   staged_owner_count_ = 0;
   const TimePoint start_time = connection_.get_runtime().get_time();
+  update_proposal(route);
   // Also without blobs: the validation of cached versions relies on the staged record.
-  DODECA_CO_RETURN_IF_ERROR(co_await put_record(route, record_));
+  for (int change_count = 0;; ++change_count, ++attempt_count_) {
+    DODECA_CO_RETURN_IF_ERROR(co_await put_record(route, record_));
+    if (!update_proposal(route) || change_count == kMaxProposalChangeCount) break;
+  }
   const Duration stage_duration = connection_.get_runtime().get_time() - start_time;
   if (!has_tag_) {
     DODECA_CO_RETURN_IF_ERROR(co_await probe_result_);
-    const VersionTime time =
-        get_successor_time(highest_tag_, version_.attributes.modification_time);
     if (!arbiter_ || !arbiter_->follows_base())
-      version_.attributes.modification_time = time.modification_time;
-    version_.tag = {std::max(connection_.get_map()->epoch, highest_tag_.epoch), time.counter,
-                    record_.id};
+      version_.attributes.modification_time = compute_version_time().modification_time;
+    version_.tag = {proposal_->epoch, proposal_->time_ms, record_.id};
     has_tag_ = true;
   }
   if (!arbiter_) co_return co_await commit_version(route, get_committed_record(), {});
@@ -211,6 +212,23 @@ Task<Status> QuorumWrite::run_attempt(const GroupRoute& route) {
     co_return co_await commit_version(route, get_committed_record(), std::move(upload_tombstone));
   if (upload_tombstone) co_return co_await commit_version(route, std::move(*upload_tombstone), {});
   co_return Status{};
+}
+
+VersionTime QuorumWrite::compute_version_time() const {
+  Tag previous = highest_tag_;
+  previous.counter = std::max(previous.counter, concurrent_proposal_.time_ms);
+  return get_successor_time(previous, version_.attributes.modification_time);
+}
+
+// Of two writes whose last proposals were each staged on a quorum, one has seen the other's. So the
+// one with the higher epoch does not have the earlier date.
+bool QuorumWrite::update_proposal(const GroupRoute& route) {
+  if (has_tag_) return false;
+  const TagProposal previous = proposal_.value_or(TagProposal{});
+  proposal_ = {std::max({route.map_epoch, highest_tag_.epoch, concurrent_proposal_.epoch}),
+               compute_version_time().counter};
+  if (record_.key.kind != KeyKind::kObject || (arbiter_ && arbiter_->follows_base())) return false;
+  return proposal_->epoch != previous.epoch || proposal_->time_ms / 1000 != previous.time_ms / 1000;
 }
 
 // Each owner gets the tombstone directly before `record`. With a round between them, a crash would
@@ -248,6 +266,7 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
   const TimePoint start_time = connection_.get_runtime().get_time();
   PutWriteRequest request{
       .record = record, .is_write_back = is_write_back_, .is_repeated = attempt_count_ > 1};
+  if (!record.version && record.key.kind == KeyKind::kObject) request.proposal = proposal_;
   SlotSet asked_slots;
   SlotSet complete_slots;
   bool has_requested_repair = false;
@@ -270,6 +289,7 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
   };
   const auto handle = [&](HolderIndex slot, const PutWriteResponse& response) {
     if (response.highest_tag > highest_tag_) highest_tag_ = *response.highest_tag;
+    concurrent_proposal_.merge_proposal(response.concurrent_proposal.value_or(TagProposal{}));
     has_other_versions_ |= response.has_other_versions;
     has_repair_progressed_ |= response.repair_outcome == RepairOutcome::kProgress;
     if (response.repair_outcome == RepairOutcome::kBlobLost ||

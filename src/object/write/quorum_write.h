@@ -3,6 +3,7 @@
 #include "object/object_client.h"
 #include "object/write/blob_upload.h"
 #include "object/write/condition_arbiter.h"
+#include "object/write/version_time.h"
 
 namespace dodeca {
 
@@ -59,6 +60,9 @@ class QuorumWrite final : public ObjectWriter {
   void count_staged_owner();
   Task<> run_probe(Future<Status> result);
   Task<Status> run_attempt(const GroupRoute& route);
+  VersionTime compute_version_time() const;
+  // Returns whether the owners must learn the new proposal.
+  bool update_proposal(const GroupRoute& route);
   Task<Status> put_record(const GroupRoute& route, const WriteRecord& record);
   Task<Status> commit_version(const GroupRoute& route, WriteRecord record,
                               std::optional<WriteRecord> upload_tombstone);
@@ -77,6 +81,8 @@ class QuorumWrite final : public ObjectWriter {
   Version version_;
   bool has_tag_ = false;
   Tag highest_tag_;
+  std::optional<TagProposal> proposal_;
+  TagProposal concurrent_proposal_;
   std::optional<Tag> base_tag_;  // Of a revision.
   int attempt_count_ = 0;
   int staged_owner_count_ = 0;  // In the present attempt.

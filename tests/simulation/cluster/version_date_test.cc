@@ -40,8 +40,10 @@ class VersionDateTest : public testing::TestWithParam<Duration> {
       attributes.modification_time = gateway.process->get_wall_time();
       return true;
     };
-    return cluster_.simulator.run_task(
-        *gateway.process, gateway.client->revise_version(base, RevisionKind::kMetadata, update)).value();
+    return cluster_.simulator
+        .run_task(*gateway.process,
+                  gateway.client->revise_version(base, RevisionKind::kMetadata, update))
+        .value();
   }
   void revise_metadata(int gateway_index) {
     revise_key(get_gateway(gateway_index), cluster_.workload.get_key(0));
@@ -140,8 +142,10 @@ TEST_P(VersionDateTest, DelayedWriteIsModifiedSinceTheRevisionThatItReplaces) {
   cluster_.simulator.run_for(1500ms);
   const Version version = *read_record(key).version;
   ASSERT_TRUE(version.tag.revisions.empty());
-  EXPECT_KNOWN_BUG("U4", is_modified_since(version.attributes.modification_time,
-                                           std::chrono::floor<std::chrono::seconds>(revision_time)));
+  ASSERT_TRUE(cluster_.simulator.run_task(*writer.process, writer.client->delete_object(key)));
+  EXPECT_KNOWN_BUG("U4",
+                   is_modified_since(version.attributes.modification_time,
+                                     std::chrono::floor<std::chrono::seconds>(revision_time)));
 }
 
 INSTANTIATE_TEST_SUITE_P(Offsets, VersionDateTest, testing::Values(0s, 10min, -10min, 365 * 24h));

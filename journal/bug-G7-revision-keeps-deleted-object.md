@@ -1,0 +1,14 @@
+# G7: a revision beside a DELETE kept the deleted object's space
+
+**Found by** an independent model-run test of the object layer.
+
+**Symptom.** A DELETE arrived while a copy to the same key was hashing. All 12 owners decoded the deleted object again and kept it until a checkpoint.
+
+**Cause.** The stage of the revision linked and repaired the blobs before it looked for a later write, and nothing removed that stage.
+
+**Fix.** A revision reads the key again before its stage, and requests no repair from an owner that has a later write. A rejected revision or
+completion is committed as a tombstone with the lowest tag, which the saved version removes. That needs no new message.
+
+**Tests.** `OverlappingDeletionFreesThePieces`, and `ConcurrentCompletionsAgreeOnOneObject` for the losing completion.
+
+**Cost.** One read per revision, and one message per owner after a rejection.
