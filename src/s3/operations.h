@@ -14,6 +14,13 @@ namespace dodeca::s3 {
 inline constexpr std::uint64_t kMaxObjectSize = std::uint64_t{5} << 30;
 // The batches that an ObjectWriter has in flight or is filling, with their parity.
 inline constexpr std::uint64_t kUploadWindowSize = 8 << 20;
+// What a GET or a copy reserves before it knows the size of the object.
+inline constexpr std::uint64_t kInitialReservationSize = 128 * 1024;
+
+// The data, its parity and a partial row.
+inline std::uint64_t get_upload_window_size(std::uint64_t object_size) {
+  return std::min(2 * object_size, kUploadWindowSize);
+}
 
 struct XmlBodyOptions {
   std::size_t max_size = kMaxXmlSize;
@@ -29,8 +36,10 @@ struct OperationContext {
   ObjectClient& get_object_client() const { return backend.get_object_client(); }
   // For the event of a change of a bucket.
   ChangeOrigin get_origin() const;
+  // Fails for a write whose client has timed out: it may have repeated the write and gone on.
+  S3Status check_client_waits() const;
   // Replaces `reservation`. The old one is released first, so that waiters cannot deadlock.
-  Task<Status> reserve_memory(std::uint64_t size);
+  Task<S3Status> reserve_memory(std::uint64_t size);
   // Reads and verifies the body. Returns nothing if it is empty.
   Task<S3Result<std::optional<XmlElement>>> read_xml_body(std::string_view root_name,
                                                           XmlBodyOptions options = {});
