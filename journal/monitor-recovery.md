@@ -52,6 +52,6 @@ a map from before the switch. The other rules were not removed one at a time.
 ## Limits
 
 - All monitors restored from old copies of their directories have the right placement id and a diverging
-  history. Nodes ignore them only while their epoch is lower.
+  history. Release 0.2 ignored them only while their epoch was lower; see `bug-L8-monitors-with-another-history.md`.
 - The proof tolerates two witnesses per group whose disks were rolled back.
 - The recovered group has one voter until the operator adds more.

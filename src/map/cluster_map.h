@@ -154,6 +154,16 @@ struct HistorySegment {
   bool operator==(const HistorySegment&) const = default;
 };
 
+// A copy of the fields of a monitor's NodeRecord that a recovery must find on the nodes.
+struct ArchivedNodeRecord {
+  bool is_draining = false;
+  bool is_refilling = false;
+  bool may_share_rack = false;
+  std::set<std::string> former_racks;
+
+  bool operator==(const ArchivedNodeRecord&) const = default;
+};
+
 // The small fields of the map. A delta carries all of them if one has changed.
 struct MapHeader {
   PlacementState placement_state = PlacementState::kNone;
@@ -178,6 +188,8 @@ struct MapHeader {
   Epoch witness_epoch = 0;
   // From kFeatureVersion3. The latest ones, by ascending epoch.
   std::vector<HistorySegment> history_segments;
+  // From kFeatureVersion3. Omits the default records.
+  std::map<NodeId, ArchivedNodeRecord> archived_records;
 
   Epoch get_last_aged_epoch() const { return epoch_ages.empty() ? 0 : epoch_ages.back().epoch; }
   bool operator==(const MapHeader&) const = default;

@@ -14,6 +14,7 @@ from support.firewall import CLIENT_HOST, Firewall
 from support.monitor_operator import FOUNDERS, MonitorOperator
 from support.objects import KIB
 from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, ClusterFactory, ObservedCluster
+from support.private_mounts import hold_namespace
 from support.s3_client import BUCKET, create_boto_client
 
 
@@ -38,8 +39,9 @@ def read_with_key(cluster: ObservedCluster, key: JsonObject) -> int:
 
 
 def create_tested_key(cluster: ObservedCluster) -> JsonObject:
-    cluster.create_objects().put_object("saved", KIB)
     key = cluster.query_json("key", "create")
+    # The first write of a bucket makes the nodes store the map, with the key.
+    cluster.create_objects().put_object("saved", KIB)
     assert read_with_key(cluster, key) == 200
     return key
 
@@ -82,9 +84,12 @@ def test_restarted_gateway_refuses_a_key_that_the_monitors_snapshot_has(
     for index in range(256):  # The entries per snapshot.
         client.create_bucket(Bucket=f"bucket{index}")
     cluster.run_command("key", "revoke", key["access_key"])
-    cluster.control_processes("kill", *FOUNDERS, "gw1")
+    cluster.control_processes("kill")
     # Without a leader, the monitor never gets beyond its snapshot.
     cluster.control_processes("start", "mon1", "gw1")
+    revoked_client = create_boto_client({**cluster.read_description(), **key})
+    assert get_http_status(lambda: revoked_client.get_bucket_location(Bucket=BUCKET)) == 503
+    cluster.control_processes("start", *list_node_names(cluster))
     wait_until(lambda: read_with_key(cluster, {}) == 200, "the gateway serves a valid key")
     assert read_with_key(cluster, key) == 503
 
@@ -206,6 +211,17 @@ def test_monitors_from_old_copies_deny_no_saved_object(
     wait_until_commands_fail_with(cluster, "dodeca monitor recover")
     recover_one_monitor(operator)
     wait_until(lambda: read_with_key(cluster, {}) == 200, "the object is readable")
+
+
+def test_recovery_reads_a_survivor_on_a_read_only_file_system(
+    cluster: ObservedCluster, operator: MonitorOperator
+) -> None:
+    cluster.control_processes("stop", *FOUNDERS)
+    survivor = cluster.get_data_directory("mon1")
+    script = 'mount --bind "$1" "$1"; mount -o remount,bind,ro "$1"'
+    with hold_namespace(script, str(survivor)) as root:
+        result = operator.run_recovery(f"--survivor={root / survivor.relative_to('/')}")
+    assert result.returncode == 0, result.stderr
 
 
 def test_rotation_of_the_secret_waits_for_the_gateways(cluster: ObservedCluster) -> None:

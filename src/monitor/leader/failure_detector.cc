@@ -39,6 +39,7 @@ bool FailureDetector::record_heartbeat(HeartbeatRequest heartbeat) {
                                     : context_.get_time() - observation.time >=
                                           context_.get_settings().heartbeat_timeout;
   if (has_resumed) observation.reconnection_deadline = context_.get_time() + kReconnectionTimeout;
+  if (previous == nullptr) observation.first_time = context_.get_time();
   observation.heartbeat = std::move(heartbeat);
   observation.time = context_.get_time();
   if (observation.heartbeat.is_disk_full) {
@@ -158,8 +159,16 @@ void FailureDetector::update_isolation() {
   isolation_.update_isolation(context_.map, reports, context_.get_time(), is_new_leader());
 }
 
+// Each registration marks a node up, so one that restarts at once would never be down or rebuilt.
+bool FailureDetector::is_restarting_repeatedly(NodeId node) const {
+  if (!context_.timers.is_in_crash_loop(node)) return false;
+  const Observation* observation = find_observation(node);
+  return observation == nullptr ||
+         observation->time - observation->first_time < context_.get_settings().heartbeat_timeout;
+}
+
 bool FailureDetector::is_alive(NodeId node) const {
-  if (is_isolated(node)) return false;
+  if (is_isolated(node) || is_restarting_repeatedly(node)) return false;
   const TimePoint min_time = context_.get_time() - context_.get_settings().heartbeat_timeout;
   const Observation* observation = find_observation(node);
   if (observation != nullptr && !observation->heartbeat.is_serving) return false;
@@ -173,6 +182,7 @@ bool FailureDetector::is_alive(NodeId node) const {
 const char* FailureDetector::get_down_reason(NodeId node) const {
   const HeartbeatRequest* heartbeat = find_heartbeat(node);
   if (is_isolated(node)) return "its peers cannot reach it";
+  if (is_restarting_repeatedly(node)) return "it keeps restarting before it has caught up";
   if (heartbeat == nullptr || heartbeat->is_serving) return "no heartbeat within heartbeat_timeout";
   if (!heartbeat->disk_failure.empty()) return "its disk has failed";
   return heartbeat->is_disk_stalled ? "its disk is stalled" : "its process was stopped";

@@ -59,6 +59,7 @@ class FailureDetector {
   struct Observation {
     HeartbeatRequest heartbeat;
     TimePoint time;
+    TimePoint first_time;                             // Of the first heartbeat of this process.
     TimePoint full_disk_deadline = TimePoint::min();  // The disk counts as full until then.
     // Its heartbeats have resumed, and its connections to peers may be broken until then.
     TimePoint reconnection_deadline = TimePoint::min();
@@ -67,6 +68,7 @@ class FailureDetector {
   const Observation* find_observation(NodeId node) const;
   // Whether some running nodes may not have sent a heartbeat to this leader yet.
   bool is_new_leader() const;
+  bool is_restarting_repeatedly(NodeId node) const;
   bool is_alive(NodeId node) const;
   const char* get_down_reason(NodeId node) const;
   std::optional<command::ReportGroups> make_group_report(NodeId node) const;

@@ -3,6 +3,7 @@
 #include "map/id_ranges.h"
 #include "map/map_changes.h"
 #include "map/role_index.h"
+#include "monitor/state/archived_records.h"
 #include "monitor/state/command_handlers.h"
 #include "protocol/limits.h"
 
@@ -74,6 +75,7 @@ Result<MonitorState> make_recovered_state(MonitorState base, const ClusterMap& m
   // A node that missed the recovery may have collected garbage under a later horizon.
   state.map.header.write_horizon = state.map.header.next_write_horizon = epoch;
   state.node_records.resize(map.nodes.size());
+  restore_node_records(state);
   DODECA_RETURN_IF_ERROR(replace_monitors(state, std::move(monitor)));
   advance_witness_epoch(state.map);
   for (const NodeId id : get_node_ids(map)) fence_node(state, id);

@@ -1,6 +1,7 @@
 #include "monitor/state/commands.h"
 
 #include "map/map_changes.h"
+#include "monitor/state/archived_records.h"
 #include "monitor/state/command_handlers.h"
 #include "monitor/state/event_history.h"
 #include "monitor/state/map_invariants.h"
@@ -42,6 +43,7 @@ BatchResult apply_batch(MonitorState& state, const CommandBatch& batch) {
         std::visit([&](const auto& value) { return execute_command(context, value); }, command);
   }
   advance_placement(state);
+  archive_node_records(state);
   // The membership that follows an announcement makes a map without a batch.
   if (state.monitor_change != previous_change) record_segment(state.map, batch.segment_id);
   if (state.map == unchanged_map) {

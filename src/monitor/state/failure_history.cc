@@ -27,6 +27,8 @@ void FailureHistory::observe_node(const NodeInfo& node, TimePoint now, Duration 
   } else if (has_caught_up(node)) {
     end_outage(now);
   }
+  unfinished_start_count_ += node.start_epoch != start_epoch_;
+  if (has_caught_up(node)) unfinished_start_count_ = 0;
   if (has_changed || is_repaired) change_time_ = now;
   was_up_ = node.is_up;
   start_epoch_ = node.start_epoch;

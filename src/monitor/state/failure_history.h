@@ -23,6 +23,10 @@ class FailureHistory {
   Duration get_earlier_downtime() const {
     return failure_count_ >= kMinFlappingCount ? earlier_downtime_ : 0s;
   }
+  // Returns whether the node keeps restarting before it has caught up, and has used up `timeout`.
+  bool is_in_crash_loop(Duration timeout) const {
+    return unfinished_start_count_ >= kMinFlappingCount && get_earlier_downtime() >= timeout;
+  }
 
  private:
   void end_outage(TimePoint now);
@@ -32,7 +36,8 @@ class FailureHistory {
   DiskId disk_id_{};
   TimePoint change_time_;  // Of was_up_ or start_epoch_.
   int failure_count_ = 0;
-  TimePoint failure_time_;  // Of the last one that was counted.
+  int unfinished_start_count_ = 0;  // Since the node had last caught up.
+  TimePoint failure_time_;          // Of the last one that was counted.
   std::optional<TimePoint> outage_start_time_;
   Duration earlier_downtime_{};
 };

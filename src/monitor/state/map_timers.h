@@ -41,6 +41,9 @@ class MapTimers {
   bool is_flapping(NodeId node, TimePoint now) const {
     return get_timers(node).failures.is_flapping(now, settings_.down_out_timeout);
   }
+  bool is_in_crash_loop(NodeId node) const {
+    return get_timers(node).failures.is_in_crash_loop(settings_.down_out_timeout);
+  }
   // Requires: `state` is the last observed one.
   NodeDeadlines get_deadlines(const MonitorState& state, NodeId node) const;
 

@@ -172,7 +172,10 @@ Task<> AntiEntropy::pull_missing_records(ShardState& shard) {
   if (!needs_quorum && !shard.comparison.has_offers()) co_return;
   co_await runtime_.sleep_for(kSettleDelay);
   // The other owners repeat their offers until the hashes are equal.
-  const SlotSet offering_slots = shard.comparison.take_offers();
+  // One that is down may still send offers, but a failed pull from it must cause no backlog.
+  const SlotSet offering_slots =
+      shard.comparison.take_offers() & get_up_slots(*connection_.get_map(), shard.id.group);
+  if (!needs_quorum && offering_slots.empty()) co_return;
   const PullOptions options{.ignores_refused_stages = true};
   const Status status =
       co_await (needs_quorum ? puller_.pull_from_quorum(shard.id, options)

@@ -117,14 +117,23 @@ Task<Status> RecordPuller::check_sync_sources(ShardId shard, SlotSet slots) {
 Task<Status> RecordPuller::pull_records(ShardId shard, SlotSet slots,
                                         std::function<bool(const PulledSources&)> is_sufficient,
                                         PullOptions options) {
-  const auto sources =
-      co_await find_sources(shard, slots, std::move(is_sufficient), options.checkpoint_epoch);
-  DODECA_CO_RETURN_IF_ERROR(sources);
-  for (Source source : *sources) {
-    source.options = options;
-    DODECA_CO_RETURN_IF_ERROR(co_await pull_differences(shard, source));
-  }
-  co_return {};
+  Status status;
+  do {
+    const auto sources =
+        co_await find_sources(shard, slots, is_sufficient, options.checkpoint_epoch);
+    if (!status && has_error_code(sources, ErrorCode::kUnavailable)) break;
+    DODECA_CO_RETURN_IF_ERROR(sources);
+    for (Source source : *sources) {
+      source.options = options;
+      status = co_await pull_differences(shard, source);
+      if (status) continue;
+      // An owner can send its small summary and none of its records, so another one replaces it.
+      slots.erase(source.header.shard.slot);
+      break;
+    }
+  } while (slots.size() >= kReadQuorum && (has_error_code(status, ErrorCode::kTimeout) ||
+                                           has_error_code(status, ErrorCode::kUnavailable)));
+  co_return status;
 }
 
 // Writes and leases may be waiting for the records of an owner without a lease.

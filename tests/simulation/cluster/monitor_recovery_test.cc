@@ -19,9 +19,7 @@ class MonitorRecoveryTest : public testing::TestWithParam<int> {
 
   void SetUp() override {
     ASSERT_TRUE(cluster_.bootstrap_cluster());
-    backup_ = decode_backup(kSimulatedClusterId,
-                            cluster_.call_leader(GetBackupRequest{}).value().content.get_view())
-                  .value();
+    backup_ = fetch_backup();
     monitor_ = &cluster_.add_monitor(MonitorId{6});
     workload_.set_enabled(true);
     run_for(2s);
@@ -43,6 +41,10 @@ class MonitorRecoveryTest : public testing::TestWithParam<int> {
     EXPECT_EQ(cluster_.report.violation, "");
   }
 
+  MonitorState fetch_backup() {
+    const Buffer content = cluster_.call_leader(GetBackupRequest{}).value().content;
+    return decode_backup(kSimulatedClusterId, content.get_view()).value();
+  }
   void run_for(Duration duration) { cluster_.simulator.run_for(duration); }
   void cut_power(const MachineList& machines) {
     for (Machine* machine : machines) cluster_.crash_machine(*machine, CrashMode::kPowerLoss);
@@ -336,6 +338,41 @@ TEST_P(MonitorRecoveryTest, KeepsTheGracePeriodOfAReleasedLease) {
   EXPECT_FALSE(info.lease);
   EXPECT_EQ(info.membership, NodeMembership::kIn);
   start_machines({&node});
+}
+
+TEST_P(MonitorRecoveryTest, KeepsNodeRecordsThatAreNewerThanTheBackup) {
+  workload_.set_enabled(false);
+  run_for(1s);
+  workload_.start_operation({OperationKind::kPut, cluster_.get_gateways()[0], 0, 1000});
+  run_for(2s);
+  const MachineList owners = cluster_.list_owners(workload_.get_key(0));
+  Machine& refilled_node = *owners[0];
+  Machine& lost_node = *owners[1];
+  Machine& renamed_node = *owners[2];
+  // The refill waits for the release.
+  ASSERT_FALSE(
+      cluster_.call_leader(RequestMaintenanceRequest{{{refilled_node.name}}, 1h})->refusal);
+  cluster_.replace_disk(refilled_node, {});
+  start_machines({&refilled_node});
+  cut_power({&lost_node});
+  run_for(6s);
+  ChangeNodeRequest declaration{NodeAction::kDeclareLost, lost_node.name};
+  declaration.may_share_rack = true;
+  ASSERT_FALSE(cluster_.call_leader(declaration).value().refusal);
+  ASSERT_TRUE(cluster_.call_leader(RenameRackRequest{renamed_node.rack, "renamed"}));
+  run_for(1s);
+  destroy_monitors();
+
+  ASSERT_TRUE(recover_from_backup());
+  const MonitorState state = fetch_backup();
+  const auto get_record = [&](const Machine& node) {
+    return state.get_record(find_node_by_name(state.map, node.name).value());
+  };
+  EXPECT_TRUE(get_record(refilled_node).is_refilling);
+  EXPECT_TRUE(get_record(lost_node).may_share_rack);
+  EXPECT_THAT(get_record(renamed_node).former_racks, testing::ElementsAre(renamed_node.rack));
+  ASSERT_TRUE(cluster_.call_leader(ReleaseMaintenanceRequest{{{refilled_node.name}}}));
+  restart_machines({&lost_node, &renamed_node});
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MonitorRecoveryTest, testing::Range(0, 4));

@@ -1,0 +1,30 @@
+# L8: monitors with another history decided
+
+**Found by** two independent model-run tests, of the monitors and of earlier leads.
+
+**Symptom.** Monitors that had survived a recovery, started on empty disks, or were restored from copies acknowledged `key revoke` and
+CreateBucket without effect, and denied saved objects. Monitors that had once started on unmounted directories truncated the real logs.
+
+**Cause.** A Raft majority was taken as proof of the cluster's history. Only the majority probe compared even the placement id, epochs
+of diverging histories were comparable, and Raft messages did not name their group.
+
+**Fix.** `docs/monitor-recovery.md` lists the rules: history segments in the map, a probe before each leader request, the leader's survey
+of silent nodes, and confirmation by 5 owners. `docs/consensus.md` has the founding id.
+
+| Rejected by reading | Why |
+|---|---|
+| Check the leader only when it is discovered | An idle client keeps the address while the process behind it is replaced |
+| Compare epochs only | Restored monitors pass the nodes' epoch by marking them down |
+| A replaced leader exits or retires durably | A false conclusion would be final, and restored monitors must work again on their own disks |
+| The placement id as the identity of the Raft group | A group on empty disks has none, like a true leader that has not yet applied its log |
+| One contradicting node stops the leader | That node may be the one that followed another history |
+
+The first founding check returned an error for every other id. Seed 22 of the Raft simulation showed a correct member that sends one: its
+first entries were uncommitted, and had been replaced. Such a message is now dropped, and the simulation checks that committed ids agree.
+
+**Tests.** Four cases of `test_monitor_history.py`, which fail on release 0.2.
+
+**Cost.** Each leader request has a second message in the same packet. Bucket and key changes, ListBuckets and HeadBucket fail while the
+leader reaches fewer than 5 owners of every group. `monitor recover` takes 2 s longer. Until `cluster upgrade`, restored monitors are
+recognized only while their epoch is lower; afterwards, unless 32 of their leaders commit maps before a node starts. Replaced monitors that
+reach no node still accept other commands, such as `config set`, from an operator who reaches no new monitor either.

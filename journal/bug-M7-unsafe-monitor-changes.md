@@ -1,0 +1,15 @@
+# M7: unsafe removals and recoveries were accepted
+
+**Found by** two independent model-run tests, of the monitors and of earlier leads.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `monitor remove` destroyed the majority | A monitor counted for 1.2 s after its failure | Only replies to a round after the request count |
+| Two removals ignored granted leases | Both evaluated the old membership | Removals are serialized, and no lease begins during one |
+| `monitor recover` replaced four working monitors | It asked once for a leader, during an election | While a quorum answers without a leader, it waits for up to 10 s |
+
+A quorum that answers is no reason to refuse by itself: monitors with stalled disks answer probes, and never elect a leader.
+
+**Tests.** `MonitorRemovalTest` and `MonitorRecoveryTest.IsRefusedDuringAnElection`, which failed before.
+
+**Cost.** A refusal of a removal takes about 1.2 s.

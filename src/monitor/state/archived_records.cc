@@ -1,0 +1,32 @@
+#include "monitor/state/archived_records.h"
+
+#include "map/id_ranges.h"
+
+namespace dodeca {
+
+void archive_node_records(MonitorState& state) {
+  if (state.map.header.feature_version < kFeatureVersion3) return;
+  state.map.header.archived_records.clear();
+  for (const NodeId id : get_node_ids(state.map)) {
+    const NodeRecord& record = state.get_record(id);
+    ArchivedNodeRecord archived{record.is_draining, record.is_refilling, record.may_share_rack,
+                                record.former_racks};
+    if (archived == ArchivedNodeRecord() || !contains_node(state.map, id)) continue;
+    state.map.header.archived_records[id] = std::move(archived);
+  }
+}
+
+void restore_node_records(MonitorState& state) {
+  if (state.map.header.feature_version < kFeatureVersion3) return;
+  std::map<NodeId, ArchivedNodeRecord> archived_records = state.map.header.archived_records;
+  for (const NodeId id : get_node_ids(state.map)) {
+    const ArchivedNodeRecord& archived = archived_records[id];
+    NodeRecord& record = state.get_record(id);
+    record.is_draining = archived.is_draining;
+    record.is_refilling = archived.is_refilling;
+    record.may_share_rack = archived.may_share_rack;
+    record.former_racks = archived.former_racks;
+  }
+}
+
+}  // namespace dodeca

@@ -1,0 +1,15 @@
+#pragma once
+
+// A recovery gets a recent map from the nodes, but the other state from a backup of any age. Both
+// functions do nothing below kFeatureVersion3.
+
+#include "monitor/state/monitor_state.h"
+
+namespace dodeca {
+
+// Copies the node records into MapHeader::archived_records.
+void archive_node_records(MonitorState& state);
+// Copies them back.
+void restore_node_records(MonitorState& state);
+
+}  // namespace dodeca
