@@ -28,6 +28,7 @@ class MapSubscription {
   void reload_added_monitors();
   Task<> poll_monitors();
   Task<> fetch_requested_epoch();
+  bool is_map_arriving() const;
   Status apply_reply(Address source, const Result<MapUpdate>& reply);
 
   Runtime& runtime_;
@@ -43,6 +44,7 @@ class MapSubscription {
   Epoch requested_epoch_ = 0;  // 0 while no fetch is running.
   TimePoint fetch_deadline_;
   std::optional<Address> fetch_peer_;
+  std::multiset<Address> pending_sources_;  // Of the fetches, and of a poll for the first map.
   TaskScope scope_;
 };
 

@@ -188,6 +188,8 @@ struct MapHeader {
   Epoch witness_epoch = 0;
   // From kFeatureVersion3. The latest ones, by ascending epoch.
   std::vector<HistorySegment> history_segments;
+  // From kFeatureVersion3. See map/reopening.h.
+  std::set<GroupId> reopening_groups;
   // From kFeatureVersion3. Omits the default records.
   std::map<NodeId, ArchivedNodeRecord> archived_records;
 
