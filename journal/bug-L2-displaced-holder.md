@@ -32,7 +32,7 @@ node's registration, that gives the node no role in that slot. These changes end
 
 | Change | Who loses it | Proof |
 |---|---|---|
-| `ReleaseSlot` | Former owners | The present process of the owner has synced in this ownership, and has every piece that it has not skipped. For each skipped version, the dropped node has answered since its last return that it lacks the piece |
+| `ReleaseSlot` | Former owners | The present process of the owner has synced in this ownership, and has the piece of every version, also of [one that took over its blobs meanwhile](bug-L16-relinked-blob.md) |
 | `SwitchSlot`, `SwitchBack`, `RebuildSlot` | No holder | `switch_slot` retains all of them |
 | A cancel or replan; a drain, mark-out or rack change of the destination; a rebuild or switch back into its rack | The destination of a planned move | It has never owned the slot, so it has acknowledged nothing. One that did own it stays a retained holder until a release |
 | `node remove` | A retained holder of a released slot | The operator has declared it lost, and then removed it. Any other holder is refused |

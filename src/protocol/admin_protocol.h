@@ -107,6 +107,7 @@ struct RebalanceStatus {
   std::optional<Duration> remaining_duration;  // An estimate.
   std::vector<std::string> destination_racks;  // Of the remaining moves.
   std::uint32_t rate_percent = 100;  // Of the throttle; lower while clients' latency is high.
+  bool was_cancelled = false;        // The last one, while idle.
 };
 
 inline constexpr Duration kClientLoadWindow = 5s;

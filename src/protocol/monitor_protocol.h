@@ -205,7 +205,7 @@ struct HeartbeatRequest {
   std::map<GroupId, std::uint64_t> lost_count_by_group;  // lost_keys names some of them.
   std::map<GroupId, StallReason> stalled_groups;
   std::optional<Epoch> durable_map_epoch;  // Empty from a node of release 0.2.
-  // For verified_shards: the former owners that may have a piece of a version that the node lacks.
+  // For verified_shards: the former owners, if the node lacks the piece of a lost version.
   std::map<GroupId, std::set<NodeId>> needed_holders;
   std::map<GroupId, StallReason> stalled_copies;  // Among the moves to this node.
   // Its unusually large shards, and the bytes by which each exceeds the mean.

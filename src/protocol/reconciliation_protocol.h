@@ -2,6 +2,7 @@
 
 // The requests with which a node reads the write records and the pieces of a shard from another.
 
+#include "common/unlinked_blob.h"
 #include "common/work_class.h"
 #include "protocol/node_protocol.h"
 
@@ -109,6 +110,16 @@ struct GetPiecesRequest {
   std::vector<BlobRows> ranges;     // With at most kMaxRowsPerFetch rows in total.
   std::uint32_t rebuild_bytes = 0;  // The size of the blocks, if they count as rebuild traffic.
   WorkClass work_class = WorkClass::kUrgent;
+};
+
+// From kFeatureVersion3. Served like GetPiecesRequest; see Store::list_unlinked_blobs.
+struct ListUnlinkedBlobsRequest {
+  static constexpr MethodId kMethod = MethodId::kListUnlinkedBlobs;
+  static constexpr std::size_t kPageSize = 256;
+  using Response = std::vector<UnlinkedBlob>;
+
+  ShardHeader header;
+  UnlinkedBlob first;
 };
 
 enum class ExchangeKind : std::uint8_t { kAntiEntropy, kBarrier };

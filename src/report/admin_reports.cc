@@ -58,7 +58,8 @@ std::string format_rebalance(const RebalanceStatus& rebalance) {
   const std::string throttle = "throttle " + format_throttle(rebalance.throttle_bytes_per_second);
   if (rebalance.state == RebalanceState::kIdle) {
     if (rebalance.total_move_count == 0) return "idle, " + throttle;
-    return fmt::format("idle, {}; the last one moved {}", throttle,
+    return fmt::format("idle, {}; the last one {}moved {}", throttle,
+                       rebalance.was_cancelled ? "was cancelled after it " : "",
                        format_size(rebalance.moved_bytes));
   }
   std::string text(get_rebalance_state_name(rebalance.state));

@@ -21,6 +21,11 @@ constexpr std::size_t kMaxBatchBytes = 1 << 20;
 // An expiry scans all calls, so with many calls the next one waits this long for each.
 constexpr Duration kExpiryDelayPerCall = 2us;
 
+bool has_large_reply(MethodId method) {
+  return method == MethodId::kGetMap || method == MethodId::kRead ||
+         method == MethodId::kGetBlocks || method == MethodId::kGetPieces;
+}
+
 }  // namespace
 
 Status PeerConnection::check_admission() const {
@@ -98,12 +103,13 @@ void PeerConnection::schedule_expiry(TimePoint deadline) {
   context_.runtime.start_timer(expiry_timer_, deadline, [this] { expire_calls(); });
 }
 
-// A caller cannot know the size of a map, so its call does not expire while a frame is arriving.
-void PeerConnection::extend_map_transfers(TimePoint now) {
+// A call with a large reply does not expire while a frame is arriving. The peer would send that
+// reply all the same, so a slow link would soon carry only replies that nobody waits for.
+void PeerConnection::extend_large_transfers(TimePoint now) {
   if (!stream_ || stream_->get_received_bytes() == last_frame_received_bytes_) return;
   const std::uint64_t received_bytes = stream_->get_received_bytes();
   for (auto& [id, call] : calls_) {
-    if (call.method == MethodId::kGetMap && call.deadline <= now &&
+    if (has_large_reply(call.method) && call.deadline <= now &&
         std::exchange(call.extension_received_bytes, received_bytes) != received_bytes) {
       call.deadline = now + call.timeout;
     }
@@ -112,7 +118,7 @@ void PeerConnection::extend_map_transfers(TimePoint now) {
 
 void PeerConnection::expire_calls() {
   const TimePoint now = get_time();
-  extend_map_transfers(now);
+  extend_large_transfers(now);
   const std::vector<std::uint64_t> ids = list_call_ids(now);
   if (!ids.empty()) {
     mark_unresponsive();

@@ -51,7 +51,7 @@ class PeerConnection {
   void complete_call(CallMap::iterator call, Result<Buffer> reply);
   std::vector<std::uint64_t> list_call_ids(TimePoint max_deadline) const;
   void schedule_expiry(TimePoint deadline);
-  void extend_map_transfers(TimePoint now);
+  void extend_large_transfers(TimePoint now);
   void expire_calls();
   void schedule_ping();
   void send_ping();

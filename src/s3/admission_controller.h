@@ -26,6 +26,9 @@ class AdmissionController {
     AdmissionController* controller_;
   };
 
+  // Reads have a timeout at the nodes, so their limit has no floor while they come near it.
+  static AdmissionController create_for_reads();
+
   // Returns false if a request that arrives now must be refused.
   bool try_admit(TimePoint now) { return running_count_ < limit_ || try_end_limit(now); }
   // `latency` excludes the waits for the client. A server error is no measure of the load.
@@ -40,6 +43,7 @@ class AdmissionController {
     std::size_t completion_count = 0;
     std::size_t late_count = 0;
     std::size_t fast_count = 0;
+    Duration min_latency = Duration::max();
   };
 
   // Records a refusal if the limit still applies.
@@ -47,6 +51,7 @@ class AdmissionController {
   Duration get_latency_target() const;
   void finish_interval(TimePoint now);
 
+  Duration critical_latency_ = Duration::max();
   std::size_t running_count_ = 0;
   std::size_t limit_ = kNoLimit;
   Interval interval_;

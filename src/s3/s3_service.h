@@ -53,7 +53,7 @@ class S3Service final : public HttpHandler {
   std::vector<std::string> domains_;
   std::shared_ptr<AccessLog> access_log_;  // May be null.
   MemoryBudget memory_budget_;
-  AdmissionController read_admission_;
+  AdmissionController read_admission_ = AdmissionController::create_for_reads();
   AdmissionController write_admission_;
   SignatureVerifier verifier_;
   TrafficMeter traffic_meter_;

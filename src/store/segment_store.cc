@@ -325,6 +325,12 @@ Result<std::vector<WriteSummary>> SegmentStore::list_leaf_writes(ShardId shard,
   return run_query(shard, query_writes, first_id, kLeafLevel, max_count);
 }
 
+Result<std::vector<UnlinkedBlob>> SegmentStore::list_unlinked_blobs(ShardId shard,
+                                                                    const UnlinkedBlob& first,
+                                                                    std::size_t max_count) {
+  return run_query(shard, query_unlinked_blobs, first, max_count);
+}
+
 Result<std::vector<RangeSummary>> SegmentStore::list_child_summaries(ShardId shard,
                                                                      SummaryRange parent) {
   if (parent.level >= kLeafLevel) {

@@ -86,6 +86,8 @@ class SegmentStore final : public Store, private LogListener {
                                                       std::size_t max_count) override;
   Result<std::vector<WriteSummary>> list_leaf_writes(ShardId shard, const WriteId& first_id,
                                                      std::size_t max_count) override;
+  Result<std::vector<UnlinkedBlob>> list_unlinked_blobs(ShardId shard, const UnlinkedBlob& first,
+                                                        std::size_t max_count) override;
   Result<std::vector<RangeSummary>> list_child_summaries(ShardId shard,
                                                          SummaryRange parent) override;
   Status scan_versions(BucketId bucket, KeyKind kind, std::string_view first_name,

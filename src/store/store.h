@@ -22,6 +22,7 @@
 #include "common/feature_version.h"
 #include "common/latency_histogram.h"
 #include "common/summary_tree.h"
+#include "common/unlinked_blob.h"
 #include "common/write_record.h"
 #include "runtime/disk.h"
 #include "runtime/runtime.h"
@@ -338,6 +339,10 @@ class Store {
   // Like list_writes, but only those in the leaf range that contains `first_id`.
   virtual Result<std::vector<WriteSummary>> list_leaf_writes(ShardId shard, const WriteId& first_id,
                                                              std::size_t max_count) = 0;
+  // Returns up to `max_count` from `first` on, ordered by begin_epoch and then by id.
+  virtual Result<std::vector<UnlinkedBlob>> list_unlinked_blobs(ShardId shard,
+                                                                const UnlinkedBlob& first,
+                                                                std::size_t max_count) = 0;
   // Returns the non-empty children of `parent` by ascending prefix, at a cost that follows their
   // number. Requires: parent.level < kLeafLevel.
   virtual Result<std::vector<RangeSummary>> list_child_summaries(ShardId shard,

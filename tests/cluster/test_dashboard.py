@@ -153,6 +153,37 @@ def test_page_keeps_its_position_and_says_when_it_is_stale(
     assert evaluate_script(browser, get_offset) == pytest.approx(offset, abs=40)
 
 
+def test_refresh_keeps_a_reason_open_and_names_a_refused_token(
+    start_cluster: ClusterFactory, browser: Browser
+) -> None:
+    cluster = start_cluster("--groups=16", "--monitors=3")
+    open_follower(cluster, browser)
+    cluster.request_lease("r07", "r08")
+    wait_for_texts(browser, ("refusal-r09", "r09"))
+    evaluate_script(browser, "document.querySelector('#refusal-r09 summary').click()")
+    # A refresh that lists one more rack before r09 moves its element.
+    evaluate_script(browser, "document.getElementById('refusal-r05').remove()")
+    wait_for_texts(browser, ("refusal-r05", "r05"))
+    assert evaluate_script(browser, "document.getElementById('refusal-r09').open")
+
+    browser.execute_script("window.fetch = async () => new Response('', {status: 401})")
+    wait_until(lambda: read_text(browser, "stale"), "the page is stale")
+    assert "refuses the viewer token" in read_text(browser, "stale")
+    assert "has sent no update" not in read_text(browser, "stale")
+
+
+def test_idle_rebalance_shows_how_it_ended(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster("--groups=16", "--monitors=3")
+    cluster.run_local("add-rack")
+    cluster.request_lease("r13")  # Its moves wait.
+    cluster.run_command("rebalance", "start")
+    assert "was cancelled" in cluster.run_command("rebalance", "cancel").stdout
+    assert "was cancelled" in MonitoringClient(cluster).fetch_text(cluster.get_leader(), "/")
+    cluster.release_lease("r13")
+    cluster.run_command("rebalance", "start", "--wait")
+    assert "cancelled" not in cluster.run_command("rebalance", "status").stdout
+
+
 def test_a_thousand_nodes_fit_on_two_screens(browser: Browser, scratch_directory: Path) -> None:
     page_path = scratch_directory / "page.html"
     subprocess.run(

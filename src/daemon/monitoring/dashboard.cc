@@ -193,8 +193,10 @@ class DashboardWriter {
   void write_rebalance() {
     const RebalanceStatus& rebalance = status_.rebalance;
     begin_section("rebalance", "Rebalance");
+    // total_bytes is only an estimate.
+    const bool has_finished = rebalance.state == RebalanceState::kIdle && !rebalance.was_cancelled;
     write_bar(rebalance.state == RebalanceState::kRunning ? "draining" : "idle",
-              rebalance.moved_bytes, rebalance.total_bytes);
+              has_finished ? rebalance.total_bytes : rebalance.moved_bytes, rebalance.total_bytes);
     html_.add_markup("<p>{}</p><p class=warning><b>{}</b></p><h2>Capacity</h2>",
                      format_rebalance(rebalance), format_slowdown(status_));
     const UsableCapacity usable = get_usable_capacity(status_);
@@ -441,8 +443,10 @@ std::string render_dashboard(const Result<ClusterOverview>& overview,
       "<meta name=viewport content='width=device-width'>"
       "<noscript><meta http-equiv=refresh content=5></noscript>"
       "<link rel=icon href='data:,'><title>Dodeca: {}</title><style>{}</style>"
-      "<p id=stale role=alert hidden>This page is stale: monitor {} has sent no update for "
-      "<span id=age aria-live=off></span> s. Try another monitor.</p>"
+      "<p id=stale role=alert hidden>This page is stale: monitor {} <span id=silent>has sent no "
+      "update for <span id=age aria-live=off></span> s. Try another monitor.</span>"
+      "<span id=refused>refuses the viewer token. Reload the page, and enter the output of: "
+      "dodeca viewer-token</span></p>"
       "<main>{}</main><script>{}</script></html>\n",
       overview ? get_health_name(overview->status.health) : "no leader", kDashboardStyle,
       escape_html(monitor_name), body.take_text(), kDashboardScript);

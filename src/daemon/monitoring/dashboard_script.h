@@ -9,7 +9,7 @@ namespace dodeca {
 // escaped. The content security policy permits it by its hash.
 inline constexpr std::string_view kDashboardScript = R"js(
 const REFRESH_INTERVAL_MS = 5000, FETCH_TIMEOUT_MS = 5000, MAX_AGE_MS = 11000;
-let updateTime = Date.now();
+let updateTime = Date.now(), isTokenRefused = false;
 
 function patchNode(node, source) {
   if (node.nodeName !== source.nodeName || node.id !== source.id) return node.replaceWith(source);
@@ -30,11 +30,13 @@ function patchNode(node, source) {
 }
 
 function showAge() {
-  const age = Date.now() - updateTime, isStale = age > MAX_AGE_MS;
+  const age = Date.now() - updateTime, isStale = isTokenRefused || age > MAX_AGE_MS;
   document.body.classList.toggle("stale", isStale);
   document.getElementById("stale").hidden = !isStale;
   if (!isStale) return;
   document.title = "Dodeca: stale";
+  document.getElementById("silent").hidden = isTokenRefused;
+  document.getElementById("refused").hidden = !isTokenRefused;
   document.getElementById("age").textContent = Math.round(age / 1000);
 }
 
@@ -42,8 +44,13 @@ async function refreshPage() {
   try {
     const response = await fetch(location.origin + location.pathname,
                                  {signal: AbortSignal.timeout(FETCH_TIMEOUT_MS)});
+    isTokenRefused = response.status === 401;
     const page = new DOMParser().parseFromString(await response.text(), "text/html");
     if (!page.querySelector("main")) return;
+    // An element that has moved is replaced instead of patched.
+    for (const {id} of document.querySelectorAll("details[open]")) {
+      page.getElementById(id)?.setAttribute("open", "");
+    }
     patchNode(document.querySelector("main"), page.querySelector("main"));
     document.title = page.title;
     updateTime = Date.now();

@@ -1,6 +1,7 @@
 #include "monitor/leader/leader.h"
 
 #include "common/log.h"
+#include "map/id_ranges.h"
 #include "monitor/state/command_handlers.h"
 #include "monitor/state/event_history.h"
 #include "monitor/status/cluster_status.h"
@@ -13,6 +14,7 @@ constexpr Duration kMinSchedulingInterval = 50ms;
 // The resolution of the timers.
 constexpr Duration kMaxSchedulingInterval = 250ms;
 constexpr Duration kUsageInterval = 2s;
+constexpr Duration kFirstHeartbeatTimeout = 1s;  // After an election.
 constexpr Duration kReachabilityInterval = 5s;
 // A longer gap in the execution of this process may have kept heartbeats from being received.
 constexpr Duration kMaxExecutionGap = 3 * kMaxSchedulingInterval;
@@ -149,6 +151,16 @@ Task<Result<EpochResponse>> Leader::handle_request(GetEpochRequest request) {
 }
 
 Task<Result<ClusterStatus>> Leader::handle_request(GetStatusRequest /*request*/) {
+  // Without a node's heartbeat, its traffic would lack what the former leader had not committed.
+  const auto lacks_heartbeat = [this](NodeId id) {
+    return context_.map.get_node(id).is_up && detector_.find_heartbeat(id) == nullptr;
+  };
+  const TimePoint deadline = context_.election_time + kFirstHeartbeatTimeout;
+  while (context_.get_time() < deadline &&
+         std::ranges::any_of(get_node_ids(context_.map), lacks_heartbeat)) {
+    co_await context_.runtime.sleep_for(kMinSchedulingInterval);
+    DODECA_CO_RETURN_IF_ERROR(context_.check_leadership());
+  }
   co_return make_status();
 }
 

@@ -263,8 +263,16 @@ RebalanceStatus MoveScheduler::get_status() const {
     racks.insert(map.get_node(slot.destination).rack);
   }
   status.destination_racks.assign(racks.begin(), racks.end());
+  if (status.state == RebalanceState::kIdle && status.total_move_count > 0) {
+    const std::vector<ClusterEvent>& events = context_.state.events;
+    const auto last_event = std::find_if(
+        events.rbegin(), events.rend(),
+        [](const ClusterEvent& event) { return event.code.starts_with("REBALANCE_"); });
+    status.was_cancelled = last_event != events.rend() && last_event->code == "REBALANCE_CANCELLED";
+  }
   if (status.state != RebalanceState::kRunning) return status;
   status.measured_bytes_per_second = static_cast<std::uint64_t>(move_rate_.get_rate_per_second());
+  if (status.waiting_move_count > 0) return status;  // Nobody knows when those will run.
   status.remaining_duration =
       estimate_duration(status.total_bytes - status.moved_bytes, status.measured_bytes_per_second);
   return status;

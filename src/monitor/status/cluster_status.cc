@@ -232,6 +232,10 @@ class StatusBuilder {
     });
     add_node_check(context_, HealthCode::kLeaseOverrun, overrun_nodes, checks_);
     add_untimed_check(HealthCode::kNodeOut, is_out);
+    const NodeSet out_holders = select_nodes([&](NodeId id, const NodeInfo& node) {
+      return is_out(id, node) && context_.role_index.get_roles(id).holds_slots();
+    });
+    if (out_holders.empty()) checks_.clear_next_action(HealthCode::kNodeOut);
     add_untimed_check(HealthCode::kNodeNearlyFull, [&](NodeId id, const NodeInfo& node) {
       return !is_out(id, node) && detector_.get_live_bytes(id) >
                                       kNearlyFullRatio * detector_.get_space(id).capacity_bytes;

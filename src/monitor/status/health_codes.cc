@@ -13,7 +13,8 @@ constexpr std::string_view kRestorePieces =
 constexpr std::string_view kRepairPieces = "running nodes catch up and rebuild without delay";
 constexpr std::string_view kReplaceCertificate =
     "replace the certificate and key files; they are reloaded without a restart";
-constexpr std::string_view kRebuildSlots = "their remaining slots are rebuilt without delay";
+constexpr std::string_view kRebuildSlots =
+    "their remaining slots are rebuilt unless they have a lease";
 constexpr std::string_view kFreeSpace =
     "delete objects or foreign files, or add nodes and run: dodeca rebalance start";
 
@@ -118,6 +119,11 @@ void HealthChecks::add_check(HealthCode code, std::string_view detail,
 void HealthChecks::add_list_check(HealthCode code, const std::vector<std::string>& names,
                                   std::optional<Transition> next_action) {
   if (!names.empty()) add_check(code, format_names(names), std::move(next_action));
+}
+
+void HealthChecks::clear_next_action(HealthCode code) {
+  if (const auto check = checks_.find(code); check != checks_.end())
+    check->second.next_action.clear();
 }
 
 void HealthChecks::fill_status(ClusterStatus& status) const {

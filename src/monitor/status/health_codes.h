@@ -64,6 +64,8 @@ class HealthChecks {
   // Does nothing if `names` is empty.
   void add_list_check(HealthCode code, const std::vector<std::string>& names,
                       std::optional<Transition> next_action = {});
+  // For a check whose automatic action has nothing left to do.
+  void clear_next_action(HealthCode code);
   bool contains_check(HealthCode code) const { return checks_.contains(code); }
   // Sets the health and the health_checks of `status`.
   void fill_status(ClusterStatus& status) const;

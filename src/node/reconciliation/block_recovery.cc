@@ -101,7 +101,6 @@ class BlockRecovery {
     Rank rank = Rank::kAvailable;
     bool is_counted_as_down = false;
     bool is_out = false;
-    bool is_required = false;
     RangeIndexes requested_ranges;
   };
 
@@ -155,12 +154,8 @@ class BlockRecovery {
     const bool is_counted_as_down =
         !peer.is_up && (slot != batch_.shard.slot || peer.is_out ||
                         connection_.get_map()->get_slot(batch_.shard).is_rebuild);
-    // A former owner of this slot that is up is released after a skip, so each proof needs its
-    // reply.
-    const bool is_required = slot == batch_.shard.slot && peer.is_up;
     holders_.insert(std::ranges::upper_bound(holders_, rank, {}, &Source::rank),
-                    {slot, peer.address, rank, is_counted_as_down, peer.is_out, is_required});
-    required_count_ += is_required;
+                    {slot, peer.address, rank, is_counted_as_down, peer.is_out});
     ++unanswered_counts_[slot];
     down_counts_[slot] += is_counted_as_down;
     out_counts_[slot] += peer.is_out;
@@ -193,7 +188,6 @@ class BlockRecovery {
   void store_response(const Source& holder, Result<GetPiecesResponse>& response) {
     if (!validate_response(batch_, holder.requested_ranges, holder.slot, response)) return;
     --unanswered_counts_[holder.slot];
-    required_count_ -= holder.is_required;
     down_counts_[holder.slot] -= holder.is_counted_as_down;
     out_counts_[holder.slot] -= holder.is_out;
     for (std::size_t position = 0; position < response->blocks.size(); ++position) {
@@ -242,7 +236,6 @@ class BlockRecovery {
   }
 
   bool is_proven_lost(const RowBlocks& row, bool is_staged) const {
-    if (required_count_ > 0 && !is_staged) return false;
     int lacking_count = 0;
     int down_count = 0;
     for (int slot = 0; slot < kSlotCount; ++slot) {
@@ -260,7 +253,6 @@ class BlockRecovery {
   // Returns whether every row of the range would be decided if the holders that are out had no
   // blocks. A row that another silent holder could decide needs a retry instead of a skip.
   bool needs_only_out_holders(std::size_t index) const {
-    if (required_count_ > 0) return false;
     return std::ranges::all_of(rows_[index], [&](const RowBlocks& row) {
       int absent_count = 0;
       for (int slot = 0; slot < kSlotCount; ++slot) {
@@ -291,7 +283,6 @@ class BlockRecovery {
   std::array<int, kSlotCount> unanswered_counts_{};
   std::array<int, kSlotCount> down_counts_{};  // Among the unanswered holders.
   std::array<int, kSlotCount> out_counts_{};   // Likewise.
-  int required_count_ = 0;                     // Likewise.
   std::vector<std::vector<RowBlocks>> rows_;   // By range.
   ReplyQueue<std::size_t, Result<GetPiecesResponse>> replies_;
 };

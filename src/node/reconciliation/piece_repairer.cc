@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::size_t kListPageSize = 256;
 constexpr std::size_t kConcurrentPageCount = 16;
+// A switch waits no longer for a frozen source.
+constexpr Duration kListTimeout = 1s;
 constexpr RowIndex kRowsPerRange = 4;
 constexpr std::uint64_t kMaxBatchBytes = kRowsPerRange * kMaxBlockSize;
 constexpr std::size_t kMaxBufferedBytes = 16 << 20;
@@ -91,6 +93,39 @@ Task<Status> PieceRepairer::repair_pages(ShardState& shard, Scan& scan) {
   }
 }
 
+Task<Status> PieceRepairer::copy_unlinked_blobs(ShardId shard) {
+  const Result<Cause> cause = find_cause(shard);
+  const GroupRoute route = make_route(*connection_.get_map(), shard.group);
+  const Holder& source = route.holders[(cause == Cause::kMoveCopy ? 0 : kSlotCount) + shard.slot];
+  if ((cause != Cause::kMoveCopy && cause != Cause::kMoveRemainder) || !source.is_up ||
+      connection_.get_map()->header.feature_version < kFeatureVersion3) {
+    co_return {};
+  }
+  ListUnlinkedBlobsRequest request{route.make_header(shard.slot),
+                                   {connection_.get_map()->header.write_horizon}};
+  while (true) {
+    const auto blobs =
+        co_await connection_.get_rpc_client().call(source.address, request, kListTimeout);
+    if (has_error_code(blobs, ErrorCode::kStaleEpoch)) co_return Failure(blobs.error());
+    if (!blobs) co_return {};
+    RepairRun run{.shard = shard,
+                  .has_stored_records = false,
+                  .max_batch_bytes = std::min(kMaxBatchBytes, move_limiter_.get_burst_bytes())};
+    for (const auto& [begin_epoch, id, end_row] : *blobs) {
+      WriteRecord record{.id = id, .begin_epoch = begin_epoch};
+      record.blobs.push_back({id, std::min<std::uint64_t>(end_row * kRowSize, kMaxBlobSize)});
+      co_await add_write(run, record);
+    }
+    co_await finish_run(run);
+    if (!blobs->empty() && (find_cause(shard) != *cause || is_route_stale(connection_, route))) {
+      co_return make_error(ErrorCode::kStaleEpoch, "the map of epoch={} is superseded",
+                           route.map_epoch);
+    }
+    if (blobs->size() < ListUnlinkedBlobsRequest::kPageSize) co_return {};
+    request.first = blobs->back();
+  }
+}
+
 Task<Result<bool>> PieceRepairer::repair_write_now(ShardId shard, WriteRecord record) {
   count_rare_path("owner repairs for a waiting client");
   RepairRun run{.shard = shard, .is_urgent = true, .max_batch_bytes = kMaxBatchBytes};
@@ -137,6 +172,8 @@ Task<Status> PieceRepairer::repair_page(ShardState& shard, const std::vector<Wri
   DODECA_CO_RETURN_IF_ERROR(cause);
   const Semaphore::Permit permit = co_await concurrent_pages_.at(to_integer(*cause)).acquire();
   RepairRun run{.shard = shard.id, .max_batch_bytes = kMaxBatchBytes};
+  // These hold no slot: while their blobs are needed, a version or a part links them too.
+  std::set<WriteId> staged_link_ids;
   for (const WriteId& id : ids) {
     if (run.is_out_of_space) break;
     if (scan.is_repetition && shard.skipped_writes.contains_write(id)) continue;
@@ -149,6 +186,7 @@ Task<Status> PieceRepairer::repair_page(ShardState& shard, const std::vector<Wri
     }
     if (has_linked_blobs((*write)->record)) {
       scan.has_found_link = true;
+      if (!(*write)->record.version) staged_link_ids.insert(id);
     } else if (scan.is_repetition) {
       continue;
     }
@@ -170,7 +208,8 @@ Task<Status> PieceRepairer::repair_page(ShardState& shard, const std::vector<Wri
       record_outcome(shard, repair);
     } else if (has_error_code(repair.status, ErrorCode::kNotFound) &&
                shard.role == ShardRole::kOwner) {
-      shard.skipped_writes.add_proof(repair.write, repair.start_time, /*is_provisional=*/true);
+      const bool is_provisional = !staged_link_ids.contains(repair.write.id);
+      shard.skipped_writes.add_proof(repair.write, repair.start_time, is_provisional);
     } else if (!has_error_code(status, ErrorCode::kNoSpace)) {
       status = repair.status;
     }
@@ -196,6 +235,7 @@ Task<Status> PieceRepairer::update_lost_version(ShardState& shard, const WriteRe
 Task<> PieceRepairer::add_write(RepairRun& run, const WriteRecord& record) {
   WriteRepair& repair = run.writes.emplace_back(WriteSummary{record.id, record.get_state()},
                                                 connection_.get_runtime().get_time());
+  repair.begin_epoch = record.begin_epoch;
   for (const BlobReference& blob : record.blobs) {
     const Result<std::vector<RowIndex>> rows =
         co_await store_.run_lookups([&] { return store_.find_missing_rows(run.shard, blob); });
@@ -298,7 +338,9 @@ Task<> PieceRepairer::store_range(RepairRun& run, BlockRange range,
   });
   const Result<std::uint64_t> written_bytes =
       co_await store_.put_blocks(shard, range.blob.id, std::move(*blocks),
-                                 {.priority = WritePriority::kBackground, .requires_link = true});
+                                 {.priority = WritePriority::kBackground,
+                                  .begin_epoch = run.has_stored_records ? 0 : repair.begin_epoch,
+                                  .requires_link = run.has_stored_records});
   if (!written_bytes) {
     repair.status = Failure(written_bytes.error());
     run.is_out_of_space |= has_error_code(written_bytes, ErrorCode::kNoSpace);

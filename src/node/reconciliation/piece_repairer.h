@@ -21,6 +21,9 @@ class PieceRepairer {
   // shard.skipped_writes, and so has each later write that links its blobs. A skip whose proof is
   // older than `min_proof_times` is checked again.
   Task<Status> repair_shard(ShardState& shard, MinProofTimes min_proof_times);
+  // If the shard is being moved here, copies the blocks of unfinished uploads from its source. No
+  // guarantee covers them, so it fails only if the map has interrupted the copy.
+  Task<Status> copy_unlinked_blobs(ShardId shard);
   // Repairs a write that a client waits for, ignoring the budgets. Returns whether it is complete.
   Task<Result<bool>> repair_write_now(ShardId shard, WriteRecord record);
 
@@ -37,6 +40,7 @@ class PieceRepairer {
     Status status;
     bool is_complete = true;
     bool is_abandoned = false;  // Its further rows are not worth fetching.
+    Epoch begin_epoch = 0;
   };
   struct PendingBatch {
     BlockBatch blocks;
@@ -48,6 +52,7 @@ class PieceRepairer {
   struct RepairRun {
     ShardId shard;
     bool is_urgent = false;
+    bool has_stored_records = true;
     bool is_out_of_space = false;  // Further fetches would be wasted.
     std::uint64_t max_batch_bytes = 0;
     std::deque<WriteRepair> writes;

@@ -22,19 +22,6 @@ constexpr std::size_t kMaxRepeatedProofCount = 64;
 
 Backoff make_pass_backoff() { return {10ms, 1s}; }
 
-// Returns the former owners that have not answered that they lack the piece of each skipped
-// version.
-std::set<NodeId> find_needed_holders(const ClusterMap& map, const ShardState& shard) {
-  std::set<NodeId> nodes;
-  if (!shard.skipped_writes.has_versions()) return nodes;
-  for (const NodeId node : list_former_owners(map.get_group(shard.id.group), shard.id.slot)) {
-    if (!map.get_node(node).is_up || shard.skipped_writes.has_outdated_versions()) {
-      nodes.insert(node);
-    }
-  }
-  return nodes;
-}
-
 // Selects at most 64 of `piece_bytes_by_group`, whose sum is `total_bytes`.
 std::map<GroupId, std::uint64_t> find_excess_bytes(
     const std::vector<std::pair<GroupId, std::uint64_t>>& piece_bytes_by_group,
@@ -110,9 +97,13 @@ void Reconciler::fill_report(HeartbeatRequest& request) const {
       if (map->get_slot(shard->id).previous_holder == kNoNode) {
         request.incomplete_groups.push_back(group);
       }
-    } else if (!list_former_owners(map->get_group(group), shard->id.slot).empty()) {
+    } else if (const auto holders = list_former_owners(map->get_group(group), shard->id.slot);
+               !holders.empty()) {
       request.verified_shards.push_back(ownership);
-      request.needed_holders[group] = find_needed_holders(*map, *shard);
+      // A holder's answer that it lacks a piece is no proof: its read may have failed.
+      if (shard->skipped_writes.has_versions()) {
+        request.needed_holders[group] = {holders.begin(), holders.end()};
+      }
     }
   }
   request.excess_bytes_by_group = find_excess_bytes(piece_bytes_by_group, request.piece_bytes);
@@ -174,6 +165,7 @@ Task<Status> Reconciler::run_catch_up_pass(ShardState& shard) {
     const TimePoint pull_time = runtime_.get_time();
     DODECA_CO_RETURN_IF_ERROR(co_await advance_marks(shard, /*is_filled=*/false));
     shard.finish_sync();
+    DODECA_CO_RETURN_IF_ERROR(co_await repairer_.copy_unlinked_blobs(shard.id));
     DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, {.staged = pull_time}));
   }
   DODECA_CO_RETURN_IF_ERROR(co_await advance_marks(shard, /*is_filled=*/true));
@@ -222,6 +214,7 @@ Task<Status> Reconciler::run_copy_pass(ShardState& shard) {
     DODECA_CO_RETURN_IF_ERROR(page);
     cursor = page->next_cursor;
   }
+  DODECA_CO_RETURN_IF_ERROR(co_await repairer_.copy_unlinked_blobs(shard.id));
   shard.finish_copy();
   log_info("copied group={} slot={}: ready to switch at epoch={}", to_integer(shard.id.group),
            shard.id.slot, connection_.get_map()->epoch);

@@ -20,10 +20,10 @@ void SkippedWrites::add_proof(WriteSummary write, TimePoint time, bool is_provis
   const auto [entry, is_first] = entries_.try_emplace(write.id, Entry{.first_proof_time = time});
   // A holder that lacked the piece has not got it by going out.
   is_provisional &= is_first || entry->second.is_provisional || !entry->second.has_version;
-  update_version_counts(entry->second, -1);
+  version_count_ -= entry->second.has_version;
   entry->second.has_version = write.state != WriteState::kStaged;
   entry->second.proof_time = time;
-  update_version_counts(entry->second, 1);
+  version_count_ += entry->second.has_version;
   provisional_count_ -= std::exchange(entry->second.is_provisional, is_provisional);
   provisional_count_ += is_provisional;
   if (is_first && entry->second.has_version) {
@@ -31,16 +31,10 @@ void SkippedWrites::add_proof(WriteSummary write, TimePoint time, bool is_provis
   }
 }
 
-void SkippedWrites::update_version_counts(const Entry& entry, int difference) {
-  if (!entry.has_version) return;
-  version_count_ += difference;
-  if (entry.proof_time <= holder_change_time_) outdated_version_count_ += difference;
-}
-
 SkippedWrites::Entries::iterator SkippedWrites::erase_entry(Entries::iterator entry) {
   DODECA_CHECK(lost_count_ >= entry->second.is_lost &&
                provisional_count_ >= entry->second.is_provisional);
-  update_version_counts(entry->second, -1);
+  version_count_ -= entry->second.has_version;
   provisional_count_ -= entry->second.is_provisional;
   lost_count_ -= entry->second.is_lost;
   lost_keys_.erase(entry->first);
@@ -66,7 +60,6 @@ bool SkippedWrites::check_proof(WriteSummary write, MinProofTimes min_times) {
 void SkippedWrites::update_holders(HolderVersion version, TimePoint now) {
   if (std::exchange(holder_version_, version) == version) return;
   holder_change_time_ = now;
-  outdated_version_count_ = version_count_;
   request_scan();
 }
 

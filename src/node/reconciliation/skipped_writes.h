@@ -39,8 +39,6 @@ class SkippedWrites {
   void add_proof(WriteSummary write, TimePoint time, bool is_provisional = false);
   bool has_provisional_proofs() const { return provisional_count_ > 0; }
   bool has_versions() const { return version_count_ > 0; }
-  // Returns whether the proof of a version is older than the last change of the holders.
-  bool has_outdated_versions() const { return outdated_version_count_ > 0; }
   void erase_write(const WriteId& id);
   // Returns whether `write` needs no fetch. Erases a proof from before the write had a version.
   bool check_proof(WriteSummary write, MinProofTimes min_times);
@@ -77,15 +75,13 @@ class SkippedWrites {
   using Entries = std::map<WriteId, Entry>;
 
   Entries::iterator erase_entry(Entries::iterator entry);
-  void update_version_counts(const Entry& entry, int difference);
   Duration get_recheck_interval() const;
 
   Entries entries_;
   std::uint64_t lost_count_ = 0;
   std::map<WriteId, ObjectKey> lost_keys_;
   std::uint64_t provisional_count_ = 0;
-  std::int64_t version_count_ = 0;
-  std::int64_t outdated_version_count_ = 0;
+  std::uint64_t version_count_ = 0;
   HolderVersion holder_version_;
   TimePoint holder_change_time_ = TimePoint::min();
   bool is_scan_requested_ = false;

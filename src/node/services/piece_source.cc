@@ -1,5 +1,6 @@
 #include "node/services/piece_source.h"
 
+#include "rpc/handler_registration.h"
 #include "runtime/work_scheduler.h"
 
 namespace dodeca {
@@ -30,8 +31,18 @@ std::uint64_t estimate_cost(const GetPiecesRequest& request) { return request.ra
 
 PieceSource::PieceSource(RpcServer& server, Runtime& runtime, Store& store, ShardTable& table)
     : runtime_(runtime), store_(store), table_(table) {
-  server.register_handler<GetPiecesRequest>(
-      tasks_, [this](GetPiecesRequest request) { return handle_request(std::move(request)); });
+  register_handlers<GetPiecesRequest, ListUnlinkedBlobsRequest>(
+      server, tasks_, [this](auto request) { return handle_request(std::move(request)); });
+}
+
+Task<Result<std::vector<UnlinkedBlob>>> PieceSource::handle_request(
+    ListUnlinkedBlobsRequest request) {
+  DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
+  DODECA_CO_RETURN_IF_ERROR(table_.check_holder(request.header, /*is_fenced=*/true));
+  co_return co_await store_.run_lookups([&] {
+    return store_.list_unlinked_blobs(request.header.shard, request.first,
+                                      ListUnlinkedBlobsRequest::kPageSize);
+  });
 }
 
 Task<Result<GetPiecesResponse>> PieceSource::handle_request(GetPiecesRequest request) {

@@ -23,6 +23,7 @@ class PieceSource {
 
  private:
   Task<Result<GetPiecesResponse>> handle_request(GetPiecesRequest request);
+  Task<Result<std::vector<UnlinkedBlob>>> handle_request(ListUnlinkedBlobsRequest request);
   Task<Status> wait_for_rebuild_budget(std::uint64_t byte_count);
 
   Runtime& runtime_;

@@ -128,6 +128,33 @@ std::vector<WriteId> query_incomplete_writes(IndexTables& tables, GroupId group,
   return ids;
 }
 
+std::vector<UnlinkedBlob> query_unlinked_blobs(IndexTables& tables, GroupId group,
+                                               const UnlinkedBlob& first, std::size_t max_count) {
+  std::vector<BlobId> ids;
+  const ShardStatus* shard = tables.find_shard(group);
+  // Stopping at the counter avoids a scan of the tombstones after the last member.
+  max_count = std::min<std::size_t>(max_count, shard ? shard->unlinked_blobs.count : 0);
+  if (max_count == 0) return {};
+  tables.id_sets.scan_range(
+      {make_garbage_key(KeyPrefix::kUnlinked, group, first.begin_epoch, first.id),
+       make_garbage_key(KeyPrefix::kUnlinked, group,
+                        std::max(shard->unlinked_blobs.max_epoch, first.begin_epoch) + 1, {})},
+      [&](std::string_view key) {
+        ids.push_back(parse_trailing_id(key));
+        return ids.size() < max_count;
+      });
+  std::vector<UnlinkedBlob> blobs;
+  for (const BlobId& id : ids) {
+    const BlobEntry& entry = tables.get_entry(group, id).blob;
+    UnlinkedBlob& blob = blobs.emplace_back(entry.begin_epoch, id);
+    for (const Extent& extent : entry.extents) {
+      if (extent.is_quarantined() || extent.rows.block_size != kMaxBlockSize) break;
+      blob.end_row = extent.rows.get_end_row();
+    }
+  }
+  return blobs;
+}
+
 std::vector<RangeSummary> query_child_summaries(IndexTables& tables, GroupId group,
                                                 SummaryRange parent) {
   return tables.summaries.list_children(group, parent);

@@ -22,6 +22,8 @@ std::vector<WriteSummary> query_writes(IndexTables& tables, GroupId group, const
 std::vector<WriteId> query_incomplete_writes(IndexTables& tables, GroupId group,
                                              const WriteId& first_id, std::size_t max_count,
                                              WriteId& lower_bound);
+std::vector<UnlinkedBlob> query_unlinked_blobs(IndexTables& tables, GroupId group,
+                                               const UnlinkedBlob& first, std::size_t max_count);
 std::vector<RangeSummary> query_child_summaries(IndexTables& tables, GroupId group,
                                                 SummaryRange parent);
 void query_versions(IndexTables& tables, const KeyRange& range,

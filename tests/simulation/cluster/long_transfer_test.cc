@@ -4,7 +4,6 @@
 
 #include "map/availability.h"
 #include "simulation/cluster/simulated_cluster.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -122,7 +121,8 @@ TEST_F(LongTransferTest, UploadSpansFiveDrainsWhileItsGatewayIsPaused) {
   cluster_.simulator.run_for(1min);
   gateway_->process->resume();
   cluster_.simulator.run_for(10s);
-  EXPECT_KNOWN_BUG("G1", run_task(writer->commit({})));
+  ASSERT_TRUE(run_task(writer->commit({})));
+  expect_content(*run_task(gateway_->client->open_object(key_, {})).value());
 }
 
 using RangeReadTest = LongTransferTest;

@@ -154,6 +154,21 @@ TEST_F(LostObjectTest, DeletionOfTheLostObjectFinishesTheRebuild) {
   EXPECT_TRUE(cluster_.run_audit().is_clean());
 }
 
+TEST_F(LostObjectTest, DeletionAfterARefusedRevisionFinishesTheRebuild) {
+  lose_recent_object();
+  cluster_.simulator.run_for(1min);
+  const Machine& gateway = cluster_.get_operator();
+  const Result<WriteRecord> base = cluster_.simulator.run_task(
+      *gateway.process, gateway.client->get_record(cluster_.make_key("recent")));
+  ASSERT_TRUE(base);
+  const auto update = [](ObjectAttributes&) { return true; };
+  ASSERT_FALSE(cluster_.simulator.run_task(
+      *gateway.process, gateway.client->revise_version(*base, RevisionKind::kTags, update)));
+  ASSERT_TRUE(cluster_.delete_object("recent"));
+  EXPECT_TRUE(cluster_.wait_for_all_pieces(20s));
+  EXPECT_FALSE(cluster_.change_node(NodeAction::kRemove, *owners_[2]).value().refusal);
+}
+
 TEST_F(LostObjectTest, GroupWithFiveLostDisksReopensAndNamesEveryObject) {
   constexpr int kObjectCount = 1200;  // Above kMaxAuditListSize.
   for (int index = kOldObjectCount; index < kObjectCount; ++index) {

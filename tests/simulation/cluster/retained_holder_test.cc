@@ -136,10 +136,12 @@ TEST_F(RetainedHolderTest, DeclaredNodeIsRetainedThroughARestartAndAMoveOfTheOwn
   cluster_.start_machine(source);
   cluster_.simulator.run_for(5s);
   ASSERT_TRUE(cluster_.change_node(NodeAction::kDrain, source));
-  ASSERT_TRUE(cluster_.wait_until([&] { return !has_shard(source); }, 30s));
+  ASSERT_TRUE(cluster_.wait_until([&] { return &get_owner() != &source; }, 30s));
+  ASSERT_TRUE(cluster_.wait_for_all_pieces(30s));
 
   cluster_.start_machine(*owners_[0]);
   EXPECT_TRUE(cluster_.wait_until([&] { return !is_holder_in_map(*owners_[0]); }, 30s));
+  EXPECT_FALSE(is_holder_in_map(source));
   EXPECT_EQ(cluster_.read_object("saved").value_or(0), kObjectSize);
 }
 
@@ -153,6 +155,28 @@ TEST_F(RetainedHolderTest, ReturnedNodeIsRetainedUntilTheOwnerReachesIt) {
   cluster_.remove_partition(partition);
   EXPECT_TRUE(cluster_.wait_until([&] { return !has_shard(*owners_[0]); }, 2min));
   EXPECT_EQ(cluster_.read_object("saved").value_or(0), kObjectSize);
+}
+
+TEST_F(RetainedHolderTest, DrainDuringReadErrorsOfFiveSourcesLosesNoObject) {
+  ASSERT_TRUE(cluster_.put_object("saved", kObjectSize));
+  const auto sources = std::span(owners_).first(kParitySlotCount + 1);
+  for (Machine* node : sources) node->disk->get_options().read_failure_probability = 1;
+  for (Machine* node : sources) ASSERT_TRUE(cluster_.change_node(NodeAction::kDrain, *node));
+  ASSERT_TRUE(cluster_.wait_until(
+      [&] { return cluster_.get_map().header.rebalance_state == RebalanceState::kIdle; }, 2min));
+  cluster_.simulator.run_for(10s);
+  for (Machine* node : sources) node->disk->get_options().read_failure_probability = 0;
+  EXPECT_EQ(cluster_.read_object("saved").value_or(0), kObjectSize);
+  cluster_.simulator.run_for(6min);  // The owners repeat their proofs.
+  expect_object_is_restored();
+}
+
+TEST_F(RetainedHolderTest, DeletionOfTheLostObjectReleasesItsHolders) {
+  lose_object_by_declaration();
+  EXPECT_THAT(cluster_.get_health_check("NODE_OUT").next_action, testing::IsEmpty());
+  ASSERT_TRUE(is_holder_in_map(*owners_[0]));
+  ASSERT_TRUE(cluster_.delete_object("saved"));
+  EXPECT_TRUE(cluster_.wait_until([&] { return !is_holder_in_map(*owners_[0]); }, 10s));
 }
 
 class InterruptedMoveTest : public RetainedHolderTest, public testing::WithParamInterface<bool> {};

@@ -20,7 +20,8 @@ class QueueModel {
   };
 
   // Requests beyond `connection_count` wait in the client.
-  explicit QueueModel(std::size_t connection_count) : connection_count_(connection_count) {}
+  explicit QueueModel(std::size_t connection_count, AdmissionController controller = {})
+      : connection_count_(connection_count), controller_(controller) {}
 
   // The rates are per second.
   Counts run_load(Duration duration, double arrival_rate, double service_rate) {
@@ -74,6 +75,17 @@ TEST(AdmissionControllerTest, KeepsGoodputAndLatencyAtFiveTimesTheCapacity) {
     model.run_load(6s, capacity / 2, capacity);
     EXPECT_EQ(model.run_load(1s, capacity / 2, 0).refusal_count, 0) << "the limit has ended";
   }
+}
+
+// Each of 12 threads gets 2 MB/s of a link of 200 Mbit/s.
+TEST(AdmissionControllerTest, KeepsReadsBelowTheirTimeoutAtTwoRequestsPerSecond) {
+  QueueModel model(40, AdmissionController::create_for_reads());
+  model.run_load(40s, 30, 2);
+  const QueueModel::Counts counts = model.run_load(60s, 30, 2);
+  EXPECT_GE(counts.success_count, 0.95 * 60 * 2);
+  EXPECT_LT(counts.max_latency, 5s);
+  model.run_load(3s, 30, 1000);
+  EXPECT_EQ(model.run_load(10s, 500, 1000).refusal_count, 0) << "the limit has recovered";
 }
 
 TEST(AdmissionControllerTest, LimitEndsWhileNoRequestArrives) {
