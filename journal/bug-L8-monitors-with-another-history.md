@@ -22,6 +22,10 @@ of silent nodes, and confirmation by 5 owners. `docs/consensus.md` has the found
 The first founding check returned an error for every other id. Seed 22 of the Raft simulation showed a correct member that sends one: its
 first entries were uncommitted, and had been replaced. Such a message is now dropped, and the simulation checks that committed ids agree.
 
+An independent model-run test of the fix found that rejection alone is not enough. A node or gateway that had followed restored monitors then
+rejected the true ones for good, and one such node could make a recovery fail. Both now take the history of the most nodes
+(`test_node_and_gateway_that_followed_restored_monitors_rejoin`).
+
 **Tests.** Four cases of `test_monitor_history.py`, which fail on release 0.2.
 
 **Cost.** Each leader request has a second message in the same packet. Bucket and key changes, ListBuckets and HeadBucket fail while the

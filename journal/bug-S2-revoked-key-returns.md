@@ -16,6 +16,9 @@ only with their lazy write, up to 30 s after the command had succeeded.
 | A monitor serves no map until it is recovered | A recovered follower in a partition is as stale, and a gateway could no longer start without a majority |
 | Nodes write each key change at once, without an acknowledgement | It only shortens the window |
 
+An independent model-run test broke the first fix: monitors on empty directories confirmed a gateway's map, and that also covered the old
+snapshot of the real monitors. A confirmation without a placement now covers only its own epoch.
+
 **Tests.** In `test_monitor_history.py`: `test_restarted_gateway_refuses_a_key_that_the_monitors_snapshot_has` and
 `test_recovery_keeps_a_revocation_and_reaches_a_gateway_without_a_map`. Their first forms did not catch this bug on release 0.2: with the
 nodes running, the gateway fetched their map within a second; and a key that is created after the last bucket was never stored at all.

@@ -29,14 +29,23 @@ SecretFile advance_rotation(const SecretFile& file) {
   return {file.secret};
 }
 
-// A new leader knows a gateway only from its next report.
 Task<> wait_for_reports(Runtime& runtime) {
   co_await runtime.sleep_for(2 * kTrafficReportInterval);
 }
 
+// A new leader knows a gateway only from its next report, so one status can omit it.
 Result<std::vector<GatewayStatus>> list_gateways(AdminClient& client) {
+  const Result<ClusterStatus> earlier = client.call_leader(GetStatusRequest{});
+  DODECA_RETURN_IF_ERROR(earlier);
   client.run_task(wait_for_reports(client.get_runtime()));
-  return client.call_leader(GetStatusRequest{}).map(&ClusterStatus::gateways);
+  Result<ClusterStatus> later = client.call_leader(GetStatusRequest{});
+  DODECA_RETURN_IF_ERROR(later);
+  for (const GatewayStatus& gateway : earlier->gateways) {
+    if (std::ranges::count(later->gateways, gateway.name, &GatewayStatus::name) == 0) {
+      later->gateways.push_back(gateway);
+    }
+  }
+  return later->gateways;
 }
 
 // Processes can connect only while their secret files are at most one step apart.

@@ -41,6 +41,14 @@ class ClusterConnection {
   // no request while writes keep the majority probe running.
   Task<Status> fetch_recent_map(TimePoint deadline);
 
+  // Whether the last probe found a leader that does not continue the map, or that the nodes reject.
+  bool has_history_conflict() const { return !leader_client_.check_history_conflict(); }
+  // Requires: this process has not served under its map.
+  void replace_history(ClusterMap map) {
+    majority_probe_.clear_highest_epoch();
+    map_history_.replace_history(std::move(map));
+  }
+
   // Succeeds when a quorum of the monitors has answered a probe that was sent after the call.
   // Concurrent calls share a probe. Returns kNoMajority at `deadline`. The probe tells the caches
   // of all gateways that the key of `announcement` is being written.

@@ -23,6 +23,7 @@ class MajorityProbe {
   // Returns the latest time after which a quorum is known to have answered.
   std::optional<TimePoint> get_confirmed_time() const { return confirmed_time_; }
   Epoch get_highest_epoch() const { return highest_epoch_; }  // Of all replies.
+  void clear_highest_epoch() { highest_epoch_ = 0; }
 
  private:
   struct VoterState {

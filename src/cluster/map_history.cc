@@ -36,6 +36,12 @@ void MapHistory::publish_map(ClusterMap map) {
   notify_change({.is_snapshot = true});
 }
 
+void MapHistory::replace_history(ClusterMap map) {
+  map_ = std::make_shared<ClusterMap>();
+  lacks_access_keys_ = false;
+  publish_map(std::move(map));
+}
+
 void MapHistory::apply_snapshot(ClusterMap map, bool lacks_access_keys) {
   if (map.epoch < map_->epoch) return;
   if (!lacks_access_keys_ && !lacks_access_keys) return publish_map(std::move(map));

@@ -27,6 +27,8 @@ class MapHistory {
 
   // Replaces the map, if `map` is newer. Monitors use it for each epoch and for snapshots.
   void publish_map(ClusterMap map);
+  // Replaces the map by one of another history, whose epoch may be lower.
+  void replace_history(ClusterMap map);
   // Applies the part of `update` that is newer than the map. Returns kFailedPrecondition if it is
   // of another placement, or leads to an epoch below the seal.
   Status apply_update(const MapUpdate& update);

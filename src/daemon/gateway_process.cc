@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cluster/common_metrics.h"
+#include "cluster/map_confirmation.h"
 #include "common/log.h"
 #include "common/units.h"
 #include "report/report.h"
@@ -152,6 +153,7 @@ class GatewayProcess {
                .write_metrics = [this](MetricsWriter& writer) { return write_metrics(writer); }});
     }
     ClusterConnection connection(runtime_, options_.gateway.connection);
+    MapConfirmation confirmation(connection);
     TaskScope reports;
     reports.spawn(send_health_reports(
         runtime_, "gateway " + options_.monitoring.name,

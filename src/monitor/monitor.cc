@@ -185,7 +185,7 @@ class MonitorServer {
   HistoryVerifier verifier_{context_, client_};
   Leader leader_{context_, verifier_};
   TopologyService topology_service_{context_, leader_.get_detector(), leader_.get_move_scheduler()};
-  MonitorGroupService monitor_group_service_{context_};
+  MonitorGroupService monitor_group_service_{context_, leader_.get_lease_queue()};
   CatalogService catalog_service_{context_, verifier_};
   UpgradeService upgrade_service_;
   WitnessService witness_service_{context_, options_.id, options_.announcement_capacity};

@@ -41,6 +41,11 @@ Task<Result<std::shared_ptr<const Value>>> find_map_entry(
   };
   if (std::shared_ptr<const Value> value = find_locally()) co_return std::move(value);
   const Status refreshed = co_await backend.refresh_map();
+  // A map with a placement may have replaced a confirmed one without.
+  if (!backend.is_map_confirmed()) {
+    DODECA_CO_RETURN_IF_ERROR(refreshed);
+    DODECA_CO_RETURN_IF_ERROR(co_await backend.wait_for_confirmed_map());
+  }
   std::shared_ptr<const Value> value = find_locally();
   if (!value && !refreshed) co_return Failure(refreshed.error());
   co_return std::move(value);

@@ -102,6 +102,7 @@ def test_secret_is_rotated_under_load(start_cluster: ClusterFactory) -> None:
     cluster = start_cluster("--gateways=2", uses_cache=True)
     secret_path = cluster.directory / "cluster.secret"
     old_text = secret_path.read_text()
+    second_gateway = cluster.read_description()["endpoints"][1].removeprefix("http://")
     result = cluster.run_command("cluster", "rotate-secret", "switch", check=False)
     assert result.returncode == EXIT_FAILURE and "is add, not switch" in result.stderr
     with record_load(cluster) as load:
@@ -110,7 +111,8 @@ def test_secret_is_rotated_under_load(start_cluster: ClusterFactory) -> None:
             restart_gateway(cluster, load, 0)
             restart_racks(cluster, RACKS[:-1])
             result = cluster.run_command("cluster", "rotate-secret", next_step, check=False)
-            assert result.returncode == EXIT_REFUSED and ": r12n01;" in result.stdout
+            assert result.returncode == EXIT_REFUSED
+            assert f": r12n01, {second_gateway};" in result.stdout
             restart_racks(cluster, RACKS[-1:])
             restart_gateway(cluster, load, 1)
             load.wait_for_writes()

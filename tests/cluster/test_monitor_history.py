@@ -52,7 +52,7 @@ def list_node_names(cluster: ObservedCluster) -> list[str]:
 
 def recover_one_monitor(operator: MonitorOperator) -> None:
     result = operator.run_recovery(
-        f"--node-address={operator.cluster.get_process('r12n01')['host']}:7100"
+        f"--node-address={operator.cluster.get_process('r01n01')['host']}:7100"
     )
     assert result.returncode == 0, result.stderr
     operator.list_in_cluster_file(6)
@@ -67,8 +67,20 @@ def wait_until_commands_fail_with(cluster: ObservedCluster, remedy: str) -> None
     wait_until(is_refused, f"the status fails with {remedy!r}")
 
 
+def advance_epoch(cluster: ObservedCluster, min_epoch: int) -> None:
+    while (epoch := cluster.get_status()["epoch"]) < min_epoch:
+        cluster.run_command("config", "set", "lease_grace_period", f"{epoch}h")
+
+
 def get_saved_directory(cluster: ObservedCluster, monitor: str) -> Path:
     return cluster.get_data_directory(monitor).with_suffix(".saved")
+
+
+def hide_directories(cluster: ObservedCluster) -> None:
+    """Leaves the monitors with empty directories, as if their disks were not mounted."""
+    for name in FOUNDERS:
+        cluster.get_data_directory(name).rename(get_saved_directory(cluster, name))
+        cluster.get_data_directory(name).mkdir()
 
 
 def restore_directory(cluster: ObservedCluster, monitor: str) -> None:
@@ -85,13 +97,23 @@ def test_restarted_gateway_refuses_a_key_that_the_monitors_snapshot_has(
         client.create_bucket(Bucket=f"bucket{index}")
     cluster.run_command("key", "revoke", key["access_key"])
     cluster.control_processes("kill")
+    # The confirmation of a map without a placement must not cover the next map.
+    hide_directories(cluster)
+    cluster.control_processes("start", *FOUNDERS, "gw1")
+    wait_until(lambda: read_with_key(cluster, key) == 403, "the empty monitors have a leader")
+    cluster.control_processes("kill", *FOUNDERS)
     # Without a leader, the monitor never gets beyond its snapshot.
-    cluster.control_processes("start", "mon1", "gw1")
-    revoked_client = create_boto_client({**cluster.read_description(), **key})
-    assert get_http_status(lambda: revoked_client.get_bucket_location(Bucket=BUCKET)) == 503
+    restore_directory(cluster, "mon1")
+    cluster.control_processes("start", "mon1")
+
+    def is_key_known(credentials: JsonObject) -> bool:
+        """The nodes serve no read without a leader, but only a known key has a wrong signature."""
+        return read_with_key(cluster, {**credentials, "secret_key": "incorrect"}) == 403
+
+    assert not is_key_known(key)
     cluster.control_processes("start", *list_node_names(cluster))
-    wait_until(lambda: read_with_key(cluster, {}) == 200, "the gateway serves a valid key")
-    assert read_with_key(cluster, key) == 503
+    wait_until(lambda: is_key_known({}), "the nodes have confirmed the gateway's map")
+    assert not is_key_known(key)
 
 
 def test_recovery_keeps_a_revocation_and_reaches_a_gateway_without_a_map(
@@ -147,9 +169,7 @@ def test_monitors_on_empty_directories_decide_and_overwrite_nothing(
     objects = cluster.create_objects()
     objects.put_object("saved", KIB)
     cluster.control_processes("stop", *FOUNDERS)
-    for name in FOUNDERS:
-        cluster.get_data_directory(name).rename(get_saved_directory(cluster, name))
-        cluster.get_data_directory(name).mkdir()
+    hide_directories(cluster)
     for _ in range(2):  # The second start gives the new group the higher term.
         cluster.control_processes("stop", *FOUNDERS)
         cluster.control_processes("start", *FOUNDERS)
@@ -202,15 +222,51 @@ def test_monitors_from_old_copies_deny_no_saved_object(
     for name in FOUNDERS:
         restore_directory(cluster, name)
     cluster.control_processes("start", *FOUNDERS)
-    # The epochs alone then no longer tell the histories apart.
-    while (epoch := cluster.get_status()["epoch"]) < last_epoch + 10:
-        cluster.run_command("config", "set", "lease_grace_period", f"{epoch}h")
+    advance_epoch(cluster, last_epoch + 10)  # Epochs then no longer tell the histories apart.
 
     cluster.control_processes("start", *nodes, "gw1")
     assert read_with_key(cluster, {}) == 503
     wait_until_commands_fail_with(cluster, "dodeca monitor recover")
     recover_one_monitor(operator)
     wait_until(lambda: read_with_key(cluster, {}) == 200, "the object is readable")
+
+
+@pytest.mark.parametrize("remedy", ["recovery", "original_disks"])
+def test_node_and_gateway_that_followed_restored_monitors_rejoin(
+    cluster: ObservedCluster, operator: MonitorOperator, remedy: str
+) -> None:
+    cluster.control_processes("stop", "r01n01")
+    cluster.run_command("config", "set", "lease_grace_period", "1h")
+    cluster.control_processes("stop", *FOUNDERS)
+    for name in FOUNDERS:
+        shutil.copytree(cluster.get_data_directory(name), get_saved_directory(cluster, name))
+    cluster.control_processes("start", *FOUNDERS)
+    cluster.wait_until_down("r01n01")
+    cluster.create_objects().put_object("saved", KIB)
+    last_epoch = cluster.get_status()["epoch"]
+    cluster.control_processes("kill")
+    for name in FOUNDERS:
+        shutil.copytree(cluster.get_data_directory(name), cluster.directory / f"{name}.original")
+        restore_directory(cluster, name)
+    cluster.control_processes("start", *FOUNDERS, "r01n01", "gw1")
+    advance_epoch(cluster, last_epoch + 10)
+    wait_until(
+        lambda: cluster.read_log("r01n01").count("registered as") == 2,
+        "the node follows the restored monitors",
+    )
+    cluster.control_processes("stop", "r01n01")
+    cluster.control_processes("stop", *FOUNDERS)
+
+    cluster.control_processes("start", *list_node_names(cluster))
+    if remedy == "recovery":
+        recover_one_monitor(operator)
+    else:
+        for name in FOUNDERS:
+            (cluster.directory / f"{name}.original").rename(get_saved_directory(cluster, name))
+            restore_directory(cluster, name)
+        cluster.control_processes("start", *FOUNDERS)
+    wait_until(lambda: read_with_key(cluster, {}) == 200, "the object is readable")
+    wait_until(cluster.has_all_pieces, "every node has caught up")
 
 
 def test_recovery_reads_a_survivor_on_a_read_only_file_system(

@@ -51,6 +51,11 @@ Task<> HistoryVerifier::run_surveys() {
     const bool is_new_leader = survey_time - kSurveyInterval < context_.election_time;
     if (context_.get_time() < survey_time && !is_new_leader) continue;
     survey_time = context_.get_time() + kSurveyInterval;
+    NodeSet conflicting_nodes;
+    for (const auto& [node, cause] : conflicts_) conflicting_nodes.insert(node);
+    has_conflicting_group_ =
+        !conflicts_.empty() &&
+        count_owners_per_group(context_.map, conflicting_nodes).maximum >= kConfirmationQuorum;
     const Status status = check_history();
     if (!std::exchange(had_conflict, !status) && !status) log_error("{}", status.error().message);
     if (context_.map.header.placement_id == kNoPlacement) continue;
@@ -107,7 +112,9 @@ Status HistoryVerifier::check_history() const {
     return make_lost_state_error("a node or gateway has a placement, and they have none");
   }
   // Single nodes can have followed another history, which must not stop the cluster.
-  if (conflicts_.empty() || conflicts_.size() < list_following_nodes().size()) return {};
+  if (conflicts_.empty() ||
+      (conflicts_.size() < list_following_nodes().size() && !has_conflicting_group_))
+    return {};
   return make_lost_state_error(conflicts_.begin()->second);
 }
 

@@ -48,6 +48,8 @@ class HistoryVerifier {
   std::map<NodeId, Observation> observations_;
   std::map<NodeId, std::string> conflicts_;  // Why the map does not continue that of the node.
   std::optional<Epoch> recovered_epoch_;     // Of a node that follows the monitors of a recovery.
+  // After a crash of all nodes, only the owners of one group may have the later maps.
+  bool has_conflicting_group_ = false;
   // A caller had a placement, unlike the leader.
   TimePoint missing_placement_expiry_time_ = TimePoint::min();
   TimePoint confirmation_expiry_time_ = TimePoint::min();

@@ -10,6 +10,10 @@ constexpr Duration kCallTimeout = 5s;
 // include 3 of them. The 4 other owners are too few to write, read or sync under the old monitors.
 constexpr int kMinWitnessCount = kReadQuorum;
 
+bool is_ancestor(const SurveyResponse& node, const ClusterMap& map) {
+  return check_ancestor(map, {node.placement_id, node.epoch, node.segment_id}).has_value();
+}
+
 }  // namespace
 
 Task<Status> NodeSurvey::fetch_map(Address address) {
@@ -38,7 +42,8 @@ Task<Status> NodeSurvey::survey_nodes(std::optional<Epoch> seal_epoch) {
 Task<Status> NodeSurvey::survey_addresses(std::vector<Address> addresses,
                                           std::optional<Epoch> seal_epoch) {
   std::map<Address, Future<Result<SurveyResponse>>> calls;
-  const SurveyNodeRequest request{get_map()->header.placement_id, seal_epoch};
+  PlacementId placement_id = get_map()->header.placement_id;
+  const SurveyNodeRequest request{placement_id, seal_epoch};
   for (const Address address : addresses) {
     calls[address] = rpc_client_.call(address, request, kCallTimeout);
   }
@@ -47,23 +52,37 @@ Task<Status> NodeSurvey::survey_addresses(std::vector<Address> addresses,
     if (has_error_code(response, ErrorCode::kFailedPrecondition))
       co_return Failure(response.error());
     if (!response || response->placement_id == kNoPlacement) continue;
-    const PlacementId placement_id = get_map()->header.placement_id;
-    if (placement_id != kNoPlacement && placement_id != response->placement_id) continue;
-    if (!check_ancestor(*get_map(),
-                        {response->placement_id, response->epoch, response->segment_id})) {
-      // The other sources may descend from monitors that were restored from copies.
-      if (!std::exchange(has_node_map_, true)) history_ = std::make_unique<MapHistory>(runtime_);
-      if (response->epoch <= get_map()->epoch) continue;
+    if (placement_id == kNoPlacement) placement_id = response->placement_id;
+    if (placement_id == response->placement_id) responses_[address] = *response;
+  }
+  co_return co_await fetch_newest_map();
+}
+
+// Some nodes, and the backup, may have followed monitors that were restored from copies. The
+// history segment of the most nodes decides which history is recovered.
+Task<Status> NodeSurvey::fetch_newest_map() {
+  std::map<std::uint64_t, int> counts_by_segment;
+  for (const auto& [address, response] : responses_) ++counts_by_segment[response.segment_id];
+  std::vector<std::pair<Address, SurveyResponse>> nodes(responses_.begin(), responses_.end());
+  std::ranges::sort(nodes, std::greater(), [&](const auto& entry) {
+    return std::pair(counts_by_segment[entry.second.segment_id], entry.second.epoch);
+  });
+  for (const auto& [address, response] : nodes) {
+    const bool is_more_common = counts_by_segment[response.segment_id] >
+                                counts_by_segment[get_map_identity(*get_map()).segment_id];
+    if (is_more_common && !is_ancestor(response, *get_map())) {
+      history_ = std::make_unique<MapHistory>(runtime_);
     }
-    if (response->epoch > get_map()->epoch ||
-        (response->epoch == get_map()->epoch && lacks_access_keys())) {
-      const Status status = co_await fetch_map(address);
-      if (!status || response->epoch > get_map()->epoch) {
-        co_return make_error(ErrorCode::kUnavailable, "cannot fetch epoch={} from node={}",
-                             response->epoch, response->name);
-      }
+    if (response.epoch < get_map()->epoch ||
+        (response.epoch == get_map()->epoch && !lacks_access_keys())) {
+      continue;
     }
-    responses_[address] = *response;
+    const Status status = co_await fetch_map(address);
+    if (has_error_code(status, ErrorCode::kFailedPrecondition)) continue;
+    if (!status || response.epoch > get_map()->epoch) {
+      co_return make_error(ErrorCode::kUnavailable, "cannot fetch epoch={} from node={}",
+                           response.epoch, response.name);
+    }
   }
   co_return {};
 }
@@ -71,7 +90,7 @@ Task<Status> NodeSurvey::survey_addresses(std::vector<Address> addresses,
 bool NodeSurvey::is_witness(const NodeInfo& node) const {
   const auto entry = responses_.find(node.address);
   return entry != responses_.end() && entry->second.name == node.name &&
-         entry->second.disk_id == node.disk_id;
+         entry->second.disk_id == node.disk_id && is_ancestor(entry->second, *get_map());
 }
 
 Status NodeSurvey::check_witnesses() const {

@@ -32,13 +32,13 @@ class NodeSurvey {
   std::vector<Address> list_witness_addresses() const;
 
  private:
+  Task<Status> fetch_newest_map();
   bool is_witness(const NodeInfo& node) const;
   Task<Status> survey_addresses(std::vector<Address> addresses, std::optional<Epoch> seal_epoch);
 
   Runtime& runtime_;
   RpcClient& rpc_client_;
   std::unique_ptr<MapHistory> history_ = std::make_unique<MapHistory>(runtime_);
-  bool has_node_map_ = false;  // The map is, or continues, that of a node.
   std::set<Address> addresses_;
   std::map<Address, SurveyResponse> responses_;
 };

@@ -119,6 +119,19 @@ class Recovery {
     co_return reply_count > 0 && is_monitor_quorum(calls.size(), recovered_count, reply_count);
   }
 
+  // Only the link from this machine to the leader may have failed.
+  Future<Result<EpochResponse>> request_epoch_through(Address forwarder) {
+    const ForwardToLeaderRequest request{get_map_identity(*survey_.get_map()), MethodId::kGetEpoch,
+                                         Buffer(serialize(GetEpochRequest{})), kMonitorTimeout};
+    Future<Result<EpochResponse>> result;
+    rpc_client_.call(forwarder, request, kMonitorTimeout)
+        .set_callback([result](const Result<ForwardToLeaderRequest::Response>& reply) {
+          result.set_value(reply ? deserialize<EpochResponse>(reply->payload)
+                                 : Failure(reply.error()));
+        });
+    return result;
+  }
+
   // Safety does not depend on this check. It keeps a mistake from replacing a working group. A
   // leader that is behind the nodes has lost its state, and a sealed node never follows one.
   Task<Status> check_no_leader() {
@@ -127,18 +140,21 @@ class Recovery {
       if (!co_await is_election_pending()) break;
       co_await runtime_.sleep_for(kElectionPollInterval);
     }
-    std::map<Address, Future<Result<EpochResponse>>> calls;
+    std::multimap<Address, Future<Result<EpochResponse>>> calls;
     for (const MonitorInfo& monitor : survey_.get_map()->header.monitors) {
-      calls[monitor.address] =
-          rpc_client_.call(monitor.address, GetEpochRequest{}, kMonitorTimeout);
+      calls.emplace(monitor.address,
+                    rpc_client_.call(monitor.address, GetEpochRequest{}, kMonitorTimeout));
+      if (survey_.get_map()->header.feature_version < kFeatureVersion3) continue;
+      calls.emplace(monitor.address, request_epoch_through(monitor.address));
     }
     for (const auto& [address, call] : calls) {
       const Result<EpochResponse> response = co_await call;
       if (!response || response->epoch < survey_.get_highest_epoch()) continue;
-      co_return make_error(ErrorCode::kUnsafe,
-                           "the monitors have a majority: leader={} has epoch={}; replace a lost "
-                           "monitor with `dodeca monitor add` and `dodeca monitor remove`",
-                           format_address(address), response->epoch);
+      co_return make_error(
+          ErrorCode::kUnsafe,
+          "the monitors have a majority: monitor={} has a leader at epoch={}; replace a lost "
+          "monitor with `dodeca monitor add` and `dodeca monitor remove`",
+          format_address(address), response->epoch);
     }
     co_return {};
   }

@@ -71,11 +71,18 @@ Task<Result<ChangeResponse>> MonitorGroupService::handle_request(AddMonitorReque
 
 Task<Result<MonitorDecision>> MonitorGroupService::evaluate_membership(
     std::vector<MonitorInfo> monitors) {
+  co_await context_.runtime.sleep_until(context_.election_time +
+                                        MonitorReservation::kDiscoveryTimeout);
+  // A stalled disk delays a reply only while the monitor has something to write.
+  DODECA_CO_RETURN_IF_ERROR(co_await context_.commit_commands({}));
   const std::uint64_t min_round = context_.raft.get_status().next_round;
   for (int tick_count = 0;; ++tick_count) {
     DODECA_CO_RETURN_IF_ERROR(co_await context_.raft.confirm_leadership());
-    const MonitorDecision decision = evaluate_monitor_majority(
-        monitors, context_.get_down_monitors(min_round), get_leased_scope(context_.map), {});
+    const MonitorDecision decision =
+        evaluate_monitor_majority(monitors,
+                                  add_reserved_monitor(context_.get_down_monitors(min_round),
+                                                       lease_queue_.get_reserved_monitor()),
+                                  get_leased_scope(context_.map), {});
     if (decision.is_safe || tick_count == raft::kMaxElectionTicks) co_return decision;
     co_await context_.runtime.sleep_for(raft::kTickInterval);
   }

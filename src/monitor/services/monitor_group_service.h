@@ -1,7 +1,7 @@
 #pragma once
 
 #include "map/machines.h"
-#include "monitor/leader/leader_context.h"
+#include "monitor/leader/lease_queue.h"
 
 namespace dodeca {
 
@@ -9,20 +9,22 @@ namespace dodeca {
 // leadership.
 class MonitorGroupService {
  public:
-  explicit MonitorGroupService(LeaderContext& context) : context_(context) {}
+  MonitorGroupService(LeaderContext& context, const LeaseQueue& lease_queue)
+      : context_(context), lease_queue_(lease_queue) {}
 
   Task<Result<ChangeResponse>> handle_request(AddMonitorRequest request);
   Task<Result<ChangeResponse>> handle_request(RemoveMonitorRequest request);
 
  private:
   Task<Result<ChangeResponse>> remove_monitor(RemoveMonitorRequest request);
-  // Counts only the `monitors` that reply after the call.
+  // Counts only the `monitors` that reply after the call, and that no roll is restarting.
   Task<Result<MonitorDecision>> evaluate_membership(std::vector<MonitorInfo> monitors);
   Task<Result<ChangeResponse>> change_monitors(Task<Status> change, ChangeOrigin origin,
                                                std::string message);
   Status validate_new_monitor(const AddMonitorRequest& request) const;
 
   LeaderContext& context_;
+  const LeaseQueue& lease_queue_;
   Semaphore removal_permit_{1};
 };
 

@@ -105,6 +105,24 @@ TEST(MonitorRemovalTest, DoesNotCountAMonitorThatHasJustFailed) {
   EXPECT_EQ(cluster.get_map().header.monitors.size(), 5);
 }
 
+TEST(MonitorRemovalTest, DoesNotCountAnIdleMonitorWithAStalledDisk) {
+  ScriptedCluster cluster({.monitor_count = 3});
+  cluster.simulator.run_for(20s);
+  const MachineList followers = list_followers(cluster);
+  cluster.set_disk_stalled(*followers[0], true);
+  const Result<ChangeResponse> response =
+      cluster.call_leader(RemoveMonitorRequest{followers[1]->name});
+  ASSERT_TRUE(response) << response.error().message;
+  EXPECT_TRUE(response->refusal);
+}
+
+TEST(MonitorRemovalTest, DoesNotCountTheMonitorThatARollRestarts) {
+  ScriptedCluster cluster({.monitor_count = 3});
+  cluster.simulator.run_for(5s);
+  ASSERT_TRUE(cluster.call_leader(RenewMaintenanceRequest{1, MonitorId{1}}));
+  EXPECT_TRUE(cluster.call_leader(RemoveMonitorRequest{"mon2"}).value().refusal);
+}
+
 TEST(MonitorRemovalTest, ConcurrentRemovalsKeepAMajorityOutsideOfLeases) {
   ScriptedCluster cluster({.monitor_count = 6});
   ASSERT_TRUE(cluster.wait_for_all_pieces(10s));

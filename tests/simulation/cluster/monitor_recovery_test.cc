@@ -317,6 +317,15 @@ TEST_P(MonitorRecoveryTest, IsRefusedDuringAnElection) {
   cluster_.start_machine(leader);
 }
 
+TEST_P(MonitorRecoveryTest, IsRefusedIfOnlyItsLinkToTheLeaderHasFailed) {
+  const auto partition = cluster_.add_partition({{monitor_}, {&cluster_.get_leader()}});
+  workload_.set_enabled(false);
+  const Result<RecoveryOutcome> outcome = recover_from_backup();
+  cluster_.remove_partition(partition);
+  ASSERT_FALSE(outcome);
+  EXPECT_THAT(outcome.error().message, HasSubstr("the monitors have a majority"));
+}
+
 TEST_P(MonitorRecoveryTest, KeepsTheGracePeriodOfAReleasedLease) {
   ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"down_out_timeout", "5s"}));
   Machine& node = *cluster_.get_nodes()[11];

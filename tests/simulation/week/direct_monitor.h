@@ -48,7 +48,9 @@ struct DirectMonitor {
   MonitorStateMachine state_machine{process};
   DirectLog log{process, state_machine};
   LeaderContext context{process, state_machine, log};
-  Leader leader{context};
+  RpcClient rpc_client{process, {}, process.get_host()};  // Unused, since no survey runs.
+  HistoryVerifier verifier{context, rpc_client};
+  Leader leader{context, verifier};
   TopologyService topology{context, leader.get_detector(), leader.get_move_scheduler()};
   std::function<void()> map_observer;
 };

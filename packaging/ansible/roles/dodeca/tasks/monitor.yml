@@ -9,7 +9,7 @@
 
 - name: List the monitors of an existing cluster
   ansible.builtin.command:
-    argv: ["{{ dodeca_binary }}", status, --json, --timeout=5s, "{{ dodeca_admin_flag }}"]
+    argv: ["{{ dodeca_binary }}", status, --json, --timeout=15s, "{{ dodeca_admin_flag }}"]
   delegate_to: localhost
   become: false
   register: dodeca_monitor_status
