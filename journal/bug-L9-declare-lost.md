@@ -17,6 +17,7 @@ was lost although no disk had failed.
 unavailable again.
 
 **Tests.** The three `RetainedHolderTest` cases in which such a node returns failed before the fix. The simulator's operator again
-declares any down node lost, without regard to the damage budget (T5), at feature version 3.
+declares any down node lost, without regard to the damage budget (T5), at feature version 3. The other two parts of T5 needed no
+change of the product: `CatchUpOnACongestedDiskFinishesAndFailsNoClient` covers a congested disk again, and the manual gives the throttle of the week of 15 swaps.
 
 **Cost.** That of L2. `dodeca node remove` of a node that is declared lost still gives up its pieces.

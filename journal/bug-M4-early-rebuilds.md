@@ -16,4 +16,4 @@ before the rack's first return postpones it.
 **Cost.** A lease that covers a dead node delays the rest of its rebuild. `node declare-lost` ends that lease.
 
 The opposite mistake is fixed too: a group with fewer than 10 owners up waited for its destination's four running rebuilds, although a new owner
-accepts writes at once.
+accepts writes at once (`GroupWithoutAWriteQuorumDoesNotWaitForRunningRebuilds`).

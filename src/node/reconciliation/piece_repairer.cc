@@ -33,6 +33,26 @@ std::vector<BlockRange> split_into_ranges(const BlobReference& blob,
   return ranges;
 }
 
+// Fails if the disk returns a damaged block of one of `ids`, whose write is then incomplete again.
+Task<Status> read_back_writes(Store& store, ShardId shard, std::vector<WriteId> ids) {
+  std::vector<BlobReference> blobs;
+  for (const WriteId& id : ids) {
+    const auto write = co_await store.fetch_write(shard, id);
+    DODECA_CO_RETURN_IF_ERROR(write);
+    if (*write) std::ranges::copy((*write)->record.blobs, std::back_inserter(blobs));
+  }
+  DODECA_CO_RETURN_IF_ERROR(co_await store.verify_blobs(shard, std::move(blobs)));
+  for (const WriteId& id : ids) {
+    const auto write = co_await store.fetch_write(shard, id);
+    DODECA_CO_RETURN_IF_ERROR(write);
+    if (!*write || (*write)->has_pieces) continue;
+    co_return make_error(ErrorCode::kCorruption,
+                         "a copied piece of group={} is damaged on the disk",
+                         to_integer(shard.group));
+  }
+  co_return {};
+}
+
 }  // namespace
 
 bool is_copy_runnable(const ClusterMap& map, ShardId shard) {
@@ -203,9 +223,11 @@ Task<Status> PieceRepairer::repair_page(ShardState& shard, const std::vector<Wri
   }
   co_await finish_run(run);
   Status status;
+  std::vector<WriteId> completed_ids;
   for (const WriteRepair& repair : run.writes) {
     if (repair.status) {
       record_outcome(shard, repair);
+      if (repair.is_complete) completed_ids.push_back(repair.write.id);
     } else if (has_error_code(repair.status, ErrorCode::kNotFound) &&
                shard.role == ShardRole::kOwner) {
       const bool is_provisional = !staged_link_ids.contains(repair.write.id);
@@ -213,6 +235,10 @@ Task<Status> PieceRepairer::repair_page(ShardState& shard, const std::vector<Wri
     } else if (!has_error_code(status, ErrorCode::kNoSpace)) {
       status = repair.status;
     }
+  }
+  if (*cause == Cause::kMoveRemainder && !completed_ids.empty()) {
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await read_back_writes(store_, shard.id, std::move(completed_ids)));
   }
   co_return status;
 }

@@ -49,7 +49,14 @@ class CatchUpPacingTest : public testing::Test {
       request.blob = {1, ++blob_count_};
       request.begin_epoch = cluster_.get_map().epoch;
       request.blocks = {encode_row(request.blob, 0, Buffer(std::string(8 << 10, 'c')))[0]};
-      std::ignore = connection.get_rpc_client().call(node_->address, request, 1s);
+      connection.get_rpc_client()
+          .call(node_->address, request, 1s)
+          .set_callback(
+              [this, start_time = cluster_.simulator.get_time()](Result<EmptyResponse> response) {
+                client_failure_count_ += !response;
+                max_client_latency_ =
+                    std::max(max_client_latency_, cluster_.simulator.get_time() - start_time);
+              });
     }
     cluster_.simulator.schedule_event(20ms, [this] { send_client_blocks(); });
   }
@@ -77,6 +84,8 @@ class CatchUpPacingTest : public testing::Test {
   SimulatedCluster::PartitionHandle partition_;
   std::uint64_t blob_count_ = 0;
   bool has_clients_ = true;
+  int client_failure_count_ = 0;
+  Duration max_client_latency_{};
 };
 
 TEST_F(CatchUpPacingTest, ClientsOnAnIdleCpuDoNotPaceIt) {
@@ -88,6 +97,16 @@ TEST_F(CatchUpPacingTest, PacedCatchUpFinishesUnderLoad) {
   start_catch_up(kSaturatedCpuDelay);
   EXPECT_FALSE(wait_for_catch_up(5 * kUnpacedTimeout / 2));
   EXPECT_TRUE(wait_for_catch_up(3s));
+}
+
+TEST_F(CatchUpPacingTest, CatchUpOnACongestedDiskFinishesAndFailsNoClient) {
+  node_->disk->get_options().latency = {3ms, 4ms};
+  start_catch_up(kIdleCpuDelay);
+  max_client_latency_ = 0s;
+  EXPECT_TRUE(wait_for_catch_up(20s));
+  cluster_.simulator.run_for(1s);
+  EXPECT_EQ(client_failure_count_, 0);
+  EXPECT_LT(max_client_latency_, 100ms) << "the default client_latency_target";
 }
 
 TEST_F(CatchUpPacingTest, PacingEndsWhenTheCpuIsIdle) {

@@ -1,3 +1,4 @@
+#include "node/reconciliation/skipped_writes.h"
 #include "simulation/cluster/scripted_cluster.h"
 
 namespace dodeca {
@@ -167,6 +168,15 @@ TEST_F(LostObjectTest, DeletionAfterARefusedRevisionFinishesTheRebuild) {
   ASSERT_TRUE(cluster_.delete_object("recent"));
   EXPECT_TRUE(cluster_.wait_for_all_pieces(20s));
   EXPECT_FALSE(cluster_.change_node(NodeAction::kRemove, *owners_[2]).value().refusal);
+}
+
+TEST_F(LostObjectTest, FiveReplacedDisksAreReportedAfterTheConfirmationDelay) {
+  replace_disks(get_owners(0, 5));
+  cluster_.simulator.run_for(8s);
+  ASSERT_TRUE(cluster_.wait_for_all_pieces(30s));
+  expect_read_is_unavailable("old0");
+  cluster_.simulator.run_for(SkippedWrites::kConfirmationDelay + 2s);
+  EXPECT_EQ(cluster_.get_status().lost_object_count, kOldObjectCount);
 }
 
 TEST_F(LostObjectTest, GroupWithFiveLostDisksReopensAndNamesEveryObject) {

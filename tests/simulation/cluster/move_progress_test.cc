@@ -113,6 +113,23 @@ TEST_F(MoveProgressTest, StatusNamesADestinationThatFillsDuringTheCopy) {
   EXPECT_TRUE(wait_for_idle_rebalance(cluster_, 1min));
 }
 
+TEST_F(MoveProgressTest, RemainderIsReadBackBeforeTheRelease) {
+  // With two leased owners, the copy finishes and the switch waits.
+  const NodeSelector selector{.racks = {"r11", "r12"}};
+  ASSERT_FALSE(cluster_.call_leader(RequestMaintenanceRequest{selector, 1h}).value().refusal);
+  ASSERT_TRUE(cluster_.change_node(NodeAction::kDrain, source_));
+  cluster_.simulator.run_for(5s);
+  ASSERT_TRUE(cluster_.put_object("remainder", kObjectSize));
+  ASSERT_TRUE(cluster_.call_leader(ReleaseMaintenanceRequest{selector}));
+  constexpr std::uint64_t kPieceSize = kObjectSize / kDataSlotCount;
+  const Store& store = destination_.node->get_store();
+  ASSERT_TRUE(cluster_.simulator.run_until(
+      [&] { return store.find_shard(GroupId{0})->piece_bytes == 2 * kPieceSize; }, 30s));
+  destination_.disk->flip_bit("segment-000000000001", kPieceSize * 3 / 2 + kMaxBlockSize / 2);
+  ASSERT_TRUE(wait_for_idle_rebalance(cluster_, 30s));
+  EXPECT_TRUE(cluster_.run_audit().is_clean());
+}
+
 // The parameter is the number of tag changes during the rebuild.
 class RelinkedBlobTest : public MoveProgressTest, public testing::WithParamInterface<int> {};
 

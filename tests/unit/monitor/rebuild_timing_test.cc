@@ -1,3 +1,5 @@
+#include "map/availability.h"
+#include "map/id_ranges.h"
 #include "unit/monitor/monitor_fixture.h"
 
 namespace dodeca {
@@ -63,6 +65,19 @@ TEST_F(RebuildTimingTest, LeaseOfAnOutNodeHoldsItsRemainingRebuilds) {
   ASSERT_FALSE(call_leader(RequestMaintenanceRequest{{.nodes = {"r5n2"}}, 20s}).refusal);
   nodes_["r5n0"].verifies_slots = nodes_["r5n1"].verifies_slots = true;
   expect_next_rebuild_after(25s, count_slots("r5n2"));
+}
+
+TEST_F(RebuildTimingTest, GroupWithoutAWriteQuorumDoesNotWaitForRunningRebuilds) {
+  for (auto& [name, node] : nodes_) node.verifies_slots = false;
+  const std::vector<std::string> names = {"r5n0", "r5n1", "r6n0", "r6n1", "r7n0", "r7n1"};
+  stop_nodes(names);
+  for (const std::string& name : names)
+    call_leader(ChangeNodeRequest{NodeAction::kDeclareLost, name});
+  EXPECT_TRUE(wait_until([&] {
+    return std::ranges::all_of(get_group_ids(get_map()), [&](GroupId group) {
+      return get_up_slots(get_map(), group).size() >= kWriteQuorum;
+    });
+  }));
 }
 
 // The parameter is the number of nodes in the new rack.
