@@ -69,7 +69,8 @@ TEST_F(RebuildTimingTest, LeaseOfAnOutNodeHoldsItsRemainingRebuilds) {
 
 TEST_F(RebuildTimingTest, GroupWithoutAWriteQuorumDoesNotWaitForRunningRebuilds) {
   for (auto& [name, node] : nodes_) node.verifies_slots = false;
-  const std::vector<std::string> names = {"r5n0", "r5n1", "r6n0", "r6n1", "r7n0", "r7n1"};
+  const std::vector<std::string> names = {"r5n0", "r5n1", "r6n0", "r6n1",
+                                          "r7n0", "r7n1", "r8n0", "r8n1"};
   stop_nodes(names);
   for (const std::string& name : names)
     call_leader(ChangeNodeRequest{NodeAction::kDeclareLost, name});
