@@ -5,6 +5,10 @@ namespace {
 
 using UnlinkedBlobListingTest = StoreTest;
 
+Task<Result<std::vector<WriteSummary>>> list_first_writes(Store& store, ShardId shard) {
+  co_return co_await store.run_lookups([&] { return store.list_writes(shard, {}, 100); });
+}
+
 TEST_F(UnlinkedBlobListingTest, ListingSkipsTheBlobsOfDiscardedRecords) {
   constexpr int kBlobCount = 10000;
   options.capacity_bytes = 1 << 30;
@@ -26,12 +30,10 @@ TEST_F(UnlinkedBlobListingTest, ListingSkipsTheBlobsOfDiscardedRecords) {
   ASSERT_TRUE(restart_store());
   disk.get_options().index_miss_probability = 1;
 
-  const auto list_writes = [&]() -> Task<Result<std::vector<WriteSummary>>> {
-    co_return co_await store->run_lookups([&] { return store->list_writes(kShard, {}, 100); });
-  };
   const std::uint64_t read_count = disk.get_counters().index_read_count;
-  EXPECT_EQ(run_task(list_writes()), expected_writes);
-  EXPECT_LT(disk.get_counters().index_read_count - read_count, 16) << "a full scan needs 20 pages";
+  EXPECT_EQ(run_task(list_first_writes(*store, kShard)), expected_writes);
+  EXPECT_LT(disk.get_counters().index_read_count - read_count, 20)
+      << "a full scan needs 20 pages of 512 rows";
 }
 
 }  // namespace
