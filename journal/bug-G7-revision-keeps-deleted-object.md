@@ -9,6 +9,9 @@
 **Fix.** A revision reads the key again before its stage, and requests no repair from an owner that has a later write. A rejected revision or
 completion is committed as a tombstone with the lowest tag, which the saved version removes. That needs no new message.
 
-**Tests.** `OverlappingDeletionFreesThePieces`, and `ConcurrentCompletionsAgreeOnOneObject` for the losing completion.
+A second test found that the refused revision of a lost object kept its group unavailable after the object was deleted. So every failed revision
+without a proposal is withdrawn.
+
+**Tests.** `RefusedRevisionTest`, `OverlappingDeletionFreesThePieces`, and `ConcurrentCompletionsAgreeOnOneObject` for the losing completion.
 
 **Cost.** One read per revision, and one message per owner after a rejection.

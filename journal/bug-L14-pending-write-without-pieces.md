@@ -14,4 +14,6 @@ of becoming void; see [G3](bug-G3-conditional-writes-fail.md).
 **Tests.** `ProposalWithSevenPiecesDoesNotReplaceASavedVersion` and `CommitOnlyOnAReturningDiskAllowsNoSecondCreation`. The model has pieces and
 returning disks now. It needs the stage check at seed 91, but not the copy of the base within 100,000 seeds, so that rule is argued.
 
+**Open.** Guards need feature version 3, so the second case remains until `dodeca cluster upgrade`. `UnguardedCreationTest` has the expected failure.
+
 **Cost.** One more round without a sync when a writer completes another's write.

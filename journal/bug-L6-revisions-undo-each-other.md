@@ -12,4 +12,6 @@ A retry after the stage has seen a newer revision would have been cheaper, but l
 
 **Tests.** `test_write_order.py`, which fails on release 0.2, and `RevisionsOfOneBaseDoNotUndoEachOther`.
 
-**Cost.** A tag or metadata change has four durable rounds instead of two, and leaves two register tombstones.
+**Cost.** A tag or metadata change has four durable rounds instead of two, and leaves two register tombstones. A second test found that
+48 clients that tag one key fell from 8,683 to 168 responses in 15 s. A tag change replaces all tags, so it now succeeds without a ballot once a
+concurrent one is saved (`ConcurrentTagChangesShareARevision`).

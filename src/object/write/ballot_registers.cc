@@ -22,6 +22,11 @@ Epoch BallotRegisters::get_checkpoint_horizon() const {
   return map->get_group(get_group_of_key(*map, writer_.key)).checkpoint.horizon;
 }
 
+TimePoint BallotRegisters::compute_round_deadline() const {
+  return connection_.get_runtime().get_time() +
+         connection_.get_write_flow_control().scale_timeout(kMinWriteRequestTimeout);
+}
+
 bool BallotRegisters::refresh_horizon() {
   const Epoch previous_horizon = std::exchange(horizon_, get_checkpoint_horizon());
   return horizon_ != previous_horizon;

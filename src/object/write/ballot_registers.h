@@ -55,12 +55,13 @@ class BallotRegisters {
       if (get_checkpoint_horizon() != horizon_) return report_checkpoint<RoundTask>();
       return round(route, std::exchange(is_repeated, true));
     };
-    const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
-    co_return co_await retry_while_fenced(connection_, writer_.key, deadline, attempt);
+    co_return co_await retry_while_fenced(connection_, writer_.key, compute_round_deadline(),
+                                          attempt);
   }
 
  private:
   Epoch get_checkpoint_horizon() const;
+  TimePoint compute_round_deadline() const;
   template <class RoundTask>
   RoundTask report_checkpoint() {
     co_return make_error(ErrorCode::kUnavailable, "a checkpoint has passed horizon={}", horizon_);

@@ -75,31 +75,44 @@ Task<Status> BlobUpload::flush_batch() {
 
 Task<> BlobUpload::upload_batch(BlocksBySlot batch) {
   ++running_batch_count_;
-  const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
-  const Status status = co_await retry_while_fenced(
-      connection_, record_.key, deadline,
-      [&](const GroupRoute& route) { return run_batch_round(route, batch); });
+  BatchCalls calls;
+  Status status;
+  do {
+    const GroupRoute route = make_route(connection_, record_.key);
+    status = co_await run_batch_round(route, batch, calls);
+  } while (has_error_code(status, ErrorCode::kStaleEpoch));
   if (status_) status_ = status;
   --running_batch_count_;
   batch_finished_.notify_all();
 }
 
-Task<Status> BlobUpload::run_batch_round(const GroupRoute& route, const BlocksBySlot& batch) {
+Task<Status> BlobUpload::run_batch_round(const GroupRoute& route, const BlocksBySlot& batch,
+                                         BatchCalls& calls) {
   WriteFlowControl& flow = connection_.get_write_flow_control();
   const WriteCharge charge = compute_write_charge(WriteLane::kStreamed, batch.front());
   RoundOptions options = make_write_round_options(connection_, route, charge.lane);
   *incomplete_slots_ = *incomplete_slots_ | (SlotSet::make_full() - options.initial_slots);
   const auto send = [&](HolderIndex slot) {
-    const Future<Result<EmptyResponse>> future;
+    const NodeId node = route.holders[slot].node;
+    const Epoch start_epoch = connection_.get_map()->get_node(node).start_epoch;
+    std::shared_ptr<BatchCall>& call = calls[slot];
+    if (call && call->node == node && call->start_epoch == start_epoch) {
+      call->reply = {};
+      if (call->has_succeeded) call->reply.set_value(EmptyResponse{});
+      return call->reply;
+    }
+    call = std::make_shared<BatchCall>(BatchCall{node, start_epoch});
     const PutBlocksRequest request{route.make_header(slot), record_.id, record_.begin_epoch,
                                    batch[slot]};
     flow.prepare_call(route.holders[slot], request, charge,
                       flow.scale_timeout(kMinWriteRequestTimeout))
-        .set_callback([slots = incomplete_slots_, slot, future](Result<EmptyResponse> reply) {
+        .set_callback([slots = incomplete_slots_, slot, call](Result<EmptyResponse> reply) {
           if (!reply) slots->insert(slot);
-          future.set_value(std::move(reply));
+          if (!reply) call->node = kNoNode;
+          call->has_succeeded = reply.has_value();
+          call->reply.set_value(std::move(reply));
         });
-    return future;
+    return call->reply;
   };
   const TimePoint start_time = connection_.get_runtime().get_time();
   DODECA_CO_RETURN_IF_ERROR(

@@ -27,11 +27,21 @@ class BlobUpload {
   const Status& get_status() const { return status_; }
 
  private:
+  // The request of one batch to one owner. Owners do not fence it, so it outlasts its round.
+  struct BatchCall {
+    NodeId node = kNoNode;  // Also after a failure.
+    Epoch start_epoch = 0;  // Of the owner's process.
+    bool has_succeeded = false;
+    Future<Result<EmptyResponse>> reply;  // For the latest round.
+  };
+  using BatchCalls = std::array<std::shared_ptr<BatchCall>, kSlotCount>;
+
   void append_to_row(const Buffer& data);
   void encode_current_row();
   Task<Status> flush_batch();
   Task<> upload_batch(BlocksBySlot batch);
-  Task<Status> run_batch_round(const GroupRoute& route, const BlocksBySlot& batch);
+  Task<Status> run_batch_round(const GroupRoute& route, const BlocksBySlot& batch,
+                               BatchCalls& calls);
   Task<> backfill_replaced_owners();
 
   ClusterConnection& connection_;

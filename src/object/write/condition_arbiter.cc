@@ -31,6 +31,13 @@ std::uint64_t get_last_revision_counter(const Tag& tag) {
   return tag.revisions.size() == kRevisionKindCount ? tag.revisions.back().counter : 0;
 }
 
+// Requires: both tags have the same content.
+bool has_later_tag_revision(const Tag& tag, const Tag& base) {
+  const std::uint64_t counter = get_last_revision_counter(tag);
+  return counter > get_last_revision_counter(base) ||
+         (counter > 0 && tag.revisions.front() > base.revisions.front());
+}
+
 Failure make_interruption_error(std::string_view cause) {
   return make_error(ErrorCode::kUnavailable,
                     "an interrupted conditional write of the key is unresolved: {}", cause);
@@ -38,7 +45,8 @@ Failure make_interruption_error(std::string_view cause) {
 
 bool is_rejection(const auto& status) {
   return has_error_code(status, ErrorCode::kConditionFailed) ||
-         has_error_code(status, ErrorCode::kNotFound);
+         has_error_code(status, ErrorCode::kNotFound) ||
+         has_error_code(status, ErrorCode::kAlreadyExists);
 }
 
 }  // namespace
@@ -285,6 +293,11 @@ Task<Status> ConditionArbiter::evaluate_condition() {
   if (intent_.revision) {
     if (attributes == nullptr || !has_same_content(latest_->version->tag, intent_.revision->base))
       co_return make_error(ErrorCode::kNotFound, "the base of the revision is superseded");
+    if (intent_.revision->kind == RevisionKind::kTags && latest_->is_saved &&
+        has_later_tag_revision(latest_->version->tag, intent_.revision->base)) {
+      co_return make_error(ErrorCode::kAlreadyExists,
+                           "a concurrent revision has replaced the tags");
+    }
     record_.version->attributes = *attributes;
   }
   const bool holds = intent_.revision ? intent_.revision->update(record_.version->attributes)

@@ -39,10 +39,10 @@ class ConditionArbiter {
       : connection_(context.connection), intent_(std::move(intent)), registers_(context, record_) {}
 
   // Returns how the write must be committed, which holds until the next checkpoint. Call it again
-  // after each fence rejection. The write never takes effect after kConditionFailed, or after
-  // kNotFound, which means that the upload is closed or that the base of the revision is
-  // superseded. Requires: the write is staged, which took `stage_duration`, and a majority probe
-  // has succeeded.
+  // after each fence rejection. The write never takes effect after kConditionFailed, kNotFound (the
+  // upload is closed, or the base of the revision is superseded) or kAlreadyExists (a concurrent
+  // revision has replaced the tags). Requires: the write is staged, which took `stage_duration`,
+  // and a majority probe has succeeded.
   Task<Result<Decision>> choose_version(WriteRecord record, Duration stage_duration);
   // Instead of choose_version: proposes nothing, and commits the pending write of `key` if
   // `is_selected` accepts it.

@@ -69,12 +69,14 @@ Task<Status> QuorumWrite::commit_links(std::vector<BlobReference> blobs,
   record_.blobs = std::move(blobs);
   has_links_ = true;
   const Status status = co_await commit(std::move(attributes));
-  if (arbiter_ && (has_lost_blob_ || has_error_code(status, ErrorCode::kConditionFailed) ||
-                   has_error_code(status, ErrorCode::kNotFound))) {
+  // The withdrawn record may remain for a while, so it must not be the only one with a lost blob.
+  const bool is_rejected = has_error_code(status, ErrorCode::kConditionFailed) ||
+                           has_error_code(status, ErrorCode::kNotFound);
+  if (!status && arbiter_ && (base_tag_ || is_rejected)) {
     co_await arbiter_->withdraw_write(record_);
   }
   // Without a tag, no commit was sent.
-  if (status || has_error_code(status, ErrorCode::kConditionFailed) || (has_tag_ && !base_tag_) ||
+  if (status || (has_tag_ && (!base_tag_ || status.error().code != ErrorCode::kUnavailable)) ||
       !has_lost_blob_) {
     co_return status;
   }
@@ -162,13 +164,14 @@ Task<Status> QuorumWrite::save_version(Version version) {
   last_batch_ = upload_.take_last_batch();
   if (upload_.get_size() > 0) record_.blobs = {{record_.id, upload_.get_size()}};
   Status status;
-  // The repair of linked blobs has no timeout while it advances.
+  const auto attempt = [this](const GroupRoute& route) { return run_attempt(route); };
+  // Neither the owners' queues nor the repair of linked blobs has a timeout while it advances.
   do {
     const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
-    status =
-        co_await retry_while_fenced(connection_, record_.key, deadline,
-                                    [this](const GroupRoute& route) { return run_attempt(route); });
-  } while (!status && !has_lost_blob_ && std::exchange(has_repair_progressed_, false));
+    status = co_await retry_while_fenced(connection_, record_.key, deadline, attempt);
+  } while (
+      !status && !has_lost_blob_ &&
+      (std::exchange(has_repair_progressed_, false) || (is_fenced_ && requests_.take_wait_flag())));
   if (!status && arbiter_) arbiter_->abandon_write();
   // A failed batch explains why the owners lack pieces.
   co_return status || upload_.get_status() ? status : upload_.get_status();
@@ -283,9 +286,13 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
     request.should_repair = may_lack_blocks && incomplete_slots_.contains(slot) &&
                             (has_links_ || upload_.has_streamed_batches());
     has_requested_repair |= request.should_repair;
-    return flow.prepare_call(owner, request, compute_write_charge(charge.lane, request.blocks),
-                             flow.scale_timeout(request.should_repair ? kRepairRequestTimeout
-                                                                      : kMinWriteRequestTimeout));
+    return OrderedRequests::Call{
+        requests_,
+        owner,
+        request,
+        compute_write_charge(charge.lane, request.blocks),
+        flow.scale_timeout(request.should_repair ? kRepairRequestTimeout : kMinWriteRequestTimeout),
+        connection_.get_map()->get_node(owner.node).start_epoch};
   };
   const auto handle = [&](HolderIndex slot, const PutWriteResponse& response) {
     if (response.highest_tag > highest_tag_) highest_tag_ = *response.highest_tag;
@@ -311,6 +318,7 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
   };
   const Status status =
       co_await run_owner_round(connection_, route, std::move(options), send, handle);
+  is_fenced_ = has_error_code(status, ErrorCode::kStaleEpoch);
   // The time of a repair is not that of the owners' queues.
   if (status && !has_requested_repair) flow.record_quorum(route, charge, start_time);
   // The fenced owners have discarded their blocks.

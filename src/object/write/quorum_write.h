@@ -3,6 +3,7 @@
 #include "object/object_client.h"
 #include "object/write/blob_upload.h"
 #include "object/write/condition_arbiter.h"
+#include "object/write/ordered_requests.h"
 #include "object/write/version_time.h"
 
 namespace dodeca {
@@ -73,6 +74,7 @@ class QuorumWrite final : public ObjectWriter {
   ClusterConnection& connection_;
   WriteRecord record_;  // In the staged state.
   BlobUpload upload_{connection_, record_};
+  OrderedRequests requests_{connection_.get_write_flow_control()};
   BlocksBySlot last_batch_;
   std::array<NodeId, kSlotCount> last_batch_receivers_;  // kNoNode if it must be sent.
   SlotSet incomplete_slots_;                             // Have reported missing pieces.
@@ -88,6 +90,7 @@ class QuorumWrite final : public ObjectWriter {
   int staged_owner_count_ = 0;  // In the present attempt.
   bool has_other_versions_ = false;
   bool has_links_ = false;
+  bool is_fenced_ = false;  // The last round.
   bool may_repair_ = true;
   bool is_write_back_ = false;
   bool has_repair_progressed_ = false;  // Of links, in the present series of attempts.

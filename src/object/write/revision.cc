@@ -16,8 +16,7 @@ Task<Result<ObjectAttributes>> write_revision(ReadContext& context, ProposalFini
     if (!latest || latest->record.blobs != base.blobs ||
         latest->record.version->attributes.etag != base.version->attributes.etag) {
       // The revision directly precedes the write that has superseded `base`.
-      if (!update(base.version->attributes)) co_return make_condition_error();
-      co_return std::move(base.version->attributes);
+      break;
     }
     if (!status && has_same_content(latest->record.version->tag, base.version->tag)) {
       co_return make_error(ErrorCode::kUnavailable, "cannot revise the object: {}",
@@ -29,11 +28,15 @@ Task<Result<ObjectAttributes>> write_revision(ReadContext& context, ProposalFini
                       std::make_unique<ConditionArbiter>(context, std::move(intent)));
     status = co_await write.commit_revision(base);
     if (status) co_return write.get_committed_record().version->attributes;
+    // The revision directly precedes the one that has replaced all tags.
+    if (has_error_code(status, ErrorCode::kAlreadyExists)) break;
     if (!has_error_code(status, ErrorCode::kNotFound) &&
         !has_error_code(status, ErrorCode::kFailedPrecondition)) {
       co_return Failure(status.error());
     }
   }
+  if (!update(base.version->attributes)) co_return make_condition_error();
+  co_return std::move(base.version->attributes);
 }
 
 }  // namespace dodeca

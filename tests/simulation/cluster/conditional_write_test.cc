@@ -6,6 +6,7 @@
 #include "object/write/version_time.h"
 #include "simulation/cluster/checked_cluster.h"
 #include "simulation/cluster/garbage_checker.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -16,6 +17,9 @@ constexpr int kAnyNumber = -1;
 // The ETag of the object is a number, and an absent object counts as 0.
 class ConditionalWriteTest : public testing::Test {
  protected:
+  explicit ConditionalWriteTest(FeatureVersion version = kLatestFeatureVersion)
+      : cluster_(
+            1, {.settings = {{"max_write_duration", "60s"}}, .initial_feature_version = version}) {}
   ~ConditionalWriteTest() override { rare_path_counts = nullptr; }
   void SetUp() override {
     rare_path_counts = &path_counts_;
@@ -178,6 +182,24 @@ class ConditionalWriteTest : public testing::Test {
     }
     cluster_.remove_partition(partition);
   }
+  // Both are interrupted, and only the returning disk has a commit of the first.
+  void return_disk_after_two_creations() {
+    start_checkpoint();
+    const WriteRecord first_write = interrupt_proposal(1).value();
+    finish_checkpoint();
+    store_record(0, first_write);  // The owner has not received the checkpoint's map yet.
+    Machine& owner = get_owner(0);
+    cluster_.crash_machine(owner, CrashMode::kKill);
+    const SimulatedDisk::Snapshot old_disk = owner.disk->take_snapshot();
+    cluster_.replace_disk(owner, {});
+    cluster_.start_machine(owner);
+    ASSERT_TRUE(wait_for_all_owners());
+    interrupt_proposal(2);
+    cluster_.replace_disk(owner, old_disk);
+    cluster_.start_machine(owner);
+    ASSERT_TRUE(wait_for_all_owners());
+    cluster_.simulator.run_for(5s);
+  }
   void expect_one_creation() {
     const Status status = run_on_gateway(replace_number(get_gateway(0), 0, 2));
     ASSERT_TRUE(status || status.error().code == ErrorCode::kConditionFailed)
@@ -187,7 +209,7 @@ class ConditionalWriteTest : public testing::Test {
   }
 
   RarePathCounts path_counts_;
-  CheckedCluster cluster_{1, {.settings = {{"max_write_duration", "60s"}}}};
+  CheckedCluster cluster_;
   std::string key_name_ = "counter";
   int finished_count_ = 0;
   int replaced_number_ = 0;  // By try_creation.
@@ -338,26 +360,33 @@ TEST_F(ConditionalWriteTest, CollectedDeletionOfACreationIsNotUndone) {
 }
 
 TEST_F(ConditionalWriteTest, CommitOnlyOnAReturningDiskAllowsNoSecondCreation) {
-  start_checkpoint();
-  const WriteRecord first_write = interrupt_proposal(1).value();
-  finish_checkpoint();
-  store_record(0, first_write);  // The owner has not received the checkpoint's map yet.
-  Machine& owner = get_owner(0);
-  cluster_.crash_machine(owner, CrashMode::kKill);
-  const SimulatedDisk::Snapshot old_disk = owner.disk->take_snapshot();
-  cluster_.replace_disk(owner, {});
-  cluster_.start_machine(owner);
-  ASSERT_TRUE(wait_for_all_owners());
-  interrupt_proposal(2);
-  cluster_.replace_disk(owner, old_disk);
-  cluster_.start_machine(owner);
-  ASSERT_TRUE(wait_for_all_owners());
-  cluster_.simulator.run_for(5s);
-
+  return_disk_after_two_creations();
   EXPECT_EQ(run_on_gateway(read_number(get_gateway(0))).value(), 1);
   EXPECT_TRUE(has_error_code(run_on_gateway(replace_number(get_gateway(0), 0, 3)),
                              ErrorCode::kConditionFailed));
-  EXPECT_EQ(run_on_gateway(read_number(get_gateway(0))).value(), 1);
+  EXPECT_TRUE(run_on_gateway(replace_number(get_gateway(0), 1, 3)));
+}
+
+class UnguardedCreationTest : public ConditionalWriteTest {
+ protected:
+  UnguardedCreationTest() : ConditionalWriteTest(kFeatureVersion2) {}
+};
+
+TEST_F(UnguardedCreationTest, CrashAtAnyStepAndThenACheckpointLeaveTheKeyWritable) {
+  for (Duration delay = 500us;; delay += 500us) {
+    start_checkpoint();
+    if (!interrupt_creation(delay)) break;
+    finish_checkpoint();
+    expect_one_creation();
+  }
+  EXPECT_GT(path_counts_["conditional write is void after a checkpoint"], 0);
+}
+
+TEST_F(UnguardedCreationTest, CommitOnlyOnAReturningDiskAllowsNoSecondCreation) {
+  return_disk_after_two_creations();
+  ASSERT_EQ(run_on_gateway(read_number(get_gateway(0))).value(), 1);
+  std::ignore = run_on_gateway(replace_number(get_gateway(0), 1, 3));
+  EXPECT_KNOWN_BUG("L14", run_on_gateway(read_number(get_gateway(0))).value() != 2);
 }
 
 TEST_F(ConditionalWriteTest, CreationDuringACheckpointSurvivesTheLossOfNineIndexes) {

@@ -2,6 +2,7 @@
 
 #include "simulation/cluster/checked_cluster.h"
 #include "simulation/cluster/garbage_checker.h"
+#include "simulation/cluster/scripted_cluster.h"
 
 namespace dodeca {
 namespace {
@@ -9,6 +10,15 @@ namespace {
 Task<> repeat_attributes(ObjectClient& client, WriteRecord base) {
   const auto update = [](ObjectAttributes&) { return true; };
   EXPECT_TRUE(co_await client.revise_version(std::move(base), RevisionKind::kMetadata, update));
+}
+
+Task<> change_tags(ObjectClient& client, WriteRecord base, int& finished_count) {
+  const auto update = [](ObjectAttributes& attributes) {
+    attributes.metadata["label"] = "changed";
+    return true;
+  };
+  EXPECT_TRUE(co_await client.revise_version(std::move(base), RevisionKind::kTags, update));
+  ++finished_count;
 }
 
 // The parameter is the size of the object. An empty one has no blob whose loss stops a revision.
@@ -101,7 +111,39 @@ TEST_P(RevisionTest, OverlappingDeletionFreesThePieces) {
   }
 }
 
+TEST_P(RevisionTest, ConcurrentTagChangesShareARevision) {
+  constexpr int kWriterCount = 24;
+  const WriteRecord base = read_record().value();
+  int finished_count = 0;
+  for (int index = 0; index < kWriterCount; ++index)
+    gateway_.process->spawn(change_tags(*gateway_.client, base, finished_count));
+  ASSERT_TRUE(cluster_.wait_until([&] { return finished_count == kWriterCount; }, 30s));
+  EXPECT_EQ(read_label(), "changed");
+  EXPECT_LE(read_record().value().version->tag.revisions.back().counter, kWriterCount / 4);
+}
+
 INSTANTIATE_TEST_SUITE_P(Sizes, RevisionTest, testing::Values(0, 4000, 3 * kRowSize));
+
+TEST(RefusedRevisionTest, DeletionFreesThePieces) {
+  ScriptedCluster cluster({.group_count = 1});
+  ASSERT_TRUE(cluster.put_object("key", 4000));
+  Machine& gateway = *cluster.get_gateways()[0];
+  const WriteRecord base =
+      cluster.simulator
+          .run_task(*gateway.process, gateway.client->get_record(cluster.make_key("key")))
+          .value();
+  const auto stopped_nodes = std::span(cluster.get_nodes()).first(3);
+  for (Machine* node : stopped_nodes) cluster.crash_machine(*node, CrashMode::kKill);
+  const auto update = [](ObjectAttributes&) { return true; };
+  ASSERT_FALSE(cluster.simulator.run_task(
+      *gateway.process, gateway.client->revise_version(base, RevisionKind::kTags, update)));
+  for (Machine* node : stopped_nodes) cluster.start_machine(*node);
+  cluster.simulator.run_for(5s);
+  ASSERT_TRUE(cluster.delete_object("key"));
+  cluster.simulator.run_for(5s);
+  for (const Machine* node : cluster.get_nodes())
+    EXPECT_EQ(node->node->get_store().find_shard(GroupId{0})->piece_bytes, 0);
+}
 
 }  // namespace
 }  // namespace dodeca
