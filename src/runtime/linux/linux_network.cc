@@ -139,14 +139,20 @@ class TcpStream final : public Stream {
 
   void close_output() override { shutdown(socket_.get(), SHUT_WR); }
   Address get_remote_address() const override { return remote_address_; }
+  int count_retransmission_timeouts() const override { return get_tcp_info().tcpi_retransmits; }
   Duration get_hang_up_age() const override {
-    tcp_info info{};
-    socklen_t size = sizeof(info);
-    getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    const tcp_info info = get_tcp_info();
     return info.tcpi_state == TCP_ESTABLISHED ? 0ms : info.tcpi_last_data_recv * 1ms;
   }
 
  private:
+  tcp_info get_tcp_info() const {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    return info;
+  }
+
   // Uses the thread's receive buffer if `destination` is empty.
   Task<Result<Buffer>> receive_bytes(Buffer destination, TimePoint deadline) {
     // A fast sender must not starve the other streams and the timers.
