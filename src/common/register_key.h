@@ -13,4 +13,8 @@ inline ObjectKey make_register_key(const ObjectKey& key, Register name) {
   return make_upload_key(key, {{0, to_integer(name)}, 0});
 }
 
+inline bool is_register_key(const ObjectKey& key) {
+  return key.kind == KeyKind::kUpload && key.upload_id.begin_epoch == 0;
+}
+
 }  // namespace dodeca

@@ -1,6 +1,6 @@
 #include "node/services/version_scan.h"
 
-#include "common/index_name.h"
+#include "common/register_key.h"
 
 namespace dodeca {
 namespace {
@@ -33,8 +33,10 @@ Result<ListResponse> scan_index(const ClusterMap& map, const std::vector<GroupId
       response.next_name = name;
       return false;
     }
+    const bool is_register = request.kind == KeyKind::kUpload &&
+                             is_register_key(parse_index_name(request.bucket, request.kind, name));
     // An unsaved tombstone may hide a version that a later read still returns, so it is reported.
-    if ((version.is_tombstone && version.is_saved) ||
+    if ((version.is_tombstone && (version.is_saved || is_register)) ||
         !std::ranges::binary_search(response.groups, group)) {
       return true;
     }

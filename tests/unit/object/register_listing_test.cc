@@ -1,0 +1,43 @@
+#include <gtest/gtest.h>
+
+#include "common/register_key.h"
+#include "node/services/version_scan.h"
+#include "support/known_bug.h"
+
+namespace dodeca {
+namespace {
+
+// `stored_keys` are in index order, and each has an unsaved tombstone.
+ListResponse scan_uploads(const std::vector<ObjectKey>& stored_keys) {
+  const IndexScanner scanner = [&](std::string_view, const VersionVisitor& visitor) {
+    for (const ObjectKey& key : stored_keys) {
+      if (key.kind != KeyKind::kUpload) continue;
+      if (!visitor(GroupId{0}, {.index_name = make_index_name(key), .is_tombstone = true})) break;
+    }
+    return Status{};
+  };
+  ClusterMap map;
+  map.groups.push_back({});
+  return scan_index(map, {GroupId{0}}, {.max_version_count = 10, .kind = KeyKind::kUpload}, scanner)
+      .value();
+}
+
+TEST(RegisterListingTest, NodeReportsTheUnsavedTombstoneOfAnUploadAndNoRegister) {
+  const ObjectKey key{.name = "key"};
+  const ObjectKey upload = make_upload_key(key, {{1, 1}, 1});
+  const ListResponse response =
+      scan_uploads({make_register_key(key, Register::kPromise),
+                    make_register_key(key, Register::kAcceptance), upload});
+  ASSERT_EQ(response.versions.size(), 1);
+  EXPECT_EQ(response.versions[0].name, make_index_name(upload));
+}
+
+TEST(RegisterListingTest, RegistersAddNoStepToAnEmptyListing) {
+  std::vector<ObjectKey> keys;
+  for (int number = 1000; number < 3000; ++number)
+    keys.push_back(make_register_key({.name = std::to_string(number)}, Register::kPromise));
+  EXPECT_KNOWN_BUG("H9", !scan_uploads(keys).next_name);
+}
+
+}  // namespace
+}  // namespace dodeca
