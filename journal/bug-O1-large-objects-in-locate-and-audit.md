@@ -7,7 +7,8 @@ object, or two fences during a page, failed the audit and its manifest.
 absence. A page's own duration counted against the time for retries.
 
 **Fix.** Both wait while the owner answers pings and the map has it up; a stalled disk is marked down. A page is repeated after every
-fence that a newer map explains. With fewer than 8 synced replies and no live version, `locate` exits 1 with `"exists": null`.
+fence that a newer map explains. With fewer than 8 synced replies, `locate` exits 1 with `"exists": null`. At first it did so only without a live version, and
+an independent model-run test got `true` for a deleted object from one stale owner. An owner keeps a page through a fence that leaves it the slot.
 
 **Tests.** `LocateObjectTest.WaitsForOwnersThatReadALargePiece`, `LargeAuditTest` and `test_locate_reports_no_absence_without_a_read_quorum`.
 

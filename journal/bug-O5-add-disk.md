@@ -12,6 +12,9 @@
 My first version of `CONFIG_DIFFERS` would also have refused a disk swap after `rack rename`, which leaves the old name in the config
 files. It now applies only to a node that is no member.
 
+An independent model-run test then found three more successes for a node that cannot start. The `chown` now covers all files, for a
+new system disk with another user id. A disk that is paired with flash needs its config file, and `--listen` must be local.
+
 **Test.** `test_script_adds_only_a_blank_disk_of_a_confirmed_rack`.
 
 **Cost.** None.

@@ -66,18 +66,18 @@ Result<Report> run_locate(AdminClient& client, const Arguments& arguments) {
                          {"verified_piece_count", verified_count}}};
   report.add_line("{}/{} is in placement group {} at map version {}.", bucket, key,
                   to_integer(location->group), location->map->epoch);
-  if (exists) {
-    report.add_line("Latest version: {}, ETag {}, modified {}; {} of 12 pieces verified.",
-                    format_size(record->get_object_size()), record->version->attributes.etag,
-                    format_timestamp(record->version->attributes.modification_time),
-                    verified_count);
-  } else if (const auto synced_count =
-                 std::ranges::count(location->pieces, true, &PieceLocation::is_synced);
-             synced_count < kReadQuorum) {
+  if (const auto synced_count =
+          std::ranges::count(location->pieces, true, &PieceLocation::is_synced);
+      synced_count < kReadQuorum) {
     report.exit_status = ExitStatus::kFailure;
     report.json["exists"] = nullptr;
     report.add_line("Whether it exists is unknown: {} synced owners answered, and {} are needed.",
                     synced_count, kReadQuorum);
+  } else if (exists) {
+    report.add_line("Latest version: {}, ETag {}, modified {}; {} of 12 pieces verified.",
+                    format_size(record->get_object_size()), record->version->attributes.etag,
+                    format_timestamp(record->version->attributes.modification_time),
+                    verified_count);
   } else {
     report.add_text_line(record ? "The latest version is a deletion."
                                 : "No owner that answered has a version of it.");

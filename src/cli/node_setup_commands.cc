@@ -105,23 +105,32 @@ Result<std::string> format_node_config(const Arguments& arguments, const Cluster
 
 // Fails unless the formatted directory at `path` can be that of the node `name`.
 Status check_formatted_directory(const std::filesystem::path& path, ClusterId cluster_id,
-                                 const std::string& name) {
+                                 const std::string& name, bool has_config) {
   const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create();
   const Result<std::unique_ptr<Directory>> directory = runtime->open_directory(path);
   // A running node holds the lock, and has made these checks.
   if (has_error_code(directory, ErrorCode::kFailedPrecondition)) return {};
   DODECA_RETURN_IF_ERROR(directory);
   DODECA_RETURN_IF_ERROR(runtime->run_task(store::read_layout(**directory, "data", cluster_id)));
+  if (!has_config)
+    DODECA_RETURN_IF_ERROR(runtime->run_task(store::check_directory_is_unpaired(**directory)));
   return runtime->run_task(check_disk_owner(**directory, name));
 }
 
 // The node runs as the owner of its directory, and this command usually as root.
-Status change_identity_owner(const std::filesystem::path& directory) {
+Status change_file_owners(const std::filesystem::path& directory) {
   const Result<struct stat> status = get_file_status(directory);
   DODECA_RETURN_IF_ERROR(status);
-  const std::filesystem::path path = directory / store::kIdentityFileName;
-  if (chown(path.c_str(), status->st_uid, -1) == 0) return {};
-  return make_errno_error("change the owner of", path.native());
+  for (auto entry = std::filesystem::recursive_directory_iterator(directory); entry != end(entry);
+       ++entry) {
+    const std::filesystem::path& path = entry->path();
+    if (path.filename() == "lost+found") {
+      entry.disable_recursion_pending();
+    } else if (lchown(path.c_str(), status->st_uid, -1) != 0 && errno != ENOENT) {
+      return make_errno_error("change the owner of", path.native());
+    }
+  }
+  return {};
 }
 
 struct NodeChanges {
@@ -142,8 +151,8 @@ Result<NodeChanges> prepare_node(const Arguments& arguments,
   const bool is_formatted = std::filesystem::exists(directory / store::kIdentityFileName);
   const ClusterId cluster_id = cluster->connection.credentials.cluster_id;
   if (is_formatted) {
-    DODECA_RETURN_IF_ERROR(
-        check_formatted_directory(directory, cluster_id, arguments.get_text("name")));
+    DODECA_RETURN_IF_ERROR(check_formatted_directory(
+        directory, cluster_id, arguments.get_text("name"), present_config.has_value()));
   }
   if (!present_config)
     DODECA_RETURN_IF_ERROR(create_text_file(config_path, *config, kPublicFileMode));
@@ -151,11 +160,17 @@ Result<NodeChanges> prepare_node(const Arguments& arguments,
   if (!status && !present_config) std::filesystem::remove(config_path);
   DODECA_RETURN_IF_ERROR(status);
   DODECA_RETURN_IF_ERROR(sync_directory(config_path.parent_path()));
-  DODECA_RETURN_IF_ERROR(change_identity_owner(directory));
+  DODECA_RETURN_IF_ERROR(change_file_owners(directory));
   return NodeChanges{!is_formatted, !present_config};
 }
 
 Result<Report> run_add(AdminClient& client, const Arguments& arguments) {
+  const Address address = arguments.get_address("listen");
+  if (const auto listener = client.get_runtime().get_network().listen({address.host}, {});
+      !listener) {
+    return make_error(ErrorCode::kInvalidArgument, "listen={} is no address of this machine: {}",
+                      format_address(address), listener.error().message);
+  }
   const Result<MapPointer> map = client.fetch_map();
   DODECA_RETURN_IF_ERROR(map);
   const std::string name = arguments.get_text("name");

@@ -14,7 +14,7 @@ import pytest
 
 from harness.cluster import DODECA_PATH, REPOSITORY_ROOT, JsonObject, run_dodeca, wait_until
 from support.objects import KIB, ObjectSet
-from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, ObservedCluster
+from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, EXIT_USAGE, ObservedCluster
 from support.s3_client import BUCKET, create_boto_client
 
 PACKAGING_DIRECTORY = REPOSITORY_ROOT / "packaging"
@@ -176,9 +176,14 @@ def test_script_adds_only_a_blank_disk_of_a_confirmed_rack(
     config_path.unlink()
     identity_path = tmp_path / "srv" / "dodeca" / "new" / "identity"
     identity = identity_path.read_bytes()
+    pairing_path = identity_path.with_name("segment-cold-800000000001")
+    pairing_path.touch()
+    add_disk(EXIT_FAILURE, "set fast_directory", *arguments, "--capacity=1GiB")
+    pairing_path.rename(identity_path.with_name("segment"))
     owner_id = os.geteuid() or 1
     os.chown(identity_path.parent, owner_id, -1)
     add_disk(0, "already formatted", *arguments, "--capacity=1GiB")
+    assert (identity_path.parent / "segment").stat().st_uid == owner_id
     assert config_path.exists() and identity_path.read_bytes() == identity
     assert identity_path.stat().st_uid == owner_id
     shutil.copy(shared_cluster.get_data_directory("r01n01") / "owner", identity_path.parent)
@@ -191,3 +196,9 @@ def test_script_adds_only_a_blank_disk_of_a_confirmed_rack(
     assert re.search(r"luksFormat.*cryptsetup open.*mkfs[^\n]*/dev/mapper/luks", calls, re.S)
     expected_entry = f"luks LABEL=luks {tmp_path}/key luks,nofail\n"
     assert (tmp_path / "etc" / "crypttab").read_text() == expected_entry
+
+
+def test_node_add_refuses_the_address_of_another_machine(shared_cluster: ObservedCluster) -> None:
+    arguments = ("node", "add", "new", "--rack=r01", "--listen=192.0.2.1:7100", "--check")
+    result = shared_cluster.run_command(*arguments, check=False)
+    assert result.returncode == EXIT_USAGE and "no address of this machine" in result.stderr

@@ -13,10 +13,13 @@ def test_locate_reports_no_absence_without_a_read_quorum(cluster: ObservedCluste
     objects = cluster.create_objects()
     objects.put_object("key", KIB)
     assert cluster.query_json("object", "locate", objects.bucket, "other")["exists"] is False
-    cluster.control_processes("kill", *(node["name"] for node in cluster.list_processes("node")))
-    result = cluster.run_command("object", "locate", objects.bucket, "key", "--json", check=False)
-    assert result.returncode == EXIT_FAILURE
-    assert json.loads(result.stdout)["exists"] is None
+    names = [node["name"] for node in cluster.list_processes("node")]
+    for killed_names in (names[:5], names[5:]):
+        cluster.control_processes("kill", *killed_names)
+        arguments = ("object", "locate", objects.bucket, "key", "--json")
+        result = cluster.run_command(*arguments, check=False)
+        assert result.returncode == EXIT_FAILURE
+        assert json.loads(result.stdout)["exists"] is None
 
 
 def test_lost_part_is_not_reported_as_its_object(cluster: ObservedCluster) -> None:
