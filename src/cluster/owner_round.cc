@@ -15,6 +15,9 @@ constexpr Duration kDownGracePeriod = 100ms;
 constexpr Duration kMapRefreshTimeout = 500ms;
 // A stalled disk is marked down much earlier, unless the monitors have no quorum.
 constexpr Duration kMaxBusyStallDuration = 60s;
+// A request that is sent when a disk stalls waits this long, although its owner is marked down
+// meanwhile. An older request, whose timeout expires during the stall, must not fail earlier.
+constexpr Duration kMaxDownStallDuration = kMinWriteRequestTimeout;
 
 bool is_transient(ErrorCode code) {
   return code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout ||
@@ -161,8 +164,10 @@ bool OwnerRound::may_retry(HolderIndex holder, TimePoint now) const {
   const HolderState& state = holders_[holder];
   if (state.first_response_time && now < *state.first_response_time + kRetryTimeout) return true;
   const NodeId node = route_.holders[holder].node;
-  return state.is_busy && connection_.get_map()->get_node(node).is_up &&
-         connection_.get_write_flow_control().get_stall_duration(node) < kMaxBusyStallDuration;
+  const Duration max_stall_duration =
+      connection_.get_map()->get_node(node).is_up ? kMaxBusyStallDuration : kMaxDownStallDuration;
+  return state.is_busy &&
+         connection_.get_write_flow_control().get_stall_duration(node) < max_stall_duration;
 }
 
 // Returns whether waiting for `holder` is worthwhile.

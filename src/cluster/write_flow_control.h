@@ -7,6 +7,9 @@
 
 namespace dodeca {
 
+// Grows with the measured latency; see WriteFlowControl::scale_timeout.
+inline constexpr Duration kMinWriteRequestTimeout = 15s;
+
 // Slows the writes of one thread to the speed of the owners. A reply returns the credit of its
 // request. A write waits for the owners that its quorum needs and for those that keep pace with
 // their peers, and never for another one.

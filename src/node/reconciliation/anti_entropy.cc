@@ -173,7 +173,7 @@ Task<> AntiEntropy::pull_missing_records(ShardState& shard) {
   co_await runtime_.sleep_for(kSettleDelay);
   // The other owners repeat their offers until the hashes are equal.
   const SlotSet offering_slots = shard.comparison.take_offers();
-  const PullOptions options{.ignores_refused_stages = true};
+  const PullOptions options{.ignores_refused_stages = true, .skips_recent_commits = true};
   const Status status =
       co_await (needs_quorum ? puller_.pull_from_quorum(shard.id, options)
                              : puller_.pull_from_all(shard.id, offering_slots, options));

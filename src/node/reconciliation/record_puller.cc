@@ -207,9 +207,16 @@ Task<Result<bool>> RecordPuller::offer_summary(ShardId shard, SlotIndex slot) {
   if (!summary->is_synced)
     co_return make_error(ErrorCode::kUnavailable, "slot={} is syncing", slot);
   if (summary->root_hash == status->root_hash) co_return true;
-  const Source source{route.holders[slot].address, request.header, summary->root_hash};
+  const Source source{route.holders[slot].address,
+                      request.header,
+                      summary->root_hash,
+                      {.skips_recent_commits = true}};
   DODECA_CO_RETURN_IF_ERROR(co_await pull_differences(shard, source));
   co_return false;
+}
+
+void RecordPuller::observe_write(const WriteRecord& record) {
+  if (record.version) recent_commits_.add_write(record.id, connection_.get_runtime().get_time());
 }
 
 Task<Status> RecordPuller::pull_differences(ShardId shard, Source source) {
@@ -360,6 +367,11 @@ Task<> RecordPuller::store_write(ShardId shard, const Source& source, WriteRecor
     co_return;
   }
   if (connection_.get_map()->deleted_buckets.contains(record.key.bucket)) co_return;
+  if (source.options.skips_recent_commits && !record.version &&
+      recent_commits_.contains_write(record.id, connection_.get_runtime().get_time())) {
+    co_return;
+  }
+  observe_write(record);
   const bool is_optional = source.options.ignores_refused_stages && !record.version;
   const auto result =
       co_await store_.put_write(shard, std::move(record), {},

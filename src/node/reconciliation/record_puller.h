@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/group_route.h"
+#include "node/reconciliation/recent_commits.h"
 #include "node/shard_table.h"
 #include "protocol/reconciliation_protocol.h"
 
@@ -33,7 +34,8 @@ struct PullOptions {
   // A staged write that a full disk refuses fails no pull. It is no stripe until it has a version.
   bool ignores_refused_stages = false;
   WritePriority priority = WritePriority::kBackground;  // Of the records that fail the pull.
-  Duration timeout = kPullTimeout;  // Of each call to a source after its summary.
+  Duration timeout = kPullTimeout;    // Of each call to a source after its summary.
+  bool skips_recent_commits = false;  // Leaves out the stages of the writes in RecentCommits.
 };
 
 // Copies the write records that this node lacks from the owners of a group. After a pull, the node
@@ -58,6 +60,8 @@ class RecordPuller {
   // Offers the root hash to the owner of `slot`, which pulls if its own differs. Returns whether
   // the hashes were equal.
   Task<Result<bool>> offer_summary(ShardId shard, SlotIndex slot);
+  // Call this before `record` is passed to the store.
+  void observe_write(const WriteRecord& record);
 
   // Makes the records of a rebuilt index fit for the mark of the checkpoint with `horizon`:
   // discards the collected ones that the log has restored, and pulls the missing ones. One
@@ -110,6 +114,7 @@ class RecordPuller {
   ClusterConnection& connection_;
   Store& store_;
   ShardTable& table_;
+  RecentCommits recent_commits_;
   Semaphore concurrent_pulls_{16};
   bool has_logged_missing_source_ = false;
 };

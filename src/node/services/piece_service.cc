@@ -150,6 +150,7 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& re
     co_return PutWriteResponse{is_synced, true, std::move(confirmed_state->highest_tag),
                                has_other_versions};
   }
+  puller_.observe_write(request.record);
   const bool is_notice = request.record.is_saved && !request.is_write_back;
   // In the expression that suspends, the arguments would be part of the frame.
   Task<Result<PutWriteResult>> write = store_.put_write(

@@ -5,9 +5,6 @@
 
 namespace dodeca {
 
-// Grows with the measured latency; see WriteFlowControl::scale_timeout.
-inline constexpr Duration kMinWriteRequestTimeout = 15s;
-
 // Returns the charge of a request that carries `blocks`.
 WriteCharge compute_write_charge(WriteLane lane, std::span<const Block> blocks);
 

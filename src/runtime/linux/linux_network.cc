@@ -142,7 +142,7 @@ class TcpStream final : public Stream {
   int count_retransmission_timeouts() const override { return get_tcp_info().tcpi_retransmits; }
   Duration get_hang_up_age() const override {
     const tcp_info info = get_tcp_info();
-    return info.tcpi_state == TCP_ESTABLISHED ? 0ms : info.tcpi_last_data_recv * 1ms;
+    return info.tcpi_state == TCP_ESTABLISHED ? 0ms : (info.tcpi_last_data_recv + 1) * 1ms;
   }
 
  private:

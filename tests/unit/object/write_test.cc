@@ -254,6 +254,30 @@ TEST_F(WriteTest, WaitsForOwnersThatAreUpAndOverloaded) {
   EXPECT_THAT(run_write(draw_content(3 * kRowSize)), Succeeds());
 }
 
+TEST_F(WriteTest, RetriesATimeoutOnDownOwnersOnlyAfterRecentProgress) {
+  const auto set_delay = [this](Duration delay) {
+    for (int index = 0; index < 3; ++index) nodes[index].delay = delay;
+  };
+  for (int index = 0; index < 3; ++index) map.nodes[index].is_up = false;
+  commit_map();
+  simulator.run_for(10ms);
+  set_delay(1min);
+  std::optional<Status> status;
+  TaskScope scope;
+  scope.spawn([](Task<Status> write, std::optional<Status>& result) -> Task<> {
+    result = co_await write;
+  }(write_object(kKey, draw_content(100)), status));
+  simulator.run_for(8s);
+  set_delay(0s);
+  ASSERT_THAT(run_write("content"), Succeeds());
+  simulator.run_for(8s);
+  EXPECT_THAT(status, testing::Optional(Succeeds()));
+
+  set_delay(1min);
+  EXPECT_THAT(run_write("content"), HasErrorCode(ErrorCode::kUnavailable));
+  EXPECT_LT(elapsed_time, 16s);
+}
+
 TEST_F(WriteTest, FailsIfOverloadedOwnersCompleteNothing) {
   for (FakeNode& node : nodes) node.error = Error{ErrorCode::kOverloaded, "log queue is full"};
   EXPECT_THAT(run_write("content"), HasErrorCode(ErrorCode::kOverloaded));

@@ -1,0 +1,25 @@
+# U11: an upload failed when its timeout expired on a briefly down owner
+
+## Found by
+
+A model-run simulation of the video cycle.
+
+## Symptom
+
+When all disks stalled together for up to 8 s, an upload occasionally failed although it made progress.
+
+## Cause
+
+A request spanned two stalls, and its timeout expired while its owner was marked down. A down owner got no retry.
+
+## Fix
+
+It gets one if it has completed a write within 15 s, which is how long a new request would wait for it.
+
+## Tests
+
+`WriteTest.RetriesATimeoutOnDownOwnersOnlyAfterRecentProgress`. `VideoCycleTest` runs the whole cycle.
+
+## Cost and rejected options
+
+With the 60 s of an owner that is up, each write to three dead disks would take a minute to fail.
