@@ -16,7 +16,7 @@ Independent model-run tests of the store and of known leads found them.
 
 ## Fix
 
-1. A probe of either directory that takes 10 s is a stall.
+1. A probe of either directory that takes 10 s is a stall. An independent model-run test of this fix found that a full node ran no probe, so it now creates an empty file.
 2. Such a segment's blocks are [quarantined](bug-L4-read-errors.md) and repaired, also at a start, and count as read errors. If the file cannot be removed
    afterwards, the other segments still are.
 3. A node exits on a failed read of its index, and its next start reads all files of the index. If that fails too, it rebuilds the index, provided that `identity`
@@ -27,7 +27,7 @@ and the groups stayed closed. No delay is long enough for every fault, so the de
 
 ## Tests
 
-`DiskErrorTest.IdleNodeReportsAStalledDataDirectoryBesideItsFastDirectory`, `LinuxStoreTest.StartsAndScrubsWithASegmentThatCannotBeOpened` and
+`FullClusterTest.IdleFullNodeReportsAStalledDisk`, `DiskErrorTest.IdleNodeReportsAStalledDataDirectoryBesideItsFastDirectory`, `LinuxStoreTest.StartsAndScrubsWithASegmentThatCannotBeOpened` and
 `test_unreadable_index.py`.
 
 ## Cost

@@ -61,14 +61,18 @@ Task<> WriteProber::run_probes() {
 Task<Status> WriteProber::probe_disk(bool includes_log) {
   // A probe must not create a file in a directory that has been emptied.
   DODECA_CO_RETURN_IF_ERROR(store_.check_disk());
-  // The heartbeat reports a full disk anyway, and deletes need its remaining space.
-  if (store_.get_usage().is_full) co_return Status();
+  Status file_status;
+  Notifier file_finished;
+  // The heartbeat reports a full disk anyway, and deletes need its remaining space. An empty file
+  // takes none, and still reveals a stall.
+  if (store_.get_usage().is_full) {
+    co_await record_file_probe(/*includes_sync=*/false, file_status, file_finished);
+    co_return Status();
+  }
   if (!archive_.get_last_status()) {
     DODECA_CO_RETURN_IF_ERROR(co_await archive_.persist_epoch(connection_.get_map()->epoch));
   }
   const bool was_idle = std::exchange(commit_count_, count_commits()) == count_commits();
-  Status file_status;
-  Notifier file_finished;
   TaskScope file_probe;
   file_probe.spawn(record_file_probe(was_idle && !includes_log, file_status, file_finished));
   // If the file system hangs, a record in the log lets the store's own rule report the stall.

@@ -103,6 +103,15 @@ TEST_F(FullClusterTest, ReadsAfterARestartIfTheRefusedRecordsExceedTheFileSystem
   EXPECT_KNOWN_BUG("H1", cluster_.read_object(saved_names_.front()));
 }
 
+TEST_F(FullClusterTest, IdleFullNodeReportsAStalledDisk) {
+  set_quotas(3, 2 << 20);
+  put_until_refused(kRowSize, 1);
+  cluster_.simulator.run_for(2min);
+  cluster_.set_disk_stalled(*cluster_.get_nodes()[0], true);
+  cluster_.simulator.run_for(22s);
+  EXPECT_EQ(cluster_.get_health_check("DISK_STALLED").code, "DISK_STALLED");
+}
+
 TEST_F(FullClusterTest, RefusedWritesDoNotTakeTheSpaceThatDeletionsFree) {
   set_quotas(3, 2 << 20);
   put_until_refused(kRowSize, 60);
