@@ -29,6 +29,9 @@ It skipped an extension by its own timer, which starts again when a monitor rest
 - A resumed roll treats its own remaining leases outside the wave like machines that failed in this run. Otherwise it would
   wait for itself.
 
+A test of this fix found that a repeated request counted a monitor whose disk had stalled, because nothing had been written
+since. Such a request now commits an empty entry, and needs replies that follow it.
+
 ## Tests
 
 `ExistingLeaseTest`, `test_only_its_holder_or_force_ends_a_lease` and

@@ -23,6 +23,9 @@ The command waits for the end of another lease, and until the node has a heartbe
 hours once the copy has ended. Exit status 0 needs a node that has caught up. The queue ignores slots that are unavailable
 anyway.
 
+A test of this fix found that a repeated command still skipped the rest of the copy if the draining node was briefly down. It
+now waits until that node is out, which `test_repeated_swap_continues_the_copy_of_a_stalled_node` checks.
+
 ## Tests
 
 `test_swap_of_a_leased_node_still_copies_its_disk`, `test_new_disk_that_fails_during_the_copy_back_is_replaced_again` and

@@ -23,3 +23,6 @@ It gets one if it has completed a write within 15 s, which is how long a new req
 ## Cost and rejected options
 
 With the 60 s of an owner that is up, each write to three dead disks would take a minute to fail.
+
+With this fix alone, 2 of 30 seeds of `VideoCycleTest` still failed an upload with a timeout. After the merge of the other
+fixes of this release, none of 110 did. We did not isolate which change ended those failures.

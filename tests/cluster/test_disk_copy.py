@@ -112,3 +112,16 @@ def test_undrain_ends_a_swap_before_its_command(start_cluster: ClusterFactory) -
         swap.wait_for_progress("Copying the slots")
         cluster.run_command("node", "undrain", "r06n01")
         assert "still holds slots" in swap.wait_for_report(EXIT_FAILURE)["error"]["message"]
+
+
+def test_repeated_swap_continues_the_copy_of_a_stalled_node(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster("--racks=13", "--groups=16")
+    cluster.create_objects().put_objects("object", [200_000] * 40)
+    cluster.run_command("rebalance", "throttle", "1KiB/s")
+    arguments = ("node", "replace-disk", "r06n01")
+    with start_command(cluster, *arguments) as swap:
+        swap.wait_for_progress("Copying the slots")
+    cluster.control_processes("stop", "r06n01")
+    cluster.wait_until_down("r06n01")
+    with start_command(cluster, *arguments, "--exec=false") as swap:
+        swap.wait_for_progress("to copy from r06n01")

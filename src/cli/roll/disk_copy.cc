@@ -91,7 +91,9 @@ Status copy_slots_from_node(LongOperation& operation, NodeId id, const RollState
     return progress.info.is_up && !progress.is_serving ? "send a heartbeat or be marked down" : "";
   });
   DODECA_RETURN_IF_ERROR(node);
-  if (!node->info.is_up || has_swap_begun(*node, saved_state)) return {};
+  // As in wait_for_moves, a reboot does not end a copy that has begun.
+  const bool has_failed = !node->info.is_up && node->info.membership != NodeMembership::kDraining;
+  if (has_failed || has_swap_begun(*node, saved_state)) return {};
   const std::string& name = node->info.name;
   if (node->slot_count > 0) {
     const Result<ChangeResponse> drain =

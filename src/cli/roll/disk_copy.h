@@ -9,8 +9,8 @@
 namespace dodeca {
 
 // Drains the node if it is up and other nodes can take its slots, and waits until it holds none.
-// Returns early if it is down, goes out or has no destination; its new disk is then refilled by
-// decoding. Also returns early if the swap of `saved_state` has begun.
+// Returns early if it is down before its drain, goes out or has no destination; its new disk is
+// then refilled by decoding. Also returns early if the swap of `saved_state` has begun.
 Status copy_slots_from_node(LongOperation& operation, NodeId id, const RollState& saved_state);
 
 // Returns whether copy_slots_to_node has yet to begin or to finish.

@@ -277,6 +277,7 @@ Task<Result<MaintenanceResponse>> LeaseQueue::acquire_leases(QueueEntry& entry) 
   bool has_new_lease = false;
   // Not set by the barrier of another request, which may have had a lower min_piece_count.
   bool has_admitted_leases = false;
+  bool has_probed_monitors = false;
   std::optional<Withdrawal> withdrawal;
   while (true) {
     co_await wait_for_evaluation_turn();
@@ -328,6 +329,14 @@ Task<Result<MaintenanceResponse>> LeaseQueue::acquire_leases(QueueEntry& entry) 
           withdrawal ? withdrawal->refusal : make_timeout_refusal(entry, evaluation));
     }
     withdrawal.reset();
+    has_probed_monitors &= has_turn;
+    // A monitor with a stalled disk replies until it has an entry to write, and no barrier follows.
+    if (has_turn && evaluation.new_nodes.empty() && evaluation.monitors.voter_count > 0 &&
+        !std::exchange(has_probed_monitors, true)) {
+      DODECA_CO_RETURN_IF_ERROR(co_await context_.commit_commands({}));
+      entry.state.require_reply_round(context_.raft.get_status().next_round);
+      continue;
+    }
     const bool has_evidence = unconfirmed_nodes.empty() && !awaits_monitor_replies(entry);
     if (has_evidence && entry.state.take_confirmation() && can_begin_lease(entry, evaluation)) {
       if (evaluation.is_granted) co_return co_await complete_request(entry, has_new_lease);

@@ -45,6 +45,7 @@ class LeaseRequestState {
   void update_turn(bool has_turn, TimePoint now, std::uint64_t next_round, bool has_barrier);
   // Returns since when nodes have owed evidence without an interruption.
   std::optional<TimePoint> update_evidence(bool is_evidence_missing, TimePoint now);
+  void require_reply_round(std::uint64_t round) { min_reply_round_ = round; }
   void renew_request(TimePoint now);
   // Returns whether the caller has been confirmed since the last call, or else by its request.
   bool take_confirmation();

@@ -74,6 +74,16 @@ TEST_F(ExistingLeaseTest, RepeatedRequestCountsFailedMonitors) {
   EXPECT_EQ(get_refusal_code(request), "MONITOR_MAJORITY");
 }
 
+TEST_F(ExistingLeaseTest, RepeatedRequestCountsAMonitorWithAStalledDisk) {
+  const int leader = find_leader_index();
+  const RequestMaintenanceRequest request = make_request({.racks = {fmt::format("r{}", leader)}});
+  ASSERT_EQ(get_refusal_code(request), "");
+  get_monitor_process((leader + 1) % kMonitorCount).crash(CrashMode::kKill);
+  simulator_.run_for(10s);
+  get_monitor_disk((leader + 2) % kMonitorCount).get_options().is_stalled = true;
+  EXPECT_EQ(get_refusal_code(request), "MONITOR_MAJORITY");
+}
+
 TEST_F(ExistingLeaseTest, LeaseIsNotSharedWithAnotherHolderOrWithARoll) {
   ASSERT_EQ(get_refusal_code(make_request(node_, "ada@desk", "roll 0123abcd: kernel")), "");
   EXPECT_EQ(get_refusal_code(make_request(node_)), "LEASE_HELD");

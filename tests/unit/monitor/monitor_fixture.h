@@ -38,6 +38,7 @@ class MonitorTest : public testing::Test {
   static RaftMember make_member(int index);
   void start_monitor(int index);
   SimulatedProcess& get_monitor_process(int index) { return *monitor_processes_.at(index); }
+  SimulatedDisk& get_monitor_disk(int index) { return disks_.at(index); }
   int find_leader_index();
   std::uint64_t get_monitor_disk_bytes() const { return disks_.at(0).get_used_bytes(); }
   void crash_leader() { get_monitor_process(find_leader_index()).crash(CrashMode::kKill); }
