@@ -78,7 +78,7 @@ that must not.
 
 That does not show that these nodes keep up. A model-made review ran the same load for 130 s without a lease, and sampled the map
 each second. With large objects, nodes had incomplete groups from 31 to 52 s, and again in 12 of the last 38 samples, after the
-test's end. With small objects, they had none after 24 s. The cause of the later episodes is not known.
+test's end. With small objects, they had none after 24 s. [Their cause](bug-M13-slower-nodes-miss-writes.md) was found later.
 
 ## Cost
 
@@ -95,6 +95,7 @@ other changes since the release up to this one, so only large differences would 
 With 120 uploaders that overwrite 32 keys on disks of 4 MB/s, no request failed and no node was marked down. But nodes repaired
 about a tenth of the bytes, and in one of two runs some groups showed 8 or 9 available pieces, although the traced run left out no owner.
 We suspect that a node pulls a staged record, which it has already superseded, from a peer that is seconds behind.
+That was [confirmed and fixed](bug-U6-freed-stages-return.md).
 
 ## Pieces that no record links
 
