@@ -8,6 +8,7 @@
 #include "store/recovery.h"
 #include "store/space/compaction.h"
 #include "store/space/reclamation.h"
+#include "store/unreadable_index.h"
 
 namespace dodeca::store {
 namespace {
@@ -325,6 +326,12 @@ Result<std::vector<WriteSummary>> SegmentStore::list_leaf_writes(ShardId shard,
   return run_query(shard, query_writes, first_id, kLeafLevel, max_count);
 }
 
+Result<std::vector<UnlinkedBlob>> SegmentStore::list_unlinked_blobs(ShardId shard,
+                                                                    const UnlinkedBlob& first,
+                                                                    std::size_t max_count) {
+  return run_query(shard, query_unlinked_blobs, first, max_count);
+}
+
 Result<std::vector<RangeSummary>> SegmentStore::list_child_summaries(ShardId shard,
                                                                      SummaryRange parent) {
   if (parent.level >= kLeafLevel) {
@@ -514,9 +521,11 @@ Task<> SegmentStore::report_failure() {
   Error error = co_await context_.failure.wait_for_error();
   log_error("the store has stopped: {}", error.message);
   removal_finished_.notify_all();
-  if (error.code == ErrorCode::kCorruption && context_.files.verify_directory()) {
-    // If this fails, the next process detects the corruption again.
-    std::ignore = co_await replace_file(context_.directory, kRebuildFileName, {});
+  const bool is_corrupt = error.code == ErrorCode::kCorruption;
+  if ((is_corrupt || is_index_unreadable(error)) && context_.files.verify_directory()) {
+    // If this fails, the next process detects the damage again.
+    std::ignore = co_await replace_file(
+        context_.directory, is_corrupt ? kRebuildIndexFileName : kVerifyIndexFileName, {});
   }
   reported_failure_.set_error(std::move(error));
 }

@@ -8,9 +8,6 @@ namespace dodeca::store {
 // The implementation of Store: admits mutations to the log and runs the background tasks.
 class SegmentStore final : public Store, private LogListener {
  public:
-  // If this file exists, the index is corrupt and the next start rebuilds it.
-  static constexpr const char* kRebuildFileName = "rebuild-index";
-
   SegmentStore(Runtime& runtime, const StoreLayout& layout, std::unique_ptr<Index> index,
                const StoreOptions& options)
       : context_(runtime, layout, std::move(index), options) {}
@@ -86,6 +83,8 @@ class SegmentStore final : public Store, private LogListener {
                                                       std::size_t max_count) override;
   Result<std::vector<WriteSummary>> list_leaf_writes(ShardId shard, const WriteId& first_id,
                                                      std::size_t max_count) override;
+  Result<std::vector<UnlinkedBlob>> list_unlinked_blobs(ShardId shard, const UnlinkedBlob& first,
+                                                        std::size_t max_count) override;
   Result<std::vector<RangeSummary>> list_child_summaries(ShardId shard,
                                                          SummaryRange parent) override;
   Status scan_versions(BucketId bucket, KeyKind kind, std::string_view first_name,

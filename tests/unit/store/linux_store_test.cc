@@ -3,6 +3,7 @@
 #include "runtime/linux/linux_runtime.h"
 #include "simulated_store.h"
 #include "store/index/rocksdb_index.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -82,14 +83,6 @@ class LinuxStoreTest : public testing::Test {
   std::unique_ptr<Store> store_;
 };
 
-TEST_F(LinuxStoreTest, RebuildsAnIndexWithAnUnreadableFile) {
-  ASSERT_NO_FATAL_FAILURE(put_records_and_close());
-  // The first page of a process is not mapped, so a read of it fails with EIO.
-  replace_with_symlink("index/CURRENT", "/proc/self/mem");
-  ASSERT_NO_FATAL_FAILURE(reopen_store());
-  check_latest_versions();
-}
-
 TEST_F(LinuxStoreTest, StartsAndScrubsWithASegmentThatCannotBeOpened) {
   ASSERT_NO_FATAL_FAILURE(put_records_and_close());
   const std::string name = "segment-000000000008";
@@ -104,6 +97,14 @@ TEST_F(LinuxStoreTest, StartsAndScrubsWithASegmentThatCannotBeOpened) {
   EXPECT_GT(store_->get_read_error_count(), 0);
   std::filesystem::rename(path_ + "/copy", path_ + "/" + name);
   check_latest_versions();
+}
+
+TEST_F(LinuxStoreTest, RebuildsTheIndexWithASegmentThatCannotBeOpened) {
+  ASSERT_NO_FATAL_FAILURE(put_records_and_close());
+  replace_with_symlink("segment-000000000008", "segment-000000000008");
+  ASSERT_GT(std::filesystem::remove_all(path_ + "/index"), 0);
+  EXPECT_KNOWN_BUG("H10", runtime_->run_task(Store::open(*runtime_, *directory_,
+                                                         {kIdentity.cluster_id, 16 << 20})));
 }
 
 TEST_F(LinuxStoreTest, RecoversFromACrashAndFromACorruptRocksdbIndex) {
