@@ -1,6 +1,7 @@
 #include "store/space/admission_queue.h"
 
 #include "common/rare_path.h"
+#include "common/register_key.h"
 
 namespace dodeca::store {
 namespace {
@@ -33,8 +34,7 @@ bool replaces_stored_write(IndexTables& tables, const LogRecord& record) {
   };
   const ObjectKey& key = mutation->write.key;
   // A conditional DELETE first writes the two registers of the object's key.
-  const bool is_register = key.kind == KeyKind::kUpload && key.upload_id.begin_epoch == 0;
-  return is_stored(key) || (is_register && is_stored({key.bucket, key.name}));
+  return is_stored(key) || (is_register_key(key) && is_stored({key.bucket, key.name}));
 }
 
 }  // namespace
