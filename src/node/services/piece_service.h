@@ -2,6 +2,7 @@
 
 #include "node/reconciliation/piece_repairer.h"
 #include "node/reconciliation/record_puller.h"
+#include "node/services/list_service.h"
 #include "node/services/proposal_table.h"
 #include "protocol/list_protocol.h"
 #include "protocol/multipart_protocol.h"
@@ -38,6 +39,7 @@ class PieceService {
   ShardTable& table_;
   RecordPuller& puller_;
   PieceRepairer& repairer_;
+  Semaphore running_scans_{kMaxRunningScanCount};
   ProposalTable proposals_;
   TaskScope tasks_;
 };

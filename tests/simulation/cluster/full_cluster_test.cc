@@ -2,6 +2,7 @@
 
 #include "protocol/list_protocol.h"
 #include "simulation/cluster/scripted_cluster.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -91,6 +92,26 @@ TEST_F(FullClusterTest, ReadsListsAndDeletesAfterARestart) {
   delete_saved_objects();
 }
 
+TEST_F(FullClusterTest, ReadsAfterARestartIfTheRefusedRecordsExceedTheFileSystem) {
+  set_quotas(6, 2 << 20);
+  put_until_refused(kRowSize, 1);
+  for (Machine* node : std::span(cluster_.get_nodes()).first(6))
+    cluster_.set_free_bytes(*node, 384 << 10);
+  put_until_refused(0, 400);
+  for (Machine* node : cluster_.get_nodes()) restart_node(*node);
+  cluster_.simulator.run_for(20s);
+  EXPECT_KNOWN_BUG("H1", cluster_.read_object(saved_names_.front()));
+}
+
+TEST_F(FullClusterTest, IdleFullNodeReportsAStalledDisk) {
+  set_quotas(3, 2 << 20);
+  put_until_refused(kRowSize, 1);
+  cluster_.simulator.run_for(2min);
+  cluster_.set_disk_stalled(*cluster_.get_nodes()[0], true);
+  cluster_.simulator.run_for(22s);
+  EXPECT_EQ(cluster_.get_health_check("DISK_STALLED").code, "DISK_STALLED");
+}
+
 TEST_F(FullClusterTest, RefusedWritesDoNotTakeTheSpaceThatDeletionsFree) {
   set_quotas(3, 2 << 20);
   put_until_refused(kRowSize, 60);
@@ -149,7 +170,32 @@ class RefusedWritesTest : public testing::Test {
     EXPECT_TRUE(result);
   }
 
-  ScriptedCluster cluster_{{.group_count = 1, .index_cache_bytes = 64 << 10}};
+  // Sends the requests at once, to a node whose index is neither cached nor fast.
+  std::vector<Result<ListResponse>> list_on_slow_node(std::size_t request_count) {
+    Machine& node = *cluster_.get_nodes()[0];
+    EXPECT_TRUE(cluster_.simulator.run_task(*node.process, node.node->get_store().flush_index()));
+    node.disk->get_options().index_miss_probability = 1;
+    node.disk->get_options().latency = {.minimum = 600ms, .maximum = 600ms};
+    return cluster_.simulator.run_task(*cluster_.get_operator().process,
+                                       send_list_requests(node.address, request_count));
+  }
+  Task<std::vector<Result<ListResponse>>> send_list_requests(Address address,
+                                                             std::size_t request_count) {
+    const ListRequest request{.epoch = cluster_.get_map().epoch,
+                              .bucket = cluster_.get_bucket(),
+                              .max_version_count = 10};
+    RpcClient& client = cluster_.get_operator().connection->get_rpc_client();
+    std::vector<Future<Result<ListResponse>>> calls(request_count);
+    for (auto& call : calls) call = client.call(address, request, 1min);
+    std::vector<Result<ListResponse>> responses;
+    responses.reserve(request_count);
+    for (const auto& call : calls) responses.push_back(co_await call);
+    co_return responses;
+  }
+
+  ScriptedCluster cluster_{{.group_count = 1,
+                            .network = {.latency = {.minimum = 50ms, .maximum = 50ms}},
+                            .index_cache_bytes = 64 << 10}};
 };
 
 TEST_F(RefusedWritesTest, LeaseReadsNoneOfTheirPieces) {
@@ -160,22 +206,31 @@ TEST_F(RefusedWritesTest, LeaseReadsNoneOfTheirPieces) {
   EXPECT_LT(disk.get_counters().read_count - read_count, kRefusedCount / 10);
 }
 
+TEST_F(RefusedWritesTest, CatchUpKeepsItsProofsAcrossFailedPasses) {
+  const MachineList owners = cluster_.list_owners(cluster_.make_key("saved"));
+  cluster_.crash_machine(*owners[11], CrashMode::kKill);
+  cluster_.simulator.run_for(10s);
+  cluster_.start_machine(*owners[11]);
+  // Each proof needs this owner's reply, and a whole pass takes longer than a connection lasts.
+  bool has_caught_up = false;
+  for (int count = 0; count < 40 && !has_caught_up; ++count) {
+    cluster_.reset_connections(*owners[10]);
+    has_caught_up = cluster_.wait_for_all_pieces(800ms);
+  }
+  EXPECT_TRUE(has_caught_up);
+}
+
 TEST_F(RefusedWritesTest, ListingOfANodeWithASlowDiskStopsAmongTheirKeys) {
-  Machine& node = *cluster_.get_nodes()[0];
-  ASSERT_TRUE(cluster_.simulator.run_task(*node.process, node.node->get_store().flush_index()));
-  node.disk->get_options().index_miss_probability = 1;
-  node.disk->get_options().latency = {.minimum = 600ms, .maximum = 600ms};
-  Machine& machine = cluster_.get_operator();
-  const ListRequest request{
-      .epoch = cluster_.get_map().epoch, .bucket = cluster_.get_bucket(), .max_version_count = 10};
-  const auto list_versions = [&]() -> Task<Result<ListResponse>> {
-    co_return co_await machine.connection->get_rpc_client().call(node.address, request, 1min);
-  };
-  const ListResponse response =
-      cluster_.simulator.run_task(*machine.process, list_versions()).value();
+  const ListResponse response = list_on_slow_node(1).front().value();
   EXPECT_TRUE(response.versions.empty());
   EXPECT_TRUE(response.next_name);
   EXPECT_EQ(cluster_.list_names(), std::vector<std::string>{"saved"});
+}
+
+TEST_F(RefusedWritesTest, NodeServesSomeListingsOfABurstAndRefusesTheExcess) {
+  const std::vector<Result<ListResponse>> responses = list_on_slow_node(1000);
+  EXPECT_TRUE(responses.front());
+  EXPECT_TRUE(has_error_code(responses.back(), ErrorCode::kOverloaded));
 }
 
 }  // namespace
