@@ -12,6 +12,6 @@ deletion. So `query_writes` now jumps to the next leaf of the summary tree that 
 
 The jump alone is not enough: a leaf spans 17 s, and a bulk load puts hundreds of thousands of writes into one.
 
-**Tests.** `CheckpointDuringCopyTest` counts the index pages of the second pull: 321 before, 147 now. `UnlinkedBlobListingTest` covers the jump.
+**Tests.** `CheckpointDuringCopyTest` counts the index pages of the second pull: 321 before, 147 now. `UnlinkedBlobListingTest` counts the reads of a listing: 46 before, 17 now.
 
 **Cost.** One index lookup per listed write, where an almost equal leaf needed one scan.

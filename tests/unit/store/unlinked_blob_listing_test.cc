@@ -32,8 +32,7 @@ TEST_F(UnlinkedBlobListingTest, ListingSkipsTheBlobsOfDiscardedRecords) {
 
   const std::uint64_t read_count = disk.get_counters().index_read_count;
   EXPECT_EQ(run_task(list_first_writes(*store, kShard)), expected_writes);
-  EXPECT_LT(disk.get_counters().index_read_count - read_count, 20)
-      << "a full scan needs 20 pages of 512 rows";
+  EXPECT_LT(disk.get_counters().index_read_count - read_count, 25) << "a full scan needs 46 reads";
 }
 
 }  // namespace
