@@ -176,7 +176,7 @@ Task<> AntiEntropy::pull_missing_records(ShardState& shard) {
   const SlotSet offering_slots =
       shard.comparison.take_offers() & get_up_slots(*connection_.get_map(), shard.id.group);
   if (!needs_quorum && offering_slots.empty()) co_return;
-  const PullOptions options{.ignores_refused_stages = true};
+  const PullOptions options{.ignores_refused_stages = true, .skips_recent_commits = true};
   const Status status =
       co_await (needs_quorum ? puller_.pull_from_quorum(shard.id, options)
                              : puller_.pull_from_all(shard.id, offering_slots, options));
