@@ -47,19 +47,12 @@
   failed_when: >-
     dodeca_present_id.stdout not in lookup('ansible.builtin.file', dodeca_admin_directory ~ '/cluster.toml')
 
-- name: Compare the machine's cluster secret
+# An admin directory from before a step of a rotation must not replace the secret that is in use.
+- name: Check that the machine's cluster.secret equals that of the admin directory
   ansible.builtin.stat:
     path: "{{ dodeca_etc }}/cluster.secret"
   register: dodeca_present_secret
-
-# An admin directory from before a rotation must not replace the secret that is in use.
-- name: Check that the cluster accepts a secret that replaces another
-  ansible.builtin.command:
-    argv: ["{{ dodeca_binary }}", node, list, "{{ dodeca_admin_flag }}", --timeout=10s]
-  changed_when: false
-  delegate_to: localhost
-  become: false
-  when:
+  failed_when:
     - dodeca_present_secret.stat.exists
     - dodeca_present_secret.stat.checksum !=
       lookup('ansible.builtin.file', dodeca_admin_directory ~ '/cluster.secret', rstrip=false) | hash('sha1')
