@@ -157,19 +157,23 @@ class RefusedWritesTest : public testing::Test {
       const auto blocks = encode_row(record.id, 0, Buffer(std::string(16, 'x')));
       for (SlotIndex slot = 0; slot < kDataSlotCount - 1; ++slot) {
         owners[slot]->process->spawn(
-            stage_write(owners[slot]->node->get_store(), slot, record, blocks[slot]));
+            store_write(owners[slot]->node->get_store(), slot, record, blocks[slot]));
       }
     }
     cluster_.simulator.run_for(1min);
   }
 
-  static Task<> stage_write(Store& store, SlotIndex slot, WriteRecord record, Block block) {
+  static Task<> store_write(Store& store, SlotIndex slot, WriteRecord record, Block block) {
     std::vector<Block> blocks{std::move(block)};
     const auto result = co_await store.put_write({GroupId{0}, slot}, std::move(record),
                                                  std::move(blocks), WritePriority::kClient);
     EXPECT_TRUE(result);
   }
 
+  bool request_lease(const Machine& node) {
+    const RequestMaintenanceRequest request{.selector = {.racks = {node.rack}}, .duration = 1h};
+    return !cluster_.call_leader(request).value().refusal;
+  }
   // Sends the requests at once, to a node whose index is neither cached nor fast.
   std::vector<Result<ListResponse>> list_on_slow_node(std::size_t request_count) {
     Machine& node = *cluster_.get_nodes()[0];
@@ -198,12 +202,26 @@ class RefusedWritesTest : public testing::Test {
                             .index_cache_bytes = 64 << 10}};
 };
 
-TEST_F(RefusedWritesTest, LeaseReadsNoneOfTheirPieces) {
-  const SimulatedDisk& disk = *cluster_.list_owners(cluster_.make_key("saved"))[0]->disk;
-  const std::uint64_t read_count = disk.get_counters().read_count;
-  const RequestMaintenanceRequest request{.selector = {.racks = {"r12"}}, .duration = 1h};
-  EXPECT_FALSE(cluster_.call_leader(request).value().refusal);
-  EXPECT_LT(disk.get_counters().read_count - read_count, kRefusedCount / 10);
+TEST_F(RefusedWritesTest, LeaseReadsNeitherTheirPiecesNorTheirRecords) {
+  const MachineList owners = cluster_.list_owners(cluster_.make_key("saved"));
+  const auto count_reads = [&] {
+    return owners[0]->disk->get_counters().read_count + owners[8]->disk->get_counters().index_get_count;
+  };
+  const std::uint64_t read_count = count_reads();
+  EXPECT_TRUE(request_lease(*owners[11]));
+  EXPECT_LT(count_reads() - read_count, kRefusedCount / 10);
+}
+
+TEST_F(RefusedWritesTest, LeaseRepairsOneThatWasSavedAfterItsProof) {
+  const MachineList owners = cluster_.list_owners(cluster_.make_key("saved"));
+  WriteRecord record = owners[0]->node->get_store().find_write({GroupId{0}, 0}, {7, 7}).value()->record;
+  record.version = Version{.tag = {record.begin_epoch, 1, record.id}};
+  const auto blocks = encode_row(record.id, 0, Buffer(std::string(16, 'x')));
+  for (SlotIndex slot = 0; slot < kWriteQuorum; ++slot)
+    owners[slot]->process->spawn(store_write(owners[slot]->node->get_store(), slot, record, blocks[slot]));
+  ASSERT_TRUE(request_lease(*owners[0]));
+  for (SlotIndex slot = kWriteQuorum; slot < kSlotCount; ++slot)
+    EXPECT_TRUE(owners[slot]->node->get_store().find_write({GroupId{0}, slot}, record.id).value()->has_pieces);
 }
 
 TEST_F(RefusedWritesTest, CatchUpKeepsItsProofsAcrossFailedPasses) {
