@@ -155,6 +155,7 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& re
                                RepairOutcome::kNoProgress,
                                proposal_update.concurrent_proposal};
   }
+  puller_.observe_write(request.record);
   const bool is_notice = request.record.is_saved && !request.is_write_back;
   // In the expression that suspends, the arguments would be part of the frame.
   Task<Result<PutWriteResult>> write = store_.put_write(
