@@ -19,6 +19,9 @@ fail with `BARRIER_TIMEOUT`, and 300,000 made the listing of their empty bucket 
 2. The step counts every row, and returns the name at which to continue.
 3. The passes of one catch-up share their proofs.
 
+With 903,000 refused PUTs, a lease then still took 11 to 13 s of its 15 s on a busy machine, because the barrier looked up each record for a new version.
+The store's hash observer now reports those changes, so the barrier reads only the list of ids.
+
 Having each owner report the oldest write that it has staged since a proof would keep all proofs exact. It was rejected for its new message, as no promise gains from it.
 
 ## Tests

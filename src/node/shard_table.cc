@@ -70,7 +70,9 @@ ShardTable::ShardTable(ClusterConnection& connection, Store& store, MapArchive& 
   store_.set_observer([this](GroupId group) { handle_store_change(group); });
   store_.set_hash_observer([this](GroupId group, const HashChange& change) {
     ShardState* state = find_state(group);
-    if (state == nullptr || state->role != ShardRole::kOwner) return;
+    if (state == nullptr) return;
+    state->skipped_writes.forget_staged_states(change.timestamp_us);
+    if (state->role != ShardRole::kOwner) return;
     state->hash_history.add_change(change, connection_.get_runtime().get_time());
   });
   tasks_.spawn(remove_released_shards());

@@ -197,6 +197,7 @@ Task<Status> PieceRepairer::repair_page(ShardState& shard, const std::vector<Wri
   for (const WriteId& id : ids) {
     if (run.is_out_of_space) break;
     if (scan.is_repetition && shard.skipped_writes.contains_write(id)) continue;
+    if (shard.skipped_writes.has_valid_staged_proof(id, scan.min_proof_times)) continue;
     const auto write = co_await store_.fetch_write(shard.id, id);
     DODECA_CO_RETURN_IF_ERROR(write);
     scan.has_found_link |= !*write;
@@ -239,6 +240,14 @@ Task<Status> PieceRepairer::repair_page(ShardState& shard, const std::vector<Wri
   if (*cause == Cause::kMoveRemainder && !completed_ids.empty()) {
     DODECA_CO_RETURN_IF_ERROR(
         co_await read_back_writes(store_, shard.id, std::move(completed_ids)));
+  }
+  for (const WriteRepair& repair : run.writes) {
+    if (repair.write.state != WriteState::kStaged ||
+        !shard.skipped_writes.contains_write(repair.write.id))
+      continue;
+    const auto write = co_await store_.fetch_write(shard.id, repair.write.id);
+    if (write && *write && !(*write)->record.version)
+      shard.skipped_writes.record_staged_state(repair.write.id);
   }
   co_return status;
 }

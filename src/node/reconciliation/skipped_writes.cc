@@ -57,6 +57,24 @@ bool SkippedWrites::check_proof(WriteSummary write, MinProofTimes min_times) {
          std::max(has_version ? min_times.version : min_times.staged, holder_change_time_);
 }
 
+void SkippedWrites::record_staged_state(const WriteId& id) {
+  if (const auto entry = entries_.find(id); entry != entries_.end())
+    entry->second.is_known_staged = true;
+}
+
+void SkippedWrites::forget_staged_states(std::uint64_t timestamp_us) {
+  for (auto entry = entries_.lower_bound({timestamp_us, 0});
+       entry != entries_.end() && entry->first.timestamp_us == timestamp_us; ++entry) {
+    entry->second.is_known_staged = false;
+  }
+}
+
+bool SkippedWrites::has_valid_staged_proof(const WriteId& id, MinProofTimes min_times) const {
+  const auto entry = entries_.find(id);
+  return entry != entries_.end() && entry->second.is_known_staged && !entry->second.has_version &&
+         entry->second.proof_time > std::max(min_times.staged, holder_change_time_);
+}
+
 void SkippedWrites::update_holders(HolderVersion version, TimePoint now) {
   if (std::exchange(holder_version_, version) == version) return;
   holder_change_time_ = now;

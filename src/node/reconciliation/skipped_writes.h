@@ -42,6 +42,11 @@ class SkippedWrites {
   void erase_write(const WriteId& id);
   // Returns whether `write` needs no fetch. Erases a proof from before the write had a version.
   bool check_proof(WriteSummary write, MinProofTimes min_times);
+  // The next three spare a scan the lookup of a write that is still staged. Call the first without
+  // a suspension after a lookup has shown that, and the second at each change of a stored write.
+  void record_staged_state(const WriteId& id);
+  void forget_staged_states(std::uint64_t timestamp_us);
+  bool has_valid_staged_proof(const WriteId& id, MinProofTimes min_times) const;
   // A change voids every proof.
   void update_holders(HolderVersion version, TimePoint now);
   // Returns the times that make a periodic scan repeat the old proofs.
@@ -69,6 +74,7 @@ class SkippedWrites {
     bool has_version = false;
     bool is_lost = false;
     bool is_provisional = false;
+    bool is_known_staged = false;
     TimePoint proof_time;
     TimePoint first_proof_time;
   };

@@ -205,7 +205,8 @@ class RefusedWritesTest : public testing::Test {
 TEST_F(RefusedWritesTest, LeaseReadsNeitherTheirPiecesNorTheirRecords) {
   const MachineList owners = cluster_.list_owners(cluster_.make_key("saved"));
   const auto count_reads = [&] {
-    return owners[0]->disk->get_counters().read_count + owners[8]->disk->get_counters().index_get_count;
+    return owners[0]->disk->get_counters().read_count +
+           owners[8]->disk->get_counters().index_get_count;
   };
   const std::uint64_t read_count = count_reads();
   EXPECT_TRUE(request_lease(*owners[11]));
@@ -214,14 +215,20 @@ TEST_F(RefusedWritesTest, LeaseReadsNeitherTheirPiecesNorTheirRecords) {
 
 TEST_F(RefusedWritesTest, LeaseRepairsOneThatWasSavedAfterItsProof) {
   const MachineList owners = cluster_.list_owners(cluster_.make_key("saved"));
-  WriteRecord record = owners[0]->node->get_store().find_write({GroupId{0}, 0}, {7, 7}).value()->record;
+  WriteRecord record =
+      owners[0]->node->get_store().find_write({GroupId{0}, 0}, {7, 7}).value()->record;
   record.version = Version{.tag = {record.begin_epoch, 1, record.id}};
   const auto blocks = encode_row(record.id, 0, Buffer(std::string(16, 'x')));
   for (SlotIndex slot = 0; slot < kWriteQuorum; ++slot)
-    owners[slot]->process->spawn(store_write(owners[slot]->node->get_store(), slot, record, blocks[slot]));
+    owners[slot]->process->spawn(
+        store_write(owners[slot]->node->get_store(), slot, record, blocks[slot]));
   ASSERT_TRUE(request_lease(*owners[0]));
   for (SlotIndex slot = kWriteQuorum; slot < kSlotCount; ++slot)
-    EXPECT_TRUE(owners[slot]->node->get_store().find_write({GroupId{0}, slot}, record.id).value()->has_pieces);
+    EXPECT_TRUE(owners[slot]
+                    ->node->get_store()
+                    .find_write({GroupId{0}, slot}, record.id)
+                    .value()
+                    ->has_pieces);
 }
 
 TEST_F(RefusedWritesTest, CatchUpKeepsItsProofsAcrossFailedPasses) {
