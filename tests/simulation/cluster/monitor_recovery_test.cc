@@ -224,7 +224,9 @@ TEST_P(MonitorRecoveryTest, OldMajorityThatKeepsRunningCannotSplitTheCluster) {
   ASSERT_TRUE(recover_from_backup());
   // Only the old monitors know the nodes that were added meanwhile, so these exit at the new map.
   const MachineList added_nodes(cluster_.get_nodes().end() - 4, cluster_.get_nodes().end());
-  for (Machine* node : added_nodes) node->has_disk_failed = true;
+  for (Machine* node : added_nodes) {
+    node->permitted_exit_suffix = "was removed or another process replaced it";
+  }
   cluster_.remove_partition(node_partition);
   run_for(10s);
   cluster_.remove_partition(partition);
@@ -235,7 +237,7 @@ TEST_P(MonitorRecoveryTest, OldMajorityThatKeepsRunningCannotSplitTheCluster) {
       *gateway.process, gateway.connection->call_leader(CreateBucketRequest{"late", 2},
                                                         gateway.process->get_time() + 10s)));
   EXPECT_TRUE(cluster_.get_map().buckets.contains("late"));
-  for (Machine* node : added_nodes) node->has_disk_failed = false;
+  for (Machine* node : added_nodes) node->permitted_exit_suffix.reset();
   cut_power({old_side.begin(), old_side.begin() + 5});
   restart_machines(added_nodes);
   restart_machines({&cluster_.get_operator()});

@@ -240,7 +240,9 @@ Task<> SimulatedCluster::run_node_stop(Machine& machine) {
 }
 
 void SimulatedCluster::exit_process(Machine& machine, const Status& status) {
-  if (!status && !machine.has_disk_failed) {
+  const std::optional<std::string>& suffix = machine.permitted_exit_suffix;
+  if (!status && !machine.has_disk_failed &&
+      !(suffix && status.error().message.ends_with(*suffix))) {
     report.add_violation("process={} exited: {}", machine.name, status.error().message);
   }
   simulator.schedule_event(0s, [this, &machine, stop_count = machine.stop_count] {

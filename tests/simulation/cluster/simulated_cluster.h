@@ -89,6 +89,7 @@ struct Machine {
   bool is_disk_saturated = false;
   bool is_disk_full = false;
   bool has_disk_failed = false;  // Set it to let the process exit with an I/O error.
+  std::optional<std::string> permitted_exit_suffix;  // Of the message of one other error.
   int partition_count = 0;
   TimePoint change_time;  // The last start or end of a fault.
 };

@@ -7,8 +7,9 @@ using LeaderTest = CoreTest;
 
 TEST_F(LeaderTest, BeginsLogWithInitialMembershipAndOwnStartEntry) {
   become_leader();
-  const std::vector<LogEntry> expected = {
-      {1, make_membership(3)}, {1, StartEntry{kOwnBootId, core_->get_log().find_founding_id()}}};
+  const FoundingId expected_id{mix_bits(to_integer(kOwnBootId)) | 2};
+  const std::vector<LogEntry> expected = {{1, make_membership(3)},
+                                          {1, StartEntry{kOwnBootId, expected_id}}};
   EXPECT_EQ(disk_.entries, expected);
 }
 
