@@ -1,3 +1,4 @@
+#include "common/register_key.h"
 #include "simulated_store.h"
 
 namespace dodeca {
@@ -102,6 +103,17 @@ TEST_F(StoreQuotaTest, StoreAboveItsQuotaAcceptsOnlyRecordsThatReplaceStoredOnes
   simulator.run_for(1min);
   EXPECT_TRUE(put_object(0, 60'000));
   EXPECT_LE(disk.get_used_bytes(), options.capacity_bytes);
+}
+
+TEST_F(StoreQuotaTest, StoreAboveItsQuotaAcceptsOnlyTheRegistersOfStoredKeys) {
+  fill_store(0, 60'000);
+  options.capacity_bytes /= 2;
+  ASSERT_TRUE(restart_store());
+  for (const bool is_stored : {true, false}) {
+    WriteRecord record = make_write(++write_count_, is_stored ? "0" : "absent", kSaved, 0);
+    record.key = make_register_key(record.key, Register::kPromise);
+    EXPECT_EQ(put_write(record, 0).has_value(), is_stored);
+  }
 }
 
 TEST_F(StoreQuotaTest, SpaceOfARemovedShardReturnsWithoutFurtherWrites) {
