@@ -20,7 +20,8 @@ fail with `BARRIER_TIMEOUT`, and 300,000 made the listing of their empty bucket 
 3. The passes of one catch-up share their proofs.
 
 With 903,000 refused PUTs, a lease then still took 11 to 13 s of its 15 s on a busy machine, because the barrier looked up each record for a new version.
-The store's hash observer now reports those changes, so the barrier reads only the list of ids.
+The store's hash observer now reports those changes, so the barrier reads only the list of ids. Two leases then took 3.3 and 3.1 s.
+The returning nodes still prove each write once, which took 224 and 379 s in two runs at a load average of 40 to 100.
 
 Having each owner report the oldest write that it has staged since a proof would keep all proofs exact. It was rejected for its new message, as no promise gains from it.
 
