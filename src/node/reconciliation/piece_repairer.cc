@@ -137,6 +137,11 @@ Task<Status> PieceRepairer::copy_unlinked_blobs(ShardId shard) {
       co_await add_write(run, record);
     }
     co_await finish_run(run);
+    // A throttled retry would find new uploads after each fence. The remainder copies the rest.
+    if (*cause == Cause::kMoveCopy && find_cause(shard) == *cause &&
+        is_route_stale(connection_, route)) {
+      co_return {};
+    }
     if (!blobs->empty() && (find_cause(shard) != *cause || is_route_stale(connection_, route))) {
       co_return make_error(ErrorCode::kStaleEpoch, "the map of epoch={} is superseded",
                            route.map_epoch);
