@@ -23,3 +23,6 @@ An independent model-run test of the fix found the same for the active segment, 
 ## Cost
 
 Two `stat` calls per segment and verified page. A write to the unlinked segment before a scrub or audit still stops the node, whose start then finds the segments missing.
+
+`UnlinkedSegmentTest` shows that loss as an expected failure, on the real file system. The store stops at the first sync of the segment. A first attempt
+in the simulator, with two small writes, lost nothing.

@@ -17,3 +17,5 @@ catch-ups and lease barriers share it. Repairing every new record in those scans
 
 **What remains, by reading.** The last scan is atomic only up to 256 incomplete writes. With more, a record can still escape if it is relinked to
 an id before the cursor in two successive scans. Its write has 10 other pieces, and anti-entropy repairs it.
+
+This gap has not been reproduced, and has no test. The second relink must come between two pages of a scan that repairs nothing, from a gateway whose clock is behind.

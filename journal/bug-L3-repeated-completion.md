@@ -23,3 +23,6 @@ each upload yields one object.
 
 **Cost.** Still four durable rounds, about ten more reads, and two register tombstones per key. Gateways of release 0.2 keep the bug until they are upgraded.
 If a gateway dies between the two messages to its first owner, and nobody repeats the completion before the next checkpoint, the upload is closed without an object.
+
+`InterruptedCompletionTest` shows that as an expected failure, with a TCP window of 16 bytes. The parts are then lost, although no completion was acknowledged.
+By reading, release 0.2 could not do this, because it closed the upload only after it had saved the object.

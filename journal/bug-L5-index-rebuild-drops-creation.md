@@ -21,3 +21,6 @@ that the source missed reappears if a collected DELETE from before the horizon h
 **Tests.** `OneOwnerThatMissedACreationDoesNotMakeTheOthersDropIt`. `KeepsRecentRevisionOnlyIfItsKeyExists` covers the other direction.
 
 **Cost.** Up to four more requests for each such record during a rebuild.
+
+**What remains.** `DeletedCreationTest` shows both cases as expected failures, with 11 lost indexes and an injected commit of the overlapping DELETE. If the intact owner
+received the creation, the group waits for `accept_unverified_indexes`. If it missed the creation, the key reappears. An intact owner that missed only the commit caused no wait.

@@ -32,3 +32,5 @@ rejected the true ones for good, and one such node could make a recovery fail. B
 leader reaches fewer than 5 owners of every group. `monitor recover` takes 2 s longer. Until `cluster upgrade`, restored monitors are
 recognized only while their epoch is lower; afterwards, unless 32 of their leaders commit maps before a node starts. Replaced monitors that
 reach no node still accept other commands, such as `config set`, from an operator who reaches no new monitor either.
+
+`RestoredMonitorTest` shows that for a restored monitor, as an expected failure. The case of monitors that a recovery has replaced has no test.

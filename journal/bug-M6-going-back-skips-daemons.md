@@ -27,3 +27,5 @@ machine that keeps the newer package. A monitor logs the first refused handshake
 
 A roll that release 0.2.0 began needs `--resume` to continue with this one. The older monitor itself cannot be changed, so
 the message is in the leader's log.
+
+`test_outdated_monitor_on_an_empty_directory_exits` is the expected failure for that monitor, which keeps running outside the quorum.

@@ -33,3 +33,7 @@ describes. It fails no write, and is unchanged.
 
 One insertion into a hash table per commit, and at most 100,000 ids per node. Recording the removals in the store instead
 would miss a pulled stage that is queued behind the removal.
+
+## What remains
+
+`FixedRateLoadTest.OneSlowDiskDelaysNoWrite` shows the delay as an expected failure. It stops its load at the first write over 3 s, and the slowest one took 7.2 s.
