@@ -13,6 +13,13 @@ which a gateway that has just resumed has not seen yet. A write that has begun c
 An independent model-run test broke that twice: after a partition, the request and its FIN arrive together, and a TLS `close_notify`
 counts as a last byte. So a request without a body, such as a copy or a DELETE, now gets no such second.
 
-**Tests.** `AdmissionTest.NoCopyOrDeletionBeginsOnAClosedConnection`, `AdmissionTest.CopyThatWaitsForBuffersEndsWithItsClient` and `ResumedGatewayBeginsNoWriteOfAClientThatHasTimedOut`.
+A second test showed that "together" was wrong: after a retransmission timeout the client sends only the request, and its FIN waits for
+the gateway's delayed acknowledgement. The check now sends that at once with `TCP_QUICKACK`, and a copy checks again after it has opened
+its source.
 
-**Cost.** Two system calls per write. A client that closes only its output gets `RequestTimeout` if its write has no body, or waits for over 1 s.
+**Open.** If the FIN takes longer than that read, is lost, or a proxy does not pass it on, the late request looks like a new one.
+Waiting for one round trip would cover the first case. `x-amz-date` cannot, because a client's clock may be 15 minutes off.
+
+**Tests.** `test_abandoned_requests.py`, `AdmissionTest.NoCopyOrDeletionBeginsOnAClosedConnection`, `AdmissionTest.CopyThatWaitsForBuffersEndsWithItsClient` and `ResumedGatewayBeginsNoWriteOfAClientThatHasTimedOut`.
+
+**Cost.** Four system calls and an earlier acknowledgement per write. A client that closes only its output gets `RequestTimeout` if its write has no body, or waits for over 1 s.

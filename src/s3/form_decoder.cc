@@ -24,6 +24,8 @@ std::optional<std::string> take_quoted_value(std::string_view& text, bool has_es
 S3Result<std::string> find_file_path(std::string_view disposition) {
   S3Result<std::string> path = find_header_parameter(disposition, "filename");
   if (!path || !path->empty()) return path;
+  if (convert_to_lowercase(disposition).find("filename*0") != std::string::npos)
+    return make_s3_error(kMalformedPostRequest, "a file name must not be split into continuations");
   path = find_header_parameter(disposition, "filename*");  // RFC 8187: CHARSET'LANGUAGE'TEXT.
   if (!path || path->empty()) return path;
   std::string_view text = *path;

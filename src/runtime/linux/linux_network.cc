@@ -141,6 +141,9 @@ class TcpStream final : public Stream {
   Address get_remote_address() const override { return remote_address_; }
   int count_retransmission_timeouts() const override { return get_tcp_info().tcpi_retransmits; }
   Duration get_hang_up_age() const override {
+    // After a retransmission timeout, the peer's FIN waits for the acknowledgement of its data.
+    const int is_enabled = 1;
+    setsockopt(socket_.get(), IPPROTO_TCP, TCP_QUICKACK, &is_enabled, sizeof(is_enabled));
     const tcp_info info = get_tcp_info();
     return info.tcpi_state == TCP_ESTABLISHED ? 0ms : (info.tcpi_last_data_recv + 1) * 1ms;
   }

@@ -6,6 +6,7 @@
 #include "gateway_fixture.h"
 #include "s3/admission_controller.h"
 #include "s3/download_window.h"
+#include "support/known_bug.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -253,6 +254,17 @@ TEST_F(AdmissionTest, NoCopyOrDeletionBeginsOnAClosedConnection) {
   server_process_.resume();
   simulator_.run_for(1s);
   EXPECT_EQ(get_content("a"), "newer");
+}
+
+TEST_F(AdmissionTest, CopyThatArrivesLongAfterItsRepetitionHasNoEffect) {
+  put_object("source", "first");
+  const std::string copy =
+      format_request({"PUT", "/bucket/a", {{"x-amz-copy-source", "bucket/source"}}});
+  ASSERT_EQ(send_raw(copy).status, 200);
+  put_object("source", "second");
+  simulator_.run_for(1min);
+  send_raw(copy);  // The client's FIN has not arrived yet.
+  EXPECT_KNOWN_BUG("L17", get_content("a") == "first");
 }
 
 }  // namespace

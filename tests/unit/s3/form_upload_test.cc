@@ -168,6 +168,10 @@ TEST_F(FormUploadTest, FileNameKeepsEscapedQuotes) {
         204);
     EXPECT_EQ(get_content("in/g;h"), parameter);
   }
+  EXPECT_EQ(
+      post_form(boost::replace_first_copy(format_form({}, "", ""), "filename=", "filename*0="))
+          .status,
+      400);
   EXPECT_EQ(get_content("in/"), "404 NoSuchKey");
 }
 
