@@ -13,5 +13,9 @@ rejected: an owner that had refused the first one would store an incomplete writ
 
 **Test.** `FencesNeitherFailNorRepeatWritesOnSaturatedDisks`.
 
+**Regression.** An independent model-run load test found that, with 3 paused owners, writes got no response while the fences lasted. A wait counted as
+progress even if the owner never answered, and batches had no limit. Now a write passes the limit only while 10 counted owners are up, responsive and not known
+to be unsynced. Tests: `WriteFailsWithThreePausedOwners`, `WriteFailsWithThreeStalledDisks` and `WriteFailsWithUnsyncedOwners`.
+
 **Cost.** One allocation per write and one per request, not measured. The small register records of a conditional write are still repeated at each
 fence, for at most the timeout of a write request.

@@ -77,10 +77,16 @@ Task<> BlobUpload::upload_batch(BlocksBySlot batch) {
   ++running_batch_count_;
   BatchCalls calls;
   Status status;
+  bool is_fenced = false;
+  const auto run_attempt = [&](const GroupRoute& route) -> Task<Status> {
+    Status round_status = co_await run_batch_round(route, batch, calls);
+    is_fenced = has_error_code(round_status, ErrorCode::kStaleEpoch);
+    co_return round_status;
+  };
   do {
-    const GroupRoute route = make_route(connection_, record_.key);
-    status = co_await run_batch_round(route, batch, calls);
-  } while (has_error_code(status, ErrorCode::kStaleEpoch));
+    const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
+    status = co_await retry_while_fenced(connection_, record_.key, deadline, run_attempt);
+  } while (is_fenced && has_reachable_write_quorum(connection_, record_.key, SlotSet::make_full()));
   if (status_) status_ = status;
   --running_batch_count_;
   batch_finished_.notify_all();

@@ -169,9 +169,11 @@ Task<Status> QuorumWrite::save_version(Version version) {
   do {
     const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
     status = co_await retry_while_fenced(connection_, record_.key, deadline, attempt);
-  } while (
-      !status && !has_lost_blob_ &&
-      (std::exchange(has_repair_progressed_, false) || (is_fenced_ && requests_.take_wait_flag())));
+  } while (!status && !has_lost_blob_ &&
+           (std::exchange(has_repair_progressed_, false) ||
+            (is_fenced_ && requests_.take_wait_flag() &&
+             has_reachable_write_quorum(connection_, record_.key,
+                                        SlotSet::make_full() - unsynced_slots_))));
   if (!status && arbiter_) arbiter_->abandon_write();
   // A failed batch explains why the owners lack pieces.
   co_return status || upload_.get_status() ? status : upload_.get_status();
@@ -298,6 +300,8 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
     if (response.highest_tag > highest_tag_) highest_tag_ = *response.highest_tag;
     concurrent_proposal_.merge_proposal(response.concurrent_proposal.value_or(TagProposal{}));
     has_other_versions_ |= response.has_other_versions;
+    unsynced_slots_.erase(slot);
+    if (!response.is_synced) unsynced_slots_.insert(slot);
     has_repair_progressed_ |= response.repair_outcome == RepairOutcome::kProgress;
     if (response.repair_outcome == RepairOutcome::kBlobLost ||
         (response.is_synced && !response.has_pieces && !is_repair_useful(response))) {

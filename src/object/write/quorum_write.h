@@ -78,6 +78,7 @@ class QuorumWrite final : public ObjectWriter {
   BlocksBySlot last_batch_;
   std::array<NodeId, kSlotCount> last_batch_receivers_;  // kNoNode if it must be sent.
   SlotSet incomplete_slots_;                             // Have reported missing pieces.
+  SlotSet unsynced_slots_;                               // By their last responses.
 
   std::unique_ptr<ConditionArbiter> arbiter_;
   Version version_;

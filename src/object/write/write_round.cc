@@ -1,5 +1,7 @@
 #include "object/write/write_round.h"
 
+#include "map/availability.h"
+
 namespace dodeca {
 
 WriteCharge compute_write_charge(WriteLane lane, std::span<const Block> blocks) {
@@ -21,6 +23,14 @@ RoundOptions make_write_round_options(ClusterConnection& connection, const Group
               hedges_late ? flow.scale_timeout(kUnreachableDuration) : kStalledDuration,
           .retry_deadline = connection.get_runtime().get_time() + kRetryTimeout,
           .waits_for_busy_owners = true};
+}
+
+bool has_reachable_write_quorum(ClusterConnection& connection, const ObjectKey& key,
+                                SlotSet slots) {
+  const GroupRoute route = make_route(connection, key);
+  const SlotSet reachable_slots = get_up_slots(*connection.get_map(), route.group) &
+                                  get_responsive_slots(connection, route, kRetryTimeout);
+  return (slots & route.counted_slots & reachable_slots).size() >= kWriteQuorum;
 }
 
 }  // namespace dodeca

@@ -13,4 +13,8 @@ WriteCharge compute_write_charge(WriteLane lane, std::span<const Block> blocks);
 RoundOptions make_write_round_options(ClusterConnection& connection, const GroupRoute& route,
                                       WriteLane lane);
 
+// Returns whether a write quorum of `slots` is counted, up and responsive under the latest map.
+// Frequent fences end each round before it can find that out.
+bool has_reachable_write_quorum(ClusterConnection& connection, const ObjectKey& key, SlotSet slots);
+
 }  // namespace dodeca
