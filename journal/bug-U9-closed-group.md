@@ -19,6 +19,10 @@ object is intact. The command reopens that group without a loss.
 
 An empty owner must not sync from no source while another owner has records. That one may have a rebuilt index, and would discard it.
 
+The first version of that rule counted every record. An independent model-run test of the data path found that one refused PUT, staged on a new disk,
+then kept a group with 12 lost owners closed for ever. An owner that has never synced and has no unverified index now reports no records
+(`RefusedWriteOnNewDisksDoesNotBlockReopening`).
+
 **Tests.** `LostGroupTest` for 6, 9, 11 and 12 disks, and the cases of `lost_object_test.cc` that call `accept_loss`.
 
 **Cost.** A new command, method and map field, from feature version 3. With fewer than 3 remaining owners, keys can vanish or revert, as the command says first.

@@ -91,6 +91,12 @@ Result<std::vector<WriteSummary>> list_write_interval(Store& store, ShardId shar
   return writes;
 }
 
+std::uint64_t get_summary_write_count(const ShardStatus& status) {
+  const bool is_synced_or_rebuilt =
+      status.marks.synced_ownership_epoch > 0 || status.marks.unverified_checkpoint_epoch > 0;
+  return is_synced_or_rebuilt ? status.write_count : 0;
+}
+
 bool is_sync_quorum(const PulledSources& sources) {
   return sources.has_remaining_records ||
          sources.slots.size() >=
@@ -107,7 +113,7 @@ Task<Result<std::vector<RecordPuller::Source>>> RecordPuller::find_sources(
   if (const ShardState* state = table_.find_state(shard.group);
       state != nullptr && state->role == ShardRole::kOwner) {
     remaining_owners.add_summary(shard.slot, table_.has_synced_as_owner(*state),
-                                 status->write_count);
+                                 get_summary_write_count(*status));
   }
   ReplyQueue<SlotIndex, Result<ShardSummary>> replies;
   for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {

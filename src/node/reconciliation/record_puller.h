@@ -24,6 +24,11 @@ struct PulledSources {
 // synced, any 8, or all that remain of a reopening group.
 bool is_sync_quorum(const PulledSources& sources);
 
+// Returns ShardSummary::write_count. It is 0 for a shard that has never synced and has no
+// unverified index: such a shard stores refused writes, which must not delay the reopening of its
+// group.
+std::uint64_t get_summary_write_count(const ShardStatus& status);
+
 // Returns up to `max_count` writes, from `first_id` to the last with `last_timestamp_us`.
 Result<std::vector<WriteSummary>> list_write_interval(Store& store, ShardId shard, WriteId first_id,
                                                       std::uint64_t last_timestamp_us,

@@ -54,7 +54,7 @@ Result<ShardSummary> RecordService::execute_request(ShardState& shard,
     shard.contents_changed.notify_all();
   }
   return ShardSummary{shard.is_synced(), table_.has_synced_as_owner(shard), status->root_hash,
-                      status->write_count};
+                      get_summary_write_count(*status)};
 }
 
 Result<ListChildrenResponse> RecordService::execute_request(ShardState& shard,

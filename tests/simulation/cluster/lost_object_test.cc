@@ -286,6 +286,31 @@ TEST_P(LostGroupTest, IsRebuiltOnNewNodes) {
 
 INSTANTIATE_TEST_SUITE_P(DiskCounts, LostGroupTest, testing::Values(6, 9, 11, 12));
 
+TEST(LostIndexTest, ReopeningKeepsTheRecordsOfAnUnverifiedIndex) {
+  ScriptedCluster cluster({.group_count = 1, .settings = {{"max_write_duration", "3s"}}});
+  ASSERT_TRUE(cluster.put_object("saved", kOldSize));
+  ASSERT_TRUE(cluster.put_object("deleted", kOldSize));
+  ASSERT_TRUE(cluster.delete_object("deleted"));
+  ASSERT_TRUE(cluster.wait_until(
+      [&] { return cluster.get_map().get_group(GroupId{0}).checkpoint.epoch > 0; }, 60s));
+  const MachineList nodes = cluster.get_nodes();
+  for (Machine* node : nodes) cluster.crash_machine(*node, CrashMode::kKill);
+  cluster.simulator.run_for(8s);
+  SimulatedDisk::Snapshot contents = nodes[0]->disk->take_snapshot();
+  contents.indexes.clear();
+  for (Machine* node : nodes) {
+    cluster.replace_disk(*node, node == nodes[0] ? contents : SimulatedDisk::Snapshot{});
+    cluster.start_machine(*node);
+  }
+  cluster.simulator.run_for(5s);
+  ASSERT_FALSE(cluster.put_object("refused", kNewSize));
+  ASSERT_FALSE(cluster.call_leader(AcceptLossRequest{true}).value().refusal);
+  EXPECT_FALSE(cluster.wait_for_all_pieces(20s));
+  ASSERT_TRUE(cluster.call_leader(SetSettingRequest{"accept_unverified_indexes", "true"}));
+  ASSERT_TRUE(cluster.wait_for_all_pieces(30s));
+  EXPECT_THAT(cluster.list_names().value(), testing::Contains("saved"));
+}
+
 // The first row has 7 blocks. The second has 11, of which the repairing owner can first reach 7.
 TEST(LostRowTest, LostRowDoesNotEndTheRetriesOfAnotherRow) {
   ScriptedCluster cluster({.group_count = 1});
@@ -336,6 +361,15 @@ TEST_F(LostObjectWithoutSpareNodesTest, RemainingOwnersThatDisagreeAreListed) {
   ASSERT_EQ(accept_loss(), "");
   cluster_.simulator.run_for(2s);
   EXPECT_EQ(cluster_.list_names().value().size(), kOldObjectCount - 1);
+}
+
+TEST_F(LostObjectWithoutSpareNodesTest, RefusedWriteOnNewDisksDoesNotBlockReopening) {
+  kill_nodes(owners_);
+  replace_disks(owners_);
+  cluster_.simulator.run_for(5s);
+  ASSERT_FALSE(cluster_.put_object("refused", kNewSize));
+  ASSERT_EQ(accept_loss(), "");
+  expect_reopened_group(0);
 }
 
 TEST_F(LostObjectWithoutSpareNodesTest, FurtherLossMustBeAcceptedAgain) {
