@@ -78,10 +78,8 @@ Task<> BlobUpload::upload_batch(BlocksBySlot batch) {
   BatchCalls calls;
   Status status;
   bool is_fenced = false;
-  const auto run_attempt = [&](const GroupRoute& route) -> Task<Status> {
-    Status round_status = co_await run_batch_round(route, batch, calls);
-    is_fenced = has_error_code(round_status, ErrorCode::kStaleEpoch);
-    co_return round_status;
+  const auto run_attempt = [&](const GroupRoute& route) {
+    return run_batch_round(route, batch, calls, is_fenced);
   };
   do {
     const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
@@ -93,7 +91,7 @@ Task<> BlobUpload::upload_batch(BlocksBySlot batch) {
 }
 
 Task<Status> BlobUpload::run_batch_round(const GroupRoute& route, const BlocksBySlot& batch,
-                                         BatchCalls& calls) {
+                                         BatchCalls& calls, bool& is_fenced) {
   WriteFlowControl& flow = connection_.get_write_flow_control();
   const WriteCharge charge = compute_write_charge(WriteLane::kStreamed, batch.front());
   RoundOptions options = make_write_round_options(connection_, route, charge.lane);
@@ -121,9 +119,11 @@ Task<Status> BlobUpload::run_batch_round(const GroupRoute& route, const BlocksBy
     return call->reply;
   };
   const TimePoint start_time = connection_.get_runtime().get_time();
-  DODECA_CO_RETURN_IF_ERROR(
+  const Status status =
       co_await run_owner_round(connection_, route, std::move(options), send,
-                               [](HolderIndex, EmptyResponse) { return ReplyOutcome::kAccepted; }));
+                               [](HolderIndex, EmptyResponse) { return ReplyOutcome::kAccepted; });
+  is_fenced = has_error_code(status, ErrorCode::kStaleEpoch);
+  DODECA_CO_RETURN_IF_ERROR(status);
   flow.record_quorum(route, charge, start_time);
   co_return Status{};
 }

@@ -41,7 +41,7 @@ class BlobUpload {
   Task<Status> flush_batch();
   Task<> upload_batch(BlocksBySlot batch);
   Task<Status> run_batch_round(const GroupRoute& route, const BlocksBySlot& batch,
-                               BatchCalls& calls);
+                               BatchCalls& calls, bool& is_fenced);
   Task<> backfill_replaced_owners();
 
   ClusterConnection& connection_;
