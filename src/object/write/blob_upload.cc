@@ -77,17 +77,21 @@ Task<> BlobUpload::upload_batch(BlocksBySlot batch) {
   ++running_batch_count_;
   BatchCalls calls;
   Status status;
+  bool is_fenced = false;
+  const auto run_attempt = [&](const GroupRoute& route) {
+    return run_batch_round(route, batch, calls, is_fenced);
+  };
   do {
-    const GroupRoute route = make_route(connection_, record_.key);
-    status = co_await run_batch_round(route, batch, calls);
-  } while (has_error_code(status, ErrorCode::kStaleEpoch));
+    const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
+    status = co_await retry_while_fenced(connection_, record_.key, deadline, run_attempt);
+  } while (is_fenced && has_reachable_write_quorum(connection_, record_.key, SlotSet::make_full()));
   if (status_) status_ = status;
   --running_batch_count_;
   batch_finished_.notify_all();
 }
 
 Task<Status> BlobUpload::run_batch_round(const GroupRoute& route, const BlocksBySlot& batch,
-                                         BatchCalls& calls) {
+                                         BatchCalls& calls, bool& is_fenced) {
   WriteFlowControl& flow = connection_.get_write_flow_control();
   const WriteCharge charge = compute_write_charge(WriteLane::kStreamed, batch.front());
   RoundOptions options = make_write_round_options(connection_, route, charge.lane);
@@ -115,9 +119,11 @@ Task<Status> BlobUpload::run_batch_round(const GroupRoute& route, const BlocksBy
     return call->reply;
   };
   const TimePoint start_time = connection_.get_runtime().get_time();
-  DODECA_CO_RETURN_IF_ERROR(
+  const Status status =
       co_await run_owner_round(connection_, route, std::move(options), send,
-                               [](HolderIndex, EmptyResponse) { return ReplyOutcome::kAccepted; }));
+                               [](HolderIndex, EmptyResponse) { return ReplyOutcome::kAccepted; });
+  is_fenced = has_error_code(status, ErrorCode::kStaleEpoch);
+  DODECA_CO_RETURN_IF_ERROR(status);
   flow.record_quorum(route, charge, start_time);
   co_return Status{};
 }
