@@ -7,6 +7,8 @@
 #include <cstdlib>
 #include <mutex>
 #include <string>
+#include <thread>
+#include <utility>
 
 namespace dodeca {
 namespace {
@@ -24,10 +26,23 @@ class LogOutput {
     if (is_stalled && buffer_.size() + line.size() > kMaxBufferSize) return false;
     buffer_ += line;
     if (!is_stalled) flush_buffer(kStallTimeoutMs);
+    if (!buffer_.empty() && !std::exchange(has_flush_thread_, true)) {
+      std::thread([this] { flush_until_empty(); }).detach();
+    }
     return true;
   }
 
  private:
+  void flush_until_empty() {
+    while (true) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(kStallTimeoutMs));
+      const std::lock_guard lock(mutex_);
+      flush_buffer(0);
+      has_flush_thread_ = !buffer_.empty();
+      if (!has_flush_thread_) return;
+    }
+  }
+
   // A writable descriptor accepts PIPE_BUF bytes without blocking.
   void flush_buffer(int timeout_ms) {
     pollfd output{.fd = STDERR_FILENO, .events = POLLOUT};
@@ -42,6 +57,7 @@ class LogOutput {
 
   std::mutex mutex_;
   std::string buffer_;
+  bool has_flush_thread_ = false;
 };
 
 }  // namespace

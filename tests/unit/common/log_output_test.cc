@@ -34,5 +34,24 @@ TEST(LogOutputDeathTest, StalledReaderDoesNotBlockTheProcess) {
   EXPECT_EXIT(_exit(log_to_stalled_pipe() ? 0 : 1), testing::ExitedWithCode(0), "");
 }
 
+// Logs 200 kB into a pipe, and then reads it without logging. SIGALRM ends a blocked process.
+bool read_buffered_lines() {
+  alarm(20);
+  std::array<int, 2> descriptors{};
+  if (pipe(descriptors.data()) != 0 || dup2(descriptors[1], STDERR_FILENO) < 0) return false;
+  for (int index = 0; index < 200; ++index) log_error("{} index={}", std::string(1000, 'x'), index);
+  std::string text;
+  for (std::array<char, 4096> chunk{}; !text.ends_with("index=199\n");) {
+    const ssize_t size = read(descriptors[0], chunk.data(), chunk.size());
+    if (size <= 0) return false;
+    text.append(chunk.data(), size);
+  }
+  return true;
+}
+
+TEST(LogOutputDeathTest, ResumedReaderGetsTheBufferedLines) {
+  EXPECT_EXIT(_exit(read_buffered_lines() ? 0 : 1), testing::ExitedWithCode(0), "");
+}
+
 }  // namespace
 }  // namespace dodeca
