@@ -4,12 +4,48 @@
 
 #include "map/admission.h"
 #include "map/availability.h"
+#include "map/id_ranges.h"
 #include "map/slot_holders.h"
 
 namespace dodeca {
 namespace {
 
 constexpr int kMinFlappingCount = 3;  // See docs/maintenance.md.
+
+// Returns whether the change of the owner of `shard` meets every condition of a switch back in
+// docs/rebalance.md. A rebuild or a move can also have a former owner as its destination.
+bool is_switch_back(ShardId shard, const ClusterMap& previous, const ClusterMap& next) {
+  const SlotAssignment& before = previous.get_slot(shard);
+  const SlotAssignment& after = next.get_slot(shard);
+  const NodeInfo& new_owner = previous.get_node(after.owner);
+  if (before.previous_holder == kNoNode || previous.get_node(before.owner).is_up ||
+      !new_owner.is_up || new_owner.lease ||
+      !has_rebuild_sources(previous, shard, /*stalled_slots=*/{})) {
+    return false;
+  }
+  if (next.header.feature_version < kFeatureVersion3) {
+    return after.owner == before.previous_holder && !after.is_rebuild;
+  }
+  const bool starts_rebuild = after.is_rebuild && !before.is_rebuild;
+  return !starts_rebuild && keeps_rack_spread(previous, shard, after.owner) &&
+         is_former_owner(previous.get_group(shard.group), shard.slot, after.owner);
+}
+
+// Returns the number of slots that count toward kWriteQuorum at the switch of `shard`. From feature
+// version 3, if the source is full, other full owners count despite their backlogs.
+int count_switch_quorum_slots(ShardId shard, const ClusterMap& previous, const ClusterMap& next) {
+  const SlotSet available_slots = get_available_slots(next, shard.group);
+  if (previous.header.feature_version < kFeatureVersion3 ||
+      !get_slots_on_full_disks(previous, shard.group).contains(shard.slot)) {
+    return available_slots.size();
+  }
+  // A command batch updates is_disk_full after its switches.
+  ClusterMap map_at_switch = next;
+  for (const NodeId id : get_node_ids(previous)) {
+    map_at_switch.get_node(id).is_disk_full = previous.get_node(id).is_disk_full;
+  }
+  return (available_slots | get_slots_on_full_disks(map_at_switch, shard.group)).size();
+}
 
 }  // namespace
 
@@ -145,14 +181,7 @@ void MapChecker::check_slot(ShardId shard, const ClusterMap& previous, const Clu
   if (list_former_owners(next.get_group(shard.group), shard.slot).size() > 1) {
     report_.count_event("map: slot has several former owners");
   }
-  // A switch away from a full disk is what frees it, so there the other full owners count.
-  const bool is_source_full =
-      previous.get_node(before.owner).is_disk_full || next.get_node(before.owner).is_disk_full;
-  const int available_count =
-      (get_available_slots(next, shard.group) |
-       (is_source_full ? get_slots_on_full_disks(next, shard.group) : SlotSet()))
-          .size();
-  if (is_former_owner(previous.get_group(shard.group), shard.slot, after.owner)) {
+  if (is_switch_back(shard, previous, next)) {
     report_.count_event("map: switch back");
   } else if (after.is_rebuild) {
     const bool is_out = next.get_node(before.owner).membership == NodeMembership::kOut;
@@ -164,6 +193,7 @@ void MapChecker::check_slot(ShardId shard, const ClusterMap& previous, const Clu
     }
     report_.count_event(is_out ? "map: rebuild" : "map: urgent rebuild");
   } else {
+    const int available_count = count_switch_quorum_slots(shard, previous, next);
     if (available_count < kWriteQuorum ||
         previous.header.rebalance_state != RebalanceState::kRunning) {
       report_.add_violation("P5: switch with available_count={} rebalance_state={}: {}",
