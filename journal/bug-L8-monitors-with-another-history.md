@@ -23,8 +23,14 @@ The first founding check returned an error for every other id. Seed 22 of the Ra
 first entries were uncommitted, and had been replaced. Such a message is now dropped, and the simulation checks that committed ids agree.
 
 An independent model-run test of the fix found that rejection alone is not enough. A node or gateway that had followed restored monitors then
-rejected the true ones for good, and one such node could make a recovery fail. Both now take the history of the most nodes
+rejected the true ones for good, and one such node could make a recovery fail. A gateway and a recovery now take the history of the most nodes
 (`test_node_and_gateway_that_followed_restored_monitors_rejoin`).
+
+Nodes did so too, until another independent model-run test showed that this loses data. With the monitors and 8 racks started from old copies,
+the 4 intact racks replaced their true map and deleted 128 shards, and 48 of 48 objects were lost. That part is undone
+(`test_node_keeps_its_history_if_all_others_start_from_old_copies`). A check that the new map
+assigns the node each stored shard would still have overwritten the last copies of acknowledged buckets. So a node that has followed restored
+monitors needs an operator, and 5 such owners of one group stop the true monitors until then. The case `original_disks_only` is the expected failure.
 
 **Tests.** Four cases of `test_monitor_history.py`, which fail on release 0.2.
 

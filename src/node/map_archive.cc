@@ -106,18 +106,6 @@ Task<Status> MapArchive::persist_epoch(Epoch epoch) {
   co_return {};
 }
 
-Task<Status> MapArchive::replace_history(ClusterMap map) {
-  if (!writer_.empty())
-    co_return make_error(ErrorCode::kUnavailable, "file={} is being written", kFileName);
-  lazy_writer_.cancel_all();
-  file_.reset();
-  loaded_epoch_ = durable_epoch_ = requested_epoch_ = 0;
-  durable_buckets_.clear();
-  connection_.replace_history(std::move(map));
-  lazy_writer_.spawn(run_lazy_writes());
-  co_return co_await persist_epoch(history_.get_map()->epoch);
-}
-
 Task<Status> MapArchive::cover_write(const WriteRecord& record) {
   const TimePoint deadline = connection_.get_runtime().get_time() + kMapFetchTimeout;
   DODECA_CO_RETURN_IF_ERROR(co_await connection_.fetch_epoch(record.begin_epoch, deadline));

@@ -31,9 +31,6 @@ class MapArchive {
   // calls share a write. Requires: the map history has reached `epoch`.
   Task<Status> persist_epoch(Epoch epoch);
 
-  // Durably continues with `map` of another history. Requires: the node is not registered.
-  Task<Status> replace_history(ClusterMap map);
-
   // Returns whether a durable map is known to contain the bucket of `record`, or to be newer.
   bool covers_write(const WriteRecord& record) const {
     return is_durable(record.begin_epoch) || durable_buckets_.contains(record.key.bucket);

@@ -1,6 +1,5 @@
 #include "node/monitor_session.h"
 
-#include "cluster/map_confirmation.h"
 #include "common/log.h"
 #include "common/version.h"
 #include "node/background/lost_objects.h"
@@ -109,14 +108,6 @@ Task<> MonitorSession::run_session() {
 }
 
 Task<Status> MonitorSession::register_start() {
-  std::optional<ClusterMap> majority_map = co_await find_majority_history(connection_);
-  if (majority_map && !is_registered_) {
-    log_warning("replacing the map of epoch={}, which the other nodes do not follow",
-                connection_.get_map()->epoch);
-    const Status status =
-        co_await table_.get_map_archive().replace_history(std::move(*majority_map));
-    DODECA_CO_RETURN_IF_ERROR(status);
-  }
   const TimePoint deadline = runtime_.get_time() + kRegistrationTimeout;
   DODECA_CO_RETURN_IF_ERROR(co_await connection_.refresh_map(deadline));
   const std::optional<NodeId> id = find_node_by_name(*connection_.get_map(), registration_.name);

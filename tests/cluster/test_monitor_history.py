@@ -11,6 +11,7 @@ from botocore.exceptions import ClientError
 
 from harness.cluster import JsonObject, wait_until
 from support.firewall import CLIENT_HOST, Firewall
+from support.known_bugs import check_known_bug, expect_known_bug
 from support.monitor_operator import FOUNDERS, MonitorOperator
 from support.objects import KIB
 from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, ClusterFactory, ObservedCluster
@@ -231,7 +232,14 @@ def test_monitors_from_old_copies_deny_no_saved_object(
     wait_until(lambda: read_with_key(cluster, {}) == 200, "the object is readable")
 
 
-@pytest.mark.parametrize("remedy", ["recovery", "original_disks"])
+@pytest.mark.parametrize(
+    "remedy",
+    [
+        "recovery",
+        "original_disks",
+        pytest.param("original_disks_only", marks=expect_known_bug("L8")),
+    ],
+)
 def test_node_and_gateway_that_followed_restored_monitors_rejoin(
     cluster: ObservedCluster, operator: MonitorOperator, remedy: str
 ) -> None:
@@ -266,7 +274,43 @@ def test_node_and_gateway_that_followed_restored_monitors_rejoin(
             restore_directory(cluster, name)
         cluster.control_processes("start", *FOUNDERS)
     wait_until(lambda: read_with_key(cluster, {}) == 200, "the object is readable")
+    if remedy == "original_disks_only":
+        with contextlib.suppress(TimeoutError):
+            wait_until(cluster.has_all_pieces, "every node has caught up", timeout_s=10)
+        check_known_bug(cluster.has_all_pieces(), "the node rejoins without an operator")
+    elif remedy == "original_disks":
+        cluster.control_processes("kill", "r01n01")
+        (cluster.get_data_directory("r01n01") / "map.journal").unlink()
+        cluster.control_processes("start", "r01n01")
     wait_until(cluster.has_all_pieces, "every node has caught up")
+
+
+def test_node_keeps_its_history_if_all_others_start_from_old_copies(
+    cluster: ObservedCluster,
+) -> None:
+    *other_nodes, node = list_node_names(cluster)
+    restored_names = [*FOUNDERS, *other_nodes]
+    cluster.control_processes("stop")
+    for name in restored_names:
+        shutil.copytree(cluster.get_data_directory(name), get_saved_directory(cluster, name))
+    cluster.control_processes("start")
+    wait_until(cluster.has_all_pieces, "every node has caught up")
+    cluster.create_objects().put_object("saved", KIB)
+    cluster.verify_full_redundancy()
+    cluster.control_processes("stop")
+    for name in restored_names:
+        restore_directory(cluster, name)
+    cluster.control_processes("start", *restored_names)
+    cluster.wait_until_down(node)
+    cluster.wait_until_caught_up()
+
+    log_offset = len(cluster.read_log(node))
+    cluster.control_processes("start", node)
+    wait_until(lambda: "register" in cluster.read_log(node)[log_offset:], "the node has tried")
+    with contextlib.suppress(TimeoutError):
+        wait_until(cluster.has_all_pieces, "the node has joined", timeout_s=8)
+    assert "registered as" not in cluster.read_log(node)[log_offset:]
+    assert BUCKET.encode() in (cluster.get_data_directory(node) / "map.journal").read_bytes()
 
 
 def test_recovery_reads_a_survivor_on_a_read_only_file_system(
