@@ -16,3 +16,6 @@ A quorum that answers is no reason to refuse by itself: monitors with stalled di
 **Tests.** `MonitorRemovalTest` and `MonitorRecoveryTest.IsRefusedDuringAnElection`, which failed before.
 
 **Cost.** A refusal of a removal takes about 1.2 s.
+
+**Open.** Followers forward requests only from feature version 3, so before that a cut link still lets the recovery proceed
+(`Version2RecoveryTest`). Refusing while a quorum names an unreachable leader is not tried yet.

@@ -5,6 +5,7 @@
 #include "monitor/recovery/recovery.h"
 #include "simulation/cluster/convergence.h"
 #include "simulation/cluster/workload.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -445,6 +446,22 @@ TEST_P(CachedRecoveryTest, OldMajorityValidatesNoCachedVersion) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CachedRecoveryTest, testing::Range(0, 4));
+
+class Version2RecoveryTest : public MonitorRecoveryTest {
+ protected:
+  Version2RecoveryTest()
+      : MonitorRecoveryTest(
+            {.node_count = 24, .group_count = 8, .initial_feature_version = kFeatureVersion2}) {}
+  void TearDown() override {}  // The bug seals the nodes, and no new monitor starts.
+};
+
+TEST_P(Version2RecoveryTest, IsRefusedIfOnlyItsLinkToTheLeaderHasFailed) {
+  cluster_.add_partition({{monitor_}, {&cluster_.get_leader()}});
+  workload_.set_enabled(false);
+  EXPECT_KNOWN_BUG("M7", !recover_from_backup());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Version2RecoveryTest, testing::Values(0));
 
 }  // namespace
 }  // namespace dodeca
