@@ -35,3 +35,9 @@ for 2 or 3 s, about 27 s after the start of the load, and repaired at most 1.4 M
 ## Cost and rejected options
 
 Writers slow down to such a node sooner. A peer with slow calls gets a ping after 200 ms of silence.
+
+## Still open
+
+With real processes, two of which share one CPU, the lease still ends in `BARRIER_TIMEOUT` (3 of 3 runs), although all pieces are stored
+within about 1 s of the load's end. The cause is not known. `test_saturating_ingest.py` is the expected failure. The simulator has no model of CPU
+time: pausing two nodes alternately for 50 to 700 ms, in 18 combinations with slower disks and more writers, never gave that refusal.
