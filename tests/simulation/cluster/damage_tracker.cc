@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/log.h"
 #include "map/slot_holders.h"
 
 namespace dodeca {
@@ -41,6 +42,7 @@ bool DamageTracker::can_damage_node(const Machine& machine) const {
 }
 
 void DamageTracker::record_damage(const Machine& machine, bool is_latent) {
+  log_debug("damaged the disk of node={}: is_latent={}", machine.name, is_latent);
   std::ranges::copy(list_node_damage(machine, is_latent), std::back_inserter(damages_));
 }
 
