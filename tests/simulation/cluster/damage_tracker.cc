@@ -3,7 +3,10 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "map/admission.h"
+#include "map/id_ranges.h"
 #include "map/slot_holders.h"
+#include "simulation/cluster/garbage_checker.h"
 
 namespace dodeca {
 namespace {
@@ -12,6 +15,17 @@ bool has_slot_role(const ClusterMap& map, ShardId shard, NodeId node) {
   const SlotAssignment& slot = map.get_slot(shard);
   return slot.owner == node || slot.destination == node ||
          is_former_owner(map.get_group(shard.group), shard.slot, node);
+}
+
+// Returns whether `owner` runs, and has the pieces of its versions that began by `max_begin_epoch`.
+bool has_pieces_of_versions(const Machine& owner, ShardId shard, Epoch max_begin_epoch) {
+  if (owner.node == nullptr) return false;
+  Store& store = owner.node->get_store();
+  return std::ranges::all_of(list_records(store, shard), [&](const WriteRecord& record) {
+    if (!record.version || record.begin_epoch > max_begin_epoch) return true;
+    const auto write = store.find_write(shard, record.id).value_or(std::nullopt);
+    return write && write->has_pieces;
+  });
 }
 
 }  // namespace
@@ -94,14 +108,25 @@ void DamageTracker::observe_map(const ClusterMap& previous, const ClusterMap& ne
       cluster_.report.count_event("map: rebuild abandons a holder");
     }
   }
-  std::erase_if(damages_, [&](const Damage& damage) {
-    const SlotAssignment& slot = next.get_slot(damage.shard);
-    const NodeInfo& owner = next.get_node(slot.owner);
-    if (damage.is_latent && has_slot_role(next, damage.shard, damage.node)) return false;
-    if (slot.owner == damage.node && owner.start_epoch <= damage.epoch) return false;
-    return slot.previous_holder == kNoNode && owner.has_reported &&
-           !std::ranges::binary_search(owner.incomplete_groups, damage.shard.group);
-  });
+  // A report in `next` was made under `previous` or an earlier map.
+  for (const NodeId id : get_node_ids(previous)) {
+    if (!previous.get_node(id).is_declared_lost) continue;
+    for (Damage& damage : damages_) {
+      damage.has_overlapped_declaration |= is_holder(previous.get_group(damage.shard.group), id);
+    }
+  }
+  std::erase_if(damages_, [&](const Damage& damage) { return is_repaired(damage, next); });
+}
+
+bool DamageTracker::is_repaired(const Damage& damage, const ClusterMap& map) const {
+  const SlotAssignment& slot = map.get_slot(damage.shard);
+  const NodeInfo& owner = map.get_node(slot.owner);
+  if (damage.is_latent && has_slot_role(map, damage.shard, damage.node)) return false;
+  if (slot.owner == damage.node && owner.start_epoch <= damage.epoch) return false;
+  return slot.previous_holder == kNoNode && owner.has_reported &&
+         !std::ranges::binary_search(owner.incomplete_groups, damage.shard.group) &&
+         (!damage.has_overlapped_declaration ||
+          has_pieces_of_versions(cluster_.get_node(slot.owner), damage.shard, damage.epoch));
 }
 
 }  // namespace dodeca

@@ -35,10 +35,13 @@ class DamageTracker {
     NodeId node = kNoNode;
     Epoch epoch = 0;
     bool is_latent = false;
+    // A holder in the group was declared lost, so the repair may have skipped a version.
+    bool has_overlapped_declaration = false;
   };
 
   std::vector<Damage> list_node_damage(const Machine& machine, bool is_latent) const;
   SlotSet get_declared_slots(GroupId group) const;
+  bool is_repaired(const Damage& damage, const ClusterMap& map) const;
   void observe_map(const ClusterMap& previous, const ClusterMap& next);
 
   SimulatedCluster& cluster_;
