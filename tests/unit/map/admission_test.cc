@@ -174,6 +174,23 @@ TEST(SwitchAdmissionTest, SwitchRequiresTenOtherAvailableSlots) {
                                              {"paused", {pause_rebalance}, false}});
 }
 
+TEST(SwitchAdmissionTest, SwitchFromAFullDiskTakesNoAvailableSlotOfTheLastTen) {
+  expect_results(
+      [](const ClusterMap& initial_map, ShardId shard) {
+        ClusterMap map = initial_map;
+        map.header.feature_version = kFeatureVersion3;
+    for (const int node : {1, 2}) {
+      mark_full(node)(map);
+      mark_incomplete(node)(map);
+    }
+        return can_switch_to_destination(map, shard);
+      },
+      {{"source is available", {mark_full(0)}, false},
+       {"source has a backlog", {mark_full(0), mark_incomplete(0)}, true},
+       {"source has space for its backlog", {mark_incomplete(0)}, false},
+       {"9 others are up", {mark_full(0), mark_incomplete(0), mark_down(3), mark_down(4)}, false}});
+}
+
 TEST(SwitchAdmissionTest, SwitchBackRequiresAUsablePreviousHolder) {
   expect_results(can_switch_back,
                  {{"owner is down", {add_switch(0), mark_down(0)}, true},
