@@ -16,13 +16,16 @@ verification until then. Treating it as damage would have lost the objects of th
 The first attempt missed the empty segment that the log creates ahead. It was unlinked too, and the copies went into it. The log now checks it before use.
 An independent model-run test of the fix found the same for the active segment, so the first detection now checks all open files.
 
+A write to the unlinked active segment still stopped the store, which closed the descriptors and lost their bytes. A simulator test with two small
+writes did not show that; one on the real file system did. Now each batch checks its segment's path and is repeated in a new segment, and the failed sync of an
+unlinked segment or journal stops nothing. The same loss had three other ways: a clean stop before any scrub, the eviction of the descriptor from the cache,
+and writes into a renamed segment, which were acknowledged. So each heartbeat, eviction and close also checks.
+
 ## Tests
 
-`StoreReadErrorTest.VerificationFailsForUnlinkedSegmentsAndSavesThemAgain` and `ScrubSavesUnlinkedSegmentsAgain`.
+`StoreReadErrorTest.VerificationFailsForUnlinkedSegmentsAndSavesThemAgain`, `ScrubSavesUnlinkedSegmentsAgain` and `UnlinkedSegmentTest`.
 
 ## Cost
 
-Two `stat` calls per segment and verified page. A write to the unlinked segment before a scrub or audit still stops the node, whose start then finds the segments missing.
-
-`UnlinkedSegmentTest` shows that loss as an expected failure, on the real file system. The store stops at the first sync of the segment. A first attempt
-in the simulator, with two small writes, lost nothing.
+Two `stat` calls per batch, per verified page, and per heartbeat and open segment (at most 128). Not measured. A deleted segment that was not open, or
+whose node is killed before the copy ends, is a missing segment: its pieces are decoded from the other owners.

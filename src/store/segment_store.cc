@@ -108,6 +108,7 @@ Task<Status> SegmentStore::close() {
   tasks_.spawn(report_failure());
   removal_finished_.notify_all();
   admission_->close();
+  co_await compact_unlinked_segments(context_, *log_);
   DODECA_CO_RETURN_IF_ERROR(co_await log_->close());
   tables_.index_header.position = {log_->get_unused_segment(), 0};
   const Status status = co_await tables_.flush();
@@ -141,6 +142,9 @@ Status SegmentStore::check_disk() {
   if (const Status status = context_.files.verify_directory(); !status) {
     context_.failure.set_error(status.error());
   }
+  // The copy starts one check later, so a directory that is being removed gets no new file.
+  if (!context_.list_live_unlinked_segments().empty()) context_.request_reclamation();
+  context_.files.detect_unlinked_segments();
   space_check_due_.notify_all();
   return context_.failure.get_status();
 }
@@ -409,7 +413,8 @@ Result<MutationResult> SegmentStore::apply_record(const LogRecord& record,
 }
 
 void SegmentStore::finish_batch(bool is_disk_full) {
-  if (is_disk_full) context_.request_reclamation();
+  if (is_disk_full || !context_.list_live_unlinked_segments().empty())
+    context_.request_reclamation();
   if (is_flush_due()) flush_due_.notify_all();
   tables_.limit_memory();
   tables_.write_back_early(context_.runtime.get_time());

@@ -100,6 +100,13 @@ Result<bool> StoreContext::rewrite_unlinked_segment(SegmentId segment) {
   return files.is_unlinked(segment);
 }
 
+std::vector<SegmentId> StoreContext::list_live_unlinked_segments() const {
+  std::vector<SegmentId> segments;
+  std::ranges::copy_if(files.get_unlinked_segments(), std::back_inserter(segments),
+                       [&](SegmentId id) { return tables.segments.get_value(id).live_bytes > 0; });
+  return segments;
+}
+
 Task<Result<Buffer>> StoreContext::read_range(SegmentId segment, std::uint64_t offset,
                                               std::size_t size, ReadMode mode) {
   const TimePoint start_time = runtime.get_time();

@@ -22,6 +22,8 @@ struct StoreContext {
   // Starts the rewrite of `segment` if another program has unlinked it, and returns whether one
   // has.
   Result<bool> rewrite_unlinked_segment(SegmentId segment);
+  // Returns those whose live bytes would end with this process.
+  std::vector<SegmentId> list_live_unlinked_segments() const;
   // Whether the search for the lost blocks of the damaged segments has yet to pass `group`.
   bool is_damage_scan_pending(GroupId group) const {
     return damage_scan_group && group >= *damage_scan_group;

@@ -149,15 +149,19 @@ Task<> LogWriter::commit_batches() {
 Task<> LogWriter::write_next_batch(Future<WriteOutcome> outcome) {
   const bool has_clients = runtime_.get_time() < last_client_time_ + kClientActivityTimeout;
   admit_bulk_records(has_clients ? kSharedBulkBytes : kMaxBatchBytes);
-  Status status = failure_.get_status();
-  if (status && appender_.get_remaining_size() == 0) {
-    status = co_await appender_.start_segment();
-    if (status) listener_.set_segment_size(appender_.get_segment(), 0);
-  }
-  const std::size_t record_count = status ? count_batch_records() : queue_.size();
-  const TimePoint write_time = runtime_.get_time();
-  if (status) status = co_await write_batch(record_count);
-  commit_latency_.add_sample(runtime_.get_time() - write_time);
+  Status status;
+  std::size_t record_count = 0;
+  do {
+    status = failure_.get_status();
+    if (status && appender_.get_remaining_size() == 0) {
+      status = co_await appender_.start_segment();
+      if (status) listener_.set_segment_size(appender_.get_segment(), 0);
+    }
+    record_count = status ? count_batch_records() : queue_.size();
+    const TimePoint write_time = runtime_.get_time();
+    if (status) status = co_await write_batch(record_count);
+    commit_latency_.add_sample(runtime_.get_time() - write_time);
+  } while (has_error_code(status, ErrorCode::kNotFound) && !failure_.has_failed());
   outcome.set_value({record_count, std::move(status)});
 }
 
@@ -181,7 +185,7 @@ Task<Status> LogWriter::write_batch(std::size_t record_count) {
   std::size_t awaited_count = 0;
   for (QueuedRecord& queued : queue_ | std::views::take(record_count)) {
     queued.encoded.set_marker(compute_record_marker(identity_.disk_id, segment, offset));
-    std::ranges::move(queued.encoded.bytes, std::back_inserter(bytes));
+    std::ranges::copy(queued.encoded.bytes, std::back_inserter(bytes));
     queued.location = {segment, offset, queued.encoded.head_size};
     offset += queued.encoded.total_size;
     awaited_count += is_awaited(queued.priority);

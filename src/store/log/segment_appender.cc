@@ -1,5 +1,7 @@
 #include "store/log/segment_appender.h"
 
+#include "common/log.h"
+
 namespace dodeca::store {
 
 SegmentAppender::SegmentAppender(Directory& directory, SegmentFiles& files, WriteJournal& journal,
@@ -15,7 +17,7 @@ SegmentAppender::SegmentAppender(Directory& directory, SegmentFiles& files, Writ
 Task<Status> SegmentAppender::start_segment() {
   co_await creation_.join_all();
   if (!next_file_ || has_error_code(*next_file_, ErrorCode::kNoSpace) ||
-      (*next_file_ && has_error_code((**next_file_)->verify_path(), ErrorCode::kNotFound))) {
+      (*next_file_ && has_lost_path(***next_file_))) {
     co_await create_next_segment();
   }
   Result<std::shared_ptr<File>> file = *std::exchange(next_file_, std::nullopt);
@@ -30,6 +32,11 @@ Task<Status> SegmentAppender::start_segment() {
 Task<Result<bool>> SegmentAppender::append_batch(BufferChain bytes, bool should_journal) {
   const std::uint64_t batch_size = get_total_size(bytes);
   const Result<bool> is_journaled = co_await write_batch(std::move(bytes), should_journal);
+  if (files_.detect_unlinked_segments(segment_, file_) && files_.is_unlinked(segment_)) {
+    std::ignore = co_await file_->truncate(size_);  // A renamed file can return.
+    co_return make_error(ErrorCode::kNotFound, "file={} is unlinked",
+                         format_segment_name(segment_));
+  }
   if (has_error_code(is_journaled, ErrorCode::kNoSpace)) {
     DODECA_CO_RETURN_IF_ERROR(latch_fatal_error(co_await roll_back_batch()));
   } else if (!is_journaled) {
@@ -71,8 +78,15 @@ Task<Result<bool>> SegmentAppender::write_batch(BufferChain bytes, bool should_j
     journal_.commit_entry(writes[1]);
     co_return true;
   }
+  const bool is_journal_unlinked = !progress.status && has_lost_path(*writes[1].file);
+  if (is_journal_unlinked) {
+    log_warning("small writes are slower until the next start: {}",
+                progress.status.error().message);
+    journal_.disable_ring();
+  }
   // A full copy-on-write file system refuses the entry. If a part is written, it does no harm.
-  if (progress.status || has_error_code(progress.status, ErrorCode::kNoSpace)) {
+  if (progress.status || is_journal_unlinked ||
+      has_error_code(progress.status, ErrorCode::kNoSpace)) {
     DODECA_CO_RETURN_IF_ERROR(co_await sync_segments());
     co_return false;
   }

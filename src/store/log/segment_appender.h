@@ -9,7 +9,8 @@ namespace dodeca::store {
 // one with a sync of its segment. It appends only to segments that it has created, so never after
 // the torn tail of an earlier process. The caller runs one operation at a time.
 //
-// kNoSpace leaves the log as it was. Any other error has stopped the store.
+// kNoSpace leaves the log as it was. So does kNotFound from append_batch: another program has
+// unlinked the segment, and the batch needs a new one. Any other error has stopped the store.
 class SegmentAppender {
  public:
   SegmentAppender(Directory& directory, SegmentFiles& files, WriteJournal& journal,

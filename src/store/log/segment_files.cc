@@ -12,6 +12,8 @@ constexpr std::size_t kMaxOpenFileCount = 128;
 
 }  // namespace
 
+bool has_lost_path(File& file) { return has_error_code(file.verify_path(), ErrorCode::kNotFound); }
+
 std::string format_segment_name(SegmentId segment) {
   return fmt::format("segment-{}{:012x}", is_cold_segment(segment) ? "cold-" : "",
                      to_integer(segment));
@@ -110,7 +112,10 @@ Task<Status> SegmentFiles::sync_segments() {
   const Semaphore::Permit permit = co_await sync_mutex_.acquire();
   const auto files = std::exchange(unsynced_files_, {});
   for (const auto& [segment, file] : files) {
-    if (sync_status_) sync_status_ = co_await file->sync();
+    if (!sync_status_) break;
+    const Status status = co_await file->sync();
+    if (status || (detect_unlinked_segments(segment, file) && is_unlinked(segment))) continue;
+    sync_status_ = status;
   }
   co_return sync_status_;
 }
@@ -127,7 +132,11 @@ Task<Status> SegmentFiles::remove_segment(SegmentId segment) {
   Directory& directory = layout_.get_directory(segment);
   const Status status = co_await directory.remove_file(format_segment_name(segment));
   if (!status && !has_error_code(status, ErrorCode::kNotFound)) co_return status;
-  co_return co_await directory.sync();
+  const Status sync_status = co_await directory.sync();
+  // An open that overlapped the removal has cached the file again.
+  open_files_.erase(segment);
+  unlinked_files_.erase(segment);
+  co_return sync_status;
 }
 
 Task<Status> SegmentFiles::quarantine_segment(SegmentId segment, std::string reason) {
@@ -158,22 +167,29 @@ Task<Result<Buffer>> SegmentFiles::read_range(SegmentId segment, std::uint64_t o
 }
 
 Status SegmentFiles::detect_unlinked_segments(SegmentId segment) {
-  const auto has_lost_path = [&](SegmentId id) {
-    const auto cached = open_files_.find(id);
-    return !is_unlinked(id) && cached != open_files_.end() &&
-           has_error_code(cached->second.file->verify_path(), ErrorCode::kNotFound);
-  };
-  if (!has_lost_path(segment)) return {};
+  const auto cached = open_files_.find(segment);
+  if (cached == open_files_.end()) return {};
+  return detect_unlinked_segments(segment, cached->second.file);
+}
+
+Status SegmentFiles::detect_unlinked_segments(SegmentId segment,
+                                              const std::shared_ptr<File>& file) {
+  if (is_unlinked(segment) || !has_lost_path(*file)) return {};
   DODECA_RETURN_IF_ERROR(verify_directory());
-  // The segment that would receive the copies may be among them.
-  for (const auto& [id, open_file] : open_files_) {
-    if (!has_lost_path(id)) continue;
-    log_warning("file={} was removed or replaced by another program; copying its live bytes",
-                format_segment_name(id));
-    unlinked_files_[id] = open_file.file;
-    unsynced_files_.erase(id);  // Its sync would fail.
-  }
+  retain_file_if_unlinked(segment, file);
+  detect_unlinked_segments();
   return {};
+}
+
+void SegmentFiles::detect_unlinked_segments() {
+  for (const auto& [id, open_file] : open_files_) retain_file_if_unlinked(id, open_file.file);
+}
+
+void SegmentFiles::retain_file_if_unlinked(SegmentId segment, const std::shared_ptr<File>& file) {
+  if (is_unlinked(segment) || !has_lost_path(*file) || !verify_directory()) return;
+  log_warning("file={} was removed or replaced by another program; copying its live bytes",
+              format_segment_name(segment));
+  unlinked_files_[segment] = file;
 }
 
 Buffer SegmentFiles::map_cached_extent(const Extent& extent) {
@@ -186,8 +202,10 @@ Buffer SegmentFiles::map_cached_extent(const Extent& extent) {
 void SegmentFiles::cache_file(SegmentId segment, std::shared_ptr<File> file) {
   open_files_[segment] = {std::move(file), ++use_count_};
   if (open_files_.size() <= kMaxOpenFileCount) return;
-  open_files_.erase(std::ranges::min_element(
-      open_files_, {}, [](const auto& entry) { return entry.second.last_use; }));
+  const auto evicted = std::ranges::min_element(
+      open_files_, {}, [](const auto& entry) { return entry.second.last_use; });
+  retain_file_if_unlinked(evicted->first, evicted->second.file);
+  open_files_.erase(evicted);
 }
 
 }  // namespace dodeca::store

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "runtime/disk.h"
@@ -43,7 +44,8 @@ class SegmentFiles {
   void mark_unsynced(SegmentId segment, const std::shared_ptr<File>& file) {
     unsynced_files_.try_emplace(segment, file);
   }
-  // Syncs the segments that were marked before the call. After one failure, every call fails.
+  // Syncs the segments that were marked before the call, except the unlinked ones. After one
+  // failure, every call fails.
   Task<Status> sync_segments();
   // The removal is durable. Succeeds if the file does not exist.
   Task<Status> remove_segment(SegmentId segment);
@@ -59,6 +61,11 @@ class SegmentFiles {
   // which that has happened. They stay open until remove_segment, because their bytes end with
   // that.
   Status detect_unlinked_segments(SegmentId segment);
+  // The same, for a `file` of `segment` that the caller keeps open.
+  Status detect_unlinked_segments(SegmentId segment, const std::shared_ptr<File>& file);
+  // The same, whichever file has lost its path.
+  void detect_unlinked_segments();
+  auto get_unlinked_segments() const { return std::views::keys(unlinked_files_); }
   bool is_unlinked(SegmentId segment) const { return unlinked_files_.contains(segment); }
   // See File::map_cached_range. The result is also empty if the segment is not open.
   Buffer map_cached_extent(const Extent& extent);
@@ -70,6 +77,7 @@ class SegmentFiles {
     std::uint64_t last_use = 0;
   };
 
+  void retain_file_if_unlinked(SegmentId segment, const std::shared_ptr<File>& file);
   void cache_file(SegmentId segment, std::shared_ptr<File> file);
 
   StoreLayout layout_;
@@ -88,6 +96,8 @@ class SegmentFiles {
   Status sync_status_;
 };
 
+// Whether `file` was removed, renamed or replaced.
+bool has_lost_path(File& file);
 std::string format_segment_name(SegmentId segment);
 std::optional<SegmentId> parse_segment_name(std::string_view name);
 

@@ -136,7 +136,8 @@ Task<Status> WriteJournal::close() {
   if (std::exchange(capacity_, 0) == 0) co_return Status();
   const Status status = co_await file_->write(
       0, {encode_header_page(files_.get_identity(), kEmptyNonce)}, Durability::kDirect);
-  co_return has_error_code(status, ErrorCode::kNoSpace) ? Status() : status;
+  co_return has_error_code(status, ErrorCode::kNoSpace) || has_lost_path(*file_) ? Status()
+                                                                                 : status;
 }
 
 bool WriteJournal::accepts_batch(std::uint64_t size) const {

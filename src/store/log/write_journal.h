@@ -33,6 +33,8 @@ class WriteJournal {
   // Spares the next start a scan of the ring. Requires: every entry was released.
   Task<Status> close();
 
+  // Accepts no further entry.
+  void disable_ring() { capacity_ = 0; }
   // Whether a batch of `size` bytes should go to the ring, and fits now.
   bool accepts_batch(std::uint64_t size) const;
   // Returns the write of the next entry. Requires: accepts_batch.

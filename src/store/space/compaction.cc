@@ -261,6 +261,15 @@ Task<Status> compact_segment(StoreContext& context, LogWriter& log, SegmentId se
   co_return Status();
 }
 
+Task<> compact_unlinked_segments(StoreContext& context, LogWriter& log) {
+  co_await log.wait_for_queued_records();
+  context.files.detect_unlinked_segments();
+  for (const SegmentId segment : context.list_live_unlinked_segments()) {
+    if (const Status status = co_await compact_segment(context, log, segment); !status)
+      log_error("cannot copy file={}: {}", format_segment_name(segment), status.error().message);
+  }
+}
+
 Task<Status> demote_blocks(StoreContext& context, LogWriter& log, SegmentId segment,
                            ColdWriter& writer, BlobFilter filter) {
   Compaction compaction(context, log, {segment}, Purpose::kDemotion);

@@ -24,5 +24,7 @@ Task<> repair_damaged_segments(StoreContext& context, LogWriter& log, std::set<S
 
 // Reads the live blocks of `segment` from the disk and quarantines the unreadable ones.
 Task<Status> discard_lost_blocks(StoreContext& context, LogWriter& log, SegmentId segment);
+// Compacts the open segments that another program has unlinked, and logs each failure.
+Task<> compact_unlinked_segments(StoreContext& context, LogWriter& log);
 
 }  // namespace dodeca::store

@@ -1,45 +1,101 @@
 #include "simulated_store.h"
-#include "support/known_bug.h"
 #include "support/linux_disk_fixture.h"
 
 namespace dodeca {
 namespace {
 
-using UnlinkedSegmentTest = LinuxDiskTest;
+class UnlinkedSegmentTest : public LinuxDiskTest {
+ protected:
+  static constexpr std::size_t kBlockSize = 20'000;
+
+  void SetUp() override {
+    ASSERT_TRUE(run_task(format_store(*directory_, kIdentity)));
+    reopen_store();
+    put_records(20);
+    ASSERT_TRUE(run_task(store_->flush_index()));
+  }
+  void reopen_store() {
+    store_.reset();
+    store_ =
+        run_task(Store::open(*runtime_, *directory_, {kIdentity.cluster_id, 16 << 20})).value();
+  }
+  void put_records(int record_count) {
+    for (; record_count > 0; --record_count) {
+      const std::uint64_t number = records_.size() + 1;
+      const WriteRecord& record =
+          records_.emplace_back(make_write(number, std::to_string(number), WriteState::kSaved, 2));
+      ASSERT_TRUE(run_task(store_->put_write(kShard, record,
+                                             SimulatedStore::make_blocks(record, kBlockSize),
+                                             WritePriority::kClient)));
+    }
+  }
+  std::vector<std::string> list_segment_names() {
+    std::vector<std::string> names = run_task(directory_->list_names()).value();
+    std::erase_if(names, [](const std::string& name) { return !name.starts_with("segment-"); });
+    return names;
+  }
+  void remove_segments() {
+    for (const std::string& name : list_segment_names()) std::filesystem::remove(path_ / name);
+  }
+  std::uint64_t get_total_segment_size() {
+    std::uint64_t size = 0;
+    for (const std::string& name : list_segment_names())
+      size += std::filesystem::file_size(path_ / name);
+    return size;
+  }
+  void check_records_after_restart() {
+    EXPECT_TRUE(run_task(store_->close()));
+    reopen_store();
+    for (const WriteRecord& record : records_) {
+      ASSERT_TRUE(run_task(store_->read_blocks(kShard, record.id, 0, 2)).value() ==
+                  SimulatedStore::make_blocks(record, kBlockSize))
+          << "key=" << record.key.name;
+    }
+  }
+
+  std::unique_ptr<Store> store_;
+  std::vector<WriteRecord> records_;
+};
 
 TEST_F(UnlinkedSegmentTest, WriteBeforeAScrubLosesNoEarlierWrite) {
-  const auto open_store = [&] {
-    return run_task(Store::open(*runtime_, *directory_, {kIdentity.cluster_id, 16 << 20})).value();
-  };
-  ASSERT_TRUE(run_task(format_store(*directory_, kIdentity)));
-  std::unique_ptr<Store> store = open_store();
-  std::vector<WriteRecord> records;
-  const auto put_next_record = [&] {
-    const std::uint64_t number = records.size() + 1;
-    records.push_back(make_write(number, std::to_string(number), WriteState::kSaved, 2));
-    return run_task(store->put_write(kShard, records.back(),
-                                     SimulatedStore::make_blocks(records.back(), 20'000),
-                                     WritePriority::kClient));
-  };
-  const auto has_first_blob = [&] {
-    const auto blocks = run_task(store->read_blocks(kShard, records[0].id, 0, 2));
-    return blocks && blocks->size() == 2;
-  };
-  while (records.size() < 20) ASSERT_TRUE(put_next_record());
-  ASSERT_TRUE(run_task(store->flush_index()));  // The journal no longer restores these writes.
-  const std::vector<std::string> names = run_task(directory_->list_names()).value();
-  for (const std::string& name : names) {
-    if (name.starts_with("segment-")) std::filesystem::remove(path_ / name);
-  }
-  ASSERT_TRUE(has_first_blob());
+  remove_segments();
+  put_records(80);
+  check_records_after_restart();
+}
 
-  // The first sync of the active segment fails the store, and its node then exits.
-  while (records.size() < 100 && put_next_record()) {
+TEST_F(UnlinkedSegmentTest, WriteSucceedsIfTheJournalIsRemovedToo) {
+  remove_segments();
+  ASSERT_TRUE(std::filesystem::remove(path_ / "log.journal"));
+  // Only a small batch has an entry in the journal.
+  ASSERT_TRUE(run_task(store_->put_write(kShard, make_write(1000, "small", WriteState::kSaved, 2),
+                                         {}, WritePriority::kClient)));
+  put_records(10);
+  check_records_after_restart();
+}
+
+TEST_F(UnlinkedSegmentTest, WriteAfterARenameOfTheActiveSegmentSurvivesACrash) {
+  put_records(2);
+  for (const std::string& name : list_segment_names())
+    std::filesystem::rename(path_ / name, path_ / ("renamed-" + name));
+  put_records(1);
+  reopen_store();
+  EXPECT_EQ(run_task(store_->read_blocks(kShard, records_.back().id, 0, 2)).value().size(), 2);
+}
+
+TEST_F(UnlinkedSegmentTest, CloseCopiesTheSegments) {
+  remove_segments();
+  check_records_after_restart();
+}
+
+TEST_F(UnlinkedSegmentTest, DiskCheckOfAnIdleStoreCopiesTheSegments) {
+  remove_segments();
+  const TimePoint deadline = runtime_->get_time() + 60s;
+  while (get_total_segment_size() < records_.size() * 2 * kBlockSize) {
+    ASSERT_LT(runtime_->get_time(), deadline);
+    ASSERT_TRUE(store_->check_disk());
+    run_task(runtime_->sleep_for(10ms));
   }
-  std::ignore = run_task(store->close());
-  store.reset();
-  store = open_store();
-  EXPECT_KNOWN_BUG("L13", has_first_blob());
+  check_records_after_restart();
 }
 
 }  // namespace
