@@ -34,8 +34,16 @@ and the groups stayed closed. No delay is long enough for every fault, so the de
 
 A start after a read error reads the whole index.
 
-## Still open
+## Unreadable bytes in a replay
 
-An unreadable segment that must be replayed, as every segment must in an index rebuild, fails the start. The node's slots are then rebuilt after `down_out_timeout`.
-Skipping the segment would give up its blocks on a transient error, and the index could not quarantine blocks that it has never seen.
-`RebuildsTheIndexWithASegmentThatCannotBeOpened` is expected to fail.
+An index rebuild reads the whole disk, so one bad sector failed every start. So did one in the journal or in the tail of the log after a crash.
+
+| Option | Outcome |
+|---|---|
+| Always skip, and keep the file for a later attempt | Rejected by reading: after a transient error on 6 owners, a sync could miss a saved write, which would give 404 |
+| Skip with 8 other synced owners | Rejected by reading: a recent write can have only 6 pieces on them |
+| Skip with 10 other synced owners | Chosen. Any saved write has 8 pieces there |
+
+The store asks the node at each damaged file, because a rebuild takes hours. It then reads page by page, and treats the unreadable pages like corrupt ones.
+Three such nodes in one group wait until the others are repaired or their slots are rebuilt. `UnreadableLogTest` and
+`LinuxStoreTest.RebuildsTheIndexWithASegmentThatCannotBeOpened` cover this.

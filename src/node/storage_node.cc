@@ -153,9 +153,14 @@ Task<Result<std::unique_ptr<StorageNode>>> StorageNode::start(Runtime& runtime,
       DODECA_CO_RETURN_IF_ERROR(co_await check_disk_owner(*checked, options.name));
   }
   const StoreOptions store_options{
-      options.credentials.cluster_id, options.capacity_bytes,    kBlobRetention,
-      options.reserve_file_bytes,     options.index_cache_bytes, options.fast_directory,
-      options.fast_capacity_bytes};
+      options.credentials.cluster_id,
+      options.capacity_bytes,
+      kBlobRetention,
+      options.reserve_file_bytes,
+      options.index_cache_bytes,
+      options.fast_directory,
+      options.fast_capacity_bytes,
+      [&] { return confirm_redundancy(runtime, directories, options); }};
   auto store = co_await Store::open(runtime, directory, store_options);
   if (!store && is_index_unreadable(store.error())) {
     if (const Status status = co_await request_index_rebuild(runtime, *directories.back(), options);

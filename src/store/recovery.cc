@@ -8,6 +8,15 @@
 namespace dodeca::store {
 namespace {
 
+Task<Status> rewrite_segment_tail(SegmentScanner& scanner, std::uint64_t first_offset) {
+  const Status status = co_await rewrite_file_tail(scanner.get_file(), first_offset);
+  if (!has_error_code(status, ErrorCode::kIoError)) co_return status;
+  const Result<Buffer> tail = co_await scanner.read_range(first_offset, scanner.get_file_size());
+  DODECA_CO_RETURN_IF_ERROR(tail);
+  if (!scanner.has_unreadable_pages()) co_return status;
+  co_return co_await scanner.get_file().write(first_offset, {*tail}, Durability::kSynced);
+}
+
 // A killed process may have left its last batch in the page cache, and only durable records may be
 // visible. Every earlier batch was synced: by its writer, by the journal's recovery, or by this
 // function in an earlier start. `segments` can end with empty ones that were created ahead.
@@ -16,28 +25,39 @@ Task<Status> persist_last_batch(SegmentFiles& files, std::vector<SegmentId> segm
   constexpr std::uint64_t kMaxTailBytes = kFileHeaderSize + kMaxBatchBytes + kMaxRecordSize;
   for (; !segments.empty() && segments.back() >= start.segment; segments.pop_back()) {
     // The scanner refuses the segment of another disk before anything is written to it.
-    auto scanner = co_await SegmentScanner::open(files, segments.back(), 0);
-    DODECA_CO_RETURN_IF_ERROR(scanner);
+    auto scanner = co_await SegmentScanner::open(files, segments.back(), 0, kRecoveryScanOptions);
+    if (!scanner) {
+      DODECA_CO_RETURN_IF_ERROR(co_await files.confirm_skip(scanner.error()));
+      continue;
+    }
     const std::uint64_t size = scanner->get_file_size();
     const std::uint64_t replay_offset = segments.back() == start.segment ? start.offset : 0;
-    DODECA_CO_RETURN_IF_ERROR(co_await rewrite_file_tail(
-        scanner->get_file(), std::max(replay_offset, size - std::min(size, kMaxTailBytes))));
+    DODECA_CO_RETURN_IF_ERROR(co_await rewrite_segment_tail(
+        *scanner, std::max(replay_offset, size - std::min(size, kMaxTailBytes))));
     if (size > 0) break;
   }
   co_return Status();
 }
 
-// A full file system can refuse the new name. The next start tries again.
+// A full file system or a damaged inode can refuse the new name. The next start tries again.
 Task<Status> quarantine_segment(SegmentFiles& files, SegmentId segment, std::string reason) {
   count_rare_path("start sets a segment aside");
   const Status status = co_await files.quarantine_segment(segment, std::move(reason));
-  co_return has_error_code(status, ErrorCode::kNoSpace) ? Status() : status;
+  if (!has_error_code(status, ErrorCode::kNoSpace) && !has_error_code(status, ErrorCode::kIoError))
+    co_return status;
+  log_warning("cannot rename file={}: {}", format_segment_name(segment), status.error().message);
+  co_return Status();
 }
 
 Task<Status> replay_segment(SegmentFiles& files, IndexTables& tables, Catalog& catalog,
                             LogPosition start) {
-  auto scanner = co_await SegmentScanner::open(files, start.segment, start.offset);
-  DODECA_CO_RETURN_IF_ERROR(scanner);
+  auto scanner =
+      co_await SegmentScanner::open(files, start.segment, start.offset, kRecoveryScanOptions);
+  if (!scanner) {
+    DODECA_CO_RETURN_IF_ERROR(co_await files.confirm_skip(scanner.error()));
+    if (tables.segments.get_values().contains(start.segment)) co_return Status();
+    co_return co_await quarantine_segment(files, start.segment, scanner.error().message);
+  }
   tables.set_segment_size(start.segment, scanner->get_file_size());
   bool has_record = start.offset > 0;
   while (true) {
@@ -67,7 +87,8 @@ Task<Status> replay_segment(SegmentFiles& files, IndexTables& tables, Catalog& c
 
 // The index forgets a segment only after its deletion is durable, so no crash leaves such a file.
 Task<Status> handle_unknown_segment(SegmentFiles& files, SegmentId segment) {
-  DODECA_CO_RETURN_IF_ERROR(co_await SegmentScanner::open(files, segment, 0));
+  const auto scanner = co_await SegmentScanner::open(files, segment, 0);
+  if (!has_error_code(scanner, ErrorCode::kIoError)) DODECA_CO_RETURN_IF_ERROR(scanner);
   co_return co_await quarantine_segment(files, segment, "the index has no reference to it");
 }
 
@@ -113,9 +134,11 @@ Task<Status> adopt_cold_segment(SegmentFiles& files, IndexTables& tables, Catalo
                                 SegmentId segment) {
   count_rare_path("start adopts a cold segment");
   auto entries = co_await read_cold_entries(files, segment);
-  if (has_error_code(entries, ErrorCode::kCorruption))
+  if (!entries) {
+    if (entries.error().code != ErrorCode::kCorruption)
+      DODECA_CO_RETURN_IF_ERROR(co_await files.confirm_skip(entries.error()));
     co_return co_await quarantine_segment(files, segment, entries.error().message);
-  DODECA_CO_RETURN_IF_ERROR(entries);
+  }
   for (ColdEntry& entry : *entries)
     DODECA_CO_RETURN_IF_ERROR(co_await adopt_cold_entry(files, tables, catalog, std::move(entry)));
   const auto file = co_await files.open_segment(segment);

@@ -5,6 +5,7 @@
 #include "store/log/segment_scanner.h"
 #include "store/segment_store.h"
 #include "store/space/compaction.h"
+#include "store/unreadable_index.h"
 
 namespace dodeca::store {
 namespace {
@@ -125,8 +126,8 @@ Task<Result<bool>> verify_cold_entries(StoreContext& context, SegmentId segment,
   co_return true;
 }
 
-// Reads rows of the index from `key` on, which verifies their checksums, and advances `key`.
-// Returns their bytes.
+// Reads rows of the index from `key` on, through the caches, and advances `key`. Returns their
+// bytes.
 Task<std::uint64_t> verify_index_rows(IndexTables& tables, std::string& key) {
   const KeyRange range(key, "\xff");
   co_return co_await tables.run_step([&] {
@@ -204,8 +205,14 @@ Task<Result<std::uint64_t>> SegmentStore::scrub_next_range(ScrubCursor& cursor,
     cursor.segment = UINT64_MAX;
     co_await context_.runtime.yield_to_event_loop();
     const std::uint64_t index_bytes = co_await verify_index_rows(tables_, cursor.index_key);
-    if (index_bytes == 0) cursor = {};
-    co_return index_bytes;
+    if (index_bytes > 0) co_return index_bytes;
+    const auto file_size = co_await tables_.verify_next_index_file(cursor.index_file_number);
+    if (!file_size && (file_size.error().code == ErrorCode::kCorruption ||
+                       is_index_unreadable(file_size.error()))) {
+      context_.failure.set_error(file_size.error());
+    }
+    if (file_size && *file_size == 0) cursor = {};
+    co_return file_size;
   }
   const auto [segment, entry] = *position;
   if (std::exchange(cursor.segment, to_integer(segment)) != to_integer(segment)) cursor.offset = 0;

@@ -51,6 +51,10 @@ struct StoreOptions {
   // cold blocks move to the data directory. It must outlive the store. It holds the reserve file.
   Directory* fast_directory = nullptr;
   std::uint64_t fast_capacity_bytes = 0;  // Its quota. Its bytes also count toward capacity_bytes.
+  // Store::open awaits this before it skips unreadable bytes of the log, and fails if it fails or
+  // is empty. The read error may be transient, so it must succeed only if other nodes have the
+  // data.
+  std::function<Task<Status>()> confirm_redundancy;
 };
 
 // The reserve of a smaller fast directory could not hold a compaction.
@@ -179,8 +183,9 @@ struct StoreUsage {
 struct ScrubCursor {
   std::uint64_t segment = 0;
   std::uint64_t offset = 0;
-  std::uint64_t last_log_segment = 0;  // At the start of the pass, which ignores later ones.
-  std::string index_key;               // The index follows the last segment.
+  std::uint64_t last_log_segment = 0;   // At the start of the pass, which ignores later ones.
+  std::string index_key;                // The index follows the last segment.
+  std::uint64_t index_file_number = 0;  // Its files follow its rows.
 };
 
 // Writes the identity file. Fails, and changes nothing, unless `directory` is empty.

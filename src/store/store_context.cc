@@ -61,7 +61,7 @@ StoreContext::StoreContext(Runtime& store_runtime, const StoreLayout& layout,
                            std::unique_ptr<Index> index, const StoreOptions& options)
     : runtime(store_runtime),
       directory(layout.get_log_directory()),
-      files(layout),
+      files(layout, options.confirm_redundancy),
       tables(std::move(index), layout.log_disk_id, options, failure),
       retained_blobs(runtime, options.blob_retention, [this] { request_reclamation(); }),
       catalog(tables, retained_blobs, failure),

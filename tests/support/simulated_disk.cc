@@ -120,6 +120,8 @@ class SimulatedDisk::SimulatedFile final : public File {
 
   Result<Buffer> apply_read(std::uint64_t offset, std::size_t size) const {
     DODECA_RETURN_IF_ERROR(disk_.inject_failure(disk_.options_.read_failure_probability, "read"));
+    if (!content_->is_range_readable(offset, size))
+      return make_error(ErrorCode::kIoError, "read offset={} size={}: bad sector", offset, size);
     Buffer data = content_->read_bytes(offset, size);
     ++disk_.counters_.read_count;
     disk_.counters_.read_bytes += data.size();

@@ -132,6 +132,7 @@ std::shared_ptr<SimulatedFileContent::Page> SimulatedFileContent::copy_page(
 }
 
 void SimulatedFileContent::replace_page(std::size_t page_index, PagePointer page) {
+  unreadable_pages_.erase(page_index);
   page_undo_logs_[page_index].push_back(
       {++version_, std::exchange(pages_[page_index], std::move(page))});
 }

@@ -3,6 +3,7 @@
 #include <array>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "common/buffer.h"
@@ -23,6 +24,12 @@ class SimulatedFileContent {
   void flip_bit(std::uint64_t offset, int bit_index);
   // Changes only the durable state. The range must not be written again.
   void flip_bit_under_cache(std::uint64_t offset) { hidden_damage_offsets_.push_back(offset); }
+  // Reads of the page fail until it is written again.
+  void make_page_unreadable(std::uint64_t offset) { unreadable_pages_.insert(offset / kPageSize); }
+  bool is_range_readable(std::uint64_t offset, std::size_t size) const {
+    const auto page = unreadable_pages_.lower_bound(offset / kPageSize);
+    return page == unreadable_pages_.end() || *page * kPageSize >= offset + size;
+  }
   // Returns what the medium has where the page cache has `data`.
   Buffer add_hidden_damage(std::uint64_t offset, const Buffer& data) const;
 
@@ -61,6 +68,7 @@ class SimulatedFileContent {
   std::map<std::size_t, std::vector<Undo<PagePointer>>> page_undo_logs_;
   std::vector<Undo<std::uint64_t>> size_undo_log_;
   std::vector<std::uint64_t> hidden_damage_offsets_;
+  std::set<std::size_t> unreadable_pages_;
 };
 
 }  // namespace dodeca

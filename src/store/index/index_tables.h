@@ -73,6 +73,8 @@ class IndexTables {
   std::uint64_t get_index_size() { return index_->get_disk_bytes(); }
   // See CompactableIndex::request_compaction. Does nothing for another kind of index.
   void request_index_compaction(std::uint64_t min_flushed_bytes);
+  // See CompactableIndex::verify_next_file. Another kind of index has no files.
+  Task<Result<std::uint64_t>> verify_next_index_file(std::uint64_t& file_number);
 
   IndexReader reader;
   IndexHeader index_header;

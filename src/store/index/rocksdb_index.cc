@@ -4,6 +4,7 @@
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
+#include <rocksdb/sst_file_reader.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <rocksdb/write_batch.h>
@@ -153,6 +154,30 @@ rocksdb::Options make_options(std::shared_ptr<rocksdb::Cache> cache) {
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   return options;
+}
+
+rocksdb::Status open_uncached_file(const std::string& path,
+                                   std::unique_ptr<rocksdb::SequentialFile>& file) {
+  const rocksdb::Status status = rocksdb::Env::Default()->NewSequentialFile(path, &file, {});
+  return status.ok() ? file->InvalidateCache(0, 0) : status;
+}
+
+rocksdb::Status verify_table_file(const std::string& path) {
+  std::unique_ptr<rocksdb::SequentialFile> file;
+  rocksdb::SstFileReader reader{rocksdb::Options()};  // It has its own block cache.
+  rocksdb::Status status = open_uncached_file(path, file);
+  if (status.ok()) status = reader.Open(path);
+  return status.ok() ? reader.VerifyChecksum() : status;
+}
+
+// Returns the first file of `database` whose number is at least `min_file_number`.
+std::optional<rocksdb::LiveFileMetaData> find_live_file(rocksdb::DB& database,
+                                                        std::uint64_t min_file_number) {
+  std::vector<rocksdb::LiveFileMetaData> files;
+  database.GetLiveFilesMetaData(&files);
+  std::erase_if(files, [&](const auto& file) { return file.file_number < min_file_number; });
+  if (files.empty()) return std::nullopt;
+  return std::ranges::min(files, {}, &rocksdb::LiveFileMetaData::file_number);
 }
 
 // A batch that RocksDB may not have yet. Reads see it on top of the database.
@@ -324,7 +349,25 @@ class RocksdbIndex final : public CompactableIndex {
     if (!std::exchange(is_compacting_, true)) tasks_.spawn(run_compaction(min_flushed_bytes));
   }
 
+  Task<Result<std::uint64_t>> verify_next_file(std::uint64_t& file_number) override {
+    const auto file = co_await readers_.run_function(
+        [this, file_number] { return find_live_file(*database_, file_number + 1); });
+    if (!file) co_return 0;
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await readers_.run_function([this, file] { return verify_live_file(*file); }));
+    file_number = file->file_number;
+    co_return file->size;
+  }
+
  private:
+  // Thread-safe.
+  Status verify_live_file(const rocksdb::LiveFileMetaData& file) const {
+    const rocksdb::Status status = verify_table_file(file.directory + "/" + file.relative_filename);
+    // A compaction may have removed the file meanwhile.
+    const auto live_file = find_live_file(*database_, file.file_number);
+    if (!live_file || live_file->file_number != file.file_number) return {};
+    return convert_status(status, "scrub", database_->GetName());
+  }
   Task<> run_compaction(std::uint64_t min_flushed_bytes) {
     const Status status = co_await compactor_.run_function([this, min_flushed_bytes] {
       return convert_status(compact_files(min_flushed_bytes), "compact", database_->GetName());
@@ -396,8 +439,7 @@ rocksdb::Status read_all_files(const std::string& path) {
   std::string buffer(1 << 20, '\0');
   for (const std::string& name : names) {
     std::unique_ptr<rocksdb::SequentialFile> file;
-    if (status.ok())
-      status = environment.NewSequentialFile(fmt::format("{}/{}", path, name), &file, {});
+    if (status.ok()) status = open_uncached_file(fmt::format("{}/{}", path, name), file);
     for (rocksdb::Slice bytes = buffer; status.ok() && !bytes.empty();)
       status = file->Read(buffer.size(), &bytes, buffer.data());
   }

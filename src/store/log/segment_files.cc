@@ -145,6 +145,17 @@ Task<Status> SegmentFiles::quarantine_segment(SegmentId segment, std::string rea
                          std::move(reason));
 }
 
+Task<Status> SegmentFiles::confirm_skip(Error error) {
+  if (error.code != ErrorCode::kIoError || !confirm_redundancy_) co_return Failure(error);
+  if (const Status status = co_await confirm_redundancy_(); !status) {
+    co_return make_error(ErrorCode::kIoError, "{}; the unreadable bytes are not skipped yet: {}",
+                         error.message, status.error().message);
+  }
+  ++read_error_count_;
+  log_warning("skipping unreadable bytes, which the other owners will replace: {}", error.message);
+  co_return Status();
+}
+
 Task<Result<Buffer>> SegmentFiles::read_range(SegmentId segment, std::uint64_t offset,
                                               std::size_t size, ReadMode mode) {
   if (missing_segments_.contains(segment)) co_return Buffer();

@@ -20,7 +20,9 @@ enum class ReadMode {
 // The segment files of a store, of which a bounded number stay open.
 class SegmentFiles {
  public:
-  explicit SegmentFiles(const StoreLayout& layout) : layout_(layout) {}
+  explicit SegmentFiles(const StoreLayout& layout,
+                        std::function<Task<Status>()> confirm_redundancy = {})
+      : layout_(layout), confirm_redundancy_(std::move(confirm_redundancy)) {}
 
   const StoreLayout& get_layout() const { return layout_; }
   // The identity in the file headers.
@@ -51,6 +53,9 @@ class SegmentFiles {
   Task<Status> remove_segment(SegmentId segment);
   // See quarantine_file.
   Task<Status> quarantine_segment(SegmentId segment, std::string reason);
+  // Succeeds if a start may continue without the bytes whose read has failed with `error`. See
+  // StoreOptions::confirm_redundancy.
+  Task<Status> confirm_skip(Error error);
   // Later reads of the segment report damage without an access to the disk or a warning.
   void mark_missing(SegmentId segment) { missing_segments_.insert(segment); }
   // Returns fewer than `size` bytes if the file is missing or short. kUnavailable says nothing
@@ -81,6 +86,7 @@ class SegmentFiles {
   void cache_file(SegmentId segment, std::shared_ptr<File> file);
 
   StoreLayout layout_;
+  std::function<Task<Status>()> confirm_redundancy_;
   std::shared_ptr<File> identity_file_;
   std::shared_ptr<File> fast_identity_file_;
   bool is_replacing_identity_ = false;

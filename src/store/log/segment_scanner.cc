@@ -31,14 +31,16 @@ Task<Result<SegmentScanner>> SegmentScanner::open(SegmentFiles& files, SegmentId
   const auto size = co_await (*file)->get_size();
   DODECA_CO_RETURN_IF_ERROR(size);
   SegmentScanner scanner;
+  scanner.files_ = &files;
   scanner.file_ = *file;
   scanner.disk_ = files.get_identity().disk_id;
   scanner.segment_ = segment;
   scanner.options_ = options;
   scanner.file_size_ = std::min(*size, options.max_file_size);
   scanner.offset_ = std::max<std::uint64_t>(first_offset, kFileHeaderSize);
-  const auto header = co_await (first_offset == 0 ? scanner.read_range(0, kFileHeaderSize)
-                                                  : (*file)->read(0, kFileHeaderSize));
+  const auto header =
+      co_await (first_offset == 0 ? scanner.read_range(0, kFileHeaderSize)
+                                  : scanner.read_file(0, kFileHeaderSize, ReadMode::kCached));
   DODECA_CO_RETURN_IF_ERROR(header);
   DODECA_CO_RETURN_IF_ERROR(check_file_header(header->get_view(), {files.get_identity(), segment}));
   co_return scanner;
@@ -71,9 +73,7 @@ Task<Result<Buffer>> SegmentScanner::read_range(std::uint64_t offset, std::uint6
         std::max(offset + size, std::min({read_offset + options_.read_ahead_size,
                                           options_.read_ahead_end_offset, file_size_})) -
         read_offset;
-    auto bytes = co_await (options_.mode == ReadMode::kCached
-                               ? file_->read(read_offset, read_size)
-                               : file_->read_uncached(read_offset, read_size));
+    auto bytes = co_await read_file(read_offset, read_size, options_.mode);
     DODECA_CO_RETURN_IF_ERROR(bytes);
     window_ = overlaps
                   ? join_buffers(BufferChain{
@@ -82,6 +82,33 @@ Task<Result<Buffer>> SegmentScanner::read_range(std::uint64_t offset, std::uint6
     window_offset_ = offset;
   }
   co_return window_.get_slice(offset - window_offset_, std::min(size, window_.size()));
+}
+
+Task<Result<Buffer>> SegmentScanner::read_file(std::uint64_t offset, std::uint64_t size,
+                                               ReadMode mode) {
+  Result<Buffer> bytes = co_await (mode == ReadMode::kCached ? file_->read(offset, size)
+                                                             : file_->read_uncached(offset, size));
+  if (!options_.skips_unreadable_pages || !has_error_code(bytes, ErrorCode::kIoError))
+    co_return bytes;
+  std::string content(size, '\0');
+  // A failed read can take seconds, so each consecutive failure skips twice as many pages.
+  std::uint64_t skip_size = kPageSize;
+  for (std::uint64_t position = offset; position < offset + size;) {
+    const std::uint64_t page_offset = position / kPageSize * kPageSize;
+    bytes =
+        co_await file_->read(position, std::min(page_offset + kPageSize, offset + size) - position);
+    if (bytes) {
+      content.replace(position - offset, bytes->size(), bytes->get_view());
+      position = page_offset + kPageSize;
+      skip_size = kPageSize;
+      continue;
+    }
+    if (!has_unreadable_pages_ || bytes.error().code != ErrorCode::kIoError)
+      DODECA_CO_RETURN_IF_ERROR(co_await files_->confirm_skip(bytes.error()));
+    has_unreadable_pages_ = true;
+    position = page_offset + std::exchange(skip_size, 2 * skip_size);
+  }
+  co_return Buffer(std::move(content));
 }
 
 Task<Result<DecodedExtent>> SegmentScanner::verify_blocks(const ScannedRecord& scanned) {

@@ -15,7 +15,11 @@ struct ScanOptions {
   std::uint64_t read_ahead_size = 256 << 10;
   std::uint64_t read_ahead_end_offset = UINT64_MAX;
   std::uint64_t max_file_size = UINT64_MAX;  // Later bytes are ignored.
+  // Reads unreadable pages as zeros, provided that SegmentFiles::confirm_skip succeeds.
+  bool skips_unreadable_pages = false;
 };
+
+inline constexpr ScanOptions kRecoveryScanOptions{.skips_unreadable_pages = true};
 
 // Reads the records of one segment in order, and skips torn or corrupt ranges.
 class SegmentScanner {
@@ -36,11 +40,14 @@ class SegmentScanner {
   std::uint64_t get_file_size() const { return file_size_; }
   std::uint64_t get_offset() const { return offset_; }  // Of the next record.
   std::uint64_t get_skipped_bytes() const { return skipped_bytes_; }
+  bool has_unreadable_pages() const { return has_unreadable_pages_; }
 
  private:
   Task<Result<std::optional<ScannedRecord>>> parse_record();
   Task<Status> skip_to_next_marker();
+  Task<Result<Buffer>> read_file(std::uint64_t offset, std::uint64_t size, ReadMode mode);
 
+  SegmentFiles* files_ = nullptr;
   std::shared_ptr<File> file_;
   ScanOptions options_;
   DiskId disk_{};
@@ -48,6 +55,7 @@ class SegmentScanner {
   std::uint64_t file_size_ = 0;
   std::uint64_t offset_ = 0;
   std::uint64_t skipped_bytes_ = 0;
+  bool has_unreadable_pages_ = false;
   Buffer window_;
   std::uint64_t window_offset_ = 0;
 };

@@ -71,9 +71,9 @@ Task<Status> restore_segment(SegmentFiles& files, SegmentId segment, const Segme
                              std::uint64_t journal_size,
                              const WriteJournal::GapHandler& handle_gap) {
   // The scanner refuses the segment of another disk before anything is written to it.
-  const auto scanner = co_await SegmentScanner::open(files, segment, 0);
+  const auto scanner = co_await SegmentScanner::open(files, segment, 0, kRecoveryScanOptions);
   if (has_error_code(scanner, ErrorCode::kNotFound)) co_return Status();
-  DODECA_CO_RETURN_IF_ERROR(scanner);
+  if (!scanner) co_return co_await files.confirm_skip(scanner.error());
   // At most `journal_size` bytes were not synced, so a larger gap is damage to the segment.
   const auto end = entries.upper_bound(scanner->get_file_size() + journal_size);
   std::uint64_t file_size = scanner->get_file_size();
@@ -162,14 +162,14 @@ void WriteJournal::commit_entry(const FileWrite& entry) {
 
 Task<Status> WriteJournal::restore_entries(const GapHandler& handle_gap) {
   const Result<Buffer> page = co_await file_->read(0, kPageSize);
-  DODECA_CO_RETURN_IF_ERROR(page);
+  if (!page) co_return co_await files_.confirm_skip(page.error());
   const Result<std::uint64_t> nonce = decode_nonce(page->get_view(), files_.get_identity());
   DODECA_CO_RETURN_IF_ERROR(nonce);
   if (*nonce == kEmptyNonce) co_return Status();
   const Result<std::uint64_t> size = co_await file_->get_size();
   DODECA_CO_RETURN_IF_ERROR(size);
   const Result<Buffer> content = co_await file_->read(0, std::min(*size, kMaxFileSize));
-  DODECA_CO_RETURN_IF_ERROR(content);
+  if (!content) co_return co_await files_.confirm_skip(content.error());
   const JournalEntries entries = decode_entries(*content, *nonce);
   for (const auto& [segment, segment_entries] : entries) {
     DODECA_CO_RETURN_IF_ERROR(

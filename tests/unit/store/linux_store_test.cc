@@ -3,7 +3,6 @@
 #include "runtime/linux/linux_runtime.h"
 #include "simulated_store.h"
 #include "store/index/rocksdb_index.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -103,8 +102,14 @@ TEST_F(LinuxStoreTest, RebuildsTheIndexWithASegmentThatCannotBeOpened) {
   ASSERT_NO_FATAL_FAILURE(put_records_and_close());
   replace_with_symlink("segment-000000000008", "segment-000000000008");
   ASSERT_GT(std::filesystem::remove_all(path_ + "/index"), 0);
-  EXPECT_KNOWN_BUG("H10", runtime_->run_task(Store::open(*runtime_, *directory_,
-                                                         {kIdentity.cluster_id, 16 << 20})));
+  const StoreOptions options{.cluster_id = kIdentity.cluster_id,
+                             .capacity_bytes = 16 << 20,
+                             .confirm_redundancy = []() -> Task<Status> { co_return Status(); }};
+  store_ = runtime_->run_task(Store::open(*runtime_, *directory_, options)).value();
+  EXPECT_GT(store_->get_read_error_count(), 0);
+  EXPECT_TRUE(std::filesystem::is_symlink(path_ + "/doubtful-1-segment-000000000008"));
+  ASSERT_NO_FATAL_FAILURE(put_records());
+  check_latest_versions();
 }
 
 TEST_F(LinuxStoreTest, RecoversFromACrashAndFromACorruptRocksdbIndex) {
