@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "runtime/disk.h"
@@ -19,7 +20,9 @@ enum class ReadMode {
 // The segment files of a store, of which a bounded number stay open.
 class SegmentFiles {
  public:
-  explicit SegmentFiles(const StoreLayout& layout) : layout_(layout) {}
+  explicit SegmentFiles(const StoreLayout& layout,
+                        std::function<Task<Status>()> confirm_redundancy = {})
+      : layout_(layout), confirm_redundancy_(std::move(confirm_redundancy)) {}
 
   const StoreLayout& get_layout() const { return layout_; }
   // The identity in the file headers.
@@ -43,12 +46,16 @@ class SegmentFiles {
   void mark_unsynced(SegmentId segment, const std::shared_ptr<File>& file) {
     unsynced_files_.try_emplace(segment, file);
   }
-  // Syncs the segments that were marked before the call. After one failure, every call fails.
+  // Syncs the segments that were marked before the call, except the unlinked ones. After one
+  // failure, every call fails.
   Task<Status> sync_segments();
   // The removal is durable. Succeeds if the file does not exist.
   Task<Status> remove_segment(SegmentId segment);
   // See quarantine_file.
   Task<Status> quarantine_segment(SegmentId segment, std::string reason);
+  // Succeeds if a start may continue without the bytes whose read has failed with `error`. See
+  // StoreOptions::confirm_redundancy.
+  Task<Status> confirm_skip(Error error);
   // Later reads of the segment report damage without an access to the disk or a warning.
   void mark_missing(SegmentId segment) { missing_segments_.insert(segment); }
   // Returns fewer than `size` bytes if the file is missing or short. kUnavailable says nothing
@@ -59,6 +66,11 @@ class SegmentFiles {
   // which that has happened. They stay open until remove_segment, because their bytes end with
   // that.
   Status detect_unlinked_segments(SegmentId segment);
+  // The same, for a `file` of `segment` that the caller keeps open.
+  Status detect_unlinked_segments(SegmentId segment, const std::shared_ptr<File>& file);
+  // The same, whichever file has lost its path.
+  void detect_unlinked_segments();
+  auto get_unlinked_segments() const { return std::views::keys(unlinked_files_); }
   bool is_unlinked(SegmentId segment) const { return unlinked_files_.contains(segment); }
   // See File::map_cached_range. The result is also empty if the segment is not open.
   Buffer map_cached_extent(const Extent& extent);
@@ -70,9 +82,11 @@ class SegmentFiles {
     std::uint64_t last_use = 0;
   };
 
+  void retain_file_if_unlinked(SegmentId segment, const std::shared_ptr<File>& file);
   void cache_file(SegmentId segment, std::shared_ptr<File> file);
 
   StoreLayout layout_;
+  std::function<Task<Status>()> confirm_redundancy_;
   std::shared_ptr<File> identity_file_;
   std::shared_ptr<File> fast_identity_file_;
   bool is_replacing_identity_ = false;
@@ -88,6 +102,8 @@ class SegmentFiles {
   Status sync_status_;
 };
 
+// Whether `file` was removed, renamed or replaced.
+bool has_lost_path(File& file);
 std::string format_segment_name(SegmentId segment);
 std::optional<SegmentId> parse_segment_name(std::string_view name);
 
