@@ -15,7 +15,18 @@ catch-ups and lease barriers share it. Repairing every new record in those scans
 
 **Cost.** One more listing per repair, which returns at once if nothing is incomplete.
 
-**What remains, by reading.** The last scan is atomic only up to 256 incomplete writes. With more, a record can still escape if it is relinked to
-an id before the cursor in two successive scans. Its write has 10 other pieces, and anti-entropy repairs it.
+## Scans of several pages
 
-This gap has not been reproduced, and has no test. The second relink must come between two pages of a scan that repairs nothing, from a gateway whose clock is behind.
+**Found by** a model-made reading of the fix, and then reproduced in the simulator.
+
+**Symptom.** With over 256 incomplete writes, a catch-up finished without a blob that two gateways with skewed clocks kept relinking.
+
+**Cause.** Only one page is atomic. A record that moves from after the cursor to before it is on no page, so the scan saw neither a link nor a vanished record.
+
+**Fix.** The store reports each linking record that it stores without its pieces. A scan is repeated if that has happened before one of its later pages.
+
+**Rejected by reading.** Repeating the scan after any change of the shard would never end under load. One listing of all ids would block the event loop.
+
+**Test.** `RelinkBehindCursorTest`, with 600 staged writes, failed before. It stores the revisions directly, to alternate their ids.
+
+**Cost.** A further scan in that case.

@@ -248,10 +248,10 @@ bool is_move_runnable(const ClusterMap& map, const SlotAssignment& slot) {
 
 bool can_switch_to_destination(const ClusterMap& map, ShardId shard) {
   SlotSet slots = get_available_slots(map, shard.group);
-  // Only a switch may free the space for a full owner's backlog. The source keeps its pieces until
-  // the destination has verified its own.
+  // Only a switch may free the space for a full owner's backlog. Its slot is already unavailable,
+  // so the switch does not reduce the available slots.
   const SlotSet full_slots = get_slots_on_full_disks(map, shard.group);
-  if (map.header.feature_version >= kFeatureVersion3 && full_slots.contains(shard.slot))
+  if (map.header.feature_version >= kFeatureVersion3 && (full_slots - slots).contains(shard.slot))
     slots = slots | full_slots;
   return map.header.rebalance_state == RebalanceState::kRunning &&
          is_move_runnable(map, map.get_slot(shard)) &&

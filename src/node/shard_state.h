@@ -95,6 +95,8 @@ class ShardState {
   NeighborComparison comparison;
   ShardBacklog backlog;
   SkippedWrites skipped_writes;
+  // The changes with HashChange::is_incomplete_link since the state was created.
+  std::uint64_t incomplete_link_count = 0;
   CollectionState collection;
   // Where the verification of a rebuilt index continues after a fence. No checkpoint can commit
   // without this owner, so it stays valid. Empty at the end.

@@ -71,6 +71,7 @@ ShardTable::ShardTable(ClusterConnection& connection, Store& store, MapArchive& 
   store_.set_hash_observer([this](GroupId group, const HashChange& change) {
     ShardState* state = find_state(group);
     if (state == nullptr) return;
+    state->incomplete_link_count += change.is_incomplete_link;
     state->skipped_writes.forget_staged_states(change.timestamp_us);
     if (state->role != ShardRole::kOwner) return;
     state->hash_history.add_change(change, connection_.get_runtime().get_time());

@@ -119,7 +119,13 @@ struct HashChange {
   std::uint64_t timestamp_us = 0;  // Of the id of that write.
   std::uint64_t old_hash = 0;
   std::uint64_t new_hash = 0;
+  bool is_incomplete_link = false;  // The write has linked blobs, and lacks one of their blocks.
 };
+
+// Returns whether `record` refers to the blobs of other writes, as a completion or a revision does.
+inline bool has_linked_blobs(const WriteRecord& record) {
+  return !record.blobs.empty() && record.blobs.front().id != record.id;
+}
 
 struct StoredWrite {
   WriteRecord record;

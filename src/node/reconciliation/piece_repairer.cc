@@ -3,7 +3,6 @@
 #include "common/log.h"
 #include "common/rare_path.h"
 #include "map/admission.h"
-#include "node/services/multipart_service.h"
 #include "protocol/reconciliation_protocol.h"
 #include "runtime/work_scheduler.h"
 
@@ -94,10 +93,13 @@ Task<Status> PieceRepairer::repair_shard(ShardState& shard, MinProofTimes min_pr
 Task<Status> PieceRepairer::repair_pages(ShardState& shard, Scan& scan) {
   co_await store_.wait_for_damage_scan(shard.id.group);
   Status status;
+  const std::uint64_t initial_link_count = shard.incomplete_link_count;
   for (WriteId cursor;;) {
     const auto ids = co_await store_.run_lookups(
         [&] { return store_.list_incomplete_writes(shard.id, cursor, kListPageSize); });
     DODECA_CO_RETURN_IF_ERROR(ids);
+    // A new record before the cursor may have replaced one that this page would have listed.
+    scan.has_found_link |= cursor != WriteId{} && shard.incomplete_link_count != initial_link_count;
     const bool is_last_page = ids->size() < kListPageSize;
     shard.skipped_writes.retain_page(cursor, *ids, is_last_page);
     if (ids->empty()) co_return status;

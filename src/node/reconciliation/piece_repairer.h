@@ -64,7 +64,8 @@ class PieceRepairer {
   struct Scan {
     MinProofTimes min_proof_times;
     bool is_repetition = false;  // It repairs only the unskipped writes that link other blobs.
-    // It has met such a write, or one that was removed after its listing.
+    // It has met such a write, or one that was removed after its listing, or it may have missed
+    // one.
     bool has_found_link = false;
   };
 

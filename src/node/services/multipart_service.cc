@@ -59,10 +59,6 @@ Result<std::vector<PartVersion>> list_local_parts(Store& store, const ListPartsR
   return parts;
 }
 
-bool has_linked_blobs(const WriteRecord& record) {
-  return !record.blobs.empty() && record.blobs.front().id != record.id;
-}
-
 Task<std::optional<RepairOutcome>> repair_linked_blobs(Runtime& runtime, Store& store,
                                                        PieceRepairer& repairer, ShardId shard,
                                                        WriteRecord record) {

@@ -10,9 +10,6 @@ namespace dodeca {
 // Returns the highest version of each requested part.
 Result<std::vector<PartVersion>> list_local_parts(Store& store, const ListPartsRequest& request);
 
-// Returns whether `record` consists of blobs that other writes have uploaded.
-bool has_linked_blobs(const WriteRecord& record);
-
 // Repairs the linked blobs of a stored write, several at a time, for a few seconds: an owner may
 // lack terabytes of them. Returns nothing if the write is then complete.
 Task<std::optional<RepairOutcome>> repair_linked_blobs(Runtime& runtime, Store& store,

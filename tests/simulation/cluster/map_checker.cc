@@ -32,10 +32,12 @@ bool is_switch_back(ShardId shard, const ClusterMap& previous, const ClusterMap&
 }
 
 // Returns the number of slots that count toward kWriteQuorum at the switch of `shard`. From feature
-// version 3, if the source is full, other full owners count despite their backlogs.
+// version 3, if the source is full and was unavailable, other full owners count despite their
+// backlogs.
 int count_switch_quorum_slots(ShardId shard, const ClusterMap& previous, const ClusterMap& next) {
   const SlotSet available_slots = get_available_slots(next, shard.group);
   if (previous.header.feature_version < kFeatureVersion3 ||
+      get_available_slots(previous, shard.group).contains(shard.slot) ||
       !get_slots_on_full_disks(previous, shard.group).contains(shard.slot)) {
     return available_slots.size();
   }

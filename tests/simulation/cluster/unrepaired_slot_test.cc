@@ -106,6 +106,10 @@ TEST(RelinkBehindCursorTest, CatchUpDoesNotFinishWithoutTheBlob) {
   is_relinking = false;
   cluster.start_machine(*owners[kDataSlotCount]);
   ASSERT_TRUE(cluster.wait_for_all_pieces(2min));
+  const auto has_piece = [](const Machine* owner) {
+    return owner->node->get_store().find_shard(kGroup)->piece_bytes > 0;
+  };
+  ASSERT_TRUE(cluster.wait_until([&] { return std::ranges::all_of(owners, has_piece); }, 1min));
   EXPECT_TRUE(cluster.run_audit().is_clean());
 }
 

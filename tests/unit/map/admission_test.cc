@@ -179,10 +179,10 @@ TEST(SwitchAdmissionTest, SwitchFromAFullDiskTakesNoAvailableSlotOfTheLastTen) {
       [](const ClusterMap& initial_map, ShardId shard) {
         ClusterMap map = initial_map;
         map.header.feature_version = kFeatureVersion3;
-    for (const int node : {1, 2}) {
-      mark_full(node)(map);
-      mark_incomplete(node)(map);
-    }
+        for (const int node : {1, 2}) {
+          mark_full(node)(map);
+          mark_incomplete(node)(map);
+        }
         return can_switch_to_destination(map, shard);
       },
       {{"source is available", {mark_full(0)}, false},
