@@ -67,7 +67,8 @@ Task<> relink_blob_repeatedly(Store& store, WriteRecord record, const bool& is_e
   while (is_enabled) {
     ++number;
     record.id = {.timestamp_us = number % 2 == 0 ? 2 : 10 * kStagedWriteCount, .random = number};
-    record.version = Version{.tag = {.epoch = record.begin_epoch, .write_id = {1, number}}};
+    record.version =
+        Version{.tag = {.epoch = record.begin_epoch, .counter = number, .write_id = record.id}};
     EXPECT_TRUE(co_await store.put_write({kGroup, 0}, record, {}, WritePriority::kRequired));
   }
 }
