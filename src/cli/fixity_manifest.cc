@@ -54,7 +54,7 @@ void FixityManifest::write_object(const ObjectFixity& object) {
       {"etag", attributes.etag},
       {"checksum_algorithm", checksum ? Json(checksum->algorithm->name) : Json()},
       {"checksum", checksum ? Json(checksum->value) : Json()},
-      {"verified_piece_count", object.verified_slots.size()},
+      {"verified_piece_count", object.count_verified_pieces()},
       {"verification_time",
        object.verified_slots.empty() ? Json() : Json(format_timestamp(object.verification_time))}};
   // finish_file detects a failure.

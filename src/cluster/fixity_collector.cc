@@ -1,15 +1,47 @@
 #include "cluster/fixity_collector.h"
 
+#include "codec/erasure_code.h"
+
 namespace dodeca {
+namespace {
+
+bool has_verified_blocks(const AuditedRecord& audited) {
+  if (audited.is_intact) return true;
+  if (!audited.missing_row_ranges) return false;
+  std::uint64_t row_count = 0;
+  for (const BlobReference& blob : audited.record.blobs) row_count += get_row_count(blob.size);
+  return std::ranges::none_of(*audited.missing_row_ranges, [&](const auto& range) {
+    return range.second - range.first >= row_count;
+  });
+}
+
+}  // namespace
+
+int ObjectFixity::count_verified_pieces() const {
+  SlotSet missing_slots;
+  int max_missing_count = 0;
+  for (const auto& [row, slots] : damage_boundaries) {
+    missing_slots = (missing_slots - slots) | (slots - missing_slots);
+    max_missing_count = std::max(max_missing_count, missing_slots.size());
+  }
+  return verified_slots.size() - max_missing_count;
+}
 
 void FixityCollector::add_page(ShardId shard, const std::vector<AuditedRecord>& records,
                                WallTime time) {
-  for (const auto& [record, is_intact] : records) {
+  for (const AuditedRecord& audited : records) {
+    const WriteRecord& record = audited.record;
     if (!record.version) continue;
     ObjectFixity& object = groups_[shard.group].objects[record.key];
     if (record.version->tag > object.version.tag)
       object = {record.key, *record.version, record.get_object_size()};
-    if (record.version->tag != object.version.tag || !is_intact) continue;
+    if (record.version->tag != object.version.tag || !has_verified_blocks(audited)) continue;
+    if (audited.missing_row_ranges) {
+      for (const auto& [first_row, end_row] : *audited.missing_row_ranges) {
+        object.damage_boundaries[first_row].insert(shard.slot);
+        object.damage_boundaries[end_row].insert(shard.slot);
+      }
+    }
     object.verified_slots.insert(shard.slot);
     object.verification_time = std::min(object.verification_time, time);
   }

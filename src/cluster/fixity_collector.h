@@ -8,10 +8,15 @@ namespace dodeca {
 
 // What an audit has found for the latest version of one object.
 struct ObjectFixity {
+  // Returns the lowest number of verified blocks in any row.
+  int count_verified_pieces() const;
+
   ObjectKey key;
   Version version;
   std::uint64_t size = 0;
-  SlotSet verified_slots;
+  SlotSet verified_slots;  // Those that have verified their piece or a part of it.
+  // By row, the verified_slots that lack either that row or the one before, but not both.
+  std::map<std::uint64_t, SlotSet> damage_boundaries;
   WallTime verification_time = WallTime::max();  // The earliest among verified_slots.
 };
 

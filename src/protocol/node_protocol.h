@@ -184,6 +184,9 @@ struct LocateRequest {
 struct AuditedRecord {
   WriteRecord record;
   bool is_intact = false;
+  // Unless is_intact, the disjoint ranges [first, end) of the rows without an intact block. Rows
+  // are numbered across all blobs. A node that omits this counts as lacking every row.
+  std::optional<std::vector<std::pair<std::uint64_t, std::uint64_t>>> missing_row_ranges;
 };
 
 struct AuditResponse {

@@ -21,6 +21,26 @@ Task<Result<std::optional<StoredWrite>>> wait_for_pieces(Runtime& runtime, Store
   }
 }
 
+Task<Result<AuditedRecord>> make_audited_record(Store& store, ShardId shard,
+                                                const WriteRecord& record, bool is_intact) {
+  AuditedRecord audited{record, is_intact};
+  if (is_intact) co_return audited;
+  auto& ranges = audited.missing_row_ranges.emplace();
+  std::uint64_t first_row = 0;
+  for (const BlobReference& blob : record.blobs) {
+    const auto rows =
+        co_await store.run_lookups([&] { return store.find_missing_rows(shard, blob); });
+    DODECA_CO_RETURN_IF_ERROR(rows);
+    for (const RowIndex blob_row : *rows) {
+      const std::uint64_t row = first_row + blob_row;
+      if (ranges.empty() || ranges.back().second < row) ranges.emplace_back(row, row);
+      ranges.back().second = row + 1;
+    }
+    first_row += get_row_count(blob.size);
+  }
+  co_return audited;
+}
+
 }  // namespace
 
 Task<Result<bool>> verify_pieces(Store& store, ShardId shard, const WriteRecord& record) {
@@ -67,8 +87,11 @@ Task<Result<AuditResponse>> verify_shard_page(Runtime& runtime, Store& store, Sh
     const auto first_result = std::exchange(result, result + std::ssize(record.blobs));
     ++response.record_count;
     const bool is_intact = std::all_of(first_result, result, std::identity());
-    if (lists_objects && record.key.kind == KeyKind::kObject)
-      response.object_records.push_back({record, is_intact});
+    if (lists_objects && record.key.kind == KeyKind::kObject) {
+      Result<AuditedRecord> audited = co_await make_audited_record(store, shard, record, is_intact);
+      DODECA_CO_RETURN_IF_ERROR(audited);
+      response.object_records.push_back(std::move(*audited));
+    }
     if (is_intact) {
       for (const BlobReference& blob : record.blobs) {
         response.verified_bytes += get_piece_size(blob.size);
