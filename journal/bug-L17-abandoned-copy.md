@@ -17,9 +17,14 @@ A second test showed that "together" was wrong: after a retransmission timeout t
 the gateway's delayed acknowledgement. The check now sends that at once with `TCP_QUICKACK`, and a copy checks again after it has opened
 its source.
 
-**Open.** If the FIN takes longer than that read, is lost, or a proxy does not pass it on, the late request looks like a new one.
-Waiting for one round trip would cover the first case. `x-amz-date` cannot, because a client's clock may be 15 minutes off.
+That sufficed only on loopback, where the FIN arrives within the system call. So a write without a body now waits for twice
+`tcpi_min_rtt` plus 1 ms, if the gateway has sent nothing on its connection for 200 ms, TCP's shortest retransmission timeout.
+`tcpi_rtt` was the first choice, but it includes the client's delayed acknowledgements.
 
-**Tests.** `test_abandoned_requests.py`, `AdmissionTest.NoCopyOrDeletionBeginsOnAClosedConnection`, `AdmissionTest.CopyThatWaitsForBuffersEndsWithItsClient` and `ResumedGatewayBeginsNoWriteOfAClientThatHasTimedOut`.
+**Open, and no server can fix it.** If the FIN is lost, or a proxy does not pass it on, the gateway receives the same bytes at
+the same times as from a waiting client whose clock is slow, and `x-amz-date` may be 15 minutes off. It must serve that client.
+A cache of signatures does not help, because a repetition is signed again and may reach another gateway.
 
-**Cost.** Four system calls and an earlier acknowledgement per write. A client that closes only its output gets `RequestTimeout` if its write has no body, or waits for over 1 s.
+**Tests.** `test_abandoned_requests.py`, `AdmissionTest.NoCopyOrDeletionBeginsOnAClosedConnection`, `NoCopyOrDeletionBeginsIfItsConnectionClosesWithinOneRoundTrip`, `AdmissionTest.CopyThatWaitsForBuffersEndsWithItsClient` and `ResumedGatewayBeginsNoWriteOfAClientThatHasTimedOut`.
+
+**Cost.** Four system calls and an earlier acknowledgement per write. Two round trips for a copy or deletion on an idle connection. A client that closes only its output gets `RequestTimeout` if its write has no body, or waits for over 1 s.

@@ -31,6 +31,7 @@ class HttpConnection : private HttpExchange {
   Task<HttpResult<Buffer>> read_next() override;
   Address get_remote_address() const override { return stream_->get_remote_address(); }
   Duration get_hang_up_age() const override { return stream_->get_hang_up_age(); }
+  Duration get_hang_up_delay() const override { return stream_->get_hang_up_delay(); }
   void set_replaceable(bool is_replaceable) override { is_processing_request_ = !is_replaceable; }
   Task<Status> send_early_response(const HttpResponse& start, std::string_view padding) override;
   Task<bool> finish_early_response(HttpResponse response);

@@ -98,8 +98,9 @@ class RequestBody {
 class HttpExchange : public RequestBody {
  public:
   virtual Address get_remote_address() const = 0;
-  // See Stream::get_hang_up_age.
+  // See the methods of Stream.
   virtual Duration get_hang_up_age() const = 0;
+  virtual Duration get_hang_up_delay() const = 0;
   // While set, the server may cancel the handler or its response to admit another connection.
   virtual void set_replaceable(bool is_replaceable) = 0;
   // Sends the header and the body of `start` at the first call, and `padding` at each call. Of the

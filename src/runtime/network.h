@@ -35,6 +35,9 @@ class Stream {
   virtual int count_retransmission_timeouts() const { return 0; }
   // If the peer has closed its output, returns the time since its last bytes arrived; else zero.
   virtual Duration get_hang_up_age() const { return {}; }
+  // After a retransmission timeout, the peer's FIN waits for the acknowledgement of its data.
+  // Returns how long that can take, or zero if the last bytes cannot have had such a timeout.
+  virtual Duration get_hang_up_delay() const { return {}; }
 };
 
 class Listener {

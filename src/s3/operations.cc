@@ -7,6 +7,8 @@ namespace {
 // long, it is more likely that the client has timed out.
 constexpr Duration kHalfCloseTimeout = 1s;
 
+bool has_body(const HttpRequest& http) { return http.is_chunked || http.content_length > 0; }
+
 }  // namespace
 
 ChangeOrigin OperationContext::get_origin() const {
@@ -16,9 +18,13 @@ ChangeOrigin OperationContext::get_origin() const {
 
 S3Status OperationContext::check_client_waits() const {
   if (is_read_method(request.http.method)) return {};
-  const bool has_body = request.http.is_chunked || request.http.content_length > 0;
-  if (exchange.get_hang_up_age() <= (has_body ? kHalfCloseTimeout : 0s)) return {};
+  if (exchange.get_hang_up_age() <= (has_body(request.http) ? kHalfCloseTimeout : 0s)) return {};
   return make_s3_error(kRequestTimeout, "the client closed the connection before the write began");
+}
+
+Duration OperationContext::get_hang_up_delay() const {
+  if (is_read_method(request.http.method) || has_body(request.http)) return {};
+  return exchange.get_hang_up_delay();
 }
 
 Task<S3Status> OperationContext::reserve_memory(std::uint64_t size) {

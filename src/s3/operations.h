@@ -38,6 +38,8 @@ struct OperationContext {
   ChangeOrigin get_origin() const;
   // Fails for a write whose client has timed out: it may have repeated the write and gone on.
   S3Status check_client_waits() const;
+  // When to repeat the first such check, because a FIN may still be in transit. Zero is never.
+  Duration get_hang_up_delay() const;
   // Replaces `reservation`. The old one is released first, so that waiters cannot deadlock.
   Task<S3Status> reserve_memory(std::uint64_t size);
   // Reads and verifies the body. Returns nothing if it is empty.

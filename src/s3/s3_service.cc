@@ -121,6 +121,11 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
     context.bucket_id = *bucket_id;
   }
   DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
+  if (const Duration delay = context.get_hang_up_delay(); delay > 0s) {
+    co_await runtime_.sleep_for(delay);
+    exchange.last_wait_end_time = runtime_.get_time();
+    DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
+  }
   S3Result<HttpResponse> response = co_await (*route)->operation(context);
   if (admission != nullptr && (response || response.error().code.status < 500)) {
     const TimePoint now = runtime_.get_time();

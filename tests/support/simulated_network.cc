@@ -135,6 +135,7 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
     }
     return {};
   }
+  Duration get_hang_up_delay() const override { return network_.options_.hang_up_delay; }
 
  private:
   TimePoint get_time() const { return network_.simulator_.get_time(); }

@@ -19,6 +19,7 @@ struct SimulatedNetworkOptions {
   std::size_t window_size = 256 * 1024;  // Bytes written but not read, at which writes block.
   double split_probability = 0;  // That a segment is cut at a random byte and arrives in parts.
   double reset_probability = 0;  // That a segment resets its connection instead of being sent.
+  Duration hang_up_delay{};      // What Stream::get_hang_up_delay returns.
 };
 
 struct SimulatedNetworkCounters {

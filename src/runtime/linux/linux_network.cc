@@ -1,7 +1,7 @@
 #include "runtime/linux/linux_network.h"
 
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
 
@@ -18,6 +18,10 @@ namespace dodeca {
 namespace {
 
 using Connection = ConnectionBalancer::Connection;
+
+constexpr int kEstablishedState = 1;  // TCP_ESTABLISHED, which <linux/tcp.h> lacks.
+constexpr Duration kMinRetransmissionTimeout = 200ms;
+constexpr Duration kMaxHangUpDelay = 500ms;
 using Context = LinuxNetwork::Context;
 
 constexpr Duration kAcceptRetryDelay = 50ms;
@@ -141,11 +145,17 @@ class TcpStream final : public Stream {
   Address get_remote_address() const override { return remote_address_; }
   int count_retransmission_timeouts() const override { return get_tcp_info().tcpi_retransmits; }
   Duration get_hang_up_age() const override {
-    // After a retransmission timeout, the peer's FIN waits for the acknowledgement of its data.
+    // A delayed acknowledgement would add to get_hang_up_delay().
     const int is_enabled = 1;
     setsockopt(socket_.get(), IPPROTO_TCP, TCP_QUICKACK, &is_enabled, sizeof(is_enabled));
     const tcp_info info = get_tcp_info();
-    return info.tcpi_state == TCP_ESTABLISHED ? 0ms : (info.tcpi_last_data_recv + 1) * 1ms;
+    return info.tcpi_state == kEstablishedState ? 0ms : (info.tcpi_last_data_recv + 1) * 1ms;
+  }
+  Duration get_hang_up_delay() const override {
+    const tcp_info info = get_tcp_info();
+    if (info.tcpi_last_data_sent * 1ms < kMinRetransmissionTimeout) return {};
+    // tcpi_rtt includes the peer's delayed acknowledgements, of 40 ms or more.
+    return std::min<Duration>(info.tcpi_min_rtt * 2us + 1ms, kMaxHangUpDelay);
   }
 
  private:

@@ -151,6 +151,7 @@ class TlsStream final : public Stream {
     return transport_->count_retransmission_timeouts();
   }
   Duration get_hang_up_age() const override { return transport_->get_hang_up_age(); }
+  Duration get_hang_up_delay() const override { return transport_->get_hang_up_delay(); }
 
  private:
   // Marks the handshake as driven by one operation, until that completes or is cancelled.

@@ -256,6 +256,24 @@ TEST_F(AdmissionTest, NoCopyOrDeletionBeginsOnAClosedConnection) {
   EXPECT_EQ(get_content("a"), "newer");
 }
 
+// After a retransmission timeout, the FIN follows the request by one round trip.
+TEST_F(AdmissionTest, NoCopyOrDeletionBeginsIfItsConnectionClosesWithinOneRoundTrip) {
+  constexpr Duration kRoundTripTime = 100ms;
+  put_object("source", "source");
+  simulator_.get_network().get_options().hang_up_delay = 2 * kRoundTripTime;
+  const Request requests[] = {{"PUT", "/bucket/a", {{"x-amz-copy-source", "bucket/source"}}},
+                              {"DELETE", "/bucket/a"}};
+  for (const Request& request : requests) {
+    put_object("a", "newer");
+    auto& connection = start_request(request);
+    simulator_.run_for(kRoundTripTime);
+    connection.close_output();
+    EXPECT_EQ(connection.read_response().status, 400) << request.method;
+    EXPECT_EQ(get_content("a"), "newer") << request.method;
+    EXPECT_EQ(start_request(request).read_response().status / 100, 2) << request.method;
+  }
+}
+
 TEST_F(AdmissionTest, CopyThatArrivesLongAfterItsRepetitionHasNoEffect) {
   put_object("source", "first");
   const std::string copy =
@@ -263,7 +281,7 @@ TEST_F(AdmissionTest, CopyThatArrivesLongAfterItsRepetitionHasNoEffect) {
   ASSERT_EQ(send_raw(copy).status, 200);
   put_object("source", "second");
   simulator_.run_for(1min);
-  send_raw(copy);  // The client's FIN has not arrived yet.
+  send_raw(copy);  // The client's FIN is lost.
   EXPECT_KNOWN_BUG("L17", get_content("a") == "first");
 }
 
