@@ -52,4 +52,6 @@ Where the file system is the limit, clients lose the size of the index, up to 4 
 A sync fails if its records do not fit the file system; `ReadsAfterARestartIfTheRefusedRecordsExceedTheFileSystem` is expected to fail. Owners could refuse a stage while
 the map shows 3 full owners, but that flag lags behind deletions, and would also refuse completions that succeed today.
 
-Tombstones and the pieces of refused writes still wait for the write horizon.
+Tombstones and the pieces of refused writes still wait for the write horizon; `EarlyHorizonTest` is expected to fail.
+
+On file systems of 16 MiB that release 0.2.0 had filled, 1,623 of 1,683 DELETEs got 507. About 240 KiB were free, and a deletion must leave 256 KiB. This has no test.
