@@ -3,11 +3,12 @@
 namespace dodeca::s3 {
 namespace {
 
-// A client may close its output to end its body, and still read. If the request then waits this
-// long, it is more likely that the client has timed out.
+// A client may close its output within its body, and still read the error that names the defect.
 constexpr Duration kHalfCloseTimeout = 1s;
 
-bool has_body(const HttpRequest& http) { return http.is_chunked || http.content_length > 0; }
+S3Failure make_hang_up_error() {
+  return make_s3_error(kRequestTimeout, "the client closed the connection before the write began");
+}
 
 }  // namespace
 
@@ -18,13 +19,18 @@ ChangeOrigin OperationContext::get_origin() const {
 
 S3Status OperationContext::check_client_waits() const {
   if (is_read_method(request.http.method)) return {};
-  if (exchange.get_hang_up_age() <= (has_body(request.http) ? kHalfCloseTimeout : 0s)) return {};
-  return make_s3_error(kRequestTimeout, "the client closed the connection before the write began");
+  if (exchange.get_hang_up_age() <= (has_body() ? kHalfCloseTimeout : 0s)) return {};
+  return make_hang_up_error();
 }
 
-Duration OperationContext::get_hang_up_delay() const {
-  if (is_read_method(request.http.method) || has_body(request.http)) return {};
-  return exchange.get_hang_up_delay();
+Task<S3Status> OperationContext::confirm_client_waits() const {
+  if (exchange.get_hang_up_age() > 0s) co_return make_hang_up_error();
+  if (const Duration delay = exchange.get_hang_up_delay(); delay > 0s) {
+    co_await runtime.sleep_for(delay);
+    exchange.last_wait_end_time = runtime.get_time();
+    if (exchange.get_hang_up_age() > 0s) co_return make_hang_up_error();
+  }
+  co_return {};
 }
 
 Task<S3Status> OperationContext::reserve_memory(std::uint64_t size) {
@@ -51,6 +57,7 @@ Task<S3Result<std::optional<XmlElement>>> OperationContext::read_xml_body(
     if (bytes->empty()) break;
     text += bytes->get_view();
   }
+  if (has_body()) DODECA_CO_RETURN_IF_ERROR(co_await confirm_client_waits());
   if (text.empty()) co_return std::nullopt;
   co_return parse_xml(text, root_name, options.max_element_count);
 }

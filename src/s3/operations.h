@@ -34,12 +34,13 @@ class FormUpload;
 struct OperationContext {
   ObjectKey get_object_key() const { return {bucket_id, request.key}; }
   ObjectClient& get_object_client() const { return backend.get_object_client(); }
+  bool has_body() const { return request.http.is_chunked || request.http.content_length > 0; }
   // For the event of a change of a bucket.
   ChangeOrigin get_origin() const;
   // Fails for a write whose client has timed out: it may have repeated the write and gone on.
   S3Status check_client_waits() const;
-  // When to repeat the first such check, because a FIN may still be in transit. Zero is never.
-  Duration get_hang_up_delay() const;
+  // The same check after the request's last byte. It waits for a FIN that may be in transit.
+  Task<S3Status> confirm_client_waits() const;
   // Replaces `reservation`. The old one is released first, so that waiters cannot deadlock.
   Task<S3Status> reserve_memory(std::uint64_t size);
   // Reads and verifies the body. Returns nothing if it is empty.

@@ -36,6 +36,7 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
   }
   if (context.form != nullptr)
     DODECA_CO_RETURN_IF_ERROR(co_await context.form->read_trailing_parts());
+  DODECA_CO_RETURN_IF_ERROR(co_await context.confirm_client_waits());
   const ObjectHasher::Hashes& hashes = payload->get_hashes();
   ObjectAttributes attributes =
       make_attributes(hashes, std::move(metadata), context.runtime.get_wall_time());

@@ -257,11 +257,13 @@ TEST_F(AdmissionTest, NoCopyOrDeletionBeginsOnAClosedConnection) {
 }
 
 // After a retransmission timeout, the FIN follows the request by one round trip.
-TEST_F(AdmissionTest, NoCopyOrDeletionBeginsIfItsConnectionClosesWithinOneRoundTrip) {
+TEST_F(AdmissionTest, NoWriteCommitsIfItsConnectionClosesWithinOneRoundTrip) {
   constexpr Duration kRoundTripTime = 100ms;
   put_object("source", "source");
   simulator_.get_network().get_options().hang_up_delay = 2 * kRoundTripTime;
   const Request requests[] = {{"PUT", "/bucket/a", {{"x-amz-copy-source", "bucket/source"}}},
+                              {"PUT", "/bucket/a", {}, "older"},
+                              {"PUT", "/bucket/a?tagging", {}, "<Tagging><TagSet/></Tagging>"},
                               {"DELETE", "/bucket/a"}};
   for (const Request& request : requests) {
     put_object("a", "newer");
