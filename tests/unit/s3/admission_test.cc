@@ -263,7 +263,7 @@ TEST_F(AdmissionTest, NoWriteCommitsIfItsConnectionClosesWithinOneRoundTrip) {
   simulator_.get_network().get_options().hang_up_delay = 2 * kRoundTripTime;
   const Request requests[] = {{"PUT", "/bucket/a", {{"x-amz-copy-source", "bucket/source"}}},
                               {"PUT", "/bucket/a", {}, "older"},
-                              {"PUT", "/bucket/a?tagging", {}, "<Tagging><TagSet/></Tagging>"},
+                              {"PUT", "/bucket/a?tagging=", {}, "<Tagging><TagSet/></Tagging>"},
                               {"DELETE", "/bucket/a"}};
   for (const Request& request : requests) {
     put_object("a", "newer");
