@@ -45,10 +45,15 @@ struct TagProposal {
   void merge_proposal(const TagProposal& other) {
     epoch = std::max(epoch, other.epoch);
     time_ms = std::max(time_ms, other.time_ms);
+    if (other.min_unconditional_time_ms) {
+      min_unconditional_time_ms = std::min(min_unconditional_time_ms.value_or(UINT64_MAX), *other.min_unconditional_time_ms);
+    }
   }
 
   Epoch epoch = 0;
   std::uint64_t time_ms = 0;
+  // The lowest time_ms of the merged writes, other than those whose tag follows that of a base.
+  std::optional<std::uint64_t> min_unconditional_time_ms;
 };
 
 struct PutWriteResponse {
@@ -58,7 +63,7 @@ struct PutWriteResponse {
   std::optional<Tag> highest_tag;   // Of the key, after the request.
   bool has_other_versions = false;  // The key has a version besides this write's.
   RepairOutcome repair_outcome = RepairOutcome::kNoProgress;
-  // The maximum over the other writes of the key that are not committed yet.
+  // The merged proposals of the other writes of the key that are not committed yet.
   std::optional<TagProposal> concurrent_proposal;
 };
 

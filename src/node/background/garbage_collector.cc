@@ -1,6 +1,7 @@
 #include "node/background/garbage_collector.h"
 
 #include "common/log.h"
+#include "node/background/acceptance_scan.h"
 
 namespace dodeca {
 namespace {
@@ -111,7 +112,10 @@ Task<> GarbageCollector::collect_shard(ShardState& shard) {
   if (status && has_due_records(shard)) {
     log_info("removing the garbage records of group={}: checkpoint with horizon={}",
              to_integer(shard.id.group), record_horizon);
-    status = co_await store_.collect_records(shard.id, record_horizon);
+    status = co_await renew_due_tombstones(runtime, store_, shard.id, record_horizon);
+    // A full file system needs the collection, and then gets the guards from the other owners.
+    if (status || has_error_code(status, ErrorCode::kNoSpace))
+      status = co_await store_.collect_records(shard.id, record_horizon);
   } else if (status && has_due_blobs(shard)) {
     log_info("removing the unlinked blobs of group={}: begun before write_horizon={}",
              to_integer(shard.id.group), blob_horizon);
@@ -205,6 +209,8 @@ Task<Status> GarbageCollector::store_checkpoint(ShardState& shard, Epoch epoch) 
   DODECA_CO_RETURN_IF_ERROR(
       co_await puller_.pull_from_all(shard.id, SlotSet::make_all_except(shard.id.slot), options));
   co_await store_.wait_for_mutations();
+  DODECA_CO_RETURN_IF_ERROR(co_await close_completed_uploads(
+      connection_.get_runtime(), store_, shard.id, connection_.get_map()->header.write_horizon));
   DODECA_CO_RETURN_IF_ERROR(co_await store_.flush_index());
   const Semaphore::Permit permit = co_await shard.marks_mutex.acquire();
   DODECA_CO_RETURN_IF_ERROR(check_attempt());

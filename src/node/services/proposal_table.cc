@@ -4,10 +4,10 @@
 
 namespace dodeca {
 
-ProposalTable::Update ProposalTable::begin_update(const PutWriteRequest& request) {
+ProposalTable::Update ProposalTable::begin_update(const PutWriteRequest& request, TimePoint now) {
   const WriteRecord& record = request.record;
   Update update{std::uint64_t{to_integer(request.header.shard.group)} << 32 |
-                compute_key_hash(record.key)};
+                compute_key_hash(record.key), record.id};
   if (record.version) {
     const Duration time = record.version->attributes.modification_time.time_since_epoch();
     update.committed_proposal = {record.version->tag.epoch, static_cast<std::uint64_t>(time / 1ms)};
@@ -19,15 +19,28 @@ ProposalTable::Update ProposalTable::begin_update(const PutWriteRequest& request
       entry.only_write.reset();
       update.concurrent_proposal = entry.proposal;
     }
-    entry.proposal.merge_proposal(*request.proposal);
+    std::erase_if(entry.pending_writes, [&](const PendingWrite& write) {
+      return write.id == record.id || now - write.stage_time > kPendingWriteTimeout;
+    });
+    if (!entry.pending_writes.empty()) {
+      update.concurrent_proposal->min_unconditional_time_ms =
+          std::ranges::min(entry.pending_writes, {}, &PendingWrite::time_ms).time_ms;
+    }
+    const auto& [epoch, time_ms, unconditional_time_ms] = *request.proposal;
+    if (unconditional_time_ms && entry.pending_writes.size() < kMaxPendingWriteCount)
+      entry.pending_writes.push_back({record.id, *unconditional_time_ms, now});
+    entry.proposal.merge_proposal({epoch, time_ms});
   }
   return update;
 }
 
 void ProposalTable::finish_update(const Update& update) {
   if (!update.committed_proposal) return;
-  const Entry* entry = entries_.find_value(update.key_hash);
-  if (entry != nullptr && entry->proposal.epoch <= update.committed_proposal->epoch &&
+  Entry* entry = entries_.find_value(update.key_hash);
+  if (entry == nullptr) return;
+  std::erase_if(entry->pending_writes,
+                [&](const PendingWrite& write) { return write.id == update.write_id; });
+  if (entry->pending_writes.empty() && entry->proposal.epoch <= update.committed_proposal->epoch &&
       entry->proposal.time_ms <= update.committed_proposal->time_ms) {
     entries_.erase_value(update.key_hash);
   }

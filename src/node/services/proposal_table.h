@@ -12,21 +12,32 @@ class ProposalTable {
   // What the table needs of a request, which outlives the request's record.
   struct Update {
     std::uint64_t key_hash = 0;
+    WriteId write_id;
     std::optional<TagProposal> concurrent_proposal;  // For the response to a stage.
     std::optional<TagProposal> committed_proposal;
   };
 
   // Must precede the lookup of the key's highest tag.
-  Update begin_update(const PutWriteRequest& request);
+  Update begin_update(const PutWriteRequest& request, TimePoint now);
   // Requires: the store shows the record of the request.
   void finish_update(const Update& update);
 
  private:
   static constexpr std::size_t kMaxKeyCount = 16384;
+  static constexpr std::size_t kMaxPendingWriteCount = 256;  // Per key.
+  // For this long, an abandoned write limits the dates of its key's conditional writes.
+  static constexpr Duration kPendingWriteTimeout = 30s;
 
+  // An unconditional write.
+  struct PendingWrite {
+    WriteId id;
+    std::uint64_t time_ms = 0;
+    TimePoint stage_time;
+  };
   struct Entry {
     TagProposal proposal;
     std::optional<WriteId> only_write;  // Empty if several writes have contributed.
+    std::vector<PendingWrite> pending_writes;
   };
 
   LruMap<std::uint64_t, Entry> entries_{kMaxKeyCount};

@@ -1,9 +1,7 @@
 #include "object/read/quorum_read.h"
 
 #include "cluster/owner_round.h"
-#include "common/index_name.h"
 #include "common/rare_path.h"
-#include "object/multipart/upload_tombstone.h"
 
 namespace dodeca {
 namespace {
@@ -57,7 +55,6 @@ class ReadAttempt {
   Task<Status> restore_blob_list();
   Task<Result<BufferChain>> fetch_first_bytes(ByteInterval interval, bool requires_full_stripe);
   Task<Status> write_back();
-  Task<Status> close_completed_upload();
 
   ReadContext& context_;
   const GroupRoute& route_;
@@ -99,11 +96,7 @@ Task<Result<ReadResult>> ReadAttempt::run() {
       DODECA_CO_RETURN_IF_ERROR(bytes);
       if (has_bytes) result.first_bytes = std::move(*bytes);
     }
-    if (needs_write_back) {
-      if (record_->version->attributes.upload_id)
-        DODECA_CO_RETURN_IF_ERROR(co_await close_completed_upload());
-      DODECA_CO_RETURN_IF_ERROR(co_await write_back());
-    }
+    if (needs_write_back) DODECA_CO_RETURN_IF_ERROR(co_await write_back());
   }
   if (record_ == nullptr || (record_->version->is_tombstone && !returns_tombstone_)) {
     co_return make_error(ErrorCode::kNotFound, "the key has no live version in bucket_id={}",
@@ -227,19 +220,6 @@ Task<Status> ReadAttempt::write_back() {
        .initial_slots = get_responsive_slots(connection, route_, kStalledDuration) - accepted_slots,
        .retry_deadline = deadline_},
       send, handle);
-}
-
-// The object of a completion must not outlast the tombstone that was committed with it.
-Task<Status> ReadAttempt::close_completed_upload() {
-  const auto upload = co_await read_highest_record(
-      context_, route_, make_upload_key(key_, *record_->version->attributes.upload_id));
-  DODECA_CO_RETURN_IF_ERROR(upload);
-  if (!*upload || (*upload)->version->is_tombstone) co_return Status{};
-  const WriteId id{record_->id.timestamp_us, context_.connection.get_runtime().generate_random()};
-  WriteRecord tombstone = make_upload_tombstone(**upload, id, route_.map_epoch);
-  ReadAttempt attempt(context_, route_, {tombstone.key, kEmptyRange, deadline_});
-  attempt.record_ = &tombstone;
-  co_return co_await attempt.write_back();
 }
 
 // A version that cannot be decoded may have been superseded and freed, or its pieces may be moving,

@@ -1,16 +1,10 @@
 #include "object/write/ballot_registers.h"
 
 #include "common/register_key.h"
-#include "common/serialization.h"
 #include "object/read/quorum_read.h"
 #include "object/write/quorum_write.h"
 
 namespace dodeca {
-namespace {
-
-constexpr const char* kAcceptanceField = "acceptance";
-
-}  // namespace
 
 WriteId increment_id(WriteId id) {
   if (++id.random == 0) ++id.timestamp_us;
@@ -33,8 +27,7 @@ bool BallotRegisters::refresh_horizon() {
 }
 
 bool BallotRegisters::is_record_collected(const std::optional<WriteRecord>& record) const {
-  return !record || (record->version->is_tombstone && record->begin_epoch < horizon_ &&
-                     record->version->tag.epoch < horizon_);
+  return !record || is_due_tombstone(*record, horizon_);
 }
 
 Task<Result<std::optional<WriteRecord>>> BallotRegisters::read_record(ObjectKey key) {
@@ -60,12 +53,8 @@ Task<Result<std::pair<Acceptance, Tag>>> BallotRegisters::read_acceptance() {
   DODECA_CO_RETURN_IF_ERROR(record);
   if (is_record_collected(*record)) co_return std::pair<Acceptance, Tag>();
   Version& version = *(*record)->version;
-  auto acceptance = deserialize<Acceptance>(version.attributes.metadata[kAcceptanceField]);
+  auto acceptance = decode_acceptance(std::move(version.attributes));
   DODECA_CO_RETURN_IF_ERROR(acceptance);
-  if (acceptance->last_write &&
-      (!acceptance->last_write->version || acceptance->recent_ids.empty())) {
-    co_return make_error(ErrorCode::kCorruption, "the accepted write has no version or no id");
-  }
   co_return std::pair(std::move(*acceptance), std::move(version.tag));
 }
 
@@ -92,7 +81,7 @@ Task<Result<bool>> BallotRegisters::write_acceptance(const Acceptance& acceptanc
                      make_register_key(writer_.key, Register::kAcceptance),
                      {},
                      Version{{own_ballot_.epoch, own_ballot_.counter, id}, true}};
-  record.version->attributes.metadata[kAcceptanceField] = serialize(acceptance);
+  record.version->attributes = encode_acceptance(acceptance);
   DODECA_CO_RETURN_IF_ERROR(co_await commit_record(std::move(record)));
   // A ballot that this read misses is promised later, and so reads the acceptance.
   const Result<Tag> highest_ballot = co_await read_promise();

@@ -1,18 +1,9 @@
 #pragma once
 
+#include "common/acceptance.h"
 #include "object/read/row_fetch.h"
 
 namespace dodeca {
-
-// The value of the acceptance register.
-struct Acceptance {
-  std::optional<WriteRecord> last_write;
-  std::uint64_t write_count = 0;
-  // Of the last writes, in their order. A cancelled write appears as increment_id of its id.
-  std::vector<WriteId> recent_ids;
-  // The key keeps a record until a tombstone that supersedes `last_write` is collected.
-  bool has_stored_base = false;
-};
 
 // No write has this id, so the tags that contain it directly follow those that contain `id`.
 WriteId increment_id(WriteId id);

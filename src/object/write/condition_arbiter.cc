@@ -3,7 +3,7 @@
 #include "cluster/owner_round.h"
 #include "common/index_name.h"
 #include "common/rare_path.h"
-#include "object/multipart/upload_tombstone.h"
+#include "common/upload_tombstone.h"
 #include "object/write/quorum_write.h"
 #include "object/write/version_time.h"
 
@@ -19,17 +19,6 @@ constexpr Duration kMinBallotTimeout = 100ms;
 constexpr Duration kMaxSyncDuration = 1s;
 constexpr Duration kMaxPollInterval = 1s;
 constexpr Duration kReconciliationPollInterval = 250ms;
-
-// Returns a tag of the record `revision.write_id` that has the content and the metadata of `tag`.
-Tag replace_last_revision(Tag tag, Revision revision) {
-  tag.revisions.resize(kRevisionKindCount);
-  tag.revisions.back() = revision;
-  return tag;
-}
-
-std::uint64_t get_last_revision_counter(const Tag& tag) {
-  return tag.revisions.size() == kRevisionKindCount ? tag.revisions.back().counter : 0;
-}
 
 // Requires: both tags have the same content.
 bool has_later_tag_revision(const Tag& tag, const Tag& base) {
@@ -50,11 +39,6 @@ bool is_rejection(const auto& status) {
 }
 
 }  // namespace
-
-bool has_same_content(const Tag& first, const Tag& second) {
-  return first.epoch == second.epoch && first.counter == second.counter &&
-         first.write_id == second.write_id;
-}
 
 Task<Result<ConditionArbiter::Decision>> ConditionArbiter::choose_version(WriteRecord record,
                                                                           Duration stage_duration) {
@@ -191,6 +175,7 @@ Task<Result<bool>> ConditionArbiter::run_ballot(Tag previous_ballot) {
     }
     DODECA_CO_RETURN_IF_ERROR(status);
     count_rare_path("conditional write is void after a checkpoint");
+    last_write.reset();
   }
   const bool is_pending = progress == WriteProgress::kPending;
   if (is_pending && last_write->id == lost_write_) {
@@ -211,12 +196,7 @@ Task<Result<bool>> ConditionArbiter::run_ballot(Tag previous_ballot) {
     upload_tombstone = co_await prepare_upload_tombstone(last_write->version->attributes.upload_id);
     DODECA_CO_RETURN_IF_ERROR(upload_tombstone);
   }
-  // A guard at the horizon would supersede an earlier proposal that only few owners have accepted.
-  const Epoch horizon = registers_.get_horizon();
-  const bool must_settle = settled_horizon_ != horizon && !has_object() &&
-                           !registers_.is_record_collected(latest_) &&
-                           latest_->version->tag.epoch < horizon;
-  if (!is_pending && !proposal_ && !must_settle && !*upload_tombstone && !is_selected_)
+  if (!is_pending && !proposal_ && !must_settle_acceptance() && !*upload_tombstone && !is_selected_)
     co_return co_await propose_write();
 
   // The value may be on few owners, so nothing follows from it until it is chosen.
@@ -230,8 +210,17 @@ Task<Result<bool>> ConditionArbiter::run_ballot(Tag previous_ballot) {
       DODECA_CO_RETURN_IF_ERROR(co_await registers_.commit_record(std::move(**upload_tombstone)));
     }
   }
-  settled_horizon_ = horizon;
+  settled_horizon_ = registers_.get_horizon();
   co_return proposal_ ? resolve_proposal() : false;
+}
+
+// A guard at the horizon would supersede an earlier proposal that only few owners have accepted.
+bool ConditionArbiter::must_settle_acceptance() const {
+  const Epoch horizon = registers_.get_horizon();
+  if (settled_horizon_ == horizon || has_object()) return false;
+  if (!registers_.is_record_collected(latest_)) return latest_->version->tag.epoch < horizon;
+  // That proposal is void, but a gateway of release 0.2 would take the guard for its successor.
+  return intent_.condition && connection_.get_map()->header.feature_version == kFeatureVersion2;
 }
 
 ConditionArbiter::WriteProgress ConditionArbiter::find_progress() const {
@@ -326,6 +315,7 @@ Task<Status> ConditionArbiter::write_guard(Tag base) {
     tag.revisions.front() = {record_.begin_epoch, {.timestamp_us = time_ms * 1000}};
   }
   WriteRecord guard{id, record_.begin_epoch, record_.key, {}, Version{std::move(tag), true}};
+  if (latest_) guard.version->attributes.modification_time = get_version_time(*latest_->version);
   DODECA_CO_RETURN_IF_ERROR(co_await registers_.commit_record(guard));
   latest_ = std::move(guard);
   co_return Status{};
@@ -339,7 +329,8 @@ Version ConditionArbiter::derive_version() const {
     version.tag = replace_last_revision(base, {get_last_revision_counter(base) + 1, record_.id});
     return version;
   }
-  const VersionTime time = get_revision_time(base, version.attributes.modification_time);
+  const VersionTime time = get_revision_time(latest_ ? *latest_->version : Version(),
+      std::min(version.attributes.modification_time, max_time_));
   version.attributes.modification_time = time.modification_time;
   // The horizon is above every collected tombstone, and below every write that can still commit.
   version.tag = has_object() ? base : std::max(base, Tag{registers_.get_horizon()});
@@ -356,9 +347,8 @@ Task<Result<bool>> ConditionArbiter::propose_write() {
   }
   WriteRecord write = record_;
   write.version = derive_version();
-  // A gateway of feature version 2 would take a guard for proof that its own proposal succeeded.
   const bool needs_guard = intent_.condition && !has_object() &&
-                           connection_.get_map()->header.feature_version >= kFeatureVersion3;
+                           connection_.get_map()->header.feature_version >= kFeatureVersion2;
   if (needs_guard) {
     const Tag base = latest_ ? latest_->version->tag : Tag();
     DODECA_CO_RETURN_IF_ERROR(co_await write_guard(std::max(base, Tag{registers_.get_horizon()})));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/tag_revision.h"
 #include "object/object_client.h"
 #include "object/write/ballot_registers.h"
 #include "object/write/proposal_finisher.h"
@@ -20,9 +21,6 @@ struct WriteIntent {
   ProposalFinisher* finisher = nullptr;
 };
 
-// Returns whether both tags belong to one version or its revisions.
-bool has_same_content(const Tag& first, const Tag& second);
-
 // Orders one conditional write, revision or completion among those of its key, by Paxos over two
 // hidden keys of the same placement group. docs/protocol.md has the rules.
 class ConditionArbiter {
@@ -31,7 +29,7 @@ class ConditionArbiter {
     Version version;
     // The write has succeeded, and a collected tombstone supersedes it. It must not be committed.
     bool is_collected = false;
-    std::optional<WriteRecord> upload_tombstone;  // Must be committed together with the write.
+    std::optional<WriteRecord> upload_tombstone;  // Must be committed once the write is saved.
   };
   using WriteFilter = std::function<bool(const WriteRecord&)>;
 
@@ -53,6 +51,8 @@ class ConditionArbiter {
   void abandon_write();
   // Otherwise the write keeps the tag and the date from its stage, as an unconditional one does.
   bool follows_base() const { return intent_.condition || intent_.revision; }
+  // Such a write is dated no later than `time`, unless its base is.
+  void set_max_time(WallTime time) { max_time_ = time; }
 
  private:
   // An own proposal whose outcome is not known to be a loss.
@@ -81,6 +81,8 @@ class ConditionArbiter {
   // Returns the number of the last write that latest_ proves to be chosen, or 0.
   std::uint64_t count_chosen_writes() const;
   WriteProgress find_progress() const;
+  // Returns whether the present acceptance must be chosen before a guard is written.
+  bool must_settle_acceptance() const;
   Task<Status> confirm_absence_on_all_owners(const GroupRoute& route);
   Version derive_version() const;
   // Also sets upload_tombstone_, and the attributes of a revision.
@@ -109,6 +111,7 @@ class ConditionArbiter {
   std::optional<WriteRecord> upload_tombstone_;
   std::optional<Proposal> proposal_;
   bool is_decided_ = false;
+  WallTime max_time_ = WallTime::max();
   Epoch settled_horizon_ = 0;  // No proposal from before its checkpoint can still be chosen.
   std::optional<WriteId> incomplete_write_;  // Some owners lack its pieces.
   std::optional<WriteId> lost_write_;        // It has fewer than 8 pieces.

@@ -15,12 +15,6 @@ Failure make_lost_blob_error() {
                     kDataSlotCount);
 }
 
-Task<> close_upload(ClusterConnection& connection, const GroupRoute& route, WriteRecord tombstone,
-                    bool is_repeated, Result<Tag>& result) {
-  result =
-      co_await QuorumWrite::commit_record(connection, route, std::move(tombstone), is_repeated);
-}
-
 }  // namespace
 
 WriteId draw_write_id(Runtime& runtime) {
@@ -195,16 +189,21 @@ Task<Status> QuorumWrite::run_attempt(const GroupRoute& route) {
   staged_owner_count_ = 0;
   const TimePoint start_time = connection_.get_runtime().get_time();
   update_proposal(route);
+  std::uint64_t staged_time_ms = 0;
   // Also without blobs: the validation of cached versions relies on the staged record.
   for (int change_count = 0;; ++change_count, ++attempt_count_) {
     DODECA_CO_RETURN_IF_ERROR(co_await put_record(route, record_));
+    staged_time_ms = proposal_->time_ms;
     if (!update_proposal(route) || change_count == kMaxProposalChangeCount) break;
   }
   const Duration stage_duration = connection_.get_runtime().get_time() - start_time;
   if (!has_tag_) {
     DODECA_CO_RETURN_IF_ERROR(co_await probe_result_);
-    if (!arbiter_ || !arbiter_->follows_base())
+    if (follows_base()) {
+      arbiter_->set_max_time(compute_max_time(staged_time_ms));
+    } else {
       version_.attributes.modification_time = compute_version_time().modification_time;
+    }
     version_.tag = {proposal_->epoch, proposal_->time_ms, record_.id};
     has_tag_ = true;
   }
@@ -225,6 +224,13 @@ VersionTime QuorumWrite::compute_version_time() const {
   return get_successor_time(previous, version_.attributes.modification_time);
 }
 
+// An unconditional write that is staged now will supersede this one. Either it has seen
+// `staged_time_ms`, or this one has seen its proposal.
+WallTime QuorumWrite::compute_max_time(std::uint64_t staged_time_ms) const {
+  const std::uint64_t pending_time_ms = concurrent_proposal_.min_unconditional_time_ms.value_or(UINT64_MAX);
+  return std::min(get_end_of_second(staged_time_ms), get_end_of_second(pending_time_ms) - 1s);
+}
+
 // Of two writes whose last proposals were each staged on a quorum, one has seen the other's. So the
 // one with the higher epoch does not have the earlier date.
 bool QuorumWrite::update_proposal(const GroupRoute& route) {
@@ -232,26 +238,22 @@ bool QuorumWrite::update_proposal(const GroupRoute& route) {
   const TagProposal previous = proposal_.value_or(TagProposal{});
   proposal_ = {std::max({route.map_epoch, highest_tag_.epoch, concurrent_proposal_.epoch}),
                compute_version_time().counter};
-  if (record_.key.kind != KeyKind::kObject || (arbiter_ && arbiter_->follows_base())) return false;
+  if (record_.key.kind != KeyKind::kObject || follows_base()) return false;
+  proposal_->min_unconditional_time_ms = proposal_->time_ms;
   return proposal_->epoch != previous.epoch || proposal_->time_ms / 1000 != previous.time_ms / 1000;
 }
 
-// Each owner gets the tombstone directly before `record`. With a round between them, a crash would
-// leave an upload that can be completed again, or one that is closed without its object.
+// The tombstone frees the parts, so it follows the saved object. After a crash between the rounds,
+// the key's next ballot or checkpoint closes the upload.
 Task<Status> QuorumWrite::commit_version(const GroupRoute& route, WriteRecord record,
                                          std::optional<WriteRecord> upload_tombstone) {
-  Result<Tag> upload_result;
-  TaskScope scope;
-  if (upload_tombstone) {
-    upload_tombstone->begin_epoch = record.begin_epoch;  // An owner refuses both or neither.
-    scope.spawn(close_upload(connection_, route, std::move(*upload_tombstone), attempt_count_ > 1,
-                             upload_result));
-    has_other_versions_ = true;  // The notice spares a repeated completion its write-back.
-  }
   DODECA_CO_RETURN_IF_ERROR(co_await put_record(route, record));
-  if (has_other_versions_) send_saved_notice(route, std::move(record));
-  if (!scope.empty()) co_await scope.join_all();
-  DODECA_CO_RETURN_IF_ERROR(upload_result);
+  // The notice spares a repeated completion its write-back.
+  if (has_other_versions_ || upload_tombstone) send_saved_notice(route, std::move(record));
+  if (upload_tombstone) {
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await commit_record(connection_, route, std::move(*upload_tombstone), attempt_count_ > 1));
+  }
   co_return Status{};
 }
 

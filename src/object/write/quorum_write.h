@@ -62,6 +62,9 @@ class QuorumWrite final : public ObjectWriter {
   Task<> run_probe(Future<Status> result);
   Task<Status> run_attempt(const GroupRoute& route);
   VersionTime compute_version_time() const;
+  // Returns the limit for the date of a write that follows its base.
+  WallTime compute_max_time(std::uint64_t staged_time_ms) const;
+  bool follows_base() const { return arbiter_ && arbiter_->follows_base(); }
   // Returns whether the owners must learn the new proposal.
   bool update_proposal(const GroupRoute& route);
   Task<Status> put_record(const GroupRoute& route, const WriteRecord& record);

@@ -23,6 +23,9 @@ Task<Result<ObjectAttributes>> write_revision(ReadContext& context, ProposalFini
                            status.error().message);
     }
     base = std::move(latest->record);
+    // The stage proposes this date.
+    if (kind == RevisionKind::kMetadata)
+      base.version->attributes.modification_time = context.connection.get_runtime().get_wall_time();
     WriteIntent intent{.revision = {{base.version->tag, kind, update}}, .finisher = &finisher};
     QuorumWrite write(context.connection, base.key,
                       std::make_unique<ConditionArbiter>(context, std::move(intent)));

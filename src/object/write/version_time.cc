@@ -13,15 +13,19 @@ Revision get_metadata_revision(const Tag& tag) {
   return tag.revisions.empty() ? Revision() : tag.revisions.front();
 }
 
-// Advancing the date by a second instead would move a frequently written key into the future.
-VersionTime advance_time(const Tag& previous, std::uint64_t previous_counter, WallTime now) {
-  const std::uint64_t bound_ms = get_time_bound_ms(previous);
+std::uint64_t advance_counter(const Tag& previous, std::uint64_t previous_counter, WallTime now) {
   const std::uint64_t now_ms = std::max<std::int64_t>(now.time_since_epoch() / 1ms, 0);
-  const std::uint64_t counter = std::max({previous_counter + 1, bound_ms, now_ms});
-  if (previous == Tag()) return {counter, now};
-  const WallTime second(std::chrono::seconds(std::min(counter, kMaxTimeMs) / 1000));
-  return {counter, counter / 1000 > bound_ms / 1000 ? std::max(now, second)
-                                                    : second + kSharedSecondFraction};
+  return std::max({previous_counter + 1, get_time_bound_ms(previous), now_ms});
+}
+
+WallTime get_start_of_second(std::uint64_t time_ms) {
+  return WallTime(std::chrono::seconds(std::min(time_ms, kMaxTimeMs) / 1000));
+}
+
+// Advancing the date by a second instead would move a frequently written key into the future.
+WallTime advance_time(WallTime previous_time, WallTime now) {
+  const WallTime second = std::chrono::floor<std::chrono::seconds>(previous_time);
+  return now >= second + 1s ? now : second + kSharedSecondFraction;
 }
 
 }  // namespace
@@ -33,12 +37,25 @@ std::uint64_t get_time_bound_ms(const Tag& tag) {
                                         revision.counter, revision.write_id.timestamp_us / 1000}));
 }
 
-VersionTime get_successor_time(const Tag& previous, WallTime now) {
-  return advance_time(previous, previous.counter, now);
+WallTime get_version_time(const Version& version) {
+  const WallTime time = version.attributes.modification_time;
+  return time == WallTime() ? get_start_of_second(get_time_bound_ms(version.tag)) : time;
 }
 
-VersionTime get_revision_time(const Tag& base, WallTime now) {
-  return advance_time(base, get_metadata_revision(base).counter, now);
+WallTime get_end_of_second(std::uint64_t time_ms) {
+  return get_start_of_second(time_ms) + kSharedSecondFraction - 1ns;
+}
+
+VersionTime get_successor_time(const Tag& previous, WallTime now) {
+  const std::uint64_t counter = advance_counter(previous, previous.counter, now);
+  if (previous == Tag()) return {counter, now};
+  return {counter, advance_time(get_start_of_second(get_time_bound_ms(previous)),
+                                std::max(now, get_start_of_second(counter)))};
+}
+
+VersionTime get_revision_time(const Version& base, WallTime now) {
+  return {advance_counter(base.tag, get_metadata_revision(base.tag).counter, now),
+          base.tag == Tag() ? now : advance_time(get_version_time(base), now)};
 }
 
 bool is_modified_since(WallTime modification_time, std::chrono::sys_seconds date) {

@@ -15,11 +15,15 @@ struct VersionTime {
 
 // Returns a time in or after the second of the version's date.
 std::uint64_t get_time_bound_ms(const Tag& tag);
+// Returns the date of `version`, or the bound of its tag if it has none.
+WallTime get_version_time(const Version& version);
+// Returns the last time in the second of `time_ms` that does not mark the second as shared.
+WallTime get_end_of_second(std::uint64_t time_ms);
 
 // For a write that supersedes `previous`, which is Tag{} if the key has no version.
 VersionTime get_successor_time(const Tag& previous, WallTime now);
-// For a metadata revision of `base`. The counter is that of the revision.
-VersionTime get_revision_time(const Tag& base, WallTime now);
+// For a conditional write or a metadata revision of `base`. The counter is that of the revision.
+VersionTime get_revision_time(const Version& base, WallTime now);
 
 // Evaluates If-Modified-Since. It is also true for an equal `date` if an earlier version has that
 // date too, because the client may hold that version.

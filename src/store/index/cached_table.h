@@ -90,7 +90,7 @@ class CachedTable {
     };
     std::vector<const Slot*> hidden_slots;
     for (Slot* slot : unsorted_dirty_slots_) {
-      slot->next_storage = select_storage(slot->value, format);
+      slot->next_storage = select_storage(*slot, format);
       add_update(*slot, slot->get_key(), Storage::kVisible);
       if (slot->storage == Storage::kHidden || slot->next_storage == Storage::kHidden) {
         hidden_slots.push_back(slot);
@@ -129,7 +129,7 @@ class CachedTable {
 
  private:
   enum class Storage : std::uint8_t { kAbsent, kVisible, kHidden };
-  static constexpr bool kCanHide = requires(const Value& value) { value.is_hidden(); };
+  static constexpr bool kCanHide = requires(const Value& value) { value.is_hidden(""); };
 
   // The key follows in the same allocation. A clean slot is linked into clean_slots_, and a dirty
   // one may still be.
@@ -186,11 +186,11 @@ class CachedTable {
   HashedKey hash_key(std::string_view key) const {
     return {XXH3_64bits_withSeed(key.data(), key.size(), seed_), key};
   }
-  static Storage select_storage(const Value& value, FeatureVersion format) {
+  static Storage select_storage(const Slot& slot, FeatureVersion format) {
     if constexpr (kCanHide) {
-      if (format >= kFeatureVersion2 && value.is_hidden()) return Storage::kHidden;
+      if (format >= kFeatureVersion2 && slot.value.is_hidden(slot.get_key())) return Storage::kHidden;
     }
-    return value.is_empty() ? Storage::kAbsent : Storage::kVisible;
+    return slot.value.is_empty() ? Storage::kAbsent : Storage::kVisible;
   }
   void load_range(const KeyRange& range, Storage storage) {
     scan_index(reader_, range, [&](std::string_view key, std::string_view bytes) {

@@ -155,6 +155,22 @@ std::vector<UnlinkedBlob> query_unlinked_blobs(IndexTables& tables, GroupId grou
   return blobs;
 }
 
+std::vector<GarbageWrite> query_garbage_writes(IndexTables& tables, GroupId group,
+                                               const GarbageWrite& first, std::size_t max_count) {
+  std::vector<GarbageWrite> writes;
+  const ShardStatus* shard = tables.find_shard(group);
+  if (max_count == 0 || shard == nullptr || !shard->garbage_records.has_items_from(first.epoch))
+    return writes;
+  tables.id_sets.scan_range(
+      {make_garbage_key(KeyPrefix::kGarbageWrite, group, first.epoch, first.id),
+       make_garbage_key(KeyPrefix::kGarbageWrite, group, shard->garbage_records.max_epoch + 1, {})},
+      [&](std::string_view key) {
+        writes.push_back({parse_garbage_epoch(key), parse_trailing_id(key)});
+        return writes.size() < max_count;
+      });
+  return writes;
+}
+
 std::vector<RangeSummary> query_child_summaries(IndexTables& tables, GroupId group,
                                                 SummaryRange parent) {
   return tables.summaries.list_children(group, parent);

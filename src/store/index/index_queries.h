@@ -24,6 +24,8 @@ std::vector<WriteId> query_incomplete_writes(IndexTables& tables, GroupId group,
                                              WriteId& lower_bound);
 std::vector<UnlinkedBlob> query_unlinked_blobs(IndexTables& tables, GroupId group,
                                                const UnlinkedBlob& first, std::size_t max_count);
+std::vector<GarbageWrite> query_garbage_writes(IndexTables& tables, GroupId group,
+                                               const GarbageWrite& first, std::size_t max_count);
 std::vector<RangeSummary> query_child_summaries(IndexTables& tables, GroupId group,
                                                 SummaryRange parent);
 void query_versions(IndexTables& tables, const KeyRange& range,

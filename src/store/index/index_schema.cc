@@ -1,6 +1,6 @@
 #include "store/index/index_schema.h"
 
-#include "common/index_name.h"
+#include "common/register_key.h"
 #include "store/log/compact_coder.h"
 
 namespace dodeca::store {
@@ -55,6 +55,13 @@ void WriteEntry::set_record(const WriteRecord& record) {
 std::size_t IdEntry::get_heap_size() const {
   return (write ? write->encoded_record.capacity() : 0) + get_spilled_size(blob.extents) +
          get_spilled_size(blob.links);
+}
+
+bool ObjectKeyEntry::is_hidden(std::string_view key) const {
+  if (!is_highest_tombstone) return false;
+  if (is_lowest_saved && versions.size() == 1) return true;
+  return key.starts_with(to_integer(KeyPrefix::kUploadKey)) &&
+         is_register_key(parse_index_name({}, KeyKind::kUpload, parse_object_key_name(key)));
 }
 
 std::size_t ObjectKeyEntry::get_heap_size() const {
@@ -130,8 +137,10 @@ WriteId parse_trailing_id(std::string_view key) {
   return {parse_number(key, key.size() - 2 * kNumberSize), parse_trailing_number(key)};
 }
 
+Epoch parse_garbage_epoch(std::string_view key) { return parse_number(key, 1 + kNumberSize); }
+
 UploadId parse_closed_upload(std::string_view key) {
-  return {parse_trailing_id(key), parse_number(key, 1 + kNumberSize)};
+  return {parse_trailing_id(key), parse_garbage_epoch(key)};
 }
 
 }  // namespace dodeca::store

@@ -114,7 +114,7 @@ struct ObjectKeyEntry {
   boost::container::small_vector<char, 32> highest_attributes;
 
   // Such an entry is stored under the result of toggle_hidden_key, so that listings do not pass it.
-  bool is_hidden() const { return is_highest_tombstone && is_lowest_saved && versions.size() == 1; }
+  bool is_hidden(std::string_view key) const;
   bool is_empty() const { return versions.empty() && staged_write_count == 0; }
   std::size_t get_heap_size() const;
 };
@@ -192,6 +192,7 @@ std::string parse_object_key_name(std::string_view key);
 GroupId parse_leading_group(std::string_view key);
 std::uint64_t parse_trailing_number(std::string_view key);
 WriteId parse_trailing_id(std::string_view key);
+Epoch parse_garbage_epoch(std::string_view key);
 UploadId parse_closed_upload(std::string_view key);
 
 }  // namespace dodeca::store

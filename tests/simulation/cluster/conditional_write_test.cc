@@ -6,7 +6,6 @@
 #include "object/write/version_time.h"
 #include "simulation/cluster/checked_cluster.h"
 #include "simulation/cluster/garbage_checker.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -207,6 +206,14 @@ class ConditionalWriteTest : public testing::Test {
     cluster_.simulator.run_for(500ms);
     EXPECT_EQ(run_on_gateway(read_number(get_gateway(0))), status ? 2 : 1);
   }
+  void interrupt_creations_before_checkpoints() {
+  for (Duration delay = 500us;; delay += 500us) {
+    start_checkpoint();
+    if (!interrupt_creation(delay)) break;
+    finish_checkpoint();
+    expect_one_creation();
+  }
+}
 
   RarePathCounts path_counts_;
   CheckedCluster cluster_;
@@ -367,26 +374,31 @@ TEST_F(ConditionalWriteTest, CommitOnlyOnAReturningDiskAllowsNoSecondCreation) {
   EXPECT_TRUE(run_on_gateway(replace_number(get_gateway(0), 1, 3)));
 }
 
+// At feature version 1, creations have no guard, like those of a gateway of release 0.2.
 class UnguardedCreationTest : public ConditionalWriteTest {
  protected:
-  UnguardedCreationTest() : ConditionalWriteTest(kFeatureVersion2) {}
+  UnguardedCreationTest() : ConditionalWriteTest(kFeatureVersion1) {}
 };
 
 TEST_F(UnguardedCreationTest, CrashAtAnyStepAndThenACheckpointLeaveTheKeyWritable) {
-  for (Duration delay = 500us;; delay += 500us) {
-    start_checkpoint();
-    if (!interrupt_creation(delay)) break;
-    finish_checkpoint();
-    expect_one_creation();
-  }
+  interrupt_creations_before_checkpoints();
   EXPECT_GT(path_counts_["conditional write is void after a checkpoint"], 0);
 }
 
-TEST_F(UnguardedCreationTest, CommitOnlyOnAReturningDiskAllowsNoSecondCreation) {
+class FeatureVersion2CreationTest : public ConditionalWriteTest {
+ protected:
+  FeatureVersion2CreationTest() : ConditionalWriteTest(kFeatureVersion2) {}
+};
+
+TEST_F(FeatureVersion2CreationTest, CrashAtAnyStepAndThenACheckpointLeaveTheKeyWritable) {
+  interrupt_creations_before_checkpoints();
+}
+
+TEST_F(FeatureVersion2CreationTest, CommitOnlyOnAReturningDiskAllowsNoSecondCreation) {
   return_disk_after_two_creations();
   ASSERT_EQ(run_on_gateway(read_number(get_gateway(0))).value(), 1);
-  std::ignore = run_on_gateway(replace_number(get_gateway(0), 1, 3));
-  EXPECT_KNOWN_BUG("L14", run_on_gateway(read_number(get_gateway(0))).value() != 2);
+  EXPECT_TRUE(run_on_gateway(replace_number(get_gateway(0), 1, 3)));
+  EXPECT_EQ(run_on_gateway(read_number(get_gateway(0))).value(), 3);
 }
 
 TEST_F(ConditionalWriteTest, CreationDuringACheckpointSurvivesTheLossOfNineIndexes) {

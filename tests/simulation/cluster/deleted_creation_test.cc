@@ -2,7 +2,6 @@
 
 #include "simulation/cluster/garbage_checker.h"
 #include "simulation/cluster/scripted_cluster.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -80,9 +79,7 @@ TEST_F(DeletedCreationTest, GroupReopensIfTheIntactOwnerReceivedTheCreation) {
   ASSERT_NO_FATAL_FAILURE(create_and_collect_object());
   restart_without_indexes();
   cluster_.simulator.run_for(30s);
-  EXPECT_KNOWN_BUG("L5", cluster_.read_object("live"));
-
-  ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"accept_unverified_indexes", "true"}));
+  EXPECT_TRUE(has_error_code(cluster_.read_object(key_.name), ErrorCode::kNotFound));
   ASSERT_TRUE(cluster_.wait_for_all_pieces(30s));
   EXPECT_EQ(cluster_.read_object("live"), kFillerSize);
 }
@@ -94,9 +91,7 @@ TEST_F(DeletedCreationTest, KeyStaysDeletedIfTheIntactOwnerMissedTheCreation) {
   cluster_.remove_partition(partition);
   cluster_.simulator.run_for(30s);
   ASSERT_EQ(cluster_.read_object("live"), kFillerSize);
-  const Result<std::uint64_t> size = cluster_.read_object(key_.name);
-  ASSERT_TRUE(size || has_error_code(size, ErrorCode::kNotFound));
-  EXPECT_KNOWN_BUG("L5", !size);
+  EXPECT_TRUE(has_error_code(cluster_.read_object(key_.name), ErrorCode::kNotFound));
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include "object/write/version_time.h"
 #include "simulation/cluster/checked_cluster.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -143,7 +142,7 @@ TEST_P(VersionDateTest, DelayedWriteIsModifiedSinceTheRevisionThatItReplaces) {
   const Version version = *read_record(key).version;
   ASSERT_TRUE(version.tag.revisions.empty());
   ASSERT_TRUE(cluster_.simulator.run_task(*writer.process, writer.client->delete_object(key)));
-  EXPECT_KNOWN_BUG("U4",
+  EXPECT_TRUE(
                    is_modified_since(version.attributes.modification_time,
                                      std::chrono::floor<std::chrono::seconds>(revision_time)));
 }

@@ -1,0 +1,30 @@
+#include "common/acceptance.h"
+
+#include "common/serialization.h"
+
+namespace dodeca {
+namespace {
+
+constexpr const char* kAcceptanceField = "acceptance";
+
+}  // namespace
+
+ObjectAttributes encode_acceptance(const Acceptance& acceptance) {
+  return {.metadata = {{kAcceptanceField, serialize(acceptance)}}};
+}
+
+Result<Acceptance> decode_acceptance(ObjectAttributes attributes) {
+  Result<Acceptance> acceptance = deserialize<Acceptance>(attributes.metadata[kAcceptanceField]);
+  if (acceptance && acceptance->last_write &&
+      (!acceptance->last_write->version || acceptance->recent_ids.empty())) {
+    return make_error(ErrorCode::kCorruption, "the accepted write has no version or no id");
+  }
+  return acceptance;
+}
+
+bool is_due_tombstone(const WriteRecord& record, Epoch horizon) {
+  return record.version->is_tombstone && record.begin_epoch < horizon &&
+         record.version->tag.epoch < horizon;
+}
+
+}  // namespace dodeca

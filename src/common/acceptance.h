@@ -1,0 +1,25 @@
+#pragma once
+
+#include "common/result.h"
+#include "common/write_record.h"
+
+namespace dodeca {
+
+// The value of the acceptance register.
+struct Acceptance {
+  std::optional<WriteRecord> last_write;
+  std::uint64_t write_count = 0;
+  // Of the last writes, in their order. A cancelled write appears as increment_id of its id.
+  std::vector<WriteId> recent_ids;
+  // The key keeps a record until a tombstone that supersedes `last_write` is collected.
+  bool has_stored_base = false;
+};
+
+// These convert to and from the attributes of the register's tombstone.
+ObjectAttributes encode_acceptance(const Acceptance& acceptance);
+Result<Acceptance> decode_acceptance(ObjectAttributes attributes);
+
+// Returns whether a checkpoint with `horizon` collects `record`, which must have a version.
+bool is_due_tombstone(const WriteRecord& record, Epoch horizon);
+
+}  // namespace dodeca

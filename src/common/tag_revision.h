@@ -1,0 +1,24 @@
+#pragma once
+
+#include "common/write_record.h"
+
+namespace dodeca {
+
+// Returns whether both tags belong to one version or its revisions.
+inline bool has_same_content(const Tag& first, const Tag& second) {
+  return first.epoch == second.epoch && first.counter == second.counter &&
+         first.write_id == second.write_id;
+}
+
+// Returns a tag of the record `revision.write_id` that has the content and the metadata of `tag`.
+inline Tag replace_last_revision(Tag tag, Revision revision) {
+  tag.revisions.resize(kRevisionKindCount);
+  tag.revisions.back() = revision;
+  return tag;
+}
+
+inline std::uint64_t get_last_revision_counter(const Tag& tag) {
+  return tag.revisions.size() == kRevisionKindCount ? tag.revisions.back().counter : 0;
+}
+
+}  // namespace dodeca
