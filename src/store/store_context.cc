@@ -61,7 +61,7 @@ StoreContext::StoreContext(Runtime& store_runtime, const StoreLayout& layout,
                            std::unique_ptr<Index> index, const StoreOptions& options)
     : runtime(store_runtime),
       directory(layout.get_log_directory()),
-      files(layout),
+      files(layout, options.confirm_redundancy),
       tables(std::move(index), layout.log_disk_id, options, failure),
       retained_blobs(runtime, options.blob_retention, [this] { request_reclamation(); }),
       catalog(tables, retained_blobs, failure),
@@ -98,6 +98,13 @@ Result<bool> StoreContext::rewrite_unlinked_segment(SegmentId segment) {
   DODECA_RETURN_IF_ERROR(files.detect_unlinked_segments(segment));
   if (files.is_unlinked(segment)) request_reclamation();
   return files.is_unlinked(segment);
+}
+
+std::vector<SegmentId> StoreContext::list_live_unlinked_segments() const {
+  std::vector<SegmentId> segments;
+  std::ranges::copy_if(files.get_unlinked_segments(), std::back_inserter(segments),
+                       [&](SegmentId id) { return tables.segments.get_value(id).live_bytes > 0; });
+  return segments;
 }
 
 Task<Result<Buffer>> StoreContext::read_range(SegmentId segment, std::uint64_t offset,
