@@ -46,7 +46,8 @@ struct TagProposal {
     epoch = std::max(epoch, other.epoch);
     time_ms = std::max(time_ms, other.time_ms);
     if (other.min_unconditional_time_ms) {
-      min_unconditional_time_ms = std::min(min_unconditional_time_ms.value_or(UINT64_MAX), *other.min_unconditional_time_ms);
+      min_unconditional_time_ms = std::min(min_unconditional_time_ms.value_or(UINT64_MAX),
+                                           *other.min_unconditional_time_ms);
     }
   }
 

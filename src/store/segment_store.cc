@@ -336,6 +336,12 @@ Result<std::vector<UnlinkedBlob>> SegmentStore::list_unlinked_blobs(ShardId shar
   return run_query(shard, query_unlinked_blobs, first, max_count);
 }
 
+Result<std::vector<GarbageWrite>> SegmentStore::list_garbage_writes(ShardId shard,
+                                                                    const GarbageWrite& first,
+                                                                    std::size_t max_count) {
+  return run_query(shard, query_garbage_writes, first, max_count);
+}
+
 Result<std::vector<RangeSummary>> SegmentStore::list_child_summaries(ShardId shard,
                                                                      SummaryRange parent) {
   if (parent.level >= kLeafLevel) {

@@ -80,6 +80,11 @@ enum class WritePriority {
   kRequired,
 };
 
+struct GarbageWrite {
+  Epoch epoch = 0;  // That a checkpoint's horizon must exceed.
+  WriteId id;
+};
+
 // Durable facts about a shard that the node records.
 struct ShardMarks {
   Epoch synced_ownership_epoch = 0;  // The ownership during which it has completed a sync.
@@ -353,6 +358,10 @@ class Store {
   // Returns up to `max_count` from `first` on, ordered by begin_epoch and then by id.
   virtual Result<std::vector<UnlinkedBlob>> list_unlinked_blobs(ShardId shard,
                                                                 const UnlinkedBlob& first,
+                                                                std::size_t max_count) = 0;
+  // Likewise for the writes that wait for a checkpoint.
+  virtual Result<std::vector<GarbageWrite>> list_garbage_writes(ShardId shard,
+                                                                const GarbageWrite& first,
                                                                 std::size_t max_count) = 0;
   // Returns the non-empty children of `parent` by ascending prefix, at a cost that follows their
   // number. Requires: parent.level < kLeafLevel.

@@ -128,8 +128,11 @@ Task<Status> renew_due_tombstones(Runtime& runtime, Store& store, ShardId shard,
     const WriteId id = scan.draw_record_id(accepted.latest);
     const Tag tag =
         replace_last_revision(tombstone.tag, {get_last_revision_counter(tombstone.tag) + 1, id});
-    return WriteRecord{
-        id, accepted.garbage_epoch, accepted.latest.key, {}, Version{tag, true, tombstone.attributes}};
+    return WriteRecord{id,
+                       accepted.garbage_epoch,
+                       accepted.latest.key,
+                       {},
+                       Version{tag, true, tombstone.attributes}};
   };
   co_return co_await scan.store_derived_records(horizon, derive_guard);
 }

@@ -6,8 +6,9 @@ namespace dodeca {
 
 ProposalTable::Update ProposalTable::begin_update(const PutWriteRequest& request, TimePoint now) {
   const WriteRecord& record = request.record;
-  Update update{std::uint64_t{to_integer(request.header.shard.group)} << 32 |
-                compute_key_hash(record.key), record.id};
+  Update update{
+      std::uint64_t{to_integer(request.header.shard.group)} << 32 | compute_key_hash(record.key),
+      record.id};
   if (record.version) {
     const Duration time = record.version->attributes.modification_time.time_since_epoch();
     update.committed_proposal = {record.version->tag.epoch, static_cast<std::uint64_t>(time / 1ms)};

@@ -329,8 +329,9 @@ Version ConditionArbiter::derive_version() const {
     version.tag = replace_last_revision(base, {get_last_revision_counter(base) + 1, record_.id});
     return version;
   }
-  const VersionTime time = get_revision_time(latest_ ? *latest_->version : Version(),
-      std::min(version.attributes.modification_time, max_time_));
+  const VersionTime time =
+      get_revision_time(latest_ ? *latest_->version : Version(),
+                        std::min(version.attributes.modification_time, max_time_));
   version.attributes.modification_time = time.modification_time;
   // The horizon is above every collected tombstone, and below every write that can still commit.
   version.tag = has_object() ? base : std::max(base, Tag{registers_.get_horizon()});

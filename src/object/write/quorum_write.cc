@@ -227,7 +227,8 @@ VersionTime QuorumWrite::compute_version_time() const {
 // An unconditional write that is staged now will supersede this one. Either it has seen
 // `staged_time_ms`, or this one has seen its proposal.
 WallTime QuorumWrite::compute_max_time(std::uint64_t staged_time_ms) const {
-  const std::uint64_t pending_time_ms = concurrent_proposal_.min_unconditional_time_ms.value_or(UINT64_MAX);
+  const std::uint64_t pending_time_ms =
+      concurrent_proposal_.min_unconditional_time_ms.value_or(UINT64_MAX);
   return std::min(get_end_of_second(staged_time_ms), get_end_of_second(pending_time_ms) - 1s);
 }
 
@@ -251,8 +252,8 @@ Task<Status> QuorumWrite::commit_version(const GroupRoute& route, WriteRecord re
   // The notice spares a repeated completion its write-back.
   if (has_other_versions_ || upload_tombstone) send_saved_notice(route, std::move(record));
   if (upload_tombstone) {
-    DODECA_CO_RETURN_IF_ERROR(
-        co_await commit_record(connection_, route, std::move(*upload_tombstone), attempt_count_ > 1));
+    DODECA_CO_RETURN_IF_ERROR(co_await commit_record(
+        connection_, route, std::move(*upload_tombstone), attempt_count_ > 1));
   }
   co_return Status{};
 }

@@ -188,7 +188,8 @@ class CachedTable {
   }
   static Storage select_storage(const Slot& slot, FeatureVersion format) {
     if constexpr (kCanHide) {
-      if (format >= kFeatureVersion2 && slot.value.is_hidden(slot.get_key())) return Storage::kHidden;
+      if (format >= kFeatureVersion2 && slot.value.is_hidden(slot.get_key()))
+        return Storage::kHidden;
     }
     return slot.value.is_empty() ? Storage::kAbsent : Storage::kVisible;
   }

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "simulation/cluster/disk_inspector.h"
 #include "simulation/cluster/garbage_checker.h"
 #include "simulation/cluster/multipart_workload.h"
@@ -36,9 +38,12 @@ class CompletionTest : public testing::Test {
   Task<Result<ObjectAttributes>> complete_with_part(int gateway_index, ObjectKey upload,
                                                     std::uint32_t number) {
     return complete_upload(*get_gateway(gateway_index).client, std::move(upload), {number, number},
-                           [](const OpenUpload& listing) {
+                           [this](const OpenUpload& listing) {
                              const PartVersion& part = listing.parts.at(0);
-                             return AssembledObject{{part.blob.value()}, part.attributes};
+                             AssembledObject object{{part.blob.value()}, part.attributes};
+                             object.attributes.metadata["x-amz-meta-padding"] =
+                                 std::string(padding_size_, 'x');
+                             return object;
                            });
   }
   Task<> record_completion(int gateway_index, ObjectKey upload, std::uint32_t number) {
@@ -65,6 +70,7 @@ class CompletionTest : public testing::Test {
 
   ScriptedCluster cluster_{{.group_count = 1}};
   std::vector<std::string> etags_;  // Or error messages.
+  std::size_t padding_size_ = 0;    // Of the object's metadata.
 };
 
 // The parameter says whether a checkpoint precedes the repetition.
@@ -82,6 +88,30 @@ TEST_F(CompletionTest, ConcurrentCompletionsAgreeOnOneObject) {
   cluster_.simulator.run_for(10s);
   for (const Machine* node : cluster_.get_nodes())
     EXPECT_EQ(node->node->get_store().find_shard(GroupId{0})->piece_bytes, 0);
+}
+
+TEST_F(CompletionTest, SucceedsAfterACrashAtTheFirstTombstoneAndACheckpoint) {
+  const ObjectKey upload = create_upload("key");
+  const MachineList owners = cluster_.list_owners(upload);
+  const auto has_tombstone = [&](SlotIndex slot) {
+    const auto write =
+        owners[slot]->node->get_store().find_highest_version({GroupId{0}, slot}, upload).value();
+    return write && write->record.version->is_tombstone;
+  };
+  // With this TCP window, the object's record takes much longer than the tombstone.
+  padding_size_ = 1900;
+  std::size_t& window_size = cluster_.simulator.get_network().get_options().window_size;
+  const std::size_t default_window_size = std::exchange(window_size, 16);
+  get_gateway(0).process->spawn(record_completion(0, upload, 1));
+  ASSERT_TRUE(cluster_.simulator.run_until(
+      [&] { return std::ranges::any_of(std::views::iota(0, kSlotCount), has_tombstone); }, 10s));
+  cluster_.crash_machine(get_gateway(0), CrashMode::kKill);
+  window_size = default_window_size;
+  cluster_.start_machine(get_gateway(0));
+
+  wait_for_collection();
+  EXPECT_TRUE(run_task(complete_with_part(0, upload, 1)));
+  EXPECT_EQ(cluster_.read_object(upload.name), kPartSizeStep);
 }
 
 TEST_P(RepeatedCompletionTest, NeverUndoesAnOverwrite) {

@@ -207,13 +207,13 @@ class ConditionalWriteTest : public testing::Test {
     EXPECT_EQ(run_on_gateway(read_number(get_gateway(0))), status ? 2 : 1);
   }
   void interrupt_creations_before_checkpoints() {
-  for (Duration delay = 500us;; delay += 500us) {
-    start_checkpoint();
-    if (!interrupt_creation(delay)) break;
-    finish_checkpoint();
-    expect_one_creation();
+    for (Duration delay = 500us;; delay += 500us) {
+      start_checkpoint();
+      if (!interrupt_creation(delay)) break;
+      finish_checkpoint();
+      expect_one_creation();
+    }
   }
-}
 
   RarePathCounts path_counts_;
   CheckedCluster cluster_;

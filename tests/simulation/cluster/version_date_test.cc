@@ -142,9 +142,8 @@ TEST_P(VersionDateTest, DelayedWriteIsModifiedSinceTheRevisionThatItReplaces) {
   const Version version = *read_record(key).version;
   ASSERT_TRUE(version.tag.revisions.empty());
   ASSERT_TRUE(cluster_.simulator.run_task(*writer.process, writer.client->delete_object(key)));
-  EXPECT_TRUE(
-                   is_modified_since(version.attributes.modification_time,
-                                     std::chrono::floor<std::chrono::seconds>(revision_time)));
+  EXPECT_TRUE(is_modified_since(version.attributes.modification_time,
+                                std::chrono::floor<std::chrono::seconds>(revision_time)));
 }
 
 INSTANTIATE_TEST_SUITE_P(Offsets, VersionDateTest, testing::Values(0s, 10min, -10min, 365 * 24h));

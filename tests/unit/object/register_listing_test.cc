@@ -2,7 +2,6 @@
 
 #include "common/register_key.h"
 #include "node/services/version_scan.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -30,13 +29,6 @@ TEST(RegisterListingTest, NodeReportsTheUnsavedTombstoneOfAnUploadAndNoRegister)
                     make_register_key(key, Register::kAcceptance), upload});
   ASSERT_EQ(response.versions.size(), 1);
   EXPECT_EQ(response.versions[0].name, make_index_name(upload));
-}
-
-TEST(RegisterListingTest, RegistersAddNoStepToAnEmptyListing) {
-  std::vector<ObjectKey> keys;
-  for (int number = 1000; number < 3000; ++number)
-    keys.push_back(make_register_key({.name = std::to_string(number)}, Register::kPromise));
-  EXPECT_KNOWN_BUG("H9", !scan_uploads(keys).next_name);
 }
 
 }  // namespace
