@@ -1,4 +1,4 @@
-# H9: conditional writes slowed ListMultipartUploads (partly fixed)
+# H9: conditional writes slowed ListMultipartUploads
 
 **Found by** an independent model-run test at scale.
 
@@ -6,11 +6,10 @@
 
 **Cause.** The first promise and acceptance of a key get no notice. Nodes report unsaved tombstones, so all of them reached the gateway.
 
-**Fix.** A node omits the registers, which never have a live version. The listing fell from 1.84 to 0.42 s, in one run each on a busy machine.
+**Fix.** Omitting the registers from a node's response took the listing only from 1.84 to 0.42 s, because the node still visited their rows. We wrongly
+assumed that a range of their own needs new keys, and so a migration of running ballots. The index already has a hidden range for saved tombstones,
+which lookups also search, in release 0.2 too. The registers' rows now go there, and a listing visits only those that are not written back yet.
 
-**Open.** A node still visits their index rows until a checkpoint, as it does those of closed uploads. A key range of their own would avoid that, but
-running ballots would have to move to it during an upgrade. We have not built that.
+**Tests.** `RegisterScanTest` and `RegisterListingTest`.
 
-**Test.** `RegisterListingTest`, whose second case is the expected failure.
-
-**Cost.** None.
+**Cost.** A lookup of a stored register reads two index keys instead of one.

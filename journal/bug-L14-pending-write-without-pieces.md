@@ -14,6 +14,9 @@ of becoming void; see [G3](bug-G3-conditional-writes-fail.md).
 **Tests.** `ProposalWithSevenPiecesDoesNotReplaceASavedVersion` and `CommitOnlyOnAReturningDiskAllowsNoSecondCreation`. The model has pieces and
 returning disks now. It needs the stage check at seed 91, but not the copy of the base within 100,000 seeds, so that rule is argued.
 
-**Open.** Guards need feature version 3, so the second case remains until `dodeca cluster upgrade`. `UnguardedCreationTest` has the expected failure.
+**Feature version 2.** Guards first needed version 3: a gateway of release 0.2 whose proposal was void would take another's guard for its successor, and
+answer 200. By reading, it does so only while the chosen acceptance names its write. So at version 2 a creation first gets the acceptance chosen, without
+a void write, and then writes its guard. `FeatureVersion2CreationTest` covers the guard; no test runs that race with a real gateway of release 0.2.
+A creation that such a gateway has proposed has no guard, and keeps the second case.
 
-**Cost.** One more round without a sync when a writer completes another's write.
+**Cost.** One more round without a sync when a writer completes another's write. At feature version 2, a creation has seven durable rounds instead of four.

@@ -15,12 +15,20 @@ revision, whose base every owner has, but a creation has no such base.
 | Ask three owners, or else whether the one has the key's acceptance | Chosen |
 
 **Fix.** If fewer than three verified owners answer, a source without the acceptance has missed the write, so the record stays. If it has the acceptance
-and not the key, the owner waits for three sources or `accept_unverified_indexes`. One case stays undecidable, by reading: with 10 or more lost indexes, a creation
-that the source missed reappears if a collected DELETE from before the horizon had superseded it. We prefer that to the loss.
+and not the key, the owner waits for three sources or `accept_unverified_indexes`.
 
 **Tests.** `OneOwnerThatMissedACreationDoesNotMakeTheOthersDropIt`. `KeepsRecentRevisionOnlyIfItsKeyExists` covers the other direction.
 
 **Cost.** Up to four more requests for each such record during a rebuild.
 
-**What remains.** `DeletedCreationTest` shows both cases as expected failures, with 11 lost indexes and an injected commit of the overlapping DELETE. If the intact owner
-received the creation, the group waits for `accept_unverified_indexes`. If it missed the creation, the key reappears. An intact owner that missed only the commit caused no wait.
+## A creation that a collected DELETE had superseded
+
+With 11 lost indexes, such a key reappeared if the intact owner had missed the creation, and the group waited for an operator if it had not.
+No rule of the rebuild can decide this, because the checkpoint had destroyed the evidence: it collected the tombstone before its horizon had passed the creation.
+
+**Fix.** Before it collects a tombstone that supersedes the write of a surviving acceptance, an owner stores a guard above it, which is collected
+with that acceptance. Keeping the tombstone itself was rejected, because the owners would then disagree on what a checkpoint collects.
+
+**Test.** `DeletedCreationTest`.
+
+**Cost.** A collection reads the garbage records that it keeps. An owner whose file system is full collects without the guard, and pulls one later.

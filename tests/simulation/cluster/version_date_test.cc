@@ -2,6 +2,7 @@
 
 #include "object/write/version_time.h"
 #include "simulation/cluster/checked_cluster.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -22,11 +23,11 @@ class VersionDateTest : public testing::TestWithParam<Duration> {
   ObjectKey make_variant_key(int variant) const {
     return {cluster_.get_bucket(), fmt::format("variant{}", variant)};
   }
-  static Task<> write_empty_object(Machine& gateway, ObjectKey key) {
+  static Task<> write_empty_object(Machine& gateway, ObjectKey key, bool should_succeed = true) {
     const std::unique_ptr<ObjectWriter> writer = gateway.client->begin_write(std::move(key));
     const Status status =
         co_await writer->commit({.modification_time = gateway.process->get_wall_time()});
-    EXPECT_TRUE(status);
+    EXPECT_EQ(status.has_value(), should_succeed);
   }
   WriteRecord read_record(const ObjectKey& key) {
     Machine& gateway = get_gateway(0);
@@ -146,6 +147,44 @@ TEST_P(VersionDateTest, DelayedWriteIsModifiedSinceTheRevisionThatItReplaces) {
                                 std::chrono::floor<std::chrono::seconds>(revision_time)));
 }
 
+class ResurfacedWriteDateTest : public VersionDateTest {};
+
+TEST_P(ResurfacedWriteDateTest, ResurfacedWriteIsModifiedSinceTheRevisionThatItReplaces) {
+  const ObjectKey key = make_variant_key(0);
+  Machine& writer = get_gateway(1);
+  cluster_.simulator.run_task(*writer.process, write_empty_object(writer, key));
+  cluster_.simulator.run_for(2s);
+  run_operation(OperationKind::kPut, 1);  // The next write then needs no probe before its stage.
+  const GroupId group = get_group_of_key(cluster_.get_map(), key);
+  const MachineList owners = cluster_.list_owners(key);
+  const Tag base_tag = read_record(key).version->tag;
+  // Only the first owner receives the commit, and is cut off until after the revision.
+  const auto monitor_partition = cluster_.add_partition({{&writer}, cluster_.get_monitors()});
+  writer.process->spawn(write_empty_object(writer, key, /*should_succeed=*/false));
+  cluster_.simulator.run_for(100ms);
+  MachineList peers = owners;
+  peers[0] = &get_gateway(0);
+  const auto owner_partition = cluster_.add_partition({{&writer, owners[0]}, peers});
+  cluster_.remove_partition(monitor_partition);
+  ASSERT_TRUE(cluster_.wait_until(
+      [&] {
+        return owners[0]->node->get_store().find_key_state({group, 0}, key).value().highest_tag >
+               base_tag;
+      },
+      5s));
+  cluster_.simulator.run_for(35s);
+  const WallTime revision_time = revise_key(get_gateway(0), key).modification_time;
+  cluster_.remove_partition(owner_partition);
+  cluster_.simulator.run_for(20s);
+  const Version version = *read_record(key).version;
+  ASSERT_TRUE(version.tag.revisions.empty());
+  ASSERT_TRUE(cluster_.simulator.run_task(*writer.process, writer.client->delete_object(key)));
+  EXPECT_KNOWN_BUG("U4",
+                   is_modified_since(version.attributes.modification_time,
+                                     std::chrono::floor<std::chrono::seconds>(revision_time)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Offsets, ResurfacedWriteDateTest, testing::Values(0s));
 INSTANTIATE_TEST_SUITE_P(Offsets, VersionDateTest, testing::Values(0s, 10min, -10min, 365 * 24h));
 
 }  // namespace
