@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "cluster/client_traffic.h"
+#include "common/acceptance.h"
 #include "map/map_delta.h"
 #include "monitor/monitor_identity.h"
 #include "monitor/recovery/backup.h"
@@ -38,19 +39,28 @@ namespace {
 
 using namespace serialization;
 
-constexpr int kNew = -1;  // Instead of the member count of version 1, for a later type.
+constexpr int kNew = -1;  // Instead of a version's member count, for a type of a later version.
 
-std::size_t get_member_count(FeatureVersion version, int version1_count, std::size_t latest_count) {
-  return version == kFeatureVersion1 ? version1_count : latest_count;
-}
+// The member counts of a type in each version before the latest, from version 1.
+struct MemberCounts {
+  bool exists_in(FeatureVersion version) const {
+    return version > counts.size() || counts.at(version - 1) != kNew;
+  }
+
+  std::size_t get_count(FeatureVersion version, std::size_t latest_count) const {
+    return version > counts.size() ? latest_count : counts.at(version - 1);
+  }
+
+  std::array<int, 2> counts;
+};
 
 template <class T>
 struct PinnedStruct;
 
-#define PIN_STRUCT(Type, version1_count, ...)                                              \
+#define PIN_STRUCT(Type, version1_count, version2_count, ...)                              \
   template <>                                                                              \
   struct PinnedStruct<Type> {                                                              \
-    static constexpr int kVersion1Count = version1_count;                                  \
+    static constexpr MemberCounts kCounts{{version1_count, version2_count}};               \
     static auto tie_fields([[maybe_unused]] Type& value) { return std::tie(__VA_ARGS__); } \
   };
 #define PIN_ENUM(...)
@@ -93,8 +103,8 @@ struct SampleGenerator {
       fill_value(value.template emplace<0>());
     } else {
       auto fields = PinnedStruct<T>::tie_fields(value);
-      const std::size_t count = get_member_count(version, PinnedStruct<T>::kVersion1Count,
-                                                 std::tuple_size_v<decltype(fields)>);
+      const std::size_t count =
+          PinnedStruct<T>::kCounts.get_count(version, std::tuple_size_v<decltype(fields)>);
       std::size_t index = 0;
       std::apply([&](auto&... field) { ((index++ < count ? fill_value(field) : void()), ...); },
                  fields);
@@ -124,7 +134,7 @@ class PinnedBytesTest : public testing::TestWithParam<FeatureVersion> {
 
   template <class T>
   void check_struct(const std::string& name) {
-    if (GetParam() == kFeatureVersion1 && PinnedStruct<T>::kVersion1Count == kNew) return;
+    if (!PinnedStruct<T>::kCounts.exists_in(GetParam())) return;
     T sample{};
     SampleGenerator{GetParam()}.fill_value(sample);
     // Decoding adds the defaults of the fields that were appended since.
@@ -138,9 +148,9 @@ class PinnedBytesTest : public testing::TestWithParam<FeatureVersion> {
   }
 
   template <class T>
-  void check_numbers(const std::string& name, int version1_count, const std::vector<T>& values) {
-    if (GetParam() == kFeatureVersion1 && version1_count == kNew) return;
-    std::vector<std::size_t> numbers(get_member_count(GetParam(), version1_count, values.size()));
+  void check_numbers(const std::string& name, MemberCounts counts, const std::vector<T>& values) {
+    if (!counts.exists_in(GetParam())) return;
+    std::vector<std::size_t> numbers(counts.get_count(GetParam(), values.size()));
     for (std::size_t index = 0; index < numbers.size(); ++index) {
       numbers[index] = static_cast<std::size_t>(values.at(index));
     }
@@ -153,18 +163,19 @@ class PinnedBytesTest : public testing::TestWithParam<FeatureVersion> {
 
 TEST_P(PinnedBytesTest, EveryTypeKeepsItsEncoding) {
 #define PIN_STRUCT(Type, ...) check_struct<Type>(#Type);
-#define PIN_ENUM(Type, version1_count, ...)                    \
-  {                                                            \
-    using enum Type;                                           \
-    check_numbers<Type>(#Type, version1_count, {__VA_ARGS__}); \
+#define PIN_ENUM(Type, version1_count, version2_count, ...)                        \
+  {                                                                                \
+    using enum Type;                                                               \
+    check_numbers<Type>(#Type, {{version1_count, version2_count}}, {__VA_ARGS__}); \
   }
-#define PIN_VARIANT(Type, version1_count, ...) \
-  check_numbers(#Type, version1_count, list_variant_indexes<Type, __VA_ARGS__>());
+#define PIN_VARIANT(Type, version1_count, version2_count, ...) \
+  check_numbers(#Type, {{version1_count, version2_count}},     \
+                list_variant_indexes<Type, __VA_ARGS__>());
 #include "pinned_types.inc"
 }
 
 INSTANTIATE_TEST_SUITE_P(Versions, PinnedBytesTest,
-                         testing::Values(kFeatureVersion1, kFeatureVersion2));
+                         testing::Values(kFeatureVersion1, kFeatureVersion2, kFeatureVersion3));
 
 }  // namespace
 }  // namespace dodeca
