@@ -47,11 +47,48 @@ can have fewer than 10 available slots, as it had before; the source still serve
 
 Where the file system is the limit, clients lose the size of the index, up to 4 GiB.
 
+## Refused records that fill a file system
+
+A sync still failed if the staged records did not fit the file system. With 5 such owners, a restart closed their groups.
+
+A full owner now omits staged writes from a barrier, and from any sync but its first. The two objections in the table above are met as follows.
+
+- The validation of cached versions needs to know of every announced write. The owner keeps the highest omitted begin epoch, and reports a staged write for every key
+  until a checkpoint has passed it. An owner that pulls from it inherits the epoch, because it may lack the same writes.
+- The collection of blobs needs the links of the stages that were acknowledged for this slot. An owner that has synced before has those on its own disk.
+
+The first attempt did not count an omitted stage as garbage. The full owners then had none, no checkpoint ran, and the report never ended.
+
+| Option | Outcome |
+|---|---|
+| Owners refuse a stage while the map shows 3 full owners | Rejected by reading: that flag lags behind deletions, and would also refuse completions that succeed today |
+| Omit only the stages that the file system refuses | Rejected by reading: the earlier ones would take the room of the versions that the sync needs |
+
+`FullClusterTest.ReadsAfterARestartIfTheRefusedRecordsExceedTheFileSystem` was the expected failure. The two tests after it cover the report and the barrier.
+
+## Garbage that waited for the write horizon
+
+Tombstones, and the blocks of a refused upload, held a full cluster at 507 for 6 to 12 hours. From feature version 3, each group has an
+[early horizon](../docs/garbage-collection.md#full-groups) of its own.
+
+| Option | Outcome |
+|---|---|
+| Advance the cluster's horizon while a group is full | Rejected by reading: it fails the slow uploads of groups that have space |
+| Use the map's `is_disk_full` | Rejected by reading: it is also set while small pieces still fit, and for 10 s after each refusal under constant overwrites |
+| Gateways report their oldest write | Rejected by reading: one slow upload in another group would hold the horizon for hours |
+
+`EarlyHorizonTest` has the former expected failure, the refused upload, an old disk that returns, and two paused uploads that must survive.
+The simulator's map check requires 3 full owners for each advance.
+
+**Cost.** A write that was paused while its group had no room for 30 s gets 503. A full group with new garbage has a checkpoint every 10 s at most, each of which repeats its
+requests in flight. After an omitted stage, cached reads are validated at the owners until the next checkpoint. New serialized members: `AdvanceEarlyHorizon`,
+`early_write_horizon` in the map and its delta, two fields of `GarbageReport`, and `omitted_stage_epoch`.
+
+## A lead that was no bug
+
+A review noted that a full file system admits the tombstone of an absent key. It does so only up to the limit that leaves room for compaction, and the deletion of a
+stored object may go further. On 12 file systems of 16 MiB, such deletions got 507 after 362 successes. All 487 objects could then be deleted, and writes resumed.
+
 ## Still open
-
-A sync fails if its records do not fit the file system; `ReadsAfterARestartIfTheRefusedRecordsExceedTheFileSystem` is expected to fail. Owners could refuse a stage while
-the map shows 3 full owners, but that flag lags behind deletions, and would also refuse completions that succeed today.
-
-Tombstones and the pieces of refused writes still wait for the write horizon; `EarlyHorizonTest` is expected to fail.
 
 On file systems of 16 MiB that release 0.2.0 had filled, 1,623 of 1,683 DELETEs got 507. About 240 KiB were free, and a deletion must leave 256 KiB. This has no test.

@@ -51,6 +51,10 @@ Epoch get_changed_epoch(const ClusterMap& map, GroupId group) {
   return epoch;
 }
 
+Epoch get_write_horizon(const ClusterMap& map, GroupId group) {
+  return std::max(map.header.write_horizon, map.get_group(group).early_write_horizon);
+}
+
 Epoch get_ownership_epoch(const ClusterMap& map, GroupId group) {
   return std::ranges::max(map.get_group(group).slots, {}, &SlotAssignment::ownership_epoch)
       .ownership_epoch;

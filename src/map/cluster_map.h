@@ -106,6 +106,8 @@ struct PlacementGroup {
   // From kFeatureVersion3. The holders that a switch has displaced before their release, and those
   // that may have a piece of a lost object which the owner of their slot lacks.
   std::vector<RetainedHolder> retained_holders;
+  // From kFeatureVersion3. Advances only while the group is out of space. See get_write_horizon.
+  Epoch early_write_horizon = 0;
 
   bool operator==(const PlacementGroup&) const = default;
 };
@@ -171,8 +173,7 @@ struct MapHeader {
   RebalanceState rebalance_state = RebalanceState::kIdle;
   // The settings that differ from their defaults, by name.
   std::map<std::string, std::string> settings;
-  // Owners refuse the blocks, stages and commits of writes begun before this epoch.
-  Epoch write_horizon = 0;
+  Epoch write_horizon = 0;  // A lower bound of get_write_horizon for every group.
   // The epoch of the last advance. It becomes the write_horizon after max_write_duration.
   Epoch next_write_horizon = 0;
   // The buckets whose commits are refused, with the epochs that marked them.
@@ -286,6 +287,9 @@ GroupId get_group_of_key(const ClusterMap& map, const ObjectKey& key);
 // registered the start of a holder. It never decreases. Deriving it from the nodes keeps the delta
 // of a restart or a lease proportional to the nodes involved, not to their groups.
 Epoch get_changed_epoch(const ClusterMap& map, GroupId group);
+
+// The owners of `group` refuse the blocks, stages and commits of writes begun before this epoch.
+Epoch get_write_horizon(const ClusterMap& map, GroupId group);
 
 // Returns the last epoch that changed an owner of `group`.
 Epoch get_ownership_epoch(const ClusterMap& map, GroupId group);

@@ -54,8 +54,11 @@ std::map<GroupId, GroupDelta> find_changed_groups(const ClusterMap& previous,
                                                   const ClusterMap& next) {
   std::map<GroupId, GroupDelta> changes;
   for (const auto& [id, group] : find_changed_elements<GroupId>(previous.groups, next.groups)) {
-    GroupDelta& delta =
-        changes[id] = {{}, group.min_changed_epoch, group.checkpoint, group.retained_holders};
+    GroupDelta& delta = changes[id] = {{},
+                                       group.min_changed_epoch,
+                                       group.checkpoint,
+                                       group.retained_holders,
+                                       group.early_write_horizon};
     const bool is_new = !previous.contains_shard({id, 0});
     for (SlotIndex index = 0; index < kSlotCount; ++index) {
       if (is_new || previous.get_slot({id, index}) != group.slots[index]) {
@@ -72,6 +75,7 @@ void apply_group_delta(PlacementGroup& group, const GroupDelta& delta) {
   group.min_changed_epoch = delta.min_changed_epoch;
   group.checkpoint = delta.checkpoint;
   group.retained_holders = delta.retained_holders;
+  group.early_write_horizon = delta.early_write_horizon;
 }
 
 bool is_valid_group(const PlacementGroup& group, std::size_t node_count) {

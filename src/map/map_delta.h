@@ -16,6 +16,7 @@ struct GroupDelta {
   Epoch min_changed_epoch = 0;
   GroupCheckpoint checkpoint;
   std::vector<RetainedHolder> retained_holders;
+  Epoch early_write_horizon = 0;
 };
 
 // The difference between the maps of epoch - 1 and `epoch`.

@@ -97,6 +97,9 @@ class ShardState {
   SkippedWrites skipped_writes;
   // The changes with HashChange::is_incomplete_link since the state was created.
   std::uint64_t incomplete_link_count = 0;
+  // The highest begin epoch of a staged write that this owner, or a source of its sync, has left
+  // out for lack of space. See ShardTable::may_lack_stages.
+  Epoch omitted_stage_epoch = 0;
   CollectionState collection;
   // Where the verification of a rebuilt index continues after a fence. No checkpoint can commit
   // without this owner, so it stays valid. Empty at the end.

@@ -229,6 +229,11 @@ bool ShardTable::has_synced_as_owner(const ShardState& shard) const {
              connection_.get_map()->get_group(shard.id.group).checkpoint.epoch;
 }
 
+bool ShardTable::may_lack_stages(const ShardState& shard) const {
+  const Epoch horizon = connection_.get_map()->get_group(shard.id.group).checkpoint.horizon;
+  return shard.omitted_stage_epoch >= std::max<Epoch>(horizon, 1);
+}
+
 std::uint64_t ShardTable::count_backlog_pieces(const ShardState& shard) const {
   const std::uint64_t incomplete_count =
       get_stored_status(shard.id).value_or(ShardStatus{}).incomplete_write_count;

@@ -63,6 +63,8 @@ class ShardTable {
   // Returns whether an owner has completed a sync during its ownership and has the checkpoint's
   // mark.
   bool has_synced_as_owner(const ShardState& shard) const;
+  // Returns whether a sync has omitted a staged write that no checkpoint has ended since.
+  bool may_lack_stages(const ShardState& shard) const;
   // Returns the stored writes that lack a piece and are not skipped. Requires: the node owns it.
   std::uint64_t count_backlog_pieces(const ShardState& shard) const;
 

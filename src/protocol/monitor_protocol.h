@@ -124,11 +124,17 @@ struct CheckpointAttempt {
   bool operator==(const CheckpointAttempt&) const = default;
 };
 
+inline constexpr Duration kOutOfSpaceDuration = 30s;
+
 struct GarbageReport {
   bool needs_horizon = false;  // The node has garbage that the write_horizon does not cover.
   std::vector<GroupId> checkpoint_groups;  // A checkpoint would collect records of these groups.
   std::vector<CheckpointAttempt> marked_attempts;  // Their records and marks are durable.
   std::uint64_t item_count = 0;  // Records and blobs that wait for a horizon or a checkpoint.
+  // The node has been full, and has stored no block, for kOutOfSpaceDuration.
+  bool is_out_of_space = false;
+  // Only if is_out_of_space: the groups with garbage that their write horizon does not cover.
+  std::vector<GroupId> early_horizon_groups;
 };
 
 struct HeartbeatResponse {

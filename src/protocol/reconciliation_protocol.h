@@ -17,6 +17,7 @@ struct ShardSummary {
   bool has_synced_as_owner = false;  // It has completed a sync since it got the slot.
   std::uint64_t root_hash = 0;
   std::uint64_t write_count = 0;
+  Epoch omitted_stage_epoch = 0;  // See ShardState.
 };
 
 // The state of the requester. An owner whose root hash differs pulls from it shortly afterwards.

@@ -135,7 +135,8 @@ StoreUsage SegmentStore::get_usage() const {
           budget.get_capacity(),
           budget.get_limit(SpaceClass::kClientBlocks),
           context_.slow_tier ? context_.get_log_directory_bytes() : 0,
-          context_.file_system_free_bytes};
+          context_.file_system_free_bytes,
+          is_full ? context_.runtime.get_time() - last_room_time_ : Duration()};
 }
 
 Status SegmentStore::check_disk() {
@@ -145,6 +146,7 @@ Status SegmentStore::check_disk() {
   // The copy starts one check later, so a directory that is being removed gets no new file.
   if (!context_.list_live_unlinked_segments().empty()) context_.request_reclamation();
   context_.files.detect_unlinked_segments();
+  if (!get_usage().is_full) last_room_time_ = context_.runtime.get_time();
   space_check_due_.notify_all();
   return context_.failure.get_status();
 }
@@ -402,6 +404,8 @@ Result<MutationResult> SegmentStore::apply_record(const LogRecord& record,
   auto result = context_.catalog.apply_record(record, location, end_offset, extents);
   if (record.is_relocation && !extents.empty()) {
     context_.retained_blobs.relocate_blob(group, *record.find_id(), extents);
+  } else if (!extents.empty()) {
+    last_room_time_ = context_.runtime.get_time();
   }
   if (result && mutation != nullptr && context_.has_suspect_rows(group, mutation->write))
     result->write.has_pieces = false;

@@ -147,6 +147,7 @@ class SegmentStore final : public Store, private LogListener {
   std::optional<AdmissionQueue> admission_;
   QuarantineRechecker rechecker_{context_};
   bool is_closed_ = false;
+  TimePoint last_room_time_ = context_.runtime.get_time();  // See StoreUsage::full_duration.
   Notifier flush_due_;
   Notifier space_check_due_;
   Notifier removal_started_;

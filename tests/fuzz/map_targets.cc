@@ -58,6 +58,7 @@ std::vector<Command> make_sample_commands() {
           ChangeNode{NodeId{4}, NodeAction::kDrain},
           ReportUsage{destination, {1, 1}},
           AdvanceWriteHorizon{0},
+          AdvanceEarlyHorizon{GroupId{0}, 3},
           AdvanceEpochAges{0, 1h},
           CommitCheckpoint{GroupId{0}, {12, 0}},
           DeleteBucket{{BucketId{1}}},

@@ -26,6 +26,7 @@ void CollectionScheduler::append_commands(std::vector<Command>& commands) {
   if (is_horizon_due()) {
     commands.emplace_back(command::AdvanceWriteHorizon{context_.map.header.next_write_horizon});
   }
+  early_horizons_.append_commands(commands, kMaxAttemptCount);
   const Duration elapsed_time = context_.get_time() - context_.timers.get_epoch_ages_time();
   if (elapsed_time >= context_.get_settings().abandoned_upload_timeout / kEpochAgeStepCount) {
     commands.emplace_back(
@@ -98,10 +99,10 @@ void CollectionScheduler::start_attempts() {
     const auto next = groups.upper_bound(last_started_group_);
     const GroupId group = groups.extract(next == groups.end() ? groups.begin() : next).value();
     if (!map.contains_shard({group}) || !can_run_checkpoint(group) ||
-        map.get_group(group).checkpoint.horizon >= map.header.write_horizon) {
+        map.get_group(group).checkpoint.horizon >= get_write_horizon(map, group)) {
       continue;
     }
-    attempts_.emplace(group, Attempt{{map.epoch, map.header.write_horizon},
+    attempts_.emplace(group, Attempt{{map.epoch, get_write_horizon(map, group)},
                                      context_.get_time() + kAttemptTimeout});
     last_started_group_ = group;
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "monitor/leader/failure_detector.h"
+#include "monitor/leader/early_horizon_scheduler.h"
 
 namespace dodeca {
 
@@ -30,6 +30,7 @@ class CollectionScheduler {
 
   const LeaderContext& context_;
   const FailureDetector& detector_;
+  EarlyHorizonScheduler early_horizons_{context_, detector_};
   TimePoint next_run_time_;
   std::map<GroupId, Attempt> attempts_;
   GroupId last_started_group_{};  // Groups take turns, so that a failing one starves no other.

@@ -15,6 +15,17 @@ Status execute_command(CommandContext context, const command::AdvanceWriteHorizo
   return {};
 }
 
+Status execute_command(CommandContext context, const command::AdvanceEarlyHorizon& command) {
+  ClusterMap& map = context.map;
+  if (!map.contains_shard({command.group}) || command.horizon >= map.epoch ||
+      command.horizon <= get_write_horizon(map, command.group)) {
+    return make_error(ErrorCode::kInvalidArgument, "invalid early horizon: group={} horizon={}",
+                      to_integer(command.group), command.horizon);
+  }
+  map.get_group(command.group).early_write_horizon = command.horizon;
+  return {};
+}
+
 Status execute_command(CommandContext context, const command::AdvanceEpochAges& command) {
   MapHeader& header = context.map.header;
   if (command.last_epoch != header.get_last_aged_epoch() || command.elapsed_time < 0s) {
@@ -36,7 +47,7 @@ Status execute_command(CommandContext context, const command::CommitCheckpoint& 
   ClusterMap& map = context.map;
   const auto [epoch, horizon] = command.checkpoint;
   if (!map.contains_shard({command.group}) || epoch >= map.epoch ||
-      horizon > map.header.write_horizon) {
+      horizon > get_write_horizon(map, command.group)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "invalid checkpoint: group={} epoch={} horizon={}", to_integer(command.group),
                       epoch, horizon);

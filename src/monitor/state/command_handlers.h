@@ -62,6 +62,7 @@ bool can_release_slot(const ClusterMap& map, const command::ReleaseSlot& command
 
 // collection_commands.cc
 Status execute_command(CommandContext context, const command::AdvanceWriteHorizon& command);
+Status execute_command(CommandContext context, const command::AdvanceEarlyHorizon& command);
 Status execute_command(CommandContext context, const command::AdvanceEpochAges& command);
 Status execute_command(CommandContext context, const command::CommitCheckpoint& command);
 

@@ -153,6 +153,11 @@ struct SetSetting {
 struct AdvanceWriteHorizon {
   Epoch horizon = 0;
 };
+// From kFeatureVersion3. `group` has had no room for a write since the map reached `horizon`.
+struct AdvanceEarlyHorizon {
+  GroupId group{};
+  Epoch horizon = 0;
+};
 // `last_epoch` has been the last of the map's epoch_ages for `elapsed_time`.
 struct AdvanceEpochAges {
   Epoch last_epoch = 0;
@@ -194,7 +199,8 @@ using Command =
                  command::CreateBucket, command::CreateKey, command::RevokeKey, command::SetSetting,
                  command::AdvanceWriteHorizon, command::CommitCheckpoint, command::DeleteBucket,
                  command::SetBucketCors, command::AdvanceEpochAges, command::AnnounceMonitorChange,
-                 command::RaiseFeatureVersion, command::RenameRack, command::AcceptLoss>;
+                 command::RaiseFeatureVersion, command::RenameRack, command::AcceptLoss,
+                 command::AdvanceEarlyHorizon>;
 
 // One log entry. Its commands succeed or fail independently, and produce at most one epoch.
 struct CommandBatch {

@@ -75,7 +75,8 @@ bool GarbageCollector::has_due_records(const ShardState& shard) const {
 bool GarbageCollector::has_due_blobs(const ShardState& shard) const {
   const ShardStatus* status = store_.find_shard(shard.id.group);
   return status != nullptr && shard.is_synced() &&
-         status->unlinked_blobs.has_items_before(connection_.get_map()->header.write_horizon) &&
+         status->unlinked_blobs.has_items_before(
+             get_write_horizon(*connection_.get_map(), shard.id.group)) &&
          table_.has_synced_as_owner(shard);
 }
 
@@ -107,7 +108,7 @@ Task<> GarbageCollector::collect_shard(ShardState& shard) {
   co_await runtime.yield_to_event_loop();  // Leaves the map observer.
   // A recovery of the monitors must find the horizons under which something was removed.
   const Epoch record_horizon = get_checkpoint(connection_, shard).horizon;
-  const Epoch blob_horizon = connection_.get_map()->header.write_horizon;
+  const Epoch blob_horizon = get_write_horizon(*connection_.get_map(), shard.id.group);
   Status status = co_await table_.get_map_archive().persist_epoch(connection_.get_map()->epoch);
   if (status && has_due_records(shard)) {
     log_info("removing the garbage records of group={}: checkpoint with horizon={}",
@@ -149,16 +150,24 @@ Task<> GarbageCollector::drop_deleted_buckets() {
 }
 
 GarbageReport GarbageCollector::make_report() const {
-  const Epoch write_horizon = connection_.get_map()->header.write_horizon;
-  GarbageReport report;
+  GarbageReport report{.is_out_of_space = store_.get_usage().full_duration >= kOutOfSpaceDuration};
   for (const auto& [group, shard] : table_.get_states()) {
     const ShardStatus* status = store_.find_shard(group);
     if (status == nullptr || !shard->is_synced()) continue;
     const GroupCheckpoint checkpoint = get_checkpoint(connection_, *shard);
     report.item_count += status->garbage_records.count + status->unlinked_blobs.count;
-    report.needs_horizon |= status->garbage_records.has_items_from(write_horizon) ||
-                            status->unlinked_blobs.has_items_from(write_horizon);
-    if (status->garbage_records.has_items_before(write_horizon) &&
+    const Epoch write_horizon = get_write_horizon(*connection_.get_map(), group);
+    // An omitted stage waits for a checkpoint too.
+    const GarbageSummary omitted_stages{table_.may_lack_stages(*shard), shard->omitted_stage_epoch,
+                                        shard->omitted_stage_epoch};
+    if (status->garbage_records.has_items_from(write_horizon) ||
+        omitted_stages.has_items_from(write_horizon) ||
+        status->unlinked_blobs.has_items_from(write_horizon)) {
+      report.needs_horizon = true;
+      if (report.is_out_of_space) report.early_horizon_groups.push_back(group);
+    }
+    if ((status->garbage_records.has_items_before(write_horizon) ||
+         omitted_stages.has_items_before(write_horizon)) &&
         checkpoint.horizon < write_horizon) {
       report.checkpoint_groups.push_back(group);
     }
@@ -209,8 +218,9 @@ Task<Status> GarbageCollector::store_checkpoint(ShardState& shard, Epoch epoch) 
   DODECA_CO_RETURN_IF_ERROR(
       co_await puller_.pull_from_all(shard.id, SlotSet::make_all_except(shard.id.slot), options));
   co_await store_.wait_for_mutations();
-  DODECA_CO_RETURN_IF_ERROR(co_await close_completed_uploads(
-      connection_.get_runtime(), store_, shard.id, connection_.get_map()->header.write_horizon));
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await close_completed_uploads(connection_.get_runtime(), store_, shard.id,
+                                       get_write_horizon(*connection_.get_map(), shard.id.group)));
   DODECA_CO_RETURN_IF_ERROR(co_await store_.flush_index());
   const Semaphore::Permit permit = co_await shard.marks_mutex.acquire();
   DODECA_CO_RETURN_IF_ERROR(check_attempt());

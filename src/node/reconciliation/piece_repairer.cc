@@ -124,7 +124,7 @@ Task<Status> PieceRepairer::copy_unlinked_blobs(ShardId shard) {
     co_return {};
   }
   ListUnlinkedBlobsRequest request{route.make_header(shard.slot),
-                                   {connection_.get_map()->header.write_horizon}};
+                                   {get_write_horizon(*connection_.get_map(), shard.group)}};
   while (true) {
     const auto blobs =
         co_await connection_.get_rpc_client().call(source.address, request, kListTimeout);

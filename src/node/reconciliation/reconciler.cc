@@ -182,8 +182,8 @@ Task<Status> Reconciler::run_barrier_pass(ShardState& shard) {
   const Epoch epoch = connection_.get_map()->barrier->epoch;
   if (const SlotSet slots = find_barrier_sources(shard); !slots.empty()) {
     count_rare_path("barrier pulls directly");
-    DODECA_CO_RETURN_IF_ERROR(
-        co_await puller_.pull_from_all(shard.id, slots, {.priority = WritePriority::kRequired}));
+    DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_from_all(
+        shard.id, slots, {.priority = WritePriority::kRequired, .omits_stages_if_full = true}));
   }
   // The pull has given every saved write its version, which voids a proof from its staged state.
   // Repeating the other proofs only adds pieces to unacknowledged writes, so that work is bounded.

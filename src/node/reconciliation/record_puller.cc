@@ -139,6 +139,7 @@ Task<Result<std::vector<RecordPuller::Source>>> RecordPuller::find_sources(
     pulled.has_remaining_records = remaining_owners.has_remaining_records();
     if (requires_owner_sync && !summary->has_synced_as_owner) continue;
     pulled.slots.insert(slot);
+    record_omitted_stage(shard, summary->omitted_stage_epoch);
     max_write_count = std::max(max_write_count, summary->write_count);
     if (summary->is_synced) pulled.synced_slots.insert(slot);
     if (std::ranges::find(sources, summary->root_hash, &Source::root_hash) == sources.end()) {
@@ -196,13 +197,19 @@ Task<Status> RecordPuller::pull_from_quorum(ShardId shard, PullOptions options) 
 Task<Status> RecordPuller::pull_for_sync(ShardId shard) {
   co_await connection_.get_runtime().get_scheduler().wait_for_turn(get_work_class(shard),
                                                                    kSyncCost);
+  // A first sync needs every stage: it may link blobs that the former owner has acknowledged.
+  const ShardState* state = table_.find_state(shard.group);
+  const PullOptions options{
+      .priority = WritePriority::kRequired,
+      .omits_stages_if_full = state != nullptr && table_.has_synced_as_owner(*state)};
   if (!connection_.get_map()->get_node(table_.get_node_id()).lease) {
-    const Status status = co_await pull_from_quorum(
-        shard, {.priority = WritePriority::kRequired, .timeout = kFirstSyncTimeout});
+    PullOptions first_options = options;
+    first_options.timeout = kFirstSyncTimeout;
+    const Status status = co_await pull_from_quorum(shard, first_options);
     if (!has_error_code(status, ErrorCode::kTimeout)) co_return status;
     count_rare_path("sync replaces a silent source");
   }
-  co_return co_await pull_from_quorum(shard, {.priority = WritePriority::kRequired});
+  co_return co_await pull_from_quorum(shard, options);
 }
 
 Task<Status> RecordPuller::pull_from_all(ShardId shard, SlotSet slots, PullOptions options) {
@@ -386,13 +393,23 @@ Task<> RecordPuller::store_write(ShardId shard, const Source& source, WriteRecor
       recent_commits_.contains_write(record.id, connection_.get_runtime().get_time())) {
     co_return;
   }
+  const Epoch begin_epoch = record.begin_epoch;
+  const bool may_omit = source.options.omits_stages_if_full && !record.version;
+  if (may_omit && store_.get_usage().is_full) co_return record_omitted_stage(shard, begin_epoch);
   observe_write(record);
   const bool is_optional = source.options.ignores_refused_stages && !record.version;
   const auto result =
       co_await store_.put_write(shard, std::move(record), {},
                                 is_optional ? WritePriority::kBackground : source.options.priority);
   if (result || (is_optional && has_error_code(result, ErrorCode::kNoSpace))) co_return;
+  if (may_omit && has_error_code(result, ErrorCode::kNoSpace))
+    co_return record_omitted_stage(shard, begin_epoch);
   status = Failure(result.error());
+}
+
+void RecordPuller::record_omitted_stage(ShardId shard, Epoch begin_epoch) {
+  if (ShardState* state = table_.find_state(shard.group))
+    state->omitted_stage_epoch = std::max(state->omitted_stage_epoch, begin_epoch);
 }
 
 }  // namespace dodeca

@@ -41,6 +41,9 @@ struct PullOptions {
   WritePriority priority = WritePriority::kBackground;  // Of the records that fail the pull.
   Duration timeout = kPullTimeout;    // Of each call to a source after its summary.
   bool skips_recent_commits = false;  // Leaves out the stages of the writes in RecentCommits.
+  // A full disk leaves out the staged writes, so that refused ones cannot fill its file system. It
+  // records that in ShardState::omitted_stage_epoch.
+  bool omits_stages_if_full = false;
 };
 
 // Copies the write records that this node lacks from the owners of a group. After a pull, the node
@@ -104,6 +107,7 @@ class RecordPuller {
   Task<Status> pull_successors(ShardId shard, const Source& source, std::uint64_t log_position);
   Task<Status> store_records(ShardId shard, const Source& source, std::vector<WriteRecord> records);
   Task<> store_write(ShardId shard, const Source& source, WriteRecord record, Status& status);
+  void record_omitted_stage(ShardId shard, Epoch begin_epoch);
   // Returns the records that `source` has of some leading `ids`, and erases those ids.
   Task<Result<std::vector<WriteRecord>>> fetch_next_records(const Source& source,
                                                             std::vector<WriteId>& ids);

@@ -115,7 +115,8 @@ Task<Result<EmptyResponse>> PieceService::handle_request(PutBlocksRequest reques
   if (!admitted && (shard == nullptr || shard->id != id || shard->role != ShardRole::kOwner)) {
     co_return Failure(admitted.error());
   }
-  DODECA_CO_RETURN_IF_ERROR(check_write_horizon(*connection_.get_map(), request.begin_epoch));
+  DODECA_CO_RETURN_IF_ERROR(
+      check_write_horizon(*connection_.get_map(), id.group, request.begin_epoch));
   DODECA_CO_RETURN_IF_ERROR(validate_blocks(request.blob, id.slot, request.blocks));
   // A short block ends its blob, so no later blocks can share its sync.
   const bool may_continue =
@@ -197,7 +198,7 @@ Task<Result<GetTagResponse>> PieceService::handle_request(const GetTagRequest& r
   DODECA_CO_RETURN_IF_ERROR(shard);
   DODECA_CO_RETURN_IF_ERROR(state);
   co_return GetTagResponse{(*shard)->is_synced(), std::move(state->highest_tag),
-                           state->has_staged_writes};
+                           state->has_staged_writes || table_.may_lack_stages(**shard)};
 }
 
 Task<Result<ReadResponse>> PieceService::handle_request(const ReadRequest& request) {

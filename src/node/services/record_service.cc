@@ -54,7 +54,7 @@ Result<ShardSummary> RecordService::execute_request(ShardState& shard,
     shard.contents_changed.notify_all();
   }
   return ShardSummary{shard.is_synced(), table_.has_synced_as_owner(shard), status->root_hash,
-                      get_summary_write_count(*status)};
+                      get_summary_write_count(*status), shard.omitted_stage_epoch};
 }
 
 Result<ListChildrenResponse> RecordService::execute_request(ShardState& shard,

@@ -5,11 +5,14 @@
 
 namespace dodeca {
 
-Status check_write_horizon(const ClusterMap& map, Epoch begin_epoch) {
-  if (begin_epoch >= map.header.write_horizon) return {};
-  return make_error(ErrorCode::kPermissionDenied,
-                    "the write has exceeded max_write_duration: begin_epoch={} write_horizon={}",
-                    begin_epoch, map.header.write_horizon);
+Status check_write_horizon(const ClusterMap& map, GroupId group, Epoch begin_epoch) {
+  const Epoch horizon = get_write_horizon(map, group);
+  if (begin_epoch >= horizon) return {};
+  return make_error(ErrorCode::kPermissionDenied, "the write {}: begin_epoch={} write_horizon={}",
+                    begin_epoch < map.header.write_horizon
+                        ? "has exceeded max_write_duration"
+                        : "began before its group ran out of space",
+                    begin_epoch, horizon);
 }
 
 Status check_write_allowed(const ClusterMap& map, const PutWriteRequest& request) {
@@ -19,7 +22,7 @@ Status check_write_allowed(const ClusterMap& map, const PutWriteRequest& request
     return make_error(ErrorCode::kNotFound, "bucket_id={} is deleted", to_integer(bucket));
   }
   if (record.version && (record.is_saved || request.is_write_back)) return {};
-  DODECA_RETURN_IF_ERROR(check_write_horizon(map, record.begin_epoch));
+  DODECA_RETURN_IF_ERROR(check_write_horizon(map, request.header.shard.group, record.begin_epoch));
   if (record.version && map.header.deleting_buckets.contains(bucket)) {
     return make_error(ErrorCode::kUnavailable, "bucket_id={} is being deleted", to_integer(bucket));
   }

@@ -8,7 +8,7 @@
 namespace dodeca {
 
 // Refuses a block, stage or commit of a write that began before the write horizon.
-Status check_write_horizon(const ClusterMap& map, Epoch begin_epoch);
+Status check_write_horizon(const ClusterMap& map, GroupId group, Epoch begin_epoch);
 // Applies the write horizon and the deletion of buckets to `request`.
 Status check_write_allowed(const ClusterMap& map, const PutWriteRequest& request);
 

@@ -445,7 +445,9 @@ Task<Result<bool>> ConditionArbiter::complete_write(std::optional<WriteRecord> u
 }
 
 bool ConditionArbiter::is_write_expired() const {
-  return acceptance_.last_write->begin_epoch < connection_.get_map()->header.write_horizon;
+  const MapPointer map = connection_.get_map();
+  return acceptance_.last_write->begin_epoch <
+         get_write_horizon(*map, get_group_of_key(*map, record_.key));
 }
 
 WriteId ConditionArbiter::draw_record_id() const {

@@ -2,7 +2,6 @@
 
 #include "protocol/list_protocol.h"
 #include "simulation/cluster/scripted_cluster.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -70,6 +69,15 @@ class FullClusterTest : public testing::Test {
     cluster_.simulator.run_for(20s);
     ASSERT_FALSE(cluster_.wait_for_all_pieces(1s));
   }
+  void exceed_file_systems_with_refused_records() {
+    set_quotas(6, 2 << 20);
+    put_until_refused(kRowSize, 1);
+    for (Machine* node : std::span(cluster_.get_nodes()).first(6))
+      cluster_.set_free_bytes(*node, 384 << 10);
+    put_until_refused(0, 400);
+    for (Machine* node : cluster_.get_nodes()) restart_node(*node);
+    cluster_.simulator.run_for(20s);
+  }
   void put_saved_object() {
     ASSERT_TRUE(
         cluster_.put_object(saved_names_.emplace_back(make_long_name(++put_count_)), kRowSize));
@@ -93,14 +101,42 @@ TEST_F(FullClusterTest, ReadsListsAndDeletesAfterARestart) {
 }
 
 TEST_F(FullClusterTest, ReadsAfterARestartIfTheRefusedRecordsExceedTheFileSystem) {
-  set_quotas(6, 2 << 20);
-  put_until_refused(kRowSize, 1);
-  for (Machine* node : std::span(cluster_.get_nodes()).first(6))
-    cluster_.set_free_bytes(*node, 384 << 10);
-  put_until_refused(0, 400);
-  for (Machine* node : cluster_.get_nodes()) restart_node(*node);
-  cluster_.simulator.run_for(20s);
-  EXPECT_KNOWN_BUG("H1", cluster_.read_object(saved_names_.front()));
+  exceed_file_systems_with_refused_records();
+  EXPECT_EQ(cluster_.read_object(saved_names_.front()), kRowSize);
+  EXPECT_EQ(cluster_.list_names(), saved_names_);
+  delete_saved_objects();
+  cluster_.simulator.run_for(2min);
+  put_saved_object();
+}
+
+// Otherwise a gateway would mark its cached version as clean, and miss the commit of the write.
+TEST_F(FullClusterTest, OwnersReportStagedWritesUntilACheckpointCoversTheOmittedOnes) {
+  exceed_file_systems_with_refused_records();
+  const ObjectKey key = cluster_.make_key(make_long_name(put_count_));
+  const auto count_owners_with_stages = [&] {
+    const GroupRoute route = make_route(cluster_.get_map(), GroupId{0});
+    Machine& machine = cluster_.get_operator();
+    int count = 0;
+    for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+      const auto reply = machine.connection->get_rpc_client().call(
+          route.holders[slot].address, GetTagRequest{route.make_header(slot), key}, 1s);
+      reply.set_callback([&count](const Result<GetTagResponse>& response) {
+        count += response.value().has_staged_writes;
+      });
+    }
+    cluster_.simulator.run_for(2s);
+    return count;
+  };
+  EXPECT_EQ(count_owners_with_stages(), kSlotCount);
+  cluster_.simulator.run_for(3min);
+  EXPECT_EQ(count_owners_with_stages(), 0);
+}
+
+TEST_F(FullClusterTest, GrantsALeaseIfTheRefusedRecordsExceedTheFileSystem) {
+  exceed_file_systems_with_refused_records();
+  const RequestMaintenanceRequest request{.selector = {.racks = {cluster_.get_nodes()[11]->rack}},
+                                          .duration = 1h};
+  EXPECT_FALSE(cluster_.call_leader(request, 2min).value().refusal);
 }
 
 TEST_F(FullClusterTest, IdleFullNodeReportsAStalledDisk) {

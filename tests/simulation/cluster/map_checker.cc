@@ -69,6 +69,7 @@ void MapChecker::observe_map(const ClusterMap& previous, const ClusterMap& next)
     observe_node(NodeId(index), previous, next);
   }
   for (const ShardId shard : list_map_shards(previous)) check_slot(shard, previous, next);
+  for (const GroupId group : get_group_ids(previous)) check_early_horizon(group, previous, next);
   if (previous.barrier && !next.barrier) check_grant(next);
   if (next.barrier && next.barrier->epoch == next.epoch) {
     report_.count_event(previous.barrier ? "map: barrier retried" : "map: barrier begun");
@@ -127,6 +128,20 @@ void MapChecker::observe_failures(NodeId id, const ClusterMap& previous, const C
   }
   if (after.lease || before.disk_id != after.disk_id) failures = {};
   if (has_changed && after.is_up) times.up_time = now;
+}
+
+void MapChecker::check_early_horizon(GroupId id, const ClusterMap& previous,
+                                     const ClusterMap& next) {
+  const PlacementGroup& group = previous.get_group(id);
+  if (group.early_write_horizon == next.get_group(id).early_write_horizon) return;
+  report_.count_event("map: early horizon");
+  const auto full_count = std::ranges::count_if(group.slots, [&](const SlotAssignment& slot) {
+    return previous.get_node(slot.owner).is_disk_full || next.get_node(slot.owner).is_disk_full;
+  });
+  if (kSlotCount - full_count >= kWriteQuorum || next.header.feature_version < kFeatureVersion3) {
+    report_.add_violation("epoch={} advances the early horizon of group={} with full_count={}",
+                          next.epoch, to_integer(id), full_count);
+  }
 }
 
 void MapChecker::check_grant(const ClusterMap& next) {

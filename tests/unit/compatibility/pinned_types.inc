@@ -70,7 +70,7 @@ PIN_STRUCT(ForwardToLeaderRequest, kNew, kNew, value.caller_map, value.method, v
     value.timeout)
 PIN_STRUCT(ForwardToLeaderRequest::Response, kNew, kNew, value.payload)
 PIN_STRUCT(GarbageReport, 4, 4, value.needs_horizon, value.checkpoint_groups, value.marked_attempts,
-    value.item_count)
+    value.item_count, value.is_out_of_space, value.early_horizon_groups)
 PIN_STRUCT(GarbageSummary, 3, 3, value.count, value.min_epoch, value.max_epoch)
 PIN_STRUCT(GatewayStatus, 2, 2, value.name, value.version, value.secret_fingerprint)
 PIN_STRUCT(GetBackupRequest, 0, 0)
@@ -104,7 +104,7 @@ PIN_STRUCT(GetWritesRequest, 2, 2, value.header, value.ids)
 PIN_STRUCT(GetWritesResponse, 2, 2, value.processed_count, value.records)
 PIN_STRUCT(GroupCheckpoint, 2, 2, value.epoch, value.horizon)
 PIN_STRUCT(GroupDelta, 3, 3, value.slots, value.min_changed_epoch, value.checkpoint,
-    value.retained_holders)
+    value.retained_holders, value.early_write_horizon)
 PIN_STRUCT(HandshakeMessage, 4, 4, value.wire_versions, value.cluster_id, value.nonce, value.proof)
 PIN_STRUCT(HealthCheck, 6, 6, value.code, value.severity, value.message, value.remedy,
     value.next_action, value.next_action_time)
@@ -200,7 +200,7 @@ PIN_STRUCT(PartRange, 2, 2, value.first, value.last)
 PIN_STRUCT(PartVersion, 5, 5, value.number, value.tag, value.is_saved, value.blob, value.attributes)
 PIN_STRUCT(PingRequest, 0, 0)
 PIN_STRUCT(PlacementGroup, 3, 3, value.slots, value.min_changed_epoch, value.checkpoint,
-    value.retained_holders)
+    value.retained_holders, value.early_write_horizon)
 PIN_STRUCT(PlanRebalanceRequest, 1, 1, value.throttle_bytes_per_second)
 PIN_STRUCT(PlannedMove, 3, 3, value.shard, value.source, value.destination)
 PIN_STRUCT(PollFeedRequest, kNew, 5, value.cursor, value.placement_id, value.witness_epoch,
@@ -272,7 +272,7 @@ PIN_STRUCT(ShardStatus, 9, 9, value.id, value.marks, value.root_hash, value.writ
     value.incomplete_write_count, value.piece_bytes, value.is_being_removed, value.garbage_records,
     value.unlinked_blobs)
 PIN_STRUCT(ShardSummary, 3, 3, value.is_synced, value.has_synced_as_owner, value.root_hash,
-    value.write_count)
+    value.write_count, value.omitted_stage_epoch)
 PIN_STRUCT(SlotAssignment, 5, 5, value.owner, value.previous_holder, value.destination,
     value.is_rebuild, value.ownership_epoch)
 PIN_STRUCT(SlotDelta, 2, 2, value.index, value.assignment)
@@ -299,6 +299,7 @@ PIN_STRUCT(WriteRecord, 7, 7, value.id, value.begin_epoch, value.key, value.blob
     value.is_saved, value.is_staged_deletion)
 PIN_STRUCT(WriteSummary, 2, 2, value.id, value.state)
 PIN_STRUCT(command::AcceptLoss, kNew, kNew, value.groups)
+PIN_STRUCT(command::AdvanceEarlyHorizon, kNew, kNew, value.group, value.horizon)
 PIN_STRUCT(command::AdvanceEpochAges, 2, 2, value.last_epoch, value.elapsed_time)
 PIN_STRUCT(command::AdvanceWriteHorizon, 1, 1, value.horizon)
 PIN_STRUCT(command::AnnounceMonitorChange, 1, 1, value.origin)
@@ -417,7 +418,7 @@ PIN_VARIANT(Command, 29, 31, command::RegisterNode, command::SetLiveness, comman
     command::SetSetting, command::AdvanceWriteHorizon, command::CommitCheckpoint,
     command::DeleteBucket, command::SetBucketCors, command::AdvanceEpochAges,
     command::AnnounceMonitorChange, command::RaiseFeatureVersion, command::RenameRack,
-    command::AcceptLoss)
+    command::AcceptLoss, command::AdvanceEarlyHorizon)
 PIN_VARIANT(decltype(store::LogRecord::mutation), 3, 3, store::WriteMutation, store::BlocksMutation,
     store::ShardMutation)
 PIN_VARIANT(raft::LogEntry::Payload, 3, 3, raft::StartEntry, Buffer, raft::Membership)
