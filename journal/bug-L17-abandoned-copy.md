@@ -21,10 +21,28 @@ That sufficed only on loopback, where the FIN arrives within the system call. So
 `tcpi_min_rtt` plus 1 ms, if the gateway has sent nothing on its connection for 200 ms, TCP's shortest retransmission timeout.
 `tcpi_rtt` was the first choice, but it includes the client's delayed acknowledgements.
 
-**Open, and no server can fix it.** If the FIN is lost, or a proxy does not pass it on, the gateway receives the same bytes at
+A third test found that a write with a body still had its second: a PUT that a paused gateway had received whole undid a later PUT. Now
+every write is checked without a grace after its last byte, and so no writer may half-close. A review and a fourth test, with a
+round trip of 10 ms, then found these:
+
+| Gap | Fix |
+|---|---|
+| HTTP/1.0, nginx's default, gets no whitespace, so no write failed and a copy outlived its client | The keep-alive checks the connection every second, for both versions. A late error always had its own status there |
+| A copy that ended within 2 s of the close committed. So did a batch deletion, a tag change and a conditional DELETE after their reads | A check before each commit, and before each key |
+| A copy or DELETE with an empty chunked body skipped the check, because nothing reads that body | The route says whether its operation reads a body |
+| `tcpi_last_data_sent` was the wrong signal: 100 Continue resets it, and so does the retransmission of the previous response (6 of 10 runs) | The connection measures the gaps in its input |
+| Behind HAProxy, `tcpi_min_rtt` is the proxy's, and the FIN came one client round trip later (10 of 10) | 250 ms for a request whose date is 2 s old |
+
+The date alone would make every write of a client with a slow clock wait, so it counts only after a gap of 2 s or on a new connection. The
+fourth test's script then lost 0 of 5 copies in each of its three modes.
+
+**Open, and no server can fix it.** If the FIN is lost or later than the wait, or a proxy does not pass it on, the gateway receives the same bytes at
 the same times as from a waiting client whose clock is slow, and `x-amz-date` may be 15 minutes off. It must serve that client.
 A cache of signatures does not help, because a repetition is signed again and may reach another gateway.
 
-**Tests.** `test_abandoned_requests.py`, `AdmissionTest.NoCopyOrDeletionBeginsOnAClosedConnection`, `NoCopyOrDeletionBeginsIfItsConnectionClosesWithinOneRoundTrip`, `AdmissionTest.CopyThatWaitsForBuffersEndsWithItsClient` and `ResumedGatewayBeginsNoWriteOfAClientThatHasTimedOut`.
+**Tests.** `test_abandoned_requests.py`. In `AdmissionTest`: `NoWriteCommitsIfItsConnectionClosesWithinOneRoundTrip` and its neighbors, of which
+`CopyThatArrivesLongAfterItsRepetitionHasNoEffect` is the expected failure. In `KeepAliveTest`: those with `Disconnect` or `Version10` in their names.
+`HttpTest.MutatedRequestsNeverStoreOtherBytes` closed its output at once, which would now have refused every mutation, so it waits first.
 
-**Cost.** Four system calls and an earlier acknowledgement per write. Two round trips for a copy or deletion on an idle connection. A client that closes only its output gets `RequestTimeout` if its write has no body, or waits for over 1 s.
+**Cost.** Two system calls per check, and an earlier acknowledgement. Two round trips for a write after 200 ms of silence. 250 ms for a write
+on a new or idle connection if it took 2 s to send, or if its client's clock is 2 s slow. A client that closes only its output gets `RequestTimeout`.

@@ -10,6 +10,15 @@ namespace {
 // An unread body of at most this size is discarded, which keeps the connection usable.
 constexpr std::uint64_t kMaxDiscardedSize = 256 * 1024;
 constexpr Duration kLingerTimeout = 5s;
+constexpr Duration kMinRetransmissionTimeout = 200ms;
+// The AWS SDK for C++ has 3 s.
+constexpr Duration kMinClientTimeout = 2s;
+// A proxy passes the FIN on after its own round trip to the client, which the stream cannot
+// measure.
+constexpr Duration kProxyHangUpDelay = 250ms;
+// What a client may have to read before its TCP window reopens. Linux requires 1/16 of the receive
+// buffer, and until then the client cannot be told from one that has stopped.
+constexpr std::size_t kMaxWindowUpdateSize = 8 << 20;
 
 Duration get_max_transfer_time(std::size_t size) {
   return size * (Duration(1s) / kMinBytesPerSecond);
@@ -33,10 +42,22 @@ Task<HttpResult<void>> HttpConnection::receive_input(TimePoint deadline) {
   if (has_error_code(bytes, ErrorCode::kTimeout)) co_return tl::unexpected(HttpError::kTimeout);
   if (!bytes || bytes->empty()) co_return tl::unexpected(HttpError::kIncomplete);
   parser_.append_input(std::move(*bytes));
+  const TimePoint now = runtime_.get_time();
+  max_input_gap_ = std::max(max_input_gap_, now - std::exchange(last_input_time_, now));
   co_return {};
 }
 
+Duration HttpConnection::get_hang_up_delay(Duration request_age) const {
+  // An HTTP proxy may open a connection only when it has the request.
+  const bool may_have_timed_out = request_age >= kMinClientTimeout &&
+                                  (max_input_gap_ >= kMinClientTimeout || request_count_ == 1);
+  if (may_have_timed_out) return std::max(stream_->get_hang_up_delay(), kProxyHangUpDelay);
+  return max_input_gap_ >= kMinRetransmissionTimeout ? stream_->get_hang_up_delay() : 0s;
+}
+
 Task<std::optional<HttpResult<HttpRequest>>> HttpConnection::read_request() {
+  last_input_time_ = runtime_.get_time();
+  max_input_gap_ = {};
   if (!parser_.has_input() && !co_await receive_input(runtime_.get_time() + kIdleTimeout)) {
     co_return std::nullopt;
   }
@@ -62,6 +83,7 @@ Task<bool> HttpConnection::serve_request(const HttpResult<HttpRequest>& request)
   is_keep_alive_ &= request->is_keep_alive;
   is_continue_pending_ = request->expects_continue;
   remaining_body_timeout_ = kBodyTimeout;
+  ++request_count_;
   // If a final response replaces 100 Continue, botocore misparses the next response on the
   // connection. So an empty body always gets 100 Continue, and a rejection closes the connection.
   if (is_continue_pending_ && parser_.is_body_complete() && !co_await send_continue()) {
@@ -111,8 +133,11 @@ Task<HttpResult<Buffer>> HttpConnection::read_next() {
 }
 
 Task<Status> HttpConnection::send_bytes(BufferChain bytes) {
-  const Duration timeout = kBodyTimeout + get_max_transfer_time(get_total_size(bytes));
-  return stream_->write(std::move(bytes), runtime_.get_time() + timeout);
+  const TimePoint min_deadline = runtime_.get_time() + kBodyTimeout;
+  send_deadline_ = std::clamp(send_deadline_, min_deadline,
+                              min_deadline + get_max_transfer_time(kMaxWindowUpdateSize)) +
+                   get_max_transfer_time(get_total_size(bytes));
+  return stream_->write(std::move(bytes), send_deadline_);
 }
 
 Task<Status> HttpConnection::send_continue() {
@@ -187,10 +212,17 @@ Task<bool> HttpConnection::discard_body() {
   co_return true;
 }
 
+Task<> HttpConnection::wait_until_sent() {
+  is_processing_request_ = false;
+  if (runtime_.get_time() < send_deadline_ && stream_->has_unsent_bytes()) {
+    co_await close_gracefully(send_deadline_);
+  }
+}
+
 // Closing a socket with unread input resets it, which can destroy the response at the client.
-Task<> HttpConnection::close_gracefully() {
+Task<> HttpConnection::close_gracefully(TimePoint min_deadline) {
   stream_->close_output();
-  const TimePoint deadline = runtime_.get_time() + kLingerTimeout;
+  const TimePoint deadline = std::max(min_deadline, runtime_.get_time() + kLingerTimeout);
   while (runtime_.get_time() < deadline) {
     const Result<Buffer> bytes = co_await stream_->read(deadline);
     if (!bytes || bytes->empty()) break;

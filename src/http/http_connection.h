@@ -22,6 +22,8 @@ class HttpConnection : private HttpExchange {
   Task<std::optional<HttpResult<HttpRequest>>> read_request();
   // Returns whether another request may follow.
   Task<bool> serve_request(const HttpResult<HttpRequest>& request);
+  // Call before the destruction. Waits for a slow client to receive the end of its last response.
+  Task<> wait_until_sent();
   // Makes the response that has not started yet the last one.
   void disable_keep_alive() { is_keep_alive_ = false; }
   // False while the connection only waits for its client, as after a rejected request.
@@ -31,7 +33,7 @@ class HttpConnection : private HttpExchange {
   Task<HttpResult<Buffer>> read_next() override;
   Address get_remote_address() const override { return stream_->get_remote_address(); }
   Duration get_hang_up_age() const override { return stream_->get_hang_up_age(); }
-  Duration get_hang_up_delay() const override { return stream_->get_hang_up_delay(); }
+  Duration get_hang_up_delay(Duration request_age) const override;
   void set_replaceable(bool is_replaceable) override { is_processing_request_ = !is_replaceable; }
   Task<Status> send_early_response(const HttpResponse& start, std::string_view padding) override;
   Task<bool> finish_early_response(HttpResponse response);
@@ -41,7 +43,7 @@ class HttpConnection : private HttpExchange {
   Task<bool> send_response(HttpResponse response, bool has_body);
   Buffer format_header(const HttpResponse& response);
   Task<bool> discard_body();
-  Task<> close_gracefully();
+  Task<> close_gracefully(TimePoint min_deadline = {});
 
   Runtime& runtime_;
   std::unique_ptr<Stream> stream_;
@@ -53,6 +55,10 @@ class HttpConnection : private HttpExchange {
   bool is_processing_request_ = false;
   std::optional<std::size_t> early_body_size_;  // Set while an early response is unfinished.
   Duration remaining_body_timeout_{};
+  std::uint64_t request_count_ = 0;
+  TimePoint last_input_time_;  // Or the end of the previous response, if that is later.
+  Duration max_input_gap_{};   // Before and within the current request.
+  TimePoint send_deadline_;    // For the client to read all that has been written.
 };
 
 }  // namespace dodeca

@@ -98,9 +98,11 @@ class RequestBody {
 class HttpExchange : public RequestBody {
  public:
   virtual Address get_remote_address() const = 0;
-  // See the methods of Stream.
+  // See Stream::get_hang_up_age.
   virtual Duration get_hang_up_age() const = 0;
-  virtual Duration get_hang_up_delay() const = 0;
+  // How long the FIN of a client that has timed out may follow the request's last byte; zero if the
+  // request cannot be a retransmission. `request_age` is by the client's clock, or zero if unknown.
+  virtual Duration get_hang_up_delay(Duration request_age) const = 0;
   // While set, the server may cancel the handler or its response to admit another connection.
   virtual void set_replaceable(bool is_replaceable) = 0;
   // Sends the header and the body of `start` at the first call, and `padding` at each call. Of the

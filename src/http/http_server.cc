@@ -87,6 +87,7 @@ Task<> HttpServer::serve_requests(Session& session) {
     busy_sessions_.push_back(session);
     if (!request || !co_await session.connection.serve_request(*request)) break;
   }
+  co_await session.connection.wait_until_sent();
   session.closed.notify_all();
 }
 

@@ -36,8 +36,11 @@ class Stream {
   // If the peer has closed its output, returns the time since its last bytes arrived; else zero.
   virtual Duration get_hang_up_age() const { return {}; }
   // After a retransmission timeout, the peer's FIN waits for the acknowledgement of its data.
-  // Returns how long that can take, or zero if the last bytes cannot have had such a timeout.
+  // Returns how long that can take.
   virtual Duration get_hang_up_delay() const { return {}; }
+  // Whether bytes of completed writes wait for the peer's window. After the destruction of the
+  // stream, they wait for only a few minutes.
+  virtual bool has_unsent_bytes() const { return false; }
 };
 
 class Listener {

@@ -160,6 +160,7 @@ OperationTask revise_metadata(OperationContext& context, ObjectReader& reader,
       checksum = hasher.finish().checksum;
     }
   }
+  DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
   S3Status update_status;
   const auto update = [&](ObjectAttributes& attributes) {
     update_status = apply_self_copy(context, checksum, attributes);
@@ -182,6 +183,7 @@ OperationTask store_copy(OperationContext& context, ObjectReader& reader, Object
       std::move(key), is_part ? nullptr : conditions.make_condition());
   ObjectHasher hasher(algorithm);
   DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(context.runtime, reader, writer.get(), hasher));
+  DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
   ObjectAttributes attributes =
       make_attributes(hasher.finish(), std::move(metadata), context.runtime.get_wall_time());
   const Status status = co_await writer->commit(attributes);

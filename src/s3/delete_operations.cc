@@ -26,6 +26,7 @@ struct DeletionBatch {
   // their own timeouts.
   Status cluster_status;
   Status last_failure;
+  S3Status client_status;
 };
 
 S3Result<Deletion> parse_deletion(const XmlElement& object) {
@@ -72,6 +73,8 @@ S3Result<DeletionBatch> parse_batch(const XmlElement& root) {
 
 Task<> run_deletions(OperationContext& context, DeletionBatch& batch) {
   while (batch.next_index < batch.deletions.size()) {
+    batch.client_status = context.check_client_waits();
+    if (!batch.client_status) break;
     Deletion& deletion = batch.deletions[batch.next_index++];
     if (deletion.status) deletion.status = authorize_key(deletion.key, context.key_scope);
     if (!deletion.status) {
@@ -120,6 +123,7 @@ OperationTask run_batch(OperationContext& context, DeletionBatch& batch) {
     workers.spawn(run_deletions(context, batch));
   }
   co_await workers.join_all();
+  DODECA_CO_RETURN_IF_ERROR(batch.client_status);
   // Clients repeat a failed request, but some ignore the errors of single keys.
   DODECA_CO_RETURN_IF_ERROR(batch.last_failure);
   co_return make_batch_response(batch);
@@ -129,7 +133,10 @@ OperationTask run_batch(OperationContext& context, DeletionBatch& batch) {
 
 OperationTask delete_object(OperationContext& context) {
   WriteConditions conditions(context);
-  if (!conditions.empty()) DODECA_CO_RETURN_IF_ERROR(co_await conditions.check_early());
+  if (!conditions.empty()) {
+    DODECA_CO_RETURN_IF_ERROR(co_await conditions.check_early());
+    DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
+  }
   const Status status = co_await context.get_object_client().delete_object(
       context.get_object_key(), conditions.make_condition());
   if (!status) co_return conditions.convert_error(status.error());

@@ -86,13 +86,17 @@ struct ConditionChecker {
   SizeRange sizes;
 };
 
-S3Status check_expiration(const Json& expiration, WallSeconds now) {
+S3Status check_expiration(const Json& expiration, const FormFields& fields, WallSeconds now) {
   const std::optional<WallSeconds> time =
       expiration.is_string() ? parse_xml_date(expiration.get<std::string>()) : std::nullopt;
   if (!time) return make_policy_error("expiration must be a time such as 2030-01-01T00:00:00Z");
   if (now >= *time)
     return make_s3_error(kAccessDenied, "Invalid according to Policy: Policy expired.");
-  return validate_remaining_lifetime((*time - now).count());
+  // Only a form of version 4 states when it was signed.
+  const auto date = fields.find("x-amz-date");
+  const WallSeconds signing_time =
+      date == fields.end() ? now : parse_amz_date(date->second).value_or(now);
+  return validate_remaining_lifetime((*time - std::min(signing_time, now)).count());
 }
 
 }  // namespace
@@ -108,7 +112,7 @@ S3Result<SizeRange> enforce_form_policy(std::string_view policy, const FormField
   if (is_too_deep || !document.is_object() || !document["conditions"].is_array()) {
     return make_policy_error("the policy must be a JSON object with a list of conditions");
   }
-  DODECA_RETURN_IF_ERROR(check_expiration(document["expiration"], now));
+  DODECA_RETURN_IF_ERROR(check_expiration(document["expiration"], fields, now));
   ConditionChecker checker{fields};
   for (const Json& condition : document["conditions"])
     DODECA_RETURN_IF_ERROR(checker.check_condition(condition));

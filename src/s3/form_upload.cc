@@ -184,7 +184,7 @@ HttpResponse FormUpload::convert_response(const HttpResponse& put_response) cons
     XmlWriter xml("PostResponse", XmlWriter::Namespace::kNone);
     xml.add_element("Location", location);
     xml.add_element("Bucket", request_.bucket);
-    xml.add_element("Key", put_request_.key);
+    xml.add_optional_element("Key", put_request_.key);
     xml.add_element("ETag", etag);
     response = xml.finish_response(201);
   }

@@ -27,7 +27,6 @@ HttpResponse make_response_start(OperationContext& context) {
 }  // namespace
 
 OperationTask run_with_keep_alive(OperationContext& context, OperationTask operation) {
-  if (!context.request.http.is_version_1_1) co_return co_await operation;
   std::optional<S3Result<HttpResponse>> result;
   Notifier finished;
   TaskScope scope;
@@ -35,8 +34,13 @@ OperationTask run_with_keep_alive(OperationContext& context, OperationTask opera
   while (!result) {
     co_await finished.wait_until(context.runtime, context.runtime.get_time() + kKeepAliveInterval);
     if (result) break;
-    const HttpResponse start = make_response_start(context);
-    if (!co_await context.exchange.send_early_response(start, kPadding) && !result) {
+    bool is_connected = context.check_client_waits().has_value();
+    // Version 1.0 has no chunks, so a truncated response would look complete.
+    if (is_connected && context.request.http.is_version_1_1) {
+      const HttpResponse start = make_response_start(context);
+      is_connected = (co_await context.exchange.send_early_response(start, kPadding)).has_value();
+    }
+    if (!is_connected && !result) {
       co_return make_s3_error(kCancelled,
                               "the client disconnected, so the operation was cancelled");
     }

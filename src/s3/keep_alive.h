@@ -5,8 +5,8 @@
 namespace dodeca::s3 {
 
 // Runs `operation`, whose duration grows with the data and whose response is an XML document. If it
-// takes long, the client gets an early 200 and whitespace, as from S3, and an error then truncates
-// the response. If the client disconnects, `operation` is cancelled.
+// takes long, an HTTP/1.1 client gets an early 200 and whitespace, as from S3, and an error then
+// truncates the response. If the client disconnects, `operation` is cancelled.
 OperationTask run_with_keep_alive(OperationContext& context, OperationTask operation);
 
 }  // namespace dodeca::s3

@@ -20,7 +20,7 @@ constexpr XmlBodyOptions kCompletionBody{.max_size = 4 << 20,
 XmlWriter begin_response(std::string_view root_name, const S3Request& request) {
   XmlWriter xml(root_name);
   xml.add_element("Bucket", request.bucket);
-  xml.add_element("Key", request.key);
+  xml.add_optional_element("Key", request.key);
   return xml;
 }
 

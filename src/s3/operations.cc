@@ -1,13 +1,20 @@
 #include "s3/operations.h"
 
+#include "http/dates.h"
+
 namespace dodeca::s3 {
 namespace {
 
 // A client may close its output within its body, and still read the error that names the defect.
 constexpr Duration kHalfCloseTimeout = 1s;
 
-S3Failure make_hang_up_error() {
-  return make_s3_error(kRequestTimeout, "the client closed the connection before the write began");
+// Returns zero for a request without the date of its signature.
+Duration get_request_age(const HttpRequest& http, Runtime& runtime) {
+  const WallSeconds now = truncate_to_seconds(runtime.get_wall_time());
+  const WallSeconds date =
+      parse_amz_date(http.find_header("x-amz-date").value_or("")).value_or(now);
+  // A presigned request may have any date, and Duration holds only 292 years.
+  return std::clamp<std::chrono::seconds>(now - date, 0s, 1h);
 }
 
 }  // namespace
@@ -19,18 +26,19 @@ ChangeOrigin OperationContext::get_origin() const {
 
 S3Status OperationContext::check_client_waits() const {
   if (is_read_method(request.http.method)) return {};
-  if (exchange.get_hang_up_age() <= (has_body() ? kHalfCloseTimeout : 0s)) return {};
-  return make_hang_up_error();
+  if (exchange.get_hang_up_age() <= (is_request_complete ? 0s : kHalfCloseTimeout)) return {};
+  return make_s3_error(kRequestTimeout, "the client closed the connection before the response");
 }
 
-Task<S3Status> OperationContext::confirm_client_waits() const {
-  if (exchange.get_hang_up_age() > 0s) co_return make_hang_up_error();
-  if (const Duration delay = exchange.get_hang_up_delay(); delay > 0s) {
-    co_await runtime.sleep_for(delay);
-    exchange.last_wait_end_time = runtime.get_time();
-    if (exchange.get_hang_up_age() > 0s) co_return make_hang_up_error();
-  }
-  co_return {};
+Task<S3Status> OperationContext::confirm_client_waits() {
+  const bool has_waited = std::exchange(is_request_complete, true);
+  DODECA_CO_RETURN_IF_ERROR(check_client_waits());
+  if (has_waited) co_return {};
+  const Duration delay = exchange.get_hang_up_delay(get_request_age(request.http, runtime));
+  if (delay == 0s) co_return {};
+  co_await runtime.sleep_for(delay);
+  exchange.last_wait_end_time = runtime.get_time();
+  co_return check_client_waits();
 }
 
 Task<S3Status> OperationContext::reserve_memory(std::uint64_t size) {
@@ -57,7 +65,7 @@ Task<S3Result<std::optional<XmlElement>>> OperationContext::read_xml_body(
     if (bytes->empty()) break;
     text += bytes->get_view();
   }
-  if (has_body()) DODECA_CO_RETURN_IF_ERROR(co_await confirm_client_waits());
+  DODECA_CO_RETURN_IF_ERROR(co_await confirm_client_waits());
   if (text.empty()) co_return std::nullopt;
   co_return parse_xml(text, root_name, options.max_element_count);
 }

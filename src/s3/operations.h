@@ -39,8 +39,9 @@ struct OperationContext {
   ChangeOrigin get_origin() const;
   // Fails for a write whose client has timed out: it may have repeated the write and gone on.
   S3Status check_client_waits() const;
-  // The same check after the request's last byte. It waits for a FIN that may be in transit.
-  Task<S3Status> confirm_client_waits() const;
+  // The same check after the last byte that the operation reads. The first call waits for a FIN
+  // that may be in transit.
+  Task<S3Status> confirm_client_waits();
   // Replaces `reservation`. The old one is released first, so that waiters cannot deadlock.
   Task<S3Status> reserve_memory(std::uint64_t size);
   // Reads and verifies the body. Returns nothing if it is empty.
@@ -58,7 +59,8 @@ struct OperationContext {
   const KeyScope& key_scope;  // It covers the request.
   BucketId bucket_id{};       // Set if the route requires an existing bucket.
   MemoryBudget::Reservation reservation;
-  FormUpload* form = nullptr;  // Set if `request` stands for a form upload.
+  FormUpload* form = nullptr;        // Set if `request` stands for a form upload.
+  bool is_request_complete = false;  // Set by confirm_client_waits.
 };
 
 using OperationTask = Task<S3Result<HttpResponse>>;

@@ -91,9 +91,8 @@ S3Result<HttpResponse> describe_object(const S3Request& request, const WriteReco
   response.add_header("Accept-Ranges", "bytes");
   const S3Result<std::optional<ByteRange>> range = selection.find_range(request, record);
   DODECA_RETURN_IF_ERROR(range);
-  if (const auto part_count = get_part_count(attributes); part_count && selection.part_number) {
-    response.add_header("x-amz-mp-parts-count", std::to_string(*part_count));
-  }
+  const auto part_count = selection.part_number ? get_part_count(attributes) : std::nullopt;
+  if (part_count) response.add_header("x-amz-mp-parts-count", std::to_string(*part_count));
   if (selection.part_number && (*range)->length == 0) {
     response.content_length = 0;  // Content-Range cannot express an empty part.
   } else if (*range) {
@@ -110,7 +109,9 @@ S3Result<HttpResponse> describe_object(const S3Request& request, const WriteReco
     response.content_length = end - begin;
     response.add_header("Content-Range", fmt::format("bytes {}-{}/{}", begin, end - 1, size));
   }
-  if (response.content_length == size && request.find_header("x-amz-checksum-mode")) {
+  // A composite checksum differs from that of the only part.
+  if (!part_count && response.content_length == size &&
+      request.find_header("x-amz-checksum-mode")) {
     if (const auto checksum = find_checksum(attributes.metadata)) {
       add_checksum_headers(*checksum, response);
     }

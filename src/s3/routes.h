@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "s3/operations.h"
 
 namespace dodeca::s3 {
@@ -14,6 +16,11 @@ enum class TargetKind {
 // A route lists what its operation honors. Any other query parameter or header is rejected if it
 // selects a feature of S3, and otherwise ignored.
 struct Route {
+  // Each operation that reads its body accepts the aws-chunked encoding.
+  bool reads_body() const {
+    return std::ranges::find(headers, "x-amz-decoded-content-length") != headers.end();
+  }
+
   std::string_view name;  // Of the operation in S3.
   std::string_view method;
   TargetKind target = TargetKind::kService;

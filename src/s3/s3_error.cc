@@ -1,7 +1,5 @@
 #include "s3/s3_error.h"
 
-#include <algorithm>
-
 #include "http/http_parser.h"
 #include "http/text.h"
 #include "s3/xml.h"
@@ -45,12 +43,8 @@ S3Error convert_http_error(HttpError error) {
   return {kBadRequest, "the request is not valid HTTP/1.1"};
 }
 
-// XML 1.0 can express only UTF-8 without most control characters.
 std::string escape_element_text(std::string_view text) {
-  const auto is_forbidden = [](unsigned char byte) { return byte < ' ' && byte != '\n'; };
-  const bool is_valid = count_code_points(text) && std::ranges::none_of(text, is_forbidden) &&
-                        text.find("\uFFFE") == text.npos && text.find("\uFFFF") == text.npos;
-  return is_valid ? std::string(text) : escape_unprintable(text);
+  return is_xml_text(text) ? std::string(text) : escape_unprintable(text);
 }
 
 }  // namespace

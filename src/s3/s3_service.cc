@@ -120,7 +120,7 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
     DODECA_CO_RETURN_IF_ERROR(bucket_id);
     context.bucket_id = *bucket_id;
   }
-  if (context.has_body()) {
+  if (context.has_body() && (*route)->reads_body()) {
     DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
   } else if (!is_read_method(request.http.method)) {
     DODECA_CO_RETURN_IF_ERROR(co_await context.confirm_client_waits());

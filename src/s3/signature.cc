@@ -199,7 +199,7 @@ S3Failure make_signature_error(std::string_view access_key_id, std::string_view 
 S3Status validate_remaining_lifetime(std::uint64_t remaining_s) {
   if (std::cmp_less_equal(remaining_s, (kMaxPresignedLifetime + kMaxClockSkew).count())) return {};
   return make_s3_error(kAuthorizationQueryParametersError,
-                       "the signature expires in {}s, which exceeds max_lifetime={}s; sign it with "
+                       "the signature lasts for {}s, which exceeds max_lifetime={}s; sign it with "
                        "a shorter lifetime",
                        remaining_s, kMaxPresignedLifetime.count());
 }

@@ -7,6 +7,7 @@ namespace {
 OperationTask replace_tags(OperationContext& context, std::string tags, int http_status) {
   S3Result<WriteRecord> record = co_await read_record(context);
   DODECA_CO_RETURN_IF_ERROR(record);
+  DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
   Metadata tag_metadata;
   DODECA_CO_RETURN_IF_ERROR(set_tags(tags, tag_metadata));
   const auto update = [&](ObjectAttributes& attributes) {

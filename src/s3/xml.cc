@@ -101,6 +101,11 @@ S3Result<XmlElement> parse_xml(std::string_view text, std::string_view root_name
   return convert_element(root, 1, element_count, max_element_count);
 }
 
+bool is_xml_text(std::string_view text) {
+  return has_valid_characters(text) && text.find("\uFFFE") == text.npos &&
+         text.find("\uFFFF") == text.npos;
+}
+
 XmlWriter::XmlWriter(std::string_view root_name, Namespace root_namespace)
     : output_(fmt::format("{}<{}{}>", kXmlDeclaration, root_name,
                           root_namespace == Namespace::kS3
@@ -140,6 +145,10 @@ void XmlWriter::add_element(std::string_view name, std::string_view text) {
   open_element(name);
   add_text(text);
   close_element();
+}
+
+void XmlWriter::add_optional_element(std::string_view name, std::string_view text) {
+  if (is_xml_text(text)) add_element(name, text);
 }
 
 HttpResponse XmlWriter::finish_response(int status) {

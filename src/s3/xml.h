@@ -19,6 +19,9 @@ struct XmlElement {
 S3Result<XmlElement> parse_xml(std::string_view text, std::string_view root_name,
                                std::size_t max_element_count = kMaxXmlElementCount);
 
+// Whether XML 1.0 can express `text`: UTF-8 without most control characters, U+FFFE and U+FFFF.
+bool is_xml_text(std::string_view text);
+
 // Writes a document in one pass. Element names must outlive the writer.
 class XmlWriter {
  public:
@@ -31,6 +34,8 @@ class XmlWriter {
   // Escapes `text`, which must be UTF-8. As in S3, control characters become character references.
   void add_text(std::string_view text);
   void add_element(std::string_view name, std::string_view text);
+  // For a value that the client has sent. Omits one that would make the document unparsable.
+  void add_optional_element(std::string_view name, std::string_view text);
   // Closes the open elements and returns the document as a response.
   HttpResponse finish_response(int status = 200);
 

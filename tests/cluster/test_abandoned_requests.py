@@ -1,18 +1,24 @@
 """A request that arrives after its client has given up."""
 
+import os
+import signal
 import socket
+from pathlib import Path
+
+import pytest
 
 from harness.cluster import wait_until
 from support.firewall import Firewall
 from support.objects import KIB
-from support.observed_cluster import ObservedCluster
+from support.observed_cluster import ClusterFactory, ObservedCluster
 from support.s3_client import HttpClient
 
 RETRANSMISSION_COUNT_OFFSET = 2  # In struct tcp_info.
 
 
-def test_copy_that_a_partition_has_delayed_does_not_begin(
-    firewall: Firewall, cluster: ObservedCluster
+@pytest.mark.parametrize("is_copy", [True, False])
+def test_write_that_a_partition_has_delayed_does_not_begin(
+    firewall: Firewall, cluster: ObservedCluster, is_copy: bool
 ) -> None:
     objects = cluster.create_objects()
     objects.put_object("source", KIB)
@@ -22,8 +28,9 @@ def test_copy_that_a_partition_has_delayed_does_not_begin(
         assert client.send_request("HEAD", f"/{objects.bucket}/source").status == 200
     connection = client.connection.sock
     firewall.drop_packets({connection.getsockname()[0]}, cluster.get_hosts("gateway"))
-    headers = {"x-amz-copy-source": f"{objects.bucket}/source"}
-    client.start_request("PUT", f"/{objects.bucket}/destination", headers=headers)
+    headers = {"x-amz-copy-source": f"{objects.bucket}/source"} if is_copy else {}
+    body = b"" if is_copy else b"older"
+    client.start_request("PUT", f"/{objects.bucket}/destination", body, headers)
 
     def count_retransmissions() -> int:
         info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 8)
@@ -34,3 +41,29 @@ def test_copy_that_a_partition_has_delayed_does_not_begin(
     firewall.heal_partitions()
     assert client.connection.getresponse().status == 400
     objects.verify_objects()
+
+
+def test_put_that_a_paused_gateway_has_received_does_not_undo_a_later_one(
+    start_cluster: ClusterFactory,
+) -> None:
+    cluster = start_cluster("--gateways=2", "--no-gateway-cache")
+    objects = cluster.create_objects()
+    objects.put_object("key", KIB)
+    client = HttpClient(cluster.read_description(), gateway_index=1)
+    assert client.send_request("HEAD", f"/{objects.bucket}/key").status == 200
+    process_id = cluster.get_process("gw2")["pid"]
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        tasks = Path(f"/proc/{process_id}/task")
+        wait_until(
+            lambda: all("State:\tT" in path.read_text() for path in tasks.glob("*/status")),
+            "every thread of gw2 has stopped",
+        )
+        client.start_request("PUT", f"/{objects.bucket}/key", b"older")
+        client.connection.sock.shutdown(socket.SHUT_WR)
+        objects.put_object("key", 2 * KIB)
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+    status = client.connection.getresponse().status
+    objects.verify_objects()
+    assert status == 400

@@ -140,6 +140,20 @@ def test_gateway_that_is_cut_off_from_the_monitors_learns_of_a_revocation(
     assert read_with_key(cluster, {}) == 200
 
 
+def test_gateway_that_reaches_only_a_deposed_leader_learns_of_a_revocation(
+    firewall: Firewall, cluster: ObservedCluster
+) -> None:
+    key = create_tested_key(cluster)
+    leader = cluster.get_leader()
+    minority = {leader, min(set(FOUNDERS) - {leader})}
+    firewall.partition_hosts(
+        cluster.get_hosts("gw1", *minority), cluster.get_hosts(*set(FOUNDERS) - minority)
+    )
+    cluster.run_command("key", "revoke", key["access_key"])
+    wait_until(lambda: read_with_key(cluster, key) in (403, 503), "the gateway refuses the key")
+    assert read_with_key(cluster, {}) == 200
+
+
 def test_monitors_that_a_recovery_has_replaced_decide_nothing(
     firewall: Firewall, cluster: ObservedCluster, operator: MonitorOperator
 ) -> None:

@@ -1,11 +1,13 @@
 """Presigned URLs, form uploads, and clients that depend on details of S3's behavior."""
 
 import base64
+import datetime
 import hashlib
 import json
 import random
 import time
 from pathlib import Path
+from urllib.parse import unquote
 
 import boto3
 import pytest
@@ -98,6 +100,43 @@ def test_form_upload(shared_cluster: ObservedCluster, signature_version: int) ->
     assert post_form(b"1", key="out/a") == 403
     stored = objects.client.get_object(Bucket=objects.bucket, Key="in/naïve.bin")
     assert stored["Body"].read() == content
+
+
+def test_form_that_is_signed_for_over_seven_days_never_works(
+    shared_cluster: ObservedCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    objects = shared_cluster.create_objects("form-lifetime")
+
+    def post_form(age: datetime.timedelta, lifetime_s: int) -> int:
+        class PastDatetime(datetime.datetime):
+            @classmethod
+            def utcnow(cls) -> "PastDatetime":
+                return super().utcnow() - age
+
+        with monkeypatch.context() as patch:
+            patch.setattr(datetime, "datetime", PastDatetime)
+            form = objects.client.generate_presigned_post(objects.bucket, "a", ExpiresIn=lifetime_s)
+        return int(requests.post(form["url"], form["fields"], files={"file": b"1"}).status_code)
+
+    assert post_form(datetime.timedelta(days=6), 7 * DAY_S) == 204
+    assert post_form(datetime.timedelta(days=29), 30 * DAY_S) == 400
+
+
+def test_multipart_upload_of_a_key_that_xml_cannot_express(shared_cluster: ObservedCluster) -> None:
+    objects = shared_cluster.create_objects("control-characters")
+    client = objects.client
+    for key, expected_key in (("a\x07", None), ("b\uffff", None), ("c\t\r\n", "c\t\r\n")):
+        target = {"Bucket": objects.bucket, "Key": key}
+        upload = client.create_multipart_upload(**target)
+        target["UploadId"] = upload["UploadId"]
+        etag = client.upload_part(**target, PartNumber=1, Body=b"content")["ETag"]
+        parts = client.list_parts(**target)
+        uploads = client.list_multipart_uploads(Bucket=objects.bucket, EncodingType="url")
+        assert [unquote(entry["Key"]) for entry in uploads["Uploads"]] == [key]
+        completion = client.complete_multipart_upload(
+            **target, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
+        assert {response.get("Key") for response in (upload, parts, completion)} == {expected_key}
+        assert objects.read_object(key) == b"content"
 
 
 def test_smart_open_reads_after_a_seek_to_the_end(shared_cluster: ObservedCluster) -> None:

@@ -136,6 +136,9 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
     return {};
   }
   Duration get_hang_up_delay() const override { return network_.options_.hang_up_delay; }
+  bool has_unsent_bytes() const override {
+    return network_.options_.reports_unread_bytes_as_unsent && peer_.input_size > 0;
+  }
 
  private:
   TimePoint get_time() const { return network_.simulator_.get_time(); }

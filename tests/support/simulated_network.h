@@ -20,6 +20,7 @@ struct SimulatedNetworkOptions {
   double split_probability = 0;  // That a segment is cut at a random byte and arrives in parts.
   double reset_probability = 0;  // That a segment resets its connection instead of being sent.
   Duration hang_up_delay{};      // What Stream::get_hang_up_delay returns.
+  bool reports_unread_bytes_as_unsent = false;  // For Stream::has_unsent_bytes.
 };
 
 struct SimulatedNetworkCounters {

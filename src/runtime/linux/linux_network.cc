@@ -20,7 +20,6 @@ namespace {
 using Connection = ConnectionBalancer::Connection;
 
 constexpr int kEstablishedState = 1;  // TCP_ESTABLISHED, which <linux/tcp.h> lacks.
-constexpr Duration kMinRetransmissionTimeout = 200ms;
 constexpr Duration kMaxHangUpDelay = 500ms;
 using Context = LinuxNetwork::Context;
 
@@ -152,11 +151,10 @@ class TcpStream final : public Stream {
     return info.tcpi_state == kEstablishedState ? 0ms : (info.tcpi_last_data_recv + 1) * 1ms;
   }
   Duration get_hang_up_delay() const override {
-    const tcp_info info = get_tcp_info();
-    if (info.tcpi_last_data_sent * 1ms < kMinRetransmissionTimeout) return {};
     // tcpi_rtt includes the peer's delayed acknowledgements, of 40 ms or more.
-    return std::min<Duration>(info.tcpi_min_rtt * 2us + 1ms, kMaxHangUpDelay);
+    return std::min<Duration>(get_tcp_info().tcpi_min_rtt * 2us + 1ms, kMaxHangUpDelay);
   }
+  bool has_unsent_bytes() const override { return get_tcp_info().tcpi_notsent_bytes > 0; }
 
  private:
   tcp_info get_tcp_info() const {

@@ -152,6 +152,7 @@ class TlsStream final : public Stream {
   }
   Duration get_hang_up_age() const override { return transport_->get_hang_up_age(); }
   Duration get_hang_up_delay() const override { return transport_->get_hang_up_delay(); }
+  bool has_unsent_bytes() const override { return transport_->has_unsent_bytes(); }
 
  private:
   // Marks the handshake as driven by one operation, until that completes or is cancelled.

@@ -124,6 +124,15 @@ TEST_P(LinuxStreamTest, TransfersLargeChainsInBothDirectionsAtOnce) {
   runtime_->run_task(scope_.join_all());
 }
 
+TEST_P(LinuxStreamTest, ReportsBytesThatWaitForThePeersWindow) {
+  complete_handshake();
+  EXPECT_FALSE(client_->has_unsent_bytes());
+  const Buffer bytes(std::string(1 << 20, 'a'));
+  while (runtime_->run_task(client_->write({bytes}, get_deadline(10ms)))) {
+  }
+  EXPECT_TRUE(client_->has_unsent_bytes());
+}
+
 TEST_P(LinuxStreamTest, SendsMappedRangesWithZerosForUnreadableBytes) {
   constexpr std::size_t kFileSize = 8 << 20;
   constexpr std::size_t kTruncatedSize = kFileSize - 100'000;

@@ -121,6 +121,16 @@ class AdmissionTest : public GatewayFixture {
     return connection;
   }
 
+  // Signs `request`, and sends it on an open connection after `delay`, as a retransmission does.
+  TestConnection& start_late_request(const Request& request, Duration delay = 300ms) {
+    TestConnection& connection = start_request({"HEAD", "/bucket"});
+    EXPECT_EQ(connection.read_response(false).status, 200);
+    const std::string bytes = format_request(request);
+    simulator_.run_for(delay);
+    EXPECT_TRUE(connection.send_bytes(bytes));
+    return connection;
+  }
+
   Address address_2_{make_host(1), 9001};
   HttpServer server_2_{server_process_, *server_process_.get_network().listen(address_2_, {}),
                        service_, 1000};
@@ -267,12 +277,98 @@ TEST_F(AdmissionTest, NoWriteCommitsIfItsConnectionClosesWithinOneRoundTrip) {
                               {"DELETE", "/bucket/a"}};
   for (const Request& request : requests) {
     put_object("a", "newer");
-    auto& connection = start_request(request);
+    auto& connection = start_late_request(request);
     simulator_.run_for(kRoundTripTime);
     connection.close_output();
     EXPECT_EQ(connection.read_response().status, 400) << request.method;
     EXPECT_EQ(get_content("a"), "newer") << request.method;
-    EXPECT_EQ(start_request(request).read_response().status / 100, 2) << request.method;
+    EXPECT_EQ(start_late_request(request).read_response().status / 100, 2) << request.method;
+  }
+}
+
+TEST_F(AdmissionTest, ContinueResponseDoesNotShortenTheWaitForAClose) {
+  put_object("a", "newer");
+  simulator_.get_network().get_options().hang_up_delay = 200ms;
+  const Request request{"PUT", "/bucket/a", {{"expect", "100-continue"}}, "older"};
+  TestConnection connection = open_connection();
+  simulator_.run_for(300ms);
+  ASSERT_TRUE(connection.send_bytes(format_header(request)));
+  ASSERT_EQ(connection.read_response(false).status, 100);
+  ASSERT_TRUE(connection.send_bytes(request.body));
+  simulator_.run_for(100ms);
+  connection.close_output();
+  EXPECT_EQ(connection.read_response().get_outcome(), "400 RequestTimeout");
+  EXPECT_EQ(get_content("a"), "newer");
+}
+
+// The round trip to a proxy says nothing about that to its client.
+TEST_F(AdmissionTest, OldRequestWaitsForTheCloseThatAProxyPassesOn) {
+  put_object("a", "newer");
+  const Request request{"PUT", "/bucket/a", {}, "older"};
+  const std::string bytes = format_request(request);
+  TestConnection& tcp_proxy = start_late_request(request, 3s);
+  TestConnection http_proxy = open_connection();
+  ASSERT_TRUE(http_proxy.send_bytes(bytes));
+  simulator_.run_for(200ms);
+  tcp_proxy.close_output();
+  http_proxy.close_output();
+  EXPECT_EQ(tcp_proxy.read_response().status, 400);
+  EXPECT_EQ(http_proxy.read_response().status, 400);
+  EXPECT_EQ(get_content("a"), "newer");
+}
+
+TEST_F(AdmissionTest, WriteOnABusyConnectionWaitsForNoCloseDespiteASlowClock) {
+  simulator_.get_network().get_options().hang_up_delay = 200ms;
+  const std::string bytes = format_request({"PUT", "/bucket/a", {}, "content"});
+  simulator_.run_for(1min);
+  TestConnection connection = open_connection();
+  ASSERT_TRUE(connection.send_bytes(bytes));
+  ASSERT_EQ(connection.read_response().status, 200);
+  const TimePoint start_time = simulator_.get_time();
+  ASSERT_TRUE(connection.send_bytes(bytes));
+  EXPECT_EQ(connection.read_response().status, 200);
+  EXPECT_LT(simulator_.get_time() - start_time, 100ms);
+}
+
+TEST_F(AdmissionTest, BodyThatAnOperationIgnoresDoesNotSkipTheCheckForAClose) {
+  put_object("source", "source");
+  simulator_.get_network().get_options().hang_up_delay = 200ms;
+  const Request requests[] = {
+      {"PUT",
+       "/bucket/a",
+       {{"x-amz-copy-source", "bucket/source"}, {"transfer-encoding", "chunked"}},
+       "0\r\n\r\n"},
+      {"DELETE", "/bucket/a", {{"transfer-encoding", "chunked"}}, "0\r\n\r\n"}};
+  for (const Request& request : requests) {
+    put_object("a", "newer");
+    auto& connection = start_late_request(request);
+    simulator_.run_for(100ms);
+    connection.close_output();
+    EXPECT_EQ(connection.read_response().status, 400) << request.method;
+    EXPECT_EQ(get_content("a"), "newer") << request.method;
+  }
+}
+
+TEST_F(AdmissionTest, WriteDoesNotBeginIfItsClientLeavesWhileItReadsTheKey) {
+  backend_.committed_map.header.feature_version = kLatestFeatureVersion;
+  const Request requests[] = {{"PUT", "/bucket/a?tagging=", {}, "<Tagging><TagSet/></Tagging>"},
+                              {"DELETE", "/bucket/a?tagging="},
+                              {"DELETE", "/bucket/a", {{"if-match", "*"}}},
+                              {"PUT",
+                               "/bucket/a",
+                               {{"if-match", "*"},
+                                {"x-amz-copy-source", "bucket/a"},
+                                {"x-amz-metadata-directive", "REPLACE"},
+                                {"x-amz-tagging-directive", "REPLACE"}}}};
+  for (const Request& request : requests) {
+    put_object("a", "newer", {{"x-amz-tagging", "a=b"}});
+    backend_.before_object_operation = [this] { return server_process_.sleep_for(200ms); };
+    auto& connection = start_request(request);
+    // A copy reads its source first.
+    simulator_.run_for(request.headers.contains("x-amz-copy-source") ? 300ms : 100ms);
+    connection.close_output();
+    EXPECT_EQ(connection.read_response().status, 400) << request.method << request.target;
+    EXPECT_EQ(send_request({"HEAD", "/bucket/a"}).headers["x-amz-tagging-count"], "1");
   }
 }
 

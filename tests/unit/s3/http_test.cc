@@ -80,6 +80,7 @@ TEST_F(HttpTest, MutatedRequestsNeverStoreOtherBytes) {
     }
     TestConnection connection = open_connection();
     ASSERT_TRUE(connection.send_bytes(bytes));
+    simulator_.run_for(100ms);  // No write commits on a closed connection.
     connection.close_output();
     const Response response = connection.read_response();
     ASSERT_THAT(response.get_outcome(), testing::MatchesRegex("200|4.. .*|501 .*")) << bytes;
@@ -187,6 +188,52 @@ TEST_F(HttpTest, DownloadFollowsTheClientAndClosesOnFailure) {
   EXPECT_LT(backend_.read_size, 1 << 20);
   backend_.object_status = make_error(ErrorCode::kUnavailable, "injected");
   EXPECT_EQ(connection.read_response().get_outcome(), "closed");
+}
+
+// Linux reopens the window of a receive buffer of 32 MiB only when 2 MiB of it are free.
+TEST_F(HttpTest, SlowDownloadOutlastsTheClosedWindowOfALargeReceiveBuffer) {
+  constexpr std::size_t kWindowUpdateSize = 2 << 20;
+  const std::string content(16 << 20, 'a');
+  put_object("a", content);
+  TestConnection connection = open_connection();
+  ASSERT_TRUE(connection.send_bytes(format_request({"GET", "/bucket/a"})));
+  for (std::size_t size = 4 * kWindowUpdateSize; size < content.size(); size += kWindowUpdateSize) {
+    ASSERT_NO_FATAL_FAILURE(connection.receive_bytes(size));
+    simulator_.run_for(kWindowUpdateSize / kMinBytesPerSecond * 1s);
+  }
+  EXPECT_TRUE(connection.read_response().body == content);
+}
+
+TEST_F(HttpTest, StalledDownloadIsClosedAfterTheTimeForTheBytesThatItMayHaveBuffered) {
+  put_object("a", std::string(32 << 20, 'a'));
+  const std::pair<std::size_t, Duration> cases[] = {{1, 4min}, {24 << 20, 37min}};
+  for (const auto& [received_size, timeout] : cases) {
+    TestConnection connection = open_connection();
+    ASSERT_TRUE(connection.send_bytes(format_request({"GET", "/bucket/a"})));
+    connection.receive_bytes(received_size);
+    simulator_.run_for(timeout);
+    EXPECT_EQ(server_.get_connection_count(), 0) << received_size;
+  }
+}
+
+// Linux resets a closed socket whose peer's window stays closed for about 4 minutes.
+TEST_F(HttpTest, ConnectionStaysOpenWhileTheEndOfADownloadIsUnsent) {
+  simulator_.get_network().get_options().reports_unread_bytes_as_unsent = true;
+  const std::string content(4 << 20, 'a');
+  put_object("a", content);
+  for (const char* header : {"keep-alive", "close"}) {
+    {
+      TestConnection connection = open_connection();
+      ASSERT_TRUE(
+          connection.send_bytes(format_request({"GET", "/bucket/a", {{"connection", header}}})));
+      connection.receive_bytes(content.size() - (200 << 10));
+      simulator_.run_for(10min);
+      EXPECT_EQ(server_.get_connection_count(), 1) << header;
+      EXPECT_TRUE(connection.read_response().body == content);
+    }
+    simulator_.run_for(1s);
+    EXPECT_EQ(server_.get_connection_count(), 0) << header;
+  }
 }
 
 TEST_F(HttpTest, AuthorityOfAnAbsoluteTargetReplacesTheHostHeader) {

@@ -1,3 +1,5 @@
+#include <boost/algorithm/string/replace.hpp>
+
 #include "gateway_fixture.h"
 
 namespace dodeca::s3 {
@@ -34,6 +36,15 @@ class KeepAliveTest : public GatewayFixture {
     EXPECT_EQ(response.get_outcome(), "closed");
     EXPECT_THAT(response.body, testing::HasSubstr("<Error><Code>" + expected_code + "</Code>"));
     EXPECT_THAT(response.body, testing::Not(testing::HasSubstr("</Error>")));
+  }
+
+  std::string format_version_1_0_request(const Request& request) const {
+    return boost::replace_first_copy(format_request(request), " HTTP/1.1", " HTTP/1.0");
+  }
+  void abandon_request(std::string_view bytes, Duration timeout) {
+    TestConnection connection = open_connection();
+    ASSERT_TRUE(connection.send_bytes(bytes));
+    simulator_.run_for(timeout);
   }
 
   const Headers copy_headers_ = {{"x-amz-copy-source", "bucket/source"}};
@@ -107,6 +118,45 @@ TEST_F(KeepAliveTest, DisconnectCancelsTheOperation) {
   simulator_.run_for(60s);
   EXPECT_EQ(step_count_, 1);
   EXPECT_EQ(get_content("copy"), "404 NoSuchKey");
+}
+
+TEST_F(KeepAliveTest, DisconnectCancelsAnOperationOfVersion10) {
+  delay_writes();
+  abandon_request(format_version_1_0_request({"PUT", "/bucket/copy", copy_headers_}), 2500ms);
+  simulator_.run_for(60s);
+  EXPECT_EQ(step_count_, 1);
+  EXPECT_EQ(get_content("copy").substr(0, 20), "404 NoSuchKey");
+}
+
+TEST_F(KeepAliveTest, LateErrorOfVersion10HasItsOwnStatus) {
+  delay_writes();
+  simulator_.schedule_event(
+      6s, [&] { backend_.object_status = make_error(ErrorCode::kNoSpace, "injected"); });
+  EXPECT_EQ(
+      send_raw(format_version_1_0_request({"PUT", "/bucket/copy", copy_headers_})).get_outcome(),
+      "507 InsufficientStorage");
+}
+
+TEST_F(KeepAliveTest, CopyThatEndsWithinOneIntervalOfADisconnectDoesNotCommit) {
+  backend_.before_append = [this] { return server_process_.sleep_for(50ms); };
+  abandon_request(format_request({"PUT", "/bucket/copy", copy_headers_}), 100ms);
+  put_object("copy", "newer");
+  simulator_.run_for(10s);
+  EXPECT_EQ(get_content("copy").substr(0, 20), "newer");
+}
+
+TEST_F(KeepAliveTest, BatchDeletionStartsNoKeyAfterADisconnect) {
+  std::string objects;
+  for (int index = 0; index < 100; ++index) objects += "<Object><Key>other</Key></Object>";
+  backend_.before_object_operation = [this] { return server_process_.sleep_for(200ms); };
+  abandon_request(format_request({"POST",
+                                  "/bucket?delete=",
+                                  {},
+                                  "<Delete>" + objects + "<Object><Key>a</Key></Object></Delete>"}),
+                  100ms);
+  put_object("a", "newer");
+  simulator_.run_for(10s);
+  EXPECT_EQ(get_content("a"), "newer");
 }
 
 }  // namespace

@@ -260,6 +260,20 @@ TEST_F(MultipartTest, ComputesAndVerifiesObjectChecksums) {
   }
 }
 
+TEST_F(MultipartTest, ReadOfTheOnlyPartHasNoChecksumOfChecksums) {
+  create_upload({{"x-amz-checksum-algorithm", "CRC32"}});
+  ASSERT_EQ(upload_part(1, "content").status, 200);
+  ASSERT_EQ(complete_upload(format_part(1, "content")).get_outcome(), "200");
+  const Headers headers = {{"x-amz-checksum-mode", "ENABLED"}};
+  for (const char* method : {"GET", "HEAD"}) {
+    const Response part = send_request({method, "/bucket/a?partNumber=1", headers});
+    EXPECT_EQ(part.status, 206);
+    EXPECT_FALSE(part.headers.contains("x-amz-checksum-crc32")) << method;
+  }
+  EXPECT_THAT(send_request({"GET", "/bucket/a", headers}).headers["x-amz-checksum-crc32"],
+              testing::EndsWith("-1"));
+}
+
 TEST(CombineChecksumsTest, FullObjectChecksumEqualsTheCrcOfTheData) {
   Random random(1);
   for (int iteration = 0; iteration < 300; ++iteration) {
