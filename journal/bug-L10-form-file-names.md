@@ -13,3 +13,6 @@ An independent model-run test then found the same effect for `filename*=` and fo
 **Test.** `FormUploadTest.FileNameKeepsEscapedQuotes`.
 
 **Cost.** A name with an unescaped quote, which was cut there, is now refused.
+
+An independent model-run fault test later noticed that `Content-Disposition` kept `${filename}` literally. It is now substituted there too.
+`FormUploadTest.SubstitutesTheFileNameInContentDisposition` failed before.

@@ -33,8 +33,10 @@ round trip of 10 ms, then found these:
 | `tcpi_last_data_sent` was the wrong signal: 100 Continue resets it, and so does the retransmission of the previous response (6 of 10 runs) | The connection measures the gaps in its input |
 | Behind HAProxy, `tcpi_min_rtt` is the proxy's, and the FIN came one client round trip later (10 of 10) | 250 ms for a request whose date is 2 s old |
 
-The date alone would make every write of a client with a slow clock wait, so it counts only after a gap of 2 s or on a new connection. The
-fourth test's script then lost 0 of 5 copies in each of its three modes.
+The date alone would make every write of a client with a slow clock wait, so it first counted only after a gap of 2 s or on a new connection. The
+fourth test's script then lost 0 of 5 copies in each of its three modes. It still lost 10 of 10 through nginx's shared connections, and 5 of 5
+presigned PUTs, which have no date, behind HAProxy. So the age is now compared with the lowest of the connection's earlier writes, and without a date the gap
+alone decides.
 
 **Open, and no server can fix it.** If the FIN is lost or later than the wait, or a proxy does not pass it on, the gateway receives the same bytes at
 the same times as from a waiting client whose clock is slow, and `x-amz-date` may be 15 minutes off. It must serve that client.
@@ -44,5 +46,5 @@ A cache of signatures does not help, because a repetition is signed again and ma
 `CopyThatArrivesLongAfterItsRepetitionHasNoEffect` is the expected failure. In `KeepAliveTest`: those with `Disconnect` or `Version10` in their names.
 `HttpTest.MutatedRequestsNeverStoreOtherBytes` closed its output at once, which would now have refused every mutation, so it waits first.
 
-**Cost.** Two system calls per check, and an earlier acknowledgement. Two round trips for a write after 200 ms of silence. 250 ms for a write
-on a new or idle connection if it took 2 s to send, or if its client's clock is 2 s slow. A client that closes only its output gets `RequestTimeout`.
+**Cost.** Two system calls per check, and an earlier acknowledgement. Two round trips for a write after 200 ms of silence. 250 ms after 2 s of
+silence within a write, or before one that is presigned. The same for a clock that is 2 s slow, on a new, idle or shared connection. A client that closes only its output gets `RequestTimeout`.

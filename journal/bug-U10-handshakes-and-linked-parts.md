@@ -13,4 +13,7 @@ A start of 240 nodes needs about 480 handshakes per node, and at that size none 
 server's limit of 2,048 pending handshakes, the repetitions are real, but the work still ended.
 
 Linking 10,000 blobs in a store on RocksDB took 27 to 30 ms of the event loop's CPU time in three runs, with a warm index.
-That is a pause, but far below every timeout. Freeing them was not measured.
+That is a pause, but far below every timeout.
+
+The rest was measured with this release, in the same way, also in three runs. Linking took 25 to 28 ms, and freeing the 10,000 blobs 12 to 20 ms.
+The upload's tombstone, which drops the records of the parts, took 76 to 82 ms in a store of format version 1.

@@ -30,11 +30,6 @@ std::string_view get_date_text(WallSeconds now) {
   return date.second;
 }
 
-// Requires: `bytes` is not empty.
-std::string format_chunk(std::string_view bytes) {
-  return fmt::format("{:x}\r\n{}\r\n", bytes.size(), bytes);
-}
-
 }  // namespace
 
 Task<HttpResult<void>> HttpConnection::receive_input(TimePoint deadline) {
@@ -47,10 +42,14 @@ Task<HttpResult<void>> HttpConnection::receive_input(TimePoint deadline) {
   co_return {};
 }
 
-Duration HttpConnection::get_hang_up_delay(Duration request_age) const {
-  // An HTTP proxy may open a connection only when it has the request.
-  const bool may_have_timed_out = request_age >= kMinClientTimeout &&
-                                  (max_input_gap_ >= kMinClientTimeout || request_count_ == 1);
+Duration HttpConnection::choose_hang_up_delay(std::optional<Duration> arrival_age) {
+  bool may_have_timed_out = max_input_gap_ >= kMinClientTimeout;
+  if (arrival_age) {
+    may_have_timed_out &= *arrival_age + (runtime_.get_time() - arrival_time_) >= kMinClientTimeout;
+    // The connection of an HTTP proxy is new or shared, so it shows no gap.
+    may_have_timed_out |= *arrival_age - min_arrival_age_.value_or(0s) >= kMinClientTimeout;
+    min_arrival_age_ = std::min(*arrival_age, min_arrival_age_.value_or(*arrival_age));
+  }
   if (may_have_timed_out) return std::max(stream_->get_hang_up_delay(), kProxyHangUpDelay);
   return max_input_gap_ >= kMinRetransmissionTimeout ? stream_->get_hang_up_delay() : 0s;
 }
@@ -83,7 +82,7 @@ Task<bool> HttpConnection::serve_request(const HttpResult<HttpRequest>& request)
   is_keep_alive_ &= request->is_keep_alive;
   is_continue_pending_ = request->expects_continue;
   remaining_body_timeout_ = kBodyTimeout;
-  ++request_count_;
+  arrival_time_ = runtime_.get_time();
   // If a final response replaces 100 Continue, botocore misparses the next response on the
   // connection. So an empty body always gets 100 Continue, and a rejection closes the connection.
   if (is_continue_pending_ && parser_.is_body_complete() && !co_await send_continue()) {
@@ -151,9 +150,7 @@ Buffer HttpConnection::format_header(const HttpResponse& response) {
                  response.status, get_reason_phrase(response.status),
                  get_date_text(truncate_to_seconds(runtime_.get_wall_time())),
                  response.header_lines);
-  if (early_body_size_) {
-    text.append(std::string_view("Transfer-Encoding: chunked\r\n"));
-  } else if (response.status != 204 && response.status != 304) {
+  if (response.status != 204 && response.status != 304) {
     fmt::format_to(fmt::appender(text), FMT_COMPILE("Content-Length: {}\r\n"),
                    response.content_length);
   }
@@ -179,14 +176,16 @@ Task<bool> HttpConnection::send_response(HttpResponse response, bool has_body) {
 Task<Status> HttpConnection::send_early_response(const HttpResponse& start,
                                                  std::string_view padding) {
   BufferChain bytes;
-  std::string text;
   if (!early_body_size_) {
-    text = join_buffers(start.body).get_view();
-    early_body_size_ = text.size();
+    early_body_size_ = get_total_size(start.body);
+    remaining_early_size_ = start.content_length - *early_body_size_;
     is_keep_alive_ &= parser_.is_body_complete();
-    bytes.push_back(format_header(start));
+    bytes = start.body;
+    bytes.insert(bytes.begin(), format_header(start));
   }
-  bytes.emplace_back(format_chunk(text.append(padding)));
+  DODECA_CHECK(padding.size() < remaining_early_size_);
+  remaining_early_size_ -= padding.size();
+  bytes.push_back(Buffer::copy_from(padding));
   const Status status = co_await send_bytes(std::move(bytes));
   is_stream_broken_ = !status;
   co_return status;
@@ -195,14 +194,16 @@ Task<Status> HttpConnection::send_early_response(const HttpResponse& start,
 Task<bool> HttpConnection::finish_early_response(HttpResponse response) {
   if (is_stream_broken_) co_return false;
   const Buffer body = join_buffers(response.body).get_suffix(*std::exchange(early_body_size_, {}));
-  if (response.status >= 400) {
+  if (response.status >= 400 || body.size() > remaining_early_size_) {
     // Some clients accept any complete response, and others any complete document.
-    const std::string_view text = body.get_view();
-    std::ignore = co_await send_bytes({Buffer(format_chunk(text.substr(0, text.rfind("</"))))});
+    const std::size_t size = std::min(body.get_view().rfind("</"), remaining_early_size_ - 1);
+    std::ignore = co_await send_bytes({Buffer::copy_from(body.get_view().substr(0, size))});
+    // urllib3 1.x ignores a short body, and boto3 does not retry the parse error that follows.
+    stream_->reset_on_close();
     co_return false;
   }
-  co_return (co_await send_bytes({Buffer(format_chunk(body.get_view()) + "0\r\n\r\n")}))
-      .has_value();
+  BufferChain bytes = {body, Buffer(std::string(remaining_early_size_ - body.size(), ' '))};
+  co_return (co_await send_bytes(std::move(bytes))).has_value();
 }
 
 Task<bool> HttpConnection::discard_body() {

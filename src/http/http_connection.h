@@ -33,7 +33,7 @@ class HttpConnection : private HttpExchange {
   Task<HttpResult<Buffer>> read_next() override;
   Address get_remote_address() const override { return stream_->get_remote_address(); }
   Duration get_hang_up_age() const override { return stream_->get_hang_up_age(); }
-  Duration get_hang_up_delay(Duration request_age) const override;
+  Duration choose_hang_up_delay(std::optional<Duration> arrival_age) override;
   void set_replaceable(bool is_replaceable) override { is_processing_request_ = !is_replaceable; }
   Task<Status> send_early_response(const HttpResponse& start, std::string_view padding) override;
   Task<bool> finish_early_response(HttpResponse response);
@@ -54,8 +54,10 @@ class HttpConnection : private HttpExchange {
   bool is_continue_pending_ = false;
   bool is_processing_request_ = false;
   std::optional<std::size_t> early_body_size_;  // Set while an early response is unfinished.
+  std::size_t remaining_early_size_ = 0;        // Of its Content-Length.
   Duration remaining_body_timeout_{};
-  std::uint64_t request_count_ = 0;
+  TimePoint arrival_time_;                   // Of the current request's header.
+  std::optional<Duration> min_arrival_age_;  // Of the earlier writes. It shows a slow clock.
   TimePoint last_input_time_;  // Or the end of the previous response, if that is later.
   Duration max_input_gap_{};   // Before and within the current request.
   TimePoint send_deadline_;    // For the client to read all that has been written.

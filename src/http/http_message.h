@@ -101,14 +101,15 @@ class HttpExchange : public RequestBody {
   // See Stream::get_hang_up_age.
   virtual Duration get_hang_up_age() const = 0;
   // How long the FIN of a client that has timed out may follow the request's last byte; zero if the
-  // request cannot be a retransmission. `request_age` is by the client's clock, or zero if unknown.
-  virtual Duration get_hang_up_delay(Duration request_age) const = 0;
+  // request cannot be a retransmission. `arrival_age` is that of its header, by the client's clock.
+  virtual Duration choose_hang_up_delay(std::optional<Duration> arrival_age) = 0;
   // While set, the server may cancel the handler or its response to admit another connection.
   virtual void set_replaceable(bool is_replaceable) = 0;
   // Sends the header and the body of `start` at the first call, and `padding` at each call. Of the
   // handler's response, which must begin with the same body, only the rest of the body is then
-  // sent; of an error, without its last closing tag and the last chunk. Fails if the client has
-  // disconnected. Requires: the request has version 1.1.
+  // sent. Spaces fill a success up to `start.content_length`. An error ends before that length and
+  // before its last closing tag. Fails if the client has disconnected. Requires:
+  // `start.content_length` exceeds the size of that body and of all padding.
   virtual Task<Status> send_early_response(const HttpResponse& start, std::string_view padding) = 0;
 };
 

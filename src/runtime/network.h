@@ -30,6 +30,8 @@ class Stream {
   virtual Task<Status> write(BufferChain data, TimePoint deadline) = 0;
   // Signals the end of the stream to the peer. Reads continue to work.
   virtual void close_output() = 0;
+  // Makes the destruction fail the peer's read, instead of ending its input. Unsent bytes are lost.
+  virtual void reset_on_close() {}
   virtual Address get_remote_address() const = 0;
   // How many retransmission timeouts have expired in a row. Each one doubles the next.
   virtual int count_retransmission_timeouts() const { return 0; }

@@ -76,7 +76,6 @@ Task<> run_deletions(OperationContext& context, DeletionBatch& batch) {
     batch.client_status = context.check_client_waits();
     if (!batch.client_status) break;
     Deletion& deletion = batch.deletions[batch.next_index++];
-    if (deletion.status) deletion.status = authorize_key(deletion.key, context.key_scope);
     if (!deletion.status) {
       context.record.add_deletion(deletion.key, deletion.status);
       continue;
@@ -116,7 +115,7 @@ HttpResponse make_batch_response(const DeletionBatch& batch) {
   return xml.finish_response();
 }
 
-OperationTask run_batch(OperationContext& context, DeletionBatch& batch) {
+OperationTask run_batch(OperationContext& context, DeletionBatch& batch, HttpResponse response) {
   batch.deadline = context.runtime.get_time() + kBatchTimeout;
   TaskScope workers;
   for (int index = 0; index < kConcurrentDeletionCount; ++index) {
@@ -126,7 +125,7 @@ OperationTask run_batch(OperationContext& context, DeletionBatch& batch) {
   DODECA_CO_RETURN_IF_ERROR(batch.client_status);
   // Clients repeat a failed request, but some ignore the errors of single keys.
   DODECA_CO_RETURN_IF_ERROR(batch.last_failure);
-  co_return make_batch_response(batch);
+  co_return response;
 }
 
 }  // namespace
@@ -149,7 +148,14 @@ OperationTask delete_objects(OperationContext& context) {
   if (!*root) co_return make_s3_error(kMalformedXml, "the request must have a Delete element");
   S3Result<DeletionBatch> batch = parse_batch(**root);
   DODECA_CO_RETURN_IF_ERROR(batch);
-  co_return co_await run_with_keep_alive(context, run_batch(context, *batch));
+  for (Deletion& deletion : batch->deletions) {
+    if (deletion.status) deletion.status = authorize_key(deletion.key, context.key_scope);
+  }
+  // Any later error fails the whole batch, so the response to a success is already known.
+  HttpResponse response = make_batch_response(*batch);
+  const std::size_t size = response.content_length;
+  co_return co_await run_with_keep_alive(context, run_batch(context, *batch, std::move(response)),
+                                         size);
 }
 
 }  // namespace dodeca::s3

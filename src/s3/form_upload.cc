@@ -133,7 +133,7 @@ S3Status FormUpload::add_header(std::string_view field_name, std::string value) 
   if (name == "tagging" || name == "acl") name.insert(0, kAmzPrefix);
   if (!name.starts_with(kAmzPrefix) && !is_descriptive_header(name) && name != "content-md5")
     return validate_ignored_header(name, value);
-  if (name.starts_with(kUserMetadataPrefix))
+  if (name.starts_with(kUserMetadataPrefix) || name == "content-disposition")
     boost::replace_all(value, "${filename}", decoder_.get_file_name());
   if (encode_uri_component(name) != name || !is_valid_header_value(value) ||
       is_transport_header(name)) {

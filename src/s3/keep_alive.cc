@@ -8,6 +8,8 @@ namespace {
 // The AWS SDK for C++, and thus pyarrow, abandons a request that stays below 1 byte/s for 3 s.
 constexpr Duration kKeepAliveInterval = 1s;
 constexpr std::string_view kPadding = "        ";
+// Lasts for 4.5 hours.
+constexpr std::size_t kMaxPaddingSize = 128 << 10;
 
 Task<> run_operation(OperationTask operation, std::optional<S3Result<HttpResponse>>& result,
                      Notifier& finished) {
@@ -15,8 +17,10 @@ Task<> run_operation(OperationTask operation, std::optional<S3Result<HttpRespons
   finished.notify_all();
 }
 
-HttpResponse make_response_start(OperationContext& context) {
+// Unlike a missing last chunk, a body below its Content-Length shows a failure behind any proxy.
+HttpResponse make_response_start(OperationContext& context, std::size_t max_result_size) {
   HttpResponse response;
+  response.content_length = kMaxPaddingSize + max_result_size;
   response.add_header("Content-Type", "application/xml");
   response.add_header("x-amz-request-id", context.record.request_id);
   add_cors_headers(context.backend, context.request, response);
@@ -26,18 +30,22 @@ HttpResponse make_response_start(OperationContext& context) {
 
 }  // namespace
 
-OperationTask run_with_keep_alive(OperationContext& context, OperationTask operation) {
+OperationTask run_with_keep_alive(OperationContext& context, OperationTask operation,
+                                  std::size_t max_result_size) {
   std::optional<S3Result<HttpResponse>> result;
   Notifier finished;
   TaskScope scope;
   scope.spawn(run_operation(std::move(operation), result, finished));
+  // An HTTP/1.0 client is normally a proxy, which would buffer the padding.
+  std::size_t padding_count =
+      context.request.http.is_version_1_1 ? kMaxPaddingSize / kPadding.size() : 0;
   while (!result) {
     co_await finished.wait_until(context.runtime, context.runtime.get_time() + kKeepAliveInterval);
     if (result) break;
     bool is_connected = context.check_client_waits().has_value();
-    // Version 1.0 has no chunks, so a truncated response would look complete.
-    if (is_connected && context.request.http.is_version_1_1) {
-      const HttpResponse start = make_response_start(context);
+    if (is_connected && padding_count > 0) {
+      --padding_count;
+      const HttpResponse start = make_response_start(context, max_result_size);
       is_connected = (co_await context.exchange.send_early_response(start, kPadding)).has_value();
     }
     if (!is_connected && !result) {

@@ -8,13 +8,16 @@ namespace {
 // A client may close its output within its body, and still read the error that names the defect.
 constexpr Duration kHalfCloseTimeout = 1s;
 
-// Returns zero for a request without the date of its signature.
-Duration get_request_age(const HttpRequest& http, Runtime& runtime) {
-  const WallSeconds now = truncate_to_seconds(runtime.get_wall_time());
-  const WallSeconds date =
-      parse_amz_date(http.find_header("x-amz-date").value_or("")).value_or(now);
-  // A presigned request may have any date, and Duration holds only 292 years.
-  return std::clamp<std::chrono::seconds>(now - date, 0s, 1h);
+// Returns nothing for a presigned request, which does not state when it was sent.
+std::optional<Duration> get_arrival_age(const OperationContext& context) {
+  const std::optional<WallSeconds> date =
+      parse_amz_date(context.request.http.find_header("x-amz-date").value_or(""));
+  if (!date) return std::nullopt;
+  const Duration elapsed_time = context.runtime.get_time() - context.record.start_time;
+  const WallSeconds arrival_time =
+      truncate_to_seconds(context.runtime.get_wall_time() - elapsed_time);
+  // An unsigned header may have any date, and Duration holds only 292 years.
+  return std::clamp<std::chrono::seconds>(arrival_time - *date, 0s, 1h);
 }
 
 }  // namespace
@@ -34,7 +37,7 @@ Task<S3Status> OperationContext::confirm_client_waits() {
   const bool has_waited = std::exchange(is_request_complete, true);
   DODECA_CO_RETURN_IF_ERROR(check_client_waits());
   if (has_waited) co_return {};
-  const Duration delay = exchange.get_hang_up_delay(get_request_age(request.http, runtime));
+  const Duration delay = exchange.choose_hang_up_delay(get_arrival_age(*this));
   if (delay == 0s) co_return {};
   co_await runtime.sleep_for(delay);
   exchange.last_wait_end_time = runtime.get_time();

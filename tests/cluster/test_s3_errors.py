@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from xml.etree import ElementTree
 
 import pytest
+from botocore.exceptions import HTTPClientError
 
 from harness.cluster import wait_until
 from support.objects import KIB, MIB, ObjectSet, capture_error
@@ -118,3 +119,13 @@ def test_created_key_works_until_it_is_revoked(
         assert client.send_request("GET", KEY).body == objects.bodies["key"]
         shared_cluster.run_command("key", "revoke", key["access_key"])
         wait_until(lambda: client.send_request("GET", KEY).status == 403, "the key is denied")
+
+
+def test_late_failure_is_a_transport_error_that_boto3_would_retry(cluster: ObservedCluster) -> None:
+    objects = cluster.create_objects()
+    objects.put_object("source", KIB)
+    nodes = [process["name"] for process in cluster.list_processes("node")]
+    cluster.control_processes("kill", *nodes[:3])
+    with pytest.raises(HTTPClientError):
+        objects.client.copy_object(
+            Bucket=objects.bucket, Key="copy", CopySource=f"{objects.bucket}/source")

@@ -141,6 +141,10 @@ class TcpStream final : public Stream {
   }
 
   void close_output() override { shutdown(socket_.get(), SHUT_WR); }
+  void reset_on_close() override {
+    const linger option{.l_onoff = 1, .l_linger = 0};
+    setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &option, sizeof(option));
+  }
   Address get_remote_address() const override { return remote_address_; }
   int count_retransmission_timeouts() const override { return get_tcp_info().tcpi_retransmits; }
   Duration get_hang_up_age() const override {

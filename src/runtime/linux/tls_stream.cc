@@ -146,6 +146,7 @@ class TlsStream final : public Stream {
   }
 
   void close_output() override { transport_->close_output(); }
+  void reset_on_close() override { transport_->reset_on_close(); }
   Address get_remote_address() const override { return transport_->get_remote_address(); }
   int count_retransmission_timeouts() const override {
     return transport_->count_retransmission_timeouts();

@@ -317,6 +317,18 @@ TEST_F(AdmissionTest, OldRequestWaitsForTheCloseThatAProxyPassesOn) {
   EXPECT_EQ(get_content("a"), "newer");
 }
 
+TEST_F(AdmissionTest, OldRequestWaitsForTheCloseOnAConnectionThatAProxyShares) {
+  const std::string bytes = format_request({"PUT", "/bucket/a", {}, "older"});
+  simulator_.run_for(3s);
+  TestConnection& connection = start_request({"PUT", "/bucket/a", {}, "newer"});
+  ASSERT_EQ(connection.read_response().status, 200);
+  ASSERT_TRUE(connection.send_bytes(bytes));
+  simulator_.run_for(200ms);
+  connection.close_output();
+  EXPECT_EQ(connection.read_response().status, 400);
+  EXPECT_EQ(get_content("a"), "newer");
+}
+
 TEST_F(AdmissionTest, WriteOnABusyConnectionWaitsForNoCloseDespiteASlowClock) {
   simulator_.get_network().get_options().hang_up_delay = 200ms;
   const std::string bytes = format_request({"PUT", "/bucket/a", {}, "content"});

@@ -198,5 +198,24 @@ TEST_F(FormUploadTest, RefusesConditionsFeatureHeadersAndASecondFile) {
   EXPECT_EQ(get_content("in/a;b.txt"), "first");
 }
 
+TEST_F(FormUploadTest, SubstitutesTheFileNameInContentDisposition) {
+  const std::string form =
+      format_form({{"Content-Disposition", "inline; filename=\"${filename}\""}},
+                  R"(, ["starts-with", "$content-disposition", ""])", "a");
+  ASSERT_EQ(post_form(form).get_outcome(), "204");
+  EXPECT_EQ(send_request({"HEAD", "/bucket/in/a%3Bb.txt"}).headers["content-disposition"],
+            "inline; filename=\"a;b.txt\"");
+}
+
+TEST_F(FormUploadTest, FormWithoutADateWaitsForTheCloseThatAProxyPassesOn) {
+  const std::string form = format_form({}, "", "older");
+  TestConnection connection = open_connection();
+  simulator_.run_for(3s);
+  ASSERT_TRUE(connection.send_bytes(format_post_header(form.size()) + form));
+  simulator_.run_for(200ms);
+  connection.close_output();
+  EXPECT_EQ(connection.read_response().get_outcome(), "400 RequestTimeout");
+}
+
 }  // namespace
 }  // namespace dodeca::s3

@@ -101,34 +101,14 @@ Response TestConnection::read_response(bool has_body) {
     const std::string name = convert_to_lowercase(take_token(line, ':'));
     EXPECT_TRUE(response.headers.emplace(name, trim_whitespace(line)).second) << name;
   }
-  if (response.headers.contains("transfer-encoding")) {
-    input_.erase(0, header_size);
-    return read_chunks(response.body) ? response : Response{.body = response.body};
-  }
   const bool has_length = has_body && response.headers.contains("content-length");
   const std::size_t body_size = has_length ? std::stoull(response.headers["content-length"]) : 0;
   while (input_.size() < header_size + body_size) {
-    if (!receive_input()) return {};
+    if (!receive_input()) return {.headers = response.headers, .body = input_.substr(header_size)};
   }
   response.body = input_.substr(header_size, body_size);
   input_.erase(0, header_size + body_size);
   return response;
-}
-
-bool TestConnection::read_chunks(std::string& body) {
-  while (true) {
-    while (input_.find("\r\n") == std::string::npos) {
-      if (!receive_input()) return false;
-    }
-    const std::size_t offset = input_.find("\r\n") + 2;
-    const std::size_t size = std::stoull(input_, nullptr, 16);
-    while (input_.size() < offset + size + 2) {
-      if (!receive_input()) return false;
-    }
-    body += input_.substr(offset, size);
-    input_.erase(0, offset + size + 2);
-    if (size == 0) return true;
-  }
 }
 
 bool TestConnection::wait_for_close(Duration timeout) {

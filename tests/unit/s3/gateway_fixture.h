@@ -60,7 +60,6 @@ class TestConnection {
 
  private:
   bool receive_input();
-  bool read_chunks(std::string& body);
 
   Simulator& simulator_;
   SimulatedProcess& process_;

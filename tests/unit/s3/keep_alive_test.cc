@@ -23,7 +23,7 @@ class KeepAliveTest : public GatewayFixture {
     EXPECT_TRUE(connection_.send_bytes(format_request(request)));
     Response response = connection_.read_response();
     EXPECT_EQ(response.status, 200);
-    EXPECT_EQ(response.headers["transfer-encoding"], "chunked");
+    EXPECT_THAT(response.body, testing::HasSubstr("?>\n        "));
     EXPECT_THAT(response.headers["x-amz-request-id"], SizeIs(16));
     EXPECT_THAT(response.body, testing::StartsWith("<?xml"));
     EXPECT_LT(connection_.get_max_read_duration(), 2s);
@@ -34,6 +34,7 @@ class KeepAliveTest : public GatewayFixture {
     ASSERT_TRUE(connection.send_bytes(format_request(request)));
     const Response response = connection.read_response();
     EXPECT_EQ(response.get_outcome(), "closed");
+    EXPECT_TRUE(response.headers.contains("content-length")) << "a proxy may remove chunks";
     EXPECT_THAT(response.body, testing::HasSubstr("<Error><Code>" + expected_code + "</Code>"));
     EXPECT_THAT(response.body, testing::Not(testing::HasSubstr("</Error>")));
   }
@@ -157,6 +158,32 @@ TEST_F(KeepAliveTest, BatchDeletionStartsNoKeyAfterADisconnect) {
   put_object("a", "newer");
   simulator_.run_for(10s);
   EXPECT_EQ(get_content("a"), "newer");
+}
+
+TEST_F(KeepAliveTest, LargestResultsFitIntoTheDeclaredLength) {
+  const std::string key(1024, '"');
+  const std::string path = "/bucket/" + encode_uri_path(key);
+  const std::string target =
+      "uploadId=" + send_request({"POST", path + "?uploads="}).select_texts("//UploadId").at(0);
+  const std::string etag =
+      send_request({"PUT", path + "?partNumber=1&" + target, {}, "a"}).headers["etag"];
+  delay_writes();
+  const std::string parts = "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" +
+                            etag + "</ETag></Part></CompleteMultipartUpload>";
+  EXPECT_THAT(send_slow_request({"POST", path + "?" + target, {}, parts}).select_texts("/*/Key"),
+              ElementsAre(key));
+  backend_.before_object_operation = backend_.before_append;
+  std::string objects;
+  for (int index = 0; index < 1000; ++index) objects += "<Object><Key>" + key + "</Key></Object>";
+  EXPECT_THAT(send_slow_request({"POST", "/bucket?delete=", {}, "<Delete>" + objects + "</Delete>"})
+                  .select_texts("//Deleted/Key"),
+              SizeIs(1000));
+}
+
+TEST_F(KeepAliveTest, OperationThatOutlastsThePaddingStillSucceeds) {
+  backend_.before_append = [this] { return server_process_.sleep_for(28min); };
+  EXPECT_THAT(send_request({"PUT", "/bucket/copy", copy_headers_}).select_texts("/*/ETag"),
+              SizeIs(1));
 }
 
 }  // namespace
