@@ -30,5 +30,27 @@ TEST(ManifestTest, CountsThePiecesOfTheMostDamagedRow) {
   EXPECT_EQ(count_pieces_after_damage({5, 5, 5, 5, 5}), 7);
 }
 
+TEST(ManifestTest, CountsNoDamagedPieceThatIsRepairedDuringTheAudit) {
+  constexpr int kObjectCount = 40;
+  ScriptedCluster cluster({.group_count = 1});
+  for (int index = 0; index < kObjectCount; ++index)
+    ASSERT_TRUE(cluster.put_object(std::to_string(index), kRowSize));
+  cluster.simulator.run_for(3s);
+  SimulatedDisk& disk = *cluster.get_nodes()[0]->disk;
+  for (int index = 0; index < kObjectCount; ++index)
+    disk.flip_bit("segment-000000000001", index * kMaxBlockSize + kMaxBlockSize / 2);
+  disk.get_options().device = {50ms, 100'000'000};
+
+  std::map<int, int> object_count_by_piece_count;
+  FixityCollector collector([&](const ObjectFixity& object) {
+    ++object_count_by_piece_count[object.count_verified_pieces()];
+  });
+  Machine& machine = cluster.get_operator();
+  const auto report = cluster.simulator.run_task(
+      *machine.process, audit_cluster(*machine.connection, {.fixity = &collector}));
+  ASSERT_EQ(report.value().damaged_piece_count, kObjectCount);
+  EXPECT_EQ(object_count_by_piece_count, (std::map<int, int>{{11, kObjectCount}}));
+}
+
 }  // namespace
 }  // namespace dodeca
