@@ -146,16 +146,22 @@ Function* find_original(Function* /*wrapper*/, const char* name) {
   return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
 }
 
+// On ext4 without a journal, a direct write is followed by the sync of a directory outside of the
+// node's own, which only flushes the device.
+thread_local std::optional<ModelledFile> last_written_file;
+
 ssize_t record_write(int descriptor, off_t offset, ssize_t size) {
   if (size <= 0) return size;
-  if (const auto file = find_file(descriptor)) get_model().model_write(*file, offset, size);
+  last_written_file = find_file(descriptor);
+  if (last_written_file) get_model().model_write(*last_written_file, offset, size);
   return size;
 }
 
 int delay_sync(int descriptor, int result) {
   if (result != 0) return result;
-  if (const auto file = find_file(descriptor))
-    std::this_thread::sleep_until(get_model().model_sync(*file));
+  std::optional<ModelledFile> file = std::exchange(last_written_file, std::nullopt);
+  if (const auto synced_file = find_file(descriptor)) file = synced_file;
+  if (file) std::this_thread::sleep_until(get_model().model_sync(*file));
   return 0;
 }
 
