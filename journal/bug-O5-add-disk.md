@@ -18,3 +18,9 @@ new system disk with another user id. A disk that is paired with flash needs its
 **Test.** `test_script_adds_only_a_blank_disk_of_a_confirmed_rack`.
 
 **Cost.** None.
+
+## A stale entry in fstab
+
+An independent model-run test with mocked system programs gave a node an encrypted disk in place of a plain one. The script kept the old entry, whose label now named the
+LUKS header, so the node could not have mounted its disk after a reboot. The script now replaces the source that it has written itself, and removes its entry
+from `crypttab` for a plain disk. `test_script_adds_only_a_blank_disk_of_a_confirmed_rack` covers both directions, with the same mocks.

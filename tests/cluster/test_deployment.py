@@ -197,6 +197,14 @@ def test_script_adds_only_a_blank_disk_of_a_confirmed_rack(
     expected_entry = f"luks LABEL=luks {tmp_path}/key luks,nofail\n"
     assert (tmp_path / "etc" / "crypttab").read_text() == expected_entry
 
+    # The node gets a plain disk, and then an encrypted one again.
+    for flags, expected_source in (((), "LABEL=luks"), (arguments[:2], "/dev/mapper/luks")):
+        device.write_text("")
+        add_disk(0, "", *flags, str(device), "luks", "--rack=r01", "--capacity=1GiB")
+        fstab_lines = (tmp_path / "etc" / "fstab").read_text().splitlines()
+        assert [line.split()[0] for line in fstab_lines[1:]] == ["LABEL=new", expected_source]
+        assert (tmp_path / "etc" / "crypttab").read_text() == (expected_entry if flags else "")
+
 
 def test_node_add_refuses_the_address_of_another_machine(shared_cluster: ObservedCluster) -> None:
     arguments = ("node", "add", "new", "--rack=r01", "--listen=192.0.2.1:7100", "--check")
