@@ -89,6 +89,26 @@ requests in flight. After an omitted stage, cached reads are validated at the ow
 A review noted that a full file system admits the tombstone of an absent key. It does so only up to the limit that leaves room for compaction, and the deletion of a
 stored object may go further. On 12 file systems of 16 MiB, such deletions got 507 after 362 successes. All 487 objects could then be deleted, and writes resumed.
 
+## The upgrade doubled the index
+
+While we reproduced the case below, the log showed that `dodeca cluster upgrade` rewrote every row of the index, although version 3 has the rows of version 2. On a full
+file system, no flush succeeded from then on. The migration now starts only from version 1. `IndexMigrationTest.Version3RewritesNoRowOfVersion2` covers it.
+
 ## Still open
 
-On file systems of 16 MiB that release 0.2.0 had filled, 1,623 of 1,683 DELETEs got 507. About 240 KiB were free, and a deletion must leave 256 KiB. This has no test.
+Release 0.2.0 leaves no room for a compaction of the index. We let it fill 12 file systems of 16 MiB, and upgraded.
+
+| Objects | Index | Outcome |
+|---|---|---|
+| 1 KB to 500 KB, short keys | 0.2 MB | All 1,334 were deleted, and writes resumed after 30 s |
+| 2 KB, keys of 600 bytes | 8.7 MB, with 0.1 to 3.6 MB free | 5,252 of 5,324 DELETEs got 507, also minutes later |
+
+This release recovered from the second workload when it had filled the file systems itself. A deletion adds about as much to the log and the index as such an object has,
+and only a compaction of the index returns that, which needs room for its output. A deletion must leave 256 KiB.
+
+| Option | Outcome |
+|---|---|
+| Admit deletions below 256 KiB | Rejected by reading: it admits about 100 more, and then no index flush fits |
+| Discard and rebuild the index | Rejected by reading: its new files are uncompressed, and all owners of a group would lose their checkpoint marks together |
+
+`InheritedFullFileSystemTest` is expected to fail. It sets up that state in the simulator.

@@ -58,7 +58,9 @@ IndexTables::IndexTables(std::unique_ptr<Index> index, DiskId disk, const StoreO
 
 void IndexTables::raise_format_version(FeatureVersion format) {
   if (format <= index_header.format_version) return;
-  index_header.format_version = format;
+  // The rows have not changed since version 2, and a rewrite doubles the index until its
+  // compaction.
+  if (std::exchange(index_header.format_version, format) >= kFeatureVersion2) return;
   index_header.is_migrated = max_entry_timestamp_us_ == 0 && index_header.is_rebuilding;
 }
 

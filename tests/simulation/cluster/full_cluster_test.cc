@@ -2,6 +2,7 @@
 
 #include "protocol/list_protocol.h"
 #include "simulation/cluster/scripted_cluster.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -175,6 +176,21 @@ TEST_F(FullClusterTest, MovesTheSlotsOfThreeOwnersThatHaveNoRoomForTheirBacklogs
     ASSERT_TRUE(cluster_.change_node(NodeAction::kDrain, *cluster_.get_nodes()[index]));
   ASSERT_TRUE(cluster_.wait_for_all_pieces(2min));
   EXPECT_TRUE(cluster_.run_audit().is_clean());
+}
+
+// Release 0.2.0 can leave this state: no reserve file, nothing to compact, and 240 KiB free.
+TEST(InheritedFullFileSystemTest, DeletionsFreeSpace) {
+  ScriptedCluster cluster(
+      {.group_count = 1, .node_capacity_bytes = 16 << 20, .reserve_file_bytes = 1 << 20});
+  for (int number = 0; number < 500; ++number)
+    ASSERT_TRUE(cluster.put_object(make_long_name(number), 2000));
+  // The nodes release their reserve files after the first round.
+  for (int round = 0; round < 2; ++round) {
+    for (Machine* node : cluster.get_nodes()) cluster.set_free_bytes(*node, 240 << 10);
+    cluster.simulator.run_for(1min);
+  }
+  ASSERT_EQ(cluster.read_object(make_long_name(0)), 2000);
+  EXPECT_KNOWN_BUG("H1", cluster.delete_object(make_long_name(0)));
 }
 
 class RefusedWritesTest : public testing::Test {

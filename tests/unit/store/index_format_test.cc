@@ -228,6 +228,17 @@ TEST_F(IndexMigrationTest, RewritesEveryRowAcrossCrashes) {
   check_listing();
 }
 
+TEST_F(IndexMigrationTest, Version3RewritesNoRowOfVersion2) {
+  ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion2)));
+  simulator.run_for(1min);
+  const std::uint64_t page_count = disk.get_counters().index_page_count;
+  ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion3)));
+  simulator.run_for(1min);
+  EXPECT_EQ(disk.get_counters().index_page_count, page_count);
+  ASSERT_TRUE(restart_store());
+  EXPECT_EQ(check_listing(), live_records_.size());
+}
+
 TEST_F(IndexMigrationTest, ListingThenPassesNoDeletedKeyAndLooksNothingUp) {
   ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion2)));
   simulator.run_for(1min);
