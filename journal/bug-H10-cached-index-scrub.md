@@ -22,3 +22,9 @@ has removed the file. The start that follows a read error also evicts the files,
 ## Cost
 
 A pass reads the index twice, and one step reads a whole table file, which has up to about 64 MiB. `ScrubCursor` has one more field.
+
+## The pass that never ended
+
+An independent model-run test of this fix kept up 1,500 small overwrites per second with `scrub_period=60s`. The scrub followed the index's new files for
+four periods, and never read a piece again. A pass now ends at the file that was the newest after its last row, and does not return to the rows.
+`IndexScrubTest.PassEndsWhileTheIndexWritesAFileInEachStep` covers it. `ScrubCursor` has a further field.

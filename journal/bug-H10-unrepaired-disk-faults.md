@@ -47,3 +47,10 @@ An index rebuild reads the whole disk, so one bad sector failed every start. So 
 The store asks the node at each damaged file, because a rebuild takes hours. It then reads page by page, and treats the unreadable pages like corrupt ones.
 Three such nodes in one group wait until the others are repaired or their slots are rebuilt. `UnreadableLogTest` and
 `LinuxStoreTest.RebuildsTheIndexWithASegmentThatCannotBeOpened` cover this.
+
+An independent model-run test of that fix put a real bad sector into the last page of the log, and every start failed. Linux reads a page before a write changes a part of it,
+which the simulated disk did not, and its restore of a snapshot healed the last page of each file. Both are corrected. The start now writes such a page whole, with zeros for the unreadable bytes, under the same condition of 10 owners.
+An unreadable `owner` file also failed every start, and now counts as a corrupt one. `UnreadableLogTest` has a case for each.
+
+The same test found that a read error of the index raised no `DISK_ERRORS`, because only the reads of segments were counted. The start that follows one now counts it.
+`test_one_unreadable_index_is_rebuilt` checks that. An unreadable `map.journal` or `owner` still leaves only a line in the log.

@@ -21,6 +21,11 @@ writes did not show that; one on the real file system did. Now each batch checks
 unlinked segment or journal stops nothing. The same loss had three other ways: a clean stop before any scrub, the eviction of the descriptor from the cache,
 and writes into a renamed segment, which were acknowledged. So each heartbeat, eviction and close also checks.
 
+A further independent model-run test repeated the removal during the copy. A segment that was deleted between its creation and its first sync stopped the store in 3 of 5 rounds.
+The creation is now repeated, up to 8 times.
+That test also stopped 5 nodes that were 61% full right after the removal, and lost 101 of 300 objects. The close kept every descriptor until its end, so the copies needed the space
+twice, and it reported success. It now releases each file after its copy, and fails if a copy does. The unit gives a stop 20 minutes instead of 90 s.
+
 ## Tests
 
 `StoreReadErrorTest.VerificationFailsForUnlinkedSegmentsAndSavesThemAgain`, `ScrubSavesUnlinkedSegmentsAgain` and `UnlinkedSegmentTest`.

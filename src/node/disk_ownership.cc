@@ -1,5 +1,6 @@
 #include "node/disk_ownership.h"
 
+#include "common/log.h"
 #include "node/state_file.h"
 
 namespace dodeca {
@@ -11,6 +12,14 @@ struct DiskOwner {
   std::string node_name;
 };
 
+// An unreadable file counts as a corrupt one. The monitors still refuse the disk of another node.
+Task<Result<std::optional<DiskOwner>>> load_owner(Directory& directory) {
+  auto owner = co_await load_state_file<DiskOwner>(directory, kOwnerFile);
+  if (!has_error_code(owner, ErrorCode::kIoError)) co_return owner;
+  log_warning("ignoring file={}: {}", kOwnerFile.name, owner.error().message);
+  co_return std::nullopt;
+}
+
 }  // namespace
 
 bool has_stored_writes(const Store& store) {
@@ -20,7 +29,7 @@ bool has_stored_writes(const Store& store) {
 }
 
 Task<Status> check_disk_owner(Directory& directory, std::string node_name) {
-  const auto owner = co_await load_state_file<DiskOwner>(directory, kOwnerFile);
+  const auto owner = co_await load_owner(directory);
   DODECA_CO_RETURN_IF_ERROR(owner);
   if (!*owner || (*owner)->node_name == node_name) co_return {};
   co_return make_error(
@@ -30,7 +39,7 @@ Task<Status> check_disk_owner(Directory& directory, std::string node_name) {
 }
 
 Task<Status> claim_disk(Directory& directory, const Store& store, std::string node_name) {
-  const auto owner = co_await load_state_file<DiskOwner>(directory, kOwnerFile);
+  const auto owner = co_await load_owner(directory);
   DODECA_CO_RETURN_IF_ERROR(owner);
   if (*owner && (*owner)->node_name == node_name) co_return {};
   if (*owner && has_stored_writes(store)) {

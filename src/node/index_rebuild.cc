@@ -48,6 +48,8 @@ Task<Status> request_index_rebuild(Runtime& runtime, Directory& log_directory,
                                    const NodeOptions& options) {
   DODECA_CO_RETURN_IF_ERROR(
       co_await check_disk_and_owners(runtime, {&log_directory}, options, kParitySlotCount + 1));
+  // The store counts this file as a read error.
+  DODECA_CO_RETURN_IF_ERROR(co_await replace_file(log_directory, kVerifyIndexFileName, {}));
   co_return co_await replace_file(log_directory, kRebuildIndexFileName, {});
 }
 

@@ -136,6 +136,9 @@ struct ReadResponse {
   std::vector<StoredRun> stored_runs;  // May replace `blocks`. Keep it last, to save a send.
 };
 
+// Of a client's read. An owner returns kOverloaded instead of asking its disk too late for that.
+inline constexpr Duration kReadRequestTimeout = 10s;
+
 // Step 1 of a read. Returns the blocks of up to `max_row_count` rows from the start of `range`.
 struct ReadRequest {
   static constexpr MethodId kMethod = MethodId::kRead;

@@ -15,6 +15,7 @@
 
 #include "common/buffer.h"
 #include "common/result.h"
+#include "common/time.h"
 #include "runtime/index_batch.h"
 #include "runtime/task.h"
 
@@ -38,12 +39,19 @@ enum class Durability {
 // Below this size, a copy is cheaper than the system calls of File::map_cached_range.
 inline constexpr std::size_t kMinMappedSize = 32 << 10;
 
+inline Failure make_expired_read_error() {
+  return make_error(ErrorCode::kOverloaded, "the read has expired in the queue of the disk");
+}
+
 class File {
  public:
   virtual ~File() = default;
 
   // Returns fewer than `size` bytes only at the end of the file.
   virtual Task<Result<Buffer>> read(std::uint64_t offset, std::size_t size) = 0;
+  // Like read, but returns kOverloaded instead of asking the disk after `deadline`.
+  virtual Task<Result<Buffer>> read_before(std::uint64_t offset, std::size_t size,
+                                           TimePoint deadline) = 0;
   // Like read, but from the disk even if the page cache has the range, which it does not fill.
   virtual Task<Result<Buffer>> read_uncached(std::uint64_t offset, std::size_t size) = 0;
   // Returns a buffer that Stream::write sends from the page cache, or an empty one if the range is

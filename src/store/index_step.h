@@ -12,6 +12,13 @@
 
 namespace dodeca {
 
+enum class StepOrder {
+  kImmediate,
+  // Few such steps read at a time. Each of the others waits, and then runs again before its first
+  // read, so it can expire. A burst thus completes its first steps instead of advancing them all.
+  kQueued,
+};
+
 class IndexStepRunner {
  public:
   virtual ~IndexStepRunner() = default;
@@ -19,20 +26,22 @@ class IndexStepRunner {
   // Runs `step` once, and returns whether it had no miss. Steps do not nest.
   virtual bool try_step(const std::function<void()>& step) = 0;
   // Requires: try_step(step) has just returned false.
-  virtual Task<> finish_step(std::function<void()> step) = 0;
+  virtual Task<> finish_step(std::function<void()> step, StepOrder order) = 0;
 };
 
 // The awaitable result of a step. Without a miss, it neither suspends nor allocates.
 template <class Step>
 class [[nodiscard]] IndexStep {
  public:
-  IndexStep(IndexStepRunner& runner, Step step) : runner_(runner), step_(std::move(step)) {}
+  IndexStep(IndexStepRunner& runner, Step step, StepOrder order = StepOrder::kImmediate)
+      : runner_(runner), step_(std::move(step)), order_(order) {}
 
   bool await_ready() {
     return runner_.try_step([this] { run_step(); });
   }
   std::coroutine_handle<> await_suspend(std::coroutine_handle<> caller) {
-    return retries_.emplace(runner_.finish_step([this] { run_step(); })).await_suspend(caller);
+    return retries_.emplace(runner_.finish_step([this] { run_step(); }, order_))
+        .await_suspend(caller);
   }
   auto await_resume() { return result_.take_value(); }
 
@@ -49,6 +58,7 @@ class [[nodiscard]] IndexStep {
 
   IndexStepRunner& runner_;
   Step step_;
+  StepOrder order_;
   TaskResult<StepResult> result_;
   std::optional<Task<>> retries_;
 };

@@ -14,7 +14,8 @@ Task<Status> rewrite_segment_tail(SegmentScanner& scanner, std::uint64_t first_o
   const Result<Buffer> tail = co_await scanner.read_range(first_offset, scanner.get_file_size());
   DODECA_CO_RETURN_IF_ERROR(tail);
   if (!scanner.has_unreadable_pages()) co_return status;
-  co_return co_await scanner.get_file().write(first_offset, {*tail}, Durability::kSynced);
+  DODECA_CO_RETURN_IF_ERROR(co_await scanner.overwrite_range(first_offset, {*tail}));
+  co_return co_await scanner.get_file().sync();
 }
 
 // A killed process may have left its last batch in the page cache, and only durable records may be

@@ -108,10 +108,11 @@ Task<Status> SegmentStore::close() {
   tasks_.spawn(report_failure());
   removal_finished_.notify_all();
   admission_->close();
-  co_await compact_unlinked_segments(context_, *log_);
+  const Status copy_status = co_await compact_unlinked_segments(context_, *log_);
   DODECA_CO_RETURN_IF_ERROR(co_await log_->close());
   tables_.index_header.position = {log_->get_unused_segment(), 0};
   const Status status = co_await tables_.flush();
+  DODECA_CO_RETURN_IF_ERROR(copy_status);
   // After kNoSpace, the next start replays the log from the position of the flushed index.
   co_return has_error_code(status, ErrorCode::kNoSpace) ? Status() : status;
 }
@@ -227,12 +228,15 @@ Result<ExtentList> SegmentStore::begin_read(ShardId shard, BlobId blob, RowIndex
 }
 
 Task<Result<std::vector<Block>>> SegmentStore::read_blocks(ShardId shard, BlobId blob,
-                                                           RowIndex first_row, RowIndex row_count) {
-  Result<ExtentList> extents =
-      co_await tables_.run_step([&] { return begin_read(shard, blob, first_row, row_count); });
+                                                           RowIndex first_row, RowIndex row_count,
+                                                           TimePoint deadline) {
+  Result<ExtentList> extents = co_await run_lookups_before(
+      context_.runtime, deadline, [&] { return begin_read(shard, blob, first_row, row_count); });
   DODECA_CO_RETURN_IF_ERROR(extents);
-  if (context_.slow_tier) co_return co_await read_and_promote(shard, blob, std::move(*extents));
-  co_return co_await context_.read_extents(shard, blob, std::move(*extents));
+  if (context_.slow_tier)
+    co_return co_await read_and_promote(shard, blob, std::move(*extents), deadline);
+  co_return co_await context_.read_extents(shard, blob, std::move(*extents), ReadMode::kCached,
+                                           deadline);
 }
 
 std::vector<StoredRun> SegmentStore::map_cached_blocks(ShardId shard, BlobId blob,

@@ -25,8 +25,9 @@ class SegmentStore final : public Store, private LogListener {
   StoreUsage get_usage() const override;
   const LatencyHistogram& get_commit_latency() const override { return log_->get_commit_latency(); }
   std::uint64_t get_read_error_count() const override {
-    return context_.files.get_read_error_count();
+    return context_.files.get_read_error_count() + index_read_error_count_;
   }
+  void record_index_read_error() { ++index_read_error_count_; }
   Status check_disk() override;
 
   const ShardStatus* find_shard(GroupId group) const override { return tables_.find_shard(group); }
@@ -56,8 +57,9 @@ class SegmentStore final : public Store, private LogListener {
                                          WritePriority priority) override;
   Task<Result<std::uint64_t>> put_blocks(ShardId shard, BlobId blob, std::vector<Block> blocks,
                                          PutBlocksOptions options) override;
+  using Store::read_blocks;
   Task<Result<std::vector<Block>>> read_blocks(ShardId shard, BlobId blob, RowIndex first_row,
-                                               RowIndex row_count) override;
+                                               RowIndex row_count, TimePoint deadline) override;
 
   std::vector<StoredRun> map_cached_blocks(ShardId shard, BlobId blob, RowIndex first_row,
                                            RowIndex row_count) override;
@@ -126,7 +128,8 @@ class SegmentStore final : public Store, private LogListener {
   Task<Status> prepare_slow_tier();
   void count_full_blocks(const std::vector<Extent>& extents);
   // Copies a small blob to the fast directory at its second recent read from the data directory.
-  Task<Result<std::vector<Block>>> read_and_promote(ShardId shard, BlobId blob, ExtentList extents);
+  Task<Result<std::vector<Block>>> read_and_promote(ShardId shard, BlobId blob, ExtentList extents,
+                                                    TimePoint deadline);
   // Leaves the last part of the fast directory to clients.
   Task<> wait_for_demotion();
 
@@ -147,6 +150,7 @@ class SegmentStore final : public Store, private LogListener {
   std::optional<AdmissionQueue> admission_;
   QuarantineRechecker rechecker_{context_};
   bool is_closed_ = false;
+  std::uint64_t index_read_error_count_ = 0;  // Each has ended an earlier start or process.
   TimePoint last_room_time_ = context_.runtime.get_time();  // See StoreUsage::full_duration.
   Notifier flush_due_;
   Notifier space_check_due_;

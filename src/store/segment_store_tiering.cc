@@ -31,7 +31,8 @@ void SegmentStore::count_full_blocks(const std::vector<Extent>& extents) {
 }
 
 Task<Result<std::vector<Block>>> SegmentStore::read_and_promote(ShardId shard, BlobId blob,
-                                                                ExtentList extents) {
+                                                                ExtentList extents,
+                                                                TimePoint deadline) {
   if (extents.empty()) co_return std::vector<Block>();
   SlowTier& tier = *context_.slow_tier;
   const auto is_on_slow_tier = [&](const Extent& extent) {
@@ -42,7 +43,7 @@ Task<Result<std::vector<Block>>> SegmentStore::read_and_promote(ShardId shard, B
   tier.recent_reads.insert_blob(blob);
   tier.read_count += is_slow;
   Result<std::vector<Block>> blocks =
-      co_await context_.read_extents(shard, blob, std::move(extents));
+      co_await context_.read_extents(shard, blob, std::move(extents), ReadMode::kCached, deadline);
   if (!is_slow || !is_repeated || !blocks || blocks->empty() || is_closed_ ||
       context_.is_log_nearly_full() ||
       log_->get_queued_bytes(WritePriority::kBackground) > kMaxQueuedPromotionBytes ||

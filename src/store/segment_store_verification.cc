@@ -204,9 +204,12 @@ Task<Result<std::uint64_t>> SegmentStore::scrub_next_range(ScrubCursor& cursor,
   if (position == segments.end()) {
     cursor.segment = UINT64_MAX;
     co_await context_.runtime.yield_to_event_loop();
-    const std::uint64_t index_bytes = co_await verify_index_rows(tables_, cursor.index_key);
-    if (index_bytes > 0) co_return index_bytes;
-    const auto file_size = co_await tables_.verify_next_index_file(cursor.index_file_number);
+    if (cursor.last_index_file_number == 0) {
+      const std::uint64_t index_bytes = co_await verify_index_rows(tables_, cursor.index_key);
+      if (index_bytes > 0) co_return index_bytes;
+    }
+    const auto file_size = co_await tables_.verify_next_index_file(cursor.index_file_number,
+                                                                   cursor.last_index_file_number);
     if (!file_size && (file_size.error().code == ErrorCode::kCorruption ||
                        is_index_unreadable(file_size.error()))) {
       context_.failure.set_error(file_size.error());

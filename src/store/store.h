@@ -198,6 +198,8 @@ struct ScrubCursor {
   std::uint64_t last_log_segment = 0;   // At the start of the pass, which ignores later ones.
   std::string index_key;                // The index follows the last segment.
   std::uint64_t index_file_number = 0;  // Its files follow its rows.
+  // At the end of the rows, and 0 before. The pass ignores later files.
+  std::uint64_t last_index_file_number = 0;
 };
 
 // Writes the identity file. Fails, and changes nothing, unless `directory` is empty.
@@ -289,9 +291,14 @@ class Store {
   // that is corrupt or unreadable is quarantined: it counts as absent, which makes its writes
   // incomplete, but is kept and read again until it is intact, replaced or freed. Renews the
   // retention of a freed blob before the first suspension, even if row_count is 0. Returns
-  // kOverloaded if too many bytes are being read.
+  // kOverloaded if too many bytes are being read, or if the disk is not free before `deadline`.
   virtual Task<Result<std::vector<Block>>> read_blocks(ShardId shard, BlobId blob,
-                                                       RowIndex first_row, RowIndex row_count) = 0;
+                                                       RowIndex first_row, RowIndex row_count,
+                                                       TimePoint deadline) = 0;
+  Task<Result<std::vector<Block>>> read_blocks(ShardId shard, BlobId blob, RowIndex first_row,
+                                               RowIndex row_count) {
+    return read_blocks(shard, blob, first_row, row_count, kNoDeadline);
+  }
   // Like read_blocks, but returns the blocks unverified, as results of File::map_cached_range. The
   // result is empty unless all requested rows are present and cached.
   virtual std::vector<StoredRun> map_cached_blocks(ShardId shard, BlobId blob, RowIndex first_row,
@@ -321,6 +328,18 @@ class Store {
   template <class Step>
   IndexStep<Step> run_lookups(Step step) {
     return {get_step_runner(), std::move(step)};
+  }
+  // Like run_lookups, for a `step` that returns a Result. After `deadline`, it starts no read of
+  // the index and returns kOverloaded.
+  template <class Step>
+  auto run_lookups_before(Runtime& runtime, TimePoint deadline, Step step) {
+    auto checked_step = [&runtime, deadline,
+                         step = std::move(step)]() -> std::invoke_result_t<Step&> {
+      if (runtime.get_time() > deadline) return make_expired_read_error();
+      return step();
+    };
+    return IndexStep<decltype(checked_step)>(get_step_runner(), std::move(checked_step),
+                                             StepOrder::kQueued);
   }
   // Each runs one lookup as a step.
   auto fetch_write(ShardId shard, WriteId id) {

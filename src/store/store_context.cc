@@ -8,10 +8,11 @@ namespace {
 
 // Appends the intact blocks of `extent` to `blocks`, and records the outcome in the index.
 Task<Status> read_extent(StoreContext& context, ShardId shard, BlobId blob, Extent extent,
-                         ReadMode mode, std::vector<Block>& blocks) {
+                         ReadMode mode, TimePoint deadline, std::vector<Block>& blocks) {
   const TimePoint start_time = context.runtime.get_time();
   const Result<Buffer> bytes = co_await context.files.read_range(
-      extent.segment, extent.offset, extent.rows.get_stored_size(), mode);
+      extent.segment, extent.offset, extent.rows.get_stored_size(), mode, deadline);
+  if (has_error_code(bytes, ErrorCode::kOverloaded)) co_return Failure(bytes.error());
   context.reads.record_completion(start_time, context.runtime.get_time());
   if (has_error_code(bytes, ErrorCode::kUnavailable)) co_return Failure(bytes.error());
   DecodedExtent decoded =
@@ -73,7 +74,8 @@ StoreContext::StoreContext(Runtime& store_runtime, const StoreLayout& layout,
 }
 
 Task<Result<std::vector<Block>>> StoreContext::read_extents(ShardId shard, BlobId blob,
-                                                            ExtentList extents, ReadMode mode) {
+                                                            ExtentList extents, ReadMode mode,
+                                                            TimePoint deadline) {
   const PinnedExtents pin = retained_blobs.pin_extents(std::move(extents));
   std::uint64_t size = 0;
   for (const Extent& extent : pin.get_extents()) size += extent.rows.get_stored_size();
@@ -81,13 +83,15 @@ Task<Result<std::vector<Block>>> StoreContext::read_extents(ShardId shard, BlobI
   std::vector<Block> blocks;
   for (const Extent& extent : pin.get_extents()) {
     if (!extent.is_quarantined()) {
-      DODECA_CO_RETURN_IF_ERROR(co_await read_extent(*this, shard, blob, extent, mode, blocks));
+      DODECA_CO_RETURN_IF_ERROR(
+          co_await read_extent(*this, shard, blob, extent, mode, deadline, blocks));
       continue;
     }
     // One bad sector fails a whole read, and the page cache can hide it.
     for (RowIndex row = extent.rows.first_row; row < extent.rows.get_end_row(); ++row) {
-      DODECA_CO_RETURN_IF_ERROR(co_await read_extent(
-          *this, shard, blob, extent.get_slice(row, row + 1), ReadMode::kRecheck, blocks));
+      DODECA_CO_RETURN_IF_ERROR(co_await read_extent(*this, shard, blob,
+                                                     extent.get_slice(row, row + 1),
+                                                     ReadMode::kRecheck, deadline, blocks));
     }
     std::ranges::sort(blocks, {}, &Block::row);
   }

@@ -15,7 +15,8 @@ struct StoreContext {
   // Reads `extents` of a blob, and returns the intact blocks by ascending row. It quarantines the
   // other rows, and restores the quarantined ones that are intact on the disk.
   Task<Result<std::vector<Block>>> read_extents(ShardId shard, BlobId blob, ExtentList extents,
-                                                ReadMode mode = ReadMode::kCached);
+                                                ReadMode mode = ReadMode::kCached,
+                                                TimePoint deadline = kNoDeadline);
   // See SegmentFiles::read_range.
   Task<Result<Buffer>> read_range(SegmentId segment, std::uint64_t offset, std::size_t size,
                                   ReadMode mode);

@@ -4,7 +4,7 @@ import subprocess
 from pathlib import Path
 
 from harness.cluster import DODECA_PATH
-from support.observed_cluster import EXIT_FAILURE, ObservedCluster
+from support.observed_cluster import EXIT_FAILURE, ObservedCluster, list_health_codes
 
 REBUILD_MESSAGE = "rebuilding the index from the log"
 
@@ -27,6 +27,7 @@ def test_one_unreadable_index_is_rebuilt(cluster: ObservedCluster) -> None:
     cluster.control_processes("start", node)
     cluster.verify_full_redundancy()
     assert REBUILD_MESSAGE in cluster.read_log(node)
+    cluster.wait_for_status(lambda status: "DISK_ERRORS" in list_health_codes(status), "a warning")
 
 
 def test_transient_error_on_all_nodes_discards_no_index(cluster: ObservedCluster) -> None:

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "common/time.h"
@@ -26,6 +27,8 @@ class SimulatedDevice {
   // Returns the time at which the request completes. A cancellation does not remove it.
   TimePoint enqueue_request(const DeviceModel& model, TimePoint now, const DeviceRequest& request);
 
+  // Returns how long a request that arrives at `now` waits for its start.
+  Duration get_wait_duration(TimePoint now) const { return std::max(idle_time_, now) - now; }
   std::uint64_t get_seek_count() const { return seek_count_; }
   Duration get_busy_duration() const { return busy_duration_; }
 

@@ -45,6 +45,11 @@ class SimulatedDisk::SimulatedFile final : public File {
         runtime_, [file = *this, offset, size] { return file.apply_read(offset, size); },
         DeviceRequest{content_.get(), offset, size});
   }
+  Task<Result<Buffer>> read_before(std::uint64_t offset, std::size_t size,
+                                   TimePoint deadline) override {
+    if (!disk_.options_.device || deadline == kNoDeadline) return read(offset, size);
+    return run_expiring_read(*this, offset, size, deadline);
+  }
   Task<Result<Buffer>> read_uncached(std::uint64_t offset, std::size_t size) override {
     return disk_.run_operation(
         runtime_,
@@ -92,6 +97,16 @@ class SimulatedDisk::SimulatedFile final : public File {
   }
 
  private:
+  // The device's queue is in the order of arrival, so the start of the read is known at once.
+  static Task<Result<Buffer>> run_expiring_read(SimulatedFile file, std::uint64_t offset,
+                                                std::size_t size, TimePoint deadline) {
+    const Duration wait_duration =
+        file.disk_.device_.get_wait_duration(file.disk_.simulator_.get_time());
+    if (file.runtime_.get_time() + wait_duration <= deadline)
+      co_return co_await file.read(offset, size);
+    co_await file.runtime_.sleep_for(wait_duration);
+    co_return make_expired_read_error();
+  }
   static Task<Status> run_write(SimulatedFile file, std::uint64_t offset, Buffer data,
                                 Durability durability) {
     const Status status = co_await file.disk_.run_operation(
@@ -129,6 +144,11 @@ class SimulatedDisk::SimulatedFile final : public File {
   }
   Status apply_write(std::uint64_t offset, std::string_view bytes) const {
     DODECA_RETURN_IF_ERROR(check_growth(offset + bytes.size()));
+    // Linux reads a page before it changes a part of it.
+    for (const std::uint64_t boundary : {offset, offset + bytes.size()}) {
+      if (boundary % kPageSize != 0 && !content_->is_range_readable(boundary, 1))
+        return make_error(ErrorCode::kIoError, "write offset={}: bad sector", boundary);
+    }
     Status status = disk_.inject_failure(disk_.options_.write_failure_probability, "write");
     if (!status)
       bytes = bytes.substr(0, disk_.simulator_.get_random().draw_below(bytes.size() + 1));

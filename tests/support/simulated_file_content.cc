@@ -47,6 +47,7 @@ void SimulatedFileContent::write_bytes(std::uint64_t offset, std::string_view by
       bytes.copy(page->data() + offset % kPageSize, length);
     }
     replace_page(offset / kPageSize, std::move(page));
+    unreadable_pages_.erase(offset / kPageSize);
     bytes.remove_prefix(length);
     offset += length;
   }
@@ -62,6 +63,8 @@ void SimulatedFileContent::resize_content(std::uint64_t size) {
     }
     replace_page(index, std::move(page));
   }
+  unreadable_pages_.erase(unreadable_pages_.lower_bound(round_up_to_page(size) / kPageSize),
+                          unreadable_pages_.end());
   set_size(size);
 }
 
@@ -132,7 +135,6 @@ std::shared_ptr<SimulatedFileContent::Page> SimulatedFileContent::copy_page(
 }
 
 void SimulatedFileContent::replace_page(std::size_t page_index, PagePointer page) {
-  unreadable_pages_.erase(page_index);
   page_undo_logs_[page_index].push_back(
       {++version_, std::exchange(pages_[page_index], std::move(page))});
 }

@@ -15,6 +15,8 @@ namespace dodeca {
 namespace {
 
 constexpr Duration kAuditArrivalTimeout = 3s;
+// Leaves time for the disk's read and for the transfer of the request and the response.
+constexpr Duration kMaxReadDelay = kReadRequestTimeout - 1s;
 
 struct FirstRows : BlockRange {
   // The range is small and lies in other slots, so a read from this disk would probably be wasted.
@@ -191,9 +193,11 @@ Task<> PieceService::repair_for_writer(ShardId id, WriteRecord&& record,
 }
 
 Task<Result<GetTagResponse>> PieceService::handle_request(const GetTagRequest& request) {
+  Runtime& runtime = connection_.get_runtime();
+  const TimePoint deadline = runtime.get_time() + kMaxReadDelay;
   DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
-  Result<KeyState> state = co_await store_.run_lookups(
-      [&] { return store_.find_key_state(request.header.shard, request.key); });
+  Result<KeyState> state = co_await store_.run_lookups_before(
+      runtime, deadline, [&] { return store_.find_key_state(request.header.shard, request.key); });
   const Result<ShardState*> shard = table_.check_fence(request.header);
   DODECA_CO_RETURN_IF_ERROR(shard);
   DODECA_CO_RETURN_IF_ERROR(state);
@@ -202,8 +206,12 @@ Task<Result<GetTagResponse>> PieceService::handle_request(const GetTagRequest& r
 }
 
 Task<Result<ReadResponse>> PieceService::handle_request(const ReadRequest& request) {
+  Runtime& runtime = connection_.get_runtime();
+  const TimePoint deadline = runtime.get_time() + kMaxReadDelay;
   DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
-  auto write = co_await store_.fetch_highest_version(request.header.shard, request.key);
+  auto write = co_await store_.run_lookups_before(runtime, deadline, [&] {
+    return store_.find_highest_version(request.header.shard, request.key);
+  });
   const Result<ShardState*> shard = table_.check_fence(request.header);
   DODECA_CO_RETURN_IF_ERROR(shard);
   DODECA_CO_RETURN_IF_ERROR(write);
@@ -218,7 +226,8 @@ Task<Result<ReadResponse>> PieceService::handle_request(const ReadRequest& reque
   }
   if (rows && !rows->is_optional && response.stored_runs.empty()) {
     auto blocks = co_await store_.read_blocks(request.header.shard, rows->blob.id, rows->first_row,
-                                              rows->row_count);
+                                              rows->row_count, deadline);
+    if (has_error_code(blocks, ErrorCode::kOverloaded)) co_return Failure(blocks.error());
     if (blocks) response.blocks = std::move(*blocks);
     if (response.blocks.size() < rows->row_count) response.has_pieces = false;
   }
@@ -228,6 +237,7 @@ Task<Result<ReadResponse>> PieceService::handle_request(const ReadRequest& reque
 }
 
 Task<Result<GetBlocksResponse>> PieceService::handle_request(GetBlocksRequest request) {
+  const TimePoint deadline = connection_.get_runtime().get_time() + kMaxReadDelay;
   if (request.row_count > kMaxBlocksPerMessage) {
     co_return make_error(ErrorCode::kInvalidArgument, "row_count={} exceeds {}", request.row_count,
                          kMaxBlocksPerMessage);
@@ -240,7 +250,7 @@ Task<Result<GetBlocksResponse>> PieceService::handle_request(GetBlocksRequest re
     if (!runs.empty()) co_return GetBlocksResponse{.stored_runs = std::move(runs)};
   }
   auto blocks = co_await store_.read_blocks(request.header.shard, request.blob, request.first_row,
-                                            request.row_count);
+                                            request.row_count, deadline);
   DODECA_CO_RETURN_IF_ERROR(blocks);
   co_return GetBlocksResponse{std::move(*blocks)};
 }

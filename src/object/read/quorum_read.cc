@@ -231,7 +231,7 @@ Task<Result<ReadResult>> read_under_route(ReadContext& context, const GroupRoute
     ReadAttempt attempt(context, route, parameters);
     Result<ReadResult> result = co_await attempt.run();
     const std::optional<Tag> tag = attempt.get_undecodable_tag();
-    if (!tag) co_return result;
+    if (!tag || has_error_code(result, ErrorCode::kOverloaded)) co_return result;
     if (tag == previous_tag || context.connection.get_runtime().get_time() >= parameters.deadline) {
       co_return make_error(ErrorCode::kUnavailable, "cannot decode the latest version: {}",
                            result.error().message);

@@ -9,8 +9,6 @@
 
 namespace dodeca {
 
-inline constexpr Duration kReadRequestTimeout = 10s;
-
 struct RetainerRegistry;
 
 // What the reads of one client share.

@@ -204,7 +204,11 @@ class LinuxFile final : public File {
   const OpenFile& get_open_file() const { return *file_; }
 
   Task<Result<Buffer>> read(std::uint64_t offset, std::size_t size) override {
-    return read_range(workers_, file_, offset, size);
+    return read_before(offset, size, kNoDeadline);
+  }
+  Task<Result<Buffer>> read_before(std::uint64_t offset, std::size_t size,
+                                   TimePoint deadline) override {
+    return read_range(workers_, file_, offset, size, deadline);
   }
   Task<Result<Buffer>> read_uncached(std::uint64_t offset, std::size_t size) override {
     return workers_.verifiers.run_function(
@@ -251,7 +255,8 @@ class LinuxFile final : public File {
 
  private:
   static Task<Result<Buffer>> read_range(DiskWorkers& workers, std::shared_ptr<const OpenFile> file,
-                                         std::uint64_t offset, std::size_t size) {
+                                         std::uint64_t offset, std::size_t size,
+                                         TimePoint deadline) {
     Buffer buffer = Buffer::allocate(size);
     std::size_t cached_size = 0;
     if (size <= kMaxInlineReadBytes) {
@@ -266,9 +271,11 @@ class LinuxFile final : public File {
           std::max<ssize_t>(preadv2(file->descriptor.get(), &vector, 1, offset, RWF_NOWAIT), 0);
       if (cached_size == size) co_return buffer;
     }
-    co_return co_await workers.readers.run_function([file, offset, buffer, cached_size] {
-      return file->read_remainder(offset, buffer, cached_size);
-    });
+    co_return co_await workers.readers.run_function(
+        [file, offset, buffer, cached_size, deadline]() -> Result<Buffer> {
+          if (std::chrono::steady_clock::now() > deadline) return make_expired_read_error();
+          return file->read_remainder(offset, buffer, cached_size);
+        });
   }
 
   DiskWorkers& workers_;

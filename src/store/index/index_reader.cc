@@ -19,7 +19,10 @@ bool is_miss(const Error& error) { return error.code == ErrorCode::kUnavailable;
 }  // namespace
 
 IndexReader::IndexReader(Index& index, FailureLatch& failure)
-    : index_(index), failure_(failure), read_slots_(std::make_shared<Semaphore>(kMaxReadCount)) {}
+    : index_(index),
+      failure_(failure),
+      read_slots_(std::make_shared<Semaphore>(kMaxReadCount)),
+      queued_step_slots_(std::make_shared<Semaphore>(kMaxReadCount)) {}
 
 bool IndexReader::try_step(const std::function<void()>& step) { return run_step(step, nullptr); }
 
@@ -35,8 +38,19 @@ bool IndexReader::run_step(const std::function<void()>& step,
   return get_miss_count() == 0;
 }
 
-Task<> IndexReader::finish_step(std::function<void()> step) {
+Task<> IndexReader::finish_step(std::function<void()> step, StepOrder order) {
+  if (order == StepOrder::kQueued) return run_queued_step(std::move(step), queued_step_slots_);
   return repeat_step(std::move(step), read_slots_, [] {});
+}
+
+Task<> IndexReader::run_queued_step(std::function<void()> step,
+                                    std::shared_ptr<Semaphore> step_slots) {
+  std::optional<Semaphore::Permit> permit = step_slots->try_acquire();
+  if (!permit) {
+    permit = co_await step_slots->acquire();
+    if (try_step(step)) co_return;
+  }
+  co_await finish_step(std::move(step), StepOrder::kImmediate);
 }
 
 Task<> IndexReader::finish_urgent_step(std::function<void()> step,

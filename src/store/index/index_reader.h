@@ -24,7 +24,7 @@ class IndexReader final : public IndexStepRunner {
 
   bool try_step(const std::function<void()>& step) override;
   // Until the next step or write-back, the reads of the last run can be repeated without a miss.
-  Task<> finish_step(std::function<void()> step) override;
+  Task<> finish_step(std::function<void()> step, StepOrder order) override;
   // The same for the step that all mutations wait for. Its reads overtake those of other steps, and
   // it calls `on_progress` after each one.
   Task<> finish_urgent_step(std::function<void()> step, std::function<void()> on_progress);
@@ -59,6 +59,7 @@ class IndexReader final : public IndexStepRunner {
   bool run_step(const std::function<void()>& step, std::shared_ptr<const ReadSet> read_set);
   Task<> repeat_step(std::function<void()> step, std::shared_ptr<Semaphore> read_slots,
                      std::function<void()> on_progress);
+  Task<> run_queued_step(std::function<void()> step, std::shared_ptr<Semaphore> step_slots);
   Task<> load_misses(ReadSet& read_set);
   // Each takes its work from the end of a list that it shares with concurrent calls.
   Task<> load_keys(ReadSet& read_set, std::vector<std::string>& keys);
@@ -69,6 +70,7 @@ class IndexReader final : public IndexStepRunner {
   FailureLatch& failure_;
   // Shared, because a step can be cancelled after the store is destroyed.
   std::shared_ptr<Semaphore> read_slots_;
+  std::shared_ptr<Semaphore> queued_step_slots_;
   bool is_in_step_ = false;
   std::shared_ptr<const ReadSet> read_set_;  // Of the latest run. May be null.
   std::vector<std::string> missed_keys_;

@@ -202,10 +202,11 @@ void IndexTables::request_index_compaction(std::uint64_t min_flushed_bytes) {
     index->request_compaction(min_flushed_bytes);
 }
 
-Task<Result<std::uint64_t>> IndexTables::verify_next_index_file(std::uint64_t& file_number) {
+Task<Result<std::uint64_t>> IndexTables::verify_next_index_file(std::uint64_t& file_number,
+                                                                std::uint64_t& last_file_number) {
   auto* index = dynamic_cast<CompactableIndex*>(index_.get());
   if (index == nullptr) co_return 0;
-  co_return co_await index->verify_next_file(file_number);
+  co_return co_await index->verify_next_file(file_number, last_file_number);
 }
 
 bool IndexTables::is_flush_due(std::uint64_t max_log_bytes) const {

@@ -74,7 +74,8 @@ class IndexTables {
   // See CompactableIndex::request_compaction. Does nothing for another kind of index.
   void request_index_compaction(std::uint64_t min_flushed_bytes);
   // See CompactableIndex::verify_next_file. Another kind of index has no files.
-  Task<Result<std::uint64_t>> verify_next_index_file(std::uint64_t& file_number);
+  Task<Result<std::uint64_t>> verify_next_index_file(std::uint64_t& file_number,
+                                                     std::uint64_t& last_file_number);
 
   IndexReader reader;
   IndexHeader index_header;

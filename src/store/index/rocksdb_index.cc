@@ -180,6 +180,14 @@ std::optional<rocksdb::LiveFileMetaData> find_live_file(rocksdb::DB& database,
   return std::ranges::min(files, {}, &rocksdb::LiveFileMetaData::file_number);
 }
 
+std::uint64_t get_last_file_number(rocksdb::DB& database) {
+  std::vector<rocksdb::LiveFileMetaData> files;
+  database.GetLiveFilesMetaData(&files);
+  std::uint64_t number = 0;
+  for (const rocksdb::LiveFileMetaData& file : files) number = std::max(number, file.file_number);
+  return number;
+}
+
 // A batch that RocksDB may not have yet. Reads see it on top of the database.
 class PendingBatch {
  public:
@@ -349,10 +357,15 @@ class RocksdbIndex final : public CompactableIndex {
     if (!std::exchange(is_compacting_, true)) tasks_.spawn(run_compaction(min_flushed_bytes));
   }
 
-  Task<Result<std::uint64_t>> verify_next_file(std::uint64_t& file_number) override {
+  Task<Result<std::uint64_t>> verify_next_file(std::uint64_t& file_number,
+                                               std::uint64_t& last_file_number) override {
+    if (last_file_number == 0) {
+      last_file_number =
+          co_await readers_.run_function([this] { return get_last_file_number(*database_); });
+    }
     const auto file = co_await readers_.run_function(
         [this, file_number] { return find_live_file(*database_, file_number + 1); });
-    if (!file) co_return 0;
+    if (!file || file->file_number > last_file_number) co_return 0;
     DODECA_CO_RETURN_IF_ERROR(
         co_await readers_.run_function([this, file] { return verify_live_file(*file); }));
     file_number = file->file_number;

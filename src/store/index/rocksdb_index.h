@@ -12,8 +12,10 @@ class CompactableIndex : public Index {
   // system must have room for a copy of the index.
   virtual void request_compaction(std::uint64_t min_flushed_bytes) = 0;
   // Verifies the checksums of the first table file above `file_number` on the disk, bypassing the
-  // caches. Advances `file_number` and returns the file's size, or 0 after the last file.
-  virtual Task<Result<std::uint64_t>> verify_next_file(std::uint64_t& file_number) = 0;
+  // caches. Advances `file_number` and returns the file's size, or 0 after `last_file_number`. If
+  // that is 0, it is first set to the number of the newest file.
+  virtual Task<Result<std::uint64_t>> verify_next_file(std::uint64_t& file_number,
+                                                       std::uint64_t& last_file_number) = 0;
 };
 
 // An IndexOpener, which opens or creates a RocksDB database as a CompactableIndex.

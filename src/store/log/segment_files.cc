@@ -89,17 +89,20 @@ Task<Result<std::shared_ptr<File>>> SegmentFiles::open_segment(SegmentId segment
 }
 
 Task<Result<std::shared_ptr<File>>> SegmentFiles::create_file(std::string name) {
-  DODECA_CO_RETURN_IF_ERROR(verify_directory());
-  auto file = co_await layout_.get_log_directory().open_file(std::move(name), OpenMode::kCreateNew);
-  DODECA_CO_RETURN_IF_ERROR(file);
-  // The journal can restore the bytes of a segment, but not its inode.
-  Status status = co_await (*file)->sync();
-  if (status) status = co_await layout_.get_log_directory().sync();
-  if (!status) {
+  constexpr int kMaxAttemptCount = 8;
+  for (int attempt_count = 1;; ++attempt_count) {
+    DODECA_CO_RETURN_IF_ERROR(verify_directory());
+    auto file = co_await layout_.get_log_directory().open_file(name, OpenMode::kCreateNew);
+    DODECA_CO_RETURN_IF_ERROR(file);
+    // The journal can restore the bytes of a segment, but not its inode.
+    Status status = co_await (*file)->sync();
+    // A failure would close the other files that the same program has removed.
+    if (!status && has_lost_path(**file) && attempt_count < kMaxAttemptCount) continue;
+    if (status) status = co_await layout_.get_log_directory().sync();
+    if (status) co_return file;
     co_return make_error(ErrorCode::kIoError, "cannot make a new file durable: {}",
                          status.error().message);
   }
-  co_return file;
 }
 
 Task<Result<std::shared_ptr<File>>> SegmentFiles::create_segment(SegmentId segment) {
@@ -157,7 +160,7 @@ Task<Status> SegmentFiles::confirm_skip(Error error) {
 }
 
 Task<Result<Buffer>> SegmentFiles::read_range(SegmentId segment, std::uint64_t offset,
-                                              std::size_t size, ReadMode mode) {
+                                              std::size_t size, ReadMode mode, TimePoint deadline) {
   if (missing_segments_.contains(segment)) co_return Buffer();
   const auto file = co_await open_segment(segment);
   if (has_error_code(file, ErrorCode::kNotFound)) co_return Buffer();
@@ -166,12 +169,13 @@ Task<Result<Buffer>> SegmentFiles::read_range(SegmentId segment, std::uint64_t o
   if (mode == ReadMode::kCached && layout_.is_on_slow_tier(segment)) {
     const std::size_t long_size = read_ahead_.plan_read(segment, offset, size);
     Result<Buffer> run;
-    if (long_size > size) run = co_await (*file)->read(offset, long_size);
+    if (long_size > size) run = co_await (*file)->read_before(offset, long_size, deadline);
+    if (has_error_code(run, ErrorCode::kOverloaded)) co_return run;
     // A copy frees the rest. A failure may belong to a later range.
     if (run && run->size() >= size) co_return Buffer::copy_from(run->get_view().substr(0, size));
   }
   Result<Buffer> bytes =
-      co_await (mode == ReadMode::kCached ? (*file)->read(offset, size)
+      co_await (mode == ReadMode::kCached ? (*file)->read_before(offset, size, deadline)
                                           : (*file)->read_uncached(offset, size));
   read_error_count_ += mode != ReadMode::kRecheck && has_error_code(bytes, ErrorCode::kIoError);
   co_return bytes;

@@ -61,7 +61,7 @@ class SegmentFiles {
   // Returns fewer than `size` bytes if the file is missing or short. kUnavailable says nothing
   // about the stored bytes, and any other error means that they are unreadable.
   Task<Result<Buffer>> read_range(SegmentId segment, std::uint64_t offset, std::size_t size,
-                                  ReadMode mode);
+                                  ReadMode mode, TimePoint deadline = kNoDeadline);
   // If another program has removed or replaced the open file of `segment`, finds all open files to
   // which that has happened. They stay open until remove_segment, because their bytes end with
   // that.

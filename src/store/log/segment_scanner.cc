@@ -111,6 +111,29 @@ Task<Result<Buffer>> SegmentScanner::read_file(std::uint64_t offset, std::uint64
   co_return Buffer(std::move(content));
 }
 
+// The kernel first reads each page of which a write covers only a part, even at the end of a file.
+Task<Status> SegmentScanner::overwrite_range(std::uint64_t offset, BufferChain bytes) {
+  const Status status = co_await file_->write(offset, bytes, Durability::kBuffered);
+  if (!has_error_code(status, ErrorCode::kIoError)) co_return status;
+  const Result<std::uint64_t> old_size = co_await file_->get_size();
+  DODECA_CO_RETURN_IF_ERROR(old_size);
+  const std::uint64_t end_offset = offset + get_total_size(bytes);
+  const std::uint64_t first_page_offset = offset / kPageSize * kPageSize;
+  std::string pages(round_up_to_page(end_offset) - first_page_offset, '\0');
+  for (const std::uint64_t position : {std::uint64_t{0}, pages.size() - kPageSize}) {
+    const auto page =
+        co_await read_file(first_page_offset + position, kPageSize, ReadMode::kCached);
+    DODECA_CO_RETURN_IF_ERROR(page);
+    pages.replace(position, page->size(), page->get_view());
+  }
+  if (!has_unreadable_pages_) co_return status;
+  pages.replace(offset - first_page_offset, end_offset - offset, join_buffers(bytes).get_view());
+  const Buffer content(std::move(pages));
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await file_->write(first_page_offset, {content}, Durability::kBuffered));
+  co_return co_await file_->truncate(std::max(*old_size, end_offset));
+}
+
 Task<Result<DecodedExtent>> SegmentScanner::verify_blocks(const ScannedRecord& scanned) {
   DecodedExtent result;
   for (const Extent& extent : locate_blocks(scanned.record, scanned.location)) {

@@ -36,6 +36,10 @@ class SegmentScanner {
   // Returns the blocks of `scanned` by whether they are intact. The field `blocks` stays empty.
   Task<Result<DecodedExtent>> verify_blocks(const ScannedRecord& scanned);
 
+  // A buffered write. If it covers a part of an unreadable page, zeros replace the rest of that
+  // page, under the conditions of ScanOptions::skips_unreadable_pages.
+  Task<Status> overwrite_range(std::uint64_t offset, BufferChain bytes);
+
   File& get_file() const { return *file_; }
   std::uint64_t get_file_size() const { return file_size_; }
   std::uint64_t get_offset() const { return offset_; }  // Of the next record.

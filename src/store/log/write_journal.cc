@@ -59,11 +59,11 @@ JournalEntries decode_entries(const Buffer& content, std::uint64_t nonce) {
   return entries;
 }
 
-Task<Status> restore_range(File& file, std::uint64_t offset, BufferChain bytes) {
-  const Status status = co_await file.write(offset, bytes, Durability::kBuffered);
+Task<Status> restore_range(SegmentScanner& scanner, std::uint64_t offset, BufferChain bytes) {
+  const Status status = co_await scanner.overwrite_range(offset, bytes);
   if (!has_error_code(status, ErrorCode::kNoSpace)) co_return status;
   // A full copy-on-write file system refuses even the bytes that the file has.
-  co_return co_await verify_durable_range(file, offset, join_buffers(bytes));
+  co_return co_await verify_durable_range(scanner.get_file(), offset, join_buffers(bytes));
 }
 
 // Writes also the bytes that are present: a failed sync leaves its pages readable but clean.
@@ -71,7 +71,7 @@ Task<Status> restore_segment(SegmentFiles& files, SegmentId segment, const Segme
                              std::uint64_t journal_size,
                              const WriteJournal::GapHandler& handle_gap) {
   // The scanner refuses the segment of another disk before anything is written to it.
-  const auto scanner = co_await SegmentScanner::open(files, segment, 0, kRecoveryScanOptions);
+  auto scanner = co_await SegmentScanner::open(files, segment, 0, kRecoveryScanOptions);
   if (has_error_code(scanner, ErrorCode::kNotFound)) co_return Status();
   if (!scanner) co_return co_await files.confirm_skip(scanner.error());
   // At most `journal_size` bytes were not synced, so a larger gap is damage to the segment.
@@ -88,9 +88,10 @@ Task<Status> restore_segment(SegmentFiles& files, SegmentId segment, const Segme
     }
     if (end_offset > file_size) count_rare_path("the journal extends a segment");
     file_size = std::max(file_size, end_offset);
-    DODECA_CO_RETURN_IF_ERROR(
-        co_await restore_range(scanner->get_file(), first_offset, std::move(bytes)));
+    DODECA_CO_RETURN_IF_ERROR(co_await restore_range(*scanner, first_offset, std::move(bytes)));
   }
+  // Such a page may have held blocks that the index already has.
+  if (scanner->has_unreadable_pages()) DODECA_CO_RETURN_IF_ERROR(co_await handle_gap(segment));
   co_return co_await scanner->get_file().sync();
 }
 

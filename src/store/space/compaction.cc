@@ -261,13 +261,27 @@ Task<Status> compact_segment(StoreContext& context, LogWriter& log, SegmentId se
   co_return Status();
 }
 
-Task<> compact_unlinked_segments(StoreContext& context, LogWriter& log) {
+Task<Status> compact_unlinked_segments(StoreContext& context, LogWriter& log) {
   co_await log.wait_for_queued_records();
   context.files.detect_unlinked_segments();
-  for (const SegmentId segment : context.list_live_unlinked_segments()) {
-    if (const Status status = co_await compact_segment(context, log, segment); !status)
-      log_error("cannot copy file={}: {}", format_segment_name(segment), status.error().message);
+  std::vector<SegmentId> segments;
+  std::ranges::copy(context.files.get_unlinked_segments(), std::back_inserter(segments));
+  const auto get_live_bytes = [&](SegmentId id) {
+    return context.tables.segments.get_value(id).live_bytes;
+  };
+  std::ranges::sort(segments, {}, get_live_bytes);  // The first ones need the least space.
+  Status result;
+  for (const SegmentId segment : segments) {
+    Status status;
+    if (get_live_bytes(segment) > 0) status = co_await compact_segment(context, log, segment);
+    if (status && get_live_bytes(segment) == 0)
+      status = co_await context.files.remove_segment(segment);
+    if (status) continue;
+    result = make_error(ErrorCode::kIoError, "cannot copy file={}: {}",
+                        format_segment_name(segment), status.error().message);
+    log_error("{}", result.error().message);
   }
+  co_return result;
 }
 
 Task<Status> demote_blocks(StoreContext& context, LogWriter& log, SegmentId segment,

@@ -24,7 +24,8 @@ Task<> repair_damaged_segments(StoreContext& context, LogWriter& log, std::set<S
 
 // Reads the live blocks of `segment` from the disk and quarantines the unreadable ones.
 Task<Status> discard_lost_blocks(StoreContext& context, LogWriter& log, SegmentId segment);
-// Compacts the open segments that another program has unlinked, and logs each failure.
-Task<> compact_unlinked_segments(StoreContext& context, LogWriter& log);
+// Compacts the open segments that another program has unlinked, and closes each after its copy,
+// which frees its space. Continues after a failure, and returns the last one.
+Task<Status> compact_unlinked_segments(StoreContext& context, LogWriter& log);
 
 }  // namespace dodeca::store

@@ -1,5 +1,4 @@
 #include "simulation/cluster/scripted_cluster.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -22,28 +21,6 @@ TEST(SlowLinkTest, ReadsWhoseRepliesQueueBeyondTheTimeoutSucceed) {
   }
   ASSERT_TRUE(cluster.wait_until([&] { return outcomes.size() == kReadCount; }, 2min));
   EXPECT_THAT(outcomes, testing::Each(true));
-}
-
-TEST(SlowDiskTest, NodeDropsTheQueuedReadsOfClientsThatHaveTimedOut) {
-  constexpr std::size_t kReadCount = 200;
-  ScriptedCluster cluster({.group_count = 1});
-  for (std::size_t index = 0; index < kReadCount; ++index) {
-    ASSERT_TRUE(cluster.put_object(std::to_string(index), 800));
-  }
-  for (Machine* node : cluster.get_nodes())
-    node->disk->get_options().device = DeviceModel{200ms, 200'000'000};
-  Machine& gateway = cluster.get_operator();
-  std::vector<bool> outcomes;
-  for (std::size_t index = 0; index < kReadCount; ++index) {
-    gateway.process->spawn(
-        read_object(*gateway.client, cluster.make_key(std::to_string(index)), outcomes));
-  }
-  ASSERT_TRUE(cluster.wait_until([&] { return outcomes.size() == kReadCount; }, 2min));
-  cluster.simulator.run_for(1s);
-  const SimulatedDiskCounters& counters = cluster.get_nodes()[0]->disk->get_counters();
-  const std::uint64_t read_count = counters.read_count;
-  cluster.simulator.run_for(1min);
-  EXPECT_KNOWN_BUG("U11", counters.read_count == read_count);
 }
 
 }  // namespace

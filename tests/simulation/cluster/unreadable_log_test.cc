@@ -22,12 +22,27 @@ class UnreadableLogTest : public testing::TestWithParam<std::uint64_t> {
         content.make_page_unreadable(content.get_size() - 1);
     }
   }
+  // A start that has its index reads no other segment.
+  static void add_bad_sector_to_last_segment(SimulatedDisk::Snapshot& snapshot) {
+    SimulatedFileContent* last_segment = nullptr;
+    for (auto& [name, content] : snapshot.files) {
+      if (name.starts_with("segment-") && content.get_size() > 0) last_segment = &content;
+    }
+    ASSERT_NE(last_segment, nullptr);
+    last_segment->make_page_unreadable(last_segment->get_size() - 1);
+  }
   void crash_with_bad_sectors(Machine& node, bool loses_index) {
     cluster_.crash_machine(node, CrashMode::kKill);
     SimulatedDisk::Snapshot snapshot = node.disk->take_snapshot();
-    if (loses_index) snapshot.indexes.clear();
-    add_bad_sectors(snapshot);
-    if (snapshot.slow_disk) {
+    if (loses_index) {
+      snapshot.indexes.clear();
+      add_bad_sectors(snapshot);
+    } else {
+      add_bad_sector_to_last_segment(snapshot);
+      SimulatedFileContent& journal = snapshot.files.at("log.journal");
+      journal.make_page_unreadable(journal.get_size() - 1);
+    }
+    if (loses_index && snapshot.slow_disk) {
       const auto slow_disk = std::make_shared<SimulatedDisk::Snapshot>(*snapshot.slow_disk);
       add_bad_sectors(*slow_disk);
       snapshot.slow_disk = slow_disk;
@@ -53,6 +68,28 @@ TEST_P(UnreadableLogTest, TwoNodesStartAndAreRepaired) {
   for (Machine* node : nodes) cluster_.start_machine(*node);
   ASSERT_NO_FATAL_FAILURE(check_repair());
   for (Machine* node : nodes) EXPECT_GT(node->node->get_store().get_read_error_count(), 0);
+}
+
+TEST_P(UnreadableLogTest, NodeStartsIfTheJournalRestoresAPartOfAnUnreadablePage) {
+  Machine& node = *cluster_.get_nodes()[0];
+  cluster_.crash_machine(node, CrashMode::kKill);
+  SimulatedDisk::Snapshot snapshot = node.disk->take_snapshot();
+  add_bad_sector_to_last_segment(snapshot);
+  cluster_.replace_disk(node, snapshot);
+  cluster_.simulator.run_for(10s);
+  cluster_.start_machine(node);
+  check_repair();
+}
+
+TEST_P(UnreadableLogTest, NodeStartsWithAnUnreadableOwnerFile) {
+  Machine& node = *cluster_.get_nodes()[0];
+  cluster_.crash_machine(node, CrashMode::kKill);
+  SimulatedDisk::Snapshot snapshot = node.disk->take_snapshot();
+  snapshot.files.at("owner").make_page_unreadable(0);
+  cluster_.replace_disk(node, snapshot);
+  cluster_.simulator.run_for(10s);
+  cluster_.start_machine(node);
+  check_repair();
 }
 
 TEST_P(UnreadableLogTest, FiveNodesExitInsteadOfSkippingTheirRecords) {

@@ -15,6 +15,10 @@ class FullFile final : public File {
   Task<Result<Buffer>> read(std::uint64_t offset, std::size_t size) override {
     co_return cached_.get_slice(offset, size);
   }
+  Task<Result<Buffer>> read_before(std::uint64_t offset, std::size_t size,
+                                   TimePoint /*deadline*/) override {
+    return read(offset, size);
+  }
   Task<Result<Buffer>> read_uncached(std::uint64_t offset, std::size_t size) override {
     co_return durable_.get_slice(offset, size);
   }
@@ -41,6 +45,14 @@ TEST_F(DiskFaultTest, RefusedRewriteSucceedsOnlyIfTheDiskHasTheBytes) {
   EXPECT_TRUE(run_task(rewrite_file_tail(synced_file, 0)));
   FullFile unsynced_file("record", std::string(6, '\0'));
   EXPECT_TRUE(has_error_code(run_task(rewrite_file_tail(unsynced_file, 0)), ErrorCode::kNoSpace));
+}
+
+TEST_F(DiskFaultTest, ReaderThreadDropsAnExpiredRead) {
+  constexpr std::size_t kSize = 8 << 20;  // Too large for the event loop.
+  const std::shared_ptr<File> file = create_file("data");
+  EXPECT_TRUE(run_task(file->read_before(0, kSize, runtime_->get_time() + 1h)));
+  EXPECT_TRUE(has_error_code(run_task(file->read_before(0, kSize, runtime_->get_time() - 1ms)),
+                             ErrorCode::kOverloaded));
 }
 
 Task<> count_finished_open(Directory& directory, int& finished_count) {

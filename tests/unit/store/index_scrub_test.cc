@@ -44,5 +44,22 @@ TEST_F(IndexScrubTest, FindsACorruptFileWhoseBlocksAreCached) {
   EXPECT_EQ(run_task(store_->read_blocks(kShard, record.id, 0, 2)).value(), blocks);
 }
 
+TEST_F(IndexScrubTest, PassEndsWhileTheIndexWritesAFileInEachStep) {
+  ASSERT_TRUE(run_task(format_store(*directory_, kIdentity)));
+  reopen_store();
+  ScrubCursor cursor;
+  for (std::uint64_t number = 1;; ++number) {
+    ASSERT_LT(number, 40);
+    const WriteRecord record = make_write(number, "key", WriteState::kSaved, 2);
+    ASSERT_TRUE(run_task(store_->put_write(kShard, record, {}, WritePriority::kClient)));
+    ASSERT_TRUE(run_task(store_->flush_index()));
+    std::uint64_t size = 0;
+    do {
+      size = run_task(store_->scrub_next_range(cursor, 1 << 20)).value();
+    } while (size > 0 && cursor.index_file_number == 0);
+    if (size == 0) break;
+  }
+}
+
 }  // namespace
 }  // namespace dodeca

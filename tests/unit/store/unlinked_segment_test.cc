@@ -1,4 +1,7 @@
+#include <thread>
+
 #include "simulated_store.h"
+#include "store/log/segment_files.h"
 #include "support/linux_disk_fixture.h"
 
 namespace dodeca {
@@ -82,9 +85,41 @@ TEST_F(UnlinkedSegmentTest, WriteAfterARenameOfTheActiveSegmentSurvivesACrash) {
   EXPECT_EQ(run_task(store_->read_blocks(kShard, records_.back().id, 0, 2)).value().size(), 2);
 }
 
+Task<> create_segment(store::SegmentFiles& files, store::SegmentId segment, Status& status) {
+  status = (co_await files.create_segment(segment)).map([](const auto& /*file*/) {});
+}
+
+TEST_F(UnlinkedSegmentTest, CreationIsRepeatedIfTheFileIsRemovedBeforeItsSync) {
+  constexpr store::SegmentId kSegment{1000};
+  store::SegmentFiles files({directory_.get(), kIdentity});
+  ASSERT_TRUE(run_task(files.open_identity_files()));
+  Status status;
+  TaskScope creation;
+  creation.spawn(create_segment(files, kSegment, status));
+  // Another thread opens the file, and only the event loop starts the sync.
+  const std::filesystem::path path = path_ / store::format_segment_name(kSegment);
+  while (!std::filesystem::remove(path)) std::this_thread::yield();
+  run_task(creation.join_all());
+  EXPECT_TRUE(status);
+  EXPECT_TRUE(std::filesystem::exists(path));
+}
+
 TEST_F(UnlinkedSegmentTest, CloseCopiesTheSegments) {
   remove_segments();
   check_records_after_restart();
+}
+
+// Otherwise the copies would need the space of all segments twice.
+TEST_F(UnlinkedSegmentTest, CloseFreesTheSpaceOfTheCopiedSegments) {
+  ASSERT_GT(list_segment_names().size(), 2);
+  remove_segments();
+  ASSERT_TRUE(run_task(store_->close()));
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    std::error_code error;
+    const std::string target = std::filesystem::read_symlink(entry.path(), error);
+    EXPECT_FALSE(target.starts_with((path_ / "segment-").string()) && target.ends_with("(deleted)"))
+        << target;
+  }
 }
 
 TEST_F(UnlinkedSegmentTest, DiskCheckOfAnIdleStoreCopiesTheSegments) {
