@@ -15,7 +15,9 @@ ClusterConnection::ClusterConnection(Runtime& runtime, ConnectionOptions options
                     std::move(options.read_added_monitors)),
       majority_probe_(runtime, rpc_client_, map_history_, subscription_),
       leader_client_(runtime, rpc_client_, map_history_, subscription_),
-      write_flow_control_(std::make_shared<WriteFlowControl>(runtime, rpc_client_)) {}
+      write_flow_control_(std::make_shared<WriteFlowControl>(runtime, rpc_client_)) {
+  if (!options.defers_subscription) start_subscription();
+}
 
 Task<Status> ClusterConnection::fetch_epoch(Epoch epoch, TimePoint deadline,
                                             std::optional<Address> peer) {

@@ -16,6 +16,7 @@ struct ConnectionOptions {
   AddedMonitorSource read_added_monitors;  // May be empty.
   // Makes refresh_map fail unless the nodes confirm the monitors. See GetEpochRequest.
   bool needs_node_confirmation = false;
+  bool defers_subscription = false;  // Until start_subscription.
 };
 
 // One thread's access to a cluster: RPC, the subscription to the map, and the monitor leader.
@@ -23,6 +24,9 @@ class ClusterConnection {
  public:
   // Subscribes to the map in the background. `runtime` must outlive the connection.
   ClusterConnection(Runtime& runtime, ConnectionOptions options);
+
+  // Requires: `defers_subscription` was set. Call it once.
+  void start_subscription() { subscription_.start_polling(); }
 
   Runtime& get_runtime() { return runtime_; }
   RpcClient& get_rpc_client() { return rpc_client_; }

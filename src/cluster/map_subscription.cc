@@ -37,7 +37,10 @@ MapSubscription::MapSubscription(Runtime& runtime, RpcClient& rpc_client, MapHis
       history_(history),
       initial_monitors_(std::move(initial_monitors)),
       read_added_monitors_(std::move(read_added_monitors)),
-      monitor_index_(runtime.generate_random() >> 32) {
+      monitor_index_(runtime.generate_random() >> 32) {}
+
+void MapSubscription::start_polling() {
+  is_polling_ = true;
   scope_.spawn(poll_monitors());
 }
 
@@ -115,6 +118,7 @@ Task<> MapSubscription::poll_monitors() {
 
 // Every monitor of the map may have been replaced. The configured ones or the nodes know by whom.
 void MapSubscription::search_newer_map() {
+  if (!is_polling_) return;
   const MapPointer map = history_.get_map();
   // A map without a placement may be that of monitors on empty disks, to which no delta applies.
   const bool has_placement = map->header.placement_id != kNoPlacement;

@@ -14,6 +14,9 @@ class MapSubscription {
   MapSubscription(Runtime& runtime, RpcClient& rpc_client, MapHistory& history,
                   std::vector<Address> initial_monitors, AddedMonitorSource read_added_monitors);
 
+  // Before this call, only request_epoch fetches a map.
+  void start_polling();
+
   // Returns the monitors of the map, or the initial ones while no map names any. Returns none
   // until the added monitors have been asked for the first map.
   std::vector<Address> get_monitor_addresses() const;
@@ -36,6 +39,7 @@ class MapSubscription {
   MapHistory& history_;
   std::vector<Address> initial_monitors_;
   AddedMonitorSource read_added_monitors_;  // May be empty.
+  bool is_polling_ = false;
   bool is_asking_added_monitors_ = false;
   TimePoint next_reload_time_ = TimePoint::min();
   std::size_t monitor_index_;  // Modulo the monitor count.

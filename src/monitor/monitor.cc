@@ -25,6 +25,24 @@ constexpr Duration kMaxForwardingTimeout = 24h;
 // A restart replays this many entries at most, each of which can copy the map.
 constexpr std::uint64_t kEntriesPerSnapshot = 256;
 
+template <class Request, class... Requests>
+constexpr bool kIsOneOf = (std::same_as<Request, Requests> || ...);
+
+// Returns true for an operator's change, which would have no effect on monitors with another
+// history. CatalogService confirms those of buckets and keys, and a barrier confirms a new lease.
+template <class Request>
+bool needs_node_confirmation(const Request& /*request*/) {
+  return kIsOneOf<Request, SetSettingRequest, ExtendMaintenanceRequest, ReleaseMaintenanceRequest,
+                  ControlRebalanceRequest, ThrottleRebalanceRequest, RenameRackRequest,
+                  AcceptLossRequest, AddMonitorRequest, RemoveMonitorRequest,
+                  RaiseFeatureVersionRequest>;
+}
+
+// A cluster that has lost most nodes regains its confirmation through kDeclareLost.
+bool needs_node_confirmation(const ChangeNodeRequest& request) {
+  return request.action != NodeAction::kDeclareLost;
+}
+
 // Connects the requests of a running Raft member to their handlers.
 class MonitorServer {
  public:
@@ -123,6 +141,9 @@ class MonitorServer {
   template <class Service, class Request>
   Task<Result<typename Request::Response>> serve_as_leader(Service& service, Request request) {
     DODECA_CO_RETURN_IF_ERROR(co_await leader_.confirm_leadership());
+    if (needs_node_confirmation(request)) {
+      DODECA_CO_RETURN_IF_ERROR(co_await verifier_.wait_for_confirmation());
+    }
     co_return co_await service.handle_request(std::move(request));
   }
 

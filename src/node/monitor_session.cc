@@ -4,11 +4,13 @@
 #include "common/version.h"
 #include "node/background/lost_objects.h"
 #include "node/disk_ownership.h"
+#include "node/history_admission.h"
 
 namespace dodeca {
 namespace {
 
 constexpr Duration kRegistrationTimeout = 5s;
+constexpr Duration kKnownLeaderTimeout = 500ms;
 constexpr Duration kRegistrationRetryDelay = 200ms;
 constexpr Duration kHeartbeatTimeout = 1s;
 constexpr Duration kMinHeartbeatInterval = 50ms;
@@ -46,7 +48,8 @@ MonitorSession::MonitorSession(ClusterConnection& connection, Store& store, Shar
                     .capacity_bytes = options.capacity_bytes,
                     .disk_id = store.get_identity().disk_id,
                     .boot_id = BootId(runtime_.generate_random()),
-                    .placement_id = connection.get_map()->header.placement_id} {
+                    .placement_id = connection.get_map()->header.placement_id},
+      connection_options_(make_connection_options(options)) {
   connection_.get_map_history().set_observer(
       [this](const MapChange& change) { handle_map_change(change); });
   const auto report_progress = [this] {
@@ -107,7 +110,18 @@ Task<> MonitorSession::run_session() {
   }
 }
 
+Task<Status> MonitorSession::subscribe_after_admission() {
+  if (!co_await request_admission(connection_, registration_.name, kKnownLeaderTimeout)) {
+    DODECA_CO_RETURN_IF_ERROR(co_await discover_leader_and_request_admission(
+        connection_, connection_options_, registration_.name, kRegistrationTimeout));
+  }
+  is_admitted_ = true;
+  connection_.start_subscription();
+  co_return {};
+}
+
 Task<Status> MonitorSession::register_start() {
+  if (!is_admitted_) DODECA_CO_RETURN_IF_ERROR(co_await subscribe_after_admission());
   const TimePoint deadline = runtime_.get_time() + kRegistrationTimeout;
   DODECA_CO_RETURN_IF_ERROR(co_await connection_.refresh_map(deadline));
   const std::optional<NodeId> id = find_node_by_name(*connection_.get_map(), registration_.name);

@@ -26,6 +26,7 @@ class MonitorSession {
  private:
   void handle_map_change(const MapChange& change);
   Task<> run_session();
+  Task<Status> subscribe_after_admission();
   Task<Status> register_start();
   Task<> send_heartbeat(bool is_stopping);
   Task<> fetch_leader_epoch(Epoch epoch);
@@ -45,6 +46,8 @@ class MonitorSession {
   PeerWatcher peer_watcher_{connection_};
   const std::uint64_t file_system_id_;
   RegisterNodeRequest registration_;
+  const ConnectionOptions connection_options_;
+  bool is_admitted_ = false;
   bool is_registered_ = false;
   std::uint64_t sequence_number_ = 0;
   bool has_progress_ = false;

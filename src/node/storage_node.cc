@@ -4,6 +4,7 @@
 #include "node/background/scrubber.h"
 #include "node/disk_ownership.h"
 #include "node/feature_upgrade.h"
+#include "node/history_admission.h"
 #include "node/index_rebuild.h"
 #include "node/monitor_session.h"
 #include "node/node_metrics.h"
@@ -36,8 +37,7 @@ class StorageNodeImplementation : public StorageNode {
                             const NodeOptions& options, std::string_view archive_content)
       : store_(std::move(store)),
         server_(std::move(server)),
-        connection_(runtime,
-                    {options.credentials, options.monitor_addresses, options.listen_address.host}),
+        connection_(runtime, make_connection_options(options)),
         map_archive_(connection_, *directories.back(), options.credentials, archive_content),
         feature_upgrade_(*server_, connection_, *store_, map_archive_),
         table_(connection_, *store_, map_archive_),

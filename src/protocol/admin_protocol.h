@@ -306,6 +306,10 @@ struct RenewMaintenanceRequest {
   std::uint64_t renewal_id = 0;
   // Takes or renews the MonitorReservation for this id. Fails with kUnsafe if another id has it.
   std::optional<MonitorId> reserved_monitor;
+  // Without renewals, the reservation lasts this long, or until the monitor has recovered with a
+  // start time after `previous_start_time`.
+  Duration reservation_duration{};
+  WallTime previous_start_time;
 };
 
 struct QueuedRequestStatus {

@@ -77,6 +77,8 @@ struct GetEpochRequest {
 
   // Returns kUnavailable unless the nodes confirm that these monitors have not been replaced.
   bool needs_node_confirmation = false;
+  // The name of a node that has yet to follow these monitors. Returns kUnavailable until it may.
+  std::string starting_node;
 };
 
 // For the leader. Registers a process start, adding the node if its name is new. Repeating it with

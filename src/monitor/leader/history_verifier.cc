@@ -1,6 +1,7 @@
 #include "monitor/leader/history_verifier.h"
 
 #include "common/log.h"
+#include "common/name_list.h"
 #include "map/id_ranges.h"
 #include "map/owner_count.h"
 #include "monitor/recovery/recovered_state.h"
@@ -17,11 +18,16 @@ constexpr Duration kCheckInterval = 25ms;
 constexpr Duration kConfirmationTimeout = 2s;
 constexpr Duration kPersistenceTimeout = 5s;
 
-Failure make_lost_state_error(std::string_view cause) {
+// `nodes` names those that have the other history, if any are known.
+Failure make_lost_state_error(std::string_view cause, std::string_view nodes = "") {
+  const std::string node_remedy = fmt::format(
+      ". Only if they already run on their original disks, other monitors were followed by {}: "
+      "stop each such node, delete its map.journal and start it",
+      nodes);
   return make_error(ErrorCode::kNotLeader,
                     "the monitors lack the cluster's history ({}): stop them, and start them on "
-                    "their own disks; if those are lost, run: dodeca monitor recover",
-                    cause);
+                    "their own disks; if those are lost, run: dodeca monitor recover{}",
+                    cause, nodes.empty() ? "" : node_remedy);
 }
 
 }  // namespace
@@ -29,12 +35,15 @@ Failure make_lost_state_error(std::string_view cause) {
 void HistoryVerifier::clear_observations() {
   observations_.clear();
   conflicts_.clear();
+  starting_nodes_.clear();
+  is_history_accepted_ = false;
   confirmation_expiry_time_ = missing_placement_expiry_time_ = TimePoint::min();
 }
 
 void HistoryVerifier::record_heartbeat(const HeartbeatRequest& heartbeat) {
   // A node that has yet to learn of a conflict may still send one.
   if (conflicts_.contains(heartbeat.node)) return;
+  is_history_accepted_ = true;
   observations_[heartbeat.node] = {context_.get_time() + kConfirmationLifetime,
                                    heartbeat.durable_map_epoch.value_or(heartbeat.map_epoch)};
 }
@@ -51,11 +60,10 @@ Task<> HistoryVerifier::run_surveys() {
     const bool is_new_leader = survey_time - kSurveyInterval < context_.election_time;
     if (context_.get_time() < survey_time && !is_new_leader) continue;
     survey_time = context_.get_time() + kSurveyInterval;
-    NodeSet conflicting_nodes;
-    for (const auto& [node, cause] : conflicts_) conflicting_nodes.insert(node);
     has_conflicting_group_ =
         !conflicts_.empty() &&
-        count_owners_per_group(context_.map, conflicting_nodes).maximum >= kConfirmationQuorum;
+        count_owners_per_group(context_.map, list_conflicting_nodes()).maximum >=
+            kConfirmationQuorum;
     const Status status = check_history();
     if (!std::exchange(had_conflict, !status) && !status) log_error("{}", status.error().message);
     if (context_.map.header.placement_id == kNoPlacement) continue;
@@ -97,7 +105,7 @@ Status HistoryVerifier::check_caller(const MapIdentity& caller_map) {
   }
   DODECA_RETURN_IF_ERROR(check_history());
   const Status status = check_ancestor(context_.map, caller_map);
-  return status ? status : make_lost_state_error(status.error().message);
+  return status ? status : make_lost_state_error(status.error().message, "the nodes that log this");
 }
 
 Status HistoryVerifier::check_history() const {
@@ -115,7 +123,15 @@ Status HistoryVerifier::check_history() const {
   if (conflicts_.empty() ||
       (conflicts_.size() < list_following_nodes().size() && !has_conflicting_group_))
     return {};
-  return make_lost_state_error(conflicts_.begin()->second);
+  return make_lost_state_error(
+      conflicts_.begin()->second,
+      format_names(get_node_names(context_.map, list_conflicting_nodes())));
+}
+
+NodeSet HistoryVerifier::list_conflicting_nodes() const {
+  NodeSet nodes;
+  for (const auto& [node, cause] : conflicts_) nodes.insert(node);
+  return nodes;
 }
 
 NodeSet HistoryVerifier::select_nodes(
@@ -132,15 +148,31 @@ NodeSet HistoryVerifier::list_following_nodes() const {
   return select_nodes([now](const Observation& entry) { return now < entry.expiry_time; });
 }
 
+int HistoryVerifier::count_consenting_owners(NodeSet nodes) const {
+  for (const NodeId node : get_node_ids(context_.map)) {
+    if (context_.map.get_node(node).is_declared_lost) nodes.insert(node);
+  }
+  return nodes.empty() ? 0 : count_owners_per_group(context_.map, nodes).maximum;
+}
+
+bool HistoryVerifier::is_history_accepted() {
+  if (context_.map.header.placement_state != PlacementState::kActive) return true;
+  // Every starting node polls this, and the count reads every group.
+  if (!is_history_accepted_ && context_.get_time() >= next_acceptance_check_time_) {
+    next_acceptance_check_time_ = context_.get_time() + kCheckInterval;
+    NodeSet nodes = list_following_nodes();
+    nodes.insert(starting_nodes_.begin(), starting_nodes_.end());
+    is_history_accepted_ = count_consenting_owners(std::move(nodes)) >= kReadQuorum;
+  }
+  return is_history_accepted_;
+}
+
 bool HistoryVerifier::is_confirmed() {
   if (context_.map.header.placement_state != PlacementState::kActive) return true;
   if (context_.get_time() < confirmation_expiry_time_) return true;
   const NodeSet nodes = list_following_nodes();
-  if (std::ssize(nodes) < kConfirmationQuorum ||
-      count_owners_per_group(context_.map, nodes).maximum < kConfirmationQuorum) {
-    return false;
-  }
-  confirmation_expiry_time_ = TimePoint::max();
+  if (!is_history_accepted() || count_consenting_owners(nodes) < kConfirmationQuorum) return false;
+  confirmation_expiry_time_ = context_.get_time() + kConfirmationLifetime;
   for (const NodeId node : nodes) {
     confirmation_expiry_time_ =
         std::min(confirmation_expiry_time_, observations_.at(node).expiry_time);
@@ -148,19 +180,32 @@ bool HistoryVerifier::is_confirmed() {
   return true;
 }
 
-Task<Status> HistoryVerifier::wait_for_confirmation() {
+Task<Status> HistoryVerifier::wait_for_nodes(std::function<bool()> is_ready) {
   const TimePoint deadline = context_.get_time() + kConfirmationTimeout;
   while (true) {
     DODECA_CO_RETURN_IF_ERROR(context_.check_leadership());
     DODECA_CO_RETURN_IF_ERROR(check_history());
-    if (is_confirmed()) co_return {};
+    if (is_ready()) co_return {};
     if (context_.get_time() >= deadline) break;
     co_await context_.runtime.sleep_for(kCheckInterval);
   }
   co_return make_error(ErrorCode::kUnavailable,
                        "the monitors reach fewer than {} owners of each placement group, so a "
-                       "recovery may have replaced them; start the nodes, or check the network",
-                       kConfirmationQuorum);
+                       "recovery may have replaced them, or their disks may be outdated; start the "
+                       "nodes, or check the network; "
+                       "for a node that is lost for good, run: dodeca node declare-lost",
+                       is_history_accepted_ ? kConfirmationQuorum : kReadQuorum);
+}
+
+Task<Status> HistoryVerifier::wait_for_confirmation() {
+  return wait_for_nodes([this] { return is_confirmed(); });
+}
+
+// The node counts by its request, since a survey misses one with a new address or an empty disk.
+Task<Status> HistoryVerifier::wait_for_admission(const std::string& name) {
+  const std::optional<NodeId> node = find_node_by_name(context_.map, name);
+  if (node && !conflicts_.contains(*node)) starting_nodes_.insert(*node);
+  return wait_for_nodes([this] { return is_history_accepted(); });
 }
 
 Task<Status> HistoryVerifier::persist_map_on_nodes() {

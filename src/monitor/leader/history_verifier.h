@@ -29,6 +29,8 @@ class HistoryVerifier {
 
   // Waits until so many nodes follow this leader that no recovery can have replaced it.
   Task<Status> wait_for_confirmation();
+  // Waits until the starting node `name` may follow this leader.
+  Task<Status> wait_for_admission(const std::string& name);
   // Waits until every later recovery will find the present map, or a newer one, on the nodes.
   Task<Status> persist_map_on_nodes();
 
@@ -40,8 +42,13 @@ class HistoryVerifier {
 
   Task<> survey_node(NodeId node);
   NodeSet select_nodes(const std::function<bool(const Observation&)>& is_included) const;
+  NodeSet list_conflicting_nodes() const;
   NodeSet list_following_nodes() const;
+  // Returns the most owners of one group that are in `nodes` or are declared lost.
+  int count_consenting_owners(NodeSet nodes) const;
+  bool is_history_accepted();
   bool is_confirmed();
+  Task<Status> wait_for_nodes(std::function<bool()> is_ready);
 
   LeaderContext& context_;
   RpcClient& client_;
@@ -50,6 +57,11 @@ class HistoryVerifier {
   std::optional<Epoch> recovered_epoch_;     // Of a node that follows the monitors of a recovery.
   // After a crash of all nodes, only the owners of one group may have the later maps.
   bool has_conflicting_group_ = false;
+  // In this term, a registered node has sent a heartbeat, or kReadQuorum owners of a group had no
+  // later map. Until then, the monitors may have been restored from copies.
+  bool is_history_accepted_ = false;
+  TimePoint next_acceptance_check_time_ = TimePoint::min();
+  NodeSet starting_nodes_;  // They have asked for admission in this term.
   // A caller had a placement, unlike the leader.
   TimePoint missing_placement_expiry_time_ = TimePoint::min();
   TimePoint confirmation_expiry_time_ = TimePoint::min();

@@ -147,6 +147,9 @@ Task<Result<EpochResponse>> Leader::handle_request(GetEpochRequest request) {
   if (request.needs_node_confirmation) {
     DODECA_CO_RETURN_IF_ERROR(co_await verifier_.wait_for_confirmation());
   }
+  if (!request.starting_node.empty()) {
+    DODECA_CO_RETURN_IF_ERROR(co_await verifier_.wait_for_admission(request.starting_node));
+  }
   co_return EpochResponse{context_.map.epoch};
 }
 

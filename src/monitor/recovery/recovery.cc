@@ -98,25 +98,52 @@ class Recovery {
     return addresses;
   }
 
+  // Returns the replies of the voters that answer.
+  Task<std::map<Address, ProbeResponse>> probe_voters() {
+    const MapPointer map = survey_.get_map();
+    std::vector<std::pair<MonitorInfo, Future<Result<ProbeResponse>>>> calls;
+    for (const MonitorInfo& monitor : map->header.monitors) {
+      if (!monitor.is_voter) continue;
+      calls.emplace_back(monitor,
+                         rpc_client_.call(monitor.address, ProbeRequest{}, kMonitorTimeout));
+    }
+    std::map<Address, ProbeResponse> replies;
+    for (const auto& [monitor, call] : calls) {
+      const Result<ProbeResponse> reply = co_await call;
+      if (reply && reply->monitor == monitor.id) replies[monitor.address] = *reply;
+    }
+    co_return replies;
+  }
+
   // Returns whether a quorum of the monitors answers, and none of them claims to lead.
   Task<bool> is_election_pending() {
-    std::map<MonitorId, Future<Result<ProbeResponse>>> calls;
-    for (const MonitorInfo& monitor : survey_.get_map()->header.monitors) {
-      if (!monitor.is_voter) continue;
-      calls[monitor.id] = rpc_client_.call(monitor.address, ProbeRequest{}, kMonitorTimeout);
-    }
-    const std::vector<MonitorInfo> monitors = survey_.get_map()->header.monitors;
-    int reply_count = 0;
+    const std::map<Address, ProbeResponse> replies = co_await probe_voters();
     int recovered_count = 0;
-    for (const auto& [id, call] : calls) {
-      const Result<ProbeResponse> reply = co_await call;
-      if (!reply || reply->monitor != id) continue;
-      if (reply->leader == std::ranges::find(monitors, id, &MonitorInfo::id)->address)
-        co_return false;
-      ++reply_count;
-      recovered_count += reply->is_recovered;
+    for (const auto& [address, reply] : replies) {
+      if (reply.leader == address) co_return false;
+      recovered_count += reply.is_recovered;
     }
-    co_return reply_count > 0 && is_monitor_quorum(calls.size(), recovered_count, reply_count);
+    const auto voter_count =
+        std::ranges::count(survey_.get_map()->header.monitors, true, &MonitorInfo::is_voter);
+    co_return !replies.empty() && is_monitor_quorum(voter_count, recovered_count, replies.size());
+  }
+
+  // Returns kUnsafe if a monitor with the nodes' history names a leader that does not answer.
+  Task<Status> check_no_unreachable_leader() {
+    const std::map<Address, ProbeResponse> replies = co_await probe_voters();
+    for (const auto& [address, reply] : replies) {
+      if (!reply.leader || replies.contains(*reply.leader) ||
+          reply.placement_id != survey_.get_map()->header.placement_id ||
+          reply.epoch < survey_.get_highest_epoch()) {
+        continue;
+      }
+      co_return make_error(
+          ErrorCode::kUnsafe,
+          "the monitors have a majority: monitor={} follows leader={}, which this machine cannot "
+          "reach; check the network, or stop the old monitors first",
+          format_address(address), format_address(*reply.leader));
+    }
+    co_return {};
   }
 
   // Only the link from this machine to the leader may have failed.
@@ -156,7 +183,10 @@ class Recovery {
           "monitor with `dodeca monitor add` and `dodeca monitor remove`",
           format_address(address), response->epoch);
     }
-    co_return {};
+    // Followers forward no request at feature version 2. They forget a dead leader in this time.
+    if (co_await check_no_unreachable_leader()) co_return {};
+    co_await runtime_.sleep_for(kMonitorTimeout);
+    co_return co_await check_no_unreachable_leader();
   }
 
   Result<MonitorState> make_state(Epoch epoch) const {

@@ -78,7 +78,8 @@ TEST(RestoredMonitorTest, RefusesASettingWhileItReachesNoNode) {
   const auto response = cluster.simulator.run_task(
       *client.process, client.connection->call_leader(SetSettingRequest{"scrub_period", "20d"},
                                                       client.process->get_time() + 30s));
-  EXPECT_KNOWN_BUG("L8", !response);
+  ASSERT_FALSE(response);
+  EXPECT_NE(response.error().message.find("start the nodes"), std::string::npos);
 }
 
 TEST(FixedRateLoadTest, OneSlowDiskDelaysNoWrite) {

@@ -5,7 +5,6 @@
 #include "monitor/recovery/recovery.h"
 #include "simulation/cluster/convergence.h"
 #include "simulation/cluster/workload.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -452,13 +451,12 @@ class Version2RecoveryTest : public MonitorRecoveryTest {
   Version2RecoveryTest()
       : MonitorRecoveryTest(
             {.node_count = 24, .group_count = 8, .initial_feature_version = kFeatureVersion2}) {}
-  void TearDown() override {}  // The bug seals the nodes, and no new monitor starts.
 };
 
 TEST_P(Version2RecoveryTest, IsRefusedIfOnlyItsLinkToTheLeaderHasFailed) {
-  cluster_.add_partition({{monitor_}, {&cluster_.get_leader()}});
-  workload_.set_enabled(false);
-  EXPECT_KNOWN_BUG("M7", !recover_from_backup());
+  const auto handle = cluster_.add_partition({{monitor_}, {&cluster_.get_leader()}});
+  EXPECT_TRUE(has_error_code(recover_from_backup(), ErrorCode::kUnsafe));
+  cluster_.remove_partition(handle);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Version2RecoveryTest, testing::Values(0));
