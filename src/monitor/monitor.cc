@@ -63,6 +63,7 @@ class MonitorServer {
     register_all_handlers();
     scope_.spawn(leader_.run_schedulers());
     scope_.spawn(verifier_.run_surveys());
+    scope_.spawn(leader_.get_monitor_reservation().run_expiry(client_));
   }
   ~MonitorServer() { map_history_.set_observer(nullptr); }
 

@@ -89,6 +89,34 @@ def restore_directory(cluster: ObservedCluster, monitor: str) -> None:
     get_saved_directory(cluster, monitor).rename(cluster.get_data_directory(monitor))
 
 
+def copy_directories(cluster: ObservedCluster, names: list[str], source: str, target: str) -> None:
+    """`source` and `target` are suffixes of the data directories."""
+    for name in names:
+        directory = cluster.get_data_directory(name)
+        shutil.rmtree(directory.with_suffix(target), ignore_errors=True)
+        shutil.copytree(directory.with_suffix(source), directory.with_suffix(target))
+
+
+def fork_history(cluster: ObservedCluster, forked_nodes: list[str]) -> None:
+    """Stops the cluster with the object `saved`, which the monitors and `forked_nodes` lack."""
+    nodes = list_node_names(cluster)
+    names = [*FOUNDERS, *nodes]
+    cluster.control_processes("stop")
+    copy_directories(cluster, names, "", ".old")
+    cluster.control_processes("start")
+    wait_until(cluster.has_all_pieces, "every node has caught up")
+    cluster.create_objects().put_object("saved", KIB)
+    last_epoch = cluster.get_status()["epoch"]
+    cluster.control_processes("kill")
+    copy_directories(cluster, names, "", ".original")
+    copy_directories(cluster, names, ".old", "")
+    cluster.control_processes("start", *names)
+    wait_until(cluster.has_all_pieces, "every node has caught up")
+    advance_epoch(cluster, last_epoch + 10)  # Epochs then no longer tell the histories apart.
+    cluster.control_processes("stop")
+    copy_directories(cluster, sorted(set(nodes) - set(forked_nodes)), ".original", "")
+
+
 def test_restarted_gateway_refuses_a_key_that_the_monitors_snapshot_has(
     cluster: ObservedCluster,
 ) -> None:
@@ -213,19 +241,8 @@ def test_founder_on_an_empty_directory_joins_the_group_that_it_founded(
 def test_monitors_from_old_copies_deny_no_saved_object(
     cluster: ObservedCluster, operator: MonitorOperator
 ) -> None:
-    for name in FOUNDERS:
-        shutil.copytree(cluster.get_data_directory(name), get_saved_directory(cluster, name))
-    objects = cluster.create_objects()
-    objects.put_object("saved", KIB)
-    nodes = list_node_names(cluster)
-    last_epoch = cluster.get_status()["epoch"]
-    cluster.control_processes("kill", *FOUNDERS, *nodes, "gw1")
-    for name in FOUNDERS:
-        restore_directory(cluster, name)
-    cluster.control_processes("start", *FOUNDERS)
-    advance_epoch(cluster, last_epoch + 10)  # Epochs then no longer tell the histories apart.
-
-    cluster.control_processes("start", *nodes, "gw1")
+    fork_history(cluster, [])
+    cluster.control_processes("start", *FOUNDERS, *list_node_names(cluster), "gw1")
     assert read_with_key(cluster, {}) == 503
     wait_until_commands_fail_with(cluster, "dodeca monitor recover")
     recover_one_monitor(operator)
@@ -243,35 +260,16 @@ def test_monitors_from_old_copies_deny_no_saved_object(
 def test_node_and_gateway_that_followed_restored_monitors_rejoin(
     cluster: ObservedCluster, operator: MonitorOperator, remedy: str
 ) -> None:
-    cluster.control_processes("stop", "r01n01")
-    cluster.run_command("config", "set", "lease_grace_period", "1h")
-    cluster.control_processes("stop", *FOUNDERS)
-    for name in FOUNDERS:
-        shutil.copytree(cluster.get_data_directory(name), get_saved_directory(cluster, name))
-    cluster.control_processes("start", *FOUNDERS)
-    cluster.wait_until_down("r01n01")
-    cluster.create_objects().put_object("saved", KIB)
-    last_epoch = cluster.get_status()["epoch"]
-    cluster.control_processes("kill")
-    for name in FOUNDERS:
-        shutil.copytree(cluster.get_data_directory(name), cluster.directory / f"{name}.original")
-        restore_directory(cluster, name)
-    cluster.control_processes("start", *FOUNDERS, "r01n01", "gw1")
-    advance_epoch(cluster, last_epoch + 10)
-    wait_until(
-        lambda: cluster.read_log("r01n01").count("registered as") == 2,
-        "the node follows the restored monitors",
-    )
-    cluster.control_processes("stop", "r01n01")
+    fork_history(cluster, ["r01n01"])
+    cluster.control_processes("start", *FOUNDERS, "gw1")
+    cluster.wait_for_status(lambda status: status["gateways"], "the gateway has reported")
     cluster.control_processes("stop", *FOUNDERS)
 
     cluster.control_processes("start", *list_node_names(cluster))
     if remedy == "recovery":
         recover_one_monitor(operator)
     else:
-        for name in FOUNDERS:
-            (cluster.directory / f"{name}.original").rename(get_saved_directory(cluster, name))
-            restore_directory(cluster, name)
+        copy_directories(cluster, list(FOUNDERS), ".original", "")
         cluster.control_processes("start", *FOUNDERS)
     wait_until(lambda: read_with_key(cluster, {}) == 200, "the object is readable")
     if remedy == "original_disks_only":
@@ -279,10 +277,39 @@ def test_node_and_gateway_that_followed_restored_monitors_rejoin(
             wait_until(cluster.has_all_pieces, "every node has caught up", timeout_s=10)
         check_known_bug(cluster.has_all_pieces(), "the node rejoins without an operator")
     elif remedy == "original_disks":
+        wait_until(
+            lambda: "delete its map.journal" in cluster.read_log("r01n01"), "it names the remedy"
+        )
         cluster.control_processes("kill", "r01n01")
         (cluster.get_data_directory("r01n01") / "map.journal").unlink()
         cluster.control_processes("start", "r01n01")
     wait_until(cluster.has_all_pieces, "every node has caught up")
+
+
+def test_nodes_with_old_maps_do_not_follow_restored_monitors(cluster: ObservedCluster) -> None:
+    monitors, nodes = list(FOUNDERS), list_node_names(cluster)
+    outdated_nodes = nodes[:5]
+    cluster.control_processes("kill", *outdated_nodes, *monitors)
+    copy_directories(cluster, monitors, "", ".old")
+    cluster.control_processes("start", *monitors)
+    key = cluster.query_json("key", "create")
+    cluster.control_processes("stop")
+    copy_directories(cluster, monitors, "", ".original")
+    copy_directories(cluster, monitors, ".old", "")
+    offsets = {name: len(cluster.read_log(name)) for name in outdated_nodes}
+    cluster.control_processes("start", *monitors, *outdated_nodes)
+    wait_until(
+        lambda: all("register" in cluster.read_log(name)[offsets[name]:] for name in offsets),
+        "the nodes have tried to register",
+    )
+    result = cluster.run_command("config", "set", "scrub_period", "20d", check=False)
+    assert result.returncode == EXIT_FAILURE and "start the nodes" in result.stderr
+
+    cluster.control_processes("stop", *monitors)
+    copy_directories(cluster, monitors, ".original", "")
+    cluster.control_processes("start", *monitors, *nodes[5:], "gw1")
+    wait_until(cluster.has_all_pieces, "every node has caught up")
+    assert key["access_key"] in cluster.run_command("key", "list").stdout
 
 
 def test_node_keeps_its_history_if_all_others_start_from_old_copies(

@@ -1,7 +1,6 @@
 """`maintenance roll --monitor-exec` never costs the monitors their majority."""
 
 from support.background_command import make_gate_command, make_local_command, start_command
-from support.known_bugs import check_known_bug, expect_known_bug
 from support.observed_cluster import EXIT_REFUSED, ClusterFactory
 from support.restarts import restart_processes
 
@@ -38,13 +37,27 @@ def test_leases_and_rolls_count_the_monitor_of_a_running_command(
     cluster.request_lease("r02")
 
 
-@expect_known_bug("U7")
 def test_killed_roll_keeps_its_monitor_reserved(start_cluster: ClusterFactory) -> None:
     renewal_timeout_s = 5
     cluster = start_cluster(*CLUSTER_FLAGS)
-    with start_command(cluster, *ROLL, "--host=mon1", "--monitor-exec=true") as roll:
+    leader = cluster.get_leader()
+    monitor, other_rack = ("mon2", "r01") if leader == "mon1" else ("mon1", "r02")
+    with start_command(cluster, *ROLL, f"--host={monitor}", "--monitor-exec=true") as roll:
         roll.wait_for_progress("waiting for it to restart")
-    check = ("maintenance", "check", "--rack=r02", "--wait", f"--timeout={6 * renewal_timeout_s}s")
-    result = cluster.run_command(*check, check=False)
-    assert result.returncode in (0, EXIT_REFUSED)
-    check_known_bug(result.returncode == EXIT_REFUSED, "mon2 may stop before mon1 has restarted")
+    restart_processes(cluster, leader)
+    cluster.wait_until_healthy()
+    check = ("maintenance", "check", f"--rack={other_rack}", "--wait")
+    result = cluster.run_command(*check, f"--timeout={3 * renewal_timeout_s}s", check=False)
+    assert result.returncode == EXIT_REFUSED and "MONITOR_MAJORITY" in result.stdout
+    restart_processes(cluster, monitor)
+    cluster.run_command(*check, "--timeout=60s")
+
+
+def test_repeated_roll_takes_over_the_reservation(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(*CLUSTER_FLAGS)
+    arguments = (*ROLL, "--host=mon1", "--monitor-exec=true")
+    with start_command(cluster, *arguments) as roll:
+        roll.wait_for_progress("waiting for it to restart")
+    with start_command(cluster, *arguments, "--no-restart") as roll:
+        assert roll.wait_for_report()["finished_monitors"] == ["mon1"]
+    cluster.request_lease("r02")

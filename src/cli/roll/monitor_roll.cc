@@ -40,14 +40,20 @@ class ReservationHolder {
 
   // Returns why `monitor` must not be stopped now, or the empty string once it is reserved.
   Result<std::string> reserve_monitor(const MonitorInfo& monitor) {
-    LongOperation& operation = context_.operation;
-    const RenewMaintenanceRequest request{renewal_id_, monitor.id};
-    const Result<EmptyResponse> response = operation.call_leader(request);
-    if (has_error_code(response, ErrorCode::kUnsafe)) return response.error().message;
-    DODECA_RETURN_IF_ERROR(response);
-    renewals_.spawn(send_renewals(operation.get_client().get_connection(), request));
-    Result<std::string> obstacle = find_current_obstacle(monitor);
-    if (obstacle && !obstacle->empty()) DODECA_RETURN_IF_ERROR(release_monitor());
+    renewal_id_ = context_.operation.get_runtime().generate_random() | 1;
+    // Until its command begins, the reservation need not outlast the roll.
+    Result<std::string> obstacle = start_renewals({renewal_id_, monitor.id});
+    if (!obstacle || !obstacle->empty()) return obstacle;
+    AdminClient& client = context_.operation.get_client();
+    const WallTime start_time =
+        client.run_task(probe_monitor(client.get_connection(), monitor.address))
+            .map(&ProbeResponse::start_time)
+            .value_or(client.get_runtime().get_wall_time());
+    obstacle = find_current_obstacle(monitor);
+    if (obstacle && obstacle->empty()) {
+      return start_renewals({renewal_id_, monitor.id, context_.options.node_timeout, start_time});
+    }
+    if (obstacle) DODECA_RETURN_IF_ERROR(release_monitor());
     return obstacle;
   }
 
@@ -58,6 +64,16 @@ class ReservationHolder {
   }
 
  private:
+  // Returns the leader's refusal, or the empty string.
+  Result<std::string> start_renewals(const RenewMaintenanceRequest& request) {
+    renewals_.cancel_all();
+    const Result<EmptyResponse> response = context_.operation.call_leader(request);
+    if (has_error_code(response, ErrorCode::kUnsafe)) return response.error().message;
+    DODECA_RETURN_IF_ERROR(response);
+    renewals_.spawn(send_renewals(context_.operation.get_client().get_connection(), request));
+    return "";
+  }
+
   Result<std::string> find_current_obstacle(const MonitorInfo& monitor) {
     AdminClient& client = context_.operation.get_client();
     const Result<MapPointer> map = context_.operation.fetch_map();
@@ -75,7 +91,7 @@ class ReservationHolder {
   }
 
   RollContext& context_;
-  const std::uint64_t renewal_id_ = context_.operation.get_runtime().generate_random() | 1;
+  std::uint64_t renewal_id_ = 0;
   TaskScope renewals_;
 };
 

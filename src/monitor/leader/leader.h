@@ -41,6 +41,7 @@ class Leader {
   const ClientLoadTracker& get_client_load() const { return client_load_; }
   const MoveScheduler& get_move_scheduler() const { return move_scheduler_; }
   const LeaseQueue& get_lease_queue() const { return lease_queue_; }
+  MonitorReservation& get_monitor_reservation() { return lease_queue_.get_monitor_reservation(); }
   MaintenanceService& get_maintenance_service() { return maintenance_service_; }
   RegistrationService& get_registration_service() { return registration_service_; }
 

@@ -19,12 +19,9 @@ class LeaseQueue {
 
   Task<Result<MaintenanceResponse>> request_leases(RequestMaintenanceRequest request);
   void renew_request(std::uint64_t renewal_id);
-  // See MonitorReservation.
-  Status reserve_monitor(std::uint64_t renewal_id, std::optional<MonitorId> monitor) {
-    return monitor_reservation_.update_reservation(renewal_id, monitor, context_.get_time());
-  }
+  MonitorReservation& get_monitor_reservation() { return monitor_reservation_; }
   std::optional<MonitorId> get_reserved_monitor() const {
-    return monitor_reservation_.get_monitor(context_.get_time());
+    return monitor_reservation_.get_monitor();
   }
   // In order of arrival, without those whose leases are pending.
   std::vector<QueuedRequestStatus> list_waiting_requests() const;
@@ -89,7 +86,7 @@ class LeaseQueue {
   const FailureDetector& detector_;
   std::function<void()> request_scheduling_;
   UnlinkingList<QueueEntry> queue_;  // In order of arrival.
-  MonitorReservation monitor_reservation_;
+  MonitorReservation monitor_reservation_{context_};
   Semaphore evaluation_mutex_{1};
   Epoch observed_barrier_epoch_ = 0;
   std::uint64_t barrier_round_ = 0;  // The first Raft round after that barrier began.

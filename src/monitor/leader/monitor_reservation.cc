@@ -1,18 +1,90 @@
 #include "monitor/leader/monitor_reservation.h"
 
 namespace dodeca {
+namespace {
 
-Status MonitorReservation::update_reservation(std::uint64_t renewal_id,
-                                              std::optional<MonitorId> monitor, TimePoint now) {
-  if (get_monitor(now) && renewal_id != renewal_id_) {
-    if (!monitor) return {};
-    return make_error(ErrorCode::kUnsafe, "another roll is restarting monitor_id={}",
-                      to_integer(*monitor_));
+constexpr Duration kExpiryInterval = 1s;
+
+}  // namespace
+
+std::optional<ReservedMonitor> MonitorReservation::get_reservation() const {
+  if (unreplicated_ && renewal_time_ >= context_.election_time) return unreplicated_;
+  return context_.state.reserved_monitor;
+}
+
+std::optional<MonitorId> MonitorReservation::get_monitor() const {
+  const std::optional<ReservedMonitor> reservation = get_reservation();
+  return reservation ? std::optional(reservation->id) : std::nullopt;
+}
+
+Duration MonitorReservation::get_time_since_renewal() const {
+  return context_.get_time() - std::max(renewal_time_, context_.election_time);
+}
+
+Task<Status> MonitorReservation::store_reservation(std::optional<ReservedMonitor> reservation) {
+  if (context_.map.header.feature_version < kFeatureVersion3) {
+    unreplicated_ = reservation;
+    co_return {};
   }
-  renewal_id_ = renewal_id;
-  monitor_ = monitor;
-  expiry_time_ = now + kRenewalTimeout;
-  return {};
+  if (reservation != context_.state.reserved_monitor) {
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await context_.commit_command(command::SetReservedMonitor{reservation}));
+  }
+  unreplicated_.reset();
+  co_return {};
+}
+
+Task<Status> MonitorReservation::update_reservation(RenewMaintenanceRequest request) {
+  const Semaphore::Permit permit = co_await update_mutex_.acquire();
+  const std::optional<ReservedMonitor> present = get_reservation();
+  const bool is_holder = present && present->renewal_id == request.renewal_id;
+  if (!request.reserved_monitor) {
+    if (!is_holder) co_return {};
+    co_return co_await store_reservation(std::nullopt);
+  }
+  if (present && !is_holder) {
+    if (get_time_since_renewal() < kRenewalTimeout) {
+      co_return make_error(ErrorCode::kUnsafe, "another roll is restarting monitor_id={}",
+                           to_integer(present->id));
+    }
+    if (present->id != *request.reserved_monitor) {
+      co_return make_error(ErrorCode::kUnsafe,
+                           "the command of an ended roll may still restart monitor_id={}; restart "
+                           "that monitor, or roll it first",
+                           to_integer(present->id));
+    }
+  }
+  renewal_time_ = context_.get_time();
+  co_return co_await store_reservation(
+      ReservedMonitor{*request.reserved_monitor, request.renewal_id, request.reservation_duration,
+                      request.previous_start_time});
+}
+
+Task<bool> MonitorReservation::is_restart_pending(RpcClient& client,
+                                                  ReservedMonitor reservation) const {
+  const std::vector<MonitorInfo>& monitors = context_.map.header.monitors;
+  const auto monitor = std::ranges::find(monitors, reservation.id, &MonitorInfo::id);
+  if (monitor == monitors.end() || get_time_since_renewal() >= reservation.duration)
+    co_return false;
+  const Result<ProbeResponse> reply =
+      co_await client.call(monitor->address, ProbeRequest{}, kExpiryInterval);
+  co_return !reply || !reply->is_recovered || reply->start_time <= reservation.previous_start_time;
+}
+
+Task<> MonitorReservation::run_expiry(RpcClient& client) {
+  while (true) {
+    co_await context_.runtime.sleep_for(kExpiryInterval);
+    const std::optional<ReservedMonitor> reservation = get_reservation();
+    const auto is_abandoned = [&] {
+      return reservation && reservation == get_reservation() && context_.check_leadership() &&
+             get_time_since_renewal() >= kRenewalTimeout;
+    };
+    if (!is_abandoned()) continue;
+    if (co_await is_restart_pending(client, *reservation)) continue;
+    const Semaphore::Permit permit = co_await update_mutex_.acquire();
+    // The next iteration repeats a failed commit.
+    if (is_abandoned()) std::ignore = co_await store_reservation(std::nullopt);
+  }
 }
 
 }  // namespace dodeca

@@ -1,34 +1,43 @@
 #pragma once
 
-#include <optional>
-#include <set>
-
-#include "common/ids.h"
-#include "common/result.h"
-#include "common/time.h"
+#include "monitor/leader/leader_context.h"
+#include "protocol/admin_protocol.h"
 
 namespace dodeca {
 
 // The one monitor that a roll is restarting. A monitor without nodes on its machine can have no
-// lease, so the roll renews this on the leader instead, and leases count the monitor as down.
+// lease, so the roll reserves it instead, and leases count the monitor as down. The reservation
+// outlasts a killed roll, whose command may have scheduled a reboot. It is replicated from
+// kFeatureVersion3.
 class MonitorReservation {
  public:
+  // After this silence, the roll counts as ended.
   static constexpr Duration kRenewalTimeout = 5s;
   // A new leader receives a renewal within this time.
   static constexpr Duration kDiscoveryTimeout = 2s;
 
-  // Takes or renews it, or ends it if `monitor` is empty. Returns kUnsafe if `monitor` is set and
-  // another `renewal_id` has it.
-  Status update_reservation(std::uint64_t renewal_id, std::optional<MonitorId> monitor,
-                            TimePoint now);
-  std::optional<MonitorId> get_monitor(TimePoint now) const {
-    return now < expiry_time_ ? monitor_ : std::nullopt;
-  }
+  explicit MonitorReservation(LeaderContext& context) : context_(context) {}
+
+  // Takes or renews it, or ends it if `reserved_monitor` is empty. Returns kUnsafe if another
+  // `renewal_id` has it, unless that roll has ended and had reserved the same monitor.
+  Task<Status> update_reservation(RenewMaintenanceRequest request);
+  // Never completes. Ends the reservation of an ended roll once its monitor has restarted, or after
+  // its duration.
+  Task<> run_expiry(RpcClient& client);
+  std::optional<MonitorId> get_monitor() const;
 
  private:
-  std::uint64_t renewal_id_ = 0;
-  std::optional<MonitorId> monitor_;
-  TimePoint expiry_time_;
+  std::optional<ReservedMonitor> get_reservation() const;
+  Duration get_time_since_renewal() const;
+  // Requires: a permit of update_mutex_.
+  Task<Status> store_reservation(std::optional<ReservedMonitor> reservation);
+  Task<bool> is_restart_pending(RpcClient& client, ReservedMonitor reservation) const;
+
+  LeaderContext& context_;
+  // Before kFeatureVersion3. It is void in a later term, since another leader may have ended it.
+  std::optional<ReservedMonitor> unreplicated_;
+  TimePoint renewal_time_;
+  Semaphore update_mutex_{1};
 };
 
 inline std::set<MonitorId> add_reserved_monitor(std::set<MonitorId> down_monitors,

@@ -27,6 +27,7 @@ Status replace_monitors(MonitorState& state, MonitorInfo monitor) {
   }
   monitor.id = *used_ids.rbegin();
   state.map.header.monitors.clear();
+  state.reserved_monitor.reset();
   DODECA_RETURN_IF_ERROR(validate_name("name", monitor.name));
   DODECA_RETURN_IF_ERROR(validate_name("rack", monitor.rack));
   DODECA_RETURN_IF_ERROR(validate_address(state.map, monitor.address, std::nullopt));

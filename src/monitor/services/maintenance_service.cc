@@ -25,7 +25,7 @@ Task<Result<MaintenanceResponse>> MaintenanceService::handle_request(
 
 Task<Result<EmptyResponse>> MaintenanceService::handle_request(RenewMaintenanceRequest request) {
   queue_.renew_request(request.renewal_id);
-  DODECA_CO_RETURN_IF_ERROR(queue_.reserve_monitor(request.renewal_id, request.reserved_monitor));
+  DODECA_CO_RETURN_IF_ERROR(co_await queue_.get_monitor_reservation().update_reservation(request));
   co_return EmptyResponse{};
 }
 

@@ -25,6 +25,11 @@ Status execute_command(CommandContext context, const command::RaiseFeatureVersio
   return {};
 }
 
+Status execute_command(CommandContext context, const command::SetReservedMonitor& command) {
+  context.state.reserved_monitor = command.monitor;
+  return {};
+}
+
 }  // namespace
 
 BatchResult apply_batch(MonitorState& state, const CommandBatch& batch) {

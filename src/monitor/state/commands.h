@@ -182,6 +182,11 @@ struct RenameRack {
   std::string new_name;
 };
 
+// From kFeatureVersion3.
+struct SetReservedMonitor {
+  std::optional<ReservedMonitor> monitor;
+};
+
 }  // namespace command
 
 using Command =
@@ -194,7 +199,8 @@ using Command =
                  command::CreateBucket, command::CreateKey, command::RevokeKey, command::SetSetting,
                  command::AdvanceWriteHorizon, command::CommitCheckpoint, command::DeleteBucket,
                  command::SetBucketCors, command::AdvanceEpochAges, command::AnnounceMonitorChange,
-                 command::RaiseFeatureVersion, command::RenameRack, command::AcceptLoss>;
+                 command::RaiseFeatureVersion, command::RenameRack, command::AcceptLoss,
+                 command::SetReservedMonitor>;
 
 // One log entry. Its commands succeed or fail independently, and produce at most one epoch.
 struct CommandBatch {

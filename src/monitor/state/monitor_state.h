@@ -56,6 +56,16 @@ struct MonitorChange {
   bool operator==(const MonitorChange&) const = default;
 };
 
+// See MonitorReservation.
+struct ReservedMonitor {
+  MonitorId id{};
+  std::uint64_t renewal_id = 0;
+  Duration duration{};
+  WallTime previous_start_time;
+
+  bool operator==(const ReservedMonitor&) const = default;
+};
+
 struct MonitorState {
   ClusterMap map;
   std::vector<NodeRecord> node_records;  // By node id.
@@ -66,6 +76,7 @@ struct MonitorState {
   std::vector<ClusterEvent> events;  // Oldest first.
   MonitorChange monitor_change;
   std::map<MonitorId, std::string> renamed_monitor_racks;  // Override the Raft membership's.
+  std::optional<ReservedMonitor> reserved_monitor;         // From kFeatureVersion3.
 
   const NodeRecord& get_record(NodeId id) const { return node_records.at(to_integer(id)); }
   NodeRecord& get_record(NodeId id) { return node_records.at(to_integer(id)); }

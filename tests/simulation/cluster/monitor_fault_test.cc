@@ -123,6 +123,19 @@ TEST(MonitorRemovalTest, DoesNotCountTheMonitorThatARollRestarts) {
   EXPECT_TRUE(cluster.call_leader(RemoveMonitorRequest{"mon2"}).value().refusal);
 }
 
+TEST(MonitorReservationTest, LastsForItsDurationWithoutRenewals) {
+  for (const FeatureVersion version : {kFeatureVersion2, kFeatureVersion3}) {
+    ScriptedCluster cluster({.monitor_count = 3, .initial_feature_version = version});
+    const WallTime start_time = cluster.get_leader().process->get_wall_time() + 24h;
+    ASSERT_TRUE(cluster.call_leader(RenewMaintenanceRequest{1, MonitorId{1}, 30s, start_time}));
+    const RenewMaintenanceRequest second_roll{2, MonitorId{2}};
+    cluster.simulator.run_for(25s);
+    EXPECT_TRUE(has_error_code(cluster.call_leader(second_roll), ErrorCode::kUnsafe));
+    cluster.simulator.run_for(10s);
+    EXPECT_TRUE(cluster.call_leader(second_roll));
+  }
+}
+
 TEST(MonitorRemovalTest, ConcurrentRemovalsKeepAMajorityOutsideOfLeases) {
   ScriptedCluster cluster({.monitor_count = 6});
   ASSERT_TRUE(cluster.wait_for_all_pieces(10s));
