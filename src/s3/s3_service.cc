@@ -120,7 +120,11 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
     DODECA_CO_RETURN_IF_ERROR(bucket_id);
     context.bucket_id = *bucket_id;
   }
-  DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
+  if (context.has_body()) {
+    DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
+  } else if (!is_read_method(request.http.method)) {
+    DODECA_CO_RETURN_IF_ERROR(co_await context.confirm_client_waits());
+  }
   S3Result<HttpResponse> response = co_await (*route)->operation(context);
   if (admission != nullptr && (response || response.error().code.status < 500)) {
     const TimePoint now = runtime_.get_time();
