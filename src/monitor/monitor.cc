@@ -7,6 +7,7 @@
 #include "monitor/feature_upgrade.h"
 #include "monitor/leader/leader.h"
 #include "monitor/monitor_identity.h"
+#include "monitor/outdated_monitors.h"
 #include "monitor/recovery/backup.h"
 #include "monitor/services/catalog_service.h"
 #include "monitor/services/monitor_group_service.h"
@@ -143,7 +144,7 @@ class MonitorServer {
   Task<Result<typename Request::Response>> serve_as_leader(Service& service, Request request) {
     DODECA_CO_RETURN_IF_ERROR(co_await leader_.confirm_leadership());
     if (needs_node_confirmation(request)) {
-      DODECA_CO_RETURN_IF_ERROR(co_await verifier_.wait_for_confirmation());
+      DODECA_CO_RETURN_IF_ERROR(co_await verifier_.wait_for_command_confirmation());
     }
     co_return co_await service.handle_request(std::move(request));
   }
@@ -244,6 +245,8 @@ class MonitorProcess final : public Monitor {
                                      [this, &directory](ReportHealthRequest request) {
                                        return report_health(directory, std::move(request));
                                      }));
+    scope_.spawn(stop_outdated_monitors(runtime_, options_, *raft_,
+                                        state_machine_.get_state().map));
     scope_.spawn(record_failure(raft_->wait_for_failure()));
     scope_.spawn(record_failure(comparison_->wait_for_divergence()));
     co_return Status{};

@@ -339,4 +339,11 @@ Task<Result<std::unique_ptr<RaftNode>>> RaftNode::start(Runtime& runtime, Direct
   co_return std::unique_ptr<RaftNode>(std::move(driver));
 }
 
+void stop_empty_member(RpcClient& client, const RaftMember& source, const RaftMember& destination) {
+  const raft::AppendRequest append{.entries = {{0, Buffer()}}, .commit_index = 1};
+  const raft::DeliverMessageRequest request{
+      source.address, {.source = source.id, .destination = destination.id, .body = append}};
+  std::ignore = client.call(destination.address, request, raft::kMessageTimeout);
+}
+
 }  // namespace dodeca

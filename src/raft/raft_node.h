@@ -86,4 +86,9 @@ class RaftNode {
   virtual Task<Error> wait_for_failure() = 0;
 };
 
+// Stops the member `destination` if it has never seen a term, by an empty command that its state
+// machine must fail to decode. The message and the entry have term 0, so any other member ignores
+// the message, and any leader replaces the entry.
+void stop_empty_member(RpcClient& client, const RaftMember& source, const RaftMember& destination);
+
 }  // namespace dodeca

@@ -53,13 +53,14 @@ class ReservationHolder {
     if (obstacle && obstacle->empty()) {
       return start_renewals({renewal_id_, monitor.id, context_.options.node_timeout, start_time});
     }
-    if (obstacle) DODECA_RETURN_IF_ERROR(release_monitor());
+    if (obstacle) DODECA_RETURN_IF_ERROR(release_monitor(/*is_withdrawal=*/true));
     return obstacle;
   }
 
-  Status release_monitor() {
+  Status release_monitor(bool is_withdrawal = false) {
     renewals_.cancel_all();
-    DODECA_RETURN_IF_ERROR(context_.operation.call_leader(RenewMaintenanceRequest{renewal_id_}));
+    DODECA_RETURN_IF_ERROR(context_.operation.call_leader(
+        RenewMaintenanceRequest{.renewal_id = renewal_id_, .is_withdrawal = is_withdrawal}));
     return {};
   }
 

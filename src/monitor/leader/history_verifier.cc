@@ -92,6 +92,7 @@ Task<> HistoryVerifier::survey_node(NodeId node) {
     co_return;
   }
   observations_.erase(node);
+  starting_nodes_.erase(node);
   conflicts_[node] = fmt::format("{} by node={}", status.error().message, response->name);
   if (has_same_placement &&
       node_map.epoch / kEpochsPerRecovery > context_.map.epoch / kEpochsPerRecovery) {
@@ -171,8 +172,11 @@ bool HistoryVerifier::is_confirmed() {
   if (context_.map.header.placement_state != PlacementState::kActive) return true;
   if (context_.get_time() < confirmation_expiry_time_) return true;
   const NodeSet nodes = list_following_nodes();
-  if (!is_history_accepted() || count_consenting_owners(nodes) < kConfirmationQuorum) return false;
-  confirmation_expiry_time_ = context_.get_time() + kConfirmationLifetime;
+  if (std::ssize(nodes) < kConfirmationQuorum || !is_history_accepted() ||
+      count_owners_per_group(context_.map, nodes).maximum < kConfirmationQuorum) {
+    return false;
+  }
+  confirmation_expiry_time_ = TimePoint::max();
   for (const NodeId node : nodes) {
     confirmation_expiry_time_ =
         std::min(confirmation_expiry_time_, observations_.at(node).expiry_time);
@@ -192,13 +196,21 @@ Task<Status> HistoryVerifier::wait_for_nodes(std::function<bool()> is_ready) {
   co_return make_error(ErrorCode::kUnavailable,
                        "the monitors reach fewer than {} owners of each placement group, so a "
                        "recovery may have replaced them, or their disks may be outdated; start the "
-                       "nodes, or check the network; "
-                       "for a node that is lost for good, run: dodeca node declare-lost",
+                       "nodes, or check the network; for a node that is lost for good, run: dodeca "
+                       "node declare-lost",
                        is_history_accepted_ ? kConfirmationQuorum : kReadQuorum);
 }
 
 Task<Status> HistoryVerifier::wait_for_confirmation() {
   return wait_for_nodes([this] { return is_confirmed(); });
+}
+
+Task<Status> HistoryVerifier::wait_for_command_confirmation() {
+  return wait_for_nodes([this] {
+    return is_confirmed() ||
+           (is_history_accepted() &&
+            count_consenting_owners(list_following_nodes()) >= kConfirmationQuorum);
+  });
 }
 
 // The node counts by its request, since a survey misses one with a new address or an empty disk.

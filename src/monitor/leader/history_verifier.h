@@ -29,6 +29,9 @@ class HistoryVerifier {
 
   // Waits until so many nodes follow this leader that no recovery can have replaced it.
   Task<Status> wait_for_confirmation();
+  // Like wait_for_confirmation, but the nodes that are declared lost count too, so that an operator
+  // can repair a cluster that has lost most of its nodes.
+  Task<Status> wait_for_command_confirmation();
   // Waits until the starting node `name` may follow this leader.
   Task<Status> wait_for_admission(const std::string& name);
   // Waits until every later recovery will find the present map, or a newer one, on the nodes.

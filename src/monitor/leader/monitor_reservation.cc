@@ -39,7 +39,7 @@ Task<Status> MonitorReservation::update_reservation(RenewMaintenanceRequest requ
   const std::optional<ReservedMonitor> present = get_reservation();
   const bool is_holder = present && present->renewal_id == request.renewal_id;
   if (!request.reserved_monitor) {
-    if (!is_holder) co_return {};
+    if (!is_holder || (request.is_withdrawal && present->duration > 0s)) co_return {};
     co_return co_await store_reservation(std::nullopt);
   }
   if (present && !is_holder) {
@@ -55,9 +55,14 @@ Task<Status> MonitorReservation::update_reservation(RenewMaintenanceRequest requ
     }
   }
   renewal_time_ = context_.get_time();
-  co_return co_await store_reservation(
-      ReservedMonitor{*request.reserved_monitor, request.renewal_id, request.reservation_duration,
-                      request.previous_start_time});
+  ReservedMonitor next{*request.reserved_monitor, request.renewal_id, request.reservation_duration,
+                       request.previous_start_time};
+  // The command of the previous holder may still restart the monitor.
+  if (present && next.duration == 0s) {
+    next.duration = present->duration;
+    next.previous_start_time = present->previous_start_time;
+  }
+  co_return co_await store_reservation(next);
 }
 
 Task<bool> MonitorReservation::is_restart_pending(RpcClient& client,

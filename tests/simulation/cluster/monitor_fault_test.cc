@@ -136,6 +136,24 @@ TEST(MonitorReservationTest, LastsForItsDurationWithoutRenewals) {
   }
 }
 
+TEST(MonitorReservationTest, OutlastsARepeatedRollThatRunsNoCommand) {
+  ScriptedCluster cluster({.monitor_count = 3});
+  const WallTime start_time = cluster.get_leader().process->get_wall_time() + 24h;
+  ASSERT_TRUE(cluster.call_leader(RenewMaintenanceRequest{1, MonitorId{1}, 1h, start_time}));
+  cluster.simulator.run_for(10s);
+  ASSERT_TRUE(cluster.call_leader(RenewMaintenanceRequest{2, MonitorId{1}}));
+  ASSERT_TRUE(cluster.call_leader(RenewMaintenanceRequest{.renewal_id = 2, .is_withdrawal = true}));
+  cluster.simulator.run_for(10s);
+  const RenewMaintenanceRequest other_roll{3, MonitorId{2}};
+  EXPECT_TRUE(has_error_code(cluster.call_leader(other_roll), ErrorCode::kUnsafe));
+
+  ASSERT_TRUE(cluster.call_leader(RenewMaintenanceRequest{4, MonitorId{1}}));
+  ASSERT_TRUE(cluster.call_leader(RenewMaintenanceRequest{4}));
+  ASSERT_TRUE(cluster.call_leader(other_roll));
+  ASSERT_TRUE(cluster.call_leader(RenewMaintenanceRequest{.renewal_id = 3, .is_withdrawal = true}));
+  EXPECT_TRUE(cluster.call_leader(RenewMaintenanceRequest{5, MonitorId{3}}));
+}
+
 TEST(MonitorRemovalTest, ConcurrentRemovalsKeepAMajorityOutsideOfLeases) {
   ScriptedCluster cluster({.monitor_count = 6});
   ASSERT_TRUE(cluster.wait_for_all_pieces(10s));
