@@ -97,21 +97,34 @@ def copy_directories(cluster: ObservedCluster, names: list[str], source: str, ta
         shutil.copytree(directory.with_suffix(source), directory.with_suffix(target))
 
 
+def start_watched_processes(cluster: ObservedCluster, names: list[str]) -> Callable[[], bool]:
+    """Returns a test of whether the nodes among `names` have since registered and caught up."""
+    offsets = {name: len(cluster.read_log(name)) for name in list_node_names(cluster)}
+    cluster.control_processes("start", *names)
+    # After a cold start, the status first shows the nodes as they were before it.
+    return lambda: (
+        all(
+            "registered as" in cluster.read_log(name)[offset:]
+            for name, offset in offsets.items()
+            if name in names
+        )
+        and cluster.has_all_pieces()
+    )
+
+
 def fork_history(cluster: ObservedCluster, forked_nodes: list[str]) -> None:
     """Stops the cluster with the object `saved`, which the monitors and `forked_nodes` lack."""
     nodes = list_node_names(cluster)
     names = [*FOUNDERS, *nodes]
     cluster.control_processes("stop")
     copy_directories(cluster, names, "", ".old")
-    cluster.control_processes("start")
-    wait_until(cluster.has_all_pieces, "every node has caught up")
+    wait_until(start_watched_processes(cluster, [*names, "gw1"]), "every node has caught up")
     cluster.create_objects().put_object("saved", KIB)
     last_epoch = cluster.get_status()["epoch"]
     cluster.control_processes("kill")
     copy_directories(cluster, names, "", ".original")
     copy_directories(cluster, names, ".old", "")
-    cluster.control_processes("start", *names)
-    wait_until(cluster.has_all_pieces, "every node has caught up")
+    wait_until(start_watched_processes(cluster, names), "every node has caught up")
     advance_epoch(cluster, last_epoch + 10)  # Epochs then no longer tell the histories apart.
     cluster.control_processes("stop")
     copy_directories(cluster, sorted(set(nodes) - set(forked_nodes)), ".original", "")
@@ -265,7 +278,7 @@ def test_node_and_gateway_that_followed_restored_monitors_rejoin(
     cluster.wait_for_status(lambda status: status["gateways"], "the gateway has reported")
     cluster.control_processes("stop", *FOUNDERS)
 
-    cluster.control_processes("start", *list_node_names(cluster))
+    have_nodes_joined = start_watched_processes(cluster, list_node_names(cluster))
     if remedy == "recovery":
         recover_one_monitor(operator)
     else:
@@ -274,8 +287,8 @@ def test_node_and_gateway_that_followed_restored_monitors_rejoin(
     wait_until(lambda: read_with_key(cluster, {}) == 200, "the object is readable")
     if remedy == "original_disks_only":
         with contextlib.suppress(TimeoutError):
-            wait_until(cluster.has_all_pieces, "every node has caught up", timeout_s=10)
-        check_known_bug(cluster.has_all_pieces(), "the node rejoins without an operator")
+            wait_until(have_nodes_joined, "every node has caught up", timeout_s=10)
+        check_known_bug(have_nodes_joined(), "the node rejoins without an operator")
     elif remedy == "original_disks":
         wait_until(
             lambda: "delete its map.journal" in cluster.read_log("r01n01"), "it names the remedy"
@@ -283,7 +296,7 @@ def test_node_and_gateway_that_followed_restored_monitors_rejoin(
         cluster.control_processes("kill", "r01n01")
         (cluster.get_data_directory("r01n01") / "map.journal").unlink()
         cluster.control_processes("start", "r01n01")
-    wait_until(cluster.has_all_pieces, "every node has caught up")
+    wait_until(have_nodes_joined, "every node has caught up")
 
 
 def test_nodes_with_old_maps_do_not_follow_restored_monitors(cluster: ObservedCluster) -> None:
@@ -297,18 +310,19 @@ def test_nodes_with_old_maps_do_not_follow_restored_monitors(cluster: ObservedCl
     copy_directories(cluster, monitors, "", ".original")
     copy_directories(cluster, monitors, ".old", "")
     offsets = {name: len(cluster.read_log(name)) for name in outdated_nodes}
-    cluster.control_processes("start", *monitors, *outdated_nodes)
+    have_outdated_nodes_joined = start_watched_processes(cluster, [*monitors, *outdated_nodes])
     wait_until(
         lambda: all("register" in cluster.read_log(name)[offsets[name]:] for name in offsets),
         "the nodes have tried to register",
     )
     result = cluster.run_command("config", "set", "scrub_period", "20d", check=False)
     assert result.returncode == EXIT_FAILURE and "start the nodes" in result.stderr
+    assert not any("registered as" in cluster.read_log(name)[offsets[name] :] for name in offsets)
 
     cluster.control_processes("stop", *monitors)
     copy_directories(cluster, monitors, ".original", "")
     cluster.control_processes("start", *monitors, *nodes[5:], "gw1")
-    wait_until(cluster.has_all_pieces, "every node has caught up")
+    wait_until(have_outdated_nodes_joined, "every node has caught up")
     assert key["access_key"] in cluster.run_command("key", "list").stdout
 
 

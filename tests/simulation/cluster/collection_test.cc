@@ -248,6 +248,7 @@ TEST_F(CollectionTest, UploadWithinMaxWriteDurationSucceedsInEveryPhase) {
 
 TEST_F(CollectionTest, CheckpointWaitsForCommitOnStalledDisk) {
   create_other_bucket();
+  ASSERT_TRUE(run_on_gateway(gateway_.connection->refresh_map(gateway_.process->get_time() + 10s)));
   const GroupRoute route = make_route(*gateway_.connection, {kOtherBucket, "key"});
   WriteRecord record{{1, 1}, cluster_.get_map().epoch, {kOtherBucket, "key"}, {{{1, 1}, 100}}};
   const auto blocks = encode_row(record.id, 0, Buffer(std::string(100, 'x')));

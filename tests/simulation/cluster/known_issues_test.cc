@@ -7,27 +7,6 @@
 namespace dodeca {
 namespace {
 
-TEST(RestoredMonitorTest, RefusesASettingWhileItReachesNoNode) {
-  SimulatedCluster cluster(1, {.monitor_count = 1});
-  ASSERT_TRUE(cluster.bootstrap_cluster());
-  Machine& monitor = *cluster.get_monitors()[0];
-  const SimulatedDisk::Snapshot old_disk = monitor.disk->take_snapshot();
-  ASSERT_TRUE(cluster.call_leader(CreateBucketRequest{"later", 77}));
-  cluster.simulator.run_for(5s);
-  for (Machine* machine : cluster.get_nodes()) cluster.crash_machine(*machine, CrashMode::kKill);
-  // Like a new `dodeca config set` process, the restarted client has no map.
-  Machine& client = *cluster.get_gateways()[0];
-  for (Machine* machine : cluster.get_gateways()) cluster.crash_machine(*machine, CrashMode::kKill);
-  cluster.replace_disk(monitor, old_disk);
-  cluster.start_machine(monitor);
-  cluster.start_machine(client);
-  const auto response = cluster.simulator.run_task(
-      *client.process, client.connection->call_leader(SetSettingRequest{"scrub_period", "20d"},
-                                                      client.process->get_time() + 30s));
-  ASSERT_FALSE(response);
-  EXPECT_NE(response.error().message.find("start the nodes"), std::string::npos);
-}
-
 TEST(FixedRateLoadTest, OneSlowDiskDelaysNoWrite) {
   ScriptedCluster cluster({.group_count = 8, .node_capacity_bytes = 128 << 20});
   for (Machine* node : cluster.get_nodes()) node->disk->get_options().device = {200us, 4'000'000};
