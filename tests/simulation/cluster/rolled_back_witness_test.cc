@@ -107,7 +107,6 @@ TEST_F(RolledBackWitnessTest, ThreeOldDisksHideNoWriteOfAReopenedGroup) {
   lose_monitors_and_roll_back(3);
   const Result<RecoveryOutcome> outcome = recover_from_backup();
   if (outcome) start_recovered_cluster(*outcome);
-  std::cerr << "DBG " << cluster_.read_object("key").map([](auto s){return std::to_string(s);}).value_or("error") << "\n";
   EXPECT_KNOWN_BUG("U2", !outcome || cluster_.read_object("key").value_or(0) == kNewSize);
 }
 
