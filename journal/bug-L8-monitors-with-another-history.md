@@ -36,7 +36,27 @@ monitors needs an operator, and 5 such owners of one group stop the true monitor
 
 **Cost.** Each leader request has a second message in the same packet. Bucket and key changes, ListBuckets and HeadBucket fail while the
 leader reaches fewer than 5 owners of every group. `monitor recover` takes 2 s longer. Until `cluster upgrade`, restored monitors are
-recognized only while their epoch is lower; afterwards, unless 32 of their leaders commit maps before a node starts. Replaced monitors that
-reach no node still accept other commands, such as `config set`, from an operator who reaches no new monitor either.
+recognized only while their epoch is lower; afterwards, unless 32 of their leaders commit maps before a node starts.
 
-`RestoredMonitorTest` shows that for a restored monitor, as an expected failure. The case of monitors that a recovery has replaced has no test.
+## Operators' changes, and nodes that start beside restored monitors
+
+Monitors that reached no node still acknowledged `config set`, and a node with an old map that started beside them followed them for good. Five such
+owners of a group then stopped the true monitors. Since a node must not give up a history, the fix keeps it from entering the wrong one.
+
+- Every change by an operator needs the confirmation of 5 owners.
+- A starting node subscribes to the map only after the leader admits it. A leader does so once it has had a heartbeat, or has heard from 8 owners of
+  some group that have no later map. A group reopens only with 9 owners, so a cold start loses nothing by that.
+- `node declare-lost` needs no confirmation, and such nodes count among the 5 and the 8. A cluster that has lost most of its nodes could otherwise not be repaired.
+
+The first version also counted those nodes for buckets and keys. One declaration on replaced monitors with 4 unsealed owners would then have let them
+acknowledge a bucket again, so these requests count only nodes that answer.
+
+**Tests.** `RestoredMonitorTest` was the expected failure. `test_nodes_with_old_maps_do_not_follow_restored_monitors` fails without the fix.
+`ColdStartTest` and `LeaderChangeTest` show the limits. Two older tests had forked the history with monitors alone, which is now refused; they fork a whole cluster
+and put the nodes' true disks back. That exposed a weak wait: just after a cold start, the status shows 12 pieces although a node never registers. They now also read the nodes' logs.
+
+**Cost.** A start of a node takes one more leader request. Operators' changes fail while fewer than 5 owners of every group run. After an outage of all
+nodes, the first 7 owners show as down.
+
+**Open.** Restored monitors that reach no node answer `dodeca status` and accept `node declare-lost`. A node still follows them if 8 owners of a group have no later
+map, or if it ran, cut off, from before the copy. Nothing that answers can reveal the other history then, and the node needs an operator afterwards.

@@ -25,7 +25,17 @@ machine that keeps the newer package. A monitor logs the first refused handshake
 
 ## Cost and rejected options
 
-A roll that release 0.2.0 began needs `--resume` to continue with this one. The older monitor itself cannot be changed, so
-the message is in the leader's log.
+A roll that release 0.2.0 began needs `--resume` to continue with this one.
 
-`test_outdated_monitor_on_an_empty_directory_exits` is the expected failure for that monitor, which keeps running outside the quorum.
+## The older monitor on an empty directory
+
+It kept running outside the quorum, and only the leader's log named the cause. Release 0.2.0 logs no refused handshake, but it exits on a committed entry that it
+cannot decode, with `upgrade this monitor`. The leader now asks each monitor outside the quorum for its version over a second client, and sends an older one
+such an entry. The message and the entry have term 0: a monitor that has ever seen a term ignores it, and any leader replaces the entry if it reaches the disk.
+
+| Rejected by reading | Why |
+|---|---|
+| Replicate the real log to it | Its replies are refused, so the leader never finds the matching position. Accepting them would give it a vote |
+| Send it the real snapshot, whose feature version it refuses | It would store the snapshot without the founding id, and be refused as a second group after its upgrade. It would also let a group on empty directories overwrite a real log |
+
+`test_outdated_monitor_on_an_empty_directory_exits` was the expected failure. The leader sends one more request per second to each monitor outside the quorum.

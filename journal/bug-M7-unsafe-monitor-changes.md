@@ -17,5 +17,5 @@ A quorum that answers is no reason to refuse by itself: monitors with stalled di
 
 **Cost.** A refusal of a removal takes about 1.2 s.
 
-**Open.** Followers forward requests only from feature version 3, so before that a cut link still lets the recovery proceed
-(`Version2RecoveryTest`). Refusing while a quorum names an unreachable leader is not tried yet.
+**At feature version 2**, followers forward no request, so a cut link still let the recovery proceed. It is now also refused if a monitor with the nodes' map names
+a leader that does not answer, twice and 2 s apart, which outlasts the election timeout after a leader's death. `Version2RecoveryTest` was the expected failure.

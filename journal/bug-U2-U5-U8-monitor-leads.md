@@ -4,7 +4,7 @@
 
 | Suspicion | Result |
 |---|---|
-| U2: a recovery with three rolled-back disks in one group continues from an old map | [Reproduced, without a loss through the old map](bug-U2-recovery-from-an-old-map.md) |
+| U2: a recovery with three rolled-back disks in one group continues from an old map | [Reproduced, with a loss in a reopened group](bug-U2-recovery-from-an-old-map.md) |
 | U5: a gateway that is cut off from the monitors serves a revoked key without a limit | Not reproduced. After its polls of all monitors fail, it asks the nodes. `test_gateway_that_is_cut_off_from_the_monitors_learns_of_a_revocation` also passes on release 0.2. The manual was wrong |
 | U5: `rotate-secret` does not check the gateways | Fixed. Gateways report the fingerprint of their secret file, and the command waits 2 s for the reports. `test_rotation_of_the_secret_waits_for_the_gateways` fails on release 0.2 |
 | U8: a node that always restarts within `heartbeat_timeout` is never rebuilt | Fixed. Each registration marked it up. After three starts without a catch-up that have used up `down_out_timeout`, it counts as down until it has run for `heartbeat_timeout`. `NodeThatRestartsBeforeEachCatchUpIsRebuilt` failed before |

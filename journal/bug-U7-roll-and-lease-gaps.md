@@ -33,10 +33,14 @@ The other three break no promise, and are unchanged.
 
 ## Tests
 
-`test_leases_and_rolls_count_the_monitor_of_a_running_command`.
+`test_leases_and_rolls_count_the_monitor_of_a_running_command`, `test_killed_roll_keeps_its_monitor_reserved`,
+`test_repeated_roll_takes_over_the_reservation` and `MonitorReservationTest`.
 
 ## Cost and rejected options
 
-The reservation is not replicated. It ends 5 s after the roll is killed or cut off, although a scheduled reboot may follow;
-`test_killed_roll_keeps_its_monitor_reserved` shows that as an expected failure. A replicated lease of a monitor needs a new
-map field, timers and commands, and would not protect the upgrade to that format.
+The first reservation ended 5 s after the roll was killed or cut off, although a scheduled reboot could follow. It now lasts
+until the monitor has restarted, or for `--node-timeout`, and is a monitor command from feature version 3. A failed roll can
+therefore delay another monitor's lease by that timeout. Before version 3, a change of the leader ends a killed roll's reservation.
+
+A repeated roll takes the reservation over. At first it reset the duration, and released the reservation when it met an
+obstacle, although the killed roll's reboot was still due. Only a roll that has run its command now ends an inherited reservation.

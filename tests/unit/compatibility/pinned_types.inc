@@ -78,7 +78,7 @@ PIN_STRUCT(GetBackupRequest::Response, 2, 2, value.epoch, value.content)
 PIN_STRUCT(GetBlocksRequest, 5, 5, value.header, value.blob, value.first_row, value.row_count,
     value.accepts_stored_runs)
 PIN_STRUCT(GetBlocksResponse, 2, 2, value.blocks, value.stored_runs)
-PIN_STRUCT(GetEpochRequest, 0, 0, value.needs_node_confirmation)
+PIN_STRUCT(GetEpochRequest, 0, 0, value.needs_node_confirmation, value.starting_node)
 PIN_STRUCT(GetFeatureSupportRequest, kNew, 1, value.directory_version)
 PIN_STRUCT(GetFeatureSupportRequest::Response, kNew, 3, value.max_version,
     value.outdated_client_hosts, value.secret_fingerprint)
@@ -170,7 +170,7 @@ PIN_STRUCT(MonitorIdentity, 2, 2, value.cluster_id, value.id)
 PIN_STRUCT(MonitorInfo, 5, 5, value.id, value.name, value.rack, value.address, value.is_voter)
 PIN_STRUCT(MonitorState, 8, 9, value.map, value.node_records, value.traffic, value.rebalance,
     value.throttle_bytes_per_second, value.used_monitor_ids, value.events, value.monitor_change,
-    value.renamed_monitor_racks)
+    value.renamed_monitor_racks, value.reserved_monitor)
 PIN_STRUCT(MonitorStatus, 8, 8, value.name, value.rack, value.address, value.is_leader,
     value.is_in_quorum, value.is_voter, value.id, value.version)
 PIN_STRUCT(NodeInfo, 15, 15, value.name, value.rack, value.address, value.capacity_bytes,
@@ -243,7 +243,8 @@ PIN_STRUCT(RegisterNodeRequest, 8, 8, value.name, value.rack, value.address, val
 PIN_STRUCT(ReleaseMaintenanceRequest, 2, 2, value.selector, value.origin, value.lease_owners)
 PIN_STRUCT(RemoveMonitorRequest, 2, 2, value.name, value.origin)
 PIN_STRUCT(RenameRackRequest, kNew, 3, value.name, value.new_name, value.origin)
-PIN_STRUCT(RenewMaintenanceRequest, 1, 1, value.renewal_id, value.reserved_monitor)
+PIN_STRUCT(RenewMaintenanceRequest, 1, 1, value.renewal_id, value.reserved_monitor,
+    value.reservation_duration, value.previous_start_time, value.is_withdrawal)
 PIN_STRUCT(ReportHealthRequest, kNew, 6, value.process, value.clock_offset, value.certificates,
     value.monitor_free_bytes, value.read_error_count, value.read_error_age)
 PIN_STRUCT(ReportHealthRequest::Response, kNew, 1, value.time)
@@ -255,6 +256,8 @@ PIN_STRUCT(RequestMaintenanceRequest, 8, 8, value.selector, value.duration, valu
     value.should_wait, value.timeout, value.renewal_id, value.origin, value.min_piece_count)
 PIN_STRUCT(RequestStatistics, 4, 4, value.latency, value.client_error_count,
     value.server_error_count, value.body_bytes)
+PIN_STRUCT(ReservedMonitor, kNew, kNew, value.id, value.renewal_id, value.duration,
+    value.previous_start_time)
 PIN_STRUCT(RetainedHolder, kNew, kNew, value.slot, value.node)
 PIN_STRUCT(Revision, 2, 2, value.counter, value.write_id)
 PIN_STRUCT(RevokeKeyRequest, 2, 2, value.access_key, value.origin)
@@ -330,6 +333,7 @@ PIN_STRUCT(command::RevokeKey, 1, 1, value.access_key)
 PIN_STRUCT(command::SetBucketCors, 3, 3, value.name, value.id, value.rules)
 PIN_STRUCT(command::SetLiveness, 3, 3, value.process, value.is_up, value.reason)
 PIN_STRUCT(command::SetRebalanceState, 1, 1, value.state)
+PIN_STRUCT(command::SetReservedMonitor, kNew, kNew, value.monitor)
 PIN_STRUCT(command::SetSetting, 2, 3, value.name, value.value, value.is_default)
 PIN_STRUCT(command::SetThrottle, 1, 1, value.bytes_per_second)
 PIN_STRUCT(command::SwitchBack, 1, 1, value.ownership)
@@ -417,7 +421,7 @@ PIN_VARIANT(Command, 29, 31, command::RegisterNode, command::SetLiveness, comman
     command::SetSetting, command::AdvanceWriteHorizon, command::CommitCheckpoint,
     command::DeleteBucket, command::SetBucketCors, command::AdvanceEpochAges,
     command::AnnounceMonitorChange, command::RaiseFeatureVersion, command::RenameRack,
-    command::AcceptLoss)
+    command::AcceptLoss, command::SetReservedMonitor)
 PIN_VARIANT(decltype(store::LogRecord::mutation), 3, 3, store::WriteMutation, store::BlocksMutation,
     store::ShardMutation)
 PIN_VARIANT(raft::LogEntry::Payload, 3, 3, raft::StartEntry, Buffer, raft::Membership)
