@@ -61,16 +61,20 @@ class Startup {
     DODECA_RETURN_IF_ERROR(manifest);
     DODECA_RETURN_IF_ERROR(signal_processes(manifest->processes, SIGCONT, kNoDeadline));
     DODECA_RETURN_IF_ERROR(connect_to_leader());
-    for (const auto& [name, value] : options.settings) {
-      DODECA_RETURN_IF_ERROR(client_->call_leader(SetSettingRequest{name, value}));
-    }
-    DODECA_RETURN_IF_ERROR(create_missing_access_key(*manifest));
+    // The monitors of an active cluster accept changes only once its nodes confirm them.
+    const bool is_active =
+        client_->get_connection().get_map()->header.placement_state == PlacementState::kActive;
+    if (!is_active) DODECA_RETURN_IF_ERROR(configure_cluster(options, *manifest));
 
     const Processes nodes = exclude_removed_nodes(filter_by_role(manifest->processes, Role::kNode),
                                                   *client_->get_connection().get_map());
     DODECA_RETURN_IF_ERROR(start_and_record(filter_by_role(manifest->processes, Role::kGateway)));
     DODECA_RETURN_IF_ERROR(start_and_record(nodes));
     DODECA_RETURN_IF_ERROR(wait_until_listening(directory_, started_, client_->get_deadline()));
+    if (is_active) {
+      DODECA_RETURN_IF_ERROR(wait_until_registered(nodes, kReadQuorum));
+      DODECA_RETURN_IF_ERROR(configure_cluster(options, *manifest));
+    }
     if (client_->get_connection().get_map()->header.placement_state == PlacementState::kNone) {
       DODECA_RETURN_IF_ERROR(wait_until_registered(nodes));
       InitializePlacementRequest request;
@@ -183,6 +187,13 @@ class Startup {
     return {};
   }
 
+  Status configure_cluster(const BringUpOptions& options, const Manifest& manifest) {
+    for (const auto& [name, value] : options.settings) {
+      DODECA_RETURN_IF_ERROR(client_->call_leader(SetSettingRequest{name, value}));
+    }
+    return create_missing_access_key(manifest);
+  }
+
   Status create_missing_access_key(const Manifest& manifest) {
     if (client_->get_connection().get_map()->access_keys.contains(manifest.access_key)) return {};
     const auto key =
@@ -212,11 +223,13 @@ class Startup {
     return names;
   }
 
-  Status wait_until_registered(const Processes& nodes) {
+  // Waits for all `nodes`, or for `sufficient_count` of them.
+  Status wait_until_registered(const Processes& nodes, std::size_t sufficient_count = SIZE_MAX) {
     return client_->wait_for_map([&](const ClusterMap& map) -> Result<std::string> {
       DODECA_RETURN_IF_ERROR(check_still_running(directory_, started_));
       const std::vector<std::string> names = find_unregistered(nodes, map);
-      return names.empty() ? "" : format_names(names) + " did not register with the monitors";
+      if (names.empty() || nodes.size() - names.size() >= sufficient_count) return "";
+      return format_names(names) + " did not register with the monitors";
     });
   }
 

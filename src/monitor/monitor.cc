@@ -245,8 +245,8 @@ class MonitorProcess final : public Monitor {
                                      [this, &directory](ReportHealthRequest request) {
                                        return report_health(directory, std::move(request));
                                      }));
-    scope_.spawn(stop_outdated_monitors(runtime_, options_, *raft_,
-                                        state_machine_.get_state().map));
+    scope_.spawn(
+        stop_outdated_monitors(runtime_, options_, *raft_, state_machine_.get_state().map));
     scope_.spawn(record_failure(raft_->wait_for_failure()));
     scope_.spawn(record_failure(comparison_->wait_for_divergence()));
     co_return Status{};

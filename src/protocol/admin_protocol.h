@@ -310,7 +310,8 @@ struct RenewMaintenanceRequest {
   // start time after `previous_start_time`. A duration of 0 keeps the present values of both.
   Duration reservation_duration{};
   WallTime previous_start_time;
-  // Without `reserved_monitor`: the roll has run no command, so a reservation with a duration stays.
+  // Without `reserved_monitor`: the roll has run no command, so a reservation with a duration
+  // stays.
   bool is_withdrawal = false;
 };
 

@@ -317,7 +317,7 @@ def test_nodes_with_old_maps_do_not_follow_restored_monitors(cluster: ObservedCl
     )
     result = cluster.run_command("config", "set", "scrub_period", "20d", check=False)
     assert result.returncode == EXIT_FAILURE and "start the nodes" in result.stderr
-    assert not any("registered as" in cluster.read_log(name)[offsets[name] :] for name in offsets)
+    assert not any("registered as" in cluster.read_log(name)[offsets[name]:] for name in offsets)
 
     cluster.control_processes("stop", *monitors)
     copy_directories(cluster, monitors, ".original", "")
