@@ -34,7 +34,9 @@ The other three break no promise, and are unchanged.
 ## Tests
 
 `test_leases_and_rolls_count_the_monitor_of_a_running_command`, `test_killed_roll_keeps_its_monitor_reserved`,
-`test_repeated_roll_takes_over_the_reservation` and `MonitorReservationTest`.
+`test_repeated_roll_takes_over_the_reservation` and `MonitorReservationTest`. The limits of the other three are in
+`tests/unit/cli/roll_test.cc`, `test_request_that_is_killed_during_the_barrier_gets_no_lease` and
+`MaintenanceTest.BarrierIsRetriedWithoutAFailedOwner`.
 
 ## Cost and rejected options
 
