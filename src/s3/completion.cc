@@ -1,10 +1,16 @@
 #include "s3/completion.h"
 
+#include <fmt/format.h>
+
+#include <set>
+
 #include "s3/checksum_headers.h"
 #include "s3/multipart_checksum.h"
 
 namespace dodeca::s3 {
 namespace {
+
+constexpr std::size_t kPartListDigestSize = 8;
 
 S3Result<RequestedPart> parse_part(const XmlElement& element) {
   RequestedPart part;
@@ -120,6 +126,13 @@ S3Result<UploadChecksum> select_checksum(const CompletionRequest& request,
   return selection;
 }
 
+// A client may omit the part count of a composite checksum.
+bool matches_checksum(const Checksum& stated, const Checksum& computed) {
+  const std::string& value = computed.value;
+  return stated.algorithm == computed.algorithm &&
+         (stated.value == value || stated.value == value.substr(0, value.find('-')));
+}
+
 S3Status add_checksum(const CompletionRequest& request,
                       const std::vector<const PartVersion*>& parts, Metadata& metadata) {
   const S3Result<UploadChecksum> selection =
@@ -137,15 +150,67 @@ S3Status add_checksum(const CompletionRequest& request,
     part_checksums.push_back({std::move(bytes), part->get_size()});
   }
   const Checksum checksum = combine_checksums(*selection, part_checksums);
-  const std::string& value = checksum.value;
-  // A client may omit the part count of a composite checksum.
-  if (request.checksum && request.checksum->value != value &&
-      request.checksum->value != value.substr(0, value.find('-'))) {
+  if (request.checksum && !matches_checksum(*request.checksum, checksum)) {
     return make_s3_error(kBadDigest, "{}={} differs from the computed value={}",
-                         algorithm.header_name, request.checksum->value, value);
+                         algorithm.header_name, request.checksum->value, checksum.value);
   }
   store_checksum(checksum, metadata);
   return {};
+}
+
+std::string compute_object_etag(const CompletionRequest& request) {
+  Digest md5(DigestAlgorithm::kMd5);
+  for (const RequestedPart& part : request.parts) md5.update(decode_hex(part.etag).value_or(""));
+  return fmt::format("{}-{}", encode_hex(md5.finish()), request.parts.size());
+}
+
+std::uint64_t get_object_size(const AssembledObject& object) {
+  return WriteRecord{.blobs = object.blobs}.get_object_size();
+}
+
+std::string compute_part_list_digest(const std::vector<RequestedPart>& parts) {
+  Digest md5(DigestAlgorithm::kMd5);
+  for (const auto& [number, etag, checksums] : parts) {
+    md5.update(fmt::format("{} {} {}:{}", number, checksums.size(), etag.size(), etag));
+    for (const auto& [algorithm, value] : checksums)
+      md5.update(fmt::format("{} {}:{}", algorithm->name, value.size(), value));
+  }
+  return encode_hex(md5.finish().substr(0, kPartListDigestSize));
+}
+
+// Covers the list as requested, without its checksums, and with those of all stored `parts`.
+std::string format_part_list_digests(std::vector<RequestedPart> list,
+                                     const std::vector<const PartVersion*>& parts) {
+  std::set<std::string> digests{compute_part_list_digest(list)};
+  for (RequestedPart& part : list) part.checksums.clear();
+  digests.insert(compute_part_list_digest(list));
+  for (std::size_t index = 0; index < list.size(); ++index) {
+    if (std::optional<Checksum> checksum = find_checksum(parts[index]->attributes.metadata))
+      list[index].checksums.push_back(std::move(*checksum));
+  }
+  digests.insert(compute_part_list_digest(list));
+  return fmt::format("{}", fmt::join(digests, " "));
+}
+
+// Returns the name of a statement of `request` that does not hold for `object`.
+std::optional<std::string_view> find_mismatch(const CompletionRequest& request,
+                                              const AssembledObject& object) {
+  const Metadata& metadata = object.attributes.metadata;
+  // Release 0.2 stores no digests.
+  const auto digests = metadata.find(kPartListField);
+  if (object.attributes.etag != compute_object_etag(request) ||
+      (digests != metadata.end() &&
+       digests->second.find(compute_part_list_digest(request.parts)) == std::string::npos)) {
+    return "part list";
+  }
+  if (request.object_size && *request.object_size != get_object_size(object))
+    return "x-amz-mp-object-size";
+  const std::optional<Checksum> checksum = find_checksum(metadata);
+  if (request.checksum && !(checksum && matches_checksum(*request.checksum, *checksum)))
+    return request.checksum->algorithm->header_name;
+  if (checksum && request.checksum_type && *request.checksum_type != checksum->get_type())
+    return "x-amz-checksum-type";
+  return std::nullopt;
 }
 
 }  // namespace
@@ -168,30 +233,33 @@ S3Result<CompletionRequest> parse_completion(const S3Request& request, const Xml
   return completion;
 }
 
-std::string compute_object_etag(const CompletionRequest& request) {
-  Digest md5(DigestAlgorithm::kMd5);
-  for (const RequestedPart& part : request.parts) md5.update(decode_hex(part.etag).value_or(""));
-  return fmt::format("{}-{}", encode_hex(md5.finish()), request.parts.size());
-}
-
 S3Result<AssembledObject> assemble_object(const CompletionRequest& request,
                                           const OpenUpload& upload, WallTime time) {
   const S3Result<std::vector<const PartVersion*>> parts = select_parts(request, upload);
   DODECA_RETURN_IF_ERROR(parts);
   AssembledObject object{
       .attributes = {.modification_time = time, .metadata = upload.attributes.metadata}};
-  std::uint64_t size = 0;
   for (const PartVersion* part : *parts) {
     if (part->blob) object.blobs.push_back(*part->blob);
-    size += part->get_size();
   }
+  const std::uint64_t size = get_object_size(object);
   if (request.object_size.value_or(size) != size) {
     return make_s3_error(kInvalidRequest, "x-amz-mp-object-size={} differs from the parts' size={}",
                          *request.object_size, size);
   }
   object.attributes.etag = compute_object_etag(request);
   DODECA_RETURN_IF_ERROR(add_checksum(request, *parts, object.attributes.metadata));
+  object.attributes.metadata[kPartListField] = format_part_list_digests(request.parts, *parts);
   return object;
+}
+
+S3Status verify_completed_object(const CompletionRequest& request, const AssembledObject& object) {
+  const std::optional<std::string_view> mismatch = find_mismatch(request, object);
+  if (!mismatch) return {};
+  return add_elements(
+      make_s3_error(kNoSuchUpload, "uploadId={} was completed with another {}, as ETag={}",
+                    request.upload_id, *mismatch, object.attributes.etag),
+      {{"UploadId", request.upload_id}});
 }
 
 }  // namespace dodeca::s3

@@ -30,11 +30,12 @@ struct CompletionRequest {
 // The result refers to `request`.
 S3Result<CompletionRequest> parse_completion(const S3Request& request, const XmlElement& body);
 
-// Returns the ETag of an object that consists of the requested parts.
-std::string compute_object_etag(const CompletionRequest& request);
-
 // Verifies `request` against the stored parts, and returns the object that they make up.
 S3Result<AssembledObject> assemble_object(const CompletionRequest& request,
                                           const OpenUpload& upload, WallTime time);
+
+// Returns NoSuchUpload unless all that `request` states holds for `object`, which an earlier
+// completion of the upload may have assembled.
+S3Status verify_completed_object(const CompletionRequest& request, const AssembledObject& object);
 
 }  // namespace dodeca::s3

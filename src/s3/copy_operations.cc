@@ -142,6 +142,7 @@ S3Status apply_self_copy(OperationContext& context, const std::optional<Checksum
   DODECA_RETURN_IF_ERROR(metadata);
   if (const auto kept_checksum = checksum ? checksum : find_checksum(attributes.metadata))
     store_checksum(*kept_checksum, *metadata);
+  metadata->insert(attributes.metadata.extract(kPartListField));
   attributes.metadata = std::move(*metadata);
   attributes.modification_time = context.runtime.get_wall_time();
   return {};

@@ -73,26 +73,22 @@ OperationTask run_completion(OperationContext& context, const ObjectKey& upload_
           return Error{ErrorCode::kInvalidArgument, error.message};
         });
   };
-  const Result<ObjectAttributes> attributes = co_await complete_upload(
+  const Result<AssembledObject> object = co_await complete_upload(
       context.get_object_client(), upload_key, range, assembler, conditions.make_condition());
-  if (has_error_code(attributes, ErrorCode::kConditionFailed))
-    co_return conditions.convert_error(attributes.error());
+  if (has_error_code(object, ErrorCode::kConditionFailed))
+    co_return conditions.convert_error(object.error());
   if (rejection) co_return S3Failure(*rejection);
-  if (!attributes) co_return convert_upload_error(attributes.error(), request);
+  if (!object) co_return convert_upload_error(object.error(), request);
   // If the upload was closed already, `assembler` has not seen this request.
-  if (attributes->etag != compute_object_etag(completion)) {
-    co_return add_elements(
-        make_s3_error(kNoSuchUpload, "uploadId={} was completed with other parts, as ETag={}",
-                      format_upload_id(upload_key.upload_id), attributes->etag),
-        {{"UploadId", format_upload_id(upload_key.upload_id)}});
-  }
+  DODECA_CO_RETURN_IF_ERROR(verify_completed_object(completion, *object));
 
+  const ObjectAttributes& attributes = object->attributes;
   XmlWriter xml = begin_response("CompleteMultipartUploadResult", request);
   xml.add_element("Location", encode_uri_path(request.get_uri_path()));
-  xml.add_element("ETag", quote_etag(attributes->etag));
-  add_checksum_element(attributes->metadata, /*has_type=*/true, xml);
+  xml.add_element("ETag", quote_etag(attributes.etag));
+  add_checksum_element(attributes.metadata, /*has_type=*/true, xml);
   HttpResponse response = xml.finish_response();
-  response.add_header("ETag", quote_etag(attributes->etag));
+  response.add_header("ETag", quote_etag(attributes.etag));
   co_return response;
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 
 // The S3 meaning of ObjectAttributes. Its etag is the hexadecimal MD5, without quotes. Its metadata
-// holds, by lowercase header name: the content headers, x-amz-meta-*, one x-amz-checksum-*, and
-// x-amz-tagging.
+// holds, by lowercase header name: the content headers, x-amz-meta-*, one x-amz-checksum-*,
+// x-amz-tagging, and kPartListField.
 
 #include <array>
 
@@ -17,6 +17,8 @@ using Metadata = decltype(ObjectAttributes::metadata);
 
 inline constexpr std::string_view kUserMetadataPrefix = "x-amz-meta-";
 inline constexpr const char* kTaggingHeader = "x-amz-tagging";
+// The digests of the part lists that a repetition of the object's completion may have.
+inline constexpr const char* kPartListField = "part-list";
 inline constexpr std::array<std::string_view, 6> kContentHeaders = {
     "cache-control",    "content-disposition", "content-encoding",
     "content-language", "content-type",        "expires"};

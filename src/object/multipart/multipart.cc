@@ -10,7 +10,7 @@ Task<Status> close_open_upload(ObjectClient& client, ObjectKey upload_key) {
   co_return co_await client.delete_object(upload_key);
 }
 
-Task<Result<ObjectAttributes>> repeat_completion(ObjectClient& client, ObjectKey upload_key) {
+Task<Result<AssembledObject>> repeat_completion(ObjectClient& client, ObjectKey upload_key) {
   DODECA_CO_RETURN_IF_ERROR(co_await client.finish_completion(upload_key));
   Result<WriteRecord> object = co_await client.get_record({upload_key.bucket, upload_key.name});
   DODECA_CO_RETURN_IF_ERROR(object);
@@ -20,7 +20,7 @@ Task<Result<ObjectAttributes>> repeat_completion(ObjectClient& client, ObjectKey
   // The tombstone of the upload may have reached fewer owners than the object.
   const Status status = co_await close_open_upload(client, upload_key);
   if (!has_error_code(status, ErrorCode::kNotFound)) DODECA_CO_RETURN_IF_ERROR(status);
-  co_return std::move(object->version->attributes);
+  co_return AssembledObject{std::move(object->blobs), std::move(object->version->attributes)};
 }
 
 }  // namespace
@@ -36,9 +36,9 @@ Task<Result<OpenUpload>> read_open_upload(ObjectClient& client, ObjectKey upload
   co_return OpenUpload{std::move(upload->version->attributes), std::move(*parts)};
 }
 
-Task<Result<ObjectAttributes>> complete_upload(ObjectClient& client, ObjectKey upload_key,
-                                               PartRange range, ObjectAssembler assembler,
-                                               WriteCondition condition) {
+Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey upload_key,
+                                              PartRange range, ObjectAssembler assembler,
+                                              WriteCondition condition) {
   const ObjectKey key{upload_key.bucket, upload_key.name};
   for (int attempt = 0; attempt < kMaxCompletionAttemptCount; ++attempt) {
     // Read first, so that a condition fails only on an object from while the upload was open.
@@ -56,13 +56,13 @@ Task<Result<ObjectAttributes>> complete_upload(ObjectClient& client, ObjectKey u
     DODECA_CO_RETURN_IF_ERROR(object);
     object->attributes.upload_id = upload_key.upload_id;
     const Status status =
-        co_await client.link_blobs(key, std::move(object->blobs), object->attributes, condition);
+        co_await client.link_blobs(key, object->blobs, object->attributes, condition);
     // A replacement or an abort has freed a part since the listing. The next listing shows which.
     if (has_error_code(status, ErrorCode::kFailedPrecondition)) continue;
     if (has_error_code(status, ErrorCode::kNotFound))
       co_return co_await repeat_completion(client, upload_key);
     DODECA_CO_RETURN_IF_ERROR(status);
-    co_return std::move(object->attributes);
+    co_return object;
   }
   co_return make_error(ErrorCode::kUnavailable,
                        "a part was undecodable in attempt_count={} attempts",

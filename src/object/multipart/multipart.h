@@ -27,11 +27,11 @@ struct AssembledObject {
 using ObjectAssembler = std::function<Result<AssembledObject>(const OpenUpload& upload)>;
 
 // Saves the object that `assembler` builds from the parts in `range`, closes the upload, and
-// returns the object's attributes. An upload takes effect at most once. Any other completion of it
+// returns the object. An upload takes effect at most once. Any other completion of it
 // succeeds only if the latest version of the object came from this upload.
-Task<Result<ObjectAttributes>> complete_upload(ObjectClient& client, ObjectKey upload_key,
-                                               PartRange range, ObjectAssembler assembler,
-                                               WriteCondition condition = {});
+Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey upload_key,
+                                              PartRange range, ObjectAssembler assembler,
+                                              WriteCondition condition = {});
 
 // Closes the upload, which frees the parts that no object links.
 Task<Status> abort_upload(ObjectClient& client, ObjectKey upload_key);

@@ -35,8 +35,8 @@ class CompletionTest : public testing::Test {
     }
     return upload;
   }
-  Task<Result<ObjectAttributes>> complete_with_part(int gateway_index, ObjectKey upload,
-                                                    std::uint32_t number) {
+  Task<Result<AssembledObject>> complete_with_part(int gateway_index, ObjectKey upload,
+                                                   std::uint32_t number) {
     return complete_upload(*get_gateway(gateway_index).client, std::move(upload), {number, number},
                            [this](const OpenUpload& listing) {
                              const PartVersion& part = listing.parts.at(0);
@@ -47,8 +47,8 @@ class CompletionTest : public testing::Test {
                            });
   }
   Task<> record_completion(int gateway_index, ObjectKey upload, std::uint32_t number) {
-    const auto attributes = co_await complete_with_part(gateway_index, std::move(upload), number);
-    etags_.push_back(attributes ? attributes->etag : attributes.error().message);
+    const auto object = co_await complete_with_part(gateway_index, std::move(upload), number);
+    etags_.push_back(object ? object->attributes.etag : object.error().message);
   }
   // Returns one upload for each step of a completion at which its gateway has crashed.
   std::vector<ObjectKey> interrupt_completions() {

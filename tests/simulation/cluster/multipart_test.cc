@@ -66,7 +66,7 @@ class MultipartTest : public testing::Test {
   void upload_parts(PartRange range, std::size_t size = kSmallPartSize) {
     run_task(run_part_writers(range, size));
   }
-  Result<ObjectAttributes> complete_all_parts() {
+  Result<AssembledObject> complete_all_parts() {
     return run_task(complete_upload(get_client(), upload_, {}, assemble_all_parts));
   }
   // Returns the message after an error.
@@ -166,7 +166,7 @@ TEST_F(MultipartTest, CompletionWaitsForARepairThatOutlastsTheRetryTimeout) {
   for (const int index : {0, 1}) cluster_.start_machine(*nodes[index]);
   cluster_.simulator.run_for(20s);
   const TimePoint start_time = cluster_.simulator.get_time();
-  const Result<ObjectAttributes> object = complete_all_parts();
+  const Result<AssembledObject> object = complete_all_parts();
   ASSERT_TRUE(object) << object.error().message;
   EXPECT_GT(cluster_.simulator.get_time() - start_time, 20s);
   for (const int index : {4, 5}) cluster_.crash_machine(*nodes[index], CrashMode::kKill);

@@ -164,7 +164,8 @@ Task<Status> MultipartWorkload::run_completion(ObjectClient& client, Upload& upl
     return object;
   };
   const Result<ObjectAttributes> object =
-      co_await complete_upload(client, upload.key, {1, kPartCount}, assembler);
+      (co_await complete_upload(client, upload.key, {1, kPartCount}, assembler))
+          .map([](const AssembledObject& completed) { return completed.attributes; });
   if (!object && !is_closed_error(object)) co_return Failure(object.error());
   if (object) check_single_completion(*object);
   if (object && access && get_value(*object) == history[*access].value) {

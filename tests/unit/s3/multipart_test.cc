@@ -82,6 +82,65 @@ TEST_F(MultipartTest, RepeatedCompletionWithOtherPartsFails) {
   EXPECT_TRUE(get_content("a") == first_part_);
 }
 
+TEST_F(MultipartTest, RepeatedCompletionSucceedsOnlyIfAllItsStatementsHold) {
+  const auto compute_crc = [](std::string_view bytes) {
+    return compute_hashes(bytes, "CRC32").checksum->value;
+  };
+  const auto format_crc = [&](std::string_view bytes) {
+    return "<ChecksumCRC32>" + compute_crc(bytes) + "</ChecksumCRC32>";
+  };
+  const std::string first = format_part(1, first_part_);
+  const std::string checked_first = format_part(1, first_part_, format_crc(first_part_));
+  const std::string parts = first + format_part(3, "tail");
+  const std::string partly_checked_parts = checked_first + format_part(3, "tail");
+  const std::string crc = compute_crc(first_part_ + "tail");
+  const struct {
+    const char* name;
+    std::string parts;
+    Headers headers;
+    bool should_succeed = false;
+  } cases[] = {
+      {"identical", partly_checked_parts, {}, true},
+      {"no part checksums", parts, {}, true},
+      {"all part checksums", checked_first + format_part(3, "tail", format_crc("tail")), {}, true},
+      {"true headers",
+       parts,
+       {{"x-amz-mp-object-size", "5242884"},
+        {"x-amz-checksum-crc32", crc},
+        {"x-amz-checksum-type", "FULL_OBJECT"}},
+       true},
+      {"other part number", first + format_part(2, "tail")},
+      {"other part checksum", checked_first + format_part(3, "tail", format_crc("other"))},
+      {"other size", parts, {{"x-amz-mp-object-size", "5242885"}}},
+      {"other checksum", parts, {{"x-amz-checksum-crc32", compute_crc("other")}}},
+      {"other algorithm", parts, {{"x-amz-checksum-crc32c", crc}}},
+      {"other checksum type", parts, {{"x-amz-checksum-type", "COMPOSITE"}}}};
+
+  create_upload({{"x-amz-checksum-algorithm", "CRC32"}, {"x-amz-checksum-type", "FULL_OBJECT"}});
+  upload_two_parts();
+  ASSERT_EQ(complete_upload(partly_checked_parts).get_outcome(), "200");
+  for (const char* state : {"completed", "copied to itself"}) {
+    for (const auto& [name, xml, headers, should_succeed] : cases) {
+      EXPECT_EQ(complete_upload(xml, headers).get_outcome(),
+                should_succeed ? "200" : "404 NoSuchUpload")
+          << name << ", " << state;
+    }
+    ASSERT_EQ(
+        get_outcome({"PUT",
+                     "/bucket/a",
+                     {{"x-amz-copy-source", "bucket/a"}, {"x-amz-metadata-directive", "REPLACE"}}}),
+        "200");
+  }
+}
+
+TEST_F(MultipartTest, RepeatedCompletionWithAChecksumThatTheObjectLacksFails) {
+  create_upload();
+  const std::string parts = upload_two_parts();
+  ASSERT_EQ(complete_upload(parts).get_outcome(), "200");
+  EXPECT_EQ(complete_upload(parts, {{"x-amz-checksum-crc32", "AAAAAA=="}}).get_outcome(),
+            "404 NoSuchUpload");
+}
+
 TEST_F(MultipartTest, LocationIsRelativeToTheHost) {
   service_.set_domains({"s3.example"});
   create_upload();
