@@ -34,7 +34,9 @@ WITNESS_SERVICE = "src/monitor/services/witness_service.cc"
 
 REMOVALS = {
     "fence": Removal(
-        "src/node/shard_table.cc", "changed_epoch == header.changed_epoch", "changed_epoch > 0"
+        "src/node/shard_table.cc",
+        "get_changed_epoch() == header.changed_epoch",
+        "get_changed_epoch() > 0",
     ),
     "barrier": Removal(
         "src/node/reconciliation/reconciler.cc",
@@ -49,19 +51,18 @@ REMOVALS = {
         "if (!table_.has_synced_as_owner(shard)) {}",
     ),
     "verification": Removal(
-        "src/node/reconciliation/reconciler.cc", "else if (is_complete)", "else"
+        "src/node/reconciliation/reconciler.cc",
+        "if (!is_complete",
+        "{} && map->get_slot(shard->id).previous_holder == kNoNode",
     ),
     "promise-check": Removal(
-        ARBITER,
-        "if (*promise) ballot_ =",
-        "is_contended_ = false; if (false) ballot_ =",
+        "src/object/write/ballot_registers.cc",
+        "*highest_ballot == own_ballot_",
+        "true",
         "*ConcurrentIncrements*",
     ),
     "completion": Removal(
-        ARBITER,
-        "*progress != WriteProgress::kPending && !proposal_",
-        "!proposal_",
-        "*ConcurrentIncrements*",
+        ARBITER, "!is_pending && !proposal_", "!proposal_", "*ConcurrentIncrements*"
     ),
     "announcement": Removal(WRITE, "(deadline, compute_key_hash(record_.key))", "(deadline)"),
     "announcement-order": Removal(
@@ -176,10 +177,10 @@ def main() -> None:
     parser.add_argument("--thread-count", type=int, default=os.cpu_count())
     arguments = parser.parse_args()
     copy_sources()
-    results = [
-        check_removal(name, arguments.seed_count, arguments.thread_count)
-        for name in arguments.rule or REMOVALS
-    ]
+    names = arguments.rule or list(REMOVALS)
+    for name in names:  # An outdated old_text ends the run before the first build.
+        apply_removal(REMOVALS[name], (COPY / REMOVALS[name].path).read_text())
+    results = [check_removal(name, arguments.seed_count, arguments.thread_count) for name in names]
     sys.exit(0 if all(results) else 1)
 
 
