@@ -20,16 +20,21 @@ class QuorumClient final : public ObjectClient {
     }
   }
 
-  std::unique_ptr<ObjectWriter> begin_write(ObjectKey key, WriteCondition condition) override {
+  std::unique_ptr<ObjectWriter> begin_write(ObjectKey key, WriteCondition condition,
+                                            CancellationCheck is_cancelled) override {
     if (!condition && context_.cache && key.kind == KeyKind::kObject) {
-      return std::make_unique<CachingWriter>(context_.connection, *context_.cache, std::move(key));
+      return std::make_unique<CachingWriter>(context_.connection, *context_.cache, std::move(key),
+                                             std::move(is_cancelled));
     }
     return std::make_unique<QuorumWrite>(context_.connection, std::move(key),
-                                         make_arbiter(std::move(condition)));
+                                         make_arbiter(std::move(condition)),
+                                         std::move(is_cancelled));
   }
 
-  Task<Status> delete_object(ObjectKey key, WriteCondition condition) override {
-    QuorumWrite write(context_.connection, std::move(key), make_arbiter(std::move(condition)));
+  Task<Status> delete_object(ObjectKey key, WriteCondition condition,
+                             CancellationCheck is_cancelled) override {
+    QuorumWrite write(context_.connection, std::move(key), make_arbiter(std::move(condition)),
+                      std::move(is_cancelled));
     co_return co_await write.commit_tombstone();
   }
 
@@ -54,8 +59,10 @@ class QuorumClient final : public ObjectClient {
   }
 
   Task<Result<ObjectAttributes>> revise_version(WriteRecord base, RevisionKind kind,
-                                                AttributeUpdate update) override {
-    return write_revision(context_, finisher_, std::move(base), kind, std::move(update));
+                                                AttributeUpdate update,
+                                                CancellationCheck is_cancelled) override {
+    return write_revision(context_, finisher_, std::move(base), kind, std::move(update),
+                          std::move(is_cancelled));
   }
 
   Task<Result<UploadId>> create_upload(ObjectKey key, ObjectAttributes attributes) override {
@@ -69,9 +76,11 @@ class QuorumClient final : public ObjectClient {
   }
 
   Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
-                          ObjectAttributes attributes, WriteCondition condition) override {
+                          ObjectAttributes attributes, WriteCondition condition,
+                          CancellationCheck is_cancelled) override {
     QuorumWrite write(context_.connection, std::move(key),
-                      make_arbiter(std::move(condition), attributes.upload_id));
+                      make_arbiter(std::move(condition), attributes.upload_id),
+                      std::move(is_cancelled));
     co_return co_await write.commit_links(std::move(blobs), std::move(attributes));
   }
 

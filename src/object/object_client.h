@@ -24,6 +24,17 @@ using WriteCondition = std::function<bool(const ObjectAttributes* attributes)>;
 // WriteCondition.
 using AttributeUpdate = std::function<bool(ObjectAttributes& attributes)>;
 
+// Returns whether the caller has abandoned a write, which then fails with kConnectionLost. It is
+// called after the reads that determine the write's tag, so a write that is abandoned by then
+// undoes no later one. It may be empty.
+using CancellationCheck = std::function<bool()>;
+
+inline Status check_cancellation(const CancellationCheck& is_cancelled) {
+  if (!is_cancelled || !is_cancelled()) return {};
+  return make_error(ErrorCode::kConnectionLost,
+                    "the client closed the connection before the commit");
+}
+
 inline Failure make_condition_error() {
   return make_error(ErrorCode::kConditionFailed, "the condition of the write does not hold");
 }
@@ -81,9 +92,10 @@ class ObjectClient {
                                               ObjectClientOptions options = {});
   virtual ~ObjectClient() = default;
 
-  virtual std::unique_ptr<ObjectWriter> begin_write(ObjectKey key,
-                                                    WriteCondition condition = {}) = 0;
-  virtual Task<Status> delete_object(ObjectKey key, WriteCondition condition = {}) = 0;
+  virtual std::unique_ptr<ObjectWriter> begin_write(ObjectKey key, WriteCondition condition = {},
+                                                    CancellationCheck is_cancelled = {}) = 0;
+  virtual Task<Status> delete_object(ObjectKey key, WriteCondition condition = {},
+                                     CancellationCheck is_cancelled = {}) = 0;
 
   // Returns the latest version, or kNotFound if the key is absent or deleted.
   virtual Task<Result<WriteRecord>> get_record(ObjectKey key) = 0;
@@ -94,7 +106,8 @@ class ObjectClient {
   // Atomically updates the attributes of `base`, which a read has returned since the operation
   // began, and returns them. If a write has replaced its content, it succeeds without an effect.
   virtual Task<Result<ObjectAttributes>> revise_version(WriteRecord base, RevisionKind kind,
-                                                        AttributeUpdate update) = 0;
+                                                        AttributeUpdate update,
+                                                        CancellationCheck is_cancelled = {}) = 0;
 
   // The primitives of multipart uploads, which object/multipart/multipart.h combines.
 
@@ -108,7 +121,8 @@ class ObjectClient {
   // kFailedPrecondition, and never takes effect, if one of them has been freed. It also closes
   // attributes.upload_id, if set. Returns kNotFound, and never takes effect, if that is closed.
   virtual Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
-                                  ObjectAttributes attributes, WriteCondition condition = {}) = 0;
+                                  ObjectAttributes attributes, WriteCondition condition = {},
+                                  CancellationCheck is_cancelled = {}) = 0;
   // If a call of link_blobs for the upload has been decided, saves its object.
   virtual Task<Status> finish_completion(ObjectKey upload_key) = 0;
 };

@@ -22,8 +22,8 @@ struct DeletionBatch {
   bool is_quiet = false;
   std::size_t next_index = 0;
   TimePoint deadline;
-  // After kNoMajority, or a failure after `deadline`, the remaining keys fail without waiting for
-  // their own timeouts.
+  // After kNoMajority, kConnectionLost or a failure after `deadline`, the remaining keys fail
+  // without waiting for their own timeouts.
   Status cluster_status;
   Status last_failure;
 };
@@ -82,8 +82,8 @@ Task<> run_deletions(OperationContext& context, DeletionBatch& batch) {
     if (status) {
       CancellationGuard guard(
           [&] { context.record.add_deletion(deletion.key, make_s3_error(kCancelled, "")); });
-      status =
-          co_await context.get_object_client().delete_object({context.bucket_id, deletion.key});
+      status = co_await context.get_object_client().delete_object(
+          {context.bucket_id, deletion.key}, {}, context.make_cancellation_check());
       guard.mark_finished();
     }
     if (!status) deletion.status = S3Failure(status.error());
@@ -91,6 +91,7 @@ Task<> run_deletions(OperationContext& context, DeletionBatch& batch) {
     if (status) continue;
     batch.last_failure = status;
     if (status.error().code == ErrorCode::kNoMajority ||
+        status.error().code == ErrorCode::kConnectionLost ||
         context.runtime.get_time() >= batch.deadline) {
       batch.cluster_status = status;
     }
@@ -131,7 +132,7 @@ OperationTask delete_object(OperationContext& context) {
   WriteConditions conditions(context);
   if (!conditions.empty()) DODECA_CO_RETURN_IF_ERROR(co_await conditions.check_early());
   const Status status = co_await context.get_object_client().delete_object(
-      context.get_object_key(), conditions.make_condition());
+      context.get_object_key(), conditions.make_condition(), context.make_cancellation_check());
   if (!status) co_return conditions.convert_error(status.error());
   co_return HttpResponse(204);
 }

@@ -41,6 +41,10 @@ struct OperationContext {
   S3Status check_client_waits() const;
   // The same check after the request's last byte. It waits for a FIN that may be in transit.
   Task<S3Status> confirm_client_waits() const;
+  // Repeats that check inside a write, which may wait long for the cluster.
+  CancellationCheck make_cancellation_check() const {
+    return [this] { return exchange.get_hang_up_age() > 0s; };
+  }
   // Replaces `reservation`. The old one is released first, so that waiters cannot deadlock.
   Task<S3Status> reserve_memory(std::uint64_t size);
   // Reads and verifies the body. Returns nothing if it is empty.

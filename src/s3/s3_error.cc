@@ -15,6 +15,8 @@ S3ErrorCode convert_error_code(ErrorCode code) {
       return kSlowDown;
     case ErrorCode::kNoSpace:
       return kInsufficientStorage;
+    case ErrorCode::kConnectionLost:
+      return kRequestTimeout;
     case ErrorCode::kInternal:
     case ErrorCode::kInvalidArgument:
       return kInternalError;

@@ -27,7 +27,8 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
       co_await context.reserve_memory(get_upload_window_size(payload->get_max_size())));
 
   const std::unique_ptr<ObjectWriter> writer = context.get_object_client().begin_write(
-      std::move(key), is_conditional ? conditions.make_condition() : nullptr);
+      std::move(key), is_conditional ? conditions.make_condition() : nullptr,
+      context.make_cancellation_check());
   while (true) {
     S3Result<Buffer> bytes = co_await payload->read_next();
     DODECA_CO_RETURN_IF_ERROR(bytes);

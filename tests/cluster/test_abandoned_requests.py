@@ -1,14 +1,16 @@
-"""A request that arrives after its client has given up."""
+"""A request that arrives or continues after its client has given up."""
 
+import select
 import socket
 
 from harness.cluster import wait_until
 from support.firewall import Firewall
 from support.objects import KIB
-from support.observed_cluster import ObservedCluster
+from support.observed_cluster import ClusterFactory, ObservedCluster
 from support.s3_client import HttpClient
 
 RETRANSMISSION_COUNT_OFFSET = 2  # In struct tcp_info.
+CLIENT_TIMEOUT_SECONDS = 0.5
 
 
 def test_copy_that_a_partition_has_delayed_does_not_begin(
@@ -34,3 +36,29 @@ def test_copy_that_a_partition_has_delayed_does_not_begin(
     firewall.heal_partitions()
     assert client.connection.getresponse().status == 400
     objects.verify_objects()
+
+
+def test_write_that_waits_for_the_nodes_ends_with_its_client(
+    firewall: Firewall, start_cluster: ClusterFactory
+) -> None:
+    cluster = start_cluster("--gateways=2")
+    objects = cluster.create_objects()
+    requests = {"overwritten": ("PUT", b"older"), "deleted": ("DELETE", b"")}
+    clients = {key: HttpClient(cluster.read_description(), 1) for key in requests}
+    for key, client in clients.items():
+        assert client.send_request("PUT", f"/{objects.bucket}/{key}", b"first").status == 200
+    gateway_host = clients["deleted"].connection.sock.getpeername()[0]
+    firewall.partition_hosts({gateway_host}, cluster.get_hosts("node"))
+    for key, (method, body) in requests.items():
+        clients[key].start_request(method, f"/{objects.bucket}/{key}", body)
+    sockets = [client.connection.sock for client in clients.values()]
+    select.select(sockets, [], [], CLIENT_TIMEOUT_SECONDS)
+    for connection in sockets:
+        connection.shutdown(socket.SHUT_WR)
+
+    for key in requests:
+        objects.put_object(key, KIB)
+    firewall.heal_partitions()
+    statuses = {client.connection.getresponse().status for client in clients.values()}
+    objects.verify_objects()
+    assert statuses <= {400, 503}

@@ -8,8 +8,9 @@ namespace dodeca {
 // Writes an object, and then caches its version and a single row if the cache admits them.
 class CachingWriter final : public ObjectWriter {
  public:
-  CachingWriter(ClusterConnection& connection, ObjectCache& cache, ObjectKey key)
-      : cache_(cache), write_(connection, std::move(key)) {}
+  CachingWriter(ClusterConnection& connection, ObjectCache& cache, ObjectKey key,
+                CancellationCheck is_cancelled)
+      : cache_(cache), write_(connection, std::move(key), nullptr, std::move(is_cancelled)) {}
 
   Task<Status> append(Buffer data) override;
   Task<Status> commit(ObjectAttributes attributes) override;

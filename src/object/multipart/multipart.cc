@@ -5,9 +5,10 @@ namespace {
 
 constexpr int kMaxCompletionAttemptCount = 3;
 
-Task<Status> close_open_upload(ObjectClient& client, ObjectKey upload_key) {
+Task<Status> close_open_upload(ObjectClient& client, ObjectKey upload_key,
+                               CancellationCheck is_cancelled = {}) {
   DODECA_CO_RETURN_IF_ERROR(co_await client.get_record(upload_key));
-  co_return co_await client.delete_object(upload_key);
+  co_return co_await client.delete_object(upload_key, {}, std::move(is_cancelled));
 }
 
 Task<Result<AssembledObject>> repeat_completion(ObjectClient& client, ObjectKey upload_key) {
@@ -38,7 +39,8 @@ Task<Result<OpenUpload>> read_open_upload(ObjectClient& client, ObjectKey upload
 
 Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey upload_key,
                                               PartRange range, ObjectAssembler assembler,
-                                              WriteCondition condition) {
+                                              WriteCondition condition,
+                                              CancellationCheck is_cancelled) {
   const ObjectKey key{upload_key.bucket, upload_key.name};
   for (int attempt = 0; attempt < kMaxCompletionAttemptCount; ++attempt) {
     // Read first, so that a condition fails only on an object from while the upload was open.
@@ -56,7 +58,7 @@ Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey up
     DODECA_CO_RETURN_IF_ERROR(object);
     object->attributes.upload_id = upload_key.upload_id;
     const Status status =
-        co_await client.link_blobs(key, object->blobs, object->attributes, condition);
+        co_await client.link_blobs(key, object->blobs, object->attributes, condition, is_cancelled);
     // A replacement or an abort has freed a part since the listing. The next listing shows which.
     if (has_error_code(status, ErrorCode::kFailedPrecondition)) continue;
     if (has_error_code(status, ErrorCode::kNotFound))
@@ -69,10 +71,11 @@ Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey up
                        kMaxCompletionAttemptCount);
 }
 
-Task<Status> abort_upload(ObjectClient& client, ObjectKey upload_key) {
+Task<Status> abort_upload(ObjectClient& client, ObjectKey upload_key,
+                          CancellationCheck is_cancelled) {
   // Otherwise the object of a failed completion could appear long after the abort.
   DODECA_CO_RETURN_IF_ERROR(co_await client.finish_completion(upload_key));
-  co_return co_await close_open_upload(client, std::move(upload_key));
+  co_return co_await close_open_upload(client, std::move(upload_key), std::move(is_cancelled));
 }
 
 }  // namespace dodeca

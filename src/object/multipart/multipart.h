@@ -31,9 +31,11 @@ using ObjectAssembler = std::function<Result<AssembledObject>(const OpenUpload& 
 // succeeds only if the latest version of the object came from this upload.
 Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey upload_key,
                                               PartRange range, ObjectAssembler assembler,
-                                              WriteCondition condition = {});
+                                              WriteCondition condition = {},
+                                              CancellationCheck is_cancelled = {});
 
 // Closes the upload, which frees the parts that no object links.
-Task<Status> abort_upload(ObjectClient& client, ObjectKey upload_key);
+Task<Status> abort_upload(ObjectClient& client, ObjectKey upload_key,
+                          CancellationCheck is_cancelled = {});
 
 }  // namespace dodeca

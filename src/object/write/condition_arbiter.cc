@@ -34,16 +34,18 @@ Failure make_interruption_error(std::string_view cause) {
 
 bool is_rejection(const auto& status) {
   return has_error_code(status, ErrorCode::kConditionFailed) ||
+         has_error_code(status, ErrorCode::kConnectionLost) ||
          has_error_code(status, ErrorCode::kNotFound) ||
          has_error_code(status, ErrorCode::kAlreadyExists);
 }
 
 }  // namespace
 
-Task<Result<ConditionArbiter::Decision>> ConditionArbiter::choose_version(WriteRecord record,
-                                                                          Duration stage_duration) {
+Task<Result<ConditionArbiter::Decision>> ConditionArbiter::choose_version(
+    WriteRecord record, Duration stage_duration, CancellationCheck is_cancelled) {
   record_ = std::move(record);
   sync_duration_ = stage_duration;
+  is_cancelled_ = std::move(is_cancelled);
   if (registers_.refresh_horizon()) is_decided_ = false;
   DODECA_CO_RETURN_IF_ERROR(co_await run_until_decided());
   const bool is_collected = proposal_->version.tag.epoch < registers_.get_horizon() &&
@@ -271,6 +273,7 @@ Task<Status> ConditionArbiter::confirm_absence_on_all_owners(const GroupRoute& r
 }
 
 Task<Status> ConditionArbiter::evaluate_condition() {
+  DODECA_CO_RETURN_IF_ERROR(check_cancellation(is_cancelled_));
   const ObjectAttributes* attributes = has_object() ? &latest_->version->attributes : nullptr;
   if (intent_.upload_id) {
     auto tombstone = co_await prepare_upload_tombstone(intent_.upload_id);

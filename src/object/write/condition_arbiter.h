@@ -37,11 +37,12 @@ class ConditionArbiter {
       : connection_(context.connection), intent_(std::move(intent)), registers_(context, record_) {}
 
   // Returns how the write must be committed, which holds until the next checkpoint. Call it again
-  // after each fence rejection. The write never takes effect after kConditionFailed, kNotFound (the
-  // upload is closed, or the base of the revision is superseded) or kAlreadyExists (a concurrent
-  // revision has replaced the tags). Requires: the write is staged, which took `stage_duration`,
-  // and a majority probe has succeeded.
-  Task<Result<Decision>> choose_version(WriteRecord record, Duration stage_duration);
+  // after each fence rejection. The write never takes effect after kConditionFailed,
+  // kConnectionLost, kNotFound (the upload is closed, or the base of the revision is superseded) or
+  // kAlreadyExists (a concurrent revision has replaced the tags). Requires: the write is staged,
+  // which took `stage_duration`, and a majority probe has succeeded.
+  Task<Result<Decision>> choose_version(WriteRecord record, Duration stage_duration,
+                                        CancellationCheck is_cancelled);
   // Instead of choose_version: proposes nothing, and commits the pending write of `key` if
   // `is_selected` accepts it.
   Task<Status> finish_pending_write(ObjectKey key, WriteFilter is_selected);
@@ -106,6 +107,7 @@ class ConditionArbiter {
   ClusterConnection& connection_;
   WriteIntent intent_;
   WriteFilter is_selected_;  // Set by finish_pending_write.
+  CancellationCheck is_cancelled_;
   WriteRecord record_;
   BallotRegisters registers_;
   std::optional<WriteRecord> upload_tombstone_;

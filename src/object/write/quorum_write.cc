@@ -24,10 +24,11 @@ WriteId draw_write_id(Runtime& runtime) {
 }
 
 QuorumWrite::QuorumWrite(ClusterConnection& connection, ObjectKey key,
-                         std::unique_ptr<ConditionArbiter> arbiter)
+                         std::unique_ptr<ConditionArbiter> arbiter, CancellationCheck is_cancelled)
     : connection_(connection),
       record_{.id = draw_write_id(connection.get_runtime()), .key = std::move(key)},
-      arbiter_(std::move(arbiter)) {
+      arbiter_(std::move(arbiter)),
+      is_cancelled_(std::move(is_cancelled)) {
   last_batch_receivers_.fill(kNoNode);
 }
 
@@ -65,7 +66,8 @@ Task<Status> QuorumWrite::commit_links(std::vector<BlobReference> blobs,
   const Status status = co_await commit(std::move(attributes));
   // The withdrawn record may remain for a while, so it must not be the only one with a lost blob.
   const bool is_rejected = has_error_code(status, ErrorCode::kConditionFailed) ||
-                           has_error_code(status, ErrorCode::kNotFound);
+                           has_error_code(status, ErrorCode::kNotFound) ||
+                           has_error_code(status, ErrorCode::kConnectionLost);
   if (!status && arbiter_ && (base_tag_ || is_rejected)) {
     co_await arbiter_->withdraw_write(record_);
   }
@@ -207,8 +209,12 @@ Task<Status> QuorumWrite::run_attempt(const GroupRoute& route) {
     version_.tag = {proposal_->epoch, proposal_->time_ms, record_.id};
     has_tag_ = true;
   }
-  if (!arbiter_) co_return co_await commit_version(route, get_committed_record(), {});
-  auto decision = co_await arbiter_->choose_version(get_committed_record(), stage_duration);
+  if (!arbiter_) {
+    DODECA_CO_RETURN_IF_ERROR(check_cancellation(is_cancelled_));
+    co_return co_await commit_version(route, get_committed_record(), {});
+  }
+  auto decision =
+      co_await arbiter_->choose_version(get_committed_record(), stage_duration, is_cancelled_);
   DODECA_CO_RETURN_IF_ERROR(decision);
   version_ = std::move(decision->version);
   std::optional<WriteRecord>& upload_tombstone = decision->upload_tombstone;

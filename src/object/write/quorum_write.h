@@ -15,7 +15,8 @@ class QuorumWrite final : public ObjectWriter {
  public:
   // `arbiter` is null for a write that requires nothing of its key.
   QuorumWrite(ClusterConnection& connection, ObjectKey key,
-              std::unique_ptr<ConditionArbiter> arbiter = nullptr);
+              std::unique_ptr<ConditionArbiter> arbiter = nullptr,
+              CancellationCheck is_cancelled = {});
 
   // Runs only the commit and the notice for `record`, whose pieces must be staged. Returns the
   // highest tag of its key that an owner reported.
@@ -84,6 +85,7 @@ class QuorumWrite final : public ObjectWriter {
   SlotSet unsynced_slots_;                               // By their last responses.
 
   std::unique_ptr<ConditionArbiter> arbiter_;
+  CancellationCheck is_cancelled_;
   Version version_;
   bool has_tag_ = false;
   Tag highest_tag_;

@@ -7,7 +7,8 @@ namespace dodeca {
 
 Task<Result<ObjectAttributes>> write_revision(ReadContext& context, ProposalFinisher& finisher,
                                               WriteRecord base, RevisionKind kind,
-                                              AttributeUpdate update) {
+                                              AttributeUpdate update,
+                                              CancellationCheck is_cancelled) {
   for (Status status;;) {
     // A link to the blobs of a superseded version would make the owners decode them again.
     Result<ReadResult> latest = co_await read_latest_version(context, base.key, kEmptyRange);
@@ -28,7 +29,7 @@ Task<Result<ObjectAttributes>> write_revision(ReadContext& context, ProposalFini
       base.version->attributes.modification_time = context.connection.get_runtime().get_wall_time();
     WriteIntent intent{.revision = {{base.version->tag, kind, update}}, .finisher = &finisher};
     QuorumWrite write(context.connection, base.key,
-                      std::make_unique<ConditionArbiter>(context, std::move(intent)));
+                      std::make_unique<ConditionArbiter>(context, std::move(intent)), is_cancelled);
     status = co_await write.commit_revision(base);
     if (status) co_return write.get_committed_record().version->attributes;
     // The revision directly precedes the one that has replaced all tags.

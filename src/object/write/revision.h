@@ -8,6 +8,7 @@ namespace dodeca {
 // See ObjectClient::revise_version.
 Task<Result<ObjectAttributes>> write_revision(ReadContext& context, ProposalFinisher& finisher,
                                               WriteRecord base, RevisionKind kind,
-                                              AttributeUpdate update);
+                                              AttributeUpdate update,
+                                              CancellationCheck is_cancelled);
 
 }  // namespace dodeca

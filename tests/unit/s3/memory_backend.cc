@@ -34,8 +34,12 @@ class MemoryBackend::Reader final : public ObjectReader {
 
 class MemoryBackend::Writer final : public ObjectWriter {
  public:
-  Writer(MemoryBackend& backend, ObjectKey key, WriteCondition condition)
-      : backend_(backend), key_(std::move(key)), condition_(std::move(condition)) {}
+  Writer(MemoryBackend& backend, ObjectKey key, WriteCondition condition,
+         CancellationCheck is_cancelled)
+      : backend_(backend),
+        key_(std::move(key)),
+        condition_(std::move(condition)),
+        is_cancelled_(std::move(is_cancelled)) {}
 
   Task<Status> append(Buffer data) override {
     if (backend_.before_append) co_await backend_.before_append();
@@ -44,7 +48,7 @@ class MemoryBackend::Writer final : public ObjectWriter {
   }
   Task<Status> commit(ObjectAttributes attributes) override {
     DODECA_CO_RETURN_IF_ERROR(backend_.object_status);
-    DODECA_CO_RETURN_IF_ERROR(backend_.check_condition(key_, condition_));
+    DODECA_CO_RETURN_IF_ERROR(co_await backend_.admit_commit(key_, condition_, is_cancelled_));
     modification_time_ = attributes.modification_time;
     WriteRecord record{.key = key_, .version = Version{.attributes = std::move(attributes)}};
     const BlobId blob{++backend_.write_count_};
@@ -59,6 +63,7 @@ class MemoryBackend::Writer final : public ObjectWriter {
   MemoryBackend& backend_;
   ObjectKey key_;
   WriteCondition condition_;
+  CancellationCheck is_cancelled_;
   WallTime modification_time_;
   std::string content_;
 };
@@ -116,13 +121,16 @@ Task<Result<ListPage>> MemoryBackend::list_objects(ListQuery query) {
   co_return page;
 }
 
-std::unique_ptr<ObjectWriter> MemoryBackend::begin_write(ObjectKey key, WriteCondition condition) {
-  return std::make_unique<Writer>(*this, std::move(key), std::move(condition));
+std::unique_ptr<ObjectWriter> MemoryBackend::begin_write(ObjectKey key, WriteCondition condition,
+                                                         CancellationCheck is_cancelled) {
+  return std::make_unique<Writer>(*this, std::move(key), std::move(condition),
+                                  std::move(is_cancelled));
 }
 
-Task<Status> MemoryBackend::delete_object(ObjectKey key, WriteCondition condition) {
+Task<Status> MemoryBackend::delete_object(ObjectKey key, WriteCondition condition,
+                                          CancellationCheck is_cancelled) {
   if (before_object_operation) co_await before_object_operation();
-  DODECA_CO_RETURN_IF_ERROR(check_condition(key, condition));
+  DODECA_CO_RETURN_IF_ERROR(co_await admit_commit(key, condition, is_cancelled));
   if (object_status) objects_.erase(key);
   co_return object_status;
 }
@@ -144,8 +152,10 @@ Task<Result<std::unique_ptr<ObjectReader>>> MemoryBackend::open_object(ObjectKey
 
 Task<Result<ObjectAttributes>> MemoryBackend::revise_version(WriteRecord base,
                                                              RevisionKind /*kind*/,
-                                                             AttributeUpdate update) {
+                                                             AttributeUpdate update,
+                                                             CancellationCheck is_cancelled) {
   DODECA_CO_RETURN_IF_ERROR(object_status);
+  DODECA_CO_RETURN_IF_ERROR(co_await admit_commit(base.key, {}, is_cancelled));
   ObjectAttributes& attributes = objects_.at(base.key).record.version->attributes;
   if (!update(attributes)) co_return make_condition_error();
   co_return attributes;
@@ -154,7 +164,7 @@ Task<Result<ObjectAttributes>> MemoryBackend::revise_version(WriteRecord base,
 Task<Result<UploadId>> MemoryBackend::create_upload(ObjectKey key, ObjectAttributes attributes) {
   const UploadId id{{++write_count_}, 1};
   DODECA_CO_RETURN_IF_ERROR(
-      co_await link_blobs(make_upload_key(key, id), {}, std::move(attributes), {}));
+      co_await link_blobs(make_upload_key(key, id), {}, std::move(attributes), {}, {}));
   co_return id;
 }
 
@@ -170,10 +180,11 @@ Task<Result<std::vector<PartVersion>>> MemoryBackend::list_parts(ObjectKey uploa
 }
 
 Task<Status> MemoryBackend::link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
-                                       ObjectAttributes attributes, WriteCondition condition) {
+                                       ObjectAttributes attributes, WriteCondition condition,
+                                       CancellationCheck is_cancelled) {
   if (before_append) co_await before_append();
   DODECA_CO_RETURN_IF_ERROR(object_status);
-  DODECA_CO_RETURN_IF_ERROR(check_condition(key, condition));
+  DODECA_CO_RETURN_IF_ERROR(co_await admit_commit(key, condition, is_cancelled));
   if (attributes.upload_id) objects_.erase(make_upload_key(key, *attributes.upload_id));
   std::string content;
   for (const BlobReference& blob : blobs) content += blobs_.at(blob.id).get_view();
@@ -184,12 +195,15 @@ Task<Status> MemoryBackend::link_blobs(ObjectKey key, std::vector<BlobReference>
   co_return {};
 }
 
-Status MemoryBackend::check_condition(const ObjectKey& key, const WriteCondition& condition) const {
+Task<Status> MemoryBackend::admit_commit(const ObjectKey& key, const WriteCondition& condition,
+                                         const CancellationCheck& is_cancelled) const {
+  if (before_commit) co_await before_commit();
+  DODECA_CO_RETURN_IF_ERROR(check_cancellation(is_cancelled));
   const auto entry = objects_.find(key);
   if (!condition ||
       condition(entry == objects_.end() ? nullptr : &entry->second.record.version->attributes))
-    return {};
-  return make_error(ErrorCode::kConditionFailed, "the condition does not hold");
+    co_return {};
+  co_return make_error(ErrorCode::kConditionFailed, "the condition does not hold");
 }
 
 }  // namespace dodeca::s3

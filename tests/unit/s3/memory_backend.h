@@ -22,6 +22,7 @@ class MemoryBackend final : public Backend, private ObjectClient {
   Status object_status;                             // The result of each operation on an object.
   std::function<Task<>()> before_object_operation;  // Runs in each read and deletion, if set.
   std::function<Task<>()> before_append;  // Runs before bytes are appended or linked, if set.
+  std::function<Task<>()> before_commit;  // Runs before each write's CancellationCheck, if set.
   int refresh_count = 0;
   std::uint64_t read_size = 0;  // Returned by all readers.
 
@@ -33,19 +34,24 @@ class MemoryBackend final : public Backend, private ObjectClient {
     Buffer content;
   };
 
-  std::unique_ptr<ObjectWriter> begin_write(ObjectKey key, WriteCondition condition) override;
-  Task<Status> delete_object(ObjectKey key, WriteCondition condition) override;
+  std::unique_ptr<ObjectWriter> begin_write(ObjectKey key, WriteCondition condition,
+                                            CancellationCheck is_cancelled) override;
+  Task<Status> delete_object(ObjectKey key, WriteCondition condition,
+                             CancellationCheck is_cancelled) override;
   Task<Result<WriteRecord>> get_record(ObjectKey key) override;
   Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectKey key, ByteRange range) override;
   Task<Result<ObjectAttributes>> revise_version(WriteRecord base, RevisionKind kind,
-                                                AttributeUpdate update) override;
+                                                AttributeUpdate update,
+                                                CancellationCheck is_cancelled) override;
   Task<Result<UploadId>> create_upload(ObjectKey key, ObjectAttributes attributes) override;
   Task<Result<std::vector<PartVersion>>> list_parts(ObjectKey upload_key, PartRange range) override;
   Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
-                          ObjectAttributes attributes, WriteCondition condition) override;
+                          ObjectAttributes attributes, WriteCondition condition,
+                          CancellationCheck is_cancelled) override;
   Task<Status> finish_completion(ObjectKey /*upload_key*/) override { co_return object_status; }
 
-  Status check_condition(const ObjectKey& key, const WriteCondition& condition) const;
+  Task<Status> admit_commit(const ObjectKey& key, const WriteCondition& condition,
+                            const CancellationCheck& is_cancelled) const;
 
   MapPointer local_map_ = std::make_shared<ClusterMap>();
   std::map<ObjectKey, Object> objects_;

@@ -141,6 +141,47 @@ TEST_F(MultipartTest, RepeatedCompletionWithAChecksumThatTheObjectLacksFails) {
             "404 NoSuchUpload");
 }
 
+TEST_F(MultipartTest, NoWriteCommitsIfItsConnectionClosesWhileItWaitsForTheCluster) {
+  put_object("source", "source");
+  put_object("a", "newer");
+  create_upload();
+  ASSERT_EQ(upload_part(1, "x").status, 200);
+  const std::string part_target = "/bucket/a?partNumber=1&uploadId=" + upload_id_;
+  const std::string deletion = "<Delete><Object><Key>a</Key></Object></Delete>";
+  const Request requests[] = {
+      {"PUT", "/bucket/a", {}, "older"},
+      {"PUT", "/bucket/a", {{"x-amz-copy-source", "bucket/source"}}},
+      {"PUT",
+       "/bucket/a",
+       {{"x-amz-copy-source", "bucket/a"}, {"x-amz-metadata-directive", "REPLACE"}}},
+      {"PUT", "/bucket/a?tagging=", {}, "<Tagging><TagSet/></Tagging>"},
+      {"DELETE", "/bucket/a?tagging="},
+      {"DELETE", "/bucket/a"},
+      {"POST", "/bucket?delete=", {}, deletion},
+      {"PUT", part_target, {}, "older"},
+      {"PUT", part_target, {{"x-amz-copy-source", "bucket/source"}}},
+      {"POST",
+       get_upload_target(),
+       {},
+       "<CompleteMultipartUpload>" + format_part(1, "x") + "</CompleteMultipartUpload>"},
+      {"DELETE", get_upload_target()}};
+  bool is_waiting = false;
+  backend_.before_commit = [&] {
+    is_waiting = true;
+    return server_process_.sleep_for(500ms);
+  };
+  for (const Request& request : requests) {
+    SCOPED_TRACE(request.method + " " + request.target);
+    TestConnection connection = open_connection();
+    ASSERT_TRUE(connection.send_bytes(format_request(request)));
+    ASSERT_TRUE(simulator_.run_until([&] { return is_waiting; }, 1s));
+    is_waiting = false;
+    connection.close_output();
+    EXPECT_EQ(connection.read_response().get_outcome(), "400 RequestTimeout");
+  }
+  EXPECT_EQ(get_content("a"), "newer");
+}
+
 TEST_F(MultipartTest, LocationIsRelativeToTheHost) {
   service_.set_domains({"s3.example"});
   create_upload();
