@@ -39,8 +39,9 @@ struct OperationContext {
   ChangeOrigin get_origin() const;
   // Fails for a write whose client has timed out: it may have repeated the write and gone on.
   S3Status check_client_waits() const;
-  // The same check after the request's last byte. It waits for a FIN that may be in transit.
-  Task<S3Status> confirm_client_waits() const;
+  // The same check after the last byte that the operation reads. The first call waits for a FIN
+  // that may be in transit.
+  Task<S3Status> confirm_client_waits();
   // Repeats that check inside a write, which may wait long for the cluster.
   CancellationCheck make_cancellation_check() const {
     return [this] { return exchange.get_hang_up_age() > 0s; };
@@ -62,7 +63,8 @@ struct OperationContext {
   const KeyScope& key_scope;  // It covers the request.
   BucketId bucket_id{};       // Set if the route requires an existing bucket.
   MemoryBudget::Reservation reservation;
-  FormUpload* form = nullptr;  // Set if `request` stands for a form upload.
+  FormUpload* form = nullptr;        // Set if `request` stands for a form upload.
+  bool is_request_complete = false;  // Set by confirm_client_waits.
 };
 
 using OperationTask = Task<S3Result<HttpResponse>>;
