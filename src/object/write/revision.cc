@@ -24,13 +24,15 @@ Task<Result<ObjectAttributes>> write_revision(ReadContext& context, ProposalFini
                            status.error().message);
     }
     base = std::move(latest->record);
-    // The stage proposes this date.
+    // The stage proposes this date, which `update` must not take for that of `base`.
+    WriteRecord staged = base;
     if (kind == RevisionKind::kMetadata)
-      base.version->attributes.modification_time = context.connection.get_runtime().get_wall_time();
+      staged.version->attributes.modification_time =
+          context.connection.get_runtime().get_wall_time();
     WriteIntent intent{.revision = {{base.version->tag, kind, update}}, .finisher = &finisher};
     QuorumWrite write(context.connection, base.key,
                       std::make_unique<ConditionArbiter>(context, std::move(intent)), is_cancelled);
-    status = co_await write.commit_revision(base);
+    status = co_await write.commit_revision(staged);
     if (status) co_return write.get_committed_record().version->attributes;
     // The revision directly precedes the one that has replaced all tags.
     if (has_error_code(status, ErrorCode::kAlreadyExists)) break;

@@ -111,6 +111,23 @@ TEST_P(RevisionTest, OverlappingDeletionFreesThePieces) {
   }
 }
 
+TEST_P(RevisionTest, ConditionSeesTheDateOfItsBaseDuringADeletion) {
+  for (Duration delay = 0ms; delay <= 5ms; delay += 250us) {
+    const WriteRecord base = read_record().value();
+    const auto is_unmodified = [&](ObjectAttributes& attributes) {
+      return attributes.modification_time == base.version->attributes.modification_time;
+    };
+    cluster_.workload.start_operation({OperationKind::kDelete, &gateway_});
+    cluster_.simulator.run_for(delay);
+    EXPECT_TRUE(cluster_.simulator.run_task(
+        *gateway_.process,
+        gateway_.client->revise_version(base, RevisionKind::kMetadata, is_unmodified)))
+        << delay.count();
+    cluster_.simulator.run_for(200ms);
+    run_operation(OperationKind::kPut);
+  }
+}
+
 TEST_P(RevisionTest, ConcurrentTagChangesShareARevision) {
   constexpr int kWriterCount = 24;
   const WriteRecord base = read_record().value();
