@@ -9,6 +9,8 @@ ProposalTable::Update ProposalTable::begin_update(const PutWriteRequest& request
   Update update{
       std::uint64_t{to_integer(request.header.shard.group)} << 32 | compute_key_hash(record.key),
       record.id};
+  // Uploads and parts have the hash of their object, but do not raise its highest tag.
+  if (record.key.kind != KeyKind::kObject) return update;
   if (record.version) {
     const Duration time = record.version->attributes.modification_time.time_since_epoch();
     update.committed_proposal = {record.version->tag.epoch, static_cast<std::uint64_t>(time / 1ms)};
