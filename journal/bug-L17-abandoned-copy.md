@@ -36,12 +36,19 @@ round trip of 10 ms, then found these:
 The date alone would make every write of a client with a slow clock wait, so it counts only after a gap of 2 s or on a new connection. The
 fourth test's script then lost 0 of 5 copies in each of its three modes.
 
+An independent model-run test found that the last check was still too early. A write then waited inside a gateway that was cut off from the nodes,
+and chose its tag after the partition, above a PUT that another gateway had acknowledged meanwhile. So the object layer now asks its caller
+after the reads that determine the tag: after each stage, and for a conditional write, revision or completion before each proposal. A later write
+then either finds the abandoned one cancelled, or sees its proposal and sorts above it. Cancelling the task from a timer was rejected: the partition
+can end between two ticks. A write whose commit or proposal is already sent still takes effect, and can supersede a later conditional write.
+
 **Open, and no server can fix it.** If the FIN is lost or later than the wait, or a proxy does not pass it on, the gateway receives the same bytes at
 the same times as from a waiting client whose clock is slow, and `x-amz-date` may be 15 minutes off. It must serve that client.
 A cache of signatures does not help, because a repetition is signed again and may reach another gateway.
 
 **Tests.** `test_abandoned_requests.py`. In `AdmissionTest`: `NoWriteCommitsIfItsConnectionClosesWithinOneRoundTrip` and its neighbors, of which
 `CopyThatArrivesLongAfterItsRepetitionHasNoEffect` is the expected failure. In `KeepAliveTest`: those with `Disconnect` or `Version10` in their names.
+`AbandonedWriteTest` cuts the gateway off at each step of each kind of write, and `NoWriteCommitsIfItsConnectionClosesWhileItWaitsForTheCluster` covers each operation.
 `HttpTest.MutatedRequestsNeverStoreOtherBytes` closed its output at once, which would now have refused every mutation, so it waits first.
 
 **Cost.** Two system calls per check, and an earlier acknowledgement. Two round trips for a write after 200 ms of silence. 250 ms for a write

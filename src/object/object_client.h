@@ -123,7 +123,7 @@ class ObjectClient {
   virtual Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
                                   ObjectAttributes attributes, WriteCondition condition = {},
                                   CancellationCheck is_cancelled = {}) = 0;
-  // If a call of link_blobs for the upload has been decided, saves its object.
+  // If a call of link_blobs for the upload has been decided, saves its object and closes it.
   virtual Task<Status> finish_completion(ObjectKey upload_key) = 0;
 };
 

@@ -151,6 +151,8 @@ OperationTask list_parts(OperationContext& context) {
   Result<OpenUpload> upload = co_await read_part_page(
       context, *upload_key, std::min<std::uint64_t>(*marker, kMaxPartNumber), max_count + 1);
   if (!upload) co_return convert_upload_error(upload.error(), request);
+  const Status status = co_await check_upload_incomplete(context.get_object_client(), *upload_key);
+  if (!status) co_return convert_upload_error(status.error(), request);
   const bool is_truncated = upload->parts.size() > max_count;
   if (is_truncated) upload->parts.resize(max_count);
 

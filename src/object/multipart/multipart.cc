@@ -37,6 +37,15 @@ Task<Result<OpenUpload>> read_open_upload(ObjectClient& client, ObjectKey upload
   co_return OpenUpload{std::move(upload->version->attributes), std::move(*parts)};
 }
 
+Task<Status> check_upload_incomplete(ObjectClient& client, ObjectKey upload_key) {
+  const Result<WriteRecord> object =
+      co_await client.get_record({upload_key.bucket, upload_key.name});
+  // The upload may be meant to replace an object that is unreadable.
+  if (!object || object->version->attributes.upload_id != upload_key.upload_id) co_return Status{};
+  DODECA_CO_RETURN_IF_ERROR(co_await repeat_completion(client, upload_key));
+  co_return make_error(ErrorCode::kNotFound, "the upload is completed");
+}
+
 Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey upload_key,
                                               PartRange range, ObjectAssembler assembler,
                                               WriteCondition condition,

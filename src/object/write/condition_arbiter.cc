@@ -99,12 +99,10 @@ Task<Result<bool>> ConditionArbiter::run_step() {
   DODECA_CO_RETURN_IF_ERROR(co_await read_latest_record());
   if (!proposal_ && !is_selected_) DODECA_CO_RETURN_IF_ERROR(co_await evaluate_condition());
   DODECA_CO_RETURN_IF_ERROR(co_await read_acceptance());
-  if (is_selected_ &&
-      (find_progress() != WriteProgress::kPending || !is_selected_(*acceptance_.last_write))) {
-    // latest_ may precede the guard of the last write.
-    DODECA_CO_RETURN_IF_ERROR(co_await read_latest_record());
-    if (find_progress() != WriteProgress::kPending || !is_selected_(*acceptance_.last_write))
-      co_return true;
+  if (is_selected_) {
+    const Result<bool> is_unfinished = co_await has_unfinished_write();
+    DODECA_CO_RETURN_IF_ERROR(is_unfinished);
+    if (!*is_unfinished) co_return true;
   }
   if (proposal_ && count_chosen_writes() >= proposal_->write_number) {
     count_rare_path("conditional write learns its outcome without a ballot");
@@ -136,6 +134,19 @@ Task<Status> ConditionArbiter::read_acceptance() {
   DODECA_CO_RETURN_IF_ERROR(value);
   std::tie(acceptance_, acceptance_tag_) = std::move(*value);
   co_return Status{};
+}
+
+Task<Result<bool>> ConditionArbiter::has_unfinished_write() {
+  const std::optional<WriteRecord>& write = acceptance_.last_write;
+  if (!write || !is_selected_(*write)) co_return false;
+  // latest_ may precede the guard of the last write.
+  if (find_progress() != WriteProgress::kPending)
+    DODECA_CO_RETURN_IF_ERROR(co_await read_latest_record());
+  const WriteProgress progress = find_progress();
+  if (progress != WriteProgress::kCovered) co_return progress == WriteProgress::kPending;
+  const auto tombstone = co_await prepare_upload_tombstone(write->version->attributes.upload_id);
+  DODECA_CO_RETURN_IF_ERROR(tombstone);
+  co_return tombstone->has_value();
 }
 
 Task<bool> ConditionArbiter::wait_for_ballot(Tag ballot, Duration read_duration) {

@@ -43,8 +43,8 @@ class ConditionArbiter {
   // which took `stage_duration`, and a majority probe has succeeded.
   Task<Result<Decision>> choose_version(WriteRecord record, Duration stage_duration,
                                         CancellationCheck is_cancelled);
-  // Instead of choose_version: proposes nothing, and commits the pending write of `key` if
-  // `is_selected` accepts it.
+  // Instead of choose_version: proposes nothing, and commits the last proposed write of `key`, and
+  // closes its upload, if `is_selected` accepts it.
   Task<Status> finish_pending_write(ObjectKey key, WriteFilter is_selected);
   // Releases the links of the staged `record`, unless it may still take effect. Best effort.
   Task<> withdraw_write(WriteRecord record);
@@ -72,6 +72,8 @@ class ConditionArbiter {
   Task<Status> run_until_decided();
   Task<Status> read_latest_record();
   Task<Status> read_acceptance();
+  // Returns whether finish_pending_write has a commit left to do.
+  Task<Result<bool>> has_unfinished_write();
   // Sleeps and returns true if the `ballot` of another writer seems to be running.
   Task<bool> wait_for_ballot(Tag ballot, Duration read_duration);
   // These four return whether the own write is decided.

@@ -32,6 +32,10 @@ QuorumWrite::QuorumWrite(ClusterConnection& connection, ObjectKey key,
   last_batch_receivers_.fill(kNoNode);
 }
 
+QuorumWrite::~QuorumWrite() {
+  if (arbiter_ && !is_saved_) arbiter_->abandon_write();
+}
+
 Task<Status> QuorumWrite::append(Buffer data) {
   if (record_.begin_epoch == 0) {
     DODECA_CO_RETURN_IF_ERROR(co_await begin_under_active_placement());
@@ -170,7 +174,7 @@ Task<Status> QuorumWrite::save_version(Version version) {
             (is_fenced_ && requests_.take_wait_flag() &&
              has_reachable_write_quorum(connection_, record_.key,
                                         SlotSet::make_full() - unsynced_slots_))));
-  if (!status && arbiter_) arbiter_->abandon_write();
+  is_saved_ = status.has_value();
   // A failed batch explains why the owners lack pieces.
   co_return status || upload_.get_status() ? status : upload_.get_status();
 }

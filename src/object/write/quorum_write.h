@@ -17,6 +17,8 @@ class QuorumWrite final : public ObjectWriter {
   QuorumWrite(ClusterConnection& connection, ObjectKey key,
               std::unique_ptr<ConditionArbiter> arbiter = nullptr,
               CancellationCheck is_cancelled = {});
+  // Also after a cancellation of its task, the proposal of an unsaved write goes to the finisher.
+  ~QuorumWrite() override;
 
   // Runs only the commit and the notice for `record`, whose pieces must be staged. Returns the
   // highest tag of its key that an owner reported.
@@ -102,6 +104,7 @@ class QuorumWrite final : public ObjectWriter {
   bool has_repair_progressed_ = false;  // Of links, in the present series of attempts.
   bool has_lost_blob_ = false;
   bool has_begun_save_ = false;
+  bool is_saved_ = false;
   Future<Status> probe_result_;
   TaskScope scope_;
 };

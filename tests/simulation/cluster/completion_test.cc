@@ -114,6 +114,14 @@ TEST_F(CompletionTest, SucceedsAfterACrashAtTheFirstTombstoneAndACheckpoint) {
   EXPECT_EQ(cluster_.read_object(upload.name), kPartSizeStep);
 }
 
+TEST_F(CompletionTest, AbortAfterACrashAtAnyStepSucceedsOnlyWithoutAnObject) {
+  for (const ObjectKey& upload : interrupt_completions()) {
+    const Status status = run_task(abort_upload(*get_gateway(0).client, upload));
+    ASSERT_TRUE(status || has_error_code(status, ErrorCode::kNotFound));
+    EXPECT_NE(status.has_value(), cluster_.read_object(upload.name).has_value()) << upload.name;
+  }
+}
+
 TEST_P(RepeatedCompletionTest, NeverUndoesAnOverwrite) {
   std::vector<ObjectKey> uploads = interrupt_completions();
   std::erase_if(uploads,

@@ -79,6 +79,11 @@ class ConditionalWriteTest : public testing::Test {
     creation_status_ = co_await replace_number(gateway, replaced_number_, number);
     ++finished_count_;
   }
+  Task<> cancel_creation(Machine& gateway, Duration delay) {
+    TaskScope scope;
+    scope.spawn(try_creation(gateway, 1));
+    co_await gateway.process->sleep_for(delay);
+  }
   template <class T>
   T run_on_gateway(Task<T> task) {
     return cluster_.simulator.run_task(*get_gateway(0).process, std::move(task));
@@ -289,6 +294,16 @@ TEST_F(ConditionalWriteTest, ReadShowsTheOutcomeOfAFailedWriteSoonAfterTheOutage
     cluster_.simulator.run_for(5s);
     const int number = run_on_gateway(read_number(get_gateway(0))).value();
     EXPECT_TRUE(run_on_gateway(replace_number(get_gateway(0), number, 2)));
+  }
+}
+
+TEST_F(ConditionalWriteTest, ReadShowsTheOutcomeOfACancelledWriteSoon) {
+  for (Duration delay = 1ms; finished_count_ == 0; delay += 1ms) {
+    key_name_ = std::to_string(delay.count());
+    run_on_gateway(cancel_creation(get_gateway(0), delay));
+    cluster_.simulator.run_for(2s);
+    const int number = run_on_gateway(read_number(get_gateway(0))).value();
+    EXPECT_TRUE(run_on_gateway(replace_number(get_gateway(0), number, 2))) << key_name_;
   }
 }
 

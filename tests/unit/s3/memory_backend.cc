@@ -185,7 +185,8 @@ Task<Status> MemoryBackend::link_blobs(ObjectKey key, std::vector<BlobReference>
   if (before_append) co_await before_append();
   DODECA_CO_RETURN_IF_ERROR(object_status);
   DODECA_CO_RETURN_IF_ERROR(co_await admit_commit(key, condition, is_cancelled));
-  if (attributes.upload_id) objects_.erase(make_upload_key(key, *attributes.upload_id));
+  if (attributes.upload_id && closes_completed_uploads)
+    objects_.erase(make_upload_key(key, *attributes.upload_id));
   std::string content;
   for (const BlobReference& blob : blobs) content += blobs_.at(blob.id).get_view();
   objects_[key] = {{.key = key,

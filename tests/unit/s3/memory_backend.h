@@ -23,6 +23,7 @@ class MemoryBackend final : public Backend, private ObjectClient {
   std::function<Task<>()> before_object_operation;  // Runs in each read and deletion, if set.
   std::function<Task<>()> before_append;  // Runs before bytes are appended or linked, if set.
   std::function<Task<>()> before_commit;  // Runs before each write's CancellationCheck, if set.
+  bool closes_completed_uploads = true;
   int refresh_count = 0;
   std::uint64_t read_size = 0;  // Returned by all readers.
 

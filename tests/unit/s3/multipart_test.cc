@@ -182,6 +182,19 @@ TEST_F(MultipartTest, NoWriteCommitsIfItsConnectionClosesWhileItWaitsForTheClust
   EXPECT_EQ(get_content("a"), "newer");
 }
 
+TEST_F(MultipartTest, UploadThatIsLeftOpenBesideItsObjectHasNoParts) {
+  backend_.closes_completed_uploads = false;
+  for (const bool is_listing : {false, true}) {
+    create_upload();
+    ASSERT_EQ(upload_part(1, "x").status, 200);
+    ASSERT_EQ(complete_upload(format_part(1, "x")).status, 200);
+    const Response response =
+        is_listing ? send_request({"GET", get_upload_target()}) : upload_part(2, "y");
+    EXPECT_EQ(response.get_outcome(), "404 NoSuchUpload");
+    EXPECT_THAT(send_request({"GET", "/bucket?uploads="}).select_texts("/*/Upload"), IsEmpty());
+  }
+}
+
 TEST_F(MultipartTest, LocationIsRelativeToTheHost) {
   service_.set_domains({"s3.example"});
   create_upload();
