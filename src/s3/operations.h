@@ -42,6 +42,10 @@ struct OperationContext {
   // The same check after the last byte that the operation reads. The first call waits for a FIN
   // that may be in transit.
   Task<S3Status> confirm_client_waits();
+  // Repeats that check inside a write, which may wait long for the cluster.
+  CancellationCheck make_cancellation_check() const {
+    return [this] { return exchange.get_hang_up_age() > 0s; };
+  }
   // Replaces `reservation`. The old one is released first, so that waiters cannot deadlock.
   Task<S3Status> reserve_memory(std::uint64_t size);
   // Reads and verifies the body. Returns nothing if it is empty.

@@ -5,12 +5,13 @@ namespace {
 
 constexpr int kMaxCompletionAttemptCount = 3;
 
-Task<Status> close_open_upload(ObjectClient& client, ObjectKey upload_key) {
+Task<Status> close_open_upload(ObjectClient& client, ObjectKey upload_key,
+                               CancellationCheck is_cancelled = {}) {
   DODECA_CO_RETURN_IF_ERROR(co_await client.get_record(upload_key));
-  co_return co_await client.delete_object(upload_key);
+  co_return co_await client.delete_object(upload_key, {}, std::move(is_cancelled));
 }
 
-Task<Result<ObjectAttributes>> repeat_completion(ObjectClient& client, ObjectKey upload_key) {
+Task<Result<AssembledObject>> repeat_completion(ObjectClient& client, ObjectKey upload_key) {
   DODECA_CO_RETURN_IF_ERROR(co_await client.finish_completion(upload_key));
   Result<WriteRecord> object = co_await client.get_record({upload_key.bucket, upload_key.name});
   DODECA_CO_RETURN_IF_ERROR(object);
@@ -20,7 +21,7 @@ Task<Result<ObjectAttributes>> repeat_completion(ObjectClient& client, ObjectKey
   // The tombstone of the upload may have reached fewer owners than the object.
   const Status status = co_await close_open_upload(client, upload_key);
   if (!has_error_code(status, ErrorCode::kNotFound)) DODECA_CO_RETURN_IF_ERROR(status);
-  co_return std::move(object->version->attributes);
+  co_return AssembledObject{std::move(object->blobs), std::move(object->version->attributes)};
 }
 
 }  // namespace
@@ -36,9 +37,19 @@ Task<Result<OpenUpload>> read_open_upload(ObjectClient& client, ObjectKey upload
   co_return OpenUpload{std::move(upload->version->attributes), std::move(*parts)};
 }
 
-Task<Result<ObjectAttributes>> complete_upload(ObjectClient& client, ObjectKey upload_key,
-                                               PartRange range, ObjectAssembler assembler,
-                                               WriteCondition condition) {
+Task<Status> check_upload_incomplete(ObjectClient& client, ObjectKey upload_key) {
+  const Result<WriteRecord> object =
+      co_await client.get_record({upload_key.bucket, upload_key.name});
+  // The upload may be meant to replace an object that is unreadable.
+  if (!object || object->version->attributes.upload_id != upload_key.upload_id) co_return Status{};
+  DODECA_CO_RETURN_IF_ERROR(co_await repeat_completion(client, upload_key));
+  co_return make_error(ErrorCode::kNotFound, "the upload is completed");
+}
+
+Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey upload_key,
+                                              PartRange range, ObjectAssembler assembler,
+                                              WriteCondition condition,
+                                              CancellationCheck is_cancelled) {
   const ObjectKey key{upload_key.bucket, upload_key.name};
   for (int attempt = 0; attempt < kMaxCompletionAttemptCount; ++attempt) {
     // Read first, so that a condition fails only on an object from while the upload was open.
@@ -56,23 +67,24 @@ Task<Result<ObjectAttributes>> complete_upload(ObjectClient& client, ObjectKey u
     DODECA_CO_RETURN_IF_ERROR(object);
     object->attributes.upload_id = upload_key.upload_id;
     const Status status =
-        co_await client.link_blobs(key, std::move(object->blobs), object->attributes, condition);
+        co_await client.link_blobs(key, object->blobs, object->attributes, condition, is_cancelled);
     // A replacement or an abort has freed a part since the listing. The next listing shows which.
     if (has_error_code(status, ErrorCode::kFailedPrecondition)) continue;
     if (has_error_code(status, ErrorCode::kNotFound))
       co_return co_await repeat_completion(client, upload_key);
     DODECA_CO_RETURN_IF_ERROR(status);
-    co_return std::move(object->attributes);
+    co_return object;
   }
   co_return make_error(ErrorCode::kUnavailable,
                        "a part was undecodable in attempt_count={} attempts",
                        kMaxCompletionAttemptCount);
 }
 
-Task<Status> abort_upload(ObjectClient& client, ObjectKey upload_key) {
+Task<Status> abort_upload(ObjectClient& client, ObjectKey upload_key,
+                          CancellationCheck is_cancelled) {
   // Otherwise the object of a failed completion could appear long after the abort.
   DODECA_CO_RETURN_IF_ERROR(co_await client.finish_completion(upload_key));
-  co_return co_await close_open_upload(client, std::move(upload_key));
+  co_return co_await close_open_upload(client, std::move(upload_key), std::move(is_cancelled));
 }
 
 }  // namespace dodeca
