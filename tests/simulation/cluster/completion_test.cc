@@ -122,6 +122,28 @@ TEST_F(CompletionTest, AbortAfterACrashAtAnyStepSucceedsOnlyWithoutAnObject) {
   }
 }
 
+TEST_F(CompletionTest, RepetitionThatOverlapsADeletionLeavesTheUploadClosed) {
+  for (Duration delay{}; delay < 10ms; delay += 250us) {
+    const ObjectKey upload = create_upload(std::to_string(delay.count()));
+    const ObjectKey key = cluster_.make_key(upload.name);
+    Store& store = cluster_.list_owners(key)[0]->node->get_store();
+    get_gateway(1).process->spawn(record_completion(1, upload, 1));
+    ASSERT_TRUE(cluster_.simulator.run_until(
+        [&] { return store.find_highest_version({GroupId{0}, 0}, key).value().has_value(); }, 10s));
+    cluster_.crash_machine(get_gateway(1), CrashMode::kKill);
+    cluster_.start_machine(get_gateway(1));
+
+    etags_.clear();
+    get_gateway(0).process->spawn(record_completion(0, upload, 1));
+    cluster_.simulator.run_for(delay);
+    ASSERT_TRUE(cluster_.delete_object(key.name));
+    ASSERT_TRUE(cluster_.wait_until([&] { return !etags_.empty(); }, 30s));
+    EXPECT_TRUE(
+        has_error_code(run_task(get_gateway(0).client->get_record(upload)), ErrorCode::kNotFound))
+        << etags_[0];
+  }
+}
+
 TEST_P(RepeatedCompletionTest, NeverUndoesAnOverwrite) {
   std::vector<ObjectKey> uploads = interrupt_completions();
   std::erase_if(uploads,
