@@ -12,5 +12,7 @@ upload if it is from there. Reading the acceptance instead would also cover an o
 which each part of the key's next upload would fetch. ListMultipartUploads shows the upload until one of these requests, a ballot or a checkpoint closes it.
 
 **Tests.** `AbortAfterACrashAtAnyStepSucceedsOnlyWithoutAnObject` and `UploadThatIsLeftOpenBesideItsObjectHasNoParts`.
+The random simulation then showed the same cause: a repetition that overlapped a DELETE got NoSuchUpload, and the upload was listed afterwards.
+`RepetitionThatOverlapsADeletionLeavesTheUploadClosed` fails without the fix.
 
 **Cost.** One more read per part and per ListParts.
