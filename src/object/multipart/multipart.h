@@ -18,6 +18,10 @@ struct OpenUpload {
 Task<Result<OpenUpload>> read_open_upload(ObjectClient& client, ObjectKey upload_key,
                                           PartRange range);
 
+// For an upload whose open record was read: if a failed gateway has left it open beside its object,
+// closes it and returns kNotFound.
+Task<Status> check_upload_incomplete(ObjectClient& client, ObjectKey upload_key);
+
 struct AssembledObject {
   std::vector<BlobReference> blobs;
   ObjectAttributes attributes;
@@ -27,13 +31,15 @@ struct AssembledObject {
 using ObjectAssembler = std::function<Result<AssembledObject>(const OpenUpload& upload)>;
 
 // Saves the object that `assembler` builds from the parts in `range`, closes the upload, and
-// returns the object's attributes. An upload takes effect at most once. Any other completion of it
+// returns the object. An upload takes effect at most once. Any other completion of it
 // succeeds only if the latest version of the object came from this upload.
-Task<Result<ObjectAttributes>> complete_upload(ObjectClient& client, ObjectKey upload_key,
-                                               PartRange range, ObjectAssembler assembler,
-                                               WriteCondition condition = {});
+Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey upload_key,
+                                              PartRange range, ObjectAssembler assembler,
+                                              WriteCondition condition = {},
+                                              CancellationCheck is_cancelled = {});
 
 // Closes the upload, which frees the parts that no object links.
-Task<Status> abort_upload(ObjectClient& client, ObjectKey upload_key);
+Task<Status> abort_upload(ObjectClient& client, ObjectKey upload_key,
+                          CancellationCheck is_cancelled = {});
 
 }  // namespace dodeca

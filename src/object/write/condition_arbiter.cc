@@ -34,16 +34,18 @@ Failure make_interruption_error(std::string_view cause) {
 
 bool is_rejection(const auto& status) {
   return has_error_code(status, ErrorCode::kConditionFailed) ||
+         has_error_code(status, ErrorCode::kConnectionLost) ||
          has_error_code(status, ErrorCode::kNotFound) ||
          has_error_code(status, ErrorCode::kAlreadyExists);
 }
 
 }  // namespace
 
-Task<Result<ConditionArbiter::Decision>> ConditionArbiter::choose_version(WriteRecord record,
-                                                                          Duration stage_duration) {
+Task<Result<ConditionArbiter::Decision>> ConditionArbiter::choose_version(
+    WriteRecord record, Duration stage_duration, CancellationCheck is_cancelled) {
   record_ = std::move(record);
   sync_duration_ = stage_duration;
+  is_cancelled_ = std::move(is_cancelled);
   if (registers_.refresh_horizon()) is_decided_ = false;
   DODECA_CO_RETURN_IF_ERROR(co_await run_until_decided());
   const bool is_collected = proposal_->version.tag.epoch < registers_.get_horizon() &&
@@ -97,12 +99,10 @@ Task<Result<bool>> ConditionArbiter::run_step() {
   DODECA_CO_RETURN_IF_ERROR(co_await read_latest_record());
   if (!proposal_ && !is_selected_) DODECA_CO_RETURN_IF_ERROR(co_await evaluate_condition());
   DODECA_CO_RETURN_IF_ERROR(co_await read_acceptance());
-  if (is_selected_ &&
-      (find_progress() != WriteProgress::kPending || !is_selected_(*acceptance_.last_write))) {
-    // latest_ may precede the guard of the last write.
-    DODECA_CO_RETURN_IF_ERROR(co_await read_latest_record());
-    if (find_progress() != WriteProgress::kPending || !is_selected_(*acceptance_.last_write))
-      co_return true;
+  if (is_selected_) {
+    const Result<bool> is_unfinished = co_await has_unfinished_write();
+    DODECA_CO_RETURN_IF_ERROR(is_unfinished);
+    if (!*is_unfinished) co_return true;
   }
   if (proposal_ && count_chosen_writes() >= proposal_->write_number) {
     count_rare_path("conditional write learns its outcome without a ballot");
@@ -134,6 +134,19 @@ Task<Status> ConditionArbiter::read_acceptance() {
   DODECA_CO_RETURN_IF_ERROR(value);
   std::tie(acceptance_, acceptance_tag_) = std::move(*value);
   co_return Status{};
+}
+
+Task<Result<bool>> ConditionArbiter::has_unfinished_write() {
+  const std::optional<WriteRecord>& write = acceptance_.last_write;
+  if (!write || !is_selected_(*write)) co_return false;
+  // latest_ may precede the guard of the last write.
+  if (find_progress() != WriteProgress::kPending)
+    DODECA_CO_RETURN_IF_ERROR(co_await read_latest_record());
+  const WriteProgress progress = find_progress();
+  if (progress != WriteProgress::kCovered) co_return progress == WriteProgress::kPending;
+  const auto tombstone = co_await prepare_upload_tombstone(write->version->attributes.upload_id);
+  DODECA_CO_RETURN_IF_ERROR(tombstone);
+  co_return tombstone->has_value();
 }
 
 Task<bool> ConditionArbiter::wait_for_ballot(Tag ballot, Duration read_duration) {
@@ -271,6 +284,7 @@ Task<Status> ConditionArbiter::confirm_absence_on_all_owners(const GroupRoute& r
 }
 
 Task<Status> ConditionArbiter::evaluate_condition() {
+  DODECA_CO_RETURN_IF_ERROR(check_cancellation(is_cancelled_));
   const ObjectAttributes* attributes = has_object() ? &latest_->version->attributes : nullptr;
   if (intent_.upload_id) {
     auto tombstone = co_await prepare_upload_tombstone(intent_.upload_id);
