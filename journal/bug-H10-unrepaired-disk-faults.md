@@ -50,6 +50,7 @@ Three such nodes in one group wait until the others are repaired or their slots 
 
 An independent model-run test of that fix put a real bad sector into the last page of the log, and every start failed. Linux reads a page before a write changes a part of it,
 which the simulated disk did not, and its restore of a snapshot healed the last page of each file. Both are corrected. The start now writes such a page whole, with zeros for the unreadable bytes, under the same condition of 10 owners.
+It then verifies the segment, because the page may have held blocks that the index already has.
 An unreadable `owner` file also failed every start, and now counts as a corrupt one. `UnreadableLogTest` has a case for each.
 
 The same test found that a read error of the index raised no `DISK_ERRORS`, because only the reads of segments were counted. The start that follows one now counts it.

@@ -21,8 +21,10 @@ Task<Status> rewrite_segment_tail(SegmentScanner& scanner, std::uint64_t first_o
 // A killed process may have left its last batch in the page cache, and only durable records may be
 // visible. Every earlier batch was synced: by its writer, by the journal's recovery, or by this
 // function in an earlier start. `segments` can end with empty ones that were created ahead.
-Task<Status> persist_last_batch(SegmentFiles& files, std::vector<SegmentId> segments,
-                                LogPosition start) {
+Task<Status> persist_last_batch(SegmentFiles& files, IndexTables& tables,
+                                std::vector<SegmentId> segments,
+                                std::set<SegmentId>& damaged_segments) {
+  const LogPosition start = tables.index_header.position;
   constexpr std::uint64_t kMaxTailBytes = kFileHeaderSize + kMaxBatchBytes + kMaxRecordSize;
   for (; !segments.empty() && segments.back() >= start.segment; segments.pop_back()) {
     // The scanner refuses the segment of another disk before anything is written to it.
@@ -35,6 +37,12 @@ Task<Status> persist_last_batch(SegmentFiles& files, std::vector<SegmentId> segm
     const std::uint64_t replay_offset = segments.back() == start.segment ? start.offset : 0;
     DODECA_CO_RETURN_IF_ERROR(co_await rewrite_segment_tail(
         *scanner, std::max(replay_offset, size - std::min(size, kMaxTailBytes))));
+    // Such a page may have held blocks that the index already has.
+    if (scanner->has_unreadable_pages() &&
+        tables.segments.get_value(segments.back()).live_bytes > 0) {
+      DODECA_CO_RETURN_IF_ERROR(co_await persist_segment_damage(tables, segments.back()));
+      damaged_segments.insert(segments.back());
+    }
     if (size > 0) break;
   }
   co_return Status();
@@ -187,7 +195,8 @@ Task<Result<std::set<SegmentId>>> mark_damaged_segments(SegmentFiles& files, Ind
   co_return segments;
 }
 
-Task<Status> replay_log(SegmentFiles& files, IndexTables& tables, Catalog& catalog) {
+Task<Status> replay_log(SegmentFiles& files, IndexTables& tables, Catalog& catalog,
+                        std::set<SegmentId>& damaged_segments) {
   auto segments = co_await files.list_segments();
   DODECA_CO_RETURN_IF_ERROR(segments);
   const std::vector cold_segments(std::ranges::find_if(*segments, is_cold_segment),
@@ -197,7 +206,8 @@ Task<Status> replay_log(SegmentFiles& files, IndexTables& tables, Catalog& catal
     log_warning("rebuilding the index from the log: segment_count={}", segments->size());
   }
   const LogPosition start = tables.index_header.position;
-  DODECA_CO_RETURN_IF_ERROR(co_await persist_last_batch(files, *segments, start));
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await persist_last_batch(files, tables, *segments, damaged_segments));
   SegmentId unused_segment = start.offset == 0 ? start.segment : get_next_segment(start.segment);
   for (const SegmentId segment : *segments) {
     if (segment >= start.segment) {

@@ -13,7 +13,9 @@ Task<Result<std::set<SegmentId>>> mark_damaged_segments(SegmentFiles& files, Ind
 
 // Applies the records after the position of the index, which is the whole log for a new index, and
 // then those of the cold segments that it does not know.
-// Afterwards the position is the start of a segment that does not exist yet.
-Task<Status> replay_log(SegmentFiles& files, IndexTables& tables, Catalog& catalog);
+// Afterwards the position is the start of a segment that does not exist yet. Adds a segment to
+// `damaged_segments` if it overwrites an unreadable page of it.
+Task<Status> replay_log(SegmentFiles& files, IndexTables& tables, Catalog& catalog,
+                        std::set<SegmentId>& damaged_segments);
 
 }  // namespace dodeca::store

@@ -67,9 +67,10 @@ Task<Status> SegmentStore::start() {
   DODECA_CO_RETURN_IF_ERROR(co_await journal_.open(
       context_.runtime, context_.budget.get_journal_size(),
       [this](SegmentId segment) { return persist_segment_damage(tables_, segment); }));
-  const auto damaged_segments = co_await mark_damaged_segments(context_.files, tables_);
+  auto damaged_segments = co_await mark_damaged_segments(context_.files, tables_);
   DODECA_CO_RETURN_IF_ERROR(damaged_segments);
-  DODECA_CO_RETURN_IF_ERROR(co_await replay_log(context_.files, tables_, context_.catalog));
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await replay_log(context_.files, tables_, context_.catalog, *damaged_segments));
   if (context_.slow_tier) DODECA_CO_RETURN_IF_ERROR(co_await prepare_slow_tier());
   context_.catalog.take_changed_groups();
   // kNoSpace is tolerated, so that a full node can start.

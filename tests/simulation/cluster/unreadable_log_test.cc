@@ -81,6 +81,23 @@ TEST_P(UnreadableLogTest, NodeStartsIfTheJournalRestoresAPartOfAnUnreadablePage)
   check_repair();
 }
 
+TEST_P(UnreadableLogTest, NodeRepairsTheIndexedBlocksOfThePageInWhichItsReplayBegins) {
+  Machine& node = *cluster_.get_nodes()[0];
+  ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"scrub_bytes_per_second", "1KiB/s"}));
+  ASSERT_TRUE(cluster_.put_object("indexed", 100));
+  cluster_.simulator.run_for(1s);
+  ASSERT_TRUE(cluster_.simulator.run_task(*node.process, node.node->get_store().flush_index()));
+  ASSERT_TRUE(cluster_.put_object("replayed", 100));
+  cluster_.crash_machine(node, CrashMode::kKill);
+  SimulatedDisk::Snapshot snapshot = node.disk->take_snapshot();
+  add_bad_sector_to_last_segment(snapshot);
+  snapshot.files.erase("log.journal");
+  cluster_.replace_disk(node, snapshot);
+  cluster_.simulator.run_for(10s);
+  cluster_.start_machine(node);
+  check_repair();
+}
+
 TEST_P(UnreadableLogTest, NodeStartsWithAnUnreadableOwnerFile) {
   Machine& node = *cluster_.get_nodes()[0];
   cluster_.crash_machine(node, CrashMode::kKill);
