@@ -1,7 +1,7 @@
 #include "s3/preconditions.h"
 
+#include "common/version_time.h"
 #include "http/dates.h"
-#include "object/write/version_time.h"
 #include "s3/object_metadata.h"
 
 namespace dodeca::s3 {

@@ -6,6 +6,7 @@
 #include "common/rare_path.h"
 #include "map/reopening.h"
 #include "node/reconciliation/reply_queue.h"
+#include "node/services/date_correction.h"
 #include "node/services/request_validation.h"
 #include "runtime/work_scheduler.h"
 #include "store/index/upload_parts.h"
@@ -381,6 +382,12 @@ Task<Status> RecordPuller::store_records(ShardId shard, const Source& source,
 
 Task<> RecordPuller::store_write(ShardId shard, const Source& source, WriteRecord record,
                                  Status& status) {
+  std::optional<WriteRecord> date_correction = co_await store_.run_lookups(
+      [&] { return derive_date_correction(*connection_.get_map(), store_, shard, record); });
+  if (date_correction) {
+    co_await store_write(shard, source, std::move(*date_correction), status);
+    if (!status) co_return;
+  }
   const Epoch changed_epoch = source.header.changed_epoch;
   // A record from before a fence may be one that a checkpoint has collected or has not seen.
   if (get_changed_epoch(*connection_.get_map(), shard.group) != changed_epoch) {

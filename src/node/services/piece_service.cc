@@ -4,6 +4,7 @@
 #include "map/availability.h"
 #include "node/background/lost_objects.h"
 #include "node/reconciliation/piece_verification.h"
+#include "node/services/date_correction.h"
 #include "node/services/list_service.h"
 #include "node/services/multipart_service.h"
 #include "node/services/request_validation.h"
@@ -135,7 +136,13 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& re
   }
   const ShardId id = request.header.shard;
   DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
+  const auto derive_correction = [&] {
+    return derive_date_correction(*connection_.get_map(), store_, id, request.record,
+                                  proposals_.find_last_revision(request));
+  };
+  std::optional<WriteRecord> date_correction;
   std::optional<KeyState> confirmed_state = co_await store_.run_lookups([&] {
+    date_correction = derive_correction();
     store_.look_up_write_effects(id, request.record);
     return request.is_repeated ? confirm_write(store_, id, request.record) : std::nullopt;
   });
@@ -143,6 +150,12 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& re
   DODECA_CO_RETURN_IF_ERROR(shard);
   DODECA_CO_RETURN_IF_ERROR(validate_write_request(*connection_.get_map(), request));
   DODECA_CO_RETURN_IF_ERROR(check_write_allowed(*connection_.get_map(), request));
+  if (date_correction) {
+    count_rare_path("owner corrects a date");
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await store_.put_write(id, std::move(*date_correction), {}, WritePriority::kClient));
+    co_return co_await handle_request(std::move(request));
+  }
   // Sampled first: a sync that completes meanwhile may not be reflected in highest_tag.
   const bool is_synced = (*shard)->is_synced();
   const ProposalTable::Update proposal_update =
@@ -159,9 +172,10 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& re
   }
   puller_.observe_write(request.record);
   const bool is_notice = request.record.is_saved && !request.is_write_back;
+  const bool is_revision = request.record.version && !request.record.version->tag.revisions.empty();
   // In the expression that suspends, the arguments would be part of the frame.
   Task<Result<PutWriteResult>> write = store_.put_write(
-      id, request.should_repair ? request.record : std::move(request.record),
+      id, request.should_repair || is_revision ? request.record : std::move(request.record),
       std::move(request.blocks), is_notice ? WritePriority::kDeferred : WritePriority::kClient);
   Result<PutWriteResult> result = co_await write;
   DODECA_CO_RETURN_IF_ERROR(result);
@@ -169,6 +183,12 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& re
                             std::move(result->highest_tag), result->has_other_versions};
   response.concurrent_proposal = proposal_update.concurrent_proposal;
   proposals_.finish_update(proposal_update);
+  // A delayed commit may have been queued directly before this one.
+  if (is_revision && response.highest_tag > request.record.version->tag &&
+      co_await store_.run_lookups(derive_correction)) {
+    request.blocks.clear();
+    co_return co_await handle_request(std::move(request));
+  }
   if (!response.has_pieces && request.should_repair) {
     co_await repair_for_writer(id, std::move(request.record), response);
   }

@@ -3,17 +3,30 @@
 #include "map/cluster_map.h"
 
 namespace dodeca {
+namespace {
+
+std::uint64_t compute_table_key(const PutWriteRequest& request) {
+  return std::uint64_t{to_integer(request.header.shard.group)} << 32 |
+         compute_key_hash(request.record.key);
+}
+
+}  // namespace
 
 ProposalTable::Update ProposalTable::begin_update(const PutWriteRequest& request, TimePoint now) {
   const WriteRecord& record = request.record;
-  Update update{
-      std::uint64_t{to_integer(request.header.shard.group)} << 32 | compute_key_hash(record.key),
-      record.id};
+  Update update{compute_table_key(request), record.id};
   // Uploads and parts have the hash of their object, but do not raise its highest tag.
   if (record.key.kind != KeyKind::kObject) return update;
   if (record.version) {
     const Duration time = record.version->attributes.modification_time.time_since_epoch();
     update.committed_proposal = {record.version->tag.epoch, static_cast<std::uint64_t>(time / 1ms)};
+    if (!record.version->tag.revisions.empty()) {
+      Version& revision = last_revisions_.put_value(update.key_hash);
+      if (record.version->tag > revision.tag) {
+        revision.tag = record.version->tag;
+        revision.attributes.modification_time = record.version->attributes.modification_time;
+      }
+    }
   } else if (request.proposal) {
     const bool is_new_key = entries_.find_value(update.key_hash) == nullptr;
     Entry& entry = entries_.put_value(update.key_hash);
@@ -35,6 +48,10 @@ ProposalTable::Update ProposalTable::begin_update(const PutWriteRequest& request
     entry.proposal.merge_proposal({epoch, time_ms});
   }
   return update;
+}
+
+const Version* ProposalTable::find_last_revision(const PutWriteRequest& request) {
+  return request.record.version ? last_revisions_.find_value(compute_table_key(request)) : nullptr;
 }
 
 void ProposalTable::finish_update(const Update& update) {

@@ -21,6 +21,9 @@ class ProposalTable {
   Update begin_update(const PutWriteRequest& request, TimePoint now);
   // Requires: the store shows the record of the request.
   void finish_update(const Update& update);
+  // Returns the tag and the date of the highest conditional write or revision of the request's key
+  // whose commit has begun, or null. The store may not show it yet.
+  const Version* find_last_revision(const PutWriteRequest& request);
 
  private:
   static constexpr std::size_t kMaxKeyCount = 16384;
@@ -41,6 +44,7 @@ class ProposalTable {
   };
 
   LruMap<std::uint64_t, Entry> entries_{kMaxKeyCount};
+  LruMap<std::uint64_t, Version> last_revisions_{kMaxKeyCount};
 };
 
 }  // namespace dodeca

@@ -2,6 +2,7 @@
 
 #include "cluster/owner_round.h"
 #include "common/rare_path.h"
+#include "common/tag_revision.h"
 
 namespace dodeca {
 namespace {
@@ -46,7 +47,7 @@ class ReadAttempt {
         returns_tombstone_(parameters.returns_tombstone) {}
 
   Task<Result<ReadResult>> run();
-  // Set if the attempt failed because the chosen version could not be decoded.
+  // Set if the attempt failed because the chosen version could not be decoded, or has a wrong date.
   std::optional<Tag> get_undecodable_tag() const { return undecodable_tag_; }
 
  private:
@@ -70,6 +71,7 @@ class ReadAttempt {
   SlotSet piece_slots_;            // The owners that hold `record_` and its pieces.
   bool is_saved_ = false;
   bool lacks_blob_list_ = false;
+  bool has_date_correction_ = false;  // An owner has reported one of `record_` in the write-back.
   std::optional<Tag> undecodable_tag_;
 };
 
@@ -97,6 +99,10 @@ Task<Result<ReadResult>> ReadAttempt::run() {
       if (has_bytes) result.first_bytes = std::move(*bytes);
     }
     if (needs_write_back) DODECA_CO_RETURN_IF_ERROR(co_await write_back());
+    if (has_date_correction_) {
+      undecodable_tag_ = record_->version->tag;
+      co_return make_error(ErrorCode::kUnavailable, "the owners are correcting its date");
+    }
   }
   if (record_ == nullptr || (record_->version->is_tombstone && !returns_tombstone_)) {
     co_return make_error(ErrorCode::kNotFound, "the key has no live version in bucket_id={}",
@@ -210,6 +216,10 @@ Task<Status> ReadAttempt::write_back() {
                                                     kReadRequestTimeout);
   };
   const auto handle = [&](HolderIndex slot, const PutWriteResponse& response) {
+    const Tag& tag = record_->version->tag;
+    has_date_correction_ |= response.highest_tag > tag &&
+                            is_unrevised_copy(*response.highest_tag) &&
+                            has_same_content(*response.highest_tag, tag);
     const bool has_pieces = has_confirmed_pieces || response.has_pieces;
     if (!has_pieces) incomplete_slots.insert(slot);
     return response.is_synced && has_pieces ? ReplyOutcome::kAccepted : ReplyOutcome::kRetry;

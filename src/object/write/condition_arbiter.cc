@@ -4,8 +4,8 @@
 #include "common/index_name.h"
 #include "common/rare_path.h"
 #include "common/upload_tombstone.h"
+#include "common/version_time.h"
 #include "object/write/quorum_write.h"
-#include "object/write/version_time.h"
 
 namespace dodeca {
 namespace {

@@ -1,10 +1,10 @@
 #pragma once
 
+#include "common/version_time.h"
 #include "object/object_client.h"
 #include "object/write/blob_upload.h"
 #include "object/write/condition_arbiter.h"
 #include "object/write/ordered_requests.h"
-#include "object/write/version_time.h"
 
 namespace dodeca {
 

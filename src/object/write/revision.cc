@@ -41,7 +41,10 @@ Task<Result<ObjectAttributes>> write_revision(ReadContext& context, ProposalFini
       co_return Failure(status.error());
     }
   }
+  const WallTime base_time = base.version->attributes.modification_time;
   if (!update(base.version->attributes)) co_return make_condition_error();
+  // The successor may be dated before the present time.
+  base.version->attributes.modification_time = base_time;
   co_return std::move(base.version->attributes);
 }
 

@@ -2,8 +2,8 @@
 
 #include "common/rare_path.h"
 #include "common/serialization.h"
+#include "common/version_time.h"
 #include "map/availability.h"
-#include "object/write/version_time.h"
 #include "simulation/cluster/checked_cluster.h"
 #include "simulation/cluster/garbage_checker.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "object/write/version_time.h"
+#include "common/version_time.h"
 
 namespace dodeca {
 

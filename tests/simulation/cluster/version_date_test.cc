@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "object/write/version_time.h"
+#include "common/version_time.h"
+#include "object/write/quorum_write.h"
 #include "simulation/cluster/checked_cluster.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -23,11 +23,11 @@ class VersionDateTest : public testing::TestWithParam<Duration> {
   ObjectKey make_variant_key(int variant) const {
     return {cluster_.get_bucket(), fmt::format("variant{}", variant)};
   }
-  static Task<> write_empty_object(Machine& gateway, ObjectKey key, bool should_succeed = true) {
+  static Task<> write_empty_object(Machine& gateway, ObjectKey key) {
     const std::unique_ptr<ObjectWriter> writer = gateway.client->begin_write(std::move(key));
     const Status status =
         co_await writer->commit({.modification_time = gateway.process->get_wall_time()});
-    EXPECT_EQ(status.has_value(), should_succeed);
+    EXPECT_TRUE(status);
   }
   WriteRecord read_record(const ObjectKey& key) {
     Machine& gateway = get_gateway(0);
@@ -147,41 +147,127 @@ TEST_P(VersionDateTest, DelayedWriteIsModifiedSinceTheRevisionThatItReplaces) {
                                 std::chrono::floor<std::chrono::seconds>(revision_time)));
 }
 
-class ResurfacedWriteDateTest : public VersionDateTest {};
+class ResurfacedWriteDateTest : public VersionDateTest {
+ protected:
+  static Task<> write_unsaved_object(Machine& gateway, ObjectKey key) {
+    const std::unique_ptr<ObjectWriter> writer = gateway.client->begin_write(std::move(key));
+    EXPECT_FALSE(co_await writer->commit({kResurfacedEtag, gateway.process->get_wall_time()}));
+  }
+  // Only the first owner receives the commit of a write. It stays cut off.
+  void hide_commit() {
+    Machine& writer = get_gateway(1);
+    cluster_.simulator.run_task(*writer.process, write_empty_object(writer, key_));
+    cluster_.simulator.run_for(2s);
+    run_operation(OperationKind::kPut, 1);  // The next write then needs no probe before its stage.
+    const GroupId group = get_group_of_key(cluster_.get_map(), key_);
+    const MachineList owners = cluster_.list_owners(key_);
+    base_ = read_record(key_);
+    const auto monitor_partition = cluster_.add_partition({{&writer}, cluster_.get_monitors()});
+    writer.process->spawn(write_unsaved_object(writer, key_));
+    cluster_.simulator.run_for(100ms);
+    MachineList peers = owners;
+    peers[0] = &get_gateway(0);
+    partition_ = cluster_.add_partition({{&writer, owners[0]}, peers});
+    cluster_.remove_partition(monitor_partition);
+    const auto has_commit = [&] {
+      hidden_ = owners[0]
+                    ->node->get_store()
+                    .find_highest_version({group, 0}, key_)
+                    .value()
+                    .value()
+                    .record;
+      return hidden_.id != base_.id;
+    };
+    ASSERT_TRUE(cluster_.wait_until(has_commit, 5s));
+    cluster_.simulator.run_for(35s);
+  }
+  Task<> revise_base(Machine& gateway) {
+    const auto update = [&](ObjectAttributes& attributes) {
+      attributes.modification_time = gateway.process->get_wall_time();
+      return true;
+    };
+    const auto attributes =
+        co_await gateway.client->revise_version(base_, RevisionKind::kMetadata, update);
+    date_ = std::chrono::floor<std::chrono::seconds>(attributes.value().modification_time);
+  }
+  // Gives the hidden commit to the second owner, which derives no correction from it.
+  void reveal_commit() {
+    const GroupId group = get_group_of_key(cluster_.get_map(), key_);
+    const MachineList owners = cluster_.list_owners(key_);
+    ASSERT_TRUE(cluster_.simulator.run_task(
+        *owners[1]->process,
+        owners[1]->node->get_store().put_write({group, 1}, hidden_, {}, WritePriority::kClient)));
+  }
+  // As its gateway would after a pause.
+  Task<> repeat_commit(ClusterConnection& connection) {
+    QuorumWrite::send_record(connection, make_route(connection, key_), hidden_);
+    co_return;
+  }
+  // The read writes the revealed commit back.
+  ObjectAttributes read_resurfaced_write() {
+    Machine& reader = cluster_.get_operator();
+    const auto read_attributes = [&] {
+      return cluster_.simulator.run_task(*reader.process, reader.client->get_record(key_))
+          .value()
+          .version->attributes;
+    };
+    ObjectAttributes attributes = read_attributes();
+    for (int count = 0; count < 100 && attributes.etag != kResurfacedEtag; ++count)
+      attributes = read_attributes();
+    return attributes;
+  }
+  void expect_modified_write(const ObjectAttributes& attributes) {
+    EXPECT_EQ(attributes.etag, kResurfacedEtag);
+    EXPECT_TRUE(is_modified_since(attributes.modification_time, date_));
+  }
+  void heal_and_check_write() {
+    cluster_.remove_partition(partition_);
+    cluster_.simulator.run_for(20s);
+    expect_modified_write(read_record(key_).version->attributes);
+    Machine& gateway = get_gateway(0);
+    ASSERT_TRUE(cluster_.simulator.run_task(*gateway.process, gateway.client->delete_object(key_)));
+  }
+
+  static constexpr const char* kResurfacedEtag = "resurfaced";
+  const ObjectKey key_ = make_variant_key(0);
+  WriteRecord base_;
+  WriteRecord hidden_;
+  SimulatedCluster::PartitionHandle partition_;
+};
 
 TEST_P(ResurfacedWriteDateTest, ResurfacedWriteIsModifiedSinceTheRevisionThatItReplaces) {
-  const ObjectKey key = make_variant_key(0);
-  Machine& writer = get_gateway(1);
-  cluster_.simulator.run_task(*writer.process, write_empty_object(writer, key));
-  cluster_.simulator.run_for(2s);
-  run_operation(OperationKind::kPut, 1);  // The next write then needs no probe before its stage.
-  const GroupId group = get_group_of_key(cluster_.get_map(), key);
-  const MachineList owners = cluster_.list_owners(key);
-  const Tag base_tag = read_record(key).version->tag;
-  // Only the first owner receives the commit, and is cut off until after the revision.
-  const auto monitor_partition = cluster_.add_partition({{&writer}, cluster_.get_monitors()});
-  writer.process->spawn(write_empty_object(writer, key, /*should_succeed=*/false));
-  cluster_.simulator.run_for(100ms);
-  MachineList peers = owners;
-  peers[0] = &get_gateway(0);
-  const auto owner_partition = cluster_.add_partition({{&writer, owners[0]}, peers});
-  cluster_.remove_partition(monitor_partition);
-  ASSERT_TRUE(cluster_.wait_until(
-      [&] {
-        return owners[0]->node->get_store().find_key_state({group, 0}, key).value().highest_tag >
-               base_tag;
-      },
-      5s));
-  cluster_.simulator.run_for(35s);
-  const WallTime revision_time = revise_key(get_gateway(0), key).modification_time;
-  cluster_.remove_partition(owner_partition);
-  cluster_.simulator.run_for(20s);
-  const Version version = *read_record(key).version;
-  ASSERT_TRUE(version.tag.revisions.empty());
-  ASSERT_TRUE(cluster_.simulator.run_task(*writer.process, writer.client->delete_object(key)));
-  EXPECT_KNOWN_BUG("U4",
-                   is_modified_since(version.attributes.modification_time,
-                                     std::chrono::floor<std::chrono::seconds>(revision_time)));
+  hide_commit();
+  cluster_.simulator.run_task(*get_gateway(0).process, revise_base(get_gateway(0)));
+  heal_and_check_write();
+}
+
+TEST_P(ResurfacedWriteDateTest, FirstReadOfTheWriteHasTheCorrectedDate) {
+  hide_commit();
+  cluster_.simulator.run_task(*get_gateway(0).process, revise_base(get_gateway(0)));
+  reveal_commit();
+  expect_modified_write(read_resurfaced_write());
+  heal_and_check_write();
+}
+
+TEST_P(ResurfacedWriteDateTest, WriteMayResurfaceAtAnyStepOfTheRevision) {
+  // Some steps then make both commits wait for the same disk write.
+  constexpr Duration kDiskLatency = 3ms;
+  for (Machine* node : cluster_.get_nodes())
+    node->disk->get_options().latency = {kDiskLatency, kDiskLatency};
+  for (Duration delay = 0s; date_ == std::chrono::sys_seconds(); delay += kDiskLatency / 2) {
+    SCOPED_TRACE(delay.count());
+    hide_commit();
+    get_gateway(0).process->spawn(revise_base(get_gateway(0)));
+    cluster_.simulator.run_for(delay);
+    const bool has_finished = date_ != std::chrono::sys_seconds();
+    Machine& sender = cluster_.get_operator();
+    cluster_.simulator.run_task(*sender.process, repeat_commit(*sender.connection));
+    cluster_.simulator.run_for(500ms);
+    ASSERT_NE(date_, std::chrono::sys_seconds());
+    expect_modified_write(read_resurfaced_write());
+    heal_and_check_write();
+    if (!has_finished) date_ = {};
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Offsets, ResurfacedWriteDateTest, testing::Values(0s));

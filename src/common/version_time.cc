@@ -1,6 +1,8 @@
-#include "object/write/version_time.h"
+#include "common/version_time.h"
 
 #include <algorithm>
+
+#include "common/tag_revision.h"
 
 namespace dodeca {
 namespace {
@@ -22,17 +24,18 @@ WallTime get_start_of_second(std::uint64_t time_ms) {
   return WallTime(std::chrono::seconds(std::min(time_ms, kMaxTimeMs) / 1000));
 }
 
+}  // namespace
+
 // Advancing the date by a second instead would move a frequently written key into the future.
 WallTime advance_time(WallTime previous_time, WallTime now) {
   const WallTime second = std::chrono::floor<std::chrono::seconds>(previous_time);
   return now >= second + 1s ? now : second + kSharedSecondFraction;
 }
 
-}  // namespace
-
 // The counters of feature version 1 hold no time, so the start of the write stands in.
 std::uint64_t get_time_bound_ms(const Tag& tag) {
-  const Revision revision = get_metadata_revision(tag);
+  const Revision revision =
+      is_unrevised_copy(tag) ? tag.revisions.back() : get_metadata_revision(tag);
   return std::min(kMaxTimeMs, std::max({tag.counter, tag.write_id.timestamp_us / 1000,
                                         revision.counter, revision.write_id.timestamp_us / 1000}));
 }

@@ -20,6 +20,8 @@ WallTime get_version_time(const Version& version);
 // Returns the last time in the second of `time_ms` that does not mark the second as shared.
 WallTime get_end_of_second(std::uint64_t time_ms);
 
+// Returns the earliest date from `now` on that is modified since `previous_time`.
+WallTime advance_time(WallTime previous_time, WallTime now);
 // For a write that supersedes `previous`, which is Tag{} if the key has no version.
 VersionTime get_successor_time(const Tag& previous, WallTime now);
 // For a conditional write or a metadata revision of `base`. The counter is that of the revision.
