@@ -1,4 +1,4 @@
-# U4: an overlapping write could give a false 304 (partly fixed)
+# U4: an overlapping write could give a false 304
 
 **Found by** a model-made review of the documents, and reproduced in the simulator.
 
@@ -34,10 +34,33 @@ If the PUT stages second, it sees the other's proposal, so a conditional write i
 
 **Cost.** One appended field. A change that follows an abandoned PUT can be dated about 30 s early.
 
-## Open
+## A commit that surfaces later
 
-- A PUT that commits over 30 s after its stage can still replace a change with a later date. A commit on one stopped owner looks like an abandoned PUT, so
-  with immutable dates, any limit trades this against backdating. `ResurfacedWriteIsModifiedSinceTheRevisionThatItReplaces` is the expected failure.
-- A proposal is forgotten if its owners restart, a write stops after its third stage, and nothing remembers the date of a key whose tombstone is collected.
+A PUT whose commit lay on one stopped owner, or in a paused gateway, for over 30 s still replaced a change with a later date. We had assumed that dates must be
+immutable, and then every limit trades this against backdating.
+
+| Option | Outcome, by reading |
+|---|---|
+| Backdate until a checkpoint, or while an owner is down | A client that compares with its own clock gets a false 304 after each abandoned PUT |
+| The change first voids the PUT on 10 owners | One write id would have two versions |
+| Answer 304 only for the exact date | Breaks S3's behavior for later dates |
+| A conditional GET also reads the acceptance | A round for each 304, and a checkpoint collects the evidence |
+| The owner that sees both versions stores a copy of the higher one with a later date | Chosen |
+
+The copy links the same blobs, and sorts before every revision of the PUT, so it undoes none. It is stored before the PUT, and a read whose write-back
+reveals one starts again. The rule also covers a proposal that restarted owners have forgotten, and a write that stops after its third stage.
+
+The first version compared only with the stored highest version. A sweep with slow disks showed a false 304 in 5 steps, where both commits waited for the
+same disk write. So an owner remembers the last revision whose commit has begun, and checks again after it has stored a revision. The sweep also showed that a copy to
+the same key whose base was already superseded returned the present time, which could be after the successor's date. It now returns the base's date.
+
+**Tests.** `ResurfacedWriteDateTest`, whose first test was the expected failure.
+
+**Cost.** One more lookup of the key's cached index entry per commit and pulled version, and a second table of at most 16,384 keys per node. It needs feature version 3,
+because the overlapping writes of older gateways would cause many copies. A version's date can advance once after it was read, if the version that it replaces is committed later.
+
+## Limits
+
+Nothing remembers the date of a key whose tombstone is collected.
 
 That `If-Unmodified-Since` passes for an equal date is what HTTP defines. Failing it would make a client's own `Last-Modified` fail for good.
