@@ -14,6 +14,12 @@ read of an interval takes over 3 s, its limit can fall to 1, and the excess gets
 would then limit the reads of all others.
 
 **Tests.** `SlowLinkTest` and `AdmissionControllerTest.KeepsReadsBelowTheirTimeoutAtTwoRequestsPerSecond`; both fail without the fix. In one run, the first script got
-16.5 of 25 MB/s, with 393 successes, 3,867 times `SlowDown` and 2 other 503s, whose cause was not examined.
+16.5 of 25 MB/s, with 393 successes, 3,867 times `SlowDown` and 2 other 503s.
+
+**The other 503s.** They were reads of the first burst, which is admitted before any latency is known. Logging showed 438 expiries in one run, all on connections that were
+between two frames at that instant, most of them with over 100 calls queued. A read failed once five of its owners had had that luck. A call is now also extended if,
+within its last timeout, its peer has answered another that had waited for half of the timeout. Any reply at all was rejected as the signal, because a stuck read would
+then never expire on a busy connection. Three runs of the script, with both versions side by side, had 7, 8 and 33 such failures before and none after, at the
+same goodput. `RpcCallTest.ReadOutlastsItsTimeoutOnlyWhileQueuedRepliesArrive` fails without the change.
 
 **Cost.** A read on such a link can take longer than 10 s instead of failing.

@@ -108,13 +108,25 @@ void PeerConnection::schedule_expiry(TimePoint deadline) {
   context_.runtime.start_timer(expiry_timer_, deadline, [this] { expire_calls(); });
 }
 
-// A call with a large reply does not expire while a frame is arriving. The peer would send that
-// reply all the same, so a slow link would soon carry only replies that nobody waits for.
+// A poll for the map is late because it waits for a change.
+void PeerConnection::record_reply(const Call& call) {
+  if (!has_large_reply(call.method) || call.method == MethodId::kGetMap) return;
+  const TimePoint now = get_time();
+  if (call.extension_received_bytes > 0 || call.deadline - now < call.timeout / 2) {
+    queued_reply_time_ = now;
+  }
+}
+
+// A call with a large reply does not expire while a frame is arriving, or between the replies of a
+// queue that moves. The peer would send that reply all the same, so a slow link would soon carry
+// only replies that nobody waits for.
 void PeerConnection::extend_large_transfers(TimePoint now) {
-  if (!stream_ || stream_->get_received_bytes() == last_frame_received_bytes_) return;
+  if (!stream_) return;
   const std::uint64_t received_bytes = stream_->get_received_bytes();
+  const bool is_frame_arriving = received_bytes != last_frame_received_bytes_;
   for (auto& [id, call] : calls_) {
     if (has_large_reply(call.method) && call.deadline <= now &&
+        (is_frame_arriving || queued_reply_time_ > now - call.timeout) &&
         std::exchange(call.extension_received_bytes, received_bytes) != received_bytes) {
       call.deadline = now + call.timeout;
     }
@@ -336,7 +348,9 @@ Status PeerConnection::handle_reply(IncomingFrame frame) {
   }
   // The call is gone if it has timed out.
   const auto call = calls_.find(frame.header.call_id);
-  if (call != calls_.end()) complete_call(call, std::move(reply));
+  if (call == calls_.end()) return {};
+  if (reply) record_reply(call->second);
+  complete_call(call, std::move(reply));
   return {};
 }
 

@@ -51,6 +51,7 @@ class PeerConnection {
   void complete_call(CallMap::iterator call, Result<Buffer> reply);
   std::vector<std::uint64_t> list_call_ids(TimePoint max_deadline) const;
   void schedule_expiry(TimePoint deadline);
+  void record_reply(const Call& call);
   void extend_large_transfers(TimePoint now);
   void expire_calls();
   void schedule_ping();
@@ -92,6 +93,7 @@ class PeerConnection {
   std::optional<TimePoint> unresponsive_since_;
   std::uint64_t acknowledged_bytes_ = 0;
   std::uint64_t last_frame_received_bytes_ = 0;  // Of the stream, when its last frame was complete.
+  TimePoint queued_reply_time_ = TimePoint::min();  // Of the last large reply that came late.
   bool has_timed_out_unanswered_ = false;
   Timer ping_timer_;
   Notifier ping_sent_;

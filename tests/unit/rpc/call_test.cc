@@ -122,6 +122,28 @@ TEST_F(RpcCallTest, PeerWithASlowCallIsResponsiveAfterAPauseOfTheQueries) {
   EXPECT_TRUE(wait_for_reply(future));
 }
 
+TEST_F(RpcCallTest, ReadOutlastsItsTimeoutOnlyWhileQueuedRepliesArrive) {
+  const EchoFuture stuck = start_call(BlockReadRequest{.delay = 1h}, 10s);
+  std::vector<EchoFuture> queued;
+  for (Duration delay = 3s; delay < 40s; delay += 3s) {
+    queued.push_back(start_call(BlockReadRequest{.delay = delay}, 10s));
+  }
+  for (const EchoFuture& future : queued) EXPECT_TRUE(wait_for_reply(future));
+  const TimePoint start_time = simulator.get_time();
+  EXPECT_THAT(wait_for_reply(stuck), FailsWith(ErrorCode::kTimeout, ""));
+  EXPECT_LT(simulator.get_time() - start_time, 20s);
+}
+
+TEST_F(RpcCallTest, QuickRepliesDoNotExtendAStuckRead) {
+  const EchoFuture stuck = start_call(BlockReadRequest{.delay = 1h}, 10s);
+  for (int index = 0; index < 9; ++index) {
+    ASSERT_TRUE(run_call(BlockReadRequest{.delay = 1s}, 10s));
+  }
+  const TimePoint start_time = simulator.get_time();
+  EXPECT_THAT(wait_for_reply(stuck), FailsWith(ErrorCode::kTimeout, ""));
+  EXPECT_LT(simulator.get_time() - start_time, 2s);
+}
+
 TEST_F(RpcCallTest, ReplacesSilentConnection) {
   ASSERT_TRUE(run_call());
   network.isolate_host(kAddress.host);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/method_id.h"
 #include "rpc/rpc.h"
 
 namespace dodeca {
@@ -23,6 +24,7 @@ struct BasicEchoRequest {
 using EchoRequest = BasicEchoRequest<1>;
 using LongPollRequest = BasicEchoRequest<2>;
 using UnregisteredRequest = BasicEchoRequest<3>;
+using BlockReadRequest = BasicEchoRequest<to_integer(MethodId::kRead)>;
 using EchoFuture = Future<Result<EchoResponse>>;
 
 inline Buffer make_payload(std::size_t size) { return Buffer(std::string(size, 'x')); }
@@ -35,6 +37,7 @@ class EchoService {
     const auto handler = [this](auto request) { return handle_request(std::move(request)); };
     server_->register_handler<EchoRequest>(scope_, handler);
     server_->register_handler<LongPollRequest>(scope_, handler);
+    server_->register_handler<BlockReadRequest>(scope_, handler);
   }
 
   Address get_address() const { return server_->get_address(); }
