@@ -187,6 +187,11 @@ struct RenameRack {
   std::string new_name;
 };
 
+// From kFeatureVersion3.
+struct SetReservedMonitor {
+  std::optional<ReservedMonitor> monitor;
+};
+
 }  // namespace command
 
 using Command =
@@ -200,7 +205,7 @@ using Command =
                  command::AdvanceWriteHorizon, command::CommitCheckpoint, command::DeleteBucket,
                  command::SetBucketCors, command::AdvanceEpochAges, command::AnnounceMonitorChange,
                  command::RaiseFeatureVersion, command::RenameRack, command::AcceptLoss,
-                 command::AdvanceEarlyHorizon>;
+                 command::AdvanceEarlyHorizon, command::SetReservedMonitor>;
 
 // One log entry. Its commands succeed or fail independently, and produce at most one epoch.
 struct CommandBatch {

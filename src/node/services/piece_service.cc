@@ -4,6 +4,7 @@
 #include "map/availability.h"
 #include "node/background/lost_objects.h"
 #include "node/reconciliation/piece_verification.h"
+#include "node/services/date_correction.h"
 #include "node/services/list_service.h"
 #include "node/services/multipart_service.h"
 #include "node/services/request_validation.h"
@@ -15,6 +16,8 @@ namespace dodeca {
 namespace {
 
 constexpr Duration kAuditArrivalTimeout = 3s;
+// Leaves time for the disk's read and for the transfer of the request and the response.
+constexpr Duration kMaxReadDelay = kReadRequestTimeout - 1s;
 
 struct FirstRows : BlockRange {
   // The range is small and lies in other slots, so a read from this disk would probably be wasted.
@@ -135,7 +138,13 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& re
   }
   const ShardId id = request.header.shard;
   DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
+  const auto derive_correction = [&] {
+    return derive_date_correction(*connection_.get_map(), store_, id, request.record,
+                                  proposals_.find_last_revision(request));
+  };
+  std::optional<WriteRecord> date_correction;
   std::optional<KeyState> confirmed_state = co_await store_.run_lookups([&] {
+    date_correction = derive_correction();
     store_.look_up_write_effects(id, request.record);
     return request.is_repeated ? confirm_write(store_, id, request.record) : std::nullopt;
   });
@@ -143,6 +152,12 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& re
   DODECA_CO_RETURN_IF_ERROR(shard);
   DODECA_CO_RETURN_IF_ERROR(validate_write_request(*connection_.get_map(), request));
   DODECA_CO_RETURN_IF_ERROR(check_write_allowed(*connection_.get_map(), request));
+  if (date_correction) {
+    count_rare_path("owner corrects a date");
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await store_.put_write(id, std::move(*date_correction), {}, WritePriority::kClient));
+    co_return co_await handle_request(std::move(request));
+  }
   // Sampled first: a sync that completes meanwhile may not be reflected in highest_tag.
   const bool is_synced = (*shard)->is_synced();
   const ProposalTable::Update proposal_update =
@@ -159,9 +174,10 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& re
   }
   puller_.observe_write(request.record);
   const bool is_notice = request.record.is_saved && !request.is_write_back;
+  const bool is_revision = request.record.version && !request.record.version->tag.revisions.empty();
   // In the expression that suspends, the arguments would be part of the frame.
   Task<Result<PutWriteResult>> write = store_.put_write(
-      id, request.should_repair ? request.record : std::move(request.record),
+      id, request.should_repair || is_revision ? request.record : std::move(request.record),
       std::move(request.blocks), is_notice ? WritePriority::kDeferred : WritePriority::kClient);
   Result<PutWriteResult> result = co_await write;
   DODECA_CO_RETURN_IF_ERROR(result);
@@ -169,6 +185,12 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& re
                             std::move(result->highest_tag), result->has_other_versions};
   response.concurrent_proposal = proposal_update.concurrent_proposal;
   proposals_.finish_update(proposal_update);
+  // A delayed commit may have been queued directly before this one.
+  if (is_revision && response.highest_tag > request.record.version->tag &&
+      co_await store_.run_lookups(derive_correction)) {
+    request.blocks.clear();
+    co_return co_await handle_request(std::move(request));
+  }
   if (!response.has_pieces && request.should_repair) {
     co_await repair_for_writer(id, std::move(request.record), response);
   }
@@ -191,9 +213,11 @@ Task<> PieceService::repair_for_writer(ShardId id, WriteRecord&& record,
 }
 
 Task<Result<GetTagResponse>> PieceService::handle_request(const GetTagRequest& request) {
+  Runtime& runtime = connection_.get_runtime();
+  const TimePoint deadline = runtime.get_time() + kMaxReadDelay;
   DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
-  Result<KeyState> state = co_await store_.run_lookups(
-      [&] { return store_.find_key_state(request.header.shard, request.key); });
+  Result<KeyState> state = co_await store_.run_lookups_before(
+      runtime, deadline, [&] { return store_.find_key_state(request.header.shard, request.key); });
   const Result<ShardState*> shard = table_.check_fence(request.header);
   DODECA_CO_RETURN_IF_ERROR(shard);
   DODECA_CO_RETURN_IF_ERROR(state);
@@ -202,8 +226,12 @@ Task<Result<GetTagResponse>> PieceService::handle_request(const GetTagRequest& r
 }
 
 Task<Result<ReadResponse>> PieceService::handle_request(const ReadRequest& request) {
+  Runtime& runtime = connection_.get_runtime();
+  const TimePoint deadline = runtime.get_time() + kMaxReadDelay;
   DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
-  auto write = co_await store_.fetch_highest_version(request.header.shard, request.key);
+  auto write = co_await store_.run_lookups_before(runtime, deadline, [&] {
+    return store_.find_highest_version(request.header.shard, request.key);
+  });
   const Result<ShardState*> shard = table_.check_fence(request.header);
   DODECA_CO_RETURN_IF_ERROR(shard);
   DODECA_CO_RETURN_IF_ERROR(write);
@@ -218,7 +246,8 @@ Task<Result<ReadResponse>> PieceService::handle_request(const ReadRequest& reque
   }
   if (rows && !rows->is_optional && response.stored_runs.empty()) {
     auto blocks = co_await store_.read_blocks(request.header.shard, rows->blob.id, rows->first_row,
-                                              rows->row_count);
+                                              rows->row_count, deadline);
+    if (has_error_code(blocks, ErrorCode::kOverloaded)) co_return Failure(blocks.error());
     if (blocks) response.blocks = std::move(*blocks);
     if (response.blocks.size() < rows->row_count) response.has_pieces = false;
   }
@@ -228,6 +257,7 @@ Task<Result<ReadResponse>> PieceService::handle_request(const ReadRequest& reque
 }
 
 Task<Result<GetBlocksResponse>> PieceService::handle_request(GetBlocksRequest request) {
+  const TimePoint deadline = connection_.get_runtime().get_time() + kMaxReadDelay;
   if (request.row_count > kMaxBlocksPerMessage) {
     co_return make_error(ErrorCode::kInvalidArgument, "row_count={} exceeds {}", request.row_count,
                          kMaxBlocksPerMessage);
@@ -240,7 +270,7 @@ Task<Result<GetBlocksResponse>> PieceService::handle_request(GetBlocksRequest re
     if (!runs.empty()) co_return GetBlocksResponse{.stored_runs = std::move(runs)};
   }
   auto blocks = co_await store_.read_blocks(request.header.shard, request.blob, request.first_row,
-                                            request.row_count);
+                                            request.row_count, deadline);
   DODECA_CO_RETURN_IF_ERROR(blocks);
   co_return GetBlocksResponse{std::move(*blocks)};
 }

@@ -58,7 +58,9 @@ IndexTables::IndexTables(std::unique_ptr<Index> index, DiskId disk, const StoreO
 
 void IndexTables::raise_format_version(FeatureVersion format) {
   if (format <= index_header.format_version) return;
-  index_header.format_version = format;
+  // The rows have not changed since version 2, and a rewrite doubles the index until its
+  // compaction.
+  if (std::exchange(index_header.format_version, format) >= kFeatureVersion2) return;
   index_header.is_migrated = max_entry_timestamp_us_ == 0 && index_header.is_rebuilding;
 }
 
@@ -200,10 +202,11 @@ void IndexTables::request_index_compaction(std::uint64_t min_flushed_bytes) {
     index->request_compaction(min_flushed_bytes);
 }
 
-Task<Result<std::uint64_t>> IndexTables::verify_next_index_file(std::uint64_t& file_number) {
+Task<Result<std::uint64_t>> IndexTables::verify_next_index_file(std::uint64_t& file_number,
+                                                                std::uint64_t& last_file_number) {
   auto* index = dynamic_cast<CompactableIndex*>(index_.get());
   if (index == nullptr) co_return 0;
-  co_return co_await index->verify_next_file(file_number);
+  co_return co_await index->verify_next_file(file_number, last_file_number);
 }
 
 bool IndexTables::is_flush_due(std::uint64_t max_log_bytes) const {

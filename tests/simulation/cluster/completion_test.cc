@@ -35,8 +35,8 @@ class CompletionTest : public testing::Test {
     }
     return upload;
   }
-  Task<Result<ObjectAttributes>> complete_with_part(int gateway_index, ObjectKey upload,
-                                                    std::uint32_t number) {
+  Task<Result<AssembledObject>> complete_with_part(int gateway_index, ObjectKey upload,
+                                                   std::uint32_t number) {
     return complete_upload(*get_gateway(gateway_index).client, std::move(upload), {number, number},
                            [this](const OpenUpload& listing) {
                              const PartVersion& part = listing.parts.at(0);
@@ -47,8 +47,8 @@ class CompletionTest : public testing::Test {
                            });
   }
   Task<> record_completion(int gateway_index, ObjectKey upload, std::uint32_t number) {
-    const auto attributes = co_await complete_with_part(gateway_index, std::move(upload), number);
-    etags_.push_back(attributes ? attributes->etag : attributes.error().message);
+    const auto object = co_await complete_with_part(gateway_index, std::move(upload), number);
+    etags_.push_back(object ? object->attributes.etag : object.error().message);
   }
   // Returns one upload for each step of a completion at which its gateway has crashed.
   std::vector<ObjectKey> interrupt_completions() {
@@ -112,6 +112,36 @@ TEST_F(CompletionTest, SucceedsAfterACrashAtTheFirstTombstoneAndACheckpoint) {
   wait_for_collection();
   EXPECT_TRUE(run_task(complete_with_part(0, upload, 1)));
   EXPECT_EQ(cluster_.read_object(upload.name), kPartSizeStep);
+}
+
+TEST_F(CompletionTest, AbortAfterACrashAtAnyStepSucceedsOnlyWithoutAnObject) {
+  for (const ObjectKey& upload : interrupt_completions()) {
+    const Status status = run_task(abort_upload(*get_gateway(0).client, upload));
+    ASSERT_TRUE(status || has_error_code(status, ErrorCode::kNotFound));
+    EXPECT_NE(status.has_value(), cluster_.read_object(upload.name).has_value()) << upload.name;
+  }
+}
+
+TEST_F(CompletionTest, RepetitionThatOverlapsADeletionLeavesTheUploadClosed) {
+  for (Duration delay{}; delay < 10ms; delay += 250us) {
+    const ObjectKey upload = create_upload(std::to_string(delay.count()));
+    const ObjectKey key = cluster_.make_key(upload.name);
+    Store& store = cluster_.list_owners(key)[0]->node->get_store();
+    get_gateway(1).process->spawn(record_completion(1, upload, 1));
+    ASSERT_TRUE(cluster_.simulator.run_until(
+        [&] { return store.find_highest_version({GroupId{0}, 0}, key).value().has_value(); }, 10s));
+    cluster_.crash_machine(get_gateway(1), CrashMode::kKill);
+    cluster_.start_machine(get_gateway(1));
+
+    etags_.clear();
+    get_gateway(0).process->spawn(record_completion(0, upload, 1));
+    cluster_.simulator.run_for(delay);
+    ASSERT_TRUE(cluster_.delete_object(key.name));
+    ASSERT_TRUE(cluster_.wait_until([&] { return !etags_.empty(); }, 30s));
+    EXPECT_TRUE(
+        has_error_code(run_task(get_gateway(0).client->get_record(upload)), ErrorCode::kNotFound))
+        << etags_[0];
+  }
 }
 
 TEST_P(RepeatedCompletionTest, NeverUndoesAnOverwrite) {
