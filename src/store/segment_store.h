@@ -65,8 +65,8 @@ class SegmentStore final : public Store, private LogListener {
                                            RowIndex row_count) override;
   Task<Result<std::vector<std::vector<Block>>>> read_block_ranges(
       ShardId shard, std::vector<BlobRows> ranges) override;
-  Task<Result<std::vector<bool>>> verify_blobs(ShardId shard,
-                                               std::vector<BlobReference> blobs) override;
+  Task<Result<std::vector<RowFlags>>> verify_blobs(ShardId shard,
+                                                   std::vector<BlobReference> blobs) override;
   Task<Result<std::uint64_t>> scrub_next_range(ScrubCursor& cursor, std::uint64_t size) override;
   Task<> wait_for_damage_scan(GroupId group) override;
   bool has_discarded_rows(ShardId shard, const BlobId& blob) override;

@@ -144,20 +144,27 @@ Task<std::uint64_t> verify_index_rows(IndexTables& tables, std::string& key) {
 
 }  // namespace
 
-Task<Result<std::vector<bool>>> SegmentStore::verify_blobs(ShardId shard,
-                                                           std::vector<BlobReference> blobs) {
+Task<Result<std::vector<RowFlags>>> SegmentStore::verify_blobs(ShardId shard,
+                                                               std::vector<BlobReference> blobs) {
   std::vector<BlobExtent> extents;
   std::vector<PinnedExtents> pins;
-  std::vector<RowIndex> intact_row_counts(blobs.size());
+  std::vector<RowFlags> results;
+  const auto set_row_flags = [&](const BlobExtent& item, bool is_intact) {
+    RowFlags& flags = results[item.blob_index];
+    const auto& rows = item.extent.rows;
+    for (RowIndex row = rows.first_row; row < rows.get_end_row(); ++row) flags.at(row) = is_intact;
+  };
   for (std::size_t index = 0; index < blobs.size(); ++index) {
     if (index % kRowsPerStep == kRowsPerStep - 1) co_await context_.runtime.yield_to_event_loop();
     const auto stored_extents = co_await tables_.run_step(
         [&] { return begin_read(shard, blobs[index].id, 0, get_row_count(blobs[index].size)); });
     DODECA_CO_RETURN_IF_ERROR(stored_extents);
     pins.push_back(context_.retained_blobs.pin_extents(*stored_extents));
+    results.emplace_back(get_row_count(blobs[index].size));
     for (const Extent& extent : *stored_extents) {
-      append_slices(extents, {index, shard, blobs[index].id, extent});
-      intact_row_counts[index] += extent.rows.row_count;
+      const BlobExtent item{index, shard, blobs[index].id, extent};
+      append_slices(extents, item);
+      set_row_flags(item, true);
     }
   }
   std::ranges::sort(extents, {}, [](const BlobExtent& item) {
@@ -169,11 +176,8 @@ Task<Result<std::vector<bool>>> SegmentStore::verify_blobs(ShardId shard,
     const auto blocks =
         co_await context_.read_extents(shard, item.blob, {item.extent}, ReadMode::kUncached);
     DODECA_CO_RETURN_IF_ERROR(blocks);
-    intact_row_counts[item.blob_index] -= item.extent.rows.row_count - blocks->size();
-  }
-  std::vector<bool> results(blobs.size());
-  for (std::size_t index = 0; index < blobs.size(); ++index) {
-    results[index] = intact_row_counts[index] == get_row_count(blobs[index].size);
+    set_row_flags(item, false);
+    for (const Block& block : *blocks) results[item.blob_index].at(block.row) = true;
   }
   SegmentId segment{};
   Result<bool> is_unlinked = false;
@@ -181,7 +185,7 @@ Task<Result<std::vector<bool>>> SegmentStore::verify_blobs(ShardId shard,
     if (std::exchange(segment, item.extent.segment) != item.extent.segment)
       is_unlinked = context_.rewrite_unlinked_segment(segment);
     DODECA_CO_RETURN_IF_ERROR(is_unlinked);
-    if (*is_unlinked) results[item.blob_index] = false;
+    if (*is_unlinked) set_row_flags(item, false);
   }
   co_return results;
 }

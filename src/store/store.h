@@ -80,6 +80,8 @@ enum class WritePriority {
   kRequired,
 };
 
+using RowFlags = std::vector<bool>;  // One element for each row of a blob.
+
 struct GarbageWrite {
   Epoch epoch = 0;  // That a checkpoint's horizon must exceed.
   WriteId id;
@@ -310,9 +312,9 @@ class Store {
   // The next two read the disk in its own order, not the page cache, and quarantine damaged
   // blocks. They also start the rewrite of a segment that another program has unlinked.
   //
-  // Returns for each of `blobs` whether all of its blocks are present, intact and in a linked file.
-  virtual Task<Result<std::vector<bool>>> verify_blobs(ShardId shard,
-                                                       std::vector<BlobReference> blobs) = 0;
+  // Returns for each row of `blobs` whether its block was present, intact and in a linked file.
+  virtual Task<Result<std::vector<RowFlags>>> verify_blobs(ShardId shard,
+                                                           std::vector<BlobReference> blobs) = 0;
   // Verifies about `size` bytes of one segment or of the index, advances `cursor`, and returns the
   // bytes read. At the end of a pass, which reads about StoreUsage::used_bytes, it resets `cursor`
   // and returns 0.

@@ -21,24 +21,20 @@ Task<Result<std::optional<StoredWrite>>> wait_for_pieces(Runtime& runtime, Store
   }
 }
 
-Task<Result<AuditedRecord>> make_audited_record(Store& store, ShardId shard,
-                                                const WriteRecord& record, bool is_intact) {
-  AuditedRecord audited{record, is_intact};
-  if (is_intact) co_return audited;
-  auto& ranges = audited.missing_row_ranges.emplace();
-  std::uint64_t first_row = 0;
-  for (const BlobReference& blob : record.blobs) {
-    const auto rows =
-        co_await store.run_lookups([&] { return store.find_missing_rows(shard, blob); });
-    DODECA_CO_RETURN_IF_ERROR(rows);
-    for (const RowIndex blob_row : *rows) {
-      const std::uint64_t row = first_row + blob_row;
-      if (ranges.empty() || ranges.back().second < row) ranges.emplace_back(row, row);
-      ranges.back().second = row + 1;
+// Returns the rows that failed the verification, counted through all of `blobs`.
+auto list_missing_row_ranges(std::span<const RowFlags> blobs) {
+  decltype(AuditedRecord::missing_row_ranges)::value_type ranges;
+  std::uint64_t row = 0;
+  for (const RowFlags& flags : blobs) {
+    for (const bool is_intact : flags) {
+      if (!is_intact) {
+        if (ranges.empty() || ranges.back().second < row) ranges.emplace_back(row, row);
+        ranges.back().second = row + 1;
+      }
+      ++row;
     }
-    first_row += get_row_count(blob.size);
   }
-  co_return audited;
+  return ranges;
 }
 
 }  // namespace
@@ -47,7 +43,7 @@ Task<Result<bool>> verify_pieces(Store& store, ShardId shard, const WriteRecord&
   const auto results =
       co_await store.verify_blobs(shard, {record.blobs.begin(), record.blobs.end()});
   DODECA_CO_RETURN_IF_ERROR(results);
-  co_return std::ranges::all_of(*results, std::identity());
+  co_return list_missing_row_ranges(*results).empty();
 }
 
 Task<Result<AuditResponse>> verify_shard_page(Runtime& runtime, Store& store, ShardId shard,
@@ -86,11 +82,12 @@ Task<Result<AuditResponse>> verify_shard_page(Runtime& runtime, Store& store, Sh
   for (const WriteRecord& record : records) {
     const auto first_result = std::exchange(result, result + std::ssize(record.blobs));
     ++response.record_count;
-    const bool is_intact = std::all_of(first_result, result, std::identity());
+    auto missing_row_ranges = list_missing_row_ranges({first_result, result});
+    const bool is_intact = missing_row_ranges.empty();
     if (lists_objects && record.key.kind == KeyKind::kObject) {
-      Result<AuditedRecord> audited = co_await make_audited_record(store, shard, record, is_intact);
-      DODECA_CO_RETURN_IF_ERROR(audited);
-      response.object_records.push_back(std::move(*audited));
+      response.object_records.push_back({record, is_intact});
+      if (!is_intact)
+        response.object_records.back().missing_row_ranges = std::move(missing_row_ranges);
     }
     if (is_intact) {
       for (const BlobReference& blob : record.blobs) {

@@ -47,7 +47,7 @@ class LinuxStoreTest : public testing::Test {
     EXPECT_EQ(
         runtime_->run_task(store_->verify_blobs(kShard, {make_record(kWriteCount - 1).blobs[0]}))
             .value(),
-        std::vector{true});
+        std::vector(1, RowFlags(2, true)));
     EXPECT_EQ(store_->find_shard(kShard.group)->incomplete_write_count, 0);
     EXPECT_EQ(store_->list_writes(kShard, {}, kWriteCount).value().size(), kKeyCount);
   }

@@ -22,7 +22,9 @@ class StoreReadErrorTest : public StoreTest {
     std::vector<BlobReference> blobs;
     blobs.reserve(records_.size());
     for (const WriteRecord& record : records_) blobs.push_back(record.blobs[0]);
-    return std::ranges::count(run_task(store->verify_blobs(kShard, blobs)).value(), true);
+    return std::ranges::count_if(
+        run_task(store->verify_blobs(kShard, blobs)).value(),
+        [](const RowFlags& flags) { return std::ranges::all_of(flags, std::identity()); });
   }
   std::uint64_t get_incomplete_count() const {
     return store->find_shard(kShard.group)->incomplete_write_count;

@@ -71,8 +71,8 @@ TEST_F(StoreVerificationTest, VerificationFindsDamageThatThePageCacheHidesWithFe
   std::vector<BlobReference> blobs;
   blobs.reserve(records_.size());
   for (const WriteRecord& record : records_) blobs.push_back(record.blobs[0]);
-  std::vector<bool> expected(blobs.size(), true);
-  expected[0] = false;
+  std::vector expected(blobs.size(), RowFlags{true});
+  expected[0] = {false};
   EXPECT_EQ(run_task(store->verify_blobs(kShard, blobs)).value(), expected);
   EXPECT_EQ(list_incomplete_writes(), std::vector{records_[0].id});
   EXPECT_LT(disk.get_device().get_seek_count(), 20);
