@@ -46,7 +46,7 @@ std::optional<StallReason> ShardState::get_stall_reason(TimePoint now) const {
       skipped_writes.has_provisional_proofs()) {
     return StallReason::kHoldersOut;
   }
-  return backlog.get_stall_reason(now);
+  return backlog.get_stall_reason();
 }
 
 void ShardState::apply_map(Epoch changed_epoch, Epoch catch_up_epoch) {

@@ -75,6 +75,11 @@ void PieceRepairer::set_budgets(const HeartbeatResponse& response) {
   rebuild_limiter_.set_rate(response.rebuild_bytes_per_second);
 }
 
+TimePoint PieceRepairer::get_last_copy_time(NodeId source) const {
+  const auto entry = copy_times_by_source_.find(source);
+  return entry == copy_times_by_source_.end() ? TimePoint::min() : entry->second;
+}
+
 Task<Status> PieceRepairer::repair_shard(ShardState& shard, MinProofTimes min_proof_times) {
   shard.skipped_writes.start_scan();
   Scan scan{min_proof_times};
@@ -260,7 +265,10 @@ Task<Status> PieceRepairer::repair_page(ShardState& shard, const std::vector<Wri
 }
 
 Task<Status> PieceRepairer::update_lost_version(ShardState& shard, const WriteRecord& record) {
-  if (shard.role != ShardRole::kOwner || !record.version) co_return {};
+  if (shard.role != ShardRole::kOwner || !record.version ||
+      connection_.get_map()->deleted_buckets.contains(record.key.bucket)) {
+    co_return {};
+  }
   const Result<KeyState> state =
       co_await store_.run_lookups([&] { return store_.find_key_state(shard.id, record.key); });
   DODECA_CO_RETURN_IF_ERROR(state);
@@ -388,7 +396,10 @@ Task<> PieceRepairer::store_range(RepairRun& run, BlockRange range,
     run.is_out_of_space |= has_error_code(written_bytes, ErrorCode::kNoSpace);
     co_return;
   }
-  if (ShardState* state = table_.find_state(shard.group)) state->backlog.record_stored_blocks();
+  if (ShardState* state = table_.find_state(shard.group)) state->backlog.clear_failed_passes();
+  if (cause == Cause::kMoveCopy) {
+    copy_times_by_source_[connection_.get_map()->get_slot(shard).owner] = connection_.get_runtime().get_time();
+  }
   (is_damaged                 ? traffic_.scrub_repaired_bytes
    : cause == Cause::kCatchUp ? traffic_.catch_up_bytes
    : cause == Cause::kRebuild ? traffic_.rebuilt_bytes

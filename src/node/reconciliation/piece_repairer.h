@@ -29,6 +29,8 @@ class PieceRepairer {
 
   void set_budgets(const HeartbeatResponse& response);
   const TrafficCounters& get_traffic() const { return traffic_; }
+  // Returns when a move from `source` last stored a block here, or TimePoint::min().
+  TimePoint get_last_copy_time(NodeId source) const;
 
  private:
   enum class Cause { kCatchUp, kRebuild, kMoveCopy, kMoveRemainder };
@@ -96,6 +98,7 @@ class PieceRepairer {
   Semaphore buffered_bytes_;
   Semaphore buffered_copy_bytes_;  // A copy can wait long for its source, and must delay no repair.
   TrafficCounters traffic_;
+  std::map<NodeId, TimePoint> copy_times_by_source_;
   bool has_lacked_space_ = false;
 };
 

@@ -59,6 +59,7 @@ void Reconciler::handle_role_update(const RoleUpdate& update) {
   }
   for (ShardState* shard : update.affected_states) {
     if (is_pass_due(*shard)) shard->map_changed.notify_all();
+    if (!can_stall(*shard)) shard->backlog.clear_failed_passes();
   }
   for (ShardState* shard : update.created_states) {
     if (shard->role != ShardRole::kPreviousHolder) shard->tasks.spawn(run_required_passes(*shard));
@@ -77,7 +78,9 @@ void Reconciler::fill_report(HeartbeatRequest& request) const {
       if (shard->get_phase() == ShardPhase::kCopied) request.copied_shards.push_back(ownership);
       if (!is_pass_due(*shard)) continue;
       ++request.runnable_copy_count;
-      if (const auto reason = shard->get_stall_reason(runtime_.get_time())) {
+      // A failure is outdated once another copy from the same source has succeeded.
+      const TimePoint copy_time = repairer_.get_last_copy_time(map->get_slot(shard->id).owner);
+      if (const auto reason = shard->backlog.get_stall_reason(copy_time)) {
         request.stalled_copies[group] = *reason;
       }
     }
@@ -124,6 +127,11 @@ bool Reconciler::is_pass_due(const ShardState& shard) const {
          (shard.is_catch_up_due() || is_barrier_due(shard, *map));
 }
 
+bool Reconciler::can_stall(const ShardState& shard) const {
+  if (shard.role == ShardRole::kDestination) return is_pass_due(shard);
+  return shard.is_catch_up_due() && !connection_.get_map()->get_node(table_.get_node_id()).lease;
+}
+
 Task<> Reconciler::run_required_passes(ShardState& shard) {
   // Leaves the map observer, and lets the requests of all new shards share their messages.
   co_await runtime_.yield_to_event_loop();
@@ -139,7 +147,7 @@ Task<> Reconciler::run_required_passes(ShardState& shard) {
       if (owner_pass_token_.use_count() == 1) observer_();
       continue;
     }
-    if (shard.role == ShardRole::kDestination ? is_pass_due(shard) : shard.is_catch_up_due()) {
+    if (can_stall(shard) && !has_error_code(status, ErrorCode::kStaleEpoch)) {
       shard.backlog.record_failed_pass(has_error_code(status, ErrorCode::kNoSpace)
                                            ? StallReason::kNoSpace
                                            : StallReason::kMissingSources,
@@ -167,6 +175,9 @@ Task<Status> Reconciler::run_catch_up_pass(ShardState& shard) {
     DODECA_CO_RETURN_IF_ERROR(co_await repairer_.copy_unlinked_blobs(shard.id));
     // The start of the catch-up has voided the older proofs, and a retry keeps those made since.
     DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, {.staged = TimePoint::min()}));
+    if (shard.skipped_writes.has_versions()) {
+      DODECA_CO_RETURN_IF_ERROR(co_await confirm_lost_versions(shard));
+    }
   }
   DODECA_CO_RETURN_IF_ERROR(co_await advance_marks(shard, /*is_filled=*/true));
   if (!shard.is_synced()) shard.finish_sync();
@@ -219,6 +230,19 @@ Task<Status> Reconciler::run_copy_pass(ShardState& shard) {
   log_info("copied group={} slot={}: ready to switch at epoch={}", to_integer(shard.id.group),
            shard.id.slot, connection_.get_map()->epoch);
   co_return {};
+}
+
+// Lets the heartbeat that reports the slot as complete also report its lost objects. A version that
+// the other owners have freed has a saved successor, which a sync quorum holds, or a deleted bucket.
+// After a failed pull, SkippedWrites::kConfirmationDelay applies.
+Task<Status> Reconciler::confirm_lost_versions(ShardState& shard) {
+  const TimePoint start_time = runtime_.get_time();
+  if (!co_await connection_.refresh_map(start_time + kPullTimeout) ||
+      !co_await puller_.pull_from_quorum(shard.id, {.ignores_refused_stages = true})) {
+    co_return {};
+  }
+  shard.skipped_writes.confirm_proofs(start_time);
+  co_return co_await repairer_.repair_shard(shard, {.staged = TimePoint::min()});
 }
 
 Task<Status> Reconciler::advance_marks(ShardState& shard, bool is_filled) {

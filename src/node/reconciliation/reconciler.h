@@ -22,12 +22,15 @@ class Reconciler {
  private:
   static bool is_barrier_due(const ShardState& shard, const ClusterMap& map);
   bool is_pass_due(const ShardState& shard) const;
+  // Returns whether a failed pass is a fault. A lease or a paused rebalance also fails passes.
+  bool can_stall(const ShardState& shard) const;
 
   Task<> run_required_passes(ShardState& shard);
   Task<Status> run_owner_pass(ShardState& shard);
   Task<Status> run_catch_up_pass(ShardState& shard);
   Task<Status> run_barrier_pass(ShardState& shard);
   Task<Status> run_copy_pass(ShardState& shard);
+  Task<Status> confirm_lost_versions(ShardState& shard);
   Task<Status> advance_marks(ShardState& shard, bool is_filled);
 
   Task<> exchange_barrier_digests(Epoch epoch);

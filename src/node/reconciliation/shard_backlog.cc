@@ -39,11 +39,14 @@ std::uint64_t ShardBacklog::count_missing_records(std::uint64_t write_count) con
 }
 
 void ShardBacklog::record_failed_pass(StallReason reason, TimePoint now) {
-  stall_ = {stall_ ? stall_->start_time : now, reason};
+  stall_ = {stall_ ? stall_->first_failure_time : now, now, reason};
 }
 
-std::optional<StallReason> ShardBacklog::get_stall_reason(TimePoint now) const {
-  if (!stall_ || now - stall_->start_time < kOverdueDuration) return std::nullopt;
+std::optional<StallReason> ShardBacklog::get_stall_reason(TimePoint min_failure_time) const {
+  if (!stall_ || stall_->last_failure_time < min_failure_time ||
+      stall_->last_failure_time - stall_->first_failure_time < kOverdueDuration) {
+    return std::nullopt;
+  }
   return stall_->reason;
 }
 

@@ -33,9 +33,11 @@ class ShardBacklog {
   bool is_repairing() const { return is_repairing_; }
 
   void record_failed_pass(StallReason reason, TimePoint now);
-  void record_stored_blocks() { stall_.reset(); }
-  // Returns why the catch-up has failed, without storing a block, for kOverdueDuration or longer.
-  std::optional<StallReason> get_stall_reason(TimePoint now) const;
+  // Call this when a block is stored, and while the map suspends the passes.
+  void clear_failed_passes() { stall_.reset(); }
+  // Returns why the passes have failed for kOverdueDuration or longer, last at `min_failure_time`
+  // or later. The time since the last failure does not count: a pass may be waiting for its turn.
+  std::optional<StallReason> get_stall_reason(TimePoint min_failure_time = TimePoint::min()) const;
 
  private:
   struct MissingRecords {
@@ -43,7 +45,8 @@ class ShardBacklog {
     TimePoint last_failure_time;
   };
   struct Stall {
-    TimePoint start_time;
+    TimePoint first_failure_time;
+    TimePoint last_failure_time;
     StallReason reason;
   };
 

@@ -114,6 +114,7 @@ TimePoint SkippedWrites::get_scan_time() const {
 bool SkippedWrites::confirm_version(const WriteId& id, TimePoint now) {
   const auto entry = entries_.find(id);
   if (entry == entries_.end() || !entry->second.has_version) return false;
+  if (entry->second.first_proof_time <= confirmed_time_) return true;
   const TimePoint time = entry->second.first_proof_time + kConfirmationDelay;
   if (now < time) confirmation_time_ = std::min(confirmation_time_, time);
   return now >= time;

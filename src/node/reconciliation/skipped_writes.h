@@ -60,6 +60,8 @@ class SkippedWrites {
   void finish_scan(TimePoint now) { scan_time_ = now; }
   TimePoint get_scan_time() const;
 
+  // The shard has every version that was saved at `time`, so the proofs up to then need no delay.
+  void confirm_proofs(TimePoint time) { confirmed_time_ = time; }
   // Returns whether `id` is a version whose first proof is old enough to report. If it is too
   // young, a scan becomes due when it is not.
   bool confirm_version(const WriteId& id, TimePoint now);
@@ -93,6 +95,7 @@ class SkippedWrites {
   bool is_scan_requested_ = false;
   TimePoint scan_time_;  // When the last scan ended.
   TimePoint confirmation_time_ = kNoDeadline;
+  TimePoint confirmed_time_ = TimePoint::min();
 };
 
 }  // namespace dodeca

@@ -222,6 +222,16 @@ TEST_F(LostObjectTest, GroupWithSixLostDisksStaysClosedUntilTheLossIsAccepted) {
   expect_reopened_group(kOldObjectCount);
 }
 
+TEST_F(LostObjectTest, ReopenedGroupReportsItsLostObjectsBeforeItIsComplete) {
+  kill_nodes(get_owners(0, 6));
+  replace_disks(get_owners(0, 6));
+  cluster_.simulator.run_for(5s);
+  ASSERT_EQ(accept_loss(), "");
+  ASSERT_TRUE(cluster_.wait_until(
+      [&] { return cluster_.get_map().header.reopening_groups.empty(); }, 30s));
+  EXPECT_EQ(cluster_.get_status().lost_object_count, kOldObjectCount);
+}
+
 TEST_F(LostObjectTest, ReopenedGroupHasTheRecordsOfEveryRemainingOwner) {
   kill_nodes(get_owners(0, 2));
   ASSERT_TRUE(cluster_.delete_object("old0"));

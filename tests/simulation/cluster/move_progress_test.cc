@@ -66,6 +66,64 @@ TEST_F(SlowSourceTest, RebuildReadsNoPieceTwice) {
   EXPECT_LE(counters.read_count - read_count, kObjectCount);
 }
 
+// The throttle makes each copy take seconds, and most of them wait for one of the running ones.
+class QueuedCopyTest : public testing::Test {
+ protected:
+  QueuedCopyTest() {
+    for (int index = 0; index < 64; ++index) {
+      EXPECT_TRUE(cluster_.put_object(std::to_string(index), 400 << 10));
+    }
+    cluster_.simulator.run_for(3s);
+    EXPECT_TRUE(cluster_.call_leader(ThrottleRebalanceRequest{100 << 10}));
+    EXPECT_TRUE(cluster_.change_node(NodeAction::kDrain, source_));
+    cluster_.simulator.run_for(2s);
+  }
+
+  void expect_drain_without_stall() {
+    while (!wait_for_idle_rebalance(cluster_, 500ms)) {
+      ASSERT_EQ(cluster_.get_health_check("MOVE_STALLED").message, "");
+      ASSERT_LT(cluster_.simulator.get_time(), deadline_);
+    }
+  }
+
+  ScriptedCluster cluster_{{.group_count = 16}};
+  Machine& source_ = *cluster_.get_nodes()[0];
+  Machine& destination_ = cluster_.add_node(source_.rack);
+  TimePoint deadline_ = cluster_.simulator.get_time() + 5min;
+};
+
+TEST_F(QueuedCopyTest, WaitForALeaseIsNoStall) {
+  const NodeSelector selector{.nodes = {source_.name}};
+  cluster_.crash_machine(source_, CrashMode::kKill);
+  cluster_.simulator.run_for(1s);
+  ASSERT_FALSE(cluster_.call_leader(RequestMaintenanceRequest{selector, 1h}).value().refusal);
+  cluster_.simulator.run_for(10s);
+  cluster_.start_machine(source_);
+  cluster_.simulator.run_for(3s);
+  ASSERT_TRUE(cluster_.call_leader(ReleaseMaintenanceRequest{selector}));
+  expect_drain_without_stall();
+}
+
+TEST_F(QueuedCopyTest, RestartOfTheSourceIsNoStall) {
+  cluster_.crash_machine(source_, CrashMode::kKill);
+  cluster_.simulator.run_for(1s);
+  cluster_.start_machine(source_);
+  expect_drain_without_stall();
+}
+
+TEST_F(QueuedCopyTest, StallEndsWithThePartition) {
+  const auto partition = cluster_.add_partition({{&source_}, {&destination_}});
+  cluster_.simulator.run_for(30s);
+  EXPECT_THAT(cluster_.get_health_check("MOVE_STALLED").message, HasSubstr("cannot copy from"));
+  cluster_.remove_partition(partition);
+  const std::uint64_t moved_bytes = cluster_.get_status().traffic.moved_bytes;
+  for (int count = 0; count < 60 && cluster_.get_status().traffic.moved_bytes == moved_bytes; ++count) {
+    cluster_.simulator.run_for(500ms);
+  }
+  cluster_.simulator.run_for(3s);
+  expect_drain_without_stall();
+}
+
 // One group with one object, and a spare node in the rack of the first node.
 class MoveProgressTest : public testing::Test {
  protected:
@@ -111,6 +169,17 @@ TEST_F(MoveProgressTest, StatusNamesADestinationThatFillsDuringTheCopy) {
               HasSubstr(destination_.name + " has no space"));
   cluster_.set_free_bytes(destination_, std::nullopt);
   EXPECT_TRUE(wait_for_idle_rebalance(cluster_, 1min));
+}
+
+TEST_F(MoveProgressTest, RefillThatWaitsForALeaseIsNoStall) {
+  const NodeSelector selector{.nodes = {source_.name}};
+  ASSERT_FALSE(cluster_.call_leader(RequestMaintenanceRequest{selector, 1h}).value().refusal);
+  cluster_.replace_disk(source_, {});
+  cluster_.start_machine(source_);
+  cluster_.simulator.run_for(20s);
+  ASSERT_TRUE(cluster_.call_leader(ReleaseMaintenanceRequest{selector}));
+  EXPECT_EQ(cluster_.get_health_check("REPAIR_STALLED").message, "");
+  EXPECT_TRUE(cluster_.wait_for_all_pieces(30s));
 }
 
 TEST_F(MoveProgressTest, RemainderIsReadBackBeforeTheRelease) {

@@ -129,13 +129,15 @@ TEST(ShardStateTest, CatchUpIsStalledOnlyWhileItStoresNothing) {
   const std::unique_ptr<ShardState> state = make_state(kRepairing);
   ShardBacklog& backlog = state->backlog;
   backlog.record_failed_pass(StallReason::kMissingSources, kStartTime);
-  backlog.record_stored_blocks();
+  backlog.clear_failed_passes();
   backlog.record_failed_pass(StallReason::kMissingSources, kStartTime + 4s);
-  backlog.record_failed_pass(StallReason::kNoSpace, kStartTime + 5s);
-  EXPECT_EQ(backlog.get_stall_reason(kStartTime + 8s), std::nullopt);
+  backlog.record_failed_pass(StallReason::kNoSpace, kStartTime + 8s);
+  EXPECT_EQ(backlog.get_stall_reason(), std::nullopt);
+  backlog.record_failed_pass(StallReason::kNoSpace, kStartTime + 9s);
+  EXPECT_EQ(backlog.get_stall_reason(kStartTime + 10s), std::nullopt);
   EXPECT_EQ(backlog.get_stall_reason(kStartTime + 9s), StallReason::kNoSpace);
   state->finish_catch_up(kStartEpoch);
-  EXPECT_EQ(backlog.get_stall_reason(kStartTime + 9s), std::nullopt);
+  EXPECT_EQ(backlog.get_stall_reason(), std::nullopt);
 }
 
 TEST(ShardStateTest, BarrierDigestsCountOnlyUnderTheirChangedEpoch) {
