@@ -38,8 +38,8 @@ REMOVALS = {
     ),
     "barrier": Removal(
         "src/node/reconciliation/reconciler.cc",
-        "if (const SlotSet slots = find_barrier_sources(shard);",
-        "shard.completed_barrier_epoch = epoch; co_return Status(); {}",
+        "DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_for_barrier(",
+        "shard.finish_barrier(epoch); co_return Status(); {}",
     ),
     "probe": Removal(WRITE, "DODECA_CO_RETURN_IF_ERROR(co_await probe_result_);", ""),
     "write-back": Removal(READ, "if (needs_write_back)", "if (false)"),

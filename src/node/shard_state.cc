@@ -54,7 +54,7 @@ void ShardState::apply_map(Epoch changed_epoch, Epoch catch_up_epoch) {
   if (catch_up_epoch > catch_up_epoch_ && phase_ == ShardPhase::kComplete) {
     phase_ = ShardPhase::kRepairing;
   }
-  changed_epoch_ = changed_epoch;
+  if (std::exchange(changed_epoch_, changed_epoch) != changed_epoch) unfenced_hash_delta_ = 0;
   catch_up_epoch_ = catch_up_epoch;
 }
 
@@ -66,7 +66,10 @@ void ShardState::discard_records() {
 void ShardState::finish_sync() {
   DODECA_CHECK(is_catch_up_due());
   // Earlier hashes may be those of discarded records, or of a removed shard of the group.
-  if (phase_ == ShardPhase::kSyncing) hash_history.clear_changes();
+  if (phase_ == ShardPhase::kSyncing) {
+    hash_history.clear_changes();
+    unfenced_hash_delta_ = 0;
+  }
   phase_ = ShardPhase::kRepairing;
 }
 
@@ -79,6 +82,12 @@ void ShardState::finish_catch_up(Epoch start_epoch) {
 void ShardState::finish_copy() {
   DODECA_CHECK(phase_ == ShardPhase::kCopying);
   phase_ = ShardPhase::kCopied;
+}
+
+void ShardState::record_hash_change(const HashChange& change, TimePoint now) {
+  hash_history.add_change(change, now);
+  if (change.begin_epoch >= changed_epoch_)
+    unfenced_hash_delta_ += change.new_hash - change.old_hash;
 }
 
 void ShardState::finish_barrier(Epoch barrier_epoch) {

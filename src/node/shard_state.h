@@ -80,6 +80,13 @@ class ShardState {
   void finish_catch_up(Epoch start_epoch);
   void finish_copy();
 
+  void record_hash_change(const HashChange& change, TimePoint now);
+  // Returns `root_hash` without the effects of the writes begun at or after the changed_epoch. It
+  // covers all that this owner has acknowledged under an earlier fence.
+  std::uint64_t get_fenced_hash(std::uint64_t root_hash) const {
+    return root_hash - unfenced_hash_delta_;
+  }
+
   bool has_finished_barrier(Epoch barrier_epoch) const { return barrier_epoch_ == barrier_epoch; }
   void finish_barrier(Epoch barrier_epoch);
   // `digests` are what the barrier owners have sent under `changed_epoch`.
@@ -114,6 +121,7 @@ class ShardState {
   ShardPhase phase_;
   Epoch changed_epoch_ = 0;
   Epoch catch_up_epoch_ = 0;
+  std::uint64_t unfenced_hash_delta_ = 0;
   Epoch barrier_epoch_ = 0;
   DigestClasses barrier_digests_;
   Epoch barrier_digest_epoch_ = 0;

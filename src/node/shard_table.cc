@@ -74,7 +74,7 @@ ShardTable::ShardTable(ClusterConnection& connection, Store& store, MapArchive& 
     state->incomplete_link_count += change.is_incomplete_link;
     state->skipped_writes.forget_staged_states(change.timestamp_us);
     if (state->role != ShardRole::kOwner) return;
-    state->hash_history.add_change(change, connection_.get_runtime().get_time());
+    state->record_hash_change(change, connection_.get_runtime().get_time());
   });
   tasks_.spawn(remove_released_shards());
 }
@@ -158,6 +158,11 @@ Task<Status> ShardTable::fetch_sender_epoch(Epoch epoch) {
   const TimePoint deadline = connection_.get_runtime().get_time() + kMapFetchTimeout;
   if (co_await connection_.fetch_epoch(epoch, deadline)) co_return {};
   co_return make_error(ErrorCode::kUnavailable, "the node cannot fetch the map of epoch={}", epoch);
+}
+
+bool ShardTable::is_owner(ShardId shard) {
+  const ShardState* state = find_state(shard.group);
+  return state != nullptr && state->id == shard && state->role == ShardRole::kOwner;
 }
 
 Result<ShardState*> ShardTable::check_fence(const ShardHeader& header) {

@@ -60,6 +60,7 @@ class ShardTable {
   // holds a shard of the group that has to be removed.
   Result<ShardStatus> get_stored_status(ShardId shard) const;
 
+  bool is_owner(ShardId shard);
   // Returns whether an owner has completed a sync during its ownership and has the checkpoint's
   // mark.
   bool has_synced_as_owner(const ShardState& shard) const;

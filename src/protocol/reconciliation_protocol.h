@@ -17,7 +17,8 @@ struct ShardSummary {
   bool has_synced_as_owner = false;  // It has completed a sync since it got the slot.
   std::uint64_t root_hash = 0;
   std::uint64_t write_count = 0;
-  Epoch omitted_stage_epoch = 0;  // See ShardState.
+  Epoch omitted_stage_epoch = 0;             // See ShardState.
+  std::optional<std::uint64_t> fenced_hash;  // Of a synced owner. See ShardState::get_fenced_hash.
 };
 
 // The state of the requester. An owner whose root hash differs pulls from it shortly afterwards.

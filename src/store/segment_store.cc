@@ -410,6 +410,7 @@ Result<MutationResult> SegmentStore::apply_record(const LogRecord& record,
   if (result && mutation != nullptr && context_.has_suspect_rows(group, mutation->write))
     result->write.has_pieces = false;
   change.new_hash = get_root_hash();
+  if (mutation != nullptr) change.begin_epoch = mutation->write.begin_epoch;
   change.is_incomplete_link = result && mutation != nullptr && !result->write.has_pieces &&
                               has_linked_blobs(mutation->write);
   if (change.new_hash != change.old_hash && context_.hash_observer) {

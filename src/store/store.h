@@ -125,6 +125,7 @@ struct HashChange {
   std::uint64_t old_hash = 0;
   std::uint64_t new_hash = 0;
   bool is_incomplete_link = false;  // The write has linked blobs, and lacks one of their blocks.
+  Epoch begin_epoch = 0;            // Of that write.
 };
 
 // Returns whether `record` refers to the blobs of other writes, as a completion or a revision does.

@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/rare_path.h"
 #include "map/admission.h"
+#include "map/availability.h"
 #include "protocol/reconciliation_protocol.h"
 #include "runtime/work_scheduler.h"
 
@@ -327,8 +328,12 @@ Task<> PieceRepairer::start_batch(RepairRun& run) {
     permit = co_await (*cause == Cause::kMoveCopy ? buffered_copy_bytes_.acquire(cost)
                                                   : buffered_bytes_.acquire(cost * kDataSlotCount));
     batch.blocks.work_class = *cause == Cause::kMoveCopy ? WorkClass::kMove : WorkClass::kRepair;
+    // A lease waits for the repairs of a barrier owner.
+    const bool is_barrier_owner =
+        *cause == Cause::kCatchUp &&
+        get_barrier_slots(*connection_.get_map(), run.shard.group).contains(run.shard.slot);
     co_await connection_.get_runtime().get_scheduler().wait_for_turn(
-        batch.blocks.work_class,
+        is_barrier_owner ? WorkClass::kUrgent : batch.blocks.work_class,
         WorkScheduler::compute_cost(batch.writes.size(), batch.byte_count));
     cause = find_cause(run.shard);
     batch.blocks.is_rebuild = cause == Cause::kRebuild;
@@ -398,7 +403,8 @@ Task<> PieceRepairer::store_range(RepairRun& run, BlockRange range,
   }
   if (ShardState* state = table_.find_state(shard.group)) state->backlog.clear_failed_passes();
   if (cause == Cause::kMoveCopy) {
-    copy_times_by_source_[connection_.get_map()->get_slot(shard).owner] = connection_.get_runtime().get_time();
+    copy_times_by_source_[connection_.get_map()->get_slot(shard).owner] =
+        connection_.get_runtime().get_time();
   }
   (is_damaged                 ? traffic_.scrub_repaired_bytes
    : cause == Cause::kCatchUp ? traffic_.catch_up_bytes

@@ -2,7 +2,6 @@
 
 #include "cluster/backoff.h"
 #include "common/log.h"
-#include "common/rare_path.h"
 #include "map/availability.h"
 #include "map/slot_holders.h"
 #include "node/background/garbage_collector.h"
@@ -17,6 +16,8 @@ namespace {
 constexpr Duration kBarrierPullWindow = 500ms;
 // Lets the writes that were in flight during the exchange arrive.
 constexpr Duration kBarrierSettleDelay = 50ms;
+// An owner that lacks CPU time reads its replies late, and a repetition only adds to its load.
+constexpr Duration kBarrierPullTimeout = 5s;
 // Per barrier and node. Each proof costs a disk read on up to 9 other nodes.
 constexpr std::size_t kMaxRepeatedProofCount = 64;
 
@@ -188,14 +189,19 @@ Task<Status> Reconciler::run_catch_up_pass(ShardState& shard) {
 
 Task<Status> Reconciler::run_barrier_pass(ShardState& shard) {
   while (!barrier_pull_time_) co_await barrier_exchanged_.wait();
-  if (!find_barrier_sources(shard).empty()) co_await runtime_.sleep_until(*barrier_pull_time_);
+  Semaphore::Permit permit;
+  if (const SlotSet slots = find_equal_barrier_owners(shard); !is_sync_quorum({slots, slots})) {
+    co_await runtime_.sleep_until(*barrier_pull_time_);
+    permit = co_await concurrent_barrier_pulls_.acquire();
+  }
   if (!is_barrier_due(shard, *connection_.get_map())) co_return {};
   const Epoch epoch = connection_.get_map()->barrier->epoch;
-  if (const SlotSet slots = find_barrier_sources(shard); !slots.empty()) {
-    count_rare_path("barrier pulls directly");
-    DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_from_all(
-        shard.id, slots, {.priority = WritePriority::kRequired, .omits_stages_if_full = true}));
-  }
+  DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_for_barrier(
+      shard, get_other_barrier_owners(shard), find_equal_barrier_owners(shard),
+      {.priority = WritePriority::kRequired,
+       .timeout = kBarrierPullTimeout,
+       .omits_stages_if_full = true}));
+  permit = {};
   // The pull has given every saved write its version, which voids a proof from its staged state.
   // Repeating the other proofs only adds pieces to unacknowledged writes, so that work is bounded.
   const bool repeats_proofs = shard.skipped_writes.size() <= barrier_proof_budget_;
@@ -233,8 +239,8 @@ Task<Status> Reconciler::run_copy_pass(ShardState& shard) {
 }
 
 // Lets the heartbeat that reports the slot as complete also report its lost objects. A version that
-// the other owners have freed has a saved successor, which a sync quorum holds, or a deleted bucket.
-// After a failed pull, SkippedWrites::kConfirmationDelay applies.
+// the other owners have freed has a saved successor, which a sync quorum holds, or a deleted
+// bucket. After a failed pull, SkippedWrites::kConfirmationDelay applies.
 Task<Status> Reconciler::confirm_lost_versions(ShardState& shard) {
   const TimePoint start_time = runtime_.get_time();
   if (!co_await connection_.refresh_map(start_time + kPullTimeout) ||
@@ -281,11 +287,15 @@ Task<> Reconciler::exchange_barrier_digests(Epoch epoch) {
   barrier_exchanged_.notify_all();
 }
 
-SlotSet Reconciler::find_barrier_sources(const ShardState& shard) const {
-  SlotSet slots = get_barrier_slots(*connection_.get_map(), shard.id.group);
-  slots.erase(shard.id.slot);
+SlotSet Reconciler::get_other_barrier_owners(const ShardState& shard) const {
+  return get_barrier_slots(*connection_.get_map(), shard.id.group) -
+         SlotSet::make_single(shard.id.slot);
+}
+
+SlotSet Reconciler::find_equal_barrier_owners(const ShardState& shard) const {
   const Result<ShardStatus> status = table_.get_stored_status(shard.id);
-  return status ? slots - shard.find_equal_barrier_slots(status->root_hash) : slots;
+  if (!status) return {};
+  return get_other_barrier_owners(shard) & shard.find_equal_barrier_slots(status->root_hash);
 }
 
 }  // namespace dodeca

@@ -34,8 +34,9 @@ class Reconciler {
   Task<Status> advance_marks(ShardState& shard, bool is_filled);
 
   Task<> exchange_barrier_digests(Epoch epoch);
-  // Returns the barrier owners that may have had a record, after the fence, that this one lacks.
-  SlotSet find_barrier_sources(const ShardState& shard) const;
+  SlotSet get_other_barrier_owners(const ShardState& shard) const;
+  // Returns those whose digest shows that they had no record, after the fence, that this one lacks.
+  SlotSet find_equal_barrier_owners(const ShardState& shard) const;
 
   ClusterConnection& connection_;
   Runtime& runtime_;
@@ -45,6 +46,8 @@ class Reconciler {
   PieceRepairer& repairer_;
   AntiEntropy anti_entropy_;
   Semaphore concurrent_copies_{4};
+  // On a node that lacks CPU time, a barrier lasts for its round trips divided by this number.
+  Semaphore concurrent_barrier_pulls_{128};
   // Each running pass of an owner holds a copy, which also its cancellation releases.
   std::shared_ptr<int> owner_pass_token_ = std::make_shared<int>();
   std::size_t barrier_proof_budget_ = 0;  // The proofs that the present barrier may still repeat.

@@ -141,10 +141,17 @@ Task<Result<std::vector<RecordPuller::Source>>> RecordPuller::find_sources(
     pulled.slots.insert(slot);
     record_omitted_stage(shard, summary->omitted_stage_epoch);
     max_write_count = std::max(max_write_count, summary->write_count);
-    if (summary->is_synced) pulled.synced_slots.insert(slot);
-    if (std::ranges::find(sources, summary->root_hash, &Source::root_hash) == sources.end()) {
-      sources.push_back({route.holders[slot].address, route.make_header(slot), summary->root_hash});
+    auto source = std::ranges::find(sources, summary->root_hash, &Source::root_hash);
+    if (source == sources.end()) {
+      source = sources.insert(source,
+                              {.address = route.holders[slot].address,
+                               .header = route.make_header(slot),
+                               .root_hash = summary->root_hash,
+                               .fenced_hash = summary->fenced_hash.value_or(summary->root_hash)});
     }
+    if (!summary->is_synced) continue;
+    pulled.synced_slots.insert(slot);
+    source->synced_slots.insert(slot);
   }
   if (pulled.slots != pulled.synced_slots) count_rare_path("sync uses an unsynced source");
   if (ShardState* state = table_.find_state(shard.group)) {
@@ -246,6 +253,10 @@ Task<Status> RecordPuller::pull_differences(ShardId shard, Source source) {
   DODECA_CO_RETURN_IF_ERROR(status);
   if (status->root_hash == source.root_hash) co_return {};
   const Semaphore::Permit permit = co_await concurrent_pulls_.acquire();
+  co_return co_await pull_tree(shard, std::move(source));
+}
+
+Task<Status> RecordPuller::pull_tree(ShardId shard, Source source) {
   std::vector<WriteId> deferred_ids;
   source.deferred_ids = &deferred_ids;
   const Result<std::uint64_t> log_position = co_await pull_range(shard, source, {});

@@ -63,6 +63,10 @@ class RecordPuller {
   Task<Status> pull_for_sync(ShardId shard);
   // Pulls from the owners of all `slots`, which must be synced.
   Task<Status> pull_from_all(ShardId shard, SlotSet slots, PullOptions options = {});
+  // Gets what a sync quorum of the owners of `slots` had when they adopted the group's fence. The
+  // shard already has that of `equal_slots`. The caller limits the number of concurrent calls.
+  Task<Status> pull_for_barrier(const ShardState& shard, SlotSet slots, SlotSet equal_slots,
+                                PullOptions options);
   // Succeeds if the owners of `slots` could complete a sync now. Pulls nothing.
   Task<Status> check_sync_sources(ShardId shard, SlotSet slots);
   // Offers the root hash to the owner of `slot`, which pulls if its own differs. Returns whether
@@ -87,6 +91,8 @@ class RecordPuller {
     PullOptions options;
     // Collects the tombstones of uploads, which free the parts that another record may still link.
     std::vector<WriteId>* deferred_ids = nullptr;
+    std::uint64_t fenced_hash = 0;
+    SlotSet synced_slots;  // The synced owners with this root hash.
   };
 
   WorkClass get_work_class(ShardId shard) const;
@@ -99,6 +105,7 @@ class RecordPuller {
       ShardId shard, SlotSet slots, std::function<bool(const PulledSources&)> is_sufficient,
       Epoch checkpoint_epoch, bool requires_owner_sync = true);
   Task<Status> pull_differences(ShardId shard, Source source);
+  Task<Status> pull_tree(ShardId shard, Source source);
   // Returns the position of the source's SavedKeyLog when it listed the children of `range`.
   Task<Result<std::uint64_t>> pull_range(ShardId shard, const Source& source, SummaryRange range);
   Task<Status> pull_interval(ShardId shard, const Source& source, SummaryRange first,

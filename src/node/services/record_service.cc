@@ -53,8 +53,10 @@ Result<ShardSummary> RecordService::execute_request(ShardState& shard,
     shard.comparison.add_offer(request.offer->slot);
     shard.contents_changed.notify_all();
   }
-  return ShardSummary{shard.is_synced(), table_.has_synced_as_owner(shard), status->root_hash,
-                      get_summary_write_count(*status), shard.omitted_stage_epoch};
+  ShardSummary summary{shard.is_synced(), table_.has_synced_as_owner(shard), status->root_hash,
+                       get_summary_write_count(*status), shard.omitted_stage_epoch};
+  if (shard.is_synced()) summary.fenced_hash = shard.get_fenced_hash(status->root_hash);
+  return summary;
 }
 
 Result<ListChildrenResponse> RecordService::execute_request(ShardState& shard,

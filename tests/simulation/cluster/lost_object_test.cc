@@ -227,8 +227,8 @@ TEST_F(LostObjectTest, ReopenedGroupReportsItsLostObjectsBeforeItIsComplete) {
   replace_disks(get_owners(0, 6));
   cluster_.simulator.run_for(5s);
   ASSERT_EQ(accept_loss(), "");
-  ASSERT_TRUE(cluster_.wait_until(
-      [&] { return cluster_.get_map().header.reopening_groups.empty(); }, 30s));
+  ASSERT_TRUE(
+      cluster_.wait_until([&] { return cluster_.get_map().header.reopening_groups.empty(); }, 30s));
   EXPECT_EQ(cluster_.get_status().lost_object_count, kOldObjectCount);
 }
 

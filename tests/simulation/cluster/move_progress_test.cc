@@ -117,7 +117,8 @@ TEST_F(QueuedCopyTest, StallEndsWithThePartition) {
   EXPECT_THAT(cluster_.get_health_check("MOVE_STALLED").message, HasSubstr("cannot copy from"));
   cluster_.remove_partition(partition);
   const std::uint64_t moved_bytes = cluster_.get_status().traffic.moved_bytes;
-  for (int count = 0; count < 60 && cluster_.get_status().traffic.moved_bytes == moved_bytes; ++count) {
+  for (int count = 0; count < 60 && cluster_.get_status().traffic.moved_bytes == moved_bytes;
+       ++count) {
     cluster_.simulator.run_for(500ms);
   }
   cluster_.simulator.run_for(3s);

@@ -149,6 +149,18 @@ TEST(ShardStateTest, BarrierDigestsCountOnlyUnderTheirChangedEpoch) {
   EXPECT_TRUE(state->find_equal_barrier_slots(2).empty());
 }
 
+TEST(ShardStateTest, FencedHashOmitsOnlyTheWritesBegunUnderThePresentFence) {
+  const std::unique_ptr<ShardState> state = make_state(kComplete);
+  state->record_hash_change({.old_hash = 0, .new_hash = 5, .begin_epoch = kStartEpoch}, kStartTime);
+  state->record_hash_change({.old_hash = 5, .new_hash = 7, .begin_epoch = kStartEpoch - 1},
+                            kStartTime);
+  EXPECT_EQ(state->get_fenced_hash(7), 2);
+  state->apply_map(kStartEpoch, kStartEpoch);
+  EXPECT_EQ(state->get_fenced_hash(7), 2);
+  state->apply_map(kStartEpoch + 1, kStartEpoch);
+  EXPECT_EQ(state->get_fenced_hash(7), 7);
+}
+
 TEST(NeighborComparisonTest, AsksThePredecessorOnlyAfterTheRecordsHaveSettled) {
   NeighborComparison comparison;
   comparison.request_both();

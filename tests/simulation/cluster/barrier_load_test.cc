@@ -1,0 +1,88 @@
+// Lease barriers while writes are in flight in every group.
+
+#include "cluster/group_route.h"
+#include "simulation/cluster/scripted_cluster.h"
+#include "simulation/cluster/write_load.h"
+
+namespace dodeca {
+namespace {
+
+// Two nodes share a CPU: each is paused while the other runs.
+class SharedCpuTest : public testing::Test {
+ protected:
+  SharedCpuTest() {
+    cluster_.simulator.get_network().get_options().latency = {2ms, 80ms};
+    for (const Machine* node : get_slow_nodes()) node->process->set_cpu_delay(kTimeSlice);
+    switch_running_node(0);
+    load_.start_open_loop(1ms);
+    cluster_.simulator.run_for(3s);
+  }
+  ~SharedCpuTest() override {
+    EXPECT_TRUE(load_.stop_load());
+    EXPECT_EQ(load_.get_total().failure_count, 0) << load_.get_total().last_error;
+  }
+
+  MachineList get_slow_nodes() const { return {cluster_.get_nodes()[6], cluster_.get_nodes()[7]}; }
+  void switch_running_node(int index) {
+    cluster_.set_paused(*get_slow_nodes()[index], false);
+    cluster_.set_paused(*get_slow_nodes()[1 - index], true);
+    cluster_.simulator.schedule_event(kTimeSlice, [=, this] { switch_running_node(1 - index); });
+  }
+  void expect_granted_lease() {
+    EXPECT_THAT(cluster_.get_status().health_checks, testing::IsEmpty());
+    const RequestMaintenanceRequest request{{.racks = {"r10"}}, 10min};
+    const MaintenanceResponse response = cluster_.call_leader(request).value();
+    EXPECT_FALSE(response.refusal) << response.refusal->message;
+  }
+
+  static constexpr Duration kTimeSlice = 150ms;
+  ScriptedCluster cluster_{
+      {.gateway_count = 8, .group_count = 64, .node_capacity_bytes = 256 << 20}};
+  WriteLoad load_{cluster_, 800};
+};
+
+TEST_F(SharedCpuTest, LeaseIsGrantedWithinHalfOfTheDefaultTimeout) {
+  ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"barrier_timeout", "7s"}));
+  expect_granted_lease();
+}
+
+TEST_F(SharedCpuTest, LeaseIsGrantedAfterBothNodesHaveMissedWrites) {
+  const auto partition = cluster_.add_partition({get_slow_nodes(), cluster_.get_gateways()});
+  cluster_.simulator.run_for(2s);
+  for (Machine* node : get_slow_nodes()) cluster_.reset_connections(*node);
+  cluster_.remove_partition(partition);
+  expect_granted_lease();
+}
+
+TEST(FencedOwnerTest, StoresThePieceOfARejectedStageButNoCommit) {
+  ScriptedCluster cluster({.group_count = 1});
+  ASSERT_TRUE(cluster.put_object("first", 800));
+  Machine& gateway = cluster.get_operator();
+  const ObjectKey key = cluster.make_key("late");
+  const GroupRoute route = make_route(*gateway.connection, key);
+  const WriteId id{std::uint64_t(gateway.process->get_wall_time().time_since_epoch() / 1us), 1};
+  const Buffer content(std::string(800, 'x'));
+  PutWriteRequest request{route.make_header(0),
+                          {id, route.map_epoch, key, {{id, content.size()}}},
+                          {encode_row(id, 0, content)[0]}};
+  const MachineList owners = cluster.list_owners(key);
+  const RequestMaintenanceRequest lease{{.nodes = {owners[1]->name}}, 10min};
+  ASSERT_FALSE(cluster.call_leader(lease).value().refusal);
+
+  for (int count = 0; count < 2; ++count) {
+    auto reply = gateway.connection->get_rpc_client().call(owners[0]->address, request, 1s);
+    bool is_rejected = false;
+    reply.set_callback([&](const Result<PutWriteResponse>& response) {
+      is_rejected = has_error_code(response, ErrorCode::kStaleEpoch);
+    });
+    ASSERT_TRUE(cluster.wait_until([&] { return is_rejected; }, 2s));
+    const auto write = owners[0]->node->get_store().find_write({route.group, 0}, id).value();
+    ASSERT_TRUE(write);
+    EXPECT_TRUE(write->has_pieces);
+    EXPECT_FALSE(write->record.version);
+    request.record.version = Version{.tag = {route.map_epoch, 1, id}};
+  }
+}
+
+}  // namespace
+}  // namespace dodeca
