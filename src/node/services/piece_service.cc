@@ -137,7 +137,7 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& re
     return request.is_repeated ? confirm_write(store_, id, request.record) : std::nullopt;
   });
   const Result<ShardState*> shard = table_.check_fence(request.header);
-  if (has_error_code(shard, ErrorCode::kStaleEpoch))
+  if (has_error_code(shard, ErrorCode::kStaleEpoch) && !confirmed_state)
     co_await store_fenced_stage(std::move(request));
   DODECA_CO_RETURN_IF_ERROR(shard);
   DODECA_CO_RETURN_IF_ERROR(validate_write_request(*connection_.get_map(), request));
