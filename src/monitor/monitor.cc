@@ -7,6 +7,7 @@
 #include "monitor/feature_upgrade.h"
 #include "monitor/leader/leader.h"
 #include "monitor/monitor_identity.h"
+#include "monitor/outdated_monitors.h"
 #include "monitor/recovery/backup.h"
 #include "monitor/services/catalog_service.h"
 #include "monitor/services/monitor_group_service.h"
@@ -24,6 +25,24 @@ constexpr Duration kOverviewTimeout = 3s;
 constexpr Duration kMaxForwardingTimeout = 24h;
 // A restart replays this many entries at most, each of which can copy the map.
 constexpr std::uint64_t kEntriesPerSnapshot = 256;
+
+template <class Request, class... Requests>
+constexpr bool kIsOneOf = (std::same_as<Request, Requests> || ...);
+
+// Returns true for an operator's change, which would have no effect on monitors with another
+// history. CatalogService confirms those of buckets and keys, and a barrier confirms a new lease.
+template <class Request>
+bool needs_node_confirmation(const Request& /*request*/) {
+  return kIsOneOf<Request, SetSettingRequest, ExtendMaintenanceRequest, ReleaseMaintenanceRequest,
+                  ControlRebalanceRequest, ThrottleRebalanceRequest, RenameRackRequest,
+                  AcceptLossRequest, AddMonitorRequest, RemoveMonitorRequest,
+                  RaiseFeatureVersionRequest>;
+}
+
+// A cluster that has lost most nodes regains its confirmation through kDeclareLost.
+bool needs_node_confirmation(const ChangeNodeRequest& request) {
+  return request.action != NodeAction::kDeclareLost;
+}
 
 // Connects the requests of a running Raft member to their handlers.
 class MonitorServer {
@@ -45,6 +64,7 @@ class MonitorServer {
     register_all_handlers();
     scope_.spawn(leader_.run_schedulers());
     scope_.spawn(verifier_.run_surveys());
+    scope_.spawn(leader_.get_monitor_reservation().run_expiry(client_));
   }
   ~MonitorServer() { map_history_.set_observer(nullptr); }
 
@@ -123,6 +143,9 @@ class MonitorServer {
   template <class Service, class Request>
   Task<Result<typename Request::Response>> serve_as_leader(Service& service, Request request) {
     DODECA_CO_RETURN_IF_ERROR(co_await leader_.confirm_leadership());
+    if (needs_node_confirmation(request)) {
+      DODECA_CO_RETURN_IF_ERROR(co_await verifier_.wait_for_command_confirmation());
+    }
     co_return co_await service.handle_request(std::move(request));
   }
 
@@ -222,6 +245,8 @@ class MonitorProcess final : public Monitor {
                                      [this, &directory](ReportHealthRequest request) {
                                        return report_health(directory, std::move(request));
                                      }));
+    scope_.spawn(
+        stop_outdated_monitors(runtime_, options_, *raft_, state_machine_.get_state().map));
     scope_.spawn(record_failure(raft_->wait_for_failure()));
     scope_.spawn(record_failure(comparison_->wait_for_divergence()));
     co_return Status{};

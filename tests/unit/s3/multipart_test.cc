@@ -82,6 +82,119 @@ TEST_F(MultipartTest, RepeatedCompletionWithOtherPartsFails) {
   EXPECT_TRUE(get_content("a") == first_part_);
 }
 
+TEST_F(MultipartTest, RepeatedCompletionSucceedsOnlyIfAllItsStatementsHold) {
+  const auto compute_crc = [](std::string_view bytes) {
+    return compute_hashes(bytes, "CRC32").checksum->value;
+  };
+  const auto format_crc = [&](std::string_view bytes) {
+    return "<ChecksumCRC32>" + compute_crc(bytes) + "</ChecksumCRC32>";
+  };
+  const std::string first = format_part(1, first_part_);
+  const std::string checked_first = format_part(1, first_part_, format_crc(first_part_));
+  const std::string parts = first + format_part(3, "tail");
+  const std::string partly_checked_parts = checked_first + format_part(3, "tail");
+  const std::string crc = compute_crc(first_part_ + "tail");
+  const struct {
+    const char* name;
+    std::string parts;
+    Headers headers;
+    bool should_succeed = false;
+  } cases[] = {
+      {"identical", partly_checked_parts, {}, true},
+      {"no part checksums", parts, {}, true},
+      {"all part checksums", checked_first + format_part(3, "tail", format_crc("tail")), {}, true},
+      {"true headers",
+       parts,
+       {{"x-amz-mp-object-size", "5242884"},
+        {"x-amz-checksum-crc32", crc},
+        {"x-amz-checksum-type", "FULL_OBJECT"}},
+       true},
+      {"other part number", first + format_part(2, "tail")},
+      {"other part checksum", checked_first + format_part(3, "tail", format_crc("other"))},
+      {"other size", parts, {{"x-amz-mp-object-size", "5242885"}}},
+      {"other checksum", parts, {{"x-amz-checksum-crc32", compute_crc("other")}}},
+      {"other algorithm", parts, {{"x-amz-checksum-crc32c", crc}}},
+      {"other checksum type", parts, {{"x-amz-checksum-type", "COMPOSITE"}}}};
+
+  create_upload({{"x-amz-checksum-algorithm", "CRC32"}, {"x-amz-checksum-type", "FULL_OBJECT"}});
+  upload_two_parts();
+  ASSERT_EQ(complete_upload(partly_checked_parts).get_outcome(), "200");
+  for (const char* state : {"completed", "copied to itself"}) {
+    for (const auto& [name, xml, headers, should_succeed] : cases) {
+      EXPECT_EQ(complete_upload(xml, headers).get_outcome(),
+                should_succeed ? "200" : "404 NoSuchUpload")
+          << name << ", " << state;
+    }
+    ASSERT_EQ(
+        get_outcome({"PUT",
+                     "/bucket/a",
+                     {{"x-amz-copy-source", "bucket/a"}, {"x-amz-metadata-directive", "REPLACE"}}}),
+        "200");
+  }
+}
+
+TEST_F(MultipartTest, RepeatedCompletionWithAChecksumThatTheObjectLacksFails) {
+  create_upload();
+  const std::string parts = upload_two_parts();
+  ASSERT_EQ(complete_upload(parts).get_outcome(), "200");
+  EXPECT_EQ(complete_upload(parts, {{"x-amz-checksum-crc32", "AAAAAA=="}}).get_outcome(),
+            "404 NoSuchUpload");
+}
+
+TEST_F(MultipartTest, NoWriteCommitsIfItsConnectionClosesWhileItWaitsForTheCluster) {
+  put_object("source", "source");
+  put_object("a", "newer");
+  create_upload();
+  ASSERT_EQ(upload_part(1, "x").status, 200);
+  const std::string part_target = "/bucket/a?partNumber=1&uploadId=" + upload_id_;
+  const std::string deletion = "<Delete><Object><Key>a</Key></Object></Delete>";
+  const Request requests[] = {
+      {"PUT", "/bucket/a", {}, "older"},
+      {"PUT", "/bucket/a", {{"x-amz-copy-source", "bucket/source"}}},
+      {"PUT",
+       "/bucket/a",
+       {{"x-amz-copy-source", "bucket/a"}, {"x-amz-metadata-directive", "REPLACE"}}},
+      {"PUT", "/bucket/a?tagging=", {}, "<Tagging><TagSet/></Tagging>"},
+      {"DELETE", "/bucket/a?tagging="},
+      {"DELETE", "/bucket/a"},
+      {"POST", "/bucket?delete=", {}, deletion},
+      {"PUT", part_target, {}, "older"},
+      {"PUT", part_target, {{"x-amz-copy-source", "bucket/source"}}},
+      {"POST",
+       get_upload_target(),
+       {},
+       "<CompleteMultipartUpload>" + format_part(1, "x") + "</CompleteMultipartUpload>"},
+      {"DELETE", get_upload_target()}};
+  bool is_waiting = false;
+  backend_.before_commit = [&] {
+    is_waiting = true;
+    return server_process_.sleep_for(500ms);
+  };
+  for (const Request& request : requests) {
+    SCOPED_TRACE(request.method + " " + request.target);
+    TestConnection connection = open_connection();
+    ASSERT_TRUE(connection.send_bytes(format_request(request)));
+    ASSERT_TRUE(simulator_.run_until([&] { return is_waiting; }, 1s));
+    is_waiting = false;
+    connection.close_output();
+    EXPECT_EQ(connection.read_response().get_outcome(), "400 RequestTimeout");
+  }
+  EXPECT_EQ(get_content("a"), "newer");
+}
+
+TEST_F(MultipartTest, UploadThatIsLeftOpenBesideItsObjectHasNoParts) {
+  backend_.closes_completed_uploads = false;
+  for (const bool is_listing : {false, true}) {
+    create_upload();
+    ASSERT_EQ(upload_part(1, "x").status, 200);
+    ASSERT_EQ(complete_upload(format_part(1, "x")).status, 200);
+    const Response response =
+        is_listing ? send_request({"GET", get_upload_target()}) : upload_part(2, "y");
+    EXPECT_EQ(response.get_outcome(), "404 NoSuchUpload");
+    EXPECT_THAT(send_request({"GET", "/bucket?uploads="}).select_texts("/*/Upload"), IsEmpty());
+  }
+}
+
 TEST_F(MultipartTest, LocationIsRelativeToTheHost) {
   service_.set_domains({"s3.example"});
   create_upload();
