@@ -254,7 +254,7 @@ Task<Status> RecordPuller::pull_differences(ShardId shard, Source source) {
   DODECA_CO_RETURN_IF_ERROR(status);
   if (status->root_hash == source.root_hash) co_return {};
   const Semaphore::Permit permit = co_await concurrent_pulls_.acquire();
-  co_return co_await pull_tree(shard, std::move(source));
+  co_return co_await pull_tree(shard, source);
 }
 
 Task<Status> RecordPuller::pull_tree(ShardId shard, Source source) {

@@ -32,7 +32,7 @@ Task<Status> RecordPuller::pull_for_barrier(const ShardState& shard, SlotSet slo
     Source source = *std::ranges::find(*sources, hash, &Source::fenced_hash);
     source.options = options;
     count_rare_path("barrier pulls directly");
-    DODECA_CO_RETURN_IF_ERROR(co_await pull_tree(shard.id, std::move(source)));
+    DODECA_CO_RETURN_IF_ERROR(co_await pull_tree(shard.id, source));
     equal_slots = equal_slots | class_slots;
   }
   co_return {};

@@ -147,7 +147,7 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& re
   });
   const Result<ShardState*> shard = table_.check_fence(request.header);
   if (has_error_code(shard, ErrorCode::kStaleEpoch) && !confirmed_state)
-    co_await store_fenced_stage(std::move(request));
+    co_await store_fenced_stage(request);
   DODECA_CO_RETURN_IF_ERROR(shard);
   DODECA_CO_RETURN_IF_ERROR(validate_write_request(*connection_.get_map(), request));
   DODECA_CO_RETURN_IF_ERROR(check_write_allowed(*connection_.get_map(), request));
@@ -201,7 +201,7 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& re
 // An owner that is behind its peers gets the new map before many writes that they have already
 // saved. Nobody sends those again, and decoding their pieces costs far more than storing them. The
 // effect is that of the writer's repetition under the new map, whose reply is lost.
-Task<> PieceService::store_fenced_stage(PutWriteRequest&& request) {
+Task<> PieceService::store_fenced_stage(PutWriteRequest& request) {
   const ShardId id = request.header.shard;
   if (request.record.version || request.blocks.empty() || !table_.is_owner(id) ||
       !validate_write_request(*connection_.get_map(), request) ||
