@@ -129,13 +129,15 @@ TEST(ShardStateTest, CatchUpIsStalledOnlyWhileItStoresNothing) {
   const std::unique_ptr<ShardState> state = make_state(kRepairing);
   ShardBacklog& backlog = state->backlog;
   backlog.record_failed_pass(StallReason::kMissingSources, kStartTime);
-  backlog.record_stored_blocks();
+  backlog.clear_failed_passes();
   backlog.record_failed_pass(StallReason::kMissingSources, kStartTime + 4s);
-  backlog.record_failed_pass(StallReason::kNoSpace, kStartTime + 5s);
-  EXPECT_EQ(backlog.get_stall_reason(kStartTime + 8s), std::nullopt);
+  backlog.record_failed_pass(StallReason::kNoSpace, kStartTime + 8s);
+  EXPECT_EQ(backlog.get_stall_reason(), std::nullopt);
+  backlog.record_failed_pass(StallReason::kNoSpace, kStartTime + 9s);
+  EXPECT_EQ(backlog.get_stall_reason(kStartTime + 10s), std::nullopt);
   EXPECT_EQ(backlog.get_stall_reason(kStartTime + 9s), StallReason::kNoSpace);
   state->finish_catch_up(kStartEpoch);
-  EXPECT_EQ(backlog.get_stall_reason(kStartTime + 9s), std::nullopt);
+  EXPECT_EQ(backlog.get_stall_reason(), std::nullopt);
 }
 
 TEST(ShardStateTest, BarrierDigestsCountOnlyUnderTheirChangedEpoch) {
@@ -145,6 +147,18 @@ TEST(ShardStateTest, BarrierDigestsCountOnlyUnderTheirChangedEpoch) {
   EXPECT_EQ(state->find_equal_barrier_slots(2), SlotSet::make_single(1));
   state->apply_map(kStartEpoch + 1, kStartEpoch);
   EXPECT_TRUE(state->find_equal_barrier_slots(2).empty());
+}
+
+TEST(ShardStateTest, FencedHashOmitsOnlyTheWritesBegunUnderThePresentFence) {
+  const std::unique_ptr<ShardState> state = make_state(kComplete);
+  state->record_hash_change({.old_hash = 0, .new_hash = 5, .begin_epoch = kStartEpoch}, kStartTime);
+  state->record_hash_change({.old_hash = 5, .new_hash = 7, .begin_epoch = kStartEpoch - 1},
+                            kStartTime);
+  EXPECT_EQ(state->get_fenced_hash(7), 2);
+  state->apply_map(kStartEpoch, kStartEpoch);
+  EXPECT_EQ(state->get_fenced_hash(7), 2);
+  state->apply_map(kStartEpoch + 1, kStartEpoch);
+  EXPECT_EQ(state->get_fenced_hash(7), 7);
 }
 
 TEST(NeighborComparisonTest, AsksThePredecessorOnlyAfterTheRecordsHaveSettled) {
