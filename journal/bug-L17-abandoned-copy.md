@@ -44,6 +44,10 @@ after the reads that determine the tag: after each stage, and for a conditional 
 then either finds the abandoned one cancelled, or sees its proposal and sorts above it. Cancelling the task from a timer was rejected: the partition
 can end between two ticks. A write whose commit or proposal is already sent still takes effect, and can supersede a later conditional write.
 
+The changes of buckets had the same gap, by reading. A DeleteBucket that had waited for the monitors even looked up the name afterwards, and so could delete a
+new bucket. It now checks after its last listing. CreateBucket and the CORS requests first wait for the leader, which costs a round trip, and then check.
+`NoBucketChangesIfItsConnectionClosesDuringAWaitForTheMonitors` covers the three.
+
 **Open, and no server can fix it.** If the FIN is lost or later than the wait, or a proxy does not pass it on, the gateway receives the same bytes at
 the same times as from a waiting client whose clock is slow, and `x-amz-date` may be 15 minutes off. It must serve that client.
 A cache of signatures does not help, because a repetition is signed again and may reach another gateway.

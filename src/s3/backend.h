@@ -19,7 +19,8 @@ class Backend {
   // Returns kAlreadyExists if the name is in use.
   virtual Task<Status> create_bucket(std::string name, ChangeOrigin origin) = 0;
   // Returns kFailedPrecondition if the bucket has an object. Updates the local map.
-  virtual Task<Status> delete_bucket(BucketId bucket, ChangeOrigin origin) = 0;
+  virtual Task<Status> delete_bucket(BucketId bucket, ChangeOrigin origin,
+                                     CancellationCheck is_cancelled) = 0;
   virtual Task<Result<ListPage>> list_objects(ListQuery query) = 0;
   virtual Task<Status> set_bucket_cors(SetBucketCorsRequest request) = 0;
   virtual ObjectClient& get_object_client() = 0;

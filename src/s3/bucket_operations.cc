@@ -99,7 +99,8 @@ OperationTask create_bucket(OperationContext& context) {
     is_existing = true;
   }
   if (!is_existing) {
-    const Status status = co_await context.backend.create_bucket(name, context.get_origin());
+    Status status = co_await context.wait_for_leader();
+    if (status) status = co_await context.backend.create_bucket(name, context.get_origin());
     is_existing = has_error_code(status, ErrorCode::kAlreadyExists);
     if (has_error_code(status, ErrorCode::kFailedPrecondition)) {
       co_return add_elements(make_s3_error(kTooManyBuckets, "{}", status.error().message),
@@ -124,8 +125,8 @@ OperationTask delete_bucket(OperationContext& context) {
   const S3Result<BucketId> bucket = co_await find_bucket(context.backend, context.request.bucket);
   DODECA_CO_RETURN_IF_ERROR(bucket);
   context.bucket_id = *bucket;
-  const Status status =
-      co_await context.backend.delete_bucket(context.bucket_id, context.get_origin());
+  const Status status = co_await context.backend.delete_bucket(
+      context.bucket_id, context.get_origin(), context.make_cancellation_check());
   if (has_error_code(status, ErrorCode::kFailedPrecondition)) {
     co_return add_elements(
         make_s3_error(kBucketNotEmpty, "bucket={} has objects", context.request.bucket),

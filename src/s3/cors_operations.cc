@@ -62,6 +62,7 @@ S3Result<std::vector<CorsRule>> parse_rules(const std::optional<XmlElement>& con
 }
 
 OperationTask store_rules(OperationContext& context, std::vector<CorsRule> rules, int http_status) {
+  DODECA_CO_RETURN_IF_ERROR(co_await context.wait_for_leader());
   const Status status = co_await context.backend.set_bucket_cors(
       {context.request.bucket, context.bucket_id, std::move(rules), context.get_origin()});
   if (status) co_return HttpResponse(http_status);

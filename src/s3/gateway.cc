@@ -44,8 +44,9 @@ class ClusterBackend final : public s3::Backend {
     co_return {};
   }
 
-  Task<Status> delete_bucket(BucketId bucket, ChangeOrigin origin) override {
-    return dodeca::delete_bucket(connection_, bucket, std::move(origin));
+  Task<Status> delete_bucket(BucketId bucket, ChangeOrigin origin,
+                             CancellationCheck is_cancelled) override {
+    return dodeca::delete_bucket(connection_, bucket, std::move(origin), std::move(is_cancelled));
   }
 
   Task<Result<ListPage>> list_objects(ListQuery query) override {

@@ -44,6 +44,11 @@ Task<S3Status> OperationContext::confirm_client_waits() {
   co_return check_client_waits();
 }
 
+Task<Status> OperationContext::wait_for_leader() const {
+  DODECA_CO_RETURN_IF_ERROR(co_await backend.refresh_map());
+  co_return check_cancellation(make_cancellation_check());
+}
+
 Task<S3Status> OperationContext::reserve_memory(std::uint64_t size) {
   reservation = {};
   Result<MemoryBudget::Reservation> result =

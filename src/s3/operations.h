@@ -46,6 +46,8 @@ struct OperationContext {
   CancellationCheck make_cancellation_check() const {
     return [this] { return exchange.get_hang_up_age() > 0s; };
   }
+  // Precedes a change of a bucket, so that a wait for the monitors ends with the same check.
+  Task<Status> wait_for_leader() const;
   // Replaces `reservation`. The old one is released first, so that waiters cannot deadlock.
   Task<S3Status> reserve_memory(std::uint64_t size);
   // Reads and verifies the body. Returns nothing if it is empty.

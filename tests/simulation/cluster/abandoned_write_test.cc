@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "object/bucket_deletion.h"
 #include "object/multipart/multipart.h"
 #include "simulation/cluster/scripted_cluster.h"
 
@@ -86,6 +87,18 @@ TEST_P(AbandonedWriteTest, PartitionAtAnyStepDoesNotMakeItUndoALaterWrite) {
   }
   EXPECT_TRUE(*status_);
   EXPECT_GT(cancellation_count, 0);
+}
+
+TEST(AbandonedBucketDeletionTest, LeavesTheBucketWritable) {
+  ScriptedCluster cluster({.group_count = 1});
+  Machine& gateway = *cluster.get_gateways()[0];
+  // The client leaves after the first listing.
+  const auto is_marked = [&] { return !cluster.get_map().header.deleting_buckets.empty(); };
+  const Status status = cluster.simulator.run_task(
+      *gateway.process, delete_bucket(*gateway.connection, cluster.get_bucket(), {}, is_marked));
+  EXPECT_TRUE(has_error_code(status, ErrorCode::kConnectionLost));
+  EXPECT_FALSE(is_marked());
+  EXPECT_TRUE(cluster.put_object("key", 1));
 }
 
 INSTANTIATE_TEST_SUITE_P(Kinds, AbandonedWriteTest,

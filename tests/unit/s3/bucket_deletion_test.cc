@@ -39,6 +39,22 @@ TEST_F(BucketDeletionTest, DeletesOnlyAnEmptyBucket) {
   EXPECT_EQ(get_content("key"), "404 NoSuchKey");
 }
 
+TEST_F(BucketDeletionTest, NoBucketChangesIfItsConnectionClosesDuringAWaitForTheMonitors) {
+  backend_.committed_map.buckets.at("bucket").cors_rules.emplace_back();
+  backend_.before_monitor_request = [this] { return server_process_.sleep_for(1s); };
+  const Request requests[] = {{"PUT", "/new"}, {"DELETE", "/bucket?cors="}, {"DELETE", "/bucket"}};
+  for (const Request& request : requests) {
+    TestConnection connection = open_connection();
+    ASSERT_TRUE(connection.send_bytes(format_request(request)));
+    simulator_.run_for(500ms);
+    connection.close_output();
+    EXPECT_EQ(connection.read_response().get_outcome(), "400 RequestTimeout") << request.target;
+  }
+  EXPECT_FALSE(backend_.committed_map.buckets.contains("new"));
+  ASSERT_TRUE(backend_.committed_map.buckets.contains("bucket"));
+  EXPECT_EQ(backend_.committed_map.buckets.at("bucket").cors_rules.size(), 1);
+}
+
 TEST_F(BucketDeletionTest, ReportsDeletionByAnotherGateway) {
   delete_through_other_gateway();
   EXPECT_EQ(get_content("key"), "404 NoSuchBucket");

@@ -69,18 +69,21 @@ class MemoryBackend::Writer final : public ObjectWriter {
 };
 
 Task<Status> MemoryBackend::set_bucket_cors(SetBucketCorsRequest request) {
+  if (before_monitor_request) co_await before_monitor_request();
   DODECA_CO_RETURN_IF_ERROR(monitor_status);
   committed_map.buckets.at(request.name).cors_rules = std::move(request.rules);
   co_return co_await refresh_map();
 }
 
 Task<Status> MemoryBackend::refresh_map() {
+  if (before_monitor_request) co_await before_monitor_request();
   ++refresh_count;
   if (monitor_status) local_map_ = std::make_shared<ClusterMap>(committed_map);
   co_return monitor_status;
 }
 
 Task<Status> MemoryBackend::create_bucket(std::string name, ChangeOrigin /*origin*/) {
+  if (before_monitor_request) co_await before_monitor_request();
   DODECA_CO_RETURN_IF_ERROR(monitor_status);
   const Bucket bucket{
       BucketId(committed_map.buckets.size() + committed_map.deleted_buckets.size() + 1)};
@@ -88,11 +91,14 @@ Task<Status> MemoryBackend::create_bucket(std::string name, ChangeOrigin /*origi
   co_return make_error(ErrorCode::kAlreadyExists, "bucket={} exists", name);
 }
 
-Task<Status> MemoryBackend::delete_bucket(BucketId bucket, ChangeOrigin /*origin*/) {
+Task<Status> MemoryBackend::delete_bucket(BucketId bucket, ChangeOrigin /*origin*/,
+                                          CancellationCheck is_cancelled) {
+  if (before_monitor_request) co_await before_monitor_request();
   DODECA_CO_RETURN_IF_ERROR(monitor_status);
   const Result<ListPage> page = co_await list_objects({bucket});
   DODECA_CO_RETURN_IF_ERROR(page);
   if (!page->entries.empty()) co_return make_error(ErrorCode::kFailedPrecondition, "not empty");
+  DODECA_CO_RETURN_IF_ERROR(check_cancellation(is_cancelled));
   std::erase_if(committed_map.buckets,
                 [&](const auto& entry) { return entry.second.id == bucket; });
   committed_map.deleted_buckets[bucket] = committed_map.epoch;

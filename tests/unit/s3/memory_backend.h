@@ -12,7 +12,8 @@ class MemoryBackend final : public Backend, private ObjectClient {
   MapPointer get_map() override { return local_map_; }
   Task<Status> refresh_map() override;
   Task<Status> create_bucket(std::string name, ChangeOrigin origin) override;
-  Task<Status> delete_bucket(BucketId bucket, ChangeOrigin origin) override;
+  Task<Status> delete_bucket(BucketId bucket, ChangeOrigin origin,
+                             CancellationCheck is_cancelled) override;
   Task<Result<ListPage>> list_objects(ListQuery query) override;
   Task<Status> set_bucket_cors(SetBucketCorsRequest request) override;
   ObjectClient& get_object_client() override { return *this; }
@@ -23,6 +24,7 @@ class MemoryBackend final : public Backend, private ObjectClient {
   std::function<Task<>()> before_object_operation;  // Runs in each read and deletion, if set.
   std::function<Task<>()> before_append;  // Runs before bytes are appended or linked, if set.
   std::function<Task<>()> before_commit;  // Runs before each write's CancellationCheck, if set.
+  std::function<Task<>()> before_monitor_request;  // Runs first in each one, if set.
   bool closes_completed_uploads = true;
   int refresh_count = 0;
   std::uint64_t read_size = 0;  // Returned by all readers.
