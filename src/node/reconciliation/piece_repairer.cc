@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/rare_path.h"
 #include "map/admission.h"
+#include "map/availability.h"
 #include "protocol/reconciliation_protocol.h"
 #include "runtime/work_scheduler.h"
 
@@ -73,6 +74,11 @@ PieceRepairer::PieceRepairer(ClusterConnection& connection, Store& store, ShardT
 void PieceRepairer::set_budgets(const HeartbeatResponse& response) {
   move_limiter_.set_rate(response.move_bytes_per_second);
   rebuild_limiter_.set_rate(response.rebuild_bytes_per_second);
+}
+
+TimePoint PieceRepairer::get_last_copy_time(NodeId source) const {
+  const auto entry = copy_times_by_source_.find(source);
+  return entry == copy_times_by_source_.end() ? TimePoint::min() : entry->second;
 }
 
 Task<Status> PieceRepairer::repair_shard(ShardState& shard, MinProofTimes min_proof_times) {
@@ -260,7 +266,10 @@ Task<Status> PieceRepairer::repair_page(ShardState& shard, const std::vector<Wri
 }
 
 Task<Status> PieceRepairer::update_lost_version(ShardState& shard, const WriteRecord& record) {
-  if (shard.role != ShardRole::kOwner || !record.version) co_return {};
+  if (shard.role != ShardRole::kOwner || !record.version ||
+      connection_.get_map()->deleted_buckets.contains(record.key.bucket)) {
+    co_return {};
+  }
   const Result<KeyState> state =
       co_await store_.run_lookups([&] { return store_.find_key_state(shard.id, record.key); });
   DODECA_CO_RETURN_IF_ERROR(state);
@@ -319,8 +328,12 @@ Task<> PieceRepairer::start_batch(RepairRun& run) {
     permit = co_await (*cause == Cause::kMoveCopy ? buffered_copy_bytes_.acquire(cost)
                                                   : buffered_bytes_.acquire(cost * kDataSlotCount));
     batch.blocks.work_class = *cause == Cause::kMoveCopy ? WorkClass::kMove : WorkClass::kRepair;
+    // A lease waits for the repairs of a barrier owner.
+    const bool is_barrier_owner =
+        *cause == Cause::kCatchUp &&
+        get_barrier_slots(*connection_.get_map(), run.shard.group).contains(run.shard.slot);
     co_await connection_.get_runtime().get_scheduler().wait_for_turn(
-        batch.blocks.work_class,
+        is_barrier_owner ? WorkClass::kUrgent : batch.blocks.work_class,
         WorkScheduler::compute_cost(batch.writes.size(), batch.byte_count));
     cause = find_cause(run.shard);
     batch.blocks.is_rebuild = cause == Cause::kRebuild;
@@ -388,7 +401,11 @@ Task<> PieceRepairer::store_range(RepairRun& run, BlockRange range,
     run.is_out_of_space |= has_error_code(written_bytes, ErrorCode::kNoSpace);
     co_return;
   }
-  if (ShardState* state = table_.find_state(shard.group)) state->backlog.record_stored_blocks();
+  if (ShardState* state = table_.find_state(shard.group)) state->backlog.clear_failed_passes();
+  if (cause == Cause::kMoveCopy) {
+    copy_times_by_source_[connection_.get_map()->get_slot(shard).owner] =
+        connection_.get_runtime().get_time();
+  }
   (is_damaged                 ? traffic_.scrub_repaired_bytes
    : cause == Cause::kCatchUp ? traffic_.catch_up_bytes
    : cause == Cause::kRebuild ? traffic_.rebuilt_bytes
