@@ -19,4 +19,8 @@ answer 200. By reading, it does so only while the chosen acceptance names its wr
 a void write, and then writes its guard. `FeatureVersion2CreationTest` covers the guard; no test runs that race with a real gateway of release 0.2.
 A creation that such a gateway has proposed has no guard, and keeps the second case.
 
+**Seed 51001242.** In this seed, a write failed on a healthy quorum with "a checkpoint has passed its proposal". Only a creation without a guard can get
+that error, because it cannot tell a void proposal from one that a collected tombstone has superseded. The seed fails on the commit before the guards of feature
+version 2, and passes after it. Any change shifts a seed's schedule, so `FeatureVersion2CreationTest.CheckpointAtAnyStepDoesNotFailTheWrite` is the test.
+
 **Cost.** One more round without a sync when a writer completes another's write. At feature version 2, a creation has seven durable rounds instead of four.

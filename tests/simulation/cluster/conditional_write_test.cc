@@ -211,6 +211,21 @@ class ConditionalWriteTest : public testing::Test {
     cluster_.simulator.run_for(500ms);
     EXPECT_EQ(run_on_gateway(read_number(get_gateway(0))), status ? 2 : 1);
   }
+  void pause_creations_for_checkpoints() {
+    for (Duration delay = 1ms;; delay += 1ms) {
+      start_checkpoint();
+      start_creation(1);
+      cluster_.simulator.run_for(delay);
+      if (finished_count_ > 0) break;
+      cluster_.set_paused(get_gateway(1), true);
+      finish_checkpoint();
+      cluster_.simulator.run_for(200ms);
+      cluster_.set_paused(get_gateway(1), false);
+      ASSERT_TRUE(cluster_.wait_until([&] { return finished_count_ > 0; }, 30s));
+      ASSERT_TRUE(creation_status_) << creation_status_.error().message;
+      EXPECT_EQ(run_on_gateway(read_number(get_gateway(0))), 1);
+    }
+  }
   void interrupt_creations_before_checkpoints() {
     for (Duration delay = 500us;; delay += 500us) {
       start_checkpoint();
@@ -316,19 +331,7 @@ TEST_F(ConditionalWriteTest, CrashAtAnyStepLeavesTheKeyWritable) {
 }
 
 TEST_F(ConditionalWriteTest, CheckpointAtAnyStepDoesNotFailTheWrite) {
-  for (Duration delay = 1ms;; delay += 1ms) {
-    start_checkpoint();
-    start_creation(1);
-    cluster_.simulator.run_for(delay);
-    if (finished_count_ > 0) break;
-    cluster_.set_paused(get_gateway(1), true);
-    finish_checkpoint();
-    cluster_.simulator.run_for(200ms);
-    cluster_.set_paused(get_gateway(1), false);
-    ASSERT_TRUE(cluster_.wait_until([&] { return finished_count_ > 0; }, 30s));
-    ASSERT_TRUE(creation_status_) << creation_status_.error().message;
-    EXPECT_EQ(run_on_gateway(read_number(get_gateway(0))), 1);
-  }
+  pause_creations_for_checkpoints();
 }
 
 TEST_F(ConditionalWriteTest, CrashAtAnyStepAndThenACheckpointLeaveTheKeyWritableOnTenOwners) {
@@ -407,6 +410,10 @@ class FeatureVersion2CreationTest : public ConditionalWriteTest {
 
 TEST_F(FeatureVersion2CreationTest, CrashAtAnyStepAndThenACheckpointLeaveTheKeyWritable) {
   interrupt_creations_before_checkpoints();
+}
+
+TEST_F(FeatureVersion2CreationTest, CheckpointAtAnyStepDoesNotFailTheWrite) {
+  pause_creations_for_checkpoints();
 }
 
 TEST_F(FeatureVersion2CreationTest, CommitOnlyOnAReturningDiskAllowsNoSecondCreation) {
