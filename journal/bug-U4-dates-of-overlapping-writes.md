@@ -54,7 +54,11 @@ The first version compared only with the stored highest version. A sweep with sl
 same disk write. So an owner remembers the last revision whose commit has begun, and checks again after it has stored a revision. The sweep also showed that a copy to
 the same key whose base was already superseded returned the present time, which could be after the successor's date. It now returns the base's date.
 
-**Tests.** `ResurfacedWriteDateTest`, whose first test was the expected failure.
+An independent model-run test of this fix, with a paused gateway and a clock that was 20 s ahead, found two ways in which the next PUT lost the corrected date. A tag change
+replaced the part of the tag that shows it, and a delayed DELETE got no correction. So an owner now reads the date of every revised version that a write
+replaces, and corrects tombstones too.
+
+**Tests.** `ResurfacedWriteDateTest`, whose first test was the expected failure, and `CorrectedDateTest`.
 
 **Cost.** One more lookup of the key's cached index entry per commit and pulled version, and a second table of at most 16,384 keys per node. It needs feature version 3,
 because the overlapping writes of older gateways would cause many copies. A version's date can advance once after it was read, if the version that it replaces is committed later.

@@ -21,15 +21,18 @@ bool may_need_correction(const Version& version, const Tag& stored_tag) {
   if (has_same_content(version.tag, stored_tag)) return false;
   const WallTime time = version.attributes.modification_time;
   const WallTime stored_time = get_end_of_second(get_time_bound_ms(stored_tag));
-  if (version.tag > stored_tag)
-    return is_unconditional(version.tag) && !is_modified_since(time, get_second(stored_time));
+  if (version.tag > stored_tag) {
+    // The tag of a revision does not show a date that it has inherited from a correction.
+    return is_unconditional(version.tag) &&
+           (!stored_tag.revisions.empty() || !is_modified_since(time, get_second(stored_time)));
+  }
   return is_unconditional(stored_tag) &&
          get_second(get_end_of_second(stored_tag.counter)) <= get_second(time);
 }
 
 std::optional<WriteRecord> correct_date(const WriteRecord& record, WallTime replaced_time) {
   const Version& version = *record.version;
-  if (version.is_tombstone || replaced_time == WallTime() ||
+  if (replaced_time == WallTime() ||
       is_modified_since(version.attributes.modification_time, get_second(replaced_time))) {
     return std::nullopt;
   }

@@ -149,12 +149,16 @@ TEST_P(VersionDateTest, DelayedWriteIsModifiedSinceTheRevisionThatItReplaces) {
 
 class ResurfacedWriteDateTest : public VersionDateTest {
  protected:
-  static Task<> write_unsaved_object(Machine& gateway, ObjectKey key) {
+  static Task<> write_unsaved_version(Machine& gateway, ObjectKey key, bool is_deletion) {
+    if (is_deletion) {
+      EXPECT_FALSE(co_await gateway.client->delete_object(std::move(key)));
+      co_return;
+    }
     const std::unique_ptr<ObjectWriter> writer = gateway.client->begin_write(std::move(key));
     EXPECT_FALSE(co_await writer->commit({kResurfacedEtag, gateway.process->get_wall_time()}));
   }
   // Only the first owner receives the commit of a write. It stays cut off.
-  void hide_commit() {
+  void hide_commit(bool is_deletion = false) {
     Machine& writer = get_gateway(1);
     cluster_.simulator.run_task(*writer.process, write_empty_object(writer, key_));
     cluster_.simulator.run_for(2s);
@@ -163,7 +167,7 @@ class ResurfacedWriteDateTest : public VersionDateTest {
     const MachineList owners = cluster_.list_owners(key_);
     base_ = read_record(key_);
     const auto monitor_partition = cluster_.add_partition({{&writer}, cluster_.get_monitors()});
-    writer.process->spawn(write_unsaved_object(writer, key_));
+    writer.process->spawn(write_unsaved_version(writer, key_, is_deletion));
     cluster_.simulator.run_for(100ms);
     MachineList peers = owners;
     peers[0] = &get_gateway(0);
@@ -270,6 +274,45 @@ TEST_P(ResurfacedWriteDateTest, WriteMayResurfaceAtAnyStepOfTheRevision) {
   }
 }
 
+// Only the revision comes from the gateway whose clock is ahead.
+class CorrectedDateTest : public ResurfacedWriteDateTest {
+ protected:
+  void correct_date(bool is_deletion) {
+    hide_commit(is_deletion);
+    cluster_.simulator.run_task(*get_gateway(0).process, revise_base(get_gateway(0)));
+    cluster_.remove_partition(partition_);
+    cluster_.simulator.run_for(20s);
+  }
+  void expect_modified_successor() {
+    Machine& gateway = get_gateway(1);
+    cluster_.simulator.run_task(*gateway.process, write_empty_object(gateway, key_));
+    EXPECT_TRUE(is_modified_since(read_record(key_).version->attributes.modification_time, date_));
+    ASSERT_TRUE(cluster_.simulator.run_task(*gateway.process, gateway.client->delete_object(key_)));
+  }
+};
+
+TEST_P(CorrectedDateTest, OutlastsRevisions) {
+  using enum RevisionKind;
+  const std::vector<RevisionKind> cases[] = {{}, {kTags}, {kTags, kMetadata}};
+  for (const std::vector<RevisionKind>& kinds : cases) {
+    SCOPED_TRACE(kinds.size());
+    correct_date(/*is_deletion=*/false);
+    Machine& gateway = get_gateway(1);
+    for (const RevisionKind kind : kinds) {
+      const auto update = [](ObjectAttributes&) { return true; };
+      ASSERT_TRUE(cluster_.simulator.run_task(
+          *gateway.process, gateway.client->revise_version(read_record(key_), kind, update)));
+    }
+    expect_modified_successor();
+  }
+}
+
+TEST_P(CorrectedDateTest, OutlastsAResurfacedDeletion) {
+  correct_date(/*is_deletion=*/true);
+  expect_modified_successor();
+}
+
+INSTANTIATE_TEST_SUITE_P(Offsets, CorrectedDateTest, testing::Values(10min));
 INSTANTIATE_TEST_SUITE_P(Offsets, ResurfacedWriteDateTest, testing::Values(0s));
 INSTANTIATE_TEST_SUITE_P(Offsets, VersionDateTest, testing::Values(0s, 10min, -10min, 365 * 24h));
 
