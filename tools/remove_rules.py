@@ -62,7 +62,7 @@ REMOVALS = {
         "*ConcurrentIncrements*",
     ),
     "completion": Removal(
-        ARBITER, "!is_pending && !proposal_", "!proposal_", "*ConcurrentIncrements*"
+        ARBITER, "!is_pending && !proposal_", "!proposal_", "ConditionalWriteTest.*"
     ),
     "announcement": Removal(WRITE, "(deadline, compute_key_hash(record_.key))", "(deadline)"),
     "announcement-order": Removal(
