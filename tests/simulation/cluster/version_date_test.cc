@@ -282,14 +282,14 @@ class CorrectedDateTest : public ResurfacedWriteDateTest {
     cluster_.simulator.run_task(*get_gateway(0).process, revise_base(get_gateway(0)));
     cluster_.remove_partition(partition_);
     cluster_.simulator.run_for(20s);
-    // The owners could otherwise still report the revision's proposal.
+  }
+  void expect_modified_successor() {
+    // The owners could otherwise still report the revisions' proposals.
     for (Machine* node : cluster_.get_nodes()) {
       cluster_.crash_machine(*node, CrashMode::kKill);
       cluster_.start_machine(*node);
     }
     cluster_.simulator.run_for(20s);
-  }
-  void expect_modified_successor() {
     Machine& gateway = get_gateway(1);
     cluster_.simulator.run_task(*gateway.process, write_empty_object(gateway, key_));
     EXPECT_TRUE(is_modified_since(read_record(key_).version->attributes.modification_time, date_));
