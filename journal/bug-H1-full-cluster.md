@@ -80,7 +80,11 @@ Tombstones, and the blocks of a refused upload, held a full cluster at 507 for 6
 `EarlyHorizonTest` has the former expected failure, the refused upload, an old disk that returns, and two paused uploads that must survive.
 The simulator's map check requires 3 full owners for each advance.
 
-**Cost.** A write that was paused while its group had no room for 30 s gets 503. A full group with new garbage has a checkpoint every 10 s at most, each of which repeats its
+An independent model-run test of this fix overwrote one key of 100 bytes every 5 s. Those pieces still fitted, and each restarted the 30 s, so a refused upload stayed for hours.
+Only the blocks of a streamed upload restart them now. A paused small upload would then have failed although it fitted, so the gateway renews the begin epoch of a write that
+it has not sent yet. `SmallOverwritesDoNotKeepARefusedUpload` covers the first, and `PausedUploadSurvivesWhileFullOwnersAcceptBlocks` the second.
+
+**Cost.** An upload of over 1 MiB that was paused while its group had no room for 30 s gets 503. A full group with new garbage has a checkpoint every 10 s at most, each of which repeats its
 requests in flight. After an omitted stage, cached reads are validated at the owners until the next checkpoint. New serialized members: `AdvanceEarlyHorizon`,
 `early_write_horizon` in the map and its delta, two fields of `GarbageReport`, and `omitted_stage_epoch`.
 
@@ -106,9 +110,13 @@ Release 0.2.0 leaves no room for a compaction of the index. We let it fill 12 fi
 This release recovered from the second workload when it had filled the file systems itself. A deletion adds about as much to the log and the index as such an object has,
 and only a compaction of the index returns that, which needs room for its output. A deletion must leave 256 KiB.
 
+This release reaches the same state on those file systems if another program fills 3 of them while clients delete. The other owners stage all 4,465 refused deletions in the room of
+the index's compaction, and the removal of the other program's files does not end that. It takes deletions of about as many bytes as the reserve has, which is 2% of a large disk.
+
 | Option | Outcome |
 |---|---|
 | Admit deletions below 256 KiB | Rejected by reading: it admits about 100 more, and then no index flush fits |
+| Bound the bytes of the staged deletions between two commits, and pull none above the limit | Built for the second case, and dropped. The owners kept 3 MB free, but the index then outgrew its room, and 4,267 DELETEs still got 507 |
 | Discard and rebuild the index | Rejected by reading: its new files are uncompressed, and all owners of a group would lose their checkpoint marks together |
 
 `InheritedFullFileSystemTest` is expected to fail. It sets up that state in the simulator.

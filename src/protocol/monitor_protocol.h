@@ -133,7 +133,7 @@ struct GarbageReport {
   std::vector<GroupId> checkpoint_groups;  // A checkpoint would collect records of these groups.
   std::vector<CheckpointAttempt> marked_attempts;  // Their records and marks are durable.
   std::uint64_t item_count = 0;  // Records and blobs that wait for a horizon or a checkpoint.
-  // The node has been full, and has stored no block, for kOutOfSpaceDuration.
+  // The node has been full, and has stored no block of a streamed upload, for kOutOfSpaceDuration.
   bool is_out_of_space = false;
   // Only if is_out_of_space: the groups with garbage that their write horizon does not cover.
   std::vector<GroupId> early_horizon_groups;

@@ -409,7 +409,9 @@ Result<MutationResult> SegmentStore::apply_record(const LogRecord& record,
   auto result = context_.catalog.apply_record(record, location, end_offset, extents);
   if (record.is_relocation && !extents.empty()) {
     context_.retained_blobs.relocate_blob(group, *record.find_id(), extents);
-  } else if (!extents.empty()) {
+  }
+  if (const auto* blocks = std::get_if<BlocksMutation>(&record.mutation);
+      blocks != nullptr && !blocks->requires_link && !record.is_relocation) {
     last_room_time_ = context_.runtime.get_time();
   }
   if (result && mutation != nullptr && context_.has_suspect_rows(group, mutation->write))

@@ -1,6 +1,7 @@
 #include "object/write/quorum_write.h"
 
 #include "common/index_name.h"
+#include "map/availability.h"
 
 namespace dodeca {
 namespace {
@@ -153,9 +154,19 @@ Task<Status> QuorumWrite::begin_under_active_placement() {
   co_return Status{};
 }
 
+// No owner knows a write whose bytes are all buffered, so an early horizon need not fail it.
+bool QuorumWrite::should_renew_begin_epoch() const {
+  if (upload_.get_size() == 0 || upload_.has_streamed_batches()) return false;
+  const MapPointer map = connection_.get_map();
+  const GroupId group = get_group_of_key(*map, record_.key);
+  return record_.begin_epoch >= map->header.write_horizon &&
+         (record_.begin_epoch < get_write_horizon(*map, group) ||
+          !get_slots_on_full_disks(*map, group).empty());
+}
+
 Task<Status> QuorumWrite::save_version(Version version) {
   DODECA_CHECK(!std::exchange(has_begun_save_, true));  // A write is committed at most once.
-  if (record_.begin_epoch == 0) {
+  if (record_.begin_epoch == 0 || should_renew_begin_epoch()) {
     DODECA_CO_RETURN_IF_ERROR(co_await begin_under_active_placement());
   }
   DODECA_CO_RETURN_IF_ERROR(upload_.get_status());

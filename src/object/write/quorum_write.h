@@ -60,6 +60,7 @@ class QuorumWrite final : public ObjectWriter {
   // Prepares for the rounds of a record that has its tag, and whose blocks this does not have.
   void adopt_record(bool is_repeated);
   Task<Status> begin_under_active_placement();
+  bool should_renew_begin_epoch() const;
   Task<Status> save_version(Version version);
   void count_staged_owner();
   Task<> run_probe(Future<Status> result);

@@ -65,6 +65,16 @@ TEST_F(EarlyHorizonTest, WritesResumeAfterAnUploadThatExceededTheCapacity) {
   EXPECT_TRUE(cluster_->put_object("new", 2 * kRowSize));
 }
 
+TEST_F(EarlyHorizonTest, SmallOverwritesDoNotKeepARefusedUpload) {
+  cluster_.emplace(ClusterOptions{.group_count = 1, .node_capacity_bytes = kSmallCapacity});
+  ASSERT_TRUE(has_error_code(cluster_->put_object("large", 16 << 20), ErrorCode::kNoSpace));
+  for (int count = 0; count < 30; ++count) {
+    ASSERT_TRUE(cluster_->put_object("small", 100));
+    cluster_->simulator.run_for(5s);
+  }
+  EXPECT_TRUE(cluster_->put_object("new", 2 * kRowSize));
+}
+
 TEST_F(EarlyHorizonTest, FeatureVersion2HasNone) {
   cluster_.emplace(ClusterOptions{.group_count = 1,
                                   .node_capacity_bytes = kSmallCapacity,
