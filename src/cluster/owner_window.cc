@@ -1,6 +1,7 @@
 #include "cluster/owner_window.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 namespace dodeca {
@@ -19,6 +20,8 @@ constexpr std::chrono::duration<double> kTargetQueueingDelay = 250ms;
 // A reply is late if it takes this much longer than two quorums. A shorter lag does no harm,
 // and may be the latency of a disk that keeps up.
 constexpr Duration kLateReplyMargin = 2s;
+// The timeout of a wait if the writes arrive regardless of the responses.
+constexpr Duration kOpenLoopWaitTimeout = 1500ms;
 // Pacing ends this long after the last sign that the owner is behind.
 constexpr Duration kPacingHoldTime = 5s;
 // Two aborts of the pacing within this time make the owner slow for this time.
@@ -54,8 +57,9 @@ void OwnerWindow::record_reply(WriteCharge charge, std::optional<ErrorCode> erro
   finish_due_sample(now, latencies);
 }
 
-void OwnerWindow::record_quorum(WriteCharge charge, TimePoint now,
+void OwnerWindow::record_quorum(WriteCharge charge, Duration latency, TimePoint now,
                                 const WriteLatencies& latencies) {
+  sample_.max_latency = std::max(sample_.max_latency, latency + latencies.credit);
   sample_.quorum_cost += charge.cost;
   unmatched_quorum_cost_ += charge.cost;
   if (is_full(charge.lane)) mark_behind(now);
@@ -72,6 +76,17 @@ void OwnerWindow::record_wait(Duration duration, TimePoint now, const WriteLaten
           kMaxSlowdown * unpaced_latency_ + 2 * get_sample_duration(now, latencies)) {
     return;
   }
+  abort_pacing(now);
+}
+
+// By Little's law, clients that wait for their responses have no more writes in progress than
+// before the pacing. A longer queue would grow for as long as the pacing lasts.
+void OwnerWindow::record_wait_queue(std::uint64_t waiting_cost, Duration duration, TimePoint now) {
+  if (state_ != State::kPacing || std::min(duration, now - state_time_) < kOpenLoopWaitTimeout ||
+      static_cast<double>(waiting_cost) <= 2 * max_unpaced_cost_) {
+    return;
+  }
+  slow_until_ = now + kSlowHoldTime;
   abort_pacing(now);
 }
 
@@ -138,6 +153,12 @@ void OwnerWindow::finish_due_sample(TimePoint now, const WriteLatencies& latenci
     unpaced_rate_ = static_cast<double>(sample_.quorum_cost) / seconds;
     relative_speed_ = completion_rate / unpaced_rate_;
     unpaced_latency_ = latencies.round + latencies.credit;
+    // A sample that is hardly longer than its rounds can have ended before the slowest ones.
+    max_unpaced_cost_ = duration < 2 * sample_.max_latency ? std::numeric_limits<double>::infinity() : unpaced_rate_ * std::chrono::duration<double>(sample_.max_latency).count();
+    // Writers wait without this owner too, so its peers do not sustain their rate either.
+    if (relative_speed_ >= kPeerSpeed && latencies.credit >= kOpenLoopWaitTimeout) {
+      slow_until_ = TimePoint::min();
+    }
   }
   const bool keeps_pace = kMaxSlowdown * completion_rate >= unpaced_rate_;
   const State state = select_next_state(now, keeps_pace);

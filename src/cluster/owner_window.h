@@ -45,9 +45,11 @@ class OwnerWindow {
   void record_reply(WriteCharge charge, std::optional<ErrorCode> error_code, Duration latency,
                     TimePoint now, const WriteLatencies& latencies);
   // A round in which this owner has a slot has reached its quorum, with or without the owner.
-  void record_quorum(WriteCharge charge, TimePoint now, const WriteLatencies& latencies);
+  void record_quorum(WriteCharge charge, Duration latency, TimePoint now, const WriteLatencies& latencies);
   // A writer has waited for this owner for `duration`, and still does.
   void record_wait(Duration duration, TimePoint now, const WriteLatencies& latencies);
+  // Writes of `waiting_cost` in total wait for this owner, the oldest since `duration`.
+  void record_wait_queue(std::uint64_t waiting_cost, Duration duration, TimePoint now);
   // Covers the time between the grant of credit and the send.
   void reserve_credit(WriteCharge charge) { get_pending_cost(charge.lane) += charge.cost; }
   void release_credit(WriteCharge charge) { get_pending_cost(charge.lane) -= charge.cost; }
@@ -73,6 +75,7 @@ class OwnerWindow {
     // What the quorums completed before the sample, while the owner worked on its first batch.
     std::uint64_t earlier_quorum_cost = 0;
     Duration max_gap{};  // Between two completions.
+    Duration max_latency{};  // Of a round, with the average wait for credit.
     bool has_rejection = false;
   };
 
@@ -107,6 +110,7 @@ class OwnerWindow {
   double unpaced_rate_ = 0;     // Of the quorums, in cost per second.
   double relative_speed_ = 1;   // The owner's share of that.
   Duration unpaced_latency_{};  // Of a round with its wait for credit.
+  double max_unpaced_cost_ = 0;  // An upper bound of the writes that were in progress at once.
   TimePoint last_abort_time_ = TimePoint::min();
   TimePoint slow_until_ = TimePoint::min();
 };

@@ -1,5 +1,7 @@
 #include "cluster/write_flow_control.h"
 
+#include <boost/container/flat_map.hpp>
+
 #include "common/rare_path.h"
 
 namespace dodeca {
@@ -55,7 +57,7 @@ void WriteFlowControl::record_quorum(const GroupRoute& route, WriteCharge charge
   const TimePoint now = runtime_.get_time();
   update_average(latencies_.round, now - start_time);
   for (int slot = 0; slot < kSlotCount; ++slot) {
-    get_window(route.holders[slot].node).record_quorum(charge, now, latencies_);
+    get_window(route.holders[slot].node).record_quorum(charge, now - start_time, now, latencies_);
   }
 }
 
@@ -119,6 +121,11 @@ Task<> WriteFlowControl::run_grants() {
 
 void WriteFlowControl::grant_credits(UnlinkingList<Waiter>& waiters) {
   const TimePoint now = runtime_.get_time();
+  struct WaitQueue {
+    TimePoint start_time;  // Of its oldest waiter.
+    std::uint64_t cost = 0;
+  };
+  boost::container::flat_map<OwnerWindow*, WaitQueue> queues;
   OwnerWindow* previous_window = nullptr;
   for (auto position = waiters.begin(); position != waiters.end();) {
     Waiter& waiter = *position++;
@@ -126,6 +133,7 @@ void WriteFlowControl::grant_credits(UnlinkingList<Waiter>& waiters) {
       if (std::exchange(previous_window, window) != window) {
         window->record_wait(now - waiter.start_time, now, latencies_);
       }
+      queues.try_emplace(window, WaitQueue{waiter.start_time}).first->second.cost += waiter.charge.cost;
       continue;
     }
     for (OwnerWindow* window : waiter.windows) {
@@ -134,6 +142,9 @@ void WriteFlowControl::grant_credits(UnlinkingList<Waiter>& waiters) {
     waiter.has_credit = true;
     waiter.unlink();
     waiter.granted.notify_all();
+  }
+  for (const auto& [window, queue] : queues) {
+    window->record_wait_queue(queue.cost, now - queue.start_time, now);
   }
 }
 
