@@ -24,7 +24,8 @@ constexpr Duration kLateReplyMargin = 2s;
 constexpr Duration kOpenLoopWaitTimeout = 1500ms;
 // Pacing ends this long after the last sign that the owner is behind.
 constexpr Duration kPacingHoldTime = 5s;
-// Two aborts of the pacing within this time make the owner slow for this time.
+// Two aborts of the pacing within this time make the owner slow for this time, as does one
+// after kOpenLoopWaitTimeout.
 constexpr Duration kSlowHoldTime = 60s;
 
 }  // namespace
@@ -83,7 +84,7 @@ void OwnerWindow::record_wait(Duration duration, TimePoint now, const WriteLaten
 // before the pacing. A longer queue would grow for as long as the pacing lasts.
 void OwnerWindow::record_wait_queue(std::uint64_t waiting_cost, Duration duration, TimePoint now) {
   if (state_ != State::kPacing || std::min(duration, now - state_time_) < kOpenLoopWaitTimeout ||
-      static_cast<double>(waiting_cost) <= 2 * max_unpaced_cost_) {
+      static_cast<double>(waiting_cost) / 2 <= max_unpaced_cost_) {
     return;
   }
   slow_until_ = now + kSlowHoldTime;
@@ -154,7 +155,8 @@ void OwnerWindow::finish_due_sample(TimePoint now, const WriteLatencies& latenci
     relative_speed_ = completion_rate / unpaced_rate_;
     unpaced_latency_ = latencies.round + latencies.credit;
     // A sample that is hardly longer than its rounds can have ended before the slowest ones.
-    max_unpaced_cost_ = duration < 2 * sample_.max_latency ? std::numeric_limits<double>::infinity() : unpaced_rate_ * std::chrono::duration<double>(sample_.max_latency).count();
+    max_unpaced_cost_ = unpaced_rate_ * std::chrono::duration<double>(sample_.max_latency).count();
+    if (duration < 2 * sample_.max_latency) max_unpaced_cost_ = std::numeric_limits<double>::max();
     // Writers wait without this owner too, so its peers do not sustain their rate either.
     if (relative_speed_ >= kPeerSpeed && latencies.credit >= kOpenLoopWaitTimeout) {
       slow_until_ = TimePoint::min();
