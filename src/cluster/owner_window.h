@@ -45,7 +45,8 @@ class OwnerWindow {
   void record_reply(WriteCharge charge, std::optional<ErrorCode> error_code, Duration latency,
                     TimePoint now, const WriteLatencies& latencies);
   // A round in which this owner has a slot has reached its quorum, with or without the owner.
-  void record_quorum(WriteCharge charge, Duration latency, TimePoint now, const WriteLatencies& latencies);
+  void record_quorum(WriteCharge charge, Duration latency, TimePoint now,
+                     const WriteLatencies& latencies);
   // A writer has waited for this owner for `duration`, and still does.
   void record_wait(Duration duration, TimePoint now, const WriteLatencies& latencies);
   // Writes of `waiting_cost` in total wait for this owner, the oldest since `duration`.
@@ -74,7 +75,7 @@ class OwnerWindow {
     std::uint64_t quorum_cost = 0;
     // What the quorums completed before the sample, while the owner worked on its first batch.
     std::uint64_t earlier_quorum_cost = 0;
-    Duration max_gap{};  // Between two completions.
+    Duration max_gap{};      // Between two completions.
     Duration max_latency{};  // Of a round, with the average wait for credit.
     bool has_rejection = false;
   };
@@ -107,9 +108,9 @@ class OwnerWindow {
   Sample sample_;
   Duration recent_gap_{};  // The maximum of Sample::max_gap, halved after each sample.
   // Of the last sample in which the owner did not pace the writers.
-  double unpaced_rate_ = 0;     // Of the quorums, in cost per second.
-  double relative_speed_ = 1;   // The owner's share of that.
-  Duration unpaced_latency_{};  // Of a round with its wait for credit.
+  double unpaced_rate_ = 0;      // Of the quorums, in cost per second.
+  double relative_speed_ = 1;    // The owner's share of that.
+  Duration unpaced_latency_{};   // Of a round with its wait for credit.
   double max_unpaced_cost_ = 0;  // An upper bound of the writes that were in progress at once.
   TimePoint last_abort_time_ = TimePoint::min();
   TimePoint slow_until_ = TimePoint::min();

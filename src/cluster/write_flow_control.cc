@@ -133,7 +133,8 @@ void WriteFlowControl::grant_credits(UnlinkingList<Waiter>& waiters) {
       if (std::exchange(previous_window, window) != window) {
         window->record_wait(now - waiter.start_time, now, latencies_);
       }
-      queues.try_emplace(window, WaitQueue{waiter.start_time}).first->second.cost += waiter.charge.cost;
+      queues.try_emplace(window, WaitQueue{waiter.start_time}).first->second.cost +=
+          waiter.charge.cost;
       continue;
     }
     for (OwnerWindow* window : waiter.windows) {
