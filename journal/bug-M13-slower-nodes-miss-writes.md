@@ -36,8 +36,28 @@ for 2 or 3 s, about 27 s after the start of the load, and repaired at most 1.4 M
 
 Writers slow down to such a node sooner. A peer with slow calls gets a ping after 200 ms of silence.
 
-## Still open
+## The barrier on nodes that lack CPU time
 
-With real processes, two of which share one CPU, the lease still ends in `BARRIER_TIMEOUT` (3 of 3 runs), although all pieces are stored
-within about 1 s of the load's end. The cause is not known. `test_saturating_ingest.py` is the expected failure. The simulator has no model of CPU
-time: pausing two nodes alternately for 50 to 700 ms, in 18 combinations with slower disks and more writers, never gave that refusal.
+With real processes, two of which share one CPU, the lease still ended in `BARRIER_TIMEOUT`. We reproduced it on 4 cores, with both nodes and two or three busy
+loops on one of them, and logged each node's counters at every heartbeat. An iteration of such a node's event loop took 300 to 700 ms.
+
+| Cause | Fix |
+|---|---|
+| Under load all root hashes differ. Each owner pulled 256 groups from 10 peers, 16 at a time, and each pull listed up to 17 s of writes | A barrier covers 7 synced owners, as a sync does, so fast nodes need no slow one. Equal [fenced hashes](../docs/protocol.md#fenced-hashes) share one pull. 128 groups pull at once, with a timeout of 5 s |
+| The map overtook the node's queue, so each fence rejected about 2,500 requests, many of writes that the others had already saved | The owner stores the piece of a rejected stage |
+| Those pieces were repaired as background work, about 100 per second. After 5 s a slot was unavailable, and the leader repeated the barrier, which fenced again | The repairs of a barrier owner take no turn in its scheduler |
+
+Seven sources are safe because a saved write, and the stage of every committed one, is on 10 owners, and a version that was read is on 8.
+
+Both cases of `SharedCpuTest` pause two nodes alternately. Before the fix their leases took 12.7 s and over 15 s, and afterwards 2.5 and 6.6 s.
+`FencedOwnerTest` covers the rejected stage. No test isolates the third fix. 480 new random seeds passed, which check the pieces at every grant.
+
+The cost is one appended field, and repairs that compete with clients while a barrier lasts. A node of 0.2.0 sends no fenced hash, and its root hash is used.
+
+### Failed attempts
+
+- We first filtered the hashes by a timestamp, and polled until all 10 peers agreed. The slow nodes really lack the writes that the fence rejects, so they never agreed,
+  and every node still depended on them.
+- The first simulations never gave the refusal. With few gateways and an even latency, the owners pass through the same hashes, and the exchange settles everything.
+- Storing every rejected stage wrote the pieces of repeated requests twice, which `FencedLoadTest` caught.
+- We guessed that a fence delays a repair by its retry interval of 3 s, but no test showed that, so we dropped the change.

@@ -22,9 +22,6 @@ A node remembers for 20 to 40 s the ids of the writes whose version it has recei
 stages. Syncs, barriers and checkpoints still pull everything. In 12 runs with 2 to 32 keys, nothing was repaired, and every
 group kept 12 pieces.
 
-The delay of writes by one disk that cannot sustain a fixed rate is the trade-off that [flow-control.md](flow-control.md)
-describes. It fails no write, and is unchanged.
-
 ## Tests
 
 `OverwriteLoadTest.SaturatedOwnersDoNotPullBackFreedWrites`.
@@ -34,6 +31,22 @@ describes. It fails no write, and is unchanged.
 One insertion into a hash table per commit, and at most 100,000 ids per node. Recording the removals in the store instead
 would miss a pulled stage that is queued behind the removal.
 
-## What remains
+## The delay at a fixed rate
 
-`FixedRateLoadTest.OneSlowDiskDelaysNoWrite` shows the delay as an expected failure. It stops its load at the first write over 3 s, and the slowest one took 7.2 s.
+The same test found that one disk that cannot sustain a fixed rate delays writes by up to 15 s. Writers waited for it until their wait had
+twice exceeded two samples, and a slow disk has long samples.
+
+Clients that wait for their responses have no more writes in progress during the pacing than before it. So if the oldest writer has waited
+for 1.5 s, and the waiting writes cost twice what can have been in progress before, the owner is slow for a minute at once. That ends early
+if writers wait without it too. Both cases of `FixedRateLoadTest` failed before, with 6.5 and 10.8 s.
+
+We compared variants in the simulator, with 5 fixed rates and 2 seeds, and with 6 closed loads and 3 seeds.
+
+| Bound of the writes in progress | Slowest write at a fixed rate | Two disks at half speed under 512 writers |
+|---|---|---|
+| The rate times the moving average of the latency, and two aborts (the first candidate, with 3 seeds and partly other rates) | Up to 16 s | Not run |
+| The same, and one abort | Not run for all | Left out with every seed. The average is taken after the last, fastest rounds of a batch |
+| The rate times the maximum latency, unless the sample ended early | Up to 19 s, because most first samples end early | Kept |
+| The same, unless the sample is shorter than two such latencies (chosen) | 1.8 to 3.9 s | Kept |
+
+The cost is that such a disk misses writes sooner, and shows `NODE_SLOW`. A fixed rate that exceeds all disks still builds a queue.

@@ -70,7 +70,7 @@ A gateway measures an owner against the writes that its peers complete, not agai
 arrive at a fixed rate that only the slow owner cannot sustain, writers wait for it until their wait has twice exceeded two
 samples, and then leave it out for a minute. That is a real cost. In the simulator, a disk of 0.7 MB/s at a sixth of its peers'
 speed delayed writes by up to 15 s, and was reported after 57 s. Leaving it out after the first timeout did not shorten the
-delay.
+delay. A [later rule](bug-U6-freed-stages-return.md#the-delay-at-a-fixed-rate) did.
 
 With large objects and two disks of 2 MB/s, the pacing began after 10 s, and the repairs from that time lasted until 46 s. A lease
 at 40 s was refused, after it had been granted before unrelated changes. The test now lets its first request wait, and adds a second
