@@ -179,6 +179,11 @@ TEST_F(WitnessScenarioTest, WriteDuringAValidationLeavesTheVersionDirty) {
 
 // It is the only monitor in the quorums of both the writer and the reader.
 TEST_F(WitnessScenarioTest, RestartedMonitorDoesNotVouchForAnOlderVersion) {
+  // This version becomes clean after every feed has started.
+  run_for(1s);
+  ASSERT_TRUE(run_operation(kPut, writer_));
+  run_for(1s);
+  ASSERT_TRUE(read_until_confirmed());
   cluster_.add_partition({{&writer_}, list_monitors(3, 5)});
   cluster_.add_partition({{&reader_}, list_monitors(1, 3)});
   ASSERT_TRUE(run_operation(kPut, writer_));
