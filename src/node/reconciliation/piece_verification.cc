@@ -43,7 +43,8 @@ Task<Result<bool>> verify_pieces(Store& store, ShardId shard, const WriteRecord&
   const auto results =
       co_await store.verify_blobs(shard, {record.blobs.begin(), record.blobs.end()});
   DODECA_CO_RETURN_IF_ERROR(results);
-  co_return list_missing_row_ranges(*results).empty();
+  const bool is_intact = list_missing_row_ranges(*results).empty();
+  co_return is_intact;
 }
 
 Task<Result<AuditResponse>> verify_shard_page(Runtime& runtime, Store& store, ShardId shard,
