@@ -48,6 +48,10 @@ The changes of buckets had the same gap, by reading. A DeleteBucket that had wai
 new bucket. It now checks after its last listing. CreateBucket and the CORS requests first wait for the leader, which costs a round trip, and then check.
 `NoBucketChangesIfItsConnectionClosesDuringAWaitForTheMonitors` covers the three.
 
+A fifth test lost 8 of 8 PUTs to a DELETE whose partition began before the last ACK of the handshake: the connection is accepted with the
+retransmission, so it shows no gap. We had spared new connections the wait for its cost, and had given the unit test a gap to match, which was wrong. A connection's
+first request now waits two round trips, and the test has both cases.
+
 **Open, and no server can fix it.** If the FIN is lost or later than the wait, or a proxy does not pass it on, the gateway receives the same bytes at
 the same times as from a waiting client whose clock is slow, and `x-amz-date` may be 15 minutes off. It must serve that client.
 A cache of signatures does not help, because a repetition is signed again and may reach another gateway.
@@ -57,5 +61,5 @@ A cache of signatures does not help, because a repetition is signed again and ma
 `AbandonedWriteTest` cuts the gateway off at each step of each kind of write, and `NoWriteCommitsIfItsConnectionClosesWhileItWaitsForTheCluster` covers each operation.
 `HttpTest.MutatedRequestsNeverStoreOtherBytes` closed its output at once, which would now have refused every mutation, so it waits first.
 
-**Cost.** Two system calls per check, and an earlier acknowledgement. Two round trips for a write after 200 ms of silence. 250 ms after 2 s of
+**Cost.** Two system calls per check, and an earlier acknowledgement. Two round trips for a write on a new connection or after 200 ms of silence. 250 ms after 2 s of
 silence within a write, or before one that is presigned. The same for a clock that is 2 s slow, on a new, idle or shared connection. A client that closes only its output gets `RequestTimeout`.

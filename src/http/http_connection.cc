@@ -51,7 +51,10 @@ Duration HttpConnection::choose_hang_up_delay(std::optional<Duration> arrival_ag
     min_arrival_age_ = std::min(*arrival_age, min_arrival_age_.value_or(*arrival_age));
   }
   if (may_have_timed_out) return std::max(stream_->get_hang_up_delay(), kProxyHangUpDelay);
-  return max_input_gap_ >= kMinRetransmissionTimeout ? stream_->get_hang_up_delay() : 0s;
+  // If the last ACK of the handshake is lost, the connection is accepted with the retransmission.
+  const bool may_be_retransmitted =
+      request_count_ == 1 || max_input_gap_ >= kMinRetransmissionTimeout;
+  return may_be_retransmitted ? stream_->get_hang_up_delay() : 0s;
 }
 
 Task<std::optional<HttpResult<HttpRequest>>> HttpConnection::read_request() {
@@ -83,6 +86,7 @@ Task<bool> HttpConnection::serve_request(const HttpResult<HttpRequest>& request)
   is_continue_pending_ = request->expects_continue;
   remaining_body_timeout_ = kBodyTimeout;
   arrival_time_ = runtime_.get_time();
+  ++request_count_;
   // If a final response replaces 100 Continue, botocore misparses the next response on the
   // connection. So an empty body always gets 100 Continue, and a rejection closes the connection.
   if (is_continue_pending_ && parser_.is_body_complete() && !co_await send_continue()) {

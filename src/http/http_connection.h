@@ -56,6 +56,7 @@ class HttpConnection : private HttpExchange {
   std::optional<std::size_t> early_body_size_;  // Set while an early response is unfinished.
   std::size_t remaining_early_size_ = 0;        // Of its Content-Length.
   Duration remaining_body_timeout_{};
+  std::uint64_t request_count_ = 0;
   TimePoint arrival_time_;                   // Of the current request's header.
   std::optional<Duration> min_arrival_age_;  // Of the earlier writes. It shows a slow clock.
   TimePoint last_input_time_;  // Or the end of the previous response, if that is later.

@@ -275,14 +275,20 @@ TEST_F(AdmissionTest, NoWriteCommitsIfItsConnectionClosesWithinOneRoundTrip) {
                               {"PUT", "/bucket/a", {}, "older"},
                               {"PUT", "/bucket/a?tagging=", {}, "<Tagging><TagSet/></Tagging>"},
                               {"DELETE", "/bucket/a"}};
-  for (const Request& request : requests) {
-    put_object("a", "newer");
-    auto& connection = start_late_request(request);
-    simulator_.run_for(kRoundTripTime);
-    connection.close_output();
-    EXPECT_EQ(connection.read_response().status, 400) << request.method;
-    EXPECT_EQ(get_content("a"), "newer") << request.method;
-    EXPECT_EQ(start_late_request(request).read_response().status / 100, 2) << request.method;
+  for (const bool is_new_connection : {true, false}) {
+    SCOPED_TRACE(is_new_connection);
+    const auto send_write = [&](const Request& request) -> TestConnection& {
+      return is_new_connection ? start_request(request) : start_late_request(request);
+    };
+    for (const Request& request : requests) {
+      put_object("a", "newer");
+      auto& connection = send_write(request);
+      simulator_.run_for(kRoundTripTime);
+      connection.close_output();
+      EXPECT_EQ(connection.read_response().status, 400) << request.method;
+      EXPECT_EQ(get_content("a"), "newer") << request.method;
+      EXPECT_EQ(send_write(request).read_response().status / 100, 2) << request.method;
+    }
   }
 }
 
