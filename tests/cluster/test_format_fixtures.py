@@ -25,7 +25,7 @@ FALLBACK_PATTERN = r".*(corrupt|torn|truncated|ignoring|renamed file).*"
 # The maps contain loopback addresses that another cluster may use, so each test needs the network
 # namespace of `firewall`.
 pytestmark = pytest.mark.usefixtures("firewall")
-VERSIONS = [1, 2]
+VERSIONS = [1, 2, 3]
 
 
 @contextlib.contextmanager

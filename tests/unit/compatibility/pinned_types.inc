@@ -275,7 +275,7 @@ PIN_STRUCT(ShardStatus, 9, 9, value.id, value.marks, value.root_hash, value.writ
     value.incomplete_write_count, value.piece_bytes, value.is_being_removed, value.garbage_records,
     value.unlinked_blobs)
 PIN_STRUCT(ShardSummary, 3, 3, value.is_synced, value.has_synced_as_owner, value.root_hash,
-    value.write_count, value.omitted_stage_epoch)
+    value.write_count, value.omitted_stage_epoch, value.fenced_hash)
 PIN_STRUCT(SlotAssignment, 5, 5, value.owner, value.previous_holder, value.destination,
     value.is_rebuild, value.ownership_epoch)
 PIN_STRUCT(SlotDelta, 2, 2, value.index, value.assignment)
