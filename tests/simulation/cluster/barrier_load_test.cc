@@ -3,6 +3,7 @@
 #include "cluster/group_route.h"
 #include "simulation/cluster/scripted_cluster.h"
 #include "simulation/cluster/write_load.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -12,7 +13,7 @@ class SharedCpuTest : public testing::Test {
  protected:
   SharedCpuTest() {
     cluster_.simulator.get_network().get_options().latency = {2ms, 80ms};
-    for (const Machine* node : get_slow_nodes()) node->process->set_cpu_delay(kTimeSlice);
+    for (const Machine* node : get_slow_nodes()) node->process->set_cpu_delay(time_slice_);
     switch_running_node(0);
     load_.start_open_loop(1ms);
     cluster_.simulator.run_for(3s);
@@ -26,7 +27,13 @@ class SharedCpuTest : public testing::Test {
   void switch_running_node(int index) {
     cluster_.set_paused(*get_slow_nodes()[index], false);
     cluster_.set_paused(*get_slow_nodes()[1 - index], true);
-    cluster_.simulator.schedule_event(kTimeSlice, [=, this] { switch_running_node(1 - index); });
+    cluster_.simulator.schedule_event(time_slice_, [=, this] { switch_running_node(1 - index); });
+  }
+  void miss_writes() {
+  const auto partition = cluster_.add_partition({get_slow_nodes(), cluster_.get_gateways()});
+  cluster_.simulator.run_for(2s);
+  for (Machine* node : get_slow_nodes()) cluster_.reset_connections(*node);
+  cluster_.remove_partition(partition);
   }
   void expect_granted_lease() {
     EXPECT_THAT(cluster_.get_status().health_checks, testing::IsEmpty());
@@ -35,7 +42,7 @@ class SharedCpuTest : public testing::Test {
     EXPECT_FALSE(response.refusal) << response.refusal->message;
   }
 
-  static constexpr Duration kTimeSlice = 150ms;
+  Duration time_slice_ = 150ms;
   ScriptedCluster cluster_{
       {.gateway_count = 8, .group_count = 64, .node_capacity_bytes = 256 << 20}};
   WriteLoad load_{cluster_, 800};
@@ -47,11 +54,20 @@ TEST_F(SharedCpuTest, LeaseIsGrantedWithinHalfOfTheDefaultTimeout) {
 }
 
 TEST_F(SharedCpuTest, LeaseIsGrantedAfterBothNodesHaveMissedWrites) {
-  const auto partition = cluster_.add_partition({get_slow_nodes(), cluster_.get_gateways()});
-  cluster_.simulator.run_for(2s);
-  for (Machine* node : get_slow_nodes()) cluster_.reset_connections(*node);
-  cluster_.remove_partition(partition);
+  miss_writes();
   expect_granted_lease();
+}
+
+// The repair of the missed pieces needs more round trips than fit into barrier_timeout.
+TEST_F(SharedCpuTest, LeaseIsGrantedOrTheHealthWarnsWithLongTimeSlices) {
+  miss_writes();
+  ASSERT_TRUE(load_.stop_load());
+  time_slice_ = atoi(getenv("TS"))*1ms;
+  const bool has_warning = !cluster_.get_status().health_checks.empty();
+  const RequestMaintenanceRequest request{{.racks = {"r10"}}, 10min};
+  const MaintenanceResponse response = cluster_.call_leader(request).value();
+  fmt::print("T {} {}\n", has_warning, response.refusal?response.refusal->code:""); //DBG
+  EXPECT_KNOWN_BUG("M13", has_warning || !response.refusal);
 }
 
 TEST(FencedOwnerTest, StoresThePieceOfARejectedStageButNoCommit) {
