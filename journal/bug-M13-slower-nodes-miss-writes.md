@@ -61,3 +61,14 @@ The cost is one appended field, and repairs that compete with clients while a ba
 - The first simulations never gave the refusal. With few gateways and an even latency, the owners pass through the same hashes, and the exchange settles everything.
 - Storing every rejected stage wrote the pieces of repeated requests twice, which `FencedLoadTest` caught.
 - We guessed that a fence delays a repair by its retry interval of 3 s, but no test showed that, so we dropped the change.
+
+## Still open
+
+The original script, with two nodes on one CPU, got `BARRIER_TIMEOUT` before the fix, and its lease within 1.4 to 3.6 s in 3 of 3 runs afterwards. Other work
+loaded the machine during these runs, so `test_saturating_ingest.py` stays an expected failure that may pass.
+
+With two busy loops on that CPU too, on the same loaded machine, the nodes miss thousands of writes, and the refusal can still come while the health is OK.
+In the last runs with an OK health, 3 of 3 requests were refused before the fix, and 1 of 2 afterwards. Such a node repairs at most about 160 small pieces per round trip,
+which its memory bound sets, while the writers keep it busy. The health shows a backlog only after 5 s.
+`SharedCpuTest.LeaseIsGrantedOrTheHealthWarnsWithLongTimeSlices` is the expected failure. Not tried: a larger bound during a barrier, and a repetition of the barrier
+that keeps the progress of the unchanged groups.

@@ -30,10 +30,10 @@ class SharedCpuTest : public testing::Test {
     cluster_.simulator.schedule_event(time_slice_, [=, this] { switch_running_node(1 - index); });
   }
   void miss_writes() {
-  const auto partition = cluster_.add_partition({get_slow_nodes(), cluster_.get_gateways()});
-  cluster_.simulator.run_for(2s);
-  for (Machine* node : get_slow_nodes()) cluster_.reset_connections(*node);
-  cluster_.remove_partition(partition);
+    const auto partition = cluster_.add_partition({get_slow_nodes(), cluster_.get_gateways()});
+    cluster_.simulator.run_for(2s);
+    for (Machine* node : get_slow_nodes()) cluster_.reset_connections(*node);
+    cluster_.remove_partition(partition);
   }
   void expect_granted_lease() {
     EXPECT_THAT(cluster_.get_status().health_checks, testing::IsEmpty());
@@ -58,15 +58,13 @@ TEST_F(SharedCpuTest, LeaseIsGrantedAfterBothNodesHaveMissedWrites) {
   expect_granted_lease();
 }
 
-// The repair of the missed pieces needs more round trips than fit into barrier_timeout.
+// The nodes go on missing writes, and their repairs do not end within barrier_timeout.
 TEST_F(SharedCpuTest, LeaseIsGrantedOrTheHealthWarnsWithLongTimeSlices) {
   miss_writes();
-  ASSERT_TRUE(load_.stop_load());
-  time_slice_ = atoi(getenv("TS"))*1ms;
+  time_slice_ = 1500ms;
   const bool has_warning = !cluster_.get_status().health_checks.empty();
   const RequestMaintenanceRequest request{{.racks = {"r10"}}, 10min};
   const MaintenanceResponse response = cluster_.call_leader(request).value();
-  fmt::print("T {} {}\n", has_warning, response.refusal?response.refusal->code:""); //DBG
   EXPECT_KNOWN_BUG("M13", has_warning || !response.refusal);
 }
 
