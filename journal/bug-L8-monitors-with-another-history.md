@@ -51,6 +51,10 @@ owners of a group then stopped the true monitors. Since a node must not give up 
 The first version also counted those nodes for buckets and keys. One declaration on replaced monitors with 4 unsealed owners would then have let them
 acknowledge a bucket again, so these requests count only nodes that answer.
 
+An independent model-run test of this fix found that a node which had missed a recovery never rejoined while the old monitors' addresses timed out. Each attempt
+at admission uses a temporary connection, so that an unadmitted map cannot last, and that connection ended before its subscription began to search for other monitors.
+It now searches every second (`NodeThatMissedItJoinsWhileTheOldMonitorsAreFrozen`, which failed before).
+
 **Tests.** `RestoredMonitorTest` was the expected failure. `test_nodes_with_old_maps_do_not_follow_restored_monitors` fails without the fix.
 `ColdStartTest` and `LeaderChangeTest` show the limits. Two older tests had forked the history with monitors alone, which is now refused; they fork a whole cluster
 and put the nodes' true disks back. That exposed a weak wait: just after a cold start, the status shows 12 pieces although a node never registers. They now also read the nodes' logs.

@@ -27,6 +27,8 @@ class ClusterConnection {
 
   // Requires: `defers_subscription` was set. Call it once.
   void start_subscription() { subscription_.start_polling(); }
+  // See MapSubscription.
+  void search_newer_map() { subscription_.search_newer_map(); }
 
   Runtime& get_runtime() { return runtime_; }
   RpcClient& get_rpc_client() { return rpc_client_; }

@@ -244,6 +244,20 @@ TEST_P(MonitorRecoveryTest, OldMajorityThatKeepsRunningCannotSplitTheCluster) {
   ASSERT_TRUE(cluster_.call_leader(ControlRebalanceRequest{RebalanceAction::kCancel}));
 }
 
+TEST_P(MonitorRecoveryTest, NodeThatMissedItJoinsWhileTheOldMonitorsAreFrozen) {
+  Machine& node = *cluster_.get_nodes().back();
+  cut_power({&node});
+  workload_.set_enabled(false);
+  const MachineList old_monitors = cluster_.get_monitors();
+  for (Machine* monitor : old_monitors) cluster_.set_paused(*monitor, true);
+  const Epoch epoch = recover_from_backup().value().epoch;
+  const NodeId id = find_node_by_name(cluster_.get_map(), node.name).value();
+  cluster_.start_machine(node);
+  EXPECT_TRUE(
+      cluster_.wait_until([&] { return cluster_.get_map().get_node(id).start_epoch > epoch; }, 30s));
+  cut_power(old_monitors);
+}
+
 TEST_P(MonitorRecoveryTest, InterruptedRecoveryCanBeRepeated) {
   destroy_monitors();
   {
