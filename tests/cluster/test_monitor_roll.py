@@ -1,7 +1,7 @@
 """`maintenance roll --monitor-exec` never costs the monitors their majority."""
 
 from support.background_command import make_gate_command, make_local_command, start_command
-from support.observed_cluster import EXIT_REFUSED, ClusterFactory
+from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, ClusterFactory
 from support.restarts import restart_processes
 
 CLUSTER_FLAGS = ("--monitors=3", "--groups=16")
@@ -61,3 +61,16 @@ def test_repeated_roll_takes_over_the_reservation(start_cluster: ClusterFactory)
     with start_command(cluster, *arguments, "--no-restart") as roll:
         assert roll.wait_for_report()["finished_monitors"] == ["mon1"]
     cluster.request_lease("r02")
+
+
+def test_roll_begins_with_the_monitor_that_a_failed_roll_has_reserved(
+    start_cluster: ClusterFactory,
+) -> None:
+    cluster = start_cluster(*CLUSTER_FLAGS)
+    leader = cluster.get_leader()  # A roll otherwise takes it last.
+    result = cluster.run_command(*ROLL, f"--host={leader}", "--monitor-exec=false", check=False)
+    assert result.returncode == EXIT_FAILURE
+    hosts = [f"--host=mon{number}" for number in (1, 2, 3)]
+    flags = ("--monitor-exec=true", "--no-restart", "--timeout=40s")
+    report = cluster.query_json(*ROLL, *hosts, *flags)
+    assert len(report["finished_monitors"]) == 3

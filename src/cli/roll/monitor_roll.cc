@@ -108,8 +108,10 @@ Status wait_after_obstacle(LongOperation& operation, const MonitorInfo& monitor,
   return {};
 }
 
-// Returns nothing once no monitor remains. Continues the present wait.
-Result<std::optional<MonitorInfo>> wait_for_next_monitor(RollContext& context) {
+// Returns nothing once no monitor remains. Continues the present wait. Tries the other monitors
+// before `refused_ids`, because an ended roll's reservation permits only its own monitor.
+Result<std::optional<MonitorInfo>> wait_for_next_monitor(RollContext& context,
+                                                         std::set<MonitorId>& refused_ids) {
   LongOperation& operation = context.operation;
   while (true) {
     const Result<MapPointer> map = operation.fetch_map();
@@ -127,6 +129,9 @@ Result<std::optional<MonitorInfo>> wait_for_next_monitor(RollContext& context) {
                         "with voter_count={}, the restart of one monitor loses the majority",
                         voter_count);
     }
+    const auto is_refused = [&](const MonitorInfo& info) { return refused_ids.contains(info.id); };
+    if (std::ranges::all_of(monitors, is_refused)) refused_ids.clear();
+    std::erase_if(monitors, is_refused);
     // One that is down already goes first, and the leader last, which costs a single election.
     const MonitorInfo& monitor = *std::ranges::min_element(monitors, {}, [&](const auto& info) {
       const auto entry = std::ranges::find(status->monitors, info.id, &MonitorStatus::id);
@@ -134,6 +139,7 @@ Result<std::optional<MonitorInfo>> wait_for_next_monitor(RollContext& context) {
     });
     const std::string obstacle = find_obstacle(context, **map, *status, monitor);
     if (obstacle.empty()) return monitor;
+    refused_ids.clear();
     DODECA_RETURN_IF_ERROR(wait_after_obstacle(operation, monitor, obstacle));
   }
 }
@@ -228,9 +234,10 @@ std::vector<MonitorInfo> list_remaining_monitors(const ClusterMap& map, const Ro
 
 Status roll_monitors(RollContext& context) {
   ReservationHolder reservation(context);
+  std::set<MonitorId> refused_ids;
   context.operation.begin_wait();
   while (context.failures.empty()) {
-    const Result<std::optional<MonitorInfo>> monitor = wait_for_next_monitor(context);
+    const Result<std::optional<MonitorInfo>> monitor = wait_for_next_monitor(context, refused_ids);
     DODECA_RETURN_IF_ERROR(monitor);
     if (!*monitor) break;
     context.step_label = "Monitor " + (*monitor)->name;
@@ -252,10 +259,12 @@ Status roll_monitors(RollContext& context) {
     const Result<std::string> obstacle = reservation.reserve_monitor(**monitor);
     DODECA_RETURN_IF_ERROR(obstacle);
     if (!obstacle->empty()) {
+      refused_ids.insert((*monitor)->id);
       DODECA_RETURN_IF_ERROR(context.release_leases(nodes));
       DODECA_RETURN_IF_ERROR(wait_after_obstacle(context.operation, **monitor, *obstacle));
       continue;
     }
+    refused_ids.clear();
     DODECA_RETURN_IF_ERROR(run_monitor_command(context, **monitor, nodes));
     if (context.failures.empty()) DODECA_RETURN_IF_ERROR(reservation.release_monitor());
     context.operation.begin_wait();

@@ -121,7 +121,7 @@ void add_monitor_refusal(const LeaderContext& context, const MonitorDecision& de
     if (reserved_monitor == monitor.id) {
       refusal.blockers.push_back({monitor.name,
                                   std::string(get_node_state_name(NodeState::kMaintenance)), 0,
-                                  "wait until the roll has restarted the monitor"});
+                                  "wait for its roll, or restart it if that roll has ended"});
     } else if (node == ids.end()) {
       refusal.blockers.push_back({monitor.name, std::string(get_node_state_name(NodeState::kDown)),
                                   0, "restart the monitor"});

@@ -253,8 +253,8 @@ TEST_P(MonitorRecoveryTest, NodeThatMissedItJoinsWhileTheOldMonitorsAreFrozen) {
   const Epoch epoch = recover_from_backup().value().epoch;
   const NodeId id = find_node_by_name(cluster_.get_map(), node.name).value();
   cluster_.start_machine(node);
-  EXPECT_TRUE(
-      cluster_.wait_until([&] { return cluster_.get_map().get_node(id).start_epoch > epoch; }, 30s));
+  EXPECT_TRUE(cluster_.wait_until(
+      [&] { return cluster_.get_map().get_node(id).start_epoch > epoch; }, 30s));
   cut_power(old_monitors);
 }
 
