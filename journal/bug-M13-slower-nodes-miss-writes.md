@@ -44,13 +44,13 @@ loops on one of them, and logged each node's counters at every heartbeat. An ite
 | Cause | Fix |
 |---|---|
 | Under load all root hashes differ. Each owner pulled 256 groups from 10 peers, 16 at a time, and each pull listed up to 17 s of writes | A barrier covers 7 synced owners, as a sync does, so fast nodes need no slow one. Equal [fenced hashes](../docs/protocol.md#fenced-hashes) share one pull. 128 groups pull at once, with a timeout of 5 s |
-| The map overtook the node's queue, so each fence rejected about 2,500 requests, many of writes that the others had already saved | The owner stores the piece of a rejected stage |
+| The map overtook the node's queue, so each fence rejected about 2,500 requests, many of writes that the others had already saved | None; see the failed attempts |
 | Those pieces were repaired as background work, about 100 per second. After 5 s a slot was unavailable, and the leader repeated the barrier, which fenced again | The repairs of a barrier owner take no turn in its scheduler |
 
 Seven sources are safe because a saved write, and the stage of every committed one, is on 10 owners, and a version that was read is on 8.
 
 Both cases of `SharedCpuTest` pause two nodes alternately. Before the fix their leases took 12.7 s and over 15 s, and afterwards 2.5 and 6.6 s.
-`FencedOwnerTest` covers the rejected stage. No test isolates the third fix. 480 new random seeds passed, which check the pieces at every grant.
+No test isolates the last fix. 480 new random seeds passed, which check the pieces at every grant.
 
 The cost is one appended field, and repairs that compete with clients while a barrier lasts. A node of 0.2.0 sends no fenced hash, and its root hash is used.
 
@@ -59,7 +59,9 @@ The cost is one appended field, and repairs that compete with clients while a ba
 - We first filtered the hashes by a timestamp, and polled until all 10 peers agreed. The slow nodes really lack the writes that the fence rejects, so they never agreed,
   and every node still depended on them.
 - The first simulations never gave the refusal. With few gateways and an even latency, the owners pass through the same hashes, and the exchange settles everything.
-- Storing every rejected stage wrote the pieces of repeated requests twice, which `FencedLoadTest` caught.
+- We let an owner store the piece of a stage that the fence rejects. An independent model-run test found that this leaks overwritten versions until the
+  next checkpoint: the commit and the notice behind the stage are still rejected, so it stays staged, and the other owners pull it back. We undid it.
+  The times and runs after the fix in this file include it. A build with only the first fix got the original script's lease in 5.9 s, in one run.
 - We guessed that a fence delays a repair by its retry interval of 3 s, but no test showed that, so we dropped the change.
 
 ## Still open

@@ -146,8 +146,6 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& re
     return request.is_repeated ? confirm_write(store_, id, request.record) : std::nullopt;
   });
   const Result<ShardState*> shard = table_.check_fence(request.header);
-  if (has_error_code(shard, ErrorCode::kStaleEpoch) && !confirmed_state)
-    co_await store_fenced_stage(request);
   DODECA_CO_RETURN_IF_ERROR(shard);
   DODECA_CO_RETURN_IF_ERROR(validate_write_request(*connection_.get_map(), request));
   DODECA_CO_RETURN_IF_ERROR(check_write_allowed(*connection_.get_map(), request));
@@ -196,21 +194,6 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& re
   // A pull under a newer map may have run before this write became visible, and missed it.
   DODECA_CO_RETURN_IF_ERROR(table_.check_fence(request.header));
   co_return response;
-}
-
-// An owner that is behind its peers gets the new map before many writes that they have already
-// saved. Nobody sends those again, and decoding their pieces costs far more than storing them. The
-// effect is that of the writer's repetition under the new map, whose reply is lost.
-Task<> PieceService::store_fenced_stage(PutWriteRequest& request) {
-  const ShardId id = request.header.shard;
-  if (request.record.version || request.blocks.empty() || !table_.is_owner(id) ||
-      !validate_write_request(*connection_.get_map(), request) ||
-      !check_write_allowed(*connection_.get_map(), request)) {
-    co_return;
-  }
-  count_rare_path("owner stores a fenced stage");
-  std::ignore = co_await store_.put_write(id, std::move(request.record), std::move(request.blocks),
-                                          WritePriority::kClient);
 }
 
 Task<> PieceService::repair_for_writer(ShardId id, WriteRecord&& record,

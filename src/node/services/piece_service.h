@@ -20,7 +20,6 @@ class PieceService {
   Task<Result<bool>> pull_for_audit(const AuditRequest& request);
   // Sets has_pieces and repair_outcome of `response`.
   Task<> repair_for_writer(ShardId id, WriteRecord&& record, PutWriteResponse& response);
-  Task<> store_fenced_stage(PutWriteRequest& request);
 
   // The server keeps the request until the handler ends, so the frequent handlers take a reference:
   // under load, every byte of a suspended frame is a cache miss.

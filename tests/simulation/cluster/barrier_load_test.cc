@@ -1,6 +1,5 @@
 // Lease barriers while writes are in flight in every group.
 
-#include "cluster/group_route.h"
 #include "simulation/cluster/scripted_cluster.h"
 #include "simulation/cluster/write_load.h"
 #include "support/known_bug.h"
@@ -66,36 +65,6 @@ TEST_F(SharedCpuTest, LeaseIsGrantedOrTheHealthWarnsWithLongTimeSlices) {
   const RequestMaintenanceRequest request{{.racks = {"r10"}}, 10min};
   const MaintenanceResponse response = cluster_.call_leader(request).value();
   EXPECT_KNOWN_BUG("M13", has_warning || !response.refusal);
-}
-
-TEST(FencedOwnerTest, StoresThePieceOfARejectedStageButNoCommit) {
-  ScriptedCluster cluster({.group_count = 1});
-  ASSERT_TRUE(cluster.put_object("first", 800));
-  Machine& gateway = cluster.get_operator();
-  const ObjectKey key = cluster.make_key("late");
-  const GroupRoute route = make_route(*gateway.connection, key);
-  const WriteId id{std::uint64_t(gateway.process->get_wall_time().time_since_epoch() / 1us), 1};
-  const Buffer content(std::string(800, 'x'));
-  PutWriteRequest request{route.make_header(0),
-                          {id, route.map_epoch, key, {{id, content.size()}}},
-                          {encode_row(id, 0, content)[0]}};
-  const MachineList owners = cluster.list_owners(key);
-  const RequestMaintenanceRequest lease{{.nodes = {owners[1]->name}}, 10min};
-  ASSERT_FALSE(cluster.call_leader(lease).value().refusal);
-
-  for (int count = 0; count < 2; ++count) {
-    auto reply = gateway.connection->get_rpc_client().call(owners[0]->address, request, 1s);
-    bool is_rejected = false;
-    reply.set_callback([&](const Result<PutWriteResponse>& response) {
-      is_rejected = has_error_code(response, ErrorCode::kStaleEpoch);
-    });
-    ASSERT_TRUE(cluster.wait_until([&] { return is_rejected; }, 2s));
-    const auto write = owners[0]->node->get_store().find_write({route.group, 0}, id).value();
-    ASSERT_TRUE(write);
-    EXPECT_TRUE(write->has_pieces);
-    EXPECT_FALSE(write->record.version);
-    request.record.version = Version{.tag = {route.map_epoch, 1, id}};
-  }
 }
 
 }  // namespace
