@@ -61,16 +61,19 @@ TEST_F(HttpTest, RejectsMalformedRequestsAndCloses) {
 
 TEST_F(HttpTest, MutatedRequestsNeverStoreOtherBytes) {
   put_object("a", "content");
-  const std::string original = format_request(
-      {"PUT",
-       "/bucket/a?x-id=PutObject",
-       {{"transfer-encoding", "chunked"},
-        {"x-amz-content-sha256", "STREAMING-UNSIGNED-PAYLOAD-TRAILER"},
-        {"x-amz-trailer", "x-amz-checksum-crc32"}},
-       "c\r\n7\r\ncontent\r\n\r\n24\r\n0\r\nx-amz-checksum-crc32:/sUwqQ==\r\n\r\n\r\n0\r\n\r\n"});
-  ASSERT_EQ(send_raw(original).get_outcome(), "200");
+  const Request request{
+      "PUT",
+      "/bucket/a?x-id=PutObject",
+      {{"transfer-encoding", "chunked"},
+       {"x-amz-content-sha256", "STREAMING-UNSIGNED-PAYLOAD-TRAILER"},
+       {"x-amz-trailer", "x-amz-checksum-crc32"}},
+      "c\r\n7\r\ncontent\r\n\r\n24\r\n0\r\nx-amz-checksum-crc32:/sUwqQ==\r\n\r\n\r\n0\r\n\r\n"};
+  ASSERT_EQ(send_raw(format_request(request)).get_outcome(), "200");
   Random random(7);
+  int commit_count = 0;
   for (int iteration = 0; iteration < 3000; ++iteration) {
+    // With an old date, the gateway would wait for the close, and no request would commit.
+    const std::string original = format_request(request);
     std::string bytes = original;
     for (int count = random.draw_between(1, 3); count > 0; --count) {
       const std::string replacement = random.draw_bool(0.5)
@@ -85,7 +88,9 @@ TEST_F(HttpTest, MutatedRequestsNeverStoreOtherBytes) {
     const Response response = connection.read_response();
     ASSERT_THAT(response.get_outcome(), testing::MatchesRegex("200|4.. .*|501 .*")) << bytes;
     ASSERT_EQ(get_content("a"), "content") << bytes;
+    commit_count += response.status == 200 ? 1 : 0;
   }
+  EXPECT_GT(commit_count, 50);
 }
 
 TEST_F(HttpTest, SendsContinueForEmptyAndNonEmptyBodies) {
