@@ -33,6 +33,7 @@ class HttpConnection : private HttpExchange {
   Task<HttpResult<Buffer>> read_next() override;
   Address get_remote_address() const override { return stream_->get_remote_address(); }
   Duration get_hang_up_age() const override { return stream_->get_hang_up_age(); }
+  bool detect_hang_up() override { return stream_->detect_hang_up(); }
   Duration choose_hang_up_delay(std::optional<Duration> arrival_age) override;
   void set_replaceable(bool is_replaceable) override { is_processing_request_ = !is_replaceable; }
   Task<Status> send_early_response(const HttpResponse& start, std::string_view padding) override;

@@ -98,8 +98,9 @@ class RequestBody {
 class HttpExchange : public RequestBody {
  public:
   virtual Address get_remote_address() const = 0;
-  // See Stream::get_hang_up_age.
+  // See the functions of Stream.
   virtual Duration get_hang_up_age() const = 0;
+  virtual bool detect_hang_up() = 0;
   // How long the FIN of a client that has timed out may follow the request's last byte; zero if the
   // request cannot be a retransmission. `arrival_age` is that of its header, by the client's clock.
   virtual Duration choose_hang_up_delay(std::optional<Duration> arrival_age) = 0;

@@ -25,6 +25,9 @@ class Stream {
   virtual Task<Result<Buffer>> read_into(const Buffer& /*destination*/, TimePoint deadline) {
     return read(deadline);
   }
+  // Returns bytes that have arrived, even if the event loop has not reported them yet. Returns an
+  // empty buffer instead of waiting or failing, and always if the stream is no transport of TLS.
+  virtual Buffer read_available_bytes() { return {}; }
   // Completes when the transport has accepted all of `data`. After an error or a cancellation the
   // stream is unusable.
   virtual Task<Status> write(BufferChain data, TimePoint deadline) = 0;
@@ -35,8 +38,11 @@ class Stream {
   virtual Address get_remote_address() const = 0;
   // How many retransmission timeouts have expired in a row. Each one doubles the next.
   virtual int count_retransmission_timeouts() const { return 0; }
-  // If the peer has closed its output, returns the time since its last bytes arrived; else zero.
+  // After the peer's FIN or reset, returns the time since its last bytes arrived; else zero.
   virtual Duration get_hang_up_age() const { return {}; }
+  // Whether the peer has closed its output in any way. A TLS alert may precede the FIN by any time,
+  // so the stream may buffer input for the next read to find one. Requires: no read is pending.
+  virtual bool detect_hang_up() { return get_hang_up_age() > Duration(); }
   // After a retransmission timeout, the peer's FIN waits for the acknowledgement of its data.
   // Returns how long that can take.
   virtual Duration get_hang_up_delay() const { return {}; }

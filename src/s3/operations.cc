@@ -29,7 +29,9 @@ ChangeOrigin OperationContext::get_origin() const {
 
 S3Status OperationContext::check_client_waits() const {
   if (is_read_method(request.http.method)) return {};
-  if (exchange.get_hang_up_age() <= (is_request_complete ? 0s : kHalfCloseTimeout)) return {};
+  const bool has_hung_up = is_request_complete ? exchange.detect_hang_up()
+                                               : exchange.get_hang_up_age() > kHalfCloseTimeout;
+  if (!has_hung_up) return {};
   return make_s3_error(kRequestTimeout, "the client closed the connection before the response");
 }
 

@@ -10,25 +10,28 @@ import pytest
 
 from harness.cluster import wait_until
 from support.firewall import Firewall
+from support.half_close import HalfClosingClient
 from support.objects import KIB
-from support.observed_cluster import ClusterFactory, ObservedCluster
-from support.s3_client import HttpClient
+from support.observed_cluster import ClusterFactory
 
 RETRANSMISSION_COUNT_OFFSET = 2  # In struct tcp_info.
 CLIENT_TIMEOUT_SECONDS = 0.5
 
+pytestmark = pytest.mark.parametrize("flags", [[], ["--https"]], ids=["http", "https"])
+
 
 @pytest.mark.parametrize("is_copy", [True, False])
 def test_write_that_a_partition_has_delayed_does_not_begin(
-    firewall: Firewall, cluster: ObservedCluster, is_copy: bool
+    firewall: Firewall, start_cluster: ClusterFactory, flags: list[str], is_copy: bool
 ) -> None:
+    cluster = start_cluster(*flags)
     objects = cluster.create_objects()
     objects.put_object("source", KIB)
     objects.put_object("destination", 2 * KIB)
-    client = HttpClient(cluster.read_description())
+    client = HalfClosingClient(cluster.read_description())
     for _ in range(20):  # The gateway's kernel then delays its acknowledgements.
         assert client.send_request("HEAD", f"/{objects.bucket}/source").status == 200
-    connection = client.connection.sock
+    connection = client.transport
     firewall.drop_packets({connection.getsockname()[0]}, cluster.get_hosts("gateway"))
     headers = {"x-amz-copy-source": f"{objects.bucket}/source"} if is_copy else {}
     body = b"" if is_copy else b"older"
@@ -39,29 +42,29 @@ def test_write_that_a_partition_has_delayed_does_not_begin(
         return int(info[RETRANSMISSION_COUNT_OFFSET])
 
     wait_until(count_retransmissions, "the request has had a retransmission timeout")
-    connection.shutdown(socket.SHUT_WR)
+    client.close_output()
     firewall.heal_partitions()
     assert client.connection.getresponse().status == 400
     objects.verify_objects()
 
 
 def test_write_that_waits_for_the_nodes_ends_with_its_client(
-    firewall: Firewall, start_cluster: ClusterFactory
+    firewall: Firewall, start_cluster: ClusterFactory, flags: list[str]
 ) -> None:
-    cluster = start_cluster("--gateways=2")
+    cluster = start_cluster("--gateways=2", *flags)
     objects = cluster.create_objects()
     requests = {"overwritten": ("PUT", b"older"), "deleted": ("DELETE", b"")}
-    clients = {key: HttpClient(cluster.read_description(), 1) for key in requests}
+    clients = {key: HalfClosingClient(cluster.read_description(), 1) for key in requests}
     for key, client in clients.items():
         assert client.send_request("PUT", f"/{objects.bucket}/{key}", b"first").status == 200
-    gateway_host = clients["deleted"].connection.sock.getpeername()[0]
+    gateway_host = clients["deleted"].transport.getpeername()[0]
     firewall.partition_hosts({gateway_host}, cluster.get_hosts("node"))
     for key, (method, body) in requests.items():
         clients[key].start_request(method, f"/{objects.bucket}/{key}", body)
-    sockets = [client.connection.sock for client in clients.values()]
+    sockets = [client.transport for client in clients.values()]
     select.select(sockets, [], [], CLIENT_TIMEOUT_SECONDS)
-    for connection in sockets:
-        connection.shutdown(socket.SHUT_WR)
+    for client in clients.values():
+        client.close_output()
 
     for key in requests:
         objects.put_object(key, KIB)
@@ -72,12 +75,12 @@ def test_write_that_waits_for_the_nodes_ends_with_its_client(
 
 
 def test_put_that_a_paused_gateway_has_received_does_not_undo_a_later_one(
-    start_cluster: ClusterFactory,
+    start_cluster: ClusterFactory, flags: list[str]
 ) -> None:
-    cluster = start_cluster("--gateways=2", "--no-gateway-cache")
+    cluster = start_cluster("--gateways=2", "--no-gateway-cache", *flags)
     objects = cluster.create_objects()
     objects.put_object("key", KIB)
-    client = HttpClient(cluster.read_description(), gateway_index=1)
+    client = HalfClosingClient(cluster.read_description(), gateway_index=1)
     assert client.send_request("HEAD", f"/{objects.bucket}/key").status == 200
     process_id = cluster.get_process("gw2")["pid"]
     os.kill(process_id, signal.SIGSTOP)
@@ -88,7 +91,7 @@ def test_put_that_a_paused_gateway_has_received_does_not_undo_a_later_one(
             "every thread of gw2 has stopped",
         )
         client.start_request("PUT", f"/{objects.bucket}/key", b"older")
-        client.connection.sock.shutdown(socket.SHUT_WR)
+        client.close_output()
         objects.put_object("key", 2 * KIB)
     finally:
         os.kill(process_id, signal.SIGCONT)

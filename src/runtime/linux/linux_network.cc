@@ -114,6 +114,11 @@ class TcpStream final : public Stream {
   Task<Result<Buffer>> read_into(const Buffer& destination, TimePoint deadline) override {
     return receive_bytes(destination, deadline);
   }
+  Buffer read_available_bytes() override {
+    const std::span<char> space = context_.receive_buffer.get_free_space();
+    const ssize_t size = recv(socket_.get(), space.data(), space.size(), 0);
+    return size > 0 ? context_.receive_buffer.take_bytes(size) : Buffer();
+  }
 
   Task<Status> write(BufferChain data, TimePoint deadline) override {
     for (std::span<const Buffer> remainder = data; !remainder.empty();) {

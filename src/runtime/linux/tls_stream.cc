@@ -16,6 +16,8 @@ namespace {
 constexpr std::size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
 // Bounds the ciphertext that a write holds in memory.
 constexpr std::size_t kRecordsPerWrite = 16;
+// Bounds the pipelined input that detect_hang_up buffers, as the receive window does for a FIN.
+constexpr std::size_t kMaxReadAheadSize = 256 << 10;
 
 // What the OpenSSL callbacks of one connection use. OpenSSL itself performs no I/O.
 struct CallbackState {
@@ -114,10 +116,11 @@ class TlsStream final : public Stream {
 
   Task<Result<Buffer>> read(TimePoint deadline) override {
     DODECA_CO_RETURN_IF_ERROR(co_await complete_handshake(deadline));
+    if (!unread_plaintext_.empty()) co_return Buffer(std::exchange(unread_plaintext_, {}));
+    DODECA_CO_RETURN_IF_ERROR(read_ahead_status_);
     while (true) {
       Result<Buffer> plaintext = decrypt_input();
-      if (!plaintext || !plaintext->empty()) co_return plaintext;
-      if ((SSL_get_shutdown(ssl_.get()) & SSL_RECEIVED_SHUTDOWN) != 0) co_return Buffer();
+      if (!plaintext || !plaintext->empty() || has_received_shutdown()) co_return plaintext;
       Result<Buffer> ciphertext = co_await transport_->read(deadline);
       if (!ciphertext || ciphertext->empty()) co_return ciphertext;
       state_.input = std::move(*ciphertext);
@@ -152,6 +155,11 @@ class TlsStream final : public Stream {
     return transport_->count_retransmission_timeouts();
   }
   Duration get_hang_up_age() const override { return transport_->get_hang_up_age(); }
+  bool detect_hang_up() override {
+    if (transport_->detect_hang_up()) return true;
+    if (is_established_ && read_ahead_status_) read_ahead_status_ = decrypt_available_input();
+    return !read_ahead_status_ || has_received_shutdown();
+  }
   Duration get_hang_up_delay() const override { return transport_->get_hang_up_delay(); }
   bool has_unsent_bytes() const override { return transport_->has_unsent_bytes(); }
 
@@ -220,6 +228,25 @@ class TlsStream final : public Stream {
     return total_size == 0 ? Buffer() : receive_buffer_.take_bytes(total_size);
   }
 
+  // Appends to `unread_plaintext_`.
+  Status decrypt_available_input() {
+    for (std::size_t size = unread_plaintext_.size(); !has_received_shutdown();) {
+      const Result<Buffer> plaintext = decrypt_input();
+      DODECA_RETURN_IF_ERROR(plaintext);
+      unread_plaintext_ += plaintext->get_view();
+      if (!plaintext->empty()) continue;
+      if (size >= kMaxReadAheadSize) break;
+      state_.input = transport_->read_available_bytes();
+      if (state_.input.empty()) break;
+      size += state_.input.size();
+    }
+    return {};
+  }
+
+  bool has_received_shutdown() const {
+    return (SSL_get_shutdown(ssl_.get()) & SSL_RECEIVED_SHUTDOWN) != 0;
+  }
+
   // Clears `record`.
   Status encrypt_record(std::string& record) {
     if (record.empty()) return {};
@@ -251,6 +278,8 @@ class TlsStream final : public Stream {
   bool uses_preshared_key_;
   CallbackState state_;
   std::unique_ptr<SSL, decltype(&SSL_free)> ssl_{nullptr, SSL_free};
+  std::string unread_plaintext_;
+  Status read_ahead_status_;            // An error follows `unread_plaintext_`.
   std::uint64_t key_record_count_ = 0;  // Sent with the present key.
   bool is_established_ = false;
   bool is_handshaking_ = false;

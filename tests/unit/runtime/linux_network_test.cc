@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <openssl/ssl.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 
@@ -88,6 +89,13 @@ class LinuxNetworkTest : public testing::Test {
   }
   Status write_text(Stream& stream, const std::string& text) {
     return runtime_->run_task(stream.write({Buffer(text)}, get_deadline()));
+  }
+  // Does not run the event loop, like a process that has just resumed.
+  bool wait_for_hang_up(Stream& stream) {
+    const auto deadline = std::chrono::steady_clock::now() + kTimeout;
+    while (!stream.detect_hang_up() && std::chrono::steady_clock::now() < deadline) {
+    }
+    return stream.detect_hang_up();
   }
   TimePoint get_deadline(Duration timeout = kTimeout) { return runtime_->get_time() + timeout; }
 
@@ -217,6 +225,89 @@ TEST_P(LinuxStreamTest, WriteToClosedPeerFailsWithoutSignal) {
   while (status) status = write_text(*client_, "data");
   EXPECT_TRUE(has_error_code(status, ErrorCode::kUnavailable));
   EXPECT_FALSE(write_text(*client_, "data"));
+}
+
+TEST_P(LinuxStreamTest, DetectsAFinBehindUnreadBytes) {
+  complete_handshake();
+  ASSERT_TRUE(write_text(*client_, "unread"));
+  EXPECT_FALSE(server_->detect_hang_up());
+  client_->close_output();
+  EXPECT_TRUE(wait_for_hang_up(*server_));
+  EXPECT_EQ(runtime_->run_task(receive_all(*server_)).value(), "unread");
+}
+
+// The client is OpenSSL itself, because a TLS stream sends no close_notify.
+class TlsAlertTest : public LinuxNetworkTest {
+ protected:
+  void SetUp() override {
+    open_streams("", "key");
+    SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+    SSL_set_psk_client_callback(ssl_.get(), get_key);
+    scope_.spawn(discard_result(server_->read(get_deadline())));
+    while (SSL_connect(ssl_.get()) != 1) {
+      ASSERT_TRUE(write_text(*client_, take_ciphertext()));
+      const Buffer bytes = runtime_->run_task(client_->read(get_deadline())).value();
+      ASSERT_GT(BIO_write(SSL_get_rbio(ssl_.get()), bytes.data(), std::ssize(bytes)), 0);
+    }
+    ASSERT_TRUE(write_text(*client_, encrypt_text("request")));
+    runtime_->run_task(scope_.join_all());
+  }
+  static unsigned get_key(SSL* /*ssl*/, const char* /*hint*/, char* identity, unsigned capacity,
+                          std::uint8_t* key, unsigned /*key_capacity*/) {
+    OPENSSL_strlcpy(identity, "dodeca", capacity);
+    SHA256(reinterpret_cast<const std::uint8_t*>("key"), 3, key);
+    return SHA256_DIGEST_LENGTH;
+  }
+  std::string take_ciphertext() {
+    std::string bytes(BIO_ctrl_pending(SSL_get_wbio(ssl_.get())), 0);
+    BIO_read(SSL_get_wbio(ssl_.get()), bytes.data(), std::ssize(bytes));
+    return bytes;
+  }
+  std::string encrypt_text(const std::string& text) {
+    SSL_write(ssl_.get(), text.data(), std::ssize(text));
+    return take_ciphertext();
+  }
+  std::string encrypt_close_notify() {
+    SSL_shutdown(ssl_.get());
+    return take_ciphertext();
+  }
+
+  std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context_{SSL_CTX_new(TLS_client_method()),
+                                                             SSL_CTX_free};
+  std::unique_ptr<SSL, decltype(&SSL_free)> ssl_{SSL_new(context_.get()), SSL_free};
+};
+
+TEST_F(TlsAlertTest, CloseNotifyWithoutAFinIsAHangUp) {
+  const std::string record = encrypt_text("pipelined");
+  ASSERT_TRUE(write_text(*client_, record.substr(0, 10)));
+  EXPECT_FALSE(server_->detect_hang_up());
+  ASSERT_TRUE(write_text(*client_, record.substr(10)));
+  EXPECT_FALSE(server_->detect_hang_up());
+  ASSERT_TRUE(write_text(*client_, encrypt_close_notify()));
+  ASSERT_TRUE(wait_for_hang_up(*server_));
+  EXPECT_EQ(runtime_->run_task(receive_all(*server_)).value(), "pipelined");
+  EXPECT_TRUE(write_text(*server_, "response"));
+}
+
+TEST_F(TlsAlertTest, InvalidRecordIsAHangUpAndFailsTheNextRead) {
+  std::string record = encrypt_text("pipelined");
+  record.back() ^= 1;
+  ASSERT_TRUE(write_text(*client_, record));
+  ASSERT_TRUE(wait_for_hang_up(*server_));
+  EXPECT_TRUE(
+      has_error_code(runtime_->run_task(server_->read(get_deadline())), ErrorCode::kUnavailable));
+}
+
+TEST_F(TlsAlertTest, SearchForAnAlertBuffersABoundedSizeAndKeepsAllBytes) {
+  const std::string content = Random(1).draw_bytes(2 << 20);
+  const Buffer records(encrypt_text(content));
+  scope_.spawn(
+      discard_result(client_->write({records, Buffer(encrypt_close_notify())}, kNoDeadline)));
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_FALSE(server_->detect_hang_up());
+    runtime_->run_task(runtime_->sleep_for(1ms));
+  }
+  runtime_->run_task(expect_content(*server_, content));
 }
 
 TEST_F(LinuxNetworkTest, TlsRejectsWrongKey) {
