@@ -218,6 +218,13 @@ Report make_lease_list_report(const LeaseListResponse& response) {
                    {"leases", convert_list_to_json(response.leases, convert_lease)}}};
 }
 
+void add_monitor_reservation(Report& report, const LeaseListResponse& response) {
+  report.json["monitor_reservation"] = convert_to_json(response.monitor_reservation);
+  if (!response.monitor_reservation) return;
+  report.add_line("Reserved: {}.", format_reservation(*response.monitor_reservation,
+                                                      std::chrono::system_clock::now()));
+}
+
 Result<Report> run_extend(AdminClient& client, const Arguments& arguments) {
   const Result<NodeSelector> selector = get_selector(client, arguments, was_leased_with_node);
   DODECA_RETURN_IF_ERROR(selector);
@@ -309,6 +316,7 @@ Result<Report> run_release(AdminClient& client, const Arguments& arguments) {
     report.add_line("Still leased by another holder or a running roll: {}.",
                     format_names(kept_nodes));
   }
+  add_monitor_reservation(report, *response);
   std::vector<std::string> down_nodes;
   for (const LeaseStatus& lease : response->leases) {
     if (!lease.is_up) down_nodes.push_back(lease.node);
@@ -324,6 +332,7 @@ Result<Report> run_list(AdminClient& client, const Arguments& /*arguments*/) {
   DODECA_RETURN_IF_ERROR(response);
   Report report = make_lease_list_report(*response);
   if (response->leases.empty()) report.add_line("No node has a lease.");
+  add_monitor_reservation(report, *response);
   add_lease_table(report, response->leases);
   report.json["queue"] = Json::array();
   TableRows rows;

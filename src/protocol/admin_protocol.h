@@ -86,6 +86,12 @@ struct MonitorStatus {
   std::string version;  // Not set by the leader; see ProbeResponse.
 };
 
+// The monitor that a roll has reserved. Lease requests count it as unavailable.
+struct MonitorReservationStatus {
+  std::string monitor;
+  std::optional<WallTime> expiry_time;  // Empty while the roll renews it.
+};
+
 struct GatewayStatus {
   std::string name;
   std::string version;
@@ -168,6 +174,7 @@ struct ClusterStatus {
   std::uint64_t raw_reclaimable_bytes = 0;  // A part of raw_used_bytes.
   std::optional<UsableCapacity> usable;     // Empty from a leader of release 0.1.
   std::uint64_t lost_object_count = 0;      // A lower bound.
+  std::optional<MonitorReservationStatus> monitor_reservation;
 };
 
 struct GetStatusRequest {
@@ -326,6 +333,7 @@ struct LeaseListResponse {
   Epoch epoch = 0;
   std::vector<LeaseStatus> leases;         // By node name.
   std::vector<QueuedRequestStatus> queue;  // Only for ListMaintenanceRequest. In order of arrival.
+  std::optional<MonitorReservationStatus> monitor_reservation;  // Empty for an extension.
 };
 
 // Makes the leases of the selected nodes, which must all have a granted one, end `duration` from

@@ -41,6 +41,13 @@ Json convert_to_json(const RebalanceStatus& rebalance) {
           {"destination_racks", rebalance.destination_racks}};
 }
 
+Json convert_to_json(const std::optional<MonitorReservationStatus>& reservation) {
+  if (!reservation) return nullptr;
+  const std::optional<WallTime>& expiry_time = reservation->expiry_time;
+  return {{"monitor", reservation->monitor},
+          {"expiry_time", expiry_time ? Json(format_timestamp(*expiry_time)) : Json()}};
+}
+
 Json convert_to_seconds(std::optional<Duration> duration) {
   return duration ? Json(convert_to_float_seconds(*duration)) : Json();
 }
@@ -96,6 +103,16 @@ std::string format_action(const Blocker& blocker) {
   }
   if (notes.empty()) return blocker.action;
   return fmt::format("{} ({})", blocker.action, fmt::join(notes, "; "));
+}
+
+std::string format_reservation(const MonitorReservationStatus& reservation, WallTime now) {
+  if (!reservation.expiry_time) {
+    return fmt::format("{} by a roll, so leases count it as unavailable", reservation.monitor);
+  }
+  return fmt::format(
+      "{} by an ended roll, so leases count it as unavailable until it restarts, the roll is "
+      "repeated, or {}",
+      reservation.monitor, format_time_of_day(*reservation.expiry_time, now));
 }
 
 std::string format_blockers(const Refusal& refusal) {

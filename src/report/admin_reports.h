@@ -9,6 +9,7 @@ namespace dodeca {
 
 Json convert_to_json(const Transition& transition);
 Json convert_to_json(const RebalanceStatus& rebalance);
+Json convert_to_json(const std::optional<MonitorReservationStatus>& reservation);
 Json convert_to_seconds(std::optional<Duration> duration);
 
 template <class T>
@@ -22,6 +23,8 @@ std::string format_transition(const Transition& transition, WallTime now);
 std::string format_throttle(std::uint64_t bytes_per_second);
 // Returns one line, such as "running to r13: 148GiB/400GiB (37%), ...".
 std::string format_rebalance(const RebalanceStatus& rebalance);
+// Returns one line with the monitor, the effect of its reservation and what ends it.
+std::string format_reservation(const MonitorReservationStatus& reservation, WallTime now);
 
 // Returns one line, such as "r07n12 is down (marked out and rebuilt at 14:26:00)".
 std::string format_blockers(const Refusal& refusal);

@@ -86,6 +86,7 @@ Json convert_to_json(const ClusterStatus& status) {
             {"in_quorum", count_monitors_in_quorum(status)},
             {"total", status.monitors.size()},
             {"members", convert_list_to_json(status.monitors, convert_monitor)}}},
+          {"monitor_reservation", convert_to_json(status.monitor_reservation)},
           {"nodes", convert_list_to_json(status.nodes, convert_node)},
           {"gateways", convert_list_to_json(status.gateways, convert_gateway)},
           {"capacity",

@@ -153,6 +153,9 @@ Report make_status_report(const ClusterStatus& status) {
   report.add_line("Monitors   {}/{} in quorum, leader {}, map version {} at {} UTC",
                   count_monitors_in_quorum(status), status.monitors.size(), get_leader_name(status),
                   status.epoch, format_time_of_day(status.time, status.time));
+  if (status.monitor_reservation) {
+    report.add_line("Reserved   {}", format_reservation(*status.monitor_reservation, status.time));
+  }
   report.add_line("Nodes      {0}/{3} up, {1}/{3} in, {2} in maintenance",
                   count_nodes(&NodeStatus::is_up), count_nodes(&NodeStatus::is_in),
                   count_nodes(&NodeStatus::is_leased), status.nodes.size());

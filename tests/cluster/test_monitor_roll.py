@@ -74,3 +74,25 @@ def test_roll_begins_with_the_monitor_that_a_failed_roll_has_reserved(
     flags = ("--monitor-exec=true", "--no-restart", "--timeout=40s")
     report = cluster.query_json(*ROLL, *hosts, *flags)
     assert len(report["finished_monitors"]) == 3
+
+
+def test_tools_show_the_reservation_of_a_failed_roll(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(*CLUSTER_FLAGS)
+    result = cluster.run_command(*ROLL, "--host=mon1", "--monitor-exec=false", check=False)
+    assert result.returncode == EXIT_FAILURE
+    commands = [("status",), ("maintenance", "list"), ("maintenance", "release", "--rack=r01")]
+    for command in commands:
+        assert cluster.query_json(*command)["monitor_reservation"]["monitor"] == "mon1"
+
+    cluster.wait_for_status(
+        lambda status: status["monitor_reservation"]["expiry_time"], "the renewals have ended"
+    )
+    for command in commands:
+        assert "mon1 by an ended roll" in cluster.run_command(*command).stdout
+
+    restart_processes(cluster, "mon1")
+    cluster.wait_for_status(
+        lambda status: status["monitor_reservation"] is None, "the reservation has ended"
+    )
+    for command in commands:
+        assert "Reserved" not in cluster.run_command(*command).stdout

@@ -102,8 +102,10 @@ class DashboardWriter {
         get_health_name(status_.health), status_.summary);
     for (const MonitorStatus& monitor : status_.monitors) {
       const char* note = monitor.is_leader ? " leader" : monitor.is_in_quorum ? "" : " down";
-      html_.add_markup("<span class='chip {}'>{}{}</span>", monitor.is_in_quorum ? "up" : "down",
-                       monitor.name, note);
+      const bool is_reserved =
+          status_.monitor_reservation && status_.monitor_reservation->monitor == monitor.name;
+      html_.add_markup("<span class='chip {}'>{}{}{}</span>", monitor.is_in_quorum ? "up" : "down",
+                       monitor.name, note, is_reserved ? " reserved" : "");
     }
     html_.add_markup(" map version {} at {} UTC</small></header>", status_.epoch,
                      format_time_of_day(status_.time, status_.time));

@@ -178,6 +178,7 @@ ClusterStatus Leader::make_status() const {
   status.clients = client_load_.get_load();
   status.client_latency_target = context_.get_settings().client_latency_target;
   status.rebuild_rate_percent = client_load_.get_rebuild_percent();
+  status.monitor_reservation = get_lease_queue().get_monitor_reservation().get_status();
   return status;
 }
 

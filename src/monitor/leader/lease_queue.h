@@ -20,6 +20,7 @@ class LeaseQueue {
   Task<Result<MaintenanceResponse>> request_leases(RequestMaintenanceRequest request);
   void renew_request(std::uint64_t renewal_id);
   MonitorReservation& get_monitor_reservation() { return monitor_reservation_; }
+  const MonitorReservation& get_monitor_reservation() const { return monitor_reservation_; }
   std::optional<MonitorId> get_reserved_monitor() const {
     return monitor_reservation_.get_monitor();
   }

@@ -4,6 +4,8 @@ namespace dodeca {
 namespace {
 
 constexpr Duration kExpiryInterval = 1s;
+// The duration of a request has no bound, and must not overflow a WallTime.
+constexpr Duration kMaxReportedDuration = std::chrono::years(100);
 
 }  // namespace
 
@@ -15,6 +17,25 @@ std::optional<ReservedMonitor> MonitorReservation::get_reservation() const {
 std::optional<MonitorId> MonitorReservation::get_monitor() const {
   const std::optional<ReservedMonitor> reservation = get_reservation();
   return reservation ? std::optional(reservation->id) : std::nullopt;
+}
+
+std::optional<MonitorReservationStatus> MonitorReservation::get_status() const {
+  const std::optional<ReservedMonitor> reservation = get_reservation();
+  const MonitorInfo* monitor = reservation ? find_monitor(reservation->id) : nullptr;
+  if (monitor == nullptr) return std::nullopt;
+  MonitorReservationStatus status{monitor->name};
+  if (const Duration elapsed = get_time_since_renewal(); elapsed >= kRenewalTimeout) {
+    status.expiry_time =
+        context_.runtime.get_wall_time() +
+        std::min(std::max(reservation->duration, elapsed) - elapsed, kMaxReportedDuration);
+  }
+  return status;
+}
+
+const MonitorInfo* MonitorReservation::find_monitor(MonitorId id) const {
+  const std::vector<MonitorInfo>& monitors = context_.map.header.monitors;
+  const auto monitor = std::ranges::find(monitors, id, &MonitorInfo::id);
+  return monitor == monitors.end() ? nullptr : &*monitor;
 }
 
 Duration MonitorReservation::get_time_since_renewal() const {
@@ -67,10 +88,8 @@ Task<Status> MonitorReservation::update_reservation(RenewMaintenanceRequest requ
 
 Task<bool> MonitorReservation::is_restart_pending(RpcClient& client,
                                                   ReservedMonitor reservation) const {
-  const std::vector<MonitorInfo>& monitors = context_.map.header.monitors;
-  const auto monitor = std::ranges::find(monitors, reservation.id, &MonitorInfo::id);
-  if (monitor == monitors.end() || get_time_since_renewal() >= reservation.duration)
-    co_return false;
+  const MonitorInfo* monitor = find_monitor(reservation.id);
+  if (monitor == nullptr || get_time_since_renewal() >= reservation.duration) co_return false;
   const Result<ProbeResponse> reply =
       co_await client.call(monitor->address, ProbeRequest{}, kExpiryInterval);
   co_return !reply || !reply->is_recovered || reply->start_time <= reservation.previous_start_time;

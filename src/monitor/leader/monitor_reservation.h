@@ -25,9 +25,11 @@ class MonitorReservation {
   // its duration.
   Task<> run_expiry(RpcClient& client);
   std::optional<MonitorId> get_monitor() const;
+  std::optional<MonitorReservationStatus> get_status() const;
 
  private:
   std::optional<ReservedMonitor> get_reservation() const;
+  const MonitorInfo* find_monitor(MonitorId id) const;
   Duration get_time_since_renewal() const;
   // Requires: a permit of update_mutex_.
   Task<Status> store_reservation(std::optional<ReservedMonitor> reservation);

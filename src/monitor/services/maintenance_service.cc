@@ -55,15 +55,16 @@ Task<Result<LeaseListResponse>> MaintenanceService::handle_request(
       co_await context_.commit_command(command::ReleaseLeases{nodes}, request.origin);
   DODECA_CO_RETURN_IF_ERROR(epoch);
   log_info("released the leases of nodes {}", format_names(get_node_names(context_.map, nodes)));
-  co_return LeaseListResponse{*epoch, std::move(leases)};
+  co_return LeaseListResponse{
+      *epoch, std::move(leases), {}, queue_.get_monitor_reservation().get_status()};
 }
 
 Task<Result<LeaseListResponse>> MaintenanceService::handle_request(
     ListMaintenanceRequest /*request*/) {
   const auto ids = get_node_ids(context_.map);
-  co_return LeaseListResponse{context_.map.epoch,
-                              make_lease_statuses(context_, {ids.begin(), ids.end()}),
-                              queue_.list_waiting_requests()};
+  co_return LeaseListResponse{
+      context_.map.epoch, make_lease_statuses(context_, {ids.begin(), ids.end()}),
+      queue_.list_waiting_requests(), queue_.get_monitor_reservation().get_status()};
 }
 
 Task<Result<GetNodeProgressRequest::Response>> MaintenanceService::handle_request(

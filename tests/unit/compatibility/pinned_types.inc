@@ -46,7 +46,7 @@ PIN_STRUCT(ClusterStatus, 19, 20, value.epoch, value.time, value.health, value.s
     value.raw_capacity_bytes, value.group_count, value.group_count_by_available_pieces,
     value.rebalance, value.rebuilding_slot_count, value.traffic, value.clients,
     value.client_latency_target, value.rebuild_rate_percent, value.gateways, value.feature_version,
-    value.raw_reclaimable_bytes, value.usable, value.lost_object_count)
+    value.raw_reclaimable_bytes, value.usable, value.lost_object_count, value.monitor_reservation)
 PIN_STRUCT(CommandBatch, 3, 4, value.time, value.commands, value.origin,
     value.initial_feature_version, value.segment_id)
 PIN_STRUCT(ControlRebalanceRequest, 2, 2, value.action, value.origin)
@@ -130,7 +130,8 @@ PIN_STRUCT(KeyStatus, 4, 4, value.access_key, value.description, value.creation_
 PIN_STRUCT(LatencyHistogram, 2, 2, value.counts, value.total_microseconds)
 PIN_STRUCT(Lease, 6, 8, value.state, value.epoch, value.duration, value.expiry_time, value.reason,
     value.covers_rack, value.is_process_only, value.holder)
-PIN_STRUCT(LeaseListResponse, 3, 3, value.epoch, value.leases, value.queue)
+PIN_STRUCT(LeaseListResponse, 3, 3, value.epoch, value.leases, value.queue,
+    value.monitor_reservation)
 PIN_STRUCT(LeaseStatus, 10, 12, value.node, value.rack, value.state, value.reason,
     value.covers_rack, value.is_up, value.is_overrun, value.duration, value.expiry_time,
     value.rebuild_time, value.holder, value.is_process_only)
@@ -168,6 +169,7 @@ PIN_STRUCT(MapUpdate, 3, 4, value.snapshot, value.deltas, value.placement_id,
 PIN_STRUCT(MonitorChange, 2, 2, value.time, value.origin)
 PIN_STRUCT(MonitorIdentity, 2, 2, value.cluster_id, value.id)
 PIN_STRUCT(MonitorInfo, 5, 5, value.id, value.name, value.rack, value.address, value.is_voter)
+PIN_STRUCT(MonitorReservationStatus, kNew, kNew, value.monitor, value.expiry_time)
 PIN_STRUCT(MonitorState, 8, 9, value.map, value.node_records, value.traffic, value.rebalance,
     value.throttle_bytes_per_second, value.used_monitor_ids, value.events, value.monitor_change,
     value.renamed_monitor_racks, value.reserved_monitor)
