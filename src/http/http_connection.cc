@@ -198,7 +198,8 @@ Task<Status> HttpConnection::send_early_response(const HttpResponse& start,
 Task<bool> HttpConnection::finish_early_response(HttpResponse response) {
   if (is_stream_broken_) co_return false;
   const Buffer body = join_buffers(response.body).get_suffix(*std::exchange(early_body_size_, {}));
-  if (response.status >= 400 || body.size() > remaining_early_size_) {
+  if ((response.status >= 400 && !client_detects_error_documents) ||
+      body.size() > remaining_early_size_) {
     // Some clients accept any complete response, and others any complete document.
     const std::size_t size = std::min(body.get_view().rfind("</"), remaining_early_size_ - 1);
     std::ignore = co_await send_bytes({Buffer::copy_from(body.get_view().substr(0, size))});

@@ -112,6 +112,9 @@ class HttpExchange : public RequestBody {
   // before its last closing tag. Fails if the client has disconnected. Requires:
   // `start.content_length` exceeds the size of that body and of all padding.
   virtual Task<Status> send_early_response(const HttpResponse& start, std::string_view padding) = 0;
+
+  // If set, an error after send_early_response is complete, like a success.
+  bool client_detects_error_documents = false;
 };
 
 class HttpHandler {

@@ -1,5 +1,7 @@
 #include "s3/keep_alive.h"
 
+#include <boost/algorithm/string/predicate.hpp>
+
 #include "s3/cors.h"
 
 namespace dodeca::s3 {
@@ -28,10 +30,19 @@ HttpResponse make_response_start(OperationContext& context, std::size_t max_resu
   return response;
 }
 
+// botocore turns a 200 with an Error document into a 500, but version 1.26 not for DeleteObjects.
+// awscli 2.36, which contains it, exits 0 after a truncated response.
+bool can_detect_error_documents(const S3Request& request) {
+  const std::string_view user_agent = request.http.find_header("user-agent").value_or("");
+  return !request.key.empty() &&
+         (boost::contains(user_agent, "aws-cli/") || boost::icontains(user_agent, "botocore/"));
+}
+
 }  // namespace
 
 OperationTask run_with_keep_alive(OperationContext& context, OperationTask operation,
                                   std::size_t max_result_size) {
+  context.exchange.client_detects_error_documents = can_detect_error_documents(context.request);
   std::optional<S3Result<HttpResponse>> result;
   Notifier finished;
   TaskScope scope;

@@ -101,6 +101,31 @@ TEST_F(KeepAliveTest, LateClientErrorIsTruncatedToo) {
   expect_truncated_error({"PUT", "/bucket/copy", headers}, "PreconditionFailed");
 }
 
+TEST_F(KeepAliveTest, BotocoreGetsACompleteLateErrorExceptForABatchDeletion) {
+  delay_writes();
+  const auto fail_after = [&](Duration delay) {
+    backend_.object_status = {};
+    simulator_.schedule_event(
+        delay, [&] { backend_.object_status = make_error(ErrorCode::kNoMajority, "injected"); });
+  };
+  Headers headers = copy_headers_;
+  for (const char* user_agent :
+       {"aws-cli/2.36.47 md/awscrt#0.31.2 ua/2.1", "aiobotocore/3.1.0 ua/2.1 botocore/1.43.0",
+        "Boto3/1.26.27 Python/3.11.2 Botocore/1.29.27"}) {
+    headers["user-agent"] = user_agent;
+    fail_after(6s);
+    EXPECT_THAT(send_slow_request({"PUT", "/bucket/copy", headers}).select_texts("/Error/Code"),
+                ElementsAre("ServiceUnavailable"));
+  }
+
+  backend_.before_object_operation = backend_.before_append;
+  fail_after(2s);
+  headers.erase("x-amz-copy-source");
+  ASSERT_TRUE(connection_.send_bytes(format_request(
+      {"POST", "/bucket?delete=", headers, "<Delete><Object><Key>a</Key></Object></Delete>"})));
+  EXPECT_EQ(connection_.read_response().get_outcome(), "closed");
+}
+
 TEST_F(KeepAliveTest, QuickOperationKeepsItsStatusAndLength) {
   EXPECT_TRUE(
       send_request({"PUT", "/bucket/copy", copy_headers_}).headers.contains("content-length"));
