@@ -37,7 +37,7 @@ That alone made boto3 on urllib3 1.x stop retrying: it ignores a short body, and
 Omitting the early response behind a proxy was rejected, because nginx by default adds no header that reveals it.
 
 **Tests.** `KeepAliveTest` requires the header instead of chunks. `LargestResultsFitIntoTheDeclaredLength` and `OperationThatOutlastsThePaddingStillSucceeds`
-check the bounds. `test_late_failure_is_a_transport_error_that_boto3_would_retry` fails without the reset.
+check the bounds. `test_late_failure_is_an_error_that_boto3_would_retry` fails without the reset.
 
 **Cost.** About 144 KiB per operation that takes over 1 s. The padding ends after 4.5 hours. If a proxy turns the reset into a close, or the gateway is killed,
 boto3 on urllib3 1.x reports the failure without a retry.

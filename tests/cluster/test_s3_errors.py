@@ -4,10 +4,11 @@ import base64
 import contextlib
 import hashlib
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from xml.etree import ElementTree
 
 import pytest
-from botocore.exceptions import HTTPClientError
+from botocore.exceptions import ClientError, HTTPClientError
 
 from harness.cluster import wait_until
 from support.objects import KIB, MIB, ObjectSet, capture_error
@@ -121,11 +122,26 @@ def test_created_key_works_until_it_is_revoked(
         wait_until(lambda: client.send_request("GET", KEY).status == 403, "the key is denied")
 
 
-def test_late_failure_is_a_transport_error_that_boto3_would_retry(cluster: ObservedCluster) -> None:
+def test_late_failure_is_an_error_that_boto3_would_retry(cluster: ObservedCluster) -> None:
     objects = cluster.create_objects()
     objects.put_object("source", KIB)
-    nodes = [process["name"] for process in cluster.list_processes("node")]
-    cluster.control_processes("kill", *nodes[:3])
-    with pytest.raises(HTTPClientError):
-        objects.client.copy_object(
-            Bucket=objects.bucket, Key="copy", CopySource=f"{objects.bucket}/source")
+    monitors = [process["name"] for process in cluster.list_processes("monitor")]
+    cluster.control_processes("kill", *monitors)  # Each write then fails after 3 s.
+    client, other_client = objects.client, create_boto_client(cluster.read_description())
+    other_client.meta.events.register(
+        "before-send.s3", lambda request, **_: request.headers.update({"User-Agent": "other"})
+    )
+    copy = {"Bucket": objects.bucket, "Key": "copy", "CopySource": f"{objects.bucket}/source"}
+    deletion = {"Bucket": objects.bucket, "Delete": {"Objects": [{"Key": "absent"}]}}
+    with ThreadPoolExecutor() as executor:
+        complete_call = executor.submit(client.copy_object, **copy)
+        truncated_calls = [
+            executor.submit(other_client.copy_object, **copy),
+            executor.submit(client.delete_objects, **deletion),
+        ]
+    with pytest.raises(ClientError) as error:
+        complete_call.result()
+    assert int(error.value.response["ResponseMetadata"]["HTTPHeaders"]["content-length"]) > 64 * KIB
+    for call in truncated_calls:
+        with pytest.raises(HTTPClientError):
+            call.result()

@@ -1,0 +1,21 @@
+# L25: awscli exited 0 after a failed copy or completion
+
+**Found by** an independent model-run test of the clients. While the gateway had no monitor majority for 12 s, `aws s3 sync` 2.36.47 printed nothing, exited 0 and
+had copied 0 of 8 objects. The `rm` that followed lost all 8. Release 0.2.0 did not have this bug.
+
+**Cause.** The fix of [L1](bug-L1-late-error-looks-like-success.md) resets the connection after a late error. botocore's exception then has `response = None`, on which awscli's
+handler of failures itself fails, so it records none. That is the client's defect, but only our reset turned an error of the cluster into it.
+
+**Fix.** If the `User-Agent` has `aws-cli/` or `botocore/`, a copy or completion ends with the whole `Error` document, as in S3. botocore turns that into a 500.
+Version 1.26 does not for DeleteObjects, so that stays truncated; `aws s3` does not use it. No single ending suits all clients, because mc and s3fs-fuse take a whole document for a success.
+Withholding the early 200 from a last attempt was rejected: a copy of over 60 s would then time out.
+
+The script now exits 1 with 8 error lines. Fifteen clients behind HAProxy, the CRT client among them, reported no false success for a completion, copy or batch deletion.
+boto3 1.26 and awscli 2.9 now also retry a late error over HTTPS, where the reset had given them a final parse error.
+
+**Tests.** `KeepAliveTest.BotocoreGetsACompleteLateErrorExceptForABatchDeletion` and `test_late_failure_is_an_error_that_boto3_would_retry`. The latter keeps its former assertion for
+another `User-Agent`. It used to kill three nodes, which fails a write after 1 s, in a race with the early 200 (1 of 5 runs with three requests). It now kills the monitors, which takes 3 s.
+
+**Cost.** These clients repeat a late error that is final, such as a 412, once. awscli still exits 0 if a gateway dies during its last attempt.
+
+**No bug.** L1's script for s3fs-fuse had begun to hang. Its proxy swallowed the gateway's reset and kept the client's connection open. With a proxy that closes it, s3fs-fuse retries and stores the file.
