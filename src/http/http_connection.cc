@@ -16,6 +16,10 @@ constexpr Duration kMinClientTimeout = 2s;
 // A proxy passes the FIN on after its own round trip to the client, which the stream cannot
 // measure.
 constexpr Duration kProxyHangUpDelay = 250ms;
+// With kMinClientTimeout, it bounds the age of a request that commits without a probe by 3 s.
+constexpr Duration kMaxUnprobedSilence = 1s;
+constexpr Duration kAcknowledgementTimeout = 20s;
+constexpr std::string_view kStatusLinePrefix = "HTTP/1.1 ";
 // What a client may have to read before its TCP window reopens. Linux requires 1/16 of the receive
 // buffer, and until then the client cannot be told from one that has stopped.
 constexpr std::size_t kMaxWindowUpdateSize = 8 << 20;
@@ -42,7 +46,7 @@ Task<HttpResult<void>> HttpConnection::receive_input(TimePoint deadline) {
   co_return {};
 }
 
-Duration HttpConnection::choose_hang_up_delay(std::optional<Duration> arrival_age) {
+Task<bool> HttpConnection::wait_for_hang_up(std::optional<Duration> arrival_age) {
   bool may_have_timed_out = max_input_gap_ >= kMinClientTimeout;
   if (arrival_age) {
     may_have_timed_out &= *arrival_age + (runtime_.get_time() - arrival_time_) >= kMinClientTimeout;
@@ -50,11 +54,72 @@ Duration HttpConnection::choose_hang_up_delay(std::optional<Duration> arrival_ag
     may_have_timed_out |= *arrival_age - min_arrival_age_.value_or(0s) >= kMinClientTimeout;
     min_arrival_age_ = std::min(*arrival_age, min_arrival_age_.value_or(*arrival_age));
   }
-  if (may_have_timed_out) return std::max(stream_->get_hang_up_delay(), kProxyHangUpDelay);
   // If the last ACK of the handshake is lost, the connection is accepted with the retransmission.
   const bool may_be_retransmitted =
       request_count_ == 1 || max_input_gap_ >= kMinRetransmissionTimeout;
-  return may_be_retransmitted ? stream_->get_hang_up_delay() : 0s;
+  if (!may_have_timed_out && !may_be_retransmitted) co_return false;
+  const Duration delay = stream_->get_hang_up_delay();
+  if (may_have_timed_out) {
+    co_await probe_client(std::max(delay, kProxyHangUpDelay));
+  } else {
+    if (delay == 0s) co_return false;
+    co_await runtime_.sleep_for(delay);
+  }
+  last_wait_end_time = runtime_.get_time();
+  co_return detect_hang_up();
+}
+
+Task<bool> HttpConnection::probe_for_hang_up() {
+  const TimePoint start_time = runtime_.get_time();
+  const auto get_silence = [&] { return start_time - std::max(last_input_time_, last_probe_time_); };
+  if (get_silence() >= kMaxUnprobedSilence) {
+    const Semaphore::Permit permit = co_await output_lock_.acquire();
+    if (get_silence() >= kMaxUnprobedSilence)
+      co_await probe_client(std::min(get_silence() / 16, kProxyHangUpDelay));
+  }
+  co_return detect_hang_up();
+}
+
+// A closed socket answers data with a reset. A peer that has closed only its output acknowledges
+// the first probe, but closes the socket within `interval` if it cannot deliver that byte.
+Task<> HttpConnection::probe_client(Duration interval) {
+  const TimePoint start_time = runtime_.get_time();
+  has_failed_probe_ = !co_await send_probe();
+  if (!has_failed_probe_) {
+    co_await runtime_.sleep_for(interval);
+    has_failed_probe_ = !co_await send_probe();
+  }
+  is_keep_alive_ &= !has_failed_probe_;
+  last_probe_time_ = start_time;
+}
+
+// Sends a byte of the response that does not depend on the outcome, if one is left.
+Task<bool> HttpConnection::send_probe() {
+  // With an empty send buffer, the write does not suspend, so no cancellation interrupts it.
+  if (!co_await wait_for_acknowledgement()) co_return false;
+  std::string_view byte = " ";
+  if (early_body_size_) {
+    if (probe_padding_size_ == kMaxProbePaddingSize) co_return true;
+    ++probe_padding_size_;
+    --remaining_early_size_;
+  } else {
+    if (sent_prefix_size_ == kStatusLinePrefix.size()) co_return true;
+    byte = kStatusLinePrefix.substr(sent_prefix_size_++, 1);
+    // If the process dies, a lenient client must not take the partial status line for a response.
+    stream_->reset_on_close(true);
+  }
+  co_return co_await send_bytes({Buffer::copy_from(byte)}) && co_await wait_for_acknowledgement();
+}
+
+// The kernel has no event for an acknowledgement.
+Task<bool> HttpConnection::wait_for_acknowledgement() {
+  const TimePoint start_time = runtime_.get_time();
+  while (stream_->has_unacknowledged_bytes()) {
+    const Duration elapsed_time = runtime_.get_time() - start_time;
+    if (elapsed_time >= kAcknowledgementTimeout || detect_hang_up()) co_return false;
+    co_await runtime_.sleep_for(std::clamp<Duration>(elapsed_time / 4, 1ms, 50ms));
+  }
+  co_return !detect_hang_up();
 }
 
 Task<std::optional<HttpResult<HttpRequest>>> HttpConnection::read_request() {
@@ -150,7 +215,9 @@ Task<Status> HttpConnection::send_continue() {
 
 Buffer HttpConnection::format_header(const HttpResponse& response) {
   fmt::memory_buffer text;
-  fmt::format_to(fmt::appender(text), FMT_COMPILE("HTTP/1.1 {} {}\r\nDate: {}\r\n{}"),
+  if (sent_prefix_size_ > 0) stream_->reset_on_close(false);
+  text.append(kStatusLinePrefix.substr(std::exchange(sent_prefix_size_, 0)));
+  fmt::format_to(fmt::appender(text), FMT_COMPILE("{} {}\r\nDate: {}\r\n{}"),
                  response.status, get_reason_phrase(response.status),
                  get_date_text(truncate_to_seconds(runtime_.get_wall_time())),
                  response.header_lines);
@@ -179,10 +246,12 @@ Task<bool> HttpConnection::send_response(HttpResponse response, bool has_body) {
 
 Task<Status> HttpConnection::send_early_response(const HttpResponse& start,
                                                  std::string_view padding) {
+  const Semaphore::Permit permit = co_await output_lock_.acquire();
   BufferChain bytes;
   if (!early_body_size_) {
     early_body_size_ = get_total_size(start.body);
     remaining_early_size_ = start.content_length - *early_body_size_;
+    probe_padding_size_ = 0;
     is_keep_alive_ &= parser_.is_body_complete();
     bytes = start.body;
     bytes.insert(bytes.begin(), format_header(start));
@@ -204,7 +273,7 @@ Task<bool> HttpConnection::finish_early_response(HttpResponse response) {
     const std::size_t size = std::min(body.get_view().rfind("</"), remaining_early_size_ - 1);
     std::ignore = co_await send_bytes({Buffer::copy_from(body.get_view().substr(0, size))});
     // urllib3 1.x ignores a short body, and boto3 does not retry the parse error that follows.
-    stream_->reset_on_close();
+    stream_->reset_on_close(true);
     co_return false;
   }
   BufferChain bytes = {body, Buffer(std::string(remaining_early_size_ - body.size(), ' '))};

@@ -2,7 +2,7 @@
 
 #include "http/http_parser.h"
 #include "runtime/network.h"
-#include "runtime/runtime.h"
+#include "runtime/synchronization.h"
 
 namespace dodeca {
 
@@ -33,8 +33,12 @@ class HttpConnection : private HttpExchange {
   Task<HttpResult<Buffer>> read_next() override;
   Address get_remote_address() const override { return stream_->get_remote_address(); }
   Duration get_hang_up_age() const override { return stream_->get_hang_up_age(); }
-  bool detect_hang_up() override { return stream_->detect_hang_up(); }
-  Duration choose_hang_up_delay(std::optional<Duration> arrival_age) override;
+  bool detect_hang_up() override { return has_failed_probe_ || stream_->detect_hang_up(); }
+  Task<bool> wait_for_hang_up(std::optional<Duration> arrival_age) override;
+  Task<bool> probe_for_hang_up() override;
+  Task<> probe_client(Duration interval);
+  Task<bool> send_probe();
+  Task<bool> wait_for_acknowledgement();
   void set_replaceable(bool is_replaceable) override { is_processing_request_ = !is_replaceable; }
   Task<Status> send_early_response(const HttpResponse& start, std::string_view padding) override;
   Task<bool> finish_early_response(HttpResponse response);
@@ -63,6 +67,11 @@ class HttpConnection : private HttpExchange {
   TimePoint last_input_time_;  // Or the end of the previous response, if that is later.
   Duration max_input_gap_{};   // Before and within the current request.
   TimePoint send_deadline_;    // For the client to read all that has been written.
+  TimePoint last_probe_time_ = TimePoint::min();
+  std::size_t sent_prefix_size_ = 0;  // Of the next status line, by probes.
+  std::size_t probe_padding_size_ = 0;  // In the early response.
+  bool has_failed_probe_ = false;
+  Semaphore output_lock_{1};  // Serializes the probes and the early response.
 };
 
 }  // namespace dodeca

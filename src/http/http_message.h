@@ -97,13 +97,19 @@ class RequestBody {
 // The connection of a request, for its handler.
 class HttpExchange : public RequestBody {
  public:
+  // The spaces that probe_for_hang_up may add to the padding of an early response.
+  static constexpr std::size_t kMaxProbePaddingSize = 1024;
+
   virtual Address get_remote_address() const = 0;
   // See the functions of Stream.
   virtual Duration get_hang_up_age() const = 0;
   virtual bool detect_hang_up() = 0;
-  // How long the FIN of a client that has timed out may follow the request's last byte; zero if the
-  // request cannot be a retransmission. `arrival_age` is that of its header, by the client's clock.
-  virtual Duration choose_hang_up_delay(std::optional<Duration> arrival_age) = 0;
+  // Call after the request's last byte. If the request may have been delayed, waits for a close and
+  // returns whether it came. `arrival_age` is that of the header, by the client's clock.
+  virtual Task<bool> wait_for_hang_up(std::optional<Duration> arrival_age) = 0;
+  // Like detect_hang_up, but after a silence of the client it also finds a close that was lost.
+  // Calls may overlap. Requires: the handler reads no more of the body.
+  virtual Task<bool> probe_for_hang_up() = 0;
   // While set, the server may cancel the handler or its response to admit another connection.
   virtual void set_replaceable(bool is_replaceable) = 0;
   // Sends the header and the body of `start` at the first call, and `padding` at each call. Of the

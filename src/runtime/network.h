@@ -34,7 +34,7 @@ class Stream {
   // Signals the end of the stream to the peer. Reads continue to work.
   virtual void close_output() = 0;
   // Makes the destruction fail the peer's read, instead of ending its input. Unsent bytes are lost.
-  virtual void reset_on_close() {}
+  virtual void reset_on_close(bool /*is_enabled*/) {}
   virtual Address get_remote_address() const = 0;
   // How many retransmission timeouts have expired in a row. Each one doubles the next.
   virtual int count_retransmission_timeouts() const { return 0; }
@@ -49,6 +49,8 @@ class Stream {
   // Whether bytes of completed writes wait for the peer's window. After the destruction of the
   // stream, they wait for only a few minutes.
   virtual bool has_unsent_bytes() const { return false; }
+  // Whether the peer's TCP has yet to acknowledge bytes of completed writes.
+  virtual bool has_unacknowledged_bytes() const { return false; }
 };
 
 class Listener {

@@ -22,7 +22,7 @@ Task<> run_operation(OperationTask operation, std::optional<S3Result<HttpRespons
 // Unlike a missing last chunk, a body below its Content-Length shows a failure behind any proxy.
 HttpResponse make_response_start(OperationContext& context, std::size_t max_result_size) {
   HttpResponse response;
-  response.content_length = kMaxPaddingSize + max_result_size;
+  response.content_length = kMaxPaddingSize + HttpExchange::kMaxProbePaddingSize + max_result_size;
   response.add_header("Content-Type", "application/xml");
   response.add_header("x-amz-request-id", context.record.request_id);
   add_cors_headers(context.backend, context.request, response);

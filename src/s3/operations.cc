@@ -38,17 +38,13 @@ S3Status OperationContext::check_client_waits() const {
 Task<S3Status> OperationContext::confirm_client_waits() {
   const bool has_waited = std::exchange(is_request_complete, true);
   DODECA_CO_RETURN_IF_ERROR(check_client_waits());
-  if (has_waited) co_return {};
-  const Duration delay = exchange.choose_hang_up_delay(get_arrival_age(*this));
-  if (delay == 0s) co_return {};
-  co_await runtime.sleep_for(delay);
-  exchange.last_wait_end_time = runtime.get_time();
+  if (has_waited || !co_await exchange.wait_for_hang_up(get_arrival_age(*this))) co_return {};
   co_return check_client_waits();
 }
 
 Task<Status> OperationContext::wait_for_leader() const {
   DODECA_CO_RETURN_IF_ERROR(co_await backend.refresh_map());
-  co_return check_cancellation(make_cancellation_check());
+  co_return co_await check_cancellation(make_cancellation_check());
 }
 
 Task<S3Status> OperationContext::reserve_memory(std::uint64_t size) {

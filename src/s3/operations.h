@@ -44,7 +44,7 @@ struct OperationContext {
   Task<S3Status> confirm_client_waits();
   // Repeats that check inside a write, which may wait long for the cluster.
   CancellationCheck make_cancellation_check() const {
-    return [this] { return exchange.detect_hang_up(); };
+    return [this] { return exchange.probe_for_hang_up(); };
   }
   // Precedes a change of a bucket, so that a wait for the monitors ends with the same check.
   Task<Status> wait_for_leader() const;

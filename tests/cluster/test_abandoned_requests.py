@@ -1,9 +1,11 @@
 """A request that arrives or continues after its client has given up."""
 
+import contextlib
 import os
 import select
 import signal
 import socket
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -12,12 +14,28 @@ from harness.cluster import wait_until
 from support.firewall import Firewall
 from support.half_close import HalfClosingClient
 from support.objects import KIB
-from support.observed_cluster import ClusterFactory
+from support.observed_cluster import ClusterFactory, ObservedCluster
 
 RETRANSMISSION_COUNT_OFFSET = 2  # In struct tcp_info.
 CLIENT_TIMEOUT_SECONDS = 0.5
+SDK_TIMEOUT_SECONDS = 3  # That of the AWS SDK for C++, which is the shortest.
 
 pytestmark = pytest.mark.parametrize("flags", [[], ["--https"]], ids=["http", "https"])
+
+
+@contextlib.contextmanager
+def pause_second_gateway(cluster: ObservedCluster) -> Iterator[None]:
+    process_id = cluster.get_process("gw2")["pid"]
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        tasks = Path(f"/proc/{process_id}/task")
+        wait_until(
+            lambda: all("State:\tT" in path.read_text() for path in tasks.glob("*/status")),
+            "every thread of gw2 has stopped",
+        )
+        yield
+    finally:
+        os.kill(process_id, signal.SIGCONT)
 
 
 @pytest.mark.parametrize("is_copy", [True, False])
@@ -82,19 +100,36 @@ def test_put_that_a_paused_gateway_has_received_does_not_undo_a_later_one(
     objects.put_object("key", KIB)
     client = HalfClosingClient(cluster.read_description(), gateway_index=1)
     assert client.send_request("HEAD", f"/{objects.bucket}/key").status == 200
-    process_id = cluster.get_process("gw2")["pid"]
-    os.kill(process_id, signal.SIGSTOP)
-    try:
-        tasks = Path(f"/proc/{process_id}/task")
-        wait_until(
-            lambda: all("State:\tT" in path.read_text() for path in tasks.glob("*/status")),
-            "every thread of gw2 has stopped",
-        )
+    with pause_second_gateway(cluster):
         client.start_request("PUT", f"/{objects.bucket}/key", b"older")
         client.close_output()
         objects.put_object("key", 2 * KIB)
-    finally:
-        os.kill(process_id, signal.SIGCONT)
     status = client.connection.getresponse().status
     objects.verify_objects()
     assert status == 400
+
+
+def test_deletion_whose_close_is_lost_does_not_undo_a_later_write(
+    firewall: Firewall, start_cluster: ClusterFactory, flags: list[str]
+) -> None:
+    cluster = start_cluster("--gateways=2", "--no-gateway-cache", *flags)
+    objects = cluster.create_objects()
+    client, waiting_client = (HalfClosingClient(cluster.read_description(), 1) for _ in range(2))
+    for writer in (client, waiting_client):
+        assert writer.send_request("PUT", f"/{objects.bucket}/key", b"first").status == 200
+    (host, port), gateway_host = client.transport.getsockname(), client.transport.getpeername()[0]
+    firewall.drop_packets({host}, {gateway_host}, "tcp flags fin")
+    with pause_second_gateway(cluster):
+        client.start_request("DELETE", f"/{objects.bucket}/key")
+        waiting_client.start_request("DELETE", f"/{objects.bucket}/other")
+        select.select([client.transport], [], [], SDK_TIMEOUT_SECONDS)
+        client.transport.close()
+        objects.put_object("key", KIB)
+
+    assert waiting_client.connection.getresponse().status == 204
+    address = f"{socket.inet_aton(host)[::-1].hex().upper()}:{port:04X}"
+    wait_until(
+        lambda: f"{address} 01 " not in Path("/proc/net/tcp").read_text(),
+        "the gateway's side of the connection is no longer established",
+    )
+    objects.verify_objects()

@@ -139,6 +139,11 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
   bool has_unsent_bytes() const override {
     return network_.options_.reports_unread_bytes_as_unsent && peer_.input_size > 0;
   }
+  // An acknowledgement takes no time, but a partition holds it.
+  bool has_unacknowledged_bytes() const override {
+    return !peer_.is_open() || network_.is_link_blocked(peer_.address.host, endpoint_->address.host) ||
+           (!peer_.input.empty() && peer_.input.back().arrival_time > get_time());
+  }
 
  private:
   TimePoint get_time() const { return network_.simulator_.get_time(); }

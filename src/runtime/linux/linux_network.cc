@@ -146,8 +146,8 @@ class TcpStream final : public Stream {
   }
 
   void close_output() override { shutdown(socket_.get(), SHUT_WR); }
-  void reset_on_close() override {
-    const linger option{.l_onoff = 1, .l_linger = 0};
+  void reset_on_close(bool is_enabled) override {
+    const linger option{.l_onoff = is_enabled ? 1 : 0, .l_linger = 0};
     setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &option, sizeof(option));
   }
   Address get_remote_address() const override { return remote_address_; }
@@ -164,6 +164,10 @@ class TcpStream final : public Stream {
     return std::min<Duration>(get_tcp_info().tcpi_min_rtt * 2us + 1ms, kMaxHangUpDelay);
   }
   bool has_unsent_bytes() const override { return get_tcp_info().tcpi_notsent_bytes > 0; }
+  bool has_unacknowledged_bytes() const override {
+    const tcp_info info = get_tcp_info();
+    return info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0;
+  }
 
  private:
   tcp_info get_tcp_info() const {

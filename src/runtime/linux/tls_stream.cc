@@ -149,7 +149,7 @@ class TlsStream final : public Stream {
   }
 
   void close_output() override { transport_->close_output(); }
-  void reset_on_close() override { transport_->reset_on_close(); }
+  void reset_on_close(bool is_enabled) override { transport_->reset_on_close(is_enabled); }
   Address get_remote_address() const override { return transport_->get_remote_address(); }
   int count_retransmission_timeouts() const override {
     return transport_->count_retransmission_timeouts();
@@ -162,6 +162,7 @@ class TlsStream final : public Stream {
   }
   Duration get_hang_up_delay() const override { return transport_->get_hang_up_delay(); }
   bool has_unsent_bytes() const override { return transport_->has_unsent_bytes(); }
+  bool has_unacknowledged_bytes() const override { return transport_->has_unacknowledged_bytes(); }
 
  private:
   // Marks the handshake as driven by one operation, until that completes or is cancelled.

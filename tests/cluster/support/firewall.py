@@ -53,9 +53,11 @@ class Firewall:
             "add chain ip dodeca input { type filter hook input priority 0; }",
         )
 
-    def drop_packets(self, sources: Iterable[str], destinations: Iterable[str]) -> None:
-        """Drops one direction only."""
-        self._apply_rules(self._format_rule(sources, destinations))
+    def drop_packets(
+        self, sources: Iterable[str], destinations: Iterable[str], match: str = ""
+    ) -> None:
+        """Drops one direction only. `match` is a further nftables expression."""
+        self._apply_rules(self._format_rule(sources, destinations, match))
 
     def partition_hosts(self, first_side: set[str], second_side: set[str]) -> None:
         """Replaces all rules atomically."""
@@ -69,10 +71,10 @@ class Firewall:
         self._apply_rules(FLUSH_COMMAND)
 
     @staticmethod
-    def _format_rule(sources: Iterable[str], destinations: Iterable[str]) -> str:
+    def _format_rule(sources: Iterable[str], destinations: Iterable[str], match: str = "") -> str:
         return (
             f"add rule ip dodeca input ip saddr {{ {', '.join(sources)} }}"
-            f" ip daddr {{ {', '.join(destinations)} }} drop"
+            f" ip daddr {{ {', '.join(destinations)} }} {match} drop"
         )
 
     @staticmethod

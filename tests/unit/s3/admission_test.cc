@@ -390,6 +390,70 @@ TEST_F(AdmissionTest, WriteDoesNotBeginIfItsClientLeavesWhileItReadsTheKey) {
   }
 }
 
+class LostCloseTest : public AdmissionTest, public testing::WithParamInterface<bool> {
+ protected:
+  LostCloseTest() { put_object("source", "source"); }
+
+  // Returns after the request has arrived. It then waits for 5 s, in the socket or for the nodes.
+  TestConnection& start_delayed_request(const Request& request) {
+    backend_.before_commit = nullptr;
+    put_object("a", "newer");
+    if (GetParam()) {
+      server_process_.pause();
+      simulator_.schedule_event(5s, [this] { server_process_.resume(); });
+    } else {
+      backend_.before_commit = [this] { return server_process_.sleep_for(5s); };
+    }
+    TestConnection& connection = start_request(request);
+    simulator_.run_for(100ms);
+    return connection;
+  }
+
+  const std::vector<Request> requests_ = {
+      {"PUT", "/bucket/a", {}, "older"},
+      {"PUT", "/bucket/a", {{"x-amz-copy-source", "bucket/source"}}},
+      {"DELETE", "/bucket/a"},
+      {"POST",
+       "/bucket?delete=",
+       {},
+       "<Delete><Object><Key>b</Key></Object><Object><Key>a</Key></Object></Delete>"}};
+};
+INSTANTIATE_TEST_SUITE_P(IsPaused, LostCloseTest, testing::Bool());
+
+TEST_P(LostCloseTest, DelayedWriteDoesNotCommitUnlessItsClientAnswers) {
+  for (const Request& request : requests_) {
+    start_delayed_request(request);
+    simulator_.get_network().isolate_host(client_process_.get_host());
+    connections_.clear();
+    simulator_.run_for(1min);
+    simulator_.get_network().heal_partitions();
+    EXPECT_EQ(get_content("a"), "newer") << request.method;
+  }
+}
+
+TEST_P(LostCloseTest, DelayedWriteCommitsOnceItsClientAnswers) {
+  for (const Request& request : requests_) {
+    TestConnection& connection = start_delayed_request(request);
+    simulator_.get_network().isolate_host(client_process_.get_host());
+    simulator_.run_for(15s);
+    simulator_.get_network().heal_partitions();
+    EXPECT_EQ(connection.read_response().status / 100, 2) << request.method;
+    ASSERT_TRUE(connection.send_bytes(format_request({"GET", "/bucket/a"})));
+    EXPECT_THAT(connection.read_response().body,
+                testing::AnyOf("older", "source", testing::HasSubstr("NoSuchKey")));
+  }
+}
+
+TEST_F(AdmissionTest, WriteWithMoreChecksThanProbesSucceeds) {
+  std::string objects;
+  for (int index = 0; index < 1000; ++index) objects += "<Object><Key>a</Key></Object>";
+  backend_.before_commit = [this] { return server_process_.sleep_for(2s); };
+  std::string bytes =
+      format_request({"POST", "/bucket?delete=", {}, "<Delete>" + objects + "</Delete>"});
+  bytes.replace(bytes.find("HTTP/1.1"), 8, "HTTP/1.0");  // Its probes have only the status line.
+  EXPECT_THAT(send_raw(bytes).select_texts("//Deleted/Key"), testing::SizeIs(1000));
+}
+
 TEST_F(AdmissionTest, CopyThatArrivesLongAfterItsRepetitionHasNoEffect) {
   put_object("source", "first");
   const std::string copy =
@@ -397,7 +461,7 @@ TEST_F(AdmissionTest, CopyThatArrivesLongAfterItsRepetitionHasNoEffect) {
   ASSERT_EQ(send_raw(copy).status, 200);
   put_object("source", "second");
   simulator_.run_for(1min);
-  send_raw(copy);  // The client's FIN is lost.
+  send_raw(copy);  // A proxy keeps its connection open.
   EXPECT_KNOWN_BUG("L17", get_content("a") == "first");
 }
 
