@@ -1,14 +1,13 @@
 #include "runtime/linux/server_certificate.h"
 
-#include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <system_error>
 
 #include "common/check.h"
 #include "common/log.h"
+#include "runtime/linux/pem_file.h"
 
 namespace dodeca {
 namespace {
@@ -21,15 +20,6 @@ std::string get_file_version(const std::filesystem::path& path) {
   if (stat(path.c_str(), &status) != 0) return "absent;";
   return fmt::format("{},{},{}.{};", status.st_ino, status.st_size, status.st_ctim.tv_sec,
                      status.st_ctim.tv_nsec);
-}
-
-Failure make_load_error(std::string_view parameter, const std::filesystem::path& path) {
-  const auto code = ERR_get_error();
-  ERR_clear_error();
-  const char* reason = ERR_reason_error_string(code);
-  return make_error(ErrorCode::kInvalidArgument, "cannot load {}={}: {}", parameter, path.native(),
-                    ERR_SYSTEM_ERROR(code) ? std::system_category().message(ERR_GET_REASON(code))
-                                           : std::string(reason != nullptr ? reason : "invalid"));
 }
 
 // A certificate may be valid until the year 9999, which WallTime cannot represent.
@@ -52,17 +42,9 @@ Result<ServerCertificate::Context> create_context(const std::filesystem::path& c
   SSL_CTX_set_num_tickets(handle, 0);
   SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(handle, SSL_MODE_RELEASE_BUFFERS);
-  // The default callback would wait for the password of an encrypted key on the terminal.
-  SSL_CTX_set_default_passwd_cb(handle, [](char*, int, int, void*) { return -1; });
 
-  ERR_clear_error();
-  if (SSL_CTX_use_certificate_chain_file(handle, chain_path.c_str()) != 1) {
-    return make_load_error("tls_certificate", chain_path);
-  }
-  if (SSL_CTX_use_PrivateKey_file(handle, key_path.c_str(), SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_check_private_key(handle) != 1) {
-    return make_load_error("tls_key", key_path);
-  }
+  DODECA_RETURN_IF_ERROR(load_certificate_chain(*handle, chain_path));
+  DODECA_RETURN_IF_ERROR(load_private_key(*handle, key_path));
   if (struct stat status{};
       stat(key_path.c_str(), &status) == 0 && (status.st_mode & S_IRWXO) != 0) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -1,8 +1,13 @@
 #include "runtime/linux/server_certificate.h"
 
+#include <gmock/gmock.h>
 #include <openssl/pem.h>
+#include <openssl/ssl.h>
 #include <sys/resource.h>
 
+#include <boost/algorithm/string/replace.hpp>
+
+#include "config/files.h"
 #include "local/self_signed_certificate.h"
 #include "scratch_directory.h"
 
@@ -71,6 +76,53 @@ TEST_F(ServerCertificateTest, ValidCertificateIsNotReplacedByAnExpiredOrFutureOn
   EXPECT_EQ(certificate->get_context(TimePoint(6s)), valid_context);
   write_certificate(path, -1h, 3h);
   EXPECT_NE(certificate->get_context(TimePoint(8s)), valid_context);
+}
+
+class CertificateChainTest : public ScratchDirectoryTest {
+ protected:
+  // Returns the PEM texts of a new certificate and of its key.
+  std::pair<std::string, std::string> create_pem_texts() {
+    write_certificate(directory_ / "source.pem", -1h, 1h);
+    const std::string text = read_text_file(directory_ / "source.pem").value();
+    const std::size_t key_offset = text.find("-----BEGIN PRIVATE KEY");
+    return {text.substr(0, key_offset), text.substr(key_offset)};
+  }
+  Result<int> count_intermediates(const std::string& chain, const std::string& key) {
+    DODECA_RETURN_IF_ERROR(replace_text_file(directory_ / "chain.pem", chain, kPublicFileMode));
+    DODECA_RETURN_IF_ERROR(replace_text_file(directory_ / "key.pem", key, kPrivateFileMode));
+    const auto certificate =
+        ServerCertificate::load(directory_ / "chain.pem", directory_ / "key.pem");
+    DODECA_RETURN_IF_ERROR(certificate);
+    STACK_OF(X509)* intermediates = nullptr;
+    SSL_CTX_get0_chain_certs((*certificate)->get_context(TimePoint()).get(),
+                             static_cast<void*>(&intermediates));
+    return std::max(sk_X509_num(intermediates), 0);
+  }
+};
+
+TEST_F(CertificateChainTest, LoadsIndentedLinesCrlfAndByteOrderMarks) {
+  const auto [pem, key] = create_pem_texts();
+  const std::pair<std::string, std::string> cases[] = {
+      {"", "\n"}, {"  ", "\n  "}, {"\t", "\r\n\t"}, {"\n\xef\xbb\xbf", "\r\n"}};
+  for (const auto& [prefix, line_end] : cases) {
+    SCOPED_TRACE(fmt::format("prefix={:?}", prefix));
+    const std::string variant = prefix + boost::replace_all_copy(pem, "\n", line_end);
+    EXPECT_EQ(count_intermediates(pem + variant, key), 1);
+    EXPECT_EQ(count_intermediates(fmt::format("{0}{0}{1}", variant, pem),
+                                  prefix + boost::replace_all_copy(key, "\n", line_end)),
+              2);
+  }
+}
+
+TEST_F(CertificateChainTest, SkipsOnlyACertificateThatIsCommentedOut) {
+  const auto [pem, key] = create_pem_texts();
+  EXPECT_EQ(count_intermediates(pem + "# " + boost::replace_all_copy(pem, "\n", "\n# "), key), 0);
+  for (const std::string& intermediate : {"> " + boost::replace_all_copy(pem, "\n", "\n> "),
+                                          pem.substr(1), pem.substr(40), pem.substr(0, 100)}) {
+    const Result<int> count = count_intermediates(pem + intermediate, key);
+    ASSERT_FALSE(count) << intermediate;
+    EXPECT_THAT(count.error().message, testing::HasSubstr("cannot load tls_certificate="));
+  }
 }
 
 }  // namespace
