@@ -9,6 +9,8 @@ namespace {
 
 // An object of up to 1 MiB takes one round trip.
 constexpr RowIndex kFirstRowCount = 2;
+// A read makes this many attempts on changing versions, even if they outlast its deadline.
+constexpr int kMinAttemptCount = 4;
 constexpr Duration kRunningWriteTimeout = 50ms;
 constexpr Duration kRunningWritePollInterval = 1ms;
 
@@ -42,16 +44,19 @@ class ReadAttempt {
         route_(route),
         key_(parameters.key),
         range_(parameters.range),
-        deadline_(parameters.deadline),
+        deadline_(context.connection.get_runtime().get_time() + kRetryTimeout),
         should_cache_rows_(parameters.should_cache_rows),
         returns_tombstone_(parameters.returns_tombstone) {}
 
-  Task<Result<ReadResult>> run();
+  // Asks `initial_slots` first.
+  Task<Result<ReadResult>> run(SlotSet initial_slots);
   // Set if the attempt failed because the chosen version could not be decoded, or has a wrong date.
   std::optional<Tag> get_undecodable_tag() const { return undecodable_tag_; }
+  // The owners that have reported a higher version than the chosen one.
+  SlotSet get_superseding_slots() const { return superseding_slots_; }
 
  private:
-  Task<Status> collect_records();
+  Task<Status> collect_records(SlotSet initial_slots);
   void choose_record();
   Task<Status> restore_blob_list();
   Task<Result<BufferChain>> fetch_first_bytes(ByteInterval interval, bool requires_full_stripe);
@@ -61,7 +66,7 @@ class ReadAttempt {
   const GroupRoute& route_;
   const ObjectKey& key_;
   ByteRange range_;
-  TimePoint deadline_;
+  TimePoint deadline_;  // A late attempt also waits for owners that are syncing.
   bool should_cache_rows_;
   bool returns_tombstone_;
 
@@ -69,14 +74,15 @@ class ReadAttempt {
   WriteRecord* record_ = nullptr;  // The highest one in a synced response.
   SlotSet record_slots_;           // The synced owners that hold `record_`.
   SlotSet piece_slots_;            // The owners that hold `record_` and its pieces.
+  SlotSet superseding_slots_;
   bool is_saved_ = false;
   bool lacks_blob_list_ = false;
   bool has_date_correction_ = false;  // An owner has reported one of `record_` in the write-back.
   std::optional<Tag> undecodable_tag_;
 };
 
-Task<Result<ReadResult>> ReadAttempt::run() {
-  DODECA_CO_RETURN_IF_ERROR(co_await collect_records());
+Task<Result<ReadResult>> ReadAttempt::run(SlotSet initial_slots) {
+  DODECA_CO_RETURN_IF_ERROR(co_await collect_records(initial_slots));
   choose_record();
   if (lacks_blob_list_) {
     const Status status = co_await restore_blob_list();
@@ -112,7 +118,7 @@ Task<Result<ReadResult>> ReadAttempt::run() {
   co_return result;
 }
 
-Task<Status> ReadAttempt::collect_records() {
+Task<Status> ReadAttempt::collect_records(SlotSet initial_slots) {
   auto send = [this, request = ReadRequest{.key = key_,
                                            .range = range_,
                                            .max_row_count = get_first_row_count(range_),
@@ -129,10 +135,11 @@ Task<Status> ReadAttempt::collect_records() {
     responses_[slot] = std::move(response);
     return responses_[slot].is_synced ? ReplyOutcome::kAccepted : ReplyOutcome::kRetry;
   };
-  return run_owner_round(
-      context_.connection, route_,
-      {.hedge_policy = &context_.first_round_policy, .retry_deadline = deadline_}, std::move(send),
-      handle);
+  return run_owner_round(context_.connection, route_,
+                         {.initial_slots = initial_slots,
+                          .hedge_policy = &context_.first_round_policy,
+                          .retry_deadline = deadline_},
+                         std::move(send), handle);
 }
 
 void ReadAttempt::choose_record() {
@@ -167,11 +174,11 @@ Task<Status> ReadAttempt::restore_blob_list() {
         kReadRequestTimeout);
   };
   // An owner that has a higher version by now makes the read start again.
-  const auto handle = [this](HolderIndex, ReadResponse& response) {
-    if (!response.record || response.record->id != record_->id ||
-        !is_valid_version(*response.record, key_)) {
+  const auto handle = [this](HolderIndex slot, ReadResponse& response) {
+    if (!response.record || !is_valid_version(*response.record, key_))
       return ReplyOutcome::kExhausted;
-    }
+    if (response.record->version->tag > record_->version->tag) superseding_slots_.insert(slot);
+    if (response.record->id != record_->id) return ReplyOutcome::kExhausted;
     record_->blobs = std::move(response.record->blobs);
     return ReplyOutcome::kAccepted;
   };
@@ -217,7 +224,8 @@ Task<Status> ReadAttempt::write_back() {
   };
   const auto handle = [&](HolderIndex slot, const PutWriteResponse& response) {
     const Tag& tag = record_->version->tag;
-    has_date_correction_ |= response.highest_tag > tag &&
+    if (response.highest_tag > tag) superseding_slots_.insert(slot);
+    has_date_correction_ |= response.is_synced && response.highest_tag > tag &&
                             is_unrevised_copy(*response.highest_tag) &&
                             has_same_content(*response.highest_tag, tag);
     const bool has_pieces = has_confirmed_pieces || response.has_pieces;
@@ -233,16 +241,21 @@ Task<Status> ReadAttempt::write_back() {
 }
 
 // A version that cannot be decoded may have been superseded and freed, or its pieces may be moving,
-// so the read starts again. It fails when the same version is undecodable twice.
+// so the read starts again. It fails when the same version is undecodable twice, and no owner
+// has reported a higher one.
 Task<Result<ReadResult>> read_under_route(ReadContext& context, const GroupRoute& route,
                                           const ReadParameters& parameters) {
   std::optional<Tag> previous_tag;
-  while (true) {
+  SlotSet superseding_slots;
+  for (int attempt_count = 1;; ++attempt_count) {
     ReadAttempt attempt(context, route, parameters);
-    Result<ReadResult> result = co_await attempt.run();
+    Result<ReadResult> result = co_await attempt.run(superseding_slots);
     const std::optional<Tag> tag = attempt.get_undecodable_tag();
     if (!tag || has_error_code(result, ErrorCode::kOverloaded)) co_return result;
-    if (tag == previous_tag || context.connection.get_runtime().get_time() >= parameters.deadline) {
+    superseding_slots = attempt.get_superseding_slots();
+    const bool has_timed_out = attempt_count >= kMinAttemptCount &&
+                               context.connection.get_runtime().get_time() >= parameters.deadline;
+    if ((tag == previous_tag && superseding_slots.empty()) || has_timed_out) {
       co_return make_error(ErrorCode::kUnavailable, "cannot decode the latest version: {}",
                            result.error().message);
     }

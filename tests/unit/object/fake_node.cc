@@ -96,6 +96,7 @@ Result<EmptyResponse> FakeNode::handle_request(const PutBlocksRequest& request) 
 
 Result<PutWriteResponse> FakeNode::handle_request(const PutWriteRequest& request) {
   if (before_put_write) before_put_write(request);
+  if (write_error) return Failure(*write_error);
   DODECA_RETURN_IF_ERROR(check_fence(request.header));
   const WriteRecord& record = request.record;
   store_blocks(record.id, request.blocks);

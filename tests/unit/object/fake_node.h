@@ -30,8 +30,9 @@ class FakeNode {
   std::map<BlobId, std::map<RowIndex, Block>> blobs;
 
   bool is_synced = true;
-  Duration delay{};            // Of every request.
-  std::optional<Error> error;  // Returned for every request.
+  Duration delay{};                  // Of every request.
+  std::optional<Error> error;        // Returned for every request.
+  std::optional<Error> write_error;  // Returned for every PutWriteRequest.
   // Each runs after the delay and before the fence.
   std::function<void(const PutWriteRequest&)> before_put_write;
   std::function<void(const GetBlocksRequest&)> before_get_blocks;

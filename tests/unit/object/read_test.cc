@@ -1,3 +1,4 @@
+#include "common/tag_revision.h"
 #include "fake_cluster.h"
 
 namespace dodeca {
@@ -217,6 +218,30 @@ TEST_F(ReadTest, RestartsIfTheChosenVersionIsFreed) {
     };
   }
   EXPECT_EQ(run_read(), "new");
+}
+
+TEST_F(ReadTest, RestartsIfTheChosenVersionIsFreedDuringASlowAttempt) {
+  const WriteRecord record = insert_version(kKey, {"old content"}, make_slots(0, 4));
+  for (FakeNode& node : nodes) {
+    node.delay = 3s;
+    node.before_get_blocks = [&](const GetBlocksRequest&) {
+      if (inserted_count == 1) insert_version(kKey, {"new"});
+      node.blobs.erase(record.blobs[0].id);
+    };
+  }
+  EXPECT_EQ(run_read(), "new");
+}
+
+TEST_F(ReadTest, RestartAsksTheOwnerThatHasReportedADateCorrection) {
+  warm_up();
+  WriteRecord correction = insert_version(kKey, {"content"}, make_slots(1, kReadQuorum));
+  ++correction.id.timestamp_us;
+  correction.version->tag = replace_last_revision(correction.version->tag, {0, correction.id});
+  for (int slot = kReadQuorum; slot < kSlotCount - 1; ++slot) nodes[slot].delay = 50ms;
+  nodes[kSlotCount - 1].merge_record(correction);
+  // The write queue of the first owner is full, while it serves reads.
+  nodes[0].write_error = Error{ErrorCode::kOverloaded, "the write queue is full"};
+  EXPECT_EQ(run_task(client->get_record(kKey)), correction);
 }
 
 TEST_F(ReadTest, FetchesOnlyTheBlocksOfARangeAfterTheFirstRows) {
