@@ -9,7 +9,7 @@ ListParts and UploadPart also succeeded, for parts that no completion could use.
 
 **Fix.** An abort also closes the upload of a committed completion, and then gets `NoSuchUpload`. ListParts and UploadPart read the object, and close the
 upload if it is from there. Reading the acceptance instead would also cover an object that is overwritten by then, but that record can list 10,000 blobs,
-which each part of the key's next upload would fetch. ListMultipartUploads shows the upload until one of these requests, a ballot or a checkpoint closes it.
+which each part of the key's next upload would fetch. [L23](bug-L23-completed-upload-is-listed.md) later added that, and the listing.
 
 **Tests.** `AbortAfterACrashAtAnyStepSucceedsOnlyWithoutAnObject` and `UploadThatIsLeftOpenBesideItsObjectHasNoParts`.
 The random simulation then showed the same cause: a repetition that overlapped a DELETE got NoSuchUpload, and the upload was listed afterwards.

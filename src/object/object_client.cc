@@ -88,6 +88,12 @@ class QuorumClient final : public ObjectClient {
     return finish_decided_completion(context_, std::move(upload_key));
   }
 
+  Task<Result<bool>> is_upload_closed(ObjectKey upload_key) override {
+    Result<bool> is_closed = co_await detect_closed_upload(context_, upload_key);
+    if (is_closed == true) finisher_.add_key({upload_key.bucket, upload_key.name});
+    co_return is_closed;
+  }
+
  private:
   std::unique_ptr<ConditionArbiter> make_arbiter(WriteCondition condition,
                                                  std::optional<UploadId> upload_id = {}) {

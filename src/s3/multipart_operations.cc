@@ -78,7 +78,8 @@ OperationTask run_completion(OperationContext& context, const ObjectKey& upload_
                                conditions.make_condition(), context.make_cancellation_check());
   if (has_error_code(object, ErrorCode::kConditionFailed))
     co_return conditions.convert_error(object.error());
-  if (rejection) co_return S3Failure(*rejection);
+  if (rejection && has_error_code(object, ErrorCode::kInvalidArgument))
+    co_return S3Failure(*rejection);
   if (!object) co_return convert_upload_error(object.error(), request);
   // If the upload was closed already, `assembler` has not seen this request.
   DODECA_CO_RETURN_IF_ERROR(verify_completed_object(completion, *object));

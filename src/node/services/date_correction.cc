@@ -13,20 +13,18 @@ std::chrono::sys_seconds get_second(WallTime time) {
   return std::chrono::floor<std::chrono::seconds>(time);
 }
 
-// The others are dated after their base.
-bool is_unconditional(const Tag& tag) { return tag.revisions.empty() || is_unrevised_copy(tag); }
-
-// Decides most cases by the tag alone, which saves the lookup of its record.
+// Decides most cases by the tag alone, which saves the lookup of its record. A write that has a
+// base is dated after it.
 bool may_need_correction(const Version& version, const Tag& stored_tag) {
   if (has_same_content(version.tag, stored_tag)) return false;
   const WallTime time = version.attributes.modification_time;
   const WallTime stored_time = get_end_of_second(get_time_bound_ms(stored_tag));
   if (version.tag > stored_tag) {
     // The tag of a revision does not show a date that it has inherited from a correction.
-    return is_unconditional(version.tag) &&
+    return is_unconditional_tag(version.tag) &&
            (!stored_tag.revisions.empty() || !is_modified_since(time, get_second(stored_time)));
   }
-  return is_unconditional(stored_tag) &&
+  return is_unconditional_tag(stored_tag) &&
          get_second(get_end_of_second(stored_tag.counter)) <= get_second(time);
 }
 

@@ -99,7 +99,7 @@ class PageBuilder {
       std::vector<Candidate> candidates = take_candidates(versions);
       TaskScope scope;
       for (Candidate& candidate : candidates) {
-        if (candidate.is_disputed) scope.spawn(resolve_candidate(candidate));
+        if (needs_read(candidate)) scope.spawn(resolve_candidate(candidate));
       }
       co_await scope.join_all();
       for (Candidate& candidate : candidates) {
@@ -116,12 +116,22 @@ class PageBuilder {
         *map, get_group_of_key(*map, parse_index_name(query_.bucket, query_.kind, name)));
   }
 
-  // Removes from `versions` a batch of keys whose disputes can be resolved concurrently.
+  // A group that has lost 5 owners cannot be read, and its other keys are still listed.
+  bool may_be_completed_upload(const Candidate& candidate) const {
+    return query_.kind == KeyKind::kUpload && !query_.includes_completed_uploads &&
+           candidate.entry && *candidate.entry && get_key_quorum(candidate.name) == kReadQuorum;
+  }
+
+  bool needs_read(const Candidate& candidate) const {
+    return candidate.is_disputed || may_be_completed_upload(candidate);
+  }
+
+  // Removes from `versions` a batch of keys that can be read concurrently.
   std::vector<Candidate> take_candidates(std::span<ListedVersion>& versions) const {
     std::vector<Candidate> candidates;
-    std::size_t disputed_count = 0;
+    std::size_t read_count = 0;
     while (!versions.empty() && candidates.size() < get_missing_count() &&
-           disputed_count < kMaxConcurrentReadCount) {
+           read_count < kMaxConcurrentReadCount) {
       const std::string& name = versions.front().name;
       const std::size_t count =
           std::ranges::find_if(versions, [&](const auto& other) { return other.name != name; }) -
@@ -129,8 +139,8 @@ class PageBuilder {
       const std::span<ListedVersion> key_versions = versions.first(count);
       versions = versions.subspan(count);
       if (!position_ || name < *position_ || !name.starts_with(query_.prefix)) continue;
-      disputed_count +=
-          candidates.emplace_back(make_candidate(key_versions, get_key_quorum(name))).is_disputed;
+      read_count +=
+          needs_read(candidates.emplace_back(make_candidate(key_versions, get_key_quorum(name))));
       // If this key is live, the other keys of its common prefix do not matter.
       if (find_prefix(name)) break;
     }
@@ -138,8 +148,16 @@ class PageBuilder {
   }
 
   Task<> resolve_candidate(Candidate& candidate) {
-    const Result<WriteRecord> record =
-        co_await client_.get_record(parse_index_name(query_.bucket, query_.kind, candidate.name));
+    const ObjectKey key = parse_index_name(query_.bucket, query_.kind, candidate.name);
+    if (candidate.is_disputed) co_await resolve_dispute(candidate, key);
+    if (!may_be_completed_upload(candidate)) co_return;
+    const Result<bool> is_closed = co_await client_.is_upload_closed(key);
+    if (is_closed != false)
+      candidate.entry = is_closed.map([](bool) { return std::optional<ListEntry>(); });
+  }
+
+  Task<> resolve_dispute(Candidate& candidate, ObjectKey key) {
+    const Result<WriteRecord> record = co_await client_.get_record(std::move(key));
     if (record) {
       const ObjectAttributes& attributes = record->version->attributes;
       candidate.entry = std::optional(ListEntry{candidate.name, false, record->get_object_size(),

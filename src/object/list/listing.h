@@ -15,6 +15,7 @@ struct ListQuery {
   // kObject or kUpload. `start_after` and the names of the keys are index names.
   KeyKind kind = KeyKind::kObject;
   DeletionMarkPolicy mark_policy = DeletionMarkPolicy::kWait;
+  bool includes_completed_uploads = false;  // Those whose open record a failed gateway has left.
 };
 
 struct ListEntry {

@@ -24,6 +24,18 @@ Task<Result<AssembledObject>> repeat_completion(ObjectClient& client, ObjectKey 
   co_return AssembledObject{std::move(object->blobs), std::move(object->version->attributes)};
 }
 
+// `rejection` says that the upload stays open, so it holds only if no earlier completion takes
+// effect.
+Task<Result<AssembledObject>> reject_completion(ObjectClient& client, ObjectKey upload_key,
+                                                Error rejection) {
+  DODECA_CO_RETURN_IF_ERROR(co_await client.finish_completion(upload_key));
+  const Result<WriteRecord> upload = co_await client.get_record(upload_key);
+  if (has_error_code(upload, ErrorCode::kNotFound))
+    co_return co_await repeat_completion(client, upload_key);
+  DODECA_CO_RETURN_IF_ERROR(upload);
+  co_return Failure(std::move(rejection));
+}
+
 }  // namespace
 
 Task<Result<OpenUpload>> read_open_upload(ObjectClient& client, ObjectKey upload_key,
@@ -38,12 +50,18 @@ Task<Result<OpenUpload>> read_open_upload(ObjectClient& client, ObjectKey upload
 }
 
 Task<Status> check_upload_incomplete(ObjectClient& client, ObjectKey upload_key) {
+  // A completion of release 0.2 leaves only its object. The upload may be meant to replace an
+  // object that is unreadable.
   const Result<WriteRecord> object =
       co_await client.get_record({upload_key.bucket, upload_key.name});
-  // The upload may be meant to replace an object that is unreadable.
-  if (!object || object->version->attributes.upload_id != upload_key.upload_id) co_return Status{};
-  DODECA_CO_RETURN_IF_ERROR(co_await repeat_completion(client, upload_key));
-  co_return make_error(ErrorCode::kNotFound, "the upload is completed");
+  if (object && object->version->attributes.upload_id == upload_key.upload_id) {
+    DODECA_CO_RETURN_IF_ERROR(co_await repeat_completion(client, upload_key));
+  } else {
+    const Result<bool> is_closed = co_await client.is_upload_closed(upload_key);
+    DODECA_CO_RETURN_IF_ERROR(is_closed);
+    if (!*is_closed) co_return Status{};
+  }
+  co_return make_error(ErrorCode::kNotFound, "the upload is completed or aborted");
 }
 
 Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey upload_key,
@@ -62,9 +80,9 @@ Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey up
       co_return co_await repeat_completion(client, upload_key);
     }
     DODECA_CO_RETURN_IF_ERROR(upload);
-    if (condition && !condition(attributes)) co_return make_condition_error();
-    Result<AssembledObject> object = assembler(*upload);
-    DODECA_CO_RETURN_IF_ERROR(object);
+    Result<AssembledObject> object =
+        !condition || condition(attributes) ? assembler(*upload) : make_condition_error();
+    if (!object) co_return co_await reject_completion(client, upload_key, object.error());
     object->attributes.upload_id = upload_key.upload_id;
     const Status status =
         co_await client.link_blobs(key, object->blobs, object->attributes, condition, is_cancelled);
@@ -72,6 +90,8 @@ Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey up
     if (has_error_code(status, ErrorCode::kFailedPrecondition)) continue;
     if (has_error_code(status, ErrorCode::kNotFound))
       co_return co_await repeat_completion(client, upload_key);
+    if (has_error_code(status, ErrorCode::kConditionFailed))
+      co_return co_await reject_completion(client, upload_key, status.error());
     DODECA_CO_RETURN_IF_ERROR(status);
     co_return object;
   }
@@ -82,8 +102,10 @@ Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey up
 
 Task<Status> abort_upload(ObjectClient& client, ObjectKey upload_key,
                           CancellationCheck is_cancelled) {
-  // Otherwise the object of a failed completion could appear long after the abort.
-  DODECA_CO_RETURN_IF_ERROR(co_await client.finish_completion(upload_key));
+  // Otherwise the object of a failed completion could appear long after the abort. Full owners
+  // may refuse the ballot, and need the space of the parts.
+  const Status status = co_await client.finish_completion(upload_key);
+  if (!has_error_code(status, ErrorCode::kNoSpace)) DODECA_CO_RETURN_IF_ERROR(status);
   co_return co_await close_open_upload(client, std::move(upload_key), std::move(is_cancelled));
 }
 

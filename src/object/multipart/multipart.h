@@ -18,8 +18,8 @@ struct OpenUpload {
 Task<Result<OpenUpload>> read_open_upload(ObjectClient& client, ObjectKey upload_key,
                                           PartRange range);
 
-// For an upload whose open record was read: if a failed gateway has left it open beside its object,
-// closes it and returns kNotFound.
+// For an upload whose open record was read: returns kNotFound if a failed gateway has left that
+// record after a completion.
 Task<Status> check_upload_incomplete(ObjectClient& client, ObjectKey upload_key);
 
 struct AssembledObject {

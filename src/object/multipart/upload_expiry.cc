@@ -27,7 +27,9 @@ Task<Status> abort_if_abandoned(ObjectClient& client, ObjectKey upload_key, Epoc
 Task<Status> sweep_bucket(ClusterConnection& connection, ObjectClient& client, BucketId bucket,
                           Epoch cutoff_epoch) {
   Status last_failure;
-  for (ListQuery query{.bucket = bucket, .kind = KeyKind::kUpload};;) {
+  for (ListQuery query{
+           .bucket = bucket, .kind = KeyKind::kUpload, .includes_completed_uploads = true};
+       ;) {
     const Result<ListPage> page = co_await list_objects(connection, client, query);
     DODECA_CO_RETURN_IF_ERROR(page);
     for (const ListEntry& entry : page->entries) {

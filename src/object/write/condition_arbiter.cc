@@ -99,17 +99,18 @@ Task<Result<bool>> ConditionArbiter::run_step() {
   DODECA_CO_RETURN_IF_ERROR(co_await read_latest_record());
   if (!proposal_ && !is_selected_) DODECA_CO_RETURN_IF_ERROR(co_await evaluate_condition());
   DODECA_CO_RETURN_IF_ERROR(co_await read_acceptance());
-  if (is_selected_) {
-    const Result<bool> is_unfinished = co_await has_unfinished_write();
-    DODECA_CO_RETURN_IF_ERROR(is_unfinished);
-    if (!*is_unfinished) co_return true;
-  }
+  Result<bool> is_unfinished = true;
+  if (is_selected_) is_unfinished = co_await has_unfinished_write();
+  DODECA_CO_RETURN_IF_ERROR(is_unfinished);
   if (proposal_ && count_chosen_writes() >= proposal_->write_number) {
     count_rare_path("conditional write learns its outcome without a ballot");
     co_return resolve_proposal();
   }
   const Result<Tag> ballot = co_await registers_.read_promise();
   DODECA_CO_RETURN_IF_ERROR(ballot);
+  // A ballot without an acceptance in the read may have left a proposal on the other owners.
+  lowest_ballot_ = std::min(lowest_ballot_.value_or(*ballot), *ballot);
+  if (!*is_unfinished && acceptance_tag_ >= *lowest_ballot_) co_return true;
   if (co_await wait_for_ballot(*ballot, runtime.get_time() - read_time)) co_return false;
   if (++ballot_count_ > kMaxBallotCount) {
     co_return make_error(ErrorCode::kUnavailable,
@@ -401,6 +402,12 @@ Result<bool> ConditionArbiter::resolve_proposal() {
 
 Task<Status> ConditionArbiter::stage_copy(WriteRecord write, Tag tag, std::uint64_t counter) {
   write.id = draw_record_id();
+  if (is_unconditional_tag(tag)) {
+    // The copies of such a write sort by their dates, so this one precedes each date correction.
+    const std::int64_t time_us =
+        write.version->attributes.modification_time.time_since_epoch() / 1us;
+    write.id.timestamp_us = std::max<std::int64_t>(time_us - 1, 0);
+  }
   write.begin_epoch = record_.begin_epoch;
   write.is_saved = false;
   write.version->tag = replace_last_revision(std::move(tag), {counter, write.id});

@@ -44,7 +44,7 @@ class ConditionArbiter {
   Task<Result<Decision>> choose_version(WriteRecord record, Duration stage_duration,
                                         CancellationCheck is_cancelled);
   // Instead of choose_version: proposes nothing, and commits the last proposed write of `key`, and
-  // closes its upload, if `is_selected` accepts it.
+  // closes its upload, if `is_selected` accepts it. No other earlier proposal is chosen later.
   Task<Status> finish_pending_write(ObjectKey key, WriteFilter is_selected);
   // Releases the links of the staged `record`, unless it may still take effect. Best effort.
   Task<> withdraw_write(WriteRecord record);
@@ -124,6 +124,7 @@ class ConditionArbiter {
   std::optional<WriteRecord> latest_;  // Of the object. It may be a tombstone.
   Acceptance acceptance_;
   Tag acceptance_tag_;
+  std::optional<Tag> lowest_ballot_;  // Of all reads of the promise.
 
   // Only progress depends on these.
   TimePoint start_time_;

@@ -2,6 +2,11 @@
 
 #include <ranges>
 
+#include "common/acceptance.h"
+#include "common/register_key.h"
+#include "common/version_time.h"
+#include "object/list/listing.h"
+#include "object/write/ballot_registers.h"
 #include "simulation/cluster/disk_inspector.h"
 #include "simulation/cluster/garbage_checker.h"
 #include "simulation/cluster/multipart_workload.h"
@@ -167,6 +172,189 @@ TEST_P(RepeatedCompletionTest, SucceedsAfterACrashAtAnyStep) {
     EXPECT_TRUE(
         has_error_code(run_task(get_gateway(0).client->get_record(upload)), ErrorCode::kNotFound));
   }
+}
+
+class InterruptedCompletionTest : public CompletionTest {
+ protected:
+  // Returns the interrupted uploads whose object was read, and then overwritten.
+  std::vector<ObjectKey> overwrite_completed_objects() {
+    std::vector<ObjectKey> uploads = interrupt_completions();
+    std::erase_if(uploads,
+                  [&](const ObjectKey& upload) { return !cluster_.read_object(upload.name); });
+    EXPECT_GT(uploads.size(), 1);
+    for (const ObjectKey& upload : uploads)
+      EXPECT_TRUE(cluster_.put_object(upload.name, kOverwriteSize));
+    return uploads;
+  }
+  Result<AssembledObject> complete_if_absent(const ObjectKey& upload) {
+    return run_task(complete_upload(
+        *get_gateway(0).client, upload, {1, 1}, [](const OpenUpload&) { return AssembledObject{}; },
+        [](const ObjectAttributes* attributes) { return attributes == nullptr; }));
+  }
+  bool is_upload_listed(const ObjectKey& upload) {
+    Machine& gateway = get_gateway(0);
+    const ListPage page =
+        run_task(list_objects(*gateway.connection, *gateway.client,
+                              {.bucket = upload.bucket, .kind = KeyKind::kUpload}))
+            .value();
+    return std::ranges::count(page.entries, make_index_name(upload), &ListEntry::name) == 1;
+  }
+  std::optional<WriteRecord> find_register(const ObjectKey& upload, Register name) {
+    Store& store = cluster_.list_owners(upload)[0]->node->get_store();
+    const ObjectKey key = make_register_key(cluster_.make_key(upload.name), name);
+    const auto write = store.find_highest_version({GroupId{0}, 0}, key).value();
+    return write ? std::optional(write->record) : std::nullopt;
+  }
+  void wait_for_promise(const ObjectKey& upload) {
+    ASSERT_TRUE(cluster_.simulator.run_until(
+        [&] { return find_register(upload, Register::kPromise).has_value(); }, 10s));
+  }
+  // Leaves the state of a crashed completion whose proposal has reached only the last owner.
+  void leave_minority_proposal(const ObjectKey& upload) {
+    get_gateway(1).process->spawn(record_completion(1, upload, 1));
+    wait_for_promise(upload);
+    cluster_.crash_machine(get_gateway(1), CrashMode::kKill);
+    cluster_.simulator.run_for(50ms);
+
+    const ShardId shard{GroupId{0}, kSlotCount - 1};
+    Machine& owner = *cluster_.list_owners(upload)[shard.slot];
+    const std::vector<WriteRecord> records = list_records(owner.node->get_store(), shard);
+    const auto staged = std::ranges::find(records, WriteState::kStaged, &WriteRecord::get_state);
+    ASSERT_NE(staged, records.end());
+    WriteRecord write = *staged;
+    write.version = Version{.tag = {write.begin_epoch, 1, write.id},
+                            .attributes = {.upload_id = upload.upload_id}};
+    WriteRecord record = find_register(upload, Register::kPromise).value();
+    record.key = make_register_key(write.key, Register::kAcceptance);
+    record.id = record.version->tag.write_id = increment_id(record.id);
+    record.version->attributes = encode_acceptance({write, 1, {write.id}});
+    ASSERT_TRUE(cluster_.simulator.run_task(
+        *owner.process,
+        owner.node->get_store().put_write(shard, record, {}, WritePriority::kClient)));
+  }
+  static Task<> complete_with_date(Machine& gateway, ObjectKey upload) {
+    const ObjectAssembler assembler = [&](const OpenUpload& listing) {
+      return AssembledObject{{listing.parts.at(0).blob.value()},
+                             {"completed", gateway.process->get_wall_time()}};
+    };
+    std::ignore = co_await complete_upload(*gateway.client, std::move(upload), {1, 1}, assembler);
+  }
+};
+
+TEST_F(InterruptedCompletionTest, ConditionalRepetitionAfterAnOverwriteFindsNoUpload) {
+  for (const ObjectKey& upload : overwrite_completed_objects())
+    EXPECT_TRUE(has_error_code(complete_if_absent(upload), ErrorCode::kNotFound)) << upload.name;
+}
+
+TEST_F(InterruptedCompletionTest, RepetitionWithAnInvalidPartAfterAnOverwriteFindsNoUpload) {
+  const ObjectAssembler assembler = [](const OpenUpload&) -> Result<AssembledObject> {
+    return make_error(ErrorCode::kInvalidArgument, "the part list is invalid");
+  };
+  for (const ObjectKey& upload : overwrite_completed_objects()) {
+    EXPECT_TRUE(
+        has_error_code(run_task(complete_upload(*get_gateway(0).client, upload, {3, 3}, assembler)),
+                       ErrorCode::kNotFound));
+  }
+}
+
+TEST_F(InterruptedCompletionTest, UploadStaysOpenAfterAFailedConditionDespiteAMinorityProposal) {
+  const ObjectKey upload = create_upload("key");
+  leave_minority_proposal(upload);
+  ASSERT_TRUE(cluster_.put_object("key", kOverwriteSize));
+  ASSERT_TRUE(has_error_code(complete_if_absent(upload), ErrorCode::kConditionFailed));
+  cluster_.simulator.run_for(30s);
+  EXPECT_TRUE(run_task(complete_with_part(0, upload, 2)));
+  EXPECT_EQ(cluster_.read_object("key"), 2 * kPartSizeStep);
+}
+
+TEST_F(InterruptedCompletionTest, MinorityProposalCreatesNoObjectAfterAnAbort) {
+  const ObjectKey upload = create_upload("key");
+  leave_minority_proposal(upload);
+  ASSERT_TRUE(run_task(abort_upload(*get_gateway(0).client, upload)));
+  cluster_.simulator.run_for(30s);
+  EXPECT_TRUE(has_error_code(run_task(complete_with_part(0, upload, 1)), ErrorCode::kNotFound));
+  EXPECT_TRUE(has_error_code(cluster_.read_object("key"), ErrorCode::kNotFound));
+}
+
+TEST_F(InterruptedCompletionTest, UploadIsListedOnlyWithoutItsObject) {
+  for (const ObjectKey& upload : interrupt_completions())
+    EXPECT_NE(cluster_.read_object(upload.name).has_value(), is_upload_listed(upload));
+}
+
+TEST_F(InterruptedCompletionTest, EightOwnersListNoUploadWhoseObjectIsOverwritten) {
+  const std::vector<ObjectKey> uploads = overwrite_completed_objects();
+  for (Machine* node : cluster_.get_nodes() | std::views::take(4))
+    cluster_.crash_machine(*node, CrashMode::kKill);
+  for (const ObjectKey& upload : uploads) EXPECT_FALSE(is_upload_listed(upload)) << upload.name;
+
+  for (Machine* node : cluster_.get_nodes()) cluster_.start_machine(*node);
+  cluster_.simulator.run_for(30s);
+  for (const ObjectKey& upload : uploads) {
+    EXPECT_TRUE(
+        has_error_code(run_task(get_gateway(0).client->get_record(upload)), ErrorCode::kNotFound));
+  }
+}
+
+TEST_F(InterruptedCompletionTest, UploadWhoseObjectIsOverwrittenTakesNoPart) {
+  for (const ObjectKey& upload : overwrite_completed_objects()) {
+    EXPECT_TRUE(has_error_code(run_task(check_upload_incomplete(*get_gateway(0).client, upload)),
+                               ErrorCode::kNotFound));
+  }
+}
+
+// Release 0.2 aborts an upload by its tombstone alone.
+TEST_F(InterruptedCompletionTest, AbortKeepsEveryPieceOfTheObject) {
+  std::vector<std::string> names;
+  for (const ObjectKey& upload : interrupt_completions()) {
+    if (cluster_.read_object(upload.name)) names.push_back(upload.name);
+    ObjectClient& client = *get_gateway(0).client;
+    std::ignore = run_task(names.size() % 2 == 0 ? abort_upload(client, upload)
+                                                 : client.delete_object(upload));
+  }
+  ASSERT_GT(names.size(), 1);
+  wait_for_collection();
+  cluster_.simulator.run_for(2 * kBlobRetention);
+  for (const std::string& name : names) EXPECT_EQ(cluster_.read_object(name), kPartSizeStep);
+  EXPECT_EQ(cluster_.run_audit().damaged_piece_count, 0);
+}
+
+TEST_F(InterruptedCompletionTest, RenewedCompletionIsModifiedSinceTheRevisionThatItReplaces) {
+  const ObjectKey key = cluster_.make_key("key");
+  ASSERT_TRUE(cluster_.put_object("key", kOverwriteSize));
+  const ObjectKey upload = create_upload("key");
+  // With an owner down, the write horizon passes the completion, and no checkpoint does.
+  cluster_.crash_machine(*cluster_.list_owners(key).back(), CrashMode::kKill);
+  cluster_.simulator.run_for(10s);
+  get_gateway(1).process->spawn(complete_with_date(get_gateway(1), upload));
+  wait_for_promise(upload);
+  const Epoch begin_epoch = cluster_.get_map().epoch;
+  cluster_.set_paused(get_gateway(1), true);
+  cluster_.simulator.run_for(35s);
+
+  ObjectClient& client = *get_gateway(0).client;
+  const auto update = [&](ObjectAttributes& attributes) {
+    attributes.modification_time = get_gateway(0).process->get_wall_time();
+    return true;
+  };
+  const WriteRecord base = run_task(client.get_record(key)).value();
+  const ObjectAttributes revision =
+      run_task(client.revise_version(base, RevisionKind::kMetadata, update)).value();
+  cluster_.simulator.run_for(100ms);
+  const std::optional<WriteRecord> acceptance = find_register(upload, Register::kAcceptance);
+  cluster_.set_paused(get_gateway(1), false);
+  ASSERT_TRUE(cluster_.simulator.run_until(
+      [&] { return find_register(upload, Register::kAcceptance)->id != acceptance->id; }, 10s));
+  cluster_.crash_machine(get_gateway(1), CrashMode::kKill);
+  ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"max_write_duration", "3s"}));
+  ASSERT_TRUE(cluster_.wait_until(
+      [&] { return cluster_.get_map().header.write_horizon > begin_epoch; }, 30s));
+  ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"max_write_duration", "1h"}));
+
+  ASSERT_TRUE(run_task(complete_with_part(0, upload, 1)));
+  const ObjectAttributes object = run_task(client.get_record(key)).value().version->attributes;
+  ASSERT_EQ(object.etag, "completed");
+  EXPECT_TRUE(is_modified_since(object.modification_time, std::chrono::floor<std::chrono::seconds>(
+                                                              revision.modification_time)));
 }
 
 INSTANTIATE_TEST_SUITE_P(Checkpoint, RepeatedCompletionTest, testing::Bool());

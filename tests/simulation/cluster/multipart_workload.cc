@@ -195,13 +195,34 @@ Task<Status> MultipartWorkload::list_uploads(Machine& gateway) {
   const std::uint64_t start_time = ++sequence_number_;
   const std::size_t upload_count = uploads_.size();
   const Result<ListPage> page = co_await list_objects(
-      *gateway.connection, *gateway.client, {.bucket = bucket_, .kind = KeyKind::kUpload});
+      *gateway.connection, *gateway.client,
+      {.bucket = bucket_, .kind = KeyKind::kUpload, .includes_completed_uploads = true});
   DODECA_CO_RETURN_IF_ERROR(page);
   for (std::size_t index = 0; index < upload_count; ++index) {
     Upload& upload = uploads_[index];
     const bool is_listed =
         std::ranges::count(page->entries, make_index_name(upload.key), &ListEntry::name) == 1;
     record_read(upload.history, is_listed ? kOpenValue : kAbsentValue, start_time);
+  }
+  co_return co_await list_incomplete_uploads(gateway);
+}
+
+Task<Status> MultipartWorkload::list_incomplete_uploads(Machine& gateway) {
+  const std::size_t upload_count = uploads_.size();
+  const std::set<UploadId> closed_ids = closed_upload_ids_;
+  const Result<ListPage> page = co_await list_objects(
+      *gateway.connection, *gateway.client, {.bucket = bucket_, .kind = KeyKind::kUpload});
+  DODECA_CO_RETURN_IF_ERROR(page);
+  for (std::size_t index = 0; index < upload_count; ++index) {
+    const Upload& upload = uploads_[index];
+    const bool is_listed =
+        std::ranges::count(page->entries, make_index_name(upload.key), &ListEntry::name) == 1;
+    const bool may_be_closed = std::ranges::count_if(upload.history, &KeyAccess::is_write) > 1;
+    if (is_listed ? closed_ids.contains(upload.key.upload_id) : !may_be_closed) {
+      cluster_.report.add_violation("P2: an upload of key={} wrongly has is_listed={}",
+                                    upload.key.name, is_listed);
+    }
+    if (!is_listed) closed_upload_ids_.insert(upload.key.upload_id);
   }
   co_return Status{};
 }
@@ -252,7 +273,8 @@ Task<Status> MultipartWorkload::close_all_uploads(Machine& gateway) {
     DODECA_CO_RETURN_IF_ERROR(co_await read_object(client, upload.key_index));
   }
   const Result<ListPage> page = co_await list_objects(
-      *gateway.connection, client, {.bucket = bucket_, .kind = KeyKind::kUpload});
+      *gateway.connection, client,
+      {.bucket = bucket_, .kind = KeyKind::kUpload, .includes_completed_uploads = true});
   DODECA_CO_RETURN_IF_ERROR(page);
   for (const ListEntry& entry : page->entries) {
     DODECA_CO_RETURN_IF_ERROR(
@@ -320,6 +342,7 @@ void MultipartWorkload::record_parts(Upload& upload, const OpenUpload& listing,
 
 void MultipartWorkload::check_single_completion(const ObjectAttributes& object) {
   const std::uint64_t value = get_value(object);
+  closed_upload_ids_.insert(object.upload_id.value());
   const std::uint64_t first_value =
       completed_values_.emplace(object.upload_id.value(), value).first->second;
   if (value != first_value) {

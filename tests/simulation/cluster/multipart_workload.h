@@ -48,6 +48,8 @@ class MultipartWorkload {
   Task<Status> run_completion(ObjectClient& client, Upload& upload);
   Task<Status> run_abort(ObjectClient& client, Upload& upload);
   Task<Status> list_uploads(Machine& gateway);
+  // As ListMultipartUploads does. The histories are those of the open records.
+  Task<Status> list_incomplete_uploads(Machine& gateway);
   Task<Status> delete_object(ObjectClient& client, int key_index);
   Task<Status> read_object(ObjectClient& client, int key_index);
   Task<Status> close_all_uploads(Machine& gateway);
@@ -69,6 +71,7 @@ class MultipartWorkload {
   std::array<std::vector<std::vector<PartVersion>>, kKeyCount> listings_;  // Of completions.
   std::deque<Upload> uploads_;
   std::map<UploadId, std::uint64_t> completed_values_;
+  std::set<UploadId> closed_upload_ids_;  // Its object was read, or a listing has omitted it.
   std::array<Upload*, kKeyCount> current_uploads_{};
   std::vector<Value> values_{1};  // Indexed by value, which is also the ETag.
   std::uint64_t sequence_number_ = 0;
