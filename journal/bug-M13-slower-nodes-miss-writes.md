@@ -61,6 +61,7 @@ The cost is one appended field, and repairs that compete with clients while a ba
 - The first simulations never gave the refusal. With few gateways and an even latency, the owners pass through the same hashes, and the exchange settles everything.
 - We let an owner store the piece of a stage that the fence rejects. An independent model-run test found that this leaks overwritten versions until the
   next checkpoint: the commit and the notice behind the stage are still rejected, so it stays staged, and the other owners pull it back. We undid it.
+  With that change, `FencedRequestsLeaveNoPieceOfAnOverwrittenVersion` finds 5 pieces of one key on an owner.
   The times and runs after the fix in this file include it. A build with only the first fix got the original script's lease in 5.9 s, in one run.
 - We guessed that a fence delays a repair by its retry interval of 3 s, but no test showed that, so we dropped the change.
 

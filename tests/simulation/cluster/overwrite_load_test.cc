@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "map/admission.h"
+#include "simulation/cluster/scripted_cluster.h"
 #include "simulation/cluster/write_load.h"
 
 namespace dodeca {
@@ -20,6 +21,25 @@ TEST(OverwriteLoadTest, SaturatedOwnersDoNotPullBackFreedWrites) {
   ASSERT_TRUE(load.stop_load());
   EXPECT_EQ(load.get_total().failure_count, 0) << load.get_total().last_error;
   EXPECT_EQ(cluster.report.violation, "");
+}
+
+// The map overtakes the requests to one owner, whose stage, commit and notice are then all fenced.
+TEST(OverwriteLoadTest, FencedRequestsLeaveNoPieceOfAnOverwrittenVersion) {
+  constexpr std::size_t kObjectSize = 8000;
+  ScriptedCluster cluster({.group_count = 1});
+  ASSERT_TRUE(cluster.put_object("key", kObjectSize));
+  const MachineList owners = cluster.list_owners(cluster.make_key("key"));
+  const RequestMaintenanceRequest request{{.nodes = {owners[1]->name}}, 10min};
+  const auto partition = cluster.add_partition({{owners[0]}, {&cluster.get_operator()}});
+  for (int count = 0; count < 5; ++count) ASSERT_TRUE(cluster.put_object("key", kObjectSize));
+  ASSERT_FALSE(cluster.call_leader(request).value().refusal);
+  cluster.remove_partition(partition);
+  cluster.simulator.run_for(1min);
+  for (const Machine* owner : owners) {
+    EXPECT_EQ(owner->node->get_store().find_shard(GroupId{0})->piece_bytes,
+              kObjectSize / kDataSlotCount)
+        << owner->name;
+  }
 }
 
 }  // namespace
