@@ -48,4 +48,4 @@ A repeated roll takes the reservation over. At first it reset the duration, and 
 obstacle, although the killed roll's reboot was still due. Only a roll that has run its command now ends an inherited reservation.
 
 An independent model-run test of this fix found that the next roll waited for `--node-timeout` unless it happened to begin with the reserved
-monitor. After a refusal it now tries the other monitors (`test_roll_begins_with_the_monitor_that_a_failed_roll_has_reserved`, which failed before).
+monitor. It now [begins with that monitor](bug-M18-repeated-roll-releases-machine.md) (`test_roll_begins_with_the_monitor_that_a_failed_roll_has_reserved`, which failed before).

@@ -2,7 +2,7 @@
 
 from support.background_command import make_gate_command, make_local_command, start_command
 from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, ClusterFactory
-from support.restarts import restart_processes
+from support.restarts import move_node, restart_processes
 
 CLUSTER_FLAGS = ("--monitors=3", "--groups=16")
 ROLL = ("maintenance", "roll")
@@ -96,3 +96,46 @@ def test_tools_show_the_reservation_of_a_failed_roll(start_cluster: ClusterFacto
     )
     for command in commands:
         assert "Reserved" not in cluster.run_command(*command).stdout
+
+
+def test_repeated_roll_keeps_the_lease_of_a_machine_that_may_reboot(
+    start_cluster: ClusterFactory,
+) -> None:
+    cluster = start_cluster(*CLUSTER_FLAGS)
+    move_node(cluster, "r01n01", "mon1")
+    cluster.wait_until_healthy()
+    arguments = (*ROLL, "--host=mon1", "--monitor-exec=false")
+    assert cluster.run_command(*arguments, check=False).returncode == EXIT_FAILURE
+
+    def check_refused_repetition() -> None:
+        result = cluster.run_command(*arguments, "--timeout=3s", check=False)
+        assert result.returncode == EXIT_REFUSED
+        assert cluster.list_leased_nodes() == {"r01n01"}
+
+    # First the reservation of the monitor is refused, and then the lease.
+    gate_path = cluster.directory / "gate"
+    command = f"--monitor-exec=echo begun; {make_gate_command(gate_path)}"
+    flags = ("--rack=r01", "--process-only", "--no-restart", command)
+    with start_command(cluster, *ROLL, *flags) as other_roll:
+        other_roll.wait_for_progress("| begun")
+        check_refused_repetition()
+        gate_path.touch()
+        other_roll.wait_for_report()
+    cluster.control_processes("stop", "r07n01")
+    cluster.wait_until_down("r07n01")
+    check_refused_repetition()
+
+
+def test_repeated_roll_begins_with_the_machine_that_it_has_leased(
+    start_cluster: ClusterFactory,
+) -> None:
+    cluster = start_cluster(*CLUSTER_FLAGS)
+    for number in (1, 2, 3):
+        move_node(cluster, f"r0{number}n01", f"mon{number}")
+    cluster.wait_until_healthy()
+    arguments = (*ROLL, "--all", "--no-restart")
+    command = f"--monitor-exec=test {{monitor}} != {cluster.get_leader()}"
+    assert cluster.run_command(*arguments, command, check=False).returncode == EXIT_FAILURE
+    # Another command discards the progress.
+    report = cluster.query_json(*arguments, "--monitor-exec=true", "--timeout=40s")
+    assert len(report["finished_monitors"]) == 3 and not cluster.list_leased_nodes()

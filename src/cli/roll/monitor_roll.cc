@@ -108,10 +108,8 @@ Status wait_after_obstacle(LongOperation& operation, const MonitorInfo& monitor,
   return {};
 }
 
-// Returns nothing once no monitor remains. Continues the present wait. Tries the other monitors
-// before `refused_ids`, because an ended roll's reservation permits only its own monitor.
-Result<std::optional<MonitorInfo>> wait_for_next_monitor(RollContext& context,
-                                                         std::set<MonitorId>& refused_ids) {
+// Returns nothing once no monitor remains. Continues the present wait.
+Result<std::optional<MonitorInfo>> wait_for_next_monitor(RollContext& context) {
   LongOperation& operation = context.operation;
   while (true) {
     const Result<MapPointer> map = operation.fetch_map();
@@ -129,17 +127,18 @@ Result<std::optional<MonitorInfo>> wait_for_next_monitor(RollContext& context,
                         "with voter_count={}, the restart of one monitor loses the majority",
                         voter_count);
     }
-    const auto is_refused = [&](const MonitorInfo& info) { return refused_ids.contains(info.id); };
-    if (std::ranges::all_of(monitors, is_refused)) refused_ids.clear();
-    std::erase_if(monitors, is_refused);
-    // One that is down already goes first, and the leader last, which costs a single election.
+    // One that is down already goes first, then one whose lease or reservation would block the
+    // others, and the leader last, which costs a single election.
+    const MaintenanceScope inherited_scope = get_leased_scope(**map, context.inherited_lease_nodes);
     const MonitorInfo& monitor = *std::ranges::min_element(monitors, {}, [&](const auto& info) {
       const auto entry = std::ranges::find(status->monitors, info.id, &MonitorStatus::id);
-      return entry == status->monitors.end() ? 0 : int{entry->is_in_quorum} + entry->is_leader;
+      if (entry == status->monitors.end() || !entry->is_in_quorum) return 0;
+      const bool is_reserved =
+          status->monitor_reservation && status->monitor_reservation->monitor == info.name;
+      return is_reserved || inherited_scope.contains_monitor(info) ? 1 : 2 + entry->is_leader;
     });
     const std::string obstacle = find_obstacle(context, **map, *status, monitor);
     if (obstacle.empty()) return monitor;
-    refused_ids.clear();
     DODECA_RETURN_IF_ERROR(wait_after_obstacle(operation, monitor, obstacle));
   }
 }
@@ -234,10 +233,9 @@ std::vector<MonitorInfo> list_remaining_monitors(const ClusterMap& map, const Ro
 
 Status roll_monitors(RollContext& context) {
   ReservationHolder reservation(context);
-  std::set<MonitorId> refused_ids;
   context.operation.begin_wait();
   while (context.failures.empty()) {
-    const Result<std::optional<MonitorInfo>> monitor = wait_for_next_monitor(context, refused_ids);
+    const Result<std::optional<MonitorInfo>> monitor = wait_for_next_monitor(context);
     DODECA_RETURN_IF_ERROR(monitor);
     if (!*monitor) break;
     context.step_label = "Monitor " + (*monitor)->name;
@@ -259,12 +257,10 @@ Status roll_monitors(RollContext& context) {
     const Result<std::string> obstacle = reservation.reserve_monitor(**monitor);
     DODECA_RETURN_IF_ERROR(obstacle);
     if (!obstacle->empty()) {
-      refused_ids.insert((*monitor)->id);
-      DODECA_RETURN_IF_ERROR(context.release_leases(nodes));
+      DODECA_RETURN_IF_ERROR(context.release_unused_leases(nodes));
       DODECA_RETURN_IF_ERROR(wait_after_obstacle(context.operation, **monitor, *obstacle));
       continue;
     }
-    refused_ids.clear();
     DODECA_RETURN_IF_ERROR(run_monitor_command(context, **monitor, nodes));
     if (context.failures.empty()) DODECA_RETURN_IF_ERROR(reservation.release_monitor());
     context.operation.begin_wait();

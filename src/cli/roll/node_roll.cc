@@ -139,6 +139,7 @@ Status roll_nodes(RollContext& context, std::vector<WaveRecord>& records) {
 
     const TimePoint start_time = operation.get_time();
     const int min_piece_count = *select_min_piece_count(**map, options, context.state, wave);
+    operation.begin_wait();
     const Result<bool> is_granted = acquire_wave_lease(context, wave, min_piece_count);
     DODECA_RETURN_IF_ERROR(is_granted);
     if (!*is_granted) {

@@ -366,6 +366,9 @@ Result<Report> execute_roll(LongOperation& operation, const Arguments& arguments
   const Result<FileDescriptor> presence = announce_running_roll(state->get_lease_tag());
   DODECA_RETURN_IF_ERROR(presence);
   RollContext context{operation, roll->options, *file, std::move(*state), roll->nodes};
+  for (const NodeId id : get_node_ids(*roll->map)) {
+    if (context.state.owns_lease(roll->map->get_node(id))) context.inherited_lease_nodes.insert(id);
+  }
   if (drained_node != kNoNode) {
     DODECA_RETURN_IF_ERROR(copy_slots_from_node(operation, drained_node, context.state));
   }

@@ -18,7 +18,7 @@ Result<std::map<NodeId, NodeProgress>> RollContext::fetch_progress(const NodeSet
   return std::move(response->progress_by_node);
 }
 
-Status RollContext::release_leases(const NodeSet& nodes) const {
+Status RollContext::release_leases(const NodeSet& nodes) {
   const auto progress_by_node = fetch_progress(nodes);
   DODECA_RETURN_IF_ERROR(progress_by_node);
   ReleaseMaintenanceRequest request{.lease_owners = std::set{state.get_lease_tag()}};
@@ -26,7 +26,13 @@ Status RollContext::release_leases(const NodeSet& nodes) const {
     if (state.owns_lease(progress.info)) request.selector.nodes.push_back(progress.info.name);
   }
   if (!request.selector.nodes.empty()) DODECA_RETURN_IF_ERROR(operation.call_leader(request));
+  for (const NodeId id : nodes) inherited_lease_nodes.erase(id);
   return {};
+}
+
+Status RollContext::release_unused_leases(NodeSet nodes) {
+  for (const NodeId id : inherited_lease_nodes) nodes.erase(id);
+  return release_leases(nodes);
 }
 
 Status RollContext::extend_leases(const NodeSet& nodes) {

@@ -57,7 +57,9 @@ struct RollContext {
   Status save_state() const { return file.save_state(state); }
   Result<std::map<NodeId, NodeProgress>> fetch_progress(const NodeSet& nodes) const;
   // Releases those leases of `nodes` that this roll has taken.
-  Status release_leases(const NodeSet& nodes) const;
+  Status release_leases(const NodeSet& nodes);
+  // The same for a step that has run no command. It keeps those of inherited_lease_nodes.
+  Status release_unused_leases(NodeSet nodes);
   // Extends this roll's leases of `nodes` if a third of their duration has passed since lease_time.
   Status extend_leases(const NodeSet& nodes);
   // Returns whether the command of `node` has yet to run or to be followed to its end.
@@ -80,6 +82,8 @@ struct RollContext {
   const RollStateFile& file;
   RollState state;
   NodeSet selected_nodes;  // Empty if only monitors have a command.
+  // An earlier run has left their leases, and its commands may still reboot their machines.
+  NodeSet inherited_lease_nodes;
   TimePoint lease_time;    // The present leases began or were extended after it.
   std::string step_label;  // Precedes the progress lines, for example "Wave 3/12".
   std::vector<RollFailure> failures;

@@ -48,7 +48,6 @@ class WaveLease {
         min_piece_count_(min_piece_count) {}
 
   Result<bool> wait_for_grant() {
-    operation_.begin_wait();
     while (true) {
       DODECA_RETURN_IF_ERROR(check_interrupts());
       const Result<MapPointer> map = operation_.fetch_map();
@@ -87,7 +86,7 @@ class WaveLease {
       untouched_nodes.erase(id);
       for (const NodeId other : find_affected_nodes(*map, {id})) untouched_nodes.erase(other);
     }
-    return context_.release_leases(untouched_nodes);
+    return context_.release_unused_leases(std::move(untouched_nodes));
   }
 
  private:

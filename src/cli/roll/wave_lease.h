@@ -28,7 +28,8 @@ std::optional<int> select_min_piece_count(const ClusterMap& map, const RollOptio
 // Waits in the monitors' queue until every node of `wave` on a machine with a remaining command has
 // a granted lease of this roll, and sets the context's lease_time. Returns false if the wave has to
 // be planned again, because its nodes, its blockers or the placement have changed. Unless it
-// returns true, it leaves no lease on a machine whose command has not begun.
+// returns true, it leaves no new lease on a machine whose command has not begun. It continues the
+// present wait.
 Result<bool> acquire_wave_lease(RollContext& context, const NodeSet& wave, int min_piece_count);
 
 }  // namespace dodeca
