@@ -98,8 +98,9 @@ class RequestBody {
 class HttpExchange : public RequestBody {
  public:
   virtual Address get_remote_address() const = 0;
-  // See Stream::get_hang_up_age.
+  // See the functions of Stream.
   virtual Duration get_hang_up_age() const = 0;
+  virtual bool detect_hang_up() = 0;
   // How long the FIN of a client that has timed out may follow the request's last byte; zero if the
   // request cannot be a retransmission. `arrival_age` is that of its header, by the client's clock.
   virtual Duration choose_hang_up_delay(std::optional<Duration> arrival_age) = 0;
@@ -111,6 +112,9 @@ class HttpExchange : public RequestBody {
   // before its last closing tag. Fails if the client has disconnected. Requires:
   // `start.content_length` exceeds the size of that body and of all padding.
   virtual Task<Status> send_early_response(const HttpResponse& start, std::string_view padding) = 0;
+
+  // If set, an error after send_early_response is complete, like a success.
+  bool client_detects_error_documents = false;
 };
 
 class HttpHandler {
