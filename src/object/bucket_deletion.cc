@@ -54,7 +54,7 @@ Task<Status> delete_bucket(ClusterConnection& connection, BucketId bucket, Chang
   DODECA_CO_RETURN_IF_ERROR(mark_epoch);
   if (*mark_epoch == 0) co_return Status{};
   Status status = co_await check_empty(connection, bucket);
-  if (status) status = check_cancellation(is_cancelled);
+  if (status) status = co_await check_cancellation(is_cancelled);
   if (!status) {
     // If this fails, the leader removes the mark after a timeout.
     std::ignore = co_await run_step(connection, {bucket, BucketDeletionStep::kUnmark, *mark_epoch});

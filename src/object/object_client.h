@@ -26,12 +26,12 @@ using AttributeUpdate = std::function<bool(ObjectAttributes& attributes)>;
 
 // Returns whether the caller has abandoned a write, which then fails with kConnectionLost. It is
 // called after the reads that determine the write's tag, so a write that is abandoned by then
-// undoes no later one. It may be empty.
-using CancellationCheck = std::function<bool()>;
+// undoes no later one. It may wait for the caller's own client, and it may be empty.
+using CancellationCheck = std::function<Task<bool>()>;
 
-inline Status check_cancellation(const CancellationCheck& is_cancelled) {
-  if (!is_cancelled || !is_cancelled()) return {};
-  return make_error(ErrorCode::kConnectionLost,
+inline Task<Status> check_cancellation(const CancellationCheck& is_cancelled) {
+  if (!is_cancelled || !co_await is_cancelled()) co_return {};
+  co_return make_error(ErrorCode::kConnectionLost,
                     "the client closed the connection before the commit");
 }
 

@@ -285,7 +285,7 @@ Task<Status> ConditionArbiter::confirm_absence_on_all_owners(const GroupRoute& r
 }
 
 Task<Status> ConditionArbiter::evaluate_condition() {
-  DODECA_CO_RETURN_IF_ERROR(check_cancellation(is_cancelled_));
+  DODECA_CO_RETURN_IF_ERROR(co_await check_cancellation(is_cancelled_));
   const ObjectAttributes* attributes = has_object() ? &latest_->version->attributes : nullptr;
   if (intent_.upload_id) {
     auto tombstone = co_await prepare_upload_tombstone(intent_.upload_id);

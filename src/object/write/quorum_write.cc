@@ -225,7 +225,7 @@ Task<Status> QuorumWrite::run_attempt(const GroupRoute& route) {
     has_tag_ = true;
   }
   if (!arbiter_) {
-    DODECA_CO_RETURN_IF_ERROR(check_cancellation(is_cancelled_));
+    DODECA_CO_RETURN_IF_ERROR(co_await check_cancellation(is_cancelled_));
     co_return co_await commit_version(route, get_committed_record(), {});
   }
   auto decision =

@@ -7,6 +7,8 @@
 namespace dodeca {
 namespace {
 
+Task<bool> make_ready_task(bool value) { co_return value; }
+
 enum class WriteKind { kPut, kDeletion, kConditionalPut, kRevision, kCompletion };
 
 // Gateway 1 runs the abandoned write, and the operator's client all other requests.
@@ -31,7 +33,7 @@ class AbandonedWriteTest : public testing::TestWithParam<WriteKind> {
     co_return Status{};
   }
   Task<Status> run_write(ObjectClient& client, WriteRecord base, ObjectKey upload) {
-    const auto is_cancelled = [this] { return is_abandoned_; };
+    const auto is_cancelled = [this] { return make_ready_task(is_abandoned_); };
     if (GetParam() == WriteKind::kDeletion)
       co_return co_await client.delete_object(key_, {}, is_cancelled);
     if (GetParam() == WriteKind::kRevision)
@@ -95,7 +97,7 @@ TEST(AbandonedBucketDeletionTest, LeavesTheBucketWritable) {
   // The client leaves after the first listing.
   const auto is_marked = [&] { return !cluster.get_map().header.deleting_buckets.empty(); };
   const Status status = cluster.simulator.run_task(
-      *gateway.process, delete_bucket(*gateway.connection, cluster.get_bucket(), {}, is_marked));
+      *gateway.process, delete_bucket(*gateway.connection, cluster.get_bucket(), {}, [&] { return make_ready_task(is_marked()); }));
   EXPECT_TRUE(has_error_code(status, ErrorCode::kConnectionLost));
   EXPECT_FALSE(is_marked());
   EXPECT_TRUE(cluster.put_object("key", 1));

@@ -98,7 +98,7 @@ Task<Status> MemoryBackend::delete_bucket(BucketId bucket, ChangeOrigin /*origin
   const Result<ListPage> page = co_await list_objects({bucket});
   DODECA_CO_RETURN_IF_ERROR(page);
   if (!page->entries.empty()) co_return make_error(ErrorCode::kFailedPrecondition, "not empty");
-  DODECA_CO_RETURN_IF_ERROR(check_cancellation(is_cancelled));
+  DODECA_CO_RETURN_IF_ERROR(co_await check_cancellation(is_cancelled));
   std::erase_if(committed_map.buckets,
                 [&](const auto& entry) { return entry.second.id == bucket; });
   committed_map.deleted_buckets[bucket] = committed_map.epoch;
@@ -205,7 +205,7 @@ Task<Status> MemoryBackend::link_blobs(ObjectKey key, std::vector<BlobReference>
 Task<Status> MemoryBackend::admit_commit(const ObjectKey& key, const WriteCondition& condition,
                                          const CancellationCheck& is_cancelled) const {
   if (before_commit) co_await before_commit();
-  DODECA_CO_RETURN_IF_ERROR(check_cancellation(is_cancelled));
+  DODECA_CO_RETURN_IF_ERROR(co_await check_cancellation(is_cancelled));
   const auto entry = objects_.find(key);
   if (!condition ||
       condition(entry == objects_.end() ? nullptr : &entry->second.record.version->attributes))
