@@ -80,13 +80,14 @@ Task<bool> HttpConnection::probe_for_hang_up() {
   co_return detect_hang_up();
 }
 
-// A closed socket answers data with a reset. A peer that has closed only its output acknowledges
-// the first probe, but closes the socket within `interval` if it cannot deliver that byte.
+// A closed socket answers data with a reset. A TCP proxy gets that reset within `interval` of the
+// first probe, fails to forward the second, and has closed its own socket before the third.
 Task<> HttpConnection::probe_client(Duration interval) {
   const TimePoint start_time = runtime_.get_time();
   has_failed_probe_ = !co_await send_probe();
-  if (!has_failed_probe_) {
-    co_await runtime_.sleep_for(interval);
+  for (const Duration delay : {interval, interval / 4}) {
+    if (has_failed_probe_) break;
+    co_await runtime_.sleep_for(delay);
     has_failed_probe_ = !co_await send_probe();
   }
   is_keep_alive_ &= !has_failed_probe_;

@@ -431,6 +431,16 @@ TEST_P(LostCloseTest, DelayedWriteDoesNotCommitUnlessItsClientAnswers) {
   }
 }
 
+// HAProxy notices its client's reset only when it forwards another byte.
+TEST_P(LostCloseTest, DelayedWriteWaitsForAProxyThatClosesAfterTheSecondProbe) {
+  TestConnection& proxy = start_delayed_request({"DELETE", "/bucket/a"});
+  proxy.receive_bytes(2);
+  simulator_.run_for(30ms);
+  proxy.close_output();
+  EXPECT_GE(proxy.read_response().status, 400);
+  EXPECT_EQ(get_content("a"), "newer");
+}
+
 TEST_P(LostCloseTest, DelayedWriteCommitsOnceItsClientAnswers) {
   for (const Request& request : requests_) {
     TestConnection& connection = start_delayed_request(request);
