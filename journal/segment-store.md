@@ -59,3 +59,8 @@ The property test passed 3,000 seeds once; the suite runs 30. Six defects were t
 a time: no sync of a batch, no sync before a replay, no flush before a deletion, no pinning, no
 relocation of shard records, and unconditional relocation. The tests caught five. The last one
 revives a staged write only in a narrow race, which now has its own test.
+
+## Unit tests on other seeds
+
+The store's simulated unit tests use one seed. On 39 others, only `WriteJournalTest.IgnoresTheEntriesOfAnEarlierProcess` failed, on 13. That was no bug of the store: the test removed
+a segment without a sync of the directory, so the power loss could restore it. It now syncs. `FullDirectoriesKeepTheirQuotasAndRecoverAfterDeletions` passed on over 70 seeds.

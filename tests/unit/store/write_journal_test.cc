@@ -100,6 +100,7 @@ TEST_F(WriteJournalTest, IgnoresTheEntriesOfAnEarlierProcess) {
   crash_process(CrashMode::kKill);
   // Without the segment and the index, the next process uses the same segment number again.
   ASSERT_TRUE(run_task(directory->remove_file(kFirstSegment)));
+  ASSERT_TRUE(run_task(directory->sync()));
   ASSERT_TRUE(restart_without_index());
   records_.clear();
   put_writes(1, 3000);
