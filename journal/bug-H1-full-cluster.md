@@ -98,7 +98,7 @@ stored object may go further. On 12 file systems of 16 MiB, such deletions got 5
 While we reproduced the case below, the log showed that `dodeca cluster upgrade` rewrote every row of the index, although version 3 has the rows of version 2. On a full
 file system, no flush succeeded from then on. The migration now starts only from version 1. `IndexMigrationTest.Version3RewritesNoRowOfVersion2` covers it.
 
-## Still open
+## No room for the compaction of the index
 
 Release 0.2.0 leaves no room for a compaction of the index. We let it fill 12 file systems of 16 MiB, and upgraded.
 
@@ -110,7 +110,7 @@ Release 0.2.0 leaves no room for a compaction of the index. We let it fill 12 fi
 This release recovered from the second workload when it had filled the file systems itself. A deletion adds about as much to the log and the index as such an object has,
 and only a compaction of the index returns that, which needs room for its output. A deletion must leave 256 KiB.
 
-This release reaches the same state on those file systems if another program fills 3 of them while clients delete. The other owners stage all 4,465 refused deletions in the room of
+This release reached the same state on those file systems if another program fills 3 of them while clients delete. The other owners stage all 4,465 refused deletions in the room of
 the index's compaction, and the removal of the other program's files does not end that. It takes deletions of about as many bytes as the reserve has, which is 2% of a large disk.
 
 | Option | Outcome |
@@ -118,5 +118,45 @@ the index's compaction, and the removal of the other program's files does not en
 | Admit deletions below 256 KiB | Rejected by reading: it admits about 100 more, and then no index flush fits |
 | Bound the bytes of the staged deletions between two commits, and pull none above the limit | Built for the second case, and dropped. The owners kept 3 MB free, but the index then outgrew its room, and 4,267 DELETEs still got 507 |
 | Discard and rebuild the index | Rejected by reading: its new files are uncompressed, and all owners of a group would lose their checkpoint marks together |
+| Write the compaction's output to memory, and to the disk once its input is deleted | Rejected by reading: a crash between the two loses the index, whose rebuild does not fit |
+| Compact in small key ranges | Rejected by reading: the last level that 0.2.0 leaves is one file, and splitting it needs the same room |
+| Rules 1 to 3 below, without rule 4 | Built. No DELETE succeeded in 3 minutes. Each owner spent the room that a checkpoint had returned on stages that the others refused, and pulled theirs in bursts |
 
+**Fix.**
+
+1. A deletion is admitted by the size that the log and the index would reach during a compaction, including the rows that are not flushed yet. It may exceed the limit by a sixth of the
+   reserve. If another program has lowered the limit, that counts from the node's own size, so the room is there when the program's files are gone. Beyond it, a bounded number of
+   records may wait for a checkpoint, so the rule itself never refuses deletions for good. Pulls that are not required get no such room.
+2. Near the limit, the store flushes and compacts its index early, and deletions and the copies of segments wait for that. It attempts the compaction even if the index exceeds the
+   free space, because only the output must fit.
+3. If that does not fit, it merges the files above the last level. Each collected deletion then shrinks the output, until it fits.
+4. If a deletion's quorum needs owners that have refused the last one, the gateway asks those first.
+
+Measured on 12 file systems of 16 MiB, with objects of 2 KB and random keys of 600 bytes. A client repeats its refused DELETEs every 10 s.
+
+| Case | Before | After |
+|---|---|---|
+| Another program fills 3 file systems during the deletions | 3,507 of 3,602 still got 507 after its files were removed | All succeeded at the first attempt after that |
+| It also takes 9 to 82% of the free space of the other 9 | Not run | The same |
+| Release 0.2.0 has filled them, with an index of 5.5 MB and 4 MB free | 4,761 of 4,841 got 507 for good | All succeeded within 200 s |
+
+**Tests.** `StagedDeletionTest`, `FullIndexTest` and `FullClusterTest.DeletionsThatThreeOwnersRefuseDoNotAccumulateOnTheOthers`.
+
+**Cost.** Near the limit, an index of under 4 GiB is rewritten whenever an eighth of a segment was flushed. A deletion after a refusal takes one more round trip.
+While another program holds the room, fewer small objects can be deleted between two checkpoints than before.
+
+## The margin stopped an upgrade
+
+An independent model-run test of the operator's tools filled file systems of 64 MiB to 70% under 0.2.0. The first upgraded node was full, because it kept room for a copy
+of its index, and the roll stopped. At format version 2, blocks now have the limit of 0.2.0. Such a node still becomes full with `dodeca cluster upgrade`, which the changelog says.
+`StoreQuotaTest.FileSystemAboveTheQuotaLowersNoLimitAtFormatVersion2` covers it.
+
+## A node that refused writes without being full
+
+A model-made review suspected a window of 128 KiB in `is_full`. It has only the size of a record's head, about 1 KiB at most: `is_full` counted two blocks, and the admission the whole
+record. A node in it refused every large write and started no early horizon. `is_full` now adds 4 KiB. `StoreIsFullWheneverItRefusesTheLargestBatchOfAGateway` covers it.
+
+## Still open
+
+A deletion must leave a quarter of the reserve file's size for a flush of the index. If 0.2.0 has left less, and nothing to compact, none is admitted. The rules above need some room to start with.
 `InheritedFullFileSystemTest` is expected to fail. It sets up that state in the simulator.

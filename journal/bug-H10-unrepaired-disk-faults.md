@@ -54,4 +54,10 @@ It then verifies the segment, because the page may have held blocks that the ind
 An unreadable `owner` file also failed every start, and now counts as a corrupt one. `UnreadableLogTest` has a case for each.
 
 The same test found that a read error of the index raised no `DISK_ERRORS`, because only the reads of segments were counted. The start that follows one now counts it.
-`test_one_unreadable_index_is_rebuilt` checks that. An unreadable `map.journal` or `owner` still leaves only a line in the log.
+`test_one_unreadable_index_is_rebuilt` checks that.
+
+## The node's own files
+
+An unreadable `map.journal` or `owner` left only a line in the log. A start did replace both, contrary to our first guess, but a running node never read them.
+A start now counts the read error, also that of `scrub-progress`. Each pass of the scrub reads both files from the disk, and replaces an unreadable or corrupt one.
+`DamagedStateFileTest` covers this. An unreadable `identity` still prevents the start, because it is what shows that the rest of the disk reads.

@@ -31,4 +31,14 @@ with that acceptance. Keeping the tombstone itself was rejected, because the own
 
 **Test.** `DeletedCreationTest`.
 
-**Cost.** A collection reads the garbage records that it keeps. An owner whose file system is full collects without the guard, and pulls one later.
+**Cost.** A collection reads the garbage records that it keeps.
+
+## An intact owner that has only the acceptance
+
+A model-made review of the documents asked whether the wait for three sources breaks the promise that one intact index reopens a group. In the simulator it did: with 11 lost indexes,
+and an owner that had only the acceptance of a saved creation, the group stayed closed.
+
+**Fix.** Since the guard above, a source that lacks the key has not collected it, so the record stays. That needs the guard in every case: it may now take the last bytes of a file system,
+and an owner that cannot store it does not collect. Release 0.2 stores none, so the wait remains unless the map's history segments show that the checkpoint had feature version 3.
+
+**Test.** `DeletedCreationTest.UndeletedKeyStaysIfTheIntactOwnerReceivedOnlyItsAcceptance`.

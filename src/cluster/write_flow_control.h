@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "cluster/group_route.h"
 #include "cluster/owner_window.h"
@@ -61,6 +62,8 @@ class WriteFlowControl {
     return get_window(node).get_stall_duration(runtime_.get_time());
   }
   std::vector<NodeId> list_slow_nodes() const;
+  // The nodes that had no space for the last staged deletion that they have answered.
+  std::set<NodeId>& get_nodes_refusing_deletions() { return nodes_refusing_deletions_; }
 
  private:
   // By slot. Null for an owner that the write does not wait for.
@@ -87,6 +90,7 @@ class WriteFlowControl {
   RpcClient& client_;
   std::deque<OwnerWindow> windows_;  // By node id.
   WriteLatencies latencies_;
+  std::set<NodeId> nodes_refusing_deletions_;
   std::array<UnlinkingList<Waiter>, 2> waiters_;  // By lane, oldest first.
   Notifier changed_;
   TaskScope scope_;

@@ -13,9 +13,11 @@ struct DiskOwner {
 };
 
 // An unreadable file counts as a corrupt one. The monitors still refuse the disk of another node.
-Task<Result<std::optional<DiskOwner>>> load_owner(Directory& directory) {
-  auto owner = co_await load_state_file<DiskOwner>(directory, kOwnerFile);
+// `store`, which counts the read error, may be null.
+Task<Result<std::optional<DiskOwner>>> load_owner(Directory& directory, Store* store) {
+  auto owner = co_await load_state_file<DiskOwner>(directory, kOwnerFile, /*bypasses_cache=*/true);
   if (!has_error_code(owner, ErrorCode::kIoError)) co_return owner;
+  if (store != nullptr) store->record_read_error();
   log_warning("ignoring file={}: {}", kOwnerFile.name, owner.error().message);
   co_return std::nullopt;
 }
@@ -29,7 +31,7 @@ bool has_stored_writes(const Store& store) {
 }
 
 Task<Status> check_disk_owner(Directory& directory, std::string node_name) {
-  const auto owner = co_await load_owner(directory);
+  const auto owner = co_await load_owner(directory, nullptr);
   DODECA_CO_RETURN_IF_ERROR(owner);
   if (!*owner || (*owner)->node_name == node_name) co_return {};
   co_return make_error(
@@ -38,8 +40,8 @@ Task<Status> check_disk_owner(Directory& directory, std::string node_name) {
       (*owner)->node_name, node_name);
 }
 
-Task<Status> claim_disk(Directory& directory, const Store& store, std::string node_name) {
-  const auto owner = co_await load_owner(directory);
+Task<Status> claim_disk(Directory& directory, Store& store, std::string node_name) {
+  const auto owner = co_await load_owner(directory, &store);
   DODECA_CO_RETURN_IF_ERROR(owner);
   if (*owner && (*owner)->node_name == node_name) co_return {};
   if (*owner && has_stored_writes(store)) {
@@ -48,6 +50,8 @@ Task<Status> claim_disk(Directory& directory, const Store& store, std::string no
                          "format it",
                          (*owner)->node_name, node_name);
   }
+  // No file may be created in a directory that has been emptied.
+  DODECA_CO_RETURN_IF_ERROR(store.check_disk());
   const Status status = co_await save_state_file(directory, kOwnerFile, DiskOwner{node_name});
   // A full disk must start. The next start claims it.
   co_return has_error_code(status, ErrorCode::kNoSpace) && !*owner ? Status() : status;

@@ -12,6 +12,13 @@ constexpr Duration kMapFetchTimeout = 2s;
 // The deltas may reach the size of the snapshot plus this before the file is replaced.
 constexpr std::uint64_t kMinDeltaBytes = 16 << 10;
 
+bool is_intact(std::string_view content) {
+  if (!take_format_header(MapArchive::kFormat, content)) return false;
+  while (take_checksummed_record(content)) {
+  }
+  return content.empty();
+}
+
 }  // namespace
 
 MapArchive::MapArchive(ClusterConnection& connection, Directory& directory,
@@ -71,9 +78,10 @@ Status MapArchive::load_record(Record record) {
   return history_.apply_update(update);
 }
 
-Task<Result<Buffer>> MapArchive::read_content(Directory& directory) {
+Task<Result<Buffer>> MapArchive::read_content(Directory& directory, Store& store) {
   const Result<Buffer> content = co_await read_whole_file(directory, kFileName);
   if (!content) {
+    if (has_error_code(content, ErrorCode::kIoError)) store.record_read_error();
     if (!has_error_code(content, ErrorCode::kNotFound)) {
       log_warning("ignoring file={}: {}", kFileName, content.error().message);
     }
@@ -90,8 +98,25 @@ Task<Result<Buffer>> MapArchive::read_content(Directory& directory) {
   co_return Buffer();
 }
 
+Task<Status> MapArchive::scrub_file(Store& store) {
+  // Without file_, a write is running or will replace the file. An append changes no earlier byte.
+  if (const std::shared_ptr<File> file = file_) {
+    const std::uint64_t size = file_size_;
+    const Result<Buffer> content = co_await file->read_uncached(0, size);
+    if (has_error_code(content, ErrorCode::kUnavailable)) co_return Failure(content.error());
+    if (content && content->size() == size && is_intact(content->get_view())) co_return {};
+    if (!content) store.record_read_error();
+    log_warning("replacing file={}: {}", kFileName,
+                content ? "it is corrupt" : content.error().message);
+    is_damaged_ = true;
+  }
+  if (!is_damaged_) co_return {};
+  DODECA_CO_RETURN_IF_ERROR(store.check_disk());
+  co_return co_await persist_epoch(history_.get_map()->epoch);
+}
+
 bool MapArchive::is_write_due(Epoch epoch) const {
-  return !is_durable(epoch) || durable_seal_epoch_ < history_.get_seal_epoch();
+  return is_damaged_ || !is_durable(epoch) || durable_seal_epoch_ < history_.get_seal_epoch();
 }
 
 Task<Status> MapArchive::persist_epoch(Epoch epoch) {
@@ -172,7 +197,8 @@ Task<Status> MapArchive::write_present_map() {
       std::clamp(history_.get_map()->header.feature_version, kFeatureVersion1, kFormat.version);
   const std::uint64_t key_change_count = history_.get_key_change_count();
   const bool can_append =
-      file_ && file_size_ < 2 * snapshot_size_ + kMinDeltaBytes && version == file_version_ &&
+      file_ && !is_damaged_ && file_size_ < 2 * snapshot_size_ + kMinDeltaBytes &&
+      version == file_version_ &&
       (version == kFeatureVersion1 || key_change_count == file_key_change_count_);
   const Record record = make_record(can_append, version);
   const Epoch epoch = history_.get_map()->epoch;
@@ -230,6 +256,7 @@ Task<Status> MapArchive::replace_archive(Buffer record, std::uint32_t version) {
   file_size_ = snapshot_size_ = get_total_size(content);
   DODECA_CO_RETURN_IF_ERROR(co_await replace_file(directory_, kFileName, std::move(content)));
   file_version_ = version;
+  is_damaged_ = false;
   if (plaintext_file) std::ignore = co_await erase_file_content(*plaintext_file);
   const auto file = co_await directory_.open_file(kFileName, OpenMode::kExisting);
   DODECA_CO_RETURN_IF_ERROR(file);

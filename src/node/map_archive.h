@@ -4,7 +4,7 @@
 
 #include "cluster/checksummed_record.h"
 #include "cluster/cluster_connection.h"
-#include "runtime/disk.h"
+#include "store/store.h"
 
 namespace dodeca {
 
@@ -22,8 +22,11 @@ class MapArchive {
              std::string_view content);
 
   // Returns the content for the constructor, which is empty without a readable map. Sets a file
-  // without an intact map aside, and fails for one of a later format version.
-  static Task<Result<Buffer>> read_content(Directory& directory);
+  // without an intact map aside, and fails for one of a later format version. `store` counts a read
+  // error.
+  static Task<Result<Buffer>> read_content(Directory& directory, Store& store);
+  // Reads the file from the disk, and replaces it if it is damaged. `store` counts a read error.
+  Task<Status> scrub_file(Store& store);
 
   Epoch get_durable_epoch() const { return durable_epoch_; }
   bool is_durable(Epoch epoch) const { return durable_epoch_ >= epoch; }
@@ -68,6 +71,7 @@ class MapArchive {
   std::shared_ptr<File> file_;               // Null if the next write must replace the file.
   std::uint64_t snapshot_size_ = 0;
   std::uint64_t file_size_ = 0;
+  bool is_damaged_ = false;  // Set by scrub_file until the file is replaced.
 
   Epoch loaded_epoch_ = 0;  // Of an intact file that this process has not yet synced.
   Epoch durable_epoch_ = 0;

@@ -38,7 +38,7 @@ void write_node_metrics(const ClusterMap& map, const Store& store, const Traffic
   writer.add_gauge("dodeca_node_disk_full", "Whether new pieces may be refused.", usage.is_full);
   writer.add_gauge("dodeca_node_disk_stall_seconds", "Time without progress of the disk.",
                    convert_to_float_seconds(usage.stall_duration));
-  writer.add_counter("dodeca_node_read_errors_total", "Reads of blocks that the disk has failed.",
+  writer.add_counter("dodeca_node_read_errors_total", "Reads that the disk has failed.",
                      store.get_read_error_count());
   writer.add_histogram("dodeca_node_commit_duration_seconds", "Durable writes of the log.",
                        store.get_commit_latency());

@@ -15,8 +15,9 @@ struct StateFile {
 // Returns nothing if the file is absent, truncated or corrupt, and kFailedPrecondition if it has
 // another format version.
 template <class State>
-Task<Result<std::optional<State>>> load_state_file(Directory& directory, StateFile file) {
-  const Result<Buffer> bytes = co_await read_whole_file(directory, file.name);
+Task<Result<std::optional<State>>> load_state_file(Directory& directory, StateFile file,
+                                                   bool bypasses_cache = false) {
+  const Result<Buffer> bytes = co_await read_whole_file(directory, file.name, bypasses_cache);
   if (has_error_code(bytes, ErrorCode::kNotFound)) co_return std::nullopt;
   DODECA_CO_RETURN_IF_ERROR(bytes);
   Result<State> state = decode_record_file<State>(file.format, bytes->get_view());

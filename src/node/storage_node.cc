@@ -20,11 +20,11 @@ namespace {
 
 // A node that has gained its fast directory leaves its last archive in the data directory, where it
 // describes the records of the older log.
-Task<Status> seed_map_archive(Directory& data_directory, Directory& fast_directory) {
+Task<Status> seed_map_archive(Directory& data_directory, Directory& fast_directory, Store& store) {
   const auto present =
       co_await fast_directory.open_file(MapArchive::kFileName, OpenMode::kExisting);
   if (!has_error_code(present, ErrorCode::kNotFound)) co_return Status();
-  const Result<Buffer> content = co_await MapArchive::read_content(data_directory);
+  const Result<Buffer> content = co_await MapArchive::read_content(data_directory, store);
   DODECA_CO_RETURN_IF_ERROR(content);
   if (content->empty()) co_return Status();
   co_return co_await replace_file(fast_directory, MapArchive::kFileName, {*content});
@@ -51,7 +51,10 @@ class StorageNodeImplementation : public StorageNode {
         piece_source_(*server_, runtime, *store_, table_),
         digest_collector_(*server_, connection_),
         record_service_(*server_, runtime, *store_, table_, collector_),
-        scrubber_(runtime, *directories.back(), *store_),
+        scrubber_(runtime, *directories.back(), *store_,
+                  [this, directories, name = options.name] {
+                    return scrub_node_files(directories, name);
+                  }),
         write_prober_(connection_, directories, *store_, map_archive_),
         session_(
             connection_, *store_, table_, reconciler_, repairer_, collector_, write_prober_,
@@ -93,6 +96,13 @@ class StorageNodeImplementation : public StorageNode {
 
  private:
   Task<> watch_store() { report_failure(co_await store_->wait_for_failure()); }
+
+  Task<Status> scrub_node_files(std::vector<Directory*> directories, std::string node_name) {
+    DODECA_CO_RETURN_IF_ERROR(co_await map_archive_.scrub_file(*store_));
+    for (Directory* directory : directories)
+      DODECA_CO_RETURN_IF_ERROR(co_await claim_disk(*directory, *store_, node_name));
+    co_return Status();
+  }
 
   Task<Result<ReportHealthRequest::Response>> report_health(ReportHealthRequest request) {
     const TimePoint now = connection_.get_runtime().get_time();
@@ -175,8 +185,9 @@ Task<Result<std::unique_ptr<StorageNode>>> StorageNode::start(Runtime& runtime,
   for (Directory* claimed : directories)
     DODECA_CO_RETURN_IF_ERROR(co_await claim_disk(*claimed, **store, options.name));
   if (options.fast_directory != nullptr)
-    DODECA_CO_RETURN_IF_ERROR(co_await seed_map_archive(directory, *options.fast_directory));
-  const Result<Buffer> archive = co_await MapArchive::read_content(*directories.back());
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await seed_map_archive(directory, *options.fast_directory, **store));
+  const Result<Buffer> archive = co_await MapArchive::read_content(*directories.back(), **store);
   DODECA_CO_RETURN_IF_ERROR(archive);
   auto server = RpcServer::create(runtime, options.credentials, options.listen_address);
   DODECA_CO_RETURN_IF_ERROR(server);

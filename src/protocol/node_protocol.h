@@ -87,6 +87,8 @@ struct PutWriteRequest {
   // The owner may have stored the record under an earlier map. It then replies without a sync.
   bool is_repeated = false;
   std::optional<TagProposal> proposal;  // Only in a stage.
+  // For a staged deletion: another owner has a version of the key, so the quota must not refuse it.
+  bool is_key_stored = false;
 };
 
 struct GetTagResponse {

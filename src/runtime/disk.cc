@@ -21,11 +21,12 @@ Result<IndexPage> read_cursor_page(IndexCursor& cursor, std::string_view first_k
   return page;
 }
 
-Task<Result<Buffer>> read_whole_file(Directory& directory, std::string name) {
+Task<Result<Buffer>> read_whole_file(Directory& directory, std::string name, bool bypasses_cache) {
   const auto file = co_await directory.open_file(std::move(name), OpenMode::kReadOnly);
   DODECA_CO_RETURN_IF_ERROR(file);
   const Result<std::uint64_t> size = co_await (*file)->get_size();
   DODECA_CO_RETURN_IF_ERROR(size);
+  if (bypasses_cache) co_return co_await (*file)->read_uncached(0, *size);
   co_return co_await (*file)->read(0, *size);
 }
 

@@ -176,7 +176,8 @@ class Directory {
   virtual Task<Status> remove_index(std::string name) = 0;
 };
 
-Task<Result<Buffer>> read_whole_file(Directory& directory, std::string name);
+Task<Result<Buffer>> read_whole_file(Directory& directory, std::string name,
+                                     bool bypasses_cache = false);
 // Makes the bytes of `file` from `first_offset` on durable, whichever process wrote them. A failed
 // sync leaves its pages readable but clean, so they are written again before the sync. If a full
 // copy-on-write file system refuses that, they are synced and verified instead.

@@ -19,6 +19,8 @@ constexpr std::size_t kMaxQueuedClientRecordCount = 16384;
 constexpr std::uint64_t kMaxQueuedBackgroundBytes = 16 << 20;
 // With more queued bytes, streamed blocks wait for their sync, which slows their sender.
 constexpr std::uint64_t kMaxWriteBehindBytes = 8 << 20;
+// The largest record with blocks that a gateway sends: two blocks, and a head with the key.
+constexpr std::uint64_t kMaxClientRecordSize = 2 * kMaxBlockSize + kPageSize;
 // Bounds the replay after a crash.
 constexpr std::uint64_t kMaxUnflushedLogBytes = 256 << 20;
 
@@ -122,7 +124,7 @@ StoreUsage SegmentStore::get_usage() const {
   const std::uint64_t used_bytes = context_.get_used_bytes();
   const SpaceBudget& budget = context_.get_total_budget();
   const auto lacks_room = [](const SpaceBudget& limits, std::uint64_t size) {
-    return size + 2 * kMaxBlockSize > limits.get_limit(SpaceClass::kClientBlocks);
+    return size + kMaxClientRecordSize > limits.get_limit(SpaceClass::kClientBlocks);
   };
   // A fast directory that is being emptied only delays writes.
   const bool is_full =

@@ -25,9 +25,9 @@ class SegmentStore final : public Store, private LogListener {
   StoreUsage get_usage() const override;
   const LatencyHistogram& get_commit_latency() const override { return log_->get_commit_latency(); }
   std::uint64_t get_read_error_count() const override {
-    return context_.files.get_read_error_count() + index_read_error_count_;
+    return context_.files.get_read_error_count() + other_read_error_count_;
   }
-  void record_index_read_error() { ++index_read_error_count_; }
+  void record_read_error() override { ++other_read_error_count_; }
   Status check_disk() override;
 
   const ShardStatus* find_shard(GroupId group) const override { return tables_.find_shard(group); }
@@ -150,7 +150,7 @@ class SegmentStore final : public Store, private LogListener {
   std::optional<AdmissionQueue> admission_;
   QuarantineRechecker rechecker_{context_};
   bool is_closed_ = false;
-  std::uint64_t index_read_error_count_ = 0;  // Each has ended an earlier start or process.
+  std::uint64_t other_read_error_count_ = 0;                // See record_read_error.
   TimePoint last_room_time_ = context_.runtime.get_time();  // See StoreUsage::full_duration.
   Notifier flush_due_;
   Notifier space_check_due_;

@@ -33,7 +33,7 @@ Task<Result<std::unique_ptr<Store>>> start_store(Runtime& runtime, StoreLayout l
   // A killed process may have left names that are not durable.
   DODECA_CO_RETURN_IF_ERROR(co_await directory.sync());
   auto store = std::make_unique<store::SegmentStore>(runtime, layout, std::move(*index), options);
-  if (has_read_failed) store->record_index_read_error();
+  if (has_read_failed) store->record_read_error();
   DODECA_CO_RETURN_IF_ERROR(co_await store->start());
   co_return std::unique_ptr<Store>(std::move(store));
 }

@@ -78,6 +78,12 @@ enum class WritePriority {
   // For put_write without blocks only. Like kBackground, but only a full file system refuses it,
   // and not the quota. It is for the records without which the node could not serve or free space.
   kRequired,
+  // Like kRequired, but it may take the last bytes of the file system. It is for the few records
+  // that must precede a collection.
+  kUnlimited,
+  // For put_write without blocks only. Like kClient, but it is admitted as if the store had a write
+  // of the key, because other owners have one.
+  kReplacement,
 };
 
 using RowFlags = std::vector<bool>;  // One element for each row of a blob.
@@ -232,8 +238,10 @@ class Store {
   virtual StoreUsage get_usage() const = 0;
   // The durations of the log's durable writes, one per batch.
   virtual const LatencyHistogram& get_commit_latency() const = 0;
-  // The reads of blocks that the disk has failed since the start.
+  // The reads that the disk has failed since the start.
   virtual std::uint64_t get_read_error_count() const = 0;
+  // Counts the failed read of a file other than a segment.
+  virtual void record_read_error() = 0;
   // Call periodically. Stops the store if its directory was emptied, replaced or unmounted, and
   // starts a measurement of the free space. Returns the error that has stopped the store, if any.
   virtual Status check_disk() = 0;

@@ -159,7 +159,10 @@ Task<Status> StoreContext::measure_space() {
   const IndexHeader& header = tables.index_header;
   const bool has_version_1_rows = !header.is_migrated && header.max_entry_timestamp_us > 0;
   budget.set_index_margin(!has_version_1_rows);
-  budget.update_measurements(get_log_size(), tables.get_index_size(), *log_free_bytes);
+  budget.set_compaction_margin(files.get_format_version() != kFeatureVersion2);
+  measured_metadata_bytes = tables.get_flushed_metadata_bytes();
+  budget.update_measurements(get_log_size(), tables.get_index_size(), *log_free_bytes,
+                             get_unflushed_bytes());
   co_return Status();
 }
 

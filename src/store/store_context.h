@@ -41,6 +41,16 @@ struct StoreContext {
   }
   std::uint64_t get_log_directory_bytes() const { return get_log_size() + budget.get_index_size(); }
   bool is_log_nearly_full() const { return budget.is_nearly_full(get_log_size()); }
+  // Of the heads of the records that the measured size of the index does not include.
+  std::uint64_t get_unflushed_bytes() const {
+    return tables.get_applied_metadata_bytes() - measured_metadata_bytes;
+  }
+  // Whether the index needs an early flush once it has records with `queued_head_bytes` more.
+  bool is_early_flush_due(std::uint64_t queued_head_bytes) const {
+    return tables.get_applied_metadata_bytes() + queued_head_bytes >=
+           std::max(measured_metadata_bytes, early_flush_metadata_bytes) +
+               budget.get_early_flush_size();
+  }
   // Of all directories together.
   const SpaceBudget& get_total_budget() const { return slow_tier ? slow_tier->budget : budget; }
   bool is_slow_tier_nearly_full() const {
@@ -64,8 +74,11 @@ struct StoreContext {
   std::optional<SlowTier> slow_tier;  // Empty without a fast directory.
   ReserveFile reserve_file;
   ReadTracker reads;
-  std::uint64_t reclaimable_bytes = 0;       // At the last measure_space.
-  std::uint64_t file_system_free_bytes = 0;  // Likewise.
+  std::uint64_t reclaimable_bytes = 0;        // At the last measure_space.
+  std::uint64_t file_system_free_bytes = 0;   // Likewise.
+  std::uint64_t measured_metadata_bytes = 0;  // Likewise, IndexTables::get_flushed_metadata_bytes.
+  std::uint64_t early_flush_metadata_bytes =
+      0;                            // Applied before the last attempt of an early flush.
   std::uint64_t request_count = 0;  // Client mutations and block reads; compaction yields to them.
   std::function<void(GroupId)> observer;
   std::function<void(GroupId, const HashChange&)> hash_observer;

@@ -102,6 +102,9 @@ class SimulatedDisk {
   void flip_bit_under_cache(const std::string& name, std::uint64_t offset) {
     files_.at(name)->flip_bit_under_cache(offset);
   }
+  void make_page_unreadable(const std::string& name, std::uint64_t offset) {
+    files_.at(name)->make_page_unreadable(offset);
+  }
   // Flips one bit of the files whose name starts with `name_prefix`. Returns the name of the file,
   // or nothing if they are all empty.
   std::optional<std::string> flip_random_bit(std::string_view name_prefix = "");

@@ -31,14 +31,15 @@ class AcceptanceScan {
 
   // Stores the result of `derive_record`, which runs in a step, for each acceptance with a garbage
   // epoch of at least `first_epoch`.
-  Task<Status> store_derived_records(Epoch first_epoch, RecordDeriver derive_record) {
+  Task<Status> store_derived_records(Epoch first_epoch, RecordDeriver derive_record,
+                                     WritePriority priority) {
     for (std::optional<GarbageWrite> cursor = GarbageWrite{first_epoch}; cursor;) {
       Result<Page> page =
           co_await store_.run_lookups([&] { return scan_page(*cursor, derive_record); });
       DODECA_CO_RETURN_IF_ERROR(page);
       for (WriteRecord& record : page->derived_records) {
         DODECA_CO_RETURN_IF_ERROR(
-            co_await store_.put_write(shard_, std::move(record), {}, WritePriority::kRequired));
+            co_await store_.put_write(shard_, std::move(record), {}, priority));
       }
       cursor = page->next_cursor;
       if (cursor) co_await runtime_.yield_to_event_loop();
@@ -115,7 +116,7 @@ Task<Status> close_completed_uploads(Runtime& runtime, Store& store, ShardId sha
     count_rare_path("checkpoint closes a completed upload");
     return make_upload_tombstone(*upload, scan.draw_record_id(accepted.write), horizon);
   };
-  co_return co_await scan.store_derived_records(0, derive_tombstone);
+  co_return co_await scan.store_derived_records(0, derive_tombstone, WritePriority::kRequired);
 }
 
 Task<Status> renew_due_tombstones(Runtime& runtime, Store& store, ShardId shard, Epoch horizon) {
@@ -134,7 +135,7 @@ Task<Status> renew_due_tombstones(Runtime& runtime, Store& store, ShardId shard,
                        {},
                        Version{tag, true, tombstone.attributes}};
   };
-  co_return co_await scan.store_derived_records(horizon, derive_guard);
+  co_return co_await scan.store_derived_records(horizon, derive_guard, WritePriority::kUnlimited);
 }
 
 }  // namespace dodeca

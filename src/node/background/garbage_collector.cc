@@ -114,9 +114,7 @@ Task<> GarbageCollector::collect_shard(ShardState& shard) {
     log_info("removing the garbage records of group={}: checkpoint with horizon={}",
              to_integer(shard.id.group), record_horizon);
     status = co_await renew_due_tombstones(runtime, store_, shard.id, record_horizon);
-    // A full file system needs the collection, and then gets the guards from the other owners.
-    if (status || has_error_code(status, ErrorCode::kNoSpace))
-      status = co_await store_.collect_records(shard.id, record_horizon);
+    if (status) status = co_await store_.collect_records(shard.id, record_horizon);
   } else if (status && has_due_blobs(shard)) {
     log_info("removing the unlinked blobs of group={}: begun before write_horizon={}",
              to_integer(shard.id.group), blob_horizon);

@@ -25,8 +25,13 @@ Duration convert_seconds(double seconds) { return std::chrono::ceil<Duration>(Se
 
 }  // namespace
 
-Scrubber::Scrubber(Runtime& runtime, Directory& directory, Store& store)
-    : runtime_(runtime), directory_(directory), store_(store), next_save_time_(runtime.get_time()) {
+Scrubber::Scrubber(Runtime& runtime, Directory& directory, Store& store,
+                   std::function<Task<Status>()> scrub_node_files)
+    : runtime_(runtime),
+      directory_(directory),
+      store_(store),
+      scrub_node_files_(std::move(scrub_node_files)),
+      next_save_time_(runtime.get_time()) {
   tasks_.spawn(run_scrub());
 }
 
@@ -43,6 +48,7 @@ Task<> Scrubber::run_scrub() {
   while (period_ == 0s) co_await settings_changed_.wait();
   const auto saved_progress = co_await load_state_file<Progress>(directory_, kProgressFile);
   if (!saved_progress) log_warning("the scrub starts again: {}", saved_progress.error().message);
+  if (has_error_code(saved_progress, ErrorCode::kIoError)) store_.record_read_error();
   if (saved_progress && *saved_progress) progress_ = **saved_progress;
   // A wrong wall clock shifts only the first step, and by less than a period.
   step_time_ = runtime_.get_time() -
@@ -102,7 +108,10 @@ Task<Status> Scrubber::run_step(std::uint64_t max_cost) {
     DODECA_CO_RETURN_IF_ERROR(size);
     // A step without a cost would be repeated at once.
     progress_.step_cost += *size > 0 ? *size : kPageSize;
-    if (*size == 0) break;
+    if (*size > 0) continue;
+    if (const Status status = co_await scrub_node_files_(); !status)
+      log_warning("cannot scrub the node's files: {}", status.error().message);
+    break;
   }
   co_return {};
 }

@@ -11,7 +11,9 @@ namespace dodeca {
 class Scrubber {
  public:
   // The references must outlive it. Nothing is read before the first set_settings.
-  Scrubber(Runtime& runtime, Directory& directory, Store& store);
+  // Each pass ends with `scrub_node_files`, for the files outside the store.
+  Scrubber(Runtime& runtime, Directory& directory, Store& store,
+           std::function<Task<Status>()> scrub_node_files);
 
   void set_settings(const Settings& settings);
 
@@ -33,6 +35,7 @@ class Scrubber {
   Runtime& runtime_;
   Directory& directory_;
   Store& store_;
+  const std::function<Task<Status>()> scrub_node_files_;
   Duration period_{};
   std::uint64_t bytes_per_second_ = 0;
   Progress progress_;

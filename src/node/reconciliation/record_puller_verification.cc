@@ -23,6 +23,13 @@ bool may_follow_late_creation(const WriteRecord& record) {
          std::ranges::count(record.blobs, record.version->tag.write_id, &BlobReference::id) == 0;
 }
 
+// See renew_due_tombstones, which release 0.2 lacks. Only maps of feature version 3 are in a
+// segment.
+bool has_checkpoint_left_guards(const ClusterMap& map, GroupId group) {
+  const std::vector<HistorySegment>& segments = map.header.history_segments;
+  return !segments.empty() && segments.front().first_epoch <= map.get_group(group).checkpoint.epoch;
+}
+
 }  // namespace
 
 Task<Status> RecordPuller::verify_rebuilt_records(ShardId shard, Epoch horizon) {
@@ -156,6 +163,7 @@ Task<Result<bool>> RecordPuller::is_key_collected(ShardId shard, const Source& s
     }
     co_return true;
   }
+  if (has_checkpoint_left_guards(*connection_.get_map(), shard.group)) co_return false;
   // The checkpoint has given the source the acceptance of each write that preceded its pull.
   const Result<std::optional<Tag>> acceptance_tag =
       co_await fetch_highest_tag(source, make_register_key(key, Register::kAcceptance));

@@ -171,11 +171,13 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& re
   }
   puller_.observe_write(request.record);
   const bool is_notice = request.record.is_saved && !request.is_write_back;
+  WritePriority priority = is_notice ? WritePriority::kDeferred : WritePriority::kClient;
+  if (request.is_key_stored && request.blocks.empty()) priority = WritePriority::kReplacement;
   const bool is_revision = request.record.version && !request.record.version->tag.revisions.empty();
   // In the expression that suspends, the arguments would be part of the frame.
   Task<Result<PutWriteResult>> write = store_.put_write(
       id, request.should_repair || is_revision ? request.record : std::move(request.record),
-      std::move(request.blocks), is_notice ? WritePriority::kDeferred : WritePriority::kClient);
+      std::move(request.blocks), priority);
   Result<PutWriteResult> result = co_await write;
   DODECA_CO_RETURN_IF_ERROR(result);
   PutWriteResponse response{is_synced, result->has_pieces || result->is_superseded,

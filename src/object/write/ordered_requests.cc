@@ -36,8 +36,12 @@ void OrderedRequests::send_request(WriteFlowControl& flow,
   if (state.changed_epoch != header.changed_epoch) state = {owner.node, header.changed_epoch};
   ++state.pending_count;
   flow.prepare_call(owner, request, charge, timeout)
-      .set_callback([states, header,
+      .set_callback([&flow, states, header, node = owner.node,
+                     is_deletion = request.record.is_staged_deletion,
                      callback = std::move(callback)](Result<PutWriteResponse> reply) {
+        if (is_deletion && reply) flow.get_nodes_refusing_deletions().erase(node);
+        if (is_deletion && has_error_code(reply, ErrorCode::kNoSpace))
+          flow.get_nodes_refusing_deletions().insert(node);
         SlotState& latest = (*states)[header.shard.slot];
         if (latest.changed_epoch == header.changed_epoch && --latest.pending_count == 0 &&
             latest.waiting_call) {

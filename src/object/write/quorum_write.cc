@@ -16,6 +16,32 @@ Failure make_lost_blob_error() {
                     kDataSlotCount);
 }
 
+// A refused deletion stays staged on the other owners, in the space that they need to recover. So
+// if the quorum depends on owners that have refused the last one, a first round asks only those.
+std::optional<RoundOptions> make_full_owner_round_options(ClusterConnection& connection,
+                                                          const GroupRoute& route,
+                                                          const WriteRecord& record,
+                                                          const RoundOptions& options) {
+  const std::set<NodeId>& nodes =
+      connection.get_write_flow_control().get_nodes_refusing_deletions();
+  if (!record.is_staged_deletion || nodes.empty()) return std::nullopt;
+  SlotSet full_slots;
+  int missing_count = options.quorum_size;
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+    if (!options.eligible_slots.contains(slot)) continue;
+    if (nodes.contains(route.holders[slot].node)) {
+      full_slots.insert(slot);
+    } else if (route.holders[slot].is_up || options.initial_slots.contains(slot)) {
+      --missing_count;
+    }
+  }
+  if (missing_count <= 0 || missing_count > full_slots.size()) return std::nullopt;
+  RoundOptions first_options = options;
+  first_options.quorum_size = missing_count;
+  first_options.eligible_slots = first_options.initial_slots = full_slots;
+  return first_options;
+}
+
 }  // namespace
 
 WriteId draw_write_id(Runtime& runtime) {
@@ -296,8 +322,10 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
   PutWriteRequest request{
       .record = record, .is_write_back = is_write_back_, .is_repeated = attempt_count_ > 1};
   if (!record.version && record.key.kind == KeyKind::kObject) request.proposal = proposal_;
+  request.is_key_stored = record.is_staged_deletion && is_key_stored_;
   SlotSet asked_slots;
   SlotSet complete_slots;
+  SlotSet accepted_slots;
   bool has_requested_repair = false;
   const auto send = [&](HolderIndex slot) {
     const Holder& owner = route.holders[slot];
@@ -342,16 +370,46 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
     }
     if (!response.is_synced || !response.has_pieces) return ReplyOutcome::kRetry;
     if (!has_tag_ && route.counted_slots.contains(slot)) count_staged_owner();
+    accepted_slots.insert(slot);
     return ReplyOutcome::kAccepted;
   };
-  const Status status =
-      co_await run_owner_round(connection_, route, std::move(options), send, handle);
+  Status status;
+  if (auto first_options = make_full_owner_round_options(connection_, route, record, options)) {
+    status = co_await run_owner_round(connection_, route, std::move(*first_options), send, handle);
+    options = make_write_round_options(connection_, route, charge.lane);
+    options.accepted_slots = accepted_slots;
+    options.initial_slots = options.initial_slots - accepted_slots;
+  }
+  if (status)
+    status = co_await run_owner_round(connection_, route, std::move(options), send, handle);
   is_fenced_ = has_error_code(status, ErrorCode::kStaleEpoch);
   // The time of a repair is not that of the owners' queues.
   if (status && !has_requested_repair) flow.record_quorum(route, charge, start_time);
   // The fenced owners have discarded their blocks.
   if (!status && !record.version) last_batch_receivers_.fill(kNoNode);
-  co_return status;
+  if (!has_error_code(status, ErrorCode::kNoSpace) || !record.is_staged_deletion || is_key_stored_)
+    co_return status;
+  // A full owner that has refused the object takes this for the deletion of an absent key.
+  DODECA_CO_RETURN_IF_ERROR(co_await look_up_key(route));
+  if (!is_key_stored_) co_return status;
+  staged_owner_count_ = 0;
+  ++attempt_count_;
+  co_return co_await put_record(route, record);
+}
+
+Task<Status> QuorumWrite::look_up_key(const GroupRoute& route) {
+  const auto send = [&](HolderIndex slot) {
+    const GetTagRequest request{route.make_header(slot), record_.key};
+    return connection_.get_rpc_client().prepare_call(route.holders[slot].address, request,
+                                                     kReadRequestTimeout);
+  };
+  const auto handle = [this](HolderIndex /*slot*/, const GetTagResponse& response) {
+    is_key_stored_ |= response.highest_tag.has_value();
+    return response.is_synced ? ReplyOutcome::kAccepted : ReplyOutcome::kRetry;
+  };
+  const RoundOptions options{.retry_deadline =
+                                 connection_.get_runtime().get_time() + kRetryTimeout};
+  co_return co_await run_owner_round(connection_, route, options, send, handle);
 }
 
 bool QuorumWrite::is_repair_useful(const PutWriteResponse& response) const {

@@ -72,6 +72,8 @@ class QuorumWrite final : public ObjectWriter {
   // Returns whether the owners must learn the new proposal.
   bool update_proposal(const GroupRoute& route);
   Task<Status> put_record(const GroupRoute& route, const WriteRecord& record);
+  // Sets is_key_stored_.
+  Task<Status> look_up_key(const GroupRoute& route);
   Task<Status> commit_version(const GroupRoute& route, WriteRecord record,
                               std::optional<WriteRecord> upload_tombstone);
   bool is_repair_useful(const PutWriteResponse& response) const;
@@ -98,6 +100,7 @@ class QuorumWrite final : public ObjectWriter {
   int attempt_count_ = 0;
   int staged_owner_count_ = 0;  // In the present attempt.
   bool has_other_versions_ = false;
+  bool is_key_stored_ = false;  // An owner has a version of the key.
   bool has_links_ = false;
   bool is_fenced_ = false;  // The last round.
   bool may_repair_ = true;

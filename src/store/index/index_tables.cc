@@ -1,6 +1,5 @@
 #include "store/index/index_tables.h"
 
-#include "store/index/rocksdb_index.h"
 #include "store/log/compact_coder.h"
 
 namespace dodeca::store {
@@ -173,6 +172,7 @@ bool IndexTables::is_write_back_blocked() const {
 void IndexTables::advance_position(const RecordLocation& location, std::uint64_t end_offset) {
   index_header.position = {location.segment, end_offset};
   dirty_metadata_bytes_ += location.size;
+  applied_metadata_bytes_ += location.size;
   ++unflushed_record_count_;
 }
 
@@ -190,21 +190,22 @@ Task<Status> IndexTables::flush() {
   }
   DODECA_CO_RETURN_IF_ERROR(status);
   const IndexHeader header = index_header;
+  const std::uint64_t metadata_bytes = applied_metadata_bytes_;
   DODECA_CO_RETURN_IF_ERROR(latch_fatal_error(co_await index_->flush()));
+  flushed_metadata_bytes_ = metadata_bytes;
   if (flush_marker_)
     DODECA_CO_RETURN_IF_ERROR(latch_fatal_error(co_await flush_marker_->record_flush(header)));
   flushed_segment_ = header.position.segment;
   co_return Status();
 }
 
-void IndexTables::request_index_compaction(std::uint64_t min_flushed_bytes) {
-  if (auto* index = dynamic_cast<CompactableIndex*>(index_.get()))
-    index->request_compaction(min_flushed_bytes);
+CompactableIndex* IndexTables::find_compactable_index() const {
+  return dynamic_cast<CompactableIndex*>(index_.get());
 }
 
 Task<Result<std::uint64_t>> IndexTables::verify_next_index_file(std::uint64_t& file_number,
                                                                 std::uint64_t& last_file_number) {
-  auto* index = dynamic_cast<CompactableIndex*>(index_.get());
+  CompactableIndex* index = find_compactable_index();
   if (index == nullptr) co_return 0;
   co_return co_await index->verify_next_file(file_number, last_file_number);
 }

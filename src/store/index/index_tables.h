@@ -3,6 +3,7 @@
 #include "store/index/flush_marker.h"
 #include "store/index/id_set_table.h"
 #include "store/index/resident_table.h"
+#include "store/index/rocksdb_index.h"
 #include "store/index/summary_table.h"
 
 namespace dodeca::store {
@@ -71,8 +72,11 @@ class IndexTables {
   // Whether the records since the last flush exceed `max_log_bytes` or are slow to replay.
   bool is_flush_due(std::uint64_t max_log_bytes) const;
   std::uint64_t get_index_size() { return index_->get_disk_bytes(); }
-  // See CompactableIndex::request_compaction. Does nothing for another kind of index.
-  void request_index_compaction(std::uint64_t min_flushed_bytes);
+  // Each sums the heads of the records since the start.
+  std::uint64_t get_applied_metadata_bytes() const { return applied_metadata_bytes_; }
+  std::uint64_t get_flushed_metadata_bytes() const { return flushed_metadata_bytes_; }
+  // Returns null for another kind of index.
+  CompactableIndex* find_compactable_index() const;
   // See CompactableIndex::verify_next_file. Another kind of index has no files.
   Task<Result<std::uint64_t>> verify_next_index_file(std::uint64_t& file_number,
                                                      std::uint64_t& last_file_number);
@@ -102,6 +106,8 @@ class IndexTables {
   std::uint64_t max_entry_timestamp_us_ = index_header.max_entry_timestamp_us;
   std::uint64_t total_segment_size_ = 0;
   std::uint64_t dirty_metadata_bytes_ = 0;
+  std::uint64_t applied_metadata_bytes_ = 0;
+  std::uint64_t flushed_metadata_bytes_ = 0;
   std::uint64_t unflushed_log_bytes_ = 0;
   std::uint64_t unflushed_record_count_ = 0;
 };

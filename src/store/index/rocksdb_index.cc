@@ -342,7 +342,7 @@ class RocksdbIndex final : public CompactableIndex {
         return status.ok() ? database_->Flush(rocksdb::FlushOptions()) : status;
       };
       rocksdb::Status status = write_and_flush();
-      if (status.IsNoSpace() && database_->Resume().ok()) status = write_and_flush();
+      if (status.IsNoSpace() && resume_database().ok()) status = write_and_flush();
       return convert_status(status, "flush", database_->GetName());
     });
   }
@@ -353,8 +353,14 @@ class RocksdbIndex final : public CompactableIndex {
     return size;
   }
 
-  void request_compaction(std::uint64_t min_flushed_bytes) override {
-    if (!std::exchange(is_compacting_, true)) tasks_.spawn(run_compaction(min_flushed_bytes));
+  void request_compaction(IndexCompactionRequest request) override {
+    if (!std::exchange(is_compacting_, true)) tasks_.spawn(run_compaction(request));
+  }
+  bool is_compaction_due(IndexCompactionRequest request) override {
+    return is_compacting_ || should_compact(request);
+  }
+  Task<> wait_for_compaction() override {
+    if (is_compacting_) co_await compaction_finished_.wait();
   }
 
   Task<Result<std::uint64_t>> verify_next_file(std::uint64_t& file_number,
@@ -373,6 +379,11 @@ class RocksdbIndex final : public CompactableIndex {
   }
 
  private:
+  struct FailedCompaction {
+    std::uint64_t flushed_bytes;  // The size of level 0 that it has left.
+    std::uint64_t free_bytes;
+  };
+
   // Thread-safe.
   Status verify_live_file(const rocksdb::LiveFileMetaData& file) const {
     const rocksdb::Status status = verify_table_file(file.directory + "/" + file.relative_filename);
@@ -381,27 +392,64 @@ class RocksdbIndex final : public CompactableIndex {
     if (!live_file || live_file->file_number != file.file_number) return {};
     return convert_status(status, "scrub", database_->GetName());
   }
-  Task<> run_compaction(std::uint64_t min_flushed_bytes) {
-    const Status status = co_await compactor_.run_function([this, min_flushed_bytes] {
-      return convert_status(compact_files(min_flushed_bytes), "compact", database_->GetName());
+  // Thread-safe. If a compaction fails during DB::Resume, RocksDB drops the flush that Resume has
+  // scheduled but keeps it marked as queued, and the next Resume waits for it forever. A stopped
+  // database starts no compaction, except for DB::CompactFiles.
+  rocksdb::Status resume_database() {
+    const std::lock_guard lock(resume_mutex_);
+    rocksdb::Status status = database_->PauseBackgroundWork();
+    if (status.ok()) status = database_->ContinueBackgroundWork();
+    return status.ok() ? database_->Resume() : status;
+  }
+  Task<> run_compaction(IndexCompactionRequest request) {
+    const Status status = co_await compactor_.run_function([this, request] {
+      return convert_status(compact_files(request), "compact", database_->GetName());
     });
     if (!status) log_warning("index compaction failed: {}", status.error().message);
     is_compacting_ = false;
+    compaction_finished_.notify_all();
   }
-  // Runs on `compactor_`.
-  rocksdb::Status compact_files(std::uint64_t min_flushed_bytes) {
+  rocksdb::ColumnFamilyMetaData get_metadata() const {
     rocksdb::ColumnFamilyMetaData metadata;
     database_->GetColumnFamilyMetaData(&metadata);
-    const std::uint64_t flushed_bytes = metadata.levels.front().size;
-    if (flushed_bytes < std::max(min_flushed_bytes, metadata.size / 8) ||
-        flushed_bytes == failed_compaction_bytes_) {
-      return rocksdb::Status::OK();
-    }
+    return metadata;
+  }
+  std::uint64_t get_flushed_bytes() const { return get_metadata().levels.front().size; }
+  bool should_compact(IndexCompactionRequest request) {
+    const std::uint64_t flushed_bytes = get_flushed_bytes();
+    if (!failed_compaction_) return flushed_bytes >= request.min_flushed_bytes;
+    auto& [failed_flushed_bytes, failed_free_bytes] = *failed_compaction_;
+    failed_flushed_bytes = std::min(failed_flushed_bytes, flushed_bytes);
+    return flushed_bytes >= failed_flushed_bytes + request.min_flushed_bytes ||
+           request.free_bytes >= failed_free_bytes + request.min_flushed_bytes;
+  }
+  // The next two run on `compactor_`.
+  rocksdb::Status compact_files(IndexCompactionRequest request) {
+    if (!should_compact(request)) return rocksdb::Status::OK();
+    if (request.free_bytes < get_disk_bytes()) merge_upper_levels();
     rocksdb::CompactRangeOptions options;
     options.exclusive_manual_compaction = false;
     rocksdb::Status status = database_->CompactRange(options, nullptr, nullptr);
-    failed_compaction_bytes_ = status.ok() ? 0 : flushed_bytes;
+    failed_compaction_.reset();
+    if (!status.ok())
+      failed_compaction_ = FailedCompaction{get_flushed_bytes(), request.free_bytes};
     return status;
+  }
+  // Drops the rows that were replaced since the last compaction, and needs room only for the
+  // others.
+  void merge_upper_levels() {
+    const std::lock_guard lock(resume_mutex_);
+    const rocksdb::ColumnFamilyMetaData metadata = get_metadata();
+    const auto levels = std::span(metadata.levels).first(metadata.levels.size() - 1);
+    std::vector<std::string> names;
+    for (const rocksdb::LevelMetaData& level : levels) {
+      for (const rocksdb::SstFileMetaData& file : level.files) names.push_back(file.name);
+    }
+    rocksdb::CompactionOptions options;
+    options.compression = rocksdb::kZSTD;
+    options.output_file_size_limit = database_->GetOptions().target_file_size_base;
+    // It fails if an automatic compaction has one of the files.
+    database_->CompactFiles(options, names, levels.back().level).PermitUncheckedError();
   }
   // Thread-safe. `batch` may be null.
   Result<std::optional<std::string>> read_value(const PendingBatch* batch, std::string_view key,
@@ -436,8 +484,9 @@ class RocksdbIndex final : public CompactableIndex {
   std::shared_ptr<PendingBatch> pending_batch_;
   Notifier batch_attempted_;
   bool is_compacting_ = false;
-  // The size of level 0 before a failed compaction, which is repeated only after that has changed.
-  std::uint64_t failed_compaction_bytes_ = 0;
+  Notifier compaction_finished_;
+  std::optional<FailedCompaction> failed_compaction_;  // `compactor_` owns it while is_compacting_.
+  std::mutex resume_mutex_;
   // Their jobs use the members above.
   WorkerPool workers_;
   WorkerPool readers_;
@@ -469,12 +518,19 @@ Result<std::unique_ptr<Index>> read_and_open_rocksdb_index(const std::string& pa
 
 Result<std::unique_ptr<Index>> open_rocksdb_index(const std::string& path,
                                                   CallbackQueue& completions) {
+  return open_rocksdb_index_in(*rocksdb::Env::Default(), path, completions);
+}
+
+Result<std::unique_ptr<Index>> open_rocksdb_index_in(rocksdb::Env& environment,
+                                                     const std::string& path,
+                                                     CallbackQueue& completions) {
   const std::shared_ptr<rocksdb::Cache> cache =
       rocksdb::NewLRUCache(kMinCacheBytes, /*num_shard_bits=*/0, /*strict_capacity_limit=*/false,
                            /*high_pri_pool_ratio=*/0.8);
+  rocksdb::Options options = make_options(cache);
+  options.env = &environment;
   rocksdb::DB* database = nullptr;
-  DODECA_RETURN_IF_ERROR(
-      convert_status(rocksdb::DB::Open(make_options(cache), path, &database), "open", path));
+  DODECA_RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, path, &database), "open", path));
   return std::make_unique<RocksdbIndex>(std::unique_ptr<rocksdb::DB>(database), cache, completions);
 }
 

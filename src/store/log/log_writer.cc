@@ -49,6 +49,7 @@ Future<Result<MutationResult>> LogWriter::append_record(LogRecord&& record, Enco
   const TimePoint now = runtime_.get_time();
   const bool is_background = priority == WritePriority::kBackground;
   queued_bytes_.at(is_background) += encoded.total_size;
+  queued_head_bytes_ += encoded.head_size;
   queued_client_record_count_ += !is_background;
   awaited_record_count_ += is_awaited(priority);
   awaited_client_record_count_ += priority == WritePriority::kClient;
@@ -218,6 +219,7 @@ LogWriter::RecordQueue LogWriter::take_records(std::size_t record_count) {
     records.splice(records.end(), queue_, queue_.begin());
     const QueuedRecord& queued = records.back();
     queued_bytes_.at(queued.priority == WritePriority::kBackground) -= queued.encoded.total_size;
+    queued_head_bytes_ -= queued.encoded.head_size;
     queued_client_record_count_ -= queued.priority != WritePriority::kBackground;
     awaited_record_count_ -= is_awaited(queued.priority);
     awaited_client_record_count_ -= queued.priority == WritePriority::kClient;

@@ -54,6 +54,7 @@ class LogWriter {
     return queued_bytes_.at(priority == WritePriority::kBackground);
   }
   // Of all priorities but kBackground.
+  std::uint64_t get_queued_head_bytes() const { return queued_head_bytes_; }
   std::size_t get_queued_client_record_count() const { return queued_client_record_count_; }
   bool has_queued_shard_mutation(GroupId group) const;
   // How long records have been queued without the completion of any batch.
@@ -105,6 +106,7 @@ class LogWriter {
   RecordQueue queue_;       // In log order, from the batch that is being written.
   RecordQueue bulk_queue_;  // Background blocks, which other records overtake.
   std::array<std::uint64_t, 2> queued_bytes_{};
+  std::uint64_t queued_head_bytes_ = 0;
   std::size_t queued_client_record_count_ = 0;
   std::size_t awaited_record_count_ = 0;  // The kClient and kBackground records of both queues.
   std::size_t awaited_client_record_count_ = 0;

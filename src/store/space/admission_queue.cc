@@ -2,6 +2,7 @@
 
 #include "common/rare_path.h"
 #include "common/register_key.h"
+#include "store/index/index_queries.h"
 
 namespace dodeca::store {
 namespace {
@@ -35,6 +36,17 @@ bool replaces_stored_write(IndexTables& tables, const LogRecord& record) {
   const ObjectKey& key = mutation->write.key;
   // A conditional DELETE first writes the two registers of the object's key.
   return is_stored(key) || (is_register_key(key) && is_stored({key.bucket, key.name}));
+}
+
+// Whether `record`, which replaces a stored write, is sure to free space: it is a commit, or it
+// stages the deletion of a piece that is much larger than its own `size`.
+bool frees_space(IndexTables& tables, const LogRecord& record, std::uint64_t size) {
+  constexpr std::uint64_t kMinPieceFactor = 16;
+  const WriteRecord& write = std::get<WriteMutation>(record.mutation).write;
+  if (write.version) return true;
+  const std::optional<StoredWrite> stored =
+      query_highest_version(tables, record.shard.group, write.key);
+  return stored && stored->record.get_object_size() / kDataSlotCount >= kMinPieceFactor * size;
 }
 
 }  // namespace
@@ -94,7 +106,7 @@ void AdmissionQueue::close() {
 Status AdmissionQueue::check_space(const LogRecord& record, std::uint64_t size,
                                    WritePriority priority, bool is_overdue) {
   const std::optional<SpaceClass> space_class = classify_record(record, priority);
-  if (!space_class) return {};
+  if (!space_class || priority == WritePriority::kUnlimited) return {};
   const std::uint64_t queued_bytes = log_.get_queued_bytes(WritePriority::kClient) +
                                      log_.get_queued_bytes(WritePriority::kBackground);
   const auto refuse_record = [&](std::uint64_t used_bytes, std::uint64_t limit) {
@@ -117,12 +129,26 @@ Status AdmissionQueue::check_space(const LogRecord& record, std::uint64_t size,
     status =
         check_limit(context_.get_used_bytes(), context_.slow_tier->budget.get_limit(*space_class));
   }
-  if (status) return status;
+  const std::uint64_t queued_head_bytes = log_.get_queued_head_bytes();
+  const std::uint64_t peak_size = budget.get_peak_size(
+      context_.get_log_size() + queued_bytes, context_.get_unflushed_bytes() + queued_head_bytes);
+  const bool lacks_index_room =
+      record.runs.empty() && peak_size > budget.get_peak_size_limit(/*is_preferred=*/false);
+  if (status && !lacks_index_room) return status;
   context_.request_reclamation();
+  // A flush replaces the estimate in peak_size with a measurement.
+  if (lacks_index_room && context_.is_early_flush_due(queued_head_bytes))
+    context_.is_reclaiming = true;
+  if (lacks_index_room)
+    status = refuse_record(peak_size, budget.get_peak_size_limit(/*is_preferred=*/false));
+  if (lacks_index_room && context_.is_reclaiming && !is_overdue) return status;
   const bool is_replacement =
-      *space_class <= SpaceClass::kMetadata && replaces_stored_write(context_.tables, record);
+      *space_class <= SpaceClass::kMetadata &&
+      (priority == WritePriority::kReplacement || replaces_stored_write(context_.tables, record));
   const bool is_required = priority == WritePriority::kRequired && record.runs.empty();
   if (!is_replacement && !is_required) return status;
+  if (lacks_index_room && !is_required && !may_take_index_room(record, size, priority, peak_size))
+    return status;
   if (!context_.is_reclaiming) {
     return check_limit(log_bytes,
                        budget.get_file_system_limit(is_replacement ? SpaceClass::kDeletion
@@ -132,6 +158,19 @@ Status AdmissionQueue::check_space(const LogRecord& record, std::uint64_t size,
   // because that would hold up each of its group's requests.
   return check_limit(log_bytes, is_required || is_overdue ? budget.get_compaction_limit()
                                                           : get_limit(SpaceClass::kDeletion));
+}
+
+bool AdmissionQueue::may_take_index_room(const LogRecord& record, std::uint64_t size,
+                                         WritePriority priority, std::uint64_t peak_size) {
+  if (priority == WritePriority::kBackground) return false;
+  const SpaceBudget& budget = context_.budget;
+  const bool is_preferred = frees_space(context_.tables, record, size);
+  if (peak_size <= budget.get_peak_size_limit(is_preferred)) return true;
+  std::uint64_t garbage_count = 0;
+  for (const auto& [id, group] : context_.tables.groups.get_values())
+    garbage_count += group.shard ? group.shard->garbage_records.count : 0;
+  return garbage_count * size + log_.get_queued_head_bytes() <=
+         budget.get_garbage_limit(is_preferred);
 }
 
 AdmissionQueue::WaitingRecord AdmissionQueue::take_first_record() {

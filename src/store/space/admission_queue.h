@@ -36,6 +36,10 @@ class AdmissionQueue {
   // A record that may exceed the quota waits for that room too, unless `is_overdue`.
   Status check_space(const LogRecord& record, std::uint64_t size, WritePriority priority,
                      bool is_overdue);
+  // Whether `record`, which replaces a stored write, may reduce the room for the index's
+  // compaction.
+  bool may_take_index_room(const LogRecord& record, std::uint64_t size, WritePriority priority,
+                           std::uint64_t peak_size);
   WaitingRecord take_first_record();
   Task<> run_admissions();
 
@@ -51,7 +55,10 @@ class AdmissionQueue {
 
 // Returns the priority with which the log queues a record of `priority`.
 inline WritePriority get_log_priority(WritePriority priority) {
-  return priority == WritePriority::kRequired ? WritePriority::kBackground : priority;
+  if (priority == WritePriority::kReplacement) return WritePriority::kClient;
+  return priority == WritePriority::kRequired || priority == WritePriority::kUnlimited
+             ? WritePriority::kBackground
+             : priority;
 }
 
 Future<Result<MutationResult>> make_completed_mutation(Result<MutationResult> result);

@@ -68,6 +68,10 @@ class Reclaimer {
   bool is_nearly_full() const {
     return context_.is_log_nearly_full() || context_.is_slow_tier_nearly_full();
   }
+  bool is_near_compaction_limit() const {
+    return context_.budget.is_near_compaction_limit(context_.get_log_size(),
+                                                    context_.get_unflushed_bytes());
+  }
   // The bytes that a compaction copies.
   std::uint64_t get_used_bytes(SegmentId id, const SegmentEntry& segment) const {
     return segment.live_bytes + context_.retained_blobs.get_pinned_bytes(id);
@@ -172,11 +176,38 @@ class Reclaimer {
   // `copied_bytes` must fit beside the compaction.
   void reclaim_index_space(std::uint64_t copied_bytes) {
     const SpaceBudget& budget = context_.budget;
-    if (context_.is_log_nearly_full() &&
+    CompactableIndex* index = tables_.find_compactable_index();
+    if (index != nullptr && context_.is_log_nearly_full() &&
         budget.can_compact(context_.get_log_size(),
                            budget.get_index_compaction_size() + copied_bytes)) {
-      tables_.request_index_compaction(budget.get_segment_size() / 8);
+      index->request_compaction({std::max(budget.get_segment_size(), budget.get_index_size()) / 8,
+                                 budget.get_free_bytes()});
     }
+  }
+
+  // An index that has outgrown the room for its compaction would never shrink. So near that limit,
+  // it is flushed and compacted early, while neither deletions nor copies of records add to it.
+  // Returns whether it has done either.
+  Task<Result<bool>> preserve_index_room() {
+    const SpaceBudget& budget = context_.budget;
+    if (!is_near_compaction_limit()) co_return false;
+    CompactableIndex* index = tables_.find_compactable_index();
+    const IndexCompactionRequest request{budget.get_segment_size() / 8, budget.get_free_bytes()};
+    // Deletions do not wait for an index that is compacted in parts, or that has room to double.
+    if (index != nullptr && budget.get_index_size() == budget.get_index_compaction_size() &&
+        request.free_bytes < 3 * budget.get_index_size() && index->is_compaction_due(request)) {
+      context_.is_reclaiming = true;
+      index->request_compaction(request);
+      co_await index->wait_for_compaction();
+      co_return true;
+    }
+    if (!context_.is_early_flush_due(0)) co_return false;
+    context_.early_flush_metadata_bytes = tables_.get_applied_metadata_bytes();
+    context_.is_reclaiming = true;
+    // After kNoSpace, the compaction of a segment may still fit.
+    const Status status = co_await tables_.flush();
+    if (!has_error_code(status, ErrorCode::kNoSpace)) DODECA_CO_RETURN_IF_ERROR(status);
+    co_return true;
   }
 
   // Returns whether another pass may free more.
@@ -190,6 +221,12 @@ class Reclaimer {
       context_.reclamation_advanced.notify_all();
     }
     if (tables_.is_write_back_blocked()) DODECA_CO_RETURN_IF_ERROR(co_await tables_.flush());
+    if (plan.dead_segments.empty()) {
+      const Result<bool> has_progressed = co_await preserve_index_room();
+      if (!has_progressed || *has_progressed) co_return has_progressed;
+    } else if (is_near_compaction_limit()) {
+      co_return true;  // The flush has changed the size of the index.
+    }
     if (!plan.demoted_segments.empty()) {
       std::erase_if(plan.demoted_segments,
                     [&](SegmentId id) { return !tables_.segments.get_values().contains(id); });

@@ -1,5 +1,6 @@
 // A checkpoint collects a conditional creation with an overlapping DELETE, and 11 indexes are lost.
 
+#include "common/register_key.h"
 #include "simulation/cluster/garbage_checker.h"
 #include "simulation/cluster/scripted_cluster.h"
 
@@ -30,10 +31,13 @@ class DeletedCreationTest : public testing::Test {
     const ClusterMap& map = cluster_.get_map();
     return map.groups[0].checkpoint.horizon == map.header.write_horizon;
   }
-  void create_and_collect_object() {
+  void create_object() {
     const auto writer = gateway_.client->begin_write(
         key_, [](const ObjectAttributes* attributes) { return attributes == nullptr; });
     ASSERT_TRUE(cluster_.simulator.run_task(*gateway_.process, writer->commit({})));
+  }
+  void create_and_collect_object() {
+    ASSERT_NO_FATAL_FAILURE(create_object());
     // The creation's segment stays, and the tombstone's segment is deleted.
     ASSERT_TRUE(cluster_.put_object("live", kFillerSize));
     ASSERT_TRUE(cluster_.put_object("filler", kFillerSize));
@@ -92,6 +96,26 @@ TEST_F(DeletedCreationTest, KeyStaysDeletedIfTheIntactOwnerMissedTheCreation) {
   cluster_.simulator.run_for(30s);
   ASSERT_EQ(cluster_.read_object("live"), kFillerSize);
   EXPECT_TRUE(has_error_code(cluster_.read_object(key_.name), ErrorCode::kNotFound));
+}
+
+// That owner cannot tell this from a collection that has left no guard.
+TEST_F(DeletedCreationTest, UndeletedKeyStaysIfTheIntactOwnerReceivedOnlyItsAcceptance) {
+  const auto partition = isolate_intact_owner();
+  ASSERT_NO_FATAL_FAILURE(create_object());
+  ASSERT_TRUE(cluster_.wait_until([&] { return is_checkpoint_finished(); }, 30s));
+  cluster_.simulator.run_for(3s);
+  Machine& owner = *owners_[kIntactSlot];
+  for (const WriteRecord& record : list_records(owners_[0]->node->get_store(), {GroupId{0}, 0})) {
+    if (record.key != make_register_key(key_, Register::kAcceptance)) continue;
+    ASSERT_TRUE(cluster_.simulator.run_task(
+        *owner.process, owner.node->get_store().put_write({GroupId{0}, kIntactSlot}, record, {},
+                                                          WritePriority::kClient)));
+  }
+  restart_without_indexes();
+  cluster_.remove_partition(partition);
+  cluster_.simulator.run_for(30s);
+  EXPECT_EQ(cluster_.read_object(key_.name), 0);
+  EXPECT_TRUE(cluster_.wait_for_all_pieces(30s));
 }
 
 }  // namespace

@@ -168,6 +168,39 @@ TEST_F(FullClusterTest, CollectsTombstonesThatTheFullOwnersHaveRefused) {
   EXPECT_TRUE(cluster_.wait_for_all_pieces(1min));
 }
 
+TEST_F(FullClusterTest, DeletesObjectsThatTheFullOwnersHaveRefusedWhileAnotherOwnerIsDown) {
+  set_quotas(2, 2 << 20);
+  for (int number = 0; number < 700; ++number)
+    ASSERT_TRUE(cluster_.delete_object(make_long_name(++put_count_)));
+  for (int count = 0; count < 5; ++count) put_saved_object();
+  cluster_.crash_machine(*cluster_.get_nodes()[11], CrashMode::kKill);
+  cluster_.simulator.run_for(10s);
+  EXPECT_TRUE(has_error_code(cluster_.delete_object(make_long_name(0)), ErrorCode::kNoSpace));
+  Machine& gateway = cluster_.get_operator();
+  const auto is_present = [](const ObjectAttributes* attributes) { return attributes != nullptr; };
+  EXPECT_TRUE(cluster_.simulator.run_task(
+      *gateway.process,
+      gateway.client->delete_object(cluster_.make_key(saved_names_.back()), is_present)));
+  delete_saved_objects();
+}
+
+TEST_F(FullClusterTest, DeletionsThatThreeOwnersRefuseDoNotAccumulateOnTheOthers) {
+  for (int number = 0; number < 100; ++number)
+    ASSERT_TRUE(cluster_.put_object(saved_names_.emplace_back(make_long_name(number)), 2000));
+  const auto set_free_bytes = [&](std::uint64_t free_bytes) {
+    for (Machine* node : std::span(cluster_.get_nodes()).first(3))
+      cluster_.set_free_bytes(*node, free_bytes);
+    cluster_.simulator.run_for(5s);
+  };
+  set_free_bytes(0);
+  for (const std::string& name : saved_names_)
+    ASSERT_TRUE(has_error_code(cluster_.delete_object(name), ErrorCode::kNoSpace));
+  const Store& store = cluster_.get_nodes()[11]->node->get_store();
+  EXPECT_EQ(store.find_shard(GroupId{0})->garbage_records.count, 1);
+  set_free_bytes(8 << 20);
+  delete_saved_objects();
+}
+
 TEST_F(FullClusterTest, MovesTheSlotsOfThreeOwnersThatHaveNoRoomForTheirBacklogs) {
   ASSERT_NO_FATAL_FAILURE(make_three_full_owners_with_backlogs());
   for (const char* rack : {"r13", "r14", "r15"}) cluster_.add_node(rack);

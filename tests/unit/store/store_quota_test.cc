@@ -116,6 +116,74 @@ TEST_F(StoreQuotaTest, StoreAboveItsQuotaAcceptsOnlyTheRegistersOfStoredKeys) {
   }
 }
 
+TEST_F(StoreQuotaTest, StoreIsFullWheneverItRefusesTheLargestBatchOfAGateway) {
+  for (int index = 0; !store->get_usage().is_full; ++index) {
+    const StoreUsage usage = store->get_usage();
+    const std::uint64_t free_bytes = usage.writable_capacity_bytes - usage.used_bytes;
+    if (free_bytes < 2 * kMaxBlockSize + 1024) {
+      const WriteRecord record = make_write(++write_count_, std::string(1024, 'k'), kStaged, 2);
+      ASSERT_TRUE(put_write(record, kMaxBlockSize)) << "free_bytes=" << free_bytes;
+    }
+    ASSERT_TRUE(put_object(index, free_bytes > 4 * kMaxBlockSize ? kMaxBlockSize : 100));
+    ASSERT_TRUE(run_task(store->flush_index()));
+    ASSERT_TRUE(store->check_disk());
+    simulator.run_for(100ms);
+  }
+}
+
+TEST_F(StoreQuotaTest, FileSystemAboveTheQuotaLowersNoLimitAtFormatVersion2) {
+  ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion2)));
+  const auto put_small_object = [&] {
+    ++write_count_;
+    return put_write(make_write(write_count_, fmt::format("{:0600}", write_count_), kSaved), 250);
+  };
+  while (store->get_usage().used_bytes < options.capacity_bytes / 100 * 60)
+    ASSERT_TRUE(put_small_object());
+  disk.get_options().capacity_bytes = options.capacity_bytes / 95 * 100;
+  ASSERT_TRUE(restart_store());
+  simulator.run_for(1s);
+  EXPECT_FALSE(store->get_usage().is_full);
+  EXPECT_TRUE(put_small_object());
+}
+
+// The parameter is whether another program takes some of the free space during the deletions.
+class StagedDeletionTest : public StoreQuotaTest, public testing::WithParamInterface<bool> {
+ protected:
+  static std::string make_name(int index) { return fmt::format("{:0600}", index); }
+  bool stage_deletion(const std::string& name) {
+    WriteRecord record = make_write(++write_count_, name, kStaged, 0);
+    record.is_staged_deletion = true;
+    return put_write(record, 0).has_value();
+  }
+  void set_file_system_size(std::uint64_t size) {
+    disk.get_options().capacity_bytes = size;
+    ASSERT_TRUE(run_task(store->flush_index()));
+    ASSERT_TRUE(store->check_disk());
+    simulator.run_for(1s);
+  }
+  std::uint64_t get_index_size() const {
+    return disk.take_snapshot().indexes.at("index").get_size_bytes();
+  }
+};
+
+TEST_P(StagedDeletionTest, LeaveRoomForACompactionOfTheIndex) {
+  constexpr std::uint64_t kFileSystemSize = 8 << 20;
+  set_file_system_size(kFileSystemSize);
+  ASSERT_TRUE(put_write(make_write(++write_count_, "large", kSaved, 2), kMaxBlockSize));
+  int object_count = 0;
+  while (put_write(make_write(++write_count_, make_name(object_count), kSaved), 250))
+    ++object_count;
+  set_file_system_size(kFileSystemSize);
+  if (GetParam()) set_file_system_size(disk.get_used_bytes() + get_index_size());
+  for (int count = 0; stage_deletion(make_name(count % object_count)); ++count) {
+  }
+  EXPECT_TRUE(stage_deletion("large"));
+  set_file_system_size(kFileSystemSize);
+  EXPECT_GE(kFileSystemSize - disk.get_used_bytes(), get_index_size());
+}
+
+INSTANTIATE_TEST_SUITE_P(, StagedDeletionTest, testing::Bool());
+
 TEST_F(StoreQuotaTest, SpaceOfARemovedShardReturnsWithoutFurtherWrites) {
   const ShardId removed_shard{GroupId{8}, kShard.slot};
   for (std::uint64_t index = 0; index < 1400; ++index) {  // 73% of the quota.
