@@ -52,10 +52,6 @@ A fifth test lost 8 of 8 PUTs to a DELETE whose partition began before the last 
 retransmission, so it shows no gap. We had spared new connections the wait for its cost, and had given the unit test a gap to match, which was wrong. A connection's
 first request now waits two round trips, and the test has both cases.
 
-**Open, and no server can fix it.** If the FIN is lost or later than the wait, or a proxy does not pass it on, the gateway receives the same bytes at
-the same times as from a waiting client whose clock is slow, and `x-amz-date` may be 15 minutes off. It must serve that client.
-A cache of signatures does not help, because a repetition is signed again and may reach another gateway.
-
 **Tests.** `test_abandoned_requests.py`. In `AdmissionTest`: `NoWriteCommitsIfItsConnectionClosesWithinOneRoundTrip` and its neighbors, of which
 `CopyThatArrivesLongAfterItsRepetitionHasNoEffect` is the expected failure. In `KeepAliveTest`: those with `Disconnect` or `Version10` in their names.
 `AbandonedWriteTest` cuts the gateway off at each step of each kind of write, and `NoWriteCommitsIfItsConnectionClosesWhileItWaitsForTheCluster` covers each operation.
@@ -63,3 +59,34 @@ A cache of signatures does not help, because a repetition is signed again and ma
 
 **Cost.** Two system calls per check, and an earlier acknowledgement. Two round trips for a write on a new connection or after 200 ms of silence. 250 ms after 2 s of
 silence within a write, or before one that is presigned. The same for a clock that is 2 s slow, on a new, idle or shared connection. A client that closes only its output gets `RequestTimeout`.
+
+## A lost close
+
+We had concluded that no server can handle a lost FIN, because it receives the same bytes as from a waiting client with a slow clock. That was wrong: it
+can send something. The case also takes only one fault. In a model-made test, a gateway was paused and cut off for 6 s. The FINs of boto3 were in TCP's backoff when it
+returned, and a DELETE, a copy and a batch deletion each undid a later PUT, also behind HAProxy in TCP mode. Without the pause, the copy did.
+
+**Fix.** Before a delayed write commits, the connection sends single bytes of its response, and waits until TCP has acknowledged each. The socket of a client that has left answers with a
+reset. The object layer's check became a coroutine, so that the probes follow the reads that determine the tag. That script now lost no key in 7 runs, 5 of them behind HAProxy.
+
+| Option | Outcome |
+|---|---|
+| The bytes of `HTTP/1.1 `, or a space after an early 200 | Chosen: the response is unchanged. With probes before every write, 14 clients passed their round trips over HTTP and HTTPS |
+| Two probes | Lost 2 of 3 keys in 1 of 6 runs behind HAProxy 2.6. A packet capture showed that it notices its client's reset only at its next write, after its kernel has acknowledged that byte. Hence three |
+| `100 Continue` | Not tried: it changes what each client and proxy must parse |
+| TCP keepalive | By reasoning, a socket that is closing acknowledges it too, because it has no data |
+| Refuse a request whose `x-amz-date` is old, or older than the key's version | It would refuse a client whose clock is slow by less than the 15 minutes that we promise |
+| The `ttl` of `amz-sdk-request` | botocore sends it only with a retry, and the abandoned request is normally the first attempt |
+
+A process that dies between a probe and the header resets the connection, so that no lenient client takes the fragment for a response. curl and Python reject it anyway.
+The status line lasts for three rounds of probes, and the padding for 341. Later checks of that request only look for a close.
+
+A model-made review also found that a client's clock that is ahead, or a slow clock of the gateway, made a delayed request look recent. Ages may now be negative, the date excuses
+a gap only after an earlier write on the connection, and a first request is also judged by its time in the socket.
+
+**Tests.** `LostCloseTest`, `test_deletion_whose_close_is_lost_does_not_undo_a_later_write` and `DelayedWriteWaitsForItsCloseAlthoughTheClientsClockIsAhead`.
+
+**Cost.** The first PUT of a client whose clock is 1 min slow took 368 to 383 ms instead of 259 to 277 ms, and its second one no longer than before (3 runs, loopback). A connection's first
+write now also waits if it follows 2 s of silence. A write that is staged after more than 1 s waits for another 8% of that time, at most 313 ms, plus three acknowledgements.
+
+**Open.** An HTTP proxy may keep its connection open after the client has left, and it forwards no partial status line.

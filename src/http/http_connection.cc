@@ -49,11 +49,16 @@ Task<HttpResult<void>> HttpConnection::receive_input(TimePoint deadline) {
 Task<bool> HttpConnection::wait_for_hang_up(std::optional<Duration> arrival_age) {
   bool may_have_timed_out = max_input_gap_ >= kMinClientTimeout;
   if (arrival_age) {
-    may_have_timed_out &= *arrival_age + (runtime_.get_time() - arrival_time_) >= kMinClientTimeout;
+    // Without an earlier write, a recent date may come from a clock that is ahead.
+    may_have_timed_out &= !min_arrival_age_ ||
+                          *arrival_age - std::min<Duration>(*min_arrival_age_, 0s) +
+                                  (runtime_.get_time() - arrival_time_) >= kMinClientTimeout;
     // The connection of an HTTP proxy is new or shared, so it shows no gap.
     may_have_timed_out |= *arrival_age - min_arrival_age_.value_or(0s) >= kMinClientTimeout;
     min_arrival_age_ = std::min(*arrival_age, min_arrival_age_.value_or(*arrival_age));
   }
+  // A connection that has waited to be accepted shows no gap either.
+  may_have_timed_out |= request_count_ == 1 && stream_->get_input_age() >= kMinClientTimeout;
   // If the last ACK of the handshake is lost, the connection is accepted with the retransmission.
   const bool may_be_retransmitted =
       request_count_ == 1 || max_input_gap_ >= kMinRetransmissionTimeout;
@@ -71,7 +76,9 @@ Task<bool> HttpConnection::wait_for_hang_up(std::optional<Duration> arrival_age)
 
 Task<bool> HttpConnection::probe_for_hang_up() {
   const TimePoint start_time = runtime_.get_time();
-  const auto get_silence = [&] { return start_time - std::max(last_input_time_, last_probe_time_); };
+  const auto get_silence = [&] {
+    return start_time - std::max(last_input_time_, last_probe_time_);
+  };
   if (get_silence() >= kMaxUnprobedSilence) {
     const Semaphore::Permit permit = co_await output_lock_.acquire();
     if (get_silence() >= kMaxUnprobedSilence)
@@ -218,8 +225,8 @@ Buffer HttpConnection::format_header(const HttpResponse& response) {
   fmt::memory_buffer text;
   if (sent_prefix_size_ > 0) stream_->reset_on_close(false);
   text.append(kStatusLinePrefix.substr(std::exchange(sent_prefix_size_, 0)));
-  fmt::format_to(fmt::appender(text), FMT_COMPILE("{} {}\r\nDate: {}\r\n{}"),
-                 response.status, get_reason_phrase(response.status),
+  fmt::format_to(fmt::appender(text), FMT_COMPILE("{} {}\r\nDate: {}\r\n{}"), response.status,
+                 get_reason_phrase(response.status),
                  get_date_text(truncate_to_seconds(runtime_.get_wall_time())),
                  response.header_lines);
   if (response.status != 204 && response.status != 304) {

@@ -63,12 +63,12 @@ class HttpConnection : private HttpExchange {
   Duration remaining_body_timeout_{};
   std::uint64_t request_count_ = 0;
   TimePoint arrival_time_;                   // Of the current request's header.
-  std::optional<Duration> min_arrival_age_;  // Of the earlier writes. It shows a slow clock.
+  std::optional<Duration> min_arrival_age_;  // Of the earlier writes. It shows a clock skew.
   TimePoint last_input_time_;  // Or the end of the previous response, if that is later.
   Duration max_input_gap_{};   // Before and within the current request.
   TimePoint send_deadline_;    // For the client to read all that has been written.
   TimePoint last_probe_time_ = TimePoint::min();
-  std::size_t sent_prefix_size_ = 0;  // Of the next status line, by probes.
+  std::size_t sent_prefix_size_ = 0;    // Of the next status line, by probes.
   std::size_t probe_padding_size_ = 0;  // In the early response.
   bool has_failed_probe_ = false;
   Semaphore output_lock_{1};  // Serializes the probes and the early response.

@@ -17,7 +17,9 @@ std::optional<Duration> get_arrival_age(const OperationContext& context) {
   const WallSeconds arrival_time =
       truncate_to_seconds(context.runtime.get_wall_time() - elapsed_time);
   // An unsigned header may have any date, and Duration holds only 292 years.
-  return std::clamp<std::chrono::seconds>(arrival_time - *date, 0s, 1h);
+  const auto age = std::clamp<std::chrono::seconds>(arrival_time - *date, -1h, 1h);
+  // The truncation turns even the smallest negative age into -1 s.
+  return age < 0s ? age + 1s : age;
 }
 
 }  // namespace

@@ -126,6 +126,7 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
   }
 
   Address get_remote_address() const override { return peer_.address; }
+  Duration get_input_age() const override { return get_time() - last_data_time_; }
   Duration get_hang_up_age() const override {
     TimePoint data_time = last_data_time_;
     for (const Segment& segment : endpoint_->input) {
@@ -141,7 +142,8 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
   }
   // An acknowledgement takes no time, but a partition holds it.
   bool has_unacknowledged_bytes() const override {
-    return !peer_.is_open() || network_.is_link_blocked(peer_.address.host, endpoint_->address.host) ||
+    return !peer_.is_open() ||
+           network_.is_link_blocked(peer_.address.host, endpoint_->address.host) ||
            (!peer_.input.empty() && peer_.input.back().arrival_time > get_time());
   }
 

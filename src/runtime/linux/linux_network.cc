@@ -152,6 +152,7 @@ class TcpStream final : public Stream {
   }
   Address get_remote_address() const override { return remote_address_; }
   int count_retransmission_timeouts() const override { return get_tcp_info().tcpi_retransmits; }
+  Duration get_input_age() const override { return get_tcp_info().tcpi_last_data_recv * 1ms; }
   Duration get_hang_up_age() const override {
     // A delayed acknowledgement would add to get_hang_up_delay().
     const int is_enabled = 1;

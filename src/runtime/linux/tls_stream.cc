@@ -154,6 +154,7 @@ class TlsStream final : public Stream {
   int count_retransmission_timeouts() const override {
     return transport_->count_retransmission_timeouts();
   }
+  Duration get_input_age() const override { return transport_->get_input_age(); }
   Duration get_hang_up_age() const override { return transport_->get_hang_up_age(); }
   bool detect_hang_up() override {
     if (transport_->detect_hang_up()) return true;

@@ -97,7 +97,8 @@ TEST(AbandonedBucketDeletionTest, LeavesTheBucketWritable) {
   // The client leaves after the first listing.
   const auto is_marked = [&] { return !cluster.get_map().header.deleting_buckets.empty(); };
   const Status status = cluster.simulator.run_task(
-      *gateway.process, delete_bucket(*gateway.connection, cluster.get_bucket(), {}, [&] { return make_ready_task(is_marked()); }));
+      *gateway.process, delete_bucket(*gateway.connection, cluster.get_bucket(), {},
+                                      [&] { return make_ready_task(is_marked()); }));
   EXPECT_TRUE(has_error_code(status, ErrorCode::kConnectionLost));
   EXPECT_FALSE(is_marked());
   EXPECT_TRUE(cluster.put_object("key", 1));

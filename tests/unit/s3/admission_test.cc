@@ -1,3 +1,4 @@
+#include <fmt/chrono.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -451,6 +452,34 @@ TEST_P(LostCloseTest, DelayedWriteCommitsOnceItsClientAnswers) {
     ASSERT_TRUE(connection.send_bytes(format_request({"GET", "/bucket/a"})));
     EXPECT_THAT(connection.read_response().body,
                 testing::AnyOf("older", "source", testing::HasSubstr("NoSuchKey")));
+  }
+}
+
+TEST_F(AdmissionTest, DelayedWriteWaitsForItsCloseAlthoughTheClientsClockIsAhead) {
+  const auto make_request = [&](const char* method) {
+    const WallSeconds date = truncate_to_seconds(server_process_.get_wall_time() + 10s);
+    return Request{method, "/bucket/a", {{"x-amz-date", fmt::format("{:%Y%m%dT%H%M%SZ}", fmt::gmtime(date.time_since_epoch().count()))}}};
+  };
+  for (const std::string previous_method : {"", "HEAD", "PUT"}) {
+    SCOPED_TRACE(previous_method);
+    if (previous_method.empty()) {
+      put_object("a", "newer");
+      server_process_.pause();
+    }
+    TestConnection connection = open_connection();
+    if (!previous_method.empty()) {
+      ASSERT_TRUE(connection.send_bytes(format_request(make_request(previous_method.c_str()))));
+      ASSERT_NE(connection.read_response(false).status, 403);
+      put_object("a", "newer");
+      server_process_.pause();
+    }
+    ASSERT_TRUE(connection.send_bytes(format_request(make_request("DELETE"))));
+    simulator_.run_for(5s);
+    server_process_.resume();
+    simulator_.run_for(200ms);
+    connection.close_output();
+    EXPECT_EQ(connection.read_response().get_outcome(), "400 RequestTimeout");
+    EXPECT_EQ(get_content("a"), "newer");
   }
 }
 
