@@ -264,8 +264,11 @@ def test_cluster_with_full_file_systems_recovers(
         # taken. The audit makes every node pull what it lacks.
         cluster.verify_full_redundancy()
         cluster.wait_until_caught_up()
+        # A running node could release its reserve file so early that the filler takes that too.
+        cluster.control_processes("pause", *nodes)
         for file_system in file_systems:
             fill_file_system(file_system)
+        cluster.control_processes("resume", *nodes)
         wait_until(
             lambda: not any((path / "data/reserve").exists() for path in file_systems),
             "the nodes release their reserve files",

@@ -15,13 +15,26 @@ bool is_response_full(std::size_t lookup_count, std::size_t blob_count) {
   return lookup_count >= kMaxRecordsPerResponse || blob_count >= kMaxBlobsPerResponse;
 }
 
+void record_offer(ShardState& shard, const GetSummaryRequest& request, std::uint64_t root_hash) {
+  if (!request.offer || request.offer->slot >= kSlotCount || request.offer->root_hash == root_hash)
+    return;
+  shard.comparison.add_offer(request.offer->slot);
+  shard.contents_changed.notify_all();
+}
+
 }  // namespace
 
 template <class Request>
 Task<Result<typename Request::Response>> RecordService::handle_request(Request request) {
   if constexpr (std::same_as<Request, GetSummaryRequest>) {
+    const Result<ShardState*> admitted = co_await table_.admit_request(request.header);
+    DODECA_CO_RETURN_IF_ERROR(admitted);
+    // The next steps can fail for as long as the disk is full, and only an offer reveals a backlog.
+    if (!table_.get_map_archive().get_last_status()) {
+      if (const Result<ShardStatus> status = table_.get_stored_status(request.header.shard))
+        record_offer(**admitted, request, status->root_hash);
+    }
     // Every sync begins with this request, so 7 owners remember a new owner before it counts.
-    DODECA_CO_RETURN_IF_ERROR(co_await table_.admit_request(request.header));
     DODECA_CO_RETURN_IF_ERROR(co_await table_.persist_ownership_epochs(request.header.shard.group));
     DODECA_CO_RETURN_IF_ERROR(co_await collector_.prepare_summary(request));
   }
@@ -48,11 +61,7 @@ Result<ShardSummary> RecordService::execute_request(ShardState& shard,
                                                     const GetSummaryRequest& request) {
   const Result<ShardStatus> status = table_.get_stored_status(shard.id);
   DODECA_RETURN_IF_ERROR(status);
-  if (request.offer && request.offer->slot < kSlotCount &&
-      request.offer->root_hash != status->root_hash) {
-    shard.comparison.add_offer(request.offer->slot);
-    shard.contents_changed.notify_all();
-  }
+  record_offer(shard, request, status->root_hash);
   ShardSummary summary{shard.is_synced(), table_.has_synced_as_owner(shard), status->root_hash,
                        get_summary_write_count(*status), shard.omitted_stage_epoch};
   if (shard.is_synced()) summary.fenced_hash = shard.get_fenced_hash(status->root_hash);

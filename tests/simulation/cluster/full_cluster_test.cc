@@ -211,6 +211,19 @@ TEST_F(FullClusterTest, MovesTheSlotsOfThreeOwnersThatHaveNoRoomForTheirBacklogs
   EXPECT_TRUE(cluster_.run_audit().is_clean());
 }
 
+TEST_F(FullClusterTest, OwnerWithoutRoomForItsMapReportsTheWritesThatItMisses) {
+  put_saved_object();
+  cluster_.add_node("r13");
+  cluster_.simulator.run_for(1min);
+  cluster_.set_free_bytes(*cluster_.get_nodes()[0], 0);
+  ASSERT_TRUE(cluster_.change_node(NodeAction::kDrain, *cluster_.get_nodes()[11]));
+  cluster_.simulator.run_for(1min);
+  ASSERT_TRUE(cluster_.wait_for_all_pieces(1s));
+  put_saved_object();
+  cluster_.simulator.run_for(30s);
+  EXPECT_FALSE(cluster_.wait_for_all_pieces(1s));
+}
+
 // Release 0.2.0 can leave this state: no reserve file, nothing to compact, and 240 KiB free.
 TEST(InheritedFullFileSystemTest, DeletionsFreeSpace) {
   ScriptedCluster cluster(
