@@ -24,7 +24,9 @@ echo "${0##*/} $*" >>"$DODECA_ROOT/calls"
 case "${0##*/} $1" in
   "blkid "*) [[ ${*: -1} != /dev/mapper/* ]] && grep = "${*: -1}" || exit 2 ;;
   "mkfs.ext4 "*) [[ $4 != -L ]] || printf 'TYPE=ext4\\nLABEL=%s\\n' "$5" >"$6" ;;
-  "cryptsetup status" | "mountpoint "*) exit 1 ;;
+  "cryptsetup status") sed 's/^/  device:  /' "$DODECA_ROOT/mapped-device" 2>/dev/null ;;
+  "findmnt "*) cat "$DODECA_ROOT/mounted-device" 2>/dev/null ;;
+  "mountpoint "*) [[ -f $DODECA_ROOT/mounted-device ]] ;;
 esac
 """
 
@@ -125,6 +127,12 @@ def test_role_deploys_a_cluster_and_adds_a_rack(trial_directory: Path) -> None:
     )
     objects.verify_objects()
 
+    query_json("rack", "rename", "r4", "hall2")
+    hosts["127.1.0.4"]["dodeca_disks"].append({"name": "r4n4", "port": 7104})
+    output = run_playbook(trial_directory, hosts, [*racks, "r4"])
+    assert "r4" not in {node["rack"] for node in query_json("status")["nodes"]}
+    assert "dodeca_rack=r4, but this machine has nodes in rack hall2" in output
+
 
 def test_script_adds_only_a_blank_disk_of_a_confirmed_rack(
     shared_cluster: ObservedCluster, tmp_path: Path
@@ -135,7 +143,7 @@ def test_script_adds_only_a_blank_disk_of_a_confirmed_rack(
     (tmp_path / "etc" / "fstab").write_text("# No line end")
     (tmp_path / "bin").mkdir()
     (tmp_path / "bin" / "dodeca").symlink_to(DODECA_PATH)
-    for name in ("blkid", "chown", "cryptsetup", "mkfs.ext4", "mount", "mountpoint", "systemctl"):
+    for name in "blkid chown cryptsetup findmnt mkfs.ext4 mount mountpoint systemctl".split():
         (tmp_path / "bin" / name).write_text(MOCK_PROGRAM)
         (tmp_path / "bin" / name).chmod(0o755)
     environment = {"PATH": f"{tmp_path}/bin:/usr/bin", "DODECA_ROOT": str(tmp_path)}
@@ -204,6 +212,19 @@ def test_script_adds_only_a_blank_disk_of_a_confirmed_rack(
         fstab_lines = (tmp_path / "etc" / "fstab").read_text().splitlines()
         assert [line.split()[0] for line in fstab_lines[1:]] == ["LABEL=new", expected_source]
         assert (tmp_path / "etc" / "crypttab").read_text() == (expected_entry if flags else "")
+
+    # The node's previous disk is still in use.
+    device.write_text("")
+    (tmp_path / "mapped-device").write_text("/dev/previous\n")
+    assert "luksFormat" not in add_disk(EXIT_FAILURE, "/dev/previous", *arguments, "--rack=r01")
+    device.write_text("TYPE=ext4\nLABEL=luks\n")
+    arguments = (str(device), "luks", "--rack=r01", "--capacity=1GiB")
+    (tmp_path / "mounted-device").write_text("/dev/previous\n")
+    add_disk(EXIT_FAILURE, "/dev/previous", *arguments)
+    assert (tmp_path / "etc" / "crypttab").read_text() == expected_entry
+    (tmp_path / "device-link").symlink_to(device)
+    (tmp_path / "mounted-device").write_text(f"{tmp_path}/device-link\n")
+    add_disk(0, "already formatted", *arguments)
 
 
 def test_node_add_refuses_the_address_of_another_machine(shared_cluster: ObservedCluster) -> None:

@@ -1,4 +1,37 @@
 ---
+- name: List the config files of the nodes
+  ansible.builtin.find:
+    paths: "{{ dodeca_etc }}/nodes"
+    patterns: "*.toml"
+  register: dodeca_node_configs
+
+# After `dodeca rack rename`, the old name would make a second failure domain of this machine.
+- name: Check the rack of the new disks
+  vars:
+    dodeca_configured_names: >-
+      {{ dodeca_node_configs.files | map(attribute='path') | map('basename') | map('splitext') | map('first') | list }}
+  when:
+    - dodeca_configured_names | length > 0
+    - dodeca_disks | rejectattr('name', 'in', dodeca_configured_names) | list | length > 0
+  block:
+    - name: Read the racks of the nodes
+      ansible.builtin.command:
+        argv: ["{{ dodeca_binary }}", status, --json, "--config={{ dodeca_etc }}/admin.toml"]
+      register: dodeca_rack_status
+      changed_when: false
+
+    - name: Compare the rack with that of the machine's nodes
+      ansible.builtin.assert:
+        that: dodeca_other_racks | length == 0
+        fail_msg: >-
+          dodeca_rack={{ dodeca_rack }}, but this machine has nodes in rack {{ dodeca_other_racks | join(', ') }};
+          correct the inventory
+        quiet: true
+      vars:
+        dodeca_other_racks: >-
+          {{ (dodeca_rack_status.stdout | from_json).nodes | selectattr('name', 'in', dodeca_configured_names)
+             | map(attribute='rack') | difference([dodeca_rack | string]) }}
+
 # A disk that has a config file is left alone: it may be stopped or unmounted for maintenance.
 - name: Add each new disk
   ansible.builtin.command:
