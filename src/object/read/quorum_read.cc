@@ -9,6 +9,8 @@ namespace {
 
 // An object of up to 1 MiB takes one round trip.
 constexpr RowIndex kFirstRowCount = 2;
+// A caller reserves 8 blocks of this size before it knows the size of the object.
+constexpr std::size_t kMaxReservedBlockSize = 16 << 10;
 // A read makes this many attempts on changing versions, even if they outlast its deadline.
 constexpr int kMinAttemptCount = 4;
 constexpr Duration kRunningWriteTimeout = 50ms;
@@ -57,6 +59,7 @@ class ReadAttempt {
 
  private:
   Task<Status> collect_records(SlotSet initial_slots);
+  bool should_discard_blocks(const ReadResponse& response) const;
   void choose_record();
   Task<Status> restore_blob_list();
   Task<Result<BufferChain>> fetch_first_bytes(ByteInterval interval, bool requires_full_stripe);
@@ -132,6 +135,10 @@ Task<Status> ReadAttempt::collect_records(SlotSet initial_slots) {
     if (response.record && !is_valid_version(*response.record, key_))
       return ReplyOutcome::kExhausted;
     append_stored_blocks(response.stored_runs, response.blocks);
+    if (should_discard_blocks(response)) {
+      response.blocks.clear();
+      response.stored_runs.clear();
+    }
     responses_[slot] = std::move(response);
     return responses_[slot].is_synced ? ReplyOutcome::kAccepted : ReplyOutcome::kRetry;
   };
@@ -140,6 +147,12 @@ Task<Status> ReadAttempt::collect_records(SlotSet initial_slots) {
                           .hedge_policy = &context_.first_round_policy,
                           .retry_deadline = deadline_},
                          std::move(send), handle);
+}
+
+// No reservation covers large first rows, and without a quorum the reads accumulate for seconds.
+bool ReadAttempt::should_discard_blocks(const ReadResponse& response) const {
+  return !response.blocks.empty() && response.blocks.front().data.size() > kMaxReservedBlockSize &&
+         get_responsive_slots(context_.connection, route_, kUnreachableDuration).size() < kReadQuorum;
 }
 
 void ReadAttempt::choose_record() {

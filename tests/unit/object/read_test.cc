@@ -99,6 +99,16 @@ TEST_F(ReadTest, LimitsHedgesWhenEveryOwnerIsSlow) {
   RecordProperty("request_count", count_requests<ReadRequest>());
 }
 
+TEST_F(ReadTest, KeepsNoBlocksWhileItWaitsForUnreachableOwners) {
+  const std::string content = draw_content(2 * kRowSize);
+  insert_version(kKey, {content});
+  for (int slot = kReadQuorum - 1; slot < kSlotCount; ++slot) nodes[slot].process->pause();
+  ASSERT_THAT(run_read(), HasErrorCode(ErrorCode::kUnavailable));
+  simulator.schedule_event(500ms, [&] { nodes[kReadQuorum - 1].process->resume(); });
+  EXPECT_TRUE(run_read() == content);
+  EXPECT_EQ(nodes[0].count_requests<GetBlocksRequest>(), 1);
+}
+
 TEST_F(ReadTest, NeedsEightSyncedOwners) {
   insert_version(kKey, {"old"});
   insert_version(kKey, {"new"}, make_slots(4, 12));
