@@ -152,7 +152,8 @@ Task<Status> ReadAttempt::collect_records(SlotSet initial_slots) {
 // No reservation covers large first rows, and without a quorum the reads accumulate for seconds.
 bool ReadAttempt::should_discard_blocks(const ReadResponse& response) const {
   return !response.blocks.empty() && response.blocks.front().data.size() > kMaxReservedBlockSize &&
-         get_responsive_slots(context_.connection, route_, kUnreachableDuration).size() < kReadQuorum;
+         get_responsive_slots(context_.connection, route_, kUnreachableDuration).size() <
+             kReadQuorum;
 }
 
 void ReadAttempt::choose_record() {
