@@ -50,9 +50,10 @@ Task<bool> HttpConnection::wait_for_hang_up(std::optional<Duration> arrival_age)
   bool may_have_timed_out = max_input_gap_ >= kMinClientTimeout;
   if (arrival_age) {
     // Without an earlier write, a recent date may come from a clock that is ahead.
-    may_have_timed_out &= !min_arrival_age_ ||
-                          *arrival_age - std::min<Duration>(*min_arrival_age_, 0s) +
-                                  (runtime_.get_time() - arrival_time_) >= kMinClientTimeout;
+    may_have_timed_out &= !min_arrival_age_ || *arrival_age -
+                                                       std::min<Duration>(*min_arrival_age_, 0s) +
+                                                       (runtime_.get_time() - arrival_time_) >=
+                                                   kMinClientTimeout;
     // The connection of an HTTP proxy is new or shared, so it shows no gap.
     may_have_timed_out |= *arrival_age - min_arrival_age_.value_or(0s) >= kMinClientTimeout;
     min_arrival_age_ = std::min(*arrival_age, min_arrival_age_.value_or(*arrival_age));

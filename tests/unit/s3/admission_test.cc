@@ -458,7 +458,10 @@ TEST_P(LostCloseTest, DelayedWriteCommitsOnceItsClientAnswers) {
 TEST_F(AdmissionTest, DelayedWriteWaitsForItsCloseAlthoughTheClientsClockIsAhead) {
   const auto make_request = [&](const char* method) {
     const WallSeconds date = truncate_to_seconds(server_process_.get_wall_time() + 10s);
-    return Request{method, "/bucket/a", {{"x-amz-date", fmt::format("{:%Y%m%dT%H%M%SZ}", fmt::gmtime(date.time_since_epoch().count()))}}};
+    return Request{method,
+                   "/bucket/a",
+                   {{"x-amz-date", fmt::format("{:%Y%m%dT%H%M%SZ}",
+                                               fmt::gmtime(date.time_since_epoch().count()))}}};
   };
   for (const std::string previous_method : {"", "HEAD", "PUT"}) {
     SCOPED_TRACE(previous_method);
