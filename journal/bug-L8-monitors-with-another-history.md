@@ -30,7 +30,7 @@ Nodes did so too, until another independent model-run test showed that this lose
 the 4 intact racks replaced their true map and deleted 128 shards, and 48 of 48 objects were lost. That part is undone
 (`test_node_keeps_its_history_if_all_others_start_from_old_copies`). A check that the new map
 assigns the node each stored shard would still have overwritten the last copies of acknowledged buckets. So a node that has followed restored
-monitors needs an operator, and 5 such owners of one group stop the true monitors until then. The case `original_disks_only` is the expected failure.
+monitors needs an operator.
 
 **Tests.** Four cases of `test_monitor_history.py`, which fail on release 0.2.
 
@@ -62,5 +62,36 @@ and put the nodes' true disks back. That exposed a weak wait: just after a cold 
 **Cost.** A start of a node takes one more leader request. Operators' changes fail while fewer than 5 owners of every group run. After an outage of all
 nodes, the first 7 owners show as down.
 
-**Open.** Restored monitors that reach no node answer `dodeca status` and accept `node declare-lost`. A node still follows them if 8 owners of a group have no later
-map, or if it ran, cut off, from before the copy. Nothing that answers can reveal the other history then, and the node needs an operator afterwards.
+## The status, declarations, and a node that kept running
+
+Restored monitors still answered queries, accepted `node declare-lost`, and took one heartbeat as proof of their history. The common cause was
+that their leader committed maps without any evidence: it marked the absent nodes down, and a running node followed these maps through its subscription.
+
+- A leader commits no map until 8 owners of a group have answered, whether they start or run. Until then, restored monitors hold a prefix of the true
+  history, which misleads nobody. Registrations, `key revoke` and lease requests, which all committed first, wait for this too.
+- The result stays in the process, and followers fetch it from their leader. A restoration ends the processes, and an election does not.
+  So a new leader needs no heartbeat as a substitute.
+- Queries need the same 5 owners as changes. `status`, `node list` and `events` are needed to find the cause, so they answer, and begin with
+  `MONITORS_UNCONFIRMED`. That status takes the liveness from the heartbeats, since the map is not updated.
+- `node declare-lost` needs them too, or else `--trust-monitors`. True monitors whose nodes are destroyed receive the same messages as restored ones whose
+  nodes are off, so only the operator can decide.
+
+My first version let followers ask once per second. `LeaderChangeTest` kills 11 nodes and the leader just after the activation, and failed. A monitor
+now also accepts a history whose activation it has seen.
+
+**Tests.** The three cases of `RestoredMonitorWithCutOffNodeTest` failed before; the simulator found two maps of one epoch.
+
+**Cost.** After a restart of all monitors, commands and bucket requests need 8 owners of one group instead of 5. With fewer, no object can be read anyway.
+`test_nodes_with_old_maps_do_not_follow_restored_monitors` created its key in that state, so it now pauses the monitors for its copy instead of restarting them.
+`key list`, `config get`, `maintenance list` and `rebalance status` fail without 5 owners. A probe reply has one more byte.
+
+## What no fix can remove
+
+**5 misled owners stop the true monitors.** Five owners are enough to acknowledge a revocation. A leader that 5 owners contradict therefore has the same evidence
+whether it is the true one, or a restored one that would revive a revoked key. It must fail in both cases, and it names the nodes and both remedies.
+`test_five_owners_with_another_history_are_named_with_a_remedy_that_works` follows that message. Five owners can no longer be misled unless 8 were.
+
+**8 owners without a later map follow restored monitors.** A group must reopen after a power loss once 9 owners are back, whatever the other nodes do. Those processes have
+the same disks, and receive the same messages, if a later history exists on machines that are off. Asking for 8 owners of every group would let one lost group keep
+all others closed, and would not help if the nodes were restored as well. Such a node then needs an operator, because a node that gives up its history loses data,
+as shown above. This stays a known issue, with the expected failure `original_disks_only`.

@@ -42,10 +42,19 @@ Task<Result<MaintenanceResponse>> request_leases(ClusterConnection& connection,
   request.renewal_id = runtime.generate_random() | 1;
   renewals.spawn(send_renewals(connection, {request.renewal_id}));
   const TimePoint decision_deadline = runtime.get_time() + request.timeout;
-  co_return co_await connection.call_leader(
-      std::move(request), deadline, [&](RequestMaintenanceRequest& attempt) {
-        attempt.timeout = std::max<Duration>(decision_deadline - runtime.get_time(), 0s);
-      });
+  const auto update_timeout = [&](RequestMaintenanceRequest& attempt) {
+    attempt.timeout = std::max<Duration>(decision_deadline - runtime.get_time(), 0s);
+  };
+  while (true) {
+    Result<MaintenanceResponse> response =
+        co_await connection.call_leader(request, deadline, update_timeout);
+    // After a cold start, the leader queues no request until enough nodes run.
+    if (!request.should_wait || !has_error_code(response, ErrorCode::kUnavailable) ||
+        runtime.get_time() + kRenewalInterval >= decision_deadline) {
+      co_return response;
+    }
+    co_await runtime.sleep_for(kRenewalInterval);
+  }
 }
 
 }  // namespace dodeca

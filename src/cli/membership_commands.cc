@@ -33,11 +33,12 @@ Status check_selection(AdminClient& client, const Arguments& arguments) {
 
 Result<Report> run_node_action(NodeAction action, AdminClient& client, const Arguments& arguments) {
   DODECA_RETURN_IF_ERROR(check_selection(client, arguments));
-  return make_change_report(
-      client.call_leader(ChangeNodeRequest{.action = action,
-                                           .name = arguments.get_text("name"),
-                                           .may_share_rack = arguments.is_specified("share-rack"),
-                                           .rack = arguments.get_text("rack")}));
+  return make_change_report(client.call_leader(
+      ChangeNodeRequest{.action = action,
+                        .name = arguments.get_text("name"),
+                        .may_share_rack = arguments.is_specified("share-rack"),
+                        .rack = arguments.get_text("rack"),
+                        .trusts_monitors = arguments.is_specified("trust-monitors")}));
 }
 
 NodeSet select_nodes(const ClusterMap& map, bool is_rack, const std::string& name) {
@@ -174,7 +175,10 @@ Commands make_membership_commands() {
                          {optional_node, rack}, run_remove),
       make_admin_command(
           "node declare-lost", "Rebuild the pieces of a down node now", "r03n07",
-          {node, {"share-rack", ValueType::kFlag, "Rebuild even if a rack gets a further piece"}},
+          {node,
+           {"share-rack", ValueType::kFlag, "Rebuild even if a rack gets a further piece"},
+           {"trust-monitors", ValueType::kFlag,
+            "Confirm that the monitors were neither restored nor replaced, if too few nodes can"}},
           std::bind_front(run_node_action, NodeAction::kDeclareLost)),
       make_admin_command(
           "cluster accept-loss", "Reopen the groups that have lost too many disks", "--confirm",

@@ -27,6 +27,7 @@ Result<Report> run_events(AdminClient& client, const Arguments& arguments) {
   Report report{.json = {{"epoch", response->epoch},
                          {"truncated", response->is_truncated},
                          {"events", convert_list_to_json(response->events, convert_event)}}};
+  add_confirmation(report, !response->is_unconfirmed);
   TableRows rows;
   for (const ClusterEvent& event : response->events) {
     rows.push_back({format_timestamp(event.time), std::to_string(event.epoch), event.code,

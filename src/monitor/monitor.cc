@@ -29,19 +29,27 @@ constexpr std::uint64_t kEntriesPerSnapshot = 256;
 template <class Request, class... Requests>
 constexpr bool kIsOneOf = (std::same_as<Request, Requests> || ...);
 
-// Returns true for an operator's change, which would have no effect on monitors with another
-// history. CatalogService confirms those of buckets and keys, and a barrier confirms a new lease.
+// Waits for the evidence that `request` needs, since monitors with another history would answer it
+// wrongly, or without effect.
 template <class Request>
-bool needs_node_confirmation(const Request& /*request*/) {
-  return kIsOneOf<Request, SetSettingRequest, ExtendMaintenanceRequest, ReleaseMaintenanceRequest,
-                  ControlRebalanceRequest, ThrottleRebalanceRequest, RenameRackRequest,
-                  AcceptLossRequest, AddMonitorRequest, RemoveMonitorRequest,
-                  RaiseFeatureVersionRequest>;
-}
-
-// A cluster that has lost most nodes regains its confirmation through kDeclareLost.
-bool needs_node_confirmation(const ChangeNodeRequest& request) {
-  return request.action != NodeAction::kDeclareLost;
+Task<Status> wait_for_history_evidence(HistoryVerifier& verifier, const Request& request) {
+  if constexpr (kIsOneOf<Request, GetEpochRequest, GetStatusRequest, ListEventsRequest,
+                         RenewMaintenanceRequest>) {
+    // They create no map, and the answers for an operator say whether they are confirmed.
+    co_return {};
+  } else if constexpr (kIsOneOf<Request, RegisterNodeRequest>) {
+    // A node of release 0.2 does not ask for admission, and another leader may have admitted it.
+    co_return co_await verifier.wait_for_admission(request.name);
+  } else if constexpr (kIsOneOf<Request, CheckMaintenanceRequest, RequestMaintenanceRequest,
+                                GetNodeProgressRequest, RevokeKeyRequest>) {
+    // These depend on heartbeats anyway, and their own refusals are more precise.
+    co_return co_await verifier.wait_for_acceptance();
+  } else {
+    if constexpr (kIsOneOf<Request, ChangeNodeRequest>) {
+      if (request.action == NodeAction::kDeclareLost && request.trusts_monitors) co_return {};
+    }
+    co_return co_await verifier.wait_for_command_confirmation();
+  }
 }
 
 // Connects the requests of a running Raft member to their handlers.
@@ -143,9 +151,7 @@ class MonitorServer {
   template <class Service, class Request>
   Task<Result<typename Request::Response>> serve_as_leader(Service& service, Request request) {
     DODECA_CO_RETURN_IF_ERROR(co_await leader_.confirm_leadership());
-    if (needs_node_confirmation(request)) {
-      DODECA_CO_RETURN_IF_ERROR(co_await verifier_.wait_for_command_confirmation());
-    }
+    DODECA_CO_RETURN_IF_ERROR(co_await wait_for_history_evidence(verifier_, request));
     co_return co_await service.handle_request(std::move(request));
   }
 
@@ -196,7 +202,8 @@ class MonitorServer {
         .has_unapplied_entries = !status.is_log_applied,
         .version = get_release_version(),
         .start_time = start_time_,
-        .history_conflict = history_status ? "" : history_status.error().message};
+        .history_conflict = history_status ? "" : history_status.error().message,
+        .is_history_accepted = context_.is_history_accepted};
   }
 
   const MonitorOptions& options_;

@@ -29,6 +29,8 @@ struct HealthCheck {
   std::optional<WallTime> next_action_time;  // Empty if it waits for no timer.
 };
 
+inline constexpr std::string_view kUnconfirmedHealthCode = "MONITORS_UNCONFIRMED";
+
 // The first one that applies, in this order.
 enum class NodeState : std::uint8_t {
   kMaintenance,  // Has a pending or granted lease.
@@ -73,6 +75,7 @@ struct NodeStatus {
   std::uint64_t garbage_items = 0;
   std::string version;                  // Empty if the leader has no heartbeat.
   std::uint64_t reclaimable_bytes = 0;  // A part of used_bytes.
+  bool awaits_admission = false;  // It runs, but is down until enough other nodes have started.
 };
 
 struct MonitorStatus {
@@ -202,6 +205,7 @@ struct ListEventsRequest {
     Epoch epoch = 0;
     std::vector<ClusterEvent> events;  // The latest ones that match, oldest first.
     bool is_truncated = false;
+    bool is_unconfirmed = false;  // The status has kUnconfirmedHealthCode.
   };
 
   std::uint32_t max_count = 0;
@@ -471,6 +475,8 @@ struct ChangeNodeRequest {
   ChangeOrigin origin;
   // From kFeatureVersion2, for kDrain and kUndrain: all nodes of this rack instead of `name`.
   std::string rack;
+  // For kDeclareLost: the operator confirms the monitors' history, because too few nodes are left.
+  bool trusts_monitors = false;
 };
 
 // From kFeatureVersion2. Renames the rack of its nodes and monitors. `new_name` must be unused.

@@ -41,6 +41,7 @@ struct ProbeResponse {
   WallTime start_time;                 // Changes with each start of the process.
   // If it is not empty, this monitor leads, but not the history of the caller or of the nodes.
   std::string history_conflict;
+  bool is_history_accepted = false;  // See LeaderContext.
 };
 
 // Served by every monitor from memory: the majority probe, and the discovery of the leader.

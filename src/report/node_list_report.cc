@@ -34,6 +34,8 @@ Report make_node_list_report(ClusterStatus status, const std::vector<std::string
     });
   }
   Report report{.json = {{"epoch", status.epoch}, {"nodes", convert_to_json(status)["nodes"]}}};
+  add_confirmation(report, std::ranges::count(status.health_checks, kUnconfirmedHealthCode,
+                                              &HealthCheck::code) == 0);
   report.add_line("{} at map version {}.", format_count(status.nodes.size(), "node"), status.epoch);
   TableRows rows;
   for (const NodeStatus& node : status.nodes) {

@@ -111,7 +111,15 @@ std::string format_node_state(const NodeStatus& node) {
   std::string state(get_node_state_name(node.state));
   if (node.state == NodeState::kMaintenance && !node.is_up) state += ", down";
   if (node.state == NodeState::kMaintenance && node.is_catching_up) state += ", catching-up";
+  if (node.awaits_admission) state += ", waiting for other nodes";
   return state;
+}
+
+void add_confirmation(Report& report, bool is_confirmed) {
+  report.json["confirmed"] = is_confirmed;
+  if (is_confirmed) return;
+  report.add_line("{}: this list may be outdated. For the remedy, run: dodeca status",
+                  kUnconfirmedHealthCode);
 }
 
 std::string format_next_action(const HealthCheck& check, WallTime now) {

@@ -14,6 +14,8 @@ std::string format_capacity(const ClusterStatus& status);
 std::string format_empty_nodes(const ClusterStatus& status);
 // Returns the state, and for a leased node also whether it is down or catching up.
 std::string format_node_state(const NodeStatus& node);
+// For a list that an operator needs even while too few nodes confirm the monitors.
+void add_confirmation(Report& report, bool is_confirmed);
 std::string format_next_action(const HealthCheck& check, WallTime now);
 // Returns "4.2ms", or "-" for no latency.
 std::string format_latency(std::optional<Duration> latency);

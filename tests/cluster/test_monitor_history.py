@@ -313,12 +313,32 @@ def test_node_and_gateway_that_followed_restored_monitors_rejoin(
     wait_until(have_nodes_joined, "every node has caught up")
 
 
+def test_five_owners_with_another_history_are_named_with_a_remedy_that_works(
+    cluster: ObservedCluster,
+) -> None:
+    forked_nodes = list_node_names(cluster)[:5]
+    fork_history(cluster, forked_nodes)
+    copy_directories(cluster, list(FOUNDERS), ".original", "")
+    have_nodes_joined = start_watched_processes(
+        cluster, [*FOUNDERS, *list_node_names(cluster), "gw1"]
+    )
+    wait_until_commands_fail_with(cluster, f"{forked_nodes[-1]}: stop each such node")
+    cluster.control_processes("kill", *forked_nodes)
+    for name in forked_nodes:
+        (cluster.get_data_directory(name) / "map.journal").unlink()
+    cluster.control_processes("start", *forked_nodes)
+    wait_until(have_nodes_joined, "every node has caught up")
+    # Only the true history has the object. The 5 old disks lack its pieces.
+    assert cluster.create_objects().client.head_object(Bucket=BUCKET, Key="saved")["ETag"]
+
+
 def test_nodes_with_old_maps_do_not_follow_restored_monitors(cluster: ObservedCluster) -> None:
     monitors, nodes = list(FOUNDERS), list_node_names(cluster)
     outdated_nodes = nodes[:5]
-    cluster.control_processes("kill", *outdated_nodes, *monitors)
+    cluster.control_processes("kill", *outdated_nodes)
+    cluster.control_processes("pause", *monitors)
     copy_directories(cluster, monitors, "", ".old")
-    cluster.control_processes("start", *monitors)
+    cluster.control_processes("resume", *monitors)
     key = cluster.query_json("key", "create")
     cluster.control_processes("stop")
     copy_directories(cluster, monitors, "", ".original")
@@ -332,6 +352,13 @@ def test_nodes_with_old_maps_do_not_follow_restored_monitors(cluster: ObservedCl
     result = cluster.run_command("config", "set", "scrub_period", "20d", check=False)
     assert result.returncode == EXIT_FAILURE and "start the nodes" in result.stderr
     assert not any("registered as" in cluster.read_log(name)[offsets[name]:] for name in offsets)
+    status_text = cluster.run_command("status").stdout
+    assert "CRITICAL (MONITORS_UNCONFIRMED" in status_text
+    assert status_text.count("down, waiting for other nodes") == len(outdated_nodes)
+    for query in (("node", "list"), ("events",)):
+        assert cluster.query_json(*query)["confirmed"] is False
+    result = cluster.run_command("node", "declare-lost", nodes[-1], check=False)
+    assert result.returncode == EXIT_FAILURE and "--trust-monitors" in result.stderr
 
     cluster.control_processes("stop", *monitors)
     copy_directories(cluster, monitors, ".original", "")

@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import signal
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -9,7 +10,13 @@ from pathlib import Path
 import pytest
 
 import harness.cluster
-from harness.cluster import DODECA_PATH, REPOSITORY_ROOT, run_dodeca
+from harness.cluster import DODECA_PATH, REPOSITORY_ROOT, run_dodeca, wait_until
+from support.background_command import (
+    make_gate_command,
+    make_log_command,
+    read_names,
+    start_command,
+)
 from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, ClusterFactory, ObservedCluster
 from support.recorded_load import record_load
 from support.restarts import RACKS, restart_gateway, restart_racks
@@ -88,3 +95,20 @@ def test_upgrade_under_load_with_one_downgrade(old_cluster: ObservedCluster) -> 
         assert result.returncode == EXIT_FAILURE and "upgrade this process" in result.stderr
         load.wait_for_writes()
     cluster.verify_full_redundancy()
+
+
+def test_previous_release_does_not_resume_the_roll_of_this_one(
+    old_cluster: ObservedCluster,
+) -> None:
+    log_path, gate_path = old_cluster.directory / "executed", old_cluster.directory / "gate"
+    command = f"--exec={make_log_command(log_path)}; {make_gate_command(gate_path)}"
+    arguments = ("maintenance", "roll", "--rack=r06", "--rack=r07", "--no-restart", command)
+    select_binary(DODECA_PATH)
+    with start_command(old_cluster, *arguments) as roll:
+        wait_until(log_path.exists, "the first command runs")
+        roll.process.send_signal(signal.SIGINT)
+        gate_path.touch()
+        assert roll.wait_for_report(EXIT_FAILURE)["finished_nodes"] == ["r06n01"]
+    select_binary(PREVIOUS_PATH)
+    old_cluster.run_command(*arguments)
+    assert read_names(log_path) == ["r06n01", "r06n01", "r07n01"]

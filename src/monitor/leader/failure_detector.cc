@@ -70,6 +70,11 @@ const HeartbeatRequest* FailureDetector::find_recent_heartbeat(NodeId node) cons
   return is_recent ? &observation->heartbeat : nullptr;
 }
 
+bool FailureDetector::is_node_up(NodeId node) const {
+  return context_.awaits_acceptance() ? find_recent_heartbeat(node) != nullptr
+                                      : context_.map.get_node(node).is_up;
+}
+
 NodeSet FailureDetector::find_unconfirmed_nodes(TimePoint min_probe_time,
                                                 TimePoint min_heartbeat_time) const {
   const auto is_confirmed = [&](const NodeInfo& node, const Observation& observation) {

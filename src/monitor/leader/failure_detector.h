@@ -27,6 +27,8 @@ class FailureDetector {
   const HeartbeatRequest* find_heartbeat(NodeId node) const;
   // The same, if the node is up and serving and has missed at most one heartbeat.
   const HeartbeatRequest* find_recent_heartbeat(NodeId node) const;
+  // Returns NodeInfo::is_up, corrected for a leader that may not mark nodes down yet.
+  bool is_node_up(NodeId node) const;
   // Returns the nodes that the map shows as up, but that have not reported as serving since
   // `min_heartbeat_time`, or not the result of a write probe that ended after `min_probe_time`.
   NodeSet find_unconfirmed_nodes(TimePoint min_probe_time, TimePoint min_heartbeat_time) const;

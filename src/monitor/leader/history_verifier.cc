@@ -35,15 +35,18 @@ Failure make_lost_state_error(std::string_view cause, std::string_view nodes = "
 void HistoryVerifier::clear_observations() {
   observations_.clear();
   conflicts_.clear();
-  starting_nodes_.clear();
-  is_history_accepted_ = false;
+  context_.admission_request_times.clear();
   confirmation_expiry_time_ = missing_placement_expiry_time_ = TimePoint::min();
 }
 
 void HistoryVerifier::record_heartbeat(const HeartbeatRequest& heartbeat) {
   // A node that has yet to learn of a conflict may still send one.
   if (conflicts_.contains(heartbeat.node)) return;
-  is_history_accepted_ = true;
+  if (context_.map.get_node(heartbeat.node).is_up) {
+    context_.admission_request_times.erase(heartbeat.node);
+  } else if (context_.awaits_acceptance() && heartbeat.is_serving) {
+    context_.admission_request_times[heartbeat.node] = context_.get_time();
+  }
   observations_[heartbeat.node] = {context_.get_time() + kConfirmationLifetime,
                                    heartbeat.durable_map_epoch.value_or(heartbeat.map_epoch)};
 }
@@ -53,7 +56,14 @@ Task<> HistoryVerifier::run_surveys() {
   bool had_conflict = false;
   while (true) {
     co_await context_.changed.wait_until(context_.runtime, survey_time);
+    // Only the reports of all owners end this state. A replay of the log proves nothing.
+    if (context_.map.header.placement_state == PlacementState::kInitializing) {
+      const RaftStatus status = context_.raft.get_status();
+      context_.is_history_accepted |= status.is_recovered && status.is_log_applied;
+    }
     if (!context_.check_leadership()) {
+      if (context_.awaits_acceptance() && surveys_.empty())
+        surveys_.spawn(fetch_leader_acceptance());
       survey_time = context_.get_time() + kSurveyInterval;
       continue;
     }
@@ -70,6 +80,20 @@ Task<> HistoryVerifier::run_surveys() {
     for (const NodeId node : get_node_ids(context_.map)) {
       if (observations_[node].expiry_time <= survey_time) surveys_.spawn(survey_node(node));
     }
+  }
+}
+
+Task<> HistoryVerifier::fetch_leader_acceptance() {
+  const RaftStatus status = context_.raft.get_status();
+  if (!status.leader || !status.is_recovered) co_return;
+  const std::vector<MonitorInfo>& monitors = context_.map.header.monitors;
+  const auto leader = std::ranges::find(monitors, *status.leader, &MonitorInfo::id);
+  if (leader == monitors.end()) co_return;
+  const Result<ProbeResponse> response =
+      co_await client_.call(leader->address, ProbeRequest{}, kSurveyInterval);
+  // The monitor of a recovery can have the address of a replaced leader.
+  if (response && response->monitor == status.leader && response->is_history_accepted) {
+    context_.is_history_accepted = true;
   }
 }
 
@@ -92,7 +116,7 @@ Task<> HistoryVerifier::survey_node(NodeId node) {
     co_return;
   }
   observations_.erase(node);
-  starting_nodes_.erase(node);
+  context_.admission_request_times.erase(node);
   conflicts_[node] = fmt::format("{} by node={}", status.error().message, response->name);
   if (has_same_placement &&
       node_map.epoch / kEpochsPerRecovery > context_.map.epoch / kEpochsPerRecovery) {
@@ -157,15 +181,24 @@ int HistoryVerifier::count_consenting_owners(NodeSet nodes) const {
 }
 
 bool HistoryVerifier::is_history_accepted() {
-  if (context_.map.header.placement_state != PlacementState::kActive) return true;
   // Every starting node polls this, and the count reads every group.
-  if (!is_history_accepted_ && context_.get_time() >= next_acceptance_check_time_) {
+  if (context_.awaits_acceptance() && context_.get_time() >= next_acceptance_check_time_) {
     next_acceptance_check_time_ = context_.get_time() + kCheckInterval;
     NodeSet nodes = list_following_nodes();
-    nodes.insert(starting_nodes_.begin(), starting_nodes_.end());
-    is_history_accepted_ = count_consenting_owners(std::move(nodes)) >= kReadQuorum;
+    for (const auto& [node, time] : context_.admission_request_times) nodes.insert(node);
+    context_.is_history_accepted =
+        check_history() && count_consenting_owners(std::move(nodes)) >= kReadQuorum;
   }
-  return is_history_accepted_;
+  return !context_.awaits_acceptance();
+}
+
+bool HistoryVerifier::has_command_confirmation() {
+  return is_confirmed() || (is_history_accepted() &&
+                            count_consenting_owners(list_following_nodes()) >= kConfirmationQuorum);
+}
+
+int HistoryVerifier::get_required_owner_count() const {
+  return context_.awaits_acceptance() ? kReadQuorum : kConfirmationQuorum;
 }
 
 bool HistoryVerifier::is_confirmed() {
@@ -196,9 +229,14 @@ Task<Status> HistoryVerifier::wait_for_nodes(std::function<bool()> is_ready) {
   co_return make_error(ErrorCode::kUnavailable,
                        "the monitors reach fewer than {} owners of each placement group, so a "
                        "recovery may have replaced them, or their disks may be outdated; start the "
-                       "nodes, or check the network; for a node that is lost for good, run: dodeca "
-                       "node declare-lost",
-                       is_history_accepted_ ? kConfirmationQuorum : kReadQuorum);
+                       "nodes, or check the network; if nodes are lost for good, and the monitors "
+                       "were neither restored nor replaced, run: dodeca node declare-lost NAME "
+                       "--trust-monitors",
+                       get_required_owner_count());
+}
+
+Task<Status> HistoryVerifier::wait_for_acceptance() {
+  return wait_for_nodes([this] { return is_history_accepted(); });
 }
 
 Task<Status> HistoryVerifier::wait_for_confirmation() {
@@ -206,18 +244,16 @@ Task<Status> HistoryVerifier::wait_for_confirmation() {
 }
 
 Task<Status> HistoryVerifier::wait_for_command_confirmation() {
-  return wait_for_nodes([this] {
-    return is_confirmed() ||
-           (is_history_accepted() &&
-            count_consenting_owners(list_following_nodes()) >= kConfirmationQuorum);
-  });
+  return wait_for_nodes([this] { return has_command_confirmation(); });
 }
 
 // The node counts by its request, since a survey misses one with a new address or an empty disk.
 Task<Status> HistoryVerifier::wait_for_admission(const std::string& name) {
   const std::optional<NodeId> node = find_node_by_name(context_.map, name);
-  if (node && !conflicts_.contains(*node)) starting_nodes_.insert(*node);
-  return wait_for_nodes([this] { return is_history_accepted(); });
+  if (node && !conflicts_.contains(*node) && context_.awaits_acceptance()) {
+    context_.admission_request_times[*node] = context_.get_time();
+  }
+  return wait_for_acceptance();
 }
 
 Task<Status> HistoryVerifier::persist_map_on_nodes() {

@@ -15,7 +15,8 @@ class HistoryVerifier {
 
   HistoryVerifier(LeaderContext& context, RpcClient& client) : context_(context), client_(client) {}
 
-  // Never completes. Asks the nodes that send no heartbeats for their maps.
+  // Never completes. A leader asks the nodes that send no heartbeats for their maps, and a follower
+  // asks its leader whether they have accepted the history.
   Task<> run_surveys();
   // Call at each change of the leader.
   void clear_observations();
@@ -26,7 +27,15 @@ class HistoryVerifier {
   // Returns kNotLeader, with the remedy, if the cluster is known to have another history.
   Status check_history() const;
   Epoch get_required_durable_epoch() const { return required_durable_epoch_; }
+  // Ends LeaderContext::awaits_acceptance if enough owners have answered. Returns its negation.
+  bool is_history_accepted();
+  // Returns whether wait_for_command_confirmation would not wait.
+  bool has_command_confirmation();
+  // Of one group, for the next step toward that confirmation.
+  int get_required_owner_count() const;
 
+  // Waits until this leader may commit maps.
+  Task<Status> wait_for_acceptance();
   // Waits until so many nodes follow this leader that no recovery can have replaced it.
   Task<Status> wait_for_confirmation();
   // Like wait_for_confirmation, but the nodes that are declared lost count too, so that an operator
@@ -44,12 +53,12 @@ class HistoryVerifier {
   };
 
   Task<> survey_node(NodeId node);
+  Task<> fetch_leader_acceptance();
   NodeSet select_nodes(const std::function<bool(const Observation&)>& is_included) const;
   NodeSet list_conflicting_nodes() const;
   NodeSet list_following_nodes() const;
   // Returns the most owners of one group that are in `nodes` or are declared lost.
   int count_consenting_owners(NodeSet nodes) const;
-  bool is_history_accepted();
   bool is_confirmed();
   Task<Status> wait_for_nodes(std::function<bool()> is_ready);
 
@@ -60,11 +69,7 @@ class HistoryVerifier {
   std::optional<Epoch> recovered_epoch_;     // Of a node that follows the monitors of a recovery.
   // After a crash of all nodes, only the owners of one group may have the later maps.
   bool has_conflicting_group_ = false;
-  // In this term, a registered node has sent a heartbeat, or kReadQuorum owners of a group had no
-  // later map. Until then, the monitors may have been restored from copies.
-  bool is_history_accepted_ = false;
   TimePoint next_acceptance_check_time_ = TimePoint::min();
-  NodeSet starting_nodes_;  // They have asked for admission in this term.
   // A caller had a placement, unlike the leader.
   TimePoint missing_placement_expiry_time_ = TimePoint::min();
   TimePoint confirmation_expiry_time_ = TimePoint::min();

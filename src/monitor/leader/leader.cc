@@ -80,7 +80,7 @@ Task<> Leader::run_schedulers() {
   while (true) {
     const TimePoint start_time = context_.get_time();
     resign_if_unreachable();
-    if (update_leadership() && verifier_.check_history()) {
+    if (update_leadership() && verifier_.check_history() && verifier_.is_history_accepted()) {
       if (std::vector<Command> commands = collect_commands(); !commands.empty()) {
         // A rejected command was based on an outdated map; the next iteration decides again.
         const Result<Epoch> epoch = co_await context_.commit_commands(std::move(commands));
@@ -153,27 +153,36 @@ Task<Result<EpochResponse>> Leader::handle_request(GetEpochRequest request) {
   co_return EpochResponse{context_.map.epoch};
 }
 
-Task<Result<ClusterStatus>> Leader::handle_request(GetStatusRequest /*request*/) {
+Task<Status> Leader::wait_for_first_heartbeats() {
   // Without a node's heartbeat, its traffic would lack what the former leader had not committed.
   const auto lacks_heartbeat = [this](NodeId id) {
     return context_.map.get_node(id).is_up && detector_.find_heartbeat(id) == nullptr;
   };
   const TimePoint deadline = context_.election_time + kFirstHeartbeatTimeout;
   while (context_.get_time() < deadline &&
-         std::ranges::any_of(get_node_ids(context_.map), lacks_heartbeat)) {
+         (std::ranges::any_of(get_node_ids(context_.map), lacks_heartbeat) ||
+          !verifier_.has_command_confirmation())) {
     co_await context_.runtime.sleep_for(kMinSchedulingInterval);
     DODECA_CO_RETURN_IF_ERROR(context_.check_leadership());
   }
+  co_return {};
+}
+
+Task<Result<ClusterStatus>> Leader::handle_request(GetStatusRequest /*request*/) {
+  DODECA_CO_RETURN_IF_ERROR(co_await wait_for_first_heartbeats());
   co_return make_status();
 }
 
 Task<Result<ListEventsRequest::Response>> Leader::handle_request(ListEventsRequest request) {
-  co_return list_events(context_.state, request);
+  DODECA_CO_RETURN_IF_ERROR(co_await wait_for_first_heartbeats());
+  ListEventsRequest::Response response = list_events(context_.state, request);
+  response.is_unconfirmed = !verifier_.has_command_confirmation();
+  co_return response;
 }
 
 ClusterStatus Leader::make_status() const {
-  ClusterStatus status =
-      make_cluster_status(context_, detector_, move_scheduler_, rebuild_scheduler_, gateways_);
+  ClusterStatus status = make_cluster_status(context_, verifier_, detector_, move_scheduler_,
+                                             rebuild_scheduler_, gateways_);
   status.feature_version = context_.map.header.feature_version;
   status.clients = client_load_.get_load();
   status.client_latency_target = context_.get_settings().client_latency_target;

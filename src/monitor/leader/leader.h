@@ -49,6 +49,8 @@ class Leader {
   // Notices a new term or a pause of this process. Returns whether this monitor leads.
   bool update_leadership();
   void resign_if_unreachable();
+  // Waits only just after an election.
+  Task<Status> wait_for_first_heartbeats();
   std::vector<Command> collect_commands();
 
   LeaderContext& context_;

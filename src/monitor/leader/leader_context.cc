@@ -38,6 +38,16 @@ bool LeaderContext::needs_urgent_rebuild(NodeId node) const {
   return urgent_nodes_.contains(node);
 }
 
+bool LeaderContext::has_awaited_admission(NodeId node, Duration max_age) const {
+  const auto entry = admission_request_times.find(node);
+  return entry != admission_request_times.end() && get_time() - entry->second <= max_age;
+}
+
+bool LeaderContext::awaits_admission(NodeId node) const {
+  constexpr Duration kMaxRequestInterval = 4s;
+  return awaits_acceptance() && has_awaited_admission(node, kMaxRequestInterval);
+}
+
 Task<Result<Epoch>> LeaderContext::commit_commands(std::vector<Command> commands,
                                                    ChangeOrigin origin) {
   const CommandBatch batch{runtime.get_wall_time(), std::move(commands), std::move(origin),

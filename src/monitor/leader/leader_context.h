@@ -26,6 +26,14 @@ class LeaderContext {
   std::set<MonitorId> get_down_monitors(std::uint64_t min_round = 0) const;
   // Returns whether the urgent timer of `node` would start a rebuild.
   bool needs_urgent_rebuild(NodeId node) const;
+  // Whether these monitors may have been restored from copies. The leader then commits no map,
+  // which would begin a second history, so the liveness in `map` is outdated.
+  bool awaits_acceptance() const {
+    return map.header.placement_state == PlacementState::kActive && !is_history_accepted;
+  }
+  // Returns whether `node` was running, and waiting for that acceptance, within `max_age`.
+  bool has_awaited_admission(NodeId node, Duration max_age) const;
+  bool awaits_admission(NodeId node) const;
 
   // Returns the epoch after the commands, or the error of the last one. A command that an operator
   // requested must have the `origin` of the request.
@@ -42,6 +50,10 @@ class LeaderContext {
   Notifier changed;
   TimePoint election_time;       // When this monitor became the leader.
   std::uint64_t segment_id = 0;  // Of the HistorySegment of this term.
+  // kReadQuorum owners of a group had no later map than a leader of this process. It outlasts a
+  // term, because the restoration of a monitor ends its process. HistoryVerifier sets both fields.
+  bool is_history_accepted = false;
+  std::map<NodeId, TimePoint> admission_request_times;
   // Raft changes the membership outside of the state machine, so no lease begins meanwhile.
   int monitor_change_count = 0;
   ProcessRegistry processes;

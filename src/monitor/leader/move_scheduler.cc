@@ -263,6 +263,13 @@ RebalanceStatus MoveScheduler::get_status() const {
     racks.insert(map.get_node(slot.destination).rack);
   }
   status.destination_racks.assign(racks.begin(), racks.end());
+  if (progress.planned_capacities.empty()) {
+    // After a recovery, the nodes' counters include the bytes of earlier rebalances.
+    const std::uint64_t bytes_per_slot = detector_.estimate_bytes_per_slot(has_caught_up);
+    const std::uint32_t move_count = std::max(status.total_move_count, status.remaining_move_count);
+    status.total_bytes = bytes_per_slot * move_count;
+    status.moved_bytes = bytes_per_slot * (move_count - status.remaining_move_count);
+  }
   if (status.state == RebalanceState::kIdle && status.total_move_count > 0) {
     const std::vector<ClusterEvent>& events = context_.state.events;
     const auto last_event = std::find_if(

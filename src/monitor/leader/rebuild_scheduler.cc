@@ -14,6 +14,8 @@ constexpr std::uint32_t kMaxRebuildsPerNode = 4;
 constexpr Duration kPlanInterval = 200ms;
 // A series of rebuilds waits this long for the plan of a rebalance, which each would invalidate.
 constexpr Duration kMaxPlanningDelay = 10s;
+// The timers of a node can expire while it waits for admission. It then has this time to register.
+constexpr Duration kRegistrationGracePeriod = 30s;
 
 // A new owner accepts writes long before it has its pieces.
 bool lacks_write_quorum(const ClusterMap& map, GroupId group) {
@@ -28,6 +30,7 @@ NodeSet RebuildScheduler::append_timer_commands(std::vector<Command>& commands) 
   };
   NodeSet lost_nodes;
   for (const NodeId id : get_node_ids(context_.map)) {
+    if (context_.has_awaited_admission(id, kRegistrationGracePeriod)) continue;
     const NodeInfo& node = context_.map.get_node(id);
     const NodeDeadlines deadlines = context_.timers.get_deadlines(context_.state, id);
     const bool is_out = node.membership == NodeMembership::kOut;

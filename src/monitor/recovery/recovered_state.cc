@@ -66,7 +66,8 @@ void pause_rebalance(MonitorState& state) {
 Result<MonitorState> make_recovered_state(MonitorState base, const ClusterMap& map, Epoch epoch,
                                           MonitorInfo monitor) {
   MonitorState state = std::move(base);
-  if (state.map != map) state.rebalance.interrupted_shards.clear();
+  // The record of an older map may be that of another plan.
+  if (state.map != map) state.rebalance = {};
   state.map = map;
   state.map.epoch = epoch;
   state.map.barrier.reset();

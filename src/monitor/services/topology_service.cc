@@ -292,16 +292,26 @@ Task<Result<ChangeResponse>> TopologyService::declare_node_lost(NodeId id, bool 
   // A node that has just been stopped is up in the map until its heartbeats time out.
   const TimePoint start_time = context_.get_time();
   const TimePoint deadline = start_time + 2 * context_.get_settings().heartbeat_timeout;
-  while (context_.map.get_node(id).is_up && context_.get_time() < deadline &&
+  while (detector_.is_node_up(id) && context_.get_time() < deadline &&
          (context_.get_time() < start_time + 3 * kHeartbeatInterval ||
           !detector_.find_recent_heartbeat(id))) {
     co_await context_.changed.wait_until(context_.runtime,
                                          context_.get_time() + kHeartbeatInterval);
   }
+  const NodeInfo& node = context_.map.get_node(id);
+  if (context_.awaits_admission(id)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "node={} is running, and waits for other nodes to start", node.name);
+  }
+  std::vector<Command> commands;
+  if (node.is_up && !detector_.is_node_up(id)) {
+    commands.emplace_back(command::SetLiveness{{id, node.boot_id}, false, "it is declared lost"});
+  }
+  commands.emplace_back(command::ChangeNode{id, NodeAction::kDeclareLost, may_share_rack});
   co_return co_await commit_change(
-      {command::ChangeNode{id, NodeAction::kDeclareLost, may_share_rack}}, std::move(origin),
+      std::move(commands), std::move(origin),
       fmt::format("Node {} is out; its {} slots are being rebuilt. For progress: dodeca status",
-                  context_.map.get_node(id).name, context_.role_index.get_roles(id).slot_count));
+                  node.name, context_.role_index.get_roles(id).slot_count));
 }
 
 }  // namespace dodeca

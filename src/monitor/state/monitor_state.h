@@ -41,7 +41,8 @@ struct RebalanceProgress {
   std::uint64_t moved_bytes = 0;
   std::uint64_t total_bytes = 0;
   std::uint32_t total_move_count = 0;
-  std::vector<std::uint64_t> planned_capacities;  // get_placement_capacities of the last plan.
+  // get_placement_capacities of the last plan. Empty if a recovery has kept only the plan's moves.
+  std::vector<std::uint64_t> planned_capacities;
   // Slots that were switched back. The move is repeated when the previous holder is dropped.
   std::set<ShardId> interrupted_shards;
 

@@ -16,6 +16,12 @@ std::optional<RackSafety> check_rack(const LeaderContext& context, const Leader&
                                      const std::string& rack) {
   Result<LeaseSelection> selection = resolve_lease_selection(context.map, {.racks = {rack}});
   if (!selection) return std::nullopt;
+  if (context.awaits_acceptance()) {
+    const HealthDefinition& definition = get_health_definition(HealthCode::kMonitorsUnconfirmed);
+    return RackSafety{
+        .rack = rack,
+        .refusal = Refusal{std::string(definition.name), std::string(definition.cause)}};
+  }
   selection->reserved_monitor = leader.get_lease_queue().get_reserved_monitor();
   MaintenanceResponse answer = check_leases(context, leader.get_detector(), *selection);
   selection->min_piece_count = kWriteQuorum + 1;

@@ -18,11 +18,12 @@ constexpr Duration kGatewayTimeout = 5 * kTrafficReportInterval;
 
 class StatusBuilder {
  public:
-  StatusBuilder(const LeaderContext& context, const FailureDetector& detector)
-      : context_(context), map_(context.map), detector_(detector) {}
+  StatusBuilder(const LeaderContext& context, const ClusterMap& map,
+                const FailureDetector& detector)
+      : context_(context), map_(map), detector_(detector) {}
 
-  ClusterStatus build_status(RebalanceStatus rebalance, const RebuildScheduler& rebuilds,
-                             const GatewayRegistry& gateways) && {
+  ClusterStatus build_status(HistoryVerifier& verifier, RebalanceStatus rebalance,
+                             const RebuildScheduler& rebuilds, const GatewayRegistry& gateways) && {
     status_ = {.epoch = map_.epoch,
                .time = context_.runtime.get_wall_time(),
                .placement_state = map_.header.placement_state,
@@ -33,6 +34,7 @@ class StatusBuilder {
     add_nodes();
     add_groups();
     check_nodes();
+    check_confirmation(verifier);
     check_early_warnings(context_, checks_);
     add_gateways(gateways);
     check_node_reports(context_, detector_, checks_);
@@ -63,6 +65,19 @@ class StatusBuilder {
     checks_.add_list_check(code, get_node_names(map_, select_nodes(predicate)));
   }
 
+  void check_confirmation(HistoryVerifier& verifier) {
+    if (verifier.has_command_confirmation()) return;
+    std::string detail = fmt::format("{} owners of one placement group must answer",
+                                     verifier.get_required_owner_count());
+    const NodeSet waiting_nodes =
+        select_nodes([this](NodeId id, const NodeInfo&) { return context_.awaits_admission(id); });
+    if (!waiting_nodes.empty()) {
+      detail +=
+          "; running and waiting for that: " + format_names(get_node_names(map_, waiting_nodes));
+    }
+    checks_.add_check(HealthCode::kMonitorsUnconfirmed, detail);
+  }
+
   void add_monitors() {
     const std::optional<MonitorId> leader = context_.raft.get_status().leader;
     const std::set<MonitorId> down_monitors = context_.get_down_monitors();
@@ -83,6 +98,9 @@ class StatusBuilder {
   std::string describe_availability() const {
     if (map_.header.placement_state != PlacementState::kActive) {
       return "reads and writes are not available yet";
+    }
+    if (checks_.contains_check(HealthCode::kMonitorsUnconfirmed)) {
+      return "these monitors reach too few nodes to serve, and this status may be outdated";
     }
     if (checks_.contains_check(HealthCode::kGatewaysDown)) {
       return "reads and writes are not available, because no gateway is running";
@@ -218,7 +236,7 @@ class StatusBuilder {
       return node.membership == NodeMembership::kOut;
     };
     NodeSet down_nodes = select_nodes([&](NodeId id, const NodeInfo& node) {
-      return !node.is_up && !node.lease && !is_out(id, node);
+      return !node.is_up && !node.lease && !is_out(id, node) && !context_.awaits_admission(id);
     });
     add_node_check(context_, HealthCode::kNodeDown, down_nodes, checks_);
     std::erase_if(down_nodes,
@@ -261,12 +279,20 @@ class StatusBuilder {
 
 }  // namespace
 
-ClusterStatus make_cluster_status(const LeaderContext& context, const FailureDetector& detector,
+ClusterStatus make_cluster_status(const LeaderContext& context, HistoryVerifier& verifier,
+                                  const FailureDetector& detector,
                                   const MoveScheduler& move_scheduler,
                                   const RebuildScheduler& rebuild_scheduler,
                                   const GatewayRegistry& gateways) {
-  return StatusBuilder(context, detector)
-      .build_status(move_scheduler.get_status(), rebuild_scheduler, gateways);
+  std::optional<ClusterMap> corrected_map;
+  if (!verifier.is_history_accepted()) {
+    corrected_map = context.map;
+    for (const NodeId id : get_node_ids(context.map)) {
+      corrected_map->get_node(id).is_up = detector.is_node_up(id);
+    }
+  }
+  return StatusBuilder(context, corrected_map ? *corrected_map : context.map, detector)
+      .build_status(verifier, move_scheduler.get_status(), rebuild_scheduler, gateways);
 }
 
 }  // namespace dodeca

@@ -19,6 +19,11 @@ constexpr std::string_view kFreeSpace =
     "delete objects or foreign files, or add nodes and run: dodeca rebalance start";
 
 constexpr HealthDefinition kDefinitions[] = {
+    {kMonitorsUnconfirmed, kUnconfirmedHealthCode, kCritical,
+     "too few nodes confirm that these monitors have the cluster's history",
+     "start the other nodes, or check the network; if they are lost for good, and the monitors "
+     "were neither restored nor replaced, run: dodeca node declare-lost NAME --trust-monitors",
+     "commands work, and waiting nodes join, once enough nodes answer"},
     {kObjectsLost, "OBJECTS_LOST", kCritical, "objects with fewer than 8 intact pieces",
      "start any node that is out and still has its disk; list them with: dodeca audit; then "
      "upload them again or delete them"},

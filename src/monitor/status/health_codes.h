@@ -10,6 +10,7 @@ namespace dodeca {
 
 // In the order of the report: by severity, and causes before their effects.
 enum class HealthCode : std::uint8_t {
+  kMonitorsUnconfirmed,
   kObjectsLost,
   kGatewaysDown,
   kReadsAtRisk,

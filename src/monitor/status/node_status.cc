@@ -21,6 +21,7 @@ std::vector<Transition> make_transitions(const LeaderContext& context, NodeId no
   if (deadlines.lease_expiry && *deadlines.lease_expiry > context.get_time()) {
     transitions.push_back({"lease expires", context.get_wall_time(*deadlines.lease_expiry)});
   }
+  if (context.awaits_acceptance()) return transitions;
   if (deadlines.urgent_rebuild > context.get_time() &&
       deadlines.urgent_rebuild < deadlines.mark_out && context.needs_urgent_rebuild(node)) {
     transitions.push_back({"rebuilt in its groups below 10 pieces",
@@ -36,7 +37,8 @@ std::vector<Transition> make_transitions(const LeaderContext& context, NodeId no
 
 NodeStatus make_node_status(const LeaderContext& context, const FailureDetector& detector,
                             NodeId id) {
-  const NodeInfo& node = context.map.get_node(id);
+  NodeInfo node = context.map.get_node(id);
+  const bool is_marked_down = !std::exchange(node.is_up, detector.is_node_up(id));
   const NodeRoles& roles = context.role_index.get_roles(id);
   const HeartbeatRequest* heartbeat = detector.find_heartbeat(id);
   NodeStatus status{
@@ -54,12 +56,13 @@ NodeStatus make_node_status(const LeaderContext& context, const FailureDetector&
       .backlog_pieces = heartbeat != nullptr && node.is_up ? heartbeat->backlog_pieces : 0,
       .transitions = make_transitions(context, id),
       .garbage_items = heartbeat != nullptr ? heartbeat->garbage.item_count : 0,
-      .version = heartbeat != nullptr ? heartbeat->version : ""};
+      .version = heartbeat != nullptr ? heartbeat->version : "",
+      .awaits_admission = !node.is_up && context.awaits_admission(id)};
   status.reclaimable_bytes = status.used_bytes - detector.get_live_bytes(id);
   status.state = get_node_state(node, status.is_catching_up);
   if (node.lease) {
     status.state_time = context.state.get_record(id).lease_time;
-  } else if (!node.is_up) {
+  } else if (is_marked_down) {
     status.state_time = context.state.get_record(id).down_time;
   }
   return status;

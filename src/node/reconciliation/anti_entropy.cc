@@ -180,7 +180,8 @@ Task<> AntiEntropy::pull_missing_records(ShardState& shard) {
   const Status status =
       co_await (needs_quorum ? puller_.pull_from_quorum(shard.id, options)
                              : puller_.pull_from_all(shard.id, offering_slots, options));
-  if (status && needs_quorum) shard.backlog.record_quorum_pull();
+  if (status && needs_quorum)
+    shard.backlog.record_quorum_pull(table_.count_backlog_pieces(shard) > 0);
   if (status || has_error_code(status, ErrorCode::kStaleEpoch)) co_return;
   count_rare_path("anti-entropy cannot pull");
   shard.backlog.record_failed_pull(runtime_.get_time());

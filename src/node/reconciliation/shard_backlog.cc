@@ -28,6 +28,14 @@ void ShardBacklog::record_failed_pull(TimePoint now) {
   missing_records_ = {missing_records_ ? missing_records_->first_failure_time : now, now};
 }
 
+void ShardBacklog::record_quorum_pull(bool lacks_pieces) {
+  if (lacks_pieces && missing_records_ && is_overdue(missing_records_->last_failure_time)) {
+    missing_piece_time_ =
+        std::min(missing_piece_time_.value_or(kNoDeadline), missing_records_->first_failure_time);
+  }
+  missing_records_.reset();
+}
+
 TimePoint ShardBacklog::get_pull_time() const {
   return missing_records_ ? missing_records_->last_failure_time + kRetryInterval : kNoDeadline;
 }

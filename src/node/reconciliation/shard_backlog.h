@@ -19,7 +19,8 @@ class ShardBacklog {
   // Another owner has records that this one could not fetch or store.
   void record_failed_pull(TimePoint now);
   // A pull from a sync quorum has succeeded. One source is not enough: it may lack them too.
-  void record_quorum_pull() { missing_records_.reset(); }
+  // An overdue backlog stays so if the shard `lacks_pieces`, as for the records just pulled.
+  void record_quorum_pull(bool lacks_pieces);
   // Returns when to pull from a sync quorum, or kNoDeadline if no record is known to be missing.
   TimePoint get_pull_time() const;
   void set_source_write_count(std::uint64_t count) { source_write_count_ = count; }

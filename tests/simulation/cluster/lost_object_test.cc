@@ -36,8 +36,12 @@ class LostObjectTest : public testing::Test {
     for (Machine* node : nodes) cluster_.start_machine(*node);
   }
   void declare_lost(const MachineList& nodes) {
+    // Fewer than 5 owners cannot confirm the monitors.
+    const bool trusts_monitors = std::ranges::count_if(owners_, &Machine::is_running) < 5;
     for (const Machine* node : nodes) {
-      ASSERT_TRUE(cluster_.change_node(NodeAction::kDeclareLost, *node));
+      ASSERT_TRUE(cluster_.call_leader(ChangeNodeRequest{.action = NodeAction::kDeclareLost,
+                                                         .name = node->name,
+                                                         .trusts_monitors = trusts_monitors}));
     }
   }
   // Leaves the latest version of "recent" on 7 running owners, and its predecessor on 2.

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "map/role_index.h"
 #include "monitor/recovery/backup.h"
 #include "monitor/recovery/recovered_state.h"
 #include "monitor/recovery/recovery.h"
@@ -363,6 +364,29 @@ TEST_P(MonitorRecoveryTest, KeepsTheGracePeriodOfAReleasedLease) {
   EXPECT_FALSE(info.lease);
   EXPECT_EQ(info.membership, NodeMembership::kIn);
   start_machines({&node});
+}
+
+TEST_P(MonitorRecoveryTest, DiscardsTheRebalanceRecordOfAnOlderBackup) {
+  start_rebalance();
+  finish_rebalance();
+  backup_ = fetch_backup();
+  const NodeId node = cluster_.get_map().get_slot({GroupId{0}, 0}).owner;
+  const std::string name = cluster_.get_node(node).name;
+  // The moves of a leased node wait.
+  ASSERT_FALSE(cluster_.call_leader(RequestMaintenanceRequest{{{name}}, 1h})->refusal);
+  ASSERT_TRUE(cluster_.call_leader(ChangeNodeRequest{NodeAction::kDrain, name}));
+  run_for(1s);
+  destroy_monitors();
+
+  ASSERT_TRUE(recover_from_backup());
+  const RebalanceStatus status = cluster_.call_leader(GetRebalanceStatusRequest{}).value();
+  ASSERT_GT(status.remaining_move_count, 0);
+  EXPECT_LT(status.moved_bytes, status.total_bytes);
+  ASSERT_TRUE(cluster_.call_leader(ReleaseMaintenanceRequest{{{name}}}));
+  ASSERT_TRUE(cluster_.call_leader(ChangeNodeRequest{NodeAction::kUndrain, name}));
+  ASSERT_TRUE(cluster_.call_leader(ControlRebalanceRequest{RebalanceAction::kResume}));
+  finish_rebalance();
+  EXPECT_GT(build_role_index(cluster_.get_map()).get_roles(node).slot_count, 0);
 }
 
 TEST_P(MonitorRecoveryTest, KeepsNodeRecordsThatAreNewerThanTheBackup) {

@@ -25,7 +25,7 @@ PIN_STRUCT(Bucket, 3, 3, value.id, value.creation_time, value.cors_rules)
 PIN_STRUCT(ByteRange, 2, 2, value.offset, value.length)
 PIN_STRUCT(CertificateValidity, kNew, 3, value.start_time, value.expiry_time, value.serves_clients)
 PIN_STRUCT(ChangeNodeRequest, 4, 5, value.action, value.name, value.may_share_rack, value.origin,
-    value.rack)
+    value.rack, value.trusts_monitors)
 PIN_STRUCT(ChangeOrigin, 2, 2, value.actor, value.reason)
 PIN_STRUCT(ChangeResponse, 3, 3, value.epoch, value.refusal, value.message)
 PIN_STRUCT(CheckMaintenanceRequest, 3, 3, value.selector, value.duration, value.min_piece_count,
@@ -138,7 +138,8 @@ PIN_STRUCT(LeaseStatus, 10, 12, value.node, value.rack, value.state, value.reaso
 PIN_STRUCT(ListChildrenRequest, 2, 2, value.header, value.parent)
 PIN_STRUCT(ListChildrenResponse, 2, 2, value.children, value.log_position)
 PIN_STRUCT(ListEventsRequest, 3, 3, value.max_count, value.subject, value.code_prefix)
-PIN_STRUCT(ListEventsRequest::Response, 3, 3, value.epoch, value.events, value.is_truncated)
+PIN_STRUCT(ListEventsRequest::Response, 3, 3, value.epoch, value.events, value.is_truncated,
+    value.is_unconfirmed)
 PIN_STRUCT(ListKeysRequest, 0, 0)
 PIN_STRUCT(ListKeysRequest::Response, 1, 1, value.keys)
 PIN_STRUCT(ListMaintenanceRequest, 0, 0)
@@ -191,7 +192,7 @@ PIN_STRUCT(NodeSpace, kNew, kNew, value.reclaimable_bytes, value.capacity_bytes,
 PIN_STRUCT(NodeStatus, 16, 16, value.name, value.rack, value.address, value.state, value.is_up,
     value.is_in, value.is_leased, value.is_catching_up, value.used_bytes, value.capacity_bytes,
     value.slot_count, value.backlog_pieces, value.state_time, value.transitions,
-    value.garbage_items, value.version, value.reclaimable_bytes)
+    value.garbage_items, value.version, value.reclaimable_bytes, value.awaits_admission)
 PIN_STRUCT(NodeUsage, 3, 3, value.used_bytes, value.piece_bytes, value.traffic)
 PIN_STRUCT(NodeVersion, 2, 2, value.node, value.fence_epoch)
 PIN_STRUCT(ObjectAttributes, 4, 4, value.etag, value.modification_time, value.metadata,
@@ -212,7 +213,7 @@ PIN_STRUCT(PollFeedResponse, kNew, 5, value.monitor, value.is_recovered, value.c
 PIN_STRUCT(ProbeRequest, 0, 1, value.announcements, value.caller_map, value.forwards_heartbeat)
 PIN_STRUCT(ProbeResponse, 7, 8, value.monitor, value.is_recovered, value.epoch, value.leader,
     value.placement_id, value.has_unapplied_entries, value.version, value.start_time,
-    value.history_conflict)
+    value.history_conflict, value.is_history_accepted)
 PIN_STRUCT(PutBlocksRequest, 4, 4, value.header, value.blob, value.begin_epoch, value.blocks)
 PIN_STRUCT(PutWriteRequest, 6, 6, value.header, value.record, value.blocks, value.should_repair,
     value.is_write_back, value.is_repeated, value.proposal)

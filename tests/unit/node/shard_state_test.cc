@@ -99,9 +99,21 @@ TEST(ShardStateTest, MissingRecordsMakeTheSlotUnavailableUntilAQuorumPull) {
   EXPECT_TRUE(state->is_available(kStartTime + ShardBacklog::kOverdueDuration));
   backlog.record_failed_pull(kStartTime + ShardBacklog::kOverdueDuration);
   EXPECT_FALSE(state->is_available(kStartTime + ShardBacklog::kOverdueDuration));
-  backlog.record_quorum_pull();
+  backlog.record_quorum_pull(/*lacks_pieces=*/false);
   EXPECT_TRUE(state->is_available(kStartTime + 1min));
   EXPECT_EQ(backlog.get_pull_time(), kNoDeadline);
+}
+
+TEST(ShardBacklogTest, StaysOverdueUntilThePiecesOfPulledRecordsArrive) {
+  ShardBacklog backlog;
+  const TimePoint now = kStartTime + ShardBacklog::kOverdueDuration;
+  backlog.record_failed_pull(kStartTime);
+  backlog.record_failed_pull(now);
+  backlog.record_quorum_pull(/*lacks_pieces=*/true);
+  backlog.start_repair(now);
+  EXPECT_TRUE(backlog.is_overdue(now));
+  backlog.finish_repair();
+  EXPECT_FALSE(backlog.is_overdue(now));
 }
 
 TEST(ShardStateTest, RepairIsOverdueFromItsFirstStartUntilItFinishes) {
