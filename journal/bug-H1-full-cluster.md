@@ -148,8 +148,16 @@ While another program holds the room, fewer small objects can be deleted between
 ## The margin stopped an upgrade
 
 An independent model-run test of the operator's tools filled file systems of 64 MiB to 70% under 0.2.0. The first upgraded node was full, because it kept room for a copy
-of its index, and the roll stopped. At format version 2, blocks now have the limit of 0.2.0. Such a node still becomes full with `dodeca cluster upgrade`, which the changelog says.
-`StoreQuotaTest.FileSystemAboveTheQuotaLowersNoLimitAtFormatVersion2` covers it.
+of its index, and the roll stopped. A process that takes over a nearly full store from 0.2.0 now keeps that release's limit. Such a node still becomes full with its next restart or `dodeca cluster upgrade`, which the changelog says.
+`StoreQuotaTest.OnlyANearlyFullStoreOfThePreviousReleaseKeepsItsLimit` covers it.
+
+The first attempt gave that limit to every store of format version 2. An independent model-run test of the fix filled an empty cluster that way, and 7,329 of 7,467 objects could not be deleted:
+deletions without room wait for a checkpoint, and version 2 has no early horizon. A store that keeps the limit can still need `dodeca cluster upgrade` for that.
+
+## A compaction that just fitted
+
+The same test left 3 of 24 nodes without a free byte, and unable to start. The output of a compaction had fitted, but not its entry in the MANIFEST, so RocksDB kept the input and the output.
+Rule 2 had made such attempts frequent. Every compaction, also an automatic one, now fails once it would leave less than 128 KiB. `FullIndexTest.OnlyAFlushMayTakeTheLastFreeBytes` covers it.
 
 ## A node that refused writes without being full
 

@@ -12,6 +12,7 @@
 #include "common/log.h"
 #include "runtime/linux/thread_scheduling.h"
 #include "runtime/linux/worker_pool.h"
+#include "store/index/index_environment.h"
 #include "store/unreadable_index.h"
 
 #if __has_feature(thread_sanitizer)
@@ -518,7 +519,8 @@ Result<std::unique_ptr<Index>> read_and_open_rocksdb_index(const std::string& pa
 
 Result<std::unique_ptr<Index>> open_rocksdb_index(const std::string& path,
                                                   CallbackQueue& completions) {
-  return open_rocksdb_index_in(*rocksdb::Env::Default(), path, completions);
+  static const auto kEnvironment = make_index_environment(rocksdb::FileSystem::Default());
+  return open_rocksdb_index_in(*kEnvironment, path, completions);
 }
 
 Result<std::unique_ptr<Index>> open_rocksdb_index_in(rocksdb::Env& environment,

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "simulated_store.h"
+#include "store/index/index_environment.h"
 #include "store/index/rocksdb_index.h"
 #include "support/linux_disk_fixture.h"
 #include "support/random.h"
@@ -96,6 +97,21 @@ class NearlyFullDirectory final : public Directory {
   const std::uint64_t free_bytes_;
 };
 
+// Reports that `free_bytes` are free.
+struct NearlyFullFileSystem final : rocksdb::FileSystemWrapper {
+  NearlyFullFileSystem() : FileSystemWrapper(FileSystem::Default()) {}
+
+  const char* Name() const override { return "NearlyFullFileSystem"; }
+  rocksdb::IOStatus GetFreeSpace(const std::string& /*path*/, const rocksdb::IOOptions& /*options*/,
+                                 std::uint64_t* result,
+                                 rocksdb::IODebugContext* /*context*/) override {
+    *result = free_bytes;
+    return rocksdb::IOStatus::OK();
+  }
+
+  std::atomic<std::uint64_t> free_bytes = 0;
+};
+
 class FullIndexTest : public LinuxDiskTest {
  protected:
   // `environment` must outlive the index.
@@ -113,6 +129,12 @@ class FullIndexTest : public LinuxDiskTest {
   Status flush_row(Index& index, const std::string& key, std::size_t size) {
     DODECA_RETURN_IF_ERROR(index.apply({{"a", "1"}, {key, random_.draw_bytes(size)}, {"z", "1"}}));
     return run_task(index.flush());
+  }
+  // Returns the resulting size of `index`.
+  std::uint64_t run_compaction(CompactableIndex& index, IndexCompactionRequest request) {
+    index.request_compaction(request);
+    run_task(index.wait_for_compaction());
+    return index.get_disk_bytes();
   }
 
   Random random_{1};
@@ -155,9 +177,7 @@ TEST_F(FullIndexTest, CompactionWithoutRoomDropsRecentGarbageAndIsRepeatedWithMo
   const auto opened_index = open_index(environment);
   auto& index = dynamic_cast<CompactableIndex&>(*opened_index);
   const auto compact_index = [&] {
-    index.request_compaction({kRowBytes, free_bytes});
-    run_task(index.wait_for_compaction());
-    return index.get_disk_bytes() / kRowBytes;
+    return run_compaction(index, {kRowBytes, free_bytes}) / kRowBytes;
   };
   ASSERT_TRUE(flush_row(index, "live", 10 * kRowBytes));
   ASSERT_TRUE(flush_row(index, "replaced", kRowBytes));
@@ -168,6 +188,19 @@ TEST_F(FullIndexTest, CompactionWithoutRoomDropsRecentGarbageAndIsRepeatedWithMo
   EXPECT_FALSE(index.is_compaction_due({kRowBytes, free_bytes}));
   free_bytes = 12 * kRowBytes;
   EXPECT_EQ(compact_index(), 11);
+}
+
+TEST_F(FullIndexTest, OnlyAFlushMayTakeTheLastFreeBytes) {
+  constexpr std::uint64_t kRowBytes = 10'000;
+  const auto file_system = std::make_shared<NearlyFullFileSystem>();
+  const auto environment = make_index_environment(file_system);
+  const auto opened_index = open_index(*environment);
+  auto& index = dynamic_cast<CompactableIndex&>(*opened_index);
+  for (int count = 0; count < 2; ++count) ASSERT_TRUE(flush_row(index, "replaced", kRowBytes));
+  file_system->free_bytes = 2 * kRowBytes;
+  EXPECT_EQ(run_compaction(index, {kRowBytes, file_system->free_bytes}) / kRowBytes, 2);
+  file_system->free_bytes = 1 << 20;
+  EXPECT_EQ(run_compaction(index, {kRowBytes, file_system->free_bytes}) / kRowBytes, 1);
 }
 
 TEST_F(FullIndexTest, StoreCompactsAnIndexThatExceedsTheFreeSpace) {
