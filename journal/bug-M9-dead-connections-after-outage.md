@@ -31,3 +31,22 @@ The pending calls of the replaced connection fail, and their rounds repeat them.
 - `TCP_USER_TIMEOUT` would fail the calls while the outage lasts, and also ends the connection to a paused peer whose window
   is full.
 - A second connection without the kernel's count would replace a working connection on a saturated link.
+
+## The server's side
+
+An independent model-run test of request histories showed the symptom again, if the partition began while the node owed a reply. The
+node's socket then backs off. After the partition it acknowledges the gateway's segments, so the gateway counts no timeout, but every
+reply waits for the node's next retransmission. A PUT failed 5.7 s after a partition of 14 s.
+
+The server now resets a connection if a frame arrives after 2 s without one while its own count is four or more. The 2 s spare a link that
+loses replies while requests arrive. A paused client with a full window leaves the count at 0 (measured after 15 s).
+
+A round gives up on an owner whose call fails after 1 s of silence, and the frame that causes the reset can itself be a late retransmission.
+So a client that has retransmitted during the silence tries a new connection before it fails the calls, and ends the silence if the
+peer answers. That delays their failure by at most 1 s.
+
+Tests: `RpcCallTest.ServerInBackoffEndsTheConnectionOfAClientThatReturns` and `ResetAfterAPartitionEndsTheSilenceOnlyIfThePeerIsRunning`,
+which failed before, and `ServerInBackoffKeepsTheConnectionWhileRequestsArrive`.
+
+Probing after any unanswered ping was rejected again, because of saturated links. A server with 32 MiB of unsent replies reads no frames,
+so such a connection still ends only after a call and a ping have timed out.

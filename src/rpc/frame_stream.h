@@ -47,6 +47,9 @@ class FrameStream {
   // Includes the bytes of an incomplete frame.
   std::uint64_t get_received_bytes() const { return received_bytes_; }
   int count_retransmission_timeouts() const { return stream_->count_retransmission_timeouts(); }
+  // Four timeouts take 3 s or more, and TCP's next attempt would come after requests have given up.
+  bool is_backing_off() const { return count_retransmission_timeouts() >= 4; }
+  void reset_on_close() { stream_->reset_on_close(); }
   // The version that the handshake has negotiated, or 0.
   std::uint32_t get_wire_version() const { return wire_version_; }
   void set_wire_version(std::uint32_t version) { wire_version_ = version; }

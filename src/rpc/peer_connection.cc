@@ -8,8 +8,6 @@ namespace {
 constexpr Duration kConnectTimeout = 3s;
 // With kMaxBackoff, a peer that has failed gets one SYN per second.
 constexpr Duration kReconnectTimeout = 1500ms;
-// These take 3 s or more, and TCP's next attempt would come after requests have given up.
-constexpr int kMaxRetransmissionTimeoutCount = 4;
 constexpr Duration kProbeInterval = 100ms;
 // A peer that loses power after it has received the first message leaves the connection half-open.
 // No ping can provoke a reset during a handshake, so the client opens a second connection instead.
@@ -82,6 +80,7 @@ void PeerConnection::mark_unresponsive() {
 void PeerConnection::mark_responsive() {
   unresponsive_since_.reset();
   has_timed_out_unanswered_ = false;
+  has_retransmitted_ = false;
   ping_timer_.cancel();
 }
 
@@ -201,6 +200,11 @@ Task<> PeerConnection::run_connection() {
   } else {
     report_failure(opened.error());
   }
+  // A reset after an outage may come from a healthy server. Callers give up on a peer whose call
+  // fails after a long silence, so the silence must end first.
+  if (std::exchange(has_retransmitted_, false)) {
+    has_peer_returned_ = co_await probe_with_new_connection(kFirstHandshakeTimeout);
+  }
   close_connection();
 }
 
@@ -223,31 +227,30 @@ ClusterCredentials PeerConnection::get_credentials() const {
 // After a partition or a reboot, TCP stays silent for up to as long again as the outage has lasted.
 // A paused or busy peer still acknowledges segments, and so keeps its connection and its calls.
 Task<> PeerConnection::detect_dead_connection() {
-  const auto is_backing_off = [this] {
-    return is_unresponsive() &&
-           stream_->count_retransmission_timeouts() >= kMaxRetransmissionTimeoutCount;
-  };
+  const auto is_backing_off = [this] { return is_unresponsive() && stream_->is_backing_off(); };
   while (!has_peer_returned_) {
     if (!is_unresponsive() || get_time() < *unresponsive_since_ + kIdlePingDelay) {
       co_await ping_sent_.wait();
     }
     co_await context_.runtime.sleep_for(kProbeInterval);
+    has_retransmitted_ |= is_unresponsive() && stream_->count_retransmission_timeouts() > 0;
     if (!is_backing_off()) continue;
-    const Status status = co_await probe_with_new_connection();
-    has_peer_returned_ =
-        (status || status.error().code == ErrorCode::kPermissionDenied) && is_backing_off();
+    const bool has_answered = co_await probe_with_new_connection(kHandshakeTimeout);
+    has_peer_returned_ = has_answered && is_backing_off();
   }
   report_failure({ErrorCode::kTimeout, "the peer answers only on a new connection"});
 }
 
-Task<Status> PeerConnection::probe_with_new_connection() {
+Task<bool> PeerConnection::probe_with_new_connection(Duration handshake_timeout) {
   const ClusterCredentials credentials = get_credentials();
   auto transport = co_await context_.runtime.get_network().connect(
       address_, context_.source_host, make_stream_options(credentials),
       get_time() + kFirstHandshakeTimeout);
-  DODECA_CO_RETURN_IF_ERROR(transport);
+  if (!transport) co_return false;
   FrameStream stream(std::move(*transport));
-  co_return co_await run_client_handshake(context_.runtime, credentials, stream);
+  const Status status =
+      co_await run_client_handshake(context_.runtime, credentials, stream, handshake_timeout);
+  co_return status || status.error().code == ErrorCode::kPermissionDenied;
 }
 
 Task<Status> PeerConnection::open_connection() {
@@ -274,6 +277,7 @@ Task<Status> PeerConnection::open_connection() {
 
 void PeerConnection::report_failure(const Error& cause) {
   if (failure_) return;
+  if (cause.code == ErrorCode::kTimeout) has_retransmitted_ = false;  // Only a reset needs a probe.
   failure_ = Error{
       cause.code == ErrorCode::kPermissionDenied ? cause.code : ErrorCode::kConnectionLost,
       fmt::format("connection to address={} failed: {}", format_address(address_), cause.message)};

@@ -63,7 +63,8 @@ class PeerConnection {
   Task<Status> open_connection();
   ClusterCredentials get_credentials() const;
   Task<> detect_dead_connection();
-  Task<Status> probe_with_new_connection();
+  // Returns whether the peer answers.
+  Task<bool> probe_with_new_connection(Duration handshake_timeout);
   void close_connection();
   void report_failure(const Error& cause);
 
@@ -95,6 +96,7 @@ class PeerConnection {
   std::uint64_t last_frame_received_bytes_ = 0;  // Of the stream, when its last frame was complete.
   TimePoint queued_reply_time_ = TimePoint::min();  // Of the last large reply that came late.
   bool has_timed_out_unanswered_ = false;
+  bool has_retransmitted_ = false;  // TCP has had a retransmission timeout during this silence.
   Timer ping_timer_;
   Notifier ping_sent_;
   bool has_peer_returned_ = false;  // It answers on a new connection, but not on the present one.

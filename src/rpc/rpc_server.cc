@@ -20,6 +20,8 @@ constexpr std::size_t kMaxReplyBytes = 128 << 20;
 constexpr Duration kAcceptRetryDelay = 100ms;
 // Every gateway polls a monitor more often. A silent connection may be that of a dead host.
 constexpr Duration kClientActivityWindow = 5s;
+// Tells a partition from a saturated link, which loses replies while requests keep arriving.
+constexpr Duration kMinOutageDuration = 2s;
 
 // The part of a connection that its handlers share. They can outlive the socket.
 class Session {
@@ -205,9 +207,17 @@ class ListeningRpcServer final : public RpcServer {
 
   Task<Status> read_requests(Address address, FrameStream& stream,
                              const std::shared_ptr<Session>& session) {
+    TimePoint frame_time = runtime_.get_time();
     while (!session->is_closed()) {
       Result<IncomingFrame> frame = co_await stream.read_frame(kMaxMessageSize, kNoDeadline);
       DODECA_CO_RETURN_IF_ERROR(frame);
+      const TimePoint previous_frame_time = std::exchange(frame_time, runtime_.get_time());
+      if (frame_time - previous_frame_time >= kMinOutageDuration && stream.is_backing_off()) {
+        // Every reply, and a FIN, would wait for the next retransmission. The client cannot tell
+        // that from a busy server, because its segments are acknowledged.
+        stream.reset_on_close();
+        co_return make_error(ErrorCode::kTimeout, "the client has returned during TCP's backoff");
+      }
       while (session->is_congested()) co_await session->wait_for_write();
       if (frame->header.type == FrameType::kRequest) {
         if (stream.get_wire_version() < credentials_.wire_versions.max_version) {

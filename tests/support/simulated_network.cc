@@ -69,6 +69,7 @@ struct SimulatedNetwork::Endpoint : EndpointHook {
   std::size_t input_size = 0;
   bool is_output_closed = false;
   bool is_unresponsive = false;  // Its host has lost power and has not restarted.
+  int retransmission_timeout_count = 0;
 };
 
 struct SimulatedNetwork::Connection {
@@ -126,6 +127,9 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
   }
 
   Address get_remote_address() const override { return peer_.address; }
+  int count_retransmission_timeouts() const override {
+    return endpoint_->retransmission_timeout_count;
+  }
   Duration get_hang_up_age() const override {
     TimePoint data_time = last_data_time_;
     for (const Segment& segment : endpoint_->input) {
@@ -253,6 +257,13 @@ void SimulatedNetwork::reset_connections(std::uint32_t host) {
   for (EndpointHook& hook : endpoints_) {
     auto& endpoint = static_cast<Endpoint&>(hook);
     if (endpoint.address.host == host && endpoint.is_open()) reset_connection(endpoint);
+  }
+}
+
+void SimulatedNetwork::set_retransmission_timeout_count(std::uint32_t host, int count) {
+  for (EndpointHook& hook : endpoints_) {
+    auto& endpoint = static_cast<Endpoint&>(hook);
+    if (endpoint.address.host == host) endpoint.retransmission_timeout_count = count;
   }
 }
 

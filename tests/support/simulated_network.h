@@ -50,6 +50,8 @@ class SimulatedNetwork {
   void heal_partitions();
   // Resets every connection of `host` and drops its data in flight.
   void reset_connections(std::uint32_t host);
+  // Sets what Stream::count_retransmission_timeouts returns for the present streams of `host`.
+  void set_retransmission_timeout_count(std::uint32_t host, int count);
 
  private:
   friend class SimulatedProcess;

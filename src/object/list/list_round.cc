@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kListRequestTimeout = 10s;
 constexpr Duration kResponsivenessCheckInterval = 100ms;
+// After a fence, scans that had already begun get this long to complete the group's quorum.
+constexpr Duration kFenceGracePeriod = 1s;
 
 // The number of a page's keys on one node is binomial. One short response can cost a second round,
 // so the limit is 4 standard deviations above the mean.
@@ -38,6 +40,7 @@ class ListRound {
   static void send_requests(const std::shared_ptr<ListRound>& round, RpcClient& rpc_client,
                             ListRequest request, double version_count) {
     round->first_name_ = request.first_name;
+    round->request_epoch_ = request.epoch;
     for (Node& node : round->nodes_) {
       node.is_pending = !node.groups.empty();
     }
@@ -55,12 +58,20 @@ class ListRound {
 
   Task<Status> wait_for_quorums(ClusterConnection& connection, TimePoint deadline) {
     Runtime& runtime = connection.get_runtime();
+    TaskScope fetch_scope;
     while (incomplete_count_ > 0 && !failed_group_) {
+      if (highest_epoch_ > connection.get_map()->epoch && fetch_scope.empty()) {
+        fetch_scope.spawn(fetch_highest_epoch(connection, deadline));
+      }
       co_await finished_.wait_until(runtime, runtime.get_time() + kResponsivenessCheckInterval);
       if (incomplete_count_ > 0) abandon_unresponsive_nodes(connection.get_rpc_client());
+      // No round follows after `deadline`, so the pending owners are then the only chance.
+      if (!failed_group_ && incomplete_count_ > 0 && runtime.get_time() < deadline) {
+        failed_group_ = find_fenced_group(*connection.get_map(), runtime.get_time());
+      }
     }
     if (incomplete_count_ == 0) co_return Status{};
-    std::ignore = co_await connection.fetch_epoch(highest_epoch_, deadline, highest_epoch_source_);
+    co_await fetch_highest_epoch(connection, deadline);
     co_return make_error(ErrorCode::kUnavailable, "group={} has fewer than {} synced owners",
                          to_integer(*failed_group_), kReadQuorum);
   }
@@ -92,7 +103,28 @@ class ListRound {
     int quorum_size = kReadQuorum;
     int synced_count = 0;
     int possible_count = kSlotCount;  // Synced or pending.
+    bool is_refused_at_newer_epoch = false;
+    std::optional<TimePoint> fence_time;  // When the map first showed that the refusal is a fence.
   };
+
+  Task<> fetch_highest_epoch(ClusterConnection& connection, TimePoint deadline) const {
+    std::ignore = co_await connection.fetch_epoch(highest_epoch_, deadline, highest_epoch_source_);
+  }
+
+  // Returns an incomplete group whose owners refuse the request's epoch. Its quorum may depend on
+  // an owner with a stalled disk, whereas a new round would count the fenced owners.
+  std::optional<GroupId> find_fenced_group(const ClusterMap& map, TimePoint now) {
+    for (std::size_t index = 0; index < groups_.size(); ++index) {
+      GroupCounts& counts = groups_[index];
+      if (counts.synced_count >= counts.quorum_size || !counts.is_refused_at_newer_epoch ||
+          get_changed_epoch(map, GroupId(index)) <= request_epoch_) {
+        continue;
+      }
+      if (!counts.fence_time) counts.fence_time = now;
+      if (now - *counts.fence_time >= kFenceGracePeriod) return GroupId(index);
+    }
+    return std::nullopt;
+  }
 
   void abandon_unresponsive_nodes(const RpcClient& rpc_client) {
     for (Node& node : nodes_) {
@@ -117,6 +149,7 @@ class ListRound {
       const bool is_synced = std::ranges::binary_search(node.response.groups, group);
       if (is_synced && ++counts.synced_count == counts.quorum_size) --incomplete_count_;
       if (!is_synced && --counts.possible_count < counts.quorum_size) failed_group_ = group;
+      counts.is_refused_at_newer_epoch |= !is_synced && node.response.epoch > request_epoch_;
       return !is_synced;
     });
     if (incomplete_count_ == 0 || failed_group_) finished_.notify_all();
@@ -144,6 +177,7 @@ class ListRound {
   std::size_t incomplete_count_;  // Groups without a quorum so far.
   std::optional<GroupId> failed_group_;
   std::string first_name_;
+  Epoch request_epoch_ = 0;
   Epoch highest_epoch_ = 0;
   Address highest_epoch_source_;
   Notifier finished_;

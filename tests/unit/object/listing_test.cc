@@ -118,6 +118,34 @@ TEST(ListingTest, NeedsEightSyncedOwnersAndWaitsForNoOthers) {
   EXPECT_THAT(run_list(cluster, {}).value().entries, testing::SizeIs(1));
 }
 
+// 7 owners reply before the map changes, and 4 after it. The last one answers only pings.
+TEST(ListingTest, DoesNotWaitForAStalledOwnerAfterAFence) {
+  for (const bool is_map_published : {false, true}) {
+    FakeCluster cluster;
+    cluster.insert_version(kKey, {"content"});
+    for (int slot = 7; slot < 11; ++slot) cluster.nodes[slot].delay = 100ms;
+    cluster.nodes[11].delay = 1min;
+    cluster.simulator.schedule_event(50ms, [&] {
+      cluster.fence_groups();
+      if (is_map_published) cluster.commit_map();
+    });
+    const Result<ListPage> page = run_list(cluster, {});
+    ASSERT_THAT(page, Succeeds());
+    EXPECT_THAT(page->entries, testing::SizeIs(1));
+    EXPECT_LT(cluster.elapsed_time, 2s);
+  }
+}
+
+TEST(ListingTest, DoesNotRepeatASlowRoundForAMapThatChangesNoGroup) {
+  FakeCluster cluster({.node_count = kSlotCount});
+  for (FakeNode& node : cluster.nodes) node.delay = 3s;
+  cluster.nodes[0].delay = 100ms;
+  cluster.nodes[0].is_synced = false;
+  cluster.simulator.schedule_event(50ms, [&] { cluster.commit_map(); });
+  EXPECT_THAT(run_list(cluster, {}), Succeeds());
+  EXPECT_EQ(cluster.count_requests<ListRequest>(), kSlotCount);
+}
+
 TEST(ListingTest, ContinuesPastALongRunOfTombstones) {
   FakeCluster cluster;
   for (int index = 0; index < 5000; ++index) {

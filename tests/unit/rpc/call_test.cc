@@ -156,6 +156,43 @@ TEST_F(RpcCallTest, ReplacesSilentConnection) {
   EXPECT_EQ(get_connection_count(), 2);
 }
 
+TEST_F(RpcCallTest, ServerInBackoffEndsTheConnectionOfAClientThatReturns) {
+  ASSERT_TRUE(run_call());
+  simulator.run_for(3s);
+  network.set_retransmission_timeout_count(kAddress.host, 3);
+  ASSERT_TRUE(run_call());
+  simulator.run_for(3s);
+  network.set_retransmission_timeout_count(kAddress.host, 4);
+  EXPECT_THAT(run_call(), FailsWith(ErrorCode::kUnavailable, ""));
+  simulator.run_for(100ms);
+  EXPECT_TRUE(run_call());
+  EXPECT_EQ(get_connection_count(), 2);
+}
+
+// As on a saturated link, which drops replies and delivers requests.
+TEST_F(RpcCallTest, ServerInBackoffKeepsTheConnectionWhileRequestsArrive) {
+  ASSERT_TRUE(run_call());
+  network.set_retransmission_timeout_count(kAddress.host, 4);
+  for (int index = 0; index < 10; ++index) EXPECT_TRUE(run_call(EchoRequest{.delay = 1s}, 2s));
+  EXPECT_EQ(get_connection_count(), 1);
+}
+
+TEST_F(RpcCallTest, ResetAfterAPartitionEndsTheSilenceOnlyIfThePeerIsRunning) {
+  for (const bool is_peer_running : {true, false}) {
+    ASSERT_TRUE(run_call());
+    ASSERT_EQ(get_unresponsive_duration(), 0s);
+    network.isolate_host(kAddress.host);
+    const EchoFuture future = start_call(EchoRequest{}, 1min);
+    network.set_retransmission_timeout_count(client_process.get_host(), 3);
+    network.set_retransmission_timeout_count(kAddress.host, 4);
+    simulator.run_for(3s);
+    if (!is_peer_running) server_process->crash(CrashMode::kKill);
+    network.heal_partitions();
+    EXPECT_THAT(wait_for_reply(future), FailsWith(ErrorCode::kUnavailable, ""));
+    EXPECT_EQ(get_unresponsive_duration() / 1s, is_peer_running ? 0 : 3);
+  }
+}
+
 TEST_F(RpcCallTest, LongPollsNeverReplaceTheConnection) {
   const EchoFuture parked = start_call(LongPollRequest{.delay = 10min}, 1h);
   for (int index = 0; index < 10; ++index) {
