@@ -113,8 +113,9 @@ StreamOptions make_stream_options(const ClusterCredentials& credentials) {
 }
 
 Task<Status> run_client_handshake(Runtime& runtime, const ClusterCredentials& credentials,
-                                  FrameStream& stream, Duration timeout) {
-  return run_client_handshake_until(runtime, credentials, stream, runtime.get_time() + timeout);
+                                  FrameStream& stream) {
+  return run_client_handshake_until(runtime, credentials, stream,
+                                    runtime.get_time() + kHandshakeTimeout);
 }
 
 Task<Status> run_client_handshake_until(Runtime& runtime, const ClusterCredentials& credentials,

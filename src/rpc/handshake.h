@@ -36,7 +36,7 @@ StreamOptions make_stream_options(const ClusterCredentials& credentials);
 // All set the wire version of `stream` to the highest one that both ends support. They return
 // kPermissionDenied if there is none, or if the peer has another cluster id or secret.
 Task<Status> run_client_handshake(Runtime& runtime, const ClusterCredentials& credentials,
-                                  FrameStream& stream, Duration timeout = kHandshakeTimeout);
+                                  FrameStream& stream);
 Task<Status> run_client_handshake_until(Runtime& runtime, const ClusterCredentials& credentials,
                                         FrameStream& stream, TimePoint deadline);
 Task<Status> run_server_handshake(Runtime& runtime, const ClusterCredentials& credentials,

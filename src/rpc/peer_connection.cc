@@ -248,8 +248,8 @@ Task<bool> PeerConnection::probe_with_new_connection(Duration handshake_timeout)
       get_time() + kFirstHandshakeTimeout);
   if (!transport) co_return false;
   FrameStream stream(std::move(*transport));
-  const Status status =
-      co_await run_client_handshake(context_.runtime, credentials, stream, handshake_timeout);
+  const Status status = co_await run_client_handshake_until(context_.runtime, credentials, stream,
+                                                            get_time() + handshake_timeout);
   co_return status || status.error().code == ErrorCode::kPermissionDenied;
 }
 
