@@ -34,10 +34,12 @@ class Stream {
   // Signals the end of the stream to the peer. Reads continue to work.
   virtual void close_output() = 0;
   // Makes the destruction fail the peer's read, instead of ending its input. Unsent bytes are lost.
-  virtual void reset_on_close() {}
+  virtual void reset_on_close(bool /*is_enabled*/) {}
   virtual Address get_remote_address() const = 0;
   // How many retransmission timeouts have expired in a row. Each one doubles the next.
   virtual int count_retransmission_timeouts() const { return 0; }
+  // The time since the peer's last bytes arrived. Requires: they have been read.
+  virtual Duration get_input_age() const { return {}; }
   // After the peer's FIN or reset, returns the time since its last bytes arrived; else zero.
   virtual Duration get_hang_up_age() const { return {}; }
   // Whether the peer has closed its output in any way. A TLS alert may precede the FIN by any time,
@@ -49,6 +51,8 @@ class Stream {
   // Whether bytes of completed writes wait for the peer's window. After the destruction of the
   // stream, they wait for only a few minutes.
   virtual bool has_unsent_bytes() const { return false; }
+  // Whether the peer's TCP has yet to acknowledge bytes of completed writes.
+  virtual bool has_unacknowledged_bytes() const { return false; }
 };
 
 class Listener {

@@ -130,6 +130,7 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
   int count_retransmission_timeouts() const override {
     return endpoint_->retransmission_timeout_count;
   }
+  Duration get_input_age() const override { return get_time() - last_data_time_; }
   Duration get_hang_up_age() const override {
     TimePoint data_time = last_data_time_;
     for (const Segment& segment : endpoint_->input) {
@@ -142,6 +143,12 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
   Duration get_hang_up_delay() const override { return network_.options_.hang_up_delay; }
   bool has_unsent_bytes() const override {
     return network_.options_.reports_unread_bytes_as_unsent && peer_.input_size > 0;
+  }
+  // An acknowledgement takes no time, but a partition holds it.
+  bool has_unacknowledged_bytes() const override {
+    return !peer_.is_open() ||
+           network_.is_link_blocked(peer_.address.host, endpoint_->address.host) ||
+           (!peer_.input.empty() && peer_.input.back().arrival_time > get_time());
   }
 
  private:
