@@ -38,8 +38,13 @@ An independent model-run test of request histories showed the symptom again, if 
 node's socket then backs off. After the partition it acknowledges the gateway's segments, so the gateway counts no timeout, but every
 reply waits for the node's next retransmission. A PUT failed 5.7 s after a partition of 14 s.
 
-The server now resets a connection if a frame arrives after 2 s without one while its own count is four or more. The 2 s spare a link that
-loses replies while requests arrive. A paused client with a full window leaves the count at 0 (measured after 15 s).
+After 2 s without any frame from a host, the server now resets each connection of that host at its next frame if its own count is four
+or more. A paused client with a full window leaves the count at 0 (measured after 15 s).
+
+The first attempt measured the 2 s per connection. It passed G4's script, whose link drops nothing. With that link's queue cut to 500 kB,
+it reset starved connections: two runs had 15.1 and 12.0 MB/s instead of 15.9 and 17.1, and one had 307 failed reads. Per host, three runs
+had 14.9 to 16.7 MB/s, against 15.7 to 16.4 without resets, and no error but `SlowDown`. A host's only connection can still be reset on
+such a link.
 
 A round gives up on an owner whose call fails after 1 s of silence, and the frame that causes the reset can itself be a late retransmission.
 So a client that has retransmitted during the silence tries a new connection before it fails the calls, and ends the silence if the

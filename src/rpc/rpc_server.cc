@@ -20,8 +20,18 @@ constexpr std::size_t kMaxReplyBytes = 128 << 20;
 constexpr Duration kAcceptRetryDelay = 100ms;
 // Every gateway polls a monitor more often. A silent connection may be that of a dead host.
 constexpr Duration kClientActivityWindow = 5s;
-// Tells a partition from a saturated link, which loses replies while requests keep arriving.
 constexpr Duration kMinOutageDuration = 2s;
+
+// Tells a partition from a saturated link, which can starve one connection of a host while requests
+// keep arriving on the others.
+struct HostActivity {
+  void record_frame(TimePoint now) {
+    if (std::exchange(frame_time, now) <= now - kMinOutageDuration) outage_end_time = now;
+  }
+
+  TimePoint frame_time;
+  TimePoint outage_end_time = TimePoint::min();
+};
 
 // The part of a connection that its handlers share. They can outlive the socket.
 class Session {
@@ -208,11 +218,14 @@ class ListeningRpcServer final : public RpcServer {
   Task<Status> read_requests(Address address, FrameStream& stream,
                              const std::shared_ptr<Session>& session) {
     TimePoint frame_time = runtime_.get_time();
+    HostActivity& activity =
+        host_activities_.try_emplace(address.host, HostActivity{frame_time}).first->second;
     while (!session->is_closed()) {
       Result<IncomingFrame> frame = co_await stream.read_frame(kMaxMessageSize, kNoDeadline);
       DODECA_CO_RETURN_IF_ERROR(frame);
       const TimePoint previous_frame_time = std::exchange(frame_time, runtime_.get_time());
-      if (frame_time - previous_frame_time >= kMinOutageDuration && stream.is_backing_off()) {
+      activity.record_frame(frame_time);
+      if (activity.outage_end_time > previous_frame_time && stream.is_backing_off()) {
         // Every reply, and a FIN, would wait for the next retransmission. The client cannot tell
         // that from a busy server, because its segments are acknowledged.
         stream.reset_on_close();
@@ -257,8 +270,9 @@ class ListeningRpcServer final : public RpcServer {
   std::unique_ptr<Listener> listener_;
   // A running request refers to its entry, which a later registration must not move.
   boost::container::flat_map<MethodId, std::shared_ptr<Method>> methods_;
-  std::map<std::uint64_t, Future<Status>> handshakes_;  // Pending, by order of arrival.
-  std::map<Address, TimePoint> outdated_clients_;       // With the time of the last request.
+  std::map<std::uint64_t, Future<Status>> handshakes_;     // Pending, by order of arrival.
+  std::map<Address, TimePoint> outdated_clients_;          // With the time of the last request.
+  std::map<std::uint32_t, HostActivity> host_activities_;  // Of authenticated clients.
   std::uint64_t accepted_count_ = 0;
   TaskScope connections_;
 };

@@ -173,8 +173,12 @@ TEST_F(RpcCallTest, ServerInBackoffEndsTheConnectionOfAClientThatReturns) {
 TEST_F(RpcCallTest, ServerInBackoffKeepsTheConnectionWhileRequestsArrive) {
   ASSERT_TRUE(run_call());
   network.set_retransmission_timeout_count(kAddress.host, 4);
-  for (int index = 0; index < 10; ++index) EXPECT_TRUE(run_call(EchoRequest{.delay = 1s}, 2s));
-  EXPECT_EQ(get_connection_count(), 1);
+  RpcClient other_client(client_process, kTestCredentials, client_process.get_host());
+  for (int index = 0; index < 10; ++index) {
+    ASSERT_TRUE(wait_for_reply(other_client.call(kAddress, EchoRequest{.delay = 1s}, 2s)));
+  }
+  EXPECT_TRUE(run_call());
+  EXPECT_EQ(get_connection_count(), 2);
 }
 
 TEST_F(RpcCallTest, ResetAfterAPartitionEndsTheSilenceOnlyIfThePeerIsRunning) {
