@@ -62,6 +62,8 @@ class LruMap {
 
   bool is_empty() const { return order_.is_empty(); }
   Entry& get_oldest() { return order_.get_oldest(); }
+  auto begin() { return order_.begin(); }
+  auto end() { return order_.end(); }
   // The next two return null for an absent key. Only use_value makes the value the newest one.
   Value* find_value(const Key& key) const {
     const auto position = entries_.find(key);

@@ -5,6 +5,10 @@
 
 namespace dodeca {
 
+// The begin_epoch of a blob that only downloads need. It is below every horizon of a collection,
+// which returns the blob to its retention.
+inline constexpr Epoch kSupersededBlobEpoch = 0;
+
 // The whole rows of an unfinished upload, which no record links yet.
 struct UnlinkedBlob {
   Epoch begin_epoch = 0;

@@ -31,6 +31,8 @@ struct PutBlocksRequest {
   BlobId blob;
   Epoch begin_epoch = 0;
   std::vector<Block> blocks;
+  // The blocks restore a superseded version, so the owner keeps them only while they are read.
+  bool is_superseded = false;
 };
 
 // The result of the repair that a writer has asked for, if pieces are still missing.

@@ -113,6 +113,7 @@ Task<Status> SegmentStore::close() {
   admission_->close();
   const Status copy_status = co_await compact_unlinked_segments(context_, *log_);
   DODECA_CO_RETURN_IF_ERROR(co_await log_->close());
+  co_await index_retained_blobs();
   tables_.index_header.position = {log_->get_unused_segment(), 0};
   const Status status = co_await tables_.flush();
   DODECA_CO_RETURN_IF_ERROR(copy_status);

@@ -124,6 +124,8 @@ class SegmentStore final : public Store, private LogListener {
   Task<Status> run_removal_steps(std::optional<ShardId> shard,
                                  std::function<bool(std::string& cursor)> step);
   Task<> wait_for_next_removal_step();
+  // Lets downloads continue after the next start. Requires: no compaction runs.
+  Task<> index_retained_blobs();
   // segment_store_tiering.cc; each requires context_.slow_tier.
   Task<Status> prepare_slow_tier();
   void count_full_blocks(const std::vector<Extent>& extents);

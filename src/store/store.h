@@ -39,7 +39,7 @@ struct StoreOptions {
   ClusterId cluster_id{};
   std::uint64_t capacity_bytes = 0;  // A quota for all files, not a preallocation.
   // How long the blocks of a removed write stay readable after its removal or their last read.
-  // A restart ends the retention.
+  // A restart ends the retention, but close makes a large or renewed blob an unlinked one.
   Duration blob_retention = 30s;
   // The size of a file that is deleted when the file system is full, so that the store can still
   // delete objects and flush its index. 0 for none.

@@ -13,6 +13,11 @@ GroupCheckpoint get_checkpoint(const ClusterConnection& connection, const ShardS
   return connection.get_map()->get_group(shard.id.group).checkpoint;
 }
 
+Epoch get_blob_horizon(const ClusterConnection& connection, const ShardState& shard) {
+  return std::max(get_write_horizon(*connection.get_map(), shard.id.group),
+                  kSupersededBlobEpoch + 1);
+}
+
 Task<Status> restore_mark(Store& store, ShardTable& table, RecordPuller& puller, ShardId shard,
                           GroupCheckpoint checkpoint) {
   DODECA_CO_RETURN_IF_ERROR(co_await puller.verify_rebuilt_records(shard, checkpoint.horizon));
@@ -75,8 +80,7 @@ bool GarbageCollector::has_due_records(const ShardState& shard) const {
 bool GarbageCollector::has_due_blobs(const ShardState& shard) const {
   const ShardStatus* status = store_.find_shard(shard.id.group);
   return status != nullptr && shard.is_synced() &&
-         status->unlinked_blobs.has_items_before(
-             get_write_horizon(*connection_.get_map(), shard.id.group)) &&
+         status->unlinked_blobs.has_items_before(get_blob_horizon(connection_, shard)) &&
          table_.has_synced_as_owner(shard);
 }
 
@@ -108,7 +112,7 @@ Task<> GarbageCollector::collect_shard(ShardState& shard) {
   co_await runtime.yield_to_event_loop();  // Leaves the map observer.
   // A recovery of the monitors must find the horizons under which something was removed.
   const Epoch record_horizon = get_checkpoint(connection_, shard).horizon;
-  const Epoch blob_horizon = get_write_horizon(*connection_.get_map(), shard.id.group);
+  const Epoch blob_horizon = get_blob_horizon(connection_, shard);
   Status status = co_await table_.get_map_archive().persist_epoch(connection_.get_map()->epoch);
   if (status && has_due_records(shard)) {
     log_info("removing the garbage records of group={}: checkpoint with horizon={}",

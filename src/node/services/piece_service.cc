@@ -122,8 +122,9 @@ Task<Result<EmptyResponse>> PieceService::handle_request(PutBlocksRequest reques
   const bool may_continue =
       !request.blocks.empty() && request.blocks.back().data.size() == kMaxBlockSize;
   const WritePriority priority = may_continue ? WritePriority::kStreamed : WritePriority::kClient;
+  const Epoch begin_epoch = request.is_superseded ? kSupersededBlobEpoch : request.begin_epoch;
   DODECA_CO_RETURN_IF_ERROR(co_await store_.put_blocks(id, request.blob, std::move(request.blocks),
-                                                       {priority, request.begin_epoch}));
+                                                       {priority, begin_epoch}));
   co_return EmptyResponse{};
 }
 

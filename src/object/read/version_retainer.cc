@@ -32,7 +32,7 @@ VersionRetainer::VersionRetainer(ReadContext& context, WriteRecord record)
 Task<> VersionRetainer::renew_retention() {
   Runtime& runtime = context_.connection.get_runtime();
   while (true) {
-    co_await runtime.sleep_for(kBlobRetention / 4);
+    co_await superseded_.wait_until(runtime, runtime.get_time() + kBlobRetention / 4);
     const std::vector<BlobExtent> extents = list_unread_extents();
     if (extents.size() > kMaxUncheckedRenewalCount && co_await check_superseded() == false)
       continue;
@@ -62,7 +62,7 @@ Task<> VersionRetainer::check_renewal(SlotIndex slot, Future<Result<GetBlocksRes
   request_restoration(slots);
 }
 
-// An owner retains a superseded blob only until its process ends, and a new owner never gets it.
+// An owner retains a superseded blob only until its process crashes, and a new owner never gets it.
 Task<> VersionRetainer::watch_owners() {
   OwnerChangeWatcher watcher(context_.connection, record_.key, OwnerChange::kNewProcess);
   while (true) request_restoration(co_await watcher.wait_for_change());
@@ -95,8 +95,9 @@ Task<Status> VersionRetainer::restore_slots(SlotSet slots) {
   if (!*is_superseded) co_return status;
   for (const BlobExtent& extent : list_unread_extents()) {
     const Semaphore::Permit permit = co_await registry_->restoration_permits.acquire();
-    const Status result = co_await backfill_pieces(context_.connection, record_.key, extent, slots,
-                                                   context_.connection.get_map()->epoch);
+    const Status result =
+        co_await backfill_pieces(context_.connection, record_.key, extent, slots,
+                                 context_.connection.get_map()->epoch, /*is_superseded=*/true);
     if (!result) status = result;
   }
   co_return status;
@@ -108,6 +109,8 @@ Task<Result<bool>> VersionRetainer::check_superseded() {
       co_await read_latest_version(context_, record_.key, kEmptyRange);
   if (!latest && latest.error().code != ErrorCode::kNotFound) co_return Failure(latest.error());
   is_superseded_ |= !latest || latest->record.blobs != record_.blobs;
+  // An owner keeps a small blob through a stop only after a renewal.
+  if (is_superseded_) superseded_.notify_all();
   co_return is_superseded_;
 }
 

@@ -44,6 +44,7 @@ class VersionRetainer {
   WriteRecord record_;
   UnlinkingList<ReaderInterval> readers_;
   bool is_superseded_ = false;
+  Notifier superseded_;
   SlotSet unrestored_slots_;  // Their owners may lack the blobs.
   TaskScope restoration_task_;
   TaskScope scope_;

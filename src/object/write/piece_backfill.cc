@@ -74,7 +74,7 @@ SlotSet OwnerChangeWatcher::update_identities() {
 }
 
 Task<Status> backfill_pieces(ClusterConnection& connection, const ObjectKey& key, BlobExtent extent,
-                             SlotSet slots, Epoch begin_epoch) {
+                             SlotSet slots, Epoch begin_epoch, bool is_superseded) {
   ReadContext context{connection};
   const BlobReference blob = extent.blob;
   const RowIndex end_row = get_row_count(extent.interval.end);
@@ -93,7 +93,7 @@ Task<Status> backfill_pieces(ClusterConnection& connection, const ObjectKey& key
     DODECA_CO_RETURN_IF_ERROR(rows);
     for (int slot = 0; slot < kSlotCount; ++slot) {
       if (!lacking_slots.contains(slot)) continue;
-      PutBlocksRequest request{route.make_header(slot), blob.id, begin_epoch};
+      PutBlocksRequest request{route.make_header(slot), blob.id, begin_epoch, {}, is_superseded};
       for (const auto& blocks : *rows) request.blocks.push_back(blocks[slot]);
       const Result<EmptyResponse> response = co_await connection.get_rpc_client().call(
           route.holders[slot].address, request, kMinWriteRequestTimeout);

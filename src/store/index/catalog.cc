@@ -386,6 +386,16 @@ void Catalog::release_blob_if_unlinked(ShardStatus& shard, const BlobId& id) {
   }
 }
 
+void Catalog::insert_retained_blob(GroupId group, const BlobId& blob) {
+  const ExtentList* extents = retained_blobs_.find_blob(group, blob);
+  const ShardStatus* shard = tables_.find_shard(group);
+  if (extents == nullptr || shard == nullptr || shard->is_being_removed ||
+      !tables_.get_entry(group, blob).blob.links.empty()) {
+    return;
+  }
+  add_extents(modify_shard(group), blob, kSupersededBlobEpoch, {extents->begin(), extents->end()});
+}
+
 ExtentList Catalog::take_extents(ShardStatus& shard, const BlobId& id) {
   ExtentChange change;
   update_blob(shard, id, [&](BlobEntry& blob) {

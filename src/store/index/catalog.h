@@ -31,6 +31,8 @@ class Catalog {
   void discard_extent(GroupId group, const BlobId& blob, const Extent& extent);
   // See Extent::toggle_quarantine. Returns whether there are such rows.
   bool toggle_quarantine(GroupId group, const BlobId& blob, const Extent& extent);
+  // Enters a retained blob into the index with kSupersededBlobEpoch, unless a write links it.
+  void insert_retained_blob(GroupId group, const BlobId& blob);
   // Removes a bounded part of a shard that is being removed. Returns whether it is gone.
   bool advance_removal(GroupId group);
   // Frees the blobs that an index rebuild has left without a link, and ends the rebuild.

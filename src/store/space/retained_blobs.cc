@@ -5,6 +5,9 @@ namespace {
 
 // Expiry is late by up to this duration, so that one timer event releases many blobs.
 constexpr Duration kExpiryDelay = 500ms;
+// Each needed blob costs one lookup of the index during a stop.
+constexpr std::size_t kMaxNeededBlobCount = 1 << 15;
+constexpr RowIndex kMinLargeRowCount = 8;
 
 }  // namespace
 
@@ -36,6 +39,7 @@ const ExtentList* RetainedBlobs::renew_blob(GroupId group, const BlobId& blob) {
   RetainedBlob* retained = blobs_.use_value({group, blob});
   if (retained == nullptr) return nullptr;
   retained->deadline = runtime_.get_time() + retention_;
+  retained->was_renewed = true;
   return &retained->pin->get_extents();
 }
 
@@ -55,6 +59,21 @@ void RetainedBlobs::relocate_blob(GroupId group, const BlobId& blob,
 
 void RetainedBlobs::release_group(GroupId group) {
   blobs_.erase_keys_if([group](const Key& key) { return key.first == group; });
+}
+
+std::vector<RetainedBlobs::Key> RetainedBlobs::list_needed_blobs() {
+  std::vector<Key> keys;
+  for (const bool was_renewed : {true, false}) {
+    for (const auto& entry : blobs_) {
+      if (keys.size() == kMaxNeededBlobCount) return keys;
+      const ExtentList& extents = entry.value.pin->get_extents();
+      const bool is_large =
+          !extents.empty() && extents.back().rows.get_end_row() >= kMinLargeRowCount;
+      if (entry.value.was_renewed == was_renewed && (was_renewed || is_large))
+        keys.push_back(entry.key);
+    }
+  }
+  return keys;
 }
 
 std::uint64_t RetainedBlobs::get_pinned_bytes(SegmentId segment) const {

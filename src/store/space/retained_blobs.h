@@ -29,10 +29,12 @@ class PinnedExtents {
   ExtentList extents_;
 };
 
-// Keeps freed blobs readable for the retention period. They are not in the index, so a restart
+// Keeps freed blobs readable for the retention period. They are not in the index, so a crash
 // ends the retention.
 class RetainedBlobs {
  public:
+  using Key = std::pair<GroupId, BlobId>;
+
   // `on_expiry` runs after a timer has released blobs.
   RetainedBlobs(Runtime& runtime, Duration retention, std::function<void()> on_expiry)
       : runtime_(runtime), retention_(retention), on_expiry_(std::move(on_expiry)) {}
@@ -45,6 +47,9 @@ class RetainedBlobs {
   // Reads the rows of `copies` from there, if the blob is retained. Its deadline stays.
   void relocate_blob(GroupId group, const BlobId& blob, const std::vector<Extent>& copies);
   void release_group(GroupId group);
+  // Returns a bounded number of the blobs that a download may need: first the renewed ones, and
+  // then the large ones, whose first renewal may still come.
+  std::vector<Key> list_needed_blobs();
 
   PinnedExtents pin_extents(ExtentList extents) { return {pinned_bytes_, std::move(extents)}; }
   std::uint64_t get_pinned_bytes(SegmentId segment) const;
@@ -53,10 +58,10 @@ class RetainedBlobs {
   // About 60 MB. Beyond it, the retention of the least recently used blob ends early.
   static constexpr std::size_t kMaxBlobCount = 1 << 18;
 
-  using Key = std::pair<GroupId, BlobId>;
   struct RetainedBlob {
     TimePoint deadline;
     std::optional<PinnedExtents> pin;  // Always set.
+    bool was_renewed = false;
   };
 
   void release_expired_blobs();

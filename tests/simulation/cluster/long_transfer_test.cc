@@ -75,6 +75,11 @@ class LongTransferTest : public testing::Test {
     for (int slot = 0; slot < kSlotCount; ++slot) restart(slot);
     expect_content(*reader);
   }
+  void expect_freed_pieces() {
+    cluster_.simulator.run_for(2 * kBlobRetention);
+    for (const Machine* owner : cluster_.list_owners(key_))
+      EXPECT_LT(owner->node->get_store().find_shard(GroupId{})->piece_bytes, kMaxBlockSize);
+  }
 
   SimulatedCluster cluster_{1, {.node_count = 24, .group_count = 1}};
   Machine* gateway_ = nullptr;
@@ -93,6 +98,30 @@ TEST_F(LongTransferTest, UploadSpansFiveDiskSwaps) {
 
 TEST_F(LongTransferTest, DownloadOfAnOverwrittenObjectSpansARoll) {
   download_overwritten_object_across([this](int slot) { restart_owner(slot, false); });
+}
+
+// This stands for a roll that is faster than the restoration of a large object.
+TEST_F(LongTransferTest, DownloadOfAnOverwrittenObjectSpansAStopOfAllOwners) {
+  download_overwritten_object_across([this](int slot) {
+    if (slot > 1) return;
+    cluster_.simulator.run_for(1s);  // For the notice of the overwrite.
+    for (Machine* owner : cluster_.list_owners(key_)) cluster_.stop_node(*owner);
+    ASSERT_TRUE(cluster_.wait_until(
+        [&] { return std::ranges::none_of(cluster_.list_owners(key_), &Machine::is_running); },
+        30s));
+    for (Machine* owner : cluster_.list_owners(key_)) cluster_.start_machine(*owner);
+    wait_for_available_slots();
+    cluster_.simulator.run_for(2 * kBlobRetention);
+  });
+  expect_freed_pieces();
+}
+
+TEST_F(LongTransferTest, RestoredPiecesAreFreedAfterTheDownload) {
+  download_overwritten_object_across([this](int slot) {
+    cluster_.simulator.run_for(5s);
+    restart_owner(slot, /*replaces_disk=*/true);
+  });
+  expect_freed_pieces();
 }
 
 TEST_F(LongTransferTest, DownloadOfAnOverwrittenObjectSpansDrains) {
