@@ -39,3 +39,9 @@ such an entry. The message and the entry have term 0: a monitor that has ever se
 | Send it the real snapshot, whose feature version it refuses | It would store the snapshot without the founding id, and be refused as a second group after its upgrade. It would also let a group on empty directories overwrite a real log |
 
 `test_outdated_monitor_on_an_empty_directory_exits` was the expected failure. The leader sends one more request per second to each monitor outside the quorum.
+
+## The check from release 0.2.0
+
+The first script named the versions 0.1.0 and 0.2.0. Adapted to 0.2.0 and this release, it interrupted the upgrade after 5 monitors and 4 nodes. The roll of the
+older package began again, and left no daemon of this release (one run). In CI, `test_previous_release_does_not_resume_the_roll_of_this_one` replaces it, and
+`test_upgrade_under_load_with_one_downgrade` covers the daemons' way back.

@@ -22,3 +22,9 @@ Waiving the margin for every store of format version 1 broke `WritesResumeWhenRe
 ## Cost
 
 Until the migration, deletions on a full node can take it above its quota, as in 0.1.0. A rolling upgrade from 0.1.0 must pass through 0.2.0, which keeps the bug, so the first test cannot be repeated.
+
+## The check from release 0.2.0
+
+On 0.2.0, the first script's own restarts raise `NODE_FLAPPING`, which failed its set-up. With that code tolerated, nodes that were 78% full of 1 KiB objects went through the roll
+and `cluster upgrade`. The fullest had 49 of 64 MiB before and after, the health was OK, and writes succeeded (one run). In CI, the store's test above covers the capacity,
+and `test_upgrade_under_load_with_one_downgrade` the upgrade, though not on nearly full nodes.

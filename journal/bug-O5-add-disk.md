@@ -24,3 +24,8 @@ new system disk with another user id. A disk that is paired with flash needs its
 An independent model-run test with mocked system programs gave a node an encrypted disk in place of a plain one. The script kept the old entry, whose label now named the
 LUKS header, so the node could not have mounted its disk after a reboot. The script now replaces the source that it has written itself, and removes its entry
 from `crypttab` for a plain disk. `test_script_adds_only_a_blank_disk_of_a_confirmed_rack` covers both directions, with the same mocks.
+
+## An interruption before the change of the owner
+
+The first script killed `node add` at its `chown`, which the fix has replaced with `lchown`. Killed at that call on a loop device, the script was repeated, and the node registered
+as the user `dodeca` (one run). In CI, `test_script_adds_only_a_blank_disk_of_a_confirmed_rack` replaces it: it repeats the script on a formatted disk whose files have another owner.

@@ -17,3 +17,19 @@ That is a pause, but far below every timeout.
 
 The rest was measured with this release, in the same way, also in three runs. Linking took 25 to 28 ms, and freeing the 10,000 blobs 12 to 20 ms.
 The upload's tombstone, which drops the records of the parts, took 76 to 82 ms in a store of format version 1.
+
+## Cold starts of real clusters
+
+All monitors and nodes were killed and started, with 4,096 empty groups on tmpfs. They shared 4 cores with each other and with other work, at a load of about 2 per core.
+
+| Nodes | Nodes per core | Transport | Runs | Until 12 pieces everywhere | Accepted connections per established one |
+|---|---|---|---|---|---|
+| 48 | 12 | TLS | 3 | 4.8 to 7.7 s | 1.2 to 1.6 |
+| 120 | 30 | TLS | 3 | 21 to 36 s | 2.1 to 2.5 |
+| 240 | 60 | TLS | 1 | not within 65 s | 5.3 |
+| 240 | 60 | plain | 1 | not within 79 s | 1.3 |
+
+So the repetitions are real, and grow with the nodes per core. At 120 nodes, running ones were also marked down for a while. The start still ended at 12 times the density of
+the test on separate machines, which had 2.5 nodes per core. At 24 times, it was too slow without TLS as well, so that run does not show a hang that the handshakes cause, nor rule one out.
+
+Nothing was changed. A limit on concurrent handshakes was rejected by reading: frozen peers would hold its permits for 5 s each, and delay the connections to healthy ones.

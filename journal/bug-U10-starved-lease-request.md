@@ -25,6 +25,9 @@ depends on it, and rolls and swaps always queue.
 
 `MaintenanceTest.WaitingRequestHoldsNewSwitchesUntilTheSlowOnesEnd`.
 
+`MaintenanceTest.UrgentLeasesDelayAQueuedRequestOnlyWhileTheyOverlap` reproduces the overtaking, and shows its bound without any change of the code. The waiting request
+is unsafe throughout the five overlapping leases. It is granted in the first gap, although another request without `--wait` follows the release at once.
+
 ## Cost and rejected options
 
 While a switch is stuck, a waiting request also holds the other switches of its groups. Their copies continue.

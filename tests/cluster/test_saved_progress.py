@@ -32,6 +32,41 @@ def test_restarted_swap_ignores_an_interrupted_one(cluster: ObservedCluster) -> 
     assert identity_path.read_bytes() != identity
 
 
+def test_swap_notices_a_disk_that_is_replaced_while_it_waits_for_its_lease(
+    cluster: ObservedCluster,
+) -> None:
+    cluster.request_lease("r07")
+    cluster.control_processes("stop", "r07n01")
+    log_path = cluster.directory / "executed"
+    flags = (f"--exec={make_log_command(log_path)}; false", "--no-copy")
+    with start_command(cluster, *SWAP, *flags) as swap:
+        swap.wait_for_progress("waiting for the lease")
+        cluster.control_processes("replace-disk", "r07n01")
+        cluster.control_processes("start", "r07n01")
+        cluster.wait_for_status(
+            lambda status: find_node(status, "r07n01")["up"], "the new disk has registered"
+        )
+        cluster.release_lease("r07")
+        swap.wait_for_report()
+    assert read_names(log_path) == []
+
+
+def test_swap_copies_a_disk_that_has_returned_under_the_lease_of_an_earlier_run(
+    start_cluster: ClusterFactory,
+) -> None:
+    cluster = start_cluster("--racks=13", "--groups=16")
+    cluster.create_objects().put_objects("object", [200_000] * 20)
+    cluster.control_processes("stop", "r07n01")
+    cluster.wait_until_down("r07n01")
+    with start_command(cluster, *SWAP) as swap:
+        swap.wait_for_progress("r07n01 may be stopped now")
+    cluster.control_processes("start", "r07n01")
+    cluster.wait_for_status(lambda status: find_node(status, "r07n01")["up"], "the node is back")
+    cluster.run_command(*SWAP, make_swap_flag(cluster), "--restart")
+    traffic = cluster.get_status()["traffic"]
+    assert traffic["rebuilt_bytes"] == 0 and traffic["moved_bytes"] > 0
+
+
 def test_rejected_swap_drains_nothing(start_cluster: ClusterFactory) -> None:
     cluster = start_cluster("--racks=13", "--groups=16")
     for flag, expected_status in [

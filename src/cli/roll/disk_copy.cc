@@ -77,17 +77,22 @@ Result<NodeProgress> wait_for_node(LongOperation& operation, NodeId id,
 
 bool has_swap_begun(const NodeProgress& node, const RollState& state) {
   const auto entry = state.nodes.find(node.info.name);
-  return node.is_refilling || state.owns_lease(node.info) ||
+  const bool has_readable_slots = node.info.is_up && node.slot_count > 0 &&
+                                  !state.has_phase(node.info.name, NodePhase::kExecuted);
+  return node.is_refilling || (state.owns_lease(node.info) && !has_readable_slots) ||
          (entry != state.nodes.end() && entry->second.disk_id != node.info.disk_id);
 }
 
 }  // namespace
 
-Status copy_slots_from_node(LongOperation& operation, NodeId id, const RollState& saved_state) {
+Status copy_slots_from_node(RollContext& context, NodeId id) {
+  LongOperation& operation = context.operation;
+  const RollState& saved_state = context.state;
   // Neither a stop under another lease nor a new leader's lack of heartbeats shows a failed disk.
   const Result<NodeProgress> node = wait_for_node(operation, id, [&](const NodeProgress& progress) {
     if (has_swap_begun(progress, saved_state)) return "";
-    if (progress.info.lease) return "be released from another lease";
+    if (progress.info.lease && !saved_state.owns_lease(progress.info))
+      return "be released from another lease";
     return progress.info.is_up && !progress.is_serving ? "send a heartbeat or be marked down" : "";
   });
   DODECA_RETURN_IF_ERROR(node);
@@ -103,6 +108,8 @@ Status copy_slots_from_node(LongOperation& operation, NodeId id, const RollState
       return {};
     }
     DODECA_RETURN_IF_ERROR(drain);
+    // No slot moves from a node that has a lease.
+    DODECA_RETURN_IF_ERROR(context.release_leases(NodeSet(context.inherited_lease_nodes)));
     operation.print_line("Copying the slots of {} to other nodes; keep it running", name);
   }
   DODECA_RETURN_IF_ERROR(wait_for_moves(operation, name, "from", count_outgoing_slots));

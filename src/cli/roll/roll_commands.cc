@@ -329,22 +329,6 @@ Report make_result_report(const Roll& roll, const ClusterMap& map, const RollCon
   return report;
 }
 
-// A swap that is repeated must not erase the new disk, so it only follows the refill.
-Status detect_replaced_disk(const Roll& roll, RollContext& context) {
-  const auto progress_by_node = context.fetch_progress(roll.nodes);
-  DODECA_RETURN_IF_ERROR(progress_by_node);
-  for (const auto& [id, progress] : *progress_by_node) {
-    const NodeInfo& node = progress.info;
-    const auto entry = context.state.nodes.find(node.name);
-    const bool has_new_disk =
-        entry != context.state.nodes.end() && entry->second.disk_id != node.disk_id;
-    if (node.is_up && (has_new_disk || progress.is_refilling)) {
-      context.state.nodes[node.name] = {.phase = NodePhase::kExecuted};
-    }
-  }
-  return {};
-}
-
 Result<Report> execute_roll(LongOperation& operation, const Arguments& arguments,
                             RollOptions options) {
   AdminClient& client = operation.get_client();
@@ -370,9 +354,15 @@ Result<Report> execute_roll(LongOperation& operation, const Arguments& arguments
     if (context.state.owns_lease(roll->map->get_node(id))) context.inherited_lease_nodes.insert(id);
   }
   if (drained_node != kNoNode) {
-    DODECA_RETURN_IF_ERROR(copy_slots_from_node(operation, drained_node, context.state));
+    DODECA_RETURN_IF_ERROR(copy_slots_from_node(context, drained_node));
   }
-  if (is_disk_swap) DODECA_RETURN_IF_ERROR(detect_replaced_disk(*roll, context));
+  if (is_disk_swap) {
+    const NodeId id = *roll->nodes.begin();
+    context.initial_disk_id = roll->map->get_node(id).disk_id;
+    const auto progress_by_node = context.fetch_progress({id});
+    DODECA_RETURN_IF_ERROR(progress_by_node);
+    context.detect_replaced_disk(progress_by_node->at(id));
+  }
   DODECA_RETURN_IF_ERROR(context.save_state());
 
   std::vector<WaveRecord> records;

@@ -35,6 +35,16 @@ Status RollContext::release_unused_leases(NodeSet nodes) {
   return release_leases(nodes);
 }
 
+void RollContext::detect_replaced_disk(const NodeProgress& progress) {
+  const NodeInfo& node = progress.info;
+  const auto entry = state.nodes.find(node.name);
+  const bool has_new_disk = entry != state.nodes.end() && entry->second.disk_id != node.disk_id;
+  // The new disk of an earlier run may have failed too.
+  if (node.disk_id != initial_disk_id || (node.is_up && (has_new_disk || progress.is_refilling))) {
+    state.nodes[node.name] = {.phase = NodePhase::kExecuted};
+  }
+}
+
 Status RollContext::extend_leases(const NodeSet& nodes) {
   if (operation.get_time() < lease_time + options.lease_duration / 3) return {};
   const auto progress_by_node = fetch_progress(nodes);

@@ -66,6 +66,8 @@ struct RollContext {
   bool has_work(NodeId id, const NodeInfo& node) const {
     return selected_nodes.contains(id) && !state.has_phase(node.name, NodePhase::kFinished);
   }
+  // Marks the command of a swap as executed if `progress` shows the new disk, which it would erase.
+  void detect_replaced_disk(const NodeProgress& progress);
 
   // `role` is "node" or "monitor". A failure to start is reported like that of the command.
   static RunningCommand start_command(const std::string& command_template, const std::string& role,
@@ -89,6 +91,7 @@ struct RollContext {
   std::vector<RollFailure> failures;
   std::optional<MaintenanceResponse> refusal;  // Why a lease was not granted within --timeout.
   bool has_announced_interrupt = false;
+  DiskId initial_disk_id{};  // Of the node of a swap, at the start of this run.
 };
 
 // Returns "r03" for whole racks and the node names otherwise.

@@ -79,6 +79,9 @@ class WaveRunner {
       const NodeInfo& info = node.progress.info;
       node.has_work = runs_commands_ && context_.has_work(id, info) &&
                       !context_.state.failed_nodes.contains(info.name);
+      if (node.has_work && options_.expected_change == ExpectedChange::kNewDisk) {
+        context_.detect_replaced_disk(node.progress);
+      }
       const bool is_executed =
           !runs_commands_ || context_.state.has_phase(info.name, NodePhase::kExecuted);
       if (!is_executed && !context_.state.owns_lease(info)) {

@@ -102,7 +102,9 @@ std::vector<LeaseStatus> make_lease_statuses(const LeaderContext& context, const
     const NodeDeadlines deadlines = context.timers.get_deadlines(context.state, id);
     if (deadlines.lease_expiry) {
       lease.is_overrun = !node.is_up && *deadlines.lease_expiry <= context.get_time();
-      lease.expiry_time = node.lease->expiry_time;
+      // The map's time is late if the wall clock of the granting leader was ahead.
+      lease.expiry_time =
+          std::min(node.lease->expiry_time, context.get_wall_time(*deadlines.lease_expiry));
       lease.rebuild_time = lease.expiry_time + context.get_settings().lease_grace_period;
     }
     leases.push_back(std::move(lease));

@@ -148,6 +148,7 @@ TEST(SelectMinPieceCountTest, OnlyFailedNodesOfTheRollTakeTheSparePiece) {
 TEST(ParseHostListTest, IgnoresCommentsBlankLinesAndLineEndings) {
   EXPECT_THAT(parse_host_list("\xEF\xBB\xBFone\r\n\r\n# all\n\ttwo # disk\nthree"),
               ElementsAre("one", "two", "three"));
+  EXPECT_THAT(parse_host_list("one # disk\rtwo\r"), ElementsAre("one", "two"));
 }
 
 TEST(MakeWaveSelectorTest, NamesAWholeRackIfItsMonitorCanBeSpared) {

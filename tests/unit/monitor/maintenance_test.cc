@@ -180,6 +180,22 @@ TEST_F(MaintenanceTest, LargeQueuedRequestIsNotOvertakenBySmallOnes) {
   EXPECT_FALSE(wait_for_result(small_call)->refusal);
 }
 
+TEST_F(MaintenanceTest, UrgentLeasesDelayAQueuedRequestOnlyWhileTheyOverlap) {
+  std::array<std::string, 2> names{"r5n0", "r8n0"};
+  call_leader(RequestMaintenanceRequest{{{names[0]}}, 1h});
+  const auto queued_call = enqueue_request({.racks = {"r6", "r7"}});
+  for (int count = 0; count < 4; ++count) {
+    EXPECT_EQ(get_refusal_code({{{names[1]}}, 1h}), "");
+    call_leader(ReleaseMaintenanceRequest{{{names[0]}}});
+    simulator_.run_for(2s);
+    std::swap(names[0], names[1]);
+  }
+  EXPECT_FALSE(queued_call.is_ready());
+  call_leader(ReleaseMaintenanceRequest{{{names[0]}}});
+  EXPECT_EQ(get_refusal_code({{{names[1]}}, 1h}), "TOO_FEW_PIECES");
+  EXPECT_FALSE(wait_for_result(queued_call)->refusal);
+}
+
 TEST_F(MaintenanceTest, RequestThatLeasesDoNotBlockDelaysNoOther) {
   stop_nodes({"r5n0"});
   const auto impossible_call = enqueue_request({.racks = {"r6", "r7", "r8"}});
@@ -344,6 +360,16 @@ TEST_F(MaintenanceTest, LeaseOfARunningNodeEndsAtItsExtendedExpiry) {
   EXPECT_EQ(list_leases().size(), 2);
   simulator_.run_for(2s);
   EXPECT_TRUE(list_leases().empty());
+}
+
+TEST_F(MaintenanceTest, ListedExpiryIsNotLateAfterAGrantWithAFastClock) {
+  SimulatedProcess& leader = get_monitor_process(find_leader_index());
+  leader.shift_wall_clock(1h);
+  call_leader(make_request(5, 10s));
+  leader.shift_wall_clock(-1h);
+  const WallTime expiry_time = list_leases().at(0).expiry_time;
+  EXPECT_LE(expiry_time, leader.get_wall_time() + 10s);
+  EXPECT_GE(expiry_time, leader.get_wall_time() + 9s);
 }
 
 TEST_F(MaintenanceTest, RackRequestLengthensAShorterLeaseOfOneOfItsNodes) {

@@ -1,0 +1,15 @@
+# M23: a repeated disk swap erased the new disk, or skipped the copy of the old one
+
+**Found by** an independent model-run test of the operator's tools.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| If the new disk started while `replace-disk` waited for its lease, the command asked for another swap, or erased that disk with `--exec` | It looked for a new disk only before the wait, and then saved the present disk as the old one | It looks again when it has the lease, and also compares with the disk at its own start |
+| A run that began during a reboot of the node left a lease. The next run erased the readable disk without a copy | The lease counted as proof that the copy was over | A node that is up with slots on its old disk is drained, unless its command has succeeded. That releases the earlier leases, under which no slot would move |
+
+The leases are released only after the drain is accepted. A cluster without a destination keeps them, and refills by decoding as before.
+
+**Tests.** `test_swap_notices_a_disk_that_is_replaced_while_it_waits_for_its_lease` and
+`test_swap_copies_a_disk_that_has_returned_under_the_lease_of_an_earlier_run`. Both failed before.
+
+**Cost.** After such a copy, the swap queues for its lease again.
