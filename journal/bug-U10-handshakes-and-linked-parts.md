@@ -30,6 +30,7 @@ All monitors and nodes were killed and started, with 4,096 empty groups on tmpfs
 | 240 | 60 | plain | 1 | not within 79 s | 1.3 |
 
 So the repetitions are real, and grow with the nodes per core. At 120 nodes, running ones were also marked down for a while. The start still ended at 12 times the density of
-the test on separate machines, which had 2.5 nodes per core. At 24 times, it was too slow without TLS as well, so that run does not show a hang that the handshakes cause, nor rule one out.
+the test on separate machines, which had 2.5 nodes per core; the sizing allows 4.
+At 24 times, it was too slow without TLS as well, so that run does not show a hang that the handshakes cause, nor rule one out.
 
 Nothing was changed. A limit on concurrent handshakes was rejected by reading: frozen peers would hold its permits for 5 s each, and delay the connections to healthy ones.
