@@ -65,13 +65,31 @@ The cost is one appended field, and repairs that compete with clients while a ba
   The times and runs after the fix in this file include it. A build with only the first fix got the original script's lease in 5.9 s, in one run.
 - We guessed that a fence delays a repair by its retry interval of 3 s, but no test showed that, so we dropped the change.
 
-## Still open
+## Nodes that miss thousands of writes
 
-The original script, with two nodes on one CPU, got `BARRIER_TIMEOUT` before the fix, and its lease within 1.4 to 3.6 s in 3 of 3 runs afterwards. Other work
-loaded the machine during these runs, so `test_saturating_ingest.py` stays an expected failure that may pass.
+The original script then got its lease in 0.8 s, in 2 of 2 runs without the stored stages. Nodes with still less CPU time missed thousands of writes, and
+the lease was refused while the health was OK. Busy loops reproduced that unreliably, so we stopped two real nodes for 500 to 800 ms at a time, with 50 to 150 ms in between.
 
-With two busy loops on that CPU too, on the same loaded machine, the nodes miss thousands of writes, and the refusal can still come while the health is OK.
-In the last runs with an OK health, 3 of 3 requests were refused before the fix, and 1 of 2 afterwards. Such a node repairs at most about 160 small pieces per round trip,
-which its memory bound sets, while the writers keep it busy. The health shows a backlog only after 5 s.
-`SharedCpuTest.LeaseIsGrantedOrTheHealthWarnsWithLongTimeSlices` is the expected failure. Not tried: a larger bound during a barrier, and a repetition of the barrier
-that keeps the progress of the unchanged groups.
+| Cause | Fix | Test that failed before |
+|---|---|---|
+| A node repaired at most 160 small pieces of 16 groups per round trip | A barrier owner repairs about 1,000 of 128 groups. The bound on their blocks is the same | `LeaseIsGrantedWithLongTimeSlices`: a refusal before, 5.2 s afterwards |
+| Each further overdue slot repeated the barrier. That fenced every group, aborted all pulls and repairs, and made the slow nodes miss more writes | From feature version 3, a repetition fences only the groups whose barrier owners change, and a pass counts for as long as its `changed_epoch` | `RetryFencesOnlyChangedGroupsFromFeatureVersion3` |
+| A gateway leaves out an owner that has been silent for 500 ms, and reported only those with a low rate | It reports one that it has left out intermittently for 2 s, or continuously for 3 s | `HealthNamesANodeThatMissesWritesRepeatedly` |
+| A backlog of 1,700 pieces in 256 groups made no group overdue | `NODE_SLOW` names a node with a backlog of 100 pieces whose slots are all available | `HealthNamesANodeWithABacklogBeforeAnyGroupIsOverdue` |
+
+Keeping a pass is safe because an equal `changed_epoch` means the same barrier owners and no restart of a holder, so the group cannot tell the repetition from the
+first barrier. The simulator now checks that every change of a group's barrier owners is fenced. 600 new seeds passed.
+
+We simulated 18 combinations of stalls, outages and group counts. With the first fix alone, 13 got their lease, and with the second too, 15. In the other three, both nodes together
+lacked over 10,000 pieces, and the status had `NODE_SLOW` before the request. On real processes with all fixes, 12 of 12 requests were granted, within 1.6 to 9.7 s.
+Before the last fix, 1 of 12 was refused after an OK status. Other work loaded the machine during these runs.
+
+### Failed attempt
+
+We postponed the repetition while the failed owners' repairs advanced and most of their groups needed them. That granted 14 of the 18 leases, so we dropped it.
+Without any repetition for a backlog, 17 were granted, but then one stuck owner would refuse a lease that is safe without it.
+
+### Cost and limits
+
+A barrier's repairs take a larger share of a slow node. The status cannot know of the writes that a node has missed in a single stall of under 3.5 s until the node has
+compared its hashes, which takes about 5 s. A barrier finds them earlier, and rightly refuses the lease if it cannot repair them within `barrier_timeout`.

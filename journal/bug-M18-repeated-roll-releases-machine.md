@@ -18,6 +18,9 @@ We found two more mistakes in that loop, and fixed them.
 - Each lease request restarted the timer of `--timeout`. While another roll had the reservation, the roll of a monitor with nodes on its machine
   therefore never timed out. The first test below ran for 10 minutes with `--timeout=3s`.
 
+The tester also suspected that a monitor's step takes the spare piece of a failed node without the warning that a wave prints. It did, and now warns too
+(`test_monitor_step_warns_if_it_leaves_no_spare_piece`, which failed before).
+
 **Tests.** `test_repeated_roll_keeps_the_lease_of_a_machine_that_may_reboot` and `test_repeated_roll_begins_with_the_machine_that_it_has_leased`
 failed without the fixes.
 

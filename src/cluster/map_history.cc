@@ -1,5 +1,6 @@
 #include "cluster/map_history.h"
 
+#include "map/admission.h"
 #include "map/map_delta.h"
 
 namespace dodeca {
@@ -13,6 +14,9 @@ constexpr Duration kMaxWait = 60s;
 bool affects_all_groups(const ClusterMap& map, const MapDelta& delta) {
   return delta.header || delta.barrier || std::ranges::any_of(delta.nodes, [&](const auto& entry) {
            if (to_integer(entry.first) >= map.nodes.size()) return true;
+           if (map.header.rebalance_state == RebalanceState::kRunning &&
+               is_node_refilling(map, entry.first))
+             return true;
            NodeInfo node = map.get_node(entry.first);
            node.has_reported = entry.second.has_reported;
            node.incomplete_groups = entry.second.incomplete_groups;

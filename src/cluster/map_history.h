@@ -11,7 +11,7 @@ namespace dodeca {
 struct MapChange {
   bool is_snapshot = false;  // Anything.
   // The header, the barrier, or a node in more than has_reported, incomplete_groups and
-  // is_disk_full.
+  // is_disk_full. Those count too while a move can wait for that node's refill.
   bool affects_all_groups = false;
   std::vector<GroupId> changed_groups;  // May repeat a group.
 };

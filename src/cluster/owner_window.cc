@@ -27,6 +27,12 @@ constexpr Duration kPacingHoldTime = 5s;
 // Two aborts of the pacing within this time make the owner slow for this time, as does one
 // after kOpenLoopWaitTimeout.
 constexpr Duration kSlowHoldTime = 60s;
+// Omissions with shorter gaps form a series.
+constexpr Duration kMaxOmissionGap = 3s;
+// A series is reported after this time if the owner was responsive during it.
+constexpr Duration kMinIntermittentOmissionDuration = 2s;
+// Otherwise it is an outage, and a failed owner is marked down before this time.
+constexpr Duration kMinContinuousOmissionDuration = 3s;
 
 }  // namespace
 
@@ -65,6 +71,12 @@ void OwnerWindow::record_quorum(WriteCharge charge, Duration latency, TimePoint 
   unmatched_quorum_cost_ += charge.cost;
   if (is_full(charge.lane)) mark_behind(now);
   finish_due_sample(now, latencies);
+}
+
+void OwnerWindow::record_omission(TimePoint now) {
+  if (now >= last_omission_time_ + kMaxOmissionGap) first_omission_time_ = now;
+  last_omission_time_ = now;
+  has_progress_between_omissions_ = progress_time_ > first_omission_time_;
 }
 
 // Clients that wait for their responses see the latency grow by the factor by which the owner is
@@ -110,6 +122,13 @@ Duration OwnerWindow::get_stall_duration(TimePoint now) const { return now - pro
 bool OwnerWindow::is_persistently_slow(TimePoint now) const {
   return state_ == State::kSlow && now >= state_time_ + 2 * kMinSampleDuration &&
          now < behind_time_ + kPacingHoldTime;
+}
+
+bool OwnerWindow::is_persistently_omitted(TimePoint now) const {
+  const Duration min_duration = has_progress_between_omissions_ ? kMinIntermittentOmissionDuration
+                                                                : kMinContinuousOmissionDuration;
+  return now < last_omission_time_ + kMaxOmissionGap &&
+         last_omission_time_ >= first_omission_time_ + min_duration;
 }
 
 void OwnerWindow::mark_behind(TimePoint now) {

@@ -47,6 +47,8 @@ class OwnerWindow {
   // A round in which this owner has a slot has reached its quorum, with or without the owner.
   void record_quorum(WriteCharge charge, Duration latency, TimePoint now,
                      const WriteLatencies& latencies);
+  // Such a round has sent no request to this owner.
+  void record_omission(TimePoint now);
   // A writer has waited for this owner for `duration`, and still does.
   void record_wait(Duration duration, TimePoint now, const WriteLatencies& latencies);
   // Writes of `waiting_cost` in total wait for this owner, the oldest since `duration`.
@@ -67,6 +69,8 @@ class OwnerWindow {
   Duration get_stall_duration(TimePoint now) const;
   // Whether it has been slow for several samples, up to a recent one.
   bool is_persistently_slow(TimePoint now) const;
+  // Whether rounds have left it out for some time, up to a recent one.
+  bool is_persistently_omitted(TimePoint now) const;
 
  private:
   struct Sample {
@@ -114,6 +118,10 @@ class OwnerWindow {
   double max_unpaced_cost_ = 0;  // An upper bound of the writes that were in progress at once.
   TimePoint last_abort_time_ = TimePoint::min();
   TimePoint slow_until_ = TimePoint::min();
+  // Of the last series of omissions.
+  TimePoint first_omission_time_;
+  TimePoint last_omission_time_ = TimePoint::min();
+  bool has_progress_between_omissions_ = false;
 };
 
 }  // namespace dodeca

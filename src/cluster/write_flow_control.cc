@@ -61,11 +61,19 @@ void WriteFlowControl::record_quorum(const GroupRoute& route, WriteCharge charge
   }
 }
 
+void WriteFlowControl::record_omissions(const GroupRoute& route, SlotSet slots) {
+  for (int slot = 0; !slots.empty() && slot < kSlotCount; ++slot) {
+    if (slots.contains(slot) && route.holders[slot].is_up)
+      get_window(route.holders[slot].node).record_omission(runtime_.get_time());
+  }
+}
+
 std::vector<NodeId> WriteFlowControl::list_slow_nodes() const {
   std::vector<NodeId> nodes;
   const TimePoint now = runtime_.get_time();
   for (std::size_t index = 0; index < windows_.size(); ++index) {
-    if (windows_[index].is_persistently_slow(now)) nodes.push_back(NodeId(index));
+    if (windows_[index].is_persistently_slow(now) || windows_[index].is_persistently_omitted(now))
+      nodes.push_back(NodeId(index));
   }
   return nodes;
 }

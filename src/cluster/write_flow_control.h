@@ -55,6 +55,8 @@ class WriteFlowControl {
   }
   // Reports a round that began at `start_time` and has its quorum.
   void record_quorum(const GroupRoute& route, WriteCharge charge, TimePoint start_time);
+  // Reports the slots to which such a round has sent no request.
+  void record_omissions(const GroupRoute& route, SlotSet slots);
 
   // Returns `minimum`, or more while the rounds of this thread are slow.
   Duration scale_timeout(Duration minimum) const { return std::max(minimum, 4 * latencies_.round); }

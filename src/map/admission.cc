@@ -241,9 +241,22 @@ bool has_role(const PlacementGroup& group, NodeId node) {
          std::ranges::count(group.slots, node, &SlotAssignment::destination) > 0;
 }
 
-bool is_move_runnable(const ClusterMap& map, const SlotAssignment& slot) {
-  return slot.destination != kNoNode && is_usable(map.get_node(slot.owner)) &&
-         can_receive_slot(map.get_node(slot.destination));
+bool is_node_refilling(const ClusterMap& map, NodeId node) {
+  const auto entry = map.header.archived_records.find(node);
+  return entry != map.header.archived_records.end() && entry->second.is_refilling;
+}
+
+bool is_move_runnable(const ClusterMap& map, ShardId shard) {
+  const SlotAssignment& slot = map.get_slot(shard);
+  const NodeInfo& owner = map.get_node(slot.owner);
+  if (slot.destination == kNoNode || !is_usable(owner) ||
+      !can_receive_slot(map.get_node(slot.destination))) {
+    return false;
+  }
+  // What the source lacks is decoded after the switch, without a budget. The refill of a full disk
+  // may need that switch to end.
+  return !is_node_refilling(map, slot.owner) || owner.is_disk_full ||
+         get_synced_slots(map, shard.group).contains(shard.slot);
 }
 
 bool can_switch_to_destination(const ClusterMap& map, ShardId shard) {
@@ -253,8 +266,7 @@ bool can_switch_to_destination(const ClusterMap& map, ShardId shard) {
   const SlotSet full_slots = get_slots_on_full_disks(map, shard.group);
   if (map.header.feature_version >= kFeatureVersion3 && (full_slots - slots).contains(shard.slot))
     slots = slots | full_slots;
-  return map.header.rebalance_state == RebalanceState::kRunning &&
-         is_move_runnable(map, map.get_slot(shard)) &&
+  return map.header.rebalance_state == RebalanceState::kRunning && is_move_runnable(map, shard) &&
          get_barrier_slots(map, shard.group).empty() &&
          std::ranges::count(map.get_group(shard.group).slots, kNoNode,
                             &SlotAssignment::previous_holder) == kSlotCount &&

@@ -80,11 +80,14 @@ bool has_caught_up(const NodeInfo& node);
 bool is_holder(const PlacementGroup& group, NodeId node);
 // Returns whether `node` is a holder or a destination in `group`.
 bool has_role(const PlacementGroup& group, NodeId node);
-// Returns whether `slot` has a destination, and both it and the owner are up and have no lease.
-bool is_move_runnable(const ClusterMap& map, const SlotAssignment& slot);
+// Returns whether `node` has yet to fill a new disk. Always false before kFeatureVersion3.
+bool is_node_refilling(const ClusterMap& map, NodeId node);
 
 // The following functions require that `shard` exists.
 
+// Returns whether `shard` has a destination, both it and the owner are up and have no lease, and
+// the owner's disk is not waiting for the refill of that shard.
+bool is_move_runnable(const ClusterMap& map, ShardId shard);
 // Returns whether the destination of `shard` may become its owner now.
 bool can_switch_to_destination(const ClusterMap& map, ShardId shard);
 // Returns the former owner that may replace the owner of `shard` now, if that one is down.

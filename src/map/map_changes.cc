@@ -76,6 +76,14 @@ void set_barrier(ClusterMap& map, std::optional<Barrier> barrier) {
   fence_barrier_groups(map);
 }
 
+void repeat_barrier(ClusterMap& map, Barrier barrier) {
+  for (const GroupId group : get_group_ids(map)) {
+    if (get_barrier_slots(map, group) != barrier.slots_by_group.at(to_integer(group)))
+      map.get_group(group).min_changed_epoch = map.epoch;
+  }
+  map.barrier = std::move(barrier);
+}
+
 void advance_witness_epoch(ClusterMap& map) {
   if (map.header.feature_version < kFeatureVersion2) return;
   map.header.witness_epoch = map.header.fence_epoch = map.epoch;

@@ -21,6 +21,9 @@ void set_lease(ClusterMap& map, NodeId node, std::optional<Lease> lease);
 // Sets, replaces or removes the barrier. Call it after set_lease, so that the delta holds only the
 // groups that no fence_epoch covers.
 void set_barrier(ClusterMap& map, std::optional<Barrier> barrier);
+// Replaces the barrier of the same pending leases, and fences only the groups whose barrier owners
+// change. The other groups keep their progress.
+void repeat_barrier(ClusterMap& map, Barrier barrier);
 
 // Makes every cached version dirty, and fences the stages that were sent under earlier maps. Has no
 // effect below kFeatureVersion2.

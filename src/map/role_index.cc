@@ -23,7 +23,7 @@ RoleIndex build_role_index(const ClusterMap& map) {
       index.switching_shards.push_back(shard);
     }
     if (is_slot_moving(slot)) index.moving_shards.push_back(shard);
-    if (slot.destination != kNoNode && is_move_runnable(map, slot)) {
+    if (slot.destination != kNoNode && is_move_runnable(map, shard)) {
       ++index.roles_by_node[to_integer(slot.destination)].runnable_move_count;
     }
   }

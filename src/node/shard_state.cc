@@ -90,9 +90,10 @@ void ShardState::record_hash_change(const HashChange& change, TimePoint now) {
     unfenced_hash_delta_ += change.new_hash - change.old_hash;
 }
 
-void ShardState::finish_barrier(Epoch barrier_epoch) {
+void ShardState::finish_barrier(Epoch barrier_epoch, Epoch changed_epoch) {
   DODECA_CHECK(is_synced() && barrier_epoch > barrier_epoch_);
   barrier_epoch_ = barrier_epoch;
+  barrier_changed_epoch_ = changed_epoch;
 }
 
 void ShardState::set_barrier_digests(DigestClasses digests, Epoch changed_epoch) {

@@ -87,8 +87,12 @@ class ShardState {
     return root_hash - unfenced_hash_delta_;
   }
 
-  bool has_finished_barrier(Epoch barrier_epoch) const { return barrier_epoch_ == barrier_epoch; }
-  void finish_barrier(Epoch barrier_epoch);
+  // A repetition that has not fenced the group has the same barrier owners, and needs no new pass.
+  bool has_finished_barrier(Epoch barrier_epoch) const {
+    return barrier_epoch_ == barrier_epoch || barrier_changed_epoch_ == changed_epoch_;
+  }
+  // Both epochs are those at the start of the pass.
+  void finish_barrier(Epoch barrier_epoch, Epoch changed_epoch);
   // `digests` are what the barrier owners have sent under `changed_epoch`.
   void set_barrier_digests(DigestClasses digests, Epoch changed_epoch);
   // Returns the barrier owners that have sent a hash which this shard has or recently had.
@@ -123,6 +127,7 @@ class ShardState {
   Epoch catch_up_epoch_ = 0;
   std::uint64_t unfenced_hash_delta_ = 0;
   Epoch barrier_epoch_ = 0;
+  std::optional<Epoch> barrier_changed_epoch_;
   DigestClasses barrier_digests_;
   Epoch barrier_digest_epoch_ = 0;
 

@@ -139,3 +139,16 @@ def test_repeated_roll_begins_with_the_machine_that_it_has_leased(
     # Another command discards the progress.
     report = cluster.query_json(*arguments, "--monitor-exec=true", "--timeout=40s")
     assert len(report["finished_monitors"]) == 3 and not cluster.list_leased_nodes()
+
+
+def test_monitor_step_warns_if_it_leaves_no_spare_piece(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(*CLUSTER_FLAGS)
+    move_node(cluster, "r01n01", "mon1")
+    cluster.wait_until_healthy()
+    arguments = (*ROLL, "--host=mon1", "--node=r07n01", "--no-restart", "--settle-time=1s")
+    command = f"--exec=[ {{node}} = r01n01 ] || ({make_local_command(cluster, 'stop')}; false)"
+    assert cluster.run_command(*arguments, command, check=False).returncode == EXIT_FAILURE
+    assert cluster.list_leased_nodes() == {"r07n01"}
+    result = cluster.run_command(*arguments, "--monitor-exec=true", "--timeout=40s")
+    assert "Monitor mon1: leased its machine; a failed node has taken" in result.stderr
+    cluster.control_processes("start", "r07n01")

@@ -7,14 +7,12 @@ import time
 import pytest
 
 from harness.cluster import REPOSITORY_ROOT
-from support.known_bugs import check_known_bug, expect_known_bug
 from support.observed_cluster import EXIT_REFUSED, ClusterFactory, list_health_codes
 
 WARM_UP_DURATION_S = 12
 
 
 @pytest.mark.skipif("PYTEST_XDIST_WORKER" in os.environ, reason="it needs an idle machine")
-@expect_known_bug("M13", is_deterministic=False)
 def test_lease_is_granted_while_two_nodes_share_a_cpu(start_cluster: ClusterFactory) -> None:
     cluster = start_cluster("--node-capacity=4GiB", uses_cache=True)
     cpu = str(min(os.sched_getaffinity(0)))
@@ -42,4 +40,4 @@ def test_lease_is_granted_while_two_nodes_share_a_cpu(start_cluster: ClusterFact
             load.kill()
     cluster.control_processes("kill")
     assert result.returncode in (0, EXIT_REFUSED), result
-    check_known_bug(result.returncode == 0 or "NODE_SLOW" in health_codes, result.stdout)
+    assert result.returncode == 0 or "NODE_SLOW" in health_codes, result.stdout

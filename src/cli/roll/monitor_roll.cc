@@ -261,6 +261,8 @@ Status roll_monitors(RollContext& context) {
       DODECA_RETURN_IF_ERROR(wait_after_obstacle(context.operation, **monitor, *obstacle));
       continue;
     }
+    if (const std::string_view note = format_slack_note(options, *piece_count); !note.empty())
+      context.operation.print_line("{}: leased its machine{}", context.step_label, note);
     DODECA_RETURN_IF_ERROR(run_monitor_command(context, **monitor, nodes));
     if (context.failures.empty()) DODECA_RETURN_IF_ERROR(reservation.release_monitor());
     context.operation.begin_wait();

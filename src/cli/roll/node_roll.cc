@@ -19,10 +19,7 @@ void print_wave_start(const RollContext& context, const ClusterMap& map, const N
   context.operation.print_line(
       "{}: {} {} ({}){}", context.step_label, is_executed ? "continuing with" : "leased",
       format_wave(make_wave_selector(map, context.options, wave)),
-      format_count(wave.size(), "node"),
-      min_piece_count < context.options.min_piece_count
-          ? "; a failed node has taken the spare piece, so writes have no slack"
-          : "");
+      format_count(wave.size(), "node"), format_slack_note(context.options, min_piece_count));
 }
 
 void print_wave_end(const RollContext& context, const std::vector<WaveRecord>& records,

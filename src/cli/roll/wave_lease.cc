@@ -286,6 +286,12 @@ std::optional<int> select_min_piece_count(const ClusterMap& map, const RollOptio
   return std::nullopt;
 }
 
+std::string_view format_slack_note(const RollOptions& options, int min_piece_count) {
+  return min_piece_count < options.min_piece_count
+             ? "; a failed node has taken the spare piece, so writes have no slack"
+             : "";
+}
+
 Result<bool> acquire_wave_lease(RollContext& context, const NodeSet& wave, int min_piece_count) {
   const MapPointer map = context.operation.get_client().get_connection().get_map();
   const bool has_old_lease = std::ranges::any_of(

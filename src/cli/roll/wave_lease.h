@@ -25,6 +25,10 @@ Status check_machines(const ClusterMap& map, const RollOptions& options, const N
 std::optional<int> select_min_piece_count(const ClusterMap& map, const RollOptions& options,
                                           const RollState& state, const NodeSet& wave);
 
+// Returns the end of the progress line of a lease that leaves `min_piece_count`, which may be
+// empty.
+std::string_view format_slack_note(const RollOptions& options, int min_piece_count);
+
 // Waits in the monitors' queue until every node of `wave` on a machine with a remaining command has
 // a granted lease of this roll, and sets the context's lease_time. Returns false if the wave has to
 // be planned again, because its nodes, its blockers or the placement have changed. Unless it

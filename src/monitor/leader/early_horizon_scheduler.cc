@@ -52,8 +52,9 @@ bool EarlyHorizonScheduler::is_out_of_space(NodeId node) const {
 bool EarlyHorizonScheduler::needs_early_horizon(GroupId group) const {
   const ClusterMap& map = context_.map;
   int full_owner_count = 0;
-  for (const SlotAssignment& slot : map.get_group(group).slots) {
-    if (map.header.rebalance_state == RebalanceState::kRunning && is_move_runnable(map, slot) &&
+  for (ShardId shard{group, 0}; shard.slot < kSlotCount; ++shard.slot) {
+    const SlotAssignment& slot = map.get_slot(shard);
+    if (map.header.rebalance_state == RebalanceState::kRunning && is_move_runnable(map, shard) &&
         !map.get_node(slot.destination).is_disk_full) {
       return false;
     }

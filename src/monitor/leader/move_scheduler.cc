@@ -259,7 +259,7 @@ RebalanceStatus MoveScheduler::get_status() const {
     if (slot.destination == kNoNode) continue;
     const HeartbeatRequest* heartbeat = detector_.find_heartbeat(slot.destination);
     const bool is_stalled = heartbeat != nullptr && heartbeat->stalled_copies.contains(shard.group);
-    status.waiting_move_count += is_stalled || !is_move_runnable(map, slot);
+    status.waiting_move_count += is_stalled || !is_move_runnable(map, shard);
     racks.insert(map.get_node(slot.destination).rack);
   }
   status.destination_racks.assign(racks.begin(), racks.end());

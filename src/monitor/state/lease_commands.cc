@@ -46,8 +46,13 @@ void begin_barrier(CommandContext context, MaintenanceDecision decision) {
     return;
   }
   ClusterMap& map = context.map;
+  Barrier barrier{map.epoch, std::move(decision.slots_by_group)};
+  if (map.barrier && map.header.feature_version >= kFeatureVersion3) {
+    repeat_barrier(map, std::move(barrier));
+    return;
+  }
   for (const NodeId node : get_pending_nodes(map)) map.get_node(node).fence_epoch = map.epoch;
-  set_barrier(map, Barrier{map.epoch, std::move(decision.slots_by_group)});
+  set_barrier(map, std::move(barrier));
 }
 
 }  // namespace

@@ -6,6 +6,18 @@
 #include "monitor/status/node_status.h"
 
 namespace dodeca {
+namespace {
+
+// A smaller backlog is normal under load.
+constexpr std::uint64_t kMinReportedBacklogPieces = 100;
+
+// A backlog that is spread over many groups makes none of them overdue.
+bool has_backlog_in_available_slots(const HeartbeatRequest& heartbeat, const NodeRoles& roles) {
+  return heartbeat.backlog_pieces >= kMinReportedBacklogPieces &&
+         heartbeat.incomplete_groups.empty() && roles.switching_slot_count == 0;
+}
+
+}  // namespace
 
 void check_node_reports(const LeaderContext& context, const FailureDetector& detector,
                         HealthChecks& checks) {
@@ -27,7 +39,9 @@ void check_node_reports(const LeaderContext& context, const FailureDetector& det
     if (heartbeat->is_disk_stalled) stalled_disks.insert(id);
     if (detector.is_isolated(id)) isolated_nodes.insert(id);
     if (!node.is_up) continue;
-    if (detector.is_slow(id) && !node.lease) slow_nodes.insert(id);
+    const bool is_slow = detector.is_slow(id) || has_backlog_in_available_slots(
+                                                     *heartbeat, context.role_index.get_roles(id));
+    if (is_slow && !node.lease) slow_nodes.insert(id);
     if (heartbeat->is_disk_full) full_disks.insert(id);
   }
 
@@ -101,7 +115,7 @@ void check_stalled_moves(const LeaderContext& context, const FailureDetector& de
   std::set<std::string> causes;
   for (const ShardId shard : context.role_index.moving_shards) {
     const SlotAssignment& slot = map.get_slot(shard);
-    if (!is_move_runnable(map, slot)) continue;
+    if (!is_move_runnable(map, shard)) continue;
     const HeartbeatRequest* heartbeat = detector.find_heartbeat(slot.destination);
     if (heartbeat == nullptr || !heartbeat->stalled_copies.contains(shard.group)) continue;
     causes.insert(map.get_node(slot.destination).name +

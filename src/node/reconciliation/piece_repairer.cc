@@ -19,6 +19,9 @@ constexpr std::uint64_t kMaxBatchBytes = kRowsPerRange * kMaxBlockSize;
 constexpr std::size_t kMaxBufferedBytes = 16 << 20;
 // What a range counts toward kMaxBufferedBytes besides its blocks.
 constexpr std::uint64_t kRangeOverheadBytes = 12 << 10;
+// A node that lacks CPU time completes few round trips within barrier_timeout, so each must carry
+// about 1,000 small pieces instead of 160.
+constexpr std::uint64_t kBarrierRangeOverheadBytes = kRangeOverheadBytes / 8;
 
 std::vector<BlockRange> split_into_ranges(const BlobReference& blob,
                                           const std::vector<RowIndex>& rows, bool is_staged) {
@@ -56,8 +59,7 @@ Task<Status> read_back_writes(Store& store, ShardId shard, std::vector<WriteId> 
 }  // namespace
 
 bool is_copy_runnable(const ClusterMap& map, ShardId shard) {
-  return map.header.rebalance_state == RebalanceState::kRunning &&
-         is_move_runnable(map, map.get_slot(shard));
+  return map.header.rebalance_state == RebalanceState::kRunning && is_move_runnable(map, shard);
 }
 
 PieceRepairer::PieceRepairer(ClusterConnection& connection, Store& store, ShardTable& table)
@@ -187,6 +189,11 @@ Result<PieceRepairer::Cause> PieceRepairer::find_cause(ShardId shard) {
   return Cause::kRebuild;
 }
 
+bool PieceRepairer::is_awaited_by_barrier(ShardId shard, Cause cause) const {
+  return cause == Cause::kCatchUp &&
+         get_barrier_slots(*connection_.get_map(), shard.group).contains(shard.slot);
+}
+
 RateLimiter* PieceRepairer::find_limiter(Cause cause) {
   if (cause == Cause::kMoveCopy) return &move_limiter_;
   return cause == Cause::kRebuild ? &rebuild_limiter_ : nullptr;
@@ -203,7 +210,10 @@ Task<Status> PieceRepairer::repair_page(ShardState& shard, const std::vector<Wri
                                         Scan& scan) {
   const Result<Cause> cause = find_cause(shard.id);
   DODECA_CO_RETURN_IF_ERROR(cause);
-  const Semaphore::Permit permit = co_await concurrent_pages_.at(to_integer(*cause)).acquire();
+  Semaphore& concurrent_pages = is_awaited_by_barrier(shard.id, *cause)
+                                    ? concurrent_barrier_pages_
+                                    : concurrent_pages_.at(to_integer(*cause));
+  const Semaphore::Permit permit = co_await concurrent_pages.acquire();
   RepairRun run{.shard = shard.id, .max_batch_bytes = kMaxBatchBytes};
   // These hold no slot: while their blobs are needed, a version or a part links them too.
   std::set<WriteId> staged_link_ids;
@@ -324,14 +334,13 @@ Task<> PieceRepairer::start_batch(RepairRun& run) {
       co_await limiter->acquire_bytes(batch.byte_count);
     // The slot is unavailable until the remainder has arrived, so it is charged without waiting.
     if (*cause == Cause::kMoveRemainder) move_limiter_.charge_bytes(batch.byte_count);
-    const std::uint64_t cost = batch.byte_count + batch.writes.size() * kRangeOverheadBytes;
+    const bool is_barrier_owner = is_awaited_by_barrier(run.shard, *cause);
+    const std::uint64_t cost =
+        batch.byte_count +
+        batch.writes.size() * (is_barrier_owner ? kBarrierRangeOverheadBytes : kRangeOverheadBytes);
     permit = co_await (*cause == Cause::kMoveCopy ? buffered_copy_bytes_.acquire(cost)
                                                   : buffered_bytes_.acquire(cost * kDataSlotCount));
     batch.blocks.work_class = *cause == Cause::kMoveCopy ? WorkClass::kMove : WorkClass::kRepair;
-    // A lease waits for the repairs of a barrier owner.
-    const bool is_barrier_owner =
-        *cause == Cause::kCatchUp &&
-        get_barrier_slots(*connection_.get_map(), run.shard.group).contains(run.shard.slot);
     co_await connection_.get_runtime().get_scheduler().wait_for_turn(
         is_barrier_owner ? WorkClass::kUrgent : batch.blocks.work_class,
         WorkScheduler::compute_cost(batch.writes.size(), batch.byte_count));

@@ -8,8 +8,8 @@
 
 namespace dodeca {
 
-// Returns whether the background copy of `shard` may run: the rebalance is not paused, and the
-// source and the destination are up and have no lease. A move never turns into a rebuild.
+// Returns whether the background copy of `shard` may run: the rebalance is not paused, and
+// is_move_runnable holds. A move never turns into a rebuild.
 bool is_copy_runnable(const ClusterMap& map, ShardId shard);
 
 // Fetches the missing pieces of stored writes, within the bandwidth budgets, and counts the bytes.
@@ -72,6 +72,7 @@ class PieceRepairer {
   };
 
   Result<Cause> find_cause(ShardId shard);
+  bool is_awaited_by_barrier(ShardId shard, Cause cause) const;
   RateLimiter* find_limiter(Cause cause);
   // Returns whether the disk is or was nearly full. The pieces of refused writes would then take
   // the space that deletions free.
@@ -95,6 +96,7 @@ class PieceRepairer {
   RateLimiter rebuild_limiter_;
   // Each cause has its own limit, so that a throttled one cannot block the others.
   std::array<Semaphore, 4> concurrent_pages_;
+  Semaphore concurrent_barrier_pages_{128};
   Semaphore buffered_bytes_;
   Semaphore buffered_copy_bytes_;  // A copy can wait long for its source, and must delay no repair.
   TrafficCounters traffic_;

@@ -196,6 +196,7 @@ Task<Status> Reconciler::run_barrier_pass(ShardState& shard) {
   }
   if (!is_barrier_due(shard, *connection_.get_map())) co_return {};
   const Epoch epoch = connection_.get_map()->barrier->epoch;
+  const Epoch changed_epoch = shard.get_changed_epoch();
   DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_for_barrier(
       shard, get_other_barrier_owners(shard), find_equal_barrier_owners(shard),
       {.priority = WritePriority::kRequired,
@@ -211,7 +212,7 @@ Task<Status> Reconciler::run_barrier_pass(ShardState& shard) {
   if (shard.skipped_writes.has_provisional_proofs()) {
     co_return make_error(ErrorCode::kUnavailable, "a piece needs a holder that is out");
   }
-  shard.finish_barrier(epoch);
+  shard.finish_barrier(epoch, changed_epoch);
   co_return {};
 }
 

@@ -385,6 +385,7 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
   is_fenced_ = has_error_code(status, ErrorCode::kStaleEpoch);
   // The time of a repair is not that of the owners' queues.
   if (status && !has_requested_repair) flow.record_quorum(route, charge, start_time);
+  if (status) flow.record_omissions(route, route.counted_slots - asked_slots);
   // The fenced owners have discarded their blocks.
   if (!status && !record.version) last_batch_receivers_.fill(kNoNode);
   if (!has_error_code(status, ErrorCode::kNoSpace) || !record.is_staged_deletion || is_key_stored_)

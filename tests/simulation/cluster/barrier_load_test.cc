@@ -2,7 +2,6 @@
 
 #include "simulation/cluster/scripted_cluster.h"
 #include "simulation/cluster/write_load.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -57,14 +56,54 @@ TEST_F(SharedCpuTest, LeaseIsGrantedAfterBothNodesHaveMissedWrites) {
   expect_granted_lease();
 }
 
-// The nodes go on missing writes, and their repairs do not end within barrier_timeout.
-TEST_F(SharedCpuTest, LeaseIsGrantedOrTheHealthWarnsWithLongTimeSlices) {
+// The nodes go on missing writes during the barrier.
+TEST_F(SharedCpuTest, LeaseIsGrantedWithLongTimeSlices) {
   miss_writes();
   time_slice_ = 1500ms;
-  const bool has_warning = !cluster_.get_status().health_checks.empty();
-  const RequestMaintenanceRequest request{{.racks = {"r10"}}, 10min};
-  const MaintenanceResponse response = cluster_.call_leader(request).value();
-  EXPECT_KNOWN_BUG("M13", has_warning || !response.refusal);
+  expect_granted_lease();
+}
+
+TEST(PausedNodeTest, HealthNamesANodeThatMissesWritesRepeatedly) {
+  ScriptedCluster cluster({});
+  Machine& node = *cluster.get_nodes()[6];
+  WriteLoad load(cluster, 800);
+  load.start_open_loop(20ms);
+  const auto is_reported = [&] { return !cluster.get_health_check("NODE_SLOW").code.empty(); };
+  const auto pause_node = [&](Duration duration) {
+    cluster.set_paused(node, true);
+    cluster.simulator.run_for(duration);
+    cluster.set_paused(node, false);
+    cluster.simulator.run_for(1s);
+  };
+  pause_node(6s);
+  for (int count = 0; count < 10; ++count) {
+    cluster.simulator.run_for(1s);
+    EXPECT_FALSE(is_reported());
+  }
+
+  for (int count = 0; count < 2; ++count) pause_node(1500ms);
+  EXPECT_THAT(cluster.get_health_check("NODE_SLOW").message, testing::EndsWith(": " + node.name));
+  cluster.simulator.run_for(10s);
+  EXPECT_FALSE(is_reported());
+  EXPECT_TRUE(load.stop_load());
+}
+
+TEST(PausedNodeTest, HealthNamesANodeWithABacklogBeforeAnyGroupIsOverdue) {
+  ScriptedCluster cluster({.group_count = 64});
+  Machine& node = *cluster.get_nodes()[6];
+  node.disk->get_options().device = {2ms, 1'000'000};
+  WriteLoad load(cluster, 64 << 10);
+  const auto partition = cluster.add_partition({{&node}, cluster.get_gateways()});
+  load.start_open_loop(3ms);
+  cluster.simulator.run_for(1s);
+  ASSERT_TRUE(load.stop_load());
+  cluster.reset_connections(node);
+  cluster.remove_partition(partition);
+  const auto has_warning = [&] { return !cluster.get_status().health_checks.empty(); };
+  ASSERT_TRUE(cluster.wait_until(has_warning, 10s));
+  EXPECT_THAT(cluster.get_health_check("NODE_SLOW").message, testing::EndsWith(": " + node.name));
+  EXPECT_GT(load.count_missing_pieces(), 0);
+  EXPECT_TRUE(cluster.wait_until(std::not_fn(has_warning), 20s));
 }
 
 }  // namespace

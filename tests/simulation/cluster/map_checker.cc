@@ -69,7 +69,10 @@ void MapChecker::observe_map(const ClusterMap& previous, const ClusterMap& next)
     observe_node(NodeId(index), previous, next);
   }
   for (const ShardId shard : list_map_shards(previous)) check_slot(shard, previous, next);
-  for (const GroupId group : get_group_ids(previous)) check_early_horizon(group, previous, next);
+  for (const GroupId group : get_group_ids(previous)) {
+    check_fence(group, previous, next);
+    check_early_horizon(group, previous, next);
+  }
   if (previous.barrier && !next.barrier) check_grant(next);
   if (next.barrier && next.barrier->epoch == next.epoch) {
     report_.count_event(previous.barrier ? "map: barrier retried" : "map: barrier begun");
@@ -128,6 +131,16 @@ void MapChecker::observe_failures(NodeId id, const ClusterMap& previous, const C
   }
   if (after.lease || before.disk_id != after.disk_id) failures = {};
   if (has_changed && after.is_up) times.up_time = now;
+}
+
+void MapChecker::check_fence(GroupId id, const ClusterMap& previous, const ClusterMap& next) {
+  if (get_changed_epoch(next, id) > get_changed_epoch(previous, id)) return;
+  if (get_barrier_slots(previous, id) != get_barrier_slots(next, id)) {
+    report_.add_violation("epoch={} changes the barrier owners of group={} without a fence",
+                          next.epoch, to_integer(id));
+  } else if (!get_barrier_slots(next, id).empty() && next.barrier->epoch == next.epoch) {
+    report_.count_event("map: retried barrier keeps a group");
+  }
 }
 
 void MapChecker::check_early_horizon(GroupId id, const ClusterMap& previous,

@@ -34,6 +34,7 @@ class MapChecker {
   void observe_map(const ClusterMap& previous, const ClusterMap& next);
   void observe_node(NodeId id, const ClusterMap& previous, const ClusterMap& next);
   void observe_failures(NodeId id, const ClusterMap& previous, const ClusterMap& next);
+  void check_fence(GroupId id, const ClusterMap& previous, const ClusterMap& next);
   void check_early_horizon(GroupId id, const ClusterMap& previous, const ClusterMap& next);
   void check_grant(const ClusterMap& next);
   void check_slot(ShardId shard, const ClusterMap& previous, const ClusterMap& next);

@@ -75,8 +75,7 @@ void NodeFleet::adopt_map() {
 }
 
 bool NodeFleet::is_copy_runnable(ShardId shard) {
-  return get_transfer(shard).copied_bytes < bytes_per_slot_ &&
-         is_move_runnable(map_, map_.get_slot(shard));
+  return get_transfer(shard).copied_bytes < bytes_per_slot_ && is_move_runnable(map_, shard);
 }
 
 void NodeFleet::transfer_bytes(Duration duration) {

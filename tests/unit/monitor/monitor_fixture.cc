@@ -101,7 +101,7 @@ HeartbeatRequest MonitorTest::make_heartbeat(ScriptedNode& node) const {
       if (slot.previous_holder != kNoNode && node.verifies_slots) {
         heartbeat.verified_shards.push_back({shard, slot.ownership_epoch});
       }
-    } else if (slot.destination == node.id && is_move_runnable(map, slot)) {
+    } else if (slot.destination == node.id && is_move_runnable(map, shard)) {
       if (node.completes_copies) heartbeat.copied_shards.push_back({shard, slot.ownership_epoch});
       heartbeat.runnable_copy_count += !node.completes_copies;
     }

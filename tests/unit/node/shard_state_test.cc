@@ -34,7 +34,7 @@ std::vector<Event> list_events() {
        {{kSyncing, kSyncing}, {kRepairing, kSyncing}, {kCopying, kCopying}}},
       {"finish_copy", [](ShardState& state) { state.finish_copy(); }, {{kCopying, kCopied}}},
       {"finish_barrier",
-       [](ShardState& state) { state.finish_barrier(kStartEpoch); },
+       [](ShardState& state) { state.finish_barrier(kStartEpoch, kStartEpoch); },
        {{kRepairing, kRepairing}, {kComplete, kComplete}}},
       {"a later catch_up_epoch",
        [](ShardState& state) { state.apply_map(kStartEpoch, kStartEpoch + 1); },
@@ -159,6 +159,15 @@ TEST(ShardStateTest, BarrierDigestsCountOnlyUnderTheirChangedEpoch) {
   EXPECT_EQ(state->find_equal_barrier_slots(2), SlotSet::make_single(1));
   state->apply_map(kStartEpoch + 1, kStartEpoch);
   EXPECT_TRUE(state->find_equal_barrier_slots(2).empty());
+}
+
+TEST(ShardStateTest, BarrierPassCountsForARepetitionOnlyUnderItsChangedEpoch) {
+  const std::unique_ptr<ShardState> state = make_state(kComplete);
+  EXPECT_FALSE(state->has_finished_barrier(kStartEpoch));
+  state->finish_barrier(kStartEpoch, kStartEpoch);
+  EXPECT_TRUE(state->has_finished_barrier(kStartEpoch + 1));
+  state->apply_map(kStartEpoch + 1, kStartEpoch);
+  EXPECT_FALSE(state->has_finished_barrier(kStartEpoch + 1));
 }
 
 TEST(ShardStateTest, FencedHashOmitsOnlyTheWritesBegunUnderThePresentFence) {
