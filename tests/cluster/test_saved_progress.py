@@ -62,7 +62,12 @@ def test_swap_copies_a_disk_that_has_returned_under_the_lease_of_an_earlier_run(
         swap.wait_for_progress("r07n01 may be stopped now")
     cluster.control_processes("start", "r07n01")
     cluster.wait_for_status(lambda status: find_node(status, "r07n01")["up"], "the node is back")
-    cluster.run_command(*SWAP, make_swap_flag(cluster), "--restart")
+    with start_command(cluster, *SWAP, make_swap_flag(cluster), "--restart") as swap:
+        swap.wait_for_progress("Copying the slots of r07n01")
+        assert find_node(cluster.get_status(), "r07n01")["leased"]
+        swap.wait_for_progress("maintenance release --force --node r07n01")
+        cluster.run_command("maintenance", "release", "--force", "--node=r07n01")
+        swap.wait_for_report()
     traffic = cluster.get_status()["traffic"]
     assert traffic["rebuilt_bytes"] == 0 and traffic["moved_bytes"] > 0
 

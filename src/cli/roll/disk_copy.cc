@@ -85,9 +85,7 @@ bool has_swap_begun(const NodeProgress& node, const RollState& state) {
 
 }  // namespace
 
-Status copy_slots_from_node(RollContext& context, NodeId id) {
-  LongOperation& operation = context.operation;
-  const RollState& saved_state = context.state;
+Status copy_slots_from_node(LongOperation& operation, NodeId id, const RollState& saved_state) {
   // Neither a stop under another lease nor a new leader's lack of heartbeats shows a failed disk.
   const Result<NodeProgress> node = wait_for_node(operation, id, [&](const NodeProgress& progress) {
     if (has_swap_begun(progress, saved_state)) return "";
@@ -108,9 +106,13 @@ Status copy_slots_from_node(RollContext& context, NodeId id) {
       return {};
     }
     DODECA_RETURN_IF_ERROR(drain);
-    // No slot moves from a node that has a lease.
-    DODECA_RETURN_IF_ERROR(context.release_leases(NodeSet(context.inherited_lease_nodes)));
     operation.print_line("Copying the slots of {} to other nodes; keep it running", name);
+    if (saved_state.owns_lease(node->info)) {
+      operation.print_line(
+          "The copy waits until the lease of the earlier run expires. If nothing that it has begun "
+          "can still stop the machine, run: dodeca maintenance release --force --node {}",
+          name);
+    }
   }
   DODECA_RETURN_IF_ERROR(wait_for_moves(operation, name, "from", count_outgoing_slots));
   const Result<MapPointer> last_map = operation.fetch_map();

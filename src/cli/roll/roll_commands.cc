@@ -354,7 +354,7 @@ Result<Report> execute_roll(LongOperation& operation, const Arguments& arguments
     if (context.state.owns_lease(roll->map->get_node(id))) context.inherited_lease_nodes.insert(id);
   }
   if (drained_node != kNoNode) {
-    DODECA_RETURN_IF_ERROR(copy_slots_from_node(context, drained_node));
+    DODECA_RETURN_IF_ERROR(copy_slots_from_node(operation, drained_node, context.state));
   }
   if (is_disk_swap) {
     const NodeId id = *roll->nodes.begin();
