@@ -148,7 +148,7 @@ def test_monitor_step_warns_if_it_leaves_no_spare_piece(start_cluster: ClusterFa
     arguments = (*ROLL, "--host=mon1", "--node=r07n01", "--no-restart", "--settle-time=1s")
     command = f"--exec=[ {{node}} = r01n01 ] || ({make_local_command(cluster, 'stop')}; false)"
     assert cluster.run_command(*arguments, command, check=False).returncode == EXIT_FAILURE
+    cluster.stopped_names.add("r07n01")
     assert cluster.list_leased_nodes() == {"r07n01"}
     result = cluster.run_command(*arguments, "--monitor-exec=true", "--timeout=40s")
     assert "Monitor mon1: leased its machine; a failed node has taken" in result.stderr
-    cluster.control_processes("start", "r07n01")
