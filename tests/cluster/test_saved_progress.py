@@ -1,5 +1,7 @@
 """Rolls and disk swaps that find the state of an earlier run, or a machine with several nodes."""
 
+import pytest
+
 from support.background_command import (
     make_log_command,
     make_swap_flag,
@@ -32,8 +34,9 @@ def test_restarted_swap_ignores_an_interrupted_one(cluster: ObservedCluster) -> 
     assert identity_path.read_bytes() != identity
 
 
+@pytest.mark.parametrize("is_interrupted", [False, True])
 def test_swap_notices_a_disk_that_is_replaced_while_it_waits_for_its_lease(
-    cluster: ObservedCluster,
+    cluster: ObservedCluster, is_interrupted: bool
 ) -> None:
     cluster.request_lease("r07")
     cluster.control_processes("stop", "r07n01")
@@ -46,8 +49,15 @@ def test_swap_notices_a_disk_that_is_replaced_while_it_waits_for_its_lease(
         cluster.wait_for_status(
             lambda status: find_node(status, "r07n01")["up"], "the new disk has registered"
         )
+        if is_interrupted:
+            swap.process.kill()
+            swap.process.wait()
         cluster.release_lease("r07")
-        swap.wait_for_report()
+        if is_interrupted:
+            cluster.wait_until_healthy()
+            cluster.run_command(*SWAP, *flags)
+        else:
+            swap.wait_for_report()
     assert read_names(log_path) == []
 
 

@@ -358,7 +358,8 @@ Result<Report> execute_roll(LongOperation& operation, const Arguments& arguments
   }
   if (is_disk_swap) {
     const NodeId id = *roll->nodes.begin();
-    context.initial_disk_id = roll->map->get_node(id).disk_id;
+    const NodeInfo& node = roll->map->get_node(id);
+    if (!context.state.old_disk_id || !node.is_up) context.state.old_disk_id = node.disk_id;
     const auto progress_by_node = context.fetch_progress({id});
     DODECA_RETURN_IF_ERROR(progress_by_node);
     context.detect_replaced_disk(progress_by_node->at(id));

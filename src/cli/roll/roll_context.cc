@@ -40,7 +40,8 @@ void RollContext::detect_replaced_disk(const NodeProgress& progress) {
   const auto entry = state.nodes.find(node.name);
   const bool has_new_disk = entry != state.nodes.end() && entry->second.disk_id != node.disk_id;
   // The new disk of an earlier run may have failed too.
-  if (node.disk_id != initial_disk_id || (node.is_up && (has_new_disk || progress.is_refilling))) {
+  if (node.disk_id != state.old_disk_id ||
+      (node.is_up && (has_new_disk || progress.is_refilling))) {
     state.nodes[node.name] = {.phase = NodePhase::kExecuted};
   }
 }

@@ -91,7 +91,6 @@ struct RollContext {
   std::vector<RollFailure> failures;
   std::optional<MaintenanceResponse> refusal;  // Why a lease was not granted within --timeout.
   bool has_announced_interrupt = false;
-  DiskId initial_disk_id{};  // Of the node of a swap, at the start of this run.
 };
 
 // Returns "r03" for whole racks and the node names otherwise.

@@ -29,6 +29,7 @@ void RollState::discard_progress() {
                 [](const auto& entry) { return entry.second.phase == NodePhase::kFinished; });
   for (auto& [name, node] : nodes) node.phase = NodePhase::kStarted;
   finished_monitors.clear();
+  old_disk_id.reset();
 }
 
 std::string compute_digest(const std::vector<std::string>& words) {
@@ -50,6 +51,7 @@ Result<std::optional<RollState>> load_roll_state(const std::filesystem::path& di
       RollState state = json.get<RollState>();
       state.selected_nodes = json.value("selected_nodes", state.selected_nodes);
       state.is_finished = json.value("is_finished", false);
+      if (json.contains("old_disk_id")) state.old_disk_id = json.at("old_disk_id").get<DiskId>();
       return state;
     }
     return make_error(ErrorCode::kFailedPrecondition,
@@ -109,6 +111,7 @@ Status RollStateFile::save_state(const RollState& state) const {
   nlohmann::json json = state;
   json["selected_nodes"] = state.selected_nodes;  // The previous release does not write it.
   json["is_finished"] = state.is_finished;
+  if (state.old_disk_id) json["old_disk_id"] = *state.old_disk_id;
   json["format_version"] = kFormatVersion;
   return replace_text_file(directory_ / kStateFileName, json.dump(2) + '\n', kPrivateFileMode);
 }

@@ -36,6 +36,7 @@ struct RollState {
   bool is_finished = false;
   // Not saved: the nodes that this run has given up on or leaves out, with their machines' leases.
   std::set<std::string> failed_nodes;
+  std::optional<DiskId> old_disk_id;  // The disk that a swap replaces.
 
   bool has_phase(const std::string& node, NodePhase phase) const {
     return nodes.contains(node) && nodes.at(node).phase == phase;
