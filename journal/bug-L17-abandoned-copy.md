@@ -89,4 +89,18 @@ a gap only after an earlier write on the connection, and a first request is also
 **Cost.** The first PUT of a client whose clock is 1 min slow took 368 to 383 ms instead of 259 to 277 ms, and its second one no longer than before (3 runs, loopback). A connection's first
 write now also waits if it follows 2 s of silence. A write that is staged after more than 1 s waits for another 8% of that time, at most 313 ms, plus three acknowledgements.
 
-**Open.** An HTTP proxy may keep its connection open after the client has left, and it forwards no partial status line.
+## A proxy that hides the close
+
+HAProxy 2.6 in HTTP mode keeps its connection after the client has left, unless it has `option abortonclose`, and the probes do not change that. In a model-made test, boto3 repeated a DELETE through
+another gateway, and the first attempt then deleted a later PUT.
+
+**Fix.** A gateway records each write whose `amz-sdk-request` has an attempt above 1 at a majority of the monitors, under a hash of the access key, `amz-sdk-invocation-id`, method and target. A write that has run for 250 ms, as
+every probed one has, asks a majority before it commits, and fails if a higher attempt is recorded. Its client has then given it up, so no waiting client is refused. The records are in memory, and either call goes on after 500 ms without a majority:
+a missing record only restores the former behavior. The witness's announcements would have needed no new method, but their hashes of 32 bits collide, and 65,536 of them last for only seconds under load.
+
+**Tests.** `AttemptRegistryTest`, `AttemptServiceTest`, two more cases of `LostCloseTest`, and `test_repeated_deletion_does_not_undo_a_later_write_if_a_proxy_hides_its_close`.
+
+**Cost.** The method `RecordAttempts` of feature version 3. One round trip to the monitors for a retry, and for each check of such a slow write; a thread has one request in flight, which its writes share.
+
+**Open.** Behind such a proxy, a client may give up, or repeat its write without those headers. The cluster then receives the same bytes at the same times as if a second client had made the later
+write while the first still waited. It could only fail every delayed write, also those whose clients still wait, and `x-amz-date` cannot tell a delay before the gateway from a slow clock.

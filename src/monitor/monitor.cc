@@ -9,6 +9,7 @@
 #include "monitor/monitor_identity.h"
 #include "monitor/outdated_monitors.h"
 #include "monitor/recovery/backup.h"
+#include "monitor/services/attempt_service.h"
 #include "monitor/services/catalog_service.h"
 #include "monitor/services/monitor_group_service.h"
 #include "monitor/services/topology_service.h"
@@ -107,6 +108,9 @@ class MonitorServer {
     server_.register_handler<ForwardToLeaderRequest>(
         scope_,
         [this](ForwardToLeaderRequest request) { return forward_request(std::move(request)); });
+    server_.register_handler<RecordAttemptsRequest>(scope_, [this](RecordAttemptsRequest request) {
+      return attempt_service_.handle_request(std::move(request));
+    });
     server_.register_handler<PollFeedRequest>(scope_, [this](PollFeedRequest request) {
       return witness_service_.handle_request(request);
     });
@@ -218,6 +222,7 @@ class MonitorServer {
   MonitorGroupService monitor_group_service_{context_, leader_.get_lease_queue()};
   CatalogService catalog_service_{context_, verifier_};
   UpgradeService upgrade_service_;
+  AttemptService attempt_service_;
   WitnessService witness_service_{context_, options_.id, options_.announcement_capacity};
   TaskScope scope_;
 };

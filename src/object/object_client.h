@@ -31,8 +31,9 @@ using CancellationCheck = std::function<Task<bool>()>;
 
 inline Task<Status> check_cancellation(const CancellationCheck& is_cancelled) {
   if (!is_cancelled || !co_await is_cancelled()) co_return {};
-  co_return make_error(ErrorCode::kConnectionLost,
-                       "the client closed the connection before the commit");
+  co_return make_error(
+      ErrorCode::kConnectionLost,
+      "the client closed the connection or repeated the request before the commit");
 }
 
 inline Failure make_condition_error() {

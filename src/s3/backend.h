@@ -1,6 +1,7 @@
 #pragma once
 
 #include "object/list/listing.h"
+#include "protocol/attempt_protocol.h"
 
 namespace dodeca::s3 {
 
@@ -23,6 +24,8 @@ class Backend {
                                      CancellationCheck is_cancelled) = 0;
   virtual Task<Result<ListPage>> list_objects(ListQuery query) = 0;
   virtual Task<Status> set_bucket_cors(SetBucketCorsRequest request) = 0;
+  // See AttemptRegistry.
+  virtual Task<bool> record_attempt(RequestAttempt attempt) = 0;
   virtual ObjectClient& get_object_client() = 0;
 };
 

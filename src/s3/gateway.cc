@@ -1,5 +1,6 @@
 #include "s3/gateway.h"
 
+#include "cluster/attempt_registry.h"
 #include "cluster/map_confirmation.h"
 #include "http/http_server.h"
 #include "object/bucket_deletion.h"
@@ -34,6 +35,9 @@ class ClusterBackend final : public s3::Backend {
   bool is_map_confirmed() const override { return confirmation_.is_confirmed(); }
   Task<Status> wait_for_confirmed_map() override {
     return confirmation_.wait_until_confirmed(get_deadline());
+  }
+  Task<bool> record_attempt(RequestAttempt attempt) override {
+    return attempts_.record_attempt(attempt);
   }
   ObjectClient& get_object_client() override { return *client_; }
 
@@ -72,6 +76,7 @@ class ClusterBackend final : public s3::Backend {
 
   ClusterConnection connection_;
   MapConfirmation confirmation_{connection_};
+  AttemptRegistry attempts_{connection_};
   std::unique_ptr<ObjectClient> client_;
   s3::MemoryPool running_listings_{connection_.get_runtime(), kMaxRunningListingCount};
   TaskScope tasks_;

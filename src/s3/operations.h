@@ -44,8 +44,9 @@ struct OperationContext {
   Task<S3Status> confirm_client_waits();
   // Repeats that check inside a write, which may wait long for the cluster.
   CancellationCheck make_cancellation_check() const {
-    return [this] { return exchange.probe_for_hang_up(); };
+    return [this] { return detect_abandonment(); };
   }
+  Task<bool> detect_abandonment() const;
   // Precedes a change of a bucket, so that a wait for the monitors ends with the same check.
   Task<Status> wait_for_leader() const;
   // Replaces `reservation`. The old one is released first, so that waiters cannot deadlock.
@@ -65,8 +66,9 @@ struct OperationContext {
   const KeyScope& key_scope;  // It covers the request.
   BucketId bucket_id{};       // Set if the route requires an existing bucket.
   MemoryBudget::Reservation reservation;
-  FormUpload* form = nullptr;        // Set if `request` stands for a form upload.
-  bool is_request_complete = false;  // Set by confirm_client_waits.
+  FormUpload* form = nullptr;             // Set if `request` stands for a form upload.
+  std::optional<RequestAttempt> attempt;  // Of a write.
+  bool is_request_complete = false;       // Set by confirm_client_waits.
 };
 
 using OperationTask = Task<S3Result<HttpResponse>>;

@@ -8,6 +8,7 @@
 #include "s3/cors.h"
 #include "s3/form_upload.h"
 #include "s3/observed_stream.h"
+#include "s3/request_attempt.h"
 #include "s3/request_metrics.h"
 
 namespace dodeca::s3 {
@@ -111,6 +112,11 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
       request,        exchange, record,         std::move(identity->signatures),
       identity->scope};
   context.form = form;
+  if (!is_read_method(request.http.method)) {
+    context.attempt = parse_request_attempt(request.http, record.access_key_id);
+    if (context.attempt && context.attempt->number > 1)
+      co_await backend_.record_attempt(*context.attempt);
+  }
   const bool has_bucket =
       (*route)->target == TargetKind::kBucket || (*route)->target == TargetKind::kObject;
   // A deletion of the bucket changes the map or is marked in it.

@@ -133,3 +133,24 @@ def test_deletion_whose_close_is_lost_does_not_undo_a_later_write(
         "the gateway's side of the connection is no longer established",
     )
     objects.verify_objects()
+
+
+def test_repeated_deletion_does_not_undo_a_later_write_if_a_proxy_hides_its_close(
+    start_cluster: ClusterFactory, flags: list[str]
+) -> None:
+    cluster = start_cluster("--gateways=2", "--no-gateway-cache", *flags)
+    objects = cluster.create_objects()
+    client, proxy = (HalfClosingClient(cluster.read_description(), index) for index in range(2))
+    path = f"/{objects.bucket}/key"
+    assert proxy.send_request("PUT", path, b"first").status == 200
+    first_headers, second_headers = (
+        {"amz-sdk-invocation-id": "id", "amz-sdk-request": f"attempt={number}"} for number in (1, 2)
+    )
+    with pause_second_gateway(cluster):
+        proxy.start_request("DELETE", path, headers=first_headers)
+        select.select([proxy.transport], [], [], SDK_TIMEOUT_SECONDS)
+        assert client.send_request("DELETE", path, headers=second_headers).status == 204
+        objects.put_object("key", KIB)
+    status = proxy.connection.getresponse().status
+    objects.verify_objects()
+    assert status == 400

@@ -17,6 +17,7 @@
 #include "monitor/state_comparison.h"
 #include "monitor/status/cluster_overview.h"
 #include "protocol/admin_protocol.h"
+#include "protocol/attempt_protocol.h"
 #include "protocol/cluster_event.h"
 #include "protocol/health_protocol.h"
 #include "protocol/limits.h"

@@ -248,11 +248,14 @@ PIN_STRUCT(RemoveMonitorRequest, 2, 2, value.name, value.origin)
 PIN_STRUCT(RenameRackRequest, kNew, 3, value.name, value.new_name, value.origin)
 PIN_STRUCT(RenewMaintenanceRequest, 1, 1, value.renewal_id, value.reserved_monitor,
     value.reservation_duration, value.previous_start_time, value.is_withdrawal)
+PIN_STRUCT(RecordAttemptsRequest, kNew, kNew, value.attempts)
+PIN_STRUCT(RecordAttemptsRequest::Response, kNew, kNew, value.highest_numbers)
 PIN_STRUCT(ReportHealthRequest, kNew, 6, value.process, value.clock_offset, value.certificates,
     value.monitor_free_bytes, value.read_error_count, value.read_error_age)
 PIN_STRUCT(ReportHealthRequest::Response, kNew, 1, value.time)
 PIN_STRUCT(ReportTrafficRequest, 3, 4, value.traffic, value.gateway_name, value.version,
     value.slow_nodes, value.secret_fingerprint)
+PIN_STRUCT(RequestAttempt, kNew, kNew, value.invocation_hash, value.number)
 PIN_STRUCT(RequestLoad, 5, 5, value.request_count, value.server_error_count, value.body_bytes,
     value.median_latency, value.p99_latency)
 PIN_STRUCT(RequestMaintenanceRequest, 8, 8, value.selector, value.duration, value.reason,
@@ -402,7 +405,7 @@ PIN_ENUM(MethodId, 53, 61, kDeliverMessage, kGetMap, kProbe, kGetEpoch, kRegiste
     kGetSummary, kListChildren, kListWrites, kGetWrites, kGetPieces, kExchangeDigests,
     kGetSuccessors, kSurveyNode, kInstallMap, kPing, kRaiseFeatureVersion, kGetFeatureSupport,
     kGetStateHash, kImportKey, kReportHealth, kRenameRack, kPollFeed, kCheckSeal, kForwardToLeader,
-    kListUnlinkedBlobs, kAcceptLoss)
+    kListUnlinkedBlobs, kAcceptLoss, kRecordAttempts)
 PIN_ENUM(NodeAction, 4, 4, kDrain, kRemove, kDeclareLost, kUndrain)
 PIN_ENUM(NodeMembership, 4, 4, kIn, kDraining, kOut, kRemoved)
 PIN_ENUM(NodeState, 6, 6, kMaintenance, kOut, kDown, kCatchingUp, kDraining, kUp)

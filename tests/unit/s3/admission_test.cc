@@ -455,6 +455,33 @@ TEST_P(LostCloseTest, DelayedWriteCommitsOnceItsClientAnswers) {
   }
 }
 
+Request add_attempt_headers(Request request, int number) {
+  request.headers["amz-sdk-invocation-id"] = "id" + request.body;
+  request.headers["amz-sdk-request"] =
+      fmt::format("ttl=20130524T000100Z; attempt={}; max=5", number);
+  return request;
+}
+
+TEST_P(LostCloseTest, DelayedWriteDoesNotCommitAfterItsRepetitionDespiteAnOpenConnection) {
+  for (const Request& request : requests_) {
+    TestConnection& proxy = start_delayed_request(add_attempt_headers(request, 1));
+    backend_.before_commit = nullptr;
+    ASSERT_EQ(send_request(add_attempt_headers(request, 2)).status / 100, 2);
+    put_object("a", "newer");
+    EXPECT_NE(proxy.read_response().status / 100, 2) << request.method;
+    EXPECT_EQ(get_content("a"), "newer") << request.method;
+  }
+}
+
+TEST_P(LostCloseTest, RepetitionOfAnotherRequestWithTheSameIdCancelsNothing) {
+  ASSERT_EQ(get_outcome(add_attempt_headers({"DELETE", "/bucket/a"}, 1)), "204");
+  EXPECT_TRUE(backend_.attempt_numbers.empty()) << "a prompt first attempt asks no monitor";
+  ASSERT_EQ(get_outcome(add_attempt_headers({"DELETE", "/bucket/b"}, 2)), "204");
+  ASSERT_EQ(get_outcome(add_attempt_headers({"PUT", "/bucket/a"}, 2)), "200");
+  const Request request = add_attempt_headers({"DELETE", "/bucket/a"}, 1);
+  EXPECT_EQ(start_delayed_request(request).read_response().status, 204);
+}
+
 TEST_F(AdmissionTest, DelayedWriteWaitsForItsCloseAlthoughTheClientsClockIsAhead) {
   const auto make_request = [&](const char* method) {
     const WallSeconds date = truncate_to_seconds(server_process_.get_wall_time() + 10s);

@@ -16,6 +16,11 @@ class MemoryBackend final : public Backend, private ObjectClient {
                              CancellationCheck is_cancelled) override;
   Task<Result<ListPage>> list_objects(ListQuery query) override;
   Task<Status> set_bucket_cors(SetBucketCorsRequest request) override;
+  Task<bool> record_attempt(RequestAttempt attempt) override {
+    std::uint64_t& highest_number = attempt_numbers[attempt.invocation_hash];
+    highest_number = std::max(highest_number, attempt.number);
+    co_return highest_number > attempt.number;
+  }
   ObjectClient& get_object_client() override { return *this; }
 
   ClusterMap committed_map;
@@ -26,6 +31,7 @@ class MemoryBackend final : public Backend, private ObjectClient {
   std::function<Task<>()> before_commit;  // Runs before each write's CancellationCheck, if set.
   std::function<Task<>()> before_monitor_request;  // Runs first in each one, if set.
   bool closes_completed_uploads = true;
+  std::map<std::uint64_t, std::uint64_t> attempt_numbers;  // By invocation hash.
   int refresh_count = 0;
   std::uint64_t read_size = 0;  // Returned by all readers.
 
