@@ -14,8 +14,10 @@ The script now exits 1 with 8 error lines. Fifteen clients behind HAProxy, the C
 boto3 1.26 and awscli 2.9 now also retry a late error over HTTPS, where the reset had given them a final parse error.
 
 **Tests.** `KeepAliveTest.BotocoreGetsACompleteLateErrorExceptForABatchDeletion` and `test_late_failure_is_an_error_that_boto3_would_retry`. The latter keeps its former assertion for
-another `User-Agent`. It used to kill three nodes, which fails a write after 1 s, in a race with the early 200 (1 of 5 runs with three requests). It now kills the monitors, which takes 3 s.
+another `User-Agent`. It now also requires that boto3 begins a retry. Killing three nodes fails a write in a race with the early 200 (a plain 503 in 1 of 5 runs with three requests),
+so a second case kills three monitors, which takes 3 s.
 
-**Cost.** These clients repeat a late error that is final, such as a 412, once. awscli still exits 0 if a gateway dies during its last attempt.
+**Cost.** These clients repeat a late error that is final, such as a 412, once. boto3 1.26 and awscli 2.9 do not parse the document, so their `ClientError` has no `Error` entry.
+awscli still exits 0 if a gateway dies during its last attempt.
 
 **No bug.** L1's script for s3fs-fuse had begun to hang. Its proxy swallowed the gateway's reset and kept the client's connection open. With a proxy that closes it, s3fs-fuse retries and stores the file.

@@ -8,12 +8,12 @@ from concurrent.futures import ThreadPoolExecutor
 from xml.etree import ElementTree
 
 import pytest
-from botocore.exceptions import ClientError, HTTPClientError
+from botocore.exceptions import HTTPClientError
 
-from harness.cluster import wait_until
+from harness.cluster import JsonObject, wait_until
 from support.objects import KIB, MIB, ObjectSet, capture_error
 from support.observed_cluster import ObservedCluster
-from support.s3_client import HttpClient, create_boto_client
+from support.s3_client import BotoClient, HttpClient, create_boto_client
 
 BUCKET = "bad-requests"
 KEY = f"/{BUCKET}/key"
@@ -122,26 +122,54 @@ def test_created_key_works_until_it_is_revoked(
         wait_until(lambda: client.send_request("GET", KEY).status == 403, "the key is denied")
 
 
-def test_late_failure_is_an_error_that_boto3_would_retry(cluster: ObservedCluster) -> None:
+class RetryError(Exception):
+    """Ends a call of boto3 when it begins its second attempt."""
+
+
+def capture_retried_outcome(client: BotoClient, operation: str, **parameters: object) -> str:
+    """Requires that boto3 retries the call. Returns the outcome of the first attempt."""
+    outcomes: list[str] = []
+
+    def record_outcome(exception: object, response_dict: JsonObject, **_: object) -> None:
+        if isinstance(exception, HTTPClientError):
+            outcomes.append("transport error")
+        else:
+            code = ElementTree.fromstring(response_dict["body"]).findtext("Code")
+            outcomes.append(f"{response_dict['status_code']} {code}")
+
+    def reject_retry(**_: object) -> None:
+        if outcomes:
+            raise RetryError
+
+    client.meta.events.register("response-received.s3", record_outcome)
+    client.meta.events.register("request-created.s3", reject_retry)
+    with pytest.raises(RetryError):
+        getattr(client, operation)(**parameters)
+    return outcomes[0]
+
+
+@pytest.mark.parametrize("role", ["node", "monitor"])
+def test_late_failure_is_an_error_that_boto3_would_retry(
+    cluster: ObservedCluster, role: str
+) -> None:
     objects = cluster.create_objects()
     objects.put_object("source", KIB)
-    monitors = [process["name"] for process in cluster.list_processes("monitor")]
-    cluster.control_processes("kill", *monitors)  # Each write then fails after 3 s.
-    client, other_client = objects.client, create_boto_client(cluster.read_description())
-    other_client.meta.events.register(
+    clients = [create_boto_client(cluster.read_description(), attempt_count=2) for _ in range(3)]
+    clients[1].meta.events.register(
         "before-send.s3", lambda request, **_: request.headers.update({"User-Agent": "other"})
     )
     copy = {"Bucket": objects.bucket, "Key": "copy", "CopySource": f"{objects.bucket}/source"}
     deletion = {"Bucket": objects.bucket, "Delete": {"Objects": [{"Key": "absent"}]}}
+    names = [process["name"] for process in cluster.list_processes(role)]
+    cluster.control_processes("kill", *names[:3])
     with ThreadPoolExecutor() as executor:
-        complete_call = executor.submit(client.copy_object, **copy)
-        truncated_calls = [
-            executor.submit(other_client.copy_object, **copy),
-            executor.submit(client.delete_objects, **deletion),
+        calls = [
+            executor.submit(capture_retried_outcome, clients[0], "copy_object", **copy),
+            executor.submit(capture_retried_outcome, clients[1], "copy_object", **copy),
+            executor.submit(capture_retried_outcome, clients[2], "delete_objects", **deletion),
         ]
-    with pytest.raises(ClientError) as error:
-        complete_call.result()
-    assert int(error.value.response["ResponseMetadata"]["HTTPHeaders"]["content-length"]) > 64 * KIB
-    for call in truncated_calls:
-        with pytest.raises(HTTPClientError):
-            call.result()
+    expected_outcomes = ["200 ServiceUnavailable", "transport error", "transport error"]
+    # Without the monitors a write fails after 3 s. Without the nodes it may precede the early 200.
+    early_outcomes = ["503 ServiceUnavailable"] if role == "node" else []
+    for call, expected_outcome in zip(calls, expected_outcomes):
+        assert call.result() in [expected_outcome, *early_outcomes]

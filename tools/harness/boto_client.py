@@ -17,7 +17,9 @@ REQUEST_TIMEOUT_S = 60
 urllib3.util.ssl_.ALPN_PROTOCOLS = []
 
 
-def create_boto_client(description: JsonObject, gateway_index: int = 0) -> BotoClient:
+def create_boto_client(
+    description: JsonObject, gateway_index: int = 0, attempt_count: int = 1
+) -> BotoClient:
     """`description` is the content of cluster.json."""
     return boto3.session.Session().client(
         "s3",
@@ -27,7 +29,7 @@ def create_boto_client(description: JsonObject, gateway_index: int = 0) -> BotoC
         region_name=REGION,
         verify=description.get("certificate"),
         config=Config(
-            retries={"total_max_attempts": 1},
+            retries={"total_max_attempts": attempt_count},
             read_timeout=REQUEST_TIMEOUT_S,
             proxies={},
             signature_version="s3v4",
