@@ -1,5 +1,7 @@
 """Rolls and disk swaps that find the state of an earlier run, or a machine with several nodes."""
 
+import pytest
+
 from support.background_command import (
     make_log_command,
     make_swap_flag,
@@ -32,8 +34,9 @@ def test_restarted_swap_ignores_an_interrupted_one(cluster: ObservedCluster) -> 
     assert identity_path.read_bytes() != identity
 
 
+@pytest.mark.parametrize("is_interrupted", [False, True])
 def test_swap_notices_a_disk_that_is_replaced_while_it_waits_for_its_lease(
-    cluster: ObservedCluster,
+    cluster: ObservedCluster, is_interrupted: bool
 ) -> None:
     cluster.request_lease("r07")
     cluster.control_processes("stop", "r07n01")
@@ -46,8 +49,15 @@ def test_swap_notices_a_disk_that_is_replaced_while_it_waits_for_its_lease(
         cluster.wait_for_status(
             lambda status: find_node(status, "r07n01")["up"], "the new disk has registered"
         )
+        if is_interrupted:
+            swap.process.kill()
+            swap.process.wait()
         cluster.release_lease("r07")
-        swap.wait_for_report()
+        if is_interrupted:
+            cluster.wait_until_healthy()
+            cluster.run_command(*SWAP, *flags)
+        else:
+            swap.wait_for_report()
     assert read_names(log_path) == []
 
 
@@ -62,7 +72,12 @@ def test_swap_copies_a_disk_that_has_returned_under_the_lease_of_an_earlier_run(
         swap.wait_for_progress("r07n01 may be stopped now")
     cluster.control_processes("start", "r07n01")
     cluster.wait_for_status(lambda status: find_node(status, "r07n01")["up"], "the node is back")
-    cluster.run_command(*SWAP, make_swap_flag(cluster), "--restart")
+    with start_command(cluster, *SWAP, make_swap_flag(cluster), "--restart") as swap:
+        swap.wait_for_progress("Copying the slots of r07n01")
+        assert find_node(cluster.get_status(), "r07n01")["leased"]
+        swap.wait_for_progress("maintenance release --force --node r07n01")
+        cluster.run_command("maintenance", "release", "--force", "--node=r07n01")
+        swap.wait_for_report()
     traffic = cluster.get_status()["traffic"]
     assert traffic["rebuilt_bytes"] == 0 and traffic["moved_bytes"] > 0
 
