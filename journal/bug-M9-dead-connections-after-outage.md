@@ -44,7 +44,7 @@ or more. A paused client with a full window leaves the count at 0 (measured afte
 The first attempt measured the 2 s per connection. It passed G4's script, whose link drops nothing. With that link's queue cut to 500 kB,
 it reset starved connections: two runs had 15.1 and 12.0 MB/s instead of 15.9 and 17.1, and one had 307 failed reads. Per host, three runs
 had 14.9 to 16.7 MB/s, against 15.7 to 16.4 without resets, and no error but `SlowDown`. A host's only connection can still be reset on
-such a link.
+such a link: with one gateway thread, two runs had 1 and 3 reset sockets instead of none, and no failed read.
 
 A round gives up on an owner whose call fails after 1 s of silence, and the frame that causes the reset can itself be a late retransmission.
 So a client that has retransmitted during the silence tries a new connection before it fails the calls, and ends the silence if the
