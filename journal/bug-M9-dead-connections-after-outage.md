@@ -31,3 +31,27 @@ The pending calls of the replaced connection fail, and their rounds repeat them.
 - `TCP_USER_TIMEOUT` would fail the calls while the outage lasts, and also ends the connection to a paused peer whose window
   is full.
 - A second connection without the kernel's count would replace a working connection on a saturated link.
+
+## The server's side
+
+An independent model-run test of request histories showed the symptom again, if the partition began while the node owed a reply. The
+node's socket then backs off. After the partition it acknowledges the gateway's segments, so the gateway counts no timeout, but every
+reply waits for the node's next retransmission. A PUT failed 5.7 s after a partition of 14 s.
+
+After 2 s without any frame from a host, the server now resets each connection of that host at its next frame if its own count is four
+or more. A paused client with a full window leaves the count at 0 (measured after 15 s).
+
+The first attempt measured the 2 s per connection. It passed G4's script, whose link drops nothing. With that link's queue cut to 500 kB,
+it reset starved connections: two runs had 15.1 and 12.0 MB/s instead of 15.9 and 17.1, and one had 307 failed reads. Per host, three runs
+had 14.9 to 16.7 MB/s, against 15.7 to 16.4 without resets, and no error but `SlowDown`. A host's only connection can still be reset on
+such a link: with one gateway thread, two runs had 1 and 3 reset sockets instead of none, and no failed read.
+
+A round gives up on an owner whose call fails after 1 s of silence, and the frame that causes the reset can itself be a late retransmission.
+So a client that has retransmitted during the silence tries a new connection before it fails the calls, and ends the silence if the
+peer answers. That delays their failure by at most 1 s.
+
+Tests: `RpcCallTest.ServerInBackoffEndsTheConnectionOfAClientThatReturns` and `ResetAfterAPartitionEndsTheSilenceOnlyIfThePeerIsRunning`,
+which failed before, and `ServerInBackoffKeepsTheConnectionWhileRequestsArrive`.
+
+Probing after any unanswered ping was rejected again, because of saturated links. A server with 32 MiB of unsent replies reads no frames,
+so such a connection still ends only after a call and a ping have timed out.

@@ -77,7 +77,9 @@ Result<NodeProgress> wait_for_node(LongOperation& operation, NodeId id,
 
 bool has_swap_begun(const NodeProgress& node, const RollState& state) {
   const auto entry = state.nodes.find(node.info.name);
-  return node.is_refilling || state.owns_lease(node.info) ||
+  const bool has_readable_slots = node.info.is_up && node.slot_count > 0 &&
+                                  !state.has_phase(node.info.name, NodePhase::kExecuted);
+  return node.is_refilling || (state.owns_lease(node.info) && !has_readable_slots) ||
          (entry != state.nodes.end() && entry->second.disk_id != node.info.disk_id);
 }
 
@@ -87,7 +89,8 @@ Status copy_slots_from_node(LongOperation& operation, NodeId id, const RollState
   // Neither a stop under another lease nor a new leader's lack of heartbeats shows a failed disk.
   const Result<NodeProgress> node = wait_for_node(operation, id, [&](const NodeProgress& progress) {
     if (has_swap_begun(progress, saved_state)) return "";
-    if (progress.info.lease) return "be released from another lease";
+    if (progress.info.lease && !saved_state.owns_lease(progress.info))
+      return "be released from another lease";
     return progress.info.is_up && !progress.is_serving ? "send a heartbeat or be marked down" : "";
   });
   DODECA_RETURN_IF_ERROR(node);
@@ -104,6 +107,12 @@ Status copy_slots_from_node(LongOperation& operation, NodeId id, const RollState
     }
     DODECA_RETURN_IF_ERROR(drain);
     operation.print_line("Copying the slots of {} to other nodes; keep it running", name);
+    if (saved_state.owns_lease(node->info)) {
+      operation.print_line(
+          "The copy waits until the lease of the earlier run expires. If nothing that it has begun "
+          "can still stop the machine, run: dodeca maintenance release --force --node {}",
+          name);
+    }
   }
   DODECA_RETURN_IF_ERROR(wait_for_moves(operation, name, "from", count_outgoing_slots));
   const Result<MapPointer> last_map = operation.fetch_map();
