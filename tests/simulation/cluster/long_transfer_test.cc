@@ -4,6 +4,7 @@
 
 #include "map/availability.h"
 #include "simulation/cluster/simulated_cluster.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -126,6 +127,32 @@ TEST_F(LongTransferTest, RestoredPiecesAreFreedAfterTheDownload) {
 
 TEST_F(LongTransferTest, DownloadOfAnOverwrittenObjectSpansDrains) {
   download_overwritten_object_across([this](int slot) { drain_owner(slot); });
+}
+
+// The pause of the gateway stands for the time that the restoration of a large object takes.
+TEST_F(LongTransferTest, DownloadOfAnOverwrittenObjectSpansFiveFastDrains) {
+  const auto download_across_drains = [this](int owner_count) {
+    write_object(content_);
+    const auto reader = run_task(gateway_->client->open_object(key_, {})).value();
+    write_object("new content");
+    cluster_.simulator.run_for(1s);  // For the notice of the overwrite.
+    const TimePoint pause_time = cluster_.simulator.get_time();
+    gateway_->process->pause();
+    for (int slot = 0; slot < owner_count; ++slot) drain_owner(slot);
+    gateway_->process->resume();
+    EXPECT_LT(cluster_.simulator.get_time() - pause_time, kBlobRetention / 2);
+    cluster_.simulator.run_for(1s);
+    std::string content;
+    while (content.size() < content_.size()) {
+      const Result<BufferChain> bytes = run_task(reader->read_next());
+      if (!bytes) return false;
+      content += join_buffers(*bytes).get_view();
+    }
+    EXPECT_TRUE(content == content_);
+    return true;
+  };
+  EXPECT_TRUE(download_across_drains(0));
+  EXPECT_KNOWN_BUG("G18", download_across_drains(kReplacedOwnerCount));
 }
 
 TEST_F(LongTransferTest, DownloadOfAnOverwrittenObjectSpansSuccessivePartitions) {
