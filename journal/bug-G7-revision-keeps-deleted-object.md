@@ -15,3 +15,10 @@ without a proposal is withdrawn.
 **Tests.** `RefusedRevisionTest`, `OverlappingDeletionFreesThePieces`, and `ConcurrentCompletionsAgreeOnOneObject` for the losing completion.
 
 **Cost.** One read per revision, and one message per owner after a rejection.
+
+## A stage that one owner keeps
+
+An independent model-run test once saw an overwritten object of 10,000 parts count as live for 2 minutes, after concurrent tag changes. In the simulator, 16 such changes
+kept no space without a fault or with a paused owner, and kept it on all 12 owners if one was killed meanwhile (4 runs each). By reading, that owner misses the
+withdrawal, and the others pull its stage. This is the documented case of a staged write, which a checkpoint frees. An owner cannot drop it earlier, because a stage does not name its base.
+The large case was not repeated.

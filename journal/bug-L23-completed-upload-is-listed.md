@@ -23,3 +23,14 @@ Mixing these listings into the history of the open record was a wrong first atte
 **Cost.** One to three reads per listed upload, part and ListParts. A page of 1,000 uploads took 0.37 to 0.40 s instead of 8 to 15 ms
 (12 nodes on one machine, load average 70 to 90). Keys without an open upload cost nothing. An upload that a gateway of release 0.2 has left open
 has no acceptance, and is listed until a request names it or it expires.
+
+## Regressions of the first fix
+
+An independent model-run test found both.
+
+| Symptom | Cause | Fix and test |
+|---|---|---|
+| The listing got 503 with 9 owners | We took a higher promise for rare, but each failed repetition leaves one | An object from the upload proves the choice. `NineOwnersListNoCompletedUploadAfterAFailedRepetition` |
+| An upload was open again after `NoSuchUpload` | A running checkpoint collected the acceptance before the finisher ran | The request itself commits the tombstone, and ignores a failure. `ListingClosesAnUploadBeforeItOmitsIt` |
+
+With fewer than 10 owners, the listing still gets 503 if such an object was overwritten and a later ballot of its key has failed too, because no read can tell whether the completion was chosen.

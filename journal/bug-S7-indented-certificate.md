@@ -8,8 +8,8 @@
 a quotation prefix or a damaged marker hid the whole block.
 
 **Fix.** Leading whitespace and byte order marks are removed from each line, of the key too. If the file has more `END CERTIFICATE` lines than loaded
-certificates, the error says so, and a reload keeps the previous chain. Lines that start with `#` stay comments, because refusing those could stop a
-daemon at its upgrade.
+certificates, the error says so, and a reload keeps the previous chain. A block stays a comment if either marker starts with `#`, `;` or `/`, because refusing it could stop a
+daemon at its upgrade. The first version accepted only `#` on the `END` line, which an independent model-run test found.
 
 **Tests.** `CertificateChainTest`.
 

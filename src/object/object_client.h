@@ -127,7 +127,7 @@ class ObjectClient {
   // If a call of link_blobs for the upload has been decided, saves its object and closes it.
   virtual Task<Status> finish_completion(ObjectKey upload_key) = 0;
   // For an upload whose open record was read: returns whether such a call has taken effect, and
-  // then closes the upload in the background. It may also report an abort since that read.
+  // then tries to close the upload. It may also report an abort since that read.
   virtual Task<Result<bool>> is_upload_closed(ObjectKey upload_key) = 0;
 };
 

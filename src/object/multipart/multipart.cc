@@ -50,16 +50,16 @@ Task<Result<OpenUpload>> read_open_upload(ObjectClient& client, ObjectKey upload
 }
 
 Task<Status> check_upload_incomplete(ObjectClient& client, ObjectKey upload_key) {
-  // A completion of release 0.2 leaves only its object. The upload may be meant to replace an
-  // object that is unreadable.
-  const Result<WriteRecord> object =
-      co_await client.get_record({upload_key.bucket, upload_key.name});
-  if (object && object->version->attributes.upload_id == upload_key.upload_id) {
+  const Result<bool> is_closed = co_await client.is_upload_closed(upload_key);
+  DODECA_CO_RETURN_IF_ERROR(is_closed);
+  if (!*is_closed) {
+    // A completion of release 0.2 leaves only its object. The upload may be meant to replace an
+    // object that is unreadable.
+    const Result<WriteRecord> object =
+        co_await client.get_record({upload_key.bucket, upload_key.name});
+    if (!object || object->version->attributes.upload_id != upload_key.upload_id)
+      co_return Status{};
     DODECA_CO_RETURN_IF_ERROR(co_await repeat_completion(client, upload_key));
-  } else {
-    const Result<bool> is_closed = co_await client.is_upload_closed(upload_key);
-    DODECA_CO_RETURN_IF_ERROR(is_closed);
-    if (!*is_closed) co_return Status{};
   }
   co_return make_error(ErrorCode::kNotFound, "the upload is completed or aborted");
 }

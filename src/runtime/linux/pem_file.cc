@@ -8,6 +8,7 @@
 #include <memory>
 #include <sstream>
 #include <system_error>
+#include <utility>
 
 #include "common/check.h"
 
@@ -58,9 +59,13 @@ Result<PemText> read_pem_text(std::string_view parameter, const std::filesystem:
 
   PemText text;
   std::istringstream lines(content);
+  bool is_commented_out = false;  // The block, by either of its markers.
   for (std::string line; std::getline(lines, line);) {
     line.erase(0, line.find_first_not_of(kIgnoredLinePrefixBytes)).push_back('\n');
-    if (!line.starts_with('#') && line.find("END CERTIFICATE-") != std::string::npos)
+    if (line.find(" CERTIFICATE-") != std::string::npos)
+      is_commented_out |= line.find_first_of("#;/") == 0;
+    if (line.find("END CERTIFICATE-") != std::string::npos &&
+        !std::exchange(is_commented_out, false))
       ++text.certificate_count;
     DODECA_CHECK(BIO_write(text.input.get(), line.data(), line.size()) > 0);
   }

@@ -10,7 +10,8 @@
 
 namespace dodeca {
 
-// Fails unless it loads every certificate of the file that is not commented out with "#".
+// Fails unless it loads every certificate of the file that is not commented out with "#", ";" or
+// "//".
 Status load_certificate_chain(SSL_CTX& context, const std::filesystem::path& path);
 // Fails if the key is encrypted, or does not match the certificate of `context`.
 Status load_private_key(SSL_CTX& context, const std::filesystem::path& path);

@@ -11,6 +11,7 @@
 #include "simulation/cluster/garbage_checker.h"
 #include "simulation/cluster/multipart_workload.h"
 #include "simulation/cluster/scripted_cluster.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -293,6 +294,41 @@ TEST_F(InterruptedCompletionTest, EightOwnersListNoUploadWhoseObjectIsOverwritte
     EXPECT_TRUE(
         has_error_code(run_task(get_gateway(0).client->get_record(upload)), ErrorCode::kNotFound));
   }
+}
+
+TEST_F(InterruptedCompletionTest, NineOwnersListNoCompletedUploadAfterAFailedRepetition) {
+  std::vector<ObjectKey> uploads = interrupt_completions();
+  std::erase_if(uploads,
+                [&](const ObjectKey& upload) { return !cluster_.read_object(upload.name); });
+  ASSERT_GT(uploads.size(), 1);
+  for (Machine* node : cluster_.get_nodes() | std::views::take(3))
+    cluster_.crash_machine(*node, CrashMode::kKill);
+  for (const ObjectKey& upload : uploads) std::ignore = run_task(complete_with_part(0, upload, 1));
+  for (const ObjectKey& upload : uploads) EXPECT_FALSE(is_upload_listed(upload)) << upload.name;
+}
+
+// Otherwise a running checkpoint could collect the acceptance, which would reopen the upload.
+TEST_F(InterruptedCompletionTest, ListingClosesAnUploadBeforeItOmitsIt) {
+  for (const ObjectKey& upload : overwrite_completed_objects()) {
+    EXPECT_FALSE(is_upload_listed(upload));
+    EXPECT_TRUE(
+        has_error_code(run_task(get_gateway(0).client->get_record(upload)), ErrorCode::kNotFound));
+  }
+}
+
+TEST_F(InterruptedCompletionTest, PausedCompletionFollowsAnOverwriteAfterWhichItsUploadWasOpen) {
+  const ObjectKey upload = create_upload("key");
+  get_gateway(1).process->spawn(record_completion(1, upload, 1));
+  wait_for_promise(upload);
+  cluster_.set_paused(get_gateway(1), true);
+  cluster_.simulator.run_for(1s);
+  ASSERT_TRUE(cluster_.put_object("key", kOverwriteSize));
+  ASSERT_TRUE(is_upload_listed(upload));
+  cluster_.set_paused(get_gateway(1), false);
+  ASSERT_TRUE(cluster_.wait_until([&] { return !etags_.empty(); }, 30s));
+  const bool is_listed = is_upload_listed(upload);
+  const std::uint64_t size = cluster_.read_object("key").value();
+  EXPECT_KNOWN_BUG("L26", is_listed || size == kPartSizeStep);
 }
 
 TEST_F(InterruptedCompletionTest, UploadWhoseObjectIsOverwrittenTakesNoPart) {

@@ -209,18 +209,18 @@ Task<Status> MultipartWorkload::list_uploads(Machine& gateway) {
 
 Task<Status> MultipartWorkload::list_incomplete_uploads(Machine& gateway) {
   const std::size_t upload_count = uploads_.size();
+  const std::uint64_t start_time = ++sequence_number_;
   const std::set<UploadId> closed_ids = closed_upload_ids_;
   const Result<ListPage> page = co_await list_objects(
       *gateway.connection, *gateway.client, {.bucket = bucket_, .kind = KeyKind::kUpload});
   DODECA_CO_RETURN_IF_ERROR(page);
   for (std::size_t index = 0; index < upload_count; ++index) {
-    const Upload& upload = uploads_[index];
+    Upload& upload = uploads_[index];
     const bool is_listed =
         std::ranges::count(page->entries, make_index_name(upload.key), &ListEntry::name) == 1;
-    const bool may_be_closed = std::ranges::count_if(upload.history, &KeyAccess::is_write) > 1;
-    if (is_listed ? closed_ids.contains(upload.key.upload_id) : !may_be_closed) {
-      cluster_.report.add_violation("P2: an upload of key={} wrongly has is_listed={}",
-                                    upload.key.name, is_listed);
+    record_read(upload.listing_reads, is_listed ? kOpenValue : kAbsentValue, start_time);
+    if (is_listed && closed_ids.contains(upload.key.upload_id)) {
+      cluster_.report.add_violation("P2: a closed upload of key={} is listed", upload.key.name);
     }
     if (!is_listed) closed_upload_ids_.insert(upload.key.upload_id);
   }
@@ -302,6 +302,13 @@ void MultipartWorkload::close_uploads_and_check() {
     check_history(object_histories_.at(index), get_key(index).name);
   for (const Upload& upload : uploads_) {
     check_history(upload.history, "an upload of " + upload.key.name);
+    // Only the reads of the open record are left out, because it can outlast a completion.
+    History listing_history = upload.listing_reads;
+    std::ranges::copy_if(
+        upload.history, std::back_inserter(listing_history),
+        [](const KeyAccess& access) { return access.is_write || access.value == kAbsentValue; });
+    std::ranges::sort(listing_history, {}, &KeyAccess::start_time);
+    check_history(listing_history, "the listing of an upload of " + upload.key.name);
     for (const History& history : upload.part_histories)
       check_history(history, "a part of " + upload.key.name);
   }

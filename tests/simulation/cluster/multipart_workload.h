@@ -33,6 +33,7 @@ class MultipartWorkload {
     ObjectKey key;
     History history;  // The value is kOpenValue until it is closed.
     std::array<History, kPartCount> part_histories;
+    History listing_reads;  // Of list_incomplete_uploads.
   };
   // A part, or an object that consists of parts.
   struct Value {

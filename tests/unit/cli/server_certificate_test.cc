@@ -117,6 +117,8 @@ TEST_F(CertificateChainTest, LoadsIndentedLinesCrlfAndByteOrderMarks) {
 TEST_F(CertificateChainTest, SkipsOnlyACertificateThatIsCommentedOut) {
   const auto [pem, key] = create_pem_texts();
   EXPECT_EQ(count_intermediates(pem + "# " + boost::replace_all_copy(pem, "\n", "\n# "), key), 0);
+  EXPECT_EQ(count_intermediates(pem + ";" + boost::replace_all_copy(pem, "\n", "\n;"), key), 0);
+  EXPECT_EQ(count_intermediates(pem + "#" + pem + pem, key), 1);
   for (const std::string& intermediate : {"> " + boost::replace_all_copy(pem, "\n", "\n> "),
                                           pem.substr(1), pem.substr(40), pem.substr(0, 100)}) {
     const Result<int> count = count_intermediates(pem + intermediate, key);

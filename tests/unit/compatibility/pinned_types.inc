@@ -214,7 +214,8 @@ PIN_STRUCT(ProbeRequest, 0, 1, value.announcements, value.caller_map, value.forw
 PIN_STRUCT(ProbeResponse, 7, 8, value.monitor, value.is_recovered, value.epoch, value.leader,
     value.placement_id, value.has_unapplied_entries, value.version, value.start_time,
     value.history_conflict, value.is_history_accepted)
-PIN_STRUCT(PutBlocksRequest, 4, 4, value.header, value.blob, value.begin_epoch, value.blocks)
+PIN_STRUCT(PutBlocksRequest, 4, 4, value.header, value.blob, value.begin_epoch, value.blocks,
+    value.is_superseded)
 PIN_STRUCT(PutWriteRequest, 6, 6, value.header, value.record, value.blocks, value.should_repair,
     value.is_write_back, value.is_repeated, value.proposal)
 PIN_STRUCT(PutWriteResponse, 5, 5, value.is_synced, value.has_pieces, value.highest_tag,
