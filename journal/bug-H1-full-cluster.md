@@ -159,6 +159,12 @@ deletions without room wait for a checkpoint, and version 2 has no early horizon
 The same test left 3 of 24 nodes without a free byte, and unable to start. The output of a compaction had fitted, but not its entry in the MANIFEST, so RocksDB kept the input and the output.
 Rule 2 had made such attempts frequent. Every compaction, also an automatic one, now fails once it would leave less than 128 KiB. `FullIndexTest.OnlyAFlushMayTakeTheLastFreeBytes` covers it.
 
+## A node that spun
+
+The same test saw full nodes marked down, 38 times in 50 s. A record that waited for queued ones requested a reclamation pass after each pass. Neither task waited for I/O, so the event loop
+completed no write and sent no heartbeat for 3 s. The record now waits 2 ms after an idle pass while others are queued. A first attempt delayed every pass without progress;
+`FastDirectoryTest.FullDirectoriesKeepTheirQuotasAndRecoverAfterDeletions` then lacked 7 KB for a write. `StoreTest.BurstOfDeletionsThatWaitsForRoomDoesNotBlockTheEventLoop` covers it.
+
 ## A node that refused writes without being full
 
 A model-made review suspected a window of 128 KiB in `is_full`. It has only the size of a record's head, about 1 KiB at most: `is_full` counted two blocks, and the admission the whole

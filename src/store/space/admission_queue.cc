@@ -8,6 +8,7 @@ namespace dodeca::store {
 namespace {
 
 constexpr Duration kMaxWaitDuration = 3s;
+constexpr Duration kQueuedRecordPollInterval = 2ms;
 
 // Empty for shard records, which are few and must succeed on a full disk.
 std::optional<SpaceClass> classify_record(const LogRecord& record, WritePriority priority) {
@@ -193,6 +194,11 @@ Task<> AdmissionQueue::run_admissions() {
     });
     if (has_error_code(status, ErrorCode::kOverloaded) && !is_overdue) {
       co_await context_.reclamation_advanced.wait_until(context_.runtime, first.deadline);
+      // The next check can request another pass, which has nothing to do until the queued records
+      // are applied. Without a timer, the two tasks would keep the event loop from completing
+      // those.
+      if (!context_.is_reclaiming && log_.get_queued_head_bytes() > 0)
+        co_await context_.runtime.sleep_for(kQueuedRecordPollInterval);
       continue;
     }
     WaitingRecord waiting = take_first_record();

@@ -223,5 +223,24 @@ TEST_F(FullIndexTest, StoreCompactsAnIndexThatExceedsTheFreeSpace) {
   }
 }
 
+// Like the real directory, NearlyFullDirectory measures its space without a suspension. Tasks that
+// only wake each other would stop the simulated time.
+TEST_F(StoreTest, BurstOfDeletionsThatWaitsForRoomDoesNotBlockTheEventLoop) {
+  crash_process(CrashMode::kKill);
+  directory = &process->adopt_object(std::make_unique<NearlyFullDirectory>(*directory, 512 << 10));
+  ASSERT_TRUE(open_store());
+  simulator.run_for(1s);
+  std::vector<std::optional<Result<PutWriteResult>>> results(300);
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    const WriteRecord record =
+        make_write(index + 1, fmt::format("{:0600}", index), WriteState::kSaved, 0);
+    process->spawn(capture_result(store->put_write(kShard, record, {}, WritePriority::kClient),
+                                  results[index]));
+  }
+  simulator.run_for(10s);
+  EXPECT_TRUE(results.front().value());
+  EXPECT_TRUE(results.back().has_value());
+}
+
 }  // namespace
 }  // namespace dodeca
