@@ -174,3 +174,6 @@ record. A node in it refused every large write and started no early horizon. `is
 
 A deletion must leave a quarter of the reserve file's size for a flush of the index. If 0.2.0 has left less, and nothing to compact, none is admitted. The rules above need some room to start with.
 `InheritedFullFileSystemTest` is expected to fail. It sets up that state in the simulator.
+
+A conditional DELETE also stores two registers, so that of a small object takes more space than it frees until a checkpoint. An independent model-run test of the fix got 507 after about 750 of them on 16 MiB,
+and progress about once a minute. We have attempted no fix. `FullClusterTest.ConditionalDeletionsSucceedOnFullFileSystems` is expected to fail.

@@ -239,6 +239,22 @@ TEST(InheritedFullFileSystemTest, DeletionsFreeSpace) {
   EXPECT_KNOWN_BUG("H1", cluster.delete_object(make_long_name(0)));
 }
 
+// Each also stores two registers, which stay until a checkpoint.
+TEST_F(FullClusterTest, ConditionalDeletionsSucceedOnFullFileSystems) {
+  for (Machine* node : cluster_.get_nodes()) cluster_.set_free_bytes(*node, 4 << 20);
+  cluster_.simulator.run_for(2s);
+  put_until_refused(1000, 1);
+  Machine& gateway = cluster_.get_operator();
+  const auto is_present = [](const ObjectAttributes* attributes) { return attributes != nullptr; };
+  Status status;
+  for (auto name = saved_names_.begin(); status && name != saved_names_.end(); ++name) {
+    status = cluster_.simulator.run_task(
+        *gateway.process, gateway.client->delete_object(cluster_.make_key(*name), is_present));
+  }
+  ASSERT_TRUE(status || has_error_code(status, ErrorCode::kNoSpace)) << status.error().message;
+  EXPECT_KNOWN_BUG("H1", status);
+}
+
 class RefusedWritesTest : public testing::Test {
  protected:
   static constexpr int kRefusedCount = 1500;
