@@ -11,3 +11,6 @@ the rows only at the switch, and needs longer than the releases.
 **Fix.** None; we found this too late to try one. A move could copy the renewed blobs, or the previous holder could stay until they expire.
 
 **Test.** `LongTransferTest.DownloadOfAnOverwrittenObjectSpansFiveFastDrains` is the expected failure.
+
+The same test found a second case. A clean stop of all nodes, 1.5 s after a deletion, ended a download before its last part of 1 MiB, in 3 of 3 runs. A stop keeps
+a blob of under 8 rows only after its renewal. A roll passed. `DownloadOfASmallOverwrittenBlobSpansAStopOfAllOwners` is that expected failure.

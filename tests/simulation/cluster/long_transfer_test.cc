@@ -28,14 +28,19 @@ class LongTransferTest : public testing::Test {
     ASSERT_TRUE(run_task(writer->append(Buffer(content))));
     ASSERT_TRUE(run_task(writer->commit({})));
   }
-  void expect_content(ObjectReader& reader) {
+  Status read_content(ObjectReader& reader) {
     std::string content;
     while (content.size() < content_.size()) {
       const Result<BufferChain> bytes = run_task(reader.read_next());
-      ASSERT_TRUE(bytes) << bytes.error().message;
+      DODECA_RETURN_IF_ERROR(bytes);
       content += join_buffers(*bytes).get_view();
     }
     EXPECT_TRUE(content == content_);
+    return {};
+  }
+  void expect_content(ObjectReader& reader) {
+    const Status status = read_content(reader);
+    ASSERT_TRUE(status) << status.error().message;
   }
   void wait_for_available_slots() {
     const auto is_available = [this] {
@@ -57,6 +62,14 @@ class LongTransferTest : public testing::Test {
     replaces_disk ? cluster_.replace_disk(owner, {}) : cluster_.stop_node(owner);
     cluster_.simulator.run_for(1s);
     cluster_.start_machine(owner);
+    wait_for_available_slots();
+  }
+  void restart_all_owners() {
+    for (Machine* owner : cluster_.list_owners(key_)) cluster_.stop_node(*owner);
+    ASSERT_TRUE(cluster_.wait_until(
+        [&] { return std::ranges::none_of(cluster_.list_owners(key_), &Machine::is_running); },
+        30s));
+    for (Machine* owner : cluster_.list_owners(key_)) cluster_.start_machine(*owner);
     wait_for_available_slots();
   }
   void upload_across(const std::function<void(int slot)>& replace_owner) {
@@ -106,15 +119,20 @@ TEST_F(LongTransferTest, DownloadOfAnOverwrittenObjectSpansAStopOfAllOwners) {
   download_overwritten_object_across([this](int slot) {
     if (slot > 1) return;
     cluster_.simulator.run_for(1s);  // For the notice of the overwrite.
-    for (Machine* owner : cluster_.list_owners(key_)) cluster_.stop_node(*owner);
-    ASSERT_TRUE(cluster_.wait_until(
-        [&] { return std::ranges::none_of(cluster_.list_owners(key_), &Machine::is_running); },
-        30s));
-    for (Machine* owner : cluster_.list_owners(key_)) cluster_.start_machine(*owner);
-    wait_for_available_slots();
+    restart_all_owners();
     cluster_.simulator.run_for(2 * kBlobRetention);
   });
   expect_freed_pieces();
+}
+
+TEST_F(LongTransferTest, DownloadOfASmallOverwrittenBlobSpansAStopOfAllOwners) {
+  content_.resize(7 * kRowSize);
+  write_object(content_);
+  const auto reader = run_task(gateway_->client->open_object(key_, {})).value();
+  write_object("new content");
+  cluster_.simulator.run_for(1s);  // For the notice of the overwrite.
+  restart_all_owners();
+  EXPECT_KNOWN_BUG("G18", read_content(*reader).has_value());
 }
 
 TEST_F(LongTransferTest, RestoredPiecesAreFreedAfterTheDownload) {
@@ -142,14 +160,7 @@ TEST_F(LongTransferTest, DownloadOfAnOverwrittenObjectSpansFiveFastDrains) {
     gateway_->process->resume();
     EXPECT_LT(cluster_.simulator.get_time() - pause_time, kBlobRetention / 2);
     cluster_.simulator.run_for(1s);
-    std::string content;
-    while (content.size() < content_.size()) {
-      const Result<BufferChain> bytes = run_task(reader->read_next());
-      if (!bytes) return false;
-      content += join_buffers(*bytes).get_view();
-    }
-    EXPECT_TRUE(content == content_);
-    return true;
+    return read_content(*reader).has_value();
   };
   EXPECT_TRUE(download_across_drains(0));
   EXPECT_KNOWN_BUG("G18", download_across_drains(kReplacedOwnerCount));
