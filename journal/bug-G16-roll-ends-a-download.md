@@ -19,3 +19,4 @@ A gateway renews as soon as it learns of the overwrite, which the first restart 
 nothing was freed and the download passed without the fix.
 
 **Cost.** One index lookup per such blob during a stop. Their bytes count as live until the owner has synced.
+Each clean restart also gives a large blob another 30 s without a reader: in an independent model-run test, a node that restarted every 20 s still had the piece of a deleted object after 80 s.
