@@ -20,3 +20,4 @@ nothing was freed and the download passed without the fix.
 
 **Cost.** One index lookup per such blob during a stop. Their bytes count as live until the owner has synced.
 Each clean restart also gives a large blob another 30 s without a reader: in an independent model-run test, a node that restarted every 20 s still had the piece of a deleted object after 80 s.
+Each clean restart also begins their 30 s of retention again. In an independent model-run test, a node that restarted every 20 s still had its pieces of an unread, deleted object after 80 s.
