@@ -105,5 +105,9 @@ a missing record only restores the former behavior. The witness's announcements 
 **Open.** Behind such a proxy, a client may give up, or repeat its write without those headers. The cluster then receives the same bytes at the same times as if a second client had made the later
 write while the first still waited. It could only fail every delayed write, also those whose clients still wait, and `x-amz-date` cannot tell a delay before the gateway from a slow clock.
 
-An independent model-run test found a gap that has a fix left to try. With a client timeout of 1 s and a pause of under 2 s, the write is not probed and so asks no monitor: 6 of 6 keys were lost.
-The gateway could also ask if the request has waited in its socket. By reading, `last_probe_time_` is the start of a round, so with a round trip of over 300 ms each check of a batch deletion probes again.
+An independent model-run test found a gap. With a client timeout of 1 s and a pause of under 2 s, the write was not probed and so asked no monitor: 6 of 6 keys were lost.
+The gateway now also asks if the kernel received the request's last byte 250 ms ago, which costs one system call per check. The cases of
+`test_repeated_deletion_does_not_undo_a_later_write_if_a_proxy_hides_its_close` with 0.5 s failed before. A delay of under 2 s in the proxy or the network still asks no monitor.
+Asking for every write would close that, for a round trip each; it was not tried.
+
+By reading, `last_probe_time_` is the start of a round, so with a round trip of over 300 ms each check of a batch deletion probes again.

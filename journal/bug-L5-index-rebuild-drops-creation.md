@@ -42,3 +42,5 @@ and an owner that had only the acceptance of a saved creation, the group stayed 
 and an owner that cannot store it does not collect. Release 0.2 stores none, so the wait remains unless the map's history segments show that the checkpoint had feature version 3.
 
 **Test.** `DeletedCreationTest.UndeletedKeyStaysIfTheIntactOwnerReceivedOnlyItsAcceptance`.
+
+**Open.** `DeletedCreationAtVersion2Test` is the expected failure for a checkpoint that may have left no guard.

@@ -32,6 +32,7 @@ class HttpConnection : private HttpExchange {
  private:
   Task<HttpResult<Buffer>> read_next() override;
   Address get_remote_address() const override { return stream_->get_remote_address(); }
+  Duration get_input_age() const override { return stream_->get_input_age(); }
   Duration get_hang_up_age() const override { return stream_->get_hang_up_age(); }
   bool detect_hang_up() override { return has_failed_probe_ || stream_->detect_hang_up(); }
   Task<bool> wait_for_hang_up(std::optional<Duration> arrival_age) override;

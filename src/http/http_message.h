@@ -102,6 +102,7 @@ class HttpExchange : public RequestBody {
 
   virtual Address get_remote_address() const = 0;
   // See the functions of Stream.
+  virtual Duration get_input_age() const = 0;
   virtual Duration get_hang_up_age() const = 0;
   virtual bool detect_hang_up() = 0;
   // Call after the request's last byte. If the request may have been delayed, waits for a close and

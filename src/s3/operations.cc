@@ -48,7 +48,10 @@ Task<S3Status> OperationContext::confirm_client_waits() {
 
 Task<bool> OperationContext::detect_abandonment() const {
   if (co_await exchange.probe_for_hang_up()) co_return true;
-  if (!attempt || runtime.get_time() - record.start_time < kMinDelayedDuration) co_return false;
+  if (!attempt) co_return false;
+  // The request may have waited in its socket before record.start_time.
+  const Duration age = std::max(runtime.get_time() - record.start_time, exchange.get_input_age());
+  if (age < kMinDelayedDuration) co_return false;
   // An HTTP proxy may hide the close.
   co_return co_await backend.record_attempt(*attempt);
 }

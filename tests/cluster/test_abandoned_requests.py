@@ -135,8 +135,9 @@ def test_deletion_whose_close_is_lost_does_not_undo_a_later_write(
     objects.verify_objects()
 
 
+@pytest.mark.parametrize("timeout_seconds", [CLIENT_TIMEOUT_SECONDS, SDK_TIMEOUT_SECONDS])
 def test_repeated_deletion_does_not_undo_a_later_write_if_a_proxy_hides_its_close(
-    start_cluster: ClusterFactory, flags: list[str]
+    start_cluster: ClusterFactory, flags: list[str], timeout_seconds: float
 ) -> None:
     cluster = start_cluster("--gateways=2", "--no-gateway-cache", *flags)
     objects = cluster.create_objects()
@@ -148,7 +149,7 @@ def test_repeated_deletion_does_not_undo_a_later_write_if_a_proxy_hides_its_clos
     )
     with pause_second_gateway(cluster):
         proxy.start_request("DELETE", path, headers=first_headers)
-        select.select([proxy.transport], [], [], SDK_TIMEOUT_SECONDS)
+        select.select([proxy.transport], [], [], timeout_seconds)
         assert client.send_request("DELETE", path, headers=second_headers).status == 204
         objects.put_object("key", KIB)
     status = proxy.connection.getresponse().status

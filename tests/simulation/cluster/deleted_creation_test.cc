@@ -3,6 +3,7 @@
 #include "common/register_key.h"
 #include "simulation/cluster/garbage_checker.h"
 #include "simulation/cluster/scripted_cluster.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -12,6 +13,12 @@ constexpr std::size_t kFillerSize = 9 << 20;  // Each piece exceeds a segment.
 
 class DeletedCreationTest : public testing::Test {
  protected:
+  explicit DeletedCreationTest(FeatureVersion version = kLatestFeatureVersion)
+      : cluster_({.group_count = 1,
+                  .node_capacity_bytes = 64 << 20,
+                  .settings = {{"max_write_duration", "3s"}},
+                  .initial_feature_version = version}) {}
+
   // Returns when all owners have pulled for a checkpoint that is not yet committed.
   void SetUp() override {
     ASSERT_TRUE(cluster_.delete_object(key_.name));
@@ -70,10 +77,25 @@ class DeletedCreationTest : public testing::Test {
     }
     for (Machine* owner : owners_) cluster_.start_machine(*owner);
   }
+  // The intact owner cannot tell this from a collection that has left no guard.
+  void restart_with_only_the_acceptance() {
+    const auto partition = isolate_intact_owner();
+    ASSERT_NO_FATAL_FAILURE(create_object());
+    ASSERT_TRUE(cluster_.wait_until([&] { return is_checkpoint_finished(); }, 30s));
+    cluster_.simulator.run_for(3s);
+    Machine& owner = *owners_[kIntactSlot];
+    for (const WriteRecord& record : list_records(owners_[0]->node->get_store(), {GroupId{0}, 0})) {
+      if (record.key != make_register_key(key_, Register::kAcceptance)) continue;
+      ASSERT_TRUE(cluster_.simulator.run_task(
+          *owner.process, owner.node->get_store().put_write({GroupId{0}, kIntactSlot}, record, {},
+                                                            WritePriority::kClient)));
+    }
+    restart_without_indexes();
+    cluster_.remove_partition(partition);
+    cluster_.simulator.run_for(30s);
+  }
 
-  ScriptedCluster cluster_{{.group_count = 1,
-                            .node_capacity_bytes = 64 << 20,
-                            .settings = {{"max_write_duration", "3s"}}}};
+  ScriptedCluster cluster_;
   const ObjectKey key_ = cluster_.make_key("key");
   const MachineList owners_ = cluster_.list_owners(key_);
   Machine& gateway_ = *cluster_.get_gateways()[0];
@@ -98,24 +120,22 @@ TEST_F(DeletedCreationTest, KeyStaysDeletedIfTheIntactOwnerMissedTheCreation) {
   EXPECT_TRUE(has_error_code(cluster_.read_object(key_.name), ErrorCode::kNotFound));
 }
 
-// That owner cannot tell this from a collection that has left no guard.
 TEST_F(DeletedCreationTest, UndeletedKeyStaysIfTheIntactOwnerReceivedOnlyItsAcceptance) {
-  const auto partition = isolate_intact_owner();
-  ASSERT_NO_FATAL_FAILURE(create_object());
-  ASSERT_TRUE(cluster_.wait_until([&] { return is_checkpoint_finished(); }, 30s));
-  cluster_.simulator.run_for(3s);
-  Machine& owner = *owners_[kIntactSlot];
-  for (const WriteRecord& record : list_records(owners_[0]->node->get_store(), {GroupId{0}, 0})) {
-    if (record.key != make_register_key(key_, Register::kAcceptance)) continue;
-    ASSERT_TRUE(cluster_.simulator.run_task(
-        *owner.process, owner.node->get_store().put_write({GroupId{0}, kIntactSlot}, record, {},
-                                                          WritePriority::kClient)));
-  }
-  restart_without_indexes();
-  cluster_.remove_partition(partition);
-  cluster_.simulator.run_for(30s);
+  ASSERT_NO_FATAL_FAILURE(restart_with_only_the_acceptance());
   EXPECT_EQ(cluster_.read_object(key_.name), 0);
   EXPECT_TRUE(cluster_.wait_for_all_pieces(30s));
+}
+
+class DeletedCreationAtVersion2Test : public DeletedCreationTest {
+ protected:
+  DeletedCreationAtVersion2Test() : DeletedCreationTest(kFeatureVersion2) {}
+};
+
+TEST_F(DeletedCreationAtVersion2Test, GroupReopensIfTheIntactOwnerReceivedOnlyAnAcceptance) {
+  ASSERT_NO_FATAL_FAILURE(restart_with_only_the_acceptance());
+  const Result<std::uint64_t> size = cluster_.read_object(key_.name);
+  ASSERT_FALSE(has_error_code(size, ErrorCode::kNotFound));
+  EXPECT_KNOWN_BUG("L5", size.has_value());
 }
 
 }  // namespace
