@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "common/log.h"
+#include "map/id_ranges.h"
 #include "map/reopening.h"
 #include "monitor/services/node_selector.h"
 #include "monitor/state/command_handlers.h"
@@ -143,8 +144,29 @@ Task<Result<RebalanceStatus>> TopologyService::handle_request(ControlRebalanceRe
 }
 
 Task<Result<RebalanceStatus>> TopologyService::handle_request(ThrottleRebalanceRequest request) {
-  return commit_rebalance_command(command::SetThrottle{request.bytes_per_second},
-                                  std::move(request.origin));
+  const std::uint64_t previous_rate = context_.state.throttle_bytes_per_second;
+  const bool is_lowered = request.bytes_per_second != RebalanceStatus::kUnlimitedRate &&
+                          (previous_rate == RebalanceStatus::kUnlimitedRate ||
+                           request.bytes_per_second < previous_rate);
+  Result<RebalanceStatus> status = co_await commit_rebalance_command(
+      command::SetThrottle{request.bytes_per_second}, std::move(request.origin));
+  if (status && is_lowered) co_await wait_for_heartbeat_replies();
+  co_return status;
+}
+
+Task<> TopologyService::wait_for_heartbeat_replies() {
+  std::vector<std::pair<NodeId, std::uint64_t>> initial_sequence_numbers;
+  for (const NodeId id : get_node_ids(context_.map)) {
+    if (const HeartbeatRequest* heartbeat = detector_.find_recent_heartbeat(id))
+      initial_sequence_numbers.emplace_back(id, heartbeat->sequence_number);
+  }
+  // A node sends its second heartbeat after it has applied the reply to the first.
+  const auto is_pending = [this](const std::pair<NodeId, std::uint64_t>& entry) {
+    const HeartbeatRequest* heartbeat = detector_.find_recent_heartbeat(entry.first);
+    return heartbeat != nullptr && heartbeat->sequence_number - entry.second < 2;
+  };
+  while (std::ranges::any_of(initial_sequence_numbers, is_pending))
+    co_await context_.runtime.sleep_for(kHeartbeatInterval / 10);
 }
 
 Task<Result<RebalanceStatus>> TopologyService::handle_request(

@@ -27,6 +27,8 @@ class TopologyService {
 
  private:
   Task<Result<RebalanceStatus>> commit_rebalance_command(Command command, ChangeOrigin origin);
+  // Waits until each node with a recent heartbeat has received its current share of the throttle.
+  Task<> wait_for_heartbeat_replies();
   Task<Result<ChangeResponse>> commit_change(std::vector<Command> commands, ChangeOrigin origin,
                                              std::string message);
   // `subject` is "Node NAME" or "Rack NAME".
