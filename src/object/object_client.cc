@@ -2,6 +2,7 @@
 
 #include "object/bucket_deletion.h"
 #include "object/cache/caching_writer.h"
+#include "object/multipart/closed_upload_detection.h"
 #include "object/multipart/decided_completion.h"
 #include "object/multipart/part_listing.h"
 #include "object/read/streaming_reader.h"

@@ -1,5 +1,6 @@
 #include "object/write/ballot_registers.h"
 
+#include "cluster/owner_round.h"
 #include "common/register_key.h"
 #include "object/read/quorum_read.h"
 #include "object/write/quorum_write.h"
@@ -42,6 +43,33 @@ Task<Result<Tag>> BallotRegisters::commit_record(WriteRecord record) {
   });
 }
 
+Task<Result<Tag>> BallotRegisters::write_register(WriteRecord record) {
+  if (quorum_ == Quorum::kWrite) co_return co_await commit_record(std::move(record));
+  co_return co_await run_round([&](const GroupRoute& route, bool is_repeated) {
+    return commit_on_read_quorum(route, {.record = record, .is_repeated = is_repeated});
+  });
+}
+
+Task<Result<Tag>> BallotRegisters::commit_on_read_quorum(const GroupRoute& route,
+                                                         PutWriteRequest request) {
+  Tag highest_tag;
+  const auto send = [&](HolderIndex slot) {
+    request.header = route.make_header(slot);
+    return connection_.get_rpc_client().prepare_call(route.holders[slot].address, request,
+                                                     kReadRequestTimeout);
+  };
+  const auto handle = [&](HolderIndex /*slot*/, const PutWriteResponse& response) {
+    if (response.highest_tag > highest_tag) highest_tag = *response.highest_tag;
+    return response.is_synced ? ReplyOutcome::kAccepted : ReplyOutcome::kRetry;
+  };
+  DODECA_CO_RETURN_IF_ERROR(co_await run_owner_round(
+      connection_, route,
+      {.initial_slots = get_responsive_slots(connection_, route, kStalledDuration),
+       .retry_deadline = connection_.get_runtime().get_time() + kRetryTimeout},
+      send, handle));
+  co_return highest_tag;
+}
+
 Task<Result<Tag>> BallotRegisters::read_promise() {
   const auto record = co_await read_record(make_register_key(writer_.key, Register::kPromise));
   DODECA_CO_RETURN_IF_ERROR(record);
@@ -69,7 +97,7 @@ Task<Result<bool>> BallotRegisters::write_promise(Tag previous, std::uint64_t pr
                       make_register_key(writer_.key, Register::kPromise),
                       {},
                       Version{own_ballot_, true}};
-  const Result<Tag> highest_ballot = co_await commit_record(std::move(promise));
+  const Result<Tag> highest_ballot = co_await write_register(std::move(promise));
   DODECA_CO_RETURN_IF_ERROR(highest_ballot);
   co_return *highest_ballot <= own_ballot_;
 }
@@ -82,7 +110,7 @@ Task<Result<bool>> BallotRegisters::write_acceptance(const Acceptance& acceptanc
                      {},
                      Version{{own_ballot_.epoch, own_ballot_.counter, id}, true}};
   record.version->attributes = encode_acceptance(acceptance);
-  DODECA_CO_RETURN_IF_ERROR(co_await commit_record(std::move(record)));
+  DODECA_CO_RETURN_IF_ERROR(co_await write_register(std::move(record)));
   // A ballot that this read misses is promised later, and so reads the acceptance.
   const Result<Tag> highest_ballot = co_await read_promise();
   DODECA_CO_RETURN_IF_ERROR(highest_ballot);

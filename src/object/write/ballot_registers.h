@@ -12,9 +12,13 @@ WriteId increment_id(WriteId id);
 // fences, and fails if the group has committed a checkpoint since refresh_horizon.
 class BallotRegisters {
  public:
+  // The owners that must store a register. As after a write-back, no read misses one that a read
+  // quorum has stored, but its lower versions remain until the next saved one or checkpoint.
+  enum class Quorum : std::uint8_t { kWrite, kRead };
+
   // `writer` gives the key, the timestamp and the begin_epoch. The references must outlive this.
-  BallotRegisters(ReadContext& context, const WriteRecord& writer)
-      : context_(context), connection_(context.connection), writer_(writer) {}
+  BallotRegisters(ReadContext& context, const WriteRecord& writer, Quorum quorum = Quorum::kWrite)
+      : context_(context), connection_(context.connection), writer_(writer), quorum_(quorum) {}
 
   // Adopts the horizon of the group's last checkpoint, and returns whether it has changed.
   bool refresh_horizon();
@@ -51,6 +55,9 @@ class BallotRegisters {
   }
 
  private:
+  // Returns the highest tag of the register.
+  Task<Result<Tag>> write_register(WriteRecord record);
+  Task<Result<Tag>> commit_on_read_quorum(const GroupRoute& route, PutWriteRequest request);
   Epoch get_checkpoint_horizon() const;
   TimePoint compute_round_deadline() const;
   template <class RoundTask>
@@ -61,6 +68,7 @@ class BallotRegisters {
   ReadContext& context_;
   ClusterConnection& connection_;
   const WriteRecord& writer_;
+  Quorum quorum_;
   Epoch horizon_ = 0;
   Tag own_ballot_;
 };

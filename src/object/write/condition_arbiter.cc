@@ -361,6 +361,12 @@ Task<Result<bool>> ConditionArbiter::propose_write() {
     if (is_rejection(status)) std::ignore = co_await registers_.write_acceptance(acceptance_);
     co_return Failure(status.error());
   }
+  // A reader may have shown the upload as open after latest_, so its completion must follow that.
+  if (!follows_base() && latest_ && latest_->version->tag > record_.version->tag) {
+    count_rare_path("completion follows a concurrent write");
+    intent_.condition = [](const ObjectAttributes* /*attributes*/) { return true; };
+    max_time_ = get_version_time(*latest_->version);
+  }
   WriteRecord write = record_;
   write.version = derive_version();
   const bool needs_guard = intent_.condition && !has_object() &&

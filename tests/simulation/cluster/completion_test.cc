@@ -11,7 +11,6 @@
 #include "simulation/cluster/garbage_checker.h"
 #include "simulation/cluster/multipart_workload.h"
 #include "simulation/cluster/scripted_cluster.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -326,9 +325,52 @@ TEST_F(InterruptedCompletionTest, PausedCompletionFollowsAnOverwriteAfterWhichIt
   ASSERT_TRUE(is_upload_listed(upload));
   cluster_.set_paused(get_gateway(1), false);
   ASSERT_TRUE(cluster_.wait_until([&] { return !etags_.empty(); }, 30s));
-  const bool is_listed = is_upload_listed(upload);
-  const std::uint64_t size = cluster_.read_object("key").value();
-  EXPECT_KNOWN_BUG("L26", is_listed || size == kPartSizeStep);
+  EXPECT_FALSE(is_upload_listed(upload));
+  EXPECT_EQ(cluster_.read_object("key"), kPartSizeStep);
+}
+
+TEST_F(InterruptedCompletionTest, ListingOrdersAWriteAndACompletionThatIsPausedAtAnyStep) {
+  bool has_finished = false;
+  for (int step = 1; !has_finished; ++step) {
+    const ObjectKey upload = create_upload(std::to_string(step));
+    etags_.clear();
+    get_gateway(1).process->spawn(record_completion(1, upload, 1));
+    cluster_.simulator.run_for(step * 200us);
+    has_finished = !etags_.empty();
+    cluster_.set_paused(get_gateway(1), true);
+    cluster_.simulator.run_for(10ms);
+    ASSERT_TRUE(step % 2 == 0 ? cluster_.put_object(upload.name, kOverwriteSize)
+                              : cluster_.delete_object(upload.name));
+    const bool was_listed = is_upload_listed(upload);
+    cluster_.set_paused(get_gateway(1), false);
+    ASSERT_TRUE(cluster_.wait_until([&] { return !etags_.empty(); }, 30s));
+    EXPECT_EQ(etags_[0], "1") << step;
+    EXPECT_EQ(cluster_.read_object(upload.name) == kPartSizeStep, was_listed) << step;
+  }
+}
+
+TEST_F(InterruptedCompletionTest, UploadThatEightOwnersListStaysOpenDespiteAMinorityProposal) {
+  const ObjectKey upload = create_upload("key");
+  leave_minority_proposal(upload);
+  ASSERT_TRUE(cluster_.put_object("key", kOverwriteSize));
+  for (Machine* node : cluster_.list_owners(upload) | std::views::drop(kReadQuorum))
+    cluster_.crash_machine(*node, CrashMode::kKill);
+  ASSERT_TRUE(is_upload_listed(upload));
+
+  for (Machine* node : cluster_.get_nodes()) cluster_.start_machine(*node);
+  cluster_.simulator.run_for(30s);
+  EXPECT_TRUE(is_upload_listed(upload));
+  EXPECT_TRUE(run_task(complete_with_part(0, upload, 2)));
+  EXPECT_EQ(cluster_.read_object("key"), 2 * kPartSizeStep);
+}
+
+TEST_F(InterruptedCompletionTest, EightOwnersListNoOverwrittenUploadAfterAFailedAbort) {
+  const std::vector<ObjectKey> uploads = overwrite_completed_objects();
+  for (Machine* node : cluster_.get_nodes() | std::views::take(4))
+    cluster_.crash_machine(*node, CrashMode::kKill);
+  for (const ObjectKey& upload : uploads)
+    std::ignore = run_task(abort_upload(*get_gateway(0).client, upload));
+  for (const ObjectKey& upload : uploads) EXPECT_FALSE(is_upload_listed(upload)) << upload.name;
 }
 
 TEST_F(InterruptedCompletionTest, UploadWhoseObjectIsOverwrittenTakesNoPart) {

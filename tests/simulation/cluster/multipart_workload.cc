@@ -113,6 +113,7 @@ Task<Status> MultipartWorkload::upload_part(ObjectClient& client, Upload& upload
   if (record || is_closed_error(record))
     record_read(upload.history, record ? kOpenValue : kAbsentValue, start_time);
   DODECA_CO_RETURN_IF_ERROR(record);
+  DODECA_CO_RETURN_IF_ERROR(co_await confirm_open_upload(client, upload, start_time));
   const std::uint64_t value = values_.size();
   const std::size_t size = random_.draw_below(random_.draw_bool(0.01) ? kMaxPartSize : 200);
   values_.push_back({size});
@@ -131,7 +132,15 @@ Task<Status> MultipartWorkload::list_parts(ObjectClient& client, Upload& upload)
   if (is_closed_error(listing)) record_read(upload.history, kAbsentValue, start_time);
   DODECA_CO_RETURN_IF_ERROR(listing);
   record_parts(upload, *listing, start_time);
-  co_return Status{};
+  co_return co_await confirm_open_upload(client, upload, start_time);
+}
+
+Task<Status> MultipartWorkload::confirm_open_upload(ObjectClient& client, Upload& upload,
+                                                    std::uint64_t start_time) {
+  const Status status = co_await check_upload_incomplete(client, upload.key);
+  if (status || is_closed_error(status))
+    record_read(upload.client_reads, status ? kOpenValue : kAbsentValue, start_time);
+  co_return status;
 }
 
 Task<Status> MultipartWorkload::run_completion(ObjectClient& client, Upload& upload) {
@@ -157,6 +166,7 @@ Task<Status> MultipartWorkload::run_completion(ObjectClient& client, Upload& upl
       cluster_.report.count_event("multipart: completion lost a part and lists again");
     } else {
       access = begin_write(history, values_.size());
+      upload.completion_indexes.push_back(*access);
       closing = begin_write(upload.history, kAbsentValue);
     }
     history[*access].value = values_.size();
@@ -218,7 +228,7 @@ Task<Status> MultipartWorkload::list_incomplete_uploads(Machine& gateway) {
     Upload& upload = uploads_[index];
     const bool is_listed =
         std::ranges::count(page->entries, make_index_name(upload.key), &ListEntry::name) == 1;
-    record_read(upload.listing_reads, is_listed ? kOpenValue : kAbsentValue, start_time);
+    record_read(upload.client_reads, is_listed ? kOpenValue : kAbsentValue, start_time);
     if (is_listed && closed_ids.contains(upload.key.upload_id)) {
       cluster_.report.add_violation("P2: a closed upload of key={} is listed", upload.key.name);
     }
@@ -298,17 +308,18 @@ void MultipartWorkload::close_uploads_and_check() {
   Machine& gateway = *cluster_.get_gateways().front();
   status = cluster_.simulator.run_task(*gateway.process, close_all_uploads(gateway));
   if (!status) cluster_.report.add_violation("liveness: multipart: {}", status.error().message);
+  for (const Upload& upload : uploads_) order_completions_after_reads(upload);
   for (int index = 0; index < kKeyCount; ++index)
     check_history(object_histories_.at(index), get_key(index).name);
   for (const Upload& upload : uploads_) {
     check_history(upload.history, "an upload of " + upload.key.name);
-    // Only the reads of the open record are left out, because it can outlast a completion.
-    History listing_history = upload.listing_reads;
+    // The open record can outlast a completion, so no client's answer rests on it alone.
+    History client_history = upload.client_reads;
     std::ranges::copy_if(
-        upload.history, std::back_inserter(listing_history),
+        upload.history, std::back_inserter(client_history),
         [](const KeyAccess& access) { return access.is_write || access.value == kAbsentValue; });
-    std::ranges::sort(listing_history, {}, &KeyAccess::start_time);
-    check_history(listing_history, "the listing of an upload of " + upload.key.name);
+    std::ranges::sort(client_history, {}, &KeyAccess::start_time);
+    check_history(client_history, "the visible state of an upload of " + upload.key.name);
     for (const History& history : upload.part_histories)
       check_history(history, "a part of " + upload.key.name);
   }
@@ -355,6 +366,16 @@ void MultipartWorkload::check_single_completion(const ObjectAttributes& object) 
   if (value != first_value) {
     cluster_.report.add_violation("P2: one upload has produced value={} and value={}", first_value,
                                   value);
+  }
+}
+
+void MultipartWorkload::order_completions_after_reads(const Upload& upload) {
+  for (const KeyAccess& read : upload.client_reads) {
+    if (read.value != kOpenValue) continue;
+    for (const std::size_t index : upload.completion_indexes) {
+      KeyAccess& completion = object_histories_.at(upload.key_index)[index];
+      completion.start_time = std::max(completion.start_time, read.start_time);
+    }
   }
 }
 

@@ -33,7 +33,8 @@ class MultipartWorkload {
     ObjectKey key;
     History history;  // The value is kOpenValue until it is closed.
     std::array<History, kPartCount> part_histories;
-    History listing_reads;  // Of list_incomplete_uploads.
+    History client_reads;  // What UploadPart, ListParts and ListMultipartUploads have answered.
+    std::vector<std::size_t> completion_indexes;  // In the history of the object.
   };
   // A part, or an object that consists of parts.
   struct Value {
@@ -46,6 +47,8 @@ class MultipartWorkload {
   Task<Status> create_upload(ObjectClient& client, int key_index);
   Task<Status> upload_part(ObjectClient& client, Upload& upload);
   Task<Status> list_parts(ObjectClient& client, Upload& upload);
+  // The step of UploadPart and ListParts that follows their read of the open record.
+  Task<Status> confirm_open_upload(ObjectClient& client, Upload& upload, std::uint64_t start_time);
   Task<Status> run_completion(ObjectClient& client, Upload& upload);
   Task<Status> run_abort(ObjectClient& client, Upload& upload);
   Task<Status> list_uploads(Machine& gateway);
@@ -62,6 +65,8 @@ class MultipartWorkload {
   void record_parts(Upload& upload, const OpenUpload& listing, std::uint64_t start_time);
   // Reports a violation if the upload of `object` has produced another one.
   void check_single_completion(const ObjectAttributes& object);
+  // Moves the start of each completion of `upload` to that of the last read that showed it as open.
+  void order_completions_after_reads(const Upload& upload);
   void check_history(const History& history, const std::string& name);
 
   SimulatedCluster& cluster_;

@@ -1,0 +1,160 @@
+#include "object/multipart/closed_upload_detection.h"
+
+#include "cluster/backoff.h"
+#include "common/rare_path.h"
+#include "common/upload_tombstone.h"
+#include "object/write/quorum_write.h"
+
+namespace dodeca {
+namespace {
+
+// A reader waits between these two timeouts for a chosen acceptance before it runs a ballot.
+constexpr Duration kMinChoiceTimeout = 250ms;
+constexpr Duration kMaxChoiceTimeout = 8s;
+constexpr int kMaxReaderBallotCount = 16;
+
+// The counter of a ballot advances by the age of its write in milliseconds. So the timeout grows
+// with each preemption of a slow writer, and frequent readers do not starve it.
+Duration compute_choice_timeout(const Tag& ballot, const Tag& acceptance_tag) {
+  const std::uint64_t age_ms = ballot.counter - std::min(ballot.counter, acceptance_tag.counter);
+  constexpr std::uint64_t kMaxAgeMs = (kMaxChoiceTimeout - kMinChoiceTimeout) / 1ms;
+  return kMinChoiceTimeout + std::chrono::milliseconds(std::min(age_ms, kMaxAgeMs));
+}
+
+class ClosedUploadDetector {
+ public:
+  ClosedUploadDetector(ReadContext& context, ObjectKey upload_key)
+      : context_(context),
+        runtime_(context.connection.get_runtime()),
+        upload_key_(std::move(upload_key)),
+        reader_{.key = {upload_key_.bucket, upload_key_.name}},
+        registers_(context, reader_, BallotRegisters::Quorum::kRead) {}
+
+  Task<Result<bool>> detect_closure() {
+    registers_.refresh_horizon();
+    while (true) {
+      Result<bool> is_closed = co_await detect_closure_under_horizon();
+      if (!registers_.refresh_horizon()) co_return is_closed;
+    }
+  }
+
+ private:
+  enum class CompletionState : std::uint8_t {
+    kNone,       // No completion precedes the present version of the object.
+    kUndecided,  // That depends on the value which an unfinished ballot chooses.
+    kEffective,  // A completion is chosen, and the object has its version or a higher one.
+  };
+  using enum CompletionState;
+
+  Task<Result<bool>> detect_closure_under_horizon() {
+    DODECA_CO_RETURN_IF_ERROR(co_await read_ballot());
+    if (ballot_ == Tag() && upload_key_.upload_id.begin_epoch >= registers_.get_horizon())
+      co_return false;
+    const Result<CompletionState> state = co_await decide_completion_state();
+    DODECA_CO_RETURN_IF_ERROR(state);
+    // A ballot or a checkpoint closes the upload before it removes the acceptance.
+    const auto upload = co_await registers_.read_record(upload_key_);
+    DODECA_CO_RETURN_IF_ERROR(upload);
+    if (!*upload || (*upload)->version->is_tombstone) co_return true;
+    if (*state != kEffective) co_return false;
+    // A running checkpoint may have passed the acceptance before it was covered. Without a write
+    // quorum this commit fails, and so does the checkpoint, which needs all owners.
+    std::ignore = co_await registers_.commit_record(make_upload_tombstone(
+        **upload, draw_write_id(runtime_), context_.connection.get_map()->epoch));
+    co_return true;
+  }
+
+  // Returns kUndecided only if full owners refuse the ballot. They need the listing for aborts.
+  Task<Result<CompletionState>> decide_completion_state() {
+    const TimePoint start_time = runtime_.get_time();
+    TimePoint wait_start_time = start_time;
+    int ballot_count = 0;
+    for (Backoff backoff(1ms, 50ms);;) {
+      const Result<CompletionState> state = co_await read_completion_state();
+      if (state != kUndecided) co_return state;
+      const TimePoint now = runtime_.get_time();
+      if (now - wait_start_time < compute_choice_timeout(ballot_, acceptance_tag_)) {
+        co_await runtime_.sleep_for(backoff.take_delay());
+        continue;
+      }
+      if (++ballot_count > kMaxReaderBallotCount) {
+        co_return make_error(ErrorCode::kUnavailable,
+                             "the state of the upload is undecided after ballot_count={} ballots",
+                             kMaxReaderBallotCount);
+      }
+      const Status status = co_await propose_present_acceptance((now - start_time) / 1ms);
+      if (has_error_code(status, ErrorCode::kNoSpace)) co_return kUndecided;
+      DODECA_CO_RETURN_IF_ERROR(status);
+      wait_start_time = runtime_.get_time();
+    }
+  }
+
+  Task<Result<CompletionState>> read_completion_state() {
+    const UploadId upload_id = upload_key_.upload_id;
+    const auto* cached_id = context_.accepted_uploads.use_value(increment_id(ballot_.write_id));
+    if (ballot_ == Tag() || (cached_id != nullptr && *cached_id != upload_id)) co_return kNone;
+
+    const auto value = co_await registers_.read_acceptance();
+    DODECA_CO_RETURN_IF_ERROR(value);
+    const std::optional<WriteRecord>& write = value->first.last_write;
+    acceptance_tag_ = value->second;
+    const auto accepted_id = write ? write->version->attributes.upload_id : std::nullopt;
+    context_.accepted_uploads.put_value(acceptance_tag_.write_id) = accepted_id;
+
+    bool is_covered = false;
+    if (accepted_id == upload_id || ballot_ > acceptance_tag_) {
+      const auto latest = co_await registers_.read_record(reader_.key);
+      // Otherwise the upload may be meant to replace an object that is unreadable.
+      if (accepted_id == upload_id) DODECA_CO_RETURN_IF_ERROR(latest);
+      if (latest && !*latest) co_return kNone;
+      if (accepted_id == upload_id) {
+        if ((*latest)->version->attributes.upload_id == upload_id) co_return kEffective;
+        is_covered = (*latest)->version->tag >= write->version->tag;
+      }
+    }
+    // The read has left the acceptance on 8 owners, so each ballot that is promised later adopts
+    // it, and reads the object before it proposes another write.
+    DODECA_CO_RETURN_IF_ERROR(co_await read_ballot());
+    if (ballot_ > acceptance_tag_) co_return kUndecided;
+    co_return is_covered ? kEffective : kNone;
+  }
+
+  Task<Status> read_ballot() {
+    Result<Tag> ballot = co_await registers_.read_promise();
+    DODECA_CO_RETURN_IF_ERROR(ballot);
+    ballot_ = std::move(*ballot);
+    co_return Status{};
+  }
+
+  // Runs a ballot that adds no write. The next read shows whether it was preempted.
+  Task<Status> propose_present_acceptance(std::uint64_t priority) {
+    count_rare_path("reader of an upload ends a ballot");
+    reader_.id = draw_write_id(runtime_);
+    reader_.begin_epoch = context_.connection.get_map()->epoch;
+    const Result<bool> is_promised = co_await registers_.write_promise(ballot_, priority);
+    DODECA_CO_RETURN_IF_ERROR(is_promised);
+    if (!*is_promised) co_return Status{};
+    const auto value = co_await registers_.read_acceptance();
+    DODECA_CO_RETURN_IF_ERROR(value);
+    DODECA_CO_RETURN_IF_ERROR(co_await registers_.write_acceptance(value->first));
+    co_return Status{};
+  }
+
+  ReadContext& context_;
+  Runtime& runtime_;
+  ObjectKey upload_key_;
+  WriteRecord reader_;  // The proposer of the own ballots.
+  BallotRegisters registers_;
+  // From the last reads.
+  Tag ballot_;
+  Tag acceptance_tag_;
+};
+
+}  // namespace
+
+Task<Result<bool>> detect_closed_upload(ReadContext& context, ObjectKey upload_key) {
+  ClosedUploadDetector detector(context, std::move(upload_key));
+  co_return co_await detector.detect_closure();
+}
+
+}  // namespace dodeca
