@@ -33,4 +33,4 @@ An independent model-run test found both.
 | The listing got 503 with 9 owners | We took a higher promise for rare, but each failed repetition leaves one | An object from the upload proves the choice. `NineOwnersListNoCompletedUploadAfterAFailedRepetition` |
 | An upload was open again after `NoSuchUpload` | A running checkpoint collected the acceptance before the finisher ran | The request itself commits the tombstone, and ignores a failure. `ListingClosesAnUploadBeforeItOmitsIt` |
 
-With fewer than 10 owners, the listing still gets 503 if such an object was overwritten and a later ballot of its key has failed too, because no read can tell whether the completion was chosen.
+Two cases remained: [L26](bug-L26-paused-completion-closes-an-upload.md) and [L27](bug-L27-upload-listing-needs-a-write-quorum.md).

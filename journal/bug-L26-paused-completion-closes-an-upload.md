@@ -1,16 +1,32 @@
-# L26 (open): a paused completion closes an upload that was open after an overwrite
+# L26: a paused completion closed an upload that was open after an overwrite
 
 **Found by** an independent model-run test of the fix of [L23](bug-L23-completed-upload-is-listed.md): 7 of 2,880 uploads with a paused gateway, and 0 of 4,416 with a killed one.
 
-**Symptom.** A gateway pauses within a completion. A PUT of the key succeeds, and then ListParts, UploadPart or the listing shows the upload as open.
-After the pause the upload is closed, and its object never appears. The key's own history is linearizable; together with the upload's it is not.
+**Symptom.** A gateway paused within a completion. A PUT of the key succeeded, and then ListParts, UploadPart or the listing showed the upload as open.
+After the pause the upload was closed, and its object never appeared. The key's own history was linearizable; together with the upload's it was not.
 
-**Cause.** The completion has chosen its tag before the PUT, so it takes effect before it. The reads could not see its proposal yet.
+**Cause.** The completion had chosen its tag before the PUT, so it took effect before it. The reads could not see its proposal yet.
 
-| Option | Outcome, by reading; none was built |
+| Option | Outcome |
 |---|---|
-| A read that finds an unfinished ballot ends it | Reads would wait for running completions and need 10 owners. It misses a pause before the promise |
-| A completion takes a new tag if the object is higher at its proposal | It misses a pause after that read |
-| Both together | The one to try. It still needs an answer for 8 or 9 owners |
+| A read that finds an unfinished ballot ends it | By reading: it misses a pause before the promise |
+| A completion takes a new tag if the object is higher at its proposal | By reading: it misses a pause after that read |
+| A covered completion is void unless its gateway confirms it | By reading: the confirmation races with the readers, as the proposal does |
+| The first two together | Chosen |
 
-**Test.** `PausedCompletionFollowsAnOverwriteAfterWhichItsUploadWasOpen`, an expected failure.
+**Fix.** A ballot that reads a higher version makes that the base of its completion, as for a conditional write. `detect_closed_upload` answers only by a chosen
+acceptance, and after a timeout gets the present one chosen. We had assumed that this needs 10 owners. But Paxos only needs each read to see the registers, which 8 owners
+ensure, as in a write-back. The reader commits no object and sends no notice, so its ballot frees nothing.
+
+With a fixed timeout, frequent listings could starve a completion on slow disks. A ballot's counter already shows the age of its write, so the timeout grows with that.
+
+**Tests.** In `InterruptedCompletionTest`: `PausedCompletionFollowsAnOverwriteAfterWhichItsUploadWasOpen`, `ListingOrdersAWriteAndACompletionThatIsPausedAtAnyStep` and
+`UploadThatEightOwnersListStaysOpenDespiteAMinorityProposal`.
+
+The random workload had let ListParts and UploadPart succeed after a listing without the upload. They now make the same check as the S3 layer, and share one history
+with the listing. A completion must also follow each of their answers "open" in the object's history. That check found this bug in the old code within 300 seeds.
+
+**Cost.** One more read for a key with a ballot, unless the gateway remembers its acceptance. If the key also has a record, these requests wait for a running ballot.
+The first one after an interrupted ballot takes 250 ms and two durable rounds more, and up to 8 s if that write had long been contended. A listing does that for 32 uploads at a time.
+
+**Limit.** By reading: if 5 owners have no space even for a deletion, they refuse the ballot. The upload is then shown as open without that proof, as before.
