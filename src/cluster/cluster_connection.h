@@ -59,6 +59,11 @@ class ClusterConnection {
   // Concurrent calls share a probe. Returns kNoMajority at `deadline`. The probe tells the caches
   // of all gateways that the key of `announcement` is being written.
   Task<Status> probe_majority(TimePoint deadline, std::optional<KeyHash> announcement = {});
+  // See MajorityProbe.
+  void submit_attempt_query(AttemptQuery& query) { majority_probe_.submit_query(query); }
+  Task<Status> wait_for_attempt_query(const AttemptQuery& query, TimePoint deadline) {
+    return majority_probe_.wait_for_quorum(query.sequence_number, deadline);
+  }
 
   // Sends `request` to the leader, and repeats it after kNotLeader or a lost connection, so it must
   // be idempotent. Abandons a leader that has been replaced, also while a call is pending. Returns

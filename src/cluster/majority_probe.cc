@@ -1,6 +1,7 @@
 #include "cluster/majority_probe.h"
 
 #include <boost/container/small_vector.hpp>
+#include <ranges>
 
 #include "common/monitor_quorum.h"
 
@@ -21,6 +22,23 @@ Task<Status> MajorityProbe::wait_for_majority(TimePoint deadline,
   const std::uint64_t sequence_number = ++last_sequence_number_;
   Announcement entry{{}, sequence_number, announcement.value_or(0)};
   if (announcement) announcements_.push_back(entry);
+  DODECA_CO_RETURN_IF_ERROR(co_await wait_for_quorum(sequence_number, deadline));
+  confirmed_time_ = std::max(confirmed_time_.value_or(start_time), start_time);
+  co_return Status{};
+}
+
+void MajorityProbe::submit_query(AttemptQuery& query) {
+  query.unlink();
+  query.sequence_number = last_sequence_number_ + 1;
+  queries_.push_back(query);
+  if (!query.attempt.is_retry()) return;
+  retry_sequence_number_ = query.sequence_number;
+  broadcast_deadline_ = runtime_.get_time() + kProbeTimeout;
+}
+
+Task<Status> MajorityProbe::wait_for_quorum(std::uint64_t sequence_number, TimePoint deadline) {
+  if (confirmed_sequence_number_ >= sequence_number) co_return Status{};
+  last_sequence_number_ = std::max(last_sequence_number_, sequence_number);
   last_deadline_ = std::max(last_deadline_, deadline);
   co_await wait_for_ready_tasks();
   send_probes();
@@ -32,11 +50,25 @@ Task<Status> MajorityProbe::wait_for_majority(TimePoint deadline,
                          "no quorum of monitor_count={} answered the majority probe",
                          subscription_.get_monitor_addresses().size());
   }
-  confirmed_time_ = std::max(confirmed_time_.value_or(start_time), start_time);
   co_return Status{};
 }
 
+// A monitor loses its records in a restart, so the voters outside the quorum get them too.
+void MajorityProbe::broadcast_retries() {
+  if (last_sequence_number_ < retry_sequence_number_ ||
+      runtime_.get_time() >= broadcast_deadline_) {
+    return;
+  }
+  const MapPointer map = history_.get_map();
+  for (const MonitorInfo& monitor : map->header.monitors) {
+    if (!monitor.is_voter) continue;
+    VoterState& voter = voters_[monitor.id];
+    if (voter.sent_sequence_number < retry_sequence_number_) try_send_probe(monitor, voter);
+  }
+}
+
 void MajorityProbe::send_probes() {
+  broadcast_retries();
   const std::uint64_t sequence_number = last_sequence_number_;
   if (confirmed_sequence_number_ == sequence_number || runtime_.get_time() >= last_deadline_) {
     hedge_timer_.cancel();
@@ -97,6 +129,10 @@ ProbeRequest MajorityProbe::make_request(const VoterState& voter) const {
       request.announcements.push_back(announcement.key_hash);
     }
   }
+  for (const AttemptQuery& query : queries_ | std::views::reverse) {
+    if (query.sequence_number <= voter.answered_sequence_number) break;
+    request.attempts.emplace_back(query.attempt).age = runtime_.get_time() - query.arrival_time;
+  }
   return request;
 }
 
@@ -113,6 +149,9 @@ void MajorityProbe::handle_reply(MonitorId id, std::uint64_t sequence_number,
     runtime_.start_timer(voter.retry_timer, runtime_.get_time() + kRetryDelay,
                          [this] { send_probes(); });
     return;
+  }
+  for (const RequestAttempt& record : reply->later_attempts) {
+    for (AttemptQuery& query : queries_) query.add_record(record, runtime_.get_time());
   }
   voter.answered_sequence_number = std::max(voter.answered_sequence_number, sequence_number);
   if (sequence_number > confirmed_sequence_number_) voter.quorum_sequence_number = sequence_number;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/attempt_query.h"
 #include "cluster/map_subscription.h"
 
 namespace dodeca {
@@ -20,6 +21,10 @@ class MajorityProbe {
         subscription_(subscription) {}
 
   Task<Status> wait_for_majority(TimePoint deadline, std::optional<KeyHash> announcement);
+  // Adds `query` to the next probes, but starts none. A quorum has answered it once wait_for_quorum
+  // succeeds for its sequence_number. It may be submitted again or destroyed at any time.
+  void submit_query(AttemptQuery& query);
+  Task<Status> wait_for_quorum(std::uint64_t sequence_number, TimePoint deadline);
   // Returns the latest time after which a quorum is known to have answered.
   std::optional<TimePoint> get_confirmed_time() const { return confirmed_time_; }
   Epoch get_highest_epoch() const { return highest_epoch_; }  // Of all replies.
@@ -40,6 +45,7 @@ class MajorityProbe {
     KeyHash key_hash = 0;
   };
 
+  void broadcast_retries();
   void send_probes();
   bool try_send_probe(const MonitorInfo& monitor, VoterState& voter);
   ProbeRequest make_request(const VoterState& voter) const;
@@ -58,6 +64,9 @@ class MajorityProbe {
   Timer hedge_timer_;
   const std::uint64_t random_ = runtime_.generate_random();
   UnlinkingList<Announcement> announcements_;
+  UnlinkingList<AttemptQuery> queries_;      // By ascending sequence number.
+  std::uint64_t retry_sequence_number_ = 0;  // Of the last query of a retry.
+  TimePoint broadcast_deadline_ = TimePoint::min();
   TimePoint last_deadline_;
   std::optional<TimePoint> confirmed_time_;
   Epoch highest_epoch_ = 0;

@@ -103,14 +103,12 @@ class MonitorServer {
     server_.register_handler<ProbeRequest>(scope_, [this](const ProbeRequest& request) {
       witness_service_.record_announcements(request.announcements);
       if (request.forwards_heartbeat) leader_.count_forwarded_heartbeat();
-      return serve_probe(request.caller_map);
+      return serve_probe(request.caller_map, attempt_service_.exchange_attempts(
+                                                 request.attempts, context_.runtime.get_time()));
     });
     server_.register_handler<ForwardToLeaderRequest>(
         scope_,
         [this](ForwardToLeaderRequest request) { return forward_request(std::move(request)); });
-    server_.register_handler<RecordAttemptsRequest>(scope_, [this](RecordAttemptsRequest request) {
-      return attempt_service_.handle_request(std::move(request));
-    });
     server_.register_handler<PollFeedRequest>(scope_, [this](PollFeedRequest request) {
       return witness_service_.handle_request(request);
     });
@@ -193,7 +191,8 @@ class MonitorServer {
     co_return ForwardToLeaderRequest::Response{std::move(*reply)};
   }
 
-  Task<Result<ProbeResponse>> serve_probe(std::optional<MapIdentity> caller_map) {
+  Task<Result<ProbeResponse>> serve_probe(std::optional<MapIdentity> caller_map,
+                                          std::vector<RequestAttempt> later_attempts) {
     const RaftStatus status = context_.raft.get_status();
     const Status history_status =
         caller_map && status.leader == options_.id ? verifier_.check_caller(*caller_map) : Status();
@@ -207,7 +206,8 @@ class MonitorServer {
         .version = get_release_version(),
         .start_time = start_time_,
         .history_conflict = history_status ? "" : history_status.error().message,
-        .is_history_accepted = context_.is_history_accepted};
+        .is_history_accepted = context_.is_history_accepted,
+        .later_attempts = std::move(later_attempts)};
   }
 
   const MonitorOptions& options_;

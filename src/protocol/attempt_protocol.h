@@ -1,26 +1,21 @@
 #pragma once
 
-// By this request, a gateway learns that a client has repeated a write through another gateway.
+#include <cstdint>
 
-#include <vector>
-
-#include "protocol/method_id.h"
+#include "common/time.h"
 
 namespace dodeca {
 
+// One attempt of an S3 write. Majority probes carry it, so that a gateway learns that a client has
+// repeated a write through another gateway.
 struct RequestAttempt {
+  bool is_retry() const { return number > 1; }
+
   std::uint64_t invocation_hash = 0;  // Equal for all attempts of one S3 request.
   std::uint64_t number = 0;           // From 1.
-};
-
-// Served by every monitor from memory, from kFeatureVersion3.
-struct RecordAttemptsRequest {
-  static constexpr MethodId kMethod = MethodId::kRecordAttempts;
-  struct Response {
-    std::vector<std::uint64_t> highest_numbers;  // For each of `attempts`.
-  };
-
-  std::vector<RequestAttempt> attempts;
+  // By the client's clock. It is zero unless other requests may have the same invocation_hash.
+  WallTime signing_time;
+  Duration age{};  // Since it arrived at its gateway, when this message was sent.
 };
 
 }  // namespace dodeca

@@ -87,9 +87,6 @@ enum class MethodId : std::uint16_t {
   kPollFeed = 190,
   kCheckSeal = 191,
 
-  // Repeated S3 requests, from kFeatureVersion3.
-  kRecordAttempts = 195,
-
   // Lost groups, from kFeatureVersion3.
   kAcceptLoss = 200,
 };

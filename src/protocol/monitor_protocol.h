@@ -4,6 +4,7 @@
 // from any other monitor.
 
 #include "map/map_identity.h"
+#include "protocol/attempt_protocol.h"
 #include "protocol/cluster_event.h"
 #include "protocol/method_id.h"
 
@@ -42,6 +43,8 @@ struct ProbeResponse {
   // If it is not empty, this monitor leads, but not the history of the caller or of the nodes.
   std::string history_conflict;
   bool is_history_accepted = false;  // See LeaderContext.
+  // The recorded retries that follow one of ProbeRequest::attempts.
+  std::vector<RequestAttempt> later_attempts;
 };
 
 // Served by every monitor from memory: the majority probe, and the discovery of the leader.
@@ -52,6 +55,7 @@ struct ProbeRequest {
   std::vector<KeyHash> announcements;     // Of the writes that wait for this probe.
   std::optional<MapIdentity> caller_map;  // Set to ask for the history_conflict.
   bool forwards_heartbeat = false;        // It precedes the heartbeat of a ForwardToLeaderRequest.
+  std::vector<RequestAttempt> attempts;   // Of running writes. The monitor records the retries.
 };
 
 // Served by every monitor from kFeatureVersion3, for a caller that cannot reach the leader.

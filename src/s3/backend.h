@@ -1,7 +1,7 @@
 #pragma once
 
+#include "cluster/attempt_query.h"
 #include "object/list/listing.h"
-#include "protocol/attempt_protocol.h"
 
 namespace dodeca::s3 {
 
@@ -24,8 +24,9 @@ class Backend {
                                      CancellationCheck is_cancelled) = 0;
   virtual Task<Result<ListPage>> list_objects(ListQuery query) = 0;
   virtual Task<Status> set_bucket_cors(SetBucketCorsRequest request) = 0;
-  // See AttemptRegistry.
-  virtual Task<bool> record_attempt(RequestAttempt attempt) = 0;
+  // See MajorityProbe::submit_query.
+  virtual void submit_attempt_query(AttemptQuery& query) = 0;
+  virtual Task<Status> wait_for_attempt_query(const AttemptQuery& query) = 0;
   virtual ObjectClient& get_object_client() = 0;
 };
 

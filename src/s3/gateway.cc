@@ -1,6 +1,5 @@
 #include "s3/gateway.h"
 
-#include "cluster/attempt_registry.h"
 #include "cluster/map_confirmation.h"
 #include "http/http_server.h"
 #include "object/bucket_deletion.h"
@@ -13,6 +12,8 @@ namespace {
 // Longer than a leader election.
 constexpr Duration kMonitorTimeout = 5s;
 constexpr Duration kHealthProbeTimeout = 1s;
+// That of the majority probe of a write.
+constexpr Duration kAttemptQueryTimeout = 3s;
 
 // A refreshed map proves to a client that a bucket or an access key does not exist.
 ConnectionOptions require_node_confirmation(ConnectionOptions options) {
@@ -36,8 +37,12 @@ class ClusterBackend final : public s3::Backend {
   Task<Status> wait_for_confirmed_map() override {
     return confirmation_.wait_until_confirmed(get_deadline());
   }
-  Task<bool> record_attempt(RequestAttempt attempt) override {
-    return attempts_.record_attempt(attempt);
+  void submit_attempt_query(AttemptQuery& query) override {
+    connection_.submit_attempt_query(query);
+  }
+  Task<Status> wait_for_attempt_query(const AttemptQuery& query) override {
+    return connection_.wait_for_attempt_query(
+        query, connection_.get_runtime().get_time() + kAttemptQueryTimeout);
   }
   ObjectClient& get_object_client() override { return *client_; }
 
@@ -76,7 +81,6 @@ class ClusterBackend final : public s3::Backend {
 
   ClusterConnection connection_;
   MapConfirmation confirmation_{connection_};
-  AttemptRegistry attempts_{connection_};
   std::unique_ptr<ObjectClient> client_;
   s3::MemoryPool running_listings_{connection_.get_runtime(), kMaxRunningListingCount};
   TaskScope tasks_;

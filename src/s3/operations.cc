@@ -7,8 +7,6 @@ namespace {
 
 // A client may close its output within its body, and still read the error that names the defect.
 constexpr Duration kHalfCloseTimeout = 1s;
-// A request that has arrived late also exceeds this, because of its probes.
-constexpr Duration kMinDelayedDuration = 250ms;
 
 // Returns nothing for a presigned request, which does not state when it was sent.
 std::optional<Duration> get_arrival_age(const OperationContext& context) {
@@ -42,18 +40,16 @@ S3Status OperationContext::check_client_waits() const {
 Task<S3Status> OperationContext::confirm_client_waits() {
   const bool has_waited = std::exchange(is_request_complete, true);
   DODECA_CO_RETURN_IF_ERROR(check_client_waits());
-  if (has_waited || !co_await exchange.wait_for_hang_up(get_arrival_age(*this))) co_return {};
-  co_return check_client_waits();
+  if (has_waited) co_return {};
+  if (co_await exchange.wait_for_hang_up(get_arrival_age(*this))) co_return check_client_waits();
+  attempt_tracker.submit_query();
+  co_return {};
 }
 
 Task<bool> OperationContext::detect_abandonment() const {
   if (co_await exchange.probe_for_hang_up()) co_return true;
-  if (!attempt) co_return false;
-  // The request may have waited in its socket before record.start_time.
-  const Duration age = std::max(runtime.get_time() - record.start_time, exchange.get_input_age());
-  if (age < kMinDelayedDuration) co_return false;
   // An HTTP proxy may hide the close.
-  co_return co_await backend.record_attempt(*attempt);
+  co_return co_await attempt_tracker.detect_later_attempt();
 }
 
 Task<Status> OperationContext::wait_for_leader() const {

@@ -3,6 +3,7 @@
 // The S3 operations. To add one, declare it here and give it a row in routes.cc.
 
 #include "s3/access_log.h"
+#include "s3/attempt_tracker.h"
 #include "s3/bucket_lookup.h"
 #include "s3/memory_budget.h"
 #include "s3/payload.h"
@@ -62,13 +63,13 @@ struct OperationContext {
   const S3Request& request;
   HttpExchange& exchange;
   AccessRecord& record;
+  AttemptTracker& attempt_tracker;
   SignatureChain signatures;
   const KeyScope& key_scope;  // It covers the request.
   BucketId bucket_id{};       // Set if the route requires an existing bucket.
   MemoryBudget::Reservation reservation;
-  FormUpload* form = nullptr;             // Set if `request` stands for a form upload.
-  std::optional<RequestAttempt> attempt;  // Of a write.
-  bool is_request_complete = false;       // Set by confirm_client_waits.
+  FormUpload* form = nullptr;        // Set if `request` stands for a form upload.
+  bool is_request_complete = false;  // Set by confirm_client_waits.
 };
 
 using OperationTask = Task<S3Result<HttpResponse>>;

@@ -34,9 +34,11 @@ Task<HttpResponse> S3Service::handle_request(const HttpRequest& request, HttpExc
       is_form_upload(*s3_request) ? std::make_unique<FormUpload>(*s3_request, exchange) : nullptr;
   CancellationGuard guard(
       [&] { record.add_response(HttpResponse(kCancelled.status), kCancelled.name); });
-  S3Result<HttpResponse> result =
-      co_await (request.method == "OPTIONS" ? answer_preflight(backend_, *s3_request)
-                                            : run_operation(exchange, form.get(), record));
+  AttemptTracker attempt_tracker(runtime_, backend_);
+  S3Result<HttpResponse> result = co_await (
+      request.method == "OPTIONS" ? answer_preflight(backend_, *s3_request)
+                                  : run_operation(exchange, form.get(), record, attempt_tracker));
+  if (attempt_tracker.is_retry()) co_await attempt_tracker.delay_response();
   guard.mark_finished();
   const std::string_view error_code = result ? "" : result.error().code.name;
   HttpResponse response = finish_response(std::move(result), get_path(request), record.request_id);
@@ -81,7 +83,7 @@ void S3Service::observe_download(const AccessRecord& record, HttpResponse& respo
 }
 
 OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
-                                       AccessRecord& record) {
+                                       AccessRecord& record, AttemptTracker& attempt_tracker) {
   if (form != nullptr) {
     record.operation = "PostObject";
     // The client has not shown a key yet, so it must not be able to hold a connection.
@@ -107,15 +109,16 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
   DODECA_CO_RETURN_IF_ERROR(authorize_operation(request, **route, identity->scope));
 
   const AdmissionController::Ticket ticket(admission);
-  OperationContext context{
-      runtime_,       backend_, memory_budget_, region_,
-      request,        exchange, record,         std::move(identity->signatures),
-      identity->scope};
+  OperationContext context{runtime_,       backend_,        memory_budget_,
+                           region_,        request,         exchange,
+                           record,         attempt_tracker, std::move(identity->signatures),
+                           identity->scope};
   context.form = form;
   if (!is_read_method(request.http.method)) {
-    context.attempt = parse_request_attempt(request.http, record.access_key_id);
-    if (context.attempt && context.attempt->number > 1)
-      co_await backend_.record_attempt(*context.attempt);
+    attempt_tracker.parse_attempt(request.http, record.access_key_id, exchange, record.start_time);
+    if (attempt_tracker.is_retry()) {
+      DODECA_CO_RETURN_IF_ERROR(co_await attempt_tracker.record_retry());
+    }
   }
   const bool has_bucket =
       (*route)->target == TargetKind::kBucket || (*route)->target == TargetKind::kObject;
@@ -132,6 +135,8 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
     DODECA_CO_RETURN_IF_ERROR(co_await context.confirm_client_waits());
   }
   S3Result<HttpResponse> response = co_await (*route)->operation(context);
+  // The operation takes a failed query for a disconnect of the client.
+  if (!response) DODECA_CO_RETURN_IF_ERROR(attempt_tracker.get_status());
   if (admission != nullptr && (response || response.error().code.status < 500)) {
     const TimePoint now = runtime_.get_time();
     admission->record_completion(now - std::max(record.start_time, exchange.last_wait_end_time),

@@ -34,7 +34,8 @@ class S3Service final : public HttpHandler {
 
   // Both serve record.request. `form` is null unless that is a form upload, which
   // authenticate_request replaces by the equivalent PutObject.
-  OperationTask run_operation(HttpExchange& exchange, FormUpload* form, AccessRecord& record);
+  OperationTask run_operation(HttpExchange& exchange, FormUpload* form, AccessRecord& record,
+                              AttemptTracker& attempt_tracker);
   Task<S3Result<Identity>> authenticate_request(FormUpload* form, AccessRecord& record);
   AdmissionController* find_admission_controller(const S3Request& request);
   std::string generate_request_id();

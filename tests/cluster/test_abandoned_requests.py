@@ -155,3 +155,21 @@ def test_repeated_deletion_does_not_undo_a_later_write_if_a_proxy_hides_its_clos
     status = proxy.connection.getresponse().status
     objects.verify_objects()
     assert status == 400
+
+
+def test_deletion_that_a_proxy_forwards_just_after_its_retry_does_not_undo_a_later_write(
+    start_cluster: ClusterFactory, flags: list[str]
+) -> None:
+    cluster = start_cluster("--gateways=2", "--no-gateway-cache", *flags)
+    objects = cluster.create_objects()
+    client, proxy = (HalfClosingClient(cluster.read_description(), index) for index in range(2))
+
+    def send_deletion(sender: HalfClosingClient, number: int) -> int:
+        headers = {"amz-sdk-invocation-id": "id", "amz-sdk-request": f"attempt={number}"}
+        return sender.send_request("DELETE", f"/{objects.bucket}/key", headers=headers).status
+
+    assert send_deletion(client, 2) == 204
+    objects.put_object("key", KIB)
+    status = send_deletion(proxy, 1)
+    objects.verify_objects()
+    assert status == 400

@@ -1,23 +1,36 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <deque>
+#include <span>
 #include <unordered_map>
+#include <vector>
 
-#include "common/result.h"
 #include "protocol/attempt_protocol.h"
-#include "runtime/task.h"
 
 namespace dodeca {
 
-// Keeps the highest attempt number of the S3 requests that clients have repeated most recently.
+// Keeps the retries of the S3 writes that clients have repeated most recently.
 class AttemptService {
  public:
-  static constexpr std::size_t kCapacity = 1 << 18;
+  static constexpr std::size_t kCapacity = 1 << 18;  // In invocation hashes.
 
-  Task<Result<RecordAttemptsRequest::Response>> handle_request(RecordAttemptsRequest request);
+  // Records the retries among `attempts`. Returns the records that have the invocation_hash of one
+  // of `attempts`, and a higher number.
+  std::vector<RequestAttempt> exchange_attempts(std::span<const RequestAttempt> attempts,
+                                                TimePoint now);
 
  private:
-  std::unordered_map<std::uint64_t, std::uint64_t> highest_numbers_;  // By invocation hash.
+  struct Record {
+    std::uint64_t number = 0;
+    WallTime signing_time;
+    TimePoint arrival_time;
+  };
+
+  void insert_record(std::uint64_t invocation_hash, Record record);
+
+  // By invocation hash, and then by descending number.
+  std::unordered_map<std::uint64_t, boost::container::small_vector<Record, 1>> records_;
   std::deque<std::uint64_t> insertion_order_;
 };
 

@@ -1,7 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "cluster/attempt_registry.h"
-#include "monitor/services/attempt_service.h"
 #include "object/bucket_deletion.h"
 #include "object/multipart/multipart.h"
 #include "simulation/cluster/scripted_cluster.h"
@@ -104,51 +102,6 @@ TEST(AbandonedBucketDeletionTest, LeavesTheBucketWritable) {
   EXPECT_TRUE(has_error_code(status, ErrorCode::kConnectionLost));
   EXPECT_FALSE(is_marked());
   EXPECT_TRUE(cluster.put_object("key", 1));
-}
-
-Task<> expect_repetition(AttemptRegistry& registry, RequestAttempt attempt, bool is_expected) {
-  EXPECT_EQ(co_await registry.record_attempt(attempt), is_expected) << attempt.invocation_hash;
-}
-
-TEST(AttemptRegistryTest, RepetitionIsKnownToAnyMajorityAndNoCallWaitsLongWithoutOne) {
-  ScriptedCluster cluster({.group_count = 1});
-  Machine& writer = *cluster.get_gateways()[0];
-  Machine& reader = *cluster.get_gateways()[1];
-  // A gateway authenticates no request before it has a map.
-  for (Machine* gateway : {&writer, &reader})
-    ASSERT_TRUE(cluster.wait_until([&] { return gateway->connection->get_map()->epoch > 0; }, 10s));
-  AttemptRegistry writer_registry(*writer.connection);
-  AttemptRegistry reader_registry(*reader.connection);
-  const MachineList& monitors = cluster.get_monitors();
-  cluster.add_partition({{&writer}, {monitors[0], monitors[1]}});
-  cluster.add_partition({{&reader}, {monitors[3], monitors[4]}});
-  cluster.simulator.run_task(*writer.process, expect_repetition(writer_registry, {7, 3}, false));
-
-  TaskScope calls;
-  for (const std::uint64_t number : {1, 2, 3}) {
-    calls.spawn(expect_repetition(reader_registry, {8, 1}, false));
-    calls.spawn(expect_repetition(reader_registry, {7, number}, number < 3));
-    cluster.simulator.run_for(1us);
-  }
-  cluster.simulator.run_task(*reader.process, calls.join_all());
-
-  cluster.add_partition({{&reader}, monitors});
-  const TimePoint start_time = cluster.simulator.get_time();
-  cluster.simulator.run_task(*reader.process, expect_repetition(reader_registry, {9, 2}, false));
-  EXPECT_LT(cluster.simulator.get_time() - start_time, 1s);
-}
-
-TEST(AttemptServiceTest, KeepsOnlyTheLatestRepetitions) {
-  Simulator simulator(1);
-  SimulatedProcess process(simulator, "monitor", make_host(1));
-  AttemptService service;
-  RecordAttemptsRequest request;
-  for (std::uint64_t hash = 0; hash <= AttemptService::kCapacity; ++hash)
-    request.attempts.push_back({hash, 2});
-  ASSERT_TRUE(simulator.run_task(process, service.handle_request(request)));
-  request.attempts = {{0, 1}, {1, 1}, {1, 3}, {1, 2}};
-  EXPECT_EQ(simulator.run_task(process, service.handle_request(request))->highest_numbers,
-            (std::vector<std::uint64_t>{1, 2, 3, 3}));
 }
 
 INSTANTIATE_TEST_SUITE_P(Kinds, AbandonedWriteTest,

@@ -210,10 +210,11 @@ PIN_STRUCT(PollFeedRequest, kNew, 5, value.cursor, value.placement_id, value.wit
     value.group, value.ownership_epoch)
 PIN_STRUCT(PollFeedResponse, kNew, 5, value.monitor, value.is_recovered, value.confirms_map,
     value.cursor, value.key_hashes)
-PIN_STRUCT(ProbeRequest, 0, 1, value.announcements, value.caller_map, value.forwards_heartbeat)
+PIN_STRUCT(ProbeRequest, 0, 1, value.announcements, value.caller_map, value.forwards_heartbeat,
+    value.attempts)
 PIN_STRUCT(ProbeResponse, 7, 8, value.monitor, value.is_recovered, value.epoch, value.leader,
     value.placement_id, value.has_unapplied_entries, value.version, value.start_time,
-    value.history_conflict, value.is_history_accepted)
+    value.history_conflict, value.is_history_accepted, value.later_attempts)
 PIN_STRUCT(PutBlocksRequest, 4, 4, value.header, value.blob, value.begin_epoch, value.blocks,
     value.is_superseded)
 PIN_STRUCT(PutWriteRequest, 6, 6, value.header, value.record, value.blocks, value.should_repair,
@@ -249,14 +250,13 @@ PIN_STRUCT(RemoveMonitorRequest, 2, 2, value.name, value.origin)
 PIN_STRUCT(RenameRackRequest, kNew, 3, value.name, value.new_name, value.origin)
 PIN_STRUCT(RenewMaintenanceRequest, 1, 1, value.renewal_id, value.reserved_monitor,
     value.reservation_duration, value.previous_start_time, value.is_withdrawal)
-PIN_STRUCT(RecordAttemptsRequest, kNew, kNew, value.attempts)
-PIN_STRUCT(RecordAttemptsRequest::Response, kNew, kNew, value.highest_numbers)
 PIN_STRUCT(ReportHealthRequest, kNew, 6, value.process, value.clock_offset, value.certificates,
     value.monitor_free_bytes, value.read_error_count, value.read_error_age)
 PIN_STRUCT(ReportHealthRequest::Response, kNew, 1, value.time)
 PIN_STRUCT(ReportTrafficRequest, 3, 4, value.traffic, value.gateway_name, value.version,
     value.slow_nodes, value.secret_fingerprint)
-PIN_STRUCT(RequestAttempt, kNew, kNew, value.invocation_hash, value.number)
+PIN_STRUCT(RequestAttempt, kNew, kNew, value.invocation_hash, value.number, value.signing_time,
+    value.age)
 PIN_STRUCT(RequestLoad, 5, 5, value.request_count, value.server_error_count, value.body_bytes,
     value.median_latency, value.p99_latency)
 PIN_STRUCT(RequestMaintenanceRequest, 8, 8, value.selector, value.duration, value.reason,
@@ -406,7 +406,7 @@ PIN_ENUM(MethodId, 53, 61, kDeliverMessage, kGetMap, kProbe, kGetEpoch, kRegiste
     kGetSummary, kListChildren, kListWrites, kGetWrites, kGetPieces, kExchangeDigests,
     kGetSuccessors, kSurveyNode, kInstallMap, kPing, kRaiseFeatureVersion, kGetFeatureSupport,
     kGetStateHash, kImportKey, kReportHealth, kRenameRack, kPollFeed, kCheckSeal, kForwardToLeader,
-    kListUnlinkedBlobs, kAcceptLoss, kRecordAttempts)
+    kListUnlinkedBlobs, kAcceptLoss)
 PIN_ENUM(NodeAction, 4, 4, kDrain, kRemove, kDeclareLost, kUndrain)
 PIN_ENUM(NodeMembership, 4, 4, kIn, kDraining, kOut, kRemoved)
 PIN_ENUM(NodeState, 6, 6, kMaintenance, kOut, kDown, kCatchingUp, kDraining, kUp)

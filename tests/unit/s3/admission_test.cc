@@ -475,11 +475,91 @@ TEST_P(LostCloseTest, DelayedWriteDoesNotCommitAfterItsRepetitionDespiteAnOpenCo
 
 TEST_P(LostCloseTest, RepetitionOfAnotherRequestWithTheSameIdCancelsNothing) {
   ASSERT_EQ(get_outcome(add_attempt_headers({"DELETE", "/bucket/a"}, 1)), "204");
-  EXPECT_TRUE(backend_.attempt_numbers.empty()) << "a prompt first attempt asks no monitor";
+  EXPECT_EQ(backend_.attempt_query_count, 1) << "a prompt write has only the query in its probe";
   ASSERT_EQ(get_outcome(add_attempt_headers({"DELETE", "/bucket/b"}, 2)), "204");
   ASSERT_EQ(get_outcome(add_attempt_headers({"PUT", "/bucket/a"}, 2)), "200");
   const Request request = add_attempt_headers({"DELETE", "/bucket/a"}, 1);
   EXPECT_EQ(start_delayed_request(request).read_response().status, 204);
+}
+
+// Forked processes of this SDK have equal invocation ids.
+Request add_cpp_sdk_headers(Request request, int number) {
+  request.headers["user-agent"] = "aws-sdk-cpp/1.11.594 ua/2.1 api/S3";
+  return add_attempt_headers(std::move(request), number);
+}
+
+TEST_F(AdmissionTest, WriteThatArrivesJustAfterItsRetryDoesNotCommit) {
+  const Request request{"DELETE", "/bucket/a"};
+  for (const bool is_cpp_sdk : {false, true}) {
+    const auto add_headers = is_cpp_sdk ? add_cpp_sdk_headers : add_attempt_headers;
+    const std::string first_attempt = format_request(add_headers(request, 1));
+    if (is_cpp_sdk) simulator_.run_for(1s);
+    ASSERT_EQ(get_outcome(add_headers(request, 2)), "204");
+    put_object("a", "newer");
+    EXPECT_EQ(send_raw(first_attempt).get_outcome(), "400 RequestTimeout") << is_cpp_sdk;
+    EXPECT_EQ(get_content("a"), "newer") << is_cpp_sdk;
+  }
+}
+
+TEST_F(AdmissionTest, NoStageDurationLetsAWriteCommitAfterTheResponseToItsRetry) {
+  for (const auto add_headers : {add_attempt_headers, add_cpp_sdk_headers}) {
+    for (Duration duration = 10ms; duration < 300ms; duration += 5ms) {
+      const std::string key = std::to_string(server_process_.generate_random());
+      const Request request{"DELETE", "/bucket/" + key};
+      backend_.before_commit = [&] { return server_process_.sleep_for(duration); };
+      TestConnection proxy = open_connection();
+      ASSERT_TRUE(proxy.send_bytes(format_request(add_headers(request, 1))));
+      simulator_.run_for(5ms);
+      backend_.before_commit = nullptr;
+      ASSERT_EQ(get_outcome(add_headers(request, 2)), "204");
+      put_object(key, "newer");
+      proxy.read_response();
+      EXPECT_EQ(get_content(key), "newer") << duration / 1ms;
+    }
+  }
+}
+
+TEST_F(AdmissionTest, AttemptFailsIfTheMonitorsDoNotAnswerItsQuery) {
+  put_object("a", "newer");
+  backend_.monitor_status = make_error(ErrorCode::kNoMajority, "no monitor majority");
+  for (const int number : {1, 2}) {
+    EXPECT_EQ(send_request(add_attempt_headers({"DELETE", "/bucket/a"}, number)).status, 503);
+    EXPECT_EQ(get_content("a"), "newer") << number;
+  }
+}
+
+TEST_P(LostCloseTest, RetryDoesNotCancelALaterWriteOfAForkedProcess) {
+  for (const Request& request : requests_) {
+    backend_.before_commit = nullptr;
+    ASSERT_EQ(send_request(add_cpp_sdk_headers(request, 3)).status / 100, 2);
+    for (const int number : {1, 2}) {
+      TestConnection& connection = start_delayed_request(add_cpp_sdk_headers(request, number));
+      EXPECT_EQ(connection.read_response().status / 100, 2) << request.method << number;
+    }
+  }
+}
+
+TEST_P(LostCloseTest, RetryDoesNotCancelAConcurrentWriteWithOtherParameters) {
+  Request copy = add_cpp_sdk_headers(requests_[1], 2);
+  copy.headers["x-amz-copy-source"] = "bucket/other";
+  Request deletion = add_cpp_sdk_headers(requests_[3], 2);
+  deletion.body = "<Delete><Object><Key>other</Key></Object></Delete>";
+  put_object("other", "other");
+  for (const auto& [request, retry] : {std::pair(requests_[1], copy), {requests_[3], deletion}}) {
+    TestConnection& connection = start_delayed_request(add_cpp_sdk_headers(request, 1));
+    backend_.before_commit = nullptr;
+    ASSERT_EQ(get_outcome(retry), "200");
+    EXPECT_EQ(connection.read_response().status, 200) << request.method;
+  }
+}
+
+TEST_F(AdmissionTest, WriteOfTheCppSdkThatArrivesAfterARetryWithItsDateHasNoEffect) {
+  const Request request{"DELETE", "/bucket/a"};
+  const std::string first_attempt = format_request(add_cpp_sdk_headers(request, 1));
+  ASSERT_EQ(send_raw(format_request(add_cpp_sdk_headers(request, 2))).status, 204);
+  put_object("a", "newer");
+  send_raw(first_attempt);  // A proxy keeps its connection open.
+  EXPECT_KNOWN_BUG("L17", get_content("a") == "newer");
 }
 
 TEST_F(AdmissionTest, DelayedWriteWaitsForItsCloseAlthoughTheClientsClockIsAhead) {

@@ -16,10 +16,14 @@ class MemoryBackend final : public Backend, private ObjectClient {
                              CancellationCheck is_cancelled) override;
   Task<Result<ListPage>> list_objects(ListQuery query) override;
   Task<Status> set_bucket_cors(SetBucketCorsRequest request) override;
-  Task<bool> record_attempt(RequestAttempt attempt) override {
-    std::uint64_t& highest_number = attempt_numbers[attempt.invocation_hash];
-    highest_number = std::max(highest_number, attempt.number);
-    co_return highest_number > attempt.number;
+  // Answers at once, which gives the oldest answer that the interface allows.
+  void submit_attempt_query(AttemptQuery& query) override {
+    ++attempt_query_count;
+    for (const auto& [attempt, arrival_time] : retries_) query.add_record(attempt, arrival_time);
+    if (query.attempt.is_retry()) retries_.emplace_back(query.attempt, query.arrival_time);
+  }
+  Task<Status> wait_for_attempt_query(const AttemptQuery& /*query*/) override {
+    co_return monitor_status;
   }
   ObjectClient& get_object_client() override { return *this; }
 
@@ -31,7 +35,7 @@ class MemoryBackend final : public Backend, private ObjectClient {
   std::function<Task<>()> before_commit;  // Runs before each write's CancellationCheck, if set.
   std::function<Task<>()> before_monitor_request;  // Runs first in each one, if set.
   bool closes_completed_uploads = true;
-  std::map<std::uint64_t, std::uint64_t> attempt_numbers;  // By invocation hash.
+  int attempt_query_count = 0;
   int refresh_count = 0;
   std::uint64_t read_size = 0;  // Returned by all readers.
 
@@ -67,6 +71,7 @@ class MemoryBackend final : public Backend, private ObjectClient {
   MapPointer local_map_ = std::make_shared<ClusterMap>();
   std::map<ObjectKey, Object> objects_;
   std::map<BlobId, Buffer> blobs_;
+  std::vector<std::pair<RequestAttempt, TimePoint>> retries_;  // With their arrival times.
   std::uint64_t write_count_ = 0;
 };
 
