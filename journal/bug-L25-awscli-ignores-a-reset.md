@@ -15,7 +15,7 @@ boto3 1.26 and awscli 2.9 now also retry a late error over HTTPS, where the rese
 
 **Tests.** `KeepAliveTest.BotocoreGetsACompleteLateErrorExceptForABatchDeletion` and `test_late_failure_is_an_error_that_boto3_would_retry`. The latter keeps its former assertion for
 another `User-Agent`. It now also requires that boto3 begins a retry. Killing three nodes fails a write in a race with the early 200 (a plain 503 in 1 of 5 runs with three requests),
-so a second case kills three monitors, which takes 3 s.
+so the test pauses them, which takes 5 s, and a second case kills three monitors, which takes 3 s. Neither accepts a plain 503, and both check the `Content-Length`.
 
 **Cost.** These clients repeat a late error that is final, such as a 412, once. boto3 1.26 and awscli 2.9 do not parse the document, so their `ClientError` has no `Error` entry.
 awscli still exits 0 if a gateway dies during its last attempt.

@@ -136,6 +136,9 @@ def capture_retried_outcome(client: BotoClient, operation: str, **parameters: ob
         else:
             code = ElementTree.fromstring(response_dict["body"]).findtext("Code")
             outcomes.append(f"{response_dict['status_code']} {code}")
+            # Only an early response declares the length of its padding.
+            content_length = int(response_dict["headers"]["content-length"])
+            assert len(response_dict["body"]) == content_length > 64 * KIB, outcomes
 
     def reject_retry(**_: object) -> None:
         if outcomes:
@@ -148,9 +151,10 @@ def capture_retried_outcome(client: BotoClient, operation: str, **parameters: ob
     return outcomes[0]
 
 
-@pytest.mark.parametrize("role", ["node", "monitor"])
+# A write fails after 5 s or 3 s. With killed nodes it would race with the early 200, after 1 s.
+@pytest.mark.parametrize("role, fault", [("node", "pause"), ("monitor", "kill")])
 def test_late_failure_is_an_error_that_boto3_would_retry(
-    cluster: ObservedCluster, role: str
+    cluster: ObservedCluster, role: str, fault: str
 ) -> None:
     objects = cluster.create_objects()
     objects.put_object("source", KIB)
@@ -161,15 +165,13 @@ def test_late_failure_is_an_error_that_boto3_would_retry(
     copy = {"Bucket": objects.bucket, "Key": "copy", "CopySource": f"{objects.bucket}/source"}
     deletion = {"Bucket": objects.bucket, "Delete": {"Objects": [{"Key": "absent"}]}}
     names = [process["name"] for process in cluster.list_processes(role)]
-    cluster.control_processes("kill", *names[:3])
+    cluster.control_processes(fault, *names[:3])
     with ThreadPoolExecutor() as executor:
         calls = [
             executor.submit(capture_retried_outcome, clients[0], "copy_object", **copy),
             executor.submit(capture_retried_outcome, clients[1], "copy_object", **copy),
             executor.submit(capture_retried_outcome, clients[2], "delete_objects", **deletion),
         ]
+    cluster.control_processes("kill", *names[:3])
     expected_outcomes = ["200 ServiceUnavailable", "transport error", "transport error"]
-    # Without the monitors a write fails after 3 s. Without the nodes it may precede the early 200.
-    early_outcomes = ["503 ServiceUnavailable"] if role == "node" else []
-    for call, expected_outcome in zip(calls, expected_outcomes):
-        assert call.result() in [expected_outcome, *early_outcomes]
+    assert [call.result() for call in calls] == expected_outcomes
