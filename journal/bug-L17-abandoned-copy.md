@@ -98,16 +98,56 @@ another gateway, and the first attempt then deleted a later PUT.
 every probed one has, asks a majority before it commits, and fails if a higher attempt is recorded. Its client has then given it up, so no waiting client is refused. The records are in memory, and either call goes on after 500 ms without a majority:
 a missing record only restores the former behavior. The witness's announcements would have needed no new method, but their hashes of 32 bits collide, and 65,536 of them last for only seconds under load.
 
-**Tests.** `AttemptRegistryTest`, `AttemptServiceTest`, two more cases of `LostCloseTest`, and `test_repeated_deletion_does_not_undo_a_later_write_if_a_proxy_hides_its_close`.
+**Tests.** `AttemptRegistryTest` (now `AttemptQueryTest`), `AttemptServiceTest`, two more cases of `LostCloseTest`, and `test_repeated_deletion_does_not_undo_a_later_write_if_a_proxy_hides_its_close`.
 
 **Cost.** The method `RecordAttempts` of feature version 3. One round trip to the monitors for a retry, and for each check of such a slow write; a thread has one request in flight, which its writes share.
 
-**Open.** Behind such a proxy, a client may give up, or repeat its write without those headers. The cluster then receives the same bytes at the same times as if a second client had made the later
-write while the first still waited. It could only fail every delayed write, also those whose clients still wait, and `x-amz-date` cannot tell a delay before the gateway from a slow clock.
-
 An independent model-run test found a gap. With a client timeout of 1 s and a pause of under 2 s, the write was not probed and so asked no monitor: 6 of 6 keys were lost.
 The gateway now also asks if the kernel received the request's last byte 250 ms ago, which costs one system call per check. The cases of
-`test_repeated_deletion_does_not_undo_a_later_write_if_a_proxy_hides_its_close` with 0.5 s failed before. A delay of under 2 s in the proxy or the network still asks no monitor.
-Asking for every write would close that, for a round trip each; it was not tried.
+`test_repeated_deletion_does_not_undo_a_later_write_if_a_proxy_hides_its_close` with 0.5 s failed before.
 
-By reading, `last_probe_time_` is the start of a round, so with a round trip of over 300 ms each check of a batch deletion probes again.
+## A short delay before the socket
+
+A delay of under 2 s in the proxy or the network still asked no monitor. In a model-made test, a proxy held the first DELETE of boto3 for 0.7 s, and 10 of 10 later PUTs were lost.
+A query or a record without a majority was also skipped after 500 ms.
+
+**Fix.** Every write with attempt headers is checked. It already sends a majority probe, which now carries the query, so `RecordAttempts` is gone. That probe precedes the
+last replies that determine the tag, so its answer alone would be too early. Two durations close the gap: a check uses an answer only for 45 ms from the submission of its query, and otherwise asks again,
+and the response to a retry waits until 50 ms after a quorum has recorded it. A record or query without a quorum fails the request with 503. The script now loses 0 of 10.
+
+Let a check succeed at time T, with a query that was submitted at Q > T - 45 ms, and let a quorum have recorded a later attempt at R. Quorums intersect, so R > Q, or the answer would have had that record. The client
+gets the response at R + 50 ms > T or later. So each write that follows the response begins after T, sees the staged proposal of the first attempt, and sorts above it.
+
+| Rejected by reasoning | Why |
+|---|---|
+| `RecordAttempts` for each write | A further request to five monitors for each batch of writes |
+| Ask only if `x-amz-date` is not current | It has whole seconds, and the client's clock may be ahead |
+| The probe says whether any retry is recent | In a large cluster, one always is |
+| Send each retry to all gateways | The monitors' traffic would grow with retries times gateway threads, during an overload |
+
+**Tests.** `test_deletion_that_a_proxy_forwards_just_after_its_retry_does_not_undo_a_later_write`, `AttemptQueryTest`, and in `AdmissionTest`: `WriteThatArrivesJustAfterItsRetryDoesNotCommit`,
+`NoStageDurationLetsAWriteCommitAfterTheResponseToItsRetry` and `AttemptFailsIfTheMonitorsDoNotAnswerItsQuery`.
+
+**Cost.** A retried write takes at least 50 ms, and a write that is staged after more than 45 ms waits for a second probe. Both probe messages have a further field. With s3load patched to send the headers, 64 connections
+wrote 2,014 to 2,053 objects of 4 KiB per second, against 1,874 to 2,060 before, and the monitors used 0.12 to 0.16 s of CPU time instead of 0.13 to 0.14 s (3 alternating runs of 5 s, tmpfs, 4 cores shared with other work).
+
+## Probes on a slow link
+
+`last_probe_time_` was the start of a round of probes. With a round trip above 300 ms, a round lasts longer than the second for which it counts, so each check of a batch deletion probed again.
+A round now counts for at least 0.5 s from its end, which changes nothing for rounds of up to 0.5 s. Test: `BatchDeletionDoesNotRepeatItsProbesOnASlowLink`, whose 1,000 keys took 60 s before.
+
+## What remains
+
+In each case a proxy keeps the connection open and acknowledges the probes, so that TCP shows a waiting client. A server decides from the bytes that it receives and their times. The first two cases
+each have a second execution with the same bytes at the same times, in which the request is valid and its client waits. The [guarantees](../docs/guarantees.md) forbid a refusal there, and an acknowledgement without effect loses a write that began after the PUT.
+
+| Abandoned request | Execution with the same input |
+|---|---|
+| No later attempt with attempt headers has reached a gateway: the client gave up, or sends no such headers. A PUT follows, and then the request arrives | A second client with the same key, whose clock is slow by the delay, sends the request after the PUT. Its signature is the same, because it depends only on the key, the date and the request. Beyond 15 minutes, both are refused |
+| An attempt of the SDK for C++ reaches its gateway after its retry and a PUT, and its date is not before the retry's. That takes a retry within the same second, or a clock that is set back | A forked process with the same id ([G19](bug-G19-shared-invocation-ids.md)) sends the request after the PUT, with that date. The first attempt of the other process never arrived |
+
+The expected failures are `CopyThatArrivesLongAfterItsRepetitionHasNoEffect` and `WriteOfTheCppSdkThatArrivesAfterARetryWithItsDateHasNoEffect`.
+
+Two further limits are choices, not impossibilities. The records are in memory, so during the delay 262,144 other retried writes evict one, and so does a restart of those monitors of the answering quorum that had it.
+It is sent to all voters, so with five reachable ones that takes three restarts. And a retry that is refused before its authentication, as with `SlowDown`, is not recorded, because anyone could have sent it. Its client
+then either tries again, or gives up without an acknowledgement.

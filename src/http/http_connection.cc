@@ -99,7 +99,8 @@ Task<> HttpConnection::probe_client(Duration interval) {
     has_failed_probe_ = !co_await send_probe();
   }
   is_keep_alive_ &= !has_failed_probe_;
-  last_probe_time_ = start_time;
+  // On a slow link, the probes take longer than kMaxUnprobedSilence.
+  last_probe_time_ = std::max(start_time, runtime_.get_time() - kMaxUnprobedSilence / 2);
 }
 
 // Sends a byte of the response that does not depend on the outcome, if one is left.

@@ -603,6 +603,18 @@ TEST_F(AdmissionTest, WriteWithMoreChecksThanProbesSucceeds) {
   EXPECT_THAT(send_raw(bytes).select_texts("//Deleted/Key"), testing::SizeIs(1000));
 }
 
+TEST_F(AdmissionTest, BatchDeletionDoesNotRepeatItsProbesOnASlowLink) {
+  std::string objects;
+  for (int index = 0; index < 1000; ++index) objects += "<Object><Key>a</Key></Object>";
+  backend_.before_commit = [this] { return server_process_.sleep_for(2ms); };
+  simulator_.get_network().get_options().latency = {400ms, 400ms};
+  TestConnection& connection =
+      start_late_request({"POST", "/bucket?delete=", {}, "<Delete>" + objects + "</Delete>"}, 3s);
+  const TimePoint start_time = simulator_.get_time();
+  EXPECT_THAT(connection.read_response().select_texts("//Deleted/Key"), testing::SizeIs(1000));
+  EXPECT_LT((simulator_.get_time() - start_time) / 1ms, 4000);
+}
+
 TEST_F(AdmissionTest, CopyThatArrivesLongAfterItsRepetitionHasNoEffect) {
   put_object("source", "first");
   const std::string copy =
