@@ -1,6 +1,7 @@
 #include "object/write/quorum_write.h"
 
 #include "common/index_name.h"
+#include "common/revision_id.h"
 #include "map/availability.h"
 
 namespace dodeca {
@@ -112,6 +113,9 @@ Task<Status> QuorumWrite::commit_links(std::vector<BlobReference> blobs,
 
 Task<Status> QuorumWrite::commit_revision(const WriteRecord& base) {
   base_tag_ = base.version->tag;
+  // An owner of release 0.2 would keep the stage, and the others would pull it again.
+  if (connection_.get_map()->header.feature_version >= kFeatureVersion3)
+    record_.id = make_revision_id(record_.id, *base_tag_);
   return commit_links(base.blobs, base.version->attributes);
 }
 

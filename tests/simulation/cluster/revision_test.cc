@@ -141,6 +141,31 @@ TEST_P(RevisionTest, ConcurrentTagChangesShareARevision) {
 
 INSTANTIATE_TEST_SUITE_P(Sizes, RevisionTest, testing::Values(0, 4000, 3 * kRowSize));
 
+TEST(InterruptedRevisionTest, DeletionFreesThePiecesAfterACrashAtAnyStep) {
+  ScriptedCluster cluster({.group_count = 1});
+  Machine& gateway = *cluster.get_gateways()[1];
+  constexpr int kWriterCount = 3;
+  int finished_count = 0;
+  for (Duration delay = 500us; finished_count < kWriterCount; delay += 500us) {
+    const std::string name = std::to_string(delay.count());
+    ASSERT_TRUE(cluster.put_object(name, 4000));
+    const Result<WriteRecord> base = cluster.simulator.run_task(
+        *gateway.process, gateway.client->get_record(cluster.make_key(name)));
+    finished_count = 0;
+    for (int index = 0; index < kWriterCount; ++index)
+      gateway.process->spawn(change_tags(*gateway.client, base.value(), finished_count));
+    cluster.simulator.run_for(delay);
+    cluster.crash_machine(gateway, CrashMode::kKill);
+    cluster.start_machine(gateway);
+    cluster.simulator.run_for(100ms);
+
+    ASSERT_TRUE(cluster.delete_object(name));
+    cluster.simulator.run_for(5s);
+    for (const Machine* node : cluster.get_nodes())
+      ASSERT_EQ(node->node->get_store().find_shard(GroupId{0})->piece_bytes, 0) << name;
+  }
+}
+
 TEST(RefusedRevisionTest, DeletionFreesThePieces) {
   ScriptedCluster cluster({.group_count = 1});
   ASSERT_TRUE(cluster.put_object("key", 4000));
