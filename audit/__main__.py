@@ -65,6 +65,8 @@ def run_schedule(options: argparse.Namespace, name: str, directory: Path) -> boo
 
 
 def run_schedules(options: argparse.Namespace) -> int:
+    if options.directory and not options.directory.is_dir():
+        raise AuditError(f"--directory {options.directory} is not a directory")
     names = options.schedule or [name for name in SCHEDULES if name != "quick"]
     if any(SCHEDULES[name].needs_network_namespace for name in names):
         enter_network_namespace()
