@@ -20,5 +20,5 @@ without a proposal is withdrawn.
 
 An independent model-run test once saw an overwritten object of 10,000 parts count as live for 2 minutes, after concurrent tag changes. In the simulator, 16 such changes
 kept no space without a fault or with a paused owner, and kept it on all 12 owners if one was killed meanwhile (4 runs each). By reading, that owner misses the
-withdrawal, and the others pull its stage. This is the documented case of a staged write, which a checkpoint frees. An owner cannot drop it earlier, because a stage does not name its base.
-The large case was not repeated.
+withdrawal, and the others pull its stage. This is the documented case of a staged write, which a checkpoint frees. An owner could not drop it earlier, because a stage did not name its base.
+The large case was not repeated. [G20](bug-G20-interrupted-revision-keeps-space.md) has the fix.

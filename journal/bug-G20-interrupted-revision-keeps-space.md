@@ -1,0 +1,24 @@
+# G20: an interrupted tag change kept the space of a replaced object
+
+**Found by** an independent model-run test of the clients, once, with 73 GiB.
+
+**Symptom.** A gateway was killed during tag changes of 10 objects of 16 MiB, which were then overwritten. 45 s later, 241 MiB of raw space were live. Without the kill, 485 KiB were.
+
+**Cause.** The stage of a revision links the blobs, and has no tag that a saved version could supersede. Only a checkpoint removed it, after 6 to 12 hours and with all 12 owners.
+
+| Option | Outcome |
+|---|---|
+| Remove each stage that has the blobs of a removed version | By reading: a second completion or the copy of a cancellation looks the same, and can still become the latest version |
+| Add the base to the record | It changes the log, the index and the messages |
+| Put 32 bits of the base's write id into the revision's | Chosen |
+| Also refuse such a stage in a pull | By reading: an owner that never had the base cannot find the stage by its key, so the hashes would differ until a checkpoint |
+
+**Fix.** `make_revision_id`, from feature version 3, and `query_staged_revisions`. A revision is only committed with the content tag of its base, so it is garbage once another content is saved.
+The case above now leaves 512 KiB live. With a killed node and deletions it leaves 410 KiB, and with 2 owners down for 40 s from the overwrite, 457 KiB.
+
+**Tests.** `InterruptedRevisionTest` and `StagedRevisionsTest`.
+
+**Cost.** Two revisions of one object that begin in the same microsecond differ in 32 random bits instead of 64. Each stored version takes one more lookup of a row that it has already loaded.
+
+**Limits.** With 2 owners that were down during the overwrite and returned at once, 241 MiB stayed live. By reading, they pull the stage from each other, and the
+others decode its blobs from the blocks that they retain for 30 s. The staged copy of a renewal, and a stage that arrives after the overwrite, also still wait for a checkpoint if their gateway dies.
