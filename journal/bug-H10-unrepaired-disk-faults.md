@@ -61,3 +61,6 @@ The same test found that a read error of the index raised no `DISK_ERRORS`, beca
 An unreadable `map.journal` or `owner` left only a line in the log. A start did replace both, contrary to our first guess, but a running node never read them.
 A start now counts the read error, also that of `scrub-progress`. Each pass of the scrub reads both files from the disk, and replaces an unreadable or corrupt one.
 `DamagedStateFileTest` covers this. An unreadable `identity` still prevents the start, because it is what shows that the rest of the disk reads.
+
+An independent model-run test of this fix deleted `map.journal`, and the scrub did not replace it, because it read the open descriptor. It now also checks the path.
+`DamagedStateFileTest.ScrubReplacesADeletedFile` covers it. A check before each append was built and dropped, because it would create the file in an emptied directory.

@@ -104,10 +104,14 @@ Task<Status> MapArchive::scrub_file(Store& store) {
     const std::uint64_t size = file_size_;
     const Result<Buffer> content = co_await file->read_uncached(0, size);
     if (has_error_code(content, ErrorCode::kUnavailable)) co_return Failure(content.error());
-    if (content && content->size() == size && is_intact(content->get_view())) co_return {};
+    // A write may have replaced the file during the read.
+    const bool is_unlinked =
+        file == file_ && has_error_code(file->verify_path(), ErrorCode::kNotFound);
+    if (!is_unlinked && content && content->size() == size && is_intact(content->get_view()))
+      co_return {};
     if (!content) store.record_read_error();
     log_warning("replacing file={}: {}", kFileName,
-                content ? "it is corrupt" : content.error().message);
+                content ? "it is corrupt or deleted" : content.error().message);
     is_damaged_ = true;
   }
   if (!is_damaged_) co_return {};

@@ -25,7 +25,8 @@ class MapArchive {
   // without an intact map aside, and fails for one of a later format version. `store` counts a read
   // error.
   static Task<Result<Buffer>> read_content(Directory& directory, Store& store);
-  // Reads the file from the disk, and replaces it if it is damaged. `store` counts a read error.
+  // Reads the file from the disk, and replaces it if it is damaged or deleted. `store` counts a
+  // read error.
   Task<Status> scrub_file(Store& store);
 
   Epoch get_durable_epoch() const { return durable_epoch_; }

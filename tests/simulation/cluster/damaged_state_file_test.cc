@@ -47,6 +47,13 @@ TEST_P(DamagedStateFileTest, ScrubReplacesAFileThatIsCorruptBelowThePageCache) {
   EXPECT_EQ(node_.disk->read_file(GetParam()).get_slice(0, 8), header);
 }
 
+TEST_P(DamagedStateFileTest, ScrubReplacesADeletedFile) {
+  const std::unique_ptr<Directory> directory = node_.disk->open_directory(*node_.process);
+  ASSERT_TRUE(cluster_.simulator.run_task(*node_.process, directory->remove_file(GetParam())));
+  cluster_.simulator.run_for(2min);
+  EXPECT_TRUE(cluster_.simulator.run_task(*node_.process, read_file()));
+}
+
 INSTANTIATE_TEST_SUITE_P(, DamagedStateFileTest, testing::Values("owner", "map.journal"));
 
 }  // namespace
