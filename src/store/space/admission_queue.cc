@@ -126,6 +126,14 @@ Status AdmissionQueue::check_space(const LogRecord& record, std::uint64_t size,
     return std::min(budget.get_limit(limit_class), budget.get_compaction_limit());
   };
   Status status = check_limit(log_bytes, get_limit(*space_class));
+  if (!status && context_.slow_tier && !record.runs.empty() && !context_.is_reclaiming) {
+    // Blocks leave the fast directory only after a further record has sealed their segment.
+    const IndexTables& tables = context_.tables;
+    const std::uint64_t open_bytes =
+        tables.segments.get_value(tables.index_header.position.segment).size;
+    if (log_bytes + queued_bytes <= get_limit(*space_class) + open_bytes)
+      status = check_limit(log_bytes, get_limit(SpaceClass::kMetadata));
+  }
   if (status && context_.slow_tier) {
     status =
         check_limit(context_.get_used_bytes(), context_.slow_tier->budget.get_limit(*space_class));

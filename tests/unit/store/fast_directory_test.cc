@@ -273,6 +273,21 @@ TEST_F(FastDirectoryTest, FullDirectoriesKeepTheirQuotasAndRecoverAfterDeletions
   }
 }
 
+// Blocks move to the data directory only after a further record has sealed their segment.
+TEST_F(FastDirectoryTest, BlocksOfTheOpenSegmentDoNotFillTheFastDirectory) {
+  open_pair();
+  const Snapshot empty = disk.take_snapshot();
+  disk.get_options().capacity_bytes = 3 << 20;
+  const auto count_fitting_objects = [&](RowIndex row_count) {
+    EXPECT_TRUE(restart_with(empty, *empty.slow_disk));
+    int count = 0;
+    while (put_object(fmt::format("{:0900}", count), count % 10 == 0 ? row_count : 1)) ++count;
+    return count;
+  };
+  // In both cases, only the records and the index stay in the fast directory.
+  EXPECT_GT(count_fitting_objects(kLargeRowCount), count_fitting_objects(1) * 85 / 100);
+}
+
 TEST_F(FastDirectoryTest, ScrubFindsDamagedBlocksAndManifestsOfColdSegments) {
   open_pair();
   for (int index = 0; index < 6; ++index)
