@@ -32,7 +32,7 @@ the segment when it had no live bytes. Uncached reads were aligned to 4 KiB, so 
 ## Cost
 
 A corrupt block of a lost object holds its segment, of up to 256 MiB, until the object is deleted or overwritten. A bad sector that is
-not repaired within 2 s is read up to 8 more times. `piece_bytes` includes the quarantined blocks. After a rollback, release 0.2.0 does not restore them.
+not repaired within 2 s is read up to 8 more times. `piece_bytes` includes the quarantined blocks. [L28](bug-L28-quarantine-after-a-downgrade.md) covers going back to release 0.2.0.
 
 ## Every removal in the store, and its proof
 

@@ -39,8 +39,11 @@ A model-made review of the documents asked whether the wait for three sources br
 and an owner that had only the acceptance of a saved creation, the group stayed closed.
 
 **Fix.** Since the guard above, a source that lacks the key has not collected it, so the record stays. That needs the guard in every case: it may now take the last bytes of a file system,
-and an owner that cannot store it does not collect. Release 0.2 stores none, so the wait remains unless the map's history segments show that the checkpoint had feature version 3.
+and an owner that cannot store it does not collect. Release 0.2 stores none, so the wait remains unless the map shows that the checkpoint had feature version 3.
 
 **Test.** `DeletedCreationTest.UndeletedKeyStaysIfTheIntactOwnerReceivedOnlyItsAcceptance`.
+
+The first version of that fix took the evidence from the map's history segments, which 32 leader changes or a recovery of the monitors remove. The map now has the epoch of the upgrade,
+`version_3_epoch`. `DeletedCreationTest.GroupReopensIfItsCheckpointPrecedesAllHistorySegments` covers it.
 
 **Open.** `DeletedCreationAtVersion2Test` is the expected failure for a checkpoint that may have left no guard.

@@ -193,6 +193,8 @@ struct MapHeader {
   std::set<GroupId> reopening_groups;
   // From kFeatureVersion3. Omits the default records.
   std::map<NodeId, ArchivedNodeRecord> archived_records;
+  // The first epoch whose feature_version is at least kFeatureVersion3, or 0 before that.
+  Epoch version_3_epoch = 0;
 
   Epoch get_last_aged_epoch() const { return epoch_ages.empty() ? 0 : epoch_ages.back().epoch; }
   bool operator==(const MapHeader&) const = default;

@@ -47,6 +47,9 @@ BatchResult apply_batch(MonitorState& state, const CommandBatch& batch) {
     status =
         std::visit([&](const auto& value) { return execute_command(context, value); }, command);
   }
+  if (state.map.header.feature_version >= kFeatureVersion3 &&
+      unchanged_map.header.feature_version < kFeatureVersion3)
+    state.map.header.version_3_epoch = state.map.epoch;
   advance_placement(state);
   archive_node_records(state);
   // The membership that follows an announcement makes a map without a batch.

@@ -23,11 +23,10 @@ bool may_follow_late_creation(const WriteRecord& record) {
          std::ranges::count(record.blobs, record.version->tag.write_id, &BlobReference::id) == 0;
 }
 
-// See renew_due_tombstones, which release 0.2 lacks. Only maps of feature version 3 are in a
-// segment.
+// See renew_due_tombstones, which release 0.2 lacks.
 bool has_checkpoint_left_guards(const ClusterMap& map, GroupId group) {
-  const std::vector<HistorySegment>& segments = map.header.history_segments;
-  return !segments.empty() && segments.front().first_epoch <= map.get_group(group).checkpoint.epoch;
+  const Epoch first_epoch = map.header.version_3_epoch;
+  return first_epoch > 0 && first_epoch <= map.get_group(group).checkpoint.epoch;
 }
 
 }  // namespace

@@ -32,6 +32,13 @@ struct LogPosition {
   auto operator<=>(const LogPosition&) const = default;
 };
 
+// Rows that are stored under their true numbers only until the next start quarantines them again.
+struct SuspendedQuarantine {
+  GroupId group{};
+  BlobId blob;
+  Extent extent;
+};
+
 struct IndexHeader {
   std::uint32_t format_version = kFormatVersion;  // The one in which rows are written.
   DiskId disk_id{};
@@ -41,6 +48,8 @@ struct IndexHeader {
   bool is_migrated = false;                  // No row has format version 1.
   std::string migration_cursor;              // Nor has any kEntry row below this key.
   std::uint64_t flush_count = 0;             // See flush_marker.h. Release 0.2.0 resets it to 0.
+  // See QuarantineRechecker::suspend_quarantines. Release 0.2.0 clears it.
+  std::vector<SuspendedQuarantine> suspended_quarantines;
 };
 
 struct SegmentEntry {

@@ -32,9 +32,22 @@ ExtentList clip_stored_extents(const ExtentList& extents, std::uint64_t first_ro
                                std::uint64_t end_row) {
   end_row = std::min<std::uint64_t>(end_row, kQuarantineRowOffset);
   ExtentList result = clip_extents(extents, first_row, end_row);
-  std::ranges::copy(
-      clip_extents(extents, first_row + kQuarantineRowOffset, end_row + kQuarantineRowOffset),
-      std::back_inserter(result));
+  ExtentList quarantined =
+      clip_extents(extents, first_row + kQuarantineRowOffset, end_row + kQuarantineRowOffset);
+  if (quarantined.empty()) return result;
+  for (const Extent& extent : find_replaced_extents(extents)) erase_rows(quarantined, extent.rows);
+  std::ranges::copy(quarantined, std::back_inserter(result));
+  return result;
+}
+
+ExtentList find_replaced_extents(const ExtentList& extents) {
+  ExtentList result;
+  if (extents.empty() || !extents.back().is_quarantined()) return result;
+  for (const Extent& extent : clip_extents(extents, 0, kQuarantineRowOffset)) {
+    const RowRun rows = extent.toggle_quarantine().rows;
+    std::ranges::copy(clip_extents(extents, rows.first_row, rows.get_end_row()),
+                      std::back_inserter(result));
+  }
   return result;
 }
 

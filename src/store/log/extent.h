@@ -56,9 +56,12 @@ using ExtentList = boost::container::small_vector<Extent, 1>;
 
 // Returns the parts of `extents` in the rows [first_row, end_row).
 ExtentList clip_extents(const ExtentList& extents, std::uint64_t first_row, std::uint64_t end_row);
-// Like clip_extents, followed by the quarantined parts of the same rows.
+// Like clip_extents, followed by the quarantined parts of those rows that it omits.
 ExtentList clip_stored_extents(const ExtentList& extents, std::uint64_t first_row,
                                std::uint64_t end_row);
+// Returns the quarantined parts of the rows that have another copy. A repair by release 0.2.0
+// leaves them.
+ExtentList find_replaced_extents(const ExtentList& extents);
 
 struct ExtentChange {
   ExtentList removed;

@@ -1,6 +1,7 @@
 #include "store/space/compaction.h"
 
 #include "common/log.h"
+#include "store/index/mutation_reads.h"
 #include "store/log/segment_scanner.h"
 
 namespace dodeca::store {
@@ -134,7 +135,15 @@ class Compaction {
       std::ignore = co_await finish_step();
     }
     tables_.trim_caches();
-    co_await tables_.run_step([&] { tables_.get_entry(group, id); });
+    while (true) {
+      const ExtentList replaced_extents = co_await tables_.run_step([&] {
+        ExtentList extents = find_replaced_extents(tables_.get_entry(group, id).blob.extents);
+        if (!extents.empty()) load_blob(tables_, group, id);
+        return extents;
+      });
+      if (replaced_extents.empty() || context_.failure.has_failed()) break;
+      context_.catalog.discard_extent(group, id, replaced_extents.front());
+    }
     const ShardStatus* status = tables_.find_shard(group);
     if (status == nullptr || status->is_being_removed) co_return;
     if (!step_ids_.emplace(group, id).second) co_return;

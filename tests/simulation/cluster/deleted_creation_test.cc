@@ -78,7 +78,7 @@ class DeletedCreationTest : public testing::Test {
     for (Machine* owner : owners_) cluster_.start_machine(*owner);
   }
   // The intact owner cannot tell this from a collection that has left no guard.
-  void restart_with_only_the_acceptance() {
+  void restart_with_only_the_acceptance(int leader_change_count = 0) {
     const auto partition = isolate_intact_owner();
     ASSERT_NO_FATAL_FAILURE(create_object());
     ASSERT_TRUE(cluster_.wait_until([&] { return is_checkpoint_finished(); }, 30s));
@@ -89,6 +89,14 @@ class DeletedCreationTest : public testing::Test {
       ASSERT_TRUE(cluster_.simulator.run_task(
           *owner.process, owner.node->get_store().put_write({GroupId{0}, kIntactSlot}, record, {},
                                                             WritePriority::kClient)));
+    }
+    for (int count = 0; count < leader_change_count; ++count) {
+      Machine& leader = cluster_.get_leader();
+      cluster_.crash_machine(leader, CrashMode::kKill);
+      cluster_.start_machine(leader);
+      cluster_.simulator.run_for(5s);
+      ASSERT_TRUE(cluster_.call_leader(
+          SetSettingRequest{"max_write_duration", fmt::format("{}h", count + 2)}));
     }
     restart_without_indexes();
     cluster_.remove_partition(partition);
@@ -122,6 +130,15 @@ TEST_F(DeletedCreationTest, KeyStaysDeletedIfTheIntactOwnerMissedTheCreation) {
 
 TEST_F(DeletedCreationTest, UndeletedKeyStaysIfTheIntactOwnerReceivedOnlyItsAcceptance) {
   ASSERT_NO_FATAL_FAILURE(restart_with_only_the_acceptance());
+  EXPECT_EQ(cluster_.read_object(key_.name), 0);
+  EXPECT_TRUE(cluster_.wait_for_all_pieces(30s));
+}
+
+// The map keeps the history segments of 32 leaders.
+TEST_F(DeletedCreationTest, GroupReopensIfItsCheckpointPrecedesAllHistorySegments) {
+  ASSERT_NO_FATAL_FAILURE(restart_with_only_the_acceptance(/*leader_change_count=*/33));
+  const ClusterMap& map = cluster_.get_map();
+  ASSERT_LT(map.groups[0].checkpoint.epoch, map.header.history_segments.front().first_epoch);
   EXPECT_EQ(cluster_.read_object(key_.name), 0);
   EXPECT_TRUE(cluster_.wait_for_all_pieces(30s));
 }

@@ -163,7 +163,8 @@ PIN_STRUCT(MapDelta, 8, 8, value.epoch, value.header, value.nodes, value.groups,
 PIN_STRUCT(MapHeader, 10, 12, value.placement_state, value.monitors, value.rebalance_state,
     value.settings, value.write_horizon, value.next_write_horizon, value.deleting_buckets,
     value.fence_epoch, value.placement_id, value.epoch_ages, value.feature_version,
-    value.witness_epoch, value.history_segments, value.reopening_groups, value.archived_records)
+    value.witness_epoch, value.history_segments, value.reopening_groups, value.archived_records,
+    value.version_3_epoch)
 PIN_STRUCT(MapIdentity, kNew, kNew, value.placement_id, value.epoch, value.segment_id)
 PIN_STRUCT(MapUpdate, 3, 4, value.snapshot, value.deltas, value.placement_id,
     value.lacks_access_keys, value.history_segments)
@@ -370,7 +371,7 @@ PIN_STRUCT(store::GroupEntry, 3, 3, value.generation, value.shard, value.locatio
 PIN_STRUCT(store::IdEntry, 2, 2, value.write, value.blob)
 PIN_STRUCT(store::IndexHeader, 5, 7, value.format_version, value.disk_id, value.position,
     value.is_rebuilding, value.max_entry_timestamp_us, value.is_migrated, value.migration_cursor,
-    value.flush_count)
+    value.flush_count, value.suspended_quarantines)
 PIN_STRUCT(store::KeyVersion, 2, 2, value.tag, value.id)
 PIN_STRUCT(store::LogPosition, 2, 2, value.segment, value.offset)
 PIN_STRUCT(store::LogRecord, 5, 5, value.shard, value.generation, value.is_relocation,
@@ -382,6 +383,7 @@ PIN_STRUCT(store::RowRun, 3, 3, value.first_row, value.row_count, value.block_si
 PIN_STRUCT(store::SegmentEntry, 3, 3, value.size, value.live_bytes, value.is_damaged)
 PIN_STRUCT(store::ShardMutation, 1, 1, value.marks)
 PIN_STRUCT(store::SummaryEntry, 2, 2, value.hash, value.write_count)
+PIN_STRUCT(store::SuspendedQuarantine, kNew, kNew, value.group, value.blob, value.extent)
 PIN_STRUCT(store::WriteEntry, 7, 7, value.encoded_record, value.begin_epoch, value.state,
     value.is_tombstone, value.incomplete_blob_count, value.location, value.garbage_epoch)
 PIN_STRUCT(store::WriteMutation, 1, 1, value.write)

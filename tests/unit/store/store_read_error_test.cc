@@ -1,6 +1,8 @@
 // Faults that leave the stored bytes intact, or that only the store can notice.
 
+#include "common/serialization.h"
 #include "simulated_store.h"
+#include "store/index/row_format.h"
 
 namespace dodeca {
 namespace {
@@ -108,6 +110,88 @@ TEST_F(StoreReadErrorTest, CorruptBlockHoldsItsSegmentWithoutFurtherWorkUntilItI
   EXPECT_FALSE(has_first_segment());
   EXPECT_TRUE(has_write(records_[0], kBlockSize));
   EXPECT_EQ(store->find_shard(kShard.group)->piece_bytes, 2 * kBlockSize);
+}
+
+// Both rows of one blob are quarantined when the store stops. The tests then change its index as
+// release 0.2.0 would.
+class QuarantineDowngradeTest : public StoreReadErrorTest {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion2)));
+    put_records(30);
+    disk.get_options().read_failure_probability = 1;
+    ASSERT_TRUE(read_blob(records_[0].id).value().empty());
+    disk.get_options().read_failure_probability = 0;
+  }
+  std::unique_ptr<Index> open_index_of_stopped_store() {
+    crash_process(CrashMode::kKill);
+    return run_task(directory->open_index("index", nullptr)).value();
+  }
+  store::NumericKey make_entry_key() const {
+    return store::make_id_key(store::KeyPrefix::kEntry, kShard.group, records_[0].id);
+  }
+  store::IdEntry read_entry(Index& index) const {
+    store::IdEntry entry;
+    const std::string row = index.get(make_entry_key(), IndexAccess::kBlocking).value().value();
+    EXPECT_TRUE(decode_row(make_entry_key(), row, entry));
+    return entry;
+  }
+  // A repair by release 0.2.0 does not remove the quarantined extent.
+  void repair_beside_quarantined_extent() {
+    ASSERT_TRUE(run_task(store->flush_index()));
+    const store::ExtentList extents = read_entry(*open_index_of_stopped_store()).blob.extents;
+    ASSERT_TRUE(restart_store());
+    ASSERT_TRUE(put_write(records_[0], kBlockSize));
+    ASSERT_TRUE(run_task(store->close()));
+    {
+      const std::unique_ptr<Index> index = open_index_of_stopped_store();
+      store::IdEntry entry = read_entry(*index);
+      const store::NumericKey segment_key(store::KeyPrefix::kSegment, 1);
+      const store::NumericKey group_key(store::KeyPrefix::kGroup, to_integer(kShard.group));
+      auto segment = read_value<store::SegmentEntry>(*index, segment_key);
+      auto group = read_value<store::GroupEntry>(*index, group_key);
+      for (const store::Extent& extent : extents) {
+        entry.blob.extents.push_back(extent);
+        segment.live_bytes += extent.get_live_bytes();
+        group.shard.value().piece_bytes += extent.rows.get_data_size();
+      }
+      IndexBatch batch;
+      add_row(batch, make_entry_key(), entry, kFeatureVersion2);
+      batch.add_update({group_key, serialize(group)});
+      batch.add_update({segment_key, serialize(segment)});
+      ASSERT_TRUE(index->apply(std::move(batch)));
+      ASSERT_TRUE(run_task(index->flush()));
+    }
+    ASSERT_TRUE(restart_store());
+  }
+  template <class Value>
+  static Value read_value(Index& index, std::string_view key) {
+    return deserialize<Value>(index.get(key, IndexAccess::kBlocking).value().value()).value();
+  }
+};
+
+TEST_F(QuarantineDowngradeTest, CleanStopLeavesTheRowsWhereThePreviousReleaseReadsThem) {
+  for (int stop_count = 0; stop_count < 2; ++stop_count) {
+    ASSERT_TRUE(run_task(store->close()));
+    EXPECT_EQ(find_first_missing_row(read_entry(*open_index_of_stopped_store()).blob.extents), 2);
+    ASSERT_TRUE(restart_store());
+    EXPECT_EQ(get_incomplete_count(), 1);
+  }
+}
+
+TEST_F(QuarantineDowngradeTest, ReadReturnsEachRowOnceAfterARepairByThePreviousRelease) {
+  ASSERT_NO_FATAL_FAILURE(repair_beside_quarantined_extent());
+  EXPECT_TRUE(has_write(records_[0], kBlockSize));
+}
+
+TEST_F(QuarantineDowngradeTest, SegmentIsFreedAfterARepairByThePreviousRelease) {
+  ASSERT_NO_FATAL_FAILURE(repair_beside_quarantined_extent());
+  for (std::uint64_t number = 2; number <= records_.size(); ++number)
+    ASSERT_TRUE(put_write(make_write(100 + number, std::to_string(number), kSaved, 0)));
+  simulator.run_for(1h);
+  EXPECT_FALSE(has_first_segment());
+  EXPECT_EQ(store->find_shard(kShard.group)->piece_bytes, 2 * kBlockSize);
+  EXPECT_TRUE(has_write(records_[0], kBlockSize));
 }
 
 TEST_F(StoreReadErrorTest, VerificationFailsForUnlinkedSegmentsAndSavesThemAgain) {
