@@ -11,4 +11,12 @@ Stopping a new plan's copies until the next reply was rejected by reading: it de
 
 **Test.** `LoweredThrottleTest`. Its first version, with one phase of the heartbeats, passed without the fix. Of 10 phases, one failed, with the whole slot copied.
 
-**Cost and limit.** That request takes about a second. If it is repeated after a change of the leader, it returns at once.
+**Cost.** That request takes about a second.
+
+## A repeated request
+
+A model-made review noted that a request which is repeated on a new leader lowers nothing, and so returned at once. `AppliesAfterARepetitionOnANewLeader`
+reproduced that in 5 of 10 phases. Now every request for a limited rate waits. A new leader first waits 1.25 s for the nodes' heartbeats,
+and a deposed one, which has discarded them, fails the request. A repetition on the same leader had the same gap by reading, but none of 10 phases showed it.
+
+A request that raises the limit now takes a second too. A node without a recent heartbeat is not awaited, and gets the rate with its next one.

@@ -18,6 +18,8 @@ class FailureDetector {
   }
   // Returns whether every running node has had the time to be marked up by this leader.
   bool is_grace_period_over() const;
+  // Whether some running nodes may not have sent a heartbeat to this leader yet.
+  bool is_new_leader() const;
 
   // Ignores a heartbeat that is out of order or from a process that is not registered. Returns
   // whether the schedulers have something new to consider.
@@ -68,8 +70,6 @@ class FailureDetector {
   };
 
   const Observation* find_observation(NodeId node) const;
-  // Whether some running nodes may not have sent a heartbeat to this leader yet.
-  bool is_new_leader() const;
   bool is_restarting_repeatedly(NodeId node) const;
   bool is_alive(NodeId node) const;
   const char* get_down_reason(NodeId node) const;

@@ -144,17 +144,17 @@ Task<Result<RebalanceStatus>> TopologyService::handle_request(ControlRebalanceRe
 }
 
 Task<Result<RebalanceStatus>> TopologyService::handle_request(ThrottleRebalanceRequest request) {
-  const std::uint64_t previous_rate = context_.state.throttle_bytes_per_second;
-  const bool is_lowered = request.bytes_per_second != RebalanceStatus::kUnlimitedRate &&
-                          (previous_rate == RebalanceStatus::kUnlimitedRate ||
-                           request.bytes_per_second < previous_rate);
   Result<RebalanceStatus> status = co_await commit_rebalance_command(
       command::SetThrottle{request.bytes_per_second}, std::move(request.origin));
-  if (status && is_lowered) co_await wait_for_heartbeat_replies();
+  if (!status || request.bytes_per_second == RebalanceStatus::kUnlimitedRate) co_return status;
+  // After an interrupted request, the nodes can have a higher rate than the previous state.
+  co_await wait_for_heartbeat_replies();
+  DODECA_CO_RETURN_IF_ERROR(context_.check_leadership());
   co_return status;
 }
 
 Task<> TopologyService::wait_for_heartbeat_replies() {
+  while (detector_.is_new_leader()) co_await context_.runtime.sleep_for(kHeartbeatInterval / 10);
   std::vector<std::pair<NodeId, std::uint64_t>> initial_sequence_numbers;
   for (const NodeId id : get_node_ids(context_.map)) {
     if (const HeartbeatRequest* heartbeat = detector_.find_recent_heartbeat(id))
