@@ -19,5 +19,4 @@ the fix. The finder's script, on loop devices, passes. The LUKS case ran only ag
 
 **Cost.** One status request for each existing machine that gets a new disk.
 
-**A lead that was not tried.** By reading, a playbook run that is interrupted between a node's config file and `systemctl enable` never starts that node. The next run then fails
-while it waits for the registration, and `dodeca-add-disk` finishes the job.
+**A further lead**, an interrupted playbook, became [O11](bug-O11-playbook-waits-for-absent-nodes.md).

@@ -39,7 +39,12 @@ def trial_directory(scratch_directory: Path) -> Iterator[Path]:
             os.kill(int(path.read_text()), signal.SIGKILL)
 
 
-def run_playbook(directory: Path, hosts: JsonObject, racks: list[str]) -> str:
+def run_playbook(
+    directory: Path,
+    hosts: JsonObject,
+    racks: list[str],
+    playbook_path: Path = PACKAGING_DIRECTORY / "ansible" / "site.yml",
+) -> str:
     variables = {
         "ansible_connection": "local",
         "ansible_python_interpreter": "/usr/bin/python3",
@@ -58,7 +63,7 @@ def run_playbook(directory: Path, hosts: JsonObject, racks: list[str]) -> str:
         "LC_ALL": "C.UTF-8",
     }
     return subprocess.run(
-        ["ansible-playbook", "-i", inventory_path, PACKAGING_DIRECTORY / "ansible" / "site.yml"],
+        ["ansible-playbook", "-i", inventory_path, playbook_path],
         env=environment,
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,
@@ -127,6 +132,16 @@ def test_role_deploys_a_cluster_and_adds_a_rack(trial_directory: Path) -> None:
     )
     objects.verify_objects()
 
+    # The inventory still names a removed node, whose disk has been taken out.
+    query_json("node", "drain", "r4n1", "--wait")
+    pid_path = trial_directory / "127.1.0.4" / "r4n1.pid"
+    os.kill(int(pid_path.read_text()), signal.SIGKILL)
+    pid_path.unlink()
+    query_json("node", "remove", "r4n1")
+    shutil.rmtree(pid_path.parent / "srv" / "dodeca" / "r4n1")
+    output = run_playbook(trial_directory, hosts, [*racks, "r4"])
+    assert output.count("failed=0") == 4 and not pid_path.exists(), output
+
     query_json("rack", "rename", "r4", "hall2")
     hosts["127.1.0.4"]["dodeca_disks"].append({"name": "r4n4", "port": 7104})
     output = run_playbook(trial_directory, hosts, [*racks, "r4"])
@@ -134,19 +149,68 @@ def test_role_deploys_a_cluster_and_adds_a_rack(trial_directory: Path) -> None:
     assert "dodeca_rack=r4, but this machine has nodes in rack hall2" in output
 
 
+def create_mock_machine(cluster: ObservedCluster, root: Path) -> dict[str, str]:
+    """Returns the environment in which dodeca-add-disk uses `root` and the mock programs."""
+    (root / "etc" / "dodeca" / "nodes").mkdir(parents=True)
+    cluster_file = cluster.directory / "cluster.toml"
+    (root / "etc" / "dodeca" / "admin.toml").write_text(f'cluster_file = "{cluster_file}"')
+    (root / "bin").mkdir()
+    (root / "bin" / "dodeca").symlink_to(DODECA_PATH)
+    for name in "blkid chown cryptsetup findmnt mkfs.ext4 mount mountpoint systemctl".split():
+        (root / "bin" / name).write_text(MOCK_PROGRAM)
+        (root / "bin" / name).chmod(0o755)
+    return {"PATH": f"{root}/bin:/usr/bin", "DODECA_ROOT": str(root)}
+
+
+def test_role_finishes_an_interrupted_addition(
+    shared_cluster: ObservedCluster, tmp_path: Path
+) -> None:
+    root = tmp_path / "127.1.0.1"
+    role = {"name": f"{PACKAGING_DIRECTORY}/ansible/roles/dodeca", "tasks_from": "disks"}
+    variables = {
+        "dodeca_is_trial": False,
+        "dodeca_add_disk_script": f"{PACKAGING_DIRECTORY}/dodeca-add-disk",
+        "dodeca_admin_directory": f"{root}/etc/dodeca",
+    }
+    play = {
+        "hosts": "dodeca",
+        "gather_facts": False,
+        "environment": create_mock_machine(shared_cluster, root),
+        "tasks": [{"include_role": role, "vars": variables}],
+    }
+    playbook_path = tmp_path / "playbook.json"
+    playbook_path.write_text(json.dumps([play]))
+    # The mocked mount has no size.
+    wrapper_path = root / "bin" / "dodeca"
+    wrapper_path.unlink()
+    wrapper_path.write_text(f'#!/bin/bash\nexec "{DODECA_PATH}" "$@" --capacity=1GiB\n')
+    wrapper_path.chmod(0o755)
+    (root / "device").touch()
+    disk = {"name": "new", "port": 7100, "device": f"{root}/device"}
+    hosts = {root.name: {"dodeca_rack": "r01", "dodeca_disks": [disk]}}
+
+    def add_disks(expected_text: str) -> str:
+        """Returns the calls of the system's programs."""
+        (root / "calls").write_text("")
+        output = run_playbook(tmp_path, hosts, ["r01"], playbook_path)
+        assert expected_text in output, output
+        return (root / "calls").read_text()
+
+    systemctl_path = root / "bin" / "systemctl"
+    systemctl_path.write_text("#!/bin/bash\n[[ $1 != enable ]] || kill -KILL $PPID\n")
+    add_disks("failed=1")
+    assert (root / "etc" / "dodeca" / "nodes" / "new.toml").exists()
+    systemctl_path.write_text(MOCK_PROGRAM)
+    calls = add_disks("failed=0")
+    assert "mkfs" not in calls and calls.endswith("systemctl enable --now dodeca-node@new\n")
+    assert add_disks("failed=0") == ""
+
+
 def test_script_adds_only_a_blank_disk_of_a_confirmed_rack(
     shared_cluster: ObservedCluster, tmp_path: Path
 ) -> None:
-    (tmp_path / "etc" / "dodeca" / "nodes").mkdir(parents=True)
-    cluster_file = shared_cluster.directory / "cluster.toml"
-    (tmp_path / "etc" / "dodeca" / "admin.toml").write_text(f'cluster_file = "{cluster_file}"')
+    environment = create_mock_machine(shared_cluster, tmp_path)
     (tmp_path / "etc" / "fstab").write_text("# No line end")
-    (tmp_path / "bin").mkdir()
-    (tmp_path / "bin" / "dodeca").symlink_to(DODECA_PATH)
-    for name in "blkid chown cryptsetup findmnt mkfs.ext4 mount mountpoint systemctl".split():
-        (tmp_path / "bin" / name).write_text(MOCK_PROGRAM)
-        (tmp_path / "bin" / name).chmod(0o755)
-    environment = {"PATH": f"{tmp_path}/bin:/usr/bin", "DODECA_ROOT": str(tmp_path)}
     device, calls_path = tmp_path / "device", tmp_path / "calls"
 
     def add_disk(expected_status: int, expected_text: str, *arguments: str) -> str:

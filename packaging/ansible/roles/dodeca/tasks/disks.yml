@@ -5,6 +5,12 @@
     patterns: "*.toml"
   register: dodeca_node_configs
 
+- name: List the additions that were interrupted
+  ansible.builtin.find:
+    paths: "{{ dodeca_etc }}/nodes"
+    patterns: "*.incomplete"
+  register: dodeca_incomplete_markers
+
 # After `dodeca rack rename`, the old name would make a second failure domain of this machine.
 - name: Check the rack of the new disks
   vars:
@@ -32,7 +38,7 @@
           {{ (dodeca_rack_status.stdout | from_json).nodes | selectattr('name', 'in', dodeca_configured_names)
              | map(attribute='rack') | difference([dodeca_rack | string]) }}
 
-# A disk that has a config file is left alone: it may be stopped or unmounted for maintenance.
+# A disk whose addition has finished is left alone: it may be stopped or unmounted for maintenance.
 - name: Add each new disk
   ansible.builtin.command:
     cmd: >-
@@ -41,16 +47,30 @@
       --config={{ dodeca_etc | quote }}/admin.toml --config-directory={{ dodeca_etc | quote }}/nodes
       --data-root={{ dodeca_trial_root | quote }}/srv/dodeca
       {% else %}
-      /usr/sbin/dodeca-add-disk {% if dodeca_luks_key_file %}--luks {{ dodeca_luks_key_file | quote }}{% endif %}
+      {{ dodeca_add_disk_script | quote }}
+      {% if dodeca_luks_key_file %}--luks {{ dodeca_luks_key_file | quote }}{% endif %}
       {{ item.device | quote }} {{ item.name | quote }}
       {% endif %}
       --rack={{ dodeca_rack | quote }} --new-rack --listen={{ dodeca_address | quote }}:{{ item.port | int }}
       {% for key, value in dodeca_monitoring_settings | dictsort %}
       --{{ key | replace('_', '-') }}={{ value | quote }}
       {% endfor %}
-    creates: "{{ dodeca_etc }}/nodes/{{ item.name }}.toml"
+    creates: "{{ omit if dodeca_is_incomplete else dodeca_path_prefix ~ '.toml' }}"
+  vars:
+    dodeca_path_prefix: "{{ dodeca_etc }}/nodes/{{ item.name }}"
+    dodeca_is_incomplete: >-
+      {{ item.name ~ '.incomplete' in dodeca_incomplete_markers.files | map(attribute='path') | map('basename') }}
   loop: "{{ dodeca_disks }}"
   register: dodeca_additions
+
+- name: List the removals of nodes, which the inventory may still name
+  ansible.builtin.command:
+    argv: ["{{ dodeca_binary }}", events, --code=NODE_REMOVED, --limit=500, --json, "{{ dodeca_admin_flag }}"]
+  delegate_to: localhost
+  become: false
+  register: dodeca_removals
+  changed_when: false
+  when: inventory_hostname == ansible_play_hosts[0]
 
 - name: Start the trial's nodes
   ansible.builtin.include_tasks: trial_process.yml
@@ -58,4 +78,4 @@
     dodeca_process: "{{ item.name }}"
     dodeca_arguments: [node, run, "--name={{ item.name }}", "--config={{ dodeca_etc }}/nodes/{{ item.name }}.toml"]
   loop: "{{ dodeca_disks }}"
-  when: dodeca_is_trial
+  when: dodeca_is_trial and item.name not in dodeca_removed_names

@@ -10,7 +10,8 @@
       changed_when: false
       until: >-
         dodeca_status.rc == 0 and not
-        dodeca_disk_names | difference((dodeca_status.stdout | from_json).nodes | map(attribute='name'))
+        dodeca_disk_names | difference(dodeca_removed_names)
+        | difference((dodeca_status.stdout | from_json).nodes | map(attribute='name'))
       retries: 120
       delay: 1
 
@@ -33,6 +34,4 @@
              | list | length > 0 }}
       when:
         - dodeca_activation is skipped
-        - dodeca_machines | selectattr('dodeca_additions.changed', 'defined')
-          | selectattr('dodeca_additions.changed') | list | length > 0
-          or dodeca_has_unfilled_disks
+        - dodeca_added_names | length > 0 or dodeca_has_unfilled_disks
