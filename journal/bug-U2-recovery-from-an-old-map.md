@@ -1,6 +1,6 @@
 # U2: a recovery with three rolled-back disks in one group continues from an old map
 
-**Found by** a model-made survey of the journal, and then reproduced in the simulator. No acknowledged write was lost through the old map.
+**Found by** a model-made survey of the journal, and then reproduced in the simulator.
 
 **Experiment.** One group is under load, and a drain switches a slot. Some owners lose power as that map commits. After 8 s all monitors are destroyed,
 further owners get disks from before the switch, and only 8 of the 12 first owners start. The recovery uses a backup from before the first write. Then all nodes
@@ -25,13 +25,26 @@ that miss the switch and return for the recovery:
 |---|---|---|
 | 5 | 2 | Refused until an owner that knows the switch runs, and then until the new owners do. The write is kept |
 | 2 | 3 | The old map. No write was saved under the new one, and the object is intact |
-| 5 | 3 | The old map. A write that 9 intact disks held is unreadable after all nodes are back. This is the expected failure |
+| 5 | 3 | The old map. A write that 9 intact disks held is unreadable after all nodes are back. |
 
-**Why it is not fixed.** In the last case, all 12 present owners are absent or rolled back, and the 8 disks that answer hold exactly what they held before the switch.
-The command sees the same as in a cluster that lost its monitors and 4 nodes at that time, which it must recover.
+**A second wrong guess.** We held that no fix exists. The 8 disks that answer hold exactly what they held before the switch, so the command sees the same as in a cluster
+that lost its monitors and 4 nodes at that time. That is true, but it shows only that the command cannot decide with 8 witnesses, and not that it must continue.
+We had also rejected 9 witnesses, because 4 old disks then do the same, and had not noticed that this regress ends at 10.
+
+**Fix.** A recovery needs 10 witnesses in every group. At least 7 of a map's 12 owners store a switch before its new owner counts, so 10 witnesses include 5 of them.
+To hide the switch, 5 disks of one group must be rolled back, which its stripes do not survive in any case. With 8 or 9 witnesses, the refusal names `--trust-disks`,
+by which the operator states what the command cannot find out.
+
+The count of 7 does not hold after the operator has accepted the loss of 6 or more owners. Each further such node that returns after all counts like an old disk,
+so the manual says not to start them for a recovery.
+
+**Tests.** `DefaultWitnessCountTest` replaces the expected failure, and is stricter: it starts one node after another until the recovery succeeds, and must then read the write.
+With a threshold of 8, its cases with 3 and 4 old disks both lost the write. With 9, the second did. `test_recovery_with_nine_owners_needs_a_flag` runs the command.
+
+**Cost.** With 3 or 4 owners of a group absent, the operator must add the flag. The five simulator tests that recover with 8 witnesses now set it.
 
 | Rejected by reading | Why |
 |---|---|
-| Require 9 witnesses | It refuses a recovery with 4 lost nodes, and 4 old disks then do the same |
+| Require every node | A large cluster nearly always has a dead one, so the flag would become a habit |
 | Require 8 owners to store a switch | Only 7 exist, so a group that has lost 5 disks could never reopen |
 | A returning node that knows a later switch refuses the recovered map | The older version has been served by then, and nothing can merge the two placements |

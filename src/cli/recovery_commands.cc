@@ -41,7 +41,8 @@ Result<RecoveryOptions> make_recovery_options(LinuxRuntime& runtime, const Argum
                                       .rack = arguments.get_text("rack"),
                                       .address = arguments.get_address("listen")},
                           .monitor_addresses = cluster->connection.monitor_addresses,
-                          .may_discard_access_keys = arguments.is_specified("discard-access-keys")};
+                          .may_discard_access_keys = arguments.is_specified("discard-access-keys"),
+                          .trusts_disks = arguments.is_specified("trust-disks")};
   for (const std::string& address : arguments.get_list("node-address")) {
     options.node_addresses.push_back(*parse_address(address));
   }
@@ -123,6 +124,8 @@ Commands make_recovery_commands() {
         {"survivor", ValueType::kPath, "The data directory of a stopped monitor"},
         {"discard-access-keys", ValueType::kFlag,
          "Recover even if a lost cluster secret makes them unreadable"},
+        {"trust-disks", ValueType::kFlag,
+         "Accept 8 owners per group instead of 10. Old copies of disks can then lose writes"},
         make_peer_address_parameter("node-address", "A running node", Occurrence::kRepeated)},
        run_recover},
   };

@@ -89,6 +89,19 @@ def test_recovery_from_a_backup_that_predates_a_bucket_and_a_rebalance(
     objects.verify_objects()
 
 
+def test_recovery_with_nine_owners_needs_a_flag(
+    cluster: ObservedCluster, operator: MonitorOperator, scratch_directory: Path
+) -> None:
+    backup = scratch_directory / "backup"
+    cluster.run_command("monitor", "backup", str(backup))
+    operator.destroy_monitors(*FOUNDERS)
+    cluster.control_processes("kill", *list_node_names(cluster)[9:])
+    refusal = operator.run_recovery(f"--backup={backup}")
+    assert refusal.returncode == EXIT_REFUSED and "--trust-disks" in refusal.stderr
+    result = operator.run_recovery(f"--backup={backup}", "--trust-disks")
+    assert result.returncode == 0, result.stderr
+
+
 def test_override_for_three_of_five_monitors_with_one_recovering(
     cluster: ObservedCluster, operator: MonitorOperator
 ) -> None:

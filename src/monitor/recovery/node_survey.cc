@@ -9,6 +9,8 @@ constexpr Duration kCallTimeout = 5s;
 // A new owner syncs from 7 or more owners, which first make its ownership durable. 8 witnesses
 // include 3 of them. The 4 other owners are too few to write, read or sync under the old monitors.
 constexpr int kMinWitnessCount = kReadQuorum;
+// These include 5 of the 7, so one more than the rolled-back disks that a stripe can survive.
+constexpr int kDefaultWitnessCount = kWriteQuorum;
 
 bool is_ancestor(const SurveyResponse& node, const ClusterMap& map) {
   return check_ancestor(map, {node.placement_id, node.epoch, node.segment_id}).has_value();
@@ -93,25 +95,35 @@ bool NodeSurvey::is_witness(const NodeInfo& node) const {
          entry->second.disk_id == node.disk_id && is_ancestor(entry->second, *get_map());
 }
 
-Status NodeSurvey::check_witnesses() const {
+Status NodeSurvey::check_witnesses(bool trusts_disks) const {
   const MapPointer map = get_map();
   if (map->header.placement_state != PlacementState::kActive) {
     return make_error(ErrorCode::kUnsafe,
                       "no source has a map with an active placement; start the nodes, and name a "
                       "backup, a survivor or the address of a node");
   }
-  const auto unproven_count = std::ranges::count_if(map->groups, [&](const PlacementGroup& group) {
-    return std::ranges::count_if(group.slots, [&](const SlotAssignment& slot) {
-             return is_witness(map->get_node(slot.owner));
-           }) < kMinWitnessCount;
-  });
+  const int required_count = trusts_disks ? kMinWitnessCount : kDefaultWitnessCount;
+  const std::size_t unproven_count = count_unproven_groups(required_count);
   if (unproven_count == 0) return {};
   return make_error(
       ErrorCode::kUnsafe,
       "group_count={} placement groups have fewer than {} owners that answer with "
       "their registered disk, so a map newer than epoch={} may have moved their data; "
-      "start these nodes: {}",
-      unproven_count, kMinWitnessCount, map->epoch, format_names(list_missing_nodes()));
+      "start these nodes: {}{}",
+      unproven_count, required_count, map->epoch, format_names(list_missing_nodes()),
+      count_unproven_groups(kMinWitnessCount) > 0
+          ? ""
+          : ". If they cannot be started, and no running node is on an old copy of its disk or was "
+            "declared lost, pass --trust-disks");
+}
+
+std::size_t NodeSurvey::count_unproven_groups(int required_witness_count) const {
+  const MapPointer map = get_map();
+  return std::ranges::count_if(map->groups, [&](const PlacementGroup& group) {
+    return std::ranges::count_if(group.slots, [&](const SlotAssignment& slot) {
+             return is_witness(map->get_node(slot.owner));
+           }) < required_witness_count;
+  });
 }
 
 Epoch NodeSurvey::get_highest_epoch() const {

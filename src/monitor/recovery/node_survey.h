@@ -21,7 +21,8 @@ class NodeSurvey {
   // Asks the added nodes and those of every map that this finds. With `seal_epoch`, seals them.
   Task<Status> survey_nodes(std::optional<Epoch> seal_epoch);
   // Returns kUnsafe unless the last survey proves that no later map has been acted upon.
-  Status check_witnesses() const;
+  // `trusts_disks` is that of RecoveryOptions.
+  Status check_witnesses(bool trusts_disks) const;
 
   MapPointer get_map() const { return history_->get_map(); }
   bool lacks_access_keys() const { return history_->lacks_access_keys(); }
@@ -34,6 +35,7 @@ class NodeSurvey {
  private:
   Task<Status> fetch_newest_map();
   bool is_witness(const NodeInfo& node) const;
+  std::size_t count_unproven_groups(int required_witness_count) const;
   Task<Status> survey_addresses(std::vector<Address> addresses, std::optional<Epoch> seal_epoch);
 
   Runtime& runtime_;

@@ -28,7 +28,7 @@ class Recovery {
     DODECA_CO_RETURN_IF_ERROR(co_await check_directory_is_empty(directory_));
     DODECA_CO_RETURN_IF_ERROR(co_await find_newest_map());
     DODECA_CO_RETURN_IF_ERROR(co_await check_no_leader());
-    DODECA_CO_RETURN_IF_ERROR(survey_.check_witnesses());
+    DODECA_CO_RETURN_IF_ERROR(survey_.check_witnesses(options_.trusts_disks));
     const Epoch epoch = (survey_.get_highest_epoch() / kEpochsPerRecovery + 1) * kEpochsPerRecovery;
     DODECA_CO_RETURN_IF_ERROR(make_state(epoch));
     co_return epoch;
@@ -37,7 +37,7 @@ class Recovery {
   Task<Result<RecoveryOutcome>> replace_monitors(Epoch epoch) {
     // Only the answers of sealed nodes are final.
     DODECA_CO_RETURN_IF_ERROR(co_await survey_.survey_nodes(epoch));
-    DODECA_CO_RETURN_IF_ERROR(survey_.check_witnesses());
+    DODECA_CO_RETURN_IF_ERROR(survey_.check_witnesses(options_.trusts_disks));
     if (survey_.get_highest_epoch() >= epoch) {
       co_return make_error(ErrorCode::kFailedPrecondition, "another recovery has reached epoch={}",
                            survey_.get_highest_epoch());

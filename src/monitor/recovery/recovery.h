@@ -19,6 +19,9 @@ struct RecoveryOptions {
   std::vector<Address> monitor_addresses;
   // Permits a recovery without access keys, if the nodes cannot decrypt them.
   bool may_discard_access_keys = false;
+  // No running node is on an old copy of its disk or was declared lost, so 8 owners of each group
+  // suffice instead of 10.
+  bool trusts_disks = false;
 };
 
 struct RecoveryOutcome {

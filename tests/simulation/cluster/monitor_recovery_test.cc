@@ -94,8 +94,8 @@ class MonitorRecoveryTest : public testing::TestWithParam<int> {
     }
     return *outcome;
   }
-  Result<RecoveryOutcome> recover_from_backup() {
-    return recover_on(*monitor_, {.backup = backup_});
+  Result<RecoveryOutcome> recover_from_backup(bool trusts_disks = false) {
+    return recover_on(*monitor_, {.backup = backup_, .trusts_disks = trusts_disks});
   }
 
   SimulatedCluster cluster_;
@@ -173,13 +173,14 @@ TEST_P(MonitorRecoveryTest, RefusesUntilEveryGroupHasEightWitnesses) {
     owners.push_back(&cluster_.get_node(cluster_.get_map().groups[0].slots[slot].owner));
   }
   cut_power(owners);
-  const Error error = recover_from_backup().error();
+  const Error error = recover_from_backup(/*trusts_disks=*/true).error();
   EXPECT_EQ(error.code, ErrorCode::kUnsafe);
   EXPECT_THAT(error.message, HasSubstr(owners[4]->name));
 
   cluster_.start_machine(*owners[4]);
   run_for(1s);
-  EXPECT_EQ(recover_from_backup().value().missing_nodes.size(), 4);
+  EXPECT_THAT(recover_from_backup().error().message, HasSubstr("--trust-disks"));
+  EXPECT_EQ(recover_from_backup(/*trusts_disks=*/true).value().missing_nodes.size(), 4);
   start_machines(owners);
 }
 
@@ -222,7 +223,7 @@ TEST_P(MonitorRecoveryTest, OldMajorityThatKeepsRunningCannotSplitTheCluster) {
   Machine& gateway = *cluster_.get_gateways()[0];
   ASSERT_TRUE(cluster_.simulator.run_task(
       *gateway.process, gateway.connection->refresh_map(gateway.process->get_time() + 10s)));
-  ASSERT_TRUE(recover_from_backup());
+  ASSERT_TRUE(recover_from_backup(/*trusts_disks=*/true));
   // Only the old monitors know the nodes that were added meanwhile, so these exit at the new map.
   const MachineList added_nodes(cluster_.get_nodes().end() - 4, cluster_.get_nodes().end());
   for (Machine* node : added_nodes) {
@@ -465,7 +466,7 @@ TEST_P(CachedRecoveryTest, OldMajorityValidatesNoCachedVersion) {
   const auto handle = cluster_.add_partition(partition);
   // Until the end of the recovery, the old side commits no map.
   for (Machine* machine : partition.victims) cluster_.set_paused(*machine, true);
-  ASSERT_TRUE(recover_from_backup());
+  ASSERT_TRUE(recover_from_backup(/*trusts_disks=*/true));
   ASSERT_TRUE(cluster_.wait_until(
       [&] {
         return std::ranges::find_first_of(partition.victims, list_owners()) ==

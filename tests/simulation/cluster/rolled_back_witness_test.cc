@@ -3,7 +3,6 @@
 #include "monitor/recovery/backup.h"
 #include "monitor/recovery/recovery.h"
 #include "simulation/cluster/scripted_cluster.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -50,10 +49,10 @@ class RolledBackWitnessTest : public testing::Test {
     cluster_.simulator.run_for(1s);
   }
 
-  Result<RecoveryOutcome> recover_from_backup() {
+  Result<RecoveryOutcome> recover_from_backup(bool trusts_disks = true) {
     SimulatedProcess process(cluster_.simulator, "recovery", monitor_.address.host);
     Directory& directory = process.adopt_object(monitor_.disk->open_directory(process));
-    RecoveryOptions options{.backup = backup_};
+    RecoveryOptions options{.backup = backup_, .trusts_disks = trusts_disks};
     options.credentials = make_credentials();
     options.monitor = {.name = monitor_.name, .rack = monitor_.rack, .address = monitor_.address};
     return cluster_.simulator.run_task(process, recover_monitors(process, directory, options));
@@ -101,14 +100,26 @@ TEST_F(RolledBackWitnessTest, ThreeOldDisksHideASwitchUnderWhichNoWriteIsSaved) 
   EXPECT_EQ(cluster_.read_object("key").value_or(0), kOldSize);
 }
 
-TEST_F(RolledBackWitnessTest, ThreeOldDisksHideNoWriteOfAReopenedGroup) {
+// The parameter is the number of rolled-back disks.
+class DefaultWitnessCountTest : public RolledBackWitnessTest,
+                                public testing::WithParamInterface<int> {};
+
+TEST_P(DefaultWitnessCountTest, OldDisksHideNoWriteOfAReopenedGroup) {
   ASSERT_NO_FATAL_FAILURE(replace_owners(5));
   ASSERT_TRUE(cluster_.put_object("key", kNewSize));
-  lose_monitors_and_roll_back(3);
-  const Result<RecoveryOutcome> outcome = recover_from_backup();
-  if (outcome) start_recovered_cluster(*outcome);
-  EXPECT_KNOWN_BUG("U2", !outcome || cluster_.read_object("key").value_or(0) == kNewSize);
+  lose_monitors_and_roll_back(GetParam());
+  Result<RecoveryOutcome> outcome = recover_from_backup(/*trusts_disks=*/false);
+  for (Machine* node : cluster_.get_nodes()) {
+    if (!has_error_code(outcome, ErrorCode::kUnsafe)) break;
+    cluster_.start_machine(*node);
+    cluster_.simulator.run_for(1s);
+    outcome = recover_from_backup(/*trusts_disks=*/false);
+  }
+  start_recovered_cluster(outcome.value());
+  EXPECT_EQ(cluster_.read_object("key").value_or(0), kNewSize);
 }
+
+INSTANTIATE_TEST_SUITE_P(RollbackCounts, DefaultWitnessCountTest, testing::Values(3, 4));
 
 }  // namespace
 }  // namespace dodeca
