@@ -34,5 +34,5 @@ A node that comes up on a leased machine has no lease of its own. Further reques
 ## Cost and rejected options
 
 The rebuild of a dead disk on a leased machine waits for that lease, as it does under a rack lease. A roll still leaves out
-the nodes that are down, because its wave would wait for their return. The comparison of start times uses two wall clocks,
-but only after a failed probe.
+the nodes that are down, because its wave would wait for their return. The comparison of start times used two wall clocks
+after a failed probe, until [M25](bug-M25-monitor-rolls-compare-clocks.md).

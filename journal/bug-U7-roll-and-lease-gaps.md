@@ -50,6 +50,4 @@ obstacle, although the killed roll's reboot was still due. Only a roll that has 
 An independent model-run test of this fix found that the next roll waited for `--node-timeout` unless it happened to begin with the reserved
 monitor. It now [begins with that monitor](bug-M18-repeated-roll-releases-machine.md) (`test_roll_begins_with_the_monitor_that_a_failed_roll_has_reserved`, which failed before).
 
-A model-made review noted that the reservation and the roll order a monitor's start times by wall clocks. We only read this, and changed nothing. A clock that is behind
-after the restart prolongs the wait until `--node-timeout`. The wait can end too early only if the monitor has missed the first probe, and its clock leads the admin
-machine's by more than its uptime.
+A model-made review noted that the reservation and the roll [ordered a monitor's start times by wall clocks](bug-M25-monitor-rolls-compare-clocks.md).

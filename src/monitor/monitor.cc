@@ -207,7 +207,8 @@ class MonitorServer {
         .start_time = start_time_,
         .history_conflict = history_status ? "" : history_status.error().message,
         .is_history_accepted = context_.is_history_accepted,
-        .later_attempts = std::move(later_attempts)};
+        .later_attempts = std::move(later_attempts),
+        .uptime = context_.get_time() - monotonic_start_time_};
   }
 
   const MonitorOptions& options_;
@@ -216,6 +217,7 @@ class MonitorServer {
   MapHistory& map_history_;
   LeaderContext context_;
   const WallTime start_time_ = context_.runtime.get_wall_time();
+  const TimePoint monotonic_start_time_ = context_.get_time();
   HistoryVerifier verifier_{context_, client_};
   Leader leader_{context_, verifier_};
   TopologyService topology_service_{context_, leader_.get_detector(), leader_.get_move_scheduler()};

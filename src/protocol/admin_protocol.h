@@ -318,7 +318,8 @@ struct RenewMaintenanceRequest {
   // Takes or renews the MonitorReservation for this id. Fails with kUnsafe if another id has it.
   std::optional<MonitorId> reserved_monitor;
   // Without renewals, the reservation lasts this long, or until the monitor has recovered with a
-  // start time after `previous_start_time`. A duration of 0 keeps the present values of both.
+  // start time other than `previous_start_time`. If that is 0 (unknown), the monitor must start
+  // after the reservation. A duration of 0 keeps the present values of both.
   Duration reservation_duration{};
   WallTime previous_start_time;
   // Without `reserved_monitor`: the roll has run no command, so a reservation with a duration

@@ -45,7 +45,15 @@ struct ProbeResponse {
   bool is_history_accepted = false;  // See LeaderContext.
   // The recorded retries that follow one of ProbeRequest::attempts.
   std::vector<RequestAttempt> later_attempts;
+  std::optional<Duration> uptime;  // By the monotonic clock. Release 0.2 sends none.
 };
+
+// Returns whether the monitor started within `duration` before its reply. Only for a monitor of
+// release 0.2 does the result depend on its clock's offset from `current_time`.
+inline bool has_started_within(const ProbeResponse& response, Duration duration,
+                               WallTime current_time) {
+  return response.uptime.value_or(current_time - response.start_time) < duration;
+}
 
 // Served by every monitor from memory: the majority probe, and the discovery of the leader.
 struct ProbeRequest {

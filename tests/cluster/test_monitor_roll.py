@@ -1,11 +1,34 @@
 """`maintenance roll --monitor-exec` never costs the monitors their majority."""
 
+import subprocess
+from pathlib import Path
+
+import pytest
+
 from support.background_command import make_gate_command, make_local_command, start_command
 from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, ClusterFactory
 from support.restarts import move_node, restart_processes
 
 CLUSTER_FLAGS = ("--monitors=3", "--groups=16")
 ROLL = ("maintenance", "roll")
+CLOCK_LIBRARY_SOURCE = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock_id, struct timespec* result) {
+  const int status = syscall(SYS_clock_gettime, clock_id, result);
+  if (clock_id == CLOCK_REALTIME) result->tv_sec += OFFSET_S;
+  return status;
+}
+"""
+
+
+def build_clock_library(directory: Path, offset_s: int) -> str:
+    """Returns a value of LD_PRELOAD that adds `offset_s` to the wall clock."""
+    path = f"{directory}/clock.so"
+    command = ["clang-19", "-shared", "-fPIC", f"-DOFFSET_S={offset_s}", "-xc", "-", f"-o{path}"]
+    subprocess.run(command, input=CLOCK_LIBRARY_SOURCE, text=True, check=True)
+    return path
 
 
 def test_roll_awaits_the_restart_of_a_stalled_monitor(start_cluster: ClusterFactory) -> None:
@@ -16,6 +39,29 @@ def test_roll_awaits_the_restart_of_a_stalled_monitor(start_cluster: ClusterFact
         roll.wait_for_progress("waiting for it to restart")
         restart_processes(cluster, "mon2")
         assert roll.wait_for_report()["finished_monitors"] == ["mon2"]
+
+
+def test_roll_with_a_lagging_clock_awaits_the_restart(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(*CLUSTER_FLAGS)
+    cluster.control_processes("pause", "mon2")
+    command = make_local_command(cluster, "resume", role="monitor")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("LD_PRELOAD", build_clock_library(cluster.directory, -3600))
+        with start_command(cluster, *ROLL, "--host=mon2", f"--monitor-exec={command}") as roll:
+            patch.undo()
+            roll.wait_for_progress("waiting for it to restart")
+            restart_processes(cluster, "mon2")
+            assert roll.wait_for_report()["finished_monitors"] == ["mon2"]
+
+
+def test_roll_with_a_leading_clock_recognizes_the_start(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(*CLUSTER_FLAGS)
+    cluster.control_processes("kill", "mon2")
+    command = "--monitor-exec=LD_PRELOAD= " + make_local_command(cluster, "start", role="monitor")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("LD_PRELOAD", build_clock_library(cluster.directory, 3600))
+        report = cluster.query_json(*ROLL, "--host=mon2", "--node-timeout=60s", command)
+    assert report["finished_monitors"] == ["mon2"]
 
 
 def test_leases_and_rolls_count_the_monitor_of_a_running_command(

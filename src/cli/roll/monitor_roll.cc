@@ -48,7 +48,7 @@ class ReservationHolder {
     const WallTime start_time =
         client.run_task(probe_monitor(client.get_connection(), monitor.address))
             .map(&ProbeResponse::start_time)
-            .value_or(client.get_runtime().get_wall_time());
+            .value_or(WallTime());
     obstacle = find_current_obstacle(monitor);
     if (obstacle && obstacle->empty()) {
       return start_renewals({renewal_id_, monitor.id, context_.options.node_timeout, start_time});
@@ -155,13 +155,14 @@ class MonitorWatcher {
 
   // Returns what the monitor has yet to do, or the empty string.
   std::string_view find_missing_step() {
+    const Runtime& runtime = client_.get_runtime();
+    const Duration age = runtime.get_time() - creation_time_;
     const Result<ProbeResponse> response = probe();
     if (response && awaits_restart_) {
       // A monitor that missed the first probe may only have been stalled.
-      if (!old_start_time_ && response->start_time < creation_time_) {
-        old_start_time_ = response->start_time;
-      }
-      awaits_restart_ = response->start_time == old_start_time_;
+      awaits_restart_ = old_start_time_
+                            ? response->start_time == *old_start_time_
+                            : !has_started_within(*response, age, runtime.get_wall_time());
       if (awaits_restart_) return "restart";
     }
     return response && response->is_recovered && response->leader ? "" : "recover";
@@ -175,7 +176,7 @@ class MonitorWatcher {
   AdminClient& client_;
   Address address_;
   bool awaits_restart_;
-  WallTime creation_time_ = client_.get_runtime().get_wall_time();
+  TimePoint creation_time_ = client_.get_runtime().get_time();
   std::optional<WallTime> old_start_time_;
 };
 

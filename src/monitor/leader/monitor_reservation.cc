@@ -83,6 +83,7 @@ Task<Status> MonitorReservation::update_reservation(RenewMaintenanceRequest requ
     next.duration = present->duration;
     next.previous_start_time = present->previous_start_time;
   }
+  if (next != present) change_time_ = renewal_time_;
   co_return co_await store_reservation(next);
 }
 
@@ -90,9 +91,13 @@ Task<bool> MonitorReservation::is_restart_pending(RpcClient& client,
                                                   ReservedMonitor reservation) const {
   const MonitorInfo* monitor = find_monitor(reservation.id);
   if (monitor == nullptr || get_time_since_renewal() >= reservation.duration) co_return false;
+  const Duration age = context_.get_time() - std::max(change_time_, context_.election_time);
   const Result<ProbeResponse> reply =
       co_await client.call(monitor->address, ProbeRequest{}, kExpiryInterval);
-  co_return !reply || !reply->is_recovered || reply->start_time <= reservation.previous_start_time;
+  if (!reply || !reply->is_recovered) co_return true;
+  co_return reservation.previous_start_time == WallTime()
+      ? !has_started_within(*reply, age, context_.runtime.get_wall_time())
+      : reply->start_time == reservation.previous_start_time;
 }
 
 Task<> MonitorReservation::run_expiry(RpcClient& client) {

@@ -39,6 +39,7 @@ class MonitorReservation {
   // Before kFeatureVersion3. It is void in a later term, since another leader may have ended it.
   std::optional<ReservedMonitor> unreplicated_;
   TimePoint renewal_time_;
+  TimePoint change_time_;  // Of the last request that was no mere renewal.
   Semaphore update_mutex_{1};
 };
 

@@ -123,10 +123,48 @@ TEST(MonitorRemovalTest, DoesNotCountTheMonitorThatARollRestarts) {
   EXPECT_TRUE(cluster.call_leader(RemoveMonitorRequest{"mon2"}).value().refusal);
 }
 
+Task<Result<ProbeResponse>> probe_monitor(Machine& client, Address address) {
+  co_return co_await client.connection->get_rpc_client().call(address, ProbeRequest{}, 1s);
+}
+
+WallTime fetch_start_time(SimulatedCluster& cluster, const Machine& monitor) {
+  Machine& client = cluster.get_operator();
+  return cluster.simulator.run_task(*client.process, probe_monitor(client, monitor.address))
+      .value()
+      .start_time;
+}
+
+TEST(MonitorReservationTest, EndsAfterARestartWithAnEarlierWallClock) {
+  ScriptedCluster cluster({});
+  Machine& monitor = *cluster.get_monitors()[0];
+  const WallTime previous_start_time = fetch_start_time(cluster, monitor) + 1h;
+  cluster.crash_machine(monitor, CrashMode::kKill);
+  ASSERT_TRUE(
+      cluster.call_leader(RenewMaintenanceRequest{1, MonitorId{1}, 1h, previous_start_time}));
+  cluster.start_machine(monitor);
+  cluster.simulator.run_for(10s);
+  EXPECT_FALSE(cluster.get_status().monitor_reservation);
+}
+
+TEST(MonitorReservationTest, AwaitsTheRestartOfAMonitorWithAnUnknownStartTime) {
+  ScriptedCluster cluster({});
+  Machine& monitor = *cluster.get_monitors()[0];
+  cluster.set_paused(monitor, true);
+  cluster.simulator.run_for(5s);
+  ASSERT_TRUE(cluster.call_leader(RenewMaintenanceRequest{1, MonitorId{1}, 1h}));
+  cluster.set_paused(monitor, false);
+  cluster.simulator.run_for(1min);
+  EXPECT_TRUE(cluster.get_status().monitor_reservation);
+  cluster.crash_machine(monitor, CrashMode::kKill);
+  cluster.start_machine(monitor);
+  cluster.simulator.run_for(10s);
+  EXPECT_FALSE(cluster.get_status().monitor_reservation);
+}
+
 TEST(MonitorReservationTest, LastsForItsDurationWithoutRenewals) {
   for (const FeatureVersion version : {kFeatureVersion2, kFeatureVersion3}) {
     ScriptedCluster cluster({.monitor_count = 3, .initial_feature_version = version});
-    const WallTime start_time = cluster.get_leader().process->get_wall_time() + 24h;
+    const WallTime start_time = fetch_start_time(cluster, *cluster.get_monitors()[0]);
     ASSERT_TRUE(cluster.call_leader(RenewMaintenanceRequest{1, MonitorId{1}, 30s, start_time}));
     const RenewMaintenanceRequest second_roll{2, MonitorId{2}};
     cluster.simulator.run_for(25s);
@@ -138,7 +176,7 @@ TEST(MonitorReservationTest, LastsForItsDurationWithoutRenewals) {
 
 TEST(MonitorReservationTest, OutlastsARepeatedRollThatRunsNoCommand) {
   ScriptedCluster cluster({.monitor_count = 3});
-  const WallTime start_time = cluster.get_leader().process->get_wall_time() + 24h;
+  const WallTime start_time = fetch_start_time(cluster, *cluster.get_monitors()[0]);
   ASSERT_TRUE(cluster.call_leader(RenewMaintenanceRequest{1, MonitorId{1}, 1h, start_time}));
   cluster.simulator.run_for(10s);
   ASSERT_TRUE(cluster.call_leader(RenewMaintenanceRequest{2, MonitorId{1}}));

@@ -215,7 +215,7 @@ PIN_STRUCT(ProbeRequest, 0, 1, value.announcements, value.caller_map, value.forw
     value.attempts)
 PIN_STRUCT(ProbeResponse, 7, 8, value.monitor, value.is_recovered, value.epoch, value.leader,
     value.placement_id, value.has_unapplied_entries, value.version, value.start_time,
-    value.history_conflict, value.is_history_accepted, value.later_attempts)
+    value.history_conflict, value.is_history_accepted, value.later_attempts, value.uptime)
 PIN_STRUCT(PutBlocksRequest, 4, 4, value.header, value.blob, value.begin_epoch, value.blocks,
     value.is_superseded)
 PIN_STRUCT(PutWriteRequest, 6, 6, value.header, value.record, value.blocks, value.should_repair,
