@@ -37,17 +37,29 @@ WriteLoad::Statistics WriteLoad::measure_interval(Duration duration) {
   return interval_;
 }
 
+MachineList WriteLoad::list_piece_holders(const ObjectKey& key) {
+  MachineList holders;
+  ShardId shard{get_group_of_key(cluster_.get_map(), key), 0};
+  for (Machine* owner : cluster_.list_owners(key)) {
+    const auto write = owner->node->get_store().find_highest_version(shard, key).value();
+    if (write && write->has_pieces) holders.push_back(owner);
+    ++shard.slot;
+  }
+  return holders;
+}
+
 std::uint64_t WriteLoad::count_missing_pieces() {
   std::uint64_t count = 0;
-  for (const ObjectKey& key : written_keys_) {
-    ShardId shard{get_group_of_key(cluster_.get_map(), key), 0};
-    for (const Machine* owner : cluster_.list_owners(key)) {
-      const auto write = owner->node->get_store().find_highest_version(shard, key).value();
-      count += !write || !write->has_pieces;
-      ++shard.slot;
-    }
-  }
+  for (const ObjectKey& key : written_keys_) count += kSlotCount - list_piece_holders(key).size();
   return count;
+}
+
+std::uint64_t WriteLoad::count_writes_below_quorum(std::uint64_t write_count,
+                                                   std::string_view rack) {
+  return std::ranges::count_if(std::span(written_keys_).first(write_count), [&](const auto& key) {
+    const MachineList holders = list_piece_holders(key);
+    return std::ssize(holders) - std::ranges::count(holders, rack, &Machine::rack) < kWriteQuorum;
+  });
 }
 
 Task<> WriteLoad::run_writer(Machine& gateway) {

@@ -30,8 +30,12 @@ class WriteLoad {
   const Statistics& get_total() const { return total_; }
   // Counts the pieces of the acknowledged writes that their owners lack.
   std::uint64_t count_missing_pieces();
+  // Counts those of the first `write_count` acknowledged writes that have fewer than kWriteQuorum
+  // pieces outside of `rack`.
+  std::uint64_t count_writes_below_quorum(std::uint64_t write_count, std::string_view rack);
 
  private:
+  MachineList list_piece_holders(const ObjectKey& key);
   Task<> run_writer(Machine& gateway);
   Task<> run_arrivals(Machine& gateway, Duration interval);
   Task<> write_object(Machine& gateway);
