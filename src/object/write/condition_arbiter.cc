@@ -108,9 +108,9 @@ Task<Result<bool>> ConditionArbiter::run_step() {
   }
   const Result<Tag> ballot = co_await registers_.read_promise();
   DODECA_CO_RETURN_IF_ERROR(ballot);
-  // A ballot without an acceptance in the read may have left a proposal on the other owners.
-  lowest_ballot_ = std::min(lowest_ballot_.value_or(*ballot), *ballot);
-  if (!*is_unfinished && acceptance_tag_ >= *lowest_ballot_) co_return true;
+  // A ballot without an acceptance in the read may still choose an earlier proposal.
+  has_chosen_acceptance_ |= acceptance_tag_ >= *ballot;
+  if (!*is_unfinished && has_chosen_acceptance_) co_return true;
   if (co_await wait_for_ballot(*ballot, runtime.get_time() - read_time)) co_return false;
   if (++ballot_count_ > kMaxBallotCount) {
     co_return make_error(ErrorCode::kUnavailable,
@@ -216,6 +216,7 @@ Task<Result<bool>> ConditionArbiter::run_ballot(Tag previous_ballot) {
   // The value may be on few owners, so nothing follows from it until it is chosen.
   const Result<bool> is_chosen = co_await registers_.write_acceptance(acceptance_);
   if (is_chosen != true) co_return is_chosen;
+  has_chosen_acceptance_ = true;
   if (last_write && last_write->id != record_.id) {
     if (is_pending) {
       const Result<bool> is_completed = co_await complete_write(std::move(*upload_tombstone));

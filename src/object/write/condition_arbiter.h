@@ -124,7 +124,7 @@ class ConditionArbiter {
   std::optional<WriteRecord> latest_;  // Of the object. It may be a tombstone.
   Acceptance acceptance_;
   Tag acceptance_tag_;
-  std::optional<Tag> lowest_ballot_;  // Of all reads of the promise.
+  bool has_chosen_acceptance_ = false;  // acceptance_ is a chosen value or follows one.
 
   // Only progress depends on these.
   TimePoint start_time_;

@@ -1,3 +1,4 @@
+#include "common/acceptance.h"
 #include "common/register_key.h"
 #include "fake_cluster.h"
 #include "object/multipart/multipart.h"
@@ -23,6 +24,29 @@ TEST(AbortTest, SucceedsIfFullOwnersRefuseToEndABallot) {
   EXPECT_THAT(cluster.run_task(abort_upload(client, upload_key)), Succeeds());
   EXPECT_GT(refusal_count, 0);
   EXPECT_THAT(cluster.run_task(client.get_record(upload_key)), HasErrorCode(ErrorCode::kNotFound));
+}
+
+// The second ballot may have adopted a proposal that the first one has missed.
+TEST(AbortTest, EndsTheBallotThatHasPreemptedTheAwaitedOne) {
+  FakeCluster cluster;
+  ObjectClient& client = *cluster.client;
+  const ObjectKey upload_key =
+      make_upload_key(kKey, cluster.run_task(client.create_upload(kKey, {})).value());
+  const ObjectKey promise_key = make_register_key(kKey, Register::kPromise);
+  const ObjectKey acceptance_key = make_register_key(kKey, Register::kAcceptance);
+  cluster.insert_version(promise_key, {});
+  WriteRecord acceptance = cluster.insert_version(acceptance_key, {}, /*slots=*/{});
+  acceptance.version->attributes = encode_acceptance({});
+  const WriteRecord second_promise = cluster.insert_version(promise_key, {}, /*slots=*/{});
+  cluster.simulator.schedule_event(50ms, [&] {
+    for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+      cluster.get_owner(kKey, slot).merge_record(second_promise);
+      cluster.get_owner(kKey, slot).merge_record(acceptance);
+    }
+  });
+  ASSERT_THAT(cluster.run_task(abort_upload(client, upload_key)), Succeeds());
+  EXPECT_GT(cluster.get_owner(kKey, 0).find_highest_version(acceptance_key)->version->tag,
+            second_promise.version->tag);
 }
 
 }  // namespace
