@@ -79,6 +79,7 @@ reset. The object layer's check became a coroutine, so that the probes follow th
 | The `ttl` of `amz-sdk-request` | botocore sends it only with a retry, and the abandoned request is normally the first attempt |
 
 A process that dies between a probe and the header resets the connection, so that no lenient client takes the fragment for a response. curl and Python reject it anyway.
+That did not protect browsers behind a proxy: see [L29](bug-L29-browser-takes-probe-for-success.md), which also leaves a case of L17 open.
 The status line lasts for three rounds of probes, and the padding for 341. Later checks of that request only look for a close.
 
 A model-made review also found that a client's clock that is ahead, or a slow clock of the gateway, made a delayed request look recent. Ages may now be negative, the date excuses
@@ -143,7 +144,7 @@ each have a second execution with the same bytes at the same times, in which the
 
 | Abandoned request | Execution with the same input |
 |---|---|
-| No later attempt with attempt headers has reached a gateway: the client gave up, or sends no such headers. A PUT follows, and then the request arrives | A second client with the same key, whose clock is slow by the delay, sends the request after the PUT. Its signature is the same, because it depends only on the key, the date and the request. Beyond 15 minutes, both are refused |
+| No later attempt has reached a gateway: the client gave up, or its repetition has no higher number. A PUT follows, and then the request arrives | A second client with the same key, whose clock is slow by the delay, sends the request after the PUT. Its signature is the same, because it depends only on the key, the date and the request. Beyond 15 minutes, both are refused |
 | An attempt of the SDK for C++ reaches its gateway after its retry and a PUT, and its date is not before the retry's. That takes a retry within the same second, or a clock that is set back | A forked process with the same id ([G19](bug-G19-shared-invocation-ids.md)) sends the request after the PUT, with that date. The first attempt of the other process never arrived |
 
 The expected failures are `CopyThatArrivesLongAfterItsRepetitionHasNoEffect` and `WriteOfTheCppSdkThatArrivesAfterARetryWithItsDateHasNoEffect`.

@@ -3,6 +3,7 @@
 #include <fmt/compile.h>
 
 #include "http/dates.h"
+#include "http/text.h"
 
 namespace dodeca {
 namespace {
@@ -20,12 +21,20 @@ constexpr Duration kProxyHangUpDelay = 250ms;
 constexpr Duration kMaxUnprobedSilence = 1s;
 constexpr Duration kAcknowledgementTimeout = 20s;
 constexpr std::string_view kStatusLinePrefix = "HTTP/1.1 ";
+// Three rounds of probes. TLS libraries limit the consecutive messages without data.
+constexpr int kMaxControlMessageCount = 9;
 // What a client may have to read before its TCP window reopens. Linux requires 1/16 of the receive
 // buffer, and until then the client cannot be told from one that has stopped.
 constexpr std::size_t kMaxWindowUpdateSize = 8 << 20;
 
 Duration get_max_transfer_time(std::size_t size) {
   return size * (Duration(1s) / kMinBytesPerSecond);
+}
+
+// A browser sends both headers with each write, and an HTTP proxy replaces the second.
+bool is_browser_connection(const HttpRequest& request) {
+  return request.find_header("origin") &&
+         is_equal_ignoring_case(request.find_header("connection").value_or(""), "keep-alive");
 }
 
 std::string_view get_date_text(WallSeconds now) {
@@ -112,6 +121,11 @@ Task<bool> HttpConnection::send_probe() {
     if (probe_padding_size_ == kMaxProbePaddingSize) co_return true;
     ++probe_padding_size_;
     --remaining_early_size_;
+  } else if (is_browser_) {
+    // Browsers report status 200 if a partial status line or 100 Continue precedes a close.
+    if (control_message_count_ == kMaxControlMessageCount) co_return true;
+    ++control_message_count_;
+    co_return co_await stream_->write_control_message(runtime_.get_time() + kAcknowledgementTimeout) && co_await wait_for_acknowledgement();
   } else {
     if (sent_prefix_size_ == kStatusLinePrefix.size()) co_return true;
     byte = kStatusLinePrefix.substr(sent_prefix_size_++, 1);
@@ -162,6 +176,8 @@ Task<bool> HttpConnection::serve_request(const HttpResult<HttpRequest>& request)
   remaining_body_timeout_ = kBodyTimeout;
   arrival_time_ = runtime_.get_time();
   ++request_count_;
+  is_browser_ = is_browser_connection(*request);
+  control_message_count_ = 0;
   // If a final response replaces 100 Continue, botocore misparses the next response on the
   // connection. So an empty body always gets 100 Continue, and a rejection closes the connection.
   if (is_continue_pending_ && parser_.is_body_complete() && !co_await send_continue()) {

@@ -31,6 +31,8 @@ class Stream {
   // Completes when the transport has accepted all of `data`. After an error or a cancellation the
   // stream is unusable.
   virtual Task<Status> write(BufferChain data, TimePoint deadline) = 0;
+  // Like write, with bytes that the peer's transport consumes. Only TLS 1.3 sends any.
+  virtual Task<Status> write_control_message(TimePoint /*deadline*/) { co_return Status{}; }
   // Signals the end of the stream to the peer. Reads continue to work.
   virtual void close_output() = 0;
   // Makes the destruction fail the peer's read, instead of ending its input. Unsent bytes are lost.

@@ -13,7 +13,8 @@ import pytest
 from harness.cluster import wait_until
 from support.firewall import Firewall
 from support.half_close import HalfClosingClient
-from support.objects import KIB
+from support.known_bugs import check_known_bug, expect_known_bug
+from support.objects import KIB, ObjectSet
 from support.observed_cluster import ClusterFactory, ObservedCluster
 
 RETRANSMISSION_COUNT_OFFSET = 2  # In struct tcp_info.
@@ -109,10 +110,10 @@ def test_put_that_a_paused_gateway_has_received_does_not_undo_a_later_one(
     assert status == 400
 
 
-def test_deletion_whose_close_is_lost_does_not_undo_a_later_write(
-    firewall: Firewall, start_cluster: ClusterFactory, flags: list[str]
-) -> None:
-    cluster = start_cluster("--gateways=2", "--no-gateway-cache", *flags)
+def run_deletion_with_lost_close(
+    firewall: Firewall, cluster: ObservedCluster, headers: dict[str, str]
+) -> ObjectSet:
+    """Writes "key" while a paused gateway has an abandoned deletion of it."""
     objects = cluster.create_objects()
     client, waiting_client = (HalfClosingClient(cluster.read_description(), 1) for _ in range(2))
     for writer in (client, waiting_client):
@@ -120,8 +121,8 @@ def test_deletion_whose_close_is_lost_does_not_undo_a_later_write(
     (host, port), gateway_host = client.transport.getsockname(), client.transport.getpeername()[0]
     firewall.drop_packets({host}, {gateway_host}, "tcp flags fin")
     with pause_second_gateway(cluster):
-        client.start_request("DELETE", f"/{objects.bucket}/key")
-        waiting_client.start_request("DELETE", f"/{objects.bucket}/other")
+        client.start_request("DELETE", f"/{objects.bucket}/key", headers=headers)
+        waiting_client.start_request("DELETE", f"/{objects.bucket}/other", headers=headers)
         select.select([client.transport], [], [], SDK_TIMEOUT_SECONDS)
         client.transport.close()
         objects.put_object("key", KIB)
@@ -132,6 +133,28 @@ def test_deletion_whose_close_is_lost_does_not_undo_a_later_write(
         lambda: f"{address} 01 " not in Path("/proc/net/tcp").read_text(),
         "the gateway's side of the connection is no longer established",
     )
+    return objects
+
+
+def test_deletion_whose_close_is_lost_does_not_undo_a_later_write(
+    firewall: Firewall, start_cluster: ClusterFactory, flags: list[str]
+) -> None:
+    cluster = start_cluster("--gateways=2", "--no-gateway-cache", *flags)
+    run_deletion_with_lost_close(firewall, cluster, {}).verify_objects()
+
+
+def test_deletion_of_a_browser_whose_close_is_lost_does_not_undo_a_later_write(
+    request: pytest.FixtureRequest,
+    firewall: Firewall,
+    start_cluster: ClusterFactory,
+    flags: list[str],
+) -> None:
+    if "--https" not in flags:
+        request.applymarker(expect_known_bug("L17"))
+    cluster = start_cluster("--gateways=2", "--no-gateway-cache", *flags)
+    headers = {"Origin": "https://example.com", "Connection": "keep-alive"}
+    objects = run_deletion_with_lost_close(firewall, cluster, headers)
+    check_known_bug(objects.list_etags(), "the later write remains")
     objects.verify_objects()
 
 

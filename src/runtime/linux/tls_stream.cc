@@ -148,6 +148,14 @@ class TlsStream final : public Stream {
     co_return co_await flush_output(deadline);
   }
 
+  Task<Status> write_control_message(TimePoint deadline) override {
+    if (SSL_version(ssl_.get()) >= TLS1_3_VERSION &&
+        SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+      DODECA_CO_RETURN_IF_ERROR(advance_handshake());
+    }
+    co_return co_await flush_output(deadline);
+  }
+
   void close_output() override { transport_->close_output(); }
   void reset_on_close(bool is_enabled) override { transport_->reset_on_close(is_enabled); }
   Address get_remote_address() const override { return transport_->get_remote_address(); }

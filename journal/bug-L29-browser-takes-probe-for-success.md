@@ -1,0 +1,20 @@
+# L29: a browser reported status 200 for an upload that was never stored
+
+**Found by** an independent model-run test of the clients. The probes of [L17](bug-L17-abandoned-copy.md) caused it.
+
+**Symptom.** Behind HAProxy in TCP mode, the gateway was killed or the proxy restarted between a probe and the response. `fetch()` resolved with
+status 200 in Chromium and in Firefox, and the object did not exist.
+
+**Cause.** A probe is a prefix of `HTTP/1.1 `. We relied on a reset to invalidate it, but the proxy turns that into a close. Chromium then takes `H` for a
+response of HTTP/0.9, and both take `HTTP` for a status line.
+
+**Fix.** A request with `Origin` and `Connection: keep-alive` gets no byte of its status line before its outcome is known. Its probes are key updates of TLS 1.3, which
+a closed socket also answers with a reset.
+
+**Failed attempt.** Whole `100 Continue` responses, which seemed harmless, fixed Firefox. Chromium reported 200 for a close after them, in 9 of 9 uploads.
+
+**Tests.** `LostCloseTest.BrowserGetsNoByteBeforeItsWriteHasCommitted` and `test_deletion_of_a_browser_whose_close_is_lost_does_not_undo_a_later_write`. The first script
+now shows no false success in 24 uploads, with both browsers, both faults, HTTP and HTTPS.
+
+**Cost.** Without TLS 1.3 at the gateway, a browser's delayed write only waits for a close, so a lost close goes unnoticed. That is a case of L17 again, and the `http` case of
+the second test is its expected failure. It needs a delay, an abort, a lost FIN and a later write of the key, whereas this bug needed one fault.
