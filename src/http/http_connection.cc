@@ -125,7 +125,9 @@ Task<bool> HttpConnection::send_probe() {
     // Browsers report status 200 if a partial status line or 100 Continue precedes a close.
     if (control_message_count_ == kMaxControlMessageCount) co_return true;
     ++control_message_count_;
-    co_return co_await stream_->write_control_message(runtime_.get_time() + kAcknowledgementTimeout) && co_await wait_for_acknowledgement();
+    co_return co_await stream_->write_control_message(runtime_.get_time() +
+                                                      kAcknowledgementTimeout) &&
+        co_await wait_for_acknowledgement();
   } else {
     if (sent_prefix_size_ == kStatusLinePrefix.size()) co_return true;
     byte = kStatusLinePrefix.substr(sent_prefix_size_++, 1);

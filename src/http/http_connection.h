@@ -71,7 +71,7 @@ class HttpConnection : private HttpExchange {
   TimePoint last_probe_time_ = TimePoint::min();
   std::size_t sent_prefix_size_ = 0;    // Of the next status line, by probes.
   std::size_t probe_padding_size_ = 0;  // In the early response.
-  int control_message_count_ = 0;  // Of the current request, by probes.
+  int control_message_count_ = 0;       // Of the current request, by probes.
   bool is_browser_ = false;
   bool has_failed_probe_ = false;
   Semaphore output_lock_{1};  // Serializes the probes and the early response.

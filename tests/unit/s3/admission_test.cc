@@ -456,7 +456,11 @@ TEST_P(LostCloseTest, DelayedWriteCommitsOnceItsClientAnswers) {
 }
 
 TEST_P(LostCloseTest, BrowserGetsNoByteBeforeItsWriteHasCommitted) {
-  TestConnection& browser = start_delayed_request({"PUT", "/bucket/a", {{"origin", "http://example.com"}, {"connection", "keep-alive"}}, "older"});
+  TestConnection& browser =
+      start_delayed_request({"PUT",
+                             "/bucket/a",
+                             {{"origin", "http://example.com"}, {"connection", "keep-alive"}},
+                             "older"});
   browser.receive_bytes(1);
   EXPECT_EQ(get_content("a"), "older");
   EXPECT_EQ(browser.read_response().status, 200);
