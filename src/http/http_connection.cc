@@ -37,6 +37,12 @@ bool is_browser_connection(const HttpRequest& request) {
          is_equal_ignoring_case(request.find_header("connection").value_or(""), "keep-alive");
 }
 
+// ffmpeg closes after the last byte of each write. The second header remains with -user_agent.
+bool is_early_close_expected(const HttpRequest& request) {
+  return request.find_header("user-agent").value_or("").starts_with("Lavf") ||
+         request.find_header("icy-metadata");
+}
+
 std::string_view get_date_text(WallSeconds now) {
   thread_local std::pair<WallSeconds, std::string> date{now, format_http_date(now)};
   if (date.first != now) date = {now, format_http_date(now)};
@@ -56,6 +62,7 @@ Task<HttpResult<void>> HttpConnection::receive_input(TimePoint deadline) {
 }
 
 Task<bool> HttpConnection::wait_for_hang_up(std::optional<Duration> arrival_age) {
+  if (is_early_close_expected_) co_return false;
   bool may_have_timed_out = max_input_gap_ >= kMinClientTimeout;
   if (arrival_age) {
     // Without an earlier write, a recent date may come from a clock that is ahead.
@@ -85,6 +92,7 @@ Task<bool> HttpConnection::wait_for_hang_up(std::optional<Duration> arrival_age)
 }
 
 Task<bool> HttpConnection::probe_for_hang_up() {
+  if (is_early_close_expected_) co_return false;
   const TimePoint start_time = runtime_.get_time();
   const auto get_silence = [&] {
     return start_time - std::max(last_input_time_, last_probe_time_);
@@ -179,6 +187,7 @@ Task<bool> HttpConnection::serve_request(const HttpResult<HttpRequest>& request)
   arrival_time_ = runtime_.get_time();
   ++request_count_;
   is_browser_ = is_browser_connection(*request);
+  is_early_close_expected_ = is_early_close_expected(*request);
   control_message_count_ = 0;
   // If a final response replaces 100 Continue, botocore misparses the next response on the
   // connection. So an empty body always gets 100 Continue, and a rejection closes the connection.

@@ -33,8 +33,12 @@ class HttpConnection : private HttpExchange {
   Task<HttpResult<Buffer>> read_next() override;
   Address get_remote_address() const override { return stream_->get_remote_address(); }
   Duration get_input_age() const override { return stream_->get_input_age(); }
-  Duration get_hang_up_age() const override { return stream_->get_hang_up_age(); }
-  bool detect_hang_up() override { return has_failed_probe_ || stream_->detect_hang_up(); }
+  Duration get_hang_up_age() const override {
+    return is_early_close_expected_ ? Duration() : stream_->get_hang_up_age();
+  }
+  bool detect_hang_up() override {
+    return !is_early_close_expected_ && (has_failed_probe_ || stream_->detect_hang_up());
+  }
   Task<bool> wait_for_hang_up(std::optional<Duration> arrival_age) override;
   Task<bool> probe_for_hang_up() override;
   Task<> probe_client(Duration interval);
@@ -73,6 +77,7 @@ class HttpConnection : private HttpExchange {
   std::size_t probe_padding_size_ = 0;  // In the early response.
   int control_message_count_ = 0;       // Of the current request, by probes.
   bool is_browser_ = false;
+  bool is_early_close_expected_ = false;  // If set, no close counts as a hang-up.
   bool has_failed_probe_ = false;
   Semaphore output_lock_{1};  // Serializes the probes and the early response.
 };

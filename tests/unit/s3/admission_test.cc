@@ -466,6 +466,23 @@ TEST_P(LostCloseTest, BrowserGetsNoByteBeforeItsWriteHasCommitted) {
   EXPECT_EQ(browser.read_response().status, 200);
 }
 
+TEST_P(LostCloseTest, WriteOfFfmpegCommitsAlthoughItClosesAfterItsLastByte) {
+  // With -user_agent, only the second header remains.
+  for (const Headers& headers :
+       {Headers{{"user-agent", "Lavf/59.27.100"}}, Headers{{"icy-metadata", "1"}}}) {
+    put_object("b", "segment");
+    start_request({"DELETE", "/bucket/b", headers});
+    connections_.clear();
+    simulator_.run_for(1s);
+    EXPECT_EQ(get_content("b"), "404 NoSuchKey");
+    start_delayed_request({"PUT", "/bucket/a", headers, "video"});
+    connections_.clear();
+    simulator_.run_for(6s);
+    EXPECT_EQ(get_content("a"), "video");
+    backend_.before_commit = nullptr;
+  }
+}
+
 Request add_attempt_headers(Request request, int number) {
   request.headers["amz-sdk-invocation-id"] = "id" + request.body;
   request.headers["amz-sdk-request"] =
