@@ -33,6 +33,7 @@ struct BlobRows {
   BlobId blob;
   RowIndex first_row = 0;
   RowIndex row_count = 0;
+  bool skips_renewal = false;  // The read does not prolong the retention of a freed blob.
 };
 
 }  // namespace dodeca

@@ -16,4 +16,10 @@ struct UnlinkedBlob {
   RowIndex end_row = 0;  // Earlier rows may be missing.
 };
 
+// The rows of a freed blob that a holder keeps for downloads.
+struct SupersededBlob {
+  BlobReference blob;  // Its size ends with the last of these rows, and includes their padding.
+  RowIndex first_row = 0;
+};
+
 }  // namespace dodeca

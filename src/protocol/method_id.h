@@ -69,6 +69,7 @@ enum class MethodId : std::uint16_t {
   kExchangeDigests = 105,
   kGetSuccessors = 106,
   kListUnlinkedBlobs = 107,  // From kFeatureVersion3.
+  kListSupersededBlobs = 108,  // From kFeatureVersion3.
   kSurveyNode = 115,
   kInstallMap = 116,
   kPing = 119,

@@ -124,6 +124,15 @@ struct ListUnlinkedBlobsRequest {
   UnlinkedBlob first;
 };
 
+// From kFeatureVersion3. Served like GetPiecesRequest; see Store::list_superseded_blobs.
+struct ListSupersededBlobsRequest {
+  static constexpr MethodId kMethod = MethodId::kListSupersededBlobs;
+  using Response = std::vector<SupersededBlob>;
+
+  ShardHeader header;
+  bool includes_unrenewed = false;
+};
+
 enum class ExchangeKind : std::uint8_t { kAntiEntropy, kBarrier };
 
 struct ExchangeRound {

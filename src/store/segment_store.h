@@ -48,6 +48,9 @@ class SegmentStore final : public Store, private LogListener {
   Task<Status> flush_index() override { return tables_.flush(); }
   Task<Status> collect_records(ShardId shard, Epoch horizon) override;
   Task<Status> collect_unlinked_blobs(ShardId shard, Epoch horizon) override;
+  Task<Result<std::vector<SupersededBlob>>> list_superseded_blobs(ShardId shard,
+                                                                 bool includes_unrenewed) override;
+  bool is_row_retained(GroupId group, const BlobId& blob, RowIndex row) const override;
   Task<Status> discard_records(ShardId shard) override;
   Task<Status> discard_record(ShardId shard, WriteId id) override;
   Task<Status> drop_bucket(BucketId bucket) override;
@@ -99,9 +102,9 @@ class SegmentStore final : public Store, private LogListener {
 
  private:
   IndexStepRunner& get_step_runner() override { return tables_.reader; }
-  // Admits a read of the rows, quarantined ones included, and renews the retention of `blob`.
+  // Admits a read of the rows, quarantined ones included.
   Result<store::ExtentList> begin_read(ShardId shard, BlobId blob, RowIndex first_row,
-                                       RowIndex row_count);
+                                       RowIndex row_count, bool skips_renewal = false);
   Task<> prepare_batch(std::vector<const LogRecord*> records) override;
   void set_segment_size(SegmentId segment, std::uint64_t size) override;
   Result<MutationResult> apply_record(const LogRecord& record, const RecordLocation& location,

@@ -1,6 +1,5 @@
 // The operations of SegmentStore that remove garbage.
 
-#include "store/index/mutation_reads.h"
 #include "store/segment_store.h"
 
 namespace dodeca::store {
@@ -15,14 +14,6 @@ Task<Status> SegmentStore::collect_unlinked_blobs(ShardId shard, Epoch horizon) 
   return run_removal_steps(shard, [this, shard, horizon](std::string& cursor) {
     return context_.catalog.collect_garbage(shard.group, KeyPrefix::kUnlinked, horizon, cursor);
   });
-}
-
-Task<> SegmentStore::index_retained_blobs() {
-  for (const RetainedBlobs::Key& key : context_.retained_blobs.list_needed_blobs()) {
-    co_await tables_.run_step([&] { load_blob(tables_, key.first, key.second); });
-    if (context_.failure.has_failed()) co_return;
-    context_.catalog.insert_retained_blob(key.first, key.second);
-  }
 }
 
 Task<Status> SegmentStore::discard_records(ShardId shard) {

@@ -39,7 +39,7 @@ struct StoreOptions {
   ClusterId cluster_id{};
   std::uint64_t capacity_bytes = 0;  // A quota for all files, not a preallocation.
   // How long the blocks of a removed write stay readable after its removal or their last read.
-  // A restart ends the retention, but close makes a large or renewed blob an unlinked one.
+  // A crash ends the retention, but close makes each retained blob an unlinked one.
   Duration blob_retention = 30s;
   // The size of a file that is deleted when the file system is full, so that the store can still
   // delete objects and flush its index. 0 for none.
@@ -276,6 +276,11 @@ class Store {
   virtual Task<Status> collect_records(ShardId shard, Epoch horizon) = 0;
   // Frees the blobs begun before `horizon` that no write links.
   virtual Task<Status> collect_unlinked_blobs(ShardId shard, Epoch horizon) = 0;
+  // Returns the freed blobs that a read has renewed. With `includes_unrenewed`, they are followed
+  // by those whose first renewal may still come.
+  virtual Task<Result<std::vector<SupersededBlob>>> list_superseded_blobs(
+      ShardId shard, bool includes_unrenewed) = 0;
+  virtual bool is_row_retained(GroupId group, const BlobId& blob, RowIndex row) const = 0;
   // Removes every write and keeps its blobs unlinked. Success is durable.
   virtual Task<Status> discard_records(ShardId shard) = 0;
   // Removes one write and keeps its blobs unlinked. It may be the one that superseded another.

@@ -30,6 +30,7 @@ struct BlockBatch {
   bool is_rebuild = false;  // The sources charge the reads to the rebuild budget.
   // recover_blocks decodes no row of a staged write that 3 slots lack, as after a refused PUT.
   bool requires_write_quorum = false;
+  bool skips_renewal = false;  // See BlobRows.
 };
 
 // For each range of a batch, blocks that match the writer's checksums, by ascending row.

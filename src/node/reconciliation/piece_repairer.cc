@@ -23,6 +23,10 @@ constexpr std::uint64_t kRangeOverheadBytes = 12 << 10;
 // about 1,000 small pieces instead of 160.
 constexpr std::uint64_t kBarrierRangeOverheadBytes = kRangeOverheadBytes / 8;
 
+std::uint64_t get_shortage_threshold(const StoreUsage& usage) {
+  return usage.writable_capacity_bytes / 8 * 7;
+}
+
 std::vector<BlockRange> split_into_ranges(const BlobReference& blob,
                                           const std::vector<RowIndex>& rows, bool is_staged) {
   std::vector<BlockRange> ranges;
@@ -131,14 +135,23 @@ Task<Status> PieceRepairer::copy_unlinked_blobs(ShardId shard) {
       connection_.get_map()->header.feature_version < kFeatureVersion3) {
     co_return {};
   }
-  ListUnlinkedBlobsRequest request{route.make_header(shard.slot),
-                                   {get_write_horizon(*connection_.get_map(), shard.group)}};
+  const MoveStep step{shard, *cause, route, source.address};
+  Status status = co_await copy_unfinished_uploads(step);
+  if (status) status = co_await copy_superseded_blobs(step);
+  // A throttled retry would find new blobs after each fence. The remainder copies the rest.
+  const bool defers_to_remainder = *cause == Cause::kMoveCopy && find_cause(shard) == *cause;
+  if (defers_to_remainder || !has_error_code(status, ErrorCode::kStaleEpoch)) co_return {};
+  co_return status;
+}
+
+Task<Status> PieceRepairer::copy_unfinished_uploads(const MoveStep& step) {
+  ListUnlinkedBlobsRequest request{step.route.make_header(step.shard.slot),
+                                   {get_write_horizon(*connection_.get_map(), step.shard.group)}};
   while (true) {
     const auto blobs =
-        co_await connection_.get_rpc_client().call(source.address, request, kListTimeout);
-    if (has_error_code(blobs, ErrorCode::kStaleEpoch)) co_return Failure(blobs.error());
-    if (!blobs) co_return {};
-    RepairRun run{.shard = shard,
+        co_await connection_.get_rpc_client().call(step.source, request, kListTimeout);
+    DODECA_CO_RETURN_IF_ERROR(blobs);
+    RepairRun run{.shard = step.shard,
                   .has_stored_records = false,
                   .max_batch_bytes = std::min(kMaxBatchBytes, move_limiter_.get_burst_bytes())};
     for (const auto& [begin_epoch, id, end_row] : *blobs) {
@@ -147,18 +160,48 @@ Task<Status> PieceRepairer::copy_unlinked_blobs(ShardId shard) {
       co_await add_write(run, record);
     }
     co_await finish_run(run);
-    // A throttled retry would find new uploads after each fence. The remainder copies the rest.
-    if (*cause == Cause::kMoveCopy && find_cause(shard) == *cause &&
-        is_route_stale(connection_, route)) {
-      co_return {};
-    }
-    if (!blobs->empty() && (find_cause(shard) != *cause || is_route_stale(connection_, route))) {
-      co_return make_error(ErrorCode::kStaleEpoch, "the map of epoch={} is superseded",
-                           route.map_epoch);
-    }
+    if (!blobs->empty()) DODECA_CO_RETURN_IF_ERROR(check_move_step(step));
     if (blobs->size() < ListUnlinkedBlobsRequest::kPageSize) co_return {};
     request.first = blobs->back();
   }
+}
+
+// The reads renew no retention, so the copy of a blob without a download ends at its expiry.
+Task<Status> PieceRepairer::copy_superseded_blobs(const MoveStep& step) {
+  // Before the switch, an unrenewed blob can still expire or be renewed on the source.
+  const ListSupersededBlobsRequest request{.header = step.route.make_header(step.shard.slot),
+                                           .includes_unrenewed = step.cause == Cause::kMoveRemainder};
+  const auto blobs = co_await connection_.get_rpc_client().call(step.source, request, kListTimeout);
+  DODECA_CO_RETURN_IF_ERROR(blobs);
+  for (auto entry = blobs->begin(); entry != blobs->end();) {
+    RepairRun run{.shard = step.shard,
+                  .has_stored_records = false,
+                  .has_superseded_blobs = true,
+                  .max_batch_bytes = std::min(kMaxBatchBytes, move_limiter_.get_burst_bytes())};
+    // The last eighth of the capacity is left to the pieces of live versions.
+    const StoreUsage usage = store_.get_usage();
+    std::uint64_t used_bytes = usage.used_bytes;
+    for (; entry != blobs->end() && run.writes.size() < kListPageSize; ++entry) {
+      const std::uint64_t piece_size = get_piece_size(entry->blob.size);
+      if (used_bytes + piece_size > get_shortage_threshold(usage)) continue;
+      used_bytes += piece_size;
+      WriteRecord record{.id = entry->blob.id, .begin_epoch = kSupersededBlobEpoch};
+      record.blobs.push_back(entry->blob);
+      co_await add_write(run, record, entry->first_row);
+      if (std::ranges::any_of(run.writes, [](const auto& repair) { return !repair.status; })) break;
+    }
+    co_await finish_run(run);
+    for (const WriteRepair& repair : run.writes) {
+      if (!repair.status) co_return check_move_step(step).and_then([&] { return repair.status; });
+    }
+  }
+  co_return {};
+}
+
+Status PieceRepairer::check_move_step(const MoveStep& step) {
+  if (find_cause(step.shard) == step.cause && !is_route_stale(connection_, step.route)) return {};
+  return make_error(ErrorCode::kStaleEpoch, "the map of epoch={} is superseded",
+                    step.route.map_epoch);
 }
 
 Task<Result<bool>> PieceRepairer::repair_write_now(ShardId shard, WriteRecord record) {
@@ -202,7 +245,7 @@ RateLimiter* PieceRepairer::find_limiter(Cause cause) {
 bool PieceRepairer::detect_space_shortage() {
   const StoreUsage usage = store_.get_usage();
   has_lacked_space_ |=
-      usage.is_full || usage.get_live_bytes() >= usage.writable_capacity_bytes / 8 * 7;
+      usage.is_full || usage.get_live_bytes() >= get_shortage_threshold(usage);
   return has_lacked_space_;
 }
 
@@ -293,17 +336,21 @@ Task<Status> PieceRepairer::update_lost_version(ShardState& shard, const WriteRe
   co_return {};
 }
 
-Task<> PieceRepairer::add_write(RepairRun& run, const WriteRecord& record) {
+Task<> PieceRepairer::add_write(RepairRun& run, const WriteRecord& record, RowIndex first_row) {
   WriteRepair& repair = run.writes.emplace_back(WriteSummary{record.id, record.get_state()},
                                                 connection_.get_runtime().get_time());
   repair.begin_epoch = record.begin_epoch;
   for (const BlobReference& blob : record.blobs) {
-    const Result<std::vector<RowIndex>> rows =
+    Result<std::vector<RowIndex>> rows =
         co_await store_.run_lookups([&] { return store_.find_missing_rows(run.shard, blob); });
     if (!rows) {
       repair.status = Failure(rows.error());
       co_return;
     }
+    std::erase_if(*rows, [&](RowIndex row) {
+      return row < first_row ||
+             (run.has_superseded_blobs && store_.is_row_retained(run.shard.group, blob.id, row));
+    });
     for (const BlockRange& range : split_into_ranges(blob, *rows, !record.version)) {
       PendingBatch& batch = run.batch;
       batch.blocks.ranges.push_back(range);
@@ -327,6 +374,7 @@ Task<> PieceRepairer::finish_run(RepairRun& run) {
 Task<> PieceRepairer::start_batch(RepairRun& run) {
   PendingBatch batch = std::exchange(run.batch, {});
   batch.blocks.shard = run.shard;
+  batch.blocks.skips_renewal = run.has_superseded_blobs;
   Result<Cause> cause = find_cause(run.shard);
   Semaphore::Permit permit;
   if (cause && !run.is_urgent) {

@@ -21,8 +21,9 @@ class PieceRepairer {
   // shard.skipped_writes, and so has each later write that links its blobs. A skip whose proof is
   // older than `min_proof_times` is checked again.
   Task<Status> repair_shard(ShardState& shard, MinProofTimes min_proof_times);
-  // If the shard is being moved here, copies the blocks of unfinished uploads from its source. No
-  // guarantee covers them, so it fails only if the map has interrupted the copy.
+  // If the shard is being moved here, copies from its source the blocks of unfinished uploads, and
+  // those of superseded versions that a download may need. They must not block the move, so it
+  // fails only if the map has interrupted the copy.
   Task<Status> copy_unlinked_blobs(ShardId shard);
   // Repairs a write that a client waits for, ignoring the budgets. Returns whether it is complete.
   Task<Result<bool>> repair_write_now(ShardId shard, WriteRecord record);
@@ -55,6 +56,7 @@ class PieceRepairer {
     ShardId shard;
     bool is_urgent = false;
     bool has_stored_records = true;
+    bool has_superseded_blobs = false;
     bool is_out_of_space = false;  // Further fetches would be wasted.
     std::uint64_t max_batch_bytes = 0;
     std::deque<WriteRepair> writes;
@@ -71,6 +73,18 @@ class PieceRepairer {
     bool has_found_link = false;
   };
 
+  // One phase of a move, under one map.
+  struct MoveStep {
+    ShardId shard;
+    Cause cause = Cause::kMoveCopy;
+    GroupRoute route;
+    Address source;
+  };
+
+  Task<Status> copy_unfinished_uploads(const MoveStep& step);
+  Task<Status> copy_superseded_blobs(const MoveStep& step);
+  // Returns kStaleEpoch if the map has changed the group or ended the phase.
+  Status check_move_step(const MoveStep& step);
   Result<Cause> find_cause(ShardId shard);
   bool is_awaited_by_barrier(ShardId shard, Cause cause) const;
   RateLimiter* find_limiter(Cause cause);
@@ -79,7 +93,7 @@ class PieceRepairer {
   bool detect_space_shortage();
   Task<Status> repair_pages(ShardState& shard, Scan& scan);
   Task<Status> repair_page(ShardState& shard, const std::vector<WriteId>& ids, Scan& scan);
-  Task<> add_write(RepairRun& run, const WriteRecord& record);
+  Task<> add_write(RepairRun& run, const WriteRecord& record, RowIndex first_row = 0);
   Task<> finish_run(RepairRun& run);
   Task<> start_batch(RepairRun& run);
   Task<> fetch_batch(RepairRun& run, PendingBatch batch, Cause cause, Semaphore::Permit permit);

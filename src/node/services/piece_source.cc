@@ -31,7 +31,7 @@ std::uint64_t estimate_cost(const GetPiecesRequest& request) { return request.ra
 
 PieceSource::PieceSource(RpcServer& server, Runtime& runtime, Store& store, ShardTable& table)
     : runtime_(runtime), store_(store), table_(table) {
-  register_handlers<GetPiecesRequest, ListUnlinkedBlobsRequest>(
+  register_handlers<GetPiecesRequest, ListUnlinkedBlobsRequest, ListSupersededBlobsRequest>(
       server, tasks_, [this](auto request) { return handle_request(std::move(request)); });
 }
 
@@ -43,6 +43,13 @@ Task<Result<std::vector<UnlinkedBlob>>> PieceSource::handle_request(
     return store_.list_unlinked_blobs(request.header.shard, request.first,
                                       ListUnlinkedBlobsRequest::kPageSize);
   });
+}
+
+Task<Result<std::vector<SupersededBlob>>> PieceSource::handle_request(
+    ListSupersededBlobsRequest request) {
+  DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
+  DODECA_CO_RETURN_IF_ERROR(table_.check_holder(request.header, /*is_fenced=*/true));
+  co_return co_await store_.list_superseded_blobs(request.header.shard, request.includes_unrenewed);
 }
 
 Task<Result<GetPiecesResponse>> PieceSource::handle_request(GetPiecesRequest request) {

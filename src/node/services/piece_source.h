@@ -24,6 +24,7 @@ class PieceSource {
  private:
   Task<Result<GetPiecesResponse>> handle_request(GetPiecesRequest request);
   Task<Result<std::vector<UnlinkedBlob>>> handle_request(ListUnlinkedBlobsRequest request);
+  Task<Result<std::vector<SupersededBlob>>> handle_request(ListSupersededBlobsRequest request);
   Task<Status> wait_for_rebuild_budget(std::uint64_t byte_count);
 
   Runtime& runtime_;

@@ -5,9 +5,6 @@ namespace {
 
 // Expiry is late by up to this duration, so that one timer event releases many blobs.
 constexpr Duration kExpiryDelay = 500ms;
-// Each needed blob costs one lookup of the index during a stop.
-constexpr std::size_t kMaxNeededBlobCount = 1 << 15;
-constexpr RowIndex kMinLargeRowCount = 8;
 
 }  // namespace
 
@@ -61,19 +58,27 @@ void RetainedBlobs::release_group(GroupId group) {
   blobs_.erase_keys_if([group](const Key& key) { return key.first == group; });
 }
 
-std::vector<RetainedBlobs::Key> RetainedBlobs::list_needed_blobs() {
+std::vector<RetainedBlobs::Key> RetainedBlobs::list_keys() {
   std::vector<Key> keys;
-  for (const bool was_renewed : {true, false}) {
-    for (const auto& entry : blobs_) {
-      if (keys.size() == kMaxNeededBlobCount) return keys;
-      const ExtentList& extents = entry.value.pin->get_extents();
-      const bool is_large =
-          !extents.empty() && extents.back().rows.get_end_row() >= kMinLargeRowCount;
-      if (entry.value.was_renewed == was_renewed && (was_renewed || is_large))
-        keys.push_back(entry.key);
+  for (const auto& entry : blobs_) keys.push_back(entry.key);
+  return keys;
+}
+
+std::vector<BlobId> RetainedBlobs::list_needed_blobs(GroupId group, bool includes_unrenewed) {
+  // A download renews four times per retention period.
+  const TimePoint min_deadline = runtime_.get_time() + retention_ / 2;
+  std::vector<BlobId> ids;
+  std::vector<BlobId> unrenewed_ids;
+  for (const auto& entry : blobs_) {
+    if (entry.key.first != group) continue;
+    if (entry.value.was_renewed) {
+      ids.push_back(entry.key.second);
+    } else if (includes_unrenewed && entry.value.deadline >= min_deadline) {
+      unrenewed_ids.push_back(entry.key.second);
     }
   }
-  return keys;
+  ids.insert(ids.end(), unrenewed_ids.begin(), unrenewed_ids.end());
+  return ids;
 }
 
 std::uint64_t RetainedBlobs::get_pinned_bytes(SegmentId segment) const {

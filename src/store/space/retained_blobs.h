@@ -47,9 +47,10 @@ class RetainedBlobs {
   // Reads the rows of `copies` from there, if the blob is retained. Its deadline stays.
   void relocate_blob(GroupId group, const BlobId& blob, const std::vector<Extent>& copies);
   void release_group(GroupId group);
-  // Returns a bounded number of the blobs that a download may need: first the renewed ones, and
-  // then the large ones, whose first renewal may still come.
-  std::vector<Key> list_needed_blobs();
+  std::vector<Key> list_keys();
+  // Returns the renewed blobs of `group`. With `includes_unrenewed`, they are followed by those
+  // whose first renewal may still come.
+  std::vector<BlobId> list_needed_blobs(GroupId group, bool includes_unrenewed);
 
   PinnedExtents pin_extents(ExtentList extents) { return {pinned_bytes_, std::move(extents)}; }
   std::uint64_t get_pinned_bytes(SegmentId segment) const;

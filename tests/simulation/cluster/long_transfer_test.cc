@@ -4,7 +4,6 @@
 
 #include "map/availability.h"
 #include "simulation/cluster/simulated_cluster.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -132,7 +131,7 @@ TEST_F(LongTransferTest, DownloadOfASmallOverwrittenBlobSpansAStopOfAllOwners) {
   write_object("new content");
   cluster_.simulator.run_for(1s);  // For the notice of the overwrite.
   restart_all_owners();
-  EXPECT_KNOWN_BUG("G18", read_content(*reader).has_value());
+  expect_content(*reader);
 }
 
 TEST_F(LongTransferTest, RestoredPiecesAreFreedAfterTheDownload) {
@@ -163,7 +162,41 @@ TEST_F(LongTransferTest, DownloadOfAnOverwrittenObjectSpansFiveFastDrains) {
     return read_content(*reader).has_value();
   };
   EXPECT_TRUE(download_across_drains(0));
-  EXPECT_KNOWN_BUG("G18", download_across_drains(kReplacedOwnerCount));
+  EXPECT_TRUE(download_across_drains(kReplacedOwnerCount));
+  expect_freed_pieces();
+}
+
+// The second source of each slot has the blob in its index, or has only just collected it.
+TEST_F(LongTransferTest, DownloadOfARenewedBlobSpansTwoFastMovesOfFiveSlots) {
+  write_object(content_);
+  const auto reader = run_task(gateway_->client->open_object(key_, {})).value();
+  write_object("new content");
+  cluster_.simulator.run_for(2 * kBlobRetention + 1s);
+  gateway_->process->pause();
+  for (int index = 0; index < 2 * kReplacedOwnerCount; ++index) drain_owner(index / 2);
+  gateway_->process->resume();
+  cluster_.simulator.run_for(2 * kBlobRetention);
+  expect_content(*reader);
+}
+
+TEST_F(LongTransferTest, MoveDoesNotProlongAnUnreadBlobBeyondOneFurtherRetention) {
+  write_object(content_);
+  const BlobId blob = run_task(gateway_->client->get_record(key_)).value().blobs[0].id;
+  const auto is_retained = [&](int slot) {
+    return cluster_.list_owners(key_)[slot]->node->get_store().is_row_retained(GroupId{}, blob, 0);
+  };
+  write_object("new content");
+  cluster_.simulator.run_for(1s);  // For the notice of the overwrite.
+  drain_owner(0);
+  cluster_.simulator.run_for(kBlobRetention / 2);
+  EXPECT_TRUE(is_retained(0));
+  ASSERT_TRUE(is_retained(1));
+  drain_owner(1);
+  cluster_.simulator.run_for(3s);
+  EXPECT_FALSE(is_retained(1));
+  cluster_.simulator.run_for(kBlobRetention / 2);
+  EXPECT_FALSE(is_retained(0));
+  expect_freed_pieces();
 }
 
 TEST_F(LongTransferTest, DownloadOfAnOverwrittenObjectSpansSuccessivePartitions) {

@@ -17,7 +17,7 @@ PIN_STRUCT(AuditedRecord, kNew, 2, value.record, value.is_intact, value.missing_
 PIN_STRUCT(Barrier, 2, 2, value.epoch, value.slots_by_group)
 PIN_STRUCT(BatchResult, 2, 2, value.epoch, value.error)
 PIN_STRUCT(BlobReference, 3, 3, value.id, value.size, value.codec)
-PIN_STRUCT(BlobRows, 3, 3, value.blob, value.first_row, value.row_count)
+PIN_STRUCT(BlobRows, 3, 3, value.blob, value.first_row, value.row_count, value.skips_renewal)
 PIN_STRUCT(Block, 3, 3, value.row, value.checksums, value.data)
 PIN_STRUCT(Blocker, 6, 6, value.name, value.state, value.group_count, value.action,
     value.transition, value.lease_reason)
@@ -148,6 +148,7 @@ PIN_STRUCT(ListPartsResponse, 2, 2, value.is_synced, value.parts)
 PIN_STRUCT(ListRequest, 7, 7, value.epoch, value.bucket, value.prefix, value.delimiter,
     value.first_name, value.max_version_count, value.kind)
 PIN_STRUCT(ListResponse, 4, 4, value.epoch, value.groups, value.versions, value.next_name)
+PIN_STRUCT(ListSupersededBlobsRequest, kNew, kNew, value.header, value.includes_unrenewed)
 PIN_STRUCT(ListUnlinkedBlobsRequest, kNew, kNew, value.header, value.first)
 PIN_STRUCT(ListWritesRequest, 3, 3, value.header, value.first_id, value.last_timestamp_us)
 PIN_STRUCT(ListedVersion, 6, 6, value.name, value.tag, value.is_tombstone, value.size, value.etag,
@@ -290,6 +291,7 @@ PIN_STRUCT(SlotSet, 1, 1, value.bits)
 PIN_STRUCT(StoredRun, 3, 3, value.first_row, value.block_size, value.bytes)
 PIN_STRUCT(SummaryOffer, 2, 2, value.slot, value.root_hash)
 PIN_STRUCT(SummaryRange, 2, 2, value.level, value.prefix)
+PIN_STRUCT(SupersededBlob, kNew, kNew, value.blob, value.first_row)
 PIN_STRUCT(SurveyNodeRequest, 2, 2, value.placement_id, value.seal_epoch)
 PIN_STRUCT(SurveyResponse, 5, 5, value.name, value.disk_id, value.placement_id, value.epoch,
     value.seal_epoch, value.segment_id)
@@ -406,7 +408,7 @@ PIN_ENUM(MethodId, 53, 61, kDeliverMessage, kGetMap, kProbe, kGetEpoch, kRegiste
     kGetSummary, kListChildren, kListWrites, kGetWrites, kGetPieces, kExchangeDigests,
     kGetSuccessors, kSurveyNode, kInstallMap, kPing, kRaiseFeatureVersion, kGetFeatureSupport,
     kGetStateHash, kImportKey, kReportHealth, kRenameRack, kPollFeed, kCheckSeal, kForwardToLeader,
-    kListUnlinkedBlobs, kAcceptLoss, kRecordAttempts)
+    kListUnlinkedBlobs, kAcceptLoss, kRecordAttempts, kListSupersededBlobs)
 PIN_ENUM(NodeAction, 4, 4, kDrain, kRemove, kDeclareLost, kUndrain)
 PIN_ENUM(NodeMembership, 4, 4, kIn, kDraining, kOut, kRemoved)
 PIN_ENUM(NodeState, 6, 6, kMaintenance, kOut, kDown, kCatchingUp, kDraining, kUp)
