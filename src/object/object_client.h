@@ -10,6 +10,7 @@
 #include "cluster/cluster_connection.h"
 #include "object/cache/object_cache.h"
 #include "object/cache/witness_validator.h"
+#include "object/read/block_reservation.h"
 #include "protocol/multipart_protocol.h"
 
 namespace dodeca {
@@ -84,6 +85,8 @@ struct ObjectClientOptions {
   DeletionMarkPolicy mark_policy = DeletionMarkPolicy::kWait;
   std::shared_ptr<ObjectCache> cache;  // May be null. Clients of one cluster can share it.
   WitnessOptions witness;
+  // For the blocks of open_object and of its readers beyond what their caller reserves.
+  BlockReserver block_reserver;
 };
 
 // Thread-confined. It must outlive its readers and writers.

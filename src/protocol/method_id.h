@@ -68,7 +68,7 @@ enum class MethodId : std::uint16_t {
   kGetPieces = 104,
   kExchangeDigests = 105,
   kGetSuccessors = 106,
-  kListUnlinkedBlobs = 107,  // From kFeatureVersion3.
+  kListUnlinkedBlobs = 107,    // From kFeatureVersion3.
   kListSupersededBlobs = 108,  // From kFeatureVersion3.
   kSurveyNode = 115,
   kInstallMap = 116,

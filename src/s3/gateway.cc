@@ -88,7 +88,11 @@ struct Gateway::Components {
   Components(Runtime& runtime, std::unique_ptr<Listener> listener, GatewayOptions options)
       : backend(runtime, std::move(options.connection),
                 {.cache = std::move(options.cache),
-                 .witness = {.post_callback = std::move(options.post_callback)}},
+                 .witness = {.post_callback = std::move(options.post_callback)},
+                 .block_reserver =
+                     [this](std::size_t size) {
+                       return service.get_memory_budget().try_reserve_blocks(size);
+                     }},
                 options.expires_uploads),
         service(runtime, backend, std::move(options.region), options.max_buffered_bytes),
         server(runtime, std::move(listener), service, options.max_connection_count) {

@@ -34,4 +34,10 @@ Task<Result<MemoryBudget::Reservation>> MemoryBudget::reserve_or_borrow(MemoryPo
   co_return co_await own_pool.reserve(size);
 }
 
+std::optional<MemoryBudget::Reservation> MemoryBudget::try_reserve_blocks(std::size_t size) {
+  if (auto reservation = block_pool_.try_reserve(size)) return reservation;
+  const std::optional<Reservation> margin = download_pool_.try_reserve(download_capacity_ / 8);
+  return margin ? download_pool_.try_reserve(size) : std::nullopt;
+}
+
 }  // namespace dodeca::s3

@@ -38,7 +38,8 @@ class MemoryBudget {
       : read_pool_(runtime, capacity_bytes / 32),
         listing_pool_(runtime, capacity_bytes / 32),
         small_pool_(runtime, capacity_bytes / 16 * 3),
-        large_pool_(runtime, capacity_bytes / 8 * 3),
+        large_pool_(runtime, capacity_bytes / 32 * 11),
+        block_pool_(runtime, capacity_bytes / 32),
         download_capacity_(capacity_bytes / 8 * 3),
         download_pool_(runtime, download_capacity_) {}
 
@@ -54,6 +55,8 @@ class MemoryBudget {
   Task<Result<Reservation>> reserve_for_listing(std::size_t size) {
     return reserve_or_borrow(listing_pool_, size);
   }
+  // A BlockReserver. It may use free space of the downloads, but leaves an eighth to new ones.
+  std::optional<Reservation> try_reserve_blocks(std::size_t size);
 
  private:
   friend class DownloadWindow;
@@ -68,6 +71,7 @@ class MemoryBudget {
   MemoryPool listing_pool_;
   MemoryPool small_pool_;
   MemoryPool large_pool_;
+  MemoryPool block_pool_;
   std::size_t download_capacity_;
   MemoryPool download_pool_;
   std::size_t download_bytes_ = 0;  // Reserved in `download_pool_`.

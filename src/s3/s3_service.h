@@ -22,6 +22,7 @@ class S3Service final : public HttpHandler {
   void set_name(std::string name) { name_ = std::move(name); }
   void set_access_log(std::shared_ptr<AccessLog> log) { access_log_ = std::move(log); }
   TrafficMeter& get_traffic_meter() { return traffic_meter_; }
+  MemoryBudget& get_memory_budget() { return memory_budget_; }
 
   Task<HttpResponse> handle_request(const HttpRequest& request, HttpExchange& exchange) override;
   HttpResponse handle_error(HttpError error, HttpExchange& exchange) override;

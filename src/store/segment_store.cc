@@ -211,7 +211,9 @@ Task<Result<std::uint64_t>> SegmentStore::put_blocks(ShardId shard, BlobId blob,
 Result<ExtentList> SegmentStore::begin_read(ShardId shard, BlobId blob, RowIndex first_row,
                                             RowIndex row_count, bool skips_renewal) {
   DODECA_RETURN_IF_ERROR(tables_.check_shard(shard));
-  const ExtentList* retained_extents = skips_renewal ? context_.retained_blobs.find_blob(shard.group, blob) : context_.retained_blobs.renew_blob(shard.group, blob);
+  const ExtentList* retained_extents = skips_renewal
+                                           ? context_.retained_blobs.find_blob(shard.group, blob)
+                                           : context_.retained_blobs.renew_blob(shard.group, blob);
   if (row_count == 0) return ExtentList();
   DODECA_RETURN_IF_ERROR(context_.reads.check_admission());
   ++context_.request_count;

@@ -77,8 +77,9 @@ Task<Result<std::vector<std::vector<Block>>>> SegmentStore::read_block_ranges(
   std::vector<PinnedExtents> pins;
   for (std::size_t index = 0; index < ranges.size(); ++index) {
     const BlobRows& rows = ranges[index];
-    const Result<ExtentList> extents = co_await tables_.run_step(
-        [&] { return begin_read(shard, rows.blob, rows.first_row, rows.row_count, rows.skips_renewal); });
+    const Result<ExtentList> extents = co_await tables_.run_step([&] {
+      return begin_read(shard, rows.blob, rows.first_row, rows.row_count, rows.skips_renewal);
+    });
     DODECA_CO_RETURN_IF_ERROR(extents);
     pins.push_back(context_.retained_blobs.pin_extents(*extents));
     for (const Extent& extent : *extents) items.push_back({index, rows.blob, extent});

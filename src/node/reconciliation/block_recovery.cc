@@ -21,7 +21,8 @@ Future<Result<GetPiecesResponse>> request_ranges(ClusterConnection& connection, 
   GetPiecesRequest request{.header = header, .work_class = batch.work_class};
   for (const std::size_t index : indexes) {
     const BlockRange& range = batch.ranges[index];
-    request.ranges.push_back({range.blob.id, range.first_row, range.row_count, batch.skips_renewal});
+    request.ranges.push_back(
+        {range.blob.id, range.first_row, range.row_count, batch.skips_renewal});
     if (batch.is_rebuild) request.rebuild_bytes += range.get_byte_count();
   }
   return connection.get_rpc_client().call(address, request, PieceSource::kRequestTimeout);

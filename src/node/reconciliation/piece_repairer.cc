@@ -169,8 +169,9 @@ Task<Status> PieceRepairer::copy_unfinished_uploads(const MoveStep& step) {
 // The reads renew no retention, so the copy of a blob without a download ends at its expiry.
 Task<Status> PieceRepairer::copy_superseded_blobs(const MoveStep& step) {
   // Before the switch, an unrenewed blob can still expire or be renewed on the source.
-  const ListSupersededBlobsRequest request{.header = step.route.make_header(step.shard.slot),
-                                           .includes_unrenewed = step.cause == Cause::kMoveRemainder};
+  const ListSupersededBlobsRequest request{
+      .header = step.route.make_header(step.shard.slot),
+      .includes_unrenewed = step.cause == Cause::kMoveRemainder};
   const auto blobs = co_await connection_.get_rpc_client().call(step.source, request, kListTimeout);
   DODECA_CO_RETURN_IF_ERROR(blobs);
   for (auto entry = blobs->begin(); entry != blobs->end();) {
@@ -244,8 +245,7 @@ RateLimiter* PieceRepairer::find_limiter(Cause cause) {
 
 bool PieceRepairer::detect_space_shortage() {
   const StoreUsage usage = store_.get_usage();
-  has_lacked_space_ |=
-      usage.is_full || usage.get_live_bytes() >= get_shortage_threshold(usage);
+  has_lacked_space_ |= usage.is_full || usage.get_live_bytes() >= get_shortage_threshold(usage);
   return has_lacked_space_;
 }
 

@@ -9,8 +9,8 @@ namespace {
 
 // An object of up to 1 MiB takes one round trip.
 constexpr RowIndex kFirstRowCount = 2;
-// A caller reserves 8 blocks of this size before it knows the size of the object.
-constexpr std::size_t kMaxReservedBlockSize = 16 << 10;
+// A caller reserves this much before it knows the size of the object.
+constexpr std::size_t kCallerReservationSize = 128 << 10;
 // A read makes this many attempts on changing versions, even if they outlast its deadline.
 constexpr int kMinAttemptCount = 4;
 constexpr Duration kRunningWriteTimeout = 50ms;
@@ -28,6 +28,17 @@ bool is_valid_version(const WriteRecord& record, const ObjectKey& key) {
            return blob.size > 0 && blob.size <= kMaxBlobSize &&
                   blob.codec == BlobCodec::kReedSolomon8Plus4;
          });
+}
+
+std::size_t count_block_bytes(const ReadResponse& response) {
+  std::size_t byte_count = 0;
+  for (const Block& block : response.blocks) byte_count += block.data.size();
+  return byte_count;
+}
+
+void discard_blocks(ReadResponse& response) {
+  response.blocks.clear();
+  response.stored_runs.clear();
 }
 
 struct ReadParameters {
@@ -48,7 +59,9 @@ class ReadAttempt {
         range_(parameters.range),
         deadline_(context.connection.get_runtime().get_time() + kRetryTimeout),
         should_cache_rows_(parameters.should_cache_rows),
-        returns_tombstone_(parameters.returns_tombstone) {}
+        returns_tombstone_(parameters.returns_tombstone) {
+    if (range_.length > 0) reservation_ = {context.block_reserver, kCallerReservationSize};
+  }
 
   // Asks `initial_slots` first.
   Task<Result<ReadResult>> run(SlotSet initial_slots);
@@ -59,7 +72,7 @@ class ReadAttempt {
 
  private:
   Task<Status> collect_records(SlotSet initial_slots);
-  bool should_discard_blocks(const ReadResponse& response) const;
+  bool try_reserve_blocks(const ReadResponse& response);
   void choose_record();
   Task<Status> restore_blob_list();
   Task<Result<BufferChain>> fetch_first_bytes(ByteInterval interval, bool requires_full_stripe);
@@ -73,6 +86,7 @@ class ReadAttempt {
   bool should_cache_rows_;
   bool returns_tombstone_;
 
+  BlockReservation reservation_;
   std::array<ReadResponse, kSlotCount> responses_;
   WriteRecord* record_ = nullptr;  // The highest one in a synced response.
   SlotSet record_slots_;           // The synced owners that hold `record_`.
@@ -118,6 +132,7 @@ Task<Result<ReadResult>> ReadAttempt::run(SlotSet initial_slots) {
                          to_integer(key_.bucket));
   }
   result.record = std::move(*record_);
+  result.reservation = std::move(reservation_);
   co_return result;
 }
 
@@ -135,10 +150,8 @@ Task<Status> ReadAttempt::collect_records(SlotSet initial_slots) {
     if (response.record && !is_valid_version(*response.record, key_))
       return ReplyOutcome::kExhausted;
     append_stored_blocks(response.stored_runs, response.blocks);
-    if (should_discard_blocks(response)) {
-      response.blocks.clear();
-      response.stored_runs.clear();
-    }
+    discard_blocks(responses_[slot]);
+    if (!try_reserve_blocks(response)) discard_blocks(response);
     responses_[slot] = std::move(response);
     return responses_[slot].is_synced ? ReplyOutcome::kAccepted : ReplyOutcome::kRetry;
   };
@@ -149,11 +162,19 @@ Task<Status> ReadAttempt::collect_records(SlotSet initial_slots) {
                          std::move(send), handle);
 }
 
-// No reservation covers large first rows, and without a quorum the reads accumulate for seconds.
-bool ReadAttempt::should_discard_blocks(const ReadResponse& response) const {
-  return !response.blocks.empty() && response.blocks.front().data.size() > kMaxReservedBlockSize &&
-         get_responsive_slots(context_.connection, route_, kUnreachableDuration).size() <
-             kReadQuorum;
+bool ReadAttempt::try_reserve_blocks(const ReadResponse& response) {
+  const std::size_t response_bytes = count_block_bytes(response);
+  const std::size_t stripe_bytes = kDataSlotCount * response_bytes;
+  // Without a quorum, the read would occupy for seconds the memory that other groups' reads need.
+  if (stripe_bytes > kCallerReservationSize &&
+      get_responsive_slots(context_.connection, route_, kUnreachableDuration).size() <
+          kReadQuorum) {
+    return false;
+  }
+  std::size_t total_bytes = response_bytes;
+  for (const ReadResponse& other : responses_) total_bytes += count_block_bytes(other);
+  return total_bytes <= reservation_.get_size() ||
+         (total_bytes <= stripe_bytes && reservation_.try_grow(stripe_bytes));
 }
 
 void ReadAttempt::choose_record() {
@@ -167,7 +188,7 @@ void ReadAttempt::choose_record() {
   for (int slot = 0; slot < kSlotCount && record_ != nullptr; ++slot) {
     ReadResponse& response = responses_[slot];
     if (!response.record || response.record->version->tag != record_->version->tag) {
-      response.blocks.clear();
+      discard_blocks(response);
       continue;
     }
     if (response.has_pieces) piece_slots_.insert(slot);
@@ -208,8 +229,10 @@ Task<Result<BufferChain>> ReadAttempt::fetch_first_bytes(ByteInterval interval,
                                                          bool requires_full_stripe) {
   const RowIndex row_count = std::max<RowIndex>(get_first_row_count(range_), 1);
   RowFetch fetch(context_, find_first_extent(*record_, interval, row_count), requires_full_stripe);
+  fetch.limit_memory(reservation_, context_.connection.get_runtime().get_time() + kRetryTimeout);
   for (int slot = 0; slot < kSlotCount; ++slot) {
     fetch.add_blocks(route_, slot, responses_[slot].blocks);
+    discard_blocks(responses_[slot]);
   }
   if (!fetch.is_complete()) {
     DODECA_CO_RETURN_IF_ERROR(co_await fetch.fetch_missing_blocks(key_, true));

@@ -6,8 +6,9 @@ namespace dodeca {
 
 struct ReadResult {
   WriteRecord record;
-  ByteInterval interval;    // The requested range, clipped to the object.
-  BufferChain first_bytes;  // A prefix of `interval`, which is empty only if that is.
+  ByteInterval interval;         // The requested range, clipped to the object.
+  BufferChain first_bytes;       // A prefix of `interval`, which is empty only if that is.
+  BlockReservation reservation;  // Covers `first_bytes`.
 };
 
 // Finds the latest version of `key`, makes sure that no later read returns an older one, and

@@ -47,6 +47,7 @@ void RowFetch::add_blocks(const GroupRoute& route, HolderIndex holder, std::vect
       has_corrupt_block = true;
       continue;
     }
+    if (row.present_slots.size() >= kDataSlotCount || !try_reserve_block(row.block_size)) continue;
     row.present_slots.insert(slot);
     row.blocks[slot] = std::move(block);
   }
@@ -67,12 +68,43 @@ Future<Result<GetBlocksResponse>> RowFetch::request_blocks(const GroupRoute& rou
                                                    kReadRequestTimeout);
 }
 
+std::size_t RowFetch::compute_stripe_size() const {
+  std::size_t size = 0;
+  for (const Row& row : rows_) size += kDataSlotCount * row.block_size;
+  return size;
+}
+
+bool RowFetch::try_reserve_block(std::size_t block_size) {
+  if (reservation_ != nullptr && held_bytes_ + block_size > reservation_->get_size() &&
+      !reservation_->try_grow(compute_stripe_size())) {
+    lacks_memory_ = true;
+    return false;
+  }
+  held_bytes_ += block_size;
+  return true;
+}
+
+Task<Status> RowFetch::reserve_stripes() {
+  lacks_memory_ = false;
+  if (reservation_ == nullptr || reservation_->try_grow(compute_stripe_size())) co_return {};
+  for (Row& row : rows_) {
+    row.present_slots = {};
+    row.blocks = {};
+  }
+  held_bytes_ = 0;
+  co_return co_await reservation_->wait_for_size(context_.connection.get_runtime(),
+                                                 compute_stripe_size(), reservation_deadline_);
+}
+
 Task<Status> RowFetch::fetch_missing_blocks(const ObjectKey& key, bool asks_all_holders) {
-  const TimePoint deadline = context_.connection.get_runtime().get_time() + kRetryTimeout;
-  return retry_while_fenced(context_.connection, key, deadline,
-                            [this, asks_all_holders, deadline](const GroupRoute& route) {
-                              return run_round(route, asks_all_holders, deadline);
-                            });
+  do {
+    if (asks_all_holders || lacks_memory_) DODECA_CO_RETURN_IF_ERROR(co_await reserve_stripes());
+    const TimePoint deadline = context_.connection.get_runtime().get_time() + kRetryTimeout;
+    DODECA_CO_RETURN_IF_ERROR(co_await retry_while_fenced(
+        context_.connection, key, deadline,
+        [&](const GroupRoute& route) { return run_round(route, asks_all_holders, deadline); }));
+  } while (lacks_memory_ && !is_complete());
+  co_return {};
 }
 
 Task<Status> RowFetch::run_round(const GroupRoute& route, bool asks_all_holders,
@@ -90,7 +122,7 @@ Task<Status> RowFetch::run_round(const GroupRoute& route, bool asks_all_holders,
   if (is_direct) options.initial_slots = direct_slots;
   if (asks_all_holders) options.initial_slots = responsive_slots - options.accepted_slots;
   options.get_missing_count = [this, is_direct](bool is_degraded) {
-    return get_missing_count(is_degraded || !is_direct);
+    return lacks_memory_ ? 0 : get_missing_count(is_degraded || !is_direct);
   };
   const auto send = [this, &route, asks_all_holders](HolderIndex holder) {
     return request_blocks(route, holder, /*accepts_stored_runs=*/!asks_all_holders);

@@ -6,6 +6,7 @@
 #include "object/cache/object_cache.h"
 #include "object/cache/version_validator.h"
 #include "object/cache/witness_validator.h"
+#include "object/read/block_reservation.h"
 
 namespace dodeca {
 
@@ -24,6 +25,7 @@ struct ReadContext {
   // completes.
   LruMap<WriteId, std::optional<UploadId>> accepted_uploads{4096};
   std::shared_ptr<RetainerRegistry> retainer_registry;  // Null before the first long read.
+  BlockReserver block_reserver;
 };
 
 // A non-empty byte interval of one blob.
@@ -45,6 +47,12 @@ class RowFetch {
   // If `requires_full_stripe` is set, each row needs 8 blocks even if fewer hold the extent.
   RowFetch(ReadContext& context, BlobExtent extent, bool requires_full_stripe = false);
 
+  // Bounds the blocks that it holds by `reservation`, which must outlive it. fetch_missing_blocks
+  // waits until `deadline` for a larger one. Requires: it has no blocks yet.
+  void limit_memory(BlockReservation& reservation, TimePoint deadline) {
+    reservation_ = &reservation;
+    reservation_deadline_ = deadline;
+  }
   // Keeps those of `blocks` that belong to the extent's rows and are intact. Reports the corrupt
   // ones to `holder`, which has sent them.
   void add_blocks(const GroupRoute& route, HolderIndex holder, std::vector<Block>& blocks);
@@ -72,6 +80,10 @@ class RowFetch {
   Future<Result<GetBlocksResponse>> request_blocks(const GroupRoute& route, HolderIndex holder,
                                                    bool accepts_stored_runs);
   Task<Status> run_round(const GroupRoute& route, bool asks_all_holders, TimePoint deadline);
+  // Returns the size of 8 blocks of each row.
+  std::size_t compute_stripe_size() const;
+  bool try_reserve_block(std::size_t block_size);
+  Task<Status> reserve_stripes();
   bool is_row_complete(const Row& row) const;
   // Returns how many more slots are needed: to decode, or else to read the bytes directly.
   int get_missing_count(bool should_decode) const;
@@ -83,6 +95,10 @@ class RowFetch {
   std::uint64_t blob_size_;
   bool requires_full_stripe_;
   std::vector<Row> rows_;
+  BlockReservation* reservation_ = nullptr;  // Null without a limit.
+  TimePoint reservation_deadline_;
+  std::size_t held_bytes_ = 0;
+  bool lacks_memory_ = false;  // A block was discarded, because `reservation_` could not grow.
 };
 
 }  // namespace dodeca
