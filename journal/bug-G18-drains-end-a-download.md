@@ -1,4 +1,4 @@
-# G18: drains end the download of a large, overwritten object (open)
+# G18: drains end the download of a large, overwritten object
 
 **Found by** an independent model-run test of maintenance.
 
@@ -8,9 +8,27 @@ in 1 of 1, and with 200 MiB in 0 of 2. The group was otherwise empty. Without th
 **Cause, by reading.** As in [G16](bug-G16-roll-ends-a-download.md), but for moves. A move copies no retained blob, and its release drops the source's at once. The gateway begins to restore
 the rows only at the switch, and needs longer than the releases.
 
-**Fix.** None; we found this too late to try one. A move could copy the renewed blobs, or the previous holder could stay until they expire.
+The same test found a second case. A clean stop of all nodes, 1.5 s after a deletion, ended a download before its last part of 1 MiB, in 3 of 3 runs. A stop kept
+a blob of under 8 rows only after its renewal.
 
-**Test.** `LongTransferTest.DownloadOfAnOverwrittenObjectSpansFiveFastDrains` is the expected failure.
+| Option | Outcome, by reading |
+|---|---|
+| The previous holder stays until its renewed blobs expire | One slow client would hold a drain for hours |
+| A move copies the renewed blobs | Misses the 7.5 s before the first renewal |
+| It also copies those freed in the last 15 s, after the switch | Chosen |
 
-The same test found a second case. A clean stop of all nodes, 1.5 s after a deletion, ended a download before its last part of 1 MiB, in 3 of 3 runs. A stop keeps
-a blob of under 8 rows only after its renewal. A roll passed. `DownloadOfASmallOverwrittenBlobSpansAStopOfAllOwners` is that expected failure.
+**Fix.** The destination lists these blobs with `ListSupersededBlobsRequest` (feature version 3), and stores them under epoch 0, so its next collection
+returns them to the retention. Its reads set `BlobRows::skips_renewal`: otherwise the copy itself would keep a deleted terabyte alive until it ended. It skips
+the rows that it retains already, and the blobs that would take the last eighth of its capacity. A failure ends this copy and not the move.
+A clean stop now keeps every retained blob.
+
+The first version copied each blob from row 0 and gave up at a missing row. By reading, that drops a long blob of which a gateway has restored only
+the unread end, so the list names the first row.
+
+**Tests.** In `LongTransferTest`, the former expected failures `DownloadOfAnOverwrittenObjectSpansFiveFastDrains` and `DownloadOfASmallOverwrittenBlobSpansAStopOfAllOwners`;
+`DownloadOfARenewedBlobSpansTwoFastMovesOfFiveSlots`, `MoveCopiesRestoredRowsThatDoNotBeginTheirBlob` and `MoveDoesNotProlongAnUnreadBlobBeyondOneFurtherRetention`.
+The fixture of `IndexMigrationTest` assumed that a close drops small freed blobs. It now collects them after the start, as a node does; its assertions are unchanged.
+
+**Cost.** A switch copies up to 15 s of the group's overwrites without the throttle, and its slot is unavailable meanwhile. The drains of the first script
+took 10.6 s instead of 3.1 s (one run each, on a busy machine), since they now copy 6 pieces of 250 MiB. A stop enters up to 262,144 blobs into the index
+instead of 32,768. Without space on the destination, or before `cluster upgrade`, only the gateway's restoration protects the download.

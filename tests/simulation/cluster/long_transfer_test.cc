@@ -179,6 +179,26 @@ TEST_F(LongTransferTest, DownloadOfARenewedBlobSpansTwoFastMovesOfFiveSlots) {
   expect_content(*reader);
 }
 
+TEST_F(LongTransferTest, MoveCopiesRestoredRowsThatDoNotBeginTheirBlob) {
+  write_object(content_);
+  const auto reader = run_task(gateway_->client->open_object(key_, {6 * kRowSize})).value();
+  content_.erase(0, 6 * kRowSize);
+  write_object("new content");
+  for (int slot = 0; slot < kReplacedOwnerCount; ++slot) {
+    restart_owner(slot, /*replaces_disk=*/true);
+    cluster_.simulator.run_for(10s);
+  }
+  const auto blobs =
+      run_task(cluster_.list_owners(key_)[0]->node->get_store().list_superseded_blobs(
+          {GroupId{}, 0}, false));
+  EXPECT_EQ(blobs.value().at(0).first_row, 8);  // The reader has fetched rows 6 and 7.
+  gateway_->process->pause();
+  for (int slot = 0; slot < kReplacedOwnerCount; ++slot) drain_owner(slot);
+  gateway_->process->resume();
+  cluster_.simulator.run_for(1s);
+  expect_content(*reader);
+}
+
 TEST_F(LongTransferTest, MoveDoesNotProlongAnUnreadBlobBeyondOneFurtherRetention) {
   write_object(content_);
   const BlobId blob = run_task(gateway_->client->get_record(key_)).value().blobs[0].id;
