@@ -27,7 +27,6 @@ the unread end, so the list names the first row.
 
 **Tests.** In `LongTransferTest`, the former expected failures `DownloadOfAnOverwrittenObjectSpansFiveFastDrains` and `DownloadOfASmallOverwrittenBlobSpansAStopOfAllOwners`;
 `DownloadOfARenewedBlobSpansTwoFastMovesOfFiveSlots`, `MoveCopiesRestoredRowsThatDoNotBeginTheirBlob` and `MoveDoesNotProlongAnUnreadBlobBeyondOneFurtherRetention`.
-The fixture of `IndexMigrationTest` assumed that a close drops small freed blobs. It now collects them after the start, as a node does; its assertions are unchanged.
 
 **Cost.** A switch copies up to 15 s of the group's overwrites without the throttle, and its slot is unavailable meanwhile. The drains of the first script
 took 10.6 s instead of 3.1 s (one run each, on a busy machine), since they now copy 6 pieces of 250 MiB. A stop enters up to 262,144 blobs into the index

@@ -170,7 +170,8 @@ Task<Result<std::unique_ptr<StorageNode>>> StorageNode::start(Runtime& runtime,
       options.index_cache_bytes,
       options.fast_directory,
       options.fast_capacity_bytes,
-      [&] { return confirm_redundancy(runtime, directories, options); }};
+      [&] { return confirm_redundancy(runtime, directories, options); },
+      /*keeps_unrenewed_blobs=*/true};
   auto store = co_await Store::open(runtime, directory, store_options);
   if (!store && is_index_unreadable(store.error())) {
     if (const Status status = co_await request_index_rebuild(runtime, *directories.back(), options);

@@ -21,7 +21,8 @@ void append_blob(std::vector<SupersededBlob>& blobs, const BlobId& id, const Ext
 }  // namespace
 
 Task<> SegmentStore::index_retained_blobs() {
-  for (const RetainedBlobs::Key& key : context_.retained_blobs.list_keys()) {
+  for (const RetainedBlobs::Key& key :
+       context_.retained_blobs.list_keys(context_.keeps_unrenewed_blobs)) {
     co_await tables_.run_step([&] { load_blob(tables_, key.first, key.second); });
     if (context_.failure.has_failed()) co_return;
     context_.catalog.insert_retained_blob(key.first, key.second);

@@ -39,7 +39,7 @@ struct StoreOptions {
   ClusterId cluster_id{};
   std::uint64_t capacity_bytes = 0;  // A quota for all files, not a preallocation.
   // How long the blocks of a removed write stay readable after its removal or their last read.
-  // A crash ends the retention, but close makes each retained blob an unlinked one.
+  // A crash ends the retention, but close makes each renewed blob an unlinked one.
   Duration blob_retention = 30s;
   // The size of a file that is deleted when the file system is full, so that the store can still
   // delete objects and flush its index. 0 for none.
@@ -55,6 +55,9 @@ struct StoreOptions {
   // is empty. The read error may be transient, so it must succeed only if other nodes have the
   // data.
   std::function<Task<Status>()> confirm_redundancy;
+  // For a store that serves downloads: close also keeps the blobs whose first renewal may still
+  // come.
+  bool keeps_unrenewed_blobs = false;
 };
 
 // The reserve of a smaller fast directory could not hold a compaction.

@@ -65,6 +65,7 @@ StoreContext::StoreContext(Runtime& store_runtime, const StoreLayout& layout,
       files(layout, options.confirm_redundancy),
       tables(std::move(index), layout.log_disk_id, options, failure),
       retained_blobs(runtime, options.blob_retention, [this] { request_reclamation(); }),
+      keeps_unrenewed_blobs(options.keeps_unrenewed_blobs),
       catalog(tables, retained_blobs, failure),
       budget(
           layout.fast_directory != nullptr ? options.fast_capacity_bytes : options.capacity_bytes,

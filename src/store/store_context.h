@@ -69,6 +69,7 @@ struct StoreContext {
   SegmentFiles files;
   IndexTables tables;
   RetainedBlobs retained_blobs;
+  const bool keeps_unrenewed_blobs;
   Catalog catalog;
   SpaceBudget budget;
   // Whether this process has taken over a nearly full store from release 0.2.0, and the upgrade is

@@ -58,9 +58,11 @@ void RetainedBlobs::release_group(GroupId group) {
   blobs_.erase_keys_if([group](const Key& key) { return key.first == group; });
 }
 
-std::vector<RetainedBlobs::Key> RetainedBlobs::list_keys() {
+std::vector<RetainedBlobs::Key> RetainedBlobs::list_keys(bool includes_unrenewed) {
   std::vector<Key> keys;
-  for (const auto& entry : blobs_) keys.push_back(entry.key);
+  for (const auto& entry : blobs_) {
+    if (entry.value.was_renewed || includes_unrenewed) keys.push_back(entry.key);
+  }
   return keys;
 }
 

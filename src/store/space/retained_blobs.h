@@ -47,7 +47,7 @@ class RetainedBlobs {
   // Reads the rows of `copies` from there, if the blob is retained. Its deadline stays.
   void relocate_blob(GroupId group, const BlobId& blob, const std::vector<Extent>& copies);
   void release_group(GroupId group);
-  std::vector<Key> list_keys();
+  std::vector<Key> list_keys(bool includes_unrenewed);
   // Returns the renewed blobs of `group`. With `includes_unrenewed`, they are followed by those
   // whose first renewal may still come.
   std::vector<BlobId> list_needed_blobs(GroupId group, bool includes_unrenewed);

@@ -191,7 +191,7 @@ TEST_F(LongTransferTest, MoveCopiesRestoredRowsThatDoNotBeginTheirBlob) {
   const auto blobs =
       run_task(cluster_.list_owners(key_)[0]->node->get_store().list_superseded_blobs(
           {GroupId{}, 0}, false));
-  EXPECT_EQ(blobs.value().at(0).first_row, 8);  // The reader has fetched rows 6 and 7.
+  EXPECT_EQ(blobs.value().at(0).first_row, 6);
   gateway_->process->pause();
   for (int slot = 0; slot < kReplacedOwnerCount; ++slot) drain_owner(slot);
   gateway_->process->resume();

@@ -168,9 +168,6 @@ class IndexMigrationTest : public StoreTest {
     options.index_cache_bytes = 4 << 10;
     disk.get_options().index_miss_probability = 0.5;
     EXPECT_TRUE(restart_store());
-    // Like a node after its start, frees the retained blobs that close has entered into the index.
-    EXPECT_TRUE(run_task(store->collect_unlinked_blobs(kShard, kSupersededBlobEpoch + 1)));
-    EXPECT_TRUE(run_task(store->flush_index()));
   }
 
   // Checks the listing, and returns the number of keys that it has passed.
