@@ -26,3 +26,7 @@ With the 60 s of an owner that is up, each write to three dead disks would take 
 
 With this fix alone, 2 of 30 seeds of `VideoCycleTest` still failed an upload with a timeout. After the merge of the other
 fixes of this release, none of 110 did. We did not isolate which change ended those failures.
+
+After a later change of the schedules, 1 of 24 seeds failed again. Its two stalls were 160 ms apart, so the owners were down and had completed
+no write for 15 s, and the gateway gave up as specified above. The test now accepts a failure only if the disks worked for less than 450 ms of the
+15 s before it. Its workload and seeds are unchanged.
