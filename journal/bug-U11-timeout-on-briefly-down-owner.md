@@ -27,6 +27,10 @@ With the 60 s of an owner that is up, each write to three dead disks would take 
 With this fix alone, 2 of 30 seeds of `VideoCycleTest` still failed an upload with a timeout. After the merge of the other
 fixes of this release, none of 110 did. We did not isolate which change ended those failures.
 
+## Second fix
+
 After a later change of the schedules, 1 of 24 seeds failed again. Its two stalls were 160 ms apart, so the owners were down and had completed
-no write for 15 s, and the gateway gave up as specified above. The test now accepts a failure only if the disks worked for less than 450 ms of the
-15 s before it. Its workload and seeds are unchanged.
+no write for 15 s. A first attempt excused that case in the test; a model-made review rejected it as less strict. An owner that was up at any time
+of a round now gets the 60 s, while it answers on its connection. One that was down throughout keeps the 15 s.
+The test is `WriteTest.WaitsUpToAMinuteForOwnersThatAreMarkedDownDuringTheWrite`. The cost: the writes that are running when three disks of
+their group hang fail after a minute instead of 15 s.

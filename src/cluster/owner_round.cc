@@ -13,10 +13,10 @@ constexpr Duration kUnconditionalHedgeDelay = 200ms;
 constexpr Duration kRestartGracePeriod = 1s;
 constexpr Duration kDownGracePeriod = 100ms;
 constexpr Duration kMapRefreshTimeout = 500ms;
-// A stalled disk is marked down much earlier, unless the monitors have no quorum.
+// For an owner that was up during the round. Successive stalls of its disk can keep it marked down.
 constexpr Duration kMaxBusyStallDuration = 60s;
-// A request that is sent when a disk stalls waits this long, although its owner is marked down
-// meanwhile. An older request, whose timeout expires during the stall, must not fail earlier.
+// For an owner that was down throughout. A request that is sent when its disk stalls waits this
+// long. An older request, whose timeout expires during the stall, must not fail earlier.
 constexpr Duration kMaxDownStallDuration = kMinWriteRequestTimeout;
 
 bool is_transient(ErrorCode code) {
@@ -46,6 +46,7 @@ OwnerRound::OwnerRound(ClusterConnection& connection, const GroupRoute& route, R
   holders_.resize(options_.includes_previous_holders ? route.holders.size() : kSlotCount);
   for (HolderIndex holder = 0; holder < std::ssize(holders_); ++holder) {
     if (route.holders[holder].node != kNoNode) holders_[holder].phase = Phase::kIdle;
+    holders_[holder].was_up = route.holders[holder].is_up;
   }
 }
 
@@ -65,6 +66,7 @@ Task<Status> OwnerRound::run_until_quorum() {
       co_return make_error(ErrorCode::kStaleEpoch, "changed_epoch={} of group={} is superseded",
                            route_.changed_epoch, to_integer(route_.group));
     }
+    record_up_holders();
     send_missing_requests();
     if (can_reach_quorum()) {
       co_await changed_.wait_until(runtime_, get_wake_time());
@@ -79,6 +81,15 @@ Task<Status> OwnerRound::run_until_quorum() {
     options_.hedge_policy->record_round(runtime_.get_time() - start_time);
   }
   co_return Status{};
+}
+
+void OwnerRound::record_up_holders() {
+  if (!options_.waits_for_busy_owners) return;
+  for (HolderIndex holder = 0; holder < std::ssize(holders_); ++holder) {
+    const NodeId node = route_.holders[holder].node;
+    if (!holders_[holder].was_up && node != kNoNode)
+      holders_[holder].was_up = connection_.get_map()->get_node(node).is_up;
+  }
 }
 
 void OwnerRound::send_request(HolderIndex holder) {
@@ -164,8 +175,7 @@ bool OwnerRound::may_retry(HolderIndex holder, TimePoint now) const {
   const HolderState& state = holders_[holder];
   if (state.first_response_time && now < *state.first_response_time + kRetryTimeout) return true;
   const NodeId node = route_.holders[holder].node;
-  const Duration max_stall_duration =
-      connection_.get_map()->get_node(node).is_up ? kMaxBusyStallDuration : kMaxDownStallDuration;
+  const Duration max_stall_duration = state.was_up ? kMaxBusyStallDuration : kMaxDownStallDuration;
   return state.is_busy &&
          connection_.get_write_flow_control().get_stall_duration(node) < max_stall_duration;
 }

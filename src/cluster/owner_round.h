@@ -23,7 +23,7 @@ struct RoundOptions {
   HedgePolicy* hedge_policy = nullptr;
   Duration fixed_hedge_delay = kStalledDuration;
   TimePoint retry_deadline;  // Afterwards, the round only waits for its pending requests.
-  // For writes: an owner that is up and completes other writes is asked again after kOverloaded or
+  // For writes: an owner that was up and completes other writes is asked again after kOverloaded or
   // kTimeout, also after `retry_deadline`. Its time for other retries begins with its response.
   bool waits_for_busy_owners = false;
   // Replaces `quorum_size`: returns how many more slots must answer. `is_degraded` is set if a
@@ -68,6 +68,7 @@ class OwnerRound {
     Phase phase = Phase::kFinished;
     bool has_failed = false;  // The last reply was an error.
     bool is_busy = false;     // That error was kOverloaded or kTimeout.
+    bool was_up = false;      // In any map since the route was made.
     std::optional<TimePoint> first_send_time;
     std::optional<TimePoint> first_response_time;  // Of a response that did not count.
     TimePoint event_time;  // When the pending request was sent, or when the next one may be.
@@ -83,6 +84,7 @@ class OwnerRound {
   };
 
   Task<Status> run_until_quorum();
+  void record_up_holders();
   void send_request(HolderIndex holder);
   void send_missing_requests();
   PendingSlots classify_pending_slots() const;

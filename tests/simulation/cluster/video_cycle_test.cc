@@ -3,7 +3,6 @@
 
 #include <gmock/gmock.h>
 
-#include "cluster/write_flow_control.h"
 #include "map/admission.h"
 #include "simulation/cluster/simulated_cluster.h"
 
@@ -21,8 +20,7 @@ class VideoCycle {
     DODECA_CHECK(cluster_.bootstrap_cluster());
     for (int index = 0; index < 2; ++index) cluster_.start_machine(cluster_.add_node("r13"));
     cluster_.simulator.run_for(2s);
-    for (Machine* node : cluster_.get_nodes())
-      node->disk->get_options().latency = {50ms, kMaxDiskLatency};
+    for (Machine* node : cluster_.get_nodes()) node->disk->get_options().latency = {50ms, 150ms};
     cluster_.get_operator().process->spawn(stall_disks());
     Machine& gateway = *cluster_.get_gateways()[0];
     for (int index = 0; index < kUploaderCount; ++index)
@@ -39,19 +37,6 @@ class VideoCycle {
  private:
   static constexpr int kUploaderCount = 4;
   static constexpr int kMebibytesPerUpload = 8;
-  static constexpr Duration kMaxDiskLatency = 150ms;
-
-  // Two stalls act as one if the disks cannot finish their running operation, a write and its sync
-  // between them. A write may time out once down owners have completed none for its whole timeout.
-  bool have_stalls_spanned_write_timeout() const {
-    const TimePoint now = cluster_.simulator.get_time();
-    Duration active_duration{};
-    for (const auto& [begin, end] : active_intervals_) {
-      active_duration += std::max<Duration>(
-          std::min(end, now) - std::max(begin, now - kMinWriteRequestTimeout), 0s);
-    }
-    return active_duration < 3 * kMaxDiskLatency;
-  }
 
   void service_racks() {
     request_lease("r07");
@@ -86,10 +71,7 @@ class VideoCycle {
     Runtime& runtime = *cluster_.get_operator().process;
     Random& random = cluster_.simulator.get_random();
     while (true) {
-      const TimePoint now = cluster_.simulator.get_time();
-      const Duration active_duration = random.draw_duration(0s, 4s);
-      active_intervals_.emplace_back(now, now + active_duration);
-      co_await runtime.sleep_for(active_duration);
+      co_await runtime.sleep_for(random.draw_duration(0s, 4s));
       for (Machine* node : cluster_.get_nodes()) node->disk->get_options().is_stalled = true;
       co_await runtime.sleep_for(random.draw_duration(0s, max_stall_duration_));
       for (Machine* node : cluster_.get_nodes()) node->disk->get_options().is_stalled = false;
@@ -105,8 +87,7 @@ class VideoCycle {
         status = co_await writer->append(content_);
       }
       if (status) status = co_await writer->commit({});
-      if (!status && !have_stalls_spanned_write_timeout())
-        errors_.push_back(status.error().message);
+      if (!status) errors_.push_back(status.error().message);
     }
     ++finished_count_;
   }
@@ -117,7 +98,6 @@ class VideoCycle {
   bool is_stopped_ = false;
   int finished_count_ = 0;
   std::vector<std::string> errors_;
-  std::vector<std::pair<TimePoint, TimePoint>> active_intervals_;  // Between the stalls.
 };
 
 TEST(VideoCycleTest, FencesDuringStallsOfTheDeviceFailNoUpload) {

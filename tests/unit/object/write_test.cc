@@ -278,6 +278,26 @@ TEST_F(WriteTest, RetriesATimeoutOnDownOwnersOnlyAfterRecentProgress) {
   EXPECT_LT(elapsed_time, 16s);
 }
 
+TEST_F(WriteTest, WaitsUpToAMinuteForOwnersThatAreMarkedDownDuringTheWrite) {
+  const auto write_across_stall = [this](Duration stall_duration) {
+    const auto set_up_state = [this](bool is_up) {
+      for (int index = 0; index < 3; ++index) map.nodes[index].is_up = is_up;
+      commit_map();
+    };
+    set_up_state(true);
+    simulator.run_for(10ms);
+    for (int index = 0; index < 3; ++index) nodes[index].delay = 5min;
+    simulator.schedule_event(5s, [set_up_state] { set_up_state(false); });
+    simulator.schedule_event(stall_duration, [this] {
+      for (int index = 0; index < 3; ++index) nodes[index].delay = 0s;
+    });
+    return run_write("content");
+  };
+  EXPECT_THAT(write_across_stall(20s), Succeeds());
+  EXPECT_THAT(write_across_stall(2min), HasErrorCode(ErrorCode::kUnavailable));
+  EXPECT_LT(elapsed_time, 80s);
+}
+
 TEST_F(WriteTest, FailsIfOverloadedOwnersCompleteNothing) {
   for (FakeNode& node : nodes) node.error = Error{ErrorCode::kOverloaded, "log queue is full"};
   EXPECT_THAT(run_write("content"), HasErrorCode(ErrorCode::kOverloaded));
