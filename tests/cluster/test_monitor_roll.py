@@ -61,6 +61,7 @@ def test_roll_with_a_leading_clock_recognizes_the_start(start_cluster: ClusterFa
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("LD_PRELOAD", build_clock_library(cluster.directory, 3600))
         report = cluster.query_json(*ROLL, "--host=mon2", "--node-timeout=60s", command)
+    cluster.stopped_names.remove("mon2")
     assert report["finished_monitors"] == ["mon2"]
 
 
