@@ -149,6 +149,10 @@ each have a second execution with the same bytes at the same times, in which the
 
 The expected failures are `CopyThatArrivesLongAfterItsRepetitionHasNoEffect` and `WriteOfTheCppSdkThatArrivesAfterARetryWithItsDateHasNoEffect`.
 
+An independent model-run test showed the first case behind the example HAProxy in TCP mode too, which we had recorded as fixed. A presigned DELETE was retransmitted while packets to its client were still lost, the proxy's kernel
+acknowledged the probes, and 3 of 3 later PUTs were lost. A waiting client behind the same loss gives the same input, and HTTP has no message that a client answers before its response.
+Refusing a delayed write whose key has changed since its `x-amz-date` was rejected by reasoning: a presigned request has no such date, and a client whose clock is slow could not overwrite its own object for that long.
+
 Two further limits are choices, not impossibilities. The records are in memory, so during the delay 262,144 other retried writes evict one, and so does a restart of those monitors of the answering quorum that had it.
 It is sent to all voters, so with five reachable ones that takes three restarts. And a retry that is refused before its authentication, as with `SlowDown`, is not recorded, because anyone could have sent it. Its client
 then either tries again, or gives up without an acknowledgement.

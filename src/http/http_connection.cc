@@ -314,6 +314,8 @@ Task<bool> HttpConnection::finish_early_response(HttpResponse response) {
     co_return false;
   }
   BufferChain bytes = {body, Buffer(std::string(remaining_early_size_ - body.size(), ' '))};
+  // The JavaScript SDK v2 detects an error only at the end of the body.
+  if (response.status >= 400) std::swap(bytes[0], bytes[1]);
   co_return (co_await send_bytes(std::move(bytes))).has_value();
 }
 

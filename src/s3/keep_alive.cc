@@ -30,12 +30,23 @@ HttpResponse make_response_start(OperationContext& context, std::size_t max_resu
   return response;
 }
 
+// After a truncated response, this SDK never completes its call, and the program exits 0.
+bool is_javascript_sdk_v2(const S3Request& request) {
+  return boost::contains(request.http.find_header("user-agent").value_or(""), "aws-sdk-nodejs/2.");
+}
+
+// An HTTP/1.0 client is normally a proxy, which would buffer the padding.
+bool accepts_early_response(const S3Request& request) {
+  return request.http.is_version_1_1 && !(request.key.empty() && is_javascript_sdk_v2(request));
+}
+
 // botocore turns a 200 with an Error document into a 500, but version 1.26 not for DeleteObjects.
 // awscli 2.36, which contains it, exits 0 after a truncated response.
 bool can_detect_error_documents(const S3Request& request) {
   const std::string_view user_agent = request.http.find_header("user-agent").value_or("");
   return !request.key.empty() &&
-         (boost::contains(user_agent, "aws-cli/") || boost::icontains(user_agent, "botocore/"));
+         (boost::contains(user_agent, "aws-cli/") || boost::icontains(user_agent, "botocore/") ||
+          is_javascript_sdk_v2(request));
 }
 
 }  // namespace
@@ -47,9 +58,8 @@ OperationTask run_with_keep_alive(OperationContext& context, OperationTask opera
   Notifier finished;
   TaskScope scope;
   scope.spawn(run_operation(std::move(operation), result, finished));
-  // An HTTP/1.0 client is normally a proxy, which would buffer the padding.
   std::size_t padding_count =
-      context.request.http.is_version_1_1 ? kMaxPaddingSize / kPadding.size() : 0;
+      accepts_early_response(context.request) ? kMaxPaddingSize / kPadding.size() : 0;
   while (!result) {
     co_await finished.wait_until(context.runtime, context.runtime.get_time() + kKeepAliveInterval);
     if (result) break;

@@ -126,6 +126,22 @@ TEST_F(KeepAliveTest, BotocoreGetsACompleteLateErrorExceptForABatchDeletion) {
   EXPECT_EQ(connection_.read_response().get_outcome(), "closed");
 }
 
+TEST_F(KeepAliveTest, JavaScriptSdkVersion2GetsNoTruncatedResponse) {
+  delay_writes();
+  simulator_.schedule_event(
+      6s, [&] { backend_.object_status = make_error(ErrorCode::kNoMajority, "injected"); });
+  Headers headers = copy_headers_;
+  headers["user-agent"] = "aws-sdk-nodejs/2.1693.0 linux/v20.19.2 promise";
+  EXPECT_THAT(send_slow_request({"PUT", "/bucket/copy", headers}).body,
+              testing::EndsWith("</Error>"));
+
+  backend_.before_object_operation = [this] { return delay_step(); };
+  headers.erase("x-amz-copy-source");
+  EXPECT_EQ(get_outcome({"POST", "/bucket?delete=", headers,
+                         "<Delete><Object><Key>a</Key></Object></Delete>"}),
+            "503 ServiceUnavailable");
+}
+
 TEST_F(KeepAliveTest, QuickOperationKeepsItsStatusAndLength) {
   EXPECT_TRUE(
       send_request({"PUT", "/bucket/copy", copy_headers_}).headers.contains("content-length"));
