@@ -53,5 +53,10 @@ peer answers. That delays their failure by at most 1 s.
 Tests: `RpcCallTest.ServerInBackoffEndsTheConnectionOfAClientThatReturns` and `ResetAfterAPartitionEndsTheSilenceOnlyIfThePeerIsRunning`,
 which failed before, and `ServerInBackoffKeepsTheConnectionWhileRequestsArrive`.
 
-Probing after any unanswered ping was rejected again, because of saturated links. A server with 32 MiB of unsent replies reads no frames,
-so such a connection still ends only after a call and a ping have timed out.
+Probing after any unanswered ping was rejected again, because of saturated links.
+
+## A server that reads no frames
+
+A model-made review found that a server with 32 MiB of unsent replies reads no frames, and so never reset. It now asks the kernel every 100 ms when input last arrived, and treats that like a frame.
+`RpcCallTest.CongestedServerInBackoffEndsTheConnectionOnlyAfterAnOutage` failed before. If unread requests have also filled the receive window, nothing arrives, and the connection
+still ends only at the next retransmission, or after a call and a ping have timed out.

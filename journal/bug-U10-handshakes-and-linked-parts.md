@@ -1,7 +1,7 @@
 # U10: TLS handshakes of a cold start, and 10,000 linked parts
 
 Model-made reviews suspected a hang in each. Both were measured with the libraries of release 0.2.0, in throwaway programs on
-a busy machine. Neither was changed.
+a busy machine. Neither was changed at first; the last section fixes the handshakes.
 
 | Simultaneous TLS clients of one server, all on one thread; one run each | Until each has a reply | Calls |
 |---|---|---|
@@ -33,4 +33,24 @@ So the repetitions are real, and grow with the nodes per core. At 120 nodes, run
 the test on separate machines, which had 2.5 nodes per core; the sizing allows 4.
 At 24 times, it was too slow without TLS as well, so that run does not show a hang that the handshakes cause, nor rule one out.
 
-Nothing was changed. A limit on concurrent handshakes was rejected by reading: frozen peers would hold its permits for 5 s each, and delay the connections to healthy ones.
+A limit on concurrent handshakes was rejected by reading: frozen peers would hold its permits for 5 s each, and delay the connections to healthy ones.
+
+## The hang, and its fix
+
+We were wrong to leave it. In a model-made test, N processes with only the RPC layer shared one core, and each called all others over TLS until it had their replies (one run each, beside other work).
+
+| N | Required connections | Before | With pacing | With pacing and a stepped timeout |
+|---|---|---|---|---|
+| 60 | 3,540 | 4 s, 7,049 connections | | 2 s, 3,540 |
+| 120 | 14,280 | 63 s, 103,941 | 15 s, 25,495 | 9 s, 14,280 |
+| 180 | 32,220 | no reply at all in 100 s, 207,097 | 38 s, 64,351 | 21 s, 32,225 |
+| 240 | 57,360 | | | 43 s, 57,574 |
+
+**Cause.** A process began all its handshakes at once, so they advanced together and reached their timeout together. The first timeout of 500 ms doubled the work.
+
+**Fix.** A client starts two connections per iteration of its event loop. That holds no permit, so a frozen peer delays nobody. The 500 ms elapse in 25 steps, each of which takes at least one iteration, so
+they stretch when the process itself is slow, up to the usual 5 s.
+
+**Test.** `RpcCallTest.ClientWithoutCpuTimeCompletesEachHandshakeOnItsFirstConnection`.
+
+**Cost.** The last of 240 simultaneous connections begins 120 iterations later. A fast client of a slow server still repeats its first handshake once.

@@ -29,6 +29,27 @@ bool has_large_reply(MethodId method) {
          method == MethodId::kGetBlocks || method == MethodId::kGetPieces;
 }
 
+Task<> store_status(Task<Status> task, std::optional<Status>& status, Notifier& finished) {
+  status = co_await task;
+  finished.notify_all();
+}
+
+// Each step of the timeout lasts for at least one iteration of the event loop, so a process that
+// lacks CPU time does not repeat a handshake for its own slowness.
+Task<Status> run_first_handshake(Runtime& runtime, const ClusterCredentials& credentials,
+                                 FrameStream& stream) {
+  constexpr int kStepCount = 25;
+  std::optional<Status> status;
+  Notifier finished;
+  TaskScope scope;
+  scope.spawn(store_status(run_client_handshake(runtime, credentials, stream), status, finished));
+  for (int step = 0; step < kStepCount && !status; ++step) {
+    co_await finished.wait_until(runtime, runtime.get_time() + kFirstHandshakeTimeout / kStepCount);
+  }
+  if (!status) co_return make_error(ErrorCode::kTimeout, "the first handshake has timed out");
+  co_return *status;
+}
+
 }  // namespace
 
 Status PeerConnection::check_admission() const {
@@ -257,15 +278,16 @@ Task<Status> PeerConnection::open_connection() {
   Runtime& runtime = context_.runtime;
   const ClusterCredentials credentials = get_credentials();
   const Duration connect_timeout = backoff_ > 0s ? kReconnectTimeout : kConnectTimeout;
-  for (Duration timeout = kFirstHandshakeTimeout; !stream_; timeout = kHandshakeTimeout) {
+  for (bool is_first = true; !stream_; is_first = false) {
+    co_await context_.pacer.wait_for_admission(runtime);
     auto transport = co_await runtime.get_network().connect(address_, context_.source_host,
                                                             make_stream_options(credentials),
                                                             get_time() + connect_timeout);
     DODECA_CO_RETURN_IF_ERROR(transport);
     auto stream = std::make_unique<FrameStream>(std::move(*transport));
-    const Status status =
-        co_await run_client_handshake_until(runtime, credentials, *stream, get_time() + timeout);
-    if (timeout < kHandshakeTimeout && has_error_code(status, ErrorCode::kTimeout)) continue;
+    const Status status = co_await (is_first ? run_first_handshake : run_client_handshake)(
+        runtime, credentials, *stream);
+    if (is_first && has_error_code(status, ErrorCode::kTimeout)) continue;
     DODECA_CO_RETURN_IF_ERROR(status);
     stream_ = std::move(stream);
   }

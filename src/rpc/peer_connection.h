@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "rpc/connection_pacer.h"
 #include "rpc/frame_stream.h"
 #include "rpc/rpc.h"
 
@@ -15,14 +16,15 @@ class PeerConnection {
   // From this size, copying a message costs more than the wake-up that it causes.
   static constexpr std::size_t kLargeMessageSize = 32 << 10;
 
-  // The settings that all peers of a client share.
+  // What all peers of a client share.
   struct Context {
     Runtime& runtime;
     ClusterCredentials credentials;
     std::uint32_t source_host = 0;
+    ConnectionPacer pacer;
   };
 
-  PeerConnection(const Context& context, Address address) : context_(context), address_(address) {}
+  PeerConnection(Context& context, Address address) : context_(context), address_(address) {}
 
   // Returns an error during the reconnect backoff and while the queue is full.
   Status check_admission() const;
@@ -73,7 +75,7 @@ class PeerConnection {
   Task<> read_replies();
   Status handle_reply(IncomingFrame frame);
 
-  const Context& context_;
+  Context& context_;
   Address address_;
 
   CallMap calls_;  // By call id, which is also the order of transmission.

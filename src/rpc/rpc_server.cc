@@ -21,6 +21,8 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 // Every gateway polls a monitor more often. A silent connection may be that of a dead host.
 constexpr Duration kClientActivityWindow = 5s;
 constexpr Duration kMinOutageDuration = 2s;
+constexpr Duration kInputPollInterval = 100ms;
+constexpr Duration kInputAgeResolution = 10ms;  // The longest tick of the kernel.
 
 // Tells a partition from a saturated link, which can starve one connection of a host while requests
 // keep arriving on the others.
@@ -108,7 +110,9 @@ class Session {
   }
 
   bool is_congested() const { return !is_closed_ && unsent_bytes_ >= kReplyBackpressureBytes; }
-  WaitListAwaiter wait_for_write() { return batch_written_.wait(); }
+  Notifier::DeadlineAwaiter wait_for_write(Runtime& runtime, TimePoint deadline) {
+    return batch_written_.wait_until(runtime, deadline);
+  }
 
   bool is_closed() const { return is_closed_; }
   void close() {
@@ -220,18 +224,27 @@ class ListeningRpcServer final : public RpcServer {
     TimePoint frame_time = runtime_.get_time();
     HostActivity& activity =
         host_activities_.try_emplace(address.host, HostActivity{frame_time}).first->second;
+    const auto record_input = [&]() -> Status {
+      const TimePoint previous_frame_time = std::exchange(frame_time, runtime_.get_time());
+      activity.record_frame(frame_time);
+      if (activity.outage_end_time <= previous_frame_time || !stream.is_backing_off()) return {};
+      // Every reply, and a FIN, would wait for the next retransmission. The client cannot tell
+      // that from a busy server, because its segments are acknowledged.
+      stream.reset_on_close();
+      return make_error(ErrorCode::kTimeout, "the client has returned during TCP's backoff");
+    };
     while (!session->is_closed()) {
       Result<IncomingFrame> frame = co_await stream.read_frame(kMaxMessageSize, kNoDeadline);
       DODECA_CO_RETURN_IF_ERROR(frame);
-      const TimePoint previous_frame_time = std::exchange(frame_time, runtime_.get_time());
-      activity.record_frame(frame_time);
-      if (activity.outage_end_time > previous_frame_time && stream.is_backing_off()) {
-        // Every reply, and a FIN, would wait for the next retransmission. The client cannot tell
-        // that from a busy server, because its segments are acknowledged.
-        stream.reset_on_close();
-        co_return make_error(ErrorCode::kTimeout, "the client has returned during TCP's backoff");
+      DODECA_CO_RETURN_IF_ERROR(record_input());
+      while (session->is_congested()) {
+        const TimePoint start_time = runtime_.get_time();
+        if (co_await session->wait_for_write(runtime_, start_time + kInputPollInterval)) continue;
+        // The frames stay unread, but the kernel knows when they have arrived.
+        if (runtime_.get_time() - stream.get_input_age() > start_time - kInputAgeResolution) {
+          DODECA_CO_RETURN_IF_ERROR(record_input());
+        }
       }
-      while (session->is_congested()) co_await session->wait_for_write();
       if (frame->header.type == FrameType::kRequest) {
         if (stream.get_wire_version() < credentials_.wire_versions.max_version) {
           outdated_clients_[address] = runtime_.get_time();

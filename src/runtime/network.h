@@ -40,7 +40,7 @@ class Stream {
   virtual Address get_remote_address() const = 0;
   // How many retransmission timeouts have expired in a row. Each one doubles the next.
   virtual int count_retransmission_timeouts() const { return 0; }
-  // The time since the peer's last bytes arrived. Requires: they have been read.
+  // The time since the peer's last bytes arrived, whether or not they have been read.
   virtual Duration get_input_age() const { return {}; }
   // After the peer's FIN or reset, returns the time since its last bytes arrived; else zero.
   virtual Duration get_hang_up_age() const { return {}; }

@@ -130,13 +130,18 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
   int count_retransmission_timeouts() const override {
     return endpoint_->retransmission_timeout_count;
   }
-  Duration get_input_age() const override { return get_time() - last_data_time_; }
-  Duration get_hang_up_age() const override {
+  Duration get_input_age() const override {
     TimePoint data_time = last_data_time_;
     for (const Segment& segment : endpoint_->input) {
-      if (segment.arrival_time > get_time()) break;
-      if (segment.kind != SegmentKind::kData) return get_time() - data_time;
+      if (segment.arrival_time > get_time() || segment.kind != SegmentKind::kData) break;
       data_time = segment.arrival_time;
+    }
+    return get_time() - data_time;
+  }
+  Duration get_hang_up_age() const override {
+    for (const Segment& segment : endpoint_->input) {
+      if (segment.arrival_time > get_time()) break;
+      if (segment.kind != SegmentKind::kData) return get_input_age();
     }
     return {};
   }

@@ -181,6 +181,43 @@ TEST_F(RpcCallTest, ServerInBackoffKeepsTheConnectionWhileRequestsArrive) {
   EXPECT_EQ(get_connection_count(), 2);
 }
 
+TEST_F(RpcCallTest, CongestedServerInBackoffEndsTheConnectionOnlyAfterAnOutage) {
+  ASSERT_TRUE(run_call());
+  for (const Duration request_interval : {1s, 3s}) {
+    network.block_link(kAddress.host, client_process.get_host());
+    const auto futures = start_calls(6, EchoRequest{.response_size = 8 * kMiB}, 1h);
+    network.set_retransmission_timeout_count(kAddress.host, 4);
+    for (int index = 0; index < 3; ++index) {
+      simulator.run_for(request_interval);
+      std::ignore = start_call(EchoRequest{}, 1h);
+    }
+    simulator.run_for(200ms);
+    network.heal_partitions();
+    EXPECT_EQ(count_errors(futures, ErrorCode::kUnavailable), request_interval == 3s ? 6 : 0);
+  }
+}
+
+TEST_F(RpcCallTest, ClientWithoutCpuTimeCompletesEachHandshakeOnItsFirstConnection) {
+  constexpr int kPeerCount = 100;
+  network.get_options().latency = {0s, 0s};
+  std::vector<EchoFuture> futures;
+  for (std::uint16_t port = 1; port <= kPeerCount; ++port) {
+    const Address address{kAddress.host, port};
+    server_process->create_object<EchoService>(*server_process, address);
+    futures.push_back(client->call(address, EchoRequest{}, 1h));
+  }
+  // Each byte of either end stalls the client for 1 ms, so a handshake takes about 300 ms.
+  const std::uint64_t& sent_bytes = network.get_counters().sent_bytes;
+  std::uint64_t charged_bytes = 0;
+  while (simulator.run_until([&] { return sent_bytes > charged_bytes; }, 10s)) {
+    client_process.pause();
+    simulator.run_for((sent_bytes - std::exchange(charged_bytes, sent_bytes)) * 1ms);
+    client_process.resume();
+  }
+  EXPECT_EQ(count_errors(futures, ErrorCode::kUnavailable), 0);
+  EXPECT_EQ(get_connection_count(), kPeerCount);
+}
+
 TEST_F(RpcCallTest, ResetAfterAPartitionEndsTheSilenceOnlyIfThePeerIsRunning) {
   for (const bool is_peer_running : {true, false}) {
     ASSERT_TRUE(run_call());
