@@ -51,6 +51,6 @@ We were wrong to leave it. In a model-made test, N processes with only the RPC l
 **Fix.** A client starts two connections per iteration of its event loop. That holds no permit, so a frozen peer delays nobody. The 500 ms elapse in 25 steps, each of which takes at least one iteration, so
 they stretch when the process itself is slow, up to the usual 5 s.
 
-**Test.** `RpcCallTest.ClientWithoutCpuTimeCompletesEachHandshakeOnItsFirstConnection`.
+**Tests.** `RpcCallTest.ClientWithoutCpuTimeCompletesEachHandshakeOnItsFirstConnection` and `StallOfBothEndsDoesNotRepeatTheFirstHandshake`.
 
 **Cost.** The last of 240 simultaneous connections begins 120 iterations later. A fast client of a slow server still repeats its first handshake once.

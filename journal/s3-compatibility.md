@@ -169,3 +169,8 @@ keep timing out.
 | Signed headers are looked up in quadratic time | The header section has at most 16 KiB |
 | pugixml builds its tree before the element limit applies | The memory is linear in a bounded, authenticated body, and is freed before the thread runs another request |
 | `Location` of a completion is a relative reference | Behind a proxy, the gateway does not know the client's scheme |
+
+## `Vary` without `Origin`
+
+A model-run test of the clients noted that a GET without `Origin` gets no `Vary`, so a browser may reuse that cached response for a CORS request, which then fails.
+S3 [is reported to do the same](https://blog.lukebriner.net/2020/08/19/random-cors-errors-on-chrome-using.html), so nothing was changed.

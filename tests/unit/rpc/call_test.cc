@@ -218,6 +218,19 @@ TEST_F(RpcCallTest, ClientWithoutCpuTimeCompletesEachHandshakeOnItsFirstConnecti
   EXPECT_EQ(get_connection_count(), kPeerCount);
 }
 
+TEST_F(RpcCallTest, StallOfBothEndsDoesNotRepeatTheFirstHandshake) {
+  server_process->pause();
+  const EchoFuture future = start_call(EchoRequest{}, 1h);
+  simulator.run_for(10ms);
+  client_process.pause();
+  simulator.run_for(2s);
+  client_process.resume();
+  simulator.run_for(10ms);
+  server_process->resume();
+  EXPECT_TRUE(wait_for_reply(future));
+  EXPECT_EQ(get_connection_count(), 1);
+}
+
 TEST_F(RpcCallTest, ResetAfterAPartitionEndsTheSilenceOnlyIfThePeerIsRunning) {
   for (const bool is_peer_running : {true, false}) {
     ASSERT_TRUE(run_call());
