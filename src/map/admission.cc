@@ -58,10 +58,14 @@ class MaintenanceEvaluator {
     return node != kNoNode && is_requested_[to_integer(node)];
   }
 
-  // After the release of its slot, a retained holder adds a piece only to lost objects.
+  // After the release of its slot, a retained holder adds a piece only to lost objects. If it is
+  // up, the barrier makes the owners restore those first.
   bool has_requested_holder(const PlacementGroup& group) const {
     for (const auto& [slot, node] : group.retained_holders) {
-      if (is_requested(node) && group.slots[slot].previous_holder != kNoNode) return true;
+      if (is_requested(node) &&
+          (group.slots[slot].previous_holder != kNoNode || map_.get_node(node).is_up)) {
+        return true;
+      }
     }
     return std::ranges::any_of(group.slots, [&](const SlotAssignment& slot) {
       return is_requested(slot.owner) || is_requested(slot.previous_holder);

@@ -21,6 +21,12 @@ bool has_granted_lease(const NodeInfo& node) {
   return node.lease && node.lease->state == LeaseState::kGranted;
 }
 
+// Such a node keeps its shard only for lost objects.
+bool is_retained_after_release(const ClusterMap& map, ShardId shard, NodeId holder) {
+  const SlotAssignment& slot = map.get_slot(shard);
+  return holder != slot.owner && slot.previous_holder == kNoNode;
+}
+
 }  // namespace
 
 DurabilityChecker::DurabilityChecker(SimulatedCluster& cluster, const DamageTracker& damage,
@@ -89,7 +95,9 @@ void DurabilityChecker::check_map_change(const ClusterMap& previous, const Clust
   }
   bool is_grant = false;
   for (std::size_t index = 0; index < previous.nodes.size(); ++index) {
-    is_grant |= has_granted_lease(next.nodes[index]) && !has_granted_lease(previous.nodes[index]);
+    if (!has_granted_lease(next.nodes[index]) || has_granted_lease(previous.nodes[index])) continue;
+    is_grant = true;
+    grants_[NodeId(index)] = {next.nodes[index].is_up, find_lost_writes()};
   }
   if (!is_grant && previous.groups == next.groups) return;
   for (const auto& [key, record] : acknowledged_records_) {
@@ -180,22 +188,18 @@ void DurabilityChecker::check_release(ShardId shard, NodeId holder, RetainedShar
   cluster_.report.count_event("check: release");
 }
 
-void DurabilityChecker::check_record(DiskInspector& inspector, const WriteRecord& record,
-                                     int slot_count, const char* occasion) {
-  if (is_collected(record)) return;
+SlotSet DurabilityChecker::add_holding_slots(DiskInspector& inspector, const WriteRecord& record,
+                                             SlotSet slots, int slot_count,
+                                             const HolderFilter& is_counted) {
   const ClusterMap& map = cluster_.get_map();
   const GroupId group = get_group_of_key(map, record.key);
-  const SlotSet damaged_slots = damage_.get_damaged_slots(group);
-  SlotSet slots = damaged_slots;
   // The running nodes come first, since the others need a copy of their disk.
   for (const bool is_running : {true, false}) {
     for (SlotIndex slot = 0; slot < kSlotCount && slots.size() < slot_count; ++slot) {
       std::vector<NodeId> holders = list_former_owners(map.get_group(group), slot);
       holders.insert(holders.begin(), map.get_slot({group, slot}).owner);
       for (const NodeId id : holders) {
-        if (slots.contains(slot)) continue;
-        // A quorum must not depend on a leased node, but a complete stripe includes its piece.
-        if (slot_count < kSlotCount && has_granted_lease(map.get_node(id))) continue;
+        if (slots.contains(slot) || !is_counted({group, slot}, id)) continue;
         const Machine& machine = cluster_.get_node(id);
         if ((machine.node != nullptr) != is_running) continue;
         const HeldWrite held = inspector.inspect_write(machine, {group, slot}, record);
@@ -203,6 +207,39 @@ void DurabilityChecker::check_record(DiskInspector& inspector, const WriteRecord
       }
     }
   }
+  return slots;
+}
+
+std::set<WriteId> DurabilityChecker::find_lost_writes() {
+  const ClusterMap& map = cluster_.get_map();
+  const auto is_source = [&](ShardId shard, NodeId id) {
+    return !is_retained_after_release(map, shard, id) || map.get_node(id).is_up;
+  };
+  std::set<WriteId> ids;
+  for (const auto& [key, record] : acknowledged_records_) {
+    if (!map.get_group(get_group_of_key(map, key)).retained_holders.empty() &&
+        add_holding_slots(inspector_, record, {}, kDataSlotCount, is_source).size() <
+            kDataSlotCount) {
+      ids.insert(record.id);
+    }
+  }
+  return ids;
+}
+
+void DurabilityChecker::check_record(DiskInspector& inspector, const WriteRecord& record,
+                                     int slot_count, const char* occasion) {
+  if (is_collected(record)) return;
+  const ClusterMap& map = cluster_.get_map();
+  const GroupId group = get_group_of_key(map, record.key);
+  const SlotSet damaged_slots = damage_.get_damaged_slots(group);
+  // A quorum must not depend on a leased node, but a complete stripe includes its piece.
+  const auto is_counted = [&](ShardId shard, NodeId id) {
+    if (slot_count == kSlotCount || !has_granted_lease(map.get_node(id))) return true;
+    const Grant& grant = grants_[id];
+    return grant.lost_writes.contains(record.id) ||
+           (!grant.was_node_up && is_retained_after_release(map, shard, id));
+  };
+  const SlotSet slots = add_holding_slots(inspector, record, damaged_slots, slot_count, is_counted);
   if (slots.size() >= slot_count) return;
   cluster_.report.add_violation(
       "{} in epoch={}, key={} value={} of group={} is only in slots={:012b} damaged_slots={:012b}",

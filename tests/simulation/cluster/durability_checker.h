@@ -12,7 +12,8 @@ namespace dodeca {
 // version, on a node without a granted lease (P1 and P3). When any map drops a former owner
 // of a slot, that node still has its shard, and the present owner has each of its pieces (P5).
 // Versions below a tombstone that a checkpoint collects are exempt, and no undamaged owner may then
-// have one as its highest.
+// have one as its highest. A lease takes no piece from an object that was lost at its grant, nor
+// from a released slot's retained holder that was down then.
 class DurabilityChecker {
  public:
   // A check uses copies of all disks after a power loss with `disk_copy_probability`.
@@ -25,6 +26,13 @@ class DurabilityChecker {
   void check_disk_copies(int slot_count, const char* occasion);
 
  private:
+  using HolderFilter = std::function<bool(ShardId, NodeId)>;
+
+  struct Grant {
+    bool was_node_up = true;
+    std::set<WriteId> lost_writes;
+  };
+
   // The disk of a former owner when it lost the slot.
   struct RetainedShard {
     bool was_stored = false;
@@ -39,6 +47,10 @@ class DurabilityChecker {
   bool is_collected(const WriteRecord& record) const;
   void record_displaced_owner(const ClusterMap& map, ShardId shard, NodeId node);
   void check_release(ShardId shard, NodeId holder, RetainedShard retained);
+  // Extends `slots`, up to `slot_count`, by those in which a counted holder has `record`.
+  SlotSet add_holding_slots(DiskInspector& inspector, const WriteRecord& record, SlotSet slots,
+                            int slot_count, const HolderFilter& is_counted);
+  std::set<WriteId> find_lost_writes();
   void check_record(DiskInspector& inspector, const WriteRecord& record, int slot_count,
                     const char* occasion);
   void sample_disk_copies(double weight, const char* occasion);
@@ -50,6 +62,7 @@ class DurabilityChecker {
   std::map<ObjectKey, WriteRecord> acknowledged_records_;  // The highest of each key.
   std::map<ObjectKey, Tag> collected_tags_;  // The writes up to this tag need no record.
   std::map<std::pair<ShardId, NodeId>, RetainedShard> retained_shards_;
+  std::map<NodeId, Grant> grants_;  // The latest of each node.
 };
 
 }  // namespace dodeca

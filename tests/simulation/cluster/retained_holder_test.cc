@@ -157,6 +157,36 @@ TEST_F(RetainedHolderTest, ReturnedNodeIsRetainedUntilTheOwnerReachesIt) {
   EXPECT_EQ(cluster_.read_object("saved").value_or(0), kObjectSize);
 }
 
+TEST_F(RetainedHolderTest, LostObjectBlocksNoLeaseOfItsHolders) {
+  lose_object_by_declaration();
+  Machine& source = get_owner();
+  ASSERT_TRUE(cluster_.change_node(NodeAction::kDrain, source));
+  ASSERT_TRUE(cluster_.wait_until([&] { return &get_owner() != &source; }, 30s));
+  ASSERT_TRUE(cluster_.wait_for_all_pieces(30s));
+  for (const Machine* holder : {&source, owners_[0], owners_[3]}) {
+    ASSERT_TRUE(is_holder_in_map(*holder));
+    const RequestMaintenanceRequest request{{.nodes = {holder->name}}, 1h};
+    EXPECT_FALSE(cluster_.call_leader(request).value().refusal) << holder->name;
+  }
+}
+
+TEST_F(RetainedHolderTest, LeaseOfAReturnedNodeFollowsTheRestorationOfTheObject) {
+  lose_object_by_declaration();
+  Machine& holder = *owners_[0];
+  const NodeId id = find_node_by_name(cluster_.get_map(), holder.name).value();
+  const auto partition =
+      cluster_.add_partition({{&holder}, cluster_.list_owners(cluster_.make_key("saved"))});
+  cluster_.start_machine(holder);
+  ASSERT_TRUE(cluster_.wait_until([&] { return cluster_.get_map().get_node(id).is_up; }, 30s));
+  cluster_.simulator.schedule_event(2s, [&] { cluster_.remove_partition(partition); });
+
+  const RequestMaintenanceRequest request{{.nodes = {holder.name}}, 1h};
+  ASSERT_FALSE(cluster_.call_leader(request).value().refusal);
+  cluster_.replace_disk(holder, {});
+  cluster_.simulator.run_for(10s);
+  EXPECT_EQ(cluster_.read_object("saved").value_or(0), kObjectSize);
+}
+
 TEST_F(RetainedHolderTest, DrainDuringReadErrorsOfFiveSourcesLosesNoObject) {
   ASSERT_TRUE(cluster_.put_object("saved", kObjectSize));
   const auto sources = std::span(owners_).first(kParitySlotCount + 1);
