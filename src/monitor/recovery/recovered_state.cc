@@ -53,6 +53,17 @@ void fence_node(MonitorState& state, NodeId id) {
   }
 }
 
+// Resets the parts of the node records that describe another process or state than `map` has.
+void reset_outdated_records(MonitorState& state, const ClusterMap& map) {
+  for (const NodeId id : get_node_ids(state.map)) {
+    if (to_integer(id) >= map.nodes.size()) break;
+    const NodeInfo& previous_node = state.map.get_node(id);
+    NodeRecord& record = state.get_record(id);
+    if (previous_node.boot_id != map.get_node(id).boot_id) record.usage.traffic = {};
+    if (previous_node != map.get_node(id)) record.down_time = record.lease_time = {};
+  }
+}
+
 void pause_rebalance(MonitorState& state) {
   if (state.map.header.rebalance_state == RebalanceState::kIdle) return;
   state.map.header.rebalance_state = RebalanceState::kPaused;
@@ -68,6 +79,7 @@ Result<MonitorState> make_recovered_state(MonitorState base, const ClusterMap& m
   MonitorState state = std::move(base);
   // The record of an older map may be that of another plan.
   if (state.map != map) state.rebalance = {};
+  reset_outdated_records(state, map);
   state.map = map;
   state.map.epoch = epoch;
   state.map.barrier.reset();

@@ -65,6 +65,8 @@ NodeStatus make_node_status(const LeaderContext& context, const FailureDetector&
   } else if (is_marked_down) {
     status.state_time = context.state.get_record(id).down_time;
   }
+  // A recovery has lost the time.
+  if (status.state_time == WallTime()) status.state_time.reset();
   return status;
 }
 

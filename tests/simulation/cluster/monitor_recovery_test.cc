@@ -390,6 +390,29 @@ TEST_P(MonitorRecoveryTest, DiscardsTheRebalanceRecordOfAnOlderBackup) {
   EXPECT_GT(build_role_index(cluster_.get_map()).get_roles(node).slot_count, 0);
 }
 
+TEST_P(MonitorRecoveryTest, CountsTheTrafficOfANodeThatRestartedSinceTheBackup) {
+  for (NodeRecord& record : backup_.node_records) record.usage.traffic.moved_bytes = 1 << 30;
+  restart_machines(cluster_.get_nodes());
+  destroy_monitors();
+  ASSERT_TRUE(recover_from_backup());
+  const std::string name = cluster_.list_owners(workload_.get_key(0))[0]->name;
+  ASSERT_TRUE(cluster_.call_leader(ChangeNodeRequest{NodeAction::kDrain, name}));
+  run_for(1s);
+  finish_rebalance();
+  EXPECT_GT(cluster_.call_leader(GetStatusRequest{}).value().traffic.moved_bytes, 0);
+}
+
+TEST_P(MonitorRecoveryTest, ShowsNoStartTimeOfALeaseThatIsNewerThanTheBackup) {
+  const std::string name = cluster_.get_nodes()[0]->name;
+  ASSERT_FALSE(cluster_.call_leader(RequestMaintenanceRequest{{{name}}, 1h})->refusal);
+  run_for(1s);
+  destroy_monitors();
+  ASSERT_TRUE(recover_from_backup());
+  const ClusterStatus status = cluster_.call_leader(GetStatusRequest{}).value();
+  for (const NodeStatus& node : status.nodes) EXPECT_FALSE(node.state_time);
+  ASSERT_TRUE(cluster_.call_leader(ReleaseMaintenanceRequest{{{name}}}));
+}
+
 TEST_P(MonitorRecoveryTest, KeepsNodeRecordsThatAreNewerThanTheBackup) {
   workload_.set_enabled(false);
   run_for(1s);
