@@ -62,12 +62,28 @@ def test_roll_restarts_every_process_under_load(start_cluster: ClusterFactory) -
     objects.verify_objects()
 
 
-def test_roll_and_check_do_not_count_on_a_full_disk(cluster: ObservedCluster) -> None:
+def shrink_capacity(cluster: ObservedCluster, node: str) -> None:
+    cluster.control_processes("stop", node)
+    config_path = cluster.directory / "config" / f"{node}.toml"
+    config_path.write_text(re.sub("capacity = .*", 'capacity = "200KiB"', config_path.read_text()))
+    cluster.control_processes("start", node)
+
+
+def test_roll_releases_a_full_node_that_cannot_catch_up(cluster: ObservedCluster) -> None:
     full_node = "r12n01"
     cluster.control_processes("stop", full_node)
-    config_path = cluster.directory / "config" / f"{full_node}.toml"
-    config_path.write_text(re.sub("capacity = .*", 'capacity = "200KiB"', config_path.read_text()))
-    cluster.control_processes("start", full_node)
+    cluster.create_objects().put_object("missed", 4 << 20)
+    shrink_capacity(cluster, full_node)
+    wait_until(lambda: "DISK_FULL" in cluster.run_command("status").stdout, "the node is full")
+    with start_command(cluster, *ROLL, f"--node={full_node}", "--exec=echo begun") as roll:
+        roll.wait_for_progress("| begun")
+        wait_until(lambda: not cluster.list_leased_nodes(), "the lease has ended")
+        roll.wait_for_progress("its disk is full")
+
+
+def test_roll_and_check_do_not_count_on_a_full_disk(cluster: ObservedCluster) -> None:
+    full_node = "r12n01"
+    shrink_capacity(cluster, full_node)
     check = ("maintenance", "check", "--rack=r06", "--rack=r07", "--duration=1h")
     wait_until(
         lambda: "Refused (DISK_FULL)" in cluster.run_command(*check, check=False).stdout,

@@ -250,7 +250,9 @@ class WaveRunner {
       node.step = Step::kDone;
     } else {
       // A node rebuilds no piece under a lease. That also delays one whose disk is an old copy.
-      node.step = progress.is_refilling || is_overdue ? Step::kRefill : Step::kCatchUp;
+      // A lease also holds the moves that would give a full disk the space for its backlog.
+      node.step =
+          progress.is_refilling || is_overdue || info.is_disk_full ? Step::kRefill : Step::kCatchUp;
     }
   }
 
@@ -289,6 +291,7 @@ class WaveRunner {
     if (node.step == Step::kCommand) return "command running";
     if (node.step == Step::kReturn) return fmt::format("has yet to {}", find_missing_return(node));
     if (!progress.info.is_up) return "down";
+    if (progress.info.is_disk_full) return "catching up, but its disk is full";
     if (node.step == Step::kRefill) {
       return "refilling, " + format_transfer(progress.piece_bytes, progress.expected_piece_bytes,
                                              node.refill_rate.get_rate_per_second());
