@@ -183,19 +183,18 @@ Result<Report> run_check(AdminClient& client, const Arguments& arguments) {
   return report;
 }
 
-Result<Report> run_request(AdminClient& client, const Arguments& arguments) {
-  const Result<NodeSelector> selector = get_selector(client, arguments, stops_with_node);
-  DODECA_RETURN_IF_ERROR(selector);
+Result<MaintenanceResponse> send_lease_request(AdminClient& client, const Arguments& arguments,
+                                               const NodeSelector& selector) {
   // Finds the leader first, so that the search does not count as the leader's time to decide.
   DODECA_RETURN_IF_ERROR(client.call_leader(GetEpochRequest{}));
-  const RequestMaintenanceRequest request{.selector = *selector,
+  const RequestMaintenanceRequest request{.selector = selector,
                                           .duration = arguments.get_duration("duration"),
                                           .reason = arguments.get_text("reason"),
                                           .should_wait = arguments.is_specified("wait"),
                                           .timeout = get_decision_timeout(client),
                                           .origin = client.get_origin(),
                                           .min_piece_count = arguments.get_count("min-pieces")};
-  const Result<MaintenanceResponse> response =
+  Result<MaintenanceResponse> response =
       client.run_task(request_leases(client.get_connection(), request, client.get_deadline()));
   if (!response && (response.error().code == ErrorCode::kTimeout ||
                     response.error().code == ErrorCode::kNoMajority)) {
@@ -203,8 +202,42 @@ Result<Report> run_request(AdminClient& client, const Arguments& arguments) {
                       "{}\nThe outcome is unknown. Stop no node until a repeated request succeeds.",
                       response.error().message);
   }
+  return response;
+}
+
+Status add_returned_nodes(AdminClient& client, NodeSelector& selector) {
+  if (selector.nodes.empty() || selector.is_process_only) return {};
+  const Result<MapPointer> map = client.fetch_map();
+  DODECA_RETURN_IF_ERROR(map);
+  const Result<NodeSet> nodes = resolve_node_selector(**map, {selector.nodes});
+  DODECA_RETURN_IF_ERROR(nodes);
+  for (const NodeId id : add_colocated_nodes(**map, *nodes)) {
+    const NodeInfo& node = (*map)->get_node(id);
+    if (!nodes->contains(id) && stops_with_node({}, node)) selector.nodes.push_back(node.name);
+  }
+  return {};
+}
+
+Result<Report> run_request(AdminClient& client, const Arguments& arguments) {
+  Result<NodeSelector> selector = get_selector(client, arguments, stops_with_node);
+  DODECA_RETURN_IF_ERROR(selector);
+  Result<MaintenanceResponse> response = send_lease_request(client, arguments, *selector);
+  // A node of a selected machine can have returned from out while the request waited.
+  std::optional<NodeSelector> leased_selector;
+  while (response && !response->refusal) {
+    leased_selector = *selector;
+    DODECA_RETURN_IF_ERROR(add_returned_nodes(client, *selector));
+    if (selector->nodes == leased_selector->nodes) break;
+    response = send_lease_request(client, arguments, *selector);
+  }
   DODECA_RETURN_IF_ERROR(response);
   Report report = make_decision_report(*response, "granted", *selector, arguments);
+  if (response->refusal && leased_selector) {
+    report.add_line(
+        "Stop no machine. A node has returned since a part was leased. To end that lease, run: "
+        "dodeca maintenance release {}",
+        format_selector(*leased_selector));
+  }
   if (response->refusal) return report;
   add_decision(report, response->was_already_granted ? "Already granted" : "Granted", *response);
   report.add_line("When the work is done, run: dodeca maintenance release {}",

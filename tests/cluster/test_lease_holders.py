@@ -11,10 +11,12 @@ from support.background_command import (
     read_names,
     start_command,
 )
+from support.disk_faults import put_single_row_object
 from support.observed_cluster import (
     EXIT_FAILURE,
     EXIT_REFUSED,
     EXIT_USAGE,
+    ClusterFactory,
     ObservedCluster,
     get_min_available_pieces,
 )
@@ -108,3 +110,37 @@ def test_node_that_returns_on_a_leased_machine_does_not_count(cluster: ObservedC
         cluster.wait_for_status(lambda status: get_min_available_pieces(status) == 11, "11 pieces")
         result = cluster.request_lease("r09", check=False)
         assert result.returncode == EXIT_REFUSED and "r08n01" in result.stdout
+
+
+def test_roll_counts_a_stalled_node_of_its_machine(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster("--nodes-per-rack=2", "--groups=1")
+    owners = sorted(put_single_row_object(cluster, cluster.create_objects(), "key"))
+    stalled_node, leased_node = owners[6:8]
+    [empty_node] = {"r07n01", "r07n02"} - {stalled_node}
+    move_node(cluster, stalled_node, empty_node)
+    cluster.run_command(*REQUEST, f"--node={leased_node}", "--wait")
+    cluster.control_processes("pause", stalled_node)
+    cluster.wait_until_down(stalled_node)
+    roll = ("maintenance", "roll", f"--host={empty_node}", "--no-restart")
+    for command in (roll, ("node", "replace-disk", empty_node, "--no-copy")):
+        result = cluster.run_command(*command, "--exec=true", "--timeout=3s", check=False)
+        assert result.returncode == EXIT_REFUSED, result
+        assert f"{stalled_node} may return" in result.stdout + result.stderr
+    cluster.run_command("maintenance", "release", f"--node={leased_node}")
+    assert cluster.query_json(*roll, "--exec=true")["skipped_nodes"] == [stalled_node]
+    cluster.control_processes("resume", stalled_node)
+
+
+def test_queued_request_covers_a_node_that_returns_from_out(cluster: ObservedCluster) -> None:
+    move_node(cluster, "r08n01", NODE)
+    blocking_racks = ("--rack=r09", "--rack=r10")
+    cluster.run_command(*REQUEST, *blocking_racks, "--wait")
+    cluster.control_processes("stop", "r08n01")
+    cluster.run_command("node", "declare-lost", "r08n01")
+    with start_command(cluster, *REQUEST, f"--host={NODE}", "--wait") as request:
+        wait_until(lambda: bool(cluster.query_json("maintenance", "list")["queue"]), "it is queued")
+        cluster.control_processes("start", "r08n01")
+        cluster.wait_for_status(lambda status: get_min_available_pieces(status) == 10, "10 pieces")
+        cluster.run_command("maintenance", "release", *blocking_racks)
+        request.wait_for_report()
+    assert cluster.list_leased_nodes() == {NODE, "r08n01"}

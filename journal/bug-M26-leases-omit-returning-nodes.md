@@ -1,0 +1,19 @@
+# M26: a machine was leased without a node that then returned
+
+**Found by** an independent model-run test of the operator's tools. It showed the first row on real processes, and suspected the second.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A roll or a disk swap that rightly waited got its lease when another node of its machine stalled. That node returned, and the reboot left 9 pieces | A roll omits down nodes from its lease, so nothing evaluated their groups | The wave waits until the groups of such a node have `--min-pieces` without it, or the node is out. The swap of a failed disk needs 10 |
+| A queued `request --host` was granted without a node that had returned from out meanwhile | The machine was resolved to nodes only once | After the grant, the command looks for such nodes, and requests the lease again with them |
+
+Leasing the roll's down node was rejected by reading. The lease and its grace period would postpone the rebuild of each dead disk that a roll passes,
+and the manual promises that such a node is skipped.
+
+**Tests.** `test_roll_counts_a_stalled_node_of_its_machine` and `test_queued_request_covers_a_node_that_returns_from_out` failed before the fix.
+The first version of the second was unreliable. It expected a grant that relied on the returned node, but the leader rightly withdraws that lease if both nodes share a group.
+
+**Cost.** Such a wave waits, although its reboot would be harmless if the node stayed down. A request for machines fetches the map once more.
+
+**Limits.** A node that returns after the grant has no lease. Further requests count it as unavailable, but it is rebuilt if its machine then stays off for
+`down_out_timeout`, as it would have been without its return. If the second request of a command is refused, the first lease stays, and the output says how to end it.
