@@ -91,7 +91,31 @@ now also accepts a history whose activation it has seen.
 whether it is the true one, or a restored one that would revive a revoked key. It must fail in both cases, and it names the nodes and both remedies.
 `test_five_owners_with_another_history_are_named_with_a_remedy_that_works` follows that message. Five owners can no longer be misled unless 8 were.
 
-**8 owners without a later map follow restored monitors.** A group must reopen after a power loss once 9 owners are back, whatever the other nodes do. Those processes have
-the same disks, and receive the same messages, if a later history exists on machines that are off. Asking for 8 owners of every group would let one lost group keep
-all others closed, and would not help if the nodes were restored as well. Such a node then needs an operator, because a node that gives up its history loses data,
-as shown above. This stays a known issue, with the expected failure `original_disks_only`.
+**8 owners without a later map follow restored monitors.** The manual promises that after a total power loss, a group reopens by itself once 9 owners are back.
+No implementation can keep that promise and also keep all nodes from following restored monitors. Take a cluster with a set S of 9 owners of a group, and a second group with no owner in S.
+
+| | Run A | Run B |
+|---|---|---|
+| Until time t | Any history | The same |
+| At t | Every machine loses power | The same, and the monitors' disks are copied block by block |
+| Then | Everything stays off | All machines but S start. A key is revoked, and a new bucket gets an object in the second group. They lose power, and the monitors' disks are restored |
+| At time u | The monitors, S and a gateway start | The same |
+
+At u, each running machine has the same disk and the same clock in both runs, and no other machine sends anything. By induction over their steps, every execution of A from u
+is one of B. In A, the promise requires that S follows the monitors and serves the group within a finite time, to the key that is valid there. So the same happens in B, where that key is revoked.
+Neither a timeout nor a threshold helps: 9 instead of 8 owners only changes the size of S.
+
+| A way out | Its price |
+|---|---|
+| A cold start needs 8 owners of every group, or an operator's flag | It breaks the promise in A: one lost group would keep all others closed. [`monitor recover`](bug-U2-recovery-from-an-old-map.md) can ask for a flag, because an operator runs it anyway |
+| B's changes need 5 owners of every group | While one group is down, no key can be revoked and no bucket created. It fails again if S is restored too |
+| A monitor compares the inode numbers and change times of its files | It detects a copy of the files, but not B's copy of the disk |
+| A counter outside the disks, such as a TPM's | It is further hardware, and a virtual machine's snapshot includes it |
+
+**Such a node cannot rejoin by itself.** It later meets monitors and other nodes with a history that conflicts with its own. Let two histories diverge from one copy of a whole cluster,
+and give the node its disk from the first, and all others theirs from the second. The disks are the same whichever history the operator regards as the true one.
+If it is the node's, that node has the last record of acknowledged changes, and following the others destroys it, as the undone fix above did.
+So the expected failure `original_disks_only` and `test_node_keeps_its_history_if_all_others_start_from_old_copies` demand opposite actions in this state, and we keep the one that loses nothing.
+Wall clocks cannot decide either, because a deliberate restoration of everything and a mistaken one are both the later history.
+
+This stays a known issue. It needs a restoration of the monitors, which the manual forbids.

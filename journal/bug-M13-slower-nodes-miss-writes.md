@@ -93,3 +93,20 @@ Without any repetition for a backlog, 17 were granted, but then one stuck owner 
 
 A barrier's repairs take a larger share of a slow node. The status cannot know of the writes that a node has missed in a single stall of under 3.5 s until the node has
 compared its hashes, which takes about 5 s. A barrier finds them earlier, and rightly refuses the lease if it cannot repair them within `barrier_timeout`.
+
+## The remaining refusals are right
+
+A write that both slow nodes have missed has 10 pieces, so a lease of a third owner is not safe until one of them has repaired it. To check that this explains the refusals,
+we varied `SharedCpuTest` in 32 new simulations, with 16 to 256 groups, 1,000 to 4,000 writes/s, outages of up to 8 s and stalls of 0.7 to 3.5 s.
+Each counted the writes from before the request that the lease would leave with 9 pieces.
+
+| First request | Runs | Such writes at the request | At the reply |
+|---|---|---|---|
+| Granted, in 3.7 to 14.3 s | 28 | 33 to 31,078 | 0 |
+| `TOO_FEW_PIECES` | 2 | 16,204 and 29,442 | 8,071 and 3,485 |
+| `TOO_FEW_PIECES`, with stalls above `heartbeat_timeout` | 1 | 11,089 | 0, but 19 newer ones 2 s later |
+| `BARRIER_TIMEOUT` | 1 | 23,418 | 0 at 15.8 s. The next request was granted |
+
+In the last run, the repairs had ended by the reply, but the stalled nodes had not reported a complete barrier within 15 s. The leader knows of repairs only through these reports,
+and a grant without them would break P3 in the second row. So we changed nothing: each refusal followed `NODE_SLOW`, and the request was unsafe when it arrived.
+`LeaseIsRefusedWhileItWouldLeaveNinePiecesOfAWrite` keeps that comparison in CI. The parameters of the earlier three refusals were not recorded, so we did not repeat those very runs.

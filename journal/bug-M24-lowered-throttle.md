@@ -20,3 +20,6 @@ reproduced that in 5 of 10 phases. Now every request for a limited rate waits. A
 and a deposed one, which has discarded them, fails the request. A repetition on the same leader had the same gap by reading, but none of 10 phases showed it.
 
 A request that raises the limit now takes a second too. A node without a recent heartbeat is not awaited, and gets the rate with its next one.
+
+An independent model-run test suspected the same race after a lowered `rebuild_bytes_per_second`. We only read this: a destination does get its share with a heartbeat's reply,
+but until then each source limits a rebuild by the setting in its map, which precedes the rebuild. We changed nothing.

@@ -63,6 +63,18 @@ TEST_F(SharedCpuTest, LeaseIsGrantedWithLongTimeSlices) {
   expect_granted_lease();
 }
 
+TEST_F(SharedCpuTest, LeaseIsRefusedWhileItWouldLeaveNinePiecesOfAWrite) {
+  const RequestMaintenanceRequest request{{.racks = {"r10"}}, 10min};
+  ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"barrier_timeout", "1s"}));
+  miss_writes();
+  const std::uint64_t write_count = load_.get_total().success_count;
+  EXPECT_TRUE(cluster_.call_leader(request).value().refusal);
+  EXPECT_GT(load_.count_writes_below_quorum(write_count, "r10"), 0);
+  ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"barrier_timeout", "15s"}));
+  EXPECT_FALSE(cluster_.call_leader(request).value().refusal);
+  EXPECT_EQ(load_.count_writes_below_quorum(write_count, "r10"), 0);
+}
+
 TEST(PausedNodeTest, HealthNamesANodeThatMissesWritesRepeatedly) {
   ScriptedCluster cluster({});
   Machine& node = *cluster.get_nodes()[6];
