@@ -450,18 +450,7 @@ class RocksdbIndex final : public CompactableIndex {
     options.compression = rocksdb::kZSTD;
     options.output_file_size_limit = database_->GetOptions().target_file_size_base;
     // It fails if an automatic compaction has one of the files.
-    if (database_->CompactFiles(options, names, levels.back().level).IsNoSpace())
-      compress_flushed_files(levels.front().files);
-  }
-  // A flush writes an uncompressed file. Each rewrite needs room only for its own output, and makes
-  // room for a larger one.
-  void compress_flushed_files(std::vector<rocksdb::SstFileMetaData> files) {
-    rocksdb::CompactionOptions options;
-    options.compression = rocksdb::kZSTD;
-    std::ranges::sort(files, {}, &rocksdb::SstFileMetaData::size);
-    for (const rocksdb::SstFileMetaData& file : files) {
-      if (!database_->CompactFiles(options, {file.name}, /*output_level=*/0).ok()) return;
-    }
+    database_->CompactFiles(options, names, levels.back().level).PermitUncheckedError();
   }
   // Thread-safe. `batch` may be null.
   Result<std::optional<std::string>> read_value(const PendingBatch* batch, std::string_view key,

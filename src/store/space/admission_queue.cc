@@ -40,15 +40,13 @@ bool replaces_stored_write(IndexTables& tables, const LogRecord& record) {
 }
 
 // Whether `record`, which replaces a stored write, is sure to free space: it is a commit, or it
-// stages the deletion of a piece that is much larger than its own `size`, or begins its ballot.
+// stages the deletion of a piece that is much larger than its own `size`.
 bool frees_space(IndexTables& tables, const LogRecord& record, std::uint64_t size) {
   constexpr std::uint64_t kMinPieceFactor = 16;
   const WriteRecord& write = std::get<WriteMutation>(record.mutation).write;
-  const bool is_promise = write.key == make_register_key(write.key, Register::kPromise);
-  if (write.version && !is_promise) return true;
-  const std::optional<StoredWrite> stored = query_highest_version(
-      tables, record.shard.group,
-      is_promise ? ObjectKey{write.key.bucket, write.key.name} : write.key);
+  if (write.version) return true;
+  const std::optional<StoredWrite> stored =
+      query_highest_version(tables, record.shard.group, write.key);
   return stored && stored->record.get_object_size() / kDataSlotCount >= kMinPieceFactor * size;
 }
 

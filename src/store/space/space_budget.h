@@ -39,7 +39,6 @@ class SpaceBudget {
     file_system_bytes_ = log_size + index_size + std::min(free_bytes, quota_bytes_);
     capacity_bytes_ = std::min(quota_bytes_, file_system_bytes_);
     free_bytes_ = free_bytes;
-    max_free_bytes_ = std::max(max_free_bytes_, free_bytes);
     const std::uint64_t max_peak_size = get_compaction_limit() + get_index_compaction_size();
     base_peak_size_ = std::max(max_peak_size,
                                std::min(base_peak_size_, get_peak_size(log_size, unflushed_bytes)));
@@ -72,11 +71,10 @@ class SpaceBudget {
   }
   // The limit for a record without blocks that the quota never refuses.
   std::uint64_t get_file_system_limit(SpaceClass space_class = SpaceClass::kDeletion) const {
-    const int part_count = static_cast<int>(space_class) - 1;
-    if (reserve_file_bytes_ == 0) return subtract_from_file_system(get_reserve() / 6 * part_count);
-    return subtract_from_file_system(space_class == SpaceClass::kDeletion
-                                         ? get_flush_margin()
-                                         : reserve_file_bytes_ / 4 * part_count);
+    const std::uint64_t margin =
+        (reserve_file_bytes_ > 0 ? reserve_file_bytes_ / 4 : get_reserve() / 6) *
+        (static_cast<int>(space_class) - 1);
+    return subtract_from_file_system(margin);
   }
   // The limit that leaves the file system room to compact a segment and the index.
   std::uint64_t get_compaction_limit() const {
@@ -122,7 +120,7 @@ class SpaceBudget {
   // compaction that ends midway consumes space and frees none.
   bool can_compact(std::uint64_t log_size, std::uint64_t copied_bytes) const {
     return reserve_file_bytes_ == 0 ||
-           log_size + index_size_ + copied_bytes + get_flush_margin() / 2 <= file_system_bytes_;
+           log_size + index_size_ + copied_bytes + reserve_file_bytes_ / 8 <= file_system_bytes_;
   }
   // Whether client blocks are refused, or will be soon.
   bool is_nearly_full(std::uint64_t log_size) const {
@@ -141,11 +139,6 @@ class SpaceBudget {
   std::uint64_t subtract_from_file_system(std::uint64_t margin) const {
     return file_system_bytes_ - std::min(margin, file_system_bytes_);
   }
-  // Release 0.2.0 lets deletions take all but a quarter of the reserve file's size. A process that
-  // starts there needs a part of that to free anything.
-  std::uint64_t get_flush_margin() const {
-    return std::clamp(max_free_bytes_ / 2, reserve_file_bytes_ / 16, reserve_file_bytes_ / 4);
-  }
   std::uint64_t get_deletion_margin() const { return get_reserve() / 6; }
   std::uint64_t get_reserve() const {
     return std::min(capacity_bytes_ / 2, std::max(6 * get_segment_size(), capacity_bytes_ / 50));
@@ -157,7 +150,6 @@ class SpaceBudget {
   std::uint64_t file_system_bytes_;  // Used by the store, or free.
   std::uint64_t index_size_ = 0;
   std::uint64_t free_bytes_ = 0;
-  std::uint64_t max_free_bytes_ = 0;  // Since the start of this process.
   // The get_peak_size at get_compaction_limit, or its minimum since it has been above that.
   std::uint64_t base_peak_size_ = UINT64_MAX;
   bool has_index_margin_ = true;

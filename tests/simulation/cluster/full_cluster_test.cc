@@ -224,49 +224,19 @@ TEST_F(FullClusterTest, OwnerWithoutRoomForItsMapReportsTheWritesThatItMisses) {
   EXPECT_FALSE(cluster_.wait_for_all_pieces(1s));
 }
 
-class InheritedFullFileSystemTest : public testing::Test {
- protected:
-  static constexpr int kObjectCount = 500;
-
-  // Release 0.2.0 can leave this state: no reserve file, nothing to compact, and `free_bytes`.
-  void start_with_free_bytes(std::uint64_t free_bytes) {
-    for (int number = 0; number < kObjectCount; ++number)
-      ASSERT_TRUE(cluster_.put_object(make_long_name(number), 2000));
-    // The nodes release their reserve files after the first round.
-    for (int round = 0; round < 2; ++round) {
-      for (Machine* node : cluster_.get_nodes()) cluster_.set_free_bytes(*node, free_bytes);
-      cluster_.simulator.run_for(1min);
-    }
-    for (Machine* node : cluster_.get_nodes()) {
-      cluster_.crash_machine(*node, CrashMode::kKill);
-      cluster_.start_machine(*node);
-    }
-    cluster_.simulator.run_for(20s);
-    ASSERT_EQ(cluster_.read_object(make_long_name(0)), 2000);
+// Release 0.2.0 can leave this state: no reserve file, nothing to compact, and 240 KiB free.
+TEST(InheritedFullFileSystemTest, DeletionsFreeSpace) {
+  ScriptedCluster cluster(
+      {.group_count = 1, .node_capacity_bytes = 16 << 20, .reserve_file_bytes = 1 << 20});
+  for (int number = 0; number < 500; ++number)
+    ASSERT_TRUE(cluster.put_object(make_long_name(number), 2000));
+  // The nodes release their reserve files after the first round.
+  for (int round = 0; round < 2; ++round) {
+    for (Machine* node : cluster.get_nodes()) cluster.set_free_bytes(*node, 240 << 10);
+    cluster.simulator.run_for(1min);
   }
-
-  ScriptedCluster cluster_{
-      {.group_count = 1, .node_capacity_bytes = 16 << 20, .reserve_file_bytes = 1 << 20}};
-};
-
-TEST_F(InheritedFullFileSystemTest, DeletionsFreeSpace) {
-  ASSERT_NO_FATAL_FAILURE(start_with_free_bytes(240 << 10));
-  ASSERT_TRUE(cluster_.delete_object(make_long_name(0)));
-  int number = 1;
-  for (int minute = 0; number < kObjectCount; ++minute) {
-    ASSERT_LT(minute, 30);
-    while (number < kObjectCount && cluster_.delete_object(make_long_name(number))) ++number;
-    cluster_.simulator.run_for(1min);
-  }
-  cluster_.simulator.run_for(2min);
-  EXPECT_TRUE(cluster_.put_object("key", 2000));
-}
-
-TEST_F(InheritedFullFileSystemTest, DeletionsFreeSpaceWithoutRoomForAnIndexFlush) {
-  ASSERT_NO_FATAL_FAILURE(start_with_free_bytes(48 << 10));
-  const Status status = cluster_.delete_object(make_long_name(0));
-  ASSERT_TRUE(status || has_error_code(status, ErrorCode::kNoSpace)) << status.error().message;
-  EXPECT_KNOWN_BUG("H1", status);
+  ASSERT_EQ(cluster.read_object(make_long_name(0)), 2000);
+  EXPECT_KNOWN_BUG("H1", cluster.delete_object(make_long_name(0)));
 }
 
 // Each also stores two registers, which stay until a checkpoint.
@@ -283,34 +253,6 @@ TEST_F(FullClusterTest, ConditionalDeletionsSucceedOnFullFileSystems) {
   }
   ASSERT_TRUE(status || has_error_code(status, ErrorCode::kNoSpace)) << status.error().message;
   EXPECT_KNOWN_BUG("H1", status);
-}
-
-TEST_F(FullClusterTest, ConditionalDeletionsOfSmallObjectsLeaveRoomToDeleteALargeOne) {
-  for (Machine* node : cluster_.get_nodes()) cluster_.set_free_bytes(*node, 4 << 20);
-  cluster_.simulator.run_for(2s);
-  ASSERT_TRUE(cluster_.put_object(make_long_name(0), kRowSize));
-  put_until_refused(1000, 1);
-  Machine& gateway = cluster_.get_operator();
-  const auto delete_object = [&](const std::string& name) {
-    return gateway.client->delete_object(
-        cluster_.make_key(name),
-        [](const ObjectAttributes* attributes) { return attributes != nullptr; });
-  };
-  int refusal_count = 0;
-  const auto delete_until_refused = [](auto& names, auto& delete_name, int& count) -> Task<> {
-    Status status;
-    while (status && !names.empty()) {
-      const std::string name = std::move(names.back());
-      names.pop_back();
-      status = co_await delete_name(name);
-    }
-    count += has_error_code(status, ErrorCode::kNoSpace);
-  };
-  constexpr int kClientCount = 8;
-  for (int count = 0; count < kClientCount; ++count)
-    gateway.process->spawn(delete_until_refused(saved_names_, delete_object, refusal_count));
-  ASSERT_TRUE(cluster_.wait_until([&] { return refusal_count == kClientCount; }, 1min));
-  EXPECT_TRUE(cluster_.simulator.run_task(*gateway.process, delete_object(make_long_name(0))));
 }
 
 class RefusedWritesTest : public testing::Test {

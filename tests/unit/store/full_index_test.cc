@@ -190,32 +190,6 @@ TEST_F(FullIndexTest, CompactionWithoutRoomDropsRecentGarbageAndIsRepeatedWithMo
   EXPECT_EQ(compact_index(), 11);
 }
 
-TEST_F(FullIndexTest, CompactionWithoutRoomForAMergeCompressesEachFlushedFile) {
-  constexpr std::uint64_t kRowBytes = 100'000;
-  constexpr int kFileCount = 3;
-  std::atomic<std::uint64_t> free_bytes = 100 * kRowBytes;
-  CheckedEnvironment environment([&](std::uint64_t file_size) {
-    return file_size <= free_bytes ? rocksdb::Status::OK() : rocksdb::Status::NoSpace();
-  });
-  std::map<std::string, std::string> rows;
-  {
-    const auto opened_index = open_index(environment);
-    auto& index = dynamic_cast<CompactableIndex&>(*opened_index);
-    for (int number = 0; number < kFileCount; ++number) {
-      const std::string key = std::to_string(number);
-      rows[key] = random_.draw_bytes(kRowBytes) + std::string(kRowBytes, 'x');
-      rows["replaced"] = key;
-      ASSERT_TRUE(index.apply({{key, rows[key]}, {"replaced", key}}));
-      ASSERT_TRUE(run_task(index.flush()));
-    }
-    free_bytes = 2 * kRowBytes;
-    EXPECT_EQ(run_compaction(index, {kRowBytes, free_bytes}) / kRowBytes, kFileCount);
-  }
-  const auto index = open_index(environment);
-  for (const auto& [key, value] : rows)
-    EXPECT_TRUE(index->get(key, IndexAccess::kBlocking).value() == value) << "key=" << key;
-}
-
 TEST_F(FullIndexTest, OnlyAFlushMayTakeTheLastFreeBytes) {
   constexpr std::uint64_t kRowBytes = 10'000;
   const auto file_system = std::make_shared<NearlyFullFileSystem>();
