@@ -170,10 +170,33 @@ completed no write and sent no heartbeat for 3 s. The record now waits 2 ms afte
 A model-made review suspected a window of 128 KiB in `is_full`. It has only the size of a record's head, about 1 KiB at most: `is_full` counted two blocks, and the admission the whole
 record. A node in it refused every large write and started no early horizon. `is_full` now adds 4 KiB. `StoreIsFullWheneverItRefusesTheLargestBatchOfAGateway` covers it.
 
-## Still open
+## Still open: deletions under 0.2.0 have filled the file system
 
-A deletion must leave a quarter of the reserve file's size for a flush of the index. If 0.2.0 has left less, and nothing to compact, none is admitted. The rules above need some room to start with.
-`InheritedFullFileSystemTest` is expected to fail. It sets up that state in the simulator.
+We let 0.2.0 fill 12 file systems of 16 MiB with objects of 2 KB and keys of 600 bytes, sent it DELETEs until 3,000 were refused, and upgraded. Each node had a log and an index of about 8 MB each, and 1 to 6 nodes
+had under 100 KiB free. None of 5 such clusters recovered. In 3 of them, 1 to 3 nodes did not start, because RocksDB had no page for a new MANIFEST, so `cluster upgrade` was refused too.
+In 2 of those, a group had fewer than 8 synced owners, and listings got 503.
+A sixth run grew the file systems to 24 MiB. All objects were then deleted within 37 s, writes resumed, and no answer was wrong.
 
-A conditional DELETE also stores two registers, so that of a small object takes more space than it frees until a checkpoint. An independent model-run test of the fix got 507 after about 750 of them on 16 MiB,
-and progress about once a minute. We have attempted no fix. `FullClusterTest.ConditionalDeletionsSucceedOnFullFileSystems` is expected to fail.
+Three of the 5 runs had the first two options, which commit e3ac6b8 has.
+
+| Option | Outcome |
+|---|---|
+| A process that starts with under half of the reserve file's size free lets deletions take half of what is free | In the simulator, all 500 objects were deleted from 240 KiB, which passes the expected failure. With RocksDB, it was worse: the owners without any room refused every deletion, and two others spent theirs on the refused stages, down to 72 and 32 KiB |
+| Compress the index's uncompressed files one at a time | Several nodes gained 1 to 2.5 MB. A rewrite needs about 100 KB beside the MANIFEST's room, which 2 or more nodes lacked in each run. A deletion needs 10 owners, and a checkpoint 12 |
+| Rebuild the index of one owner at a time, with compressed flushes | Not built. It is the only option that needs no free byte, but a rebuild that does not fit leaves the node without an index |
+
+`InheritedFullFileSystemTest` is expected to fail. It sets up a milder state in the simulator, so a fix also needs the run above.
+
+## Still open: conditional deletions
+
+A conditional DELETE also stores two registers, so that of a small object takes more space than it frees until a checkpoint. An independent model-run test of the fix got 507 after about 750 of them on 16 MiB.
+In our run, with objects of 1,000 bytes and keys of 400, a client that repeated them had deleted all 2,926 after 90 s, and writes resumed.
+
+| Option | Outcome |
+|---|---|
+| Clients leave room for the registers of every object | Built, and dropped as worse than the bug. With 4 times the index's size, no DELETE got 507, but only 1,609 small objects fitted instead of 3,126, and PUTs got 507 with 40% of the file system free. The simulator's test needed 6 times. Four tests of the store's capacity and recovery failed, and a cluster that is already filled gains nothing |
+| The promise of a small object may not take the margin of large deletions | Built, in commit e3ac6b8. It changes nothing for small objects. All 51 large deletions then succeeded in one run, against 35 before, but in the simulator it held only for up to 8 clients, because the ballots in flight overrun the margin |
+| Remove the registers when the deletion is saved | Rejected by reading: a concurrent proposer learns its outcome from the acceptance, and only a checkpoint fences it |
+| Let the early horizon lag by seconds | Rejected by reading: it would fail the deletions in flight, and still need all 12 owners |
+
+`FullClusterTest.ConditionalDeletionsSucceedOnFullFileSystems` is expected to fail.

@@ -47,3 +47,6 @@ The first version of that fix took the evidence from the map's history segments,
 `version_3_epoch`. `DeletedCreationTest.GroupReopensIfItsCheckpointPrecedesAllHistorySegments` covers it.
 
 **Open.** `DeletedCreationAtVersion2Test` is the expected failure for a checkpoint that may have left no guard.
+We removed the wait there too, and simulated 0.2.0 by storing no guard. That test's group reopened, but a key whose DELETE had been collected came back after a GET had returned 404.
+In both cases the rebuilt owners have the creation, and the intact owner has the acceptance and not the key. Once compaction has removed the tombstone's bytes, nothing on a disk tells them apart.
+So every rule that reopens the group loses a saved object in one case or revives a deleted one in the other, and we kept the wait.
