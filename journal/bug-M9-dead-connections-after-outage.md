@@ -60,3 +60,8 @@ Probing after any unanswered ping was rejected again, because of saturated links
 A model-made review found that a server with 32 MiB of unsent replies reads no frames, and so never reset. It now asks the kernel every 100 ms when input last arrived, and treats that like a frame.
 `RpcCallTest.CongestedServerInBackoffEndsTheConnectionOnlyAfterAnOutage` failed before. If unread requests have also filled the receive window, nothing arrives, and the connection
 still ends only at the next retransmission, or after a call and a ping have timed out.
+
+## The reset on a lossy link is no bug
+
+It takes four retransmission timeouts in a row, so the connection has delivered nothing for 3 s, and TCP's next attempt comes after 6.2 s or more. A round gives up on an owner after 5 s of silence, so it could not have used those replies,
+and it repeats a failed call. With one gateway thread and the queue of 500 kB, three runs had 17.0 to 20.0 MB/s, against 17.3 to 19.6 with the reset disabled, side by side. No run had an error but `SlowDown`.
