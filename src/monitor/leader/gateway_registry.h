@@ -6,7 +6,8 @@
 
 namespace dodeca {
 
-// The gateways that have recently reported to the leader. They are not in the map.
+// The gateways that have recently reported to the leader. They are not in the map. Cloned machines
+// can have equal names, so one name can have several versions and secrets.
 class GatewayRegistry {
  public:
   static constexpr Duration kRetention = 1min;
@@ -21,10 +22,14 @@ class GatewayRegistry {
  private:
   struct Entry {
     GatewayStatus gateway;
-    TimePoint expiry_time;
+    TimePoint first_report_time;
+    TimePoint last_report_time;
   };
 
-  std::map<std::string, Entry> entries_;
+  // Returns whether the gateway of `entry` has restarted with another version or secret.
+  bool is_superseded(const Entry& entry) const;
+
+  std::multimap<std::string, Entry> entries_;  // By name.
 };
 
 }  // namespace dodeca

@@ -20,6 +20,20 @@ TEST(GatewayRegistryTest, ListsTheLastVersionUntilItExpires) {
   EXPECT_EQ(gateways.front().version, "0.2.0");
 }
 
+TEST(GatewayRegistryTest, ListsEachSecretOfGatewaysWithOneName) {
+  GatewayRegistry registry;
+  registry.record_report({"clone", "0.3.0", "old"}, kStartTime);
+  for (const Duration offset : {1s, 2s}) {
+    registry.record_report({"clone", "0.3.0", "old"}, kStartTime + offset);
+    registry.record_report({"clone", "0.3.0", "new"}, kStartTime + offset + 1ms);
+  }
+  EXPECT_EQ(registry.list_gateways(kStartTime + 3s).size(), 2);
+  registry.record_report({"clone", "0.3.0", "new"}, kStartTime + 6s);
+  const std::vector<GatewayStatus> gateways = registry.list_gateways(kStartTime + 6s);
+  ASSERT_EQ(gateways.size(), 1);
+  EXPECT_EQ(gateways.front().secret_fingerprint, "new");
+}
+
 TEST(GatewayRegistryTest, BoundsItsMemory) {
   GatewayRegistry registry;
   registry.record_report({std::string(GatewayRegistry::kMaxFieldSize + 1, 'x'), ""}, kStartTime);
