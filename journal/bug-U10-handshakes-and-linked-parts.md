@@ -46,6 +46,8 @@ We were wrong to leave it. In a model-made test, N processes with only the RPC l
 | 180 | 32,220 | no reply at all in 100 s, 207,097 | 38 s, 64,351 | 21 s, 32,225 |
 | 240 | 57,360 | | | 43 s, 57,574 |
 
+A real cluster of 72 nodes on one core accepted 13,452 and 14,010 connections in two cold starts before, and reported `NODE_FLAPPING` after both. It now accepted 6,526 and 6,745.
+
 **Cause.** A process began all its handshakes at once, so they advanced together and reached their timeout together. The first timeout of 500 ms doubled the work.
 
 **Fix.** A client starts two connections per iteration of its event loop. That holds no permit, so a frozen peer delays nobody. The 500 ms elapse in 25 steps, each of which takes at least one iteration, so
