@@ -18,3 +18,12 @@ now shows no false success in 24 uploads, with both browsers, both faults, HTTP 
 
 **Cost.** Without TLS 1.3 at the gateway, a browser's delayed write only waits for a close, so a lost close goes unnoticed. That is a case of L17 again, and the `http` case of
 the second test is its expected failure. It needs a delay, an abort, a lost FIN and a later write of the key, whereas this bug needed one fault.
+
+## Other lenient clients
+
+An independent model-run test of that fix found that Perl's LWP, and so Net::Amazon::S3, reports `200 Assumed OK` for any fragment, also without a proxy. A list of exceptions was the wrong default.
+Now only a `User-Agent` that names a strict HTTP library gets a part of the status line. With a mock server, Python's `http.client`, Go, curl and Node.js rejected each of the nine prefixes before a close. All other clients are treated like browsers,
+at the same cost. Test: `LostCloseTest.UnknownClientGetsNoByteBeforeItsWriteHasCommitted`. The tests of the probes now send such a `User-Agent`.
+
+The early 200 of a long operation stays for unknown clients. It is S3's protocol and that of 0.2.0, so a client that reads only the status is wrong there too, and without it a long copy would
+exceed the client's idle timeout at every attempt. [L1](bug-L1-late-error-looks-like-success.md) makes a late error fail every client that checks either the length or the document.

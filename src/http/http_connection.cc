@@ -2,6 +2,8 @@
 
 #include <fmt/compile.h>
 
+#include <algorithm>
+
 #include "http/dates.h"
 #include "http/text.h"
 
@@ -35,6 +37,19 @@ Duration get_max_transfer_time(std::size_t size) {
 bool is_browser_connection(const HttpRequest& request) {
   return request.find_header("origin") &&
          is_equal_ignoring_case(request.find_header("connection").value_or(""), "keep-alive");
+}
+
+// Others, such as browsers and Perl's LWP, may report status 200 if a close follows the fragment.
+bool rejects_partial_status_line(const HttpRequest& request) {
+  constexpr std::string_view kUserAgentParts[] = {
+      "aws-cli/",  "aws-sdk-cpp/", "aws-sdk-go", "botocore/", "curl/",   "go-http-client/",
+      "minio-go/", "minio-py/",    "nodejs",     "python",    "rclone/", "s3fs/"};
+  const std::string user_agent =
+      convert_to_lowercase(request.find_header("user-agent").value_or(""));
+  return !is_browser_connection(request) &&
+         std::ranges::any_of(kUserAgentParts, [&](std::string_view part) {
+           return user_agent.find(part) != std::string::npos;
+         });
 }
 
 // ffmpeg closes after the last byte of each write. The second header remains with -user_agent.
@@ -129,8 +144,7 @@ Task<bool> HttpConnection::send_probe() {
     if (probe_padding_size_ == kMaxProbePaddingSize) co_return true;
     ++probe_padding_size_;
     --remaining_early_size_;
-  } else if (is_browser_) {
-    // Browsers report status 200 if a partial status line or 100 Continue precedes a close.
+  } else if (!rejects_partial_status_line(*request_)) {
     if (control_message_count_ == kMaxControlMessageCount) co_return true;
     ++control_message_count_;
     co_return co_await stream_->write_control_message(runtime_.get_time() +
@@ -186,7 +200,7 @@ Task<bool> HttpConnection::serve_request(const HttpResult<HttpRequest>& request)
   remaining_body_timeout_ = kBodyTimeout;
   arrival_time_ = runtime_.get_time();
   ++request_count_;
-  is_browser_ = is_browser_connection(*request);
+  request_ = &*request;
   is_early_close_expected_ = is_early_close_expected(*request);
   control_message_count_ = 0;
   // If a final response replaces 100 Continue, botocore misparses the next response on the

@@ -73,10 +73,10 @@ class HttpConnection : private HttpExchange {
   Duration max_input_gap_{};   // Before and within the current request.
   TimePoint send_deadline_;    // For the client to read all that has been written.
   TimePoint last_probe_time_ = TimePoint::min();
-  std::size_t sent_prefix_size_ = 0;    // Of the next status line, by probes.
-  std::size_t probe_padding_size_ = 0;  // In the early response.
-  int control_message_count_ = 0;       // Of the current request, by probes.
-  bool is_browser_ = false;
+  std::size_t sent_prefix_size_ = 0;      // Of the next status line, by probes.
+  std::size_t probe_padding_size_ = 0;    // In the early response.
+  int control_message_count_ = 0;         // Of the current request, by probes.
+  const HttpRequest* request_ = nullptr;  // Valid while the handler runs.
   bool is_early_close_expected_ = false;  // If set, no close counts as a hang-up.
   bool has_failed_probe_ = false;
   Semaphore output_lock_{1};  // Serializes the probes and the early response.

@@ -140,7 +140,8 @@ def test_deletion_whose_close_is_lost_does_not_undo_a_later_write(
     firewall: Firewall, start_cluster: ClusterFactory, flags: list[str]
 ) -> None:
     cluster = start_cluster("--gateways=2", "--no-gateway-cache", *flags)
-    run_deletion_with_lost_close(firewall, cluster, {}).verify_objects()
+    headers = {"User-Agent": "Python-urllib/3.11"}
+    run_deletion_with_lost_close(firewall, cluster, headers).verify_objects()
 
 
 def test_deletion_of_a_browser_whose_close_is_lost_does_not_undo_a_later_write(

@@ -391,12 +391,15 @@ TEST_F(AdmissionTest, WriteDoesNotBeginIfItsClientLeavesWhileItReadsTheKey) {
   }
 }
 
+constexpr const char* kStrictUserAgent = "curl/7.88.1";
+
 class LostCloseTest : public AdmissionTest, public testing::WithParamInterface<bool> {
  protected:
   LostCloseTest() { put_object("source", "source"); }
 
   // Returns after the request has arrived. It then waits for 5 s, in the socket or for the nodes.
-  TestConnection& start_delayed_request(const Request& request) {
+  TestConnection& start_delayed_request(Request request) {
+    request.headers.emplace("user-agent", kStrictUserAgent);
     backend_.before_commit = nullptr;
     put_object("a", "newer");
     if (GetParam()) {
@@ -464,6 +467,16 @@ TEST_P(LostCloseTest, BrowserGetsNoByteBeforeItsWriteHasCommitted) {
   browser.receive_bytes(1);
   EXPECT_EQ(get_content("a"), "older");
   EXPECT_EQ(browser.read_response().status, 200);
+}
+
+TEST_P(LostCloseTest, UnknownClientGetsNoByteBeforeItsWriteHasCommitted) {
+  for (const char* user_agent : {"libwww-perl/6.68", kOmitted}) {
+    TestConnection& connection =
+        start_delayed_request({"PUT", "/bucket/a", {{"user-agent", user_agent}}, "older"});
+    connection.receive_bytes(1);
+    EXPECT_EQ(get_content("a"), "older") << user_agent;
+    EXPECT_EQ(connection.read_response().status, 200) << user_agent;
+  }
 }
 
 TEST_P(LostCloseTest, WriteOfFfmpegCommitsAlthoughItClosesAfterItsLastByte) {
@@ -625,8 +638,10 @@ TEST_F(AdmissionTest, WriteWithMoreChecksThanProbesSucceeds) {
   std::string objects;
   for (int index = 0; index < 1000; ++index) objects += "<Object><Key>a</Key></Object>";
   backend_.before_commit = [this] { return server_process_.sleep_for(2s); };
-  std::string bytes =
-      format_request({"POST", "/bucket?delete=", {}, "<Delete>" + objects + "</Delete>"});
+  std::string bytes = format_request({"POST",
+                                      "/bucket?delete=",
+                                      {{"user-agent", kStrictUserAgent}},
+                                      "<Delete>" + objects + "</Delete>"});
   bytes.replace(bytes.find("HTTP/1.1"), 8, "HTTP/1.0");  // Its probes have only the status line.
   EXPECT_THAT(send_raw(bytes).select_texts("//Deleted/Key"), testing::SizeIs(1000));
 }
@@ -636,8 +651,11 @@ TEST_F(AdmissionTest, BatchDeletionDoesNotRepeatItsProbesOnASlowLink) {
   for (int index = 0; index < 1000; ++index) objects += "<Object><Key>a</Key></Object>";
   backend_.before_commit = [this] { return server_process_.sleep_for(2ms); };
   simulator_.get_network().get_options().latency = {400ms, 400ms};
-  TestConnection& connection =
-      start_late_request({"POST", "/bucket?delete=", {}, "<Delete>" + objects + "</Delete>"}, 3s);
+  TestConnection& connection = start_late_request({"POST",
+                                                   "/bucket?delete=",
+                                                   {{"user-agent", kStrictUserAgent}},
+                                                   "<Delete>" + objects + "</Delete>"},
+                                                  3s);
   const TimePoint start_time = simulator_.get_time();
   EXPECT_THAT(connection.read_response().select_texts("//Deleted/Key"), testing::SizeIs(1000));
   EXPECT_LT((simulator_.get_time() - start_time) / 1ms, 4000);
