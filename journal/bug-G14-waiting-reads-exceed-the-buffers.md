@@ -27,4 +27,7 @@ Peak resident memory of a gateway without a cache, while 5 of 12 nodes were froz
 **Tests.** `ReadTest.KeepsNoBlocksWhileItWaitsForUnreachableOwners` and `ReadMemoryTest`.
 
 **Cost.** A read without memory fetches its rows again, or gets `SlowDown` after 5 s. The reservations have 1/32 of the buffers, which the large uploads
-lost, and borrow from the downloads. A pool of their own is needed because a read that waits for one already holds space of the other pools.
+lost, and borrow from both large pools. A pool of their own is needed because a read that waits for one already holds space of the other pools.
+
+**A regression.** At first every waiting read polled, so new reads overtook it, and only the downloads lent space. With 400 paused downloads on modelled hard
+disks, an independent model-run test saw 10 to 15 of 5,000 small range reads get `SlowDown`. Reads now wait in order (`NewReadsDoNotOvertakeAWaitingOne`).

@@ -11,15 +11,16 @@ the rows only at the switch, and needs longer than the releases.
 The same test found a second case. A clean stop of all nodes, 1.5 s after a deletion, ended a download before its last part of 1 MiB, in 3 of 3 runs. A stop kept
 a blob of under 8 rows only after its renewal.
 
-| Option | Outcome, by reading |
+| Option | Outcome (the first two by reading) |
 |---|---|
 | The previous holder stays until its renewed blobs expire | One slow client would hold a drain for hours |
 | A move copies the renewed blobs | Misses the 7.5 s before the first renewal |
-| It also copies those freed in the last 15 s, after the switch | Chosen |
+| It also copies those freed in the last 15 s, after the switch | The first fix. An independent model-run test then saw a drain at 256 KiB/s copy 42 MB of deleted, unread objects within 2 s |
+| It waits 1 s after the switch, which makes the gateway renew; up to 1 MiB is copied instead | Chosen |
 
 **Fix.** The destination lists these blobs with `ListSupersededBlobsRequest` (feature version 3), and stores them under epoch 0, so its next collection
 returns them to the retention. Its reads set `BlobRows::skips_renewal`: otherwise the copy itself would keep a deleted terabyte alive until it ended. It skips
-the rows that it retains already, and the blobs that would take the last eighth of its capacity. A failure ends this copy and not the move.
+the rows that it retains already, and the blobs for which it has no space; before the switch it leaves an eighth of its capacity free. A failure ends this copy and not the move.
 A clean stop now keeps every retained blob.
 
 The first version copied each blob from row 0 and gave up at a missing row. By reading, that drops a long blob of which a gateway has restored only
@@ -27,7 +28,10 @@ the unread end, so the list names the first row.
 
 **Tests.** In `LongTransferTest`, the former expected failures `DownloadOfAnOverwrittenObjectSpansFiveFastDrains` and `DownloadOfASmallOverwrittenBlobSpansAStopOfAllOwners`;
 `DownloadOfARenewedBlobSpansTwoFastMovesOfFiveSlots`, `MoveCopiesRestoredRowsThatDoNotBeginTheirBlob` and `MoveDoesNotProlongAnUnreadBlobBeyondOneFurtherRetention`.
+The wait has `MoveDoesNotCopyALargeDeletedBlobWithoutADownload` and `FirstSwitchMakesADownloadRenewItsLargeBlobForTheLaterMoves`.
 
-**Cost.** A switch copies up to 15 s of the group's overwrites without the throttle, and its slot is unavailable meanwhile. The drains of the first script
-took 10.6 s instead of 3.1 s (one run each, on a busy machine), since they now copy 6 pieces of 250 MiB. A stop enters up to 262,144 blobs into the index
-instead of 32,768. Without space on the destination, or before `cluster upgrade`, only the gateway's restoration protects the download.
+**Cost.** After recent overwrites, a switching slot is unavailable for 1 s longer. A blob that is first renewed after the throttled copy is copied without
+the throttle. A stop enters up to 262,144 blobs into the index instead of 32,768.
+
+**Still open.** Before `cluster upgrade`, the source may not know the request, so only the gateway's restoration protects the download. The same holds for a
+full destination, and for a gateway that is frozen from the overwrite through five switches. `LongTransferBeforeUpgradeTest` is the expected failure.

@@ -36,8 +36,12 @@ Task<Result<MemoryBudget::Reservation>> MemoryBudget::reserve_or_borrow(MemoryPo
 
 std::optional<MemoryBudget::Reservation> MemoryBudget::try_reserve_blocks(std::size_t size) {
   if (auto reservation = block_pool_.try_reserve(size)) return reservation;
-  const std::optional<Reservation> margin = download_pool_.try_reserve(download_capacity_ / 8);
-  return margin ? download_pool_.try_reserve(size) : std::nullopt;
+  for (const auto& [pool, margin_size] : {std::pair(&download_pool_, download_capacity_ / 8),
+                                          std::pair(&large_pool_, download_capacity_ / 2)}) {
+    const std::optional<Reservation> margin = pool->try_reserve(margin_size);
+    if (auto reservation = margin ? pool->try_reserve(size) : std::nullopt) return reservation;
+  }
+  return std::nullopt;
 }
 
 }  // namespace dodeca::s3

@@ -55,7 +55,8 @@ class MemoryBudget {
   Task<Result<Reservation>> reserve_for_listing(std::size_t size) {
     return reserve_or_borrow(listing_pool_, size);
   }
-  // A BlockReserver. It may use free space of the downloads, but leaves an eighth to new ones.
+  // A BlockReserver. It may use free space of the downloads and of the large requests, but leaves
+  // them an eighth and about half of their pools.
   std::optional<Reservation> try_reserve_blocks(std::size_t size);
 
  private:

@@ -35,7 +35,7 @@ Task<Result<std::vector<SupersededBlob>>> SegmentStore::list_superseded_blobs(
   // The index is read first, because a concurrent collection moves its blobs to the retention.
   std::vector<SupersededBlob> indexed_blobs;
   UnlinkedBlob cursor{kSupersededBlobEpoch};
-  for (bool has_next_page = includes_unrenewed; has_next_page;) {
+  for (bool has_next_page = true; has_next_page;) {
     const auto page = co_await tables_.run_step(
         [&] { return list_unlinked_blobs(shard, cursor, kListPageSize); });
     DODECA_CO_RETURN_IF_ERROR(page);

@@ -279,8 +279,8 @@ class Store {
   virtual Task<Status> collect_records(ShardId shard, Epoch horizon) = 0;
   // Frees the blobs begun before `horizon` that no write links.
   virtual Task<Status> collect_unlinked_blobs(ShardId shard, Epoch horizon) = 0;
-  // Returns the freed blobs that a read has renewed. With `includes_unrenewed`, they are followed
-  // by those whose first renewal may still come.
+  // Returns the freed blobs that a read has renewed, and the unlinked ones of kSupersededBlobEpoch.
+  // `includes_unrenewed` adds those whose first renewal may still come.
   virtual Task<Result<std::vector<SupersededBlob>>> list_superseded_blobs(
       ShardId shard, bool includes_unrenewed) = 0;
   virtual bool is_row_retained(GroupId group, const BlobId& blob, RowIndex row) const = 0;

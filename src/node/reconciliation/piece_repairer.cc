@@ -14,6 +14,10 @@ constexpr std::size_t kListPageSize = 256;
 constexpr std::size_t kConcurrentPageCount = 16;
 // A switch waits no longer for a frozen source.
 constexpr Duration kListTimeout = 1s;
+// A gateway renews the superseded blobs of its downloads on all holders when it sees a switch.
+constexpr Duration kRenewalDelay = 1s;
+// Per node and kBlobRetention. Copying this much is cheaper than waiting for kRenewalDelay.
+constexpr std::uint64_t kMaxUnrenewedBytes = 1 << 20;
 constexpr RowIndex kRowsPerRange = 4;
 constexpr std::uint64_t kMaxBatchBytes = kRowsPerRange * kMaxBlockSize;
 constexpr std::size_t kMaxBufferedBytes = 16 << 20;
@@ -25,6 +29,12 @@ constexpr std::uint64_t kBarrierRangeOverheadBytes = kRangeOverheadBytes / 8;
 
 std::uint64_t get_shortage_threshold(const StoreUsage& usage) {
   return usage.writable_capacity_bytes / 8 * 7;
+}
+
+std::uint64_t count_piece_bytes(const std::vector<SupersededBlob>& blobs) {
+  std::uint64_t byte_count = 0;
+  for (const SupersededBlob& entry : blobs) byte_count += get_piece_size(entry.blob.size);
+  return byte_count;
 }
 
 std::vector<BlockRange> split_into_ranges(const BlobReference& blob,
@@ -167,24 +177,40 @@ Task<Status> PieceRepairer::copy_unfinished_uploads(const MoveStep& step) {
 }
 
 // The reads renew no retention, so the copy of a blob without a download ends at its expiry.
-Task<Status> PieceRepairer::copy_superseded_blobs(const MoveStep& step) {
+Task<Status> PieceRepairer::copy_superseded_blobs(MoveStep step) {
+  const auto list_blobs = [&](bool includes_unrenewed) {
+    const ListSupersededBlobsRequest request{step.route.make_header(step.shard.slot),
+                                             includes_unrenewed};
+    return connection_.get_rpc_client().call(step.source, request, kListTimeout);
+  };
   // Before the switch, an unrenewed blob can still expire or be renewed on the source.
-  const ListSupersededBlobsRequest request{
-      .header = step.route.make_header(step.shard.slot),
-      .includes_unrenewed = step.cause == Cause::kMoveRemainder};
-  const auto blobs = co_await connection_.get_rpc_client().call(step.source, request, kListTimeout);
+  const bool has_switched = step.cause == Cause::kMoveRemainder;
+  auto blobs = co_await list_blobs(/*includes_unrenewed=*/false);
+  if (blobs && has_switched) {
+    const std::uint64_t renewed_bytes = count_piece_bytes(*blobs);
+    blobs = co_await list_blobs(/*includes_unrenewed=*/true);
+    DODECA_CO_RETURN_IF_ERROR(blobs);
+    if (!try_charge_unrenewed_budget(std::max(count_piece_bytes(*blobs), renewed_bytes) -
+                                     renewed_bytes)) {
+      co_await connection_.get_runtime().sleep_for(kRenewalDelay);
+      step.route = make_route(*connection_.get_map(), step.shard.group);
+      blobs = co_await list_blobs(/*includes_unrenewed=*/false);
+    }
+  }
   DODECA_CO_RETURN_IF_ERROR(blobs);
   for (auto entry = blobs->begin(); entry != blobs->end();) {
     RepairRun run{.shard = step.shard,
                   .has_stored_records = false,
                   .has_superseded_blobs = true,
                   .max_batch_bytes = std::min(kMaxBatchBytes, move_limiter_.get_burst_bytes())};
-    // The last eighth of the capacity is left to the pieces of live versions.
+    // No collection frees these blobs before the switch, so they must leave space for other copies.
     const StoreUsage usage = store_.get_usage();
+    const std::uint64_t max_used_bytes =
+        has_switched ? usage.writable_capacity_bytes : get_shortage_threshold(usage);
     std::uint64_t used_bytes = usage.used_bytes;
     for (; entry != blobs->end() && run.writes.size() < kListPageSize; ++entry) {
       const std::uint64_t piece_size = get_piece_size(entry->blob.size);
-      if (used_bytes + piece_size > get_shortage_threshold(usage)) continue;
+      if (used_bytes + piece_size > max_used_bytes) continue;
       used_bytes += piece_size;
       WriteRecord record{.id = entry->blob.id, .begin_epoch = kSupersededBlobEpoch};
       record.blobs.push_back(entry->blob);
@@ -197,6 +223,16 @@ Task<Status> PieceRepairer::copy_superseded_blobs(const MoveStep& step) {
     }
   }
   co_return {};
+}
+
+bool PieceRepairer::try_charge_unrenewed_budget(std::uint64_t byte_count) {
+  if (const TimePoint now = connection_.get_runtime().get_time(); now >= unrenewed_refill_time_) {
+    unrenewed_refill_time_ = now + kBlobRetention;
+    unrenewed_budget_bytes_ = kMaxUnrenewedBytes;
+  }
+  if (byte_count > unrenewed_budget_bytes_) return false;
+  unrenewed_budget_bytes_ -= byte_count;
+  return true;
 }
 
 Status PieceRepairer::check_move_step(const MoveStep& step) {

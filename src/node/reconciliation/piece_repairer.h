@@ -82,7 +82,8 @@ class PieceRepairer {
   };
 
   Task<Status> copy_unfinished_uploads(const MoveStep& step);
-  Task<Status> copy_superseded_blobs(const MoveStep& step);
+  Task<Status> copy_superseded_blobs(MoveStep step);
+  bool try_charge_unrenewed_budget(std::uint64_t byte_count);
   // Returns kStaleEpoch if the map has changed the group or ended the phase.
   Status check_move_step(const MoveStep& step);
   Result<Cause> find_cause(ShardId shard);
@@ -115,6 +116,8 @@ class PieceRepairer {
   Semaphore buffered_copy_bytes_;  // A copy can wait long for its source, and must delay no repair.
   TrafficCounters traffic_;
   std::map<NodeId, TimePoint> copy_times_by_source_;
+  std::uint64_t unrenewed_budget_bytes_ = 0;
+  TimePoint unrenewed_refill_time_ = TimePoint::min();
   bool has_lacked_space_ = false;
 };
 

@@ -3,14 +3,23 @@
 namespace dodeca {
 namespace {
 
-// A reserver draws on several pools, so a read cannot wait in the queue of one.
-constexpr Duration kPollInterval = 20ms;
+// A reserver draws on several pools, so the first waiting read polls it.
+constexpr Duration kPollInterval = 1ms;
 
 }  // namespace
 
+BlockMemory::WaitingRead::~WaitingRead() {
+  if (!is_linked()) return;
+  unlink();
+  if (!memory.waiters.empty()) memory.waiters.front().became_first.notify_all();
+}
+
 bool BlockReservation::try_grow(std::size_t size) {
-  if (size <= size_) return true;
-  std::optional<Semaphore::Permit> permit = (*reserver_)(size);
+  return size <= size_ || (memory_->waiters.empty() && try_replace_permit(size));
+}
+
+bool BlockReservation::try_replace_permit(std::size_t size) {
+  std::optional<Semaphore::Permit> permit = memory_->reserver(size);
   if (!permit) return false;
   permit_ = std::move(*permit);
   size_ = size;
@@ -21,12 +30,15 @@ Task<Status> BlockReservation::wait_for_size(Runtime& runtime, std::size_t size,
                                              TimePoint deadline) {
   permit_ = {};
   size_ = 0;
-  while (!try_grow(size)) {
+  BlockMemory::WaitingRead waiter(*memory_);
+  const auto is_first = [&] { return &memory_->waiters.front() == &waiter; };
+  while (!is_first() || !try_replace_permit(size)) {
     if (runtime.get_time() >= deadline) {
       co_return make_error(ErrorCode::kOverloaded,
                            "the gateway has no free buffer for blocks of size={}", size);
     }
-    co_await runtime.sleep_for(kPollInterval);
+    co_await waiter.became_first.wait_until(
+        runtime, is_first() ? runtime.get_time() + kPollInterval : deadline);
   }
   co_return {};
 }

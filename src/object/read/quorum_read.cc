@@ -60,7 +60,7 @@ class ReadAttempt {
         deadline_(context.connection.get_runtime().get_time() + kRetryTimeout),
         should_cache_rows_(parameters.should_cache_rows),
         returns_tombstone_(parameters.returns_tombstone) {
-    if (range_.length > 0) reservation_ = {context.block_reserver, kCallerReservationSize};
+    if (range_.length > 0) reservation_ = {context.block_memory, kCallerReservationSize};
   }
 
   // Asks `initial_slots` first.

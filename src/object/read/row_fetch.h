@@ -25,7 +25,7 @@ struct ReadContext {
   // completes.
   LruMap<WriteId, std::optional<UploadId>> accepted_uploads{4096};
   std::shared_ptr<RetainerRegistry> retainer_registry;  // Null before the first long read.
-  BlockReserver block_reserver;
+  BlockMemory block_memory;
 };
 
 // A non-empty byte interval of one blob.

@@ -126,7 +126,7 @@ Task<> StreamingReader::fetch_batch(BlobExtent extent, Future<Result<BufferChain
   // The limit of the reader covers the blocks of the extent, but not the others of a partial row.
   const auto [begin, end] = extent.interval;
   const std::uint64_t block_count = (end - 1) / kMaxBlockSize - begin / kMaxBlockSize + 1;
-  BlockReservation reservation(context_.block_reserver, block_count * kMaxBlockSize);
+  BlockReservation reservation(context_.block_memory, block_count * kMaxBlockSize);
   RowFetch fetch(context_, extent);
   fetch.limit_memory(reservation, kNoDeadline);  // A failure would truncate the response.
   Status status = co_await fetch.fetch_missing_blocks(record_.key, false);

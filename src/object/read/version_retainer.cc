@@ -62,10 +62,14 @@ Task<> VersionRetainer::check_renewal(SlotIndex slot, Future<Result<GetBlocksRes
   request_restoration(slots);
 }
 
-// An owner retains a superseded blob only until its process crashes, and a new owner never gets it.
+// An owner retains a superseded blob only until its process crashes, and no rebuild copies it.
 Task<> VersionRetainer::watch_owners() {
   OwnerChangeWatcher watcher(context_.connection, record_.key, OwnerChange::kNewProcess);
-  while (true) request_restoration(co_await watcher.wait_for_change());
+  while (true) {
+    request_restoration(co_await watcher.wait_for_change());
+    // The source of a move may itself have got the blobs after their last renewal.
+    if (is_superseded_) superseded_.notify_all();
+  }
 }
 
 void VersionRetainer::request_restoration(SlotSet slots) {
@@ -109,7 +113,7 @@ Task<Result<bool>> VersionRetainer::check_superseded() {
       co_await read_latest_version(context_, record_.key, kEmptyRange);
   if (!latest && latest.error().code != ErrorCode::kNotFound) co_return Failure(latest.error());
   is_superseded_ |= !latest || latest->record.blobs != record_.blobs;
-  // An owner keeps a small blob through a stop only after a renewal.
+  // A move waits only briefly for the first renewal.
   if (is_superseded_) superseded_.notify_all();
   co_return is_superseded_;
 }

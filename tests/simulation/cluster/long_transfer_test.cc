@@ -4,6 +4,7 @@
 
 #include "map/availability.h"
 #include "simulation/cluster/simulated_cluster.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -12,6 +13,10 @@ constexpr int kReplacedOwnerCount = 5;
 
 class LongTransferTest : public testing::Test {
  protected:
+  explicit LongTransferTest(FeatureVersion feature_version = kFeatureVersion3)
+      : cluster_(
+            1, {.node_count = 24, .group_count = 1, .initial_feature_version = feature_version}) {}
+
   void SetUp() override {
     ASSERT_TRUE(cluster_.bootstrap_cluster());
     gateway_ = cluster_.get_gateways()[0];
@@ -88,13 +93,27 @@ class LongTransferTest : public testing::Test {
     for (int slot = 0; slot < kSlotCount; ++slot) restart(slot);
     expect_content(*reader);
   }
+  // The pause of the gateway stands for the time that the restoration of a large object takes.
+  bool download_across_drains(int owner_count) {
+    write_object(content_);
+    const auto reader = run_task(gateway_->client->open_object(key_, {})).value();
+    write_object("new content");
+    cluster_.simulator.run_for(1s);  // For the notice of the overwrite.
+    const TimePoint pause_time = cluster_.simulator.get_time();
+    gateway_->process->pause();
+    for (int slot = 0; slot < owner_count; ++slot) drain_owner(slot);
+    gateway_->process->resume();
+    EXPECT_LT(cluster_.simulator.get_time() - pause_time, kBlobRetention / 2);
+    cluster_.simulator.run_for(1s);
+    return read_content(*reader).has_value();
+  }
   void expect_freed_pieces() {
     cluster_.simulator.run_for(2 * kBlobRetention);
     for (const Machine* owner : cluster_.list_owners(key_))
       EXPECT_LT(owner->node->get_store().find_shard(GroupId{})->piece_bytes, kMaxBlockSize);
   }
 
-  SimulatedCluster cluster_{1, {.node_count = 24, .group_count = 1}};
+  SimulatedCluster cluster_;
   Machine* gateway_ = nullptr;
   ObjectKey key_{cluster_.get_bucket(), "video"};
   Random random_{1};
@@ -146,24 +165,45 @@ TEST_F(LongTransferTest, DownloadOfAnOverwrittenObjectSpansDrains) {
   download_overwritten_object_across([this](int slot) { drain_owner(slot); });
 }
 
-// The pause of the gateway stands for the time that the restoration of a large object takes.
 TEST_F(LongTransferTest, DownloadOfAnOverwrittenObjectSpansFiveFastDrains) {
-  const auto download_across_drains = [this](int owner_count) {
-    write_object(content_);
-    const auto reader = run_task(gateway_->client->open_object(key_, {})).value();
-    write_object("new content");
-    cluster_.simulator.run_for(1s);  // For the notice of the overwrite.
-    const TimePoint pause_time = cluster_.simulator.get_time();
-    gateway_->process->pause();
-    for (int slot = 0; slot < owner_count; ++slot) drain_owner(slot);
-    gateway_->process->resume();
-    EXPECT_LT(cluster_.simulator.get_time() - pause_time, kBlobRetention / 2);
-    cluster_.simulator.run_for(1s);
-    return read_content(*reader).has_value();
-  };
   EXPECT_TRUE(download_across_drains(0));
   EXPECT_TRUE(download_across_drains(kReplacedOwnerCount));
   expect_freed_pieces();
+}
+
+class LongTransferBeforeUpgradeTest : public LongTransferTest {
+ protected:
+  LongTransferBeforeUpgradeTest() : LongTransferTest(kFeatureVersion2) {}
+};
+
+TEST_F(LongTransferBeforeUpgradeTest, DownloadOfAnOverwrittenObjectSpansFiveFastDrains) {
+  EXPECT_TRUE(download_across_drains(0));
+  EXPECT_KNOWN_BUG("G18", download_across_drains(kReplacedOwnerCount));
+}
+
+TEST_F(LongTransferTest, FirstSwitchMakesADownloadRenewItsLargeBlobForTheLaterMoves) {
+  content_.resize(20 * kRowSize);
+  write_object(content_);
+  const auto reader = run_task(gateway_->client->open_object(key_, {})).value();
+  write_object("new content");
+  cluster_.simulator.run_for(1s);  // For the notice of the overwrite.
+  drain_owner(kReplacedOwnerCount);
+  gateway_->process->pause();
+  for (int slot = 0; slot < kReplacedOwnerCount; ++slot) drain_owner(slot);
+  gateway_->process->resume();
+  cluster_.simulator.run_for(1s);
+  expect_content(*reader);
+}
+
+TEST_F(LongTransferTest, MoveDoesNotCopyALargeDeletedBlobWithoutADownload) {
+  content_.resize(20 * kRowSize);
+  write_object(content_);
+  ASSERT_TRUE(run_task(gateway_->client->delete_object(key_)));
+  cluster_.simulator.run_for(1s);  // For the notice of the deletion.
+  drain_owner(0);
+  const auto blobs = run_task(
+      cluster_.list_owners(key_)[0]->node->get_store().list_superseded_blobs({GroupId{}, 0}, true));
+  EXPECT_TRUE(blobs.value().empty());
 }
 
 // The second source of each slot has the blob in its index, or has only just collected it.

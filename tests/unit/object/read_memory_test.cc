@@ -68,6 +68,22 @@ TEST_F(ReadMemoryTest, OnlyALargeReadIsRefusedWithoutMemory) {
   EXPECT_TRUE(run_read() == content);
 }
 
+TEST_F(ReadMemoryTest, NewReadsDoNotOvertakeAWaitingOne) {
+  const std::string content = insert_content(kPoolSize);
+  for (FakeNode& node : nodes) node.delay = 7ms;
+  permit_ = pool.try_acquire(kPoolSize);
+  bool is_finished = false;
+  TaskScope scope;
+  scope.spawn([](Task<Result<std::string>> read, bool& flag) -> Task<> {
+    flag = (co_await read).has_value();
+  }(read_object(kKey), is_finished));
+  simulator.run_for(100ms);
+  // The memory becomes free just before the first blocks of the second read arrive.
+  simulator.schedule_event(7ms, [this] { permit_.reset(); });
+  EXPECT_TRUE(run_read() == content);
+  EXPECT_TRUE(is_finished);
+}
+
 TEST_F(ReadMemoryTest, SlowDownloadNeedsNoReservationInAHealthyGroup) {
   const std::string content = insert_content(3 * kRowSize + 1001);
   const auto reader = open_slow_download();
