@@ -1,19 +1,17 @@
-# M29: writes during a held switch were moved without the throttle
+# M29: writes during a held switch are moved without the throttle (open)
 
 **Found by** an independent model-run test of the operator's tools, in 2 of 2 runs.
 
 **Symptom.** Two leased racks held the switches of finished copies while clients wrote 400 MB. After the release, 38 MB moved within 5 s at a throttle of
-256 KiB/s. With the fix, the same script measured 1.4 MB in one run.
+256 KiB/s.
 
-**Cause.** A finished copy stayed ready for its switch however old it was, and the remainder after a switch waits for no budget.
+**Cause.** A finished copy stays ready for its switch however old it is, and the remainder after a switch waits for no budget.
 
-**Fix.** A copy expires after 5 s, or after the duration of its pass if that is longer. Once the map allows the switch, the destination repeats the throttled
-pass, and reads back only the new pieces. These passes do not queue behind first copies.
+**A fix that we undid.** A copy expired after 5 s, or after the duration of its pass if that was longer, and was refreshed within the throttle once
+the map allowed the switch. The same script then measured 1.4 MB. But a second independent model-run test wrote 3.3 MB/s to slots that moved at 512 KiB/s.
+After a hold of 15 s, the drain had 17 of 24 moves left at 170 s; without the fix it ended at 20 s. Each refresh took longer than the writes that it copied,
+so its remainder grew, and by reading, the debt of that remainder stopped the other copies. A drain that falls behind is worse than the burst.
 
-**Rejected by reading.** Repeating the pass throughout the hold would copy data that is overwritten before the switch. With a fixed lifetime, a move
-whose group is written faster than the throttle could miss every switch under recurring holds.
+**Not tried.** Ending a refresh as soon as its backlog grows. That needs the source's byte count, and a read-back of the pieces of the interrupted page.
 
-**Test.** `HeldSwitchTest.WritesDuringTheHoldAreMovedWithinTheThrottle` failed without the fix.
-
-**Cost.** A held switch comes up to 1 s and one pass later, so it can miss a short gap between two holds. The remainder still has the writes
-during the last pass and its lifetime, because a move must end even if clients write faster than the throttle.
+**Test.** `HeldSwitchTest.WritesDuringTheHoldAreMovedWithinTheThrottle` is the expected failure.

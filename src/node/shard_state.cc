@@ -82,17 +82,6 @@ void ShardState::finish_catch_up(Epoch start_epoch) {
 void ShardState::finish_copy() {
   DODECA_CHECK(phase_ == ShardPhase::kCopying);
   phase_ = ShardPhase::kCopied;
-  is_copy_expired_ = false;
-}
-
-void ShardState::expire_copy() {
-  DODECA_CHECK(phase_ == ShardPhase::kCopied);
-  is_copy_expired_ = true;
-}
-
-void ShardState::restart_copy() {
-  DODECA_CHECK(phase_ == ShardPhase::kCopied && is_copy_expired_);
-  phase_ = ShardPhase::kCopying;
 }
 
 void ShardState::record_hash_change(const HashChange& change, TimePoint now) {

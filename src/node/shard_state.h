@@ -21,14 +21,12 @@ enum class ShardRole { kOwner, kPreviousHolder, kDestination };
 //
 //            finish_copy
 //   kCopying ----------> kCopied                      kRetaining
-//            <----------
-//            restart_copy
 enum class ShardPhase {
   kSyncing,    // An owner that may lack records. Its replies count toward no quorum.
   kRepairing,  // A synced owner that may lack pieces, or the writes of a time when it was down.
   kComplete,   // An owner whose catch-up has finished.
   kCopying,    // The destination of a move.
-  kCopied,     // A destination that is ready for the switch, until its copy expires.
+  kCopied,     // A destination that is ready for the switch.
   kRetaining,  // A previous holder.
 };
 
@@ -81,10 +79,6 @@ class ShardState {
   // `start_epoch` is that of the map at the start of the pass.
   void finish_catch_up(Epoch start_epoch);
   void finish_copy();
-  void expire_copy();
-  void restart_copy();
-  // Holds from expire_copy to the next finish_copy.
-  bool is_copy_expired() const { return is_copy_expired_; }
 
   void record_hash_change(const HashChange& change, TimePoint now);
   // Returns `root_hash` without the effects of the writes begun at or after the changed_epoch. It
@@ -129,7 +123,6 @@ class ShardState {
 
  private:
   ShardPhase phase_;
-  bool is_copy_expired_ = false;
   Epoch changed_epoch_ = 0;
   Epoch catch_up_epoch_ = 0;
   std::uint64_t unfenced_hash_delta_ = 0;

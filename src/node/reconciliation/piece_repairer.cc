@@ -339,7 +339,7 @@ Task<Status> PieceRepairer::repair_page(ShardState& shard, const std::vector<Wri
       status = repair.status;
     }
   }
-  if ((*cause == Cause::kMoveRemainder || shard.is_copy_expired()) && !completed_ids.empty()) {
+  if (*cause == Cause::kMoveRemainder && !completed_ids.empty()) {
     DODECA_CO_RETURN_IF_ERROR(
         co_await read_back_writes(store_, shard.id, std::move(completed_ids)));
   }

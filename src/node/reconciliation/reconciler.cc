@@ -2,7 +2,6 @@
 
 #include "cluster/backoff.h"
 #include "common/log.h"
-#include "map/admission.h"
 #include "map/availability.h"
 #include "map/slot_holders.h"
 #include "node/background/garbage_collector.h"
@@ -21,9 +20,6 @@ constexpr Duration kBarrierSettleDelay = 50ms;
 constexpr Duration kBarrierPullTimeout = 5s;
 // Per barrier and node. Each proof costs a disk read on up to 9 other nodes.
 constexpr std::size_t kMaxRepeatedProofCount = 64;
-// Longer than the leader needs for a switch that nothing holds.
-constexpr Duration kMinCopyLifetime = 5s;
-constexpr Duration kSwitchPollInterval = 1s;
 
 Backoff make_pass_backoff() { return {10ms, 1s}; }
 
@@ -80,8 +76,7 @@ void Reconciler::fill_report(HeartbeatRequest& request) const {
   for (const auto& [group, shard] : table_.get_states()) {
     const ShardOwnership ownership{shard->id, shard->ownership_epoch};
     if (shard->role == ShardRole::kDestination) {
-      if (shard->get_phase() == ShardPhase::kCopied && !shard->is_copy_expired())
-        request.copied_shards.push_back(ownership);
+      if (shard->get_phase() == ShardPhase::kCopied) request.copied_shards.push_back(ownership);
       if (!is_pass_due(*shard)) continue;
       ++request.runnable_copy_count;
       // A failure is outdated once another copy from the same source has succeeded.
@@ -222,10 +217,8 @@ Task<Status> Reconciler::run_barrier_pass(ShardState& shard) {
 }
 
 Task<Status> Reconciler::run_copy_pass(ShardState& shard) {
-  const Semaphore::Permit permit =
-      co_await (shard.is_copy_expired() ? concurrent_refreshes_ : concurrent_copies_).acquire();
+  const Semaphore::Permit permit = co_await concurrent_copies_.acquire();
   if (!is_pass_due(shard)) co_return {};
-  const TimePoint start_time = runtime_.get_time();
   DODECA_CO_RETURN_IF_ERROR(co_await table_.persist_placement(shard));
   DODECA_CO_RETURN_IF_ERROR(
       co_await discard_unmarked_records(connection_, store_, table_, puller_, shard));
@@ -233,8 +226,8 @@ Task<Status> Reconciler::run_copy_pass(ShardState& shard) {
       co_await puller_.pull_from_all(shard.id, SlotSet::make_single(shard.id.slot)));
   DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, {runtime_.get_time()}));
   // Reads the copy back. What this discards, and what the source lacked, is fetched after the
-  // switch. In a refresh, repair_shard has read back the new pieces.
-  for (std::optional<WriteId> cursor = WriteId{}; cursor && !shard.is_copy_expired();) {
+  // switch.
+  for (std::optional<WriteId> cursor = WriteId{}; cursor;) {
     const auto page = co_await verify_shard_page(runtime_, store_, shard.id, *cursor, 0s);
     DODECA_CO_RETURN_IF_ERROR(page);
     cursor = page->next_cursor;
@@ -243,20 +236,7 @@ Task<Status> Reconciler::run_copy_pass(ShardState& shard) {
   shard.finish_copy();
   log_info("copied group={} slot={}: ready to switch at epoch={}", to_integer(shard.id.group),
            shard.id.slot, connection_.get_map()->epoch);
-  // If clients write faster than the throttle, each pass is longer, and so is its chance to switch.
-  shard.tasks.spawn(
-      refresh_copy(shard, std::max(kMinCopyLifetime, runtime_.get_time() - start_time)));
   co_return {};
-}
-
-Task<> Reconciler::refresh_copy(ShardState& shard, Duration max_age) {
-  co_await runtime_.sleep_for(max_age);
-  shard.expire_copy();
-  do {
-    co_await runtime_.sleep_for(kSwitchPollInterval);
-  } while (!can_switch_to_destination(*connection_.get_map(), shard.id));
-  shard.restart_copy();
-  shard.map_changed.notify_all();
 }
 
 // Lets the heartbeat that reports the slot as complete also report its lost objects. A version that

@@ -31,9 +31,6 @@ class Reconciler {
   Task<Status> run_barrier_pass(ShardState& shard);
   Task<Status> run_copy_pass(ShardState& shard);
   Task<Status> confirm_lost_versions(ShardState& shard);
-  // Withdraws a finished copy that has not switched after `max_age`, and repeats its pass once the
-  // map allows the switch. Otherwise the unthrottled remainder would include all writes since.
-  Task<> refresh_copy(ShardState& shard, Duration max_age);
   Task<Status> advance_marks(ShardState& shard, bool is_filled);
 
   Task<> exchange_barrier_digests(Epoch epoch);
@@ -49,7 +46,6 @@ class Reconciler {
   PieceRepairer& repairer_;
   AntiEntropy anti_entropy_;
   Semaphore concurrent_copies_{4};
-  Semaphore concurrent_refreshes_{4};  // A switch must not wait for all queued first copies.
   // On a node that lacks CPU time, a barrier lasts for its round trips divided by this number.
   Semaphore concurrent_barrier_pulls_{128};
   // Each running pass of an owner holds a copy, which also its cancellation releases.

@@ -1,4 +1,5 @@
 #include "simulation/cluster/scripted_cluster.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -28,7 +29,7 @@ TEST(HeldSwitchTest, WritesDuringTheHoldAreMovedWithinTheThrottle) {
   ASSERT_TRUE(cluster.call_leader(
       ReleaseMaintenanceRequest{{.racks = {owners[1]->rack, owners[2]->rack}}}));
   cluster.simulator.run_for(15s);
-  EXPECT_LE(get_copied_bytes(), 18 * kBytesPerSecond);
+  EXPECT_KNOWN_BUG("M29", get_copied_bytes() <= 18 * kBytesPerSecond);
   ASSERT_TRUE(cluster.wait_until(
       [&] { return cluster.get_map().header.rebalance_state == RebalanceState::kIdle; }, 1min));
   EXPECT_EQ(get_copied_bytes(), kObjectCount * kObjectSize / kDataSlotCount);
