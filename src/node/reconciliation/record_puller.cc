@@ -416,12 +416,18 @@ Task<> RecordPuller::store_write(ShardId shard, const Source& source, WriteRecor
   if (may_omit && store_.get_usage().is_full) co_return record_omitted_stage(shard, begin_epoch);
   observe_write(record);
   const bool is_optional = source.options.ignores_refused_stages && !record.version;
+  const WriteId id = record.id;
+  const bool may_skip_notice = source.options.ignores_refused_stages && record.is_saved;
   const auto result =
       co_await store_.put_write(shard, std::move(record), {},
                                 is_optional ? WritePriority::kBackground : source.options.priority);
   if (result || (is_optional && has_error_code(result, ErrorCode::kNoSpace))) co_return;
   if (may_omit && has_error_code(result, ErrorCode::kNoSpace))
     co_return record_omitted_stage(shard, begin_epoch);
+  if (may_skip_notice && has_error_code(result, ErrorCode::kNoSpace)) {
+    const auto write = co_await store_.fetch_write(shard, id);
+    if (write && *write && (*write)->record.version) co_return;
+  }
   status = Failure(result.error());
 }
 

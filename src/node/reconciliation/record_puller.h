@@ -37,6 +37,7 @@ Result<std::vector<WriteSummary>> list_write_interval(Store& store, ShardId shar
 struct PullOptions {
   Epoch checkpoint_epoch = 0;  // See GetSummaryRequest.
   // A staged write that a full disk refuses fails no pull. It is no stripe until it has a version.
+  // Nor does the "saved" state of a stored version, which only frees the lower ones.
   bool ignores_refused_stages = false;
   WritePriority priority = WritePriority::kBackground;  // Of the records that fail the pull.
   Duration timeout = kPullTimeout;    // Of each call to a source after its summary.

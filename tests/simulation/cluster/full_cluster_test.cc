@@ -224,6 +224,28 @@ TEST_F(FullClusterTest, OwnerWithoutRoomForItsMapReportsTheWritesThatItMisses) {
   EXPECT_FALSE(cluster_.wait_for_all_pieces(1s));
 }
 
+TEST_F(FullClusterTest, OwnerWithoutRoomForASavedNoticeStaysAvailable) {
+  put_saved_object();
+  cluster_.simulator.run_for(10s);
+  const ObjectKey key = cluster_.make_key(saved_names_.front());
+  const MachineList owners = cluster_.list_owners(key);
+  const auto find_record = [&] {
+    return owners[0]->node->get_store().find_highest_version({GroupId{0}, 0}, key)->value().record;
+  };
+  WriteRecord notice = find_record();
+  notice.is_saved = true;
+  cluster_.set_free_bytes(*owners[0], 0);
+  cluster_.simulator.run_for(5s);
+  ASSERT_TRUE(cluster_.simulator.run_task(
+      *owners[1]->process,
+      owners[1]->node->get_store().put_write({GroupId{0}, 1}, notice, {}, WritePriority::kClient)));
+  cluster_.simulator.run_for(30s);
+  ASSERT_FALSE(find_record().is_saved);
+  EXPECT_TRUE(cluster_.wait_for_all_pieces(1s));
+  cluster_.set_free_bytes(*owners[0], 8 << 20);
+  EXPECT_TRUE(cluster_.wait_until([&] { return find_record().is_saved; }, 1min));
+}
+
 // Release 0.2.0 can leave this state: no reserve file, nothing to compact, and 240 KiB free.
 TEST(InheritedFullFileSystemTest, DeletionsFreeSpace) {
   ScriptedCluster cluster(
