@@ -9,6 +9,9 @@
 **Fix.** A close does not cancel a request whose `User-Agent` begins with `Lavf`, or that has `Icy-MetaData`, which ffmpeg also sends with `-user_agent`.
 Such a request is not probed either. An incomplete body still stores nothing.
 
+An independent model-run test of that fix lost 12 of 12 videos with `-icy 0 -user_agent NAME`. So the order `Transfer-Encoding`, `Accept`, `Connection`, `Host` also identifies ffmpeg
+(`FfmpegIsAlsoKnownByTheOrderOfItsHeaders`). With both options behind an HTTP proxy that rewrites that order, nothing does, and the upload is still discarded.
+
 **Rejected by reasoning.** A rule for all clients, that a close right after the last byte is no timeout. After a partition, an abandoned request and its FIN also
 arrive together, and a presigned request on a new connection shows no delay. L17's first and fifth tests lost data in that way. A client or proxy that only closes its output
 still reads the 400, so only one that ignores every response fails silently.

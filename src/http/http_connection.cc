@@ -52,10 +52,22 @@ bool rejects_partial_status_line(const HttpRequest& request) {
          });
 }
 
+// Unlike its other marks, no ordinary option changes this order. Most clients send Host first.
+bool has_header_order_of_ffmpeg(const HttpRequest& request) {
+  const char* previous_address = nullptr;
+  for (const std::string_view name : {"transfer-encoding", "accept", "connection", "host"}) {
+    const std::optional<std::string_view> value = request.find_header(name);
+    if (!value || std::less()(value->data(), previous_address)) return false;
+    previous_address = value->data();
+  }
+  return true;
+}
+
 // ffmpeg closes after the last byte of each write. The second header remains with -user_agent.
 bool is_early_close_expected(const HttpRequest& request) {
   return request.find_header("user-agent").value_or("").starts_with("Lavf") ||
-         request.find_header("icy-metadata");
+         request.find_header("icy-metadata") ||
+         (request.is_chunked && has_header_order_of_ffmpeg(request));
 }
 
 std::string_view get_date_text(WallSeconds now) {

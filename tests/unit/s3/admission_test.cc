@@ -496,6 +496,27 @@ TEST_P(LostCloseTest, WriteOfFfmpegCommitsAlthoughItClosesAfterItsLastByte) {
   }
 }
 
+TEST_F(AdmissionTest, FfmpegIsAlsoKnownByTheOrderOfItsHeaders) {
+  const Headers headers = {{"content-length", kOmitted},
+                           {"x-amz-content-sha256", "UNSIGNED-PAYLOAD"}};
+  for (const auto& [lines, is_rewritten_by_proxy] :
+       {std::pair("Connection: close\r\nTransfer-Encoding: chunked\r\nAccept: */*\r\n", true),
+        {"Transfer-Encoding: chunked\r\nAccept: */*\r\nConnection: close\r\n", false}}) {
+    std::string bytes = format_request({"PUT", "/bucket/a", headers, "5\r\nvideo\r\n0\r\n\r\n"});
+    bytes.insert(bytes.find('\n') + 1, lines);
+    server_process_.pause();
+    ASSERT_TRUE(open_connection().send_bytes(bytes));
+    simulator_.run_for(100ms);
+    server_process_.resume();
+    simulator_.run_for(1s);
+    if (is_rewritten_by_proxy) {
+      EXPECT_KNOWN_BUG("L30", get_content("a") == "video");
+    } else {
+      EXPECT_EQ(get_content("a"), "video");
+    }
+  }
+}
+
 Request add_attempt_headers(Request request, int number) {
   request.headers["amz-sdk-invocation-id"] = "id" + request.body;
   request.headers["amz-sdk-request"] =
