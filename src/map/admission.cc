@@ -49,6 +49,7 @@ class MaintenanceEvaluator {
   MaintenanceDecision evaluate_groups() && {
     for (const GroupId group : get_group_ids(map_)) {
       if (has_requested_holder(map_.get_group(group))) evaluate_group(group);
+      record_down_retained_holders(map_.get_group(group));
     }
     return std::move(decision_);
   }
@@ -70,6 +71,18 @@ class MaintenanceEvaluator {
     return std::ranges::any_of(group.slots, [&](const SlotAssignment& slot) {
       return is_requested(slot.owner) || is_requested(slot.previous_holder);
     });
+  }
+
+  // No barrier can fetch their pieces, and they may only be stalled.
+  void record_down_retained_holders(const PlacementGroup& group) {
+    for (const auto& [slot, id] : group.retained_holders) {
+      const NodeInfo& node = map_.get_node(id);
+      if (is_requested(id) && group.slots[slot].previous_holder == kNoNode && !node.is_up &&
+          !node.is_declared_lost) {
+        ++decision_.group_count_by_down_holder[id];
+        decision_.outcome = AdmissionOutcome::kUnsafe;
+      }
+    }
   }
 
   void evaluate_group(GroupId group) {

@@ -38,6 +38,9 @@ struct MaintenanceDecision {
   std::vector<GroupId> unsafe_groups;
   // The other nodes that are unavailable in an unsafe group, and the number of these groups.
   std::map<NodeId, std::uint32_t> group_count_by_blocking_node;
+  // The requested nodes that are down and retained for lost objects, and the number of their
+  // groups.
+  std::map<NodeId, std::uint32_t> group_count_by_down_holder;
   int required_count = kWriteQuorum;  // The highest minimum that an unsafe group misses.
   // The unsafe groups that reach their minimum only with the slots of get_full_slots.
   std::uint32_t full_group_count = 0;

@@ -77,6 +77,13 @@ void add_piece_refusal(const LeaderContext& context, const FailureDetector& dete
                           "space for writes.",
                           decision.full_group_count, decision.required_count));
   }
+  for (const auto& [id, group_count] : decision.group_count_by_down_holder) {
+    const std::string& name = context.map.get_node(id).name;
+    add_cause(refusal, "TOO_FEW_PIECES",
+              fmt::format("{} is down, and may have pieces that restore lost objects.", name));
+    refusal.blockers.push_back(
+        {name, "down", group_count, "restart the node, or run: dodeca node declare-lost " + name});
+  }
   refusal.unsafe_group_count = groups.size();
   refusal.unsafe_groups.assign(groups.begin(),
                                groups.begin() + std::min(groups.size(), kMaxListedGroups));

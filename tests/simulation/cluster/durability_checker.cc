@@ -97,7 +97,7 @@ void DurabilityChecker::check_map_change(const ClusterMap& previous, const Clust
   for (std::size_t index = 0; index < previous.nodes.size(); ++index) {
     if (!has_granted_lease(next.nodes[index]) || has_granted_lease(previous.nodes[index])) continue;
     is_grant = true;
-    grants_[NodeId(index)] = {next.nodes[index].is_up, find_lost_writes()};
+    grants_[NodeId(index)] = {next.nodes[index].is_declared_lost, find_lost_writes()};
   }
   if (!is_grant && previous.groups == next.groups) return;
   for (const auto& [key, record] : acknowledged_records_) {
@@ -237,7 +237,7 @@ void DurabilityChecker::check_record(DiskInspector& inspector, const WriteRecord
     if (slot_count == kSlotCount || !has_granted_lease(map.get_node(id))) return true;
     const Grant& grant = grants_[id];
     return grant.lost_writes.contains(record.id) ||
-           (!grant.was_node_up && is_retained_after_release(map, shard, id));
+           (grant.was_declared_lost && is_retained_after_release(map, shard, id));
   };
   const SlotSet slots = add_holding_slots(inspector, record, damaged_slots, slot_count, is_counted);
   if (slots.size() >= slot_count) return;

@@ -13,7 +13,7 @@ namespace dodeca {
 // of a slot, that node still has its shard, and the present owner has each of its pieces (P5).
 // Versions below a tombstone that a checkpoint collects are exempt, and no undamaged owner may then
 // have one as its highest. A lease takes no piece from an object that was lost at its grant, nor
-// from a released slot's retained holder that was down then.
+// from a released slot's retained holder that was declared lost then.
 class DurabilityChecker {
  public:
   // A check uses copies of all disks after a power loss with `disk_copy_probability`.
@@ -29,7 +29,7 @@ class DurabilityChecker {
   using HolderFilter = std::function<bool(ShardId, NodeId)>;
 
   struct Grant {
-    bool was_node_up = true;
+    bool was_declared_lost = false;
     std::set<WriteId> lost_writes;
   };
 

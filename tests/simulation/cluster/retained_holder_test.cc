@@ -187,6 +187,27 @@ TEST_F(RetainedHolderTest, LeaseOfAReturnedNodeFollowsTheRestorationOfTheObject)
   EXPECT_EQ(cluster_.read_object("saved").value_or(0), kObjectSize);
 }
 
+TEST_F(RetainedHolderTest, ReturnedNodeGetsNoLeaseByGoingDownAgain) {
+  lose_object_by_declaration();
+  Machine& holder = *owners_[0];
+  const NodeId id = find_node_by_name(cluster_.get_map(), holder.name).value();
+  cluster_.add_partition({{&holder}, cluster_.list_owners(cluster_.make_key("saved"))});
+  cluster_.start_machine(holder);
+  ASSERT_TRUE(cluster_.wait_until([&] { return cluster_.get_map().get_node(id).is_up; }, 30s));
+
+  const RequestMaintenanceRequest request{{.nodes = {holder.name}}, 1h};
+  const std::optional<Refusal> refusal = cluster_.call_leader(request).value().refusal;
+  ASSERT_FALSE(cluster_.get_map().get_node(id).is_up);
+  ASSERT_TRUE(refusal);
+  EXPECT_EQ(refusal->code, "TOO_FEW_PIECES");
+  ASSERT_EQ(refusal->blockers.size(), 1);
+  EXPECT_THAT(refusal->blockers[0].action, testing::HasSubstr("declare-lost " + holder.name));
+
+  kill_nodes({&holder});
+  ASSERT_TRUE(cluster_.change_node(NodeAction::kDeclareLost, holder));
+  EXPECT_FALSE(cluster_.call_leader(request).value().refusal);
+}
+
 TEST_F(RetainedHolderTest, DrainDuringReadErrorsOfFiveSourcesLosesNoObject) {
   ASSERT_TRUE(cluster_.put_object("saved", kObjectSize));
   const auto sources = std::span(owners_).first(kParitySlotCount + 1);
