@@ -17,3 +17,10 @@ The first version of the second was unreliable. It expected a grant that relied 
 
 **Limits.** A node that returns after the grant has no lease. Further requests count it as unavailable, but it is rebuilt if its machine then stays off for
 `down_out_timeout`, as it would have been without its return. If the second request of a command is refused, the first lease stays, and the output says how to end it.
+
+## Machines without a running node
+
+An independent model-run test of this fix found that both parts derived the machines from the nodes of the lease, and so missed a machine that had none in it.
+`--monitor-exec` rebooted a machine whose only node had stalled, and a queued `request` or `check --wait` succeeded without a whole machine that had returned from out.
+Each left 9 pieces. They now start from the monitor's address and from the selected hosts. `test_monitor_roll_counts_a_machine_whose_nodes_are_down`,
+`test_waiting_check_counts_a_machine_that_returns_from_out` and a second case of the queued request failed before.

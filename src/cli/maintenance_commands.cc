@@ -40,8 +40,9 @@ Status check_monitors_are_covered(const ClusterMap& map, const HostSet& hosts,
 }
 
 // Resolves machines here, so that the monitors of the previous release lease them too.
+// `selected_hosts`, unless it is null, gets the machines, also those whose nodes are all out.
 Result<NodeSelector> get_selector(AdminClient& client, const Arguments& arguments,
-                                  MachinePredicate is_included) {
+                                  MachinePredicate is_included, HostSet* selected_hosts = nullptr) {
   NodeSelector selector{arguments.get_list("node"), arguments.get_list("rack"),
                         arguments.is_specified("process-only")};
   if (selector.nodes.empty() && !selects_hosts(arguments)) {
@@ -66,6 +67,10 @@ Result<NodeSelector> get_selector(AdminClient& client, const Arguments& argument
   if (is_included == stops_with_node) {
     DODECA_RETURN_IF_ERROR(check_monitors_are_covered(
         **map, *hosts, {{selector.racks.begin(), selector.racks.end()}, get_hosts(**map, nodes)}));
+  }
+  if (selected_hosts != nullptr) {
+    *selected_hosts = *hosts;
+    if (!selector.is_process_only) selected_hosts->merge(get_hosts(**map, nodes));
   }
   selector.nodes = get_node_names(**map, nodes);
   if (!selector.nodes.empty() || !selector.racks.empty()) return selector;
@@ -161,17 +166,39 @@ Duration get_decision_timeout(const AdminClient& client) {
   return remaining - std::min<Duration>(remaining / 4, 2s);
 }
 
+// Adds the nodes of `hosts` that have returned from out to `selector`. Returns whether any has.
+Result<bool> add_returned_nodes(AdminClient& client, const HostSet& hosts, NodeSelector& selector) {
+  if (hosts.empty()) return false;
+  const Result<MapPointer> map = client.fetch_map();
+  DODECA_RETURN_IF_ERROR(map);
+  const std::size_t previous_count = selector.nodes.size();
+  for (const NodeId id : find_nodes_on_hosts(**map, hosts)) {
+    const NodeInfo& node = (*map)->get_node(id);
+    if (stops_with_node({}, node) && std::ranges::count(selector.nodes, node.name) == 0)
+      selector.nodes.push_back(node.name);
+  }
+  return selector.nodes.size() > previous_count;
+}
+
 Result<Report> run_check(AdminClient& client, const Arguments& arguments) {
-  const Result<NodeSelector> selector = get_selector(client, arguments, stops_with_node);
+  HostSet hosts;
+  Result<NodeSelector> selector = get_selector(client, arguments, stops_with_node, &hosts);
   DODECA_RETURN_IF_ERROR(selector);
-  const CheckMaintenanceRequest request{
+  CheckMaintenanceRequest request{
       *selector, arguments.get_duration("duration"), arguments.get_count("min-pieces"),
       get_lease_owner(client.get_origin().actor, arguments.get_text("reason"))};
   const TimePoint retry_deadline = client.get_runtime().get_time() + get_decision_timeout(client);
   Result<MaintenanceResponse> response = client.call_leader(request);
-  while (response && response->refusal && arguments.is_specified("wait") &&
-         client.get_runtime().get_time() + kCheckInterval < retry_deadline) {
-    client.run_task(client.get_runtime().sleep_for(kCheckInterval));
+  while (response && arguments.is_specified("wait")) {
+    if (response->refusal) {
+      if (client.get_runtime().get_time() + kCheckInterval >= retry_deadline) break;
+      client.run_task(client.get_runtime().sleep_for(kCheckInterval));
+    } else {
+      const Result<bool> has_added_nodes = add_returned_nodes(client, hosts, *selector);
+      DODECA_RETURN_IF_ERROR(has_added_nodes);
+      if (!*has_added_nodes) break;
+      request.selector = *selector;
+    }
     response = client.call_leader(request);
   }
   DODECA_RETURN_IF_ERROR(response);
@@ -205,29 +232,18 @@ Result<MaintenanceResponse> send_lease_request(AdminClient& client, const Argume
   return response;
 }
 
-Status add_returned_nodes(AdminClient& client, NodeSelector& selector) {
-  if (selector.nodes.empty() || selector.is_process_only) return {};
-  const Result<MapPointer> map = client.fetch_map();
-  DODECA_RETURN_IF_ERROR(map);
-  const Result<NodeSet> nodes = resolve_node_selector(**map, {selector.nodes});
-  DODECA_RETURN_IF_ERROR(nodes);
-  for (const NodeId id : add_colocated_nodes(**map, *nodes)) {
-    const NodeInfo& node = (*map)->get_node(id);
-    if (!nodes->contains(id) && stops_with_node({}, node)) selector.nodes.push_back(node.name);
-  }
-  return {};
-}
-
 Result<Report> run_request(AdminClient& client, const Arguments& arguments) {
-  Result<NodeSelector> selector = get_selector(client, arguments, stops_with_node);
+  HostSet hosts;
+  Result<NodeSelector> selector = get_selector(client, arguments, stops_with_node, &hosts);
   DODECA_RETURN_IF_ERROR(selector);
   Result<MaintenanceResponse> response = send_lease_request(client, arguments, *selector);
   // A node of a selected machine can have returned from out while the request waited.
   std::optional<NodeSelector> leased_selector;
   while (response && !response->refusal) {
     leased_selector = *selector;
-    DODECA_RETURN_IF_ERROR(add_returned_nodes(client, *selector));
-    if (selector->nodes == leased_selector->nodes) break;
+    const Result<bool> has_added_nodes = add_returned_nodes(client, hosts, *selector);
+    DODECA_RETURN_IF_ERROR(has_added_nodes);
+    if (!*has_added_nodes) break;
     response = send_lease_request(client, arguments, *selector);
   }
   DODECA_RETURN_IF_ERROR(response);

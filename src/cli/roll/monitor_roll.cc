@@ -26,7 +26,11 @@ std::string find_obstacle(const RollContext& context, const ClusterMap& map,
       return fmt::format("the rack or the machine of {} has a lease", other.name);
     }
   }
-  return "";
+  // acquire_wave_lease checks a machine that gets a lease.
+  const HostSet hosts{monitor.address.host};
+  const RollOptions& options = context.options;
+  if (!find_affected_nodes(map, options, context.state, hosts).empty()) return "";
+  return find_down_node_obstacle(map, options, hosts, {}, options.min_piece_count);
 }
 
 Task<Result<ProbeResponse>> probe_monitor(ClusterConnection& connection, Address address) {

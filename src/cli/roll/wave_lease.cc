@@ -134,35 +134,12 @@ class WaveLease {
                            node.name);
       }
     }
-    return find_down_node_obstacle(map);
-  }
-
-  // The lease omits the down nodes of the wave's machines. One that returns before the command
-  // stops with its machine, so its groups must have enough pieces without it.
-  std::string find_down_node_obstacle(const ClusterMap& map) const {
-    if (options_.is_process_only()) return "";
-    NodeSet down_nodes = add_colocated_nodes(map, nodes_);
-    std::erase_if(down_nodes, [&](NodeId id) {
-      const NodeInfo& node = map.get_node(id);
-      return wave_.contains(id) || node.is_up || node.membership == NodeMembership::kOut;
-    });
-    if (down_nodes.empty()) return "";
     // The swap of a failed disk must not wait for the spare piece of another failed node.
     const bool is_repair =
         options_.expected_change == ExpectedChange::kNewDisk && options_.may_use_spare_piece &&
         std::ranges::any_of(wave_, [&](NodeId id) { return !map.get_node(id).is_up; });
     const int required_count = is_repair ? kWriteQuorum : min_piece_count_;
-    for (const ShardId shard : get_shard_ids(map)) {
-      const NodeId owner = map.get_slot(shard).owner;
-      if (!down_nodes.contains(owner)) continue;
-      const int piece_count = get_expected_slots(map, shard.group).size();
-      if (piece_count >= required_count) continue;
-      return fmt::format(
-          "{0} may return and then stop with its machine, which leaves {1} pieces of a group; if "
-          "it is lost, run: dodeca node declare-lost {0}",
-          map.get_node(owner).name, piece_count);
-    }
-    return "";
+    return find_down_node_obstacle(map, options_, get_hosts(map, nodes_), wave_, required_count);
   }
 
   Status continue_request(const NodeSelector& selector) {
@@ -247,6 +224,29 @@ NodeSet find_affected_nodes(const ClusterMap& map, const RollOptions& options,
     return !map.get_node(id).is_up && !state.owns_lease(map.get_node(id));
   });
   return nodes;
+}
+
+std::string find_down_node_obstacle(const ClusterMap& map, const RollOptions& options,
+                                    const HostSet& hosts, const NodeSet& leased_nodes,
+                                    int min_piece_count) {
+  if (options.is_process_only()) return "";
+  NodeSet down_nodes = find_nodes_on_hosts(map, hosts);
+  std::erase_if(down_nodes, [&](NodeId id) {
+    const NodeInfo& node = map.get_node(id);
+    return leased_nodes.contains(id) || node.is_up || node.membership == NodeMembership::kOut;
+  });
+  if (down_nodes.empty()) return "";
+  for (const ShardId shard : get_shard_ids(map)) {
+    const NodeId owner = map.get_slot(shard).owner;
+    if (!down_nodes.contains(owner)) continue;
+    const int piece_count = get_expected_slots(map, shard.group).size();
+    if (piece_count >= min_piece_count) continue;
+    return fmt::format(
+        "{0} may return and then stop with its machine, which leaves {1} pieces of a group; if "
+        "it is lost, run: dodeca node declare-lost {0}",
+        map.get_node(owner).name, piece_count);
+  }
+  return "";
 }
 
 Status check_machines(const ClusterMap& map, const RollOptions& options, const NodeSet& nodes,

@@ -13,6 +13,13 @@ bool is_skipped(const RollOptions& options, const NodeInfo& node);
 NodeSet find_affected_nodes(const ClusterMap& map, const RollOptions& options,
                             const RollState& state, const HostSet& hosts);
 
+// A down node of `hosts` outside `leased_nodes` can return, and then stops with its machine.
+// Returns why the command must wait if a group has under `min_piece_count` without it, or the empty
+// string.
+std::string find_down_node_obstacle(const ClusterMap& map, const RollOptions& options,
+                                    const HostSet& hosts, const NodeSet& leased_nodes,
+                                    int min_piece_count);
+
 // Returns kUnsafe if a machine of `nodes` could not be stopped even in a healthy cluster. The
 // pieces of `drained_node` do not count.
 Status check_machines(const ClusterMap& map, const RollOptions& options, const NodeSet& nodes,
