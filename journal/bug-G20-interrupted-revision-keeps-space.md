@@ -13,12 +13,18 @@
 | Put 32 bits of the base's write id into the revision's | Chosen |
 | Also refuse such a stage in a pull | By reading: an owner that never had the base cannot find the stage by its key, so the hashes would differ until a checkpoint |
 
-**Fix.** `make_revision_id`, from feature version 3, and `query_staged_revisions`. A revision is only committed with the content tag of its base, so it is garbage once another content is saved.
+**Fix.** `make_linking_write_id`, from feature version 3, and `query_obsolete_stages`. A revision is only committed with the content tag of its base, so it is garbage once another content is saved.
 The case above now leaves 512 KiB live. With a killed node and deletions it leaves 410 KiB, and with 2 owners down for 40 s from the overwrite, 457 KiB.
 
-**Tests.** `InterruptedRevisionTest` and `StagedRevisionsTest`.
+**Tests.** `InterruptedRevisionTest` and `ObsoleteStagesTest`.
 
 **Cost.** Two revisions of one object that begin in the same microsecond differ in 32 random bits instead of 64. Each stored version takes one more lookup of a row that it has already loaded.
 
 **Limits.** With 2 owners that were down during the overwrite and returned at once, 241 MiB stayed live. By reading, they pull the stage from each other, and the
 others decode its blobs from the blocks that they retain for 30 s. The staged copy of a renewal, and a stage that arrives after the overwrite, also still wait for a checkpoint if their gateway dies.
+
+## Regression of the first fix
+
+An independent model-run test paused a gateway after the proposal of a tag change, replaced the object and fenced the group. The gateway staged the removed revision again,
+and did not withdraw it because of the proposal, so the owners decoded its blobs again. We had seen this path and wrongly taken it for negligible.
+A proposed revision is now withdrawn too once other content is saved above it: `DeletionFreesThePiecesAfterAPauseAtAnyStepAndAFence`.

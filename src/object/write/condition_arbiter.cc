@@ -68,11 +68,16 @@ void ConditionArbiter::abandon_write() {
 
 // No tag is lower than this one, so an owner that has a saved version removes the write.
 Task<> ConditionArbiter::withdraw_write(WriteRecord record) {
-  if (proposal_) co_return;
+  if (proposal_ && !intent_.revision) co_return;
   record_ = std::move(record);
   registers_.refresh_horizon();
   const auto latest = co_await registers_.read_record(record_.key);
   if (!latest || registers_.is_record_collected(*latest) || registers_.refresh_horizon()) co_return;
+  // Such a successor has removed the stage, which the attempt after a fence has stored again.
+  const bool is_obsolete = proposal_ && (*latest)->is_saved &&
+                           (*latest)->version->tag > proposal_->version.tag &&
+                           !has_same_content((*latest)->version->tag, proposal_->version.tag);
+  if (proposal_ && !is_obsolete) co_return;
   count_rare_path("rejected write releases its links");
   record_.version = Version{{.revisions = {{0, record_.id}}}, true};
   QuorumWrite::send_record(connection_, make_route(connection_, record_.key), record_);

@@ -1,7 +1,7 @@
 #include "object/write/quorum_write.h"
 
 #include "common/index_name.h"
-#include "common/revision_id.h"
+#include "common/linking_write_id.h"
 #include "map/availability.h"
 
 namespace dodeca {
@@ -95,6 +95,12 @@ Task<Status> QuorumWrite::commit_links(std::vector<BlobReference> blobs,
                                        ObjectAttributes attributes) {
   record_.blobs = std::move(blobs);
   has_links_ = true;
+  // An owner of release 0.2 would keep an obsolete stage, and the others would pull it again.
+  if ((base_tag_ || attributes.upload_id) &&
+      connection_.get_map()->header.feature_version >= kFeatureVersion3) {
+    record_.id = make_linking_write_id(
+        record_.id, base_tag_ ? base_tag_->write_id : attributes.upload_id->write_id);
+  }
   const Status status = co_await commit(std::move(attributes));
   // The withdrawn record may remain for a while, so it must not be the only one with a lost blob.
   const bool is_rejected = has_error_code(status, ErrorCode::kConditionFailed) ||
@@ -113,9 +119,6 @@ Task<Status> QuorumWrite::commit_links(std::vector<BlobReference> blobs,
 
 Task<Status> QuorumWrite::commit_revision(const WriteRecord& base) {
   base_tag_ = base.version->tag;
-  // An owner of release 0.2 would keep the stage, and the others would pull it again.
-  if (connection_.get_map()->header.feature_version >= kFeatureVersion3)
-    record_.id = make_revision_id(record_.id, *base_tag_);
   return commit_links(base.blobs, base.version->attributes);
 }
 

@@ -3,9 +3,8 @@
 #include <boost/range/algorithm_ext/erase.hpp>
 
 #include "common/rare_path.h"
-#include "common/tag_revision.h"
 #include "store/index/mutation_reads.h"
-#include "store/index/staged_revisions.h"
+#include "store/index/obsolete_stages.h"
 #include "store/index/upload_parts.h"
 
 namespace dodeca::store {
@@ -289,11 +288,11 @@ void Catalog::register_version(ShardStatus& shard, ObjectKeyEntry& key, const Wr
   if (!record.is_saved) return;
   if (closes_upload(record)) close_upload(shard, record.key.upload_id);
   for (const KeyVersion& lower : std::vector(key.versions.begin(), position)) {
-    if (!has_same_content(lower.tag, version.tag)) {
-      for (const WriteId& id : query_staged_revisions(tables_, shard.id.group, key, lower)) {
-        count_rare_path("saved version removes a staged revision");
-        remove_write(shard, id);
-      }
+    for (const WriteId& id :
+         query_obsolete_stages(tables_, shard.id.group, key, lower, version.tag)) {
+      if (id == record.id) continue;  // Its entry still has the previous state.
+      count_rare_path("saved version removes an obsolete stage");
+      remove_write(shard, id);
     }
     remove_write(shard, lower.id, {.ignores_parts = closes_upload(record)});
   }

@@ -1,7 +1,7 @@
 #include "store/index/mutation_reads.h"
 
 #include "common/index_name.h"
-#include "store/index/staged_revisions.h"
+#include "store/index/obsolete_stages.h"
 #include "store/index/upload_parts.h"
 
 namespace dodeca::store {
@@ -11,7 +11,7 @@ namespace {
 const ObjectKeyEntry& load_own_rows(IndexTables& tables, GroupId group, const WriteRecord& record) {
   tables.summaries.load_ranges(group, record.id);
   for (const BlobReference& blob : record.blobs) tables.get_entry(group, blob.id);
-  load_staged_revisions(tables, group, record);
+  load_obsolete_stages(tables, group, record);
   if (record.key.kind == KeyKind::kPart) is_part_of_closed_upload(tables, group, record.key);
   return tables.object_keys.get_value(make_object_key(record.key, group));
 }

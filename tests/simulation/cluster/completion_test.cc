@@ -95,6 +95,32 @@ TEST_F(CompletionTest, ConcurrentCompletionsAgreeOnOneObject) {
     EXPECT_EQ(node->node->get_store().find_shard(GroupId{0})->piece_bytes, 0);
 }
 
+TEST_F(CompletionTest, DeletionFreesThePiecesAfterAFailedCompletionAndItsRepetition) {
+  const ObjectKey upload = create_upload("key");
+  for (Machine* node : cluster_.get_nodes() | std::views::take(3))
+    cluster_.crash_machine(*node, CrashMode::kKill);
+  ASSERT_FALSE(run_task(complete_with_part(0, upload, 1)));
+  for (Machine* node : cluster_.get_nodes()) cluster_.start_machine(*node);
+  cluster_.simulator.run_for(10s);
+
+  ASSERT_TRUE(run_task(complete_with_part(0, upload, 1)));
+  ASSERT_TRUE(cluster_.delete_object("key"));
+  cluster_.simulator.run_for(10s);
+  for (const Machine* node : cluster_.get_nodes())
+    EXPECT_EQ(node->node->get_store().find_shard(GroupId{0})->piece_bytes, 0);
+}
+
+TEST_F(CompletionTest, DeletionLeavesNoStageAfterACrashAtAnyStepAndARepetition) {
+  for (const ObjectKey& upload : interrupt_completions()) {
+    ASSERT_TRUE(run_task(complete_with_part(0, upload, 1)));
+    ASSERT_TRUE(cluster_.delete_object(upload.name));
+  }
+  cluster_.simulator.run_for(10s);
+  Store& store = cluster_.list_owners(cluster_.make_key("key"))[0]->node->get_store();
+  for (const WriteRecord& record : list_records(store, {GroupId{0}, 0}))
+    EXPECT_TRUE(record.version) << record.key.name;
+}
+
 TEST_F(CompletionTest, SucceedsAfterACrashAtTheFirstTombstoneAndACheckpoint) {
   const ObjectKey upload = create_upload("key");
   const MachineList owners = cluster_.list_owners(upload);
@@ -134,7 +160,10 @@ TEST_F(CompletionTest, RepetitionThatOverlapsADeletionLeavesTheUploadClosed) {
     Store& store = cluster_.list_owners(key)[0]->node->get_store();
     get_gateway(1).process->spawn(record_completion(1, upload, 1));
     ASSERT_TRUE(cluster_.simulator.run_until(
-        [&] { return store.find_highest_version({GroupId{0}, 0}, key).value().has_value(); }, 10s));
+        [&] {
+          return store.find_highest_version({GroupId{0}, 0}, key).value().has_value();
+        },
+        10s));
     cluster_.crash_machine(get_gateway(1), CrashMode::kKill);
     cluster_.start_machine(get_gateway(1));
 

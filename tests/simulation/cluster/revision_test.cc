@@ -166,6 +166,36 @@ TEST(InterruptedRevisionTest, DeletionFreesThePiecesAfterACrashAtAnyStep) {
   }
 }
 
+TEST(InterruptedRevisionTest, DeletionFreesThePiecesAfterAPauseAtAnyStepAndAFence) {
+  ScriptedCluster cluster({.group_count = 1});
+  Machine& gateway = *cluster.get_gateways()[1];
+  bool has_finished = false;
+  for (Duration delay = 1ms; !has_finished; delay += 1ms) {
+    const std::string name = std::to_string(delay.count());
+    ASSERT_TRUE(cluster.put_object(name, 4000));
+    const Result<WriteRecord> base = cluster.simulator.run_task(
+        *gateway.process, gateway.client->get_record(cluster.make_key(name)));
+    int finished_count = 0;
+    gateway.process->spawn(change_tags(*gateway.client, base.value(), finished_count));
+    cluster.simulator.run_for(delay);
+    has_finished = finished_count > 0;
+    cluster.set_paused(gateway, true);
+    cluster.simulator.run_for(10ms);
+    ASSERT_TRUE(cluster.delete_object(name));
+    cluster.simulator.run_for(200ms);
+    // The start of an owner fences its group.
+    cluster.crash_machine(*cluster.get_nodes()[0], CrashMode::kKill);
+    cluster.start_machine(*cluster.get_nodes()[0]);
+    cluster.simulator.run_for(1s);
+
+    cluster.set_paused(gateway, false);
+    ASSERT_TRUE(cluster.wait_until([&] { return finished_count > 0; }, 30s));
+    cluster.simulator.run_for(10s);
+    for (const Machine* node : cluster.get_nodes())
+      ASSERT_EQ(node->node->get_store().find_shard(GroupId{0})->piece_bytes, 0) << name;
+  }
+}
+
 TEST(RefusedRevisionTest, DeletionFreesThePieces) {
   ScriptedCluster cluster({.group_count = 1});
   ASSERT_TRUE(cluster.put_object("key", 4000));

@@ -1,4 +1,4 @@
-#include "common/revision_id.h"
+#include "common/linking_write_id.h"
 #include "common/tag_revision.h"
 #include "simulated_store.h"
 
@@ -8,10 +8,10 @@ namespace {
 using enum WriteState;
 
 // `stage_` is a revision of `base_`, which `successor_` replaces.
-class StagedRevisionsTest : public StoreTest {
+class ObsoleteStagesTest : public StoreTest {
  protected:
-  StagedRevisionsTest() {
-    stage_.id = make_revision_id(stage_.id, base_.version->tag);
+  ObsoleteStagesTest() {
+    stage_.id = make_linking_write_id(stage_.id, base_.id);
     stage_.blobs = base_.blobs;
   }
 
@@ -19,6 +19,11 @@ class StagedRevisionsTest : public StoreTest {
     ASSERT_TRUE(put_write(base_));
     ASSERT_TRUE(put_write(stage_, 0));
     ASSERT_TRUE(put_write(successor_, 0));
+  }
+  // Makes `base_` and `stage_` completions of one upload.
+  void set_upload_id(WriteId id) {
+    base_.version->attributes.upload_id = {id, 1};
+    stage_.id = make_linking_write_id(stage_.id, id);
   }
   void expect_stage_presence(bool is_present) {
     EXPECT_EQ(store->find_write(kShard, stage_.id).value().has_value(), is_present);
@@ -31,7 +36,7 @@ class StagedRevisionsTest : public StoreTest {
   WriteRecord successor_ = make_write(3, "a", kSaved, 0);
 };
 
-TEST_F(StagedRevisionsTest, SavedSuccessorRemovesTheStageAlsoInAReplayAndARebuild) {
+TEST_F(ObsoleteStagesTest, SavedSuccessorRemovesTheStageAlsoInAReplayAndARebuild) {
   put_writes();
   expect_stage_presence(false);
   ASSERT_TRUE(restart_store());
@@ -40,27 +45,40 @@ TEST_F(StagedRevisionsTest, SavedSuccessorRemovesTheStageAlsoInAReplayAndARebuil
   expect_stage_presence(false);
 }
 
-TEST_F(StagedRevisionsTest, ConditionalSuccessorRemovesTheStage) {
+TEST_F(ObsoleteStagesTest, ConditionalSuccessorRemovesTheStage) {
   successor_.version->tag = replace_last_revision(base_.version->tag, {1, successor_.id});
   ++successor_.version->tag.write_id.random;
   put_writes();
   expect_stage_presence(false);
 }
 
-TEST_F(StagedRevisionsTest, UnsavedSuccessorKeepsTheStage) {
+TEST_F(ObsoleteStagesTest, UnsavedSuccessorKeepsTheStage) {
   successor_.is_saved = false;
   put_writes();
   expect_stage_presence(true);
 }
 
-TEST_F(StagedRevisionsTest, SavedRevisionKeepsTheStage) {
+TEST_F(ObsoleteStagesTest, SavedRevisionKeepsTheStage) {
   successor_.version = Version{replace_last_revision(base_.version->tag, {1, successor_.id})};
   successor_.blobs = base_.blobs;
   put_writes();
   expect_stage_presence(true);
 }
 
-TEST_F(StagedRevisionsTest, StagedCompletionWithTheSameBlobsStays) {
+TEST_F(ObsoleteStagesTest, SecondCompletionIsRemovedWithTheFirst) {
+  set_upload_id(make_linking_write_id({}, base_.id));
+  ASSERT_TRUE(has_origin(base_.id, base_.version->attributes.upload_id->write_id));
+  put_writes();
+  expect_stage_presence(false);
+}
+
+TEST_F(ObsoleteStagesTest, SecondCompletionOutlastsOneWithoutAnOrigin) {
+  set_upload_id({1, 1});
+  put_writes();
+  expect_stage_presence(true);
+}
+
+TEST_F(ObsoleteStagesTest, StagedCompletionWithTheSameBlobsStays) {
   stage_.id = make_write(2, "a", kStaged).id;
   put_writes();
   expect_stage_presence(true);

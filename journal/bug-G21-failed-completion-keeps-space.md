@@ -1,0 +1,20 @@
+# G21: a failed completion kept the space of its repetition's deleted object
+
+**Found by** an independent model-run check of request histories, in 4 of 4 runs.
+
+**Symptom.** A completion failed with 3 nodes down. Its repetition succeeded, and the object was deleted. All its pieces stayed live.
+
+**Cause.** The stage of the first completion linked the parts until a checkpoint.
+
+| Option | Outcome |
+|---|---|
+| Withdraw every failed completion | By reading: a key without a record takes no withdrawal, and a gateway that dies sends none |
+| Name the upload in the write id, as [G20](bug-G20-interrupted-revision-keeps-space.md) names a base | Chosen |
+
+**Fix.** A committed completion with such an id was chosen, so no other one of its upload takes effect. Its removal removes their stages.
+
+**Tests.** `DeletionFreesThePiecesAfterAFailedCompletionAndItsRepetition` and `ObsoleteStagesTest`.
+
+**Cost.** That of G20.
+
+**Limits.** Those of G20. By reading, the stage also waits for a checkpoint if it lacks the object's first part, or if the upload is aborted: a concurrent completion may succeed after an abort.
