@@ -12,9 +12,10 @@
 | Name the upload in the write id, as [G20](bug-G20-interrupted-revision-keeps-space.md) names a base | Chosen |
 
 **Fix.** A committed completion with such an id was chosen, so no other one of its upload takes effect. Its removal removes their stages.
+The first version also removed stages with other parts. The random simulation showed that this read the index in the event loop.
 
 **Tests.** `DeletionFreesThePiecesAfterAFailedCompletionAndItsRepetition` and `ObsoleteStagesTest`.
 
 **Cost.** That of G20.
 
-**Limits.** Those of G20. By reading, the stage also waits for a checkpoint if it lacks the object's first part, or if the upload is aborted: a concurrent completion may succeed after an abort.
+**Limits.** Those of G20. By reading, the stage also waits for a checkpoint if it has other parts than the object, or if the upload is aborted: a concurrent completion may succeed after an abort.

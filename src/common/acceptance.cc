@@ -9,6 +9,12 @@ constexpr const char* kAcceptanceField = "acceptance";
 
 }  // namespace
 
+std::uint64_t find_write_number(const Acceptance& acceptance, const WriteId& id) {
+  const std::vector<WriteId>& ids = acceptance.recent_ids;
+  const auto position = std::ranges::find(ids, id);
+  return position == ids.end() ? 0 : acceptance.write_count - (ids.end() - position - 1);
+}
+
 ObjectAttributes encode_acceptance(const Acceptance& acceptance) {
   return {.metadata = {{kAcceptanceField, serialize(acceptance)}}};
 }

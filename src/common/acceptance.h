@@ -15,6 +15,9 @@ struct Acceptance {
   bool has_stored_base = false;
 };
 
+// Returns the position of `id` among all writes of `acceptance`, from 1, or 0 if it is not recent.
+std::uint64_t find_write_number(const Acceptance& acceptance, const WriteId& id);
+
 // These convert to and from the attributes of the register's tombstone.
 ObjectAttributes encode_acceptance(const Acceptance& acceptance);
 Result<Acceptance> decode_acceptance(ObjectAttributes attributes);

@@ -69,10 +69,13 @@ class ClosedUploadDetector {
     const TimePoint start_time = runtime_.get_time();
     TimePoint wait_start_time = start_time;
     int ballot_count = 0;
-    for (Backoff backoff(1ms, 50ms);;) {
-      const Result<CompletionState> state = co_await read_completion_state();
+    bool is_repeated = false;
+    for (Backoff backoff(1ms, 50ms);; is_repeated = true) {
+      const Tag previous_ballot = ballot_;
+      const Result<CompletionState> state = co_await read_completion_state(is_repeated);
       if (state != kUndecided) co_return state;
       const TimePoint now = runtime_.get_time();
+      if (ballot_ != previous_ballot && now - start_time < kMaxChoiceTimeout) wait_start_time = now;
       if (now - wait_start_time < compute_choice_timeout(ballot_, acceptance_tag_)) {
         co_await runtime_.sleep_for(backoff.take_delay());
         continue;
@@ -89,7 +92,7 @@ class ClosedUploadDetector {
     }
   }
 
-  Task<Result<CompletionState>> read_completion_state() {
+  Task<Result<CompletionState>> read_completion_state(bool is_repeated) {
     const UploadId upload_id = upload_key_.upload_id;
     const auto* cached_id = context_.accepted_uploads.use_value(increment_id(ballot_.write_id));
     if (ballot_ == Tag() || (cached_id != nullptr && *cached_id != upload_id)) co_return kNone;
@@ -102,19 +105,22 @@ class ClosedUploadDetector {
     context_.accepted_uploads.put_value(acceptance_tag_.write_id) = accepted_id;
 
     bool is_covered = false;
-    if (accepted_id == upload_id || ballot_ > acceptance_tag_) {
+    const WriteId previous_object_id = object_id_;
+    if (accepted_id == upload_id || ballot_ > acceptance_tag_ || is_repeated) {
       const auto latest = co_await registers_.read_record(reader_.key);
       // Otherwise the upload may be meant to replace an object that is unreadable.
       if (accepted_id == upload_id) DODECA_CO_RETURN_IF_ERROR(latest);
       if (latest && !*latest) co_return kNone;
+      if (latest) object_id_ = (*latest)->id;
       if (accepted_id == upload_id) {
         if ((*latest)->version->attributes.upload_id == upload_id) co_return kEffective;
         is_covered = (*latest)->version->tag >= write->version->tag;
       }
     }
-    // The read has left the acceptance on 8 owners, so each ballot that is promised later adopts
-    // it, and reads the object before it proposes another write.
     DODECA_CO_RETURN_IF_ERROR(co_await read_ballot());
+    choice_tracker_.add_reads(value->first, acceptance_tag_, ballot_, previous_object_id);
+    // Each later proposal follows the object that its ballot reads.
+    if (accepted_id != upload_id && choice_tracker_.has_choice()) co_return kNone;
     if (ballot_ > acceptance_tag_) co_return kUndecided;
     co_return is_covered ? kEffective : kNone;
   }
@@ -136,7 +142,9 @@ class ClosedUploadDetector {
     if (!*is_promised) co_return Status{};
     const auto value = co_await registers_.read_acceptance();
     DODECA_CO_RETURN_IF_ERROR(value);
-    DODECA_CO_RETURN_IF_ERROR(co_await registers_.write_acceptance(value->first));
+    const Result<bool> is_chosen = co_await registers_.write_acceptance(value->first);
+    DODECA_CO_RETURN_IF_ERROR(is_chosen);
+    if (*is_chosen) choice_tracker_.record_own_choice();
     co_return Status{};
   }
 
@@ -145,7 +153,9 @@ class ClosedUploadDetector {
   ObjectKey upload_key_;
   WriteRecord reader_;  // The proposer of the own ballots.
   BallotRegisters registers_;
+  ChoiceTracker choice_tracker_;
   // From the last reads.
+  WriteId object_id_;
   Tag ballot_;
   Tag acceptance_tag_;
 };

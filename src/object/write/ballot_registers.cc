@@ -44,14 +44,18 @@ Task<Result<Tag>> BallotRegisters::commit_record(WriteRecord record) {
 }
 
 Task<Result<Tag>> BallotRegisters::write_register(WriteRecord record) {
-  if (quorum_ == Quorum::kWrite) co_return co_await commit_record(std::move(record));
+  if (quorum_ == Quorum::kWrite) return commit_record(std::move(record));
+  return commit_on_read_quorum(std::move(record));
+}
+
+Task<Result<Tag>> BallotRegisters::commit_on_read_quorum(WriteRecord record) {
   co_return co_await run_round([&](const GroupRoute& route, bool is_repeated) {
-    return commit_on_read_quorum(route, {.record = record, .is_repeated = is_repeated});
+    return put_on_read_quorum(route, {.record = record, .is_repeated = is_repeated});
   });
 }
 
-Task<Result<Tag>> BallotRegisters::commit_on_read_quorum(const GroupRoute& route,
-                                                         PutWriteRequest request) {
+Task<Result<Tag>> BallotRegisters::put_on_read_quorum(const GroupRoute& route,
+                                                      PutWriteRequest request) {
   Tag highest_tag;
   const auto send = [&](HolderIndex slot) {
     request.header = route.make_header(slot);
@@ -64,7 +68,7 @@ Task<Result<Tag>> BallotRegisters::commit_on_read_quorum(const GroupRoute& route
   };
   DODECA_CO_RETURN_IF_ERROR(co_await run_owner_round(
       connection_, route,
-      {.initial_slots = get_responsive_slots(connection_, route, kStalledDuration),
+      {.initial_slots = get_responsive_slots(connection_, route, kUnreachableDuration),
        .retry_deadline = connection_.get_runtime().get_time() + kRetryTimeout},
       send, handle));
   co_return highest_tag;

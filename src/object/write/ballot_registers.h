@@ -40,6 +40,8 @@ class BallotRegisters {
   Task<Result<bool>> write_acceptance(const Acceptance& acceptance);
   // Returns the highest tag of the key. Requires: `record` has no blobs.
   Task<Result<Tag>> commit_record(WriteRecord record);
+  // Likewise, but it needs no pieces and only 8 synced owners, and sends no notice.
+  Task<Result<Tag>> commit_on_read_quorum(WriteRecord record);
 
   // Runs `round`, of type Task<Result<T>>(const GroupRoute&, bool is_repeated), until it is not
   // fenced.
@@ -57,7 +59,7 @@ class BallotRegisters {
  private:
   // Returns the highest tag of the register.
   Task<Result<Tag>> write_register(WriteRecord record);
-  Task<Result<Tag>> commit_on_read_quorum(const GroupRoute& route, PutWriteRequest request);
+  Task<Result<Tag>> put_on_read_quorum(const GroupRoute& route, PutWriteRequest request);
   Epoch get_checkpoint_horizon() const;
   TimePoint compute_round_deadline() const;
   template <class RoundTask>

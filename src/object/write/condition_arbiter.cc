@@ -80,7 +80,7 @@ Task<> ConditionArbiter::withdraw_write(WriteRecord record) {
   if (proposal_ && !is_obsolete) co_return;
   count_rare_path("rejected write releases its links");
   record_.version = Version{{.revisions = {{0, record_.id}}}, true};
-  QuorumWrite::send_record(connection_, make_route(connection_, record_.key), record_);
+  std::ignore = co_await registers_.commit_on_read_quorum(record_);
 }
 
 Task<Status> ConditionArbiter::run_until_decided() {
@@ -114,8 +114,9 @@ Task<Result<bool>> ConditionArbiter::run_step() {
   const Result<Tag> ballot = co_await registers_.read_promise();
   DODECA_CO_RETURN_IF_ERROR(ballot);
   // A ballot without an acceptance in the read may still choose an earlier proposal.
-  has_chosen_acceptance_ |= acceptance_tag_ >= *ballot;
-  if (!*is_unfinished && has_chosen_acceptance_) co_return true;
+  choice_tracker_.add_reads(acceptance_, acceptance_tag_, *ballot,
+                            latest_ ? latest_->id : WriteId());
+  if (!*is_unfinished && choice_tracker_.has_choice()) co_return true;
   if (co_await wait_for_ballot(*ballot, runtime.get_time() - read_time)) co_return false;
   if (++ballot_count_ > kMaxBallotCount) {
     co_return make_error(ErrorCode::kUnavailable,
@@ -221,7 +222,7 @@ Task<Result<bool>> ConditionArbiter::run_ballot(Tag previous_ballot) {
   // The value may be on few owners, so nothing follows from it until it is chosen.
   const Result<bool> is_chosen = co_await registers_.write_acceptance(acceptance_);
   if (is_chosen != true) co_return is_chosen;
-  has_chosen_acceptance_ = true;
+  choice_tracker_.record_own_choice();
   if (last_write && last_write->id != record_.id) {
     if (is_pending) {
       const Result<bool> is_completed = co_await complete_write(std::move(*upload_tombstone));
@@ -263,9 +264,7 @@ ConditionArbiter::WriteProgress ConditionArbiter::find_progress() const {
 std::uint64_t ConditionArbiter::count_chosen_writes() const {
   // The numbers start again once a checkpoint has collected the acceptance.
   if (!latest_ || latest_->begin_epoch < registers_.get_horizon()) return 0;
-  const std::vector<WriteId>& ids = acceptance_.recent_ids;
-  const auto position = std::ranges::find(ids, latest_->id);
-  return position == ids.end() ? 0 : acceptance_.write_count - (ids.end() - position - 1);
+  return find_write_number(acceptance_, latest_->id);
 }
 
 // Returns kAlreadyExists if an owner has the last write or a higher version, which reconciliation

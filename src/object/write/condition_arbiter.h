@@ -3,6 +3,7 @@
 #include "common/tag_revision.h"
 #include "object/object_client.h"
 #include "object/write/ballot_registers.h"
+#include "object/write/choice_tracker.h"
 #include "object/write/proposal_finisher.h"
 
 namespace dodeca {
@@ -124,7 +125,7 @@ class ConditionArbiter {
   std::optional<WriteRecord> latest_;  // Of the object. It may be a tombstone.
   Acceptance acceptance_;
   Tag acceptance_tag_;
-  bool has_chosen_acceptance_ = false;  // acceptance_ is a chosen value or follows one.
+  ChoiceTracker choice_tracker_;
 
   // Only progress depends on these.
   TimePoint start_time_;

@@ -30,12 +30,14 @@ std::vector<WriteId> query_obsolete_stages(IndexTables& tables, GroupId group,
   if (key.staged_write_count == 0) return {};
   const std::optional<WriteEntry>& superseded_write = tables.get_entry(group, superseded.id).write;
   if (!superseded_write) return {};
+  const WriteRecord record = tables.decode_record(*superseded_write);
   std::vector<WriteId> ids =
-      find_linking_writes(tables, group, tables.decode_record(*superseded_write),
-                          !has_same_content(superseded.tag, successor));
+      find_linking_writes(tables, group, record, !has_same_content(superseded.tag, successor));
   std::erase_if(ids, [&](const WriteId& id) {
     const std::optional<WriteEntry>& write = tables.get_entry(group, id).write;
-    return !write || write->state != WriteState::kStaged;
+    // The rows of other blobs are not loaded.
+    return !write || write->state != WriteState::kStaged ||
+           tables.decode_record(*write).blobs != record.blobs;
   });
   return ids;
 }

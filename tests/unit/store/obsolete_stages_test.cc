@@ -72,6 +72,13 @@ TEST_F(ObsoleteStagesTest, SecondCompletionIsRemovedWithTheFirst) {
   expect_stage_presence(false);
 }
 
+TEST_F(ObsoleteStagesTest, SecondCompletionWithAFurtherBlobStays) {
+  set_upload_id(make_linking_write_id({}, base_.id));
+  stage_.blobs.push_back(make_write(5, "a", kStaged).blobs.front());
+  put_writes();
+  expect_stage_presence(true);
+}
+
 TEST_F(ObsoleteStagesTest, SecondCompletionOutlastsOneWithoutAnOrigin) {
   set_upload_id({1, 1});
   put_writes();
