@@ -28,3 +28,6 @@ others decode its blobs from the blocks that they retain for 30 s. The staged co
 An independent model-run test paused a gateway after the proposal of a tag change, replaced the object and fenced the group. The gateway staged the removed revision again,
 and did not withdraw it because of the proposal, so the owners decoded its blobs again. We had seen this path and wrongly taken it for negligible.
 A proposed revision is now withdrawn too once other content is saved above it: `DeletionFreesThePiecesAfterAPauseAtAnyStepAndAFence`.
+
+The same test found an older leak: the withdrawal was sent once, so a fence lost it. With 12 to 16 leases, 4 to 10 of 253 replaced objects stayed live. It now continues through fences
+until 8 owners have it, which left none in one run, and costs a rejected revision or completion one durable round. The test is `WithdrawalTest`.

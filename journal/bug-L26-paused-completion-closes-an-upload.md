@@ -30,3 +30,11 @@ with the listing. A completion must also follow each of their answers "open" in 
 The first one after an interrupted ballot takes 250 ms and two durable rounds more, and up to 8 s if that write had long been contended. A listing does that for 32 uploads at a time.
 
 **Limit.** By reading: if 5 owners have no space even for a deletion, they refuse the ballot. The upload is then shown as open without that proof, as before.
+
+## Regression of the first fix
+
+An independent model-run test found that a slow gateway starved on a contended key: medians of 5 to 25 s, and 503 for 3 of 33 requests. It needed an interval without a new promise,
+even after its own ballot had won. Our own measurement had used equally fast gateways. The fix of L31 had the same flaw.
+
+Waiting only for the first ballot that was read is wrong, as [L31](bug-L31-settlement-trusts-a-preempted-ballot.md) shows. `ChoiceTracker` instead also accepts the own ballot, and a committed
+write that an earlier acceptance lacked. The same case now has medians of 1.6 to 2.2 s, a maximum of 3.4 s (1.4 s before L26) and no failure in 53 requests. The test is `ContendedUploadTest`.

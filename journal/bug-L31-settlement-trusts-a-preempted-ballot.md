@@ -6,7 +6,7 @@
 
 **Cause.** `finish_pending_write` ended once the acceptance had reached the first promise that it had read. A higher ballot may have preempted that one, and adopted a proposal that it missed.
 
-**Fix.** It ends only after it has seen a chosen acceptance: one with no higher promise, or that of its own ballot.
+**Fix.** It ends only after it has seen a chosen acceptance: one with no higher promise, that of its own ballot, or one whose new write is committed.
 
 **Test.** `AbortTest.EndsTheBallotThatHasPreemptedTheAwaitedOne`.
 

@@ -434,12 +434,17 @@ WriteLane QuorumWrite::get_lane() const {
 // lower versions for longer.
 void QuorumWrite::send_saved_notice(const GroupRoute& route, WriteRecord record) {
   record.is_saved = true;
+  send_record(connection_, route, std::move(record));
+}
+
+void QuorumWrite::send_record(ClusterConnection& connection, const GroupRoute& route,
+                              WriteRecord record) {
   PutWriteRequest request{.record = std::move(record)};
-  const SlotSet slots = get_responsive_slots(connection_, route, kUnreachableDuration);
+  const SlotSet slots = get_responsive_slots(connection, route, kUnreachableDuration);
   for (int slot = 0; slot < kSlotCount; ++slot) {
     if (!slots.contains(slot)) continue;
     request.header = route.make_header(slot);
-    connection_.get_rpc_client()
+    connection.get_rpc_client()
         .prepare_call(route.holders[slot].address, request, kMinWriteRequestTimeout)
         .set_callback([](const Result<PutWriteResponse>& /*reply*/) {});
   }

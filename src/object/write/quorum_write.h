@@ -35,6 +35,9 @@ class QuorumWrite final : public ObjectWriter {
   // Saves `record`, which a read has returned under `route`.
   static Task<Status> save_read_record(ClusterConnection& connection, const GroupRoute& route,
                                        WriteRecord record);
+  // Sends `record` to the reachable owners, and ignores their replies.
+  static void send_record(ClusterConnection& connection, const GroupRoute& route,
+                          WriteRecord record);
 
   Task<Status> append(Buffer data) override;
   Task<Status> commit(ObjectAttributes attributes) override;
