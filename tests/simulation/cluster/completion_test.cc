@@ -160,10 +160,7 @@ TEST_F(CompletionTest, RepetitionThatOverlapsADeletionLeavesTheUploadClosed) {
     Store& store = cluster_.list_owners(key)[0]->node->get_store();
     get_gateway(1).process->spawn(record_completion(1, upload, 1));
     ASSERT_TRUE(cluster_.simulator.run_until(
-        [&] {
-          return store.find_highest_version({GroupId{0}, 0}, key).value().has_value();
-        },
-        10s));
+        [&] { return store.find_highest_version({GroupId{0}, 0}, key).value().has_value(); }, 10s));
     cluster_.crash_machine(get_gateway(1), CrashMode::kKill);
     cluster_.start_machine(get_gateway(1));
 
