@@ -33,4 +33,5 @@ After a later change of the schedules, 1 of 24 seeds failed again. Its two stall
 no write for 15 s. A first attempt excused that case in the test; a model-made review rejected it as less strict. An owner that was up at any time
 of a round now gets the 60 s, while it answers on its connection. One that was down throughout keeps the 15 s.
 The test is `WriteTest.WaitsUpToAMinuteForOwnersThatAreMarkedDownDuringTheWrite`. The cost: the writes that are running when three disks of
-their group hang fail after a minute instead of 15 s.
+their group hang fail later. An independent model-run test measured 76 s instead of 31 to 47 s, and most large PUTs to healthy groups got
+`SlowDown` meanwhile.
