@@ -31,3 +31,6 @@ A proposed revision is now withdrawn too once other content is saved above it: `
 
 The same test found an older leak: the withdrawal was sent once, so a fence lost it. With 12 to 16 leases, 4 to 10 of 253 replaced objects stayed live. It now continues through fences
 until 8 owners have it, which left none in one run, and costs a rejected revision or completion one durable round. The test is `WithdrawalTest`.
+
+That test also saw 503 for tag changes whose gateway was paused while 2 owners were down. It is no regression: with a pause of over 6 s, 27 of 192 got it before this fix, and 28 of 192
+after it without any overwrite. By reading, the pause counts toward the 5 s for which a round waits for a silent owner. We left that as it is.

@@ -12,3 +12,5 @@
 
 **Cost.** While 24 clients change the key's metadata, the median abort takes 0.13 s instead of 0.09 s, and the slowest 0.49 s instead of 0.30 s. The median ListParts, with the fix of L26, takes 0.11 s instead of 0.09 s
 (two alternating runs of 25 s each, 12 nodes on one busy machine).
+
+**A lead that is no bug, by reading.** An abort can commit a pending write without a monitor majority. That write passed its majority probe before its proposal, as one that a read writes back did.
