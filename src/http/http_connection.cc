@@ -39,17 +39,27 @@ bool is_browser_connection(const HttpRequest& request) {
          is_equal_ignoring_case(request.find_header("connection").value_or(""), "keep-alive");
 }
 
-// Others, such as browsers and Perl's LWP, may report status 200 if a close follows the fragment.
-bool rejects_partial_status_line(const HttpRequest& request) {
-  constexpr std::string_view kUserAgentParts[] = {
-      "aws-cli/",  "aws-sdk-cpp/", "aws-sdk-go", "botocore/", "curl/",   "go-http-client/",
-      "minio-go/", "minio-py/",    "nodejs",     "python",    "rclone/", "s3fs/"};
+// `parts` must be lowercase.
+bool has_user_agent(const HttpRequest& request, std::initializer_list<std::string_view> parts) {
   const std::string user_agent =
       convert_to_lowercase(request.find_header("user-agent").value_or(""));
+  return std::ranges::any_of(
+      parts, [&](std::string_view part) { return user_agent.find(part) != std::string::npos; });
+}
+
+// Others, such as browsers and Perl's LWP, may report status 200 if a close follows the fragment.
+bool rejects_partial_status_line(const HttpRequest& request) {
   return !is_browser_connection(request) &&
-         std::ranges::any_of(kUserAgentParts, [&](std::string_view part) {
-           return user_agent.find(part) != std::string::npos;
-         });
+         !has_user_agent(request, {"python-urllib/2.", "python/2."}) &&
+         has_user_agent(request, {"aws-cli/", "aws-sdk-cpp/", "aws-sdk-go", "botocore/", "curl/",
+                                  "go-http-client/", "minio-go/", "minio-py/", "nodejs", "python",
+                                  "rclone/", "s3fs/"});
+}
+
+// Others, such as Mbed TLS, may fail the connection.
+bool accepts_key_updates(const HttpRequest& request) {
+  return is_browser_connection(request) ||
+         has_user_agent(request, {"java", "libwww-perl/", "node", "php", "ruby", "wget/"});
 }
 
 // Unlike its other marks, no ordinary option changes this order. Most clients send Host first.
@@ -157,7 +167,9 @@ Task<bool> HttpConnection::send_probe() {
     ++probe_padding_size_;
     --remaining_early_size_;
   } else if (!rejects_partial_status_line(*request_)) {
-    if (control_message_count_ == kMaxControlMessageCount) co_return true;
+    if (control_message_count_ == kMaxControlMessageCount || !accepts_key_updates(*request_)) {
+      co_return true;
+    }
     ++control_message_count_;
     co_return co_await stream_->write_control_message(runtime_.get_time() +
                                                       kAcknowledgementTimeout) &&

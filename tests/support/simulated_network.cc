@@ -121,6 +121,11 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
     co_return make_stream_error(ErrorCode::kUnavailable, "connection reset or closed");
   }
 
+  Task<Status> write_control_message(TimePoint /*deadline*/) override {
+    ++network_.counters_.control_message_count;
+    co_return Status{};
+  }
+
   void close_output() override {
     if (!endpoint_->is_open() || std::exchange(endpoint_->is_output_closed, true)) return;
     network_.send_segment(peer_, {SegmentKind::kEndOfStream});

@@ -27,6 +27,7 @@ struct SimulatedNetworkCounters {
   std::uint64_t connection_count = 0;
   std::uint64_t injected_reset_count = 0;
   std::uint64_t sent_bytes = 0;
+  std::uint64_t control_message_count = 0;
 };
 
 // TCP between hosts. A refusal and a reset are kUnavailable. Different pre-shared keys reset the

@@ -470,12 +470,22 @@ TEST_P(LostCloseTest, BrowserGetsNoByteBeforeItsWriteHasCommitted) {
 }
 
 TEST_P(LostCloseTest, UnknownClientGetsNoByteBeforeItsWriteHasCommitted) {
-  for (const char* user_agent : {"libwww-perl/6.68", kOmitted}) {
+  for (const char* user_agent :
+       {"libwww-perl/6.68", "Python-urllib/2.7", "Boto/2.49.0 Python/2.7.18", kOmitted}) {
     TestConnection& connection =
         start_delayed_request({"PUT", "/bucket/a", {{"user-agent", user_agent}}, "older"});
     connection.receive_bytes(1);
     EXPECT_EQ(get_content("a"), "older") << user_agent;
     EXPECT_EQ(connection.read_response().status, 200) << user_agent;
+  }
+}
+
+TEST_P(LostCloseTest, OnlyAKnownClientGetsKeyUpdates) {
+  for (const auto& [user_agent, expected_count] :
+       {std::pair("ESP32 HTTP Client/1.0", 0), {"Wget/1.21.3", 3}}) {
+    const Request request{"PUT", "/bucket/a", {{"user-agent", user_agent}}, "older"};
+    EXPECT_EQ(start_delayed_request(request).read_response().status, 200);
+    EXPECT_EQ(simulator_.get_network().get_counters().control_message_count, expected_count);
   }
 }
 
