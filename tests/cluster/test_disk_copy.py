@@ -69,6 +69,15 @@ def test_swap_continues_after_a_copy_that_outlasts_the_default_timeout(
         assert swap.wait_for_report()["finished_nodes"] == ["r06n01"]
 
 
+def test_swap_plans_again_if_a_destination_goes_out(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster("--nodes-per-rack=3", "--groups=16")
+    cluster.control_processes("stop", "r07n02")
+    with start_command(cluster, "node", "replace-disk", "r07n01", make_swap_flag(cluster)) as swap:
+        swap.wait_for_progress("Copying the slots")
+        cluster.run_command("node", "declare-lost", "r07n02")
+        assert swap.wait_for_report()["finished_nodes"] == ["r07n01"]
+
+
 def test_swap_of_a_leased_node_still_copies_its_disk(start_cluster: ClusterFactory) -> None:
     cluster = start_cluster("--racks=13", "--groups=16")
     cluster.create_objects().put_objects("object", [200_000] * 10)

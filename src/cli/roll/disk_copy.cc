@@ -1,6 +1,7 @@
 #include "cli/roll/disk_copy.h"
 
 #include "map/admission.h"
+#include "map/id_ranges.h"
 #include "map/role_index.h"
 #include "protocol/admin_protocol.h"
 #include "report/admin_reports.h"
@@ -75,6 +76,13 @@ Result<NodeProgress> wait_for_node(LongOperation& operation, NodeId id,
   }
 }
 
+bool has_node_gone_out(const ClusterMap& previous_map, const ClusterMap& map) {
+  return std::ranges::any_of(get_node_ids(previous_map), [&](NodeId id) {
+    return previous_map.get_node(id).membership < NodeMembership::kOut &&
+           map.get_node(id).membership >= NodeMembership::kOut;
+  });
+}
+
 bool has_swap_begun(const NodeProgress& node, const RollState& state) {
   const auto entry = state.nodes.find(node.info.name);
   const bool has_readable_slots = node.info.is_up && node.slot_count > 0 &&
@@ -98,6 +106,8 @@ Status copy_slots_from_node(LongOperation& operation, NodeId id, const RollState
   const bool has_failed = !node->info.is_up && node->info.membership != NodeMembership::kDraining;
   if (has_failed || has_swap_begun(*node, saved_state)) return {};
   const std::string& name = node->info.name;
+  const Result<MapPointer> first_map = operation.fetch_map();
+  DODECA_RETURN_IF_ERROR(first_map);
   if (node->slot_count > 0) {
     const Result<ChangeResponse> drain =
         operation.call_leader(ChangeNodeRequest{NodeAction::kDrain, name});
@@ -120,6 +130,13 @@ Status copy_slots_from_node(LongOperation& operation, NodeId id, const RollState
   if ((*last_map)->get_node(id).membership == NodeMembership::kOut ||
       !build_role_index(**last_map).get_roles(id).holds_slots()) {
     return {};
+  }
+  // The monitors drop the moves to a destination that is out.
+  if ((*last_map)->get_node(id).membership == NodeMembership::kDraining &&
+      has_node_gone_out(**first_map, **last_map)) {
+    const Result<RebalanceStatus> rebalance = operation.call_leader(GetRebalanceStatusRequest{});
+    DODECA_RETURN_IF_ERROR(rebalance);
+    if (!rebalance->was_cancelled) return copy_slots_from_node(operation, id, saved_state);
   }
   return make_error(ErrorCode::kFailedPrecondition,
                     "the drain ended while node={} still holds slots; run the command again, "
