@@ -22,5 +22,10 @@ The first version of the second was unreliable. It expected a grant that relied 
 
 An independent model-run test of this fix found that both parts derived the machines from the nodes of the lease, and so missed a machine that had none in it.
 `--monitor-exec` rebooted a machine whose only node had stalled, and a queued `request` or `check --wait` succeeded without a whole machine that had returned from out.
-Each left 9 pieces. They now start from the monitor's address and from the selected hosts. `test_monitor_roll_counts_a_machine_whose_nodes_are_down`,
-`test_waiting_check_counts_a_machine_that_returns_from_out` and a second case of the queued request failed before.
+Each left 9 pieces.
+
+Our first repair checked these machines just before the command or the answer. The same test showed that this is not enough: a later lease counts on a node that returns afterwards,
+because nothing marks its machine as leased. So a request or check now fails for a host whose nodes are all out, and a monitor's command waits until a node of its machine is up or all are out.
+`test_machine_whose_nodes_are_out_fails_the_request`, `test_monitor_roll_counts_a_machine_whose_nodes_are_down` and `test_waiting_check_counts_a_node_that_returns_from_out` failed before.
+
+The roll does not wait if the monitor is down too, or a node is named, because its command may be what starts them. It then checks only the pieces before the command.

@@ -39,8 +39,21 @@ Status check_monitors_are_covered(const ClusterMap& map, const HostSet& hosts,
   return {};
 }
 
+// A machine whose nodes are all out gets no lease, so other leases would count on their return.
+Status check_hosts_are_covered(const ClusterMap& map, const HostSet& hosts,
+                               const MaintenanceScope& scope) {
+  for (const NodeId id : find_nodes_on_hosts(map, hosts)) {
+    const NodeInfo& node = map.get_node(id);
+    if (scope.hosts.contains(node.address.host) || scope.racks.contains(node.rack)) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "host={} has no node that is in or leased; omit it, or start node={}",
+                      format_host(node.address), node.name);
+  }
+  return {};
+}
+
 // Resolves machines here, so that the monitors of the previous release lease them too.
-// `selected_hosts`, unless it is null, gets the machines, also those whose nodes are all out.
+// `selected_hosts`, unless it is null, gets the machines.
 Result<NodeSelector> get_selector(AdminClient& client, const Arguments& arguments,
                                   MachinePredicate is_included, HostSet* selected_hosts = nullptr) {
   NodeSelector selector{arguments.get_list("node"), arguments.get_list("rack"),
@@ -65,8 +78,10 @@ Result<NodeSelector> get_selector(AdminClient& client, const Arguments& argument
     }
   }
   if (is_included == stops_with_node) {
-    DODECA_RETURN_IF_ERROR(check_monitors_are_covered(
-        **map, *hosts, {{selector.racks.begin(), selector.racks.end()}, get_hosts(**map, nodes)}));
+    const MaintenanceScope scope{{selector.racks.begin(), selector.racks.end()},
+                                 get_hosts(**map, nodes)};
+    DODECA_RETURN_IF_ERROR(check_monitors_are_covered(**map, *hosts, scope));
+    DODECA_RETURN_IF_ERROR(check_hosts_are_covered(**map, *hosts, scope));
   }
   if (selected_hosts != nullptr) {
     *selected_hosts = *hosts;

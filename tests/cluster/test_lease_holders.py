@@ -131,20 +131,22 @@ def test_roll_counts_a_stalled_node_of_its_machine(start_cluster: ClusterFactory
     cluster.control_processes("resume", stalled_node)
 
 
-@pytest.mark.parametrize("is_colocated", [True, False])
-def test_queued_request_covers_a_node_that_returns_from_out(
-    cluster: ObservedCluster, is_colocated: bool
-) -> None:
-    hosts = [f"--host={NODE}"]
-    if is_colocated:
-        move_node(cluster, "r08n01", NODE)
-    else:
-        hosts.append("--host=r08n01")
+def test_machine_whose_nodes_are_out_fails_the_request(cluster: ObservedCluster) -> None:
+    cluster.control_processes("stop", "r08n01")
+    cluster.run_command("node", "declare-lost", "r08n01")
+    for command in (REQUEST, ("maintenance", "check")):
+        result = cluster.run_command(*command, f"--host={NODE}", "--host=r08n01", check=False)
+        assert result.returncode == EXIT_FAILURE and "node=r08n01" in result.stderr
+    assert not cluster.list_leased_nodes()
+
+
+def test_queued_request_covers_a_node_that_returns_from_out(cluster: ObservedCluster) -> None:
+    move_node(cluster, "r08n01", NODE)
     blocking_racks = ("--rack=r09", "--rack=r10")
     cluster.run_command(*REQUEST, *blocking_racks, "--wait")
     cluster.control_processes("stop", "r08n01")
     cluster.run_command("node", "declare-lost", "r08n01")
-    with start_command(cluster, *REQUEST, *hosts, "--wait", "--timeout=5m") as request:
+    with start_command(cluster, *REQUEST, f"--host={NODE}", "--wait", "--timeout=5m") as request:
         wait_until(lambda: bool(cluster.query_json("maintenance", "list")["queue"]), "it is queued")
         cluster.control_processes("start", "r08n01")
         cluster.wait_for_status(lambda status: get_min_available_pieces(status) == 10, "10 pieces")
@@ -153,12 +155,13 @@ def test_queued_request_covers_a_node_that_returns_from_out(
     assert cluster.list_leased_nodes() == {NODE, "r08n01"}
 
 
-def test_waiting_check_counts_a_machine_that_returns_from_out(cluster: ObservedCluster) -> None:
+def test_waiting_check_counts_a_node_that_returns_from_out(cluster: ObservedCluster) -> None:
+    move_node(cluster, "r08n01", NODE)
     blocking_racks = ("--rack=r09", "--rack=r10")
     cluster.run_command(*REQUEST, *blocking_racks, "--wait")
     cluster.control_processes("stop", "r08n01")
     cluster.run_command("node", "declare-lost", "r08n01")
-    arguments = ("maintenance", "check", f"--host={NODE}", "--host=r08n01")
+    arguments = ("maintenance", "check", f"--host={NODE}")
     with start_command(cluster, *arguments, "--wait", "--timeout=5m") as check:
         assert cluster.run_command(*arguments, check=False).returncode == EXIT_REFUSED
         cluster.control_processes("start", "r08n01")
@@ -174,6 +177,9 @@ def test_monitor_roll_counts_a_machine_whose_nodes_are_down(cluster: ObservedClu
     cluster.wait_until_down("r02n01")
     roll = ("maintenance", "roll", "--host=mon2", "--no-restart", "--monitor-exec=true")
     with start_command(cluster, *roll) as command:
+        command.wait_for_progress("r02n01 is down")
+        cluster.control_processes("stop", "mon2")
         command.wait_for_progress("r02n01 may return")
+        cluster.control_processes("start", "mon2", "r02n01")
         cluster.release_lease("r09")
         assert command.wait_for_report()["finished_monitors"] == ["mon2"]

@@ -30,6 +30,18 @@ std::string find_obstacle(const RollContext& context, const ClusterMap& map,
   const HostSet hosts{monitor.address.host};
   const RollOptions& options = context.options;
   if (!find_affected_nodes(map, options, context.state, hosts).empty()) return "";
+  // Other leases would count on a node that returns. If the monitor is down too, or the node is
+  // named, the roll may be what starts that node.
+  const auto entry = std::ranges::find(status.monitors, monitor.id, &MonitorStatus::id);
+  const NodeSet nodes = find_nodes_on_hosts(map, hosts);
+  const auto is_named = [&](NodeId id) { return options.names_node(map.get_node(id).name); };
+  if (entry != status.monitors.end() && entry->is_in_quorum && !options.is_process_only() &&
+      std::ranges::none_of(nodes, is_named)) {
+    for (const NodeId id : nodes) {
+      if (map.get_node(id).membership != NodeMembership::kOut)
+        return format_down_node_obstacle(map.get_node(id));
+    }
+  }
   return find_down_node_obstacle(map, options, hosts, {}, options.min_piece_count);
 }
 

@@ -129,10 +129,7 @@ class WaveLease {
       if (node.is_up && progress.is_refilling) return node.name + " is refilling a new disk";
       if (named_nodes.contains(id) || context_.state.is_in_progress(node.name)) continue;
       if (rebuilding_racks.contains(node.rack)) return "a rebuild runs in rack " + node.rack;
-      if (!node.is_up) {
-        return fmt::format("{0} is down; start it, or skip it with: dodeca node declare-lost {0}",
-                           node.name);
-      }
+      if (!node.is_up) return format_down_node_obstacle(node);
     }
     // The swap of a failed disk must not wait for the spare piece of another failed node.
     const bool is_repair =
@@ -224,6 +221,11 @@ NodeSet find_affected_nodes(const ClusterMap& map, const RollOptions& options,
     return !map.get_node(id).is_up && !state.owns_lease(map.get_node(id));
   });
   return nodes;
+}
+
+std::string format_down_node_obstacle(const NodeInfo& node) {
+  return fmt::format("{0} is down; start it, or skip it with: dodeca node declare-lost {0}",
+                     node.name);
 }
 
 std::string find_down_node_obstacle(const ClusterMap& map, const RollOptions& options,

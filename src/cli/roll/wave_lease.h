@@ -13,6 +13,8 @@ bool is_skipped(const RollOptions& options, const NodeInfo& node);
 NodeSet find_affected_nodes(const ClusterMap& map, const RollOptions& options,
                             const RollState& state, const HostSet& hosts);
 
+std::string format_down_node_obstacle(const NodeInfo& node);
+
 // A down node of `hosts` outside `leased_nodes` can return, and then stops with its machine.
 // Returns why the command must wait if a group has under `min_piece_count` without it, or the empty
 // string.
