@@ -29,3 +29,7 @@ because nothing marks its machine as leased. So a request or check now fails for
 `test_machine_whose_nodes_are_out_fails_the_request`, `test_monitor_roll_counts_a_machine_whose_nodes_are_down` and `test_waiting_check_counts_a_node_that_returns_from_out` failed before.
 
 The roll does not wait if the monitor is down too, or a node is named, because its command may be what starts them. It then checks only the pieces before the command.
+
+**Still open.** In those cases, and if the machine's nodes are out, a node can still return before the reboot and be counted by a later lease. The finder's script shows that with a `down_out_timeout` of 8 s.
+The leader would have to count the nodes beside a reserved monitor as unavailable, for which the reservation must record whether the roll is process-only. We have not tried that.
+`test_lease_does_not_count_a_node_that_returns_beside_a_reserved_monitor` is the expected failure.

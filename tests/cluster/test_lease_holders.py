@@ -12,6 +12,7 @@ from support.background_command import (
     start_command,
 )
 from support.disk_faults import put_single_row_object
+from support.known_bugs import check_known_bug, expect_known_bug
 from support.observed_cluster import (
     EXIT_FAILURE,
     EXIT_REFUSED,
@@ -183,3 +184,19 @@ def test_monitor_roll_counts_a_machine_whose_nodes_are_down(cluster: ObservedClu
         cluster.control_processes("start", "mon2", "r02n01")
         cluster.release_lease("r09")
         assert command.wait_for_report()["finished_monitors"] == ["mon2"]
+
+
+@expect_known_bug("M26")
+def test_lease_does_not_count_a_node_that_returns_beside_a_reserved_monitor(
+    cluster: ObservedCluster,
+) -> None:
+    move_node(cluster, "r02n01", "mon2")
+    cluster.control_processes("stop", "r02n01")
+    cluster.run_command("node", "declare-lost", "r02n01")
+    roll = ("maintenance", "roll", "--host=mon2", "--monitor-exec=echo begun")
+    with start_command(cluster, *roll) as command:
+        command.wait_for_progress("| begun")
+        cluster.control_processes("start", "r02n01")
+        cluster.wait_for_status(lambda status: get_min_available_pieces(status) == 12, "12 pieces")
+        result = cluster.run_command(*REQUEST, "--rack=r09", "--rack=r10", check=False)
+    check_known_bug(result.returncode == EXIT_REFUSED, "the lease is refused")
