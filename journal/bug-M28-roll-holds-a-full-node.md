@@ -11,3 +11,6 @@
 **Test.** `test_roll_releases_a_full_node_that_cannot_catch_up` failed before the fix.
 
 **Cost.** None. The slots with a backlog count as unavailable without the lease too.
+
+An independent model-run test of this fix found an older gap: this early release ignored a failed node on the same machine, whose command may still reboot it.
+Such a node now keeps its lease, and the roll does not wait for it (`test_full_node_of_a_failed_machine_keeps_its_lease`, which failed before).

@@ -24,6 +24,7 @@ from support.observed_cluster import (
     get_min_available_pieces,
 )
 from support.recorded_load import record_load
+from support.restarts import move_node
 
 RESTART_ROLL = ("maintenance", "roll")
 ROLL = (*RESTART_ROLL, "--no-restart")
@@ -69,12 +70,24 @@ def shrink_capacity(cluster: ObservedCluster, node: str) -> None:
     cluster.control_processes("start", node)
 
 
-def test_roll_releases_a_full_node_that_cannot_catch_up(cluster: ObservedCluster) -> None:
-    full_node = "r12n01"
+def make_node_full_with_backlog(cluster: ObservedCluster, full_node: str) -> None:
     cluster.control_processes("stop", full_node)
     cluster.create_objects().put_object("missed", 4 << 20)
     shrink_capacity(cluster, full_node)
     wait_until(lambda: "DISK_FULL" in cluster.run_command("status").stdout, "the node is full")
+
+
+def test_full_node_of_a_failed_machine_keeps_its_lease(cluster: ObservedCluster) -> None:
+    move_node(cluster, "r11n01", "r12n01")
+    make_node_full_with_backlog(cluster, "r12n01")
+    arguments = ("--node=r11n01", "--exec=true", "--node-timeout=2s", "--min-pieces=10")
+    with start_command(cluster, *RESTART_ROLL, *arguments, "--timeout=60s") as roll:
+        assert roll.wait_for_report(EXIT_FAILURE)["leased_nodes"] == ["r11n01", "r12n01"]
+
+
+def test_roll_releases_a_full_node_that_cannot_catch_up(cluster: ObservedCluster) -> None:
+    full_node = "r12n01"
+    make_node_full_with_backlog(cluster, full_node)
     with start_command(cluster, *ROLL, f"--node={full_node}", "--exec=echo begun") as roll:
         roll.wait_for_progress("| begun")
         wait_until(lambda: not cluster.list_leased_nodes(), "the lease has ended")

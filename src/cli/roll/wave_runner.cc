@@ -256,23 +256,34 @@ class WaveRunner {
     }
   }
 
+  // The command of a failed node may yet reboot its machine. Removes the nodes of such machines
+  // from `ids`, so that they keep their leases, and gives up on them.
+  void exclude_failed_machines(NodeSet& ids) {
+    for (const NodeId failed_id : select_nodes(Step::kFailed, Step::kFailed)) {
+      for (auto& [id, node] : nodes_) {
+        if (!shares_machine(node, nodes_[failed_id])) continue;
+        // A refill would not end under the lease.
+        if (ids.erase(id) > 0 && node.step == Step::kRefill &&
+            context_.state.owns_lease(node.progress.info)) {
+          node.step = Step::kFailed;
+        }
+        context_.state.failed_nodes.insert(node.progress.info.name);
+      }
+    }
+  }
+
   Status release_refilling_nodes() {
     NodeSet ids = select_nodes(Step::kRefill, Step::kRefill);
     std::erase_if(ids,
                   [&](NodeId id) { return !context_.state.owns_lease(nodes_[id].progress.info); });
-    return ids.empty() ? Status{} : context_.release_leases(ids);
+    if (ids.empty()) return {};
+    exclude_failed_machines(ids);
+    return context_.release_leases(ids);
   }
 
-  // The command of a failed node may yet reboot its machine.
   Status release_leases() {
     NodeSet ids = select_nodes(Step::kRefill, Step::kDone);
-    for (const NodeId failed_id : select_nodes(Step::kFailed, Step::kFailed)) {
-      for (const auto& [id, node] : nodes_) {
-        if (!shares_machine(node, nodes_[failed_id])) continue;
-        ids.erase(id);
-        context_.state.failed_nodes.insert(node.progress.info.name);
-      }
-    }
+    exclude_failed_machines(ids);
     return context_.release_leases(ids);
   }
 
