@@ -1,6 +1,6 @@
 # What the correctness fixes cost
 
-This compares release 0.2.0 (5931e3a) with ba2318a, which has the fixes. Later commits were not measured.
+This compares release 0.2.0 (5931e3a) with ba2318a, which has the fixes. The last section has a later commit.
 
 - **The maintenance cycle shows no regression.** Two of three runs count for each commit.
 - **Peak throughput was lower with the fixes:** the median by 10% for small-put and by 14% for large-get. That rests on two runs
@@ -60,3 +60,14 @@ time allotted on the machine. CPU time is in us per request, for the gateway, th
 The load generator's code is the same in both commits, and the rates of 5931e3a alone vary by 9 to 10%, so the host may account for
 part of the difference. For small-put, however, the gateway used 3.5 times the load generator's CPU time in both runs with the fixes,
 and 3.2 to 3.3 times without them. For large-get, that ratio was 2.0 to 2.1 against 1.9 to 2.0.
+
+## Throughput of caf3193
+
+The two `throughput` commands ran again, alternately and three times each, on the same kind of machine. No request failed.
+
+| Workload | 5931e3a, requests/s | caf3193, requests/s | Change of the median |
+|---|---|---|--:|
+| small-put | 18,736 (37 s of steal); 23,108; 24,075 | 20,625; 21,751; 22,150 | -6% |
+| large-get | 774; 813; 801 | 799; 797; 813 | 0% |
+
+So the host probably caused the earlier difference of large-get.
