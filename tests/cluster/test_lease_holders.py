@@ -124,9 +124,9 @@ def test_roll_counts_a_stalled_node_of_its_machine(start_cluster: ClusterFactory
     cluster.wait_until_down(stalled_node)
     roll = ("maintenance", "roll", f"--host={empty_node}", "--no-restart")
     for command in (roll, ("node", "replace-disk", empty_node, "--no-copy")):
-        result = cluster.run_command(*command, "--exec=true", "--timeout=3s", check=False)
-        assert result.returncode == EXIT_REFUSED, result
-        assert f"{stalled_node} may return" in result.stdout + result.stderr
+        with start_command(cluster, *command, "--exec=true") as waiting_command:
+            waiting_command.wait_for_progress(f"{stalled_node} may return")
+            assert cluster.list_leased_nodes() == {leased_node}
     cluster.run_command("maintenance", "release", f"--node={leased_node}")
     assert cluster.query_json(*roll, "--exec=true")["skipped_nodes"] == [stalled_node]
     cluster.control_processes("resume", stalled_node)
