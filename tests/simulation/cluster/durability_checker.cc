@@ -213,7 +213,9 @@ SlotSet DurabilityChecker::add_holding_slots(DiskInspector& inspector, const Wri
 std::set<WriteId> DurabilityChecker::find_lost_writes() {
   const ClusterMap& map = cluster_.get_map();
   const auto is_source = [&](ShardId shard, NodeId id) {
-    return !is_retained_after_release(map, shard, id) || map.get_node(id).is_up;
+    const NodeInfo& node = map.get_node(id);
+    return !is_retained_after_release(map, shard, id) || node.is_up ||
+           (has_granted_lease(node) && !node.is_declared_lost);
   };
   std::set<WriteId> ids;
   for (const auto& [key, record] : acknowledged_records_) {
