@@ -23,4 +23,6 @@ Two earlier versions judged this at the time of each check, and failed when a ho
 **Cost.** Such a lease needs 10 available pieces in that group, and waits for its barrier.
 
 **Unchanged.** While an object is lost, its other holders get leases, as the manual promises. A swap of their disks can then prevent its restoration, so the manual says to format no disk first.
-Likewise, a lease that a node got while it was declared lost stays valid if the node returns. A swap right after such a return lost 56 and 60 of 100 objects that it could have restored.
+
+**Still open.** A lease that a node got while it was declared lost stays valid if the node returns. A swap right after such a return lost 56 and 60 of 100 objects that it could have restored.
+A repeated request should wait for the restoration, but a granted lease has no barrier; no fix was tried. `RepeatedRequestOfANodeThatReturnedUnderItsLeaseLosesNoObject` is the expected failure.

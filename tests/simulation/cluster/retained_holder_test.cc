@@ -1,5 +1,6 @@
 #include "map/admission.h"
 #include "simulation/cluster/scripted_cluster.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -66,6 +67,19 @@ class RetainedHolderTest : public testing::Test {
     ASSERT_TRUE(cluster_.wait_for_all_pieces(30s));
     cluster_.simulator.run_for(15s);
     ASSERT_EQ(cluster_.get_status().lost_object_count, 1);
+  }
+  bool is_up_in_map(const Machine& node) {
+    const ClusterMap& map = cluster_.get_map();
+    return map.get_node(find_node_by_name(map, node.name).value()).is_up;
+  }
+  // Returns once `holder` is up. The owners cannot reach it for `duration`.
+  void start_behind_partition(Machine& holder, Duration duration) {
+    const auto partition =
+        cluster_.add_partition({{&holder}, cluster_.list_owners(cluster_.make_key("saved"))});
+    cluster_.start_machine(holder);
+    ASSERT_TRUE(cluster_.wait_until([&] { return is_up_in_map(holder); }, 30s));
+    cluster_.simulator.schedule_event(duration,
+                                      [this, partition] { cluster_.remove_partition(partition); });
   }
   void expect_object_is_restored() {
     cluster_.simulator.run_for(10s);
@@ -173,12 +187,7 @@ TEST_F(RetainedHolderTest, LostObjectBlocksNoLeaseOfItsHolders) {
 TEST_F(RetainedHolderTest, LeaseOfAReturnedNodeFollowsTheRestorationOfTheObject) {
   lose_object_by_declaration();
   Machine& holder = *owners_[0];
-  const NodeId id = find_node_by_name(cluster_.get_map(), holder.name).value();
-  const auto partition =
-      cluster_.add_partition({{&holder}, cluster_.list_owners(cluster_.make_key("saved"))});
-  cluster_.start_machine(holder);
-  ASSERT_TRUE(cluster_.wait_until([&] { return cluster_.get_map().get_node(id).is_up; }, 30s));
-  cluster_.simulator.schedule_event(2s, [&] { cluster_.remove_partition(partition); });
+  start_behind_partition(holder, 2s);
 
   const RequestMaintenanceRequest request{{.nodes = {holder.name}}, 1h};
   ASSERT_FALSE(cluster_.call_leader(request).value().refusal);
@@ -190,14 +199,11 @@ TEST_F(RetainedHolderTest, LeaseOfAReturnedNodeFollowsTheRestorationOfTheObject)
 TEST_F(RetainedHolderTest, ReturnedNodeGetsNoLeaseByGoingDownAgain) {
   lose_object_by_declaration();
   Machine& holder = *owners_[0];
-  const NodeId id = find_node_by_name(cluster_.get_map(), holder.name).value();
-  cluster_.add_partition({{&holder}, cluster_.list_owners(cluster_.make_key("saved"))});
-  cluster_.start_machine(holder);
-  ASSERT_TRUE(cluster_.wait_until([&] { return cluster_.get_map().get_node(id).is_up; }, 30s));
+  start_behind_partition(holder, 1h);
 
   const RequestMaintenanceRequest request{{.nodes = {holder.name}}, 1h};
   const std::optional<Refusal> refusal = cluster_.call_leader(request).value().refusal;
-  ASSERT_FALSE(cluster_.get_map().get_node(id).is_up);
+  ASSERT_FALSE(is_up_in_map(holder));
   ASSERT_TRUE(refusal);
   EXPECT_EQ(refusal->code, "TOO_FEW_PIECES");
   ASSERT_EQ(refusal->blockers.size(), 1);
@@ -206,6 +212,18 @@ TEST_F(RetainedHolderTest, ReturnedNodeGetsNoLeaseByGoingDownAgain) {
   kill_nodes({&holder});
   ASSERT_TRUE(cluster_.change_node(NodeAction::kDeclareLost, holder));
   EXPECT_FALSE(cluster_.call_leader(request).value().refusal);
+}
+
+TEST_F(RetainedHolderTest, RepeatedRequestOfANodeThatReturnedUnderItsLeaseLosesNoObject) {
+  lose_object_by_declaration();
+  Machine& holder = *owners_[0];
+  const RequestMaintenanceRequest request{{.nodes = {holder.name}}, 1h};
+  ASSERT_FALSE(cluster_.call_leader(request).value().refusal);
+  start_behind_partition(holder, 2s);
+
+  if (!cluster_.call_leader(request).value().refusal) cluster_.replace_disk(holder, {});
+  cluster_.simulator.run_for(10s);
+  EXPECT_KNOWN_BUG("L33", cluster_.read_object("saved") == kObjectSize);
 }
 
 TEST_F(RetainedHolderTest, DrainDuringReadErrorsOfFiveSourcesLosesNoObject) {
