@@ -15,6 +15,8 @@
 The first version also removed stages with other parts. The random simulation showed that this read the index in the event loop.
 
 **Tests.** `DeletionFreesThePiecesAfterAFailedCompletionAndItsRepetition` and `ObsoleteStagesTest`.
+`DeletionLeavesNoStageAfterACrashAtAnyStepAndARepetition` cannot require 0 bytes at once: 3 of its crashes lose the notices of the parts, which wait for a checkpoint as documented.
+It first checked only the stages of one owner. After a model-made review it checks all 12, that only parts keep space, and that a checkpoint frees it. It fails without the fix.
 
 **Cost.** That of G20.
 

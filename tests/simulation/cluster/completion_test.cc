@@ -116,9 +116,21 @@ TEST_F(CompletionTest, DeletionLeavesNoStageAfterACrashAtAnyStepAndARepetition) 
     ASSERT_TRUE(cluster_.delete_object(upload.name));
   }
   cluster_.simulator.run_for(10s);
-  Store& store = cluster_.list_owners(cluster_.make_key("key"))[0]->node->get_store();
-  for (const WriteRecord& record : list_records(store, {GroupId{0}, 0}))
-    EXPECT_TRUE(record.version) << record.key.name;
+  const MachineList owners = cluster_.list_owners(cluster_.make_key("key"));
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+    Store& store = owners[slot]->node->get_store();
+    // Only a part whose notice was lost in the crash keeps its space until a checkpoint.
+    std::uint64_t part_bytes = 0;
+    for (const WriteRecord& record : list_records(store, {GroupId{0}, slot})) {
+      EXPECT_TRUE(record.version) << record.key.name;
+      if (record.key.kind != KeyKind::kPart) continue;
+      for (const BlobReference& blob : record.blobs) part_bytes += blob.size;
+    }
+    EXPECT_EQ(store.find_shard(GroupId{0})->piece_bytes, part_bytes / kDataSlotCount);
+  }
+  wait_for_collection();
+  for (const Machine* owner : owners)
+    EXPECT_EQ(owner->node->get_store().find_shard(GroupId{0})->piece_bytes, 0);
 }
 
 TEST_F(CompletionTest, SucceedsAfterACrashAtTheFirstTombstoneAndACheckpoint) {
