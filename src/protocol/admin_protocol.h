@@ -325,6 +325,9 @@ struct RenewMaintenanceRequest {
   // Without `reserved_monitor`: the roll has run no command, so a reservation with a duration
   // stays.
   bool is_withdrawal = false;
+  // The command may reboot the machine of `reserved_monitor`, which has no lease. Other leases then
+  // count its nodes as unavailable.
+  bool reserves_machine = false;
 };
 
 struct QueuedRequestStatus {

@@ -12,7 +12,6 @@ from support.background_command import (
     start_command,
 )
 from support.disk_faults import put_single_row_object
-from support.known_bugs import check_known_bug, expect_known_bug
 from support.observed_cluster import (
     EXIT_FAILURE,
     EXIT_REFUSED,
@@ -186,7 +185,6 @@ def test_monitor_roll_counts_a_machine_whose_nodes_are_down(cluster: ObservedClu
         assert command.wait_for_report()["finished_monitors"] == ["mon2"]
 
 
-@expect_known_bug("M26")
 def test_lease_does_not_count_a_node_that_returns_beside_a_reserved_monitor(
     cluster: ObservedCluster,
 ) -> None:
@@ -199,4 +197,4 @@ def test_lease_does_not_count_a_node_that_returns_beside_a_reserved_monitor(
         cluster.control_processes("start", "r02n01")
         cluster.wait_for_status(lambda status: get_min_available_pieces(status) == 12, "12 pieces")
         result = cluster.run_command(*REQUEST, "--rack=r09", "--rack=r10", check=False)
-    check_known_bug(result.returncode == EXIT_REFUSED, "the lease is refused")
+    assert result.returncode == EXIT_REFUSED and "r02n01" in result.stdout

@@ -63,6 +63,7 @@ struct ReservedMonitor {
   std::uint64_t renewal_id = 0;
   Duration duration{};
   WallTime previous_start_time;
+  bool reserves_machine = false;
 
   bool operator==(const ReservedMonitor&) const = default;
 };

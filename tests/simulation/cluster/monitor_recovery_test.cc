@@ -12,6 +12,22 @@ namespace {
 
 using testing::HasSubstr;
 
+Task<> request_long_lease(Machine& client, std::string node, bool is_extension,
+                          std::optional<bool>& is_acknowledged) {
+  ClusterConnection& connection = *client.connection;
+  const NodeSelector selector{{std::move(node)}};
+  const TimePoint deadline = client.process->get_time() + 10s;
+  if (is_extension) {
+    const auto response =
+        co_await connection.call_leader(ExtendMaintenanceRequest{selector, 2h}, deadline);
+    is_acknowledged = response.has_value();
+  } else {
+    const auto response =
+        co_await connection.call_leader(RequestMaintenanceRequest{selector, 2h}, deadline);
+    is_acknowledged = response && !response->refusal;
+  }
+}
+
 // Each test runs under load, and ends by checking the history of every key and all pieces.
 class MonitorRecoveryTest : public testing::TestWithParam<int> {
  protected:
@@ -365,6 +381,37 @@ TEST_P(MonitorRecoveryTest, KeepsTheGracePeriodOfAReleasedLease) {
   EXPECT_FALSE(info.lease);
   EXPECT_EQ(info.membership, NodeMembership::kIn);
   start_machines({&node});
+}
+
+TEST_P(MonitorRecoveryTest, KeepsALeaseWhoseGrantOrExtensionWasAcknowledged) {
+  workload_.set_enabled(false);
+  run_for(1s);
+  const std::string name = cluster_.get_nodes()[11]->name;
+  const NodeId id = find_node_by_name(cluster_.get_map(), name).value();
+  const auto has_long_lease = [id](const ClusterMap& map) {
+    const std::optional<Lease>& lease = map.get_node(id).lease;
+    return lease && lease->state == LeaseState::kGranted && lease->duration == 2h;
+  };
+  const bool is_extension = GetParam() % 2 == 1;
+  if (is_extension) {
+    ASSERT_FALSE(cluster_.call_leader(RequestMaintenanceRequest{{{name}}, 1h}).value().refusal);
+  }
+  std::optional<bool> is_acknowledged;
+  Machine& client = cluster_.get_operator();
+  client.process->spawn(request_long_lease(client, name, is_extension, is_acknowledged));
+  // The monitors reach only the operator from the moment of the commit.
+  ASSERT_TRUE(
+      cluster_.simulator.run_until([&] { return has_long_lease(cluster_.get_map()); }, 30s));
+  const auto partition = cluster_.add_partition({cluster_.get_monitors(), cluster_.get_nodes()});
+  cut_power(cluster_.get_gateways());
+  ASSERT_TRUE(cluster_.simulator.run_until([&] { return is_acknowledged.has_value(); }, 1min));
+  destroy_monitors();
+  cluster_.remove_partition(partition);
+
+  ASSERT_TRUE(recover_from_backup());
+  EXPECT_TRUE(is_acknowledged == false || has_long_lease(cluster_.get_map()));
+  start_machines(cluster_.get_gateways());
+  ASSERT_TRUE(cluster_.call_leader(ReleaseMaintenanceRequest{{{name}}}));
 }
 
 TEST_P(MonitorRecoveryTest, DiscardsTheRebalanceRecordOfAnOlderBackup) {

@@ -251,7 +251,8 @@ PIN_STRUCT(ReleaseMaintenanceRequest, 2, 2, value.selector, value.origin, value.
 PIN_STRUCT(RemoveMonitorRequest, 2, 2, value.name, value.origin)
 PIN_STRUCT(RenameRackRequest, kNew, 3, value.name, value.new_name, value.origin)
 PIN_STRUCT(RenewMaintenanceRequest, 1, 1, value.renewal_id, value.reserved_monitor,
-    value.reservation_duration, value.previous_start_time, value.is_withdrawal)
+    value.reservation_duration, value.previous_start_time, value.is_withdrawal,
+    value.reserves_machine)
 PIN_STRUCT(ReportHealthRequest, kNew, 6, value.process, value.clock_offset, value.certificates,
     value.monitor_free_bytes, value.read_error_count, value.read_error_age)
 PIN_STRUCT(ReportHealthRequest::Response, kNew, 1, value.time)
@@ -266,7 +267,7 @@ PIN_STRUCT(RequestMaintenanceRequest, 8, 8, value.selector, value.duration, valu
 PIN_STRUCT(RequestStatistics, 4, 4, value.latency, value.client_error_count,
     value.server_error_count, value.body_bytes)
 PIN_STRUCT(ReservedMonitor, kNew, kNew, value.id, value.renewal_id, value.duration,
-    value.previous_start_time)
+    value.previous_start_time, value.reserves_machine)
 PIN_STRUCT(RetainedHolder, kNew, kNew, value.slot, value.node)
 PIN_STRUCT(Revision, 2, 2, value.counter, value.write_id)
 PIN_STRUCT(RevokeKeyRequest, 2, 2, value.access_key, value.origin)

@@ -55,7 +55,8 @@ void MonitorTest::add_rack(int rack, int node_count) {
   for (int index = 0; index < node_count; ++index) {
     const std::string name = fmt::format("r{}n{}", rack, index);
     const int id = nodes_.size();
-    call_leader(RegisterNodeRequest{name, fmt::format("r{}", rack), make_address(1000 + id),
+    node_addresses_.try_emplace(name, make_address(1000 + id));
+    call_leader(RegisterNodeRequest{name, fmt::format("r{}", rack), node_addresses_.at(name),
                                     1 << 30, DiskId(id), BootId(id)});
     client_process_.spawn(send_heartbeats(nodes_[name] = {NodeId(id)}));
   }

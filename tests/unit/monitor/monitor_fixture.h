@@ -83,6 +83,7 @@ class MonitorTest : public testing::Test {
 
   Simulator simulator_{1};
   std::map<std::string, ScriptedNode> nodes_;
+  std::map<std::string, Address> node_addresses_;  // By default, each node has its own host.
   bool is_gateway_running_ = true;
 
  private:
