@@ -25,6 +25,15 @@ MonitorDecision evaluate_request(const ClusterMap& map, const std::set<MonitorId
                                    requested_scope);
 }
 
+// Of the leased machines and of `hosts`.
+NodeSet find_unleased_running_nodes(const ClusterMap& map, HostSet hosts) {
+  if (map.header.feature_version >= kFeatureVersion2) hosts.merge(get_leased_scope(map).hosts);
+  NodeSet nodes = find_nodes_on_hosts(map, hosts);
+  std::erase_if(nodes,
+                [&](NodeId id) { return !map.get_node(id).is_up || map.get_node(id).lease; });
+  return nodes;
+}
+
 }  // namespace
 
 HostSet get_hosts(const ClusterMap& map, const NodeSet& nodes) {
@@ -58,21 +67,23 @@ MaintenanceScope get_leased_scope(const ClusterMap& map) {
   return scope;
 }
 
+ClusterMap assume_machine_leases(ClusterMap map, const NodeSet& requested_nodes,
+                                 const HostSet& reserved_hosts) {
+  for (const NodeId id : find_unleased_running_nodes(map, reserved_hosts)) {
+    if (!requested_nodes.contains(id)) map.get_node(id).lease = Lease{};
+  }
+  return map;
+}
+
 MaintenanceDecision evaluate_as_new_request(const ClusterMap& map, const NodeSet& requested_nodes,
-                                            int min_piece_count) {
-  std::map<NodeId, std::optional<Lease>> assumed_leases;
-  if (map.header.feature_version >= kFeatureVersion2) {
-    for (const NodeId id : find_nodes_on_hosts(map, get_leased_scope(map).hosts)) {
-      if (map.get_node(id).is_up && !map.get_node(id).lease) assumed_leases[id] = Lease{};
-    }
+                                            int min_piece_count, const HostSet& reserved_hosts) {
+  const auto has_lease = [&](NodeId id) { return map.get_node(id).lease.has_value(); };
+  if (std::ranges::none_of(requested_nodes, has_lease) &&
+      find_unleased_running_nodes(map, reserved_hosts).empty()) {
+    return evaluate_maintenance(map, requested_nodes, min_piece_count);
   }
-  for (const NodeId id : requested_nodes) {
-    assumed_leases.erase(id);
-    if (map.get_node(id).lease) assumed_leases[id] = std::nullopt;
-  }
-  if (assumed_leases.empty()) return evaluate_maintenance(map, requested_nodes, min_piece_count);
-  ClusterMap assumed_map = map;
-  for (auto& [id, lease] : assumed_leases) assumed_map.get_node(id).lease = std::move(lease);
+  ClusterMap assumed_map = assume_machine_leases(map, requested_nodes, reserved_hosts);
+  for (const NodeId id : requested_nodes) assumed_map.get_node(id).lease.reset();
   return evaluate_maintenance(assumed_map, requested_nodes, min_piece_count);
 }
 

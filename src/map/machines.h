@@ -30,10 +30,14 @@ MaintenanceScope get_leased_scope(const ClusterMap& map, const NodeSet& nodes);
 // Of all pending and granted leases.
 MaintenanceScope get_leased_scope(const ClusterMap& map);
 
-// Like evaluate_maintenance, as if `requested_nodes` had no leases. A node that has come up on a
-// leased machine has no lease, but stops with that machine, so it counts as unavailable too.
+// A node that has come up on a leased machine, or on one of `reserved_hosts`, has no lease but
+// stops with that machine. Returns `map` with a lease for each such node outside `requested_nodes`.
+ClusterMap assume_machine_leases(ClusterMap map, const NodeSet& requested_nodes,
+                                 const HostSet& reserved_hosts);
+// Like evaluate_maintenance after assume_machine_leases, as if `requested_nodes` had no leases.
 MaintenanceDecision evaluate_as_new_request(const ClusterMap& map, const NodeSet& requested_nodes,
-                                            int min_piece_count);
+                                            int min_piece_count,
+                                            const HostSet& reserved_hosts = {});
 
 struct MonitorDecision {
   bool is_safe = true;

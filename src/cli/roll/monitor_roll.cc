@@ -55,19 +55,25 @@ class ReservationHolder {
   explicit ReservationHolder(RollContext& context) : context_(context) {}
 
   // Returns why `monitor` must not be stopped now, or the empty string once it is reserved.
-  Result<std::string> reserve_monitor(const MonitorInfo& monitor) {
+  Result<std::string> reserve_monitor(const MonitorInfo& monitor, const NodeSet& leased_nodes) {
     renewal_id_ = context_.operation.get_runtime().generate_random() | 1;
     // Until its command begins, the reservation need not outlast the roll.
-    Result<std::string> obstacle = start_renewals({renewal_id_, monitor.id});
+    RenewMaintenanceRequest request{
+        .renewal_id = renewal_id_,
+        .reserved_monitor = monitor.id,
+        .reserves_machine = leased_nodes.empty() && !context_.options.is_process_only()};
+    Result<std::string> obstacle = start_renewals(request);
     if (!obstacle || !obstacle->empty()) return obstacle;
     AdminClient& client = context_.operation.get_client();
     const WallTime start_time =
         client.run_task(probe_monitor(client.get_connection(), monitor.address))
             .map(&ProbeResponse::start_time)
             .value_or(WallTime());
-    obstacle = find_current_obstacle(monitor);
+    obstacle = find_current_obstacle(monitor, leased_nodes);
     if (obstacle && obstacle->empty()) {
-      return start_renewals({renewal_id_, monitor.id, context_.options.node_timeout, start_time});
+      request.reservation_duration = context_.options.node_timeout;
+      request.previous_start_time = start_time;
+      return start_renewals(request);
     }
     if (obstacle) DODECA_RETURN_IF_ERROR(release_monitor(/*is_withdrawal=*/true));
     return obstacle;
@@ -91,10 +97,16 @@ class ReservationHolder {
     return "";
   }
 
-  Result<std::string> find_current_obstacle(const MonitorInfo& monitor) {
+  Result<std::string> find_current_obstacle(const MonitorInfo& monitor,
+                                            const NodeSet& leased_nodes) {
     AdminClient& client = context_.operation.get_client();
     const Result<MapPointer> map = context_.operation.fetch_map();
     DODECA_RETURN_IF_ERROR(map);
+    // Another lease may have counted on a node that came up before the reservation.
+    for (const NodeId id :
+         find_affected_nodes(**map, context_.options, context_.state, {monitor.address.host})) {
+      if (!leased_nodes.contains(id)) return (*map)->get_node(id).name + " is up and needs a lease";
+    }
     const Result<ClusterStatus> status = context_.operation.call_leader(GetStatusRequest{});
     DODECA_RETURN_IF_ERROR(status);
     // The status counts a failed monitor for an election timeout.
@@ -271,7 +283,7 @@ Status roll_monitors(RollContext& context) {
     const Result<bool> is_granted = acquire_wave_lease(context, nodes, *piece_count);
     DODECA_RETURN_IF_ERROR(is_granted);
     if (!*is_granted) continue;
-    const Result<std::string> obstacle = reservation.reserve_monitor(**monitor);
+    const Result<std::string> obstacle = reservation.reserve_monitor(**monitor, nodes);
     DODECA_RETURN_IF_ERROR(obstacle);
     if (!obstacle->empty()) {
       DODECA_RETURN_IF_ERROR(context.release_unused_leases(nodes));

@@ -20,7 +20,8 @@ constexpr Duration kBacklogTimeout = 1s;
 AdmissionOutcome evaluate_pending_leases(const ClusterMap& map, const GrantConditions& conditions) {
   NodeSet nodes = conditions.leased_nodes;
   nodes.merge(get_pending_nodes(map));
-  return evaluate_as_new_request(map, nodes, conditions.min_piece_count).outcome;
+  return evaluate_as_new_request(map, nodes, conditions.min_piece_count, conditions.reserved_hosts)
+      .outcome;
 }
 
 std::optional<BarrierOutcome> decide_after_failure(const LeaderContext& context,

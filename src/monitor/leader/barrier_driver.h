@@ -1,5 +1,6 @@
 #pragma once
 
+#include "map/machines.h"
 #include "monitor/leader/failure_detector.h"
 
 namespace dodeca {
@@ -13,6 +14,7 @@ struct GrantConditions {
   // that began the barrier, so a monitor that cannot write its log does not count.
   std::uint64_t min_reply_round = 0;
   std::optional<MonitorId> reserved_monitor;  // It is not among the remaining ones.
+  HostSet reserved_hosts;                     // Their nodes count as unavailable.
   // Called when nothing else is missing. Returns whether the requesting process is still running.
   std::function<bool()> confirm_caller;
 };

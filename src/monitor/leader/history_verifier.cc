@@ -30,6 +30,14 @@ Failure make_lost_state_error(std::string_view cause, std::string_view nodes = "
                     cause, nodes.empty() ? "" : node_remedy);
 }
 
+Failure make_unconfirmed_change_error(Epoch epoch) {
+  return make_error(ErrorCode::kUnavailable,
+                    "the monitors have the change, but fewer than {} owners of each placement "
+                    "group have stored epoch={}, so a recovery could undo it; start the nodes, "
+                    "and repeat the command",
+                    kConfirmationQuorum, epoch);
+}
+
 }  // namespace
 
 void HistoryVerifier::clear_observations() {
@@ -48,7 +56,8 @@ void HistoryVerifier::record_heartbeat(const HeartbeatRequest& heartbeat) {
     context_.admission_request_times[heartbeat.node] = context_.get_time();
   }
   observations_[heartbeat.node] = {context_.get_time() + kConfirmationLifetime,
-                                   heartbeat.durable_map_epoch.value_or(heartbeat.map_epoch)};
+                                   heartbeat.durable_map_epoch.value_or(heartbeat.map_epoch),
+                                   heartbeat.map_epoch};
 }
 
 Task<> HistoryVerifier::run_surveys() {
@@ -112,6 +121,7 @@ Task<> HistoryVerifier::survey_node(NodeId node) {
     conflicts_.erase(node);
     if (has_same_placement && response->seal_epoch <= context_.map.epoch) {
       observations_[node].expiry_time = context_.get_time() + kConfirmationLifetime;
+      observations_[node].map_epoch = response->epoch;
     }
     co_return;
   }
@@ -256,6 +266,26 @@ Task<Status> HistoryVerifier::wait_for_admission(const std::string& name) {
   return wait_for_acceptance();
 }
 
+Task<Status> HistoryVerifier::wait_for_map_delivery() {
+  if (context_.map.header.placement_state != PlacementState::kActive) co_return {};
+  const Epoch epoch = context_.map.epoch;
+  // The heartbeats suffice, but a survey of one group is faster.
+  std::array<TaskScope, kSlotCount> surveys;
+  const Status status = co_await wait_for_nodes([&] {
+    const NodeSet nodes =
+        select_nodes([epoch](const Observation& entry) { return entry.map_epoch >= epoch; });
+    if (count_consenting_owners(nodes) >= kConfirmationQuorum) return true;
+    for (int index = 0; index < kSlotCount; ++index) {
+      const NodeId owner = context_.map.groups.front().slots[index].owner;
+      if (!nodes.contains(owner) && surveys[index].empty())
+        surveys[index].spawn(survey_node(owner));
+    }
+    return false;
+  });
+  if (!has_error_code(status, ErrorCode::kUnavailable)) co_return status;
+  co_return make_unconfirmed_change_error(epoch);
+}
+
 Task<Status> HistoryVerifier::persist_map_on_nodes() {
   if (context_.map.header.placement_state != PlacementState::kActive) co_return {};
   const Epoch epoch = required_durable_epoch_ = context_.map.epoch;
@@ -270,11 +300,7 @@ Task<Status> HistoryVerifier::persist_map_on_nodes() {
                                     }));
   } while (counts.minimum < kTargetDurableCount && context_.get_time() < deadline);
   if (counts.maximum >= kConfirmationQuorum) co_return {};
-  co_return make_error(ErrorCode::kUnavailable,
-                       "the monitors have the change, but fewer than {} owners of each placement "
-                       "group have stored epoch={}, so a recovery could undo it; start the nodes, "
-                       "and repeat the command",
-                       kConfirmationQuorum, epoch);
+  co_return make_unconfirmed_change_error(epoch);
 }
 
 }  // namespace dodeca

@@ -45,11 +45,15 @@ class HistoryVerifier {
   Task<Status> wait_for_admission(const std::string& name);
   // Waits until every later recovery will find the present map, or a newer one, on the nodes.
   Task<Status> persist_map_on_nodes();
+  // The same without a sync, so only for a recovery before which those nodes have not crashed. It
+  // counts the nodes like wait_for_command_confirmation.
+  Task<Status> wait_for_map_delivery();
 
  private:
   struct Observation {
     TimePoint expiry_time = TimePoint::min();  // The node follows this leader until then.
     Epoch durable_epoch = 0;
+    Epoch map_epoch = 0;
   };
 
   Task<> survey_node(NodeId node);

@@ -17,7 +17,9 @@ NodeSet find_safe_nodes(const ClusterMap& map, const LeaseSelection& selection,
                         const LeaseEvaluation& evaluation) {
   NodeSet candidates = selection.nodes;
   std::erase_if(candidates, [&](NodeId id) { return evaluation.foreign_nodes.contains(id); });
-  NodeSet nodes = find_largest_safe_subset(map, candidates, selection.min_piece_count);
+  NodeSet nodes =
+      find_largest_safe_subset(assume_machine_leases(map, candidates, selection.reserved_hosts),
+                               candidates, selection.min_piece_count);
   if (selection.is_process_only) return nodes;
   HostSet unsafe_hosts;
   for (const NodeId id : add_colocated_nodes(map, nodes)) {
@@ -80,8 +82,8 @@ LeaseEvaluation evaluate_leases(const LeaderContext& context, const LeaseSelecti
   evaluation.evaluated_nodes = selection.has_admitted_leases
                                    ? evaluation.new_nodes
                                    : select_nodes_to_admit(map, selection.nodes);
-  evaluation.pieces =
-      evaluate_as_new_request(map, evaluation.evaluated_nodes, selection.min_piece_count);
+  evaluation.pieces = evaluate_as_new_request(map, evaluation.evaluated_nodes,
+                                              selection.min_piece_count, selection.reserved_hosts);
   evaluation.monitors = evaluate_monitor_maintenance(
       map, add_reserved_monitor(context.get_down_monitors(), selection.reserved_monitor),
       selection.scope);
@@ -138,7 +140,7 @@ MaintenanceResponse make_lease_refusal(const LeaderContext& context,
                                        const LeaseEvaluation& evaluation, Refusal default_refusal) {
   Refusal refusal;
   if (evaluation.pieces.outcome != AdmissionOutcome::kSafe) {
-    add_piece_refusal(context, detector, evaluation.pieces, refusal);
+    add_piece_refusal(context, detector, evaluation.pieces, selection.reserved_hosts, refusal);
   }
   if (!evaluation.monitors.is_safe)
     add_monitor_refusal(context, evaluation.monitors, refusal, selection.reserved_monitor);

@@ -16,6 +16,7 @@ struct LeaseSelection {
   // A barrier of this request has just admitted the existing leases of `nodes`.
   bool has_admitted_leases = false;
   std::optional<MonitorId> reserved_monitor;  // See MonitorReservation.
+  HostSet reserved_hosts;
 };
 
 struct LeaseEvaluation {

@@ -101,7 +101,12 @@ void LeaseQueue::update_queue_entry(QueueEntry& entry, const LeaseEvaluation& ev
   entry.evaluated_epoch = context_.map.epoch;
   entry.state.update_turn(has_turn, context_.get_time(), context_.raft.get_status().next_round,
                           context_.map.barrier.has_value());
-  entry.reservation = should_wait && !has_turn ? make_reservation(entry) : std::nullopt;
+  // The roll that takes over the reservation of a machine must first lease the nodes on it.
+  const bool awaits_reserved_machine = std::ranges::any_of(
+      find_nodes_on_hosts(context_.map, entry.selection.reserved_hosts),
+      [&](NodeId id) { return evaluation.pieces.group_count_by_blocking_node.contains(id); });
+  entry.reservation =
+      should_wait && !has_turn && !awaits_reserved_machine ? make_reservation(entry) : std::nullopt;
 }
 
 Refusal LeaseQueue::make_timeout_refusal(const QueueEntry& entry,
@@ -133,8 +138,8 @@ NodeSet LeaseQueue::find_unconfirmed_nodes(const QueueEntry& entry,
   if (unconfirmed_nodes.empty() || evaluation.evaluated_nodes.empty()) return {};
   NodeSet nodes = evaluation.evaluated_nodes;
   nodes.insert(unconfirmed_nodes.begin(), unconfirmed_nodes.end());
-  const MaintenanceDecision decision =
-      evaluate_as_new_request(context_.map, nodes, entry.selection.min_piece_count);
+  const MaintenanceDecision decision = evaluate_as_new_request(
+      context_.map, nodes, entry.selection.min_piece_count, entry.selection.reserved_hosts);
   return decision.outcome == AdmissionOutcome::kSafe ? NodeSet() : unconfirmed_nodes;
 }
 
@@ -192,10 +197,10 @@ std::optional<command::FinishBarrier> LeaseQueue::decide_pending_leases() {
     min_piece_count = std::min(min_piece_count, entry.selection.min_piece_count);
     leased_nodes.merge(select_nodes_to_admit(context_.map, entry.selection.nodes));
   }
-  return decide_barrier(
-      context_, detector_,
-      {min_piece_count == kSlotCount ? kWriteQuorum : min_piece_count, std::move(leased_nodes),
-       barrier_round_, get_reserved_monitor(), [this] { return confirm_caller(); }});
+  return decide_barrier(context_, detector_,
+                        {min_piece_count == kSlotCount ? kWriteQuorum : min_piece_count,
+                         std::move(leased_nodes), barrier_round_, get_reserved_monitor(),
+                         get_reserved_hosts(), [this] { return confirm_caller(); }});
 }
 
 bool LeaseQueue::can_begin_lease(const QueueEntry& entry, const LeaseEvaluation& evaluation) const {
@@ -288,6 +293,7 @@ Task<Result<MaintenanceResponse>> LeaseQueue::acquire_leases(QueueEntry& entry) 
     entry.selection = std::move(*selection);
     entry.selection.lease_owner = get_lease_owner(request.origin.actor, request.reason);
     entry.selection.reserved_monitor = get_reserved_monitor();
+    entry.selection.reserved_hosts = get_reserved_hosts();
     entry.selection.has_admitted_leases = has_admitted_leases;
     const LeaseEvaluation evaluation = evaluate_leases(context_, entry.selection);
     const bool owns_leases = evaluation.foreign_nodes.empty();

@@ -24,6 +24,7 @@ class LeaseQueue {
   std::optional<MonitorId> get_reserved_monitor() const {
     return monitor_reservation_.get_monitor();
   }
+  HostSet get_reserved_hosts() const { return monitor_reservation_.get_reserved_hosts(); }
   // In order of arrival, without those whose leases are pending.
   std::vector<QueuedRequestStatus> list_waiting_requests() const;
 

@@ -19,6 +19,13 @@ std::optional<MonitorId> MonitorReservation::get_monitor() const {
   return reservation ? std::optional(reservation->id) : std::nullopt;
 }
 
+HostSet MonitorReservation::get_reserved_hosts() const {
+  const std::optional<ReservedMonitor> reservation = get_reservation();
+  if (!reservation || !reservation->reserves_machine) return {};
+  const MonitorInfo* monitor = find_monitor(reservation->id);
+  return monitor == nullptr ? HostSet() : HostSet{monitor->address.host};
+}
+
 std::optional<MonitorReservationStatus> MonitorReservation::get_status() const {
   const std::optional<ReservedMonitor> reservation = get_reservation();
   const MonitorInfo* monitor = reservation ? find_monitor(reservation->id) : nullptr;
@@ -77,12 +84,13 @@ Task<Status> MonitorReservation::update_reservation(RenewMaintenanceRequest requ
   }
   renewal_time_ = context_.get_time();
   ReservedMonitor next{*request.reserved_monitor, request.renewal_id, request.reservation_duration,
-                       request.previous_start_time};
+                       request.previous_start_time, request.reserves_machine};
   // The command of the previous holder may still restart the monitor.
   if (present && next.duration == 0s) {
     next.duration = present->duration;
     next.previous_start_time = present->previous_start_time;
   }
+  next.reserves_machine |= present && present->reserves_machine;
   if (next != present) change_time_ = renewal_time_;
   co_return co_await store_reservation(next);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "map/machines.h"
 #include "monitor/leader/leader_context.h"
 #include "protocol/admin_protocol.h"
 
@@ -25,6 +26,8 @@ class MonitorReservation {
   // its duration.
   Task<> run_expiry(RpcClient& client);
   std::optional<MonitorId> get_monitor() const;
+  // Returns the host of that monitor if `reserves_machine` is set, or else the empty set.
+  HostSet get_reserved_hosts() const;
   std::optional<MonitorReservationStatus> get_status() const;
 
  private:

@@ -38,7 +38,7 @@ void add_cause(Refusal& refusal, std::string_view code, const std::string& messa
 
 // Describes why the node is unavailable in `group_count` groups.
 Blocker make_node_blocker(const LeaderContext& context, const FailureDetector& detector, NodeId id,
-                          std::uint32_t group_count) {
+                          std::uint32_t group_count, const HostSet& reserved_hosts = {}) {
   const NodeInfo& node = context.map.get_node(id);
   const NodeStatus status = make_node_status(context, detector, id);
   const bool is_switching = status.state == NodeState::kUp || status.state == NodeState::kDraining;
@@ -52,6 +52,10 @@ Blocker make_node_blocker(const LeaderContext& context, const FailureDetector& d
   if (is_switching && get_leased_scope(context.map).hosts.contains(node.address.host)) {
     blocker.state = get_node_state_name(NodeState::kMaintenance);
     blocker.action = "wait until the other nodes of its machine are released";
+  } else if (is_switching && reserved_hosts.contains(node.address.host)) {
+    blocker.state = get_node_state_name(NodeState::kMaintenance);
+    blocker.action =
+        "wait for the roll of its machine's monitor, or restart that monitor if the roll has ended";
   }
   if (!status.transitions.empty()) blocker.transition = status.transitions.front();
   if (node.lease) blocker.lease_reason = node.lease->reason;
@@ -61,7 +65,8 @@ Blocker make_node_blocker(const LeaderContext& context, const FailureDetector& d
 }  // namespace
 
 void add_piece_refusal(const LeaderContext& context, const FailureDetector& detector,
-                       const MaintenanceDecision& decision, Refusal& refusal) {
+                       const MaintenanceDecision& decision, const HostSet& reserved_hosts,
+                       Refusal& refusal) {
   const std::vector<GroupId>& groups = decision.unsafe_groups;
   if (groups.size() > decision.full_group_count) {
     add_cause(
@@ -88,7 +93,8 @@ void add_piece_refusal(const LeaderContext& context, const FailureDetector& dete
   refusal.unsafe_groups.assign(groups.begin(),
                                groups.begin() + std::min(groups.size(), kMaxListedGroups));
   for (const auto& [node, group_count] : decision.group_count_by_blocking_node) {
-    refusal.blockers.push_back(make_node_blocker(context, detector, node, group_count));
+    refusal.blockers.push_back(
+        make_node_blocker(context, detector, node, group_count, reserved_hosts));
   }
   std::ranges::sort(refusal.blockers, [](const Blocker& left, const Blocker& right) {
     return std::tie(right.group_count, left.name) < std::tie(left.group_count, right.name);

@@ -7,7 +7,8 @@ namespace dodeca {
 
 // Add a cause and its blockers to `refusal`. Require: the decision is not safe.
 void add_piece_refusal(const LeaderContext& context, const FailureDetector& detector,
-                       const MaintenanceDecision& decision, Refusal& refusal);
+                       const MaintenanceDecision& decision, const HostSet& reserved_hosts,
+                       Refusal& refusal);
 void add_foreign_lease_refusal(const LeaderContext& context, const FailureDetector& detector,
                                const NodeSet& leased_nodes, Refusal& refusal);
 void add_monitor_refusal(const LeaderContext& context, const MonitorDecision& decision,

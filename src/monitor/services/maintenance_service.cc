@@ -15,12 +15,17 @@ Task<Result<MaintenanceResponse>> MaintenanceService::handle_request(
   DODECA_CO_RETURN_IF_ERROR(selection);
   selection->lease_owner = request.lease_owner;
   selection->reserved_monitor = queue_.get_reserved_monitor();
+  selection->reserved_hosts = queue_.get_reserved_hosts();
   co_return check_leases(context_, detector_, *selection);
 }
 
 Task<Result<MaintenanceResponse>> MaintenanceService::handle_request(
     RequestMaintenanceRequest request) {
-  return queue_.request_leases(std::move(request));
+  Result<MaintenanceResponse> response = co_await queue_.request_leases(std::move(request));
+  if (response && !response->refusal) {
+    DODECA_CO_RETURN_IF_ERROR(co_await verifier_.wait_for_map_delivery());
+  }
+  co_return response;
 }
 
 Task<Result<EmptyResponse>> MaintenanceService::handle_request(RenewMaintenanceRequest request) {
@@ -36,6 +41,7 @@ Task<Result<LeaseListResponse>> MaintenanceService::handle_request(
   DODECA_CO_RETURN_IF_ERROR(selection);
   DODECA_CO_RETURN_IF_ERROR(
       co_await extend_leases(context_, selection->nodes, request.duration, request.origin));
+  DODECA_CO_RETURN_IF_ERROR(co_await verifier_.wait_for_map_delivery());
   co_return LeaseListResponse{context_.map.epoch, make_lease_statuses(context_, selection->nodes)};
 }
 

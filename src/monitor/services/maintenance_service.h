@@ -1,5 +1,6 @@
 #pragma once
 
+#include "monitor/leader/history_verifier.h"
 #include "monitor/leader/lease_queue.h"
 
 namespace dodeca {
@@ -7,8 +8,9 @@ namespace dodeca {
 // The leader's handlers of the maintenance requests. The caller has confirmed the leadership.
 class MaintenanceService {
  public:
-  MaintenanceService(LeaderContext& context, const FailureDetector& detector, LeaseQueue& queue)
-      : context_(context), detector_(detector), queue_(queue) {}
+  MaintenanceService(LeaderContext& context, const FailureDetector& detector, LeaseQueue& queue,
+                     HistoryVerifier& verifier)
+      : context_(context), detector_(detector), queue_(queue), verifier_(verifier) {}
 
   Task<Result<MaintenanceResponse>> handle_request(CheckMaintenanceRequest request);
   Task<Result<MaintenanceResponse>> handle_request(RequestMaintenanceRequest request);
@@ -22,6 +24,7 @@ class MaintenanceService {
   LeaderContext& context_;
   const FailureDetector& detector_;
   LeaseQueue& queue_;
+  HistoryVerifier& verifier_;
 };
 
 }  // namespace dodeca

@@ -27,7 +27,13 @@ void MapTimers::observe_state(const MonitorState& state, TimePoint now) {
     const NodeInfo& node = map.get_node(id);
     NodeTimers& timers = nodes_[to_integer(id)];
     // catch_up_epoch reveals a period of being up that lies inside a snapshot.
-    timers.liveness.observe_value(node.catch_up_epoch * 2 + node.is_up, now);
+    const std::uint64_t liveness = node.catch_up_epoch * 2 + node.is_up;
+    if (timers.liveness.value != liveness) {
+      // observe_machine_leases clears it if the machine has no lease.
+      timers.shares_machine_lease = !node.is_up && !node.lease;
+      timers.machine_lease_end_time.reset();
+    }
+    timers.liveness.observe_value(liveness, now);
     timers.lease.observe_value(node.lease ? node.lease->epoch : 0, now);
     timers.lease_end.observe_value(state.get_record(id).lease_end_epoch, now);
     timers.failures.observe_node(node, now, settings_.down_out_timeout);
@@ -35,7 +41,34 @@ void MapTimers::observe_state(const MonitorState& state, TimePoint now) {
   barrier_.observe_value(map.barrier ? map.barrier->epoch : 0, now);
   write_horizon_.observe_value(map.header.next_write_horizon, now);
   epoch_ages_.observe_value(map.header.get_last_aged_epoch(), now);
+  observe_machine_leases(map, now);
   observe_racks(map, now);
+}
+
+// A node that came up after the grant stops with its machine. One that has been down since before
+// the grant has failed, and keeps its deadline.
+void MapTimers::observe_machine_leases(const ClusterMap& map, TimePoint now) {
+  std::map<std::uint32_t, TimePoint> expiry_by_host;
+  for (const NodeId id : get_node_ids(map)) {
+    const NodeInfo& node = map.get_node(id);
+    if (map.header.feature_version < kFeatureVersion2 || !node.lease ||
+        node.lease->state != LeaseState::kGranted || node.lease->is_process_only) {
+      continue;
+    }
+    TimePoint& expiry = expiry_by_host[node.address.host];
+    expiry = std::max(expiry, get_lease_time(id) + node.lease->duration);
+  }
+  for (const NodeId id : get_node_ids(map)) {
+    NodeTimers& timers = nodes_[to_integer(id)];
+    if (!timers.shares_machine_lease) continue;
+    const auto expiry = expiry_by_host.find(map.get_node(id).address.host);
+    timers.shares_machine_lease = expiry != expiry_by_host.end();
+    if (timers.shares_machine_lease) {
+      timers.machine_lease_end_time = expiry->second;
+    } else if (timers.machine_lease_end_time) {
+      timers.machine_lease_end_time = std::min(*timers.machine_lease_end_time, now);
+    }
+  }
 }
 
 // Runs before the liveness timers observe `map`. A neighbor that has failed again since the first
@@ -134,6 +167,10 @@ NodeDeadlines MapTimers::get_deadlines(const MonitorState& state, NodeId id) con
                      get_rack_deadline(node.rack, down_time, timeout)});
   };
   deadlines.mark_out = get_deadline(settings_.down_out_timeout);
+  if (timers.machine_lease_end_time) {
+    deadlines.mark_out = std::max(*deadlines.mark_out,
+                                  *timers.machine_lease_end_time + settings_.lease_grace_period);
+  }
   if (!node.lease) deadlines.urgent_rebuild = get_deadline(settings_.urgent_down_out_timeout);
   return deadlines;
 }

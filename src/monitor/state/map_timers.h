@@ -67,10 +67,14 @@ class MapTimers {
     // During its present outage: when the first and the last node returned from one of its rack.
     std::optional<TimePoint> first_rack_return_time;
     std::optional<TimePoint> last_rack_return_time;
+    // It was marked down without a lease on a leased machine, which has had a lease ever since.
+    bool shares_machine_lease = false;
+    std::optional<TimePoint> machine_lease_end_time;  // The expiry or release of that lease.
   };
 
   const NodeTimers& get_timers(NodeId node) const { return nodes_.at(to_integer(node)); }
   void observe_rack_returns(const ClusterMap& map, TimePoint now);
+  void observe_machine_leases(const ClusterMap& map, TimePoint now);
   void observe_racks(const ClusterMap& map, TimePoint now);
   TimePoint get_rack_deadline(const std::string& rack, TimePoint down_time, Duration timeout) const;
 

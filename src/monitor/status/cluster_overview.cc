@@ -23,6 +23,7 @@ std::optional<RackSafety> check_rack(const LeaderContext& context, const Leader&
         .refusal = Refusal{std::string(definition.name), std::string(definition.cause)}};
   }
   selection->reserved_monitor = leader.get_lease_queue().get_reserved_monitor();
+  selection->reserved_hosts = leader.get_lease_queue().get_reserved_hosts();
   MaintenanceResponse answer = check_leases(context, leader.get_detector(), *selection);
   selection->min_piece_count = kWriteQuorum + 1;
   const bool is_safe = !answer.refusal;
