@@ -15,8 +15,8 @@ The first version of the second was unreliable. It expected a grant that relied 
 
 **Cost.** Such a wave waits, although its reboot would be harmless if the node stayed down. A request for machines fetches the map once more.
 
-**Limits.** A node that returns after the grant has no lease. Further requests count it as unavailable, but it is rebuilt if its machine then stays off for
-`down_out_timeout`, as it would have been without its return. If the second request of a command is refused, the first lease stays, and the output says how to end it.
+**Limits.** A node that returns after the grant has no lease. Further requests count it as unavailable, and
+[the machine's lease postpones its rebuild](bug-M33-returned-node-is-rebuilt.md). If the second request of a command is refused, the first lease stays, and the output says how to end it.
 
 ## Machines without a running node
 
@@ -30,6 +30,21 @@ because nothing marks its machine as leased. So a request or check now fails for
 
 The roll does not wait if the monitor is down too, or a node is named, because its command may be what starts them. It then checks only the pieces before the command.
 
-**Still open.** In those cases, and if the machine's nodes are out, a node can still return before the reboot and be counted by a later lease. The finder's script shows that with a `down_out_timeout` of 8 s.
-The leader would have to count the nodes beside a reserved monitor as unavailable, for which the reservation must record whether the roll is process-only. We have not tried that.
-`test_lease_does_not_count_a_node_that_returns_beside_a_reserved_monitor` is the expected failure.
+## A node that returns beside a reserved monitor
+
+In those cases, and if the machine's nodes were out, a node could still return before the reboot and be counted by a later lease, which left 9 pieces.
+The monitor's reservation now records `reserves_machine` if the roll is not process-only and has leased nothing there. Checks, requests, barriers and the dashboard then count the machine's running nodes as unavailable.
+
+A model-made review of that change found three more gaps, which are fixed too.
+
+| Gap | Fix |
+|---|---|
+| A node that came up between the roll's selection and its reservation was neither leased nor checked. Found by reading; no test hits that interval | The roll withdraws the reservation, and begins the step again |
+| A refusal's safe subset counted such nodes, also those of a leased machine | It uses the same assumed leases as the decision |
+| A queued request that waited for the reserved machine delayed the repeated roll, which must lease that machine before it can end the reservation | Such a request delays no other |
+
+**Rejected by reading.** Reserving every machine of a monitor roll. After a failed command, the nodes would stay unavailable for `--node-timeout` although the operator has released them.
+
+**Tests.** `ReservedMachineTest`, of which four cases failed before, and `test_lease_does_not_count_a_node_that_returns_beside_a_reserved_monitor`, which was the expected failure.
+
+**Cost.** One field in the request and in the monitors' state. After a failed roll, such a node stays unavailable for leases until the monitor restarts, the roll is repeated, or `--node-timeout` expires.

@@ -383,7 +383,11 @@ TEST_F(MaintenanceTest, OverrunLeaseIsRebuiltAfterGraceDespiteALeaderChange) {
   set_setting("down_out_timeout", "1s");
   set_setting("lease_grace_period", "20s");
   call_leader(RequestMaintenanceRequest{{.nodes = {"r5n0"}}, 20s});
-  const TimePoint grant_time = simulator_.get_time();
+  // The reply follows the grant by up to kHeartbeatInterval.
+  const SimulatedProcess& leader = get_monitor_process(find_leader_index());
+  const Duration remaining_duration = get_node("r5n0").lease->expiry_time - leader.get_wall_time();
+  const TimePoint grant_time = simulator_.get_time() + remaining_duration - 20s;
+  EXPECT_GE(grant_time, simulator_.get_time() - kHeartbeatInterval);
   stop_nodes({"r5n0"});
   crash_leader();
   simulator_.run_for(25s);
