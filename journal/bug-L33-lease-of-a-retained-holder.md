@@ -24,5 +24,23 @@ Two earlier versions judged this at the time of each check, and failed when a ho
 
 **Unchanged.** While an object is lost, its other holders get leases, as the manual promises. A swap of their disks can then prevent its restoration, so the manual says to format no disk first.
 
-**Still open.** A lease that a node got while it was declared lost stays valid if the node returns. A swap right after such a return lost 56 and 60 of 100 objects that it could have restored.
-A repeated request should wait for the restoration, but a granted lease has no barrier; no fix was tried. `RepeatedRequestOfANodeThatReturnedUnderItsLeaseLosesNoObject` is the expected failure.
+## A return under the lease
+
+The same independent test leased a node while it was declared lost, and then started it. A repeated request answered "Already granted", and a swap lost 56 and 60 of 100 objects
+that the node could have restored. A granted lease has no barrier, and a lost object makes no slot unavailable. A node that is still an owner, for lack of spare nodes, had the same gap.
+
+| Option | Outcome (the first three by reading) |
+|---|---|
+| End the lease at the return, or at the repeated request | Its holder may still stop the machine, and other leases would count on it |
+| Refuse until the holder is released | Never ends if the node cannot restore every object, and misses owners |
+| Compare the epochs of the lease and of the return | An extension overwrites the lease's epoch |
+| Owners report the groups in which a proof of a loss is void | Chosen |
+
+**Fix.** The heartbeat has a new last field, `groups_with_void_proofs`. A request or check of a leased holder is unsafe while an available owner with lost objects lists its group, or has not seen the
+holder's return; `extend` then warns. Owners repeat their proofs without a retained holder that is down, so such a holder is refused as it is for a new lease.
+
+**Tests.** The former expected failure `RepeatedRequestOfANodeThatReturnedUnderItsLeaseLosesNoObject`, `ExtendedLeaseOfAReturnedNodeIsSafeOnlyAfterTheRestoration`, `LeaseOfAReturnedNodeDoesNotBecomeSafeByAStall` and
+`ReturnedOwnerTest.RepeatedRequestWaitsForTheRestoration` fail without the fix. `LeaseOfAReturnedNodeIsSafeOnceTheLossIsProvenAgain` covers the converse.
+
+**Cost.** Only groups with lost objects are affected. There, a repeated request waits for the proofs after each restart of a holder. It is also refused for a retained holder that was rightly stopped under its lease,
+because the map does not tell that from a stall. The lease itself stays, and can be extended.

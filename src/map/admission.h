@@ -38,9 +38,8 @@ struct MaintenanceDecision {
   std::vector<GroupId> unsafe_groups;
   // The other nodes that are unavailable in an unsafe group, and the number of these groups.
   std::map<NodeId, std::uint32_t> group_count_by_blocking_node;
-  // The requested nodes that are down and retained for lost objects, and the number of their
-  // groups.
-  std::map<NodeId, std::uint32_t> group_count_by_down_holder;
+  // The requested nodes whose pieces may restore lost objects, and the number of their groups.
+  std::map<NodeId, std::uint32_t> group_count_by_needed_holder;
   int required_count = kWriteQuorum;  // The highest minimum that an unsafe group misses.
   // The unsafe groups that reach their minimum only with the slots of get_full_slots.
   std::uint32_t full_group_count = 0;
@@ -81,6 +80,8 @@ std::set<std::string> get_leased_racks(const ClusterMap& map);
 bool has_caught_up(const NodeInfo& node);
 // Returns whether `node` is an owner, a previous holder or a retained holder in `group`.
 bool is_holder(const PlacementGroup& group, NodeId node);
+// Returns whether `node` is retained for lost objects of `group`, down and not declared lost.
+bool is_down_retained_holder(const ClusterMap& map, const PlacementGroup& group, NodeId node);
 // Returns whether `node` is a holder or a destination in `group`.
 bool has_role(const PlacementGroup& group, NodeId node);
 // Returns whether `node` has yet to fill a new disk. Always false before kFeatureVersion3.

@@ -231,6 +231,8 @@ struct HeartbeatRequest {
   std::map<GroupId, StallReason> stalled_copies;  // Among the moves to this node.
   // Its unusually large shards, and the bytes by which each exceeds the mean.
   std::map<GroupId, std::uint64_t> excess_bytes_by_group;
+  // A change of their holders has voided the proof that a version is lost, and its repair is due.
+  std::set<GroupId> groups_with_void_proofs;
 };
 
 // For the leader. Replaces the rules of a bucket. Returns kNotFound unless `name` has `bucket_id`,

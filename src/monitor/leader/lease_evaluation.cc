@@ -5,6 +5,7 @@
 #include "map/wave_planner.h"
 #include "monitor/leader/monitor_reservation.h"
 #include "monitor/leader/refusals.h"
+#include "monitor/leader/restoration_sources.h"
 #include "monitor/services/node_selector.h"
 #include "monitor/state/command_handlers.h"
 #include "monitor/status/node_status.h"
@@ -15,14 +16,18 @@ namespace {
 // Returns selected nodes that could get a lease by name now, whole machines unless process-only.
 NodeSet find_safe_nodes(const ClusterMap& map, const LeaseSelection& selection,
                         const LeaseEvaluation& evaluation) {
+  const auto is_refused = [&](NodeId id) {
+    return evaluation.foreign_nodes.contains(id) ||
+           evaluation.pieces.group_count_by_needed_holder.contains(id);
+  };
   NodeSet candidates = selection.nodes;
-  std::erase_if(candidates, [&](NodeId id) { return evaluation.foreign_nodes.contains(id); });
+  std::erase_if(candidates, is_refused);
   NodeSet nodes = find_largest_safe_subset(map, candidates, selection.min_piece_count);
   if (selection.is_process_only) return nodes;
   HostSet unsafe_hosts;
   for (const NodeId id : add_colocated_nodes(map, nodes)) {
     const NodeInfo& node = map.get_node(id);
-    if (!nodes.contains(id) && (!node.lease || evaluation.foreign_nodes.contains(id))) {
+    if (!nodes.contains(id) && (!node.lease || is_refused(id))) {
       unsafe_hosts.insert(node.address.host);
     }
   }
@@ -63,7 +68,8 @@ NodeSet select_nodes_to_admit(const ClusterMap& map, NodeSet nodes) {
   return nodes;
 }
 
-LeaseEvaluation evaluate_leases(const LeaderContext& context, const LeaseSelection& selection) {
+LeaseEvaluation evaluate_leases(const LeaderContext& context, const FailureDetector& detector,
+                                const LeaseSelection& selection) {
   const ClusterMap& map = context.map;
   LeaseEvaluation evaluation{.new_nodes = select_unleased_nodes(map, selection.nodes)};
   for (const NodeId id : selection.nodes) {
@@ -82,6 +88,10 @@ LeaseEvaluation evaluate_leases(const LeaderContext& context, const LeaseSelecti
                                    : select_nodes_to_admit(map, selection.nodes);
   evaluation.pieces =
       evaluate_as_new_request(map, evaluation.evaluated_nodes, selection.min_piece_count);
+  for (const auto& source : find_restoration_sources(map, detector, selection.nodes)) {
+    evaluation.pieces.group_count_by_needed_holder.insert(source);
+    evaluation.pieces.outcome = AdmissionOutcome::kUnsafe;
+  }
   evaluation.monitors = evaluate_monitor_maintenance(
       map, add_reserved_monitor(context.get_down_monitors(), selection.reserved_monitor),
       selection.scope);
@@ -90,7 +100,7 @@ LeaseEvaluation evaluate_leases(const LeaderContext& context, const LeaseSelecti
 
 MaintenanceResponse check_leases(const LeaderContext& context, const FailureDetector& detector,
                                  const LeaseSelection& selection) {
-  const LeaseEvaluation evaluation = evaluate_leases(context, selection);
+  const LeaseEvaluation evaluation = evaluate_leases(context, detector, selection);
   if (evaluation.pieces.outcome > AdmissionOutcome::kAwaitsSwitches ||
       !evaluation.monitors.is_safe || !evaluation.foreign_nodes.empty()) {
     return make_lease_refusal(context, detector, selection, evaluation, {});

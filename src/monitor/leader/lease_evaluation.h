@@ -33,7 +33,8 @@ Result<LeaseSelection> resolve_lease_selection(const ClusterMap& map, const Node
 // Returns `nodes` without those that are already stopped under a granted lease. An earlier grant
 // says nothing about a stop now, because other nodes may have failed since.
 NodeSet select_nodes_to_admit(const ClusterMap& map, NodeSet nodes);
-LeaseEvaluation evaluate_leases(const LeaderContext& context, const LeaseSelection& selection);
+LeaseEvaluation evaluate_leases(const LeaderContext& context, const FailureDetector& detector,
+                                const LeaseSelection& selection);
 // The answer of `maintenance check`, which the dashboard shows too.
 MaintenanceResponse check_leases(const LeaderContext& context, const FailureDetector& detector,
                                  const LeaseSelection& selection);

@@ -289,7 +289,7 @@ Task<Result<MaintenanceResponse>> LeaseQueue::acquire_leases(QueueEntry& entry) 
     entry.selection.lease_owner = get_lease_owner(request.origin.actor, request.reason);
     entry.selection.reserved_monitor = get_reserved_monitor();
     entry.selection.has_admitted_leases = has_admitted_leases;
-    const LeaseEvaluation evaluation = evaluate_leases(context_, entry.selection);
+    const LeaseEvaluation evaluation = evaluate_leases(context_, detector_, entry.selection);
     const bool owns_leases = evaluation.foreign_nodes.empty();
     if (evaluation.is_granted && owns_leases && has_admitted_leases) {
       co_return co_await complete_request(entry, has_new_lease);

@@ -77,8 +77,15 @@ void add_piece_refusal(const LeaderContext& context, const FailureDetector& dete
                           "space for writes.",
                           decision.full_group_count, decision.required_count));
   }
-  for (const auto& [id, group_count] : decision.group_count_by_down_holder) {
+  for (const auto& [id, group_count] : decision.group_count_by_needed_holder) {
     const std::string& name = context.map.get_node(id).name;
+    if (context.map.get_node(id).is_up) {
+      add_cause(refusal, "TOO_FEW_PIECES",
+                fmt::format("{} may have pieces that restore lost objects.", name));
+      refusal.blockers.push_back({name, std::string(get_node_state_name(NodeState::kMaintenance)),
+                                  group_count, "keep it running until its pieces are copied"});
+      continue;
+    }
     add_cause(refusal, "TOO_FEW_PIECES",
               fmt::format("{} is down, and may have pieces that restore lost objects.", name));
     refusal.blockers.push_back(

@@ -32,8 +32,9 @@ std::optional<RackSafety> check_rack(const LeaderContext& context, const Leader&
       .is_leased = answer.was_already_granted,
       .has_enough_pieces = is_safe || answer.refusal->unsafe_group_count == 0,
       .keeps_monitor_majority = is_safe || answer.refusal->code != "MONITOR_MAJORITY",
-      .leaves_spare_piece = is_safe && evaluate_leases(context, *selection).pieces.outcome <=
-                                           AdmissionOutcome::kAwaitsSwitches,
+      .leaves_spare_piece =
+          is_safe && evaluate_leases(context, leader.get_detector(), *selection).pieces.outcome <=
+                         AdmissionOutcome::kAwaitsSwitches,
       .safe_nodes =
           is_safe ? get_node_names(context.map, unleased_nodes) : answer.refusal->safe_nodes,
       .refusal = std::move(answer.refusal)};

@@ -14,6 +14,7 @@ std::optional<WriteRecord> find_incomplete_version(Store& store, ShardId shard,
 
 void report_lost_objects(const ShardTable& table, HeartbeatRequest& request) {
   for (const auto& [group, shard] : table.get_states()) {
+    if (shard->skipped_writes.has_void_proofs()) request.groups_with_void_proofs.insert(group);
     if (shard->skipped_writes.get_lost_count() == 0) continue;
     request.lost_count_by_group[group] = shard->skipped_writes.get_lost_count();
     for (const auto& [id, key] : shard->skipped_writes.get_lost_keys()) {

@@ -21,9 +21,11 @@ void SkippedWrites::add_proof(WriteSummary write, TimePoint time, bool is_provis
   // A holder that lacked the piece has not got it by going out.
   is_provisional &= is_first || entry->second.is_provisional || !entry->second.has_version;
   version_count_ -= entry->second.has_version;
+  void_proof_count_ -= has_void_proof(entry->second);
   entry->second.has_version = write.state != WriteState::kStaged;
   entry->second.proof_time = time;
   version_count_ += entry->second.has_version;
+  void_proof_count_ += has_void_proof(entry->second);
   provisional_count_ -= std::exchange(entry->second.is_provisional, is_provisional);
   provisional_count_ += is_provisional;
   if (is_first && entry->second.has_version) {
@@ -35,6 +37,7 @@ SkippedWrites::Entries::iterator SkippedWrites::erase_entry(Entries::iterator en
   DODECA_CHECK(lost_count_ >= entry->second.is_lost &&
                provisional_count_ >= entry->second.is_provisional);
   version_count_ -= entry->second.has_version;
+  void_proof_count_ -= has_void_proof(entry->second);
   provisional_count_ -= entry->second.is_provisional;
   lost_count_ -= entry->second.is_lost;
   lost_keys_.erase(entry->first);
@@ -78,6 +81,7 @@ bool SkippedWrites::has_valid_staged_proof(const WriteId& id, MinProofTimes min_
 void SkippedWrites::update_holders(HolderVersion version, TimePoint now) {
   if (std::exchange(holder_version_, version) == version) return;
   holder_change_time_ = now;
+  void_proof_count_ = version_count_;
   request_scan();
 }
 

@@ -39,6 +39,8 @@ class SkippedWrites {
   void add_proof(WriteSummary write, TimePoint time, bool is_provisional = false);
   bool has_provisional_proofs() const { return provisional_count_ > 0; }
   bool has_versions() const { return version_count_ > 0; }
+  // Returns whether the proof of a version predates the last change of the holders.
+  bool has_void_proofs() const { return void_proof_count_ > 0; }
   void erase_write(const WriteId& id);
   // Returns whether `write` needs no fetch. Erases a proof from before the write had a version.
   bool check_proof(WriteSummary write, MinProofTimes min_times);
@@ -83,6 +85,9 @@ class SkippedWrites {
   using Entries = std::map<WriteId, Entry>;
 
   Entries::iterator erase_entry(Entries::iterator entry);
+  bool has_void_proof(const Entry& entry) const {
+    return entry.has_version && entry.proof_time <= holder_change_time_;
+  }
   Duration get_recheck_interval() const;
 
   Entries entries_;
@@ -90,6 +95,7 @@ class SkippedWrites {
   std::map<WriteId, ObjectKey> lost_keys_;
   std::uint64_t provisional_count_ = 0;
   std::uint64_t version_count_ = 0;
+  std::uint64_t void_proof_count_ = 0;
   HolderVersion holder_version_;
   TimePoint holder_change_time_ = TimePoint::min();
   bool is_scan_requested_ = false;

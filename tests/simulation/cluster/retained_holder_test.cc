@@ -1,6 +1,5 @@
 #include "map/admission.h"
 #include "simulation/cluster/scripted_cluster.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -12,7 +11,10 @@ constexpr std::size_t kObjectSize = 80'000;
 // One group, with three spare nodes in each rack.
 class RetainedHolderTest : public testing::Test {
  protected:
-  RetainedHolderTest() {
+  explicit RetainedHolderTest(int node_count = 48)
+      : cluster_({.node_count = node_count,
+                  .group_count = 1,
+                  .settings = {{"urgent_down_out_timeout", "3s"}}}) {
     for (int index = 0; index < kOldObjectCount; ++index) {
       EXPECT_TRUE(cluster_.put_object(fmt::format("old{}", index), kObjectSize));
     }
@@ -54,8 +56,8 @@ class RetainedHolderTest : public testing::Test {
     EXPECT_TRUE(cluster_.put_object("saved", kObjectSize));
     return kill_owner_until_replaced();
   }
-  // Saves an object on the slots 0 to 9, and rebuilds the first three after `declare-lost`.
-  void lose_object_by_declaration() {
+  // Saves an object on the slots 0 to 9, and declares the first three lost.
+  void declare_three_holders_lost() {
     set_setting("urgent_down_out_timeout", "5m");
     kill_nodes({owners_[10], owners_[11]});
     ASSERT_TRUE(cluster_.put_object("saved", kObjectSize));
@@ -64,6 +66,9 @@ class RetainedHolderTest : public testing::Test {
     for (const int slot : {0, 1, 2}) {
       ASSERT_TRUE(cluster_.change_node(NodeAction::kDeclareLost, *owners_[slot]));
     }
+  }
+  void lose_object_by_declaration() {
+    declare_three_holders_lost();
     ASSERT_TRUE(cluster_.wait_for_all_pieces(30s));
     cluster_.simulator.run_for(15s);
     ASSERT_EQ(cluster_.get_status().lost_object_count, 1);
@@ -81,6 +86,17 @@ class RetainedHolderTest : public testing::Test {
     cluster_.simulator.schedule_event(duration,
                                       [this, partition] { cluster_.remove_partition(partition); });
   }
+  // Requires: `holder` has a lease, and a piece that the owners have not fetched.
+  void expect_request_waits_for_restoration(Machine& holder) {
+    const NodeSelector selector{.nodes = {holder.name}};
+    EXPECT_TRUE(cluster_.call_leader(CheckMaintenanceRequest{selector, 1h}).value().refusal);
+    const RequestMaintenanceRequest request{
+        .selector = selector, .duration = 1h, .should_wait = true, .timeout = 30s};
+    ASSERT_FALSE(cluster_.call_leader(request).value().refusal);
+    cluster_.replace_disk(holder, {});
+    cluster_.simulator.run_for(10s);
+    EXPECT_EQ(cluster_.read_object("saved").value_or(0), kObjectSize);
+  }
   void expect_object_is_restored() {
     cluster_.simulator.run_for(10s);
     EXPECT_TRUE(cluster_.wait_for_all_pieces(30s));
@@ -91,8 +107,7 @@ class RetainedHolderTest : public testing::Test {
               kSlotCount);
   }
 
-  ScriptedCluster cluster_{
-      {.node_count = 48, .group_count = 1, .settings = {{"urgent_down_out_timeout", "3s"}}}};
+  ScriptedCluster cluster_;
   MachineList owners_ = cluster_.list_owners(cluster_.make_key("saved"));
 };
 
@@ -223,7 +238,44 @@ TEST_F(RetainedHolderTest, RepeatedRequestOfANodeThatReturnedUnderItsLeaseLosesN
 
   if (!cluster_.call_leader(request).value().refusal) cluster_.replace_disk(holder, {});
   cluster_.simulator.run_for(10s);
-  EXPECT_KNOWN_BUG("L33", cluster_.read_object("saved") == kObjectSize);
+  EXPECT_EQ(cluster_.read_object("saved").value_or(0), kObjectSize);
+}
+
+TEST_F(RetainedHolderTest, ExtendedLeaseOfAReturnedNodeIsSafeOnlyAfterTheRestoration) {
+  lose_object_by_declaration();
+  Machine& holder = *owners_[0];
+  const NodeSelector selector{.nodes = {holder.name}};
+  ASSERT_FALSE(cluster_.call_leader(RequestMaintenanceRequest{selector, 1h}).value().refusal);
+  start_behind_partition(holder, 2s);
+  ASSERT_TRUE(cluster_.call_leader(ExtendMaintenanceRequest{selector, 2h}));
+  expect_request_waits_for_restoration(holder);
+}
+
+TEST_F(RetainedHolderTest, LeaseOfAReturnedNodeDoesNotBecomeSafeByAStall) {
+  lose_object_by_declaration();
+  Machine& holder = *owners_[0];
+  const RequestMaintenanceRequest request{{.nodes = {holder.name}}, 1h};
+  ASSERT_FALSE(cluster_.call_leader(request).value().refusal);
+  start_behind_partition(holder, 2s);
+  holder.process->pause();
+  cluster_.simulator.run_for(30s);
+  ASSERT_FALSE(is_up_in_map(holder));
+  EXPECT_TRUE(cluster_.call_leader(request).value().refusal);
+
+  holder.process->resume();
+  expect_request_waits_for_restoration(holder);
+}
+
+TEST_F(RetainedHolderTest, LeaseOfAReturnedNodeIsSafeOnceTheLossIsProvenAgain) {
+  lose_object_by_declaration();
+  Machine& holder = *owners_[0];
+  const RequestMaintenanceRequest request{
+      .selector = {.nodes = {holder.name}}, .duration = 1h, .should_wait = true, .timeout = 30s};
+  ASSERT_FALSE(cluster_.call_leader(request).value().refusal);
+  cluster_.replace_disk(holder, {});
+  start_behind_partition(holder, 2s);
+  EXPECT_FALSE(cluster_.call_leader(request).value().refusal);
+  EXPECT_EQ(cluster_.get_status().lost_object_count, 1);
 }
 
 TEST_F(RetainedHolderTest, DrainDuringReadErrorsOfFiveSourcesLosesNoObject) {
@@ -246,6 +298,28 @@ TEST_F(RetainedHolderTest, DeletionOfTheLostObjectReleasesItsHolders) {
   ASSERT_TRUE(is_holder_in_map(*owners_[0]));
   ASSERT_TRUE(cluster_.delete_object("saved"));
   EXPECT_TRUE(cluster_.wait_until([&] { return !is_holder_in_map(*owners_[0]); }, 10s));
+}
+
+// Without spare nodes, a node that is declared lost remains an owner.
+class ReturnedOwnerTest : public RetainedHolderTest {
+ protected:
+  ReturnedOwnerTest() : RetainedHolderTest(kSlotCount) {}
+};
+
+TEST_F(ReturnedOwnerTest, RepeatedRequestWaitsForTheRestoration) {
+  declare_three_holders_lost();
+  for (const int slot : {1, 2}) {
+    cluster_.replace_disk(*owners_[slot], {});
+    cluster_.start_machine(*owners_[slot]);
+  }
+  cluster_.simulator.run_for(30s);
+  ASSERT_EQ(cluster_.get_status().lost_object_count, 1);
+  Machine& holder = *owners_[0];
+  const RequestMaintenanceRequest request{{.nodes = {holder.name}}, 1h};
+  ASSERT_FALSE(cluster_.call_leader(request).value().refusal);
+  cluster_.start_machine(holder);
+  ASSERT_TRUE(cluster_.simulator.run_until([&] { return is_up_in_map(holder); }, 30s));
+  expect_request_waits_for_restoration(holder);
 }
 
 class InterruptedMoveTest : public RetainedHolderTest, public testing::WithParamInterface<bool> {};

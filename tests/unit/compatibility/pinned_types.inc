@@ -115,7 +115,7 @@ PIN_STRUCT(HeartbeatRequest, 21, 22, value.node, value.boot_id, value.sequence_n
     value.lost_keys, value.is_disk_full, value.is_disk_stalled, value.disk_failure, value.version,
     value.write_probe_age, value.space, value.lost_count_by_group, value.stalled_groups,
     value.durable_map_epoch, value.needed_holders, value.stalled_copies,
-    value.excess_bytes_by_group)
+    value.excess_bytes_by_group, value.groups_with_void_proofs)
 PIN_STRUCT(HeartbeatResponse, 5, 6, value.epoch, value.move_bytes_per_second,
     value.rebuild_bytes_per_second, value.checkpoint_attempts, value.suspected_nodes,
     value.should_probe_writes, value.required_durable_epoch)

@@ -1,0 +1,48 @@
+#include "monitor/leader/restoration_sources.h"
+
+#include "map/admission.h"
+#include "map/availability.h"
+#include "map/id_ranges.h"
+
+namespace dodeca {
+namespace {
+
+// Returns whether an available owner has neither restored the lost objects of `group` nor proven
+// their loss again since `return_epoch`.
+bool is_restoration_due(const ClusterMap& map, const FailureDetector& detector, GroupId group,
+                        Epoch return_epoch) {
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+    const HeartbeatRequest* heartbeat = detector.find_heartbeat(map.get_slot({group, slot}).owner);
+    if (heartbeat == nullptr) continue;
+    const bool has_lost_objects =
+        heartbeat->lost_count_by_group.contains(group) || heartbeat->needed_holders.contains(group);
+    if (has_lost_objects && get_available_slots(map, group).contains(slot) &&
+        (heartbeat->map_epoch < return_epoch ||
+         heartbeat->groups_with_void_proofs.contains(group))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+std::map<NodeId, std::uint32_t> find_restoration_sources(const ClusterMap& map,
+                                                         const FailureDetector& detector,
+                                                         const NodeSet& nodes) {
+  std::map<NodeId, std::uint32_t> group_count_by_node;
+  for (const NodeId id : nodes) {
+    const NodeInfo& node = map.get_node(id);
+    if (!node.lease || node.lease->state != LeaseState::kGranted || node.is_declared_lost) continue;
+    for (const GroupId group : get_group_ids(map)) {
+      if (is_holder(map.get_group(group), id) &&
+          (is_down_retained_holder(map, map.get_group(group), id) ||
+           is_restoration_due(map, detector, group, node.catch_up_epoch))) {
+        ++group_count_by_node[id];
+      }
+    }
+  }
+  return group_count_by_node;
+}
+
+}  // namespace dodeca
