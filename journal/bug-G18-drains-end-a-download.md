@@ -34,4 +34,6 @@ The wait has `MoveDoesNotCopyALargeDeletedBlobWithoutADownload` and `FirstSwitch
 the throttle. A stop enters up to 262,144 blobs into the index instead of 32,768.
 
 **Still open.** Before `cluster upgrade`, the source may not know the request, so only the gateway's restoration protects the download. The same holds for a
-nearly full destination (a piece of 62 MiB on nodes of 70 MiB failed in one run), and for a gateway that is frozen from the overwrite through five switches. `LongTransferBeforeUpgradeTest` is the expected failure.
+nearly full destination (a piece of 62 MiB on nodes of 70 MiB failed in one run), and for a gateway that is frozen from the overwrite through five switches.
+The expected failures, in that order, are `LongTransferBeforeUpgradeTest`, `DownloadOfARenewedBlobSpansFiveDrainsToNodesThatItNearlyFills` and
+`DownloadOfALargeBlobSpansFiveDrainsWhileItsGatewayIsPaused`. Each has a control that passes: without the drains, or with larger destinations.

@@ -107,6 +107,23 @@ class LongTransferTest : public testing::Test {
     cluster_.simulator.run_for(1s);
     return read_content(*reader).has_value();
   }
+  // The destinations have `capacity_bytes`, and each piece has 1.75 MiB.
+  bool download_across_drains_to_small_nodes(std::uint64_t capacity_bytes) {
+    content_.resize(28 * kRowSize);
+    for (Machine* node : cluster_.get_nodes()) {
+      if (std::ranges::count(cluster_.list_owners(key_), node) > 0) continue;
+      node->capacity_bytes = capacity_bytes;
+      cluster_.crash_machine(*node, CrashMode::kKill);
+      cluster_.start_machine(*node);
+    }
+    write_object(content_);
+    const auto reader = run_task(gateway_->client->open_object(key_, {})).value();
+    write_object("new content");
+    cluster_.simulator.run_for(2 * kBlobRetention + 1s);
+    for (int slot = 0; slot < kReplacedOwnerCount; ++slot) drain_owner(slot);
+    cluster_.simulator.run_for(1s);
+    return read_content(*reader).has_value();
+  }
   void expect_freed_pieces() {
     cluster_.simulator.run_for(2 * kBlobRetention);
     for (const Machine* owner : cluster_.list_owners(key_))
@@ -179,6 +196,21 @@ class LongTransferBeforeUpgradeTest : public LongTransferTest {
 TEST_F(LongTransferBeforeUpgradeTest, DownloadOfAnOverwrittenObjectSpansFiveFastDrains) {
   EXPECT_TRUE(download_across_drains(0));
   EXPECT_KNOWN_BUG("G18", download_across_drains(kReplacedOwnerCount));
+}
+
+// The pieces are too large to be copied without a renewal.
+TEST_F(LongTransferTest, DownloadOfALargeBlobSpansFiveDrainsWhileItsGatewayIsPaused) {
+  content_.resize(20 * kRowSize);
+  EXPECT_TRUE(download_across_drains(0));
+  EXPECT_KNOWN_BUG("G18", download_across_drains(kReplacedOwnerCount));
+}
+
+TEST_F(LongTransferTest, DownloadOfARenewedBlobSpansFiveDrainsToSmallNodes) {
+  EXPECT_TRUE(download_across_drains_to_small_nodes(8 << 20));
+}
+
+TEST_F(LongTransferTest, DownloadOfARenewedBlobSpansFiveDrainsToNodesThatItNearlyFills) {
+  EXPECT_KNOWN_BUG("G18", download_across_drains_to_small_nodes(2 << 20));
 }
 
 TEST_F(LongTransferTest, FirstSwitchMakesADownloadRenewItsLargeBlobForTheLaterMoves) {
