@@ -58,7 +58,14 @@ std::vector<std::string> list_holders(const ClusterMap& map, NodeSet nodes) {
 }
 
 Result<Report> run_drain(AdminClient& client, const Arguments& arguments) {
+  constexpr Duration kRetryInterval = 500ms;
   Result<Report> report = run_node_action(NodeAction::kDrain, client, arguments);
+  // The last attempt keeps one interval for its reply, so that it ends with the leader's reason.
+  while (has_error_code(report, ErrorCode::kUnavailable) &&
+         client.get_remaining_duration() > 2 * kRetryInterval) {
+    client.run_task(client.get_runtime().sleep_for(kRetryInterval));
+    report = run_node_action(NodeAction::kDrain, client, arguments);
+  }
   if (!report || report->exit_status != ExitStatus::kSuccess || !arguments.is_specified("wait")) {
     return report;
   }

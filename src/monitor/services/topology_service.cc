@@ -65,6 +65,18 @@ Refusal make_loss_refusal(const ClusterMap& map, const ReopeningPlan& plan) {
   return refusal;
 }
 
+std::uint32_t count_moves_from(const MovePlan& plan, const NodeSet& sources) {
+  return std::ranges::count_if(
+      plan.command.moves, [&](const PlannedMove& move) { return sources.contains(move.source); });
+}
+
+// Returns whether `map` had a previous holder.
+bool clear_previous_holders(ClusterMap& map) {
+  const std::vector<ShardId> shards = build_role_index(map).switching_shards;
+  for (const ShardId shard : shards) map.get_slot(shard).previous_holder = kNoNode;
+  return !shards.empty();
+}
+
 }  // namespace
 
 std::uint32_t get_default_group_count(std::size_t node_count) {
@@ -272,9 +284,19 @@ Task<Result<ChangeResponse>> TopologyService::drain_nodes(NodeSet nodes, std::st
   if (needs_plan) {
     Result<MovePlan> plan = co_await move_scheduler_.plan_moves(map);
     DODECA_CO_RETURN_IF_ERROR(plan);
-    const auto move_count = std::ranges::count_if(
-        plan->command.moves, [&](const PlannedMove& move) { return nodes.contains(move.source); });
+    const std::uint32_t move_count = count_moves_from(*plan, nodes);
     if (is_draining && move_count < slot_count) {
+      // A previous holder can become a destination in its group after its release.
+      if (clear_previous_holders(map)) {
+        plan = co_await move_scheduler_.plan_moves(map);
+        DODECA_CO_RETURN_IF_ERROR(plan);
+        if (count_moves_from(*plan, nodes) == slot_count) {
+          co_return make_error(ErrorCode::kUnavailable,
+                               "{} has {} slots whose only destinations still hold the pieces of "
+                               "unfinished moves; try again after those: dodeca rebalance status",
+                               subject, slot_count - move_count);
+        }
+      }
       co_return make_error(ErrorCode::kFailedPrecondition,
                            "{} has {} slots, of which only {} have a destination; add a node first",
                            subject, slot_count, move_count);

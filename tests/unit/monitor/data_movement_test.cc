@@ -150,6 +150,25 @@ TEST_F(DataMovementTest, DrainedNodeCanBeRemoved) {
   EXPECT_EQ(get_status().nodes.size(), 23);
 }
 
+// node replace-disk repeats its drain after kUnavailable, and omits the copy after
+// kFailedPrecondition.
+TEST_F(DataMovementTest, DrainIsOnlyPostponedWhileItsDestinationIsAPreviousHolder) {
+  nodes_["r5n1"].verifies_slots = false;
+  const std::uint32_t slot_count = count_slots("r5n1");
+  call_leader(ChangeNodeRequest{NodeAction::kDrain, "r5n0"});
+  ASSERT_TRUE(wait_until([&] { return count_slots("r5n1") > slot_count; }));
+  call_leader(ChangeNodeRequest{NodeAction::kUndrain, "r5n0"});
+  const ChangeNodeRequest drain{NodeAction::kDrain, "r5n1"};
+  const Result<ChangeResponse> response = try_call(drain);
+  ASSERT_FALSE(response);
+  EXPECT_EQ(response.error().code, ErrorCode::kUnavailable) << response.error().message;
+  nodes_["r5n1"].verifies_slots = true;
+  ASSERT_TRUE(wait_until([&] { return build_role_index(get_map()).switching_shards.empty(); }));
+  call_leader(drain);
+  ASSERT_TRUE(wait_for_idle_rebalance());
+  EXPECT_EQ(count_slots("r5n1"), 0);
+}
+
 TEST_F(DataMovementTest, RebuildIsAbandonedWhenTheNodeReturns) {
   set_setting("down_out_timeout", "20s");
   nodes_["r5n1"].verifies_slots = false;
