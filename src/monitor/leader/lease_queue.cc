@@ -295,7 +295,7 @@ Task<Result<MaintenanceResponse>> LeaseQueue::acquire_leases(QueueEntry& entry) 
     entry.selection.reserved_monitor = get_reserved_monitor();
     entry.selection.reserved_hosts = get_reserved_hosts();
     entry.selection.has_admitted_leases = has_admitted_leases;
-    const LeaseEvaluation evaluation = evaluate_leases(context_, entry.selection);
+    const LeaseEvaluation evaluation = evaluate_leases(context_, detector_, entry.selection);
     const bool owns_leases = evaluation.foreign_nodes.empty();
     if (evaluation.is_granted && owns_leases && has_admitted_leases) {
       co_return co_await complete_request(entry, has_new_lease);
