@@ -1,6 +1,6 @@
 # M34: a monitor recovery lost an acknowledged lease
 
-**Found by** a model-made review, and reproduced in the simulator.
+**Found by** a model-made review. We reproduced it in the simulator, and for an extension also on real processes.
 
 **Symptom.** The monitors were cut off from the nodes as they committed a grant or an extension. The command succeeded. After the loss of the monitors, `monitor recover` withdrew the lease as pending,
 or restored its earlier duration, although no node had crashed. The stopped node could then be rebuilt during its maintenance.
