@@ -32,6 +32,14 @@ WallTime advance_time(WallTime previous_time, WallTime now) {
   return now >= second + 1s ? now : second + kSharedSecondFraction;
 }
 
+std::optional<WallTime> find_corrected_time(WallTime time, WallTime replaced_time) {
+  if (replaced_time == WallTime() ||
+      is_modified_since(time, std::chrono::floor<std::chrono::seconds>(replaced_time))) {
+    return std::nullopt;
+  }
+  return advance_time(replaced_time, time);
+}
+
 // The counters of feature version 1 hold no time, so the start of the write stands in.
 std::uint64_t get_time_bound_ms(const Tag& tag) {
   const Revision revision =

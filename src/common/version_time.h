@@ -22,6 +22,9 @@ WallTime get_end_of_second(std::uint64_t time_ms);
 
 // Returns the earliest date from `now` on that is modified since `previous_time`.
 WallTime advance_time(WallTime previous_time, WallTime now);
+// Returns the date that a version needs instead of `time`, unless that is modified since
+// `replaced_time`, or the replaced version has no date.
+std::optional<WallTime> find_corrected_time(WallTime time, WallTime replaced_time);
 // For a write that supersedes `previous`, which is Tag{} if the key has no version.
 VersionTime get_successor_time(const Tag& previous, WallTime now);
 // For a conditional write or a metadata revision of `base`. The counter is that of the revision.

@@ -30,17 +30,15 @@ bool may_need_correction(const Version& version, const Tag& stored_tag) {
 
 std::optional<WriteRecord> correct_date(const WriteRecord& record, WallTime replaced_time) {
   const Version& version = *record.version;
-  if (replaced_time == WallTime() ||
-      is_modified_since(version.attributes.modification_time, get_second(replaced_time))) {
-    return std::nullopt;
-  }
-  const WallTime time = advance_time(replaced_time, version.attributes.modification_time);
+  const std::optional<WallTime> time =
+      find_corrected_time(version.attributes.modification_time, replaced_time);
+  if (!time) return std::nullopt;
   // The copies of one write sort by their dates.
-  const WriteId id{static_cast<std::uint64_t>(time.time_since_epoch() / 1us),
+  const WriteId id{static_cast<std::uint64_t>(time->time_since_epoch() / 1us),
                    record.id.random + kIdOffset};
   WriteRecord copy{id, record.begin_epoch, record.key, record.blobs, version};
   copy.version->tag = replace_last_revision(version.tag, {0, id});
-  copy.version->attributes.modification_time = time;
+  copy.version->attributes.modification_time = *time;
   return copy.version->tag > version.tag ? std::optional(std::move(copy)) : std::nullopt;
 }
 

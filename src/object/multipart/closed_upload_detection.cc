@@ -64,7 +64,7 @@ class ClosedUploadDetector {
     co_return true;
   }
 
-  // Returns kUndecided only if full owners refuse the ballot. They need the listing for aborts.
+  // Never returns kUndecided. Owners that are too full for the ballot would refuse an abort too.
   Task<Result<CompletionState>> decide_completion_state() {
     const TimePoint start_time = runtime_.get_time();
     TimePoint wait_start_time = start_time;
@@ -85,9 +85,7 @@ class ClosedUploadDetector {
                              "the state of the upload is undecided after ballot_count={} ballots",
                              kMaxReaderBallotCount);
       }
-      const Status status = co_await propose_present_acceptance((now - start_time) / 1ms);
-      if (has_error_code(status, ErrorCode::kNoSpace)) co_return kUndecided;
-      DODECA_CO_RETURN_IF_ERROR(status);
+      DODECA_CO_RETURN_IF_ERROR(co_await propose_present_acceptance((now - start_time) / 1ms));
       wait_start_time = runtime_.get_time();
     }
   }

@@ -341,17 +341,32 @@ Task<Status> ConditionArbiter::write_guard(Tag base) {
   co_return Status{};
 }
 
+// A delayed write can cover the last chosen one, whose commit then causes a date correction.
+std::optional<WallTime> ConditionArbiter::predict_corrected_time() const {
+  const std::optional<WriteRecord>& write = acceptance_.last_write;
+  if (connection_.get_map()->header.feature_version < kFeatureVersion3 || !write || !latest_ ||
+      !is_unconditional_tag(latest_->version->tag) || write->version->tag > latest_->version->tag ||
+      has_same_content(write->version->tag, latest_->version->tag)) {
+    return std::nullopt;
+  }
+  return find_corrected_time(latest_->version->attributes.modification_time,
+                             write->version->attributes.modification_time);
+}
+
 Version ConditionArbiter::derive_version() const {
   Version version = *record_.version;
   if (!follows_base()) return version;
-  const Tag base = latest_ ? latest_->version->tag : Tag();
+  Version base_version = latest_ ? *latest_->version : Version();
+  const Tag& base = base_version.tag;
+  const std::optional<WallTime> corrected_time = predict_corrected_time();
   if (intent_.revision && intent_.revision->kind == RevisionKind::kTags) {
+    if (corrected_time) version.attributes.modification_time = *corrected_time;
     version.tag = replace_last_revision(base, {get_last_revision_counter(base) + 1, record_.id});
     return version;
   }
+  if (corrected_time) base_version.attributes.modification_time = *corrected_time;
   const VersionTime time =
-      get_revision_time(latest_ ? *latest_->version : Version(),
-                        std::min(version.attributes.modification_time, max_time_));
+      get_revision_time(base_version, std::min(version.attributes.modification_time, max_time_));
   version.attributes.modification_time = time.modification_time;
   // The horizon is above every collected tombstone, and below every write that can still commit.
   version.tag = has_object() ? base : std::max(base, Tag{registers_.get_horizon()});

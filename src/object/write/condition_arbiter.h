@@ -88,6 +88,8 @@ class ConditionArbiter {
   // Returns whether the present acceptance must be chosen before a guard is written.
   bool must_settle_acceptance() const;
   Task<Status> confirm_absence_on_all_owners(const GroupRoute& route);
+  // Returns the date that the owners give latest_ once the last write is committed, if it differs.
+  std::optional<WallTime> predict_corrected_time() const;
   Version derive_version() const;
   // Also sets upload_tombstone_, and the attributes of a revision.
   Task<Status> evaluate_condition();

@@ -11,6 +11,7 @@
 #include "simulation/cluster/garbage_checker.h"
 #include "simulation/cluster/multipart_workload.h"
 #include "simulation/cluster/scripted_cluster.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -67,6 +68,13 @@ class CompletionTest : public testing::Test {
     }
     return uploads;
   }
+  void fail_completion(const ObjectKey& upload) {
+    for (Machine* node : cluster_.get_nodes() | std::views::take(3))
+      cluster_.crash_machine(*node, CrashMode::kKill);
+    ASSERT_FALSE(run_task(complete_with_part(0, upload, 1)));
+    for (Machine* node : cluster_.get_nodes()) cluster_.start_machine(*node);
+    cluster_.simulator.run_for(10s);
+  }
   void wait_for_collection() {
     ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"max_write_duration", "3s"}));
     ASSERT_TRUE(cluster_.wait_until([&] { return check_no_garbage(cluster_).has_value(); }, 90s));
@@ -97,17 +105,22 @@ TEST_F(CompletionTest, ConcurrentCompletionsAgreeOnOneObject) {
 
 TEST_F(CompletionTest, DeletionFreesThePiecesAfterAFailedCompletionAndItsRepetition) {
   const ObjectKey upload = create_upload("key");
-  for (Machine* node : cluster_.get_nodes() | std::views::take(3))
-    cluster_.crash_machine(*node, CrashMode::kKill);
-  ASSERT_FALSE(run_task(complete_with_part(0, upload, 1)));
-  for (Machine* node : cluster_.get_nodes()) cluster_.start_machine(*node);
-  cluster_.simulator.run_for(10s);
-
+  ASSERT_NO_FATAL_FAILURE(fail_completion(upload));
   ASSERT_TRUE(run_task(complete_with_part(0, upload, 1)));
   ASSERT_TRUE(cluster_.delete_object("key"));
   cluster_.simulator.run_for(10s);
   for (const Machine* node : cluster_.get_nodes())
     EXPECT_EQ(node->node->get_store().find_shard(GroupId{0})->piece_bytes, 0);
+}
+
+TEST_F(CompletionTest, AbortFreesThePiecesAfterAFailedCompletion) {
+  const ObjectKey upload = create_upload("key");
+  ASSERT_NO_FATAL_FAILURE(fail_completion(upload));
+  ASSERT_TRUE(run_task(abort_upload(*get_gateway(0).client, upload)));
+  cluster_.simulator.run_for(2 * kBlobRetention);
+  EXPECT_KNOWN_BUG("G21", std::ranges::all_of(cluster_.get_nodes(), [](const Machine* node) {
+                     return node->node->get_store().find_shard(GroupId{0})->piece_bytes == 0;
+                   }));
 }
 
 TEST_F(CompletionTest, DeletionLeavesNoStageAfterACrashAtAnyStepAndARepetition) {
@@ -373,6 +386,36 @@ TEST_F(InterruptedCompletionTest, ListingOrdersAWriteAndACompletionThatIsPausedA
     EXPECT_EQ(etags_[0], "1") << step;
     EXPECT_EQ(cluster_.read_object(upload.name) == kPartSizeStep, was_listed) << step;
   }
+}
+
+TEST_F(InterruptedCompletionTest, PausedCompletionFollowsEachOpenAnswerOfFullOwners) {
+  bool has_finished = false;
+  int refusal_count = 0;
+  for (int step = 0; !has_finished; ++step) {
+    const ObjectKey upload = create_upload(std::to_string(step));
+    const auto full_nodes = cluster_.get_nodes() | std::views::take(5);
+    etags_.clear();
+    get_gateway(1).process->spawn(record_completion(1, upload, 1));
+    wait_for_promise(upload);
+    cluster_.simulator.run_for(step * 200us);
+    has_finished = find_register(upload, Register::kAcceptance).has_value();
+    cluster_.set_paused(get_gateway(1), true);
+    cluster_.simulator.run_for(10ms);
+    ASSERT_TRUE(cluster_.put_object(upload.name, kOverwriteSize));
+    for (Machine* node : full_nodes) cluster_.set_free_bytes(*node, 0);
+    cluster_.simulator.run_for(2s);
+    const Result<bool> is_closed = run_task(get_gateway(0).client->is_upload_closed(upload));
+    ASSERT_TRUE(is_closed || has_error_code(is_closed, ErrorCode::kNoSpace));
+    refusal_count += !is_closed;
+    for (Machine* node : full_nodes) cluster_.set_free_bytes(*node, std::nullopt);
+    cluster_.simulator.run_for(2s);
+    cluster_.set_paused(get_gateway(1), false);
+    ASSERT_TRUE(cluster_.wait_until([&] { return !etags_.empty(); }, 30s));
+    if (is_closed == false && !is_upload_listed(upload)) {
+      EXPECT_EQ(cluster_.read_object(upload.name), kPartSizeStep) << step;
+    }
+  }
+  EXPECT_GT(refusal_count, 0);
 }
 
 TEST_F(InterruptedCompletionTest, UploadThatEightOwnersListStaysOpenDespiteAMinorityProposal) {

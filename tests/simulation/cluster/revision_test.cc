@@ -3,6 +3,7 @@
 #include "simulation/cluster/checked_cluster.h"
 #include "simulation/cluster/garbage_checker.h"
 #include "simulation/cluster/scripted_cluster.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -19,6 +20,12 @@ Task<> change_tags(ObjectClient& client, WriteRecord base, int& finished_count) 
   };
   EXPECT_TRUE(co_await client.revise_version(std::move(base), RevisionKind::kTags, update));
   ++finished_count;
+}
+
+Task<> record_tag_change(ObjectClient& client, WriteRecord base,
+                         std::optional<Result<ObjectAttributes>>& result) {
+  const auto update = [](ObjectAttributes&) { return true; };
+  result = co_await client.revise_version(std::move(base), RevisionKind::kTags, update);
 }
 
 // The parameter is the size of the object. An empty one has no blob whose loss stops a revision.
@@ -194,6 +201,66 @@ TEST(InterruptedRevisionTest, DeletionFreesThePiecesAfterAPauseAtAnyStepAndAFenc
     for (const Machine* node : cluster.get_nodes())
       ASSERT_EQ(node->node->get_store().find_shard(GroupId{0})->piece_bytes, 0) << name;
   }
+}
+
+TEST(InterruptedRevisionTest, SucceedsOnTenOwnersAfterALongPauseAtAnyStep) {
+  ScriptedCluster cluster({.group_count = 1});
+  Machine& gateway = *cluster.get_gateways()[1];
+  ASSERT_TRUE(cluster.put_object("key", 4000));
+  for (Machine* node : std::span(cluster.get_nodes()).first(2))
+    cluster.crash_machine(*node, CrashMode::kKill);
+  int failure_count = 0;
+  bool has_finished = false;
+  for (Duration delay = 100us; !has_finished; delay += 700us) {
+    const Result<WriteRecord> base = cluster.simulator.run_task(
+        *gateway.process, gateway.client->get_record(cluster.make_key("key")));
+    std::optional<Result<ObjectAttributes>> result;
+    gateway.process->spawn(record_tag_change(*gateway.client, base.value(), result));
+    cluster.simulator.run_for(delay);
+    has_finished = result.has_value();
+    cluster.set_paused(gateway, true);
+    cluster.simulator.run_for(12s);
+    cluster.set_paused(gateway, false);
+    ASSERT_TRUE(cluster.wait_until([&] { return result.has_value(); }, 30s));
+    ASSERT_TRUE(*result || has_error_code(*result, ErrorCode::kUnavailable) ||
+                has_error_code(*result, ErrorCode::kNoMajority));
+    failure_count += !*result;
+  }
+  EXPECT_KNOWN_BUG("G22", failure_count == 0);
+}
+
+// The outcome depends on the order in which the two owners pull, so several pairs miss a deletion.
+TEST(InterruptedRevisionTest, DeletionThatTwoOwnersMissFreesThePieces) {
+  ScriptedCluster cluster({.group_count = 1});
+  Machine& gateway = *cluster.get_gateways()[1];
+  const MachineList owners = cluster.list_owners(cluster.make_key("key"));
+  for (SlotIndex slot = 0; slot + 1 < kSlotCount; ++slot) {
+    const ObjectKey key = cluster.make_key(std::to_string(slot));
+    ASSERT_TRUE(cluster.put_object(key.name, 4000));
+    const WriteRecord base =
+        cluster.simulator.run_task(*gateway.process, gateway.client->get_record(key)).value();
+    const auto has_stage = [&] {
+      Store& store = owners[slot]->node->get_store();
+      return store.find_key_state({GroupId{0}, slot}, key).value().has_staged_writes;
+    };
+    int finished_count = 0;
+    gateway.process->spawn(change_tags(*gateway.client, base, finished_count));
+    ASSERT_TRUE(cluster.simulator.run_until(has_stage, 10s));
+    cluster.crash_machine(gateway, CrashMode::kKill);
+    cluster.start_machine(gateway);
+    cluster.simulator.run_for(100ms);
+
+    for (Machine* node : std::span(owners).subspan(slot, 2))
+      cluster.crash_machine(*node, CrashMode::kKill);
+    ASSERT_TRUE(cluster.delete_object(key.name));
+    cluster.simulator.run_for(1s);
+    for (Machine* node : owners) cluster.start_machine(*node);
+    cluster.simulator.run_for(10s);
+  }
+  cluster.simulator.run_for(2 * kBlobRetention);
+  EXPECT_KNOWN_BUG("G20", std::ranges::all_of(owners, [](const Machine* node) {
+                     return node->node->get_store().find_shard(GroupId{0})->piece_bytes == 0;
+                   }));
 }
 
 TEST(RefusedRevisionTest, DeletionFreesThePieces) {

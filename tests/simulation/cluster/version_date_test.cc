@@ -3,6 +3,7 @@
 #include "common/version_time.h"
 #include "object/write/quorum_write.h"
 #include "simulation/cluster/checked_cluster.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -318,6 +319,122 @@ TEST_P(CorrectedDateTest, OutlastsAResurfacedDeletion) {
   expect_modified_successor();
 }
 
+// A delayed PUT supersedes a conditional write of the first gateway, which is committed after it.
+class LateConditionalWriteDateTest : public VersionDateTest {
+ protected:
+  // Runs `check` with the first gateway paused at each step between its proposal and its commit.
+  void check_each_step(const std::function<void()>& check) {
+    Machine& writer = get_gateway(1);
+    bool is_committed = false;
+    for (Duration delay{}; !is_committed && !HasFatalFailure(); delay += 200us) {
+      SCOPED_TRACE(delay.count());
+      key_ = make_variant_key(static_cast<int>(delay / 1us));
+      cluster_.simulator.run_task(*writer.process, write_empty_object(writer, key_));
+      cluster_.simulator.run_for(2s);
+      start_and_pause(writer, write_object(writer, "delayed", /*is_conditional=*/false), 1);
+      cluster_.simulator.run_for(35s);
+      start_and_pause(get_gateway(0), write_object(get_gateway(0), "late", /*is_conditional=*/true),
+                      kProposalCheckCount, delay);
+      is_committed = read_attributes().etag == "late";
+      finish_write(writer);
+      ASSERT_EQ(read_attributes().etag, "delayed");
+      check();
+      ASSERT_TRUE(cluster_.simulator.run_task(*writer.process, writer.client->delete_object(key_)));
+    }
+  }
+
+  Task<bool> count_cancellation_check() {
+    ++check_count_;
+    co_await get_gateway(1).process->sleep_for(1ms);
+    co_return false;
+  }
+  Task<> write_object(Machine& gateway, std::string etag, bool is_conditional) {
+    const WriteCondition condition = [this](const ObjectAttributes*) { return ++check_count_ > 0; };
+    const CancellationCheck is_cancelled = [this] { return count_cancellation_check(); };
+    const std::unique_ptr<ObjectWriter> writer =
+        is_conditional ? gateway.client->begin_write(key_, condition)
+                       : gateway.client->begin_write(key_, {}, is_cancelled);
+    const ObjectAttributes attributes{std::move(etag), gateway.process->get_wall_time()};
+    EXPECT_TRUE(co_await writer->commit(attributes));
+    has_finished_ = true;
+  }
+  Task<> change_tags(Machine& gateway) {
+    const AttributeUpdate update = [this](ObjectAttributes&) { return ++check_count_ > 0; };
+    const Result<WriteRecord> base = co_await gateway.client->get_record(key_);
+    EXPECT_TRUE(co_await gateway.client->revise_version(base.value(), RevisionKind::kTags, update));
+    has_finished_ = true;
+  }
+  // Pauses `gateway` when `delay` has passed since `write` called `check_count` of its callbacks.
+  void start_and_pause(Machine& gateway, Task<> write, int check_count, Duration delay = {}) {
+    check_count_ = 0;
+    gateway.process->spawn(std::move(write));
+    ASSERT_TRUE(cluster_.simulator.run_until([&] { return check_count_ >= check_count; }, 10s));
+    cluster_.simulator.run_for(delay);
+    cluster_.set_paused(gateway, true);
+    cluster_.simulator.run_for(50ms);
+  }
+  void finish_write(Machine& gateway) {
+    cluster_.set_paused(gateway, false);
+    ASSERT_TRUE(cluster_.wait_until([&] { return has_finished_; }, 10s));
+    has_finished_ = false;
+  }
+  ObjectAttributes read_attributes() {
+    Machine& reader = cluster_.get_operator();
+    const auto record =
+        cluster_.simulator.run_task(*reader.process, reader.client->get_record(key_));
+    return record.value().version->attributes;
+  }
+  std::chrono::sys_seconds read_date() {
+    return std::chrono::floor<std::chrono::seconds>(read_attributes().modification_time);
+  }
+
+  // A condition is evaluated before the ballot and before the proposal.
+  static constexpr int kProposalCheckCount = 2;
+  ObjectKey key_;
+  int check_count_ = 0;
+  bool has_finished_ = false;
+};
+
+TEST_P(LateConditionalWriteDateTest, ConditionalSuccessorIsModifiedSinceTheCorrectedDate) {
+  Machine& gateway = get_gateway(1);
+  int comparison_count = 0;
+  check_each_step([&] {
+    start_and_pause(gateway, write_object(gateway, "successor", /*is_conditional=*/true),
+                    kProposalCheckCount);
+    finish_write(get_gateway(0));
+    const bool is_replaced = read_attributes().etag != "delayed";
+    const std::chrono::sys_seconds date = read_date();
+    finish_write(gateway);
+    ASSERT_EQ(read_attributes().etag, "successor");
+    EXPECT_TRUE(is_replaced || is_modified_since(read_attributes().modification_time, date));
+    comparison_count += !is_replaced;
+  });
+  EXPECT_GT(comparison_count, 1);
+}
+
+TEST_P(LateConditionalWriteDateTest, TagChangeKeepsTheCorrectedDate) {
+  Machine& gateway = get_gateway(1);
+  check_each_step([&] {
+    start_and_pause(gateway, change_tags(gateway), kProposalCheckCount);
+    finish_write(get_gateway(0));
+    const std::chrono::sys_seconds date = read_date();
+    finish_write(gateway);
+    EXPECT_EQ(read_date(), date);
+  });
+}
+
+TEST_P(LateConditionalWriteDateTest, ObjectKeepsTheDateThatWasRead) {
+  int change_count = 0;
+  check_each_step([&] {
+    const std::chrono::sys_seconds date = read_date();
+    finish_write(get_gateway(0));
+    ASSERT_EQ(read_attributes().etag, "delayed");
+    change_count += read_date() != date;
+  });
+  EXPECT_KNOWN_BUG("L34", change_count == 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Offsets, LateConditionalWriteDateTest, testing::Values(20s));
 INSTANTIATE_TEST_SUITE_P(Offsets, CorrectedDateTest, testing::Values(10min));
 INSTANTIATE_TEST_SUITE_P(Offsets, ResurfacedWriteDateTest, testing::Values(0s));
 INSTANTIATE_TEST_SUITE_P(Offsets, VersionDateTest, testing::Values(0s, 10min, -10min, 365 * 24h));
