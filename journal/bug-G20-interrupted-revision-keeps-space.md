@@ -23,6 +23,9 @@ The case above now leaves 512 KiB live. With a killed node and deletions it leav
 **Limits.** With 2 owners that were down during the overwrite and returned at once, 241 MiB stayed live. By reading, they pull the stage from each other, and the
 others decode its blobs from the blocks that they retain for 30 s. The staged copy of a renewal, and a stage that arrives after the overwrite, also still wait for a checkpoint if their gateway dies.
 
+In the simulator, 7 of 11 pairs of owners that missed a deletion left its pieces live. `DeletionThatTwoOwnersMissFreesThePieces` is expected to fail. We built no fix: once the base is gone, an owner
+cannot tell this stage from that of a completion, or of a revision whose base it has not pulled yet, and dropping one of those can lose pieces of a saved object.
+
 ## Regression of the first fix
 
 An independent model-run test paused a gateway after the proposal of a tag change, replaced the object and fenced the group. The gateway staged the removed revision again,
@@ -33,4 +36,4 @@ The same test found an older leak: the withdrawal was sent once, so a fence lost
 until 8 owners have it, which left none in one run, and costs a rejected revision or completion one durable round. The test is `WithdrawalTest`.
 
 That test also saw 503 for tag changes whose gateway was paused while 2 owners were down. It is no regression: with a pause of over 6 s, 27 of 192 got it before this fix, and 28 of 192
-after it without any overwrite. By reading, the pause counts toward the 5 s for which a round waits for a silent owner. We left that as it is.
+after it without any overwrite. By reading, the pause counts toward the 5 s for which a round waits for a silent owner. That is [G22](bug-G22-timeouts-include-a-gateway-pause.md).

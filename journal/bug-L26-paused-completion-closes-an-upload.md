@@ -29,7 +29,14 @@ with the listing. A completion must also follow each of their answers "open" in 
 **Cost.** One more read for a key with a ballot, unless the gateway remembers its acceptance. If the key also has a record, these requests wait for a running ballot.
 The first one after an interrupted ballot takes 250 ms and two durable rounds more, and up to 8 s if that write had long been contended. A listing does that for 32 uploads at a time.
 
-**Limit.** By reading: if 5 owners have no space even for a deletion, they refuse the ballot. The upload is then shown as open without that proof, as before.
+## Owners that refuse the ballot
+
+If 5 owners have no space even for a deletion, they refuse the reader's ballot. The first fix then showed the upload as open, so that it could be found and aborted.
+The simulator showed the original symptom in that state. Our reason was also wrong: the registers of a stored key are admitted like its deletion, so by reading these owners refuse the abort too.
+
+The request now gets 507. Aborts, the expiry of uploads and the deletion of a bucket do not use this answer. The test is `PausedCompletionFollowsEachOpenAnswerOfFullOwners`.
+
+**Cost.** In that state, a page of ListMultipartUploads fails as a whole if one of its keys has a record and an unfinished ballot.
 
 ## Regression of the first fix
 
