@@ -24,3 +24,11 @@ test is unchanged. On 16 real nodes in 4 racks, a drain 0 to 0.39 s after `rebal
 the fix, and in none of 40 after it.
 
 **Cost.** A second plan for each refused drain. `node drain` reports any `UNAVAILABLE` only after its timeout.
+
+## A second cause: switches that were proposed, but not yet applied
+
+An independent model-run review of the fix saw 1 of 182 such drains end with `the rebalance has ended, and node=r04n01 still
+holds slots`. The leader had planned on a map without a batch of switches that was already in its log, so the plan omitted
+slots. `MoveScheduler::hold_switches` now waits for that batch before a drain, an undrain or a rebalance is planned. That costs
+at most one commit. `DrainIncludesTheSlotsOfUncommittedSwitches` fails without the wait. A first version of that test stalled the
+monitors' disks, and passed without the fix; the present one varies the time of the drain.

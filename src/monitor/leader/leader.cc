@@ -82,8 +82,11 @@ Task<> Leader::run_schedulers() {
     resign_if_unreachable();
     if (update_leadership() && verifier_.check_history() && verifier_.is_history_accepted()) {
       if (std::vector<Command> commands = collect_commands(); !commands.empty()) {
-        // A rejected command was based on an outdated map; the next iteration decides again.
+        context_.is_scheduled_batch_pending = true;
         const Result<Epoch> epoch = co_await context_.commit_commands(std::move(commands));
+        context_.is_scheduled_batch_pending = false;
+        context_.scheduled_batch_finished.notify_all();
+        // A rejected command was based on an outdated map; the next iteration decides again.
         if (!epoch) log_debug("scheduled command rejected: {}", epoch.error().message);
         co_await context_.runtime.sleep_until(start_time + kMinSchedulingInterval);
         continue;

@@ -48,6 +48,9 @@ class LeaderContext {
   const RoleIndex& role_index;
   // Notified after each change of the map or of the leader.
   Notifier changed;
+  // Whether the schedulers have proposed commands that `map` does not include yet.
+  bool is_scheduled_batch_pending = false;
+  Notifier scheduled_batch_finished;
   TimePoint election_time;       // When this monitor became the leader.
   std::uint64_t segment_id = 0;  // Of the HistorySegment of this term.
   // kReadQuorum owners of a group had no later map than a leader of this process. It outlasts a

@@ -65,6 +65,12 @@ PlannerLimits MoveScheduler::get_planner_limits() const {
   return limits;
 }
 
+Task<std::shared_ptr<int>> MoveScheduler::hold_switches() const {
+  std::shared_ptr<int> token = planning_token_;
+  if (context_.is_scheduled_batch_pending) co_await context_.scheduled_batch_finished.wait();
+  co_return token;
+}
+
 Task<Result<MovePlan>> MoveScheduler::plan_moves(ClusterMap map) const {
   if (map.header.placement_state != PlacementState::kActive) {
     co_return make_error(ErrorCode::kFailedPrecondition,

@@ -17,7 +17,7 @@ struct MovePlan {
 // The leader's part of a rebalance: the plan, the division of the throttle, and the switches.
 class MoveScheduler {
  public:
-  MoveScheduler(const LeaderContext& context, const FailureDetector& detector,
+  MoveScheduler(LeaderContext& context, const FailureDetector& detector,
                 const ClientLoadTracker& client_load)
       : context_(context), detector_(detector), client_load_(client_load) {}
 
@@ -25,6 +25,9 @@ class MoveScheduler {
   // That can take seconds, during which switches and rebuilds wait. Returns kUnavailable if the
   // owners or the nodes of the present map have changed by then.
   Task<Result<MovePlan>> plan_moves(ClusterMap map) const;
+  // Holds further switches while the result exists, and waits until the map includes those that
+  // were proposed before. A plan that lacked them would omit slots of a draining node.
+  Task<std::shared_ptr<int>> hold_switches() const;
   bool is_planning() const { return planning_token_.use_count() > 1; }
   PlannerLimits get_planner_limits() const;
 
@@ -55,7 +58,7 @@ class MoveScheduler {
   std::uint64_t get_runnable_copy_count(NodeId node) const;
   std::uint64_t get_moved_bytes() const;
 
-  const LeaderContext& context_;
+  LeaderContext& context_;
   const FailureDetector& detector_;
   const ClientLoadTracker& client_load_;
   RateMeter move_rate_{5s};

@@ -139,6 +139,7 @@ Task<Result<RebalanceStatus>> TopologyService::handle_request(ControlRebalanceRe
       co_return co_await set_state(RebalanceState::kIdle);
     case RebalanceAction::kStart: {
       const Semaphore::Permit permit = co_await planning_mutex_.acquire();
+      const std::shared_ptr<int> planning_token = co_await move_scheduler_.hold_switches();
       // A new plan for the same nodes could discard finished copies.
       if (context_.map.header.rebalance_state != RebalanceState::kIdle &&
           context_.state.rebalance.planned_capacities == get_placement_capacities(context_.map)) {
@@ -263,6 +264,7 @@ Task<Result<ChangeResponse>> TopologyService::handle_request(AcceptLossRequest r
 Task<Result<ChangeResponse>> TopologyService::drain_nodes(NodeSet nodes, std::string subject,
                                                           bool is_draining, ChangeOrigin origin) {
   const Semaphore::Permit permit = co_await planning_mutex_.acquire();
+  const std::shared_ptr<int> planning_token = co_await move_scheduler_.hold_switches();
   ClusterMap map = context_.map;
   std::vector<Command> commands;
   std::uint32_t slot_count = 0;

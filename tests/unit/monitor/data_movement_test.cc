@@ -169,6 +169,24 @@ TEST_F(DataMovementTest, DrainIsOnlyPostponedWhileItsDestinationIsAPreviousHolde
   EXPECT_EQ(count_slots("r5n1"), 0);
 }
 
+TEST_F(DataMovementTest, DrainIncludesTheSlotsOfUncommittedSwitches) {
+  for (int index = 0; index < kMonitorCount; ++index)
+    get_monitor_disk(index).get_options().latency = {20ms, 20ms};
+  for (Duration delay = 0ms; delay < 600ms; delay += 20ms) {
+    call_leader(ControlRebalanceRequest{RebalanceAction::kStart});
+    simulator_.run_for(delay);
+    // r5n0 is the destination of the rebalance. The call is repeated as the commands repeat it.
+    const ChangeNodeRequest drain{NodeAction::kDrain, "r5n0"};
+    for (int attempt = 0; has_error_code(try_call(drain), ErrorCode::kUnavailable); ++attempt) {
+      ASSERT_LT(attempt, 60);
+      simulator_.run_for(500ms);
+    }
+    ASSERT_TRUE(wait_for_idle_rebalance());
+    ASSERT_EQ(count_slots("r5n0"), 0) << "delay_ms=" << delay / 1ms;
+    call_leader(ChangeNodeRequest{NodeAction::kUndrain, "r5n0"});
+  }
+}
+
 TEST_F(DataMovementTest, RebuildIsAbandonedWhenTheNodeReturns) {
   set_setting("down_out_timeout", "20s");
   nodes_["r5n1"].verifies_slots = false;
