@@ -1,5 +1,6 @@
 """An S3 client that records each request and never retries."""
 
+import contextlib
 import hashlib
 import hmac
 import http.client
@@ -16,8 +17,6 @@ BUCKET = "audit"
 REQUEST_TIMEOUT_SECONDS = 20
 CONTENT_ID_HEADER = "x-amz-meta-content-id"
 MIN_PART_SIZE = 5 << 20
-LATE_ERROR_STATUSES = {"NoSuchKey": 404, "PreconditionFailed": 412, "ServiceUnavailable": 503,
-                       "SlowDown": 503}
 
 ResponseParser = Callable[[http.client.HTTPResponse, bytes], None]
 
@@ -37,6 +36,15 @@ def generate_content(content_id: str, size: int) -> bytes:
 
 def compute_md5(data: bytes) -> str:
     return hashlib.md5(data).hexdigest()
+
+
+def read_available_body(response: http.client.HTTPResponse) -> bytes:
+    """After a FIN or a reset within the body, `response.length` counts the missing bytes."""
+    chunks = []
+    with response, contextlib.suppress(ConnectionResetError):
+        while chunk := response.read1(1 << 20):
+            chunks.append(chunk)
+    return b"".join(chunks)
 
 
 def find_text(document: bytes, tag: str) -> str:
@@ -204,17 +212,12 @@ class S3Client:
             self._connection.request(method, f"{path}?{query_text}".rstrip("?"), body,
                                      signed_headers)
             response = self._connection.getresponse()
-            try:
-                response_body = response.read()
-            except http.client.IncompleteRead as error:
-                response_body, request.error = error.partial, "IncompleteRead"
+            response_body = read_available_body(response)
+            if response.length:
+                request.error = "IncompleteRead"
                 self._connection.close()
             request.end = time.monotonic()
             request.status = response.status
-            # A long copy or completion sends 200 early, and a later error in a truncated body.
-            if method in ("PUT", "POST") and request.error and response_body.endswith(b"HostId>"):
-                response_body, request.error = response_body + b"</Error>", ""
-                request.status = LATE_ERROR_STATUSES.get(find_text(response_body, "Code"), 500)
             if request.status >= 300 and response_body and not request.error:
                 request.error = find_text(response_body, "Code")
                 request.message = find_text(response_body, "Message")

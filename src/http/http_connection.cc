@@ -56,6 +56,13 @@ bool rejects_partial_status_line(const HttpRequest& request) {
                                   "rclone/", "s3fs/"});
 }
 
+// Others, such as Python's urllib and Ruby, may take a FIN for the end of the body. awscli 2.9
+// retries a download after a FIN, but not after a reset.
+bool rejects_short_body(const HttpRequest& request) {
+  return has_user_agent(request, {"aws-cli/", "aws-sdk-cpp/", "aws-sdk-go", "botocore/", "curl/",
+                                  "minio-go/", "rclone/", "s3fs/"});
+}
+
 // Others, such as Mbed TLS, may fail the connection.
 bool accepts_key_updates(const HttpRequest& request) {
   return is_browser_connection(request) ||
@@ -309,8 +316,14 @@ Task<bool> HttpConnection::send_response(HttpResponse response, bool has_body) {
   std::uint64_t sent_size = get_total_size(response.body);
   BufferChain bytes = std::move(response.body);
   bytes.insert(bytes.begin(), format_header(response));
+  const bool needs_reset = sent_size < response.content_length && !rejects_short_body(*request_);
+  // Set in advance, because the process may die within the body.
+  if (needs_reset) stream_->reset_on_close(true);
   while (sent_size <= response.content_length && co_await send_bytes(std::move(bytes))) {
-    if (sent_size == response.content_length) co_return true;
+    if (sent_size == response.content_length) {
+      if (needs_reset) stream_->reset_on_close(false);
+      co_return true;
+    }
     Result<BufferChain> next_bytes = co_await response.stream->read_next();
     if (!next_bytes || next_bytes->empty()) break;
     bytes = std::move(*next_bytes);

@@ -35,9 +35,19 @@ bool is_javascript_sdk_v2(const S3Request& request) {
   return boost::contains(request.http.find_header("user-agent").value_or(""), "aws-sdk-nodejs/2.");
 }
 
+// Others, such as GDAL, may take status 200 for a success however the response ends.
+bool can_detect_late_errors(const S3Request& request) {
+  const std::string_view user_agent = request.http.find_header("user-agent").value_or("");
+  constexpr std::string_view kNames[] = {"aws-cli/",  "aws-sdk-", "botocore/", "minio-go/",
+                                         "minio-py/", "rclone/",  "s3fs/"};
+  return std::ranges::any_of(
+      kNames, [&](std::string_view name) { return boost::icontains(user_agent, name); });
+}
+
 // An HTTP/1.0 client is normally a proxy, which would buffer the padding.
 bool accepts_early_response(const S3Request& request) {
-  return request.http.is_version_1_1 && !(request.key.empty() && is_javascript_sdk_v2(request));
+  return request.http.is_version_1_1 && can_detect_late_errors(request) &&
+         !(request.key.empty() && is_javascript_sdk_v2(request));
 }
 
 // botocore turns a 200 with an Error document into a 500, but version 1.26 not for DeleteObjects.

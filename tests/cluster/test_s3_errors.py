@@ -160,7 +160,7 @@ def test_late_failure_is_an_error_that_boto3_would_retry(
     objects.put_object("source", KIB)
     clients = [create_boto_client(cluster.read_description(), attempt_count=2) for _ in range(3)]
     clients[1].meta.events.register(
-        "before-send.s3", lambda request, **_: request.headers.update({"User-Agent": "other"})
+        "before-send.s3", lambda request, **_: request.headers.update({"User-Agent": "s3fs/1.90"})
     )
     copy = {"Bucket": objects.bucket, "Key": "copy", "CopySource": f"{objects.bucket}/source"}
     deletion = {"Bucket": objects.bucket, "Delete": {"Objects": [{"Key": "absent"}]}}
@@ -175,3 +175,19 @@ def test_late_failure_is_an_error_that_boto3_would_retry(
     cluster.control_processes("kill", *names[:3])
     expected_outcomes = ["200 ServiceUnavailable", "transport error", "transport error"]
     assert [call.result() for call in calls] == expected_outcomes
+
+
+def test_incomplete_download_ends_with_a_reset_except_for_awscli(cluster: ObservedCluster) -> None:
+    size = 32 * MIB  # More than the socket buffers hold.
+    objects = cluster.create_objects()
+    objects.put_object("key", size)
+    clients = [HttpClient(cluster.read_description()) for _ in range(2)]
+    for client, user_agent in zip(clients, ("Python-urllib/3.11", "aws-cli/2.9.19")):
+        client.start_request("GET", f"/{objects.bucket}/key", headers={"User-Agent": user_agent})
+    urllib_response, awscli_response = (client.connection.getresponse() for client in clients)
+    assert urllib_response.status == awscli_response.status == 200
+    cluster.control_processes("kill", "gw1")
+    # Given a size, http.client takes a FIN for the end of the body.
+    with pytest.raises(ConnectionResetError):
+        urllib_response.read(size)
+    assert len(awscli_response.read(size)) < size

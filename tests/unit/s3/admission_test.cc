@@ -625,6 +625,26 @@ TEST_P(LostCloseTest, RetryDoesNotCancelAConcurrentWriteWithOtherParameters) {
   }
 }
 
+TEST_P(LostCloseTest, RetryDoesNotCancelAnIdenticalConcurrentWriteOfAForkedProcess) {
+  const Request request{"DELETE", "/bucket/a"};
+  TestConnection& connection = start_delayed_request(add_cpp_sdk_headers(request, 1));
+  backend_.before_commit = nullptr;
+  ASSERT_EQ(get_outcome(add_cpp_sdk_headers(request, 2)), "204");
+  const std::string outcome = connection.read_response().get_outcome();
+  ASSERT_THAT(outcome, testing::AnyOf("204", "400 RequestTimeout"));
+  EXPECT_KNOWN_BUG("G19", outcome == "204");
+  EXPECT_EQ(get_outcome(add_cpp_sdk_headers(request, 2)), "204") << "its own retry succeeds";
+}
+
+TEST_F(AdmissionTest, LastAttemptThatArrivesAfterItsClientHasTimedOutHasNoEffect) {
+  const std::string last_attempt = format_request(
+      add_attempt_headers({"DELETE", "/bucket/a", {{"user-agent", kStrictUserAgent}}}, 5));
+  simulator_.run_for(1min);
+  put_object("a", "newer");
+  send_raw(last_attempt);  // A proxy keeps its connection open, and acknowledges the probes.
+  EXPECT_KNOWN_BUG("L17", get_content("a") == "newer");
+}
+
 TEST_F(AdmissionTest, WriteOfTheCppSdkThatArrivesAfterARetryWithItsDateHasNoEffect) {
   const Request request{"DELETE", "/bucket/a"};
   const std::string first_attempt = format_request(add_cpp_sdk_headers(request, 1));

@@ -168,8 +168,7 @@ TEST_F(BucketTest, DeletionWithoutAQuorumEndsBeforeTheClientTimesOut) {
     body += fmt::format("<Object><Key>{}</Key></Object>", index);
   const TimePoint start_time = simulator_.get_time();
   const Response response = delete_objects(body + "</Delete>");
-  EXPECT_EQ(response.get_outcome(), "closed");
-  EXPECT_THAT(response.body, testing::HasSubstr("<Error><Code>ServiceUnavailable</Code>"));
+  EXPECT_EQ(response.get_outcome(), "503 ServiceUnavailable");
   EXPECT_LT(simulator_.get_time() - start_time, 30s);
 }
 

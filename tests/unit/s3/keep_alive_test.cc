@@ -8,6 +8,9 @@ namespace {
 using testing::ElementsAre;
 using testing::SizeIs;
 
+// Gets an early response, and a late error truncates it.
+constexpr const char* kUserAgent = "MinIO (linux; amd64) minio-go/v7.0.90 mc/RELEASE.2025-08-13";
+
 class KeepAliveTest : public GatewayFixture {
  protected:
   KeepAliveTest() { put_object("source", std::string(10 * MemoryBackend::kReadSize, 'a')); }
@@ -19,7 +22,8 @@ class KeepAliveTest : public GatewayFixture {
   void delay_writes() {
     backend_.before_append = [this] { return delay_step(); };
   }
-  Response send_slow_request(const Request& request) {
+  Response send_slow_request(Request request) {
+    request.headers.emplace("user-agent", kUserAgent);
     EXPECT_TRUE(connection_.send_bytes(format_request(request)));
     Response response = connection_.read_response();
     EXPECT_EQ(response.status, 200);
@@ -48,7 +52,8 @@ class KeepAliveTest : public GatewayFixture {
     simulator_.run_for(timeout);
   }
 
-  const Headers copy_headers_ = {{"x-amz-copy-source", "bucket/source"}};
+  const Headers copy_headers_ = {{"x-amz-copy-source", "bucket/source"},
+                                 {"user-agent", kUserAgent}};
   TestConnection connection_ = open_connection();
   int step_count_ = 0;
 };
@@ -140,6 +145,32 @@ TEST_F(KeepAliveTest, JavaScriptSdkVersion2GetsNoTruncatedResponse) {
   EXPECT_EQ(get_outcome({"POST", "/bucket?delete=", headers,
                          "<Delete><Object><Key>a</Key></Object></Delete>"}),
             "503 ServiceUnavailable");
+}
+
+TEST_F(KeepAliveTest, UnknownClientGetsTheStatusOfTheOutcome) {
+  delay_writes();
+  Headers headers = copy_headers_;
+  for (const char* user_agent : {"GDAL/3.13.2", "curl/7.88.1", "Mozilla/5.0", kOmitted}) {
+    headers["user-agent"] = user_agent;
+    backend_.object_status = {};
+    EXPECT_EQ(get_outcome({"PUT", "/bucket/copy", headers}), "200") << user_agent;
+    simulator_.schedule_event(
+        6s, [&] { backend_.object_status = make_error(ErrorCode::kNoSpace, "injected"); });
+    EXPECT_EQ(send_request({"PUT", "/bucket/copy", headers}).status, 507) << user_agent;
+  }
+}
+
+TEST_F(KeepAliveTest, EachKnownClientGetsAnEarlyResponse) {
+  delay_writes();
+  Headers headers = copy_headers_;
+  for (const char* user_agent :
+       {"aws-sdk-cpp/1.11.594 ua/2.1", "aws-sdk-go/1.44.298", "aws-sdk-js/3.1200.0",
+        "MinIO (Linux; x86_64) minio-py/7.2.20", "rclone/v1.73.3", "s3fs/1.90"}) {
+    SCOPED_TRACE(user_agent);
+    headers["user-agent"] = user_agent;
+    EXPECT_THAT(send_slow_request({"PUT", "/bucket/copy", headers}).select_texts("/*/ETag"),
+                SizeIs(1));
+  }
 }
 
 TEST_F(KeepAliveTest, QuickOperationKeepsItsStatusAndLength) {
