@@ -158,8 +158,8 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& re
   }
   // Sampled first: a sync that completes meanwhile may not be reflected in highest_tag.
   const bool is_synced = (*shard)->is_synced();
-  const ProposalTable::Update proposal_update =
-      proposals_.begin_update(request, connection_.get_runtime().get_time());
+  const ProposalTable::Update proposal_update = proposals_.begin_update(
+      request, connection_.get_runtime().get_time(), connection_.get_map()->header.feature_version);
   if (confirmed_state) {
     count_rare_path("owner confirms a repeated write without a sync");
     const bool has_other_versions = true;  // At worst, this costs a needless "saved" notice.

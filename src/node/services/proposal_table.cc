@@ -12,7 +12,8 @@ std::uint64_t compute_table_key(const PutWriteRequest& request) {
 
 }  // namespace
 
-ProposalTable::Update ProposalTable::begin_update(const PutWriteRequest& request, TimePoint now) {
+ProposalTable::Update ProposalTable::begin_update(const PutWriteRequest& request, TimePoint now,
+                                                  FeatureVersion feature_version) {
   const WriteRecord& record = request.record;
   Update update{compute_table_key(request), record.id};
   // Uploads and parts have the hash of their object, but do not raise its highest tag.
@@ -35,8 +36,10 @@ ProposalTable::Update ProposalTable::begin_update(const PutWriteRequest& request
       entry.only_write.reset();
       update.concurrent_proposal = entry.proposal;
     }
+    const Duration timeout = feature_version >= kFeatureVersion3 ? kPendingWriteTimeout
+                                                                 : kUncorrectedPendingWriteTimeout;
     std::erase_if(entry.pending_writes, [&](const PendingWrite& write) {
-      return write.id == record.id || now - write.stage_time > kPendingWriteTimeout;
+      return write.id == record.id || now - write.stage_time > timeout;
     });
     if (!entry.pending_writes.empty()) {
       update.concurrent_proposal->min_unconditional_time_ms =

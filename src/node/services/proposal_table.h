@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/eviction_list.h"
+#include "common/feature_version.h"
 #include "protocol/node_protocol.h"
 
 namespace dodeca {
@@ -18,7 +19,8 @@ class ProposalTable {
   };
 
   // Must precede the lookup of the key's highest tag.
-  Update begin_update(const PutWriteRequest& request, TimePoint now);
+  Update begin_update(const PutWriteRequest& request, TimePoint now,
+                      FeatureVersion feature_version);
   // Requires: the store shows the record of the request.
   void finish_update(const Update& update);
   // Returns the tag and the date of the highest conditional write or revision of the request's key
@@ -28,8 +30,10 @@ class ProposalTable {
  private:
   static constexpr std::size_t kMaxKeyCount = 16384;
   static constexpr std::size_t kMaxPendingWriteCount = 256;  // Per key.
-  // For this long, an abandoned write limits the dates of its key's conditional writes.
-  static constexpr Duration kPendingWriteTimeout = 30s;
+  // For this long, an abandoned write limits the dates of its key's conditional writes. A later
+  // commit gets a date correction, which needs feature version 3.
+  static constexpr Duration kPendingWriteTimeout = 2s;
+  static constexpr Duration kUncorrectedPendingWriteTimeout = 30s;
 
   // An unconditional write.
   struct PendingWrite {

@@ -148,6 +148,43 @@ TEST_P(VersionDateTest, DelayedWriteIsModifiedSinceTheRevisionThatItReplaces) {
                                 std::chrono::floor<std::chrono::seconds>(revision_time)));
 }
 
+class AbandonedWriteDateTest : public VersionDateTest {
+ protected:
+  // A revision starts `delay` after the stage of a PUT whose gateway has crashed. Returns whether
+  // it is modified since the second before its start.
+  bool is_revision_modified_since_previous_second(Duration delay) {
+    const ObjectKey key = make_variant_key(0);
+    Machine& reviser = get_gateway(0);
+    Machine& writer = get_gateway(1);
+    cluster_.simulator.run_task(*writer.process, write_empty_object(writer, key));
+    cluster_.simulator.run_for(5s);
+    run_operation(OperationKind::kPut, 1);  // The next write then needs no probe before its stage.
+    const auto partition = cluster_.add_partition({{&writer}, cluster_.get_monitors()});
+    writer.process->spawn(write_empty_object(writer, key));
+    cluster_.simulator.run_for(100ms);
+    cluster_.crash_machine(writer, CrashMode::kKill);
+    cluster_.remove_partition(partition);
+    cluster_.start_machine(writer);
+    cluster_.simulator.run_for(delay - 100ms);
+
+    const auto date = std::chrono::floor<std::chrono::seconds>(reviser.process->get_wall_time());
+    const WallTime time = revise_key(reviser, key).modification_time;
+    EXPECT_TRUE(cluster_.simulator.run_task(*reviser.process, reviser.client->delete_object(key)));
+    return is_modified_since(time, date - 1s);
+  }
+};
+
+TEST_P(AbandonedWriteDateTest, LaterRevisionHasThePresentDate) {
+  for (const Duration delay : {3s, 15s})
+    EXPECT_TRUE(is_revision_modified_since_previous_second(delay)) << delay.count();
+}
+
+TEST_P(AbandonedWriteDateTest, ImmediateRevisionHasThePresentDate) {
+  EXPECT_KNOWN_BUG("L36", is_revision_modified_since_previous_second(1s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Offsets, AbandonedWriteDateTest, testing::Values(0s));
+
 class ResurfacedWriteDateTest : public VersionDateTest {
  protected:
   static Task<> write_unsaved_version(Machine& gateway, ObjectKey key, bool is_deletion) {
