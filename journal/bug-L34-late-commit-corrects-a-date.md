@@ -9,6 +9,7 @@ If it is a tag change, it set the date back by 55 s. The second gateway's clock 
 **Cause.** The late commit causes a [date correction](bug-U4-dates-of-overlapping-writes.md) of the PUT. The third write had derived its date from the uncorrected one, and owners correct only unconditional writes.
 
 We had first suspected an ordinary race. Over 700 random runs of 4 gateways on one key, with every kind of write, skewed clocks, pauses, and in some slow disks and restarts, showed no wrong date in any two successive reads.
+The lead itself turned out to be [L36](bug-L36-backdated-conditional-write.md), whose fix lowers the necessary delay of the PUT from 30 s to 2 s.
 
 **Fix.** The third write's ballot has read the second one in the acceptance, so it applies the same correction to its base. No message or format changes.
 
@@ -16,7 +17,7 @@ We had first suspected an ordinary race. Over 700 random runs of 4 gateways on o
 
 **Cost.** Such a tag change advances the date even if the second write is never committed.
 
-**Limit.** By reading, the acceptance no longer has the second write if a completion follows it that was itself delayed for over 30 s.
+**Limit.** By reading, the acceptance no longer has the second write if a completion follows it that was itself delayed.
 
 ## Still open: the date advances after a read
 

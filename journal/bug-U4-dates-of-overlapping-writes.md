@@ -32,7 +32,7 @@ If the PUT stages second, it sees the other's proposal, so a conditional write i
 
 **Test.** `DelayedWriteIsModifiedSinceTheRevisionThatItReplaces`.
 
-**Cost.** One appended field. A change that follows an abandoned PUT can be dated about 30 s early.
+**Cost.** One appended field. A change that follows an abandoned PUT can be dated about 30 s early. That became [L36](bug-L36-backdated-conditional-write.md).
 
 ## A commit that surfaces later
 
