@@ -28,5 +28,5 @@ at the same cost. Test: `LostCloseTest.UnknownClientGetsNoByteBeforeItsWriteHasC
 A further test found two mistakes in that. Python 2 is lenient too (3 of 3 false successes). And Mbed TLS rejects a key update, so every write of such a client with a slow clock failed. Key updates now also go only
 to clients that accepted them in that test (`LostCloseTest.OnlyAKnownClientGetsKeyUpdates`). An unknown client gets only the waits, so its lost close is a case of L17.
 
-The early 200 of a long operation stays for unknown clients. It is S3's protocol and that of 0.2.0, so a client that reads only the status is wrong there too, and without it a long copy would
+We kept the early 200 of a long operation for unknown clients, until [L35](bug-L35-gdal-reads-only-the-status.md) showed the loss. It is S3's protocol and that of 0.2.0, so a client that reads only the status is wrong there too, and without it a long copy would
 exceed the client's idle timeout at every attempt. [L1](bug-L1-late-error-looks-like-success.md) makes a late error fail every client that checks either the length or the document.
