@@ -90,8 +90,9 @@ class QuorumClient final : public ObjectClient {
     return finish_decided_completion(context_, std::move(upload_key));
   }
 
-  Task<Result<bool>> is_upload_closed(ObjectKey upload_key) override {
-    Result<bool> is_closed = co_await detect_closed_upload(context_, upload_key);
+  Task<Result<bool>> is_upload_closed(ObjectKey upload_key,
+                                      PendingCompletionPolicy policy) override {
+    Result<bool> is_closed = co_await detect_closed_upload(context_, upload_key, policy);
     if (is_closed == true) finisher_.add_key({upload_key.bucket, upload_key.name});
     co_return is_closed;
   }

@@ -81,6 +81,12 @@ enum class DeletionMarkPolicy : std::uint8_t {
   kIgnore,  // For the deletion itself.
 };
 
+// What a check of an upload does with a completion that may be proposed, but is not committed.
+enum class PendingCompletionPolicy : std::uint8_t {
+  kIgnore,
+  kFinish,  // Needs a write quorum. For a part, which that completion would otherwise discard.
+};
+
 struct ObjectClientOptions {
   DeletionMarkPolicy mark_policy = DeletionMarkPolicy::kWait;
   std::shared_ptr<ObjectCache> cache;  // May be null. Clients of one cluster can share it.
@@ -131,7 +137,8 @@ class ObjectClient {
   virtual Task<Status> finish_completion(ObjectKey upload_key) = 0;
   // For an upload whose open record was read: returns whether such a call has taken effect, and
   // then tries to close the upload. It may also report an abort since that read.
-  virtual Task<Result<bool>> is_upload_closed(ObjectKey upload_key) = 0;
+  virtual Task<Result<bool>> is_upload_closed(
+      ObjectKey upload_key, PendingCompletionPolicy policy = PendingCompletionPolicy::kIgnore) = 0;
 };
 
 }  // namespace dodeca

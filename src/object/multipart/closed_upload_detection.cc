@@ -3,6 +3,7 @@
 #include "cluster/backoff.h"
 #include "common/rare_path.h"
 #include "common/upload_tombstone.h"
+#include "object/multipart/decided_completion.h"
 #include "object/write/quorum_write.h"
 
 namespace dodeca {
@@ -23,10 +24,11 @@ Duration compute_choice_timeout(const Tag& ballot, const Tag& acceptance_tag) {
 
 class ClosedUploadDetector {
  public:
-  ClosedUploadDetector(ReadContext& context, ObjectKey upload_key)
+  ClosedUploadDetector(ReadContext& context, ObjectKey upload_key, PendingCompletionPolicy policy)
       : context_(context),
         runtime_(context.connection.get_runtime()),
         upload_key_(std::move(upload_key)),
+        policy_(policy),
         reader_{.key = {upload_key_.bucket, upload_key_.name}},
         registers_(context, reader_, BallotRegisters::Quorum::kRead) {}
 
@@ -41,6 +43,7 @@ class ClosedUploadDetector {
  private:
   enum class CompletionState : std::uint8_t {
     kNone,       // No completion precedes the present version of the object.
+    kPending,    // Likewise, but one that follows it may be proposed.
     kUndecided,  // That depends on the value which an unfinished ballot chooses.
     kEffective,  // A completion is chosen, and the object has its version or a higher one.
   };
@@ -52,6 +55,8 @@ class ClosedUploadDetector {
       co_return false;
     const Result<CompletionState> state = co_await decide_completion_state();
     DODECA_CO_RETURN_IF_ERROR(state);
+    if (*state == kPending && policy_ == PendingCompletionPolicy::kFinish)
+      DODECA_CO_RETURN_IF_ERROR(co_await finish_decided_completion(context_, upload_key_));
     // A ballot or a checkpoint closes the upload before it removes the acceptance.
     const auto upload = co_await registers_.read_record(upload_key_);
     DODECA_CO_RETURN_IF_ERROR(upload);
@@ -108,7 +113,7 @@ class ClosedUploadDetector {
       const auto latest = co_await registers_.read_record(reader_.key);
       // Otherwise the upload may be meant to replace an object that is unreadable.
       if (accepted_id == upload_id) DODECA_CO_RETURN_IF_ERROR(latest);
-      if (latest && !*latest) co_return kNone;
+      if (latest && !*latest) co_return kPending;
       if (latest) object_id_ = (*latest)->id;
       if (accepted_id == upload_id) {
         if ((*latest)->version->attributes.upload_id == upload_id) co_return kEffective;
@@ -120,7 +125,7 @@ class ClosedUploadDetector {
     // Each later proposal follows the object that its ballot reads.
     if (accepted_id != upload_id && choice_tracker_.has_choice()) co_return kNone;
     if (ballot_ > acceptance_tag_) co_return kUndecided;
-    co_return is_covered ? kEffective : kNone;
+    co_return is_covered ? kEffective : kPending;
   }
 
   Task<Status> read_ballot() {
@@ -149,6 +154,7 @@ class ClosedUploadDetector {
   ReadContext& context_;
   Runtime& runtime_;
   ObjectKey upload_key_;
+  PendingCompletionPolicy policy_;
   WriteRecord reader_;  // The proposer of the own ballots.
   BallotRegisters registers_;
   ChoiceTracker choice_tracker_;
@@ -160,8 +166,9 @@ class ClosedUploadDetector {
 
 }  // namespace
 
-Task<Result<bool>> detect_closed_upload(ReadContext& context, ObjectKey upload_key) {
-  ClosedUploadDetector detector(context, std::move(upload_key));
+Task<Result<bool>> detect_closed_upload(ReadContext& context, ObjectKey upload_key,
+                                        PendingCompletionPolicy policy) {
+  ClosedUploadDetector detector(context, std::move(upload_key), policy);
   co_return co_await detector.detect_closure();
 }
 

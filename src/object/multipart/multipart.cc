@@ -49,8 +49,9 @@ Task<Result<OpenUpload>> read_open_upload(ObjectClient& client, ObjectKey upload
   co_return OpenUpload{std::move(upload->version->attributes), std::move(*parts)};
 }
 
-Task<Status> check_upload_incomplete(ObjectClient& client, ObjectKey upload_key) {
-  const Result<bool> is_closed = co_await client.is_upload_closed(upload_key);
+Task<Status> check_upload_incomplete(ObjectClient& client, ObjectKey upload_key,
+                                     PendingCompletionPolicy policy) {
+  const Result<bool> is_closed = co_await client.is_upload_closed(upload_key, policy);
   DODECA_CO_RETURN_IF_ERROR(is_closed);
   if (!*is_closed) {
     // A completion of release 0.2 leaves only its object. The upload may be meant to replace an

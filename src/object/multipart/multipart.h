@@ -20,7 +20,9 @@ Task<Result<OpenUpload>> read_open_upload(ObjectClient& client, ObjectKey upload
 
 // For an upload whose open record was read: returns kNotFound if a failed gateway has left that
 // record after a completion.
-Task<Status> check_upload_incomplete(ObjectClient& client, ObjectKey upload_key);
+Task<Status> check_upload_incomplete(
+    ObjectClient& client, ObjectKey upload_key,
+    PendingCompletionPolicy policy = PendingCompletionPolicy::kIgnore);
 
 struct AssembledObject {
   std::vector<BlobReference> blobs;

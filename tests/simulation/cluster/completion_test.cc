@@ -283,6 +283,23 @@ class InterruptedCompletionTest : public CompletionTest {
         *owner.process,
         owner.node->get_store().put_write(shard, record, {}, WritePriority::kClient)));
   }
+  // As UploadPart does. Returns false if the upload is closed.
+  bool replace_first_part(const ObjectKey& upload) {
+    ObjectClient& client = *get_gateway(0).client;
+    const Status status =
+        run_task(check_upload_incomplete(client, upload, PendingCompletionPolicy::kFinish));
+    EXPECT_TRUE(status || has_error_code(status, ErrorCode::kNotFound));
+    if (!status) return false;
+    EXPECT_TRUE(run_task(write_part(client, make_part_key(upload, 1), 3, kOverwriteSize)));
+    return true;
+  }
+  void check_completion_after_replacement(const ObjectKey& upload, Duration delay = {}) {
+    const bool is_replaced = replace_first_part(upload);
+    cluster_.simulator.run_for(delay);
+    EXPECT_TRUE(run_task(complete_with_part(0, upload, 1)));
+    EXPECT_EQ(cluster_.read_object(upload.name), is_replaced ? kOverwriteSize : kPartSizeStep)
+        << upload.name;
+  }
   static Task<> complete_with_date(Machine& gateway, ObjectKey upload) {
     const ObjectAssembler assembler = [&](const OpenUpload& listing) {
       return AssembledObject{{listing.parts.at(0).blob.value()},
@@ -459,6 +476,28 @@ TEST_F(InterruptedCompletionTest, UploadWhoseObjectIsOverwrittenTakesNoPart) {
     EXPECT_TRUE(has_error_code(run_task(check_upload_incomplete(*get_gateway(0).client, upload)),
                                ErrorCode::kNotFound));
   }
+}
+
+TEST_F(InterruptedCompletionTest, CrashAtAnyStepDiscardsNoLaterPart) {
+  for (const ObjectKey& upload : interrupt_completions())
+    check_completion_after_replacement(upload);
+}
+
+TEST_F(InterruptedCompletionTest, MinorityProposalDiscardsNoLaterPart) {
+  const ObjectKey upload = create_upload("key");
+  leave_minority_proposal(upload);
+  check_completion_after_replacement(upload, /*delay=*/30s);
+}
+
+TEST_F(InterruptedCompletionTest, PausedCompletionDiscardsNoLaterPart) {
+  const ObjectKey upload = create_upload("key");
+  get_gateway(1).process->spawn(record_completion(1, upload, 1));
+  wait_for_promise(upload);
+  cluster_.set_paused(get_gateway(1), true);
+  const bool is_replaced = replace_first_part(upload);
+  cluster_.set_paused(get_gateway(1), false);
+  ASSERT_TRUE(cluster_.wait_until([&] { return !etags_.empty(); }, 30s));
+  EXPECT_KNOWN_BUG("L37", !is_replaced || cluster_.read_object("key") != kPartSizeStep);
 }
 
 // Release 0.2 aborts an upload by its tombstone alone.

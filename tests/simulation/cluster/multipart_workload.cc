@@ -113,7 +113,8 @@ Task<Status> MultipartWorkload::upload_part(ObjectClient& client, Upload& upload
   if (record || is_closed_error(record))
     record_read(upload.history, record ? kOpenValue : kAbsentValue, start_time);
   DODECA_CO_RETURN_IF_ERROR(record);
-  DODECA_CO_RETURN_IF_ERROR(co_await confirm_open_upload(client, upload, start_time));
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await confirm_open_upload(client, upload, start_time, PendingCompletionPolicy::kFinish));
   const std::uint64_t value = values_.size();
   const std::size_t size = random_.draw_below(random_.draw_bool(0.01) ? kMaxPartSize : 200);
   values_.push_back({size});
@@ -132,12 +133,14 @@ Task<Status> MultipartWorkload::list_parts(ObjectClient& client, Upload& upload)
   if (is_closed_error(listing)) record_read(upload.history, kAbsentValue, start_time);
   DODECA_CO_RETURN_IF_ERROR(listing);
   record_parts(upload, *listing, start_time);
-  co_return co_await confirm_open_upload(client, upload, start_time);
+  co_return co_await confirm_open_upload(client, upload, start_time,
+                                         PendingCompletionPolicy::kIgnore);
 }
 
 Task<Status> MultipartWorkload::confirm_open_upload(ObjectClient& client, Upload& upload,
-                                                    std::uint64_t start_time) {
-  const Status status = co_await check_upload_incomplete(client, upload.key);
+                                                    std::uint64_t start_time,
+                                                    PendingCompletionPolicy policy) {
+  const Status status = co_await check_upload_incomplete(client, upload.key, policy);
   if (status || is_closed_error(status))
     record_read(upload.client_reads, status ? kOpenValue : kAbsentValue, start_time);
   co_return status;

@@ -48,7 +48,8 @@ class MultipartWorkload {
   Task<Status> upload_part(ObjectClient& client, Upload& upload);
   Task<Status> list_parts(ObjectClient& client, Upload& upload);
   // The step of UploadPart and ListParts that follows their read of the open record.
-  Task<Status> confirm_open_upload(ObjectClient& client, Upload& upload, std::uint64_t start_time);
+  Task<Status> confirm_open_upload(ObjectClient& client, Upload& upload, std::uint64_t start_time,
+                                   PendingCompletionPolicy policy);
   Task<Status> run_completion(ObjectClient& client, Upload& upload);
   Task<Status> run_abort(ObjectClient& client, Upload& upload);
   Task<Status> list_uploads(Machine& gateway);

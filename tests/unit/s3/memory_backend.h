@@ -63,7 +63,10 @@ class MemoryBackend final : public Backend, private ObjectClient {
                           CancellationCheck is_cancelled) override;
   Task<Status> finish_completion(ObjectKey /*upload_key*/) override { co_return object_status; }
   // link_blobs closes the upload atomically.
-  Task<Result<bool>> is_upload_closed(ObjectKey /*upload_key*/) override { co_return false; }
+  Task<Result<bool>> is_upload_closed(ObjectKey /*upload_key*/,
+                                      PendingCompletionPolicy /*policy*/) override {
+    co_return false;
+  }
 
   Task<Status> admit_commit(const ObjectKey& key, const WriteCondition& condition,
                             const CancellationCheck& is_cancelled) const;
