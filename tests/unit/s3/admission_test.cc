@@ -480,6 +480,18 @@ TEST_P(LostCloseTest, UnknownClientGetsNoByteBeforeItsWriteHasCommitted) {
   }
 }
 
+// The FIN is lost, so the client's socket stays silent until a byte provokes its reset.
+TEST_P(LostCloseTest, DelayedWriteOfAnUnknownClientWhoseCloseIsLostHasNoEffect) {
+  const auto run_deletion = [this](const char* user_agent) {
+    start_delayed_request({"DELETE", "/bucket/a", {{"user-agent", user_agent}}}).receive_bytes(1);
+    connections_.clear();
+    simulator_.run_for(1min);
+    return get_content("a");
+  };
+  EXPECT_EQ(run_deletion(kStrictUserAgent), "newer");
+  EXPECT_KNOWN_BUG("L17", run_deletion(kOmitted) == "newer");
+}
+
 TEST_P(LostCloseTest, OnlyAKnownClientGetsKeyUpdates) {
   for (const auto& [user_agent, expected_count] :
        {std::pair("ESP32 HTTP Client/1.0", 0), {"Wget/1.21.3", 3}}) {
@@ -642,6 +654,16 @@ TEST_F(AdmissionTest, LastAttemptThatArrivesAfterItsClientHasTimedOutHasNoEffect
   simulator_.run_for(1min);
   put_object("a", "newer");
   send_raw(last_attempt);  // A proxy keeps its connection open, and acknowledges the probes.
+  EXPECT_KNOWN_BUG("L17", get_content("a") == "newer");
+}
+
+TEST_F(AdmissionTest, WriteThatArrivesAfterItsRetryHasNoEffectWithOutdatedMonitors) {
+  backend_.records_retries = false;
+  const Request request{"DELETE", "/bucket/a"};
+  const std::string first_attempt = format_request(add_attempt_headers(request, 1));
+  ASSERT_EQ(get_outcome(add_attempt_headers(request, 2)), "204");
+  put_object("a", "newer");
+  send_raw(first_attempt);  // A proxy keeps its connection open.
   EXPECT_KNOWN_BUG("L17", get_content("a") == "newer");
 }
 

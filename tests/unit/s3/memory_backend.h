@@ -19,6 +19,7 @@ class MemoryBackend final : public Backend, private ObjectClient {
   // Answers at once, which gives the oldest answer that the interface allows.
   void submit_attempt_query(AttemptQuery& query) override {
     ++attempt_query_count;
+    if (!records_retries) return;
     for (const auto& [attempt, arrival_time] : retries_) query.add_record(attempt, arrival_time);
     if (query.attempt.is_retry()) retries_.emplace_back(query.attempt, query.arrival_time);
   }
@@ -35,6 +36,7 @@ class MemoryBackend final : public Backend, private ObjectClient {
   std::function<Task<>()> before_commit;  // Runs before each write's CancellationCheck, if set.
   std::function<Task<>()> before_monitor_request;  // Runs first in each one, if set.
   bool closes_completed_uploads = true;
+  bool records_retries = true;  // The monitors of release 0.2.0 do not.
   int attempt_query_count = 0;
   int refresh_count = 0;
   std::uint64_t read_size = 0;  // Returned by all readers.
