@@ -37,10 +37,15 @@ that the node could have restored. A granted lease has no barrier, and a lost ob
 | Owners report the groups in which a proof of a loss is void | Chosen |
 
 **Fix.** The heartbeat has a new last field, `groups_with_void_proofs`. A request or check of a leased holder is unsafe while an available owner with lost objects lists its group, or has not seen the
-holder's return; `extend` then warns. Owners repeat their proofs without a retained holder that is down, so such a holder is refused as it is for a new lease.
+holder's return; `extend` then warns.
 
 **Tests.** The former expected failure `RepeatedRequestOfANodeThatReturnedUnderItsLeaseLosesNoObject`, `ExtendedLeaseOfAReturnedNodeIsSafeOnlyAfterTheRestoration`, `LeaseOfAReturnedNodeDoesNotBecomeSafeByAStall` and
 `ReturnedOwnerTest.RepeatedRequestWaitsForTheRestoration` fail without the fix. `LeaseOfAReturnedNodeIsSafeOnceTheLossIsProvenAgain` covers the converse.
 
-**Cost.** Only groups with lost objects are affected. There, a repeated request waits for the proofs after each restart of a holder. It is also refused for a retained holder that was rightly stopped under its lease,
-because the map does not tell that from a stall. The lease itself stays, and can be extended.
+**Heartbeats were not enough for a holder that is down.** In an independent model-run test of this fix, the returned owner stalled, and then the leader or the other owners restarted. No heartbeat
+listed the group, and 96 to 100 of 100 objects were lost. The first version also refused every retained holder that was down, so a roll that had rightly stopped one could not resume.
+The monitors now record `has_returned_under_lease` (feature version 3) when a leased node that was declared lost returns with its disk. Only such a holder is refused for being down, or for a missing heartbeat of an owner.
+The tests are `NewLeaderRefusesTheRepeatedRequestOfAStalledHolder`, `RestartOfTheOtherOwnersDoesNotMakeAStalledHolderSafe` and `RequestCanBeRepeatedForAHolderThatWasStoppedAfterItsBarrier`.
+
+**Cost.** In a group with lost objects, a repeated request waits for the proofs after each restart of a holder. The record lasts as long as the lease, so a request is refused
+whenever such a holder is down again. The lease itself stays, and can be extended. A recovery of the monitors from the nodes' maps does not restore the record.

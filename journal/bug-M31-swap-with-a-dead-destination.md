@@ -11,3 +11,9 @@
 **Test.** `test_swap_plans_again_if_a_destination_goes_out` failed before the fix.
 
 **Cost and limit.** One more fetch of the map. The copy still waits until the dead node is out or declared lost.
+
+**A destination that returned.** An independent model-run test of this fix started the destination again before the other copies ended. It was in in both maps that the command compared, so the swap
+failed as before. A node that was marked up meanwhile now counts too. `test_swap_plans_again_if_a_destination_returns_from_out` failed before.
+
+**Beside a lost object.** The same test got that error for an owner that lacks the piece of a lost object. Its drain leaves it a retained holder, because its read may only have failed.
+We keep this refusal: a copying swap must not discard a piece that it could not copy. The error now names the cause and the ways out, instead of advising a repetition that cannot succeed.

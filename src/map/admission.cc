@@ -76,7 +76,9 @@ class MaintenanceEvaluator {
   // No barrier can fetch their pieces, and they may only be stalled.
   void record_down_retained_holders(const PlacementGroup& group) {
     for (const auto& [slot, id] : group.retained_holders) {
-      if (is_requested(id) && is_down_retained_holder(map_, group, id)) {
+      const NodeInfo& node = map_.get_node(id);
+      if (is_requested(id) && is_retained_for_lost_objects(group, id) && !node.is_up &&
+          !node.is_declared_lost) {
         ++decision_.group_count_by_needed_holder[id];
         decision_.outcome = AdmissionOutcome::kUnsafe;
       }
@@ -251,11 +253,10 @@ bool is_holder(const PlacementGroup& group, NodeId node) {
   });
 }
 
-bool is_down_retained_holder(const ClusterMap& map, const PlacementGroup& group, NodeId node) {
+bool is_retained_for_lost_objects(const PlacementGroup& group, NodeId node) {
   const auto holder = std::ranges::find(group.retained_holders, node, &RetainedHolder::node);
   return holder != group.retained_holders.end() &&
-         group.slots[holder->slot].previous_holder == kNoNode && !map.get_node(node).is_up &&
-         !map.get_node(node).is_declared_lost;
+         group.slots[holder->slot].previous_holder == kNoNode;
 }
 
 bool has_role(const PlacementGroup& group, NodeId node) {

@@ -80,8 +80,8 @@ std::set<std::string> get_leased_racks(const ClusterMap& map);
 bool has_caught_up(const NodeInfo& node);
 // Returns whether `node` is an owner, a previous holder or a retained holder in `group`.
 bool is_holder(const PlacementGroup& group, NodeId node);
-// Returns whether `node` is retained for lost objects of `group`, down and not declared lost.
-bool is_down_retained_holder(const ClusterMap& map, const PlacementGroup& group, NodeId node);
+// Returns whether `node` is a retained holder of a released slot of `group`.
+bool is_retained_for_lost_objects(const PlacementGroup& group, NodeId node);
 // Returns whether `node` is a holder or a destination in `group`.
 bool has_role(const PlacementGroup& group, NodeId node);
 // Returns whether `node` has yet to fill a new disk. Always false before kFeatureVersion3.

@@ -78,6 +78,18 @@ def test_swap_plans_again_if_a_destination_goes_out(start_cluster: ClusterFactor
         assert swap.wait_for_report()["finished_nodes"] == ["r07n01"]
 
 
+def test_swap_plans_again_if_a_destination_returns_from_out(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster("--nodes-per-rack=3", "--groups=16")
+    cluster.control_processes("stop", "r07n02")
+    cluster.control_processes("stop", "r07n03")  # Its moves keep the copy running.
+    with start_command(cluster, "node", "replace-disk", "r07n01", make_swap_flag(cluster)) as swap:
+        swap.wait_for_progress("Copying the slots")
+        cluster.run_command("node", "declare-lost", "r07n02")
+        cluster.control_processes("start", "r07n02")
+        cluster.control_processes("start", "r07n03")
+        assert swap.wait_for_report()["finished_nodes"] == ["r07n01"]
+
+
 def test_swap_of_a_leased_node_still_copies_its_disk(start_cluster: ClusterFactory) -> None:
     cluster = start_cluster("--racks=13", "--groups=16")
     cluster.create_objects().put_objects("object", [200_000] * 10)

@@ -76,10 +76,12 @@ Result<NodeProgress> wait_for_node(LongOperation& operation, NodeId id,
   }
 }
 
-bool has_node_gone_out(const ClusterMap& previous_map, const ClusterMap& map) {
+// A node that has been marked up since `previous_map` may have been out meanwhile.
+bool may_node_have_gone_out(const ClusterMap& previous_map, const ClusterMap& map) {
   return std::ranges::any_of(get_node_ids(previous_map), [&](NodeId id) {
     return previous_map.get_node(id).membership < NodeMembership::kOut &&
-           map.get_node(id).membership >= NodeMembership::kOut;
+           (map.get_node(id).membership >= NodeMembership::kOut ||
+            map.get_node(id).catch_up_epoch > previous_map.epoch);
   });
 }
 
@@ -133,10 +135,19 @@ Status copy_slots_from_node(LongOperation& operation, NodeId id, const RollState
   }
   // The monitors drop the moves to a destination that is out.
   if ((*last_map)->get_node(id).membership == NodeMembership::kDraining &&
-      has_node_gone_out(**first_map, **last_map)) {
+      may_node_have_gone_out(**first_map, **last_map)) {
     const Result<RebalanceStatus> rebalance = operation.call_leader(GetRebalanceStatusRequest{});
     DODECA_RETURN_IF_ERROR(rebalance);
     if (!rebalance->was_cancelled) return copy_slots_from_node(operation, id, saved_state);
+  }
+  if (build_role_index(**last_map).get_roles(id).slot_count == 0 &&
+      std::ranges::any_of((*last_map)->groups, [&](const PlacementGroup& group) {
+        return is_retained_for_lost_objects(group, id);
+      })) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "node={} may have pieces of lost objects that the copy could not read; "
+                      "delete the objects that dodeca audit names, or pass --no-copy",
+                      name);
   }
   return make_error(ErrorCode::kFailedPrecondition,
                     "the drain ended while node={} still holds slots; run the command again, "

@@ -90,7 +90,7 @@ LeaseEvaluation evaluate_leases(const LeaderContext& context, const FailureDetec
                                    : select_nodes_to_admit(map, selection.nodes);
   evaluation.pieces = evaluate_as_new_request(map, evaluation.evaluated_nodes,
                                               selection.min_piece_count, selection.reserved_hosts);
-  for (const auto& source : find_restoration_sources(map, detector, selection.nodes)) {
+  for (const auto& source : find_restoration_sources(context, detector, selection.nodes)) {
     evaluation.pieces.group_count_by_needed_holder.insert(source);
     evaluation.pieces.outcome = AdmissionOutcome::kUnsafe;
   }

@@ -1,5 +1,7 @@
 #include "monitor/leader/restoration_sources.h"
 
+#include <algorithm>
+
 #include "map/admission.h"
 #include "map/availability.h"
 #include "map/id_ranges.h"
@@ -25,18 +27,26 @@ bool is_restoration_due(const ClusterMap& map, const FailureDetector& detector, 
   return false;
 }
 
+bool lacks_heartbeat(const ClusterMap& map, const FailureDetector& detector, GroupId group) {
+  return std::ranges::any_of(map.get_group(group).slots, [&](const SlotAssignment& slot) {
+    return map.get_node(slot.owner).is_up && detector.find_heartbeat(slot.owner) == nullptr;
+  });
+}
+
 }  // namespace
 
-std::map<NodeId, std::uint32_t> find_restoration_sources(const ClusterMap& map,
+std::map<NodeId, std::uint32_t> find_restoration_sources(const LeaderContext& context,
                                                          const FailureDetector& detector,
                                                          const NodeSet& nodes) {
+  const ClusterMap& map = context.map;
   std::map<NodeId, std::uint32_t> group_count_by_node;
   for (const NodeId id : nodes) {
     const NodeInfo& node = map.get_node(id);
     if (!node.lease || node.lease->state != LeaseState::kGranted || node.is_declared_lost) continue;
+    const bool has_returned = context.state.get_record(id).has_returned_under_lease;
     for (const GroupId group : get_group_ids(map)) {
       if (is_holder(map.get_group(group), id) &&
-          (is_down_retained_holder(map, map.get_group(group), id) ||
+          ((has_returned && (!node.is_up || lacks_heartbeat(map, detector, group))) ||
            is_restoration_due(map, detector, group, node.catch_up_epoch))) {
         ++group_count_by_node[id];
       }

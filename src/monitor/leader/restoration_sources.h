@@ -6,7 +6,7 @@ namespace dodeca {
 
 // Returns those of `nodes` that have a granted lease and may hold pieces that restore lost objects,
 // and the number of their groups. A node can return under its lease, and no barrier follows then.
-std::map<NodeId, std::uint32_t> find_restoration_sources(const ClusterMap& map,
+std::map<NodeId, std::uint32_t> find_restoration_sources(const LeaderContext& context,
                                                          const FailureDetector& detector,
                                                          const NodeSet& nodes);
 

@@ -127,6 +127,7 @@ Status execute_command(CommandContext context, const command::BeginLease& comman
                       .is_process_only = has_version_2 && command.is_process_only,
                       .holder = has_version_2 ? command.holder : ""});
       context.state.get_record(id).lease_time = context.time;
+      context.state.get_record(id).has_returned_under_lease = false;
     } else if (decision.affected_group_count == 0) {
       // Otherwise the request may be withdrawn, and nothing of it must outlast that.
       Lease lease = *node.lease;

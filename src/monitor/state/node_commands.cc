@@ -26,6 +26,8 @@ void mark_up(CommandContext context, NodeId id) {
   node.membership = record.is_draining ? NodeMembership::kDraining : NodeMembership::kIn;
   node.catch_up_epoch = context.map.epoch;
   node.has_reported = false;
+  record.has_returned_under_lease |=
+      context.map.header.feature_version >= kFeatureVersion3 && node.is_declared_lost && node.lease;
   node.is_declared_lost = false;
   node.incomplete_groups.clear();
   record.lease_end_epoch = 0;
@@ -228,7 +230,8 @@ Status execute_command(CommandContext context, const command::RegisterNode& comm
   NodeInfo& node = map.get_node(*id);
   NodeRecord& record = context.state.get_record(*id);
   record.usage.traffic = {};
-  if (node.disk_id != request.disk_id) {
+  const bool has_new_disk = node.disk_id != request.disk_id;
+  if (has_new_disk) {
     record.is_refilling = true;
     cancel_reopening(map, *id);
     if (map.header.feature_version >= kFeatureVersion3) convert_switches_to_rebuilds(map, *id);
@@ -240,6 +243,7 @@ Status execute_command(CommandContext context, const command::RegisterNode& comm
   node.boot_id = request.boot_id;
   node.start_epoch = node.fence_epoch = map.epoch;
   mark_up(context, *id);
+  if (has_new_disk) record.has_returned_under_lease = false;
   return {};
 }
 

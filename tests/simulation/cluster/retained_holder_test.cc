@@ -199,6 +199,20 @@ TEST_F(RetainedHolderTest, LostObjectBlocksNoLeaseOfItsHolders) {
   }
 }
 
+TEST_F(RetainedHolderTest, RequestCanBeRepeatedForAHolderThatWasStoppedAfterItsBarrier) {
+  lose_object_by_declaration();
+  Machine& source = get_owner();
+  ASSERT_TRUE(cluster_.change_node(NodeAction::kDrain, source));
+  ASSERT_TRUE(cluster_.wait_until([&] { return &get_owner() != &source; }, 30s));
+  ASSERT_TRUE(cluster_.wait_for_all_pieces(30s));
+  const RequestMaintenanceRequest request{{.nodes = {source.name}}, 1h};
+  ASSERT_FALSE(cluster_.call_leader(request).value().refusal);
+  kill_nodes({&source});
+  ASSERT_TRUE(cluster_.wait_until([&] { return !is_up_in_map(source); }, 30s));
+  ASSERT_TRUE(is_holder_in_map(source));
+  EXPECT_FALSE(cluster_.call_leader(request).value().refusal);
+}
+
 TEST_F(RetainedHolderTest, LeaseOfAReturnedNodeFollowsTheRestorationOfTheObject) {
   lose_object_by_declaration();
   Machine& holder = *owners_[0];
@@ -304,22 +318,52 @@ TEST_F(RetainedHolderTest, DeletionOfTheLostObjectReleasesItsHolders) {
 class ReturnedOwnerTest : public RetainedHolderTest {
  protected:
   ReturnedOwnerTest() : RetainedHolderTest(kSlotCount) {}
+
+  void start_holder_under_lease() {
+    declare_three_holders_lost();
+    for (const int slot : {1, 2}) {
+      cluster_.replace_disk(*owners_[slot], {});
+      cluster_.start_machine(*owners_[slot]);
+    }
+    cluster_.simulator.run_for(30s);
+    ASSERT_EQ(cluster_.get_status().lost_object_count, 1);
+    ASSERT_FALSE(cluster_.call_leader(request_).value().refusal);
+    cluster_.start_machine(holder_);
+    ASSERT_TRUE(cluster_.simulator.run_until([&] { return is_up_in_map(holder_); }, 30s));
+  }
+  void stall_holder_after_return() {
+    start_holder_under_lease();
+    holder_.process->pause();
+    ASSERT_TRUE(cluster_.wait_until([&] { return !is_up_in_map(holder_); }, 30s));
+  }
+
+  Machine& holder_ = *owners_[0];
+  const RequestMaintenanceRequest request_{{.nodes = {holder_.name}}, 1h};
 };
 
 TEST_F(ReturnedOwnerTest, RepeatedRequestWaitsForTheRestoration) {
-  declare_three_holders_lost();
-  for (const int slot : {1, 2}) {
-    cluster_.replace_disk(*owners_[slot], {});
-    cluster_.start_machine(*owners_[slot]);
-  }
-  cluster_.simulator.run_for(30s);
-  ASSERT_EQ(cluster_.get_status().lost_object_count, 1);
-  Machine& holder = *owners_[0];
-  const RequestMaintenanceRequest request{{.nodes = {holder.name}}, 1h};
-  ASSERT_FALSE(cluster_.call_leader(request).value().refusal);
-  cluster_.start_machine(holder);
-  ASSERT_TRUE(cluster_.simulator.run_until([&] { return is_up_in_map(holder); }, 30s));
-  expect_request_waits_for_restoration(holder);
+  start_holder_under_lease();
+  expect_request_waits_for_restoration(holder_);
+}
+
+TEST_F(ReturnedOwnerTest, NewLeaderRefusesTheRepeatedRequestOfAStalledHolder) {
+  stall_holder_after_return();
+  // The request must arrive before the heartbeats of the owners that lack the piece.
+  for (const int slot : {1, 2, 10, 11}) owners_[slot]->process->pause();
+  cluster_.crash_machine(cluster_.get_leader(), CrashMode::kKill);
+  EXPECT_TRUE(cluster_.call_leader(request_).value().refusal);
+  for (const int slot : {0, 1, 2, 10, 11}) owners_[slot]->process->resume();
+  expect_request_waits_for_restoration(holder_);
+}
+
+TEST_F(ReturnedOwnerTest, RestartOfTheOtherOwnersDoesNotMakeAStalledHolderSafe) {
+  stall_holder_after_return();
+  kill_nodes({owners_[1], owners_[2], owners_[10], owners_[11]});
+  start_all_nodes();
+  cluster_.simulator.run_for(5s);
+  EXPECT_TRUE(cluster_.call_leader(request_).value().refusal);
+  holder_.process->resume();
+  expect_request_waits_for_restoration(holder_);
 }
 
 class InterruptedMoveTest : public RetainedHolderTest, public testing::WithParamInterface<bool> {};

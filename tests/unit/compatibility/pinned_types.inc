@@ -187,7 +187,8 @@ PIN_STRUCT(NodeProgress, 8, 8, value.info, value.is_serving, value.is_refilling,
     value.heartbeat_sequence_number, value.backlog_pieces, value.slot_count, value.piece_bytes,
     value.expected_piece_bytes)
 PIN_STRUCT(NodeRecord, 7, 8, value.usage, value.down_time, value.lease_time, value.lease_end_epoch,
-    value.is_draining, value.is_refilling, value.may_share_rack, value.former_racks)
+    value.is_draining, value.is_refilling, value.may_share_rack, value.former_racks,
+    value.has_returned_under_lease)
 PIN_STRUCT(NodeSelector, 2, 3, value.nodes, value.racks, value.is_process_only)
 PIN_STRUCT(NodeSpace, kNew, kNew, value.reclaimable_bytes, value.capacity_bytes,
     value.writable_capacity_bytes, value.file_system_free_bytes, value.file_system_id)
