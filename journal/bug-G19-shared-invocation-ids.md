@@ -27,3 +27,11 @@ and 0 of 9 in three runs now.
 **Cost.** One system call for each write of that SDK. If two workers send the same request with the same id at overlapping times, and one retries, the other still
 gets `RequestTimeout`, which SDKs retry: these are exactly the messages of one client that has abandoned its first attempt. With equal retry limits,
 a worker's last attempt is never refused, because no higher number exists. L17 describes the opposite ambiguity.
+
+## What remains
+
+That cost is real. In a model-made test, two forked workers of pyarrow sent the same copy to a gateway that was paused for 8 s. One timed out and retried, and the other, which allowed only one attempt,
+got an `OSError` in 3 of 3 runs. The expected failure is `LostCloseTest.RetryDoesNotCancelAnIdenticalConcurrentWriteOfAForkedProcess`.
+
+We found no safe fix. The workers share their address, key and id. An open connection that acknowledges the probes proves nothing, because a proxy gives that for an abandoned attempt too.
+To accept the request would therefore trade a retryable error for L17's lost write.

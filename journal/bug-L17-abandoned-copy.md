@@ -147,7 +147,18 @@ each have a second execution with the same bytes at the same times, in which the
 | No later attempt has reached a gateway: the client gave up, or its repetition has no higher number. A PUT follows, and then the request arrives | A second client with the same key, whose clock is slow by the delay, sends the request after the PUT. Its signature is the same, because it depends only on the key, the date and the request. Beyond 15 minutes, both are refused |
 | An attempt of the SDK for C++ reaches its gateway after its retry and a PUT, and its date is not before the retry's. That takes a retry within the same second, or a clock that is set back | A forked process with the same id ([G19](bug-G19-shared-invocation-ids.md)) sends the request after the PUT, with that date. The first attempt of the other process never arrived |
 
-The expected failures are `CopyThatArrivesLongAfterItsRepetitionHasNoEffect` and `WriteOfTheCppSdkThatArrivesAfterARetryWithItsDateHasNoEffect`.
+| Case | Expected failure |
+|---|---|
+| The client numbers no attempts | `CopyThatArrivesLongAfterItsRepetitionHasNoEffect` |
+| It gives up, behind an HTTP proxy or a TCP proxy that acknowledges the probes | `LastAttemptThatArrivesAfterItsClientHasTimedOutHasNoEffect` |
+| The monitors run 0.2.0, which keeps no records | `WriteThatArrivesAfterItsRetryHasNoEffectWithOutdatedMonitors`, with a backend that models them |
+| The SDK for C++ retries within the same second | `WriteOfTheCppSdkThatArrivesAfterARetryWithItsDateHasNoEffect` |
+| The close of an unknown client is lost | `DelayedWriteOfAnUnknownClientWhoseCloseIsLostHasNoEffect` |
+| The close of a browser without TLS 1.3 is lost | `test_deletion_of_a_browser_whose_close_is_lost_does_not_undo_a_later_write` |
+
+The last two need no proxy. Only data makes a closed socket answer with a reset, and each kind that may precede the outcome has broken a real client
+([L29](bug-L29-browser-takes-probe-for-success.md), [L35](bug-L35-gdal-reads-only-the-status.md)): a part of the status line, `100 Continue`, a key update and the early 200.
+To refuse each such delayed write instead would refuse every new connection of a client whose clock is slow.
 
 An independent model-run test showed the first case behind the example HAProxy in TCP mode too, which we had recorded as fixed. A presigned DELETE was retransmitted while packets to its client were still lost, the proxy's kernel
 acknowledged the probes, and 3 of 3 later PUTs were lost. A waiting client behind the same loss gives the same input, and HTTP has no message that a client answers before its response.
