@@ -69,15 +69,28 @@ bool accepts_key_updates(const HttpRequest& request) {
          has_user_agent(request, {"java", "libwww-perl/", "node", "php", "ruby", "wget/"});
 }
 
-// Unlike its other marks, no ordinary option changes this order. Most clients send Host first.
-bool has_header_order_of_ffmpeg(const HttpRequest& request) {
+bool has_header_order(const HttpRequest& request, std::initializer_list<std::string_view> names) {
   const char* previous_address = nullptr;
-  for (const std::string_view name : {"transfer-encoding", "accept", "connection", "host"}) {
+  for (const std::string_view name : names) {
     const std::optional<std::string_view> value = request.find_header(name);
     if (!value || std::less()(value->data(), previous_address)) return false;
     previous_address = value->data();
   }
   return true;
+}
+
+// Unlike its other marks, no ordinary option changes this order. Most clients send Host first.
+bool has_header_order_of_ffmpeg(const HttpRequest& request) {
+  if (has_header_order(request, {"transfer-encoding", "accept", "connection", "host"})) return true;
+  // HAProxy removes Connection. Ruby then has the same order, but a further header before Host.
+  if (!has_header_order(request, {"transfer-encoding", "user-agent", "accept", "host"})) {
+    return false;
+  }
+  const char* host_address = request.find_header("host").value_or("").data();
+  const auto precedes_host = [&](const HttpHeader& header) {
+    return std::less()(header.value.data(), host_address);
+  };
+  return std::ranges::count_if(request.headers, precedes_host) == 3;
 }
 
 // ffmpeg closes after the last byte of each write. The second header remains with -user_agent.

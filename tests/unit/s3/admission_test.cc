@@ -539,6 +539,24 @@ TEST_F(AdmissionTest, FfmpegIsAlsoKnownByTheOrderOfItsHeaders) {
   }
 }
 
+TEST_F(AdmissionTest, FfmpegIsDistinguishedFromRubyBehindHaproxy) {
+  const Headers headers = {{"content-length", kOmitted},
+                           {"x-amz-content-sha256", "UNSIGNED-PAYLOAD"}};
+  for (const auto& [extra_line, expected_content] :
+       {std::pair("accept-encoding: gzip\r\n", "404 NoSuchKey"), {"", "video"}}) {
+    std::string bytes = format_request({"PUT", "/bucket/a", headers, "5\r\nvideo\r\n0\r\n\r\n"});
+    const std::string_view host_line = "host: gateway\r\n";
+    bytes.erase(bytes.find(host_line), host_line.size());
+    bytes.insert(bytes.find('\n') + 1,
+                 fmt::format("transfer-encoding: chunked\r\nuser-agent: app\r\n{}accept: */*\r\n{}",
+                             extra_line, host_line));
+    backend_.before_commit = [this] { return server_process_.sleep_for(100ms); };
+    ASSERT_TRUE(open_connection().send_bytes(bytes));
+    simulator_.run_for(1s);
+    EXPECT_EQ(get_content("a"), expected_content);
+  }
+}
+
 Request add_attempt_headers(Request request, int number) {
   request.headers["amz-sdk-invocation-id"] = "id" + request.body;
   request.headers["amz-sdk-request"] =
