@@ -56,11 +56,10 @@ bool rejects_partial_status_line(const HttpRequest& request) {
                                   "rclone/", "s3fs/"});
 }
 
-// Others, such as Python's urllib and Ruby, may take a FIN for the end of the body. awscli 2.9
-// retries a download after a FIN, but not after a reset.
-bool rejects_short_body(const HttpRequest& request) {
-  return has_user_agent(request, {"aws-cli/", "aws-sdk-cpp/", "aws-sdk-go", "botocore/", "curl/",
-                                  "minio-go/", "rclone/", "s3fs/"});
+// These take a FIN for the end of the body. A reset harms others: awscli 2.9 and s3cmd no longer
+// retry, and Ruby appends the whole object to the part that it has.
+bool ignores_short_body(const HttpRequest& request) {
+  return has_user_agent(request, {"aws-sdk-nodejs/2.", "python-requests/", "python-urllib/"});
 }
 
 // Others, such as Mbed TLS, may fail the connection.
@@ -329,7 +328,7 @@ Task<bool> HttpConnection::send_response(HttpResponse response, bool has_body) {
   std::uint64_t sent_size = get_total_size(response.body);
   BufferChain bytes = std::move(response.body);
   bytes.insert(bytes.begin(), format_header(response));
-  const bool needs_reset = sent_size < response.content_length && !rejects_short_body(*request_);
+  const bool needs_reset = sent_size < response.content_length && ignores_short_body(*request_);
   // Set in advance, because the process may die within the body.
   if (needs_reset) stream_->reset_on_close(true);
   while (sent_size <= response.content_length && co_await send_bytes(std::move(bytes))) {

@@ -177,17 +177,18 @@ def test_late_failure_is_an_error_that_boto3_would_retry(
     assert [call.result() for call in calls] == expected_outcomes
 
 
-def test_incomplete_download_ends_with_a_reset_except_for_awscli(cluster: ObservedCluster) -> None:
+def test_incomplete_download_ends_with_a_reset_only_for_urllib(cluster: ObservedCluster) -> None:
     size = 32 * MIB  # More than the socket buffers hold.
     objects = cluster.create_objects()
     objects.put_object("key", size)
-    clients = [HttpClient(cluster.read_description()) for _ in range(2)]
-    for client, user_agent in zip(clients, ("Python-urllib/3.11", "aws-cli/2.9.19")):
+    clients = [HttpClient(cluster.read_description()) for _ in range(3)]
+    for client, user_agent in zip(clients, ("Python-urllib/3.11", "aws-cli/2.9.19", "Ruby")):
         client.start_request("GET", f"/{objects.bucket}/key", headers={"User-Agent": user_agent})
-    urllib_response, awscli_response = (client.connection.getresponse() for client in clients)
-    assert urllib_response.status == awscli_response.status == 200
+    urllib_response, *other_responses = (client.connection.getresponse() for client in clients)
+    assert {response.status for response in (urllib_response, *other_responses)} == {200}
     cluster.control_processes("kill", "gw1")
     # Given a size, http.client takes a FIN for the end of the body.
     with pytest.raises(ConnectionResetError):
         urllib_response.read(size)
-    assert len(awscli_response.read(size)) < size
+    for response in other_responses:
+        assert len(response.read(size)) < size
