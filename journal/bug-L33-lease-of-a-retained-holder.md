@@ -48,4 +48,4 @@ The monitors now record `has_returned_under_lease` (feature version 3) when a le
 The tests are `NewLeaderRefusesTheRepeatedRequestOfAStalledHolder`, `RestartOfTheOtherOwnersDoesNotMakeAStalledHolderSafe` and `RequestCanBeRepeatedForAHolderThatWasStoppedAfterItsBarrier`.
 
 **Cost.** In a group with lost objects, a repeated request waits for the proofs after each restart of a holder. The record lasts as long as the lease, so a request is refused
-whenever such a holder is down again. The lease itself stays, and can be extended. A recovery of the monitors from the nodes' maps does not restore the record.
+whenever such a holder is down again. The lease itself stays, and can be extended. The map has a copy of the record, so a recovery of the monitors restores it (`ArchivedRecordsTest`).

@@ -162,6 +162,7 @@ struct ArchivedNodeRecord {
   bool is_refilling = false;
   bool may_share_rack = false;
   std::set<std::string> former_racks;
+  bool has_returned_under_lease = false;
 
   bool operator==(const ArchivedNodeRecord&) const = default;
 };

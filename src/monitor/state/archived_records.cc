@@ -10,7 +10,7 @@ void archive_node_records(MonitorState& state) {
   for (const NodeId id : get_node_ids(state.map)) {
     const NodeRecord& record = state.get_record(id);
     ArchivedNodeRecord archived{record.is_draining, record.is_refilling, record.may_share_rack,
-                                record.former_racks};
+                                record.former_racks, record.has_returned_under_lease};
     if (archived == ArchivedNodeRecord() || !contains_node(state.map, id)) continue;
     state.map.header.archived_records[id] = std::move(archived);
   }
@@ -26,6 +26,7 @@ void restore_node_records(MonitorState& state) {
     record.is_refilling = archived.is_refilling;
     record.may_share_rack = archived.may_share_rack;
     record.former_racks = archived.former_racks;
+    record.has_returned_under_lease = archived.has_returned_under_lease;
   }
 }
 

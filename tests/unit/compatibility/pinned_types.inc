@@ -8,7 +8,7 @@ PIN_STRUCT(AccessKey, 4, 4, value.secret, value.description, value.creation_time
 PIN_STRUCT(AddMonitorRequest, 5, 5, value.id, value.name, value.rack, value.address, value.origin)
 PIN_STRUCT(Address, 2, 2, value.host, value.port)
 PIN_STRUCT(ArchivedNodeRecord, kNew, kNew, value.is_draining, value.is_refilling,
-    value.may_share_rack, value.former_racks)
+    value.may_share_rack, value.former_racks, value.has_returned_under_lease)
 PIN_STRUCT(AuditRequest, 3, 4, value.header, value.cursor, value.allows_missing_sources,
     value.lists_objects)
 PIN_STRUCT(AuditResponse, 6, 7, value.record_count, value.verified_bytes, value.damaged_keys,
