@@ -49,7 +49,8 @@ class File {
 
   // Returns fewer than `size` bytes only at the end of the file.
   virtual Task<Result<Buffer>> read(std::uint64_t offset, std::size_t size) = 0;
-  // Like read, but returns kOverloaded instead of asking the disk after `deadline`.
+  // Like read, but returns kOverloaded instead of asking the disk after `deadline`. Reads with
+  // and without a deadline have separate queues.
   virtual Task<Result<Buffer>> read_before(std::uint64_t offset, std::size_t size,
                                            TimePoint deadline) = 0;
   // Like read, but from the disk even if the page cache has the range, which it does not fill.

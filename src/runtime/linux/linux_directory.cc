@@ -189,6 +189,8 @@ struct DiskWorkers {
   Runtime& runtime;
   CallbackQueue completions;
   WorkerPool readers{completions, kMaxReadThreadCount};
+  // For reads without a deadline. Those of clients can queue for longer than the timeout of a move.
+  WorkerPool background_readers{completions, kMaxReadThreadCount};
   WorkerPool verifiers{completions, kMaxReadThreadCount};  // No client waits for their reads.
   // Opens and lists files. A write that begins with that must not wait in the queue of `readers`.
   WorkerPool name_readers{completions, kMaxReadThreadCount};
@@ -271,7 +273,8 @@ class LinuxFile final : public File {
           std::max<ssize_t>(preadv2(file->descriptor.get(), &vector, 1, offset, RWF_NOWAIT), 0);
       if (cached_size == size) co_return buffer;
     }
-    co_return co_await workers.readers.run_function(
+    WorkerPool& pool = deadline == kNoDeadline ? workers.background_readers : workers.readers;
+    co_return co_await pool.run_function(
         [file, offset, buffer, cached_size, deadline]() -> Result<Buffer> {
           if (std::chrono::steady_clock::now() > deadline) return make_expired_read_error();
           return file->read_remainder(offset, buffer, cached_size);

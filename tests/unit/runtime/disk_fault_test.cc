@@ -1,4 +1,5 @@
 #include <csignal>
+#include <set>
 
 #include "runtime/synchronization.h"
 #include "support/linux_disk_fixture.h"
@@ -53,6 +54,23 @@ TEST_F(DiskFaultTest, ReaderThreadDropsAnExpiredRead) {
   EXPECT_TRUE(run_task(file->read_before(0, kSize, runtime_->get_time() + 1h)));
   EXPECT_TRUE(has_error_code(run_task(file->read_before(0, kSize, runtime_->get_time() - 1ms)),
                              ErrorCode::kOverloaded));
+}
+
+std::set<std::filesystem::path> list_threads() {
+  return {std::filesystem::directory_iterator("/proc/self/task"),
+          std::filesystem::directory_iterator()};
+}
+
+// Sequential reads of one WorkerPool use one thread, so a new thread shows a separate queue.
+TEST_F(DiskFaultTest, ReadsWithAndWithoutADeadlineShareNoQueue) {
+  constexpr std::size_t kSize = 8 << 20;  // Too large for the event loop.
+  const std::shared_ptr<File> file = create_file("data");
+  ASSERT_TRUE(run_task(file->read_before(0, kSize, runtime_->get_time() + 1h)));
+  const std::set<std::filesystem::path> threads = list_threads();
+  ASSERT_TRUE(run_task(file->read_before(0, kSize, runtime_->get_time() + 1h)));
+  EXPECT_TRUE(std::ranges::includes(threads, list_threads()));
+  ASSERT_TRUE(run_task(file->read_before(0, kSize, kNoDeadline)));
+  EXPECT_FALSE(std::ranges::includes(threads, list_threads()));
 }
 
 Task<> count_finished_open(Directory& directory, int& finished_count) {
