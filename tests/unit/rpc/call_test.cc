@@ -1,4 +1,5 @@
 #include "simulated_rpc_fixture.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -195,6 +196,21 @@ TEST_F(RpcCallTest, CongestedServerInBackoffEndsTheConnectionOnlyAfterAnOutage) 
     network.heal_partitions();
     EXPECT_EQ(count_errors(futures, ErrorCode::kUnavailable), request_interval == 3s ? 6 : 0);
   }
+}
+
+TEST_F(RpcCallTest, CongestedServerWithAFullReceiveWindowEndsTheConnectionAfterAnOutage) {
+  ASSERT_TRUE(run_call());
+  network.block_link(kAddress.host, client_process.get_host());
+  const auto futures = start_calls(6, EchoRequest{.response_size = 8 * kMiB}, 1h);
+  simulator.run_for(100ms);
+  std::ignore = start_calls(4, EchoRequest{make_payload(kMiB)}, 1h);
+  simulator.run_for(100ms);
+  network.set_retransmission_timeout_count(kAddress.host, 4);
+  simulator.run_for(3s);
+  std::ignore = start_call(EchoRequest{}, 1h);
+  simulator.run_for(5s);
+  network.heal_partitions();
+  EXPECT_KNOWN_BUG("M9", count_errors(futures, ErrorCode::kUnavailable) == 6);
 }
 
 TEST_F(RpcCallTest, ClientWithoutCpuTimeCompletesEachHandshakeOnItsFirstConnection) {
