@@ -480,6 +480,18 @@ TEST_P(LostCloseTest, UnknownClientGetsNoByteBeforeItsWriteHasCommitted) {
   }
 }
 
+// The FIN is lost, so the client's socket stays silent until a byte provokes its reset.
+TEST_P(LostCloseTest, DelayedWriteOfAnUnknownClientWhoseCloseIsLostHasNoEffect) {
+  const auto run_deletion = [this](const char* user_agent) {
+    start_delayed_request({"DELETE", "/bucket/a", {{"user-agent", user_agent}}}).receive_bytes(1);
+    connections_.clear();
+    simulator_.run_for(1min);
+    return get_content("a");
+  };
+  EXPECT_EQ(run_deletion(kStrictUserAgent), "newer");
+  EXPECT_KNOWN_BUG("L17", run_deletion(kOmitted) == "newer");
+}
+
 TEST_P(LostCloseTest, OnlyAKnownClientGetsKeyUpdates) {
   for (const auto& [user_agent, expected_count] :
        {std::pair("ESP32 HTTP Client/1.0", 0), {"Wget/1.21.3", 3}}) {
@@ -524,6 +536,24 @@ TEST_F(AdmissionTest, FfmpegIsAlsoKnownByTheOrderOfItsHeaders) {
     } else {
       EXPECT_EQ(get_content("a"), "video");
     }
+  }
+}
+
+TEST_F(AdmissionTest, FfmpegIsDistinguishedFromRubyBehindHaproxy) {
+  const Headers headers = {{"content-length", kOmitted},
+                           {"x-amz-content-sha256", "UNSIGNED-PAYLOAD"}};
+  for (const auto& [extra_line, expected_content] :
+       {std::pair("accept-encoding: gzip\r\n", "404 NoSuchKey"), {"", "video"}}) {
+    std::string bytes = format_request({"PUT", "/bucket/a", headers, "5\r\nvideo\r\n0\r\n\r\n"});
+    const std::string_view host_line = "host: gateway\r\n";
+    bytes.erase(bytes.find(host_line), host_line.size());
+    bytes.insert(bytes.find('\n') + 1,
+                 fmt::format("transfer-encoding: chunked\r\nuser-agent: app\r\n{}accept: */*\r\n{}",
+                             extra_line, host_line));
+    backend_.before_commit = [this] { return server_process_.sleep_for(100ms); };
+    ASSERT_TRUE(open_connection().send_bytes(bytes));
+    simulator_.run_for(1s);
+    EXPECT_EQ(get_content("a"), expected_content);
   }
 }
 
@@ -642,6 +672,16 @@ TEST_F(AdmissionTest, LastAttemptThatArrivesAfterItsClientHasTimedOutHasNoEffect
   simulator_.run_for(1min);
   put_object("a", "newer");
   send_raw(last_attempt);  // A proxy keeps its connection open, and acknowledges the probes.
+  EXPECT_KNOWN_BUG("L17", get_content("a") == "newer");
+}
+
+TEST_F(AdmissionTest, WriteThatArrivesAfterItsRetryHasNoEffectWithOutdatedMonitors) {
+  backend_.records_retries = false;
+  const Request request{"DELETE", "/bucket/a"};
+  const std::string first_attempt = format_request(add_attempt_headers(request, 1));
+  ASSERT_EQ(get_outcome(add_attempt_headers(request, 2)), "204");
+  put_object("a", "newer");
+  send_raw(first_attempt);  // A proxy keeps its connection open.
   EXPECT_KNOWN_BUG("L17", get_content("a") == "newer");
 }
 
