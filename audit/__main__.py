@@ -115,7 +115,10 @@ def record_fault(options: argparse.Namespace) -> int:
 
 
 def check_directory(options: argparse.Namespace) -> int:
-    report = check_record(load_record(options.record), options.require)
+    record = load_record(options.record)
+    if not record.find_commands("status"):
+        raise AuditError(f"--record {options.record} contains no recorded cluster status")
+    report = check_record(record, options.require)
     print(report.format_text())
     return 1 if report.violations else 0
 

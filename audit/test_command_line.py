@@ -15,3 +15,12 @@ def test_missing_directory_is_reported(tmp_path: Path, monkeypatch: pytest.Monke
         sys, "argv", ["audit", "--schedule", "disks", "--directory", str(missing_directory)])
     assert main() == 1
     assert capsys.readouterr().err == f"audit: --directory {missing_directory} is not a directory\n"
+
+
+def test_missing_record_is_reported(tmp_path: Path, monkeypatch: pytest.MonkeyPatch,
+                                    capsys: pytest.CaptureFixture[str]) -> None:
+    missing_directory = tmp_path / "missing"
+    monkeypatch.setattr(sys, "argv", ["audit", "check", "--record", str(missing_directory)])
+    assert main() == 1
+    assert capsys.readouterr().err == (
+        f"audit: --record {missing_directory} contains no recorded cluster status\n")

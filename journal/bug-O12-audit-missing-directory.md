@@ -7,3 +7,5 @@
 **Fix.** The audit checks the option before it starts anything, and exits 1 with one line. The benchmarks already did that.
 
 **Test.** `test_missing_directory_is_reported`, which failed before the fix. **Cost.** None.
+
+An independent model-run test found the same mistake in `audit check` with a missing `--record`. It now prints one line too (`test_missing_record_is_reported`).

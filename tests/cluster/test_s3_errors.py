@@ -11,6 +11,7 @@ import pytest
 from botocore.exceptions import HTTPClientError
 
 from harness.cluster import JsonObject, wait_until
+from support.known_bugs import check_known_bug, expect_known_bug
 from support.objects import KIB, MIB, ObjectSet, capture_error
 from support.observed_cluster import ObservedCluster
 from support.s3_client import BotoClient, HttpClient, create_boto_client
@@ -177,18 +178,32 @@ def test_late_failure_is_an_error_that_boto3_would_retry(
     assert [call.result() for call in calls] == expected_outcomes
 
 
-def test_incomplete_download_ends_with_a_reset_only_for_urllib(cluster: ObservedCluster) -> None:
+def find_failed_downloads(cluster: ObservedCluster, user_agents: list[str]) -> list[str]:
+    """Kills the gateway during a download by each of `user_agents`. Returns those with an error."""
     size = 32 * MIB  # More than the socket buffers hold.
     objects = cluster.create_objects()
     objects.put_object("key", size)
-    clients = [HttpClient(cluster.read_description()) for _ in range(3)]
-    for client, user_agent in zip(clients, ("Python-urllib/3.11", "aws-cli/2.9.19", "Ruby")):
+    clients = [HttpClient(cluster.read_description()) for _ in user_agents]
+    for client, user_agent in zip(clients, user_agents):
         client.start_request("GET", f"/{objects.bucket}/key", headers={"User-Agent": user_agent})
-    urllib_response, *other_responses = (client.connection.getresponse() for client in clients)
-    assert {response.status for response in (urllib_response, *other_responses)} == {200}
+    responses = [client.connection.getresponse() for client in clients]
+    assert {response.status for response in responses} == {200}
     cluster.control_processes("kill", "gw1")
-    # Given a size, http.client takes a FIN for the end of the body.
-    with pytest.raises(ConnectionResetError):
-        urllib_response.read(size)
-    for response in other_responses:
-        assert len(response.read(size)) < size
+    failed_user_agents = []
+    for response, user_agent in zip(responses, user_agents):
+        try:
+            # Given a size, http.client takes a FIN for the end of the body.
+            assert len(response.read(size)) < size
+        except ConnectionResetError:
+            failed_user_agents.append(user_agent)
+    return failed_user_agents
+
+
+def test_incomplete_download_ends_with_a_reset_only_for_urllib(cluster: ObservedCluster) -> None:
+    user_agents = ["Python-urllib/3.11", "aws-cli/2.9.19", "Ruby"]
+    assert find_failed_downloads(cluster, user_agents) == ["Python-urllib/3.11"]
+
+
+@expect_known_bug("L38")
+def test_incomplete_download_is_an_error_for_an_unknown_client(cluster: ObservedCluster) -> None:
+    check_known_bug(find_failed_downloads(cluster, ["other"]), "the download fails")
