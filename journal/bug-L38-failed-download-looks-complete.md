@@ -5,7 +5,7 @@ exited 0 with at most 3 of 48 MiB.
 
 **Cause.** The connection ended with a FIN, and these clients do not compare the body with its `Content-Length`.
 
-**Fix.** From the header of a streamed body until its last write, a close of the socket is a reset, also if the process dies. That applies only to urllib, `requests` and the SDK v2 for Node.js, which then report an error or retry.
+**Fix.** From the header of a streamed body until its last write, a close of the socket is a reset, also if the process dies. That applies only to urllib, `requests` and the SDK v2 for Node.js, which then report an error or retry. That SDK still exited 0 without a result in 1 of 4 runs, for a reason that we have not found.
 
 **Failed attempts.** A reset for every client. awscli 2.9 retries a download after a FIN, but gave up at once after the reset. We then exempted only the clients that are known to check the length, and an independent model-run test broke that.
 After a restart of the gateway, s3cmd, the SDK for Java 1.12 and HTTP::Tiny no longer retried, and Ruby appended its retry to the part that it had, in 6 of 6 runs. Our own run had missed it, because its racks stayed down.
