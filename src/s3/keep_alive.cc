@@ -39,7 +39,7 @@ bool is_javascript_sdk_v2(const S3Request& request) {
 bool can_detect_late_errors(const S3Request& request) {
   const std::string_view user_agent = request.http.find_header("user-agent").value_or("");
   constexpr std::string_view kNames[] = {"aws-cli/",  "aws-sdk-", "botocore/", "minio-go/",
-                                         "minio-py/", "rclone/",  "s3fs/"};
+                                         "minio-py/", "rclone/",  "s3fs/",     "object_store/"};
   return std::ranges::any_of(
       kNames, [&](std::string_view name) { return boost::icontains(user_agent, name); });
 }

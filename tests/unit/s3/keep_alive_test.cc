@@ -163,9 +163,9 @@ TEST_F(KeepAliveTest, UnknownClientGetsTheStatusOfTheOutcome) {
 TEST_F(KeepAliveTest, EachKnownClientGetsAnEarlyResponse) {
   delay_writes();
   Headers headers = copy_headers_;
-  for (const char* user_agent :
-       {"aws-sdk-cpp/1.11.594 ua/2.1", "aws-sdk-go/1.44.298", "aws-sdk-js/3.1200.0",
-        "MinIO (Linux; x86_64) minio-py/7.2.20", "rclone/v1.73.3", "s3fs/1.90"}) {
+  for (const char* user_agent : {"aws-sdk-cpp/1.11.594 ua/2.1", "aws-sdk-go/1.44.298",
+                                 "aws-sdk-js/3.1200.0", "MinIO (Linux; x86_64) minio-py/7.2.20",
+                                 "rclone/v1.73.3", "s3fs/1.90", "object_store/0.12.4"}) {
     SCOPED_TRACE(user_agent);
     headers["user-agent"] = user_agent;
     EXPECT_THAT(send_slow_request({"PUT", "/bucket/copy", headers}).select_texts("/*/ETag"),
