@@ -20,3 +20,6 @@ The counts are from simulated random writes of 4 gateways to one key, with slow 
 **Cost.** A PUT that is delayed for 2 to 30 s beside a conditional write now needs a date correction.
 
 **Still open.** Within the 2 s, a write is dated up to 3 s early. `ImmediateRevisionHasThePresentDate` is expected to fail. Before `cluster upgrade`, the limit remains 30 s, because owners correct no date.
+
+An independent model-run test of the fix saw 47 s after nodes were frozen for 45 s, because an owner counts the 2 s from when it reads the stage. By reading, the gateway could ignore
+a pending time that is over 3 s before its own. We have not built that.

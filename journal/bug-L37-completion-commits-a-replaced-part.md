@@ -16,6 +16,7 @@
 
 A completion checks its parts only before its stage. A replacement between that and its proposal succeeds, and so does the completion with the old part. The same test saw this
 in 288 of 1,041 races, and in 83 of 725 with release 0.2.0. `PausedCompletionDiscardsNoLaterPart` is expected to fail.
+An independent model-run test of the fix also lost 54 of 76 parts whose bodies were in transfer when the completion began and its gateway died, against 0 of 122 with 0.2.0. By reading, the second option would cover these.
 
 | Option | Outcome, by reading |
 |---|---|
