@@ -190,6 +190,7 @@ OperationTask store_copy(OperationContext& context, ObjectReader& reader, Object
       make_attributes(hasher.finish(), std::move(metadata), context.runtime.get_wall_time());
   const Status status = co_await writer->commit(attributes);
   if (!status) co_return conditions.convert_error(status.error());
+  if (is_part) DODECA_CO_RETURN_IF_ERROR(co_await confirm_upload_incomplete(context));
   attributes.modification_time = writer->get_modification_time();
   co_return make_copy_response(attributes, is_part);
 }

@@ -49,11 +49,18 @@ Task<S3Result<PartTarget>> find_part_target(OperationContext& context) {
   DODECA_CO_RETURN_IF_ERROR(upload_key);
   Result<WriteRecord> upload = co_await context.get_object_client().get_record(*upload_key);
   if (!upload) co_return convert_upload_error(upload.error(), context.request);
+  DODECA_CO_RETURN_IF_ERROR(co_await confirm_upload_incomplete(context));
+  co_return PartTarget{make_part_key(*upload_key, **number),
+                       take_upload_checksum(upload->version->attributes.metadata).algorithm};
+}
+
+Task<S3Status> confirm_upload_incomplete(OperationContext& context) {
+  const S3Result<ObjectKey> upload_key = parse_upload_key(context);
+  DODECA_CO_RETURN_IF_ERROR(upload_key);
   const Status status = co_await check_upload_incomplete(context.get_object_client(), *upload_key,
                                                          PendingCompletionPolicy::kFinish);
   if (!status) co_return convert_upload_error(status.error(), context.request);
-  co_return PartTarget{make_part_key(*upload_key, **number),
-                       take_upload_checksum(upload->version->attributes.metadata).algorithm};
+  co_return S3Status{};
 }
 
 std::optional<std::uint64_t> get_part_count(const ObjectAttributes& attributes) {

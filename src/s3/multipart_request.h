@@ -24,6 +24,9 @@ struct PartTarget {
 
 // Returns the part that the request writes, after reading that its upload is open.
 Task<S3Result<PartTarget>> find_part_target(OperationContext& context);
+// Finishes a proposed completion of the request's upload, and returns NoSuchUpload if it is
+// completed. It must follow a part's commit too: a completion may have begun during the transfer.
+Task<S3Status> confirm_upload_incomplete(OperationContext& context);
 
 // Returns the number of parts of a completed object, or nothing if it has no upload.
 std::optional<std::uint64_t> get_part_count(const ObjectAttributes& attributes);

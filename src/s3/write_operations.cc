@@ -61,7 +61,9 @@ OperationTask put_object(OperationContext& context) {
 OperationTask upload_part(OperationContext& context) {
   S3Result<PartTarget> target = co_await find_part_target(context);
   DODECA_CO_RETURN_IF_ERROR(target);
-  co_return co_await store_payload(context, std::move(target->key), {}, {target->algorithm});
+  auto response = co_await store_payload(context, std::move(target->key), {}, {target->algorithm});
+  if (response) DODECA_CO_RETURN_IF_ERROR(co_await confirm_upload_incomplete(context));
+  co_return response;
 }
 
 }  // namespace dodeca::s3

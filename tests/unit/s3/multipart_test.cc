@@ -1,6 +1,7 @@
 #include "gateway_fixture.h"
 #include "s3/completion.h"
 #include "s3/multipart_checksum.h"
+#include "s3/multipart_request.h"
 #include "support/random.h"
 
 namespace dodeca::s3 {
@@ -280,6 +281,31 @@ TEST_F(MultipartTest, ReadsByPartNumber) {
   ASSERT_EQ(upload_part(1, "").get_outcome(), "200");
   ASSERT_EQ(complete_upload(format_part(1, "")).get_outcome(), "200");
   EXPECT_EQ(send_request({"GET", "/bucket/a?partNumber=1"}).headers["content-length"], "0");
+}
+
+TEST_F(MultipartTest, PartFailsIfUploadIsCompletedDuringItsTransfer) {
+  put_object("source", "new");
+  const ObjectKey key{backend_.committed_map.buckets.at("bucket").id, "a"};
+  const ObjectAssembler assembler = [](const OpenUpload& upload) {
+    return AssembledObject{{upload.parts.at(0).blob.value()}, upload.attributes};
+  };
+  bool should_complete = false;
+  backend_.before_commit = [&]() -> Task<> {
+    if (!std::exchange(should_complete, false)) co_return;
+    const ObjectKey upload_key = make_upload_key(key, parse_upload_id(upload_id_).value());
+    const Result<AssembledObject> object = co_await dodeca::complete_upload(
+        backend_.get_object_client(), upload_key, {1, 1}, assembler, {}, {});
+    EXPECT_TRUE(object);
+  };
+  for (const bool is_copy : {false, true}) {
+    create_upload();
+    ASSERT_EQ(upload_part(1, "old").get_outcome(), "200");
+    should_complete = true;
+    const Response response = is_copy ? upload_part(1, "", {{"x-amz-copy-source", "bucket/source"}})
+                                      : upload_part(1, "new");
+    EXPECT_EQ(response.get_outcome(), "404 NoSuchUpload") << "is_copy=" << is_copy;
+    EXPECT_EQ(get_content("a"), "old");
+  }
 }
 
 TEST_F(MultipartTest, CopiesRangesIntoParts) {
