@@ -44,6 +44,18 @@ class MultipartTest : public GatewayFixture {
     EXPECT_EQ(upload_part(3, "tail").get_outcome(), "200");
     return format_part(1, first_part_) + format_part(3, "tail");
   }
+  // Completes the upload as another gateway does, if `should_complete` is set, and clears it.
+  Task<> complete_first_part_once(bool* should_complete) {
+    if (!std::exchange(*should_complete, false)) co_return;
+    const ObjectKey upload_key = make_upload_key(
+        {backend_.committed_map.buckets.at("bucket").id, "a"}, parse_upload_id(upload_id_).value());
+    const ObjectAssembler assembler = [](const OpenUpload& upload) {
+      return AssembledObject{{upload.parts.at(0).blob.value()}, upload.attributes};
+    };
+    const Result<AssembledObject> object = co_await dodeca::complete_upload(
+        backend_.get_object_client(), upload_key, {1, 1}, assembler, {}, {});
+    EXPECT_TRUE(object);
+  }
   std::string get_upload_target() const { return "/bucket/a?uploadId=" + upload_id_; }
 
   std::string upload_id_;
@@ -285,18 +297,8 @@ TEST_F(MultipartTest, ReadsByPartNumber) {
 
 TEST_F(MultipartTest, PartFailsIfUploadIsCompletedDuringItsTransfer) {
   put_object("source", "new");
-  const ObjectKey key{backend_.committed_map.buckets.at("bucket").id, "a"};
-  const ObjectAssembler assembler = [](const OpenUpload& upload) {
-    return AssembledObject{{upload.parts.at(0).blob.value()}, upload.attributes};
-  };
   bool should_complete = false;
-  backend_.before_commit = [&]() -> Task<> {
-    if (!std::exchange(should_complete, false)) co_return;
-    const ObjectKey upload_key = make_upload_key(key, parse_upload_id(upload_id_).value());
-    const Result<AssembledObject> object = co_await dodeca::complete_upload(
-        backend_.get_object_client(), upload_key, {1, 1}, assembler, {}, {});
-    EXPECT_TRUE(object);
-  };
+  backend_.before_commit = [&] { return complete_first_part_once(&should_complete); };
   for (const bool is_copy : {false, true}) {
     create_upload();
     ASSERT_EQ(upload_part(1, "old").get_outcome(), "200");
