@@ -28,7 +28,7 @@ By reading, a part can get `NoSuchUpload` although the object has it, if a compl
 ## Still open: a completion that is running
 
 A completion checks its parts only before its stage. A replacement between that and its proposal succeeds, and so does the completion with the old part. The same test saw this
-in 288 of 1,041 races, and in 83 of 725 with release 0.2.0. `PausedCompletionDiscardsNoLaterPart` is expected to fail.
+in 288 of 1,041 races, in 58 of 310 after both fixes, and in 83 of 725 with release 0.2.0. `PausedCompletionDiscardsNoLaterPart` is expected to fail.
 
 | Option | Outcome, by reading |
 |---|---|
