@@ -44,8 +44,11 @@ holder's return; `extend` then warns.
 
 **Heartbeats were not enough for a holder that is down.** In an independent model-run test of this fix, the returned owner stalled, and then the leader or the other owners restarted. No heartbeat
 listed the group, and 96 to 100 of 100 objects were lost. The first version also refused every retained holder that was down, so a roll that had rightly stopped one could not resume.
-The monitors now record `has_returned_under_lease` (feature version 3) when a leased node that was declared lost returns with its disk. Only such a holder is refused for being down, or for a missing heartbeat of an owner.
+The monitors now record `has_returned_under_lease` (feature version 3) when a leased node that was declared lost returns. Only such a holder is refused for being down, or for a missing heartbeat of an owner.
 The tests are `NewLeaderRefusesTheRepeatedRequestOfAStalledHolder`, `RestartOfTheOtherOwnersDoesNotMakeAStalledHolderSafe` and `RequestCanBeRepeatedForAHolderThatWasStoppedAfterItsBarrier`.
 
+A further independent model-run test found two mistakes in that record. It blocked the swap of a disk that failed twice, although no object was lost, so it now applies only if the group may have lost objects
+(`SecondFailureBlocksNoRequestWithoutLostObjects`). And a changed disk cleared it, so 100 of 100 objects were lost when the old disk followed an empty one (`StalledHolderIsRefusedIfItsOldDiskFollowedAnEmptyOne`).
+
 **Cost.** In a group with lost objects, a repeated request waits for the proofs after each restart of a holder. The record lasts as long as the lease, so a request is refused
-whenever such a holder is down again. The lease itself stays, and can be extended. The map has a copy of the record, so a recovery of the monitors restores it (`ArchivedRecordsTest`).
+while such a holder is down and one of its groups has a lost object, a retained holder or fewer than 10 synced owners. The lease itself stays, and can be extended. The map has a copy of the record, so a recovery of the monitors restores it (`ArchivedRecordsTest`).

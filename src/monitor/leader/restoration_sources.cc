@@ -33,6 +33,20 @@ bool lacks_heartbeat(const ClusterMap& map, const FailureDetector& detector, Gro
   });
 }
 
+// Requires: lacks_heartbeat is false. An owner that has restarted reports no loss until it is
+// synced.
+bool may_have_lost_objects(const ClusterMap& map, const FailureDetector& detector, GroupId group) {
+  const PlacementGroup& placement = map.get_group(group);
+  return !placement.retained_holders.empty() ||
+         get_synced_slots(map, group).size() < kWriteQuorum ||
+         std::ranges::any_of(placement.slots, [&](const SlotAssignment& slot) {
+           const HeartbeatRequest* heartbeat = detector.find_heartbeat(slot.owner);
+           return heartbeat != nullptr && map.get_node(slot.owner).is_up &&
+                  (heartbeat->lost_count_by_group.contains(group) ||
+                   heartbeat->groups_with_void_proofs.contains(group));
+         });
+}
+
 }  // namespace
 
 std::map<NodeId, std::uint32_t> find_restoration_sources(const LeaderContext& context,
@@ -46,7 +60,8 @@ std::map<NodeId, std::uint32_t> find_restoration_sources(const LeaderContext& co
     const bool has_returned = context.state.get_record(id).has_returned_under_lease;
     for (const GroupId group : get_group_ids(map)) {
       if (is_holder(map.get_group(group), id) &&
-          ((has_returned && (!node.is_up || lacks_heartbeat(map, detector, group))) ||
+          ((has_returned && (lacks_heartbeat(map, detector, group) ||
+                             (!node.is_up && may_have_lost_objects(map, detector, group)))) ||
            is_restoration_due(map, detector, group, node.catch_up_epoch))) {
         ++group_count_by_node[id];
       }

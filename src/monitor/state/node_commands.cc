@@ -230,8 +230,7 @@ Status execute_command(CommandContext context, const command::RegisterNode& comm
   NodeInfo& node = map.get_node(*id);
   NodeRecord& record = context.state.get_record(*id);
   record.usage.traffic = {};
-  const bool has_new_disk = node.disk_id != request.disk_id;
-  if (has_new_disk) {
+  if (node.disk_id != request.disk_id) {
     record.is_refilling = true;
     cancel_reopening(map, *id);
     if (map.header.feature_version >= kFeatureVersion3) convert_switches_to_rebuilds(map, *id);
@@ -243,7 +242,6 @@ Status execute_command(CommandContext context, const command::RegisterNode& comm
   node.boot_id = request.boot_id;
   node.start_epoch = node.fence_epoch = map.epoch;
   mark_up(context, *id);
-  if (has_new_disk) record.has_returned_under_lease = false;
   return {};
 }
 

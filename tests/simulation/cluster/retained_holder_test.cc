@@ -319,7 +319,7 @@ class ReturnedOwnerTest : public RetainedHolderTest {
  protected:
   ReturnedOwnerTest() : RetainedHolderTest(kSlotCount) {}
 
-  void start_holder_under_lease() {
+  void start_holder_under_lease(bool starts_on_empty_disk_first = false) {
     declare_three_holders_lost();
     for (const int slot : {1, 2}) {
       cluster_.replace_disk(*owners_[slot], {});
@@ -328,11 +328,19 @@ class ReturnedOwnerTest : public RetainedHolderTest {
     cluster_.simulator.run_for(30s);
     ASSERT_EQ(cluster_.get_status().lost_object_count, 1);
     ASSERT_FALSE(cluster_.call_leader(request_).value().refusal);
+    if (starts_on_empty_disk_first) {
+      const SimulatedDisk::Snapshot old_disk = holder_.disk->take_snapshot();
+      cluster_.replace_disk(holder_, {});
+      cluster_.start_machine(holder_);
+      cluster_.simulator.run_for(3s);
+      cluster_.replace_disk(holder_, old_disk);
+      ASSERT_TRUE(cluster_.wait_until([&] { return !is_up_in_map(holder_); }, 30s));
+    }
     cluster_.start_machine(holder_);
     ASSERT_TRUE(cluster_.simulator.run_until([&] { return is_up_in_map(holder_); }, 30s));
   }
-  void stall_holder_after_return() {
-    start_holder_under_lease();
+  void stall_holder_after_return(bool starts_on_empty_disk_first = false) {
+    start_holder_under_lease(starts_on_empty_disk_first);
     holder_.process->pause();
     ASSERT_TRUE(cluster_.wait_until([&] { return !is_up_in_map(holder_); }, 30s));
   }
@@ -364,6 +372,25 @@ TEST_F(ReturnedOwnerTest, RestartOfTheOtherOwnersDoesNotMakeAStalledHolderSafe) 
   EXPECT_TRUE(cluster_.call_leader(request_).value().refusal);
   holder_.process->resume();
   expect_request_waits_for_restoration(holder_);
+}
+
+TEST_F(ReturnedOwnerTest, StalledHolderIsRefusedIfItsOldDiskFollowedAnEmptyOne) {
+  stall_holder_after_return(/*starts_on_empty_disk_first=*/true);
+  kill_nodes({owners_[1], owners_[2], owners_[10], owners_[11]});
+  start_all_nodes();
+  cluster_.simulator.run_for(5s);
+  EXPECT_TRUE(cluster_.call_leader(request_).value().refusal);
+}
+
+TEST_F(ReturnedOwnerTest, SecondFailureBlocksNoRequestWithoutLostObjects) {
+  kill_nodes({&holder_});
+  ASSERT_TRUE(cluster_.change_node(NodeAction::kDeclareLost, holder_));
+  ASSERT_FALSE(cluster_.call_leader(request_).value().refusal);
+  cluster_.start_machine(holder_);
+  ASSERT_TRUE(cluster_.wait_until([&] { return is_up_in_map(holder_); }, 30s));
+  kill_nodes({&holder_});
+  ASSERT_TRUE(cluster_.wait_until([&] { return !is_up_in_map(holder_); }, 30s));
+  EXPECT_FALSE(cluster_.call_leader(request_).value().refusal);
 }
 
 class InterruptedMoveTest : public RetainedHolderTest, public testing::WithParamInterface<bool> {};
