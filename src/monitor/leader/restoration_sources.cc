@@ -39,12 +39,14 @@ bool may_have_lost_objects(const ClusterMap& map, const FailureDetector& detecto
   const PlacementGroup& placement = map.get_group(group);
   return !placement.retained_holders.empty() ||
          get_synced_slots(map, group).size() < kWriteQuorum ||
-         std::ranges::any_of(placement.slots, [&](const SlotAssignment& slot) {
-           const HeartbeatRequest* heartbeat = detector.find_heartbeat(slot.owner);
-           return heartbeat != nullptr && map.get_node(slot.owner).is_up &&
-                  (heartbeat->lost_count_by_group.contains(group) ||
-                   heartbeat->groups_with_void_proofs.contains(group));
-         });
+         std::ranges::any_of(
+             placement.slots,
+             [&](const SlotAssignment& slot) {
+               const HeartbeatRequest* heartbeat = detector.find_heartbeat(slot.owner);
+               return heartbeat != nullptr && map.get_node(slot.owner).is_up &&
+                      (heartbeat->lost_count_by_group.contains(group) ||
+                       heartbeat->groups_with_void_proofs.contains(group));
+             });
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "map/admission.h"
 #include "simulation/cluster/scripted_cluster.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -380,6 +381,28 @@ TEST_F(ReturnedOwnerTest, StalledHolderIsRefusedIfItsOldDiskFollowedAnEmptyOne) 
   start_all_nodes();
   cluster_.simulator.run_for(5s);
   EXPECT_TRUE(cluster_.call_leader(request_).value().refusal);
+}
+
+TEST_F(ReturnedOwnerTest, StalledHolderIsRefusedIfItWasLeasedToGetItsOldDiskBack) {
+  declare_three_holders_lost();
+  const SimulatedDisk::Snapshot old_disk = holder_.disk->take_snapshot();
+  for (const int slot : {0, 1, 2}) cluster_.replace_disk(*owners_[slot], {});
+  start_all_nodes();
+  cluster_.simulator.run_for(30s);
+  ASSERT_EQ(cluster_.get_status().lost_object_count, 1);
+  ASSERT_FALSE(cluster_.call_leader(request_).value().refusal);
+  cluster_.replace_disk(holder_, old_disk);
+  ASSERT_TRUE(cluster_.wait_until([&] { return !is_up_in_map(holder_); }, 30s));
+  cluster_.start_machine(holder_);
+  ASSERT_TRUE(cluster_.simulator.run_until([&] { return is_up_in_map(holder_); }, 30s));
+  holder_.process->pause();
+  ASSERT_TRUE(cluster_.wait_until([&] { return !is_up_in_map(holder_); }, 30s));
+  ASSERT_TRUE(cluster_.call_leader(request_).value().refusal);
+
+  kill_nodes({owners_[1], owners_[2], owners_[10], owners_[11]});
+  start_all_nodes();
+  cluster_.simulator.run_for(5s);
+  EXPECT_KNOWN_BUG("L33", cluster_.call_leader(request_).value().refusal);
 }
 
 TEST_F(ReturnedOwnerTest, SecondFailureBlocksNoRequestWithoutLostObjects) {
