@@ -17,5 +17,6 @@ Exempting only GDAL was rejected: the next such client would lose data, whereas 
 ([L17](bug-L17-abandoned-copy.md)). The AWS SDKs that we have not run are listed on the strength of S3's protocol.
 
 An independent model-run test measured that cost. GDAL and delta-rs timed out during a copy of 7 s while a partition cut them off, and the copy then replaced a later PUT in 6 of 6 runs, against none before.
-So it did behind HAProxy in HTTP mode without `option abortonclose`, for curl too. delta-rs detects a late error, so `object_store` joined the list. For the others this remains a case of L17.
+So it did behind HAProxy in HTTP mode without `option abortonclose`, for curl too. delta-rs detects a late error, so `object_store` joined the list.
+We first listed all its versions after testing one, and the same test lost 3 of 3 moves with 0.10.1. It now needs 0.12. For the others this remains a case of L17.
 We kept the fix, because that loss needs a timeout, a hidden close and a later write of the key, whereas this bug needed no fault. TCP keepalive might reveal a lasting partition, but we have not tried it.

@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/predicate.hpp>
 
+#include "http/text.h"
 #include "s3/cors.h"
 
 namespace dodeca::s3 {
@@ -35,11 +36,19 @@ bool is_javascript_sdk_v2(const S3Request& request) {
   return boost::contains(request.http.find_header("user-agent").value_or(""), "aws-sdk-nodejs/2.");
 }
 
+// Version 0.10 reads only the status of a copy.
+bool is_recent_object_store(std::string_view user_agent) {
+  if (take_token(user_agent, '/') != "object_store") return false;
+  const std::uint64_t major_version = parse_unsigned(take_token(user_agent, '.')).value_or(0);
+  return major_version > 0 || parse_unsigned(take_token(user_agent, '.')).value_or(0) >= 12;
+}
+
 // Others, such as GDAL, may take status 200 for a success however the response ends.
 bool can_detect_late_errors(const S3Request& request) {
   const std::string_view user_agent = request.http.find_header("user-agent").value_or("");
+  if (is_recent_object_store(user_agent)) return true;
   constexpr std::string_view kNames[] = {"aws-cli/",  "aws-sdk-", "botocore/", "minio-go/",
-                                         "minio-py/", "rclone/",  "s3fs/",     "object_store/"};
+                                         "minio-py/", "rclone/",  "s3fs/"};
   return std::ranges::any_of(
       kNames, [&](std::string_view name) { return boost::icontains(user_agent, name); });
 }

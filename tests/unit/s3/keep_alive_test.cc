@@ -150,7 +150,8 @@ TEST_F(KeepAliveTest, JavaScriptSdkVersion2GetsNoTruncatedResponse) {
 TEST_F(KeepAliveTest, UnknownClientGetsTheStatusOfTheOutcome) {
   delay_writes();
   Headers headers = copy_headers_;
-  for (const char* user_agent : {"GDAL/3.13.2", "curl/7.88.1", "Mozilla/5.0", kOmitted}) {
+  for (const char* user_agent : {"GDAL/3.13.2", "curl/7.88.1", "Mozilla/5.0", "object_store/0.9.1",
+                                 "object_store/0.11.2", kOmitted}) {
     headers["user-agent"] = user_agent;
     backend_.object_status = {};
     EXPECT_EQ(get_outcome({"PUT", "/bucket/copy", headers}), "200") << user_agent;
