@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kProbeTimeout = 3s;
 constexpr int kMaxProposalChangeCount = 2;
+// The age from which owners no longer report a pending write, from feature version 3.
+constexpr std::uint64_t kMaxPendingAgeMs = 2000;
 // An owner may have to decode most of a large piece.
 constexpr Duration kRepairRequestTimeout = 120s;
 
@@ -281,8 +283,14 @@ VersionTime QuorumWrite::compute_version_time() const {
 // An unconditional write that is staged now will supersede this one. Either it has seen
 // `staged_time_ms`, or this one has seen its proposal.
 WallTime QuorumWrite::compute_max_time(std::uint64_t staged_time_ms) const {
-  const std::uint64_t pending_time_ms =
+  std::uint64_t pending_time_ms =
       concurrent_proposal_.min_unconditional_time_ms.value_or(UINT64_MAX);
+  if (connection_.get_map()->header.feature_version >= kFeatureVersion3) {
+    // An owner that has read a stage late still reports it after the others have dropped it. If
+    // that write is committed, it gets a date correction.
+    const std::uint64_t expiry_ms = staged_time_ms - std::min(staged_time_ms, kMaxPendingAgeMs);
+    pending_time_ms = std::max(pending_time_ms, std::min(expiry_ms, max_pending_time_ms_));
+  }
   return std::min(get_end_of_second(staged_time_ms), get_end_of_second(pending_time_ms) - 1s);
 }
 
@@ -357,7 +365,10 @@ Task<Status> QuorumWrite::put_record(const GroupRoute& route, const WriteRecord&
   };
   const auto handle = [&](HolderIndex slot, const PutWriteResponse& response) {
     if (response.highest_tag > highest_tag_) highest_tag_ = *response.highest_tag;
-    concurrent_proposal_.merge_proposal(response.concurrent_proposal.value_or(TagProposal{}));
+    const TagProposal reported = response.concurrent_proposal.value_or(TagProposal{});
+    concurrent_proposal_.merge_proposal(reported);
+    max_pending_time_ms_ =
+        std::max(max_pending_time_ms_, reported.min_unconditional_time_ms.value_or(UINT64_MAX));
     has_other_versions_ |= response.has_other_versions;
     unsynced_slots_.erase(slot);
     if (!response.is_synced) unsynced_slots_.insert(slot);

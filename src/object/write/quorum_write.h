@@ -96,6 +96,8 @@ class QuorumWrite final : public ObjectWriter {
   Tag highest_tag_;
   std::optional<TagProposal> proposal_;
   TagProposal concurrent_proposal_;
+  // The highest min_unconditional_time_ms of the responses, or UINT64_MAX if one had none.
+  std::uint64_t max_pending_time_ms_ = 0;
   std::optional<Tag> base_tag_;  // Of a revision.
   int attempt_count_ = 0;
   int staged_owner_count_ = 0;  // In the present attempt.
