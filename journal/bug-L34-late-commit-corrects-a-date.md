@@ -1,6 +1,6 @@
 # L34: the late commit of a conditional write gave a false 304, and can give a false 412
 
-**Found by** a model-made review of a lead from an independent model-run test, and reproduced in the simulator only.
+**Found by** a model-made review of a lead from an independent model-run test, and reproduced in the simulator. A later independent model-run test showed the false 412 on real processes, without clock skew: 104 of 180 keys, with a PUT that was delayed for 2.4 s.
 
 **Symptom.** A PUT pauses for 35 s before its commit. A conditional write is chosen meanwhile, and pauses too. The PUT supersedes it, and a third write takes the PUT as its base.
 The second write is then committed, and the PUT is read before the third is. If the third is a conditional write, it was not modified since the date that was read.
@@ -15,7 +15,8 @@ The lead itself turned out to be [L36](bug-L36-backdated-conditional-write.md), 
 
 **Tests.** `ConditionalSuccessorIsModifiedSinceTheCorrectedDate` and `TagChangeKeepsTheCorrectedDate`, in `LateConditionalWriteDateTest`.
 
-**Cost.** Such a tag change advances the date even if the second write is never committed.
+**Cost.** Such a tag change advances the date even if the second write is never committed. With that write's gateway killed, the same test got a false 412 after the tag change for 38 and 78 of 192 keys,
+and for none before this fix and that of L36. We keep both, because the tag change cannot tell a dead gateway from a paused one, whose commit would otherwise let it set the date back.
 
 **Limit.** By reading, the acceptance no longer has the second write if a completion follows it that was itself delayed.
 

@@ -19,7 +19,22 @@ The counts are from simulated random writes of 4 gateways to one key, with slow 
 
 **Cost.** A PUT that is delayed for 2 to 30 s beside a conditional write now needs a date correction.
 
-**Still open.** Within the 2 s, a write is dated up to 3 s early. `ImmediateRevisionHasThePresentDate` is expected to fail. Before `cluster upgrade`, the limit remains 30 s, because owners correct no date.
+**Still open.** Within the 2 s, a write is dated up to 3 s early, or 4 s in the whole seconds of `Last-Modified`. `ImmediateRevisionHasThePresentDate` is expected to fail. Before `cluster upgrade`, the limit remains 30 s, because owners correct no date.
 
-An independent model-run test of the fix saw 47 s after nodes were frozen for 45 s, because an owner counts the 2 s from when it reads the stage. By reading, the gateway could ignore
-a pending time that is over 3 s before its own. We have not built that.
+## After a node stall
+
+**Found by** an independent model-run test of the fix. After 3 nodes were frozen for 45 s, writes were dated 47 s early, and 60 of 60 keys gave a false 304.
+
+**Cause.** The stage of a failed PUT waited in the frozen owner's socket. An owner counts the 2 s from when it reads a stage, and the gateway took the lowest time of any owner.
+
+| Option | Outcome |
+|---|---|
+| The gateway ignores an old pending time | By reading: an owner reports only its minimum, which can hide a running PUT |
+| It always raises the time to 2 s before its own | By reading: with skewed clocks, every ordinary race would need a date correction |
+| The same, but not above the highest time that an owner reports, if every responding owner reports one | Chosen, from feature version 3. No message or format changes |
+
+**Test.** `ResurfacedWriteDateTest.StageThatPausedOwnersReadLateHasBoundedBackdating` showed 31 s without the fix. On real processes, stalls of 20 and 45 s now gave no false 304 in 60 keys each, and dates at most 4.0 s early.
+
+**Cost.** By reading, a PUT whose gateway's clock is over 2 s behind needs a date correction if a conditional write meets its stage on only some owners. That can give the false 412 of L34.
+
+**Still open.** For 2 s after a stall, writes are still dated up to 4 s early. The whole stall counts before `cluster upgrade`, and by reading if every responding owner was frozen. The key cannot be read during the latter.
