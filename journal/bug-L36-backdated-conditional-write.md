@@ -33,8 +33,9 @@ The counts are from simulated random writes of 4 gateways to one key, with slow 
 | It always raises the time to 2 s before its own | By reading: with skewed clocks, every ordinary race would need a date correction |
 | The same, but not above the highest time that an owner reports, if every responding owner reports one | Chosen, from feature version 3. No message or format changes |
 
-**Test.** `ResurfacedWriteDateTest.StageThatPausedOwnersReadLateHasBoundedBackdating` showed 31 s without the fix. On real processes, stalls of 20 and 45 s now gave no false 304 in 60 keys each, and dates at most 4.0 s early.
+**Test.** `StalledOwnerDateTest.StageThatPausedOwnersReadLateHasBoundedBackdating` showed 31 s without the fix. On real processes, stalls of 20 and 45 s now gave no false 304 in 60 keys each, and dates at most 4.0 s early.
 
 **Cost.** By reading, a PUT whose gateway's clock is over 2 s behind needs a date correction if a conditional write meets its stage on only some owners. That can give the false 412 of L34.
 
-**Still open.** For 2 s after a stall, writes are still dated up to 4 s early. The whole stall counts before `cluster upgrade`, and by reading if every responding owner was frozen. The key cannot be read during the latter.
+**Still open.** For 2 s after a stall, writes are still dated up to 4 s early. The whole stall counts before `cluster upgrade`, and if every responding owner was frozen, although the key cannot be read during such a stall.
+The finder saw no false 304 with 3, 8 or 10 frozen nodes, and 60 of 60 with all 12. `StageThatAllOwnersReadLateHasBoundedBackdating` is expected to fail.

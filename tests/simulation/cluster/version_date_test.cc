@@ -312,26 +312,41 @@ TEST_P(ResurfacedWriteDateTest, WriteMayResurfaceAtAnyStepOfTheRevision) {
   }
 }
 
-// The stage of a failed PUT waits in the sockets of 3 paused owners.
-TEST_P(ResurfacedWriteDateTest, StageThatPausedOwnersReadLateHasBoundedBackdating) {
-  Machine& reviser = get_gateway(0);
-  Machine& writer = get_gateway(1);
-  cluster_.simulator.run_task(*writer.process, write_empty_object(writer, key_));
-  cluster_.simulator.run_for(5s);
-  run_operation(OperationKind::kPut, 1);  // The next write then needs no probe before its stage.
-  MachineList paused_owners = cluster_.list_owners(key_);
-  paused_owners.resize(3);
-  for (Machine* owner : paused_owners) cluster_.set_paused(*owner, true);
-  cluster_.simulator.run_task(*writer.process,
-                              write_unsaved_version(writer, key_, /*is_deletion=*/false));
-  cluster_.simulator.run_for(10s);
-  for (Machine* owner : paused_owners) cluster_.set_paused(*owner, false);
-  cluster_.simulator.run_for(1s);
+class StalledOwnerDateTest : public ResurfacedWriteDateTest {
+ protected:
+  // The stage of a failed PUT waits in the sockets of `paused_count` owners. Returns how early a
+  // revision is dated 1 s after they have resumed.
+  std::int64_t measure_backdating_ms(int paused_count) {
+    Machine& reviser = get_gateway(0);
+    Machine& writer = get_gateway(1);
+    cluster_.simulator.run_task(*writer.process, write_empty_object(writer, key_));
+    cluster_.simulator.run_for(5s);
+    run_operation(OperationKind::kPut, 1);  // The next write then needs no probe before its stage.
+    MachineList paused_owners = cluster_.list_owners(key_);
+    paused_owners.resize(paused_count);
+    for (Machine* owner : paused_owners) cluster_.set_paused(*owner, true);
+    cluster_.simulator.run_task(*writer.process,
+                                write_unsaved_version(writer, key_, /*is_deletion=*/false));
+    cluster_.simulator.run_for(10s);
+    for (Machine* owner : paused_owners) cluster_.set_paused(*owner, false);
+    cluster_.simulator.run_for(1s);
 
-  const auto date = std::chrono::floor<std::chrono::seconds>(reviser.process->get_wall_time());
-  EXPECT_LE((date - revise_key(reviser, key_).modification_time) / 1ms, 3000);
-  ASSERT_TRUE(cluster_.simulator.run_task(*reviser.process, reviser.client->delete_object(key_)));
+    const auto date = std::chrono::floor<std::chrono::seconds>(reviser.process->get_wall_time());
+    const WallTime time = revise_key(reviser, key_).modification_time;
+    EXPECT_TRUE(cluster_.simulator.run_task(*reviser.process, reviser.client->delete_object(key_)));
+    return (date - time) / 1ms;
+  }
+};
+
+TEST_P(StalledOwnerDateTest, StageThatPausedOwnersReadLateHasBoundedBackdating) {
+  EXPECT_LE(measure_backdating_ms(3), 3000);
 }
+
+TEST_P(StalledOwnerDateTest, StageThatAllOwnersReadLateHasBoundedBackdating) {
+  EXPECT_KNOWN_BUG("L36", measure_backdating_ms(kSlotCount) <= 3000);
+}
+
+INSTANTIATE_TEST_SUITE_P(Offsets, StalledOwnerDateTest, testing::Values(0s));
 
 // Only the revision comes from the gateway whose clock is ahead.
 class CorrectedDateTest : public ResurfacedWriteDateTest {
