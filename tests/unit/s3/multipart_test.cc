@@ -1,6 +1,7 @@
 #include "gateway_fixture.h"
 #include "s3/completion.h"
 #include "s3/multipart_checksum.h"
+#include "s3/multipart_request.h"
 #include "support/random.h"
 
 namespace dodeca::s3 {
@@ -42,6 +43,18 @@ class MultipartTest : public GatewayFixture {
     EXPECT_EQ(upload_part(1, first_part_).get_outcome(), "200");
     EXPECT_EQ(upload_part(3, "tail").get_outcome(), "200");
     return format_part(1, first_part_) + format_part(3, "tail");
+  }
+  // Completes the upload as another gateway does, if `should_complete` is set, and clears it.
+  Task<> complete_first_part_once(bool* should_complete) {
+    if (!std::exchange(*should_complete, false)) co_return;
+    const ObjectKey upload_key = make_upload_key(
+        {backend_.committed_map.buckets.at("bucket").id, "a"}, parse_upload_id(upload_id_).value());
+    const ObjectAssembler assembler = [](const OpenUpload& upload) {
+      return AssembledObject{{upload.parts.at(0).blob.value()}, upload.attributes};
+    };
+    const Result<AssembledObject> object = co_await dodeca::complete_upload(
+        backend_.get_object_client(), upload_key, {1, 1}, assembler, {}, {});
+    EXPECT_TRUE(object);
   }
   std::string get_upload_target() const { return "/bucket/a?uploadId=" + upload_id_; }
 
@@ -280,6 +293,21 @@ TEST_F(MultipartTest, ReadsByPartNumber) {
   ASSERT_EQ(upload_part(1, "").get_outcome(), "200");
   ASSERT_EQ(complete_upload(format_part(1, "")).get_outcome(), "200");
   EXPECT_EQ(send_request({"GET", "/bucket/a?partNumber=1"}).headers["content-length"], "0");
+}
+
+TEST_F(MultipartTest, PartFailsIfUploadIsCompletedDuringItsTransfer) {
+  put_object("source", "new");
+  bool should_complete = false;
+  backend_.before_commit = [&] { return complete_first_part_once(&should_complete); };
+  for (const bool is_copy : {false, true}) {
+    create_upload();
+    ASSERT_EQ(upload_part(1, "old").get_outcome(), "200");
+    should_complete = true;
+    const Response response = is_copy ? upload_part(1, "", {{"x-amz-copy-source", "bucket/source"}})
+                                      : upload_part(1, "new");
+    EXPECT_EQ(response.get_outcome(), "404 NoSuchUpload") << "is_copy=" << is_copy;
+    EXPECT_EQ(get_content("a"), "old");
+  }
 }
 
 TEST_F(MultipartTest, CopiesRangesIntoParts) {
