@@ -53,6 +53,6 @@ A further independent model-run test found two mistakes in that record. It block
 **Cost.** In a group with lost objects, a repeated request waits for the proofs after each restart of a holder. The record lasts as long as the lease, so a request is refused
 while such a holder is down and one of its groups has a lost object, a retained holder or fewer than 10 synced owners. The lease itself stays, and can be extended. The map has a copy of the record, so a recovery of the monitors restores it (`ArchivedRecordsTest`).
 
-**Still open.** The same test took the lease only after the node had started on an empty disk, and then put the old disk back. The node was no longer declared lost, so nothing recorded its return, and
-95 to 97 of 100 objects were lost after the same stall and restarts. Recording every change of a disk under a lease should fix it. We did not try that: by reading, it would also block
-the resumption of each ordinary swap whose node is down beside two other failures. `StalledHolderIsRefusedIfItWasLeasedToGetItsOldDiskBack` is the expected failure.
+**An old disk under a new lease.** The same test took the lease only after the node had started on an empty disk, and then put the old disk back. The node was no longer declared lost, so nothing recorded its return, and
+95 to 97 of 100 objects were lost after the same stall and restarts. Every change of a disk under a lease is now recorded as a return. `StalledHolderIsRefusedIfItWasLeasedToGetItsOldDiskBack`
+failed before. The cost above therefore also applies to a swap that is resumed after its node has started on the new disk and stopped again.

@@ -232,6 +232,8 @@ Status execute_command(CommandContext context, const command::RegisterNode& comm
   record.usage.traffic = {};
   if (node.disk_id != request.disk_id) {
     record.is_refilling = true;
+    // The disk may be an earlier one of this node, with its pieces.
+    record.has_returned_under_lease |= map.header.feature_version >= kFeatureVersion3 && node.lease;
     cancel_reopening(map, *id);
     if (map.header.feature_version >= kFeatureVersion3) convert_switches_to_rebuilds(map, *id);
   }

@@ -1,6 +1,5 @@
 #include "map/admission.h"
 #include "simulation/cluster/scripted_cluster.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -402,7 +401,7 @@ TEST_F(ReturnedOwnerTest, StalledHolderIsRefusedIfItWasLeasedToGetItsOldDiskBack
   kill_nodes({owners_[1], owners_[2], owners_[10], owners_[11]});
   start_all_nodes();
   cluster_.simulator.run_for(5s);
-  EXPECT_KNOWN_BUG("L33", cluster_.call_leader(request_).value().refusal);
+  EXPECT_TRUE(cluster_.call_leader(request_).value().refusal);
 }
 
 TEST_F(ReturnedOwnerTest, SecondFailureBlocksNoRequestWithoutLostObjects) {
