@@ -32,8 +32,8 @@ struct NodeRecord {
   bool may_share_rack = false;  // See plan_rebuild.
   // The names that its rack had before a rename, until it registers with the present one.
   std::set<std::string> former_racks;
-  // From kFeatureVersion3. Its last lease began while it was declared lost, and it has returned
-  // with its disk since, so no barrier has covered its pieces.
+  // From kFeatureVersion3. Under its last lease, it has returned from being declared lost or has
+  // changed its disk, so no barrier has covered its pieces.
   bool has_returned_under_lease = false;
 
   bool operator==(const NodeRecord&) const = default;
