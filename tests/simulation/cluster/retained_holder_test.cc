@@ -1,5 +1,6 @@
 #include "map/admission.h"
 #include "simulation/cluster/scripted_cluster.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -11,10 +12,11 @@ constexpr std::size_t kObjectSize = 80'000;
 // One group, with three spare nodes in each rack.
 class RetainedHolderTest : public testing::Test {
  protected:
-  explicit RetainedHolderTest(int node_count = 48)
+  explicit RetainedHolderTest(int node_count = 48, FeatureVersion version = kLatestFeatureVersion)
       : cluster_({.node_count = node_count,
                   .group_count = 1,
-                  .settings = {{"urgent_down_out_timeout", "3s"}}}) {
+                  .settings = {{"urgent_down_out_timeout", "3s"}},
+                  .initial_feature_version = version}) {
     for (int index = 0; index < kOldObjectCount; ++index) {
       EXPECT_TRUE(cluster_.put_object(fmt::format("old{}", index), kObjectSize));
     }
@@ -317,7 +319,8 @@ TEST_F(RetainedHolderTest, DeletionOfTheLostObjectReleasesItsHolders) {
 // Without spare nodes, a node that is declared lost remains an owner.
 class ReturnedOwnerTest : public RetainedHolderTest {
  protected:
-  ReturnedOwnerTest() : RetainedHolderTest(kSlotCount) {}
+  explicit ReturnedOwnerTest(FeatureVersion version = kLatestFeatureVersion)
+      : RetainedHolderTest(kSlotCount, version) {}
 
   void start_holder_under_lease(bool starts_on_empty_disk_first = false) {
     declare_three_holders_lost();
@@ -402,6 +405,19 @@ TEST_F(ReturnedOwnerTest, StalledHolderIsRefusedIfItWasLeasedToGetItsOldDiskBack
   start_all_nodes();
   cluster_.simulator.run_for(5s);
   EXPECT_TRUE(cluster_.call_leader(request_).value().refusal);
+}
+
+class Version2ReturnedOwnerTest : public ReturnedOwnerTest {
+ protected:
+  Version2ReturnedOwnerTest() : ReturnedOwnerTest(kFeatureVersion2) {}
+};
+
+TEST_F(Version2ReturnedOwnerTest, RestartOfTheOtherOwnersDoesNotMakeAStalledHolderSafe) {
+  ASSERT_NO_FATAL_FAILURE(stall_holder_after_return());
+  kill_nodes({owners_[1], owners_[2], owners_[10], owners_[11]});
+  start_all_nodes();
+  cluster_.simulator.run_for(5s);
+  EXPECT_KNOWN_BUG("L33", cluster_.call_leader(request_).value().refusal);
 }
 
 TEST_F(ReturnedOwnerTest, SecondFailureBlocksNoRequestWithoutLostObjects) {
