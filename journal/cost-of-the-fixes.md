@@ -1,10 +1,13 @@
 # What the correctness fixes cost
 
-This compares release 0.2.0 (5931e3a) with ba2318a, which has the fixes. The last section has a later commit.
+This compares release 0.2.0 (5931e3a) with ba2318a, which has the fixes. The last three sections have later commits.
 
-- **The maintenance cycle shows no regression.** Two of three runs count for each commit.
-- **Peak throughput was lower with the fixes:** the median by 10% for small-put and by 14% for large-get. That rests on two runs
-  against three, and the ranges of small-put overlap. No profile was taken, and no single fix was measured.
+- **The maintenance cycle had a higher p99 at 491ce59:** the median of the worst window was 414 ms against 287 ms. The ranges
+  overlap, the disk was slow, and five of the six runs do not count, including all three of 491ce59. So these runs neither establish nor
+  exclude a regression. No request failed. The earlier ba2318a showed no regression, with two of three runs counting for each commit.
+- **Peak throughput was lower at e33b288:** the median by 9% for small-put and by 6% for large-get, in three runs each. The ranges of
+  large-get overlap. The medians were lower by 10% and 14% at ba2318a, and by 6% and 0% at caf3193. No profile was taken, and no
+  single fix was measured.
 
 ## Method
 
@@ -71,3 +74,31 @@ The two `throughput` commands ran again, alternately and three times each, on th
 | large-get | 774; 813; 801 | 799; 797; 813 | 0% |
 
 So the host probably caused the earlier difference of large-get.
+
+## Throughput of e33b288
+
+The two `throughput` commands ran again, alternately and three times each. No request failed.
+
+| Workload | 5931e3a, requests/s | e33b288, requests/s | Change of the median |
+|---|---|---|--:|
+| small-put | 22,170; 20,991; 22,078 | 19,991; 20,170; 20,406 | -9% |
+| large-get | 714; 678; 705 | 665; 662; 750 | -6% |
+
+## The maintenance cycle of 491ce59
+
+The `maintenance-cycle` command ran again, without `--output`, alternately and three times each. In all six runs, none of the
+3,150,000 requests failed or returned wrong or stale data, 0 bytes were rebuilt and the audit passed. No run kept the p99 within
+50 ms in every window.
+
+| Run | Commit | Worst window p99, ms | Longest wait, ms | Leases granted, s | Unsafe lease refused, ms | Plan moved | Back to 12 pieces, s | Counts | Probe sync, ms | Steal, s |
+|--:|---|--:|--:|---|--:|--:|--:|---|--:|--:|
+| 1 | 5931e3a | 287 | 435 | 1.66; 1.67 | 84 | 41.9% | 17.4 | no | 25.0 | 54 |
+| 2 | 491ce59 | 270 | 332 | 1.17; 1.43 | 90 | 49.7% | 15.4 | no | 19.1 | 41 |
+| 3 | 5931e3a | 295 | 387 | 1.38; 1.41 | 81 | 91.0% | 14.5 | yes | 10.1 | 267 |
+| 4 | 491ce59 | 500 | 576 | 1.40; 1.42 | 62 | 80.5% | 15.2 | no | 14.1 | 81 |
+| 5 | 5931e3a | 260 | 331 | 1.38; 2.07 | 42 | 55.8% | 12.5 | no | 19.7 | 15 |
+| 6 | 491ce59 | 414 | 492 | 1.45; 1.51 | 58 | 41.9% | 14.3 | no | 34.3 | 45 |
+
+Only run 3 counts: in the others, the rebalance moved less than 90% of its plan. Over all runs, the median of the worst window p99
+was 414 ms for 491ce59 and 287 ms for 5931e3a (+44%), and the ranges overlap. The probe sync was 10 to 34 ms, against about 3 ms in the
+earlier runs that count, in which 5931e3a had a worst window p99 of 84 and 95 ms. These runs neither establish nor exclude a regression.
