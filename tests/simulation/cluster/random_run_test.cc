@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "simulation/raft/seed_range.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -74,6 +75,19 @@ TEST(FailedSeedTest, LateLeaseLeavesTwelvePieces) {
 
 TEST(FailedSeedTest, BootstrapOutlastsTwoConnectionResets) {
   EXPECT_EQ(run_random_seed(5023946).violation, "");
+}
+
+TEST(FailedSeedTest, StatusHasTheBytesOfAFullNode) {
+  const std::string violation = run_random_seed(92003398).violation;
+  ASSERT_TRUE(violation.empty() || violation.ends_with("unlike its disk")) << violation;
+  EXPECT_KNOWN_BUG("O13", violation.empty());
+}
+
+TEST(FailedSeedTest, AvailabilityCheckHoldsAfterNodesAreDeclaredLost) {
+  const std::string violation = run_random_seed(92003374).violation;
+  ASSERT_TRUE(violation.empty() || violation.starts_with("availability: kind=2 of key=d000/k0002"))
+      << violation;
+  EXPECT_KNOWN_BUG("T8", violation.empty());
 }
 
 TEST(ReplayTest, SeedReplaysExactly) {
