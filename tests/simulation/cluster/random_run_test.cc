@@ -90,6 +90,13 @@ TEST(FailedSeedTest, AvailabilityCheckHoldsAfterNodesAreDeclaredLost) {
   EXPECT_KNOWN_BUG("T8", violation.empty());
 }
 
+TEST(FailedSeedTest, SwitchBackAfterARestartMeetsItsConditions) {
+  const std::string violation = run_random_seed(92008577).violation;
+  ASSERT_TRUE(violation.empty() || violation.starts_with("P5: switch with available_count=8"))
+      << violation;
+  EXPECT_KNOWN_BUG("M36", violation.empty());
+}
+
 TEST(ReplayTest, SeedReplaysExactly) {
   const std::uint64_t first_hash = run_random_seed(1).trace_hash;
   EXPECT_NE(run_random_seed(2).trace_hash, first_hash);
