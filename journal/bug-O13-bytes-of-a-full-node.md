@@ -9,3 +9,5 @@ the node's file system had filled up and it had released its `reserve` file.
 the reserve. We did not determine which of the two applies, or whether the check is too strict after a release of the reserve.
 
 **Test.** `FailedSeedTest.StatusHasTheBytesOfAFullNode` is the expected failure. A change of the simulated schedule can make it pass without a fix.
+
+Seed 92021556 fails the same check. We did not examine whether its trigger is the same.

@@ -97,6 +97,12 @@ TEST(FailedSeedTest, SwitchBackAfterARestartMeetsItsConditions) {
   EXPECT_KNOWN_BUG("M36", violation.empty());
 }
 
+TEST(FailedSeedTest, StatusCountsNoMissingPiece) {
+  const std::string violation = run_random_seed(92025183).violation;
+  ASSERT_TRUE(violation.empty() || violation.starts_with("status: counts a piece")) << violation;
+  EXPECT_KNOWN_BUG("O14", violation.empty());
+}
+
 TEST(ReplayTest, SeedReplaysExactly) {
   const std::uint64_t first_hash = run_random_seed(1).trace_hash;
   EXPECT_NE(run_random_seed(2).trace_hash, first_hash);
