@@ -3,7 +3,7 @@
 #include <unistd.h>
 
 #include "report/report.h"
-#include "s3/object_metadata.h"
+#include "s3/request/object_metadata.h"
 
 namespace dodeca {
 

@@ -6,7 +6,7 @@
 #include "daemon/gateway_process.h"
 #include "daemon/memory_limit.h"
 #include "runtime/linux/memory_file.h"
-#include "s3/addressing.h"
+#include "s3/request/addressing.h"
 
 namespace dodeca {
 namespace {

@@ -12,7 +12,7 @@
 #include "config/secure_random.h"
 #include "http/text.h"
 #include "protocol/limits.h"
-#include "s3/digest.h"
+#include "s3/checksum/digest.h"
 
 namespace dodeca {
 namespace {

@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "runtime/linux/file_descriptor.h"
-#include "s3/access_log.h"
+#include "s3/reporting/access_log.h"
 
 namespace dodeca {
 

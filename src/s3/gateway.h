@@ -6,7 +6,7 @@
 #include "cluster/client_traffic.h"
 #include "object/cache/object_cache.h"
 #include "runtime/network.h"
-#include "s3/access_log.h"
+#include "s3/reporting/access_log.h"
 
 namespace dodeca {
 

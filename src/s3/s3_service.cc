@@ -3,13 +3,13 @@
 #include <fmt/compile.h>
 
 #include "common/log.h"
-#include "s3/access_control.h"
-#include "s3/cancellation_guard.h"
-#include "s3/cors.h"
-#include "s3/form_upload.h"
-#include "s3/observed_stream.h"
-#include "s3/request_attempt.h"
-#include "s3/request_metrics.h"
+#include "s3/abandonment/request_attempt.h"
+#include "s3/authorization/access_control.h"
+#include "s3/operations/cors/cors.h"
+#include "s3/operations/form/form_upload.h"
+#include "s3/reporting/cancellation_guard.h"
+#include "s3/reporting/observed_stream.h"
+#include "s3/reporting/request_metrics.h"
 
 namespace dodeca::s3 {
 namespace {

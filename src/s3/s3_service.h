@@ -1,8 +1,8 @@
 #pragma once
 
 #include "cluster/client_traffic.h"
-#include "s3/admission_controller.h"
-#include "s3/routes.h"
+#include "s3/routing/routes.h"
+#include "s3/transfer/admission_controller.h"
 
 namespace dodeca::s3 {
 

@@ -1,9 +1,9 @@
 #include <fmt/format.h>
 
 #include "fuzz/fuzz_target.h"
-#include "s3/aws_chunked.h"
-#include "s3/form_policy.h"
-#include "s3/xml.h"
+#include "s3/authentication/form_policy.h"
+#include "s3/request/xml.h"
+#include "s3/transfer/aws_chunked.h"
 #include "unit/s3/gateway_fixture.h"
 
 namespace dodeca::fuzz {

@@ -12,7 +12,7 @@
 #include "http/text.h"
 #include "runtime/linux/loop_monitor.h"
 #include "runtime/linux/tls_stream.h"
-#include "s3/digest.h"
+#include "s3/checksum/digest.h"
 
 namespace dodeca {
 namespace {

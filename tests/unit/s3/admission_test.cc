@@ -5,8 +5,8 @@
 #include <list>
 
 #include "gateway_fixture.h"
-#include "s3/admission_controller.h"
-#include "s3/download_window.h"
+#include "s3/transfer/admission_controller.h"
+#include "s3/transfer/download_window.h"
 #include "support/known_bug.h"
 
 namespace dodeca::s3 {

@@ -1,5 +1,5 @@
 #include "gateway_fixture.h"
-#include "s3/xml.h"
+#include "s3/request/xml.h"
 
 namespace dodeca::s3 {
 namespace {

@@ -1,4 +1,4 @@
-#include "s3/crc64.h"
+#include "s3/checksum/crc64.h"
 
 #include <gtest/gtest.h>
 

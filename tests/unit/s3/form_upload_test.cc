@@ -4,7 +4,7 @@
 #include <list>
 
 #include "gateway_fixture.h"
-#include "s3/form_decoder.h"
+#include "s3/operations/form/form_decoder.h"
 
 namespace dodeca::s3 {
 namespace {

@@ -1,7 +1,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "gateway_fixture.h"
-#include "s3/operations.h"
+#include "s3/operations/operations.h"
 
 namespace dodeca::s3 {
 namespace {

@@ -1,7 +1,7 @@
 #include "gateway_fixture.h"
-#include "s3/completion.h"
-#include "s3/multipart_checksum.h"
-#include "s3/multipart_request.h"
+#include "s3/operations/multipart/completion.h"
+#include "s3/operations/multipart/multipart_checksum.h"
+#include "s3/operations/multipart/multipart_request.h"
 #include "support/random.h"
 
 namespace dodeca::s3 {

@@ -1,7 +1,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "gateway_fixture.h"
-#include "s3/payload.h"
+#include "s3/transfer/payload.h"
 
 namespace dodeca::s3 {
 namespace {

@@ -1,0 +1,237 @@
+#include "s3/abandonment/keep_alive.h"
+#include "s3/checksum/checksum_headers.h"
+#include "s3/operations/multipart/multipart_request.h"
+#include "s3/operations/operations.h"
+#include "s3/request/object_metadata.h"
+#include "s3/request/preconditions.h"
+#include "s3/request/range_headers.h"
+#include "s3/request/write_conditions.h"
+
+namespace dodeca::s3 {
+namespace {
+
+// MD5 takes about 0.4 ms for this size, during which the other requests of the thread wait.
+constexpr std::size_t kMaxHashedSizePerTurn = 256 << 10;
+
+// Returns whether the directive is REPLACE.
+S3Result<bool> parse_directive(const S3Request& request, std::string_view name) {
+  const std::string_view value = request.find_header(name).value_or("COPY");
+  if (value == "COPY" || value == "REPLACE") return value == "REPLACE";
+  return make_argument_error(name, value, "must be COPY or REPLACE");
+}
+
+// Returns the metadata of the copy, without a checksum.
+S3Result<Metadata> derive_copy_metadata(const S3Request& request, const Metadata& source_metadata) {
+  const S3Result<bool> replaces_metadata = parse_directive(request, "x-amz-metadata-directive");
+  DODECA_RETURN_IF_ERROR(replaces_metadata);
+  const S3Result<bool> replaces_tags = parse_directive(request, "x-amz-tagging-directive");
+  DODECA_RETURN_IF_ERROR(replaces_tags);
+  S3Result<Metadata> metadata = *replaces_metadata ? parse_metadata(request) : Metadata();
+  DODECA_RETURN_IF_ERROR(metadata);
+  if (*replaces_tags) DODECA_RETURN_IF_ERROR(add_tags(request, *metadata));
+  for (const auto& [name, value] : source_metadata) {
+    if ((is_descriptive_header(name) && !*replaces_metadata) ||
+        (name == kTaggingHeader && !*replaces_tags)) {
+      metadata->emplace(name, value);
+    }
+  }
+  return metadata;
+}
+
+// The result is null if the copy has no checksum.
+S3Result<const ChecksumAlgorithm*> select_copy_checksum(const S3Request& request,
+                                                        const Metadata& source_metadata) {
+  if (request.find_header(kAlgorithmHeader)) return parse_algorithm_header(request);
+  return find_checksum(source_metadata).value_or(Checksum()).algorithm;
+}
+
+S3Status validate_self_copy(const S3Request& request, const Resource& source) {
+  if (source.path == request.path && request.find_header("x-amz-metadata-directive") != "REPLACE" &&
+      !request.find_header(kAlgorithmHeader) && !request.find_header("x-amz-storage-class")) {
+    return make_s3_error(kInvalidRequest,
+                         "a copy of key={} to itself requires x-amz-metadata-directive=REPLACE",
+                         request.key);
+  }
+  return {};
+}
+
+// The source is open before this wait, so that a delayed copy cannot read a later version.
+Task<S3Status> reserve_copy_buffers(OperationContext& context, ObjectReader& reader) {
+  const auto [begin, end] = reader.get_interval();
+  const std::uint64_t size =
+      std::min(end - begin, kMaxReaderBufferSize) + get_upload_window_size(end - begin);
+  if (auto reservation = context.memory_budget.try_reserve(size)) {
+    context.reservation = std::move(*reservation);
+    co_return {};
+  }
+  reader.discard_buffers(0);
+  co_return co_await context.reserve_memory(size);
+}
+
+// `writer` may be null.
+Task<Status> copy_bytes(Runtime& runtime, ObjectReader& reader, ObjectWriter* writer,
+                        ObjectHasher& hasher) {
+  for (std::size_t hashed_size = 0;;) {
+    Result<BufferChain> buffers = co_await reader.read_next();
+    DODECA_CO_RETURN_IF_ERROR(buffers);
+    if (buffers->empty()) co_return {};
+    for (Buffer& buffer : *buffers) {
+      if (hashed_size >= kMaxHashedSizePerTurn) {
+        hashed_size = 0;
+        co_await runtime.yield_to_event_loop();
+      }
+      hashed_size += buffer.size();
+      hasher.update(buffer.get_view());
+      if (writer != nullptr) DODECA_CO_RETURN_IF_ERROR(co_await writer->append(std::move(buffer)));
+    }
+  }
+}
+
+Task<S3Result<std::unique_ptr<ObjectReader>>> open_copy_source(OperationContext& context,
+                                                               const Resource& source) {
+  const S3Request& request = context.request;
+  if (request.http.content_length.value_or(0) > 0) {
+    co_return make_s3_error(kInvalidRequest, "a request with x-amz-copy-source must have no body");
+  }
+  const S3Result<std::optional<ByteRange>> range = parse_copy_range(request);
+  DODECA_CO_RETURN_IF_ERROR(range);
+  const S3Result<BucketId> source_bucket = co_await find_bucket(context.backend, source.bucket);
+  DODECA_CO_RETURN_IF_ERROR(source_bucket);
+  DODECA_CO_RETURN_IF_ERROR(co_await context.reserve_memory(kInitialReservationSize));
+  Result<std::unique_ptr<ObjectReader>> reader = co_await context.get_object_client().open_object(
+      {*source_bucket, source.key}, range->value_or(ByteRange()));
+  if (!reader) {
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await confirm_bucket(context.backend, source.bucket, *source_bucket));
+    co_return convert_read_error(reader.error(), source.key);
+  }
+
+  DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
+  const WriteRecord& record = (*reader)->get_record();
+  DODECA_CO_RETURN_IF_ERROR(validate_copy_conditions(request, record.version->attributes));
+  const auto [begin, end] = (*reader)->get_interval();
+  if (*range && (*range)->length != end - begin) {
+    co_return add_elements(
+        make_s3_error(kInvalidRange, "x-amz-copy-source-range exceeds the source's size={}",
+                      record.get_object_size()),
+        {{"RangeRequested", *request.find_header("x-amz-copy-source-range")},
+         {"ActualObjectSize", record.get_object_size()}});
+  }
+  if (end - begin > kMaxObjectSize) {
+    co_return make_s3_error(kInvalidRequest, "copy source size={} exceeds max_size={}", end - begin,
+                            kMaxObjectSize);
+  }
+  co_return std::move(*reader);
+}
+
+HttpResponse make_copy_response(const ObjectAttributes& attributes, bool is_part) {
+  XmlWriter xml(is_part ? "CopyPartResult" : "CopyObjectResult");
+  xml.add_element("LastModified", format_xml_date(attributes.modification_time));
+  xml.add_element("ETag", quote_etag(attributes.etag));
+  add_checksum_element(attributes.metadata, /*has_type=*/!is_part, xml);
+  HttpResponse response = xml.finish_response();
+  response.add_header("ETag", quote_etag(attributes.etag));
+  return response;
+}
+
+// `checksum` is set if the request names an algorithm.
+S3Status apply_self_copy(OperationContext& context, const std::optional<Checksum>& checksum,
+                         ObjectAttributes& attributes) {
+  DODECA_RETURN_IF_ERROR(validate_copy_conditions(context.request, attributes));
+  S3Result<Metadata> metadata = derive_copy_metadata(context.request, attributes.metadata);
+  DODECA_RETURN_IF_ERROR(metadata);
+  if (const auto kept_checksum = checksum ? checksum : find_checksum(attributes.metadata))
+    store_checksum(*kept_checksum, *metadata);
+  metadata->insert(attributes.metadata.extract(kPartListField));
+  attributes.metadata = std::move(*metadata);
+  attributes.modification_time = context.runtime.get_wall_time();
+  return {};
+}
+
+// A copy to the same key is a revision: a new write could undo a concurrent overwrite or delete.
+OperationTask revise_metadata(OperationContext& context, ObjectReader& reader,
+                              const ChecksumAlgorithm* algorithm) {
+  std::optional<Checksum> checksum;
+  if (context.request.find_header(kAlgorithmHeader)) {
+    checksum = find_checksum(reader.get_record().version->attributes.metadata);
+    if (checksum.value_or(Checksum()).algorithm != algorithm) {
+      DODECA_CO_RETURN_IF_ERROR(co_await reserve_copy_buffers(context, reader));
+      ObjectHasher hasher(algorithm);
+      DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(context.runtime, reader, nullptr, hasher));
+      checksum = hasher.finish().checksum;
+    }
+  }
+  DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
+  S3Status update_status;
+  const auto update = [&](ObjectAttributes& attributes) {
+    update_status = apply_self_copy(context, checksum, attributes);
+    return update_status.has_value();
+  };
+  const Result<ObjectAttributes> attributes = co_await context.get_object_client().revise_version(
+      reader.get_record(), RevisionKind::kMetadata, update, context.make_cancellation_check());
+  DODECA_CO_RETURN_IF_ERROR(update_status);
+  DODECA_CO_RETURN_IF_ERROR(attributes);
+  co_return make_copy_response(*attributes, /*is_part=*/false);
+}
+
+// Writes an object or a part. `algorithm` may be null.
+OperationTask store_copy(OperationContext& context, ObjectReader& reader, ObjectKey key,
+                         Metadata metadata, const ChecksumAlgorithm* algorithm) {
+  DODECA_CO_RETURN_IF_ERROR(co_await reserve_copy_buffers(context, reader));
+  const bool is_part = key.kind == KeyKind::kPart;
+  WriteConditions conditions(context);
+  const std::unique_ptr<ObjectWriter> writer = context.get_object_client().begin_write(
+      std::move(key), is_part ? nullptr : conditions.make_condition(),
+      context.make_cancellation_check());
+  ObjectHasher hasher(algorithm);
+  DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(context.runtime, reader, writer.get(), hasher));
+  DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
+  ObjectAttributes attributes =
+      make_attributes(hasher.finish(), std::move(metadata), context.runtime.get_wall_time());
+  const Status status = co_await writer->commit(attributes);
+  if (!status) co_return conditions.convert_error(status.error());
+  if (is_part) DODECA_CO_RETURN_IF_ERROR(co_await confirm_upload_incomplete(context));
+  attributes.modification_time = writer->get_modification_time();
+  co_return make_copy_response(attributes, is_part);
+}
+
+}  // namespace
+
+OperationTask copy_object(OperationContext& context) {
+  const S3Request& request = context.request;
+  const S3Result<Resource> source = parse_copy_source(request);
+  DODECA_CO_RETURN_IF_ERROR(source);
+  const S3Result<std::unique_ptr<ObjectReader>> reader =
+      co_await open_copy_source(context, *source);
+  DODECA_CO_RETURN_IF_ERROR(reader);
+  DODECA_CO_RETURN_IF_ERROR(validate_self_copy(request, *source));
+  const Metadata& source_metadata = (*reader)->get_record().version->attributes.metadata;
+  S3Result<Metadata> metadata = derive_copy_metadata(request, source_metadata);
+  DODECA_CO_RETURN_IF_ERROR(metadata);
+  const auto algorithm = select_copy_checksum(request, source_metadata);
+  DODECA_CO_RETURN_IF_ERROR(algorithm);
+  WriteConditions conditions(context);
+  if (!conditions.empty()) DODECA_CO_RETURN_IF_ERROR(co_await conditions.check_early());
+  if ((*reader)->get_record().key == context.get_object_key()) {
+    // A revision directly follows its base, so the conditions apply to that.
+    DODECA_CO_RETURN_IF_ERROR(conditions.evaluate(&(*reader)->get_record().version->attributes));
+    co_return co_await run_with_keep_alive(context, revise_metadata(context, **reader, *algorithm));
+  }
+  co_return co_await run_with_keep_alive(
+      context,
+      store_copy(context, **reader, context.get_object_key(), std::move(*metadata), *algorithm));
+}
+
+OperationTask upload_part_copy(OperationContext& context) {
+  const S3Result<Resource> source = parse_copy_source(context.request);
+  DODECA_CO_RETURN_IF_ERROR(source);
+  S3Result<PartTarget> target = co_await find_part_target(context);
+  DODECA_CO_RETURN_IF_ERROR(target);
+  const S3Result<std::unique_ptr<ObjectReader>> reader =
+      co_await open_copy_source(context, *source);
+  DODECA_CO_RETURN_IF_ERROR(reader);
+  co_return co_await run_with_keep_alive(
+      context, store_copy(context, **reader, std::move(target->key), {}, target->algorithm));
+}
+
+}  // namespace dodeca::s3

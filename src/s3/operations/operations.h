@@ -1,0 +1,130 @@
+#pragma once
+
+// The S3 operations. To add one, declare it here and give it a row in routes.cc.
+
+#include "s3/abandonment/attempt_tracker.h"
+#include "s3/operations/bucket_lookup.h"
+#include "s3/reporting/access_log.h"
+#include "s3/request/xml.h"
+#include "s3/transfer/memory_budget.h"
+#include "s3/transfer/payload.h"
+
+namespace dodeca::s3 {
+
+// Of one PUT, copy or part.
+inline constexpr std::uint64_t kMaxObjectSize = std::uint64_t{5} << 30;
+// The batches that an ObjectWriter has in flight or is filling, with their parity.
+inline constexpr std::uint64_t kUploadWindowSize = 8 << 20;
+// What a GET or a copy reserves before it knows the size of the object.
+inline constexpr std::uint64_t kInitialReservationSize = 128 * 1024;
+
+// The data, its parity and a partial row.
+inline std::uint64_t get_upload_window_size(std::uint64_t object_size) {
+  return std::min(2 * object_size, kUploadWindowSize);
+}
+
+struct XmlBodyOptions {
+  std::size_t max_size = kMaxXmlSize;
+  std::size_t max_element_count = kMaxXmlElementCount;
+  PayloadOptions payload;
+};
+
+class FormUpload;
+
+// An authenticated request.
+struct OperationContext {
+  ObjectKey get_object_key() const { return {bucket_id, request.key}; }
+  ObjectClient& get_object_client() const { return backend.get_object_client(); }
+  bool has_body() const { return request.http.is_chunked || request.http.content_length > 0; }
+  // For the event of a change of a bucket.
+  ChangeOrigin get_origin() const;
+  // Fails for a write whose client has timed out: it may have repeated the write and gone on.
+  S3Status check_client_waits() const;
+  // The same check after the last byte that the operation reads. The first call waits for a FIN
+  // that may be in transit.
+  Task<S3Status> confirm_client_waits();
+  // Repeats that check inside a write, which may wait long for the cluster.
+  CancellationCheck make_cancellation_check() const {
+    return [this] { return detect_abandonment(); };
+  }
+  Task<bool> detect_abandonment() const;
+  // Precedes a change of a bucket, so that a wait for the monitors ends with the same check.
+  Task<Status> wait_for_leader() const;
+  // Replaces `reservation`. The old one is released first, so that waiters cannot deadlock.
+  Task<S3Status> reserve_memory(std::uint64_t size);
+  // Reads and verifies the body. Returns nothing if it is empty.
+  Task<S3Result<std::optional<XmlElement>>> read_xml_body(std::string_view root_name,
+                                                          XmlBodyOptions options = {});
+
+  Runtime& runtime;
+  Backend& backend;
+  MemoryBudget& memory_budget;
+  std::string_view region;
+  const S3Request& request;
+  HttpExchange& exchange;
+  AccessRecord& record;
+  AttemptTracker& attempt_tracker;
+  SignatureChain signatures;
+  const KeyScope& key_scope;  // It covers the request.
+  BucketId bucket_id{};       // Set if the route requires an existing bucket.
+  MemoryBudget::Reservation reservation;
+  FormUpload* form = nullptr;        // Set if `request` stands for a form upload.
+  bool is_request_complete = false;  // Set by confirm_client_waits.
+};
+
+using OperationTask = Task<S3Result<HttpResponse>>;
+
+// Converts an error of get_record or open_object.
+S3Failure convert_read_error(const Error& error, std::string_view key);
+// Returns the latest version of the object that the request names.
+Task<S3Result<WriteRecord>> read_record(OperationContext& context);
+// The cluster is one account, which owns every bucket and object.
+void add_owner_element(XmlWriter& xml, std::string_view name = "Owner");
+
+// bucket_operations.cc
+OperationTask list_buckets(OperationContext& context);
+OperationTask create_bucket(OperationContext& context);
+OperationTask delete_bucket(OperationContext& context);
+OperationTask head_bucket(OperationContext& context);
+OperationTask get_bucket_location(OperationContext& context);
+OperationTask get_bucket_versioning(OperationContext& context);
+
+// cors_operations.cc
+OperationTask put_bucket_cors(OperationContext& context);
+OperationTask get_bucket_cors(OperationContext& context);
+OperationTask delete_bucket_cors(OperationContext& context);
+
+// list_operations.cc
+OperationTask list_objects_v1(OperationContext& context);
+OperationTask list_objects_v2(OperationContext& context);
+OperationTask list_object_versions(OperationContext& context);
+OperationTask list_multipart_uploads(OperationContext& context);
+
+// read_operations.cc
+OperationTask get_object(OperationContext& context);
+OperationTask head_object(OperationContext& context);
+
+// tagging_operations.cc
+OperationTask get_object_tagging(OperationContext& context);
+OperationTask put_object_tagging(OperationContext& context);
+OperationTask delete_object_tagging(OperationContext& context);
+
+// write_operations.cc
+OperationTask put_object(OperationContext& context);
+OperationTask upload_part(OperationContext& context);
+
+// copy_operations.cc
+OperationTask copy_object(OperationContext& context);
+OperationTask upload_part_copy(OperationContext& context);
+
+// multipart_operations.cc
+OperationTask create_multipart_upload(OperationContext& context);
+OperationTask complete_multipart_upload(OperationContext& context);
+OperationTask abort_multipart_upload(OperationContext& context);
+OperationTask list_parts(OperationContext& context);
+
+// delete_operations.cc
+OperationTask delete_object(OperationContext& context);
+OperationTask delete_objects(OperationContext& context);
+
+}  // namespace dodeca::s3

@@ -1,0 +1,51 @@
+#include "s3/operations/operations.h"
+#include "s3/request/object_metadata.h"
+
+namespace dodeca::s3 {
+namespace {
+
+OperationTask replace_tags(OperationContext& context, std::string tags, int http_status) {
+  S3Result<WriteRecord> record = co_await read_record(context);
+  DODECA_CO_RETURN_IF_ERROR(record);
+  DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
+  Metadata tag_metadata;
+  DODECA_CO_RETURN_IF_ERROR(set_tags(tags, tag_metadata));
+  const auto update = [&](ObjectAttributes& attributes) {
+    attributes.metadata.erase(std::string(kTaggingHeader));
+    attributes.metadata.insert(tag_metadata.begin(), tag_metadata.end());
+    return true;
+  };
+  DODECA_CO_RETURN_IF_ERROR(co_await context.get_object_client().revise_version(
+      std::move(*record), RevisionKind::kTags, update, context.make_cancellation_check()));
+  co_return HttpResponse(http_status);
+}
+
+}  // namespace
+
+OperationTask get_object_tagging(OperationContext& context) {
+  const S3Result<WriteRecord> record = co_await read_record(context);
+  DODECA_CO_RETURN_IF_ERROR(record);
+  XmlWriter xml("Tagging");
+  xml.open_element("TagSet");
+  for (const auto& [name, value] : get_tags(record->version->attributes.metadata)) {
+    xml.open_element("Tag");
+    xml.add_element("Key", name);
+    xml.add_element("Value", value);
+    xml.close_element();
+  }
+  co_return xml.finish_response();
+}
+
+OperationTask put_object_tagging(OperationContext& context) {
+  const auto tagging = co_await context.read_xml_body("Tagging");
+  DODECA_CO_RETURN_IF_ERROR(tagging);
+  S3Result<std::string> tags = encode_tag_set(tagging->value_or(XmlElement()));
+  DODECA_CO_RETURN_IF_ERROR(tags);
+  co_return co_await replace_tags(context, std::move(*tags), 200);
+}
+
+OperationTask delete_object_tagging(OperationContext& context) {
+  return replace_tags(context, "", 204);
+}
+
+}  // namespace dodeca::s3

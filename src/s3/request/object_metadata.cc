@@ -1,0 +1,148 @@
+#include "s3/request/object_metadata.h"
+
+#include <algorithm>
+
+#include "s3/transfer/aws_chunked.h"
+
+namespace dodeca::s3 {
+namespace {
+
+constexpr std::size_t kMaxUserMetadataSize = 2048;
+constexpr std::size_t kMaxMetadataSize = 8192;
+constexpr std::size_t kMaxTagCount = 10;
+constexpr std::size_t kMaxTagKeyLength = 128;
+constexpr std::size_t kMaxTagValueLength = 256;
+
+bool is_valid_tag_text(std::string_view text, std::size_t max_length) {
+  return is_valid_header_value(text) && count_code_points(text).value_or(SIZE_MAX) <= max_length;
+}
+
+}  // namespace
+
+bool is_descriptive_header(std::string_view name) {
+  return name.starts_with(kUserMetadataPrefix) ||
+         std::ranges::find(kContentHeaders, name) != kContentHeaders.end();
+}
+
+S3Result<Metadata> parse_metadata(const S3Request& request) {
+  Metadata metadata;
+  std::size_t user_size = 0;
+  std::size_t total_size = 0;
+  for (const auto& [name, value] : request.get_headers()) {
+    if (!is_descriptive_header(name)) continue;
+    std::string stored_value(value);
+    if (name == "content-encoding") stored_value = remove_aws_chunked(value).value_or(stored_value);
+    if (name.starts_with(kUserMetadataPrefix)) {
+      user_size += name.size() - kUserMetadataPrefix.size() + value.size();
+    } else if (stored_value.empty()) {
+      continue;
+    }
+    total_size += name.size() + value.size();
+    metadata.emplace(name, std::move(stored_value));
+  }
+  const bool is_user_part_too_large = user_size > kMaxUserMetadataSize;
+  if (is_user_part_too_large || total_size > kMaxMetadataSize) {
+    return add_elements(
+        make_s3_error(kMetadataTooLarge,
+                      "user metadata size={} must be at most {}, and size={} with the content "
+                      "headers at most {}",
+                      user_size, kMaxUserMetadataSize, total_size, kMaxMetadataSize),
+        {{"Size", is_user_part_too_large ? user_size : total_size},
+         {"MaxSizeAllowed", is_user_part_too_large ? kMaxUserMetadataSize : kMaxMetadataSize}});
+  }
+  return metadata;
+}
+
+S3Status add_tags(const S3Request& request, Metadata& metadata) {
+  return set_tags(request.find_header(kTaggingHeader).value_or(""), metadata);
+}
+
+S3Status set_tags(std::string_view text, Metadata& metadata) {
+  std::optional<std::vector<QueryParameter>> tags = parse_query(text);
+  if (!tags || tags->size() > kMaxTagCount) {
+    return make_s3_error(kInvalidTag, "the tags must be a valid list of at most {}", kMaxTagCount);
+  }
+  for (const auto& [name, value] : *tags) {
+    if (name.empty() || !is_valid_tag_text(name, kMaxTagKeyLength) ||
+        !is_valid_tag_text(value, kMaxTagValueLength) ||
+        std::ranges::count(*tags, name, &QueryParameter::name) > 1) {
+      return add_elements(
+          make_s3_error(kInvalidTag,
+                        "tag={} must have a unique key of 1 to {} characters and a value of at "
+                        "most {}, in UTF-8 without control characters",
+                        name, kMaxTagKeyLength, kMaxTagValueLength),
+          {{"TagKey", name}, {"TagValue", value}});
+    }
+  }
+  metadata.erase(kTaggingHeader);
+  if (!tags->empty()) metadata[kTaggingHeader] = text;
+  return {};
+}
+
+S3Result<std::string> encode_tag_set(const XmlElement& tagging) {
+  if (tagging.children.size() != 1 || tagging.children[0].name != "TagSet") {
+    return make_s3_error(kMalformedXml, "Tagging must contain one TagSet");
+  }
+  std::string text;
+  for (const XmlElement& tag : tagging.children[0].children) {
+    std::map<std::string, std::string> fields;
+    for (const XmlElement& field : tag.children) fields[field.name] = field.text;
+    if (tag.name != "Tag" || tag.children.size() != 2 || !fields.contains("Key") ||
+        !fields.contains("Value")) {
+      return make_s3_error(kMalformedXml, "element={} must be a Tag with a Key and a Value",
+                           tag.name);
+    }
+    text += fmt::format("{}{}={}", text.empty() ? "" : "&", encode_uri_component(fields["Key"]),
+                        encode_uri_component(fields["Value"]));
+  }
+  return text;
+}
+
+std::vector<QueryParameter> get_tags(const Metadata& metadata) {
+  const auto entry = metadata.find(kTaggingHeader);
+  if (entry == metadata.end()) return {};
+  std::vector<QueryParameter> tags =
+      parse_query(entry->second).value_or(std::vector<QueryParameter>());
+  std::ranges::sort(tags);
+  return tags;
+}
+
+std::optional<Checksum> find_checksum(const Metadata& metadata) {
+  for (const auto& [name, value] : metadata) {
+    if (const ChecksumAlgorithm* algorithm = find_checksum_by_header(name)) {
+      return Checksum{algorithm, value};
+    }
+  }
+  return std::nullopt;
+}
+
+void store_checksum(const Checksum& checksum, Metadata& metadata) {
+  metadata[std::string(checksum.algorithm->header_name)] = checksum.value;
+}
+
+ObjectAttributes make_attributes(const ObjectHasher::Hashes& hashes, Metadata metadata,
+                                 WallTime time) {
+  if (hashes.checksum) store_checksum(*hashes.checksum, metadata);
+  return {encode_hex(hashes.md5), time, std::move(metadata)};
+}
+
+void add_checksum_headers(const Checksum& checksum, HttpResponse& response) {
+  response.add_header(checksum.algorithm->header_name, checksum.value);
+  response.add_header("x-amz-checksum-type", checksum.get_type());
+}
+
+void add_checksum_element(const Metadata& metadata, bool has_type, XmlWriter& xml) {
+  const std::optional<Checksum> checksum = find_checksum(metadata);
+  if (!checksum) return;
+  xml.add_element(fmt::format("Checksum{}", checksum->algorithm->name), checksum->value);
+  if (has_type) xml.add_element("ChecksumType", checksum->get_type());
+}
+
+std::string quote_etag(std::string_view etag) { return fmt::format("\"{}\"", etag); }
+
+std::string_view unquote_etag(std::string_view text) {
+  const bool is_quoted = text.size() >= 2 && text.front() == '"' && text.back() == '"';
+  return is_quoted ? text.substr(1, text.size() - 2) : text;
+}
+
+}  // namespace dodeca::s3

@@ -1,0 +1,47 @@
+#include "s3/transfer/memory_budget.h"
+
+namespace dodeca::s3 {
+namespace {
+
+Task<> acquire_permit(Semaphore& semaphore, std::size_t size,
+                      std::optional<Semaphore::Permit>& permit, Notifier& acquired) {
+  permit = co_await semaphore.acquire(size);
+  acquired.notify_all();
+}
+
+}  // namespace
+
+Task<Result<MemoryPool::Reservation>> MemoryPool::reserve(std::size_t size) {
+  std::optional<Reservation> reservation = try_reserve(size);
+  if (!reservation) {
+    const TimePoint now = runtime_.get_time();
+    Notifier acquired;
+    TaskScope scope;
+    scope.spawn(acquire_permit(semaphore_, size, reservation, acquired));
+    co_await acquired.wait_until(
+        runtime_, now + (now < overload_end_time_ ? kOverloadWaitTimeout : kWaitTimeout));
+  }
+  if (reservation) co_return std::move(*reservation);
+  overload_end_time_ = runtime_.get_time() + kWaitTimeout;
+  co_return make_error(ErrorCode::kOverloaded, "the gateway has no free buffer of size={}", size);
+}
+
+Task<Result<MemoryBudget::Reservation>> MemoryBudget::reserve_or_borrow(MemoryPool& own_pool,
+                                                                        std::size_t size) {
+  for (MemoryPool* pool : {&own_pool, &small_pool_}) {
+    if (auto reservation = pool->try_reserve(size)) co_return std::move(*reservation);
+  }
+  co_return co_await own_pool.reserve(size);
+}
+
+std::optional<MemoryBudget::Reservation> MemoryBudget::try_reserve_blocks(std::size_t size) {
+  if (auto reservation = block_pool_.try_reserve(size)) return reservation;
+  for (const auto& [pool, margin_size] : {std::pair(&download_pool_, download_capacity_ / 8),
+                                          std::pair(&large_pool_, download_capacity_ / 2)}) {
+    const std::optional<Reservation> margin = pool->try_reserve(margin_size);
+    if (auto reservation = margin ? pool->try_reserve(size) : std::nullopt) return reservation;
+  }
+  return std::nullopt;
+}
+
+}  // namespace dodeca::s3
