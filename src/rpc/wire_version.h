@@ -16,7 +16,7 @@ struct WireVersionRange {
 
 // A process offers the wire versions that equal its feature versions. It raises the lower end to
 // the feature version of its map, which excludes the previous release.
-inline constexpr WireVersionRange kSupportedWireVersions{kLatestFeatureVersion - 1,
+inline constexpr WireVersionRange kSupportedWireVersions{kMinServedFeatureVersion,
                                                          kLatestFeatureVersion};
 
 }  // namespace dodeca

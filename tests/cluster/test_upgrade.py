@@ -47,7 +47,7 @@ def old_cluster(start_cluster: ClusterFactory) -> Iterator[ObservedCluster]:
 def expect_refused_upgrade(cluster: ObservedCluster, expected_text: str) -> None:
     result = cluster.run_command("cluster", "upgrade", check=False)
     assert result.returncode == EXIT_REFUSED and expected_text in result.stdout, result
-    assert cluster.get_status()["feature_version"] == 2
+    assert cluster.get_status()["feature_version"] == 3
 
 
 def hash_files(directory: Path) -> dict[Path, bytes]:
@@ -61,7 +61,7 @@ def expect_refused_start(cluster: ObservedCluster, role: str, name: str) -> None
     command = [str(PREVIOUS_PATH), role, "run", f"--config={cluster.directory}/config/{name}.toml"]
     result = subprocess.run(command, capture_output=True, text=True, timeout=60)
     assert result.returncode == EXIT_FAILURE
-    assert "format_version=3 is not the supported 2" in result.stderr
+    assert "format_version=4 is not the supported 3" in result.stderr
     assert hash_files(cluster.get_data_directory(name)) == expected_hashes
     cluster.control_processes("start", name)
 

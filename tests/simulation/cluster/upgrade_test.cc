@@ -31,34 +31,34 @@ class UpgradeTest : public testing::Test {
   }
   FeatureVersion get_feature_version() const { return cluster_.get_map().header.feature_version; }
 
-  // Starts a process that offers the wire versions of release 0.2, and polls the monitors.
+  // Starts a process that offers the wire versions of release 0.3, and polls the monitors.
   ClusterConnection& start_old_gateway() {
     ConnectionOptions options{make_credentials(), {cluster_.get_monitors()[0]->address}};
-    options.credentials.wire_versions = {1, 2};
+    options.credentials.wire_versions = {2, 3};
     ClusterConnection& connection =
         old_process_.create_object<ClusterConnection>(old_process_, options);
     cluster_.simulator.run_for(1s);
     return connection;
   }
 
-  CheckedCluster cluster_{1, {.node_count = 13, .initial_feature_version = kFeatureVersion2}};
+  CheckedCluster cluster_{1, {.node_count = 13, .initial_feature_version = kFeatureVersion3}};
   SimulatedProcess old_process_{cluster_.simulator, "old", make_host(200)};
 };
 
-TEST_F(UpgradeTest, RestartKeepsVersion2AndTheCommandRaisesItWithoutAFailedRequest) {
+TEST_F(UpgradeTest, RestartKeepsVersion3AndTheCommandRaisesItWithoutAFailedRequest) {
   for (Machine* machine : cluster_.get_monitors())
     cluster_.crash_machine(*machine, CrashMode::kKill);
   for (Machine* machine : cluster_.get_monitors()) cluster_.start_machine(*machine);
-  EXPECT_EQ(cluster_.call_leader(GetStatusRequest{}).value().feature_version, kFeatureVersion2);
+  EXPECT_EQ(cluster_.call_leader(GetStatusRequest{}).value().feature_version, kFeatureVersion3);
   cluster_.workload.set_enabled(true);
   cluster_.simulator.run_for(3s);
-  EXPECT_EQ(cluster_.get_nodes()[0]->node->get_store().get_format_version(), kFeatureVersion2);
+  EXPECT_EQ(cluster_.get_nodes()[0]->node->get_store().get_format_version(), kFeatureVersion3);
 
   EXPECT_EQ(request_upgrade(), "");
   cluster_.simulator.run_for(3s);
-  EXPECT_EQ(cluster_.call_leader(GetStatusRequest{}).value().feature_version, kFeatureVersion3);
+  EXPECT_EQ(cluster_.call_leader(GetStatusRequest{}).value().feature_version, kFeatureVersion4);
   for (const Machine* machine : cluster_.get_nodes()) {
-    EXPECT_EQ(machine->node->get_store().get_format_version(), kFeatureVersion3);
+    EXPECT_EQ(machine->node->get_store().get_format_version(), kFeatureVersion4);
   }
   EXPECT_EQ(cluster_.workload.get_failure_count(), 0) << cluster_.workload.get_last_error();
   cluster_.check_final_state();
@@ -72,21 +72,21 @@ TEST_F(UpgradeTest, StoppedMonitorAndPartitionedNodeBlockItUntilTheNodeIsOut) {
   cluster_.add_partition({{&node}});
   cluster_.simulator.run_for(10s);
   EXPECT_THAT(request_upgrade(), HasSubstr("older release: mon5, r01n2;"));
-  EXPECT_EQ(get_feature_version(), kFeatureVersion2);
+  EXPECT_EQ(get_feature_version(), kFeatureVersion3);
 
   cluster_.start_machine(monitor);
   cluster_.map_checker.allow_rebuild(node.name);
   ASSERT_TRUE(cluster_.call_leader(ChangeNodeRequest{NodeAction::kDeclareLost, node.name}));
   cluster_.simulator.run_for(2s);
   EXPECT_EQ(request_upgrade(), "");
-  EXPECT_EQ(get_feature_version(), kFeatureVersion3);
+  EXPECT_EQ(get_feature_version(), kFeatureVersion4);
 }
 
 TEST_F(UpgradeTest, IdleOldGatewayBlocksIt) {
   start_old_gateway();
   cluster_.simulator.run_for(5min);
   EXPECT_THAT(request_upgrade(), HasSubstr("hosts: " + format_host({make_host(200)})));
-  EXPECT_EQ(get_feature_version(), kFeatureVersion2);
+  EXPECT_EQ(get_feature_version(), kFeatureVersion3);
 }
 
 TEST_F(UpgradeTest, OldGatewayThatWasPausedIsRefusedOnOpenAndOnNewConnections) {
@@ -110,11 +110,11 @@ TEST_F(UpgradeTest, OldGatewayThatWasPausedIsRefusedOnOpenAndOnNewConnections) {
   cluster_.simulator.run_for(1s);
   old_process_.resume();
 
-  EXPECT_THAT(wait_for_error(running_call), HasSubstr("the cluster has feature_version=3"));
-  EXPECT_THAT(wait_for_error(call_node(0, 0s)), HasSubstr("the cluster has feature_version=3"));
+  EXPECT_THAT(wait_for_error(running_call), HasSubstr("the cluster has feature_version=4"));
+  EXPECT_THAT(wait_for_error(call_node(0, 0s)), HasSubstr("the cluster has feature_version=4"));
   EXPECT_THAT(wait_for_error(call_node(2, 0s)), HasSubstr("no common wire version"));
   cluster_.simulator.run_for(10s);
-  EXPECT_EQ(connection.get_map()->header.feature_version, kFeatureVersion2);
+  EXPECT_EQ(connection.get_map()->header.feature_version, kFeatureVersion3);
 }
 
 TEST_F(UpgradeTest, MonitorWithADifferentStateExitsAndRejoinsOnAnEmptyDirectory) {
