@@ -43,7 +43,7 @@ loops on one of them, and logged each node's counters at every heartbeat. An ite
 
 | Cause | Fix |
 |---|---|
-| Under load all root hashes differ. Each owner pulled 256 groups from 10 peers, 16 at a time, and each pull listed up to 17 s of writes | A barrier covers 7 synced owners, as a sync does, so fast nodes need no slow one. Equal [fenced hashes](../docs/protocol.md#fenced-hashes) share one pull. 128 groups pull at once, with a timeout of 5 s |
+| Under load all root hashes differ. Each owner pulled 256 groups from 10 peers, 16 at a time, and each pull listed up to 17 s of writes | A barrier covers 7 synced owners, as a sync does, so fast nodes need no slow one. Equal [fenced hashes](../docs/protocol/reconciliation.md#fenced-hashes) share one pull. 128 groups pull at once, with a timeout of 5 s |
 | The map overtook the node's queue, so each fence rejected about 2,500 requests, many of writes that the others had already saved | None; see the failed attempts |
 | Those pieces were repaired as background work, about 100 per second. After 5 s a slot was unavailable, and the leader repeated the barrier, which fenced again | The repairs of a barrier owner take no turn in its scheduler |
 

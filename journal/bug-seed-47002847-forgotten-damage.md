@@ -6,7 +6,7 @@
 
 **Cause.** The checker was wrong, not the product. The write was saved on 10 slots, and two of them then lost their disks. A third holder was paused, and
 the operator declared it lost. With 7 pieces left, one of the damaged owners skipped the write and reported its slot as complete, as the
-[protocol](../docs/protocol.md) specifies. `DamageTracker` took that report for a repair. It could also have allowed a third disk to be damaged.
+[protocol](../docs/protocol/README.md) specifies. `DamageTracker` took that report for a repair. It could also have allowed a third disk to be damaged.
 
 **Fix.** If a holder in the group was declared lost meanwhile, a slot stays damaged until its store has the pieces of the versions that began
 before the damage. Otherwise the owner's report still ends the damage, so a false report still fails the checks.

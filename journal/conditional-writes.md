@@ -3,7 +3,7 @@
 ## Problem
 
 `If-None-Match` and `If-Match` got 501, which blocks table formats and lock files. They must be linearizable with unconditional
-writes, which must not get slower, and a group has no primary that could order them. [protocol.md](../docs/protocol.md#conditional-writes) has the result.
+writes, which must not get slower, and a group has no primary that could order them. [The data protocol](../docs/protocol/conditional-writes.md#conditional-writes) has the result.
 
 ## Options
 

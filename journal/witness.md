@@ -18,7 +18,7 @@ needs no monitor.
 
 ## Design
 
-[protocol.md](../docs/protocol.md#validation-at-the-monitors) has the rules.
+[The data protocol](../docs/protocol/read.md#validation-at-the-monitors) has the rules.
 
 | Question | Options | Choice |
 |---|---|---|

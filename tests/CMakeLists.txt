@@ -15,7 +15,7 @@ endif()
 
 # Builds the sources in `directory` as the GoogleTest executable `name`.
 function(add_test_directory name directory)
-  file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cc)
   if(sources)
     add_executable(${name} ${sources})
     target_link_libraries(${name} PRIVATE ${ARGN} dodeca_test_support GTest::gtest_main)

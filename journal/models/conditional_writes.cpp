@@ -1,4 +1,4 @@
-// Randomized model of conditional writes (docs/protocol.md), for one key on 12 owners.
+// Randomized model of conditional writes (docs/protocol/README.md), for one key on 12 owners.
 //
 // Build: clang++-19 -std=c++20 -O2 conditional_writes.cpp -o conditional_writes
 // Usage: conditional_writes SEED_COUNT [VARIANT_INDEX]

@@ -1,6 +1,6 @@
 file(GLOB target_sources CONFIGURE_DEPENDS *_targets.cc)
 add_library(dodeca_fuzz_targets STATIC fuzz_target.cc ${target_sources}
-            ../simulation/cluster/simulated_cluster.cc ../unit/s3/gateway_fixture.cc
+            ../simulation/cluster/harness/simulated_cluster.cc ../unit/s3/gateway_fixture.cc
             ../unit/s3/memory_backend.cc)
 target_link_libraries(dodeca_fuzz_targets PUBLIC dodeca_monitor dodeca_node dodeca_config
                       dodeca_test_support)

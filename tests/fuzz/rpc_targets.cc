@@ -8,7 +8,7 @@
 #include "protocol/witness_protocol.h"
 #include "raft/message.h"
 #include "rpc/handshake.h"
-#include "simulation/cluster/simulated_cluster.h"
+#include "simulation/cluster/harness/simulated_cluster.h"
 
 namespace dodeca::fuzz {
 namespace {

@@ -18,7 +18,7 @@ struct LatestTag {
 };
 
 // Checks at the owners that a cached version is still the latest, with requests that carry only
-// tags. docs/protocol.md has the argument.
+// tags. docs/protocol/ has the argument.
 class VersionValidator {
  public:
   explicit VersionValidator(ClusterConnection& connection) : connection_(connection) {}

@@ -23,7 +23,7 @@ struct WitnessOptions {
 
 // Checks that a clean cached version is still the latest, by rounds that all reads of the process
 // share. A round polls the monitors' feeds, and checks that no recovery has replaced these
-// monitors. The thread whose read first needs a round sends it. docs/protocol.md has the argument.
+// monitors. The thread whose read first needs a round sends it. docs/protocol/ has the argument.
 class WitnessValidator {
  public:
   // The references must outlive the validator.

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "simulation/cluster/harness/damage_tracker.h"
+#include "simulation/cluster/workloads/workload.h"
+
+namespace dodeca {
+
+// Checks the converses of P1, P2 and P4 while faults are active: an operation must succeed if its
+// gateway, a quorum of the monitors and 10 available owners were unaffected throughout.
+class AvailabilityChecker {
+ public:
+  AvailabilityChecker(SimulatedCluster& cluster, const DamageTracker& damage);
+
+  void check_operation(const Operation& operation, const Status& status);
+
+ private:
+  bool is_group_healthy(GroupId group, TimePoint start_time);
+
+  SimulatedCluster& cluster_;
+  const DamageTracker& damage_;
+  // Since when each slot has been available. An unavailable slot has no entry.
+  std::map<ShardId, TimePoint> available_times_;
+};
+
+}  // namespace dodeca

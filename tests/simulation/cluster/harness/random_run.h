@@ -1,0 +1,11 @@
+#pragma once
+
+#include "simulation/cluster/harness/run_report.h"
+
+namespace dodeca {
+
+// Draws a cluster, a workload, faults and operator commands from `seed`, runs them, ends the faults
+// and checks the final state. The result depends on nothing but `seed` and the code.
+RunReport run_random_seed(std::uint64_t seed);
+
+}  // namespace dodeca

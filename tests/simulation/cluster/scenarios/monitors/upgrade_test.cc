@@ -1,0 +1,153 @@
+#include <gmock/gmock.h>
+
+#include "monitor/recovery/backup.h"
+#include "protocol/upgrade_protocol.h"
+#include "raft/storage.h"
+#include "simulation/cluster/harness/checked_cluster.h"
+
+namespace dodeca {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(NewClusterTest, RegistersItsFirstNodeAtTheLatestFeatureVersion) {
+  SimulatedCluster cluster(1, {});
+  cluster.add_map_observer([](const ClusterMap& /*previous*/, const ClusterMap& next) {
+    if (next.nodes.empty()) return;
+    EXPECT_EQ(next.header.feature_version, kLatestFeatureVersion);
+  });
+  ASSERT_TRUE(cluster.bootstrap_cluster());
+  for (const Machine* machine : cluster.get_nodes()) {
+    EXPECT_EQ(machine->node->get_store().get_format_version(), kLatestFeatureVersion);
+  }
+}
+
+class UpgradeTest : public testing::Test {
+ protected:
+  // Returns the message of the refusal, or the empty string.
+  std::string request_upgrade() {
+    const ChangeResponse response = cluster_.call_leader(RaiseFeatureVersionRequest{}).value();
+    return response.refusal ? response.refusal->message : "";
+  }
+  FeatureVersion get_feature_version() const { return cluster_.get_map().header.feature_version; }
+
+  // Starts a process that offers the wire versions of release 0.3, and polls the monitors.
+  ClusterConnection& start_old_gateway() {
+    ConnectionOptions options{make_credentials(), {cluster_.get_monitors()[0]->address}};
+    options.credentials.wire_versions = {2, 3};
+    ClusterConnection& connection =
+        old_process_.create_object<ClusterConnection>(old_process_, options);
+    cluster_.simulator.run_for(1s);
+    return connection;
+  }
+
+  CheckedCluster cluster_{1, {.node_count = 13, .initial_feature_version = kFeatureVersion3}};
+  SimulatedProcess old_process_{cluster_.simulator, "old", make_host(200)};
+};
+
+TEST_F(UpgradeTest, RestartKeepsVersion3AndTheCommandRaisesItWithoutAFailedRequest) {
+  for (Machine* machine : cluster_.get_monitors())
+    cluster_.crash_machine(*machine, CrashMode::kKill);
+  for (Machine* machine : cluster_.get_monitors()) cluster_.start_machine(*machine);
+  EXPECT_EQ(cluster_.call_leader(GetStatusRequest{}).value().feature_version, kFeatureVersion3);
+  cluster_.workload.set_enabled(true);
+  cluster_.simulator.run_for(3s);
+  EXPECT_EQ(cluster_.get_nodes()[0]->node->get_store().get_format_version(), kFeatureVersion3);
+
+  EXPECT_EQ(request_upgrade(), "");
+  cluster_.simulator.run_for(3s);
+  EXPECT_EQ(cluster_.call_leader(GetStatusRequest{}).value().feature_version, kFeatureVersion4);
+  for (const Machine* machine : cluster_.get_nodes()) {
+    EXPECT_EQ(machine->node->get_store().get_format_version(), kFeatureVersion4);
+  }
+  EXPECT_EQ(cluster_.workload.get_failure_count(), 0) << cluster_.workload.get_last_error();
+  cluster_.check_final_state();
+  EXPECT_EQ(cluster_.report.violation, "");
+}
+
+TEST_F(UpgradeTest, StoppedMonitorAndPartitionedNodeBlockItUntilTheNodeIsOut) {
+  Machine& monitor = *cluster_.get_monitors()[4];
+  Machine& node = *cluster_.get_nodes()[12];
+  cluster_.crash_machine(monitor, CrashMode::kKill);
+  cluster_.add_partition({{&node}});
+  cluster_.simulator.run_for(10s);
+  EXPECT_THAT(request_upgrade(), HasSubstr("older release: mon5, r01n2;"));
+  EXPECT_EQ(get_feature_version(), kFeatureVersion3);
+
+  cluster_.start_machine(monitor);
+  cluster_.map_checker.allow_rebuild(node.name);
+  ASSERT_TRUE(cluster_.call_leader(ChangeNodeRequest{NodeAction::kDeclareLost, node.name}));
+  cluster_.simulator.run_for(2s);
+  EXPECT_EQ(request_upgrade(), "");
+  EXPECT_EQ(get_feature_version(), kFeatureVersion4);
+}
+
+TEST_F(UpgradeTest, IdleOldGatewayBlocksIt) {
+  start_old_gateway();
+  cluster_.simulator.run_for(5min);
+  EXPECT_THAT(request_upgrade(), HasSubstr("hosts: " + format_host({make_host(200)})));
+  EXPECT_EQ(get_feature_version(), kFeatureVersion3);
+}
+
+TEST_F(UpgradeTest, OldGatewayThatWasPausedIsRefusedOnOpenAndOnNewConnections) {
+  ClusterConnection& connection = start_old_gateway();
+  const auto call_node = [&](int index, Duration max_wait) {
+    const GetMapRequest request{max_wait > 0s ? cluster_.get_map().epoch : 0, max_wait};
+    return connection.get_rpc_client().call(cluster_.get_nodes()[index]->address, request, 1min);
+  };
+  const auto wait_for_error = [&](const Future<Result<MapUpdate>>& call) {
+    std::optional<Result<MapUpdate>> reply;
+    call.set_callback([&](Result<MapUpdate> value) { reply = std::move(value); });
+    DODECA_CHECK(cluster_.wait_until([&] { return reply.has_value(); }, 2min));
+    return *reply ? std::string() : reply->error().message;
+  };
+  ASSERT_EQ(wait_for_error(call_node(0, 0s)), "");
+  const auto running_call = call_node(1, 1min);
+  cluster_.simulator.run_for(100ms);
+  old_process_.pause();
+  cluster_.simulator.run_for(6s);
+  ASSERT_EQ(request_upgrade(), "");
+  cluster_.simulator.run_for(1s);
+  old_process_.resume();
+
+  EXPECT_THAT(wait_for_error(running_call), HasSubstr("the cluster has feature_version=4"));
+  EXPECT_THAT(wait_for_error(call_node(0, 0s)), HasSubstr("the cluster has feature_version=4"));
+  EXPECT_THAT(wait_for_error(call_node(2, 0s)), HasSubstr("no common wire version"));
+  cluster_.simulator.run_for(10s);
+  EXPECT_EQ(connection.get_map()->header.feature_version, kFeatureVersion3);
+}
+
+TEST_F(UpgradeTest, MonitorWithADifferentStateExitsAndRejoinsOnAnEmptyDirectory) {
+  Machine& monitor = *cluster_.get_monitors()[&cluster_.get_leader() == cluster_.get_monitors()[0]];
+  cluster_.crash_machine(monitor, CrashMode::kKill);
+  {
+    SimulatedProcess editor(cluster_.simulator, "editor", make_host(201));
+    Directory& directory = editor.adopt_object(monitor.disk->open_directory(editor));
+    MonitorState state =
+        cluster_.simulator
+            .run_task(editor, load_survivor_state(editor, directory, kSimulatedClusterId))
+            .value();
+    ++state.throttle_bytes_per_second;
+    raft::Storage storage(directory, 1);
+    raft::PersistentState log = cluster_.simulator.run_task(editor, storage.load_state()).value();
+    log.snapshot = {{.term = log.entries.back().term, .index = log.entries.size()},
+                    std::get<raft::Membership>(log.entries.front().payload),
+                    Buffer(serialize(state))};
+    log.entries.clear();
+    ASSERT_TRUE(cluster_.simulator.run_task(editor, storage.store_write(log)));
+  }
+  cluster_.start_machine(monitor);
+  cluster_.simulator.run_for(1min);
+  EXPECT_THAT(std::exchange(cluster_.report.violation, ""),
+              testing::ContainsRegex("process=" + monitor.name + " exited: .*state_hash"));
+  for (const Machine* other : cluster_.get_monitors())
+    EXPECT_EQ(other->is_running(), other != &monitor);
+
+  cluster_.replace_disk(monitor, {});
+  cluster_.start_machine(monitor);
+  cluster_.simulator.run_for(1min);
+  EXPECT_EQ(cluster_.report.violation, "");
+}
+
+}  // namespace
+}  // namespace dodeca

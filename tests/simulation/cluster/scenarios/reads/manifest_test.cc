@@ -1,0 +1,56 @@
+#include "simulation/cluster/harness/scripted_cluster.h"
+
+namespace dodeca {
+namespace {
+
+// Flips a bit in row `rows_by_node[index]` on each node, and returns the count of an audit.
+int count_pieces_after_damage(const std::vector<RowIndex>& rows_by_node) {
+  ScriptedCluster cluster({.group_count = 1});
+  EXPECT_TRUE(cluster.put_object("object", 6 * kRowSize));
+  cluster.simulator.run_for(3s);
+  for (std::size_t index = 0; index < rows_by_node.size(); ++index) {
+    cluster.get_nodes()[index]->disk->flip_bit(
+        "segment-000000000001", rows_by_node[index] * kMaxBlockSize + kMaxBlockSize / 2);
+  }
+  int piece_count = -1;
+  FixityCollector collector(
+      [&](const ObjectFixity& object) { piece_count = object.count_verified_pieces(); });
+  Machine& machine = cluster.get_operator();
+  const auto report = cluster.simulator.run_task(
+      *machine.process, audit_cluster(*machine.connection, {.fixity = &collector}));
+  EXPECT_EQ(report.value().damaged_piece_count, rows_by_node.size());
+  EXPECT_EQ(report.value().lost_keys.empty(), piece_count >= kDataSlotCount);
+  return piece_count;
+}
+
+TEST(ManifestTest, CountsThePiecesOfTheMostDamagedRow) {
+  EXPECT_EQ(count_pieces_after_damage({}), 12);
+  EXPECT_EQ(count_pieces_after_damage({0, 1, 2, 3, 4, 5}), 11);
+  EXPECT_EQ(count_pieces_after_damage({1, 1, 1, 1, 2, 2}), 8);
+  EXPECT_EQ(count_pieces_after_damage({5, 5, 5, 5, 5}), 7);
+}
+
+TEST(ManifestTest, CountsNoDamagedPieceThatIsRepairedDuringTheAudit) {
+  constexpr int kObjectCount = 40;
+  ScriptedCluster cluster({.group_count = 1});
+  for (int index = 0; index < kObjectCount; ++index)
+    ASSERT_TRUE(cluster.put_object(std::to_string(index), kRowSize));
+  cluster.simulator.run_for(3s);
+  SimulatedDisk& disk = *cluster.get_nodes()[0]->disk;
+  for (int index = 0; index < kObjectCount; ++index)
+    disk.flip_bit("segment-000000000001", index * kMaxBlockSize + kMaxBlockSize / 2);
+  disk.get_options().device = {50ms, 100'000'000};
+
+  std::map<int, int> object_count_by_piece_count;
+  FixityCollector collector([&](const ObjectFixity& object) {
+    ++object_count_by_piece_count[object.count_verified_pieces()];
+  });
+  Machine& machine = cluster.get_operator();
+  const auto report = cluster.simulator.run_task(
+      *machine.process, audit_cluster(*machine.connection, {.fixity = &collector}));
+  ASSERT_EQ(report.value().damaged_piece_count, kObjectCount);
+  EXPECT_EQ(object_count_by_piece_count, (std::map<int, int>{{11, kObjectCount}}));
+}
+
+}  // namespace
+}  // namespace dodeca

@@ -1,0 +1,125 @@
+// A recovery whose witnesses have all missed or forgotten a switch of the group's slots.
+
+#include "monitor/recovery/backup.h"
+#include "monitor/recovery/recovery.h"
+#include "simulation/cluster/harness/scripted_cluster.h"
+
+namespace dodeca {
+namespace {
+
+constexpr std::size_t kOldSize = 1000;
+constexpr std::size_t kNewSize = 2000;
+
+// The owners of slots 0 to 4 miss a switch. The other 7 are the fewest that can serve it.
+class RolledBackWitnessTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster_.put_object("key", kOldSize));
+    cluster_.simulator.run_for(1s);
+    const Buffer content = cluster_.call_leader(GetBackupRequest{}).value().content;
+    backup_ = decode_backup(kSimulatedClusterId, content.get_view()).value();
+    owners_ = cluster_.list_owners(cluster_.make_key("key"));
+    for (Machine* node : owners_) old_disks_.push_back(node->disk->take_snapshot());
+    for (Machine* node : std::span(owners_).first(5))
+      cluster_.crash_machine(*node, CrashMode::kPowerLoss);
+    cluster_.simulator.run_for(10s);
+  }
+
+  // Gives the first `slot_count` slots new owners, and waits until those have synced.
+  void replace_owners(int slot_count) {
+    for (int slot = 0; slot < slot_count; ++slot) cluster_.add_node(owners_[slot]->rack);
+    cluster_.simulator.run_for(1s);
+    for (Machine* node : std::span(owners_).first(slot_count))
+      ASSERT_FALSE(cluster_.change_node(NodeAction::kDeclareLost, *node).value().refusal);
+    cluster_.simulator.run_for(20s);
+    ASSERT_NE(cluster_.list_owners(cluster_.make_key("key"))[slot_count - 1],
+              owners_[slot_count - 1]);
+  }
+
+  // Leaves running the 5 owners that missed the switch, and `rollback_count` others on old disks.
+  void lose_monitors_and_roll_back(int rollback_count) {
+    for (Machine* monitor : cluster_.get_monitors()) cluster_.destroy_machine(*monitor);
+    for (Machine* machine : cluster_.list_machines())
+      cluster_.crash_machine(*machine, CrashMode::kPowerLoss);
+    cluster_.crash_machine(cluster_.get_operator(), CrashMode::kKill);
+    for (int slot = 0; slot < 5 + rollback_count; ++slot) {
+      if (slot >= 5) cluster_.replace_disk(*owners_[slot], old_disks_[slot]);
+      cluster_.start_machine(*owners_[slot]);
+    }
+    cluster_.simulator.run_for(1s);
+  }
+
+  Result<RecoveryOutcome> recover_from_backup(bool trusts_disks = true) {
+    SimulatedProcess process(cluster_.simulator, "recovery", monitor_.address.host);
+    Directory& directory = process.adopt_object(monitor_.disk->open_directory(process));
+    RecoveryOptions options{.backup = backup_, .trusts_disks = trusts_disks};
+    options.credentials = make_credentials();
+    options.monitor = {.name = monitor_.name, .rack = monitor_.rack, .address = monitor_.address};
+    return cluster_.simulator.run_task(process, recover_monitors(process, directory, options));
+  }
+
+  void start_recovered_cluster(const RecoveryOutcome& outcome) {
+    monitor_.added_monitor_id = outcome.monitor_id;
+    cluster_.replace_monitor_group(monitor_);
+    cluster_.start_machine(monitor_);
+    cluster_.start_machine(cluster_.get_operator());
+    for (Machine* node : cluster_.get_nodes()) cluster_.start_machine(*node);
+    cluster_.simulator.run_for(20s);
+  }
+
+  ScriptedCluster cluster_{{.group_count = 1}};
+  Machine& monitor_ = cluster_.add_monitor(MonitorId{6});
+  MonitorState backup_;
+  MachineList owners_;  // By slot, before the switch.
+  std::vector<SimulatedDisk::Snapshot> old_disks_;
+};
+
+TEST_F(RolledBackWitnessTest, TwoOldDisksHideNoSwitch) {
+  ASSERT_NO_FATAL_FAILURE(replace_owners(5));
+  ASSERT_TRUE(cluster_.put_object("key", kNewSize));
+  lose_monitors_and_roll_back(2);
+  ASSERT_TRUE(has_error_code(recover_from_backup(), ErrorCode::kUnsafe));
+
+  // The eighth witness names the new owners, which must then answer too.
+  cluster_.start_machine(*owners_[7]);
+  cluster_.simulator.run_for(1s);
+  ASSERT_TRUE(has_error_code(recover_from_backup(), ErrorCode::kUnsafe));
+  for (Machine* node : cluster_.get_nodes()) cluster_.start_machine(*node);
+  cluster_.simulator.run_for(1s);
+  start_recovered_cluster(recover_from_backup().value());
+  EXPECT_EQ(cluster_.read_object("key").value_or(0), kNewSize);
+}
+
+TEST_F(RolledBackWitnessTest, ThreeOldDisksHideASwitchUnderWhichNoWriteIsSaved) {
+  ASSERT_NO_FATAL_FAILURE(replace_owners(2));
+  ASSERT_FALSE(cluster_.put_object("key", kNewSize));
+  lose_monitors_and_roll_back(3);
+  const RecoveryOutcome outcome = recover_from_backup().value();
+  EXPECT_LE(outcome.found_epoch, backup_.map.epoch);
+  start_recovered_cluster(outcome);
+  EXPECT_EQ(cluster_.read_object("key").value_or(0), kOldSize);
+}
+
+// The parameter is the number of rolled-back disks.
+class DefaultWitnessCountTest : public RolledBackWitnessTest,
+                                public testing::WithParamInterface<int> {};
+
+TEST_P(DefaultWitnessCountTest, OldDisksHideNoWriteOfAReopenedGroup) {
+  ASSERT_NO_FATAL_FAILURE(replace_owners(5));
+  ASSERT_TRUE(cluster_.put_object("key", kNewSize));
+  lose_monitors_and_roll_back(GetParam());
+  Result<RecoveryOutcome> outcome = recover_from_backup(/*trusts_disks=*/false);
+  for (Machine* node : cluster_.get_nodes()) {
+    if (!has_error_code(outcome, ErrorCode::kUnsafe)) break;
+    cluster_.start_machine(*node);
+    cluster_.simulator.run_for(1s);
+    outcome = recover_from_backup(/*trusts_disks=*/false);
+  }
+  start_recovered_cluster(outcome.value());
+  EXPECT_EQ(cluster_.read_object("key").value_or(0), kNewSize);
+}
+
+INSTANTIATE_TEST_SUITE_P(RollbackCounts, DefaultWitnessCountTest, testing::Values(3, 4));
+
+}  // namespace
+}  // namespace dodeca
