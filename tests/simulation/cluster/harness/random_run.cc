@@ -72,8 +72,7 @@ WorkloadOptions draw_workload_options(Random& random) {
 RunReport run_cluster(std::uint64_t seed) {
   Random random(~seed);
   ClusterOptions cluster_options = draw_cluster_options(random);
-  if (seed % 4 == 0) cluster_options.initial_feature_version = kFeatureVersion1;
-  if (seed % 8 == 2) cluster_options.initial_feature_version = kFeatureVersion2;
+  if (seed % 4 == 0) cluster_options.initial_feature_version = kMinServedFeatureVersion;
   if (seed % 4 == 1) cluster_options.fast_capacity_bytes = kMinFastCapacity;
   WorkloadOptions workload_options = draw_workload_options(random);
   if (seed % 3 == 0) workload_options.condition_probability = seed % 2 == 0 ? 0.4 : 0.9;
