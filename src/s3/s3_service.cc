@@ -104,9 +104,8 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
   DODECA_CO_RETURN_IF_ERROR(identity);
   const S3Request& request = *record.request;
   if (form != nullptr) route = find_route(request);
-  DODECA_CO_RETURN_IF_ERROR(authorize_request(request, identity->scope));
+  DODECA_CO_RETURN_IF_ERROR(authorize_request(request, route.value_or(nullptr), identity->scope));
   DODECA_CO_RETURN_IF_ERROR(route);
-  DODECA_CO_RETURN_IF_ERROR(authorize_operation(request, **route, identity->scope));
 
   const AdmissionController::Ticket ticket(admission);
   OperationContext context{runtime_,       backend_,        memory_budget_,
@@ -120,8 +119,7 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
       DODECA_CO_RETURN_IF_ERROR(co_await attempt_tracker.record_retry());
     }
   }
-  const bool has_bucket =
-      (*route)->target == TargetKind::kBucket || (*route)->target == TargetKind::kObject;
+  const bool has_bucket = (*route)->requires_bucket();
   // A deletion of the bucket changes the map or is marked in it.
   const Epoch initial_epoch = backend_.get_map()->epoch;
   if (has_bucket) {
@@ -146,7 +144,7 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
   const MapPointer map = backend_.get_map();
   const bool may_be_deleted = map->epoch != initial_epoch || !map->header.deleting_buckets.empty();
   // The owners refuse writes only while the map names the deleted bucket.
-  const bool is_unverified_write = (*route)->target == TargetKind::kObject &&
+  const bool is_unverified_write = (*route)->has_object() &&
                                    !map->deleted_buckets.contains(context.bucket_id) &&
                                    !map->header.deleting_buckets.contains(context.bucket_id);
   if (has_bucket && may_be_deleted && (is_read || !response || is_unverified_write)) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/client_traffic.h"
-#include "s3/routing/routes.h"
+#include "s3/routing/router.h"
 #include "s3/transfer/admission_controller.h"
 
 namespace dodeca::s3 {

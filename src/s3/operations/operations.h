@@ -1,6 +1,7 @@
 #pragma once
 
-// The S3 operations. To add one, declare it here and give it a row in routes.cc.
+// What the S3 operations share. Each feature has a directory with its operations and their routes,
+// and an entry in routing/route_table.cc.
 
 #include "s3/abandonment/attempt_tracker.h"
 #include "s3/operations/bucket_lookup.h"
@@ -80,51 +81,5 @@ S3Failure convert_read_error(const Error& error, std::string_view key);
 Task<S3Result<WriteRecord>> read_record(OperationContext& context);
 // The cluster is one account, which owns every bucket and object.
 void add_owner_element(XmlWriter& xml, std::string_view name = "Owner");
-
-// bucket_operations.cc
-OperationTask list_buckets(OperationContext& context);
-OperationTask create_bucket(OperationContext& context);
-OperationTask delete_bucket(OperationContext& context);
-OperationTask head_bucket(OperationContext& context);
-OperationTask get_bucket_location(OperationContext& context);
-OperationTask get_bucket_versioning(OperationContext& context);
-
-// cors_operations.cc
-OperationTask put_bucket_cors(OperationContext& context);
-OperationTask get_bucket_cors(OperationContext& context);
-OperationTask delete_bucket_cors(OperationContext& context);
-
-// list_operations.cc
-OperationTask list_objects_v1(OperationContext& context);
-OperationTask list_objects_v2(OperationContext& context);
-OperationTask list_object_versions(OperationContext& context);
-OperationTask list_multipart_uploads(OperationContext& context);
-
-// read_operations.cc
-OperationTask get_object(OperationContext& context);
-OperationTask head_object(OperationContext& context);
-
-// tagging_operations.cc
-OperationTask get_object_tagging(OperationContext& context);
-OperationTask put_object_tagging(OperationContext& context);
-OperationTask delete_object_tagging(OperationContext& context);
-
-// write_operations.cc
-OperationTask put_object(OperationContext& context);
-OperationTask upload_part(OperationContext& context);
-
-// copy_operations.cc
-OperationTask copy_object(OperationContext& context);
-OperationTask upload_part_copy(OperationContext& context);
-
-// multipart_operations.cc
-OperationTask create_multipart_upload(OperationContext& context);
-OperationTask complete_multipart_upload(OperationContext& context);
-OperationTask abort_multipart_upload(OperationContext& context);
-OperationTask list_parts(OperationContext& context);
-
-// delete_operations.cc
-OperationTask delete_object(OperationContext& context);
-OperationTask delete_objects(OperationContext& context);
 
 }  // namespace dodeca::s3

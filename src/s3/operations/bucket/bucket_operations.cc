@@ -1,6 +1,8 @@
+#include "s3/operations/bucket/bucket_operations.h"
+
 #include <algorithm>
 
-#include "s3/operations/operations.h"
+#include "s3/authorization/access_control.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -89,12 +91,12 @@ OperationTask create_bucket(OperationContext& context) {
     DODECA_CO_RETURN_IF_ERROR(co_await pass_deletion_fence(context.backend, bucket));
     is_existing = (co_await confirm_bucket(context.backend, name, bucket)).has_value();
   }
-  if (!is_existing && !context.key_scope.prefix.empty()) {
+  // A key that may not create the bucket may still be told that it exists.
+  const S3Status access = evaluate_access(context.key_scope, {kCreateBucketAction, name});
+  if (!is_existing && !access) {
     const S3Result<BucketId> bucket = co_await find_bucket(context.backend, name);
-    if (!bucket && bucket.error().code.name == kNoSuchBucket.name) {
-      co_return make_s3_error(kAccessDenied, "an access key with a prefix cannot create bucket={}",
-                              name);
-    }
+    if (!bucket && bucket.error().code.name == kNoSuchBucket.name)
+      co_return S3Failure(access.error());
     DODECA_CO_RETURN_IF_ERROR(bucket);
     is_existing = true;
   }

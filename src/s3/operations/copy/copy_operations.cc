@@ -1,7 +1,8 @@
+#include "s3/operations/copy/copy_operations.h"
+
 #include "s3/abandonment/keep_alive.h"
 #include "s3/checksum/checksum_headers.h"
 #include "s3/operations/multipart/multipart_request.h"
-#include "s3/operations/operations.h"
 #include "s3/request/object_metadata.h"
 #include "s3/request/preconditions.h"
 #include "s3/request/range_headers.h"

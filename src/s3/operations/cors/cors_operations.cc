@@ -1,6 +1,6 @@
-#include <algorithm>
+#include "s3/operations/cors/cors_operations.h"
 
-#include "s3/operations/operations.h"
+#include <algorithm>
 
 namespace dodeca::s3 {
 namespace {

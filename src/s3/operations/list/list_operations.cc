@@ -1,5 +1,6 @@
+#include "s3/operations/list/list_operations.h"
+
 #include "s3/operations/multipart/multipart_request.h"
-#include "s3/operations/operations.h"
 #include "s3/request/object_metadata.h"
 
 namespace dodeca::s3 {

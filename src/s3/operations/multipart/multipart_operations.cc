@@ -1,3 +1,5 @@
+#include "s3/operations/multipart/multipart_operations.h"
+
 #include "http/dates.h"
 #include "s3/abandonment/keep_alive.h"
 #include "s3/checksum/checksum_headers.h"

@@ -1,5 +1,6 @@
 #include "s3/abandonment/keep_alive.h"
 #include "s3/authorization/access_control.h"
+#include "s3/operations/object/object_operations.h"
 #include "s3/reporting/cancellation_guard.h"
 #include "s3/request/write_conditions.h"
 
@@ -150,7 +151,9 @@ OperationTask delete_objects(OperationContext& context) {
   S3Result<DeletionBatch> batch = parse_batch(**root);
   DODECA_CO_RETURN_IF_ERROR(batch);
   for (Deletion& deletion : batch->deletions) {
-    if (deletion.status) deletion.status = authorize_key(deletion.key, context.key_scope);
+    if (!deletion.status) continue;
+    deletion.status = evaluate_access(context.key_scope,
+                                      {kDeleteObjectAction, context.request.bucket, deletion.key});
   }
   // Any later error fails the whole batch, so the response to a success is already known.
   HttpResponse response = make_batch_response(*batch);

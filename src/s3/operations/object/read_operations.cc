@@ -1,5 +1,5 @@
 #include "s3/operations/multipart/multipart_request.h"
-#include "s3/operations/operations.h"
+#include "s3/operations/object/object_operations.h"
 #include "s3/request/object_metadata.h"
 #include "s3/request/preconditions.h"
 #include "s3/request/range_headers.h"

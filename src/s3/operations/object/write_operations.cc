@@ -1,5 +1,7 @@
 #include "s3/operations/form/form_upload.h"
+#include "s3/operations/multipart/multipart_operations.h"
 #include "s3/operations/multipart/multipart_request.h"
+#include "s3/operations/object/object_operations.h"
 #include "s3/request/object_metadata.h"
 #include "s3/request/write_conditions.h"
 

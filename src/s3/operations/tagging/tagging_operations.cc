@@ -1,4 +1,5 @@
-#include "s3/operations/operations.h"
+#include "s3/operations/tagging/tagging_operations.h"
+
 #include "s3/request/object_metadata.h"
 
 namespace dodeca::s3 {
