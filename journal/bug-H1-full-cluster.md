@@ -17,7 +17,7 @@ A refused write stays staged on the owners that had room. Four rules then made a
 
 ## Fix
 
-1. The pulls of a sync, a barrier and a checkpoint have `WritePriority::kRequired`, which only the file system limits. They leave room for deletions.
+1. The pulls of a sync, a barrier and a checkpoint have `SpaceLimit::kFileSystem`, which only the file system limits. They leave room for deletions.
 2. A node that has been 7/8 full since its start decodes no row of a staged write that 3 slots lack, except in a rebuild or for a waiting writer.
 3. A checkpoint accepts a full owner with a backlog. It depends only on records, and each owner still must be synced. The catch-up and the checkpoint
    can now both write the marks, so they share a mutex.

@@ -71,7 +71,7 @@ Task<> BenchStore::put_writes(std::vector<TestWrite> writes) {
 
 Task<> BenchStore::put_write(TestWrite write) {
   get_value(co_await store->put_write(write.shard, std::move(write.record), std::move(write.blocks),
-                                      WritePriority::kClient));
+                                      WriteOptions{}));
 }
 
 Task<> BenchStore::fill_range(std::uint64_t first, std::uint64_t end) {

@@ -78,7 +78,7 @@ Task<> repair_write(BenchStore& bench, ShardId shard, WriteId id) {
   const BlobReference blob = get_value(bench.store->find_write(shard, id))->record.blobs.at(0);
   DODECA_CHECK(get_value(bench.store->find_missing_rows(shard, blob)).size() == 1);
   get_value(co_await bench.store->put_blocks(shard, id, {bench.make_block(id)},
-                                             {WritePriority::kBackground, 1, true}));
+                                             {make_background_write(), 1, true}));
 }
 
 Task<> catch_up(BenchStore& bench) {

@@ -168,15 +168,14 @@ std::vector<ShardId> SegmentStore::list_shards() const {
 
 Task<Status> SegmentStore::set_marks(ShardId shard, ShardMarks marks) {
   DODECA_CO_RETURN_IF_ERROR(co_await submit_record(
-      {.shard = shard, .mutation = ShardMutation{marks}}, {}, WritePriority::kClient));
+      {.shard = shard, .mutation = ShardMutation{marks}}, {}, WriteOptions{}));
   co_return Status();
 }
 
 Task<Status> SegmentStore::remove_shard(ShardId shard) {
   if (!is_being_removed(shard.group) || find_shard(shard.group)->id != shard) {
-    DODECA_CO_RETURN_IF_ERROR(
-        co_await submit_record({.shard = shard, .generation = 1, .mutation = ShardMutation{}}, {},
-                               WritePriority::kClient));
+    DODECA_CO_RETURN_IF_ERROR(co_await submit_record(
+        {.shard = shard, .generation = 1, .mutation = ShardMutation{}}, {}, WriteOptions{}));
   }
   while (is_being_removed(shard.group)) {
     DODECA_CO_RETURN_IF_ERROR(context_.failure.get_status());
@@ -188,24 +187,23 @@ Task<Status> SegmentStore::remove_shard(ShardId shard) {
 
 Task<Result<PutWriteResult>> SegmentStore::put_write(ShardId shard, WriteRecord record,
                                                      std::vector<Block> blocks,
-                                                     WritePriority priority) {
+                                                     WriteOptions options) {
   if (const Status status = validate_write(record); !status) {
     return wait_for_write(make_completed_mutation(Failure(status.error())));
   }
   // Not a coroutine, whose frame would hold two more copies of the record.
   return wait_for_write(submit_record(
-      {.shard = shard, .mutation = WriteMutation{std::move(record)}}, blocks, priority));
+      {.shard = shard, .mutation = WriteMutation{std::move(record)}}, blocks, options));
 }
 
 Task<Result<std::uint64_t>> SegmentStore::put_blocks(ShardId shard, BlobId blob,
                                                      std::vector<Block> blocks,
                                                      PutBlocksOptions options) {
-  if (context_.slow_tier && options.priority == WritePriority::kBackground)
-    co_await wait_for_demotion();
+  if (context_.slow_tier && options.write.is_background()) co_await wait_for_demotion();
   const Result<MutationResult> result = co_await submit_record(
       {.shard = shard,
        .mutation = BlocksMutation{blob, options.begin_epoch, options.requires_link}},
-      blocks, options.priority);
+      blocks, options.write);
   DODECA_CO_RETURN_IF_ERROR(result);
   co_return result->added_bytes;
 }
@@ -450,30 +448,29 @@ void SegmentStore::finish_batch(bool is_disk_full) {
 
 Future<Result<MutationResult>> SegmentStore::submit_record(LogRecord&& record,
                                                            const std::vector<Block>& blocks,
-                                                           WritePriority priority) {
-  Result<EncodedRecord> encoded = prepare_record(record, blocks, get_log_priority(priority));
+                                                           WriteOptions options) {
+  Result<EncodedRecord> encoded = prepare_record(record, blocks, options);
   if (!encoded) return make_completed_mutation(Failure(encoded.error()));
-  if (priority == WritePriority::kStreamed &&
-      log_->get_queued_bytes(priority) >= kMaxWriteBehindBytes) {
-    priority = WritePriority::kClient;
+  if (options.sync == SyncPolicy::kStreamed &&
+      log_->get_queued_bytes(options.urgency) >= kMaxWriteBehindBytes) {
+    options.sync = SyncPolicy::kImmediate;
   }
-  context_.request_count += is_client_write(get_log_priority(priority));
-  return admission_->submit_record(std::move(record), std::move(*encoded), priority);
+  context_.request_count += is_client_write(options);
+  return admission_->submit_record(std::move(record), std::move(*encoded), options);
 }
 
 Result<EncodedRecord> SegmentStore::prepare_record(LogRecord& record,
                                                    const std::vector<Block>& blocks,
-                                                   WritePriority priority) {
+                                                   WriteOptions options) {
   DODECA_RETURN_IF_ERROR(tables_.check_shard(record.shard));
   DODECA_RETURN_IF_ERROR(validate_blocks(blocks));
   record.generation += tables_.groups.get_value(record.shard.group).generation;
   EncodedRecord encoded = encode_record(record, blocks, get_format_version());
-  DODECA_RETURN_IF_ERROR(check_queue_bounds(encoded, priority));
+  DODECA_RETURN_IF_ERROR(check_queue_bounds(encoded, options));
   return encoded;
 }
 
-Status SegmentStore::check_queue_bounds(const EncodedRecord& encoded,
-                                        WritePriority priority) const {
+Status SegmentStore::check_queue_bounds(const EncodedRecord& encoded, WriteOptions options) const {
   if (is_closed_) return make_error(ErrorCode::kUnavailable, "the store is closed");
   if (encoded.head_size > kMaxMetadataSize || encoded.total_size > kMaxRecordSize) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -481,14 +478,14 @@ Status SegmentStore::check_queue_bounds(const EncodedRecord& encoded,
                       encoded.head_size, kMaxMetadataSize, encoded.total_size, kMaxRecordSize);
   }
   const std::uint64_t max_queued_bytes =
-      priority == WritePriority::kBackground ? kMaxQueuedBackgroundBytes : kMaxQueuedClientBytes;
+      options.is_background() ? kMaxQueuedBackgroundBytes : kMaxQueuedClientBytes;
   const std::uint64_t queued_bytes =
-      log_->get_queued_bytes(priority) + admission_->get_waiting_bytes();
+      log_->get_queued_bytes(options.urgency) + admission_->get_waiting_bytes();
   if (queued_bytes >= max_queued_bytes) {
     return make_error(ErrorCode::kOverloaded, "log queue is full: queued_bytes={} limit={}",
                       queued_bytes, max_queued_bytes);
   }
-  if (priority != WritePriority::kBackground &&
+  if (!options.is_background() &&
       log_->get_queued_client_record_count() + admission_->get_waiting_count() >=
           kMaxQueuedClientRecordCount) {
     return make_error(ErrorCode::kOverloaded, "log queue is full: record_count={}",

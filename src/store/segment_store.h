@@ -56,8 +56,7 @@ class SegmentStore final : public Store, private LogListener {
   Task<Status> drop_bucket(BucketId bucket) override;
 
   Task<Result<PutWriteResult>> put_write(ShardId shard, WriteRecord record,
-                                         std::vector<Block> blocks,
-                                         WritePriority priority) override;
+                                         std::vector<Block> blocks, WriteOptions options) override;
   Task<Result<std::uint64_t>> put_blocks(ShardId shard, BlobId blob, std::vector<Block> blocks,
                                          PutBlocksOptions options) override;
   using Store::read_blocks;
@@ -114,10 +113,10 @@ class SegmentStore final : public Store, private LogListener {
   // Adds the generation of the group to record.generation, and appends the record if it is
   // admitted.
   Future<Result<MutationResult>> submit_record(LogRecord&& record, const std::vector<Block>& blocks,
-                                               WritePriority priority);
+                                               WriteOptions options);
   Result<EncodedRecord> prepare_record(LogRecord& record, const std::vector<Block>& blocks,
-                                       WritePriority priority);
-  Status check_queue_bounds(const EncodedRecord& encoded, WritePriority priority) const;
+                                       WriteOptions options);
+  Status check_queue_bounds(const EncodedRecord& encoded, WriteOptions options) const;
   // Returns query(tables_, shard.group, arguments...) if the shard and the index are accessible.
   template <class Query, class... Args>
   auto run_query(ShardId shard, Query query, Args&&... arguments)

@@ -46,7 +46,7 @@ Task<Result<std::vector<Block>>> SegmentStore::read_and_promote(ShardId shard, B
       co_await context_.read_extents(shard, blob, std::move(extents), ReadMode::kCached, deadline);
   if (!is_slow || !is_repeated || !blocks || blocks->empty() || is_closed_ ||
       context_.is_log_nearly_full() ||
-      log_->get_queued_bytes(WritePriority::kBackground) > kMaxQueuedPromotionBytes ||
+      log_->get_queued_bytes(WriteUrgency::kBackground) > kMaxQueuedPromotionBytes ||
       !tables_.check_shard(shard)) {
     co_return blocks;
   }
@@ -62,8 +62,7 @@ Task<Result<std::vector<Block>>> SegmentStore::read_and_promote(ShardId shard, B
   count_rare_path("a small blob returns to the fast directory");
   LogRecord record{shard, tables_.groups.get_value(shard.group).generation, true, *mutation};
   EncodedRecord encoded = encode_record(record, *blocks, get_format_version());
-  std::ignore =
-      log_->append_record(std::move(record), std::move(encoded), WritePriority::kBackground);
+  std::ignore = log_->append_record(std::move(record), std::move(encoded), make_background_write());
   co_return blocks;
 }
 

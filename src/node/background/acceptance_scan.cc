@@ -32,14 +32,14 @@ class AcceptanceScan {
   // Stores the result of `derive_record`, which runs in a step, for each acceptance with a garbage
   // epoch of at least `first_epoch`.
   Task<Status> store_derived_records(Epoch first_epoch, RecordDeriver derive_record,
-                                     WritePriority priority) {
+                                     WriteOptions options) {
     for (std::optional<GarbageWrite> cursor = GarbageWrite{first_epoch}; cursor;) {
       Result<Page> page =
           co_await store_.run_lookups([&] { return scan_page(*cursor, derive_record); });
       DODECA_CO_RETURN_IF_ERROR(page);
       for (WriteRecord& record : page->derived_records) {
         DODECA_CO_RETURN_IF_ERROR(
-            co_await store_.put_write(shard_, std::move(record), {}, priority));
+            co_await store_.put_write(shard_, std::move(record), {}, options));
       }
       cursor = page->next_cursor;
       if (cursor) co_await runtime_.yield_to_event_loop();
@@ -116,7 +116,8 @@ Task<Status> close_completed_uploads(Runtime& runtime, Store& store, ShardId sha
     count_rare_path("checkpoint closes a completed upload");
     return make_upload_tombstone(*upload, scan.draw_record_id(accepted.write), horizon);
   };
-  co_return co_await scan.store_derived_records(0, derive_tombstone, WritePriority::kRequired);
+  co_return co_await scan.store_derived_records(0, derive_tombstone,
+                                                make_background_write(SpaceLimit::kFileSystem));
 }
 
 Task<Status> renew_due_tombstones(Runtime& runtime, Store& store, ShardId shard, Epoch horizon) {
@@ -135,7 +136,8 @@ Task<Status> renew_due_tombstones(Runtime& runtime, Store& store, ShardId shard,
                        {},
                        Version{tag, true, tombstone.attributes}};
   };
-  co_return co_await scan.store_derived_records(horizon, derive_guard, WritePriority::kUnlimited);
+  co_return co_await scan.store_derived_records(horizon, derive_guard,
+                                                make_background_write(SpaceLimit::kNone));
 }
 
 }  // namespace dodeca

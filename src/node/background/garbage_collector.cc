@@ -216,7 +216,7 @@ Task<Status> GarbageCollector::store_checkpoint(ShardState& shard, Epoch epoch) 
   // No removal depends on another owner's staged write.
   const PullOptions options{.checkpoint_epoch = epoch,
                             .ignores_refused_stages = true,
-                            .priority = WritePriority::kRequired};
+                            .space_limit = SpaceLimit::kFileSystem};
   DODECA_CO_RETURN_IF_ERROR(
       co_await puller_.pull_from_all(shard.id, SlotSet::make_all_except(shard.id.slot), options));
   co_await store_.wait_for_mutations();

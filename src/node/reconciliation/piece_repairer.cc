@@ -486,7 +486,7 @@ Task<> PieceRepairer::store_range(RepairRun& run, BlockRange range,
   });
   const Result<std::uint64_t> written_bytes =
       co_await store_.put_blocks(shard, range.blob.id, std::move(*blocks),
-                                 {.priority = WritePriority::kBackground,
+                                 {.write = make_background_write(),
                                   .begin_epoch = run.has_stored_records ? 0 : repair.begin_epoch,
                                   .requires_link = run.has_stored_records});
   if (!written_bytes) {

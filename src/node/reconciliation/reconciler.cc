@@ -199,7 +199,7 @@ Task<Status> Reconciler::run_barrier_pass(ShardState& shard) {
   const Epoch changed_epoch = shard.get_changed_epoch();
   DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_for_barrier(
       shard, get_other_barrier_owners(shard), find_equal_barrier_owners(shard),
-      {.priority = WritePriority::kRequired,
+      {.space_limit = SpaceLimit::kFileSystem,
        .timeout = kBarrierPullTimeout,
        .omits_stages_if_full = true}));
   permit = {};

@@ -208,7 +208,7 @@ Task<Status> RecordPuller::pull_for_sync(ShardId shard) {
   // A first sync needs every stage: it may link blobs that the former owner has acknowledged.
   const ShardState* state = table_.find_state(shard.group);
   const PullOptions options{
-      .priority = WritePriority::kRequired,
+      .space_limit = SpaceLimit::kFileSystem,
       .omits_stages_if_full = state != nullptr && table_.has_synced_as_owner(*state)};
   if (!connection_.get_map()->get_node(table_.get_node_id()).lease) {
     PullOptions first_options = options;
@@ -418,9 +418,9 @@ Task<> RecordPuller::store_write(ShardId shard, const Source& source, WriteRecor
   const bool is_optional = source.options.ignores_refused_stages && !record.version;
   const WriteId id = record.id;
   const bool may_skip_notice = source.options.ignores_refused_stages && record.is_saved;
-  const auto result =
-      co_await store_.put_write(shard, std::move(record), {},
-                                is_optional ? WritePriority::kBackground : source.options.priority);
+  const auto result = co_await store_.put_write(
+      shard, std::move(record), {},
+      make_background_write(is_optional ? SpaceLimit::kQuota : source.options.space_limit));
   if (result || (is_optional && has_error_code(result, ErrorCode::kNoSpace))) co_return;
   if (may_omit && has_error_code(result, ErrorCode::kNoSpace))
     co_return record_omitted_stage(shard, begin_epoch);

@@ -39,8 +39,8 @@ struct PullOptions {
   // A staged write that a full disk refuses fails no pull. It is no stripe until it has a version.
   // Nor does the "saved" state of a stored version, which only frees the lower ones.
   bool ignores_refused_stages = false;
-  WritePriority priority = WritePriority::kBackground;  // Of the records that fail the pull.
-  Duration timeout = kPullTimeout;    // Of each call to a source after its summary.
+  SpaceLimit space_limit = SpaceLimit::kQuota;  // Of the records that fail the pull.
+  Duration timeout = kPullTimeout;              // Of each call to a source after its summary.
   bool skips_recent_commits = false;  // Leaves out the stages of the writes in RecentCommits.
   // A full disk leaves out the staged writes, so that refused ones cannot fill its file system. It
   // records that in ShardState::omitted_stage_epoch.

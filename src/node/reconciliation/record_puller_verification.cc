@@ -60,7 +60,7 @@ Task<Status> RecordPuller::verify_rebuilt_records(ShardId shard, Epoch horizon) 
   }
   DODECA_CO_RETURN_IF_ERROR(sources);
   for (Source& source : *sources) {
-    source.options.priority = WritePriority::kRequired;
+    source.options.space_limit = SpaceLimit::kFileSystem;
     DODECA_CO_RETURN_IF_ERROR(co_await pull_differences(shard, source));
   }
   co_return co_await store_.flush_index();
@@ -151,7 +151,7 @@ Task<Result<bool>> RecordPuller::is_key_collected(ShardId shard, const Source& s
   if (!has_error_code(sources, ErrorCode::kUnavailable)) {
     DODECA_CO_RETURN_IF_ERROR(sources);
     for (Source other_source : *sources) {
-      other_source.options.priority = WritePriority::kRequired;
+      other_source.options.space_limit = SpaceLimit::kFileSystem;
       const Result<std::optional<Tag>> tag = co_await fetch_highest_tag(other_source, key);
       DODECA_CO_RETURN_IF_ERROR(tag);
       if (!*tag) continue;

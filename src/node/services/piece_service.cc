@@ -121,10 +121,10 @@ Task<Result<EmptyResponse>> PieceService::handle_request(PutBlocksRequest reques
   // A short block ends its blob, so no later blocks can share its sync.
   const bool may_continue =
       !request.blocks.empty() && request.blocks.back().data.size() == kMaxBlockSize;
-  const WritePriority priority = may_continue ? WritePriority::kStreamed : WritePriority::kClient;
+  const WriteOptions options{.sync = may_continue ? SyncPolicy::kStreamed : SyncPolicy::kImmediate};
   const Epoch begin_epoch = request.is_superseded ? kSupersededBlobEpoch : request.begin_epoch;
   DODECA_CO_RETURN_IF_ERROR(co_await store_.put_blocks(id, request.blob, std::move(request.blocks),
-                                                       {priority, begin_epoch}));
+                                                       {options, begin_epoch}));
   co_return EmptyResponse{};
 }
 
@@ -153,7 +153,7 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& re
   if (date_correction) {
     count_rare_path("owner corrects a date");
     DODECA_CO_RETURN_IF_ERROR(
-        co_await store_.put_write(id, std::move(*date_correction), {}, WritePriority::kClient));
+        co_await store_.put_write(id, std::move(*date_correction), {}, WriteOptions{}));
     co_return co_await handle_request(std::move(request));
   }
   // Sampled first: a sync that completes meanwhile may not be reflected in highest_tag.
@@ -172,13 +172,14 @@ Task<Result<PutWriteResponse>> PieceService::handle_request(PutWriteRequest&& re
   }
   puller_.observe_write(request.record);
   const bool is_notice = request.record.is_saved && !request.is_write_back;
-  WritePriority priority = is_notice ? WritePriority::kDeferred : WritePriority::kClient;
-  if (request.is_key_stored && request.blocks.empty()) priority = WritePriority::kReplacement;
+  WriteOptions options{.sync = is_notice ? SyncPolicy::kDeferred : SyncPolicy::kImmediate};
+  if (request.is_key_stored && request.blocks.empty())
+    options = {.space_limit = SpaceLimit::kReplacement};
   const bool is_revision = request.record.version && !request.record.version->tag.revisions.empty();
   // In the expression that suspends, the arguments would be part of the frame.
   Task<Result<PutWriteResult>> write = store_.put_write(
       id, request.should_repair || is_revision ? request.record : std::move(request.record),
-      std::move(request.blocks), priority);
+      std::move(request.blocks), options);
   Result<PutWriteResult> result = co_await write;
   DODECA_CO_RETURN_IF_ERROR(result);
   PutWriteResponse response{is_synced, result->has_pieces || result->is_superseded,

@@ -22,13 +22,11 @@ constexpr Duration kMaxStreamedDeferral = 400ms;
 constexpr Duration kClientActivityTimeout = 100ms;
 constexpr std::uint64_t kSharedBulkBytes = 1 << 20;
 
-bool is_awaited(WritePriority priority) {
-  return priority == WritePriority::kClient || priority == WritePriority::kBackground;
-}
+bool is_awaited(WriteOptions options) { return options.sync == SyncPolicy::kImmediate; }
 
-TimePoint get_deferral_end_time(WritePriority priority, TimePoint queue_time) {
-  if (is_awaited(priority)) return kNoDeadline;
-  return queue_time + (priority == WritePriority::kStreamed ? kMaxStreamedDeferral : kMaxDeferral);
+TimePoint get_deferral_end_time(WriteOptions options, TimePoint queue_time) {
+  if (is_awaited(options)) return kNoDeadline;
+  return queue_time + (options.sync == SyncPolicy::kStreamed ? kMaxStreamedDeferral : kMaxDeferral);
 }
 
 }  // namespace
@@ -45,16 +43,16 @@ LogWriter::LogWriter(Runtime& runtime, Directory& directory, SegmentFiles& files
 }
 
 Future<Result<MutationResult>> LogWriter::append_record(LogRecord&& record, EncodedRecord encoded,
-                                                        WritePriority priority) {
+                                                        WriteOptions options) {
   const TimePoint now = runtime_.get_time();
-  const bool is_background = priority == WritePriority::kBackground;
+  const bool is_background = options.is_background();
   queued_bytes_.at(is_background) += encoded.total_size;
   queued_head_bytes_ += encoded.head_size;
   queued_client_record_count_ += !is_background;
-  awaited_record_count_ += is_awaited(priority);
-  awaited_client_record_count_ += priority == WritePriority::kClient;
-  deferral_end_time_ = std::min(deferral_end_time_, get_deferral_end_time(priority, now));
-  if (is_client_write(priority)) {
+  awaited_record_count_ += is_awaited(options);
+  awaited_client_record_count_ += !is_background && is_awaited(options);
+  deferral_end_time_ = std::min(deferral_end_time_, get_deferral_end_time(options, now));
+  if (is_client_write(options)) {
     last_client_time_ = now;
     client_bytes_ += encoded.total_size;
   }
@@ -62,7 +60,7 @@ Future<Result<MutationResult>> LogWriter::append_record(LogRecord&& record, Enco
   if (record.find_id() == nullptr) admit_bulk_records(UINT64_MAX);
   const bool is_bulk = is_background && std::holds_alternative<BlocksMutation>(record.mutation);
   RecordQueue& queue = is_bulk ? bulk_queue_ : queue_;
-  queue.emplace_back(std::move(record), std::move(encoded), priority, now);
+  queue.emplace_back(std::move(record), std::move(encoded), options, now);
   if (get_next_batch_time() < scheduled_time_) batch_due_.notify_all();
   return queue.back().result;
 }
@@ -189,7 +187,7 @@ Task<Status> LogWriter::write_batch(std::size_t record_count) {
     std::ranges::copy(queued.encoded.bytes, std::back_inserter(bytes));
     queued.location = {segment, offset, queued.encoded.head_size};
     offset += queued.encoded.total_size;
-    awaited_count += is_awaited(queued.priority);
+    awaited_count += is_awaited(queued.options);
   }
   const bool takes_all_records = record_count == queue_.size() && bulk_queue_.empty();
   const bool should_journal = offset - appender_.get_size() <= kMaxCongestedJournalBytes ||
@@ -218,16 +216,16 @@ LogWriter::RecordQueue LogWriter::take_records(std::size_t record_count) {
   while (records.size() < record_count) {
     records.splice(records.end(), queue_, queue_.begin());
     const QueuedRecord& queued = records.back();
-    queued_bytes_.at(queued.priority == WritePriority::kBackground) -= queued.encoded.total_size;
+    queued_bytes_.at(queued.options.is_background()) -= queued.encoded.total_size;
     queued_head_bytes_ -= queued.encoded.head_size;
-    queued_client_record_count_ -= queued.priority != WritePriority::kBackground;
-    awaited_record_count_ -= is_awaited(queued.priority);
-    awaited_client_record_count_ -= queued.priority == WritePriority::kClient;
+    queued_client_record_count_ -= !queued.options.is_background();
+    awaited_record_count_ -= is_awaited(queued.options);
+    awaited_client_record_count_ -= !queued.options.is_background() && is_awaited(queued.options);
   }
   deferral_end_time_ = kNoDeadline;
   for (const QueuedRecord& queued : queue_) {
     deferral_end_time_ =
-        std::min(deferral_end_time_, get_deferral_end_time(queued.priority, queued.queue_time));
+        std::min(deferral_end_time_, get_deferral_end_time(queued.options, queued.queue_time));
   }
   completed_record_count_ += record_count;
   last_completion_time_ = runtime_.get_time();

@@ -12,8 +12,8 @@ struct MutationResult {
   std::uint64_t added_bytes = 0;
 };
 
-constexpr bool is_client_write(WritePriority priority) {
-  return priority == WritePriority::kClient || priority == WritePriority::kStreamed;
+constexpr bool is_client_write(WriteOptions options) {
+  return !options.is_background() && options.sync != SyncPolicy::kDeferred;
 }
 
 // Receives the events of a LogWriter in log order.
@@ -42,18 +42,16 @@ class LogWriter {
 
   // `encoded` is the result of encode_record for `record`. The caller bounds the queue.
   Future<Result<MutationResult>> append_record(LogRecord&& record, EncodedRecord encoded,
-                                               WritePriority priority);
+                                               WriteOptions options);
   // Ends the deferral of the queued records, and ignores those that are appended after the call.
   Task<> wait_for_queued_records();
   // Finishes the queued records and syncs the segments. No record may be appended afterwards.
   Task<Status> close();
 
   SegmentId get_unused_segment() const { return appender_.get_unused_segment(); }
-  // All priorities but kBackground share one count.
-  std::uint64_t get_queued_bytes(WritePriority priority) const {
-    return queued_bytes_.at(priority == WritePriority::kBackground);
+  std::uint64_t get_queued_bytes(WriteUrgency urgency) const {
+    return queued_bytes_.at(urgency == WriteUrgency::kBackground);
   }
-  // Of all priorities but kBackground.
   std::uint64_t get_queued_head_bytes() const { return queued_head_bytes_; }
   std::size_t get_queued_client_record_count() const { return queued_client_record_count_; }
   bool has_queued_shard_mutation(GroupId group) const;
@@ -68,7 +66,7 @@ class LogWriter {
   struct QueuedRecord {
     LogRecord record;
     EncodedRecord encoded;
-    WritePriority priority;
+    WriteOptions options;
     TimePoint queue_time;
     Future<Result<MutationResult>> result;
     RecordLocation location;
@@ -108,7 +106,7 @@ class LogWriter {
   std::array<std::uint64_t, 2> queued_bytes_{};
   std::uint64_t queued_head_bytes_ = 0;
   std::size_t queued_client_record_count_ = 0;
-  std::size_t awaited_record_count_ = 0;  // The kClient and kBackground records of both queues.
+  std::size_t awaited_record_count_ = 0;  // With SyncPolicy::kImmediate, in both queues.
   std::size_t awaited_client_record_count_ = 0;
   TimePoint deferral_end_time_ = kNoDeadline;  // The earliest one of the other records.
   TimePoint last_client_time_;

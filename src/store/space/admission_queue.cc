@@ -11,11 +11,10 @@ constexpr Duration kMaxWaitDuration = 3s;
 constexpr Duration kQueuedRecordPollInterval = 2ms;
 
 // Empty for shard records, which are few and must succeed on a full disk.
-std::optional<SpaceClass> classify_record(const LogRecord& record, WritePriority priority) {
+std::optional<SpaceClass> classify_record(const LogRecord& record, WriteOptions options) {
   if (record.find_id() == nullptr) return std::nullopt;
   if (!record.runs.empty()) {
-    return priority == WritePriority::kBackground ? SpaceClass::kRepairBlocks
-                                                  : SpaceClass::kClientBlocks;
+    return options.is_background() ? SpaceClass::kRepairBlocks : SpaceClass::kClientBlocks;
   }
   const auto* mutation = std::get_if<WriteMutation>(&record.mutation);
   if (mutation == nullptr) return SpaceClass::kMetadata;
@@ -65,25 +64,25 @@ AdmissionQueue::AdmissionQueue(StoreContext& context, LogWriter& log)
 
 Future<Result<MutationResult>> AdmissionQueue::submit_record(LogRecord&& record,
                                                              EncodedRecord encoded,
-                                                             WritePriority priority) {
+                                                             WriteOptions options) {
   Status status;
   const auto check = [&] {
-    status = check_space(record, encoded.total_size, priority, /*is_overdue=*/false);
+    status = check_space(record, encoded.total_size, options, /*is_overdue=*/false);
   };
   const bool is_decided = context_.tables.reader.try_step(std::ref(check));
   if (is_decided && has_error_code(status, ErrorCode::kNoSpace))
     return make_completed_mutation(Failure(status.error()));
   if (is_decided && status && queue_.empty()) {
-    auto mutation =
-        log_.append_record(std::move(record), std::move(encoded), get_log_priority(priority));
-    return priority == WritePriority::kStreamed ? make_completed_mutation(MutationResult())
-                                                : mutation;
+    auto mutation = log_.append_record(std::move(record), std::move(encoded), options);
+    return options.sync == SyncPolicy::kStreamed ? make_completed_mutation(MutationResult())
+                                                 : mutation;
   }
   count_rare_path("a record waits for reclamation");
+  if (options.sync == SyncPolicy::kStreamed) options.sync = SyncPolicy::kImmediate;
   waiting_bytes_ += encoded.total_size;
   queue_.push_back({std::move(record),
                     std::move(encoded),
-                    priority == WritePriority::kStreamed ? WritePriority::kClient : priority,
+                    options,
                     context_.runtime.get_time() + kMaxWaitDuration,
                     {}});
   record_added_.notify_all();
@@ -105,11 +104,11 @@ void AdmissionQueue::close() {
 }
 
 Status AdmissionQueue::check_space(const LogRecord& record, std::uint64_t size,
-                                   WritePriority priority, bool is_overdue) {
-  const std::optional<SpaceClass> space_class = classify_record(record, priority);
-  if (!space_class || priority == WritePriority::kUnlimited) return {};
-  const std::uint64_t queued_bytes = log_.get_queued_bytes(WritePriority::kClient) +
-                                     log_.get_queued_bytes(WritePriority::kBackground);
+                                   WriteOptions options, bool is_overdue) {
+  const std::optional<SpaceClass> space_class = classify_record(record, options);
+  if (!space_class || options.space_limit == SpaceLimit::kNone) return {};
+  const std::uint64_t queued_bytes = log_.get_queued_bytes(WriteUrgency::kClient) +
+                                     log_.get_queued_bytes(WriteUrgency::kBackground);
   const auto refuse_record = [&](std::uint64_t used_bytes, std::uint64_t limit) {
     return make_error(context_.is_reclaiming ? ErrorCode::kOverloaded : ErrorCode::kNoSpace,
                       "disk is full: used_bytes={} record_size={} limit={} is_reclaiming={}",
@@ -152,11 +151,11 @@ Status AdmissionQueue::check_space(const LogRecord& record, std::uint64_t size,
     status = refuse_record(peak_size, budget.get_peak_size_limit(/*is_preferred=*/false));
   if (lacks_index_room && context_.is_reclaiming && !is_overdue) return status;
   const bool is_replacement =
-      *space_class <= SpaceClass::kMetadata &&
-      (priority == WritePriority::kReplacement || replaces_stored_write(context_.tables, record));
-  const bool is_required = priority == WritePriority::kRequired && record.runs.empty();
+      *space_class <= SpaceClass::kMetadata && (options.space_limit == SpaceLimit::kReplacement ||
+                                                replaces_stored_write(context_.tables, record));
+  const bool is_required = options.space_limit == SpaceLimit::kFileSystem && record.runs.empty();
   if (!is_replacement && !is_required) return status;
-  if (lacks_index_room && !is_required && !may_take_index_room(record, size, priority, peak_size))
+  if (lacks_index_room && !is_required && !may_take_index_room(record, size, options, peak_size))
     return status;
   if (!context_.is_reclaiming) {
     return check_limit(log_bytes,
@@ -170,8 +169,8 @@ Status AdmissionQueue::check_space(const LogRecord& record, std::uint64_t size,
 }
 
 bool AdmissionQueue::may_take_index_room(const LogRecord& record, std::uint64_t size,
-                                         WritePriority priority, std::uint64_t peak_size) {
-  if (priority == WritePriority::kBackground) return false;
+                                         WriteOptions options, std::uint64_t peak_size) {
+  if (options.is_background()) return false;
   const SpaceBudget& budget = context_.budget;
   const bool is_preferred = frees_space(context_.tables, record, size);
   if (peak_size <= budget.get_peak_size_limit(is_preferred)) return true;
@@ -198,7 +197,7 @@ Task<> AdmissionQueue::run_admissions() {
     const WaitingRecord& first = queue_.front();
     const bool is_overdue = context_.runtime.get_time() >= first.deadline;
     const Status status = co_await context_.tables.run_step([&] {
-      return check_space(first.record, first.encoded.total_size, first.priority, is_overdue);
+      return check_space(first.record, first.encoded.total_size, first.options, is_overdue);
     });
     if (has_error_code(status, ErrorCode::kOverloaded) && !is_overdue) {
       co_await context_.reclamation_advanced.wait_until(context_.runtime, first.deadline);
@@ -214,8 +213,7 @@ Task<> AdmissionQueue::run_admissions() {
       waiting.result.set_value(Failure(status.error()));
       continue;
     }
-    log_.append_record(std::move(waiting.record), std::move(waiting.encoded),
-                       get_log_priority(waiting.priority))
+    log_.append_record(std::move(waiting.record), std::move(waiting.encoded), waiting.options)
         .set_callback([result = waiting.result](Result<MutationResult> outcome) {
           result.set_value(std::move(outcome));
         });

@@ -14,7 +14,7 @@ class AdmissionQueue {
 
   // Like LogWriter::append_record. The result of a kStreamed record is ready once the log has it.
   Future<Result<MutationResult>> submit_record(LogRecord&& record, EncodedRecord encoded,
-                                               WritePriority priority);
+                                               WriteOptions options);
   // Completes when the records that wait now have taken effect or failed, as have those of the log.
   Task<> wait_for_queued_records();
   // Refuses the waiting records. No record may be submitted afterwards.
@@ -27,18 +27,18 @@ class AdmissionQueue {
   struct WaitingRecord {
     LogRecord record;
     EncodedRecord encoded;
-    WritePriority priority;
+    WriteOptions options;
     TimePoint deadline;
     Future<Result<MutationResult>> result;
   };
 
   // An index step. Returns kOverloaded if reclamation is making room, and kNoSpace if it is not.
   // A record that may exceed the quota waits for that room too, unless `is_overdue`.
-  Status check_space(const LogRecord& record, std::uint64_t size, WritePriority priority,
+  Status check_space(const LogRecord& record, std::uint64_t size, WriteOptions options,
                      bool is_overdue);
   // Whether `record`, which replaces a stored write, may reduce the room for the index's
   // compaction.
-  bool may_take_index_room(const LogRecord& record, std::uint64_t size, WritePriority priority,
+  bool may_take_index_room(const LogRecord& record, std::uint64_t size, WriteOptions options,
                            std::uint64_t peak_size);
   WaitingRecord take_first_record();
   Task<> run_admissions();
@@ -52,14 +52,6 @@ class AdmissionQueue {
   Notifier record_taken_;
   TaskScope tasks_;
 };
-
-// Returns the priority with which the log queues a record of `priority`.
-inline WritePriority get_log_priority(WritePriority priority) {
-  if (priority == WritePriority::kReplacement) return WritePriority::kClient;
-  return priority == WritePriority::kRequired || priority == WritePriority::kUnlimited
-             ? WritePriority::kBackground
-             : priority;
-}
 
 Future<Result<MutationResult>> make_completed_mutation(Result<MutationResult> result);
 

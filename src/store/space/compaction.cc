@@ -203,7 +203,7 @@ class Compaction {
     EncodedRecord encoded = encode_record(record, blocks, context_.files.get_format_version());
     step_bytes_ += encoded.total_size;
     step_results_.push_back(
-        log_.append_record(std::move(record), std::move(encoded), WritePriority::kBackground));
+        log_.append_record(std::move(record), std::move(encoded), make_background_write()));
   }
 
   Task<Status> finish_step() {

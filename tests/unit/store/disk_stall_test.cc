@@ -13,8 +13,8 @@ TEST_F(DiskStallTest, LongWriteQueueIsNoStallWhileBatchesComplete) {
   const std::vector<Block> blocks(16, make_block({}, kShard.slot, 0, kMaxBlockSize));
   std::deque<std::optional<Result<std::uint64_t>>> results;
   for (int count = 0; count < 60; ++count) {
-    process->spawn(capture_result(store->put_blocks(kShard, {}, blocks, {WritePriority::kClient}),
-                                  results.emplace_back()));
+    process->spawn(
+        capture_result(store->put_blocks(kShard, {}, blocks, {}), results.emplace_back()));
   }
   const TimePoint start_time = simulator.get_time();
   while (!results.back()) {

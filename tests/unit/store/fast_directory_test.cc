@@ -75,7 +75,7 @@ class FastDirectoryTest : public testing::Test, public SimulatedStore {
       const std::uint64_t number = ++write_count_;
       const WriteRecord record = make_write(number, std::to_string(number), kSaved, kLargeRowCount);
       EXPECT_TRUE(co_await store->put_write(kShard, record, make_blocks(record, kMaxBlockSize),
-                                            WritePriority::kClient));
+                                            WriteOptions{}));
     }
   }
   void pull_records() {
@@ -110,7 +110,7 @@ TEST_F(FastDirectoryTest, RepairCompletesWhileClientsWriteFasterThanTheHardDisk)
   std::optional<Result<std::uint64_t>> added_bytes;
   process->spawn(
       capture_result(store->put_blocks(kShard, record.id, make_blocks(record, kSmallSize),
-                                       {.priority = WritePriority::kBackground}),
+                                       {.write = make_background_write()}),
                      added_bytes));
   ASSERT_TRUE(simulator.run_until([&] { return added_bytes.has_value(); }, 8s));
   EXPECT_EQ(*added_bytes, kSmallSize);

@@ -52,12 +52,12 @@ class CheckedEnvironment final : public rocksdb::EnvWrapper {
     return status;
   }
   // Each flush starts late, as on a loaded machine.
-  void Schedule(void (*function)(void*), void* argument, Priority priority, void* tag,
+  void Schedule(void (*function)(void*), void* argument, Priority write_options, void* tag,
                 void (*unschedule)(void*)) override {
-    if (priority == HIGH)
+    if (write_options == HIGH)
       target()->Schedule([](void* /*argument*/) { std::this_thread::sleep_for(20ms); }, nullptr,
                          HIGH);
-    target()->Schedule(function, argument, priority, tag, unschedule);
+    target()->Schedule(function, argument, write_options, tag, unschedule);
   }
 
  private:
@@ -234,8 +234,8 @@ TEST_F(StoreTest, BurstOfDeletionsThatWaitsForRoomDoesNotBlockTheEventLoop) {
   for (std::size_t index = 0; index < results.size(); ++index) {
     const WriteRecord record =
         make_write(index + 1, fmt::format("{:0600}", index), WriteState::kSaved, 0);
-    process->spawn(capture_result(store->put_write(kShard, record, {}, WritePriority::kClient),
-                                  results[index]));
+    process->spawn(
+        capture_result(store->put_write(kShard, record, {}, WriteOptions{}), results[index]));
   }
   simulator.run_for(10s);
   EXPECT_TRUE(results.front().value());

@@ -49,10 +49,10 @@ class GroupCommitTest : public StoreTest {
     EXPECT_TRUE(put_write(make_write(0, "first", kSaved)));
   }
 
-  std::optional<Result<PutWriteResult>>& start_write(WritePriority priority) {
+  std::optional<Result<PutWriteResult>>& start_write(WriteOptions write_options) {
     const WriteRecord record = make_write(results_.size() + 1, "key", kCommitted, 0);
-    process->spawn(
-        capture_result(store->put_write(kShard, record, {}, priority), results_.emplace_back()));
+    process->spawn(capture_result(store->put_write(kShard, record, {}, write_options),
+                                  results_.emplace_back()));
     return results_.back();
   }
 
@@ -61,15 +61,15 @@ class GroupCommitTest : public StoreTest {
 
 TEST_F(GroupCommitTest, DeferredRecordSharesALaterSyncOrCausesOneAfterADelay) {
   const std::uint64_t sync_count = disk.get_counters().sync_count;
-  const auto& shared_result = start_write(WritePriority::kDeferred);
+  const auto& shared_result = start_write(WriteOptions{.sync = SyncPolicy::kDeferred});
   simulator.run_for(10ms);
   EXPECT_FALSE(shared_result);
-  start_write(WritePriority::kClient);
+  start_write(WriteOptions{});
   simulator.run_for(2ms);
   EXPECT_TRUE(shared_result && *shared_result);
   EXPECT_EQ(disk.get_counters().sync_count, sync_count + 1);
 
-  const auto& single_result = start_write(WritePriority::kDeferred);
+  const auto& single_result = start_write(WriteOptions{.sync = SyncPolicy::kDeferred});
   simulator.run_for(25ms);
   EXPECT_TRUE(single_result && *single_result);
 }
@@ -81,7 +81,7 @@ class StreamedBlocksTest : public GroupCommitTest {
   Result<std::uint64_t> stream_row(RowIndex row) {
     return run_task(store->put_blocks(kShard, record_.id,
                                       {make_block(record_.id, kShard.slot, row, kMaxBlockSize)},
-                                      {WritePriority::kStreamed}));
+                                      {WriteOptions{.sync = SyncPolicy::kStreamed}}));
   }
   std::size_t count_durable_rows() {
     return kRowCount - store->find_missing_rows(kShard, record_.blobs[0]).value().size();
@@ -105,7 +105,7 @@ TEST_F(StreamedBlocksTest, BecomeDurableInALargeBatchOrAfterADelay) {
 
 TEST_F(StreamedBlocksTest, DoNotProlongTheDelayOfADeferredRecord) {
   ASSERT_TRUE(stream_row(0));
-  start_write(WritePriority::kDeferred);
+  start_write(WriteOptions{.sync = SyncPolicy::kDeferred});
   simulator.run_for(25ms);
   EXPECT_TRUE(results_.back());
 }
@@ -180,7 +180,7 @@ TEST_F(GroupCommitTest, SlowSyncsLeadToFewerBatches) {
   disk.get_options().latency = {.minimum = 1500us, .maximum = 1500us};
   const std::uint64_t sync_count = disk.get_counters().sync_count;
   for (int count = 0; count < 500; ++count) {
-    start_write(WritePriority::kClient);
+    start_write(WriteOptions{});
     simulator.run_for(2ms);
     if (count >= 10) ASSERT_TRUE(results_[count - 10]) << count;
   }
@@ -198,7 +198,7 @@ TEST_F(GroupCommitTest, CongestedDiskGetsNoSecondCopyOfAMediumBatch) {
   EXPECT_GT(measure_written_bytes(1000), 2 * kMaxBlockSize);
   disk.get_options().latency = {.minimum = 1500us, .maximum = 1500us};
   for (int count = 0; count < 200; ++count) {
-    start_write(WritePriority::kClient);
+    start_write(WriteOptions{});
     simulator.run_for(2ms);
   }
   EXPECT_LT(measure_written_bytes(1001), kMaxBlockSize + kPageSize);
@@ -208,10 +208,10 @@ TEST_F(GroupCommitTest, ClientRecordOvertakesBackgroundBlocksButMarksDoNot) {
   const std::vector<Block> blocks(16, make_block({}, kShard.slot, 0, kMaxBlockSize));
   std::array<std::optional<Result<std::uint64_t>>, 8> block_results;
   for (auto& result : block_results) {
-    process->spawn(capture_result(
-        store->put_blocks(kShard, {}, blocks, {WritePriority::kBackground}), result));
+    process->spawn(
+        capture_result(store->put_blocks(kShard, {}, blocks, {make_background_write()}), result));
   }
-  const auto& write_result = start_write(WritePriority::kClient);
+  const auto& write_result = start_write(WriteOptions{});
   ASSERT_TRUE(simulator.run_until([&] { return write_result.has_value(); }, 1s));
   EXPECT_FALSE(block_results[1]);
   ASSERT_TRUE(run_task(store->set_marks(kShard, {1, 1})));

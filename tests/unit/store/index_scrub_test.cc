@@ -29,7 +29,7 @@ TEST_F(IndexScrubTest, FindsACorruptFileWhoseBlocksAreCached) {
   reopen_store();
   const WriteRecord record = make_write(1, "key", WriteState::kSaved, 2);
   const std::vector<Block> blocks = SimulatedStore::make_blocks(record, 100);
-  ASSERT_TRUE(run_task(store_->put_write(kShard, record, blocks, WritePriority::kClient)));
+  ASSERT_TRUE(run_task(store_->put_write(kShard, record, blocks, WriteOptions{})));
   ASSERT_TRUE(run_task(store_->flush_index()));
   ASSERT_TRUE(run_scrub_pass());
 
@@ -51,7 +51,7 @@ TEST_F(IndexScrubTest, PassEndsWhileTheIndexWritesAFileInEachStep) {
   for (std::uint64_t number = 1;; ++number) {
     ASSERT_LT(number, 40);
     const WriteRecord record = make_write(number, "key", WriteState::kSaved, 2);
-    ASSERT_TRUE(run_task(store_->put_write(kShard, record, {}, WritePriority::kClient)));
+    ASSERT_TRUE(run_task(store_->put_write(kShard, record, {}, WriteOptions{})));
     ASSERT_TRUE(run_task(store_->flush_index()));
     std::uint64_t size = 0;
     do {

@@ -55,9 +55,8 @@ class LinuxStoreTest : public testing::Test {
     ASSERT_NO_FATAL_FAILURE(reopen_store());
     for (std::uint64_t number = 0; number < kWriteCount; ++number) {
       const WriteRecord record = make_record(number);
-      ASSERT_TRUE(runtime_->run_task(
-          store_->put_write(kShard, record, SimulatedStore::make_blocks(record, kBlockSize),
-                            WritePriority::kClient)));
+      ASSERT_TRUE(runtime_->run_task(store_->put_write(
+          kShard, record, SimulatedStore::make_blocks(record, kBlockSize), WriteOptions{})));
     }
   }
   void put_records_and_close() {
@@ -142,7 +141,7 @@ TEST_F(LinuxStoreTest, WritesResumeWhenRemovedRowsOfTheIndexFillTheQuota) {
   const WriteRecord record = make_record(1);
   const TimePoint deadline = runtime_->get_time() + 30s;
   while (!runtime_->run_task(store_->put_write(
-      kShard, record, SimulatedStore::make_blocks(record, kBlockSize), WritePriority::kClient))) {
+      kShard, record, SimulatedStore::make_blocks(record, kBlockSize), WriteOptions{}))) {
     ASSERT_LT(runtime_->get_time(), deadline) << "used_bytes=" << store_->get_usage().used_bytes;
     runtime_->run_task(runtime_->sleep_for(20ms));
   }

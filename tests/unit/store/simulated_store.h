@@ -60,8 +60,9 @@ class SimulatedStore {
 
   // Stores `record` with blocks of `block_size` for all rows of its own blob.
   Result<PutWriteResult> put_write(const WriteRecord& record, std::size_t block_size = 100,
-                                   WritePriority priority = WritePriority::kClient) {
-    return run_task(store->put_write(kShard, record, make_blocks(record, block_size), priority));
+                                   WriteOptions write_options = {}) {
+    return run_task(
+        store->put_write(kShard, record, make_blocks(record, block_size), write_options));
   }
   Result<std::vector<Block>> read_blob(const BlobId& blob) {
     return run_task(store->read_blocks(kShard, blob, 0, 100));

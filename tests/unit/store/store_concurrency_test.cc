@@ -35,11 +35,10 @@ class StoreConcurrencyTest : public testing::TestWithParam<int>, public Simulate
     std::vector<Block> blocks = make_slot_blocks(record, shard.slot);
     if (random_.draw_bool(0.3)) {
       if (!co_await store->put_blocks(shard, record.id, std::exchange(blocks, {}),
-                                      {.priority = WritePriority::kStreamed}))
+                                      {.write = WriteOptions{.sync = SyncPolicy::kStreamed}}))
         co_return;
     }
-    const auto result =
-        co_await store->put_write(shard, record, std::move(blocks), WritePriority::kClient);
+    const auto result = co_await store->put_write(shard, record, std::move(blocks), WriteOptions{});
     if (!result) {
       EXPECT_TRUE(has_error_code(result, ErrorCode::kNoSpace) ||
                   has_error_code(result, ErrorCode::kOverloaded))
@@ -67,7 +66,7 @@ class StoreConcurrencyTest : public testing::TestWithParam<int>, public Simulate
     }
     EXPECT_TRUE(may_lack_pieces || record.id != entry->second.id) << name;
     const auto result =
-        co_await store->put_write(shard, record, expected_blocks, WritePriority::kBackground);
+        co_await store->put_write(shard, record, expected_blocks, make_background_write());
     if (!result) acknowledged_[shard.group].erase(name);
   }
 

@@ -74,7 +74,7 @@ Task<> apply_to_store(Store& store, Operation& operation) {
   switch (kind) {
     case Operation::Kind::kPutWrite:
       operation.result =
-          describe_result(co_await store.put_write(shard, record, blocks, WritePriority::kClient));
+          describe_result(co_await store.put_write(shard, record, blocks, WriteOptions{}));
       break;
     case Operation::Kind::kPutBlocks:
       operation.result = describe_result(

@@ -81,7 +81,7 @@ TEST_F(StoreQuotaTest, EveryDeletionOfSmallObjectsSucceedsOnAFullDiskAndWritesRe
       WriteRecord record = make_write(write_count_, std::to_string(index), state, 0);
       record.is_staged_deletion = state == kStaged;
       process->spawn(
-          capture_result(store->put_write(kShard, record, {}, WritePriority::kClient), *result++));
+          capture_result(store->put_write(kShard, record, {}, WriteOptions{}), *result++));
     }
     if (index % 256 == 0) run_task(store->wait_for_mutations());
     max_used_bytes_ = std::max(max_used_bytes_, disk.get_used_bytes());
@@ -210,7 +210,7 @@ TEST_F(StoreQuotaTest, SpaceOfARemovedShardReturnsWithoutFurtherWrites) {
   for (std::uint64_t index = 0; index < 1400; ++index) {  // 73% of the quota.
     const WriteRecord record = make_write(index + 1, std::to_string(index), kSaved);
     ASSERT_TRUE(run_task(store->put_write(index % 12 == 0 ? removed_shard : kShard, record,
-                                          make_blocks(record, 8400), WritePriority::kClient)));
+                                          make_blocks(record, 8400), WriteOptions{})));
   }
   const std::uint64_t used_bytes = disk.get_used_bytes();
   ASSERT_TRUE(run_task(store->remove_shard(removed_shard)));

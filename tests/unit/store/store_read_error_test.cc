@@ -268,7 +268,7 @@ TEST_F(StoreTest, DeletionsLeaveRoomForCompactionIfTheFileSystemIsBelowTheQuota)
                                       std::to_string(index * 1'000'003 % key_count), state, 0);
       record.is_staged_deletion = state == kStaged;
       process->spawn(
-          capture_result(store->put_write(kShard, record, {}, WritePriority::kClient), *result++));
+          capture_result(store->put_write(kShard, record, {}, WriteOptions{}), *result++));
     }
     if (index % 1024 == 0) run_task(store->wait_for_mutations());
   }

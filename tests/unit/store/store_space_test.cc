@@ -11,9 +11,9 @@ class StoreSpaceTest : public StoreTest {
  protected:
   // Overwrites or deletes `name`, and records the new version if the store accepts it.
   Result<PutWriteResult> put_version(const std::string& name, RowIndex row_count = 1,
-                                     WritePriority priority = WritePriority::kClient) {
+                                     WriteOptions write_options = {}) {
     const WriteRecord record = make_write(++write_count_, name, kSaved, row_count);
-    auto result = put_write(record, kBlockSize, priority);
+    auto result = put_write(record, kBlockSize, write_options);
     if (result) versions_[name] = record;
     return result;
   }
@@ -34,7 +34,7 @@ class StoreSpaceTest : public StoreTest {
     const std::size_t key_count = versions_.size();
     EXPECT_GT(key_count * kBlockSize, capacity_bytes * 2 / 3);
     ASSERT_TRUE(restart_store());
-    EXPECT_TRUE(put_version("repair", 1, WritePriority::kBackground));
+    EXPECT_TRUE(put_version("repair", 1, make_background_write()));
     delete_keys(key_count, 2);
     simulator.run_for(1min);
     for (std::size_t index = 0; index < key_count / 4; ++index) {
@@ -117,8 +117,7 @@ TEST_F(StoreSpaceTest, CompactionDoesNotReviveAWriteThatIsRemovedConcurrently) {
     std::optional<Result<PutWriteResult>> result;
     for (const WriteRecord& record :
          {make_write(1000, "key", kCommitted), make_write(1001, "key", kSaved)}) {
-      process->spawn(
-          capture_result(store->put_write(kShard, record, {}, WritePriority::kClient), result));
+      process->spawn(capture_result(store->put_write(kShard, record, {}, WriteOptions{}), result));
     }
     simulator.run_for(1min);  // Beyond the retention, which pins the segment.
     ASSERT_EQ(store->find_shard(kShard.group)->write_count, 2) << delay.count();
@@ -142,14 +141,14 @@ TEST_F(StoreSpaceTest, RebuildDoesNotReviveAShardWhoseRemovalWasCompacted) {
   for (int index = 0; index < 40; ++index) {
     ASSERT_TRUE(put_version("kept" + std::to_string(index)));
     const WriteRecord record = make_write(index, std::to_string(index), kSaved, 0);
-    ASSERT_TRUE(run_task(store->put_write(removed_shard, record, {}, WritePriority::kClient)));
+    ASSERT_TRUE(run_task(store->put_write(removed_shard, record, {}, WriteOptions{})));
   }
   ASSERT_TRUE(restart_store());
   ASSERT_TRUE(run_task(store->remove_shard(removed_shard)));
   const std::string removal_segment = disk.list_file_names().back();
   const ShardId new_shard{removed_shard.group, 2};
   const WriteRecord new_record = make_write(99, "new", kSaved, 0);
-  ASSERT_TRUE(run_task(store->put_write(new_shard, new_record, {}, WritePriority::kClient)));
+  ASSERT_TRUE(run_task(store->put_write(new_shard, new_record, {}, WriteOptions{})));
   for (int index = 0; index < 40; ++index) ASSERT_TRUE(put_version("overwritten"));
   simulator.run_for(1min);
   ASSERT_EQ(std::ranges::count(disk.list_file_names(), removal_segment), 0);

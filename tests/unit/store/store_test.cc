@@ -125,8 +125,7 @@ TEST_F(StoreTest, CancelledMutationBecomesVisibleWhenItIsDurable) {
   const WriteRecord record = make_write(1, "key", kSaved, 0);
   disk.get_options().is_stalled = true;
   std::optional<Result<PutWriteResult>> result;
-  TaskScope().spawn(
-      capture_result(store->put_write(kShard, record, {}, WritePriority::kClient), result));
+  TaskScope().spawn(capture_result(store->put_write(kShard, record, {}, WriteOptions{}), result));
   simulator.run_for(2s);
   EXPECT_EQ(store->get_usage().stall_duration, 2s);
   EXPECT_FALSE(has_write(record));
@@ -143,16 +142,16 @@ TEST_F(StoreTest, BoundsTheQueueAndLimitsBackgroundWritesFirst) {
   disk.get_options().is_stalled = true;
   const std::vector<Block> blocks(16, make_block({}, kShard.slot, 0, kMaxBlockSize));
   std::deque<std::optional<Result<std::uint64_t>>> results;
-  const auto count_admitted_mebibytes = [&](WritePriority priority) {
+  const auto count_admitted_mebibytes = [&](WriteOptions write_options) {
     for (int count = 0; count < 100; ++count) {
-      process->spawn(capture_result(store->put_blocks(kShard, {}, blocks, {priority}),
+      process->spawn(capture_result(store->put_blocks(kShard, {}, blocks, {write_options}),
                                     results.emplace_back()));
       if (results.back() && has_error_code(*results.back(), ErrorCode::kOverloaded)) return count;
     }
     return -1;
   };
-  EXPECT_EQ(count_admitted_mebibytes(WritePriority::kBackground), 16);
-  EXPECT_EQ(count_admitted_mebibytes(WritePriority::kClient), 64);
+  EXPECT_EQ(count_admitted_mebibytes(make_background_write()), 16);
+  EXPECT_EQ(count_admitted_mebibytes(WriteOptions{}), 64);
 }
 
 TEST_F(StoreTest, BoundsTheCountOfQueuedClientRecords) {
@@ -160,21 +159,20 @@ TEST_F(StoreTest, BoundsTheCountOfQueuedClientRecords) {
   ASSERT_TRUE(restart_store());
   disk.get_options().is_stalled = true;
   std::deque<std::optional<Result<std::uint64_t>>> results;
-  const auto submit_record = [&](WritePriority priority) -> const auto& {
+  const auto submit_record = [&](WriteOptions write_options) -> const auto& {
     const std::vector<Block> blocks{make_block({}, kShard.slot, 0, 16)};
-    process->spawn(
-        capture_result(store->put_blocks(kShard, {}, blocks, {priority}), results.emplace_back()));
+    process->spawn(capture_result(store->put_blocks(kShard, {}, blocks, {write_options}),
+                                  results.emplace_back()));
     return results.back();
   };
-  for (int count = 0; count < 16384; ++count) ASSERT_FALSE(submit_record(WritePriority::kClient));
-  EXPECT_TRUE(
-      has_error_code(submit_record(WritePriority::kClient).value(), ErrorCode::kOverloaded));
-  const auto& background_result = submit_record(WritePriority::kBackground);
+  for (int count = 0; count < 16384; ++count) ASSERT_FALSE(submit_record(WriteOptions{}));
+  EXPECT_TRUE(has_error_code(submit_record(WriteOptions{}).value(), ErrorCode::kOverloaded));
+  const auto& background_result = submit_record(make_background_write());
   disk.get_options().is_stalled = false;
   const auto has_succeeded = [](const auto& result) { return result && *result; };
   simulator.run_for(1s);
   EXPECT_TRUE(has_succeeded(background_result));
-  const auto& later_result = submit_record(WritePriority::kClient);
+  const auto& later_result = submit_record(WriteOptions{});
   simulator.run_for(1s);
   EXPECT_TRUE(has_succeeded(later_result));
 }

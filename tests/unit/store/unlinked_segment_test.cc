@@ -27,9 +27,8 @@ class UnlinkedSegmentTest : public LinuxDiskTest {
       const std::uint64_t number = records_.size() + 1;
       const WriteRecord& record =
           records_.emplace_back(make_write(number, std::to_string(number), WriteState::kSaved, 2));
-      ASSERT_TRUE(run_task(store_->put_write(kShard, record,
-                                             SimulatedStore::make_blocks(record, kBlockSize),
-                                             WritePriority::kClient)));
+      ASSERT_TRUE(run_task(store_->put_write(
+          kShard, record, SimulatedStore::make_blocks(record, kBlockSize), WriteOptions{})));
     }
   }
   std::vector<std::string> list_segment_names() {
@@ -71,7 +70,7 @@ TEST_F(UnlinkedSegmentTest, WriteSucceedsIfTheJournalIsRemovedToo) {
   ASSERT_TRUE(std::filesystem::remove(path_ / "log.journal"));
   // Only a small batch has an entry in the journal.
   ASSERT_TRUE(run_task(store_->put_write(kShard, make_write(1000, "small", WriteState::kSaved, 2),
-                                         {}, WritePriority::kClient)));
+                                         {}, WriteOptions{})));
   put_records(10);
   check_records_after_restart();
 }

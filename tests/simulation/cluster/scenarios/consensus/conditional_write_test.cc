@@ -138,7 +138,7 @@ class ConditionalWriteTest : public testing::Test {
   void store_record(SlotIndex slot, const WriteRecord& record) {
     ASSERT_TRUE(cluster_.simulator.run_task(
         *get_owner(slot).process,
-        get_store(slot).put_write({get_group(), slot}, record, {}, WritePriority::kClient)));
+        get_store(slot).put_write({get_group(), slot}, record, {}, WriteOptions{})));
   }
   // Leaves a tombstone of the key, and returns when all owners have pulled for the checkpoint that
   // will collect it.

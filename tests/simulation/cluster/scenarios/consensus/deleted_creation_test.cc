@@ -55,7 +55,7 @@ class DeletedCreationTest : public testing::Test {
     for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
       ASSERT_TRUE(cluster_.simulator.run_task(
           *owners_[slot]->process, owners_[slot]->node->get_store().put_write(
-                                       {GroupId{0}, slot}, tombstone, {}, WritePriority::kClient)));
+                                       {GroupId{0}, slot}, tombstone, {}, WriteOptions{})));
     }
     ASSERT_TRUE(cluster_.put_object("filler", kFillerSize));
     ASSERT_TRUE(cluster_.put_object("filler", 0));
@@ -88,7 +88,7 @@ class DeletedCreationTest : public testing::Test {
       if (record.key != make_register_key(key_, Register::kAcceptance)) continue;
       ASSERT_TRUE(cluster_.simulator.run_task(
           *owner.process, owner.node->get_store().put_write({GroupId{0}, kIntactSlot}, record, {},
-                                                            WritePriority::kClient)));
+                                                            WriteOptions{})));
     }
     for (int count = 0; count < leader_change_count; ++count) {
       Machine& leader = cluster_.get_leader();

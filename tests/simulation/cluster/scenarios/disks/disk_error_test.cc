@@ -29,8 +29,8 @@ TEST(DiskErrorTest, RebuiltIndexIsVerifiedBetweenFrequentFences) {
                          .key = cluster.make_key(std::to_string(number)),
                          .is_saved = true};
       record.version = Version{.tag = {1, number, record.id}};
-      std::ignore = owners[slot]->node->get_store().put_write({GroupId{0}, slot}, record, {},
-                                                              WritePriority::kClient);
+      std::ignore =
+          owners[slot]->node->get_store().put_write({GroupId{0}, slot}, record, {}, WriteOptions{});
     }
   }
   ASSERT_TRUE(cluster.delete_object("1"));

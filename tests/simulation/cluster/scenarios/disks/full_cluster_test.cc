@@ -238,7 +238,7 @@ TEST_F(FullClusterTest, OwnerWithoutRoomForASavedNoticeStaysAvailable) {
   cluster_.simulator.run_for(5s);
   ASSERT_TRUE(cluster_.simulator.run_task(
       *owners[1]->process,
-      owners[1]->node->get_store().put_write({GroupId{0}, 1}, notice, {}, WritePriority::kClient)));
+      owners[1]->node->get_store().put_write({GroupId{0}, 1}, notice, {}, WriteOptions{})));
   cluster_.simulator.run_for(30s);
   ASSERT_FALSE(find_record().is_saved);
   EXPECT_TRUE(cluster_.wait_for_all_pieces(1s));
@@ -302,7 +302,7 @@ class RefusedWritesTest : public testing::Test {
   static Task<> store_write(Store& store, SlotIndex slot, WriteRecord record, Block block) {
     std::vector<Block> blocks{std::move(block)};
     const auto result = co_await store.put_write({GroupId{0}, slot}, std::move(record),
-                                                 std::move(blocks), WritePriority::kClient);
+                                                 std::move(blocks), WriteOptions{});
     EXPECT_TRUE(result);
   }
 

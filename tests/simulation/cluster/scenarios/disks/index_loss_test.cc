@@ -86,7 +86,7 @@ class IndexLossScenarioTest : public testing::Test {
     Machine& node = *owners_[0];
     EXPECT_TRUE(cluster_.simulator.run_task(
         *node.process,
-        node.node->get_store().put_write({GroupId{0}, 0}, record, {}, WritePriority::kClient)));
+        node.node->get_store().put_write({GroupId{0}, 0}, record, {}, WriteOptions{})));
     return record.id;
   }
 

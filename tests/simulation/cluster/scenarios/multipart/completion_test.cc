@@ -280,8 +280,7 @@ class InterruptedCompletionTest : public CompletionTest {
     record.id = record.version->tag.write_id = increment_id(record.id);
     record.version->attributes = encode_acceptance({write, 1, {write.id}});
     ASSERT_TRUE(cluster_.simulator.run_task(
-        *owner.process,
-        owner.node->get_store().put_write(shard, record, {}, WritePriority::kClient)));
+        *owner.process, owner.node->get_store().put_write(shard, record, {}, WriteOptions{})));
   }
   // As UploadPart does. Returns false if the upload is closed.
   bool replace_first_part(const ObjectKey& upload) {

@@ -238,7 +238,7 @@ class ResurfacedWriteDateTest : public VersionDateTest {
     const MachineList owners = cluster_.list_owners(key_);
     ASSERT_TRUE(cluster_.simulator.run_task(
         *owners[1]->process,
-        owners[1]->node->get_store().put_write({group, 1}, hidden_, {}, WritePriority::kClient)));
+        owners[1]->node->get_store().put_write({group, 1}, hidden_, {}, WriteOptions{})));
   }
   // As its gateway would after a pause.
   Task<> repeat_commit(ClusterConnection& connection) {

@@ -54,7 +54,8 @@ Task<> put_staged_writes_without_blocks(Store& store, WriteRecord record) {
   for (std::uint64_t number = 1; number <= kStagedWriteCount; ++number) {
     record.id = {.timestamp_us = 100 + number, .random = number};
     record.blobs = {{record.id, 16}};
-    EXPECT_TRUE(co_await store.put_write({kGroup, 0}, record, {}, WritePriority::kRequired));
+    EXPECT_TRUE(co_await store.put_write({kGroup, 0}, record, {},
+                                         make_background_write(SpaceLimit::kFileSystem)));
   }
 }
 
@@ -69,7 +70,8 @@ Task<> relink_blob_repeatedly(Store& store, WriteRecord record, const bool& is_e
     record.id = {.timestamp_us = number % 2 == 0 ? 2 : 10 * kStagedWriteCount, .random = number};
     record.version =
         Version{.tag = {.epoch = record.begin_epoch, .counter = number, .write_id = record.id}};
-    EXPECT_TRUE(co_await store.put_write({kGroup, 0}, record, {}, WritePriority::kRequired));
+    EXPECT_TRUE(co_await store.put_write({kGroup, 0}, record, {},
+                                         make_background_write(SpaceLimit::kFileSystem)));
   }
 }
 

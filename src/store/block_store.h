@@ -1,0 +1,69 @@
+#pragma once
+
+// The blocks of a store. store/store.h has the rules that all operations share.
+
+#include "codec/stored_block.h"
+#include "common/unlinked_blob.h"
+#include "common/write_record.h"
+#include "runtime/runtime.h"
+#include "store/write_options.h"
+
+namespace dodeca {
+
+using RowFlags = std::vector<bool>;  // One element for each row of a blob.
+
+struct PutBlocksOptions {
+  WriteOptions write;
+  Epoch begin_epoch = 0;       // Of the upload, for collecting a blob that no write links.
+  bool requires_link = false;  // Ignore the blocks unless a write links the blob.
+};
+
+class BlockStore {
+ public:
+  virtual ~BlockStore() = default;
+
+  // Stores blocks, in any order and before or after the write that links them. Returns the bytes of
+  // those that were not present. Requires: the blocks passed verify_block.
+  virtual Task<Result<std::uint64_t>> put_blocks(ShardId shard, BlobId blob,
+                                                 std::vector<Block> blocks,
+                                                 PutBlocksOptions options) = 0;
+
+  // Returns the requested blocks that are present and pass verify_block, by ascending row. A block
+  // that is corrupt or unreadable is quarantined: it counts as absent, which makes its writes
+  // incomplete, but is kept and read again until it is intact, replaced or freed. Renews the
+  // retention of a freed blob before the first suspension, even if row_count is 0. Returns
+  // kOverloaded if too many bytes are being read, or if the disk is not free before `deadline`.
+  virtual Task<Result<std::vector<Block>>> read_blocks(ShardId shard, BlobId blob,
+                                                       RowIndex first_row, RowIndex row_count,
+                                                       TimePoint deadline) = 0;
+  Task<Result<std::vector<Block>>> read_blocks(ShardId shard, BlobId blob, RowIndex first_row,
+                                               RowIndex row_count) {
+    return read_blocks(shard, blob, first_row, row_count, kNoDeadline);
+  }
+  // Like read_blocks, but returns the blocks unverified, as results of File::map_cached_range. The
+  // result is empty unless all requested rows are present and cached.
+  virtual std::vector<StoredRun> map_cached_blocks(ShardId shard, BlobId blob, RowIndex first_row,
+                                                   RowIndex row_count) = 0;
+  // Like read_blocks for each of `ranges`, but in the order of the disk. If the disk seeks, one
+  // read covers nearby ranges. Requires: the ranges have few rows in total.
+  virtual Task<Result<std::vector<std::vector<Block>>>> read_block_ranges(
+      ShardId shard, std::vector<BlobRows> ranges) = 0;
+
+  // Returns for each row of `blobs` whether its block was present, intact and in a linked file. It
+  // reads the disk in its own order, not the page cache, and quarantines damaged blocks. It also
+  // starts the rewrite of a segment that another program has unlinked.
+  virtual Task<Result<std::vector<RowFlags>>> verify_blobs(ShardId shard,
+                                                           std::vector<BlobReference> blobs) = 0;
+  // After a start with a missing or truncated segment, the store searches its index for the lost
+  // blocks in the background. Until that has passed `group`, its incomplete writes are not all
+  // listed or counted, and each block that may be lost is reported as absent.
+  virtual Task<> wait_for_damage_scan(GroupId group) = 0;
+
+  // Returns the freed blobs that a read has renewed, and the unlinked ones of kSupersededBlobEpoch.
+  // `includes_unrenewed` adds those whose first renewal may still come.
+  virtual Task<Result<std::vector<SupersededBlob>>> list_superseded_blobs(
+      ShardId shard, bool includes_unrenewed) = 0;
+  virtual bool is_row_retained(GroupId group, const BlobId& blob, RowIndex row) const = 0;
+};
+
+}  // namespace dodeca
