@@ -28,7 +28,7 @@ class Removal:
 FEEDS = "src/object/cache/announcement_feeds.cc"
 WITNESS = "src/object/cache/witness_validator.cc"
 READ = "src/object/read/quorum_read.cc"
-WRITE = "src/object/write/quorum_write.cc"
+WRITE = "src/object/write/staged_write.cc"
 ARBITER = "src/object/write/condition_arbiter.cc"
 WITNESS_SERVICE = "src/monitor/services/witness_service.cc"
 

@@ -6,8 +6,9 @@
 #include "object/multipart/decided_completion.h"
 #include "object/multipart/part_listing.h"
 #include "object/read/streaming_reader.h"
-#include "object/write/quorum_write.h"
+#include "object/write/ordered_write.h"
 #include "object/write/revision.h"
+#include "object/write/two_round_write.h"
 
 namespace dodeca {
 namespace {
@@ -28,16 +29,13 @@ class QuorumClient final : public ObjectClient {
       return std::make_unique<CachingWriter>(context_.connection, *context_.cache, std::move(key),
                                              std::move(is_cancelled));
     }
-    return std::make_unique<QuorumWrite>(context_.connection, std::move(key),
-                                         make_arbiter(std::move(condition)),
-                                         std::move(is_cancelled));
+    return make_write(std::move(key), std::move(condition), std::move(is_cancelled));
   }
 
   Task<Status> delete_object(ObjectKey key, WriteCondition condition,
                              CancellationCheck is_cancelled) override {
-    QuorumWrite write(context_.connection, std::move(key), make_arbiter(std::move(condition)),
-                      std::move(is_cancelled));
-    co_return co_await write.commit_tombstone();
+    const auto write = make_write(std::move(key), std::move(condition), std::move(is_cancelled));
+    co_return co_await write->commit_tombstone();
   }
 
   Task<Result<WriteRecord>> get_record(ObjectKey key) override {
@@ -68,7 +66,7 @@ class QuorumClient final : public ObjectClient {
   }
 
   Task<Result<UploadId>> create_upload(ObjectKey key, ObjectAttributes attributes) override {
-    QuorumWrite write(context_.connection, std::move(key));
+    TwoRoundWrite write(context_.connection, std::move(key));
     co_return co_await write.commit_new_upload(std::move(attributes));
   }
 
@@ -80,9 +78,9 @@ class QuorumClient final : public ObjectClient {
   Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
                           ObjectAttributes attributes, WriteCondition condition,
                           CancellationCheck is_cancelled) override {
-    QuorumWrite write(context_.connection, std::move(key),
-                      make_arbiter(std::move(condition), attributes.upload_id),
-                      std::move(is_cancelled));
+    OrderedWrite write(context_, std::move(key),
+                       {std::move(condition), attributes.upload_id, {}, &finisher_},
+                       std::move(is_cancelled));
     co_return co_await write.commit_links(std::move(blobs), std::move(attributes));
   }
 
@@ -98,11 +96,15 @@ class QuorumClient final : public ObjectClient {
   }
 
  private:
-  std::unique_ptr<ConditionArbiter> make_arbiter(WriteCondition condition,
-                                                 std::optional<UploadId> upload_id = {}) {
-    if (!condition && !upload_id) return nullptr;
-    return std::make_unique<ConditionArbiter>(
-        context_, WriteIntent{std::move(condition), upload_id, {}, &finisher_});
+  std::unique_ptr<StagedWrite> make_write(ObjectKey key, WriteCondition condition,
+                                          CancellationCheck is_cancelled) {
+    if (!condition) {
+      return std::make_unique<TwoRoundWrite>(context_.connection, std::move(key),
+                                             std::move(is_cancelled));
+    }
+    return std::make_unique<OrderedWrite>(context_, std::move(key),
+                                          WriteIntent{std::move(condition), {}, {}, &finisher_},
+                                          std::move(is_cancelled));
   }
 
   bool must_wait_for_deletion(const ObjectKey& key) const {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "object/cache/object_cache.h"
-#include "object/write/quorum_write.h"
+#include "object/write/two_round_write.h"
 
 namespace dodeca {
 
@@ -10,7 +10,7 @@ class CachingWriter final : public ObjectWriter {
  public:
   CachingWriter(ClusterConnection& connection, ObjectCache& cache, ObjectKey key,
                 CancellationCheck is_cancelled)
-      : cache_(cache), write_(connection, std::move(key), nullptr, std::move(is_cancelled)) {}
+      : cache_(cache), write_(connection, std::move(key), std::move(is_cancelled)) {}
 
   Task<Status> append(Buffer data) override;
   Task<Status> commit(ObjectAttributes attributes) override;
@@ -18,7 +18,7 @@ class CachingWriter final : public ObjectWriter {
 
  private:
   ObjectCache& cache_;
-  QuorumWrite write_;
+  TwoRoundWrite write_;
   BufferChain content_;  // All appended bytes, or none if the cache would refuse them.
   std::uint64_t size_ = 0;
 };

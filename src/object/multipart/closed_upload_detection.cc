@@ -4,7 +4,8 @@
 #include "common/rare_path.h"
 #include "common/upload_tombstone.h"
 #include "object/multipart/decided_completion.h"
-#include "object/write/quorum_write.h"
+#include "object/rounds/write_id.h"
+#include "object/write/condition_arbiter.h"
 
 namespace dodeca {
 namespace {

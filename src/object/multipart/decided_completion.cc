@@ -1,7 +1,8 @@
 #include "object/multipart/decided_completion.h"
 
 #include "object/read/quorum_read.h"
-#include "object/write/quorum_write.h"
+#include "object/rounds/write_back_round.h"
+#include "object/write/condition_arbiter.h"
 
 namespace dodeca {
 namespace {
@@ -13,7 +14,7 @@ Task<Status> save_object(ReadContext& context, const GroupRoute& route, ObjectKe
   DODECA_CO_RETURN_IF_ERROR(record);
   if (!*record || (*record)->is_saved || (*record)->version->attributes.upload_id != upload_id)
     co_return Status{};
-  co_return co_await QuorumWrite::save_read_record(context.connection, route, std::move(**record));
+  co_return co_await save_read_record(context.connection, route, std::move(**record));
 }
 
 }  // namespace

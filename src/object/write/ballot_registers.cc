@@ -3,7 +3,7 @@
 #include "cluster/owner_round.h"
 #include "common/register_key.h"
 #include "object/read/quorum_read.h"
-#include "object/write/quorum_write.h"
+#include "object/rounds/commit_round.h"
 
 namespace dodeca {
 
@@ -39,7 +39,7 @@ Task<Result<std::optional<WriteRecord>>> BallotRegisters::read_record(ObjectKey 
 
 Task<Result<Tag>> BallotRegisters::commit_record(WriteRecord record) {
   co_return co_await run_round([&](const GroupRoute& route, bool is_repeated) {
-    return QuorumWrite::commit_record(connection_, route, record, is_repeated);
+    return dodeca::commit_record(connection_, route, record, is_repeated);
   });
 }
 

@@ -1,11 +1,8 @@
 #pragma once
 
-#include "object/write/write_round.h"
+#include "object/rounds/record_round.h"
 
 namespace dodeca {
-
-// Consecutive encoded rows of a blob, by slot.
-using BlocksBySlot = std::array<std::vector<Block>, kSlotCount>;
 
 // Encodes one blob, and streams all but its last batch of rows to the owners. The last batch is
 // left for the stage request, so a small blob sends nothing here. Each batch stays in memory until

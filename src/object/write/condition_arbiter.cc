@@ -5,7 +5,9 @@
 #include "common/rare_path.h"
 #include "common/upload_tombstone.h"
 #include "common/version_time.h"
-#include "object/write/quorum_write.h"
+#include "object/rounds/stage_round.h"
+#include "object/rounds/write_back_round.h"
+#include "object/rounds/write_id.h"
 
 namespace dodeca {
 namespace {
@@ -437,9 +439,8 @@ Task<Status> ConditionArbiter::stage_copy(WriteRecord write, Tag tag, std::uint6
   write.begin_epoch = record_.begin_epoch;
   write.is_saved = false;
   write.version->tag = replace_last_revision(std::move(tag), {counter, write.id});
-  DODECA_CO_RETURN_IF_ERROR(co_await registers_.run_round([&](const GroupRoute& route, bool) {
-    return QuorumWrite::stage_record(connection_, route, write);
-  }));
+  DODECA_CO_RETURN_IF_ERROR(co_await registers_.run_round(
+      [&](const GroupRoute& route, bool) { return stage_record(connection_, route, write); }));
   if (!has_object()) {
     const bool is_collected = registers_.is_record_collected(latest_);
     DODECA_CO_RETURN_IF_ERROR(
@@ -475,7 +476,7 @@ Task<Result<bool>> ConditionArbiter::complete_write(std::optional<WriteRecord> u
   count_rare_path("conditional write completes another");
   const WriteRecord& write = *acceptance_.last_write;
   const Status status = co_await registers_.run_round([&](const GroupRoute& route, bool) {
-    return QuorumWrite::complete_record(connection_, route, write, upload_tombstone);
+    return complete_record(connection_, route, write, upload_tombstone);
   });
   if (status) co_return true;
   if (status.error().code == ErrorCode::kFailedPrecondition) {

@@ -1,7 +1,7 @@
 #include "object/write/piece_backfill.h"
 
 #include "common/rare_path.h"
-#include "object/write/write_round.h"
+#include "object/rounds/write_round.h"
 
 namespace dodeca {
 namespace {

@@ -1,7 +1,7 @@
 #include "object/write/revision.h"
 
 #include "object/read/quorum_read.h"
-#include "object/write/quorum_write.h"
+#include "object/write/ordered_write.h"
 
 namespace dodeca {
 
@@ -30,8 +30,7 @@ Task<Result<ObjectAttributes>> write_revision(ReadContext& context, ProposalFini
       staged.version->attributes.modification_time =
           context.connection.get_runtime().get_wall_time();
     WriteIntent intent{.revision = {{base.version->tag, kind, update}}, .finisher = &finisher};
-    QuorumWrite write(context.connection, base.key,
-                      std::make_unique<ConditionArbiter>(context, std::move(intent)), is_cancelled);
+    OrderedWrite write(context, base.key, std::move(intent), is_cancelled);
     status = co_await write.commit_revision(staged);
     if (status) co_return write.get_committed_record().version->attributes;
     // The revision directly precedes the one that has replaced all tags.

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "common/version_time.h"
-#include "object/write/quorum_write.h"
+#include "object/rounds/notice_round.h"
 #include "simulation/cluster/harness/checked_cluster.h"
 #include "support/known_bug.h"
 
@@ -242,7 +242,7 @@ class ResurfacedWriteDateTest : public VersionDateTest {
   }
   // As its gateway would after a pause.
   Task<> repeat_commit(ClusterConnection& connection) {
-    QuorumWrite::send_record(connection, make_route(connection, key_), hidden_);
+    send_record(connection, make_route(connection, key_), hidden_);
     co_return;
   }
   // The read writes the revealed commit back.

@@ -1,4 +1,4 @@
-#include "object/write/write_round.h"
+#include "object/rounds/write_round.h"
 
 #include "map/availability.h"
 

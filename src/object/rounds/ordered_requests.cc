@@ -1,4 +1,4 @@
-#include "object/write/ordered_requests.h"
+#include "object/rounds/ordered_requests.h"
 
 #include "common/rare_path.h"
 

@@ -1,0 +1,63 @@
+#include "object/write/ordered_write.h"
+
+#include "common/linking_write_id.h"
+#include "object/rounds/commit_round.h"
+
+namespace dodeca {
+
+OrderedWrite::OrderedWrite(ReadContext& context, ObjectKey key, WriteIntent intent,
+                           CancellationCheck is_cancelled)
+    : StagedWrite(context.connection, std::move(key), intent.condition || intent.revision,
+                  std::move(is_cancelled)),
+      arbiter_(context, std::move(intent)) {}
+
+OrderedWrite::~OrderedWrite() {
+  if (phase_ != Phase::kSaved) arbiter_.abandon_write();
+}
+
+Task<Status> OrderedWrite::commit_links(std::vector<BlobReference> blobs,
+                                        ObjectAttributes attributes) {
+  record_.blobs = std::move(blobs);
+  const std::optional<Tag>& base_tag = transfer_.base_tag;
+  if (base_tag || attributes.upload_id) {
+    record_.id = make_linking_write_id(
+        record_.id, base_tag ? base_tag->write_id : attributes.upload_id->write_id);
+  }
+  const Status status = co_await commit(std::move(attributes));
+  if (status) co_return status;
+  // The withdrawn record may remain for a while, so it must not be the only one with a lost blob.
+  const ErrorCode code = status.error().code;
+  const bool is_rejected = code == ErrorCode::kConditionFailed || code == ErrorCode::kNotFound ||
+                           code == ErrorCode::kConnectionLost;
+  if (base_tag || is_rejected) co_await arbiter_.withdraw_write(record_);
+  // Without a tag, no commit was sent.
+  if (transfer_.has_lost_blob() && (!has_tag() || (base_tag && code == ErrorCode::kUnavailable))) {
+    co_return make_lost_blob_error();
+  }
+  co_return status;
+}
+
+Task<Status> OrderedWrite::commit_revision(const WriteRecord& base) {
+  transfer_.base_tag = base.version->tag;
+  return commit_links(base.blobs, base.version->attributes);
+}
+
+Task<Status> OrderedWrite::run_attempt(const GroupRoute& route) {
+  const bool had_tag = has_tag();
+  const Result<Duration> stage_duration = co_await run_stage(route);
+  DODECA_CO_RETURN_IF_ERROR(stage_duration);
+  if (!had_tag && arbiter_.follows_base()) arbiter_.set_max_time(dating_.compute_max_time());
+  auto decision =
+      co_await arbiter_.choose_version(get_committed_record(), *stage_duration, is_cancelled_);
+  DODECA_CO_RETURN_IF_ERROR(decision);
+  version_ = std::move(decision->version);
+  std::optional<WriteRecord>& upload_tombstone = decision->upload_tombstone;
+  if (!decision->is_collected) {
+    co_return co_await commit_and_notify(connection_, route, transfer_, get_committed_record(),
+                                         std::move(upload_tombstone));
+  }
+  if (!upload_tombstone) co_return Status{};
+  co_return co_await commit_and_notify(connection_, route, transfer_, std::move(*upload_tombstone));
+}
+
+}  // namespace dodeca

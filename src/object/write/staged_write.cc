@@ -1,0 +1,144 @@
+#include "object/write/staged_write.h"
+
+#include "map/availability.h"
+#include "object/rounds/stage_round.h"
+#include "object/rounds/write_id.h"
+
+namespace dodeca {
+namespace {
+
+constexpr Duration kProbeTimeout = 3s;
+constexpr int kMaxProposalChangeCount = 2;
+
+}  // namespace
+
+StagedWrite::StagedWrite(ClusterConnection& connection, ObjectKey key, bool follows_base,
+                         CancellationCheck is_cancelled)
+    : connection_(connection),
+      record_{.id = draw_write_id(connection.get_runtime()), .key = std::move(key)},
+      dating_(follows_base),
+      is_cancelled_(std::move(is_cancelled)) {}
+
+Task<Status> StagedWrite::append(Buffer data) {
+  if (record_.begin_epoch == 0) {
+    DODECA_CO_RETURN_IF_ERROR(co_await begin_under_active_placement());
+  }
+  co_return co_await upload_.append(std::move(data));
+}
+
+Task<Status> StagedWrite::commit(ObjectAttributes attributes) {
+  return save_version({.attributes = std::move(attributes)});
+}
+
+Task<Status> StagedWrite::commit_tombstone() {
+  return save_version(
+      {.is_tombstone = true,
+       .attributes = {.modification_time = connection_.get_runtime().get_wall_time()}});
+}
+
+WriteRecord StagedWrite::get_committed_record() const {
+  WriteRecord record = record_;
+  record.version = version_;
+  record.is_staged_deletion = false;
+  return record;
+}
+
+Task<Status> StagedWrite::begin_under_active_placement() {
+  const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
+  DODECA_CO_RETURN_IF_ERROR(co_await wait_for_placement(connection_, deadline));
+  // The epoch of an outdated map may already be below the write horizon.
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await connection_.fetch_recent_map(connection_.get_runtime().get_time() + kProbeTimeout));
+  record_.begin_epoch = connection_.get_map()->epoch;
+  co_return Status{};
+}
+
+// No owner knows a write whose bytes are all buffered, so an early horizon need not fail it.
+bool StagedWrite::should_renew_begin_epoch() const {
+  if (upload_.get_size() == 0 || upload_.has_streamed_batches()) return false;
+  const MapPointer map = connection_.get_map();
+  const GroupId group = get_group_of_key(*map, record_.key);
+  return record_.begin_epoch >= map->header.write_horizon &&
+         (record_.begin_epoch < get_write_horizon(*map, group) ||
+          !get_slots_on_full_disks(*map, group).empty());
+}
+
+Task<Status> StagedWrite::save_version(Version version) {
+  // A write is committed at most once.
+  DODECA_CHECK(std::exchange(phase_, Phase::kStaging) == Phase::kUploading);
+  if (record_.begin_epoch == 0 || should_renew_begin_epoch()) {
+    DODECA_CO_RETURN_IF_ERROR(co_await begin_under_active_placement());
+  }
+  DODECA_CO_RETURN_IF_ERROR(upload_.get_status());
+  version_ = std::move(version);
+  record_.is_staged_deletion = version_.is_tombstone;
+  transfer_.last_batch = upload_.take_last_batch();
+  if (upload_.has_streamed_batches()) {
+    transfer_.lane = WriteLane::kStreamed;
+  } else if (record_.blobs.empty()) {
+    transfer_.missing_piece_policy = MissingPiecePolicy::kResend;
+  }
+  if (upload_.get_size() > 0) record_.blobs = {{record_.id, upload_.get_size()}};
+  int attempt_count = 0;
+  const auto attempt = [&](const GroupRoute& route) {
+    transfer_.is_repeated = ++attempt_count > 1;
+    return run_attempt(route);
+  };
+  Status status;
+  // Neither the owners' queues nor the repair of linked blobs has a timeout while it advances.
+  do {
+    const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
+    status = co_await retry_while_fenced(connection_, record_.key, deadline, attempt);
+  } while (!status && !transfer_.has_lost_blob() &&
+           (transfer_.take_repair_progress() ||
+            (transfer_.is_fenced && transfer_.requests.take_wait_flag() &&
+             has_reachable_write_quorum(connection_, record_.key,
+                                        SlotSet::make_full() - transfer_.unsynced_slots))));
+  if (status) phase_ = Phase::kSaved;
+  // A failed batch explains why the owners lack pieces.
+  co_return status || upload_.get_status() ? status : upload_.get_status();
+}
+
+Task<Result<Duration>> StagedWrite::run_stage(const GroupRoute& route) {
+  staged_slots_ = {};
+  const TimePoint start_time = connection_.get_runtime().get_time();
+  const auto observe_response = [this, &route](SlotIndex slot, const PutWriteResponse& response) {
+    observe_stage_response(route, slot, response);
+  };
+  update_proposal(route);
+  for (int change_count = 0;; ++change_count) {
+    PutWriteRequest request{.record = record_};
+    dating_.add_proposal(request);
+    DODECA_CO_RETURN_IF_ERROR(co_await run_stage_round(connection_, route, transfer_,
+                                                       std::move(request), observe_response));
+    if (!update_proposal(route) || change_count == kMaxProposalChangeCount) break;
+    transfer_.is_repeated = true;
+  }
+  const Duration duration = connection_.get_runtime().get_time() - start_time;
+  if (has_tag()) co_return duration;
+  DODECA_CO_RETURN_IF_ERROR(co_await probe_result_);
+  dating_.assign_tag(record_.id, transfer_.highest_tag, version_);
+  phase_ = Phase::kTagged;
+  co_return duration;
+}
+
+bool StagedWrite::update_proposal(const GroupRoute& route) {
+  return !has_tag() && dating_.update_proposal(route, record_.key, transfer_.highest_tag, version_);
+}
+
+// An earlier announcement could pass a gateway's cursor before the owners show the staged write.
+void StagedWrite::observe_stage_response(const GroupRoute& route, SlotIndex slot,
+                                         const PutWriteResponse& response) {
+  if (has_tag()) return;
+  dating_.add_response(response);
+  if (!is_write_accepted(response) || !(route.counted_slots - staged_slots_).contains(slot)) return;
+  staged_slots_.insert(slot);
+  if (staged_slots_.size() == kAnnouncementQuorum) scope_.spawn(run_probe(probe_result_ = {}));
+}
+
+Task<> StagedWrite::run_probe(Future<Status> result) {
+  const TimePoint deadline = connection_.get_runtime().get_time() + kProbeTimeout;
+  result.set_value(co_await connection_.probe_majority(deadline, compute_key_hash(record_.key)));
+}
+
+}  // namespace dodeca

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "object/object_client.h"
+#include "object/rounds/record_round.h"
+#include "object/write/blob_upload.h"
+#include "object/write/version_dating.h"
+
+namespace dodeca {
+
+// What every write of a key does first: it uploads its blob, stages its record, announces itself to
+// the monitors and gets a tag. TwoRoundWrite and OrderedWrite add the commit.
+class StagedWrite : public ObjectWriter {
+ public:
+  Task<Status> append(Buffer data) final;
+  Task<Status> commit(ObjectAttributes attributes) final;
+  WallTime get_modification_time() const final { return version_.attributes.modification_time; }
+  // Requires: nothing was appended.
+  Task<Status> commit_tombstone();
+
+  const ObjectKey& get_key() const { return record_.key; }
+  WriteId get_id() const { return record_.id; }
+  // Requires: the write has a tag, as it has after a successful commit.
+  WriteRecord get_committed_record() const;
+
+ protected:
+  enum class Phase : std::uint8_t { kUploading, kStaging, kTagged, kSaved };
+
+  StagedWrite(ClusterConnection& connection, ObjectKey key, bool follows_base,
+              CancellationCheck is_cancelled);
+
+  // Runs run_stage and then the commit, both under `route`. It is called again after a fence.
+  virtual Task<Status> run_attempt(const GroupRoute& route) = 0;
+
+  Task<Status> begin_under_active_placement();
+  // Stages the record, also if it has no blobs, because the validation of cached versions relies on
+  // that. Afterwards the write is announced and has its tag. Returns the duration of the rounds.
+  Task<Result<Duration>> run_stage(const GroupRoute& route);
+  bool has_tag() const { return phase_ >= Phase::kTagged; }
+
+  ClusterConnection& connection_;
+  WriteRecord record_;  // In the staged state.
+  Version version_;
+  Phase phase_ = Phase::kUploading;
+  RecordTransfer transfer_{connection_};
+  VersionDating dating_;
+  CancellationCheck is_cancelled_;
+
+ private:
+  bool should_renew_begin_epoch() const;
+  Task<Status> save_version(Version version);
+  bool update_proposal(const GroupRoute& route);
+  void observe_stage_response(const GroupRoute& route, SlotIndex slot,
+                              const PutWriteResponse& response);
+  Task<> run_probe(Future<Status> result);
+
+  BlobUpload upload_{connection_, record_};
+  SlotSet staged_slots_;  // The counted ones, in the present attempt.
+  Future<Status> probe_result_;
+  TaskScope scope_;
+};
+
+}  // namespace dodeca
