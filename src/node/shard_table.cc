@@ -150,11 +150,15 @@ void ShardTable::retire_state(GroupId group) {
   runtime.start_timer(retirement_timer_, runtime.get_time(), [this] { retired_states_.clear(); });
 }
 
+bool ShardTable::has_sender_epoch(Epoch epoch) const {
+  return self_ != kNoNode && !is_closed_ && connection_.get_map()->epoch >= epoch;
+}
+
 Task<Status> ShardTable::fetch_sender_epoch(Epoch epoch) {
+  if (has_sender_epoch(epoch)) co_return {};
   if (self_ == kNoNode || is_closed_) {
     co_return make_error(ErrorCode::kUnavailable, "the node is starting or stopping");
   }
-  if (connection_.get_map()->epoch >= epoch) co_return {};
   const TimePoint deadline = connection_.get_runtime().get_time() + kMapFetchTimeout;
   if (co_await connection_.fetch_epoch(epoch, deadline)) co_return {};
   co_return make_error(ErrorCode::kUnavailable, "the node cannot fetch the map of epoch={}", epoch);

@@ -41,6 +41,8 @@ class ShardTable {
 
   MapArchive& get_map_archive() { return map_archive_; }
 
+  // Returns whether fetch_sender_epoch would succeed without waiting.
+  bool has_sender_epoch(Epoch epoch) const;
   // Waits, if necessary, for the map that a sender has seen.
   Task<Status> fetch_sender_epoch(Epoch epoch);
   // Returns the state if this node owns the slot under exactly header.changed_epoch.

@@ -9,10 +9,13 @@
 #include "node/monitor_session.h"
 #include "node/node_metrics.h"
 #include "node/reconciliation/digest_exchange.h"
-#include "node/services/piece_service.h"
+#include "node/services/audit_service.h"
+#include "node/services/list_service.h"
 #include "node/services/piece_source.h"
+#include "node/services/read_service.h"
 #include "node/services/record_service.h"
 #include "node/services/recovery_service.h"
+#include "node/services/write_service.h"
 #include "store/unreadable_index.h"
 
 namespace dodeca {
@@ -29,6 +32,8 @@ Task<Status> seed_map_archive(Directory& data_directory, Directory& fast_directo
   if (content->empty()) co_return Status();
   co_return co_await replace_file(fast_directory, MapArchive::kFileName, {*content});
 }
+
+Task<Result<EmptyResponse>> answer_ping(PingRequest /*request*/) { co_return EmptyResponse{}; }
 
 class StorageNodeImplementation : public StorageNode {
  public:
@@ -47,10 +52,14 @@ class StorageNodeImplementation : public StorageNode {
         repairer_(connection_, *store_, table_),
         reconciler_(connection_, *store_, table_, puller_, repairer_),
         collector_(connection_, *store_, table_, puller_),
-        piece_service_(*server_, connection_, *store_, table_, puller_, repairer_),
+        service_context_{*server_, connection_, *store_, table_},
+        write_service_(service_context_, puller_, repairer_),
+        read_service_(service_context_),
+        list_service_(service_context_),
+        audit_service_(service_context_, puller_, repairer_),
         piece_source_(*server_, runtime, *store_, table_),
         digest_collector_(*server_, connection_),
-        record_service_(*server_, runtime, *store_, table_, collector_),
+        record_service_(service_context_, collector_),
         scrubber_(runtime, *directories.back(), *store_,
                   [this, directories, name = options.name] {
                     return scrub_node_files(directories, name);
@@ -63,6 +72,7 @@ class StorageNodeImplementation : public StorageNode {
     server_->register_handler<GetMapRequest>(tasks_, [this](GetMapRequest request) {
       return connection_.get_map_history().serve_request(request);
     });
+    server_->register_handler<PingRequest>(tasks_, answer_ping);
     tasks_.spawn(watch_store());
     tasks_.spawn(send_health_reports(
         runtime, "node " + options.name, options.get_certificates,
@@ -139,7 +149,11 @@ class StorageNodeImplementation : public StorageNode {
   PieceRepairer repairer_;
   Reconciler reconciler_;
   GarbageCollector collector_;
-  PieceService piece_service_;
+  ServiceContext service_context_;
+  WriteService write_service_;
+  ReadService read_service_;
+  ListService list_service_;
+  AuditService audit_service_;
   PieceSource piece_source_;
   DigestCollector digest_collector_;
   RecordService record_service_;

@@ -1,5 +1,6 @@
 #include "node/services/list_service.h"
 
+#include "node/services/multipart_service.h"
 #include "node/services/version_scan.h"
 
 namespace dodeca {
@@ -31,13 +32,26 @@ Result<ListResponse> scan_store(Store& store, const ClusterMap& map, const Shard
 
 }  // namespace
 
-Task<Result<ListResponse>> list_local_versions(ClusterConnection& connection, Store& store,
-                                               const ShardTable& table, Semaphore& running_scans,
-                                               ListRequest request) {
-  Runtime& runtime = connection.get_runtime();
+ListService::ListService(const ServiceContext& node) : node_(node) {
+  node_.register_client_handlers<ListRequest, ListPartsRequest>(
+      tasks_, [this](const auto& request) { return handle_request(request); });
+}
+
+Task<Result<ListPartsResponse>> ListService::handle_request(const ListPartsRequest& request) {
+  const auto list_parts = [this, &request](ShardState& shard) -> Result<ListPartsResponse> {
+    auto parts = list_local_parts(node_.store, request);
+    DODECA_RETURN_IF_ERROR(parts);
+    return ListPartsResponse{shard.is_synced(), std::move(*parts)};
+  };
+  return node_.run_fenced_lookup(request.header, list_parts);
+}
+
+Task<Result<ListResponse>> ListService::handle_request(const ListRequest& request) {
+  DODECA_CO_RETURN_IF_ERROR(co_await node_.table.fetch_sender_epoch(request.epoch));
+  Runtime& runtime = node_.connection.get_runtime();
   const TimePoint arrival_time = runtime.get_time();
   const TimePoint end_time = arrival_time + kMaxScanDuration;
-  const Semaphore::Permit permit = co_await running_scans.acquire();
+  const Semaphore::Permit permit = co_await running_scans_.acquire();
   if (runtime.get_time() - arrival_time > kMaxQueueDuration) {
     co_return make_error(ErrorCode::kOverloaded,
                          "the listing has waited over {}s for one of {} scans",
@@ -46,13 +60,15 @@ Task<Result<ListResponse>> list_local_versions(ClusterConnection& connection, St
   // Otherwise any number of scans with one step each could run in one iteration.
   co_await runtime.yield_to_event_loop();
   std::optional<ListRequest> part_request = request;
-  const auto step = [&] { return scan_store(store, *connection.get_map(), table, *part_request); };
-  Result<ListResponse> response = co_await store.run_lookups(step);
+  const auto step = [&] {
+    return scan_store(node_.store, *node_.connection.get_map(), node_.table, *part_request);
+  };
+  Result<ListResponse> response = co_await node_.store.run_lookups(step);
   while (response && runtime.get_time() < end_time) {
     part_request = find_remaining_request(request, *response);
     if (!part_request) break;
     co_await runtime.yield_to_event_loop();
-    Result<ListResponse> part = co_await store.run_lookups(step);
+    Result<ListResponse> part = co_await node_.store.run_lookups(step);
     DODECA_CO_RETURN_IF_ERROR(part);
     if (!append_response_part(*response, std::move(*part))) break;
   }

@@ -1,17 +1,28 @@
 #pragma once
 
-#include "node/shard_table.h"
+#include "node/services/service_context.h"
 #include "protocol/list_protocol.h"
+#include "protocol/multipart_protocol.h"
 
 namespace dodeca {
 
-// Bounds the steps in one iteration of the event loop, and with that the delay of a heartbeat.
-inline constexpr std::size_t kMaxRunningScanCount = 16;
+// Serves the listings of objects, uploads and parts.
+class ListService {
+ public:
+  explicit ListService(const ServiceContext& node);
 
-// Answers `request` for the groups that the node owns and has synced, in bounded steps. It holds a
-// unit of `running_scans`, and returns kOverloaded if it has waited too long for that.
-Task<Result<ListResponse>> list_local_versions(ClusterConnection& connection, Store& store,
-                                               const ShardTable& table, Semaphore& running_scans,
-                                               ListRequest request);
+ private:
+  // Bounds the steps in one iteration of the event loop, and with that the delay of a heartbeat.
+  static constexpr std::size_t kMaxRunningScanCount = 16;
+
+  // Answers for the groups that the node owns and has synced, in bounded steps. Returns kOverloaded
+  // if it has waited too long for a unit of running_scans_.
+  Task<Result<ListResponse>> handle_request(const ListRequest& request);
+  Task<Result<ListPartsResponse>> handle_request(const ListPartsRequest& request);
+
+  const ServiceContext node_;
+  Semaphore running_scans_{kMaxRunningScanCount};
+  TaskScope tasks_;
+};
 
 }  // namespace dodeca

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "common/index_name.h"
-#include "rpc/handler_registration.h"
 
 namespace dodeca {
 namespace {
@@ -27,42 +26,38 @@ void record_offer(ShardState& shard, const GetSummaryRequest& request, std::uint
 template <class Request>
 Task<Result<typename Request::Response>> RecordService::handle_request(Request request) {
   if constexpr (std::same_as<Request, GetSummaryRequest>) {
-    const Result<ShardState*> admitted = co_await table_.admit_request(request.header);
+    const Result<ShardState*> admitted = co_await node_.table.admit_request(request.header);
     DODECA_CO_RETURN_IF_ERROR(admitted);
     // The next steps can fail for as long as the disk is full, and only an offer reveals a backlog.
-    if (!table_.get_map_archive().get_last_status()) {
-      if (const Result<ShardStatus> status = table_.get_stored_status(request.header.shard))
+    if (!node_.table.get_map_archive().get_last_status()) {
+      if (const Result<ShardStatus> status = node_.table.get_stored_status(request.header.shard))
         record_offer(**admitted, request, status->root_hash);
     }
     // Every sync begins with this request, so 7 owners remember a new owner before it counts.
-    DODECA_CO_RETURN_IF_ERROR(co_await table_.persist_ownership_epochs(request.header.shard.group));
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await node_.table.persist_ownership_epochs(request.header.shard.group));
     DODECA_CO_RETURN_IF_ERROR(co_await collector_.prepare_summary(request));
   }
-  DODECA_CO_RETURN_IF_ERROR(co_await table_.fetch_sender_epoch(request.header.changed_epoch));
-  co_return co_await store_.run_lookups([&] {
-    return table_.check_fence(request.header).and_then([&](ShardState* shard) {
-      return execute_request(*shard, request);
-    });
-  });
+  co_return co_await node_.run_fenced_lookup(
+      request.header, [&](ShardState& shard) { return execute_request(shard, request); });
 }
 
-RecordService::RecordService(RpcServer& server, Runtime& runtime, Store& store, ShardTable& table,
-                             GarbageCollector& collector)
-    : store_(store), table_(table), collector_(collector) {
+RecordService::RecordService(const ServiceContext& node, GarbageCollector& collector)
+    : node_(node), collector_(collector) {
   register_handlers<GetSummaryRequest, ListChildrenRequest, ListWritesRequest, GetWritesRequest,
                     GetSuccessorsRequest>(
-      server, tasks_, [this](auto request) { return handle_request(std::move(request)); });
-  store_.set_saved_key_observer([this, &runtime](GroupId group, const ObjectKey& key) {
-    saved_keys_.append_key(group, key, runtime.get_time());
+      node_.server, tasks_, [this](auto request) { return handle_request(std::move(request)); });
+  node_.store.set_saved_key_observer([this](GroupId group, const ObjectKey& key) {
+    saved_keys_.append_key(group, key, node_.connection.get_runtime().get_time());
   });
 }
 
 Result<ShardSummary> RecordService::execute_request(ShardState& shard,
                                                     const GetSummaryRequest& request) {
-  const Result<ShardStatus> status = table_.get_stored_status(shard.id);
+  const Result<ShardStatus> status = node_.table.get_stored_status(shard.id);
   DODECA_RETURN_IF_ERROR(status);
   record_offer(shard, request, status->root_hash);
-  ShardSummary summary{shard.is_synced(), table_.has_synced_as_owner(shard), status->root_hash,
+  ShardSummary summary{shard.is_synced(), node_.table.has_synced_as_owner(shard), status->root_hash,
                        get_summary_write_count(*status), shard.omitted_stage_epoch};
   if (shard.is_synced()) summary.fenced_hash = shard.get_fenced_hash(status->root_hash);
   return summary;
@@ -74,14 +69,14 @@ Result<ListChildrenResponse> RecordService::execute_request(ShardState& shard,
     return make_error(ErrorCode::kInvalidArgument, "level={} has no children",
                       request.parent.level);
   }
-  auto children = store_.list_child_summaries(shard.id, request.parent);
+  auto children = node_.store.list_child_summaries(shard.id, request.parent);
   DODECA_RETURN_IF_ERROR(children);
   return ListChildrenResponse{std::move(*children), saved_keys_.get_end_position()};
 }
 
 Result<std::vector<WriteSummary>> RecordService::execute_request(ShardState& shard,
                                                                  const ListWritesRequest& request) {
-  return list_write_interval(store_, shard.id, request.first_id, request.last_timestamp_us,
+  return list_write_interval(node_.store, shard.id, request.first_id, request.last_timestamp_us,
                              kWritePageSize);
 }
 
@@ -91,7 +86,7 @@ Result<GetWritesResponse> RecordService::execute_request(ShardState& shard,
   std::size_t blob_count = 0;
   for (const WriteId& id : request.ids) {
     if (is_response_full(response.processed_count, blob_count)) break;
-    auto write = store_.find_write(shard.id, id);
+    auto write = node_.store.find_write(shard.id, id);
     DODECA_RETURN_IF_ERROR(write);
     ++response.processed_count;
     if (!*write) continue;
@@ -128,10 +123,10 @@ Result<GetSuccessorsResponse> RecordService::execute_request(ShardState& shard,
 
 Result<std::optional<StoredWrite>> RecordService::find_successor(ShardId shard,
                                                                  const ObjectKey& key) {
-  auto write = store_.find_saved_version(shard, key);
+  auto write = node_.store.find_saved_version(shard, key);
   if (!write || *write || key.kind != KeyKind::kPart) return write;
   // The tombstone that has removed the part may be logged after the end of the interval.
-  return store_.find_saved_version(shard, make_upload_key(key, key.upload_id));
+  return node_.store.find_saved_version(shard, make_upload_key(key, key.upload_id));
 }
 
 }  // namespace dodeca

@@ -2,14 +2,14 @@
 
 #include "node/background/garbage_collector.h"
 #include "node/reconciliation/saved_key_log.h"
+#include "node/services/service_context.h"
 
 namespace dodeca {
 
 // Serves the requests of protocol/reconciliation_protocol.h.
 class RecordService {
  public:
-  RecordService(RpcServer& server, Runtime& runtime, Store& store, ShardTable& table,
-                GarbageCollector& collector);
+  RecordService(const ServiceContext& node, GarbageCollector& collector);
 
  private:
   Result<ShardSummary> execute_request(ShardState& shard, const GetSummaryRequest& request);
@@ -25,8 +25,7 @@ class RecordService {
   template <class Request>
   Task<Result<typename Request::Response>> handle_request(Request request);
 
-  Store& store_;
-  ShardTable& table_;
+  const ServiceContext node_;
   GarbageCollector& collector_;
   SavedKeyLog saved_keys_;
   TaskScope tasks_;

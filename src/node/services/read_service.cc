@@ -1,0 +1,115 @@
+#include "node/services/read_service.h"
+
+#include "node/reconciliation/block_recovery.h"
+#include "runtime/disk.h"
+
+namespace dodeca {
+namespace {
+
+// Leaves time for the disk's read and for the transfer of the request and the response.
+constexpr Duration kMaxReadDelay = kReadRequestTimeout - 1s;
+
+struct FirstRows : BlockRange {
+  // The range is small and lies in other slots, so a read from this disk would probably be wasted.
+  bool is_optional = false;
+};
+
+bool is_small_range_of_other_slots(const BlobReference& blob, ByteInterval interval, int slot) {
+  // Only whole rows have blocks of kMaxBlockSize.
+  if (interval.end - interval.begin > 2 * kMaxBlockSize ||
+      interval.end > blob.size / kRowSize * kRowSize) {
+    return false;
+  }
+  for (auto block = interval.begin / kMaxBlockSize; block * kMaxBlockSize < interval.end; ++block) {
+    if (std::cmp_equal(block % kDataSlotCount, slot)) return false;
+  }
+  return true;
+}
+
+// Returns the rows that hold the start of `range`, within one blob of `record`.
+std::optional<FirstRows> find_first_rows(const WriteRecord& record, const ReadRequest& request) {
+  ByteInterval interval = resolve_range(request.range, record.get_object_size());
+  if (interval.begin == interval.end || request.max_row_count == 0) return std::nullopt;
+  for (const BlobReference& blob : record.blobs) {
+    if (interval.begin < blob.size) {
+      const RowIndex first_row = interval.begin / kRowSize;
+      const RowIndex end_row = get_row_count(std::min(interval.end, blob.size));
+      return FirstRows{
+          {blob, first_row,
+           std::min({end_row - first_row, request.max_row_count, kMaxBlocksPerMessage})},
+          is_small_range_of_other_slots(blob, interval, request.header.shard.slot)};
+    }
+    interval = {interval.begin - blob.size, interval.end - blob.size};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+ReadService::ReadService(const ServiceContext& node) : node_(node) {
+  node_.register_client_handlers<GetTagRequest, ReadRequest, GetBlocksRequest>(
+      tasks_, [this](const auto& request) { return handle_request(request); });
+}
+
+TimePoint ReadService::compute_deadline() const {
+  return node_.connection.get_runtime().get_time() + kMaxReadDelay;
+}
+
+Task<Result<GetTagResponse>> ReadService::handle_request(const GetTagRequest& request) {
+  const auto find_tag = [this, &request](ShardState& shard) -> Result<GetTagResponse> {
+    Result<KeyState> state = node_.store.find_key_state(shard.id, request.key);
+    DODECA_RETURN_IF_ERROR(state);
+    return GetTagResponse{shard.is_synced(), std::move(state->highest_tag),
+                          state->has_staged_writes || node_.table.may_lack_stages(shard)};
+  };
+  return node_.run_fenced_lookup(request.header, find_tag, compute_deadline());
+}
+
+Task<Result<ReadResponse>> ReadService::handle_request(const ReadRequest& request) {
+  const TimePoint deadline = compute_deadline();
+  const auto find_record = [&](ShardState& shard) -> Result<ReadResponse> {
+    auto write = node_.store.find_highest_version(shard.id, request.key);
+    DODECA_RETURN_IF_ERROR(write);
+    if (!*write) return ReadResponse{shard.is_synced()};
+    return ReadResponse{shard.is_synced(), std::move((*write)->record), (*write)->has_pieces};
+  };
+  Result<ReadResponse> response =
+      co_await node_.run_fenced_lookup(request.header, find_record, deadline);
+  if (!response || !response->record) co_return response;
+  const std::optional<FirstRows> rows = find_first_rows(*response->record, request);
+  if (rows && request.accepts_stored_runs && get_piece_size(rows->blob.size) >= kMinMappedSize) {
+    response->stored_runs = node_.store.map_cached_blocks(request.header.shard, rows->blob.id,
+                                                          rows->first_row, rows->row_count);
+  }
+  if (rows && !rows->is_optional && response->stored_runs.empty()) {
+    auto blocks = co_await node_.store.read_blocks(request.header.shard, rows->blob.id,
+                                                   rows->first_row, rows->row_count, deadline);
+    if (has_error_code(blocks, ErrorCode::kOverloaded)) co_return Failure(blocks.error());
+    if (blocks) response->blocks = std::move(*blocks);
+    if (response->blocks.size() < rows->row_count) response->has_pieces = false;
+  }
+  response->omits_blob_list = response->record->blobs.size() > request.max_blob_count;
+  if (response->omits_blob_list) response->record->blobs.clear();
+  co_return response;
+}
+
+Task<Result<GetBlocksResponse>> ReadService::handle_request(const GetBlocksRequest& request) {
+  const TimePoint deadline = compute_deadline();
+  if (request.row_count > kMaxBlocksPerMessage) {
+    co_return make_error(ErrorCode::kInvalidArgument, "row_count={} exceeds {}", request.row_count,
+                         kMaxBlocksPerMessage);
+  }
+  DODECA_CO_RETURN_IF_ERROR(co_await node_.table.fetch_sender_epoch(request.header.changed_epoch));
+  DODECA_CO_RETURN_IF_ERROR(node_.table.check_holder(request.header, /*is_fenced=*/false));
+  if (request.accepts_stored_runs) {
+    std::vector<StoredRun> runs = node_.store.map_cached_blocks(
+        request.header.shard, request.blob, request.first_row, request.row_count);
+    if (!runs.empty()) co_return GetBlocksResponse{.stored_runs = std::move(runs)};
+  }
+  auto blocks = co_await node_.store.read_blocks(request.header.shard, request.blob,
+                                                 request.first_row, request.row_count, deadline);
+  DODECA_CO_RETURN_IF_ERROR(blocks);
+  co_return GetBlocksResponse{std::move(*blocks)};
+}
+
+}  // namespace dodeca
