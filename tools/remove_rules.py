@@ -29,7 +29,7 @@ FEEDS = "src/object/cache/announcement_feeds.cc"
 WITNESS = "src/object/cache/witness_validator.cc"
 READ = "src/object/read/quorum_read.cc"
 WRITE = "src/object/write/staged_write.cc"
-ARBITER = "src/object/write/condition_arbiter.cc"
+PAXOS_DRIVER = "src/object/consensus/paxos_driver.cc"
 WITNESS_SERVICE = "src/monitor/services/witness_service.cc"
 
 REMOVALS = {
@@ -56,13 +56,13 @@ REMOVALS = {
         "{} && map->get_slot(shard->id).previous_holder == kNoNode",
     ),
     "promise-check": Removal(
-        "src/object/write/ballot_registers.cc",
+        "src/object/consensus/ballot_registers.cc",
         "*highest_ballot == own_ballot_",
         "true",
         "*ConcurrentIncrements*",
     ),
     "completion": Removal(
-        ARBITER, "!is_pending && !proposal_", "!proposal_", "ConditionalWriteTest.*"
+        PAXOS_DRIVER, "!is_pending && !*tombstone", "!*tombstone", "ConditionalWriteTest.*"
     ),
     "announcement": Removal(WRITE, "(deadline, compute_key_hash(record_.key))", "(deadline)"),
     "announcement-order": Removal(

@@ -2,6 +2,7 @@
 
 #include "object/bucket_deletion.h"
 #include "object/cache/caching_writer.h"
+#include "object/consensus/commands/completion.h"
 #include "object/multipart/closed_upload_detection.h"
 #include "object/multipart/decided_completion.h"
 #include "object/multipart/part_listing.h"
@@ -78,8 +79,13 @@ class QuorumClient final : public ObjectClient {
   Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
                           ObjectAttributes attributes, WriteCondition condition,
                           CancellationCheck is_cancelled) override {
-    OrderedWrite write(context_, std::move(key),
-                       {std::move(condition), attributes.upload_id, {}, &finisher_},
+    std::unique_ptr<WriteCommand> command;
+    if (attributes.upload_id) {
+      command = std::make_unique<CompletionCommand>(*attributes.upload_id, std::move(condition));
+    } else {
+      command = std::make_unique<ConditionalWriteCommand>(std::move(condition));
+    }
+    OrderedWrite write(context_, finisher_, std::move(key), std::move(command),
                        std::move(is_cancelled));
     co_return co_await write.commit_links(std::move(blobs), std::move(attributes));
   }
@@ -102,9 +108,9 @@ class QuorumClient final : public ObjectClient {
       return std::make_unique<TwoRoundWrite>(context_.connection, std::move(key),
                                              std::move(is_cancelled));
     }
-    return std::make_unique<OrderedWrite>(context_, std::move(key),
-                                          WriteIntent{std::move(condition), {}, {}, &finisher_},
-                                          std::move(is_cancelled));
+    return std::make_unique<OrderedWrite>(
+        context_, finisher_, std::move(key),
+        std::make_unique<ConditionalWriteCommand>(std::move(condition)), std::move(is_cancelled));
   }
 
   bool must_wait_for_deletion(const ObjectKey& key) const {
@@ -114,7 +120,7 @@ class QuorumClient final : public ObjectClient {
 
   ReadContext context_;
   DeletionMarkPolicy mark_policy_;
-  ProposalFinisher finisher_{context_};
+  PendingWriteFinisher finisher_{context_};
 };
 
 }  // namespace

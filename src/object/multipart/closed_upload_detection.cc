@@ -3,9 +3,9 @@
 #include "cluster/backoff.h"
 #include "common/rare_path.h"
 #include "common/upload_tombstone.h"
+#include "object/consensus/ballot_registers.h"
 #include "object/multipart/decided_completion.h"
 #include "object/rounds/write_id.h"
-#include "object/write/condition_arbiter.h"
 
 namespace dodeca {
 namespace {

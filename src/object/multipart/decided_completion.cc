@@ -1,8 +1,8 @@
 #include "object/multipart/decided_completion.h"
 
+#include "object/consensus/commands/settlement.h"
 #include "object/read/quorum_read.h"
 #include "object/rounds/write_back_round.h"
-#include "object/write/condition_arbiter.h"
 
 namespace dodeca {
 namespace {
@@ -21,11 +21,9 @@ Task<Status> save_object(ReadContext& context, const GroupRoute& route, ObjectKe
 
 Task<Status> finish_decided_completion(ReadContext& context, ObjectKey upload_key) {
   const ObjectKey key{upload_key.bucket, upload_key.name};
-  ConditionArbiter arbiter(context, {});
-  DODECA_CO_RETURN_IF_ERROR(
-      co_await arbiter.finish_pending_write(key, [&](const WriteRecord& write) {
-        return write.version->attributes.upload_id == upload_key.upload_id;
-      }));
+  DODECA_CO_RETURN_IF_ERROR(co_await settle_key(context, key, [&](const WriteRecord& write) {
+    return write.version->attributes.upload_id == upload_key.upload_id;
+  }));
   const TimePoint deadline = context.connection.get_runtime().get_time() + kRetryTimeout;
   co_return co_await retry_while_fenced(
       context.connection, key, deadline, [&](const GroupRoute& route) {

@@ -5,11 +5,11 @@
 
 namespace dodeca {
 
-OrderedWrite::OrderedWrite(ReadContext& context, ObjectKey key, WriteIntent intent,
-                           CancellationCheck is_cancelled)
-    : StagedWrite(context.connection, std::move(key), intent.condition || intent.revision,
+OrderedWrite::OrderedWrite(ReadContext& context, PendingWriteFinisher& finisher, ObjectKey key,
+                           std::unique_ptr<WriteCommand> command, CancellationCheck is_cancelled)
+    : StagedWrite(context.connection, std::move(key), command->follows_base(),
                   std::move(is_cancelled)),
-      arbiter_(context, std::move(intent)) {}
+      arbiter_(context, finisher, std::move(command)) {}
 
 OrderedWrite::~OrderedWrite() {
   if (phase_ != Phase::kSaved) arbiter_.abandon_write();
@@ -27,9 +27,7 @@ Task<Status> OrderedWrite::commit_links(std::vector<BlobReference> blobs,
   if (status) co_return status;
   // The withdrawn record may remain for a while, so it must not be the only one with a lost blob.
   const ErrorCode code = status.error().code;
-  const bool is_rejected = code == ErrorCode::kConditionFailed || code == ErrorCode::kNotFound ||
-                           code == ErrorCode::kConnectionLost;
-  if (base_tag || is_rejected) co_await arbiter_.withdraw_write(record_);
+  if (base_tag || is_rejection(status.error())) co_await arbiter_.withdraw_write(record_);
   // Without a tag, no commit was sent.
   if (transfer_.has_lost_blob() && (!has_tag() || (base_tag && code == ErrorCode::kUnavailable))) {
     co_return make_lost_blob_error();

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "object/write/condition_arbiter.h"
+#include "object/consensus/write_arbiter.h"
 #include "object/write/staged_write.h"
 
 namespace dodeca {
@@ -9,21 +9,21 @@ namespace dodeca {
 // it among those of its key.
 class OrderedWrite final : public StagedWrite {
  public:
-  OrderedWrite(ReadContext& context, ObjectKey key, WriteIntent intent,
-               CancellationCheck is_cancelled);
-  // Also after a cancellation of its task, the proposal of an unsaved write goes to the finisher.
+  OrderedWrite(ReadContext& context, PendingWriteFinisher& finisher, ObjectKey key,
+               std::unique_ptr<WriteCommand> command, CancellationCheck is_cancelled);
+  // Also after a cancellation of its task, the entry of an unsaved write goes to the finisher.
   ~OrderedWrite() override;
 
   // Both require that nothing was appended. See ObjectClient::link_blobs.
   Task<Status> commit_links(std::vector<BlobReference> blobs, ObjectAttributes attributes);
   // Returns kFailedPrecondition if the owners have freed or lost the blobs of `base`. Requires: the
-  // intent is a revision.
+  // command is a revision.
   Task<Status> commit_revision(const WriteRecord& base);
 
  private:
   Task<Status> run_attempt(const GroupRoute& route) override;
 
-  ConditionArbiter arbiter_;
+  WriteArbiter arbiter_;
 };
 
 }  // namespace dodeca

@@ -1,11 +1,14 @@
 #include "object/write/revision.h"
 
+#include "common/tag_revision.h"
+#include "object/consensus/commands/revision.h"
+#include "object/consensus/version_dates.h"
 #include "object/read/quorum_read.h"
 #include "object/write/ordered_write.h"
 
 namespace dodeca {
 
-Task<Result<ObjectAttributes>> write_revision(ReadContext& context, ProposalFinisher& finisher,
+Task<Result<ObjectAttributes>> write_revision(ReadContext& context, PendingWriteFinisher& finisher,
                                               WriteRecord base, RevisionKind kind,
                                               AttributeUpdate update,
                                               CancellationCheck is_cancelled) {
@@ -26,11 +29,11 @@ Task<Result<ObjectAttributes>> write_revision(ReadContext& context, ProposalFini
     base = std::move(latest->record);
     // The stage proposes this date, which `update` must not take for that of `base`.
     WriteRecord staged = base;
-    if (kind == RevisionKind::kMetadata)
-      staged.version->attributes.modification_time =
-          context.connection.get_runtime().get_wall_time();
-    WriteIntent intent{.revision = {{base.version->tag, kind, update}}, .finisher = &finisher};
-    OrderedWrite write(context, base.key, std::move(intent), is_cancelled);
+    assign_staged_revision_date(kind, context.connection.get_runtime().get_wall_time(),
+                                staged.version->attributes);
+    OrderedWrite write(context, finisher, base.key,
+                       std::make_unique<RevisionCommand>(base.version->tag, kind, update),
+                       is_cancelled);
     status = co_await write.commit_revision(staged);
     if (status) co_return write.get_committed_record().version->attributes;
     // The revision directly precedes the one that has replaced all tags.

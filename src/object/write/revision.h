@@ -1,12 +1,12 @@
 #pragma once
 
+#include "object/consensus/pending_write_finisher.h"
 #include "object/object_client.h"
-#include "object/write/proposal_finisher.h"
 
 namespace dodeca {
 
 // See ObjectClient::revise_version.
-Task<Result<ObjectAttributes>> write_revision(ReadContext& context, ProposalFinisher& finisher,
+Task<Result<ObjectAttributes>> write_revision(ReadContext& context, PendingWriteFinisher& finisher,
                                               WriteRecord base, RevisionKind kind,
                                               AttributeUpdate update,
                                               CancellationCheck is_cancelled);

@@ -16,9 +16,7 @@ constexpr int kAnyNumber = -1;
 // The ETag of the object is a number, and an absent object counts as 0.
 class ConditionalWriteTest : public testing::Test {
  protected:
-  explicit ConditionalWriteTest(FeatureVersion version = kLatestFeatureVersion)
-      : cluster_(
-            1, {.settings = {{"max_write_duration", "60s"}}, .initial_feature_version = version}) {}
+  ConditionalWriteTest() : cluster_(1, {.settings = {{"max_write_duration", "60s"}}}) {}
   ~ConditionalWriteTest() override { rare_path_counts = nullptr; }
   void SetUp() override {
     rare_path_counts = &path_counts_;
@@ -390,37 +388,6 @@ TEST_F(ConditionalWriteTest, CommitOnlyOnAReturningDiskAllowsNoSecondCreation) {
   EXPECT_TRUE(has_error_code(run_on_gateway(replace_number(get_gateway(0), 0, 3)),
                              ErrorCode::kConditionFailed));
   EXPECT_TRUE(run_on_gateway(replace_number(get_gateway(0), 1, 3)));
-}
-
-// At feature version 1, creations have no guard, like those of a gateway of release 0.2.
-class UnguardedCreationTest : public ConditionalWriteTest {
- protected:
-  UnguardedCreationTest() : ConditionalWriteTest(kFeatureVersion1) {}
-};
-
-TEST_F(UnguardedCreationTest, CrashAtAnyStepAndThenACheckpointLeaveTheKeyWritable) {
-  interrupt_creations_before_checkpoints();
-  EXPECT_GT(path_counts_["conditional write is void after a checkpoint"], 0);
-}
-
-class FeatureVersion2CreationTest : public ConditionalWriteTest {
- protected:
-  FeatureVersion2CreationTest() : ConditionalWriteTest(kFeatureVersion2) {}
-};
-
-TEST_F(FeatureVersion2CreationTest, CrashAtAnyStepAndThenACheckpointLeaveTheKeyWritable) {
-  interrupt_creations_before_checkpoints();
-}
-
-TEST_F(FeatureVersion2CreationTest, CheckpointAtAnyStepDoesNotFailTheWrite) {
-  pause_creations_for_checkpoints();
-}
-
-TEST_F(FeatureVersion2CreationTest, CommitOnlyOnAReturningDiskAllowsNoSecondCreation) {
-  return_disk_after_two_creations();
-  ASSERT_EQ(run_on_gateway(read_number(get_gateway(0))).value(), 1);
-  EXPECT_TRUE(run_on_gateway(replace_number(get_gateway(0), 1, 3)));
-  EXPECT_EQ(run_on_gateway(read_number(get_gateway(0))).value(), 3);
 }
 
 TEST_F(ConditionalWriteTest, CreationDuringACheckpointSurvivesTheLossOfNineIndexes) {

@@ -6,17 +6,17 @@
 
 namespace dodeca {
 
-// Commits the proposals of failed writes once their groups are writable again. Otherwise they
+// Commits the entries of failed writes once their groups are writable again. Otherwise they
 // would stay invisible until the next conditional write of their key.
-class ProposalFinisher {
+class PendingWriteFinisher {
  public:
-  explicit ProposalFinisher(ReadContext& context) : context_(context) {}
+  explicit PendingWriteFinisher(ReadContext& context) : context_(context) {}
 
   // Best effort.
   void add_key(const ObjectKey& key);
 
  private:
-  Task<> finish_proposal(ObjectKey key);
+  Task<> finish_write(ObjectKey key);
 
   ReadContext& context_;
   std::set<ObjectKey> keys_;

@@ -5,7 +5,7 @@
 namespace dodeca {
 
 // Decides from successive reads of one key whether a value was chosen in or after the first ballot
-// that they show. No proposal from before those reads is then chosen for the first time.
+// that they show. No value from before those reads is then chosen for the first time.
 class ChoiceTracker {
  public:
   // `ballot` was read after `acceptance`. `object_id` is that of any version of the object.

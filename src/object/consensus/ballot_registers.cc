@@ -1,4 +1,4 @@
-#include "object/write/ballot_registers.h"
+#include "object/consensus/ballot_registers.h"
 
 #include "cluster/owner_round.h"
 #include "common/register_key.h"
@@ -6,11 +6,6 @@
 #include "object/rounds/commit_round.h"
 
 namespace dodeca {
-
-WriteId increment_id(WriteId id) {
-  if (++id.random == 0) ++id.timestamp_us;
-  return id;
-}
 
 Epoch BallotRegisters::get_checkpoint_horizon() const {
   const MapPointer map = connection_.get_map();

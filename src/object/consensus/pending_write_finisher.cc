@@ -1,7 +1,7 @@
-#include "object/write/proposal_finisher.h"
+#include "object/consensus/pending_write_finisher.h"
 
 #include "cluster/backoff.h"
-#include "object/write/condition_arbiter.h"
+#include "object/consensus/commands/settlement.h"
 
 namespace dodeca {
 namespace {
@@ -12,19 +12,18 @@ constexpr int kMaxAttemptCount = 16;
 
 }  // namespace
 
-void ProposalFinisher::add_key(const ObjectKey& key) {
-  if (keys_.size() < kMaxKeyCount && keys_.insert(key).second) tasks_.spawn(finish_proposal(key));
+void PendingWriteFinisher::add_key(const ObjectKey& key) {
+  if (keys_.size() < kMaxKeyCount && keys_.insert(key).second) tasks_.spawn(finish_write(key));
 }
 
-Task<> ProposalFinisher::finish_proposal(ObjectKey key) {
+Task<> PendingWriteFinisher::finish_write(ObjectKey key) {
   Backoff backoff(250ms, 2s);
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount;) {
     co_await context_.connection.get_runtime().sleep_for(backoff.take_delay());
     const GroupRoute route = make_route(context_.connection, key);
     if ((route.available_slots & route.counted_slots).size() < kWriteQuorum) continue;
     ++attempt_count;
-    ConditionArbiter arbiter(context_, {});
-    if (co_await arbiter.finish_pending_write(key, [](const WriteRecord&) { return true; })) break;
+    if (co_await settle_key(context_, key, [](const WriteRecord&) { return true; })) break;
   }
   keys_.erase(key);
 }

@@ -1,12 +1,9 @@
 #pragma once
 
-#include "common/acceptance.h"
+#include "object/consensus/key_paxos.h"
 #include "object/read/row_fetch.h"
 
 namespace dodeca {
-
-// No write has this id, so the tags that contain it directly follow those that contain `id`.
-WriteId increment_id(WriteId id);
 
 // The rounds of one proposer on the registers and records of one object. Each continues through
 // fences, and fails if the group has committed a checkpoint since refresh_horizon.

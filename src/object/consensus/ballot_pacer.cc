@@ -1,0 +1,27 @@
+#include "object/consensus/ballot_pacer.h"
+
+namespace dodeca {
+namespace {
+
+// A ballot is preempted only after this time, plus 8 durable rounds, without a step.
+constexpr Duration kMinBallotTimeout = 100ms;
+constexpr Duration kMaxSyncDuration = 1s;
+constexpr Duration kMaxPollInterval = 1s;
+
+}  // namespace
+
+std::optional<Duration> BallotPacer::compute_max_delay(const Tag& register_tag,
+                                                       Duration read_duration, bool has_own_entry,
+                                                       TimePoint now) {
+  if (register_tag != register_tag_) {
+    register_tag_ = register_tag;
+    register_change_time_ = now;
+  }
+  const Duration round_duration = std::min(sync_duration_, kMaxSyncDuration) + read_duration + 1us;
+  if (now - register_change_time_ >= kMinBallotTimeout + 8 * round_duration) return std::nullopt;
+  // A proposer with an entry must read again before its id leaves Acceptance::recent_ids.
+  if (has_own_entry) return round_duration;
+  return round_duration + std::min((now - start_time_) / 2, kMaxPollInterval);
+}
+
+}  // namespace dodeca

@@ -1,0 +1,22 @@
+#include "object/consensus/commands/conditional_write.h"
+
+#include "object/consensus/version_derivation.h"
+
+namespace dodeca {
+
+Task<Status> ConditionalWriteCommand::check_precondition(Proposer& proposer) {
+  const WriteRecord* object = proposer.paxos.find_object();
+  if (!condition_ || condition_(object != nullptr ? &object->version->attributes : nullptr))
+    co_return Status{};
+  co_return make_condition_error();
+}
+
+Task<Status> ConditionalWriteCommand::extend_value(Proposer& proposer) {
+  Version version = derive_replacing_version(proposer.paxos, proposer.record, max_time);
+  if (proposer.paxos.find_object() == nullptr)
+    DODECA_CO_RETURN_IF_ERROR(co_await proposer.write_guard(get_absent_base(proposer.paxos)));
+  proposer.append_own_entry(std::move(version), /*has_stored_base=*/true);
+  co_return Status{};
+}
+
+}  // namespace dodeca

@@ -1,0 +1,41 @@
+#include "object/consensus/commands/revision.h"
+
+#include "common/tag_revision.h"
+#include "object/consensus/version_derivation.h"
+
+namespace dodeca {
+namespace {
+
+// Requires: both tags have the same content.
+bool has_later_tag_revision(const Tag& tag, const Tag& base) {
+  const std::uint64_t counter = get_last_revision_counter(tag);
+  return counter > get_last_revision_counter(base) ||
+         (counter > 0 && tag.revisions.front() > base.revisions.front());
+}
+
+}  // namespace
+
+Task<Status> RevisionCommand::check_precondition(Proposer& proposer) {
+  const WriteRecord* object = proposer.paxos.find_object();
+  if (object == nullptr || !has_same_content(object->version->tag, base_))
+    co_return make_error(ErrorCode::kNotFound, "the base of the revision is superseded");
+  if (kind_ == RevisionKind::kTags && object->is_saved &&
+      has_later_tag_revision(object->version->tag, base_)) {
+    co_return make_error(ErrorCode::kAlreadyExists, "a concurrent revision has replaced the tags");
+  }
+  ObjectAttributes& attributes = proposer.record.version->attributes;
+  attributes = object->version->attributes;
+  if (update_(attributes)) co_return Status{};
+  co_return make_condition_error();
+}
+
+Task<Status> RevisionCommand::extend_value(Proposer& proposer) {
+  proposer.append_own_entry(
+      kind_ == RevisionKind::kTags
+          ? derive_tag_revision(proposer.paxos, proposer.record)
+          : derive_metadata_revision(proposer.paxos, proposer.record, max_time),
+      /*has_stored_base=*/true);
+  co_return Status{};
+}
+
+}  // namespace dodeca

@@ -1,0 +1,69 @@
+#include "object/consensus/proposer.h"
+
+#include "common/index_name.h"
+#include "common/upload_tombstone.h"
+#include "object/consensus/version_derivation.h"
+#include "object/rounds/write_id.h"
+
+namespace dodeca {
+
+Task<Status> Proposer::begin_without_write(ObjectKey key) {
+  Runtime& runtime = connection.get_runtime();
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await wait_for_placement(connection, runtime.get_time() + kRetryTimeout));
+  record = {draw_write_id(runtime), connection.get_map()->epoch, std::move(key)};
+  co_return Status{};
+}
+
+bool Proposer::refresh_horizon() {
+  const bool has_changed = registers.refresh_horizon();
+  paxos.set_horizon(registers.get_horizon());
+  return has_changed;
+}
+
+Task<Status> Proposer::read_latest_record() {
+  auto latest = co_await registers.read_record(record.key);
+  DODECA_CO_RETURN_IF_ERROR(latest);
+  paxos.observe_latest_record(std::move(*latest));
+  co_return Status{};
+}
+
+Task<Status> Proposer::read_acceptance() {
+  auto value = co_await registers.read_acceptance();
+  DODECA_CO_RETURN_IF_ERROR(value);
+  paxos.observe_acceptance(std::move(value->first), std::move(value->second));
+  co_return Status{};
+}
+
+Task<Result<std::optional<WriteRecord>>> Proposer::prepare_upload_tombstone(
+    std::optional<UploadId> upload_id) {
+  if (!upload_id) co_return std::nullopt;
+  const auto upload = co_await registers.read_record(make_upload_key(record.key, *upload_id));
+  DODECA_CO_RETURN_IF_ERROR(upload);
+  if (!*upload || (*upload)->version->is_tombstone) co_return std::nullopt;
+  co_return make_upload_tombstone(**upload, draw_record_id(), connection.get_map()->epoch);
+}
+
+Task<Status> Proposer::write_guard(Tag base) {
+  WriteRecord guard = make_guard(paxos, record, draw_record_id(), std::move(base));
+  DODECA_CO_RETURN_IF_ERROR(co_await registers.commit_record(guard));
+  paxos.record_own_guard(std::move(guard));
+  co_return Status{};
+}
+
+void Proposer::append_own_entry(Version version, bool has_stored_base) {
+  WriteRecord write = record;
+  write.version = std::move(version);
+  paxos.append_own_entry(std::move(write), has_stored_base);
+}
+
+WriteId Proposer::draw_record_id() const {
+  return {record.id.timestamp_us, connection.get_runtime().generate_random()};
+}
+
+Epoch Proposer::get_group_write_horizon() const {
+  const MapPointer map = connection.get_map();
+  return get_write_horizon(*map, get_group_of_key(*map, record.key));
+}
+
+}  // namespace dodeca

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "object/consensus/ballot_registers.h"
+#include "object/consensus/key_paxos.h"
+#include "object/object_client.h"
+
+namespace dodeca {
+
+// The state of one command's proposer, and the rounds that the driver and the commands share.
+struct Proposer {
+  explicit Proposer(ReadContext& read_context) : context(read_context) {}
+  Proposer(const Proposer&) = delete;
+
+  // For a command without a staged write: gives `record` a new id and the present epoch.
+  Task<Status> begin_without_write(ObjectKey key);
+  // Adopts the horizon of the group's last checkpoint, and returns whether it has changed.
+  bool refresh_horizon();
+  // These two pass their results to `paxos`.
+  Task<Status> read_latest_record();
+  Task<Status> read_acceptance();
+  // Returns the tombstone that closes the upload, or nothing if it is closed.
+  Task<Result<std::optional<WriteRecord>>> prepare_upload_tombstone(
+      std::optional<UploadId> upload_id);
+  // Commits the result of make_guard.
+  Task<Status> write_guard(Tag base);
+  // Makes `record`, with `version`, the own entry.
+  void append_own_entry(Version version, bool has_stored_base);
+  WriteId draw_record_id() const;
+  Epoch get_group_write_horizon() const;
+
+  ReadContext& context;
+  ClusterConnection& connection = context.connection;
+  // The command's staged write. Its key, timestamp and begin_epoch are also those of the ballots.
+  WriteRecord record;
+  CancellationCheck is_cancelled;
+  BallotRegisters registers{context, record};
+  KeyPaxos paxos;
+};
+
+}  // namespace dodeca
