@@ -234,7 +234,7 @@ class MonitorProcess final : public Monitor {
   MonitorProcess(Runtime& runtime, MonitorOptions options)
       : runtime_(runtime),
         options_(std::move(options)),
-        state_machine_(runtime),
+        state_machine_(runtime, options_.command_observer),
         rpc_client_(runtime, options_.credentials, options_.listen_address.host) {}
 
   Task<Status> start_services(Directory& directory) {

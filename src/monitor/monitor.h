@@ -21,6 +21,8 @@ struct MonitorOptions {
   std::vector<RaftMember> initial_members;
   // For tests: runs when this monitor has applied a committed map. May be empty.
   std::function<void(const ClusterMap&)> map_observer;
+  // For tests: runs before each command of a committed batch. May be empty.
+  std::function<void(const ClusterMap&)> command_observer;
   // A gateway that falls further behind validates each of its cached versions at the owners once.
   std::size_t announcement_capacity = 1 << 16;
   // For tests: the version at which a new cluster starts.

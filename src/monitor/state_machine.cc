@@ -14,7 +14,7 @@ Result<Buffer> MonitorStateMachine::apply_command(const Buffer& command) {
                       "written it, so upgrade this monitor",
                       state_.map.epoch);
   }
-  const BatchResult result = apply_batch(state_, *batch);
+  const BatchResult result = apply_batch(state_, *batch, command_observer_);
   DODECA_RETURN_IF_ERROR(check_feature_version(state_.map.header));
   publish_state();
   return Buffer(serialize(result));

@@ -14,7 +14,8 @@ Result<MonitorState> decode_monitor_state(const Buffer& snapshot);
 // Applies the Raft log to a MonitorState, and keeps what this monitor derives from it.
 class MonitorStateMachine final : public RaftStateMachine {
  public:
-  explicit MonitorStateMachine(Runtime& runtime) : runtime_(runtime), map_history_(runtime) {}
+  explicit MonitorStateMachine(Runtime& runtime, CommandObserver command_observer = {})
+      : runtime_(runtime), command_observer_(std::move(command_observer)), map_history_(runtime) {}
 
   // `command` is a serialized CommandBatch. Returns a serialized BatchResult.
   Result<Buffer> apply_command(const Buffer& command) override;
@@ -32,6 +33,7 @@ class MonitorStateMachine final : public RaftStateMachine {
   void publish_state();
 
   Runtime& runtime_;
+  CommandObserver command_observer_;
   MonitorState state_;
   MapTimers timers_;
   RoleIndex role_index_;

@@ -32,7 +32,8 @@ Status execute_command(CommandContext context, const command::SetReservedMonitor
 
 }  // namespace
 
-BatchResult apply_batch(MonitorState& state, const CommandBatch& batch) {
+BatchResult apply_batch(MonitorState& state, const CommandBatch& batch,
+                        const CommandObserver& observer) {
   const bool is_new_cluster = state.map.epoch == kFoundingEpoch && state.map.nodes.empty();
   // Comparing with a copy costs under a millisecond, and no handler can forget to advance the
   // epoch.
@@ -44,6 +45,7 @@ BatchResult apply_batch(MonitorState& state, const CommandBatch& batch) {
   if (is_new_cluster) state.map.header.feature_version = batch.initial_feature_version;
   Status status;
   for (const Command& command : batch.commands) {
+    if (observer) observer(state.map);
     status =
         std::visit([&](const auto& value) { return execute_command(context, value); }, command);
   }

@@ -3,6 +3,7 @@
 // The entries of the monitors' log. A command carries what the leader observed or drew, and is
 // checked again against the state to which it is applied. Only append fields and alternatives.
 
+#include <functional>
 #include <variant>
 
 #include "map/admission.h"
@@ -222,7 +223,11 @@ struct BatchResult {
   std::optional<Error> error;  // Of the last command.
 };
 
+// Receives the map on which each command of a batch is about to run. May be empty.
+using CommandObserver = std::function<void(const ClusterMap&)>;
+
 // Deterministic. The epoch advances if and only if the map changes.
-BatchResult apply_batch(MonitorState& state, const CommandBatch& batch);
+BatchResult apply_batch(MonitorState& state, const CommandBatch& batch,
+                        const CommandObserver& observer = {});
 
 }  // namespace dodeca

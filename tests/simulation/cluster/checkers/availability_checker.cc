@@ -5,6 +5,8 @@
 #include "common/monitor_quorum.h"
 #include "map/availability.h"
 #include "map/settings.h"
+#include "map/slot_holders.h"
+#include "simulation/cluster/harness/disk_inspector.h"
 
 namespace dodeca {
 namespace {
@@ -54,10 +56,54 @@ void AvailabilityChecker::check_operation(const Operation& operation, const Stat
     cluster_.report.count_event("check: write refused after max_write_duration");
     return;
   }
-  cluster_.report.add_violation(
+  const std::string violation = fmt::format(
       "availability: kind={} of key={} on gateway={} failed after {} ms with a healthy quorum: {}",
       to_integer(operation.kind), operation.key.name, operation.gateway->name,
       (cluster_.simulator.get_time() - operation.start_time) / 1ms, status.error().message);
+  cluster_.simulator.schedule_event(0s, [this, operation, violation] {
+    const bool is_read = !operation.is_write() && operation.kind != OperationKind::kList;
+    if (is_read && needs_unreachable_pieces(operation)) {
+      cluster_.report.count_event("check: read without 8 reachable pieces");
+    } else {
+      cluster_.report.add_violation("{}", violation);
+    }
+  });
+}
+
+// A slot is available again once its holder is declared lost, although the new owner lacks the
+// pieces of a lost object.
+bool AvailabilityChecker::needs_unreachable_pieces(const Operation& read) {
+  const ClusterMap& map = cluster_.get_map();
+  const GroupId group = get_group_of_key(map, read.key);
+  const auto is_reachable = [&](NodeId id) {
+    return cluster_.get_node(id).is_healthy_since(read.start_time - kRecoveryTime);
+  };
+  DiskInspector inspector(cluster_, false);
+  std::optional<WriteRecord> highest;
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+    const NodeId owner = map.get_slot({group, slot}).owner;
+    Store* store = is_reachable(owner) ? inspector.get_store(cluster_.get_node(owner)) : nullptr;
+    if (store == nullptr) continue;
+    const auto write = store->find_highest_version({group, slot}, read.key).value_or(std::nullopt);
+    if (write && (!highest || write->record.version->tag > highest->version->tag)) {
+      highest = write->record;
+    }
+  }
+  if (!highest) return false;
+  SlotSet reachable_slots;
+  SlotSet unreachable_slots;
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+    std::vector<NodeId> holders = list_former_owners(map.get_group(group), slot);
+    holders.push_back(map.get_slot({group, slot}).owner);
+    for (const NodeId id : holders) {
+      if (inspector.inspect_write(cluster_.get_node(id), {group, slot}, *highest).has_pieces) {
+        (is_reachable(id) ? reachable_slots : unreachable_slots).insert(slot);
+      }
+    }
+  }
+  return reachable_slots.size() < kDataSlotCount &&
+         (reachable_slots | unreachable_slots | damage_.get_damaged_slots(group)).size() >=
+             kDataSlotCount;
 }
 
 bool AvailabilityChecker::is_group_healthy(GroupId group, TimePoint start_time) {

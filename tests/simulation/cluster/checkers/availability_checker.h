@@ -6,7 +6,8 @@
 namespace dodeca {
 
 // Checks the converses of P1, P2 and P4 while faults are active: an operation must succeed if its
-// gateway, a quorum of the monitors and 10 available owners were unaffected throughout.
+// gateway, a quorum of the monitors and 10 available owners were unaffected throughout. A read
+// may fail only if its version has fewer than 8 pieces without the holders that were affected.
 class AvailabilityChecker {
  public:
   AvailabilityChecker(SimulatedCluster& cluster, const DamageTracker& damage);
@@ -15,6 +16,8 @@ class AvailabilityChecker {
 
  private:
   bool is_group_healthy(GroupId group, TimePoint start_time);
+  // Must not be called in a task.
+  bool needs_unreachable_pieces(const Operation& read);
 
   SimulatedCluster& cluster_;
   const DamageTracker& damage_;

@@ -14,6 +14,7 @@ constexpr int kMinFlappingCount = 3;  // See docs/maintenance.md.
 
 // Returns whether the change of the owner of `shard` meets every condition of a switch back in
 // docs/rebalance.md. A rebuild or a move can also have a former owner as its destination.
+// `previous` is the map on which the command ran.
 bool is_switch_back(ShardId shard, const ClusterMap& previous, const ClusterMap& next) {
   const SlotAssignment& before = previous.get_slot(shard);
   const SlotAssignment& after = next.get_slot(shard);
@@ -53,6 +54,18 @@ int count_switch_quorum_slots(ShardId shard, const ClusterMap& previous, const C
 
 MapChecker::MapChecker(SimulatedCluster& cluster) : cluster_(cluster), report_(cluster.report) {
   cluster.add_map_observer(std::bind_front(&MapChecker::observe_map, this));
+  cluster.set_command_observer(std::bind_front(&MapChecker::observe_command, this));
+}
+
+void MapChecker::observe_command(const ClusterMap& map) {
+  const ClusterMap& committed_map = cluster_.get_map();
+  std::shared_ptr<const ClusterMap> copy;
+  for (const ShardId shard : list_map_shards(committed_map)) {
+    const SlotAssignment& slot = committed_map.get_slot(shard);
+    if (slot.previous_holder == kNoNode || map.get_slot(shard).owner != slot.owner) continue;
+    if (!copy) copy = std::make_shared<const ClusterMap>(map);
+    command_maps_[shard] = copy;
+  }
 }
 
 void MapChecker::observe_map(const ClusterMap& previous, const ClusterMap& next) {
@@ -69,6 +82,7 @@ void MapChecker::observe_map(const ClusterMap& previous, const ClusterMap& next)
     observe_node(NodeId(index), previous, next);
   }
   for (const ShardId shard : list_map_shards(previous)) check_slot(shard, previous, next);
+  command_maps_.clear();
   for (const GroupId group : get_group_ids(previous)) {
     check_fence(group, previous, next);
     check_early_horizon(group, previous, next);
@@ -211,7 +225,8 @@ void MapChecker::check_slot(ShardId shard, const ClusterMap& previous, const Clu
   if (list_former_owners(next.get_group(shard.group), shard.slot).size() > 1) {
     report_.count_event("map: slot has several former owners");
   }
-  if (is_switch_back(shard, previous, next)) {
+  const auto command_map = command_maps_.find(shard);
+  if (command_map != command_maps_.end() && is_switch_back(shard, *command_map->second, next)) {
     report_.count_event("map: switch back");
   } else if (after.is_rebuild) {
     const bool is_out = next.get_node(before.owner).membership == NodeMembership::kOut;

@@ -16,6 +16,10 @@ class MapChecker {
   // Exempts the node from the rebuild timers, because an operator declares it lost.
   void allow_rebuild(const std::string& node_name) { declared_nodes_.insert(node_name); }
 
+  // The cluster calls these: for each command of a batch, and then for the map that it has made.
+  void observe_command(const ClusterMap& map);
+  void observe_map(const ClusterMap& previous, const ClusterMap& next);
+
  private:
   // The failures of a node since its last lease, new disk or down_out_timeout of uptime.
   struct Failures {
@@ -31,7 +35,6 @@ class MapChecker {
     std::optional<TimePoint> lease_end_time;  // Of a lease that it had since it was last up.
   };
 
-  void observe_map(const ClusterMap& previous, const ClusterMap& next);
   void observe_node(NodeId id, const ClusterMap& previous, const ClusterMap& next);
   void observe_failures(NodeId id, const ClusterMap& previous, const ClusterMap& next);
   void check_fence(GroupId id, const ClusterMap& previous, const ClusterMap& next);
@@ -46,6 +49,9 @@ class MapChecker {
   Settings min_settings_ = parse_settings({});
   std::map<NodeId, NodeTimes> node_times_;
   std::set<std::string> declared_nodes_;
+  // For each slot with a previous holder: the map of the last command that ran under its present
+  // owner. If the owner changes, this is the map on which that change was decided.
+  std::map<ShardId, std::shared_ptr<const ClusterMap>> command_maps_;
 };
 
 }  // namespace dodeca

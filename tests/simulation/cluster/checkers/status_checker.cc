@@ -8,6 +8,7 @@ namespace {
 
 // How often a comparison is repeated because the contents of a group have changed during it.
 constexpr int kMaxRetryCount = 8;
+constexpr Duration kStatusTimeout = 30s;
 
 // The slots of one group whose owners serve requests.
 struct GroupContents {
@@ -110,56 +111,19 @@ void check_pieces(SimulatedCluster& cluster, const ClusterStatus& status) {
   }
 }
 
-// The used and reclaimable bytes and the capacity, of a NodeStatus or a StoreUsage.
-using NodeBytes = std::array<std::uint64_t, 3>;
 NodeBytes get_bytes(const auto& source) {
   return {source.used_bytes, source.reclaimable_bytes, source.capacity_bytes};
 }
 
-// Runs for longer than the age of a heartbeat, and returns the values that each store had.
-std::map<const Machine*, std::set<NodeBytes>> sample_bytes(SimulatedCluster& cluster) {
-  std::map<const Machine*, std::set<NodeBytes>> samples;
-  const auto add_samples = [&] {
-    for (const Machine* machine : cluster.get_nodes()) {
-      const Store* store = find_serving_store(*machine);
-      if (store != nullptr) samples[machine].insert(get_bytes(store->get_usage()));
-    }
-    return false;
-  };
-  cluster.simulator.run_until(add_samples, 3 * kHeartbeatInterval);
-  return samples;
-}
-
-void check_bytes(SimulatedCluster& cluster, const ClusterStatus& status,
-                 const std::map<const Machine*, std::set<NodeBytes>>& samples) {
-  for (const Machine* machine : cluster.get_nodes()) {
-    const Store* store = find_serving_store(*machine);
-    // A store that compacts or probes its disk is not quiet.
-    if (store == nullptr || !samples.contains(machine) ||
-        samples.at(machine) != std::set{get_bytes(store->get_usage())}) {
-      continue;
-    }
-    const NodeStatus& node = *std::ranges::find(status.nodes, machine->name, &NodeStatus::name);
-    SimulatedDisk* slow_disk = machine->disk->find_slow_disk();
-    const std::uint64_t disk_bytes =
-        machine->disk->get_options().capacity_bytes +
-        (slow_disk != nullptr ? slow_disk->get_options().capacity_bytes : 0);
-    if (get_bytes(node) != get_bytes(store->get_usage()) ||
-        node.capacity_bytes >
-            std::max(node.used_bytes, disk_bytes) + cluster.get_options().reserve_file_bytes) {
-      cluster.report.add_violation(
-          "status: node={} has used_bytes={} reclaimable_bytes={} capacity_bytes={}, unlike its "
-          "disk",
-          node.name, node.used_bytes, node.reclaimable_bytes, node.capacity_bytes);
-    }
-    cluster.report.count_event("check: bytes of a node in the status");
-  }
+Task<> fetch_status(Machine& machine, std::optional<Result<ClusterStatus>>& status) {
+  status.emplace(co_await machine.connection->call_leader(
+      GetStatusRequest{}, machine.process->get_time() + kStatusTimeout));
 }
 
 void check_settled_status(SimulatedCluster& cluster, int remaining_retry_count) {
   const std::vector<GroupContents> initial_contents = inspect_groups(cluster);
-  const auto samples = sample_bytes(cluster);
-  const Result<ClusterStatus> status = cluster.call_leader(GetStatusRequest{});
+  const SampledStatus sampled = sample_status(cluster);
+  const Result<ClusterStatus>& status = sampled.status;
   if (!status) cluster.report.add_violation("status: {}", status.error().message);
   if (!cluster.report.violation.empty() || status->epoch != cluster.get_map().epoch) return;
   // A full node can reclaim space and finish a repair long after the last request. The status
@@ -170,11 +134,50 @@ void check_settled_status(SimulatedCluster& cluster, int remaining_retry_count) 
     return;
   }
   check_pieces(cluster, *status);
-  check_bytes(cluster, *status, samples);
+  check_status_bytes(cluster, sampled);
   cluster.report.count_event("check: status against the disks");
 }
 
 }  // namespace
+
+SampledStatus sample_status(SimulatedCluster& cluster) {
+  SampledStatus sampled;
+  std::optional<Result<ClusterStatus>> status;
+  const auto add_samples = [&] {
+    for (const Machine* machine : cluster.get_nodes()) {
+      const Store* store = find_serving_store(*machine);
+      if (store != nullptr) sampled.node_bytes[machine].insert(get_bytes(store->get_usage()));
+    }
+    return status.has_value();
+  };
+  cluster.simulator.run_until(add_samples, 3 * kHeartbeatInterval);
+  cluster.get_operator().process->spawn(fetch_status(cluster.get_operator(), status));
+  cluster.simulator.run_until(add_samples, 2 * kStatusTimeout);
+  sampled.status = std::move(status).value();
+  return sampled;
+}
+
+void check_status_bytes(SimulatedCluster& cluster, const SampledStatus& sampled) {
+  for (const Machine* machine : cluster.get_nodes()) {
+    const auto samples = sampled.node_bytes.find(machine);
+    if (find_serving_store(*machine) == nullptr || samples == sampled.node_bytes.end()) continue;
+    const NodeStatus& node =
+        *std::ranges::find(sampled.status->nodes, machine->name, &NodeStatus::name);
+    SimulatedDisk* slow_disk = machine->disk->find_slow_disk();
+    const std::uint64_t disk_bytes =
+        machine->disk->get_options().capacity_bytes +
+        (slow_disk != nullptr ? slow_disk->get_options().capacity_bytes : 0);
+    if (!samples->second.contains(get_bytes(node)) ||
+        node.capacity_bytes >
+            std::max(node.used_bytes, disk_bytes) + cluster.get_options().reserve_file_bytes) {
+      cluster.report.add_violation(
+          "status: node={} has used_bytes={} reclaimable_bytes={} capacity_bytes={}, unlike its "
+          "disk",
+          node.name, node.used_bytes, node.reclaimable_bytes, node.capacity_bytes);
+    }
+    cluster.report.count_event("check: bytes of a node in the status");
+  }
+}
 
 void check_status_against_disks(SimulatedCluster& cluster) {
   check_settled_status(cluster, kMaxRetryCount);

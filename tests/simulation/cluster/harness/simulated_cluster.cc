@@ -175,6 +175,9 @@ Task<> SimulatedCluster::run_monitor(Machine& machine) {
   options.initial_feature_version = options_.initial_feature_version;
   options.announcement_capacity = options_.announcement_capacity;
   options.map_observer = [this, &machine](const ClusterMap& map) { observe_map(machine, map); };
+  options.command_observer = [this](const ClusterMap& map) {
+    if (command_observer_ && map.epoch > get_map().epoch) command_observer_(map);
+  };
   Directory& directory = process.adopt_object(machine.disk->open_directory(process));
   auto monitor = co_await Monitor::start(process, directory, std::move(options));
   const Error error = monitor

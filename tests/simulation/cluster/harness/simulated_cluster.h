@@ -157,6 +157,10 @@ class SimulatedCluster {
   // The latest committed map, which no process but the leader may know yet.
   const ClusterMap& get_map() const { return maps_.rbegin()->second; }
   void add_map_observer(MapObserver observer) { map_observers_.push_back(std::move(observer)); }
+  // `observer` receives the map on which each command for the next epoch is about to run.
+  void set_command_observer(std::function<void(const ClusterMap&)> observer) {
+    command_observer_ = std::move(observer);
+  }
   const ClusterOptions& get_options() const { return options_; }
   BucketId get_bucket() const { return BucketId{1}; }
 
@@ -194,6 +198,7 @@ class SimulatedCluster {
   ClusterOptions options_;
   std::map<Epoch, ClusterMap> maps_{{0, {}}};
   std::vector<MapObserver> map_observers_;
+  std::function<void(const ClusterMap&)> command_observer_;
   std::list<Partition> partitions_;
   std::uint64_t reconnection_count_ = 0;
   std::deque<Machine> machines_;

@@ -8,13 +8,12 @@
 #include <thread>
 
 #include "simulation/raft/seed_range.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
 
 // The seeds are divided among this many test cases, which ctest runs in parallel.
-constexpr std::uint64_t kPartCount = 8;
+constexpr std::uint64_t kPartCount = 32;
 
 thread_local std::uint64_t current_seed = 0;
 
@@ -75,32 +74,6 @@ TEST(FailedSeedTest, LateLeaseLeavesTwelvePieces) {
 
 TEST(FailedSeedTest, BootstrapOutlastsTwoConnectionResets) {
   EXPECT_EQ(run_random_seed(5023946).violation, "");
-}
-
-TEST(FailedSeedTest, StatusHasTheBytesOfAFullNode) {
-  const std::string violation = run_random_seed(92003398).violation;
-  ASSERT_TRUE(violation.empty() || violation.ends_with("unlike its disk")) << violation;
-  EXPECT_KNOWN_BUG("O13", violation.empty());
-}
-
-TEST(FailedSeedTest, AvailabilityCheckHoldsAfterNodesAreDeclaredLost) {
-  const std::string violation = run_random_seed(92003374).violation;
-  ASSERT_TRUE(violation.empty() || violation.starts_with("availability: kind=2 of key=d000/k0002"))
-      << violation;
-  EXPECT_KNOWN_BUG("T8", violation.empty());
-}
-
-TEST(FailedSeedTest, SwitchBackAfterARestartMeetsItsConditions) {
-  const std::string violation = run_random_seed(92008577).violation;
-  ASSERT_TRUE(violation.empty() || violation.starts_with("P5: switch with available_count=8"))
-      << violation;
-  EXPECT_KNOWN_BUG("M36", violation.empty());
-}
-
-TEST(FailedSeedTest, StatusCountsNoMissingPiece) {
-  const std::string violation = run_random_seed(92025183).violation;
-  ASSERT_TRUE(violation.empty() || violation.starts_with("status: counts a piece")) << violation;
-  EXPECT_KNOWN_BUG("O14", violation.empty());
 }
 
 TEST(ReplayTest, SeedReplaysExactly) {
