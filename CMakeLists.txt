@@ -11,8 +11,9 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -gline-tables-only -fno-omit-frame-pointer")
+# ccache passes the paths relative to the build directory.
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
-                    -ffile-prefix-map=${CMAKE_SOURCE_DIR}/=)
+                    -ffile-prefix-map=${CMAKE_SOURCE_DIR}/= -ffile-prefix-map=../../=)
 add_link_options(-fuse-ld=lld-19)
 
 set(DODECA_SANITIZERS "" CACHE STRING "Value of -fsanitize=, for example address,undefined")
