@@ -4,7 +4,7 @@
 
 The simulator and the cluster tests were written together with the product, so they can share its wrong
 assumptions. The audit was written from the promises and the manual by a model that wrote none of the code and did
-not read the other recorders and checkers. [guarantees.md](../docs/guarantees.md#the-audit) lists its checks.
+not read the other recorders and checkers. [audit.md](../docs/audit.md) lists its checks.
 
 ## Decisions
 

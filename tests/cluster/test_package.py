@@ -89,7 +89,7 @@ def test_reference_is_current() -> None:
 
 
 def list_documented_commands() -> Iterator[list[str]]:
-    for path in DOCS_DIRECTORY.glob("*.md"):
+    for path in DOCS_DIRECTORY.rglob("*.md"):
         for block in re.findall(r"^```sh\n(.*?)```", path.read_text(), re.M | re.S):
             lines = block.replace("\\\n", "")
             for line in re.findall(r"(?:^|-- )dodeca (.*)", lines, re.M):
@@ -108,7 +108,7 @@ def test_manual_uses_only_existing_commands_and_flags() -> None:
 
 
 def test_links_of_the_manual_resolve() -> None:
-    for path in DOCS_DIRECTORY.glob("*.md"):
+    for path in DOCS_DIRECTORY.rglob("*.md"):
         for name, anchor in re.findall(r"\]\(([\w./-]*)(?:#([\w-]+))?\)", path.read_text()):
             target = path.parent / name if name else path
             assert target.exists(), f"{path.name}: {name}"

@@ -1,4 +1,4 @@
-"""Expected failures for the known issues in README.md."""
+"""Expected failures for the known issues in docs/known-issues.md."""
 
 import pytest
 
