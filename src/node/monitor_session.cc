@@ -2,9 +2,9 @@
 
 #include "common/log.h"
 #include "common/version.h"
-#include "node/background/lost_objects.h"
 #include "node/disk_ownership.h"
 #include "node/history_admission.h"
+#include "node/repair/lost_objects.h"
 
 namespace dodeca {
 namespace {

@@ -1,8 +1,8 @@
 #include "node/services/audit_service.h"
 
 #include "map/availability.h"
-#include "node/background/lost_objects.h"
 #include "node/reconciliation/piece_verification.h"
+#include "node/repair/lost_objects.h"
 
 namespace dodeca {
 namespace {

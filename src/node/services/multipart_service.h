@@ -2,7 +2,7 @@
 
 // The work of a node that is particular to multipart uploads.
 
-#include "node/reconciliation/piece_repairer.h"
+#include "node/repair/piece_repairer.h"
 #include "protocol/multipart_protocol.h"
 
 namespace dodeca {

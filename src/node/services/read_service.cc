@@ -1,6 +1,6 @@
 #include "node/services/read_service.h"
 
-#include "node/reconciliation/block_recovery.h"
+#include "node/repair/block_recovery.h"
 #include "runtime/disk.h"
 
 namespace dodeca {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "node/reconciliation/piece_repairer.h"
 #include "node/reconciliation/record_puller.h"
+#include "node/repair/piece_repairer.h"
 #include "node/services/proposal_table.h"
 #include "node/services/service_context.h"
 

@@ -1,4 +1,4 @@
-#include "node/reconciliation/block_recovery.h"
+#include "node/repair/block_recovery.h"
 
 #include <numeric>
 

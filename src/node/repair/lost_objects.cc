@@ -1,4 +1,4 @@
-#include "node/background/lost_objects.h"
+#include "node/repair/lost_objects.h"
 
 namespace dodeca {
 namespace {

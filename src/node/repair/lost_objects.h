@@ -2,7 +2,7 @@
 
 // An object is lost if the fenced holders of 5 slots lack one of its rows.
 
-#include "node/reconciliation/piece_repairer.h"
+#include "node/repair/piece_repairer.h"
 
 namespace dodeca {
 

@@ -1,0 +1,169 @@
+#include "node/repair/block_transfer.h"
+
+#include "protocol/reconciliation_protocol.h"
+#include "runtime/work_scheduler.h"
+
+namespace dodeca {
+namespace {
+
+std::vector<BlockRange> split_into_ranges(const BlobReference& blob,
+                                          const std::vector<RowIndex>& rows, bool is_staged) {
+  std::vector<BlockRange> ranges;
+  for (const RowIndex row : rows) {
+    if (ranges.empty() || ranges.back().first_row + ranges.back().row_count != row ||
+        ranges.back().row_count == kRowsPerRange) {
+      ranges.push_back({blob, row, 0, is_staged});
+    }
+    ++ranges.back().row_count;
+  }
+  return ranges;
+}
+
+}  // namespace
+
+Task<> BlockTransfer::add_write(const WriteRecord& record) {
+  return add_item({.write = {record.id, record.get_state()}}, record.blobs, 0);
+}
+
+Task<> BlockTransfer::add_unlinked_blob(BlobReference blob, Epoch begin_epoch, RowIndex first_row) {
+  co_await add_item({.write = {blob.id, WriteState::kStaged}, .begin_epoch = begin_epoch},
+                    {&blob, 1}, first_row);
+}
+
+Task<> BlockTransfer::finish_items() {
+  if (batch_.row_count > 0) co_await start_batch();
+  co_await fetches_.join_all();
+}
+
+Task<> BlockTransfer::add_item(TransferItem new_item, std::span<const BlobReference> blobs,
+                               RowIndex first_row) {
+  TransferItem& item = items_.emplace_back(std::move(new_item));
+  item.start_time = context_.runtime.get_time();
+  for (const BlobReference& blob : blobs) {
+    Result<std::vector<RowIndex>> rows =
+        co_await store_.run_lookups([&] { return store_.find_missing_rows(shard_, blob); });
+    if (!rows) {
+      item.status = Failure(rows.error());
+      co_return;
+    }
+    std::erase_if(*rows, [&](RowIndex row) {
+      return row < first_row || (kind_ == TransferKind::kSupersededBlobs &&
+                                 store_.is_row_retained(shard_.group, blob.id, row));
+    });
+    for (const BlockRange& range :
+         split_into_ranges(blob, *rows, item.write.state == WriteState::kStaged)) {
+      batch_.blocks.ranges.push_back(range);
+      batch_.items.push_back(&item);
+      batch_.byte_count += range.get_byte_count();
+      batch_.row_count += range.row_count;
+      if (batch_.byte_count >= max_batch_bytes_ ||
+          batch_.row_count + kRowsPerRange > kMaxRowsPerFetch) {
+        co_await start_batch();
+      }
+      if (!item.status || item.is_abandoned) co_return;
+    }
+  }
+}
+
+Task<> BlockTransfer::start_batch() {
+  const bool is_urgent = kind_ == TransferKind::kAwaitedWrite;
+  PendingBatch batch = std::exchange(batch_, {});
+  batch.blocks.shard = shard_;
+  batch.blocks.skips_renewal = kind_ == TransferKind::kSupersededBlobs;
+  Result<RepairCause> cause = context_.find_cause(shard_);
+  Semaphore::Permit permit;
+  if (cause && !is_urgent) {
+    const bool is_barrier_owner =
+        is_awaited_by_barrier(*context_.connection.get_map(), shard_, *cause);
+    permit = co_await context_.budget.acquire_batch(*cause, is_barrier_owner, batch.byte_count,
+                                                    batch.items.size());
+    batch.blocks.work_class =
+        *cause == RepairCause::kMoveCopy ? WorkClass::kMove : WorkClass::kRepair;
+    co_await context_.runtime.get_scheduler().wait_for_turn(
+        is_barrier_owner ? WorkClass::kUrgent : batch.blocks.work_class,
+        WorkScheduler::compute_cost(batch.items.size(), batch.byte_count));
+    cause = context_.find_cause(shard_);
+    batch.blocks.is_rebuild = cause == RepairCause::kRebuild;
+  }
+  if (!cause) {
+    for (TransferItem* item : batch.items) item->status = Failure(cause.error());
+    co_return;
+  }
+  // In a rebuild, the lost disk may have been one of the 10.
+  batch.blocks.requires_write_quorum = !is_urgent && *cause != RepairCause::kRebuild &&
+                                       context_.budget.detect_space_shortage(store_.get_usage());
+  fetches_.spawn(fetch_batch(std::move(batch), *cause, std::move(permit)));
+  // No permit bounds the memory of an urgent repair.
+  if (is_urgent) co_await fetches_.join_all();
+}
+
+Task<> BlockTransfer::fetch_batch(PendingBatch batch, RepairCause cause,
+                                  Semaphore::Permit /*permit*/) {
+  BatchBlocks blocks = co_await (cause == RepairCause::kMoveCopy
+                                     ? copy_batch(batch.blocks)
+                                     : recover_blocks(context_.connection, batch.blocks));
+  TaskScope writes;
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    writes.spawn(store_range(batch.blocks.ranges[index], std::move(blocks[index]), cause,
+                             *batch.items[index]));
+  }
+  co_await writes.join_all();
+}
+
+Task<BatchBlocks> BlockTransfer::copy_batch(const BlockBatch& batch) {
+  while (true) {
+    BatchBlocks blocks = co_await copy_blocks_from_owner(context_.connection, batch);
+    if (!has_error_code(blocks.front(), ErrorCode::kOverloaded)) co_return blocks;
+    co_await context_.runtime.sleep_for(kOverloadRetryDelay);
+    if (context_.find_cause(shard_) != RepairCause::kMoveCopy) co_return blocks;
+  }
+}
+
+Task<> BlockTransfer::store_range(BlockRange range, Result<std::vector<Block>> blocks,
+                                  RepairCause cause, TransferItem& item) {
+  if (!blocks) {
+    item.status = Failure(blocks.error());
+    co_return;
+  }
+  if (blocks->size() < range.row_count) {
+    item.is_complete = false;
+    // The decodable rows of a damaged version are still worth keeping.
+    const auto write = co_await store_.fetch_write(shard_, item.write.id);
+    item.is_abandoned = range.is_staged || !write || !*write;
+    if (blocks->empty()) co_return;
+  }
+  // The refill of a replaced data directory also follows discarded rows.
+  const bool is_damaged = cause != RepairCause::kRebuild && co_await store_.run_lookups([&] {
+    return store_.has_discarded_rows(shard_, range.blob.id);
+  });
+  const bool is_linked =
+      kind_ == TransferKind::kStoredWrites || kind_ == TransferKind::kAwaitedWrite;
+  const Result<std::uint64_t> written_bytes =
+      co_await store_.put_blocks(shard_, range.blob.id, std::move(*blocks),
+                                 {.write = make_background_write(),
+                                  .begin_epoch = item.begin_epoch,
+                                  .requires_link = is_linked});
+  if (!written_bytes) {
+    item.status = Failure(written_bytes.error());
+    is_out_of_space_ |= has_error_code(written_bytes, ErrorCode::kNoSpace);
+    co_return;
+  }
+  record_stored_bytes(cause, is_damaged, *written_bytes);
+}
+
+void BlockTransfer::record_stored_bytes(RepairCause cause, bool is_damaged,
+                                        std::uint64_t byte_count) {
+  if (ShardState* state = context_.table.find_state(shard_.group))
+    state->backlog.clear_failed_passes();
+  if (cause == RepairCause::kMoveCopy) {
+    context_.copy_times_by_source[context_.connection.get_map()->get_slot(shard_).owner] =
+        context_.runtime.get_time();
+  }
+  TrafficCounters& traffic = context_.traffic;
+  (is_damaged                       ? traffic.scrub_repaired_bytes
+   : cause == RepairCause::kCatchUp ? traffic.catch_up_bytes
+   : cause == RepairCause::kRebuild ? traffic.rebuilt_bytes
+                                    : traffic.moved_bytes) += byte_count;
+}
+
+}  // namespace dodeca

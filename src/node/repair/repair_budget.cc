@@ -1,0 +1,68 @@
+#include "node/repair/repair_budget.h"
+
+namespace dodeca {
+namespace {
+
+constexpr std::size_t kConcurrentPageCount = 16;
+constexpr std::size_t kMaxBufferedBytes = 16 << 20;
+// What a range counts toward kMaxBufferedBytes besides its blocks.
+constexpr std::uint64_t kRangeOverheadBytes = 12 << 10;
+// A node that lacks CPU time completes few round trips within barrier_timeout, so each must carry
+// about 1,000 small pieces instead of 160.
+constexpr std::uint64_t kBarrierRangeOverheadBytes = kRangeOverheadBytes / 8;
+
+}  // namespace
+
+std::uint64_t get_shortage_threshold(const StoreUsage& usage) {
+  return usage.writable_capacity_bytes / 8 * 7;
+}
+
+RepairBudget::RepairBudget(Runtime& runtime)
+    : move_limiter_(runtime),
+      rebuild_limiter_(runtime),
+      concurrent_pages_{Semaphore(kConcurrentPageCount), Semaphore(kConcurrentPageCount),
+                        Semaphore(kConcurrentPageCount), Semaphore(kConcurrentPageCount)},
+      buffered_bytes_(kMaxBufferedBytes),
+      buffered_copy_bytes_(kMaxBufferedBytes) {}
+
+void RepairBudget::set_rates(const HeartbeatResponse& response) {
+  move_limiter_.set_rate(response.move_bytes_per_second);
+  rebuild_limiter_.set_rate(response.rebuild_bytes_per_second);
+}
+
+std::uint64_t RepairBudget::get_max_batch_bytes(RepairCause cause) {
+  const RateLimiter* limiter = find_limiter(cause);
+  return limiter != nullptr ? std::min(kMaxRepairBatchBytes, limiter->get_burst_bytes())
+                            : kMaxRepairBatchBytes;
+}
+
+Semaphore& RepairBudget::get_page_semaphore(RepairCause cause, bool is_awaited_by_barrier) {
+  return is_awaited_by_barrier ? concurrent_barrier_pages_
+                               : concurrent_pages_.at(to_integer(cause));
+}
+
+Task<Semaphore::Permit> RepairBudget::acquire_batch(RepairCause cause, bool is_awaited_by_barrier,
+                                                    std::uint64_t byte_count,
+                                                    std::size_t range_count) {
+  if (RateLimiter* limiter = find_limiter(cause)) co_await limiter->acquire_bytes(byte_count);
+  // The slot is unavailable until the remainder has arrived, so it is charged without waiting.
+  if (cause == RepairCause::kMoveRemainder) move_limiter_.charge_bytes(byte_count);
+  const std::uint64_t cost =
+      byte_count +
+      range_count * (is_awaited_by_barrier ? kBarrierRangeOverheadBytes : kRangeOverheadBytes);
+  co_return co_await (cause == RepairCause::kMoveCopy
+                          ? buffered_copy_bytes_.acquire(cost)
+                          : buffered_bytes_.acquire(cost * kDataSlotCount));
+}
+
+bool RepairBudget::detect_space_shortage(const StoreUsage& usage) {
+  has_lacked_space_ |= usage.is_full || usage.get_live_bytes() >= get_shortage_threshold(usage);
+  return has_lacked_space_;
+}
+
+RateLimiter* RepairBudget::find_limiter(RepairCause cause) {
+  if (cause == RepairCause::kMoveCopy) return &move_limiter_;
+  return cause == RepairCause::kRebuild ? &rebuild_limiter_ : nullptr;
+}
+
+}  // namespace dodeca

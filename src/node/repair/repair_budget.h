@@ -1,0 +1,43 @@
+#pragma once
+
+#include "node/background/rate_limiter.h"
+#include "node/repair/repair_cause.h"
+
+namespace dodeca {
+
+inline constexpr RowIndex kRowsPerRange = 4;
+inline constexpr std::uint64_t kMaxRepairBatchBytes = kRowsPerRange * kMaxBlockSize;
+
+// Returns the live bytes from which a disk counts as nearly full.
+std::uint64_t get_shortage_threshold(const StoreUsage& usage);
+
+// The bandwidth, memory, concurrency and disk space that the repairs of one node share.
+class RepairBudget {
+ public:
+  explicit RepairBudget(Runtime& runtime);
+
+  void set_rates(const HeartbeatResponse& response);
+  std::uint64_t get_max_batch_bytes(RepairCause cause);
+  // Returns the limit of the pages of incomplete writes that are repaired at once.
+  Semaphore& get_page_semaphore(RepairCause cause, bool is_awaited_by_barrier);
+  // Waits for the bandwidth and the memory of a batch. The permit holds the memory.
+  Task<Semaphore::Permit> acquire_batch(RepairCause cause, bool is_awaited_by_barrier,
+                                        std::uint64_t byte_count, std::size_t range_count);
+  // Returns whether the disk is or was nearly full. The pieces of refused writes would then take
+  // the space that deletions free.
+  bool detect_space_shortage(const StoreUsage& usage);
+
+ private:
+  RateLimiter* find_limiter(RepairCause cause);
+
+  RateLimiter move_limiter_;
+  RateLimiter rebuild_limiter_;
+  // Each cause has its own limit, so that a throttled one cannot block the others.
+  std::array<Semaphore, 4> concurrent_pages_;
+  Semaphore concurrent_barrier_pages_{128};
+  Semaphore buffered_bytes_;
+  Semaphore buffered_copy_bytes_;  // A copy can wait long for its source, and must delay no repair.
+  bool has_lacked_space_ = false;
+};
+
+}  // namespace dodeca

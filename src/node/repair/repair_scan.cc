@@ -1,0 +1,159 @@
+#include "node/repair/repair_scan.h"
+
+#include "node/repair/loss_tracker.h"
+
+namespace dodeca {
+namespace {
+
+constexpr std::size_t kListPageSize = 256;
+
+// Fails if the disk returns a damaged block of one of `ids`, whose write is then incomplete again.
+Task<Status> read_back_writes(Store& store, ShardId shard, std::vector<WriteId> ids) {
+  std::vector<BlobReference> blobs;
+  for (const WriteId& id : ids) {
+    const auto write = co_await store.fetch_write(shard, id);
+    DODECA_CO_RETURN_IF_ERROR(write);
+    if (*write) std::ranges::copy((*write)->record.blobs, std::back_inserter(blobs));
+  }
+  DODECA_CO_RETURN_IF_ERROR(co_await store.verify_blobs(shard, std::move(blobs)));
+  for (const WriteId& id : ids) {
+    const auto write = co_await store.fetch_write(shard, id);
+    DODECA_CO_RETURN_IF_ERROR(write);
+    if (!*write || (*write)->has_pieces) continue;
+    co_return make_error(ErrorCode::kCorruption,
+                         "a copied piece of group={} is damaged on the disk",
+                         to_integer(shard.group));
+  }
+  co_return {};
+}
+
+// One traversal of the incomplete writes of a shard.
+class RepairScan {
+ public:
+  // If `is_repetition`, it repairs only the unskipped writes that link other blobs.
+  RepairScan(RepairContext& context, ShardState& shard, MinProofTimes min_proof_times,
+             bool is_repetition)
+      : context_(context),
+        shard_(shard),
+        min_proof_times_(min_proof_times),
+        is_repetition_(is_repetition) {}
+
+  Task<Status> repair_pages();
+  // Whether it has met such a write, or one that was removed after its listing, or may have missed
+  // one.
+  bool has_found_link() const { return has_found_link_; }
+
+ private:
+  Task<Status> repair_page(const std::vector<WriteId>& ids);
+  // Adds those of `ids` that need a repair to `transfer`, and returns the staged links among them.
+  Task<Result<std::set<WriteId>>> start_repairs(const std::vector<WriteId>& ids, RepairCause cause,
+                                                BlockTransfer& transfer);
+
+  RepairContext& context_;
+  Store& store_ = context_.store;
+  ShardState& shard_;
+  LossTracker losses_{context_, shard_};
+  const MinProofTimes min_proof_times_;
+  const bool is_repetition_;
+  bool has_found_link_ = false;
+};
+
+Task<Status> RepairScan::repair_pages() {
+  co_await store_.wait_for_damage_scan(shard_.id.group);
+  Status status;
+  const std::uint64_t initial_link_count = shard_.incomplete_link_count;
+  for (WriteId cursor;;) {
+    const auto ids = co_await store_.run_lookups(
+        [&] { return store_.list_incomplete_writes(shard_.id, cursor, kListPageSize); });
+    DODECA_CO_RETURN_IF_ERROR(ids);
+    // A new record before the cursor may have replaced one that this page would have listed.
+    has_found_link_ |= cursor != WriteId{} && shard_.incomplete_link_count != initial_link_count;
+    const bool is_last_page = ids->size() < kListPageSize;
+    shard_.skipped_writes.retain_page(cursor, *ids, is_last_page);
+    if (ids->empty()) co_return status;
+    DODECA_CO_RETURN_IF_ERROR(context_.find_cause(shard_.id));
+    // A write that cannot be repaired yet does not delay the later ones.
+    if (const Status result = co_await repair_page(*ids); !result) status = result;
+    if (is_last_page || has_error_code(status, ErrorCode::kNoSpace)) co_return status;
+    cursor = ids->back();
+    if (++cursor.random == 0) ++cursor.timestamp_us;
+    co_await context_.runtime.yield_to_event_loop();
+  }
+}
+
+Task<Status> RepairScan::repair_page(const std::vector<WriteId>& ids) {
+  const Result<RepairCause> cause = context_.find_cause(shard_.id);
+  DODECA_CO_RETURN_IF_ERROR(cause);
+  Semaphore& concurrent_pages = context_.budget.get_page_semaphore(
+      *cause, is_awaited_by_barrier(*context_.connection.get_map(), shard_.id, *cause));
+  const Semaphore::Permit permit = co_await concurrent_pages.acquire();
+  BlockTransfer transfer(context_, shard_.id, TransferKind::kStoredWrites);
+  const auto staged_link_ids = co_await start_repairs(ids, *cause, transfer);
+  DODECA_CO_RETURN_IF_ERROR(staged_link_ids);
+  co_await transfer.finish_items();
+  Status status;
+  std::vector<WriteId> completed_ids;
+  for (const TransferItem& item : transfer.get_items()) {
+    const Status result = losses_.record_outcome(item, staged_link_ids->contains(item.write.id));
+    if (!result && !has_error_code(status, ErrorCode::kNoSpace)) status = result;
+    if (item.status && item.is_complete) completed_ids.push_back(item.write.id);
+  }
+  if (*cause == RepairCause::kMoveRemainder && !completed_ids.empty()) {
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await read_back_writes(store_, shard_.id, std::move(completed_ids)));
+  }
+  co_await losses_.record_staged_states(transfer.get_items());
+  co_return status;
+}
+
+Task<Result<std::set<WriteId>>> RepairScan::start_repairs(const std::vector<WriteId>& ids,
+                                                          RepairCause cause,
+                                                          BlockTransfer& transfer) {
+  SkippedWrites& skipped_writes = shard_.skipped_writes;
+  std::set<WriteId> staged_link_ids;
+  for (const WriteId& id : ids) {
+    if (transfer.is_out_of_space()) break;
+    if (is_repetition_ && skipped_writes.contains_write(id)) continue;
+    if (skipped_writes.has_valid_staged_proof(id, min_proof_times_)) continue;
+    const auto write = co_await store_.fetch_write(shard_.id, id);
+    DODECA_CO_RETURN_IF_ERROR(write);
+    has_found_link_ |= !*write;
+    if (!*write || (*write)->has_pieces) {
+      skipped_writes.erase_write(id);
+      continue;
+    }
+    const WriteRecord& record = (*write)->record;
+    if (has_linked_blobs(record)) {
+      has_found_link_ = true;
+      if (!record.version) staged_link_ids.insert(id);
+    } else if (is_repetition_) {
+      continue;
+    }
+    const Result<bool> is_skipped = co_await losses_.check_skipped_write(record, min_proof_times_);
+    DODECA_CO_RETURN_IF_ERROR(is_skipped);
+    if (*is_skipped) continue;
+    transfer.set_max_batch_bytes(context_.budget.get_max_batch_bytes(cause));
+    co_await transfer.add_write(record);
+  }
+  co_return staged_link_ids;
+}
+
+}  // namespace
+
+Task<Status> repair_incomplete_writes(RepairContext& context, ShardState& shard,
+                                      MinProofTimes min_proof_times) {
+  shard.skipped_writes.start_scan();
+  Status status;
+  // A completion or a revision takes over the blobs of a write, under an id that a running scan
+  // does not list.
+  for (bool is_repetition = false; status; is_repetition = true) {
+    RepairScan scan(context, shard, min_proof_times, is_repetition);
+    status = co_await scan.repair_pages();
+    if (is_repetition && !scan.has_found_link()) break;
+  }
+  shard.skipped_writes.finish_scan(context.runtime.get_time());
+  if (!status) shard.skipped_writes.request_scan();
+  co_return status;
+}
+
+}  // namespace dodeca
