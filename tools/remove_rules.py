@@ -28,6 +28,7 @@ class Removal:
 FEEDS = "src/object/cache/announcement_feeds.cc"
 WITNESS = "src/object/cache/witness_validator.cc"
 READ = "src/object/read/quorum_read.cc"
+CACHED_READ = "src/object/cache/cached_read.cc"
 WRITE = "src/object/write/staged_write.cc"
 PAXOS_DRIVER = "src/object/consensus/paxos_driver.cc"
 WITNESS_SERVICE = "src/monitor/services/witness_service.cc"
@@ -44,7 +45,7 @@ REMOVALS = {
         "shard.finish_barrier(epoch); co_return Status(); {}",
     ),
     "probe": Removal(WRITE, "DODECA_CO_RETURN_IF_ERROR(co_await probe_result_);", ""),
-    "write-back": Removal(READ, "if (needs_write_back)", "if (false)"),
+    "write-back": Removal(READ, "if (resolver_.needs_write_back())", "if (false)"),
     "sync": Removal(
         "src/node/reconciliation/reconciler.cc",
         "DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_for_sync(",
@@ -69,10 +70,10 @@ REMOVALS = {
         WRITE, "== kAnnouncementQuorum", "{} - 1", "*ValidationDuringTheStage*"
     ),
     "staged-write": Removal(
-        READ, "if (!latest->has_staged_writes)", "", "*ValidationDuringTheStage*"
+        CACHED_READ, "if (!latest->has_staged_writes)", "", "*ValidationDuringTheStage*"
     ),
     "clean-mark": Removal(
-        READ,
+        CACHED_READ,
         "(*record, mark)",
         "(*record, (void(mark), "
         "cache.get_feeds().make_clean_mark(*context.connection.get_map())))",

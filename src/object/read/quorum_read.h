@@ -11,6 +11,14 @@ struct ReadResult {
   BlockReservation reservation;  // Covers `first_bytes`.
 };
 
+struct ReadParameters {
+  const ObjectKey& key;
+  ByteRange range;
+  TimePoint deadline;
+  bool should_cache_rows = true;
+  bool returns_tombstone = false;
+};
+
 // Finds the latest version of `key`, makes sure that no later read returns an older one, and
 // decodes the first bytes of `range`. Returns kNotFound if the key is absent or deleted.
 Task<Result<ReadResult>> read_latest_version(ReadContext& context, const ObjectKey& key,
@@ -21,6 +29,8 @@ Task<Result<std::optional<WriteRecord>>> read_highest_record(ReadContext& contex
                                                              const GroupRoute& route,
                                                              ObjectKey key);
 
-inline constexpr ByteRange kEmptyRange{.length = 0};
+// The read from the owners, under one changed_epoch, of which both consist.
+Task<Result<ReadResult>> read_under_route(ReadContext& context, const GroupRoute& route,
+                                          const ReadParameters& parameters);
 
 }  // namespace dodeca

@@ -28,6 +28,8 @@ struct ReadContext {
   BlockMemory block_memory;
 };
 
+inline constexpr ByteRange kEmptyRange{.length = 0};
+
 // A non-empty byte interval of one blob.
 struct BlobExtent {
   BlobReference blob;

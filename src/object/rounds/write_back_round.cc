@@ -6,12 +6,37 @@
 
 namespace dodeca {
 
+Task<Status> write_back_record(ClusterConnection& connection, const GroupRoute& route,
+                               PutWriteRequest request, RoundOptions options,
+                               bool has_confirmed_pieces, ResponseObserver observe_response) {
+  request.is_write_back = true;
+  options.waits_for_busy_owners = false;  // Only the flow control could end that wait.
+  SlotSet incomplete_slots;
+  const auto send = [&](HolderIndex slot) {
+    request.header = route.make_header(slot);
+    request.should_repair = incomplete_slots.contains(slot);
+    return connection.get_rpc_client().prepare_call(route.holders[slot].address, request,
+                                                    kReadRequestTimeout);
+  };
+  const auto handle = [&](HolderIndex slot, const PutWriteResponse& response) {
+    observe_response(slot, response);
+    const bool has_pieces = has_confirmed_pieces || response.has_pieces;
+    if (!has_pieces) incomplete_slots.insert(slot);
+    return response.is_synced && has_pieces ? ReplyOutcome::kAccepted : ReplyOutcome::kRetry;
+  };
+  co_return co_await run_owner_round(connection, route, std::move(options), send, handle);
+}
+
 Task<Status> save_read_record(ClusterConnection& connection, const GroupRoute& route,
                               WriteRecord record) {
-  RecordTransfer transfer(connection, /*may_be_stored=*/true);
-  DODECA_CO_RETURN_IF_ERROR(co_await run_record_round(connection, route, transfer,
-                                                      {.record = record, .is_write_back = true}));
-  if (transfer.has_other_versions) send_saved_notice(connection, route, std::move(record));
+  bool has_other_versions = false;
+  DODECA_CO_RETURN_IF_ERROR(co_await write_back_record(
+      connection, route, {.record = record, .is_repeated = true},
+      make_write_round_options(connection, route, WriteLane::kSmall),
+      /*has_confirmed_pieces=*/false, [&](SlotIndex /*slot*/, const PutWriteResponse& response) {
+        has_other_versions |= response.has_other_versions;
+      }));
+  if (has_other_versions) send_saved_notice(connection, route, std::move(record));
   co_return Status{};
 }
 
