@@ -10,7 +10,22 @@ exited 0 with at most 3 of 48 MiB.
 **Failed attempts.** A reset for every client. awscli 2.9 retries a download after a FIN, but gave up at once after the reset. We then exempted only the clients that are known to check the length, and an independent model-run test broke that.
 After a restart of the gateway, s3cmd, the SDK for Java 1.12 and HTTP::Tiny no longer retried, and Ruby appended its retry to the part that it had, in 6 of 6 runs. Our own run had missed it, because its racks stayed down.
 
-**Test.** `test_incomplete_download_ends_with_a_reset_only_for_urllib`. The expected failure for the rest is `test_incomplete_download_is_an_error_for_an_unknown_client`.
+**Test.** `test_incomplete_download_ends_with_a_reset_only_for_urllib`.
 
 **Cost.** Two system calls for each streamed download of those clients. A server has no further signal once its header is sent, so the clients' defect remains for LWP, Ruby, PHP, GDAL and boto 2, for that `requests` over HTTPS,
 and behind a proxy that turns the reset into a close.
+
+## A short outage
+
+The case is inherent, so the gateway makes it rare instead: after its header, a download tries again for 60 s. Before, it failed after at most
+two rounds of 5 s, which a restart of five nodes exceeds.
+
+| Option | Outcome |
+|---|---|
+| The reader waits | By reading: a copy and a download before its header would also wait, although they can still return 503 |
+| The reader can be called again after an error, and the download's window does that | Chosen. It adds nothing to a successful read |
+
+**Tests.** `test_download_outlasts_a_short_outage` and `HttpTest.DownloadOutlastsAnOutageOfUnderAMinute`. The expected failure became
+`test_incomplete_download_looks_complete_without_a_length_check`, which asserts the documented outcome.
+
+**Cost.** A download that reaches a lost piece holds its connection and its buffers for 60 s before it fails.

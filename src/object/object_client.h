@@ -65,7 +65,8 @@ class ObjectReader {
   virtual const WriteRecord& get_record() const = 0;
   // The requested range, clipped to the object.
   virtual ByteInterval get_interval() const = 0;
-  // Returns the next verified bytes of the interval, or an empty chain at its end.
+  // Returns the next verified bytes of the interval, or an empty chain at its end. After an error,
+  // the next call tries the same bytes again.
   virtual Task<Result<BufferChain>> read_next() = 0;
   // Replaces kMaxReaderBufferSize by `size`, which is at least kMaxBlockSize. Returns the bound
   // that holds for the next call of read_next, which is higher while earlier read-ahead remains.

@@ -11,7 +11,6 @@ import pytest
 from botocore.exceptions import HTTPClientError
 
 from harness.cluster import JsonObject, wait_until
-from support.known_bugs import check_known_bug, expect_known_bug
 from support.objects import KIB, MIB, ObjectSet, capture_error
 from support.observed_cluster import ObservedCluster
 from support.s3_client import BotoClient, HttpClient, create_boto_client
@@ -204,6 +203,23 @@ def test_incomplete_download_ends_with_a_reset_only_for_urllib(cluster: Observed
     assert find_failed_downloads(cluster, user_agents) == ["Python-urllib/3.11"]
 
 
-@expect_known_bug("L38")
-def test_incomplete_download_is_an_error_for_an_unknown_client(cluster: ObservedCluster) -> None:
-    check_known_bug(find_failed_downloads(cluster, ["other"]), "the download fails")
+def test_incomplete_download_looks_complete_without_a_length_check(
+    cluster: ObservedCluster,
+) -> None:
+    assert find_failed_downloads(cluster, ["other"]) == []
+
+
+def test_download_outlasts_a_short_outage(cluster: ObservedCluster) -> None:
+    objects = cluster.create_objects()
+    objects.put_object("key", 32 * MIB)  # More than the socket buffers hold.
+    client = HttpClient(cluster.read_description())
+    client.start_request("GET", f"/{objects.bucket}/key")
+    response = client.connection.getresponse()
+    names = [process["name"] for process in cluster.list_processes("node")][4:]
+    cluster.control_processes("kill", *names)
+    with ThreadPoolExecutor() as executor:
+        body = executor.submit(response.read)
+        with pytest.raises(TimeoutError):
+            body.result(timeout=15)  # Three times the timeout of a round.
+        cluster.control_processes("start", *names)
+        assert f'"{hashlib.md5(body.result()).hexdigest()}"' == response.getheader("ETag")

@@ -47,7 +47,6 @@ void StreamingReader::begin_streaming() {
 }
 
 Task<Result<BufferChain>> StreamingReader::read_next() {
-  DODECA_CO_RETURN_IF_ERROR(status_);
   retained_bytes_.interval.begin = consumed_offset_;
   if (consumed_offset_ == interval_.end) co_return BufferChain{};
   if (!first_bytes_.empty()) {
@@ -62,7 +61,7 @@ Task<Result<BufferChain>> StreamingReader::read_next() {
     consumed_offset_ += get_total_size(*bytes);
     start_batches(get_total_size(*bytes));
   } else {
-    status_ = Failure(bytes.error());
+    discard_buffers(0);
   }
   co_return bytes;
 }

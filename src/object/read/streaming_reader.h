@@ -40,7 +40,6 @@ class StreamingReader final : public ObjectReader {
   std::optional<std::deque<Future<Result<BufferChain>>>> batches_;  // Absent for a small read.
   VersionRetainer::ReaderInterval retained_bytes_;
   std::shared_ptr<VersionRetainer> retainer_;
-  Status status_;
   TaskScope scope_;
 };
 

@@ -10,6 +10,9 @@ constexpr std::uint64_t kPreferredSize = 4 * kRowSize;
 // A write ends with the buffer that reaches this size, because a blocked write cannot be shortened.
 constexpr std::uint64_t kMinWriteSize = 256 << 10;
 constexpr Duration kPauseTimeout = 1s;
+// After its header, a download can fail only by a close, which some clients take for its end.
+constexpr Duration kOutageTimeout = 60s;
+constexpr Duration kOutageRetryDelay = 250ms;
 
 }  // namespace
 
@@ -49,7 +52,12 @@ Task<Status> DownloadWindow::read_batch(ObjectReader& reader) {
   while (get_size() < target_size && try_grow()) {
   }
   shrink_to_size(reader.limit_buffered_bytes(std::clamp(target_size, kMinSize, get_size())));
+  const TimePoint deadline = runtime_.get_time() + kOutageTimeout;
   Result<BufferChain> bytes = co_await reader.read_next();
+  while (!bytes && returned_bytes_ > 0 && runtime_.get_time() < deadline) {
+    co_await runtime_.sleep_for(kOutageRetryDelay);
+    bytes = co_await reader.read_next();
+  }
   DODECA_CO_RETURN_IF_ERROR(bytes);
   unsent_bytes_ = std::move(*bytes);
   std::ranges::reverse(unsent_bytes_);

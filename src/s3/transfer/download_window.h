@@ -22,6 +22,7 @@ class DownloadWindow {
   Task<Status> reserve_minimum();
   // Resizes the window, and reads within it. Requires: the last result has been sent, and `reader`
   // is the same in each call and is not destroyed while the event loop can reach the window.
+  // Unless it is the first read, it waits for unavailable pieces.
   Task<Result<BufferChain>> read_next(ObjectReader& reader);
 
  private:

@@ -193,6 +193,19 @@ TEST_F(HttpTest, DownloadFollowsTheClientAndClosesOnFailure) {
   EXPECT_LT(backend_.read_size, 1 << 20);
   backend_.object_status = make_error(ErrorCode::kUnavailable, "injected");
   EXPECT_EQ(connection.read_response().get_outcome(), "closed");
+  EXPECT_NEAR(connection.get_max_read_duration() / 1ms, 60'000, 1000);
+}
+
+TEST_F(HttpTest, DownloadOutlastsAnOutageOfUnderAMinute) {
+  const std::string content(4 << 20, 'a');
+  put_object("a", content);
+  TestConnection connection = open_connection();
+  ASSERT_TRUE(connection.send_bytes(format_request({"GET", "/bucket/a"})));
+  simulator_.run_for(1s);
+  backend_.object_status = make_error(ErrorCode::kUnavailable, "injected");
+  simulator_.schedule_event(59s, [this] { backend_.object_status = {}; });
+  EXPECT_TRUE(connection.read_response().body == content);
+  EXPECT_GT(connection.get_max_read_duration(), 58s);
 }
 
 // Linux reopens the window of a receive buffer of 32 MiB only when 2 MiB of it are free.
