@@ -1,9 +1,9 @@
 #include "cli/fixity_manifest.h"
 #include "cluster/inspection.h"
 #include "command/admin_client.h"
-#include "common/index_name.h"
 #include "common/units.h"
 #include "map/key_description.h"
+#include "record/index_name.h"
 
 namespace dodeca {
 namespace {

@@ -12,7 +12,7 @@
 #include "common/feature_version.h"
 #include "common/ids.h"
 #include "common/time.h"
-#include "common/write_record.h"
+#include "record/write_record.h"
 
 namespace dodeca {
 

@@ -1,6 +1,6 @@
 #include "map/key_description.h"
 
-#include "common/index_name.h"
+#include "record/index_name.h"
 
 namespace dodeca {
 

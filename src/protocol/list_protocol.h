@@ -2,8 +2,8 @@
 
 // The request with which a listing scans the index of one storage node.
 
-#include "common/index_name.h"
 #include "protocol/method_id.h"
+#include "record/index_name.h"
 
 namespace dodeca {
 

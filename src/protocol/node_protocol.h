@@ -3,9 +3,9 @@
 // The requests that storage nodes serve.
 
 #include "codec/stored_block.h"
-#include "common/summary_tree.h"
-#include "common/write_record.h"
 #include "protocol/method_id.h"
+#include "record/summary_tree.h"
+#include "record/write_record.h"
 
 namespace dodeca {
 

@@ -2,9 +2,9 @@
 
 // The requests with which a node reads the write records and the pieces of a shard from another.
 
-#include "common/unlinked_blob.h"
 #include "common/work_class.h"
 #include "protocol/node_protocol.h"
+#include "record/unlinked_blob.h"
 
 namespace dodeca {
 

@@ -3,8 +3,8 @@
 // The blocks of a store. store/store.h has the rules that all operations share.
 
 #include "codec/stored_block.h"
-#include "common/unlinked_blob.h"
-#include "common/write_record.h"
+#include "record/unlinked_blob.h"
+#include "record/write_record.h"
 #include "runtime/runtime.h"
 #include "store/write_options.h"
 

@@ -6,9 +6,9 @@
 #include <functional>
 
 #include "codec/stored_block.h"
-#include "common/summary_tree.h"
-#include "common/unlinked_blob.h"
-#include "common/write_record.h"
+#include "record/summary_tree.h"
+#include "record/unlinked_blob.h"
+#include "record/write_record.h"
 #include "runtime/disk.h"
 #include "runtime/runtime.h"
 #include "store/index_step.h"
@@ -46,7 +46,7 @@ struct GarbageSummary {
 struct ShardStatus {
   ShardId id;
   ShardMarks marks;
-  std::uint64_t root_hash = 0;  // See common/summary_tree.h.
+  std::uint64_t root_hash = 0;  // See record/summary_tree.h.
   std::uint64_t write_count = 0;
   std::uint64_t incomplete_write_count = 0;  // Writes that lack a block of one of their blobs.
   std::uint64_t piece_bytes = 0;
@@ -76,7 +76,7 @@ struct StoredWrite {
 
 // What a listing needs of a version.
 struct VersionSummary {
-  std::string index_name;  // See common/index_name.h.
+  std::string index_name;  // See record/index_name.h.
   Tag tag;
   bool is_saved = false;
   bool is_tombstone = false;
@@ -198,7 +198,7 @@ class RecordStore {
                                                                  SummaryRange parent) = 0;
 
   // Calls `visitor` with the highest version of each key of `bucket` and `kind`, over all shards by
-  // ascending index name (common/index_name.h) from `first_name` inclusive, until it returns false.
+  // ascending index name (record/index_name.h) from `first_name` inclusive, until it returns false.
   // It may omit saved tombstones, which cost it nothing.
   virtual Status scan_versions(BucketId bucket, KeyKind kind, std::string_view first_name,
                                const std::function<bool(GroupId, const StoredWrite&)>& visitor) = 0;

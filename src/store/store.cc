@@ -1,7 +1,7 @@
 #include "store/store.h"
 
-#include "common/index_name.h"
 #include "common/log.h"
+#include "record/index_name.h"
 #include "store/directory_pair.h"
 #include "store/index/rocksdb_index.h"
 #include "store/segment_store.h"

@@ -5,7 +5,7 @@
 
 #include "common/feature_version.h"
 #include "common/latency_histogram.h"
-#include "common/write_record.h"
+#include "record/write_record.h"
 #include "runtime/runtime.h"
 
 namespace dodeca {

@@ -1,10 +1,10 @@
 #include "node/background/acceptance_scan.h"
 
-#include "common/acceptance.h"
 #include "common/rare_path.h"
-#include "common/register_key.h"
-#include "common/tag_revision.h"
-#include "common/upload_tombstone.h"
+#include "record/acceptance.h"
+#include "record/register_key.h"
+#include "record/tag_revision.h"
+#include "record/upload_tombstone.h"
 
 namespace dodeca {
 namespace {

@@ -3,7 +3,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "common/time.h"
-#include "common/write_record.h"
+#include "record/write_record.h"
 
 namespace dodeca {
 

@@ -4,9 +4,9 @@
 
 #include "common/log.h"
 #include "common/rare_path.h"
-#include "common/register_key.h"
 #include "map/settings.h"
 #include "node/reconciliation/record_puller.h"
+#include "record/register_key.h"
 
 namespace dodeca {
 namespace {

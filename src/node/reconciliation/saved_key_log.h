@@ -4,7 +4,7 @@
 
 #include "common/result.h"
 #include "common/time.h"
-#include "common/write_record.h"
+#include "record/write_record.h"
 
 namespace dodeca {
 

@@ -3,8 +3,8 @@
 #include <map>
 #include <span>
 
-#include "common/summary_tree.h"
-#include "common/write_record.h"
+#include "record/summary_tree.h"
+#include "record/write_record.h"
 
 namespace dodeca {
 

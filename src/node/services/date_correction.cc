@@ -1,7 +1,7 @@
 #include "node/services/date_correction.h"
 
-#include "common/tag_revision.h"
-#include "common/version_time.h"
+#include "record/tag_revision.h"
+#include "record/version_time.h"
 
 namespace dodeca {
 namespace {

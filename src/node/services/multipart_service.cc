@@ -1,6 +1,6 @@
 #include "node/services/multipart_service.h"
 
-#include "common/index_name.h"
+#include "record/index_name.h"
 
 namespace dodeca {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "common/index_name.h"
+#include "record/index_name.h"
 
 namespace dodeca {
 namespace {

@@ -1,7 +1,7 @@
 #include "node/services/request_validation.h"
 
 #include "codec/erasure_code.h"
-#include "common/index_name.h"
+#include "record/index_name.h"
 
 namespace dodeca {
 
@@ -41,9 +41,10 @@ Status validate_record(const ClusterMap& map, GroupId group, const WriteRecord& 
     return make_error(ErrorCode::kInvalidArgument, "the version does not match the write");
   }
   for (const BlobReference& blob : record.blobs) {
-    if (blob.size == 0 || blob.size > kMaxBlobSize || blob.codec != BlobCodec::kReedSolomon8Plus4) {
+    if (blob.size == 0 || blob.size > kMaxBlobSize ||
+        blob.layout != BlobLayout::kReedSolomon8Plus4) {
       return make_error(ErrorCode::kInvalidArgument, "invalid blob with size={} codec={}",
-                        blob.size, to_integer(blob.codec));
+                        blob.size, to_integer(blob.layout));
     }
   }
   return {};

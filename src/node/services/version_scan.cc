@@ -1,6 +1,6 @@
 #include "node/services/version_scan.h"
 
-#include "common/register_key.h"
+#include "record/register_key.h"
 
 namespace dodeca {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "common/eviction_list.h"
-#include "common/write_record.h"
+#include "record/write_record.h"
 
 namespace dodeca {
 

@@ -5,8 +5,8 @@
 
 #include "common/buffer.h"
 #include "common/eviction_list.h"
-#include "common/write_record.h"
 #include "object/cache/announcement_feeds.h"
+#include "record/write_record.h"
 
 namespace dodeca {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/write_record.h"
+#include "record/write_record.h"
 
 namespace dodeca {
 

@@ -1,9 +1,9 @@
 #include "object/consensus/ballot_registers.h"
 
 #include "cluster/owner_round.h"
-#include "common/register_key.h"
 #include "object/read/quorum_read.h"
 #include "object/rounds/commit_round.h"
+#include "record/register_key.h"
 
 namespace dodeca {
 

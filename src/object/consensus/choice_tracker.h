@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/acceptance.h"
+#include "record/acceptance.h"
 
 namespace dodeca {
 

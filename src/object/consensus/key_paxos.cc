@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/rare_path.h"
-#include "common/tag_revision.h"
+#include "record/tag_revision.h"
 
 namespace dodeca {
 namespace {

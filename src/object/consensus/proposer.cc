@@ -1,9 +1,9 @@
 #include "object/consensus/proposer.h"
 
-#include "common/index_name.h"
-#include "common/upload_tombstone.h"
 #include "object/consensus/version_derivation.h"
 #include "object/rounds/write_id.h"
+#include "record/index_name.h"
+#include "record/upload_tombstone.h"
 
 namespace dodeca {
 

@@ -1,6 +1,6 @@
 #include "object/consensus/version_dates.h"
 
-#include "common/tag_revision.h"
+#include "record/tag_revision.h"
 
 namespace dodeca {
 namespace {

@@ -2,8 +2,8 @@
 
 // The dates of the versions that ballots write. No other file of this directory computes a date.
 
-#include "common/version_time.h"
 #include "object/consensus/key_paxos.h"
+#include "record/version_time.h"
 
 namespace dodeca {
 

@@ -1,7 +1,7 @@
 #include "object/consensus/version_derivation.h"
 
-#include "common/tag_revision.h"
 #include "object/consensus/version_dates.h"
+#include "record/tag_revision.h"
 
 namespace dodeca {
 

@@ -1,8 +1,8 @@
 #include "object/consensus/write_arbiter.h"
 
 #include "common/rare_path.h"
-#include "common/tag_revision.h"
 #include "object/consensus/paxos_driver.h"
+#include "record/tag_revision.h"
 
 namespace dodeca {
 

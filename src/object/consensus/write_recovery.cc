@@ -2,10 +2,10 @@
 
 #include "cluster/owner_round.h"
 #include "common/rare_path.h"
-#include "common/tag_revision.h"
 #include "object/consensus/version_derivation.h"
 #include "object/rounds/stage_round.h"
 #include "object/rounds/write_back_round.h"
+#include "record/tag_revision.h"
 
 namespace dodeca {
 namespace {

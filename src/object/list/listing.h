@@ -1,7 +1,7 @@
 #pragma once
 
-#include "common/index_name.h"
 #include "object/object_client.h"
+#include "record/index_name.h"
 
 namespace dodeca {
 

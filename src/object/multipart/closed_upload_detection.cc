@@ -2,10 +2,10 @@
 
 #include "cluster/backoff.h"
 #include "common/rare_path.h"
-#include "common/upload_tombstone.h"
 #include "object/consensus/ballot_registers.h"
 #include "object/multipart/decided_completion.h"
 #include "object/rounds/write_id.h"
+#include "record/upload_tombstone.h"
 
 namespace dodeca {
 namespace {

@@ -4,8 +4,8 @@
 // is an ordinary write of its key (make_part_key), which a writer starts only after it has read
 // that the upload is open. Each function returns kNotFound for an upload that is not open.
 
-#include "common/index_name.h"
 #include "object/object_client.h"
+#include "record/index_name.h"
 
 namespace dodeca {
 

@@ -1,8 +1,8 @@
 #include "object/multipart/part_listing.h"
 
 #include "cluster/owner_round.h"
-#include "common/index_name.h"
 #include "object/read/quorum_read.h"
+#include "record/index_name.h"
 
 namespace dodeca {
 namespace {

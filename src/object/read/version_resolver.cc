@@ -2,8 +2,8 @@
 
 #include "cluster/owner_round.h"
 #include "common/rare_path.h"
-#include "common/tag_revision.h"
 #include "object/rounds/write_back_round.h"
+#include "record/tag_revision.h"
 
 namespace dodeca {
 namespace {
@@ -12,7 +12,7 @@ bool is_valid_version(const WriteRecord& record, const ObjectKey& key) {
   return record.version && record.key == key &&
          std::ranges::all_of(record.blobs, [](const BlobReference& blob) {
            return blob.size > 0 && blob.size <= kMaxBlobSize &&
-                  blob.codec == BlobCodec::kReedSolomon8Plus4;
+                  blob.layout == BlobLayout::kReedSolomon8Plus4;
          });
 }
 

@@ -1,6 +1,6 @@
 #include "object/rounds/record_round.h"
 
-#include "common/tag_revision.h"
+#include "record/tag_revision.h"
 
 namespace dodeca {
 namespace {

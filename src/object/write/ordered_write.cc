@@ -1,7 +1,7 @@
 #include "object/write/ordered_write.h"
 
-#include "common/linking_write_id.h"
 #include "object/rounds/commit_round.h"
+#include "record/linking_write_id.h"
 
 namespace dodeca {
 

@@ -1,10 +1,10 @@
 #include "object/write/revision.h"
 
-#include "common/tag_revision.h"
 #include "object/consensus/commands/revision.h"
 #include "object/consensus/version_dates.h"
 #include "object/read/quorum_read.h"
 #include "object/write/ordered_write.h"
+#include "record/tag_revision.h"
 
 namespace dodeca {
 

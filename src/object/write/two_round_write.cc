@@ -1,8 +1,8 @@
 #include "object/write/two_round_write.h"
 
-#include "common/index_name.h"
 #include "object/rounds/commit_round.h"
 #include "object/rounds/notice_round.h"
+#include "record/index_name.h"
 
 namespace dodeca {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/group_route.h"
-#include "common/version_time.h"
+#include "record/version_time.h"
 
 namespace dodeca {
 

@@ -6,7 +6,7 @@
 
 #include <array>
 
-#include "common/write_record.h"
+#include "record/write_record.h"
 #include "s3/checksum/checksum.h"
 #include "s3/request/s3_request.h"
 #include "s3/request/xml.h"

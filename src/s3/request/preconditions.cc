@@ -1,7 +1,7 @@
 #include "s3/request/preconditions.h"
 
-#include "common/version_time.h"
 #include "http/dates.h"
+#include "record/version_time.h"
 #include "s3/request/object_metadata.h"
 
 namespace dodeca::s3 {

@@ -2,7 +2,7 @@
 
 // The conditional requests of RFC 9110.
 
-#include "common/write_record.h"
+#include "record/write_record.h"
 #include "s3/request/s3_request.h"
 
 namespace dodeca::s3 {

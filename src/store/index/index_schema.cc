@@ -1,6 +1,6 @@
 #include "store/index/index_schema.h"
 
-#include "common/register_key.h"
+#include "record/register_key.h"
 #include "store/log/compact_coder.h"
 
 namespace dodeca::store {

@@ -1,6 +1,6 @@
 #include "store/index/mutation_reads.h"
 
-#include "common/index_name.h"
+#include "record/index_name.h"
 #include "store/index/obsolete_stages.h"
 #include "store/index/upload_parts.h"
 

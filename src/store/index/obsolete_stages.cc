@@ -1,7 +1,7 @@
 #include "store/index/obsolete_stages.h"
 
-#include "common/linking_write_id.h"
-#include "common/tag_revision.h"
+#include "record/linking_write_id.h"
+#include "record/tag_revision.h"
 
 namespace dodeca::store {
 namespace {

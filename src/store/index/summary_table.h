@@ -4,7 +4,7 @@
 
 namespace dodeca::store {
 
-// The ranges of the shards' summary trees (common/summary_tree.h), without their roots. Changes are
+// The ranges of the shards' summary trees (record/summary_tree.h), without their roots. Changes are
 // queued, so that those of one leaf update its three levels once.
 class SummaryTable {
  public:

@@ -1,6 +1,6 @@
 #include "store/index/upload_parts.h"
 
-#include "common/index_name.h"
+#include "record/index_name.h"
 
 namespace dodeca::store {
 namespace {

@@ -10,7 +10,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "common/serialization.h"
-#include "common/write_record.h"
+#include "record/write_record.h"
 
 namespace dodeca::store {
 

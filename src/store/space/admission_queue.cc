@@ -1,7 +1,7 @@
 #include "store/space/admission_queue.h"
 
 #include "common/rare_path.h"
-#include "common/register_key.h"
+#include "record/register_key.h"
 #include "store/index/index_queries.h"
 
 namespace dodeca::store {

@@ -4,7 +4,7 @@
 #include <array>
 #include <vector>
 
-#include "common/write_record.h"
+#include "record/write_record.h"
 
 namespace dodeca::store {
 

@@ -9,7 +9,6 @@
 #include <fstream>
 
 #include "cluster/client_traffic.h"
-#include "common/acceptance.h"
 #include "map/map_delta.h"
 #include "monitor/monitor_identity.h"
 #include "monitor/recovery/backup.h"
@@ -32,6 +31,7 @@
 #include "protocol/witness_protocol.h"
 #include "raft/message.h"
 #include "raft/persistent_state.h"
+#include "record/acceptance.h"
 #include "rpc/handshake.h"
 #include "store/index/index_schema.h"
 #include "store/log/log_format.h"

@@ -16,7 +16,7 @@ PIN_STRUCT(AuditResponse, 6, 7, value.record_count, value.verified_bytes, value.
 PIN_STRUCT(AuditedRecord, kNew, 2, value.record, value.is_intact, value.missing_row_ranges)
 PIN_STRUCT(Barrier, 2, 2, value.epoch, value.slots_by_group)
 PIN_STRUCT(BatchResult, 2, 2, value.epoch, value.error)
-PIN_STRUCT(BlobReference, 3, 3, value.id, value.size, value.codec)
+PIN_STRUCT(BlobReference, 3, 3, value.id, value.size, value.layout)
 PIN_STRUCT(BlobRows, 3, 3, value.blob, value.first_row, value.row_count, value.skips_renewal)
 PIN_STRUCT(Block, 3, 3, value.row, value.checksums, value.data)
 PIN_STRUCT(Blocker, 6, 6, value.name, value.state, value.group_count, value.action,
@@ -392,7 +392,7 @@ PIN_STRUCT(store::WriteEntry, 7, 7, value.encoded_record, value.begin_epoch, val
     value.is_tombstone, value.incomplete_blob_count, value.location, value.garbage_epoch)
 PIN_STRUCT(store::WriteMutation, 1, 1, value.write)
 
-PIN_ENUM(BlobCodec, 1, 1, kReedSolomon8Plus4)
+PIN_ENUM(BlobLayout, 1, 1, kReedSolomon8Plus4)
 PIN_ENUM(BucketDeletionStep, 3, 3, kMark, kDelete, kUnmark)
 PIN_ENUM(ErrorCode, 17, 18, kInternal, kInvalidArgument, kNotFound, kAlreadyExists,
     kPermissionDenied, kFailedPrecondition, kTimeout, kUnavailable, kOverloaded, kNoSpace,

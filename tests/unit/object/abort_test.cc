@@ -1,7 +1,7 @@
-#include "common/acceptance.h"
-#include "common/register_key.h"
 #include "fake_cluster.h"
 #include "object/multipart/multipart.h"
+#include "record/acceptance.h"
+#include "record/register_key.h"
 
 namespace dodeca {
 namespace {

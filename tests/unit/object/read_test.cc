@@ -1,5 +1,5 @@
-#include "common/tag_revision.h"
 #include "fake_cluster.h"
+#include "record/tag_revision.h"
 
 namespace dodeca {
 namespace {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "common/register_key.h"
 #include "node/services/version_scan.h"
+#include "record/register_key.h"
 
 namespace dodeca {
 namespace {

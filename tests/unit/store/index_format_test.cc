@@ -1,6 +1,6 @@
 #include <boost/algorithm/hex.hpp>
 
-#include "common/index_name.h"
+#include "record/index_name.h"
 #include "simulated_store.h"
 #include "store/index/row_format.h"
 #include "store/log/compact_coder.h"

@@ -1,5 +1,5 @@
-#include "common/linking_write_id.h"
-#include "common/tag_revision.h"
+#include "record/linking_write_id.h"
+#include "record/tag_revision.h"
 #include "simulated_store.h"
 
 namespace dodeca {

@@ -1,4 +1,4 @@
-#include "common/register_key.h"
+#include "record/register_key.h"
 #include "simulated_store.h"
 
 namespace dodeca {

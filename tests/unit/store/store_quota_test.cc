@@ -1,5 +1,5 @@
-#include "common/register_key.h"
 #include "common/serialization.h"
+#include "record/register_key.h"
 #include "simulated_store.h"
 #include "store/index/index_schema.h"
 

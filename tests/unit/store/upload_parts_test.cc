@@ -1,4 +1,4 @@
-#include "common/index_name.h"
+#include "record/index_name.h"
 #include "simulated_store.h"
 
 namespace dodeca {

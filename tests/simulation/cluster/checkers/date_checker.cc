@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "common/version_time.h"
+#include "record/version_time.h"
 
 namespace dodeca {
 

@@ -2,8 +2,8 @@
 
 #include "common/rare_path.h"
 #include "common/serialization.h"
-#include "common/version_time.h"
 #include "map/availability.h"
+#include "record/version_time.h"
 #include "simulation/cluster/checkers/garbage_checker.h"
 #include "simulation/cluster/harness/checked_cluster.h"
 

@@ -1,6 +1,6 @@
 // A checkpoint collects a conditional creation with an overlapping DELETE, and 11 indexes are lost.
 
-#include "common/register_key.h"
+#include "record/register_key.h"
 #include "simulation/cluster/checkers/garbage_checker.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
 #include "support/known_bug.h"

@@ -2,11 +2,11 @@
 
 #include <ranges>
 
-#include "common/acceptance.h"
-#include "common/register_key.h"
-#include "common/version_time.h"
 #include "object/consensus/ballot_registers.h"
 #include "object/list/listing.h"
+#include "record/acceptance.h"
+#include "record/register_key.h"
+#include "record/version_time.h"
 #include "simulation/cluster/checkers/garbage_checker.h"
 #include "simulation/cluster/harness/disk_inspector.h"
 #include "simulation/cluster/harness/scripted_cluster.h"

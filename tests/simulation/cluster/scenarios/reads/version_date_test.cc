@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "common/version_time.h"
 #include "object/rounds/notice_round.h"
+#include "record/version_time.h"
 #include "simulation/cluster/harness/checked_cluster.h"
 #include "support/known_bug.h"
 

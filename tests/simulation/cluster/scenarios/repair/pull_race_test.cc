@@ -3,10 +3,10 @@
 #include <gtest/gtest.h>
 
 #include "cluster/group_route.h"
-#include "common/index_name.h"
 #include "common/rare_path.h"
 #include "node/reconciliation/saved_key_log.h"
 #include "protocol/reconciliation_protocol.h"
+#include "record/index_name.h"
 #include "simulation/cluster/harness/checked_cluster.h"
 
 namespace dodeca {

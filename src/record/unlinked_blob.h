@@ -1,7 +1,7 @@
 #pragma once
 
 #include "codec/erasure_code.h"
-#include "common/write_record.h"
+#include "record/write_record.h"
 
 namespace dodeca {
 

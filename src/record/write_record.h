@@ -35,13 +35,13 @@ struct ObjectKey {
   auto operator<=>(const ObjectKey&) const = default;
 };
 
-enum class BlobCodec : std::uint8_t { kReedSolomon8Plus4 };
+enum class BlobLayout : std::uint8_t { kReedSolomon8Plus4 };
 
 // The immutable bytes of one upload.
 struct BlobReference {
   BlobId id;
   std::uint64_t size = 0;  // Positive.
-  BlobCodec codec = BlobCodec::kReedSolomon8Plus4;
+  BlobLayout codec = BlobLayout::kReedSolomon8Plus4;
 
   bool operator==(const BlobReference&) const = default;
 };

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/write_record.h"
+#include "record/write_record.h"
 
 namespace dodeca {
 

@@ -4,7 +4,7 @@
 // of a tag are hybrid logical clocks in milliseconds, so a writer learns the earlier date from the
 // tag that its stage returns.
 
-#include "common/write_record.h"
+#include "record/write_record.h"
 
 namespace dodeca {
 

@@ -1,8 +1,8 @@
-#include "common/version_time.h"
+#include "record/version_time.h"
 
 #include <algorithm>
 
-#include "common/tag_revision.h"
+#include "record/tag_revision.h"
 
 namespace dodeca {
 namespace {

@@ -1,4 +1,4 @@
-#include "common/acceptance.h"
+#include "record/acceptance.h"
 
 #include "common/serialization.h"
 

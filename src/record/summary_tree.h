@@ -6,7 +6,7 @@
 
 #include <array>
 
-#include "common/write_record.h"
+#include "record/write_record.h"
 
 namespace dodeca {
 

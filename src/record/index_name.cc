@@ -1,4 +1,4 @@
-#include "common/index_name.h"
+#include "record/index_name.h"
 
 #include <boost/algorithm/hex.hpp>
 #include <boost/endian/conversion.hpp>

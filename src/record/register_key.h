@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/index_name.h"
+#include "record/index_name.h"
 
 namespace dodeca {
 

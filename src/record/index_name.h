@@ -10,7 +10,7 @@
 // ascending.
 
 #include "common/result.h"
-#include "common/write_record.h"
+#include "record/write_record.h"
 
 namespace dodeca {
 
