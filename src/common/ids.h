@@ -10,9 +10,14 @@ namespace dodeca {
 inline constexpr int kDataSlotCount = 8;
 inline constexpr int kParitySlotCount = 4;
 inline constexpr int kSlotCount = kDataSlotCount + kParitySlotCount;
-inline constexpr int kReadQuorum = kDataSlotCount;
+// The owners that answer a read of a record. How many pieces decode a blob depends on its layout.
+inline constexpr int kReadQuorum = 8;
 // Also the minimum number of available slots that a voluntary action must leave.
 inline constexpr int kWriteQuorum = 10;
+static_assert(2 * kReadQuorum > kSlotCount && kWriteQuorum >= kReadQuorum);
+
+// How the bytes of a blob are distributed over the slots; see codec/layout.h.
+enum class BlobLayout : std::uint8_t { kReedSolomon8Plus4 };
 
 enum class ClusterId : std::uint64_t {};  // Random.
 enum class DiskId : std::uint64_t {};     // Random, drawn when a disk is formatted.
@@ -21,6 +26,8 @@ enum class MonitorId : std::uint32_t {};  // Positive and never reused.
 enum class BucketId : std::uint64_t {};   // Never reused.
 enum class NodeId : std::uint16_t {};     // Index in ClusterMap::nodes. Never reused.
 enum class GroupId : std::uint32_t {};    // Placement group: index in ClusterMap::groups.
+// A position in the ring that the placement groups partition; see record/group_range.h.
+enum class PlacementHash : std::uint32_t {};
 // Random, drawn when the placement is created. Monitors that start afresh have another one.
 enum class PlacementId : std::uint64_t {};
 
@@ -56,6 +63,14 @@ struct SlotSet {
   constexpr SlotSet operator|(SlotSet other) const { return {std::uint16_t(bits | other.bits)}; }
   constexpr SlotSet operator-(SlotSet other) const { return {std::uint16_t(bits & ~other.bits)}; }
   bool operator==(const SlotSet&) const = default;
+};
+
+// One slot of one placement group: the unit that a node stores.
+struct ShardId {
+  GroupId group{};
+  SlotIndex slot = 0;
+
+  auto operator<=>(const ShardId&) const = default;
 };
 
 // Identifies one write. The timestamp only gives locality: it places the writes of an outage in

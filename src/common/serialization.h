@@ -5,6 +5,9 @@
 // Any aggregate without base classes is encoded as a length and its fields in declaration order. A
 // decoder keeps the defaults of missing trailing fields and skips unknown ones. A struct therefore
 // stays compatible if fields are only appended, and a variant if alternatives are only appended.
+//
+// An aggregate whose encoded fields differ from those in memory has unpack_fields(), which runs
+// after it is decoded. If it also has needs_packing(), and that is true, pack_fields() is encoded.
 
 #include <algorithm>
 #include <array>
@@ -17,6 +20,7 @@
 #include <utility>
 #include <variant>
 
+#include "common/boxed.h"
 #include "common/buffer.h"
 #include "common/result.h"
 #include "common/time.h"
@@ -130,7 +134,13 @@ void write_value(Sink& sink, const T& value) {
   } else if constexpr (kIsInstance<T, std::variant>) {
     sink.put_varint(value.index());
     std::visit([&](const auto& alternative) { write_value(sink, alternative); }, value);
+  } else if constexpr (kIsInstance<T, Boxed>) {
+    if (value.is_default()) return sink.put_varint(0);  // An aggregate without fields.
+    write_aggregate(sink, *value);
   } else {
+    if constexpr (requires { value.needs_packing(); }) {
+      if (value.needs_packing()) return write_aggregate(sink, value.pack_fields());
+    }
     write_aggregate(sink, value);
   }
 }
@@ -279,12 +289,17 @@ void read_value(Reader& reader, T& value) {
     if (reader.read_varint(1) == 1) read_value(reader, value.emplace());
   } else if constexpr (kIsInstance<T, std::variant>) {
     read_variant(reader, value, std::make_index_sequence<std::variant_size_v<T>>());
+  } else if constexpr (kIsInstance<T, Boxed>) {
+    value = {};
+    if (!reader.input.starts_with('\0')) return read_value(reader, value.modify_value());
+    reader.input.remove_prefix(1);
   } else {
     Reader field_reader{reader.read_bytes(reader.read_varint()), reader.owner};
     boost::pfr::for_each_field(value, [&](auto& field) {
       if (!field_reader.input.empty()) read_value(field_reader, field);
     });
     if (!field_reader.is_valid) reader.mark_invalid();
+    if constexpr (requires { value.unpack_fields(); }) value.unpack_fields();
   }
 }
 

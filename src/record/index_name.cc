@@ -23,14 +23,16 @@ ObjectKey make_part_key(const ObjectKey& upload_key, std::uint32_t part_number) 
 }
 
 Status validate_key(const ObjectKey& key) {
-  if (key.kind <= KeyKind::kPart && key.part_number <= kMaxPartNumber &&
+  const bool has_upload = key.kind == KeyKind::kUpload || key.kind == KeyKind::kPart;
+  if (key.kind <= KeyKind::kAcceptance && key.part_number <= kMaxPartNumber &&
       (key.kind == KeyKind::kPart) == (key.part_number > 0) &&
-      (key.kind != KeyKind::kObject || key.upload_id == UploadId{})) {
+      (has_upload || key.upload_id == UploadId{}) &&
+      (key.kind == KeyKind::kVersion || key.version_id.is_default())) {
     return {};
   }
   return make_error(ErrorCode::kInvalidArgument,
-                    "key kind={} does not match part_number={} or its upload id",
-                    to_integer(key.kind), key.part_number);
+                    "key kind={} does not match part_number={} or its ids", to_integer(key.kind),
+                    key.part_number);
 }
 
 std::string encode_upload_id(const UploadId& upload_id) {
@@ -54,6 +56,12 @@ std::optional<UploadId> decode_upload_id(std::string_view bytes) {
 std::string make_index_name(const ObjectKey& key) {
   if (key.kind == KeyKind::kObject) return key.name;
   if (key.kind == KeyKind::kUpload) return key.name + '\0' + encode_upload_id(key.upload_id);
+  if (key.is_register()) return make_index_name(key.pack_fields());
+  if (key.kind == KeyKind::kVersion) {
+    const VersionId& id = *key.version_id;
+    return key.name + '\0' + encode_number(~id.epoch) + encode_number(~id.counter) +
+           encode_number(~id.write_id.timestamp_us) + encode_number(~id.write_id.random);
+  }
   return encode_upload_id(key.upload_id) + encode_number(key.part_number) + key.name;
 }
 
@@ -68,6 +76,7 @@ ObjectKey parse_index_name(BucketId bucket, KeyKind kind, std::string_view index
   ObjectKey key{bucket, std::string(get_object_name(kind, index_name)), kind};
   if (index_name.size() > key.name.size()) {
     key.upload_id = decode_upload_id(index_name.substr(key.name.size() + 1)).value_or(UploadId{});
+    key.unpack_fields();
   }
   return key;
 }

@@ -2,12 +2,13 @@
 
 // Each kind of key has its own ordered index, in which a key is identified by its index name:
 //
-//   object: name
-//   upload: name, a zero byte, upload id
-//   part:   upload id, part number, name
+//   object:  name
+//   upload:  name, a zero byte, upload id
+//   part:    upload id, part number, name
+//   version: name, a zero byte, version id with inverted bits
 //
 // Numbers are big-endian, so the uploads of a name and the parts of an upload are adjacent and
-// ascending.
+// ascending, and the versions of a name descending. Registers share the index of the uploads.
 
 #include "common/result.h"
 #include "record/write_record.h"
@@ -18,7 +19,7 @@ inline constexpr std::size_t kEncodedUploadIdSize = 24;
 
 ObjectKey make_upload_key(const ObjectKey& key, const UploadId& upload_id);
 ObjectKey make_part_key(const ObjectKey& upload_key, std::uint32_t part_number);
-// Returns kInvalidArgument unless the upload id and the part number fit the kind.
+// Returns kInvalidArgument unless the ids and the part number fit the kind.
 Status validate_key(const ObjectKey& key);
 
 std::string encode_upload_id(const UploadId& upload_id);

@@ -14,6 +14,8 @@ struct UnlinkedBlob {
   Epoch begin_epoch = 0;
   BlobId id;
   RowIndex end_row = 0;  // Earlier rows may be missing.
+  // Of the upload's key. Empty if the upload began before feature version 4.
+  std::optional<PlacementHash> placement_hash;
 };
 
 // The rows of a freed blob that a holder keeps for downloads.

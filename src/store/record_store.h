@@ -83,6 +83,7 @@ struct VersionSummary {
   std::uint64_t size = 0;
   std::string etag;
   WallTime modification_time;
+  WallTime superseded_date;
 
   bool operator==(const VersionSummary&) const = default;
 };

@@ -30,7 +30,8 @@ Task<Status> SegmentStore::discard_record(ShardId shard, WriteId id) {
 }
 
 Task<Status> SegmentStore::drop_bucket(BucketId bucket) {
-  for (const KeyKind kind : {KeyKind::kPart, KeyKind::kUpload, KeyKind::kObject}) {
+  for (const KeyKind kind :
+       {KeyKind::kPart, KeyKind::kUpload, KeyKind::kVersion, KeyKind::kObject}) {
     // In this order, an entry that becomes hidden meanwhile is found.
     for (const bool is_hidden : {false, true}) {
       DODECA_CO_RETURN_IF_ERROR(co_await run_removal_steps(std::nullopt, [&](std::string& cursor) {

@@ -1,7 +1,7 @@
 #include "node/services/request_validation.h"
 
 #include "codec/erasure_code.h"
-#include "record/index_name.h"
+#include "record/record_validation.h"
 
 namespace dodeca {
 
@@ -30,22 +30,10 @@ Status check_write_allowed(const ClusterMap& map, const PutWriteRequest& request
 }
 
 Status validate_record(const ClusterMap& map, GroupId group, const WriteRecord& record) {
-  DODECA_RETURN_IF_ERROR(validate_key(record.key));
+  DODECA_RETURN_IF_ERROR(validate_record(record));
   if (get_group_of_key(map, record.key) != group) {
     return make_error(ErrorCode::kInvalidArgument, "the key does not belong to group={}",
                       to_integer(group));
-  }
-  if (record.version ? record.version->tag.get_record_id() != record.id ||
-                           record.version->tag.revisions.size() > kRevisionKindCount
-                     : record.is_saved) {
-    return make_error(ErrorCode::kInvalidArgument, "the version does not match the write");
-  }
-  for (const BlobReference& blob : record.blobs) {
-    if (blob.size == 0 || blob.size > kMaxBlobSize ||
-        blob.layout != BlobLayout::kReedSolomon8Plus4) {
-      return make_error(ErrorCode::kInvalidArgument, "invalid blob with size={} codec={}",
-                        blob.size, to_integer(blob.layout));
-    }
   }
   return {};
 }

@@ -20,7 +20,8 @@ std::uint64_t parse_number(std::string_view key, std::size_t offset) {
 
 KeyPrefix get_key_prefix(KeyKind kind) {
   if (kind == KeyKind::kObject) return KeyPrefix::kObjectKey;
-  return kind == KeyKind::kUpload ? KeyPrefix::kUploadKey : KeyPrefix::kPartKey;
+  if (kind == KeyKind::kVersion) return KeyPrefix::kVersionKey;
+  return kind == KeyKind::kPart ? KeyPrefix::kPartKey : KeyPrefix::kUploadKey;
 }
 
 std::string make_named_key(BucketId bucket, KeyKind kind, std::string_view name, GroupId group) {

@@ -21,6 +21,7 @@ enum class KeyPrefix : char {
   kSegment = 'S',
   kSummary = 'T',
   kUnlinked = 'U',
+  kVersionKey = 'V',
   kGarbageWrite = 'W',
   kClosedUpload = 'X',
 };

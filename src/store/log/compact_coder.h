@@ -4,13 +4,12 @@
 // function template that calls either coder, so the two directions cannot disagree.
 //
 // Flags share bytes, each of which precedes the values that follow its first flag. Past the end of
-// the input, a flag is false. So a layout can gain fields at its end with code_unless or
-// code_presence, and earlier encodings stay valid.
+// the input, a flag is false. So a layout can gain fields at its end, after code_continuation.
 
 #include <boost/container/small_vector.hpp>
 
 #include "common/serialization.h"
-#include "record/write_record.h"
+#include "record/format_conversion.h"
 
 namespace dodeca::store {
 
@@ -34,6 +33,8 @@ class CompactEncoder {
     return value;
   }
   void code_bool(bool value) { code_flag(value); }
+  // Whether further fields follow. If not, the bytes are those of a layout that ends here.
+  bool code_continuation(bool value) { return value && code_flag(true); }
   // In the encoding of common/serialization.h.
   template <class T>
   void code_value(const T& value) {
@@ -97,6 +98,7 @@ class CompactDecoder {
     }
     return (std::exchange(flags_, flags_ >> 1) & 1) != 0;
   }
+  bool code_continuation(bool /*value*/) { return code_flag(false); }
   void code_bool(bool& value) { value = code_flag(false); }
   template <class T>
   void code_value(T& value) {
@@ -154,23 +156,62 @@ void code_listed_attributes(Coder& coder, auto& attributes, const WriteId& id) {
   coder.code_relative(attributes.modification_time, id.timestamp_us * 1000);
 }
 
+// Must be the last field of its layout.
+template <class Coder>
+void code_superseded_date(Coder& coder, auto& attributes) {
+  if (!coder.code_continuation(attributes.superseded_date != WallTime())) return;
+  coder.code_relative(attributes.superseded_date,
+                      std::bit_cast<std::uint64_t>(attributes.modification_time));
+}
+
+template <class Coder>
+void code_object_key(Coder& coder, auto& key) {
+  if constexpr (!Coder::kIsDecoder) {
+    if (key.needs_packing()) {
+      const ObjectKey packed_key = key.pack_fields();
+      return code_object_key(coder, packed_key);
+    }
+  }
+  coder.code_fixed(key.bucket);
+  coder.code_value(key.name);
+  coder.code_unless(key.kind, KeyKind::kObject);
+  coder.code_unless(key.upload_id, {});
+  coder.code_unless(key.part_number, 0);
+}
+
+// A record that has none of these fields, or only an inferred kind, has the bytes of format 3.
+template <class Coder>
+void code_format_4_fields(Coder& coder, auto& record) {
+  auto& version = record.version;
+  const WriteKind inferred_kind = version ? infer_write_kind(record) : WriteKind::kUnconditional;
+  const bool has_version_fields = version && (version->kind != inferred_kind ||
+                                              version->attributes.superseded_date != WallTime() ||
+                                              !version->extension.is_default());
+  if constexpr (Coder::kIsDecoder) record.unpack_fields();
+  if (!coder.code_continuation(has_version_fields || !record.origin.is_default() ||
+                               !record.key.version_id.is_default())) {
+    return;
+  }
+  coder.code_unless(record.key.version_id, {});
+  coder.code_unless(record.origin, {});
+  if (!version) return;
+  coder.code_unless(version->kind, inferred_kind);
+  coder.code_unless(version->extension, {});
+  code_superseded_date(coder, version->attributes);
+}
+
 // The id comes first. The record must be the last part of its input, so that it can gain fields.
 template <class Coder>
 void code_write_record(Coder& coder, auto& record) {
   static_assert(
-      boost::pfr::tuple_size_v<WriteRecord> == 7 && boost::pfr::tuple_size_v<ObjectKey> == 5 &&
-          boost::pfr::tuple_size_v<BlobReference> == 3 && boost::pfr::tuple_size_v<Version> == 3 &&
-          boost::pfr::tuple_size_v<ObjectAttributes> == 4,
-      "append the new field to the end of this layout, with code_unless");
+      boost::pfr::tuple_size_v<WriteRecord> == 8 && boost::pfr::tuple_size_v<ObjectKey> == 6 &&
+          boost::pfr::tuple_size_v<Version> == 5 && boost::pfr::tuple_size_v<ObjectAttributes> == 5,
+      "append the new field to the end of this layout");
   coder.code_fixed(record.id);
   coder.code_bool(record.is_saved);
   coder.code_bool(record.is_staged_deletion);
   coder.code_value(record.begin_epoch);
-  coder.code_fixed(record.key.bucket);
-  coder.code_value(record.key.name);
-  coder.code_unless(record.key.kind, KeyKind::kObject);
-  coder.code_unless(record.key.upload_id, {});
-  coder.code_unless(record.key.part_number, 0);
+  code_object_key(coder, record.key);
   auto& blobs = record.blobs;
   if (coder.code_flag(blobs.size() == 1 && blobs[0] == BlobReference{record.id, blobs[0].size})) {
     if constexpr (Coder::kIsDecoder) blobs = {{record.id}};
@@ -186,6 +227,7 @@ void code_write_record(Coder& coder, auto& record) {
     coder.code_unless(version.attributes.metadata, {});
     coder.code_unless(version.attributes.upload_id, std::nullopt);
   }
+  code_format_4_fields(coder, record);
 }
 
 std::string encode_write_record(const WriteRecord& record);

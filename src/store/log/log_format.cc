@@ -137,6 +137,10 @@ Result<LogRecord> decode_record_metadata(std::string_view bytes) {
 EncodedRecord encode_record(LogRecord& record, const std::vector<Block>& blocks,
                             FeatureVersion format) {
   record.runs = find_runs(blocks);
+  if (auto* mutation = std::get_if<WriteMutation>(&record.mutation);
+      mutation != nullptr && format < kFeatureVersion4) {
+    reduce_to_format_3(mutation->write);
+  }
   CompactEncoder encoder;
   if (format >= kFeatureVersion2 && std::holds_alternative<WriteMutation>(record.mutation)) {
     encoder.code_fixed(kCompactMarker);

@@ -40,6 +40,9 @@ namespace {
 
 using namespace serialization;
 
+// The names of the released files.
+using BlobCodec = BlobLayout;
+
 constexpr int kNew = -1;  // Instead of a version's member count, for a type of a later version.
 
 // The member counts of a type in each version before the latest, from version 1.
@@ -138,9 +141,9 @@ class PinnedBytesTest : public testing::TestWithParam<FeatureVersion> {
     if (!PinnedStruct<T>::kCounts.exists_in(GetParam())) return;
     T sample{};
     SampleGenerator{GetParam()}.fill_value(sample);
-    // Decoding adds the defaults of the fields that were appended since.
+    // Decoding adds the defaults of the fields that were appended since, or infers their values.
     const Result<T> decoded = deserialize<T>(boost::algorithm::unhex(texts_by_name_[name]));
-    if (!decoded || serialize(*decoded) != serialize(sample)) {
+    if (!decoded || serialize(*decoded) != serialize(*deserialize<T>(serialize(sample)))) {
       expect_text(name, boost::algorithm::hex_lower(serialize(sample)));
     }
     if constexpr (requires { T::kMethod; }) {

@@ -392,7 +392,7 @@ PIN_STRUCT(store::WriteEntry, 7, 7, value.encoded_record, value.begin_epoch, val
     value.is_tombstone, value.incomplete_blob_count, value.location, value.garbage_epoch)
 PIN_STRUCT(store::WriteMutation, 1, 1, value.write)
 
-PIN_ENUM(BlobLayout, 1, 1, kReedSolomon8Plus4)
+PIN_ENUM(BlobCodec, 1, 1, kReedSolomon8Plus4)
 PIN_ENUM(BucketDeletionStep, 3, 3, kMark, kDelete, kUnmark)
 PIN_ENUM(ErrorCode, 17, 18, kInternal, kInvalidArgument, kNotFound, kAlreadyExists,
     kPermissionDenied, kFailedPrecondition, kTimeout, kUnavailable, kOverloaded, kNoSpace,

@@ -1,0 +1,54 @@
+#include "record/format_conversion.h"
+
+#include "record/linking_write_id.h"
+#include "record/tag_revision.h"
+
+namespace dodeca {
+namespace {
+
+// In every format, the key of a register is encoded as that of an upload that cannot exist.
+constexpr UploadId kPromiseUploadId{{0, 1}, 0};
+constexpr UploadId kAcceptanceUploadId{{0, 2}, 0};
+
+}  // namespace
+
+ObjectKey ObjectKey::pack_fields() const {
+  return {bucket, name, KeyKind::kUpload,
+          kind == KeyKind::kPromise ? kPromiseUploadId : kAcceptanceUploadId};
+}
+
+void ObjectKey::unpack_fields() {
+  if (kind != KeyKind::kUpload) return;
+  if (upload_id != kPromiseUploadId && upload_id != kAcceptanceUploadId) return;
+  kind = upload_id == kPromiseUploadId ? KeyKind::kPromise : KeyKind::kAcceptance;
+  upload_id = {};
+}
+
+void WriteRecord::unpack_fields() {
+  key.unpack_fields();
+  if (version && version->kind == WriteKind::kUnconditional)
+    version->kind = infer_write_kind(*this);
+}
+
+WriteKind infer_write_kind(const WriteRecord& record) {
+  const Version& version = *record.version;
+  const Tag& tag = version.tag;
+  if (tag.revisions.empty()) return WriteKind::kUnconditional;
+  const std::uint64_t counter = tag.revisions.back().counter;
+  const bool is_revision = has_origin(record.id, tag.write_id);
+  if (tag.revisions.size() < kRevisionKindCount) {
+    if (counter == 0 && has_same_content(tag, {})) return WriteKind::kWithdrawal;
+    return is_revision ? WriteKind::kMetadataRevision : WriteKind::kConditional;
+  }
+  if (version.is_tombstone && counter == record.begin_epoch) return WriteKind::kGuard;
+  return is_revision ? WriteKind::kTagRevision : WriteKind::kCopy;
+}
+
+void reduce_to_format_3(WriteRecord& record) {
+  record.origin = {};
+  if (!record.version) return;
+  record.version->kind = infer_write_kind(record);
+  record.version->attributes.superseded_date = {};
+}
+
+}  // namespace dodeca

@@ -1,0 +1,46 @@
+#include "record/record_validation.h"
+
+#include "codec/erasure_code.h"
+#include "record/index_name.h"
+
+namespace dodeca {
+namespace {
+
+const char* find_unsupported_field(const WriteRecord& record) {
+  if (record.key.kind == KeyKind::kVersion) return "key.version_id";
+  for (const BlobReference& blob : record.blobs) {
+    if (blob.layout != BlobLayout::kReedSolomon8Plus4) return "blob.layout";
+    if (blob.placement_hash) return "blob.placement_hash";
+  }
+  if (!record.version) return nullptr;
+  if (record.version->kind > WriteKind::kWithdrawal) return "version.kind";
+  return record.version->extension.is_default() ? nullptr : "version.extension";
+}
+
+}  // namespace
+
+Status check_record_support(const WriteRecord& record) {
+  const char* field = find_unsupported_field(record);
+  if (field == nullptr) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "this release does not support the {} of write_id={:x}-{:x}", field,
+                    record.id.timestamp_us, record.id.random);
+}
+
+Status validate_record(const WriteRecord& record) {
+  DODECA_RETURN_IF_ERROR(validate_key(record.key));
+  if (record.version ? record.version->tag.get_record_id() != record.id ||
+                           record.version->tag.revisions.size() > kRevisionKindCount
+                     : record.is_saved) {
+    return make_error(ErrorCode::kInvalidArgument, "the version does not match the write");
+  }
+  for (const BlobReference& blob : record.blobs) {
+    if (blob.size == 0 || blob.size > kMaxBlobSize) {
+      return make_error(ErrorCode::kInvalidArgument, "blob size={} must be in [1, {}]", blob.size,
+                        kMaxBlobSize);
+    }
+  }
+  return check_record_support(record);
+}
+
+}  // namespace dodeca
