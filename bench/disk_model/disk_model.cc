@@ -146,8 +146,8 @@ Function* find_original(Function* /*wrapper*/, const char* name) {
   return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
 }
 
-// On ext4 without a journal, a direct write is followed by the sync of a directory outside of the
-// node's own, which only flushes the device.
+// The baseline, release 0.3.0, can follow a direct write with the sync of a directory outside of
+// the node's own, which only flushes the device.
 thread_local std::optional<ModelledFile> last_written_file;
 
 ssize_t record_write(int descriptor, off_t offset, ssize_t size) {

@@ -53,7 +53,7 @@ Task<Result<DirectoryContent>> read_content(Directory& directory, const char* pa
   co_return content;
 }
 
-// Marks the directory as one that release 0.1.0 must not open, and then as paired.
+// Raises the directory to the first format that has a pairing, and then marks it as paired.
 Task<Status> write_pairing(const StoreLayout& layout, const char* name, Pairing pairing) {
   Directory& directory = *layout.data_directory;
   if (layout.format_version < kFeatureVersion2) {
@@ -88,8 +88,7 @@ Task<Status> copy_index(Directory& source_directory, Directory& target_directory
   co_return co_await (*target)->flush();
 }
 
-Status check_contents(const StoreLayout& layout, const DirectoryContent& data,
-                      const DirectoryContent& fast) {
+Status check_contents(const DirectoryContent& data, const DirectoryContent& fast) {
   const auto refuse = [](std::string_view reason) {
     return make_error(ErrorCode::kFailedPrecondition, "{}", reason);
   };
@@ -110,10 +109,7 @@ Status check_contents(const StoreLayout& layout, const DirectoryContent& data,
         "another "
         "node or is an old copy; mount the right disks, or empty and format one of them");
   }
-  if (layout.format_version >= kFeatureVersion2) return {};
-  return refuse(
-      "a node with pieces gains a fast_directory only at feature version 2: start it without "
-      "fast_directory, run `dodeca cluster upgrade`, and then add the directory");
+  return {};
 }
 
 // The data directory's index stays valid until both directories are paired.
@@ -187,7 +183,7 @@ Task<Result<StoreLayout>> pair_directories(StoreLayout data, StoreLayout fast,
   DODECA_CO_RETURN_IF_ERROR(data_content);
   const auto fast_content = co_await read_content(*fast.data_directory, kFastPairingName);
   DODECA_CO_RETURN_IF_ERROR(fast_content);
-  DODECA_CO_RETURN_IF_ERROR(check_contents(data, *data_content, *fast_content));
+  DODECA_CO_RETURN_IF_ERROR(check_contents(*data_content, *fast_content));
   if (!data_content->pairing && data_content->has_log()) {
     DODECA_CO_RETURN_IF_ERROR(co_await settle_store());
     data_content = co_await read_content(*data.data_directory, kDataPairingName);

@@ -74,7 +74,7 @@ Task<Status> SegmentStore::start() {
   DODECA_CO_RETURN_IF_ERROR(
       co_await replay_log(context_.files, tables_, context_.catalog, *damaged_segments));
   if (context_.slow_tier) DODECA_CO_RETURN_IF_ERROR(co_await prepare_slow_tier());
-  co_await rechecker_.resume_quarantines();
+  co_await resume_suspended_quarantines(context_);
   context_.catalog.take_changed_groups();
   // kNoSpace is tolerated, so that a full node can start.
   std::ignore = co_await tables_.flush();
@@ -116,7 +116,6 @@ Task<Status> SegmentStore::close() {
   DODECA_CO_RETURN_IF_ERROR(co_await log_->close());
   co_await index_retained_blobs();
   tables_.index_header.position = {log_->get_unused_segment(), 0};
-  co_await rechecker_.suspend_quarantines();
   const Status status = co_await tables_.flush();
   DODECA_CO_RETURN_IF_ERROR(copy_status);
   // After kNoSpace, the next start replays the log from the position of the flushed index.

@@ -72,8 +72,6 @@ StoreContext::StoreContext(Runtime& store_runtime, const StoreLayout& layout,
           options.reserve_file_bytes),
       reserve_file(directory, options.reserve_file_bytes) {
   if (layout.fast_directory != nullptr) slow_tier.emplace(options);
-  if (tables.index_header.flush_count > 0 || tables.index_header.is_rebuilding)
-    has_inherited_limit = false;
 }
 
 Task<Result<std::vector<Block>>> StoreContext::read_extents(ShardId shard, BlobId blob,
@@ -159,16 +157,6 @@ Task<Status> StoreContext::measure_space() {
     slow_tier->segment_bytes = slow_tier_bytes;
     slow_tier->budget.update_measurements(slow_tier_bytes, 0, *data_free_bytes);
   }
-  const IndexHeader& header = tables.index_header;
-  const bool has_version_1_rows = !header.is_migrated && header.max_entry_timestamp_us > 0;
-  budget.set_index_margin(!has_version_1_rows);
-  if (files.get_format_version() != kFeatureVersion2) has_inherited_limit = false;
-  if (!has_inherited_limit.has_value()) {
-    SpaceBudget trial = budget;
-    trial.update_measurements(get_log_size(), tables.get_index_size(), *log_free_bytes);
-    has_inherited_limit = trial.is_nearly_full(get_log_size());
-  }
-  budget.set_compaction_margin(!*has_inherited_limit);
   measured_metadata_bytes = tables.get_flushed_metadata_bytes();
   budget.update_measurements(get_log_size(), tables.get_index_size(), *log_free_bytes,
                              get_unflushed_bytes());

@@ -72,9 +72,6 @@ struct StoreContext {
   const bool keeps_unrenewed_blobs;
   Catalog catalog;
   SpaceBudget budget;
-  // Whether this process has taken over a nearly full store from release 0.2.0, and the upgrade is
-  // not finished; see SpaceBudget::set_compaction_margin. The first measure_space decides it.
-  std::optional<bool> has_inherited_limit;
   std::optional<SlowTier> slow_tier;  // Empty without a fast directory.
   ReserveFile reserve_file;
   ReadTracker reads;

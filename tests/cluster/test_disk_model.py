@@ -10,7 +10,7 @@ from harness.cluster import BUILD_DIRECTORY
 LIBRARY_PATH = BUILD_DIRECTORY / "libdisk_model.so"
 SEEK_DURATION_S = 0.008
 WRITE_COUNT = 50
-# The calls of a node's small write on ext4 without a journal.
+# The calls of a small write of the baseline, release 0.3.0, on ext4 without a journal.
 SCRIPT = f"""
 import ctypes, os, time
 libc = ctypes.CDLL(None)

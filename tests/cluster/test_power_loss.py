@@ -9,9 +9,9 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import DODECA_PATH, wait_until
+from harness.cluster import wait_until
 from support.objects import KIB, MIB, ObjectSet
-from support.observed_cluster import EXIT_FAILURE, ClusterFactory, ObservedCluster
+from support.observed_cluster import ClusterFactory, ObservedCluster
 from support.private_mounts import hold_namespace
 
 NODE = "r07n01"
@@ -65,7 +65,7 @@ def write_objects_and_cut_power(
     """Each write is acknowledged by exactly 10 nodes, one of which is NODE."""
     objects = cluster.create_objects()
     cluster.control_processes("stop", NODE)
-    # Every entry of a new journal is an overwrite of synced blocks; see DirectWriter.
+    # Every entry of a new journal is an overwrite of synced blocks.
     (cluster.get_data_directory(NODE) / "log.journal").unlink()
     with mount_image(mount_point) as root:
         shutil.move(cluster.get_data_directory(NODE), root / "data")
@@ -129,25 +129,3 @@ def test_pieces_survive_the_loss_of_the_cache_of_either_directory(
         cluster.control_processes("start", NODE)
         objects.verify_objects()
         cluster.control_processes("stop", NODE)
-
-
-@pytest.mark.parametrize("file_system", ["ext4", "ext4-without-journal"])
-def test_deployed_node_refuses_ext4_only_without_a_journal(
-    shared_cluster: ObservedCluster, scratch_directory: Path, file_system: str
-) -> None:
-    mount_point = scratch_directory / "disk"
-    format_disk(mount_point, file_system)
-    with mount_image(mount_point) as root:
-        for host in ("127.0.0.1", "192.0.2.1"):
-            # The network namespace is empty. The directory is unformatted, so every start fails.
-            command = [
-                "unshare", "--net", str(DODECA_PATH), "node", "run",
-                f"--cluster-file={shared_cluster.directory / 'cluster.toml'}", "--name=node",
-                f"--data-directory={root}", "--rack=rack", "--capacity=64MiB", f"--listen={host}:1",
-            ]
-            result = subprocess.run(command, capture_output=True, text=True, timeout=60)
-            assert result.returncode == EXIT_FAILURE, result.stderr
-            is_unsafe = file_system == "ext4-without-journal"
-            assert ("tune2fs -O has_journal" in result.stderr) == is_unsafe
-            is_refused = "tune2fs" in result.stderr.splitlines()[-1]
-            assert is_refused == (is_unsafe and host != "127.0.0.1"), result.stderr

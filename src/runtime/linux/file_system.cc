@@ -1,16 +1,53 @@
 #include "runtime/linux/file_system.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
-#include <sys/sysmacros.h>
+#include <sys/statfs.h>
 #include <sys/utsname.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/split.hpp>
 #include <fstream>
+#include <iterator>
+#include <set>
 
 #include "runtime/disk.h"
 
 namespace dodeca {
+namespace {
+
+// With these, a sync does not flush the disk's cache. The kernel reports barrier=0 as nobarrier.
+// The third is an option of F2FS, and the last two are spellings of one of overlayfs.
+constexpr std::array kUnsafeMountOptions{"nobarrier", "barrier=0", "fsync_mode=nobarrier",
+                                         "volatile", "fsync=volatile"};
+
+std::set<std::string> read_words(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  return {std::istream_iterator<std::string>(file), {}};
+}
+
+// Returns the empty path if the file is on no block device.
+std::filesystem::path find_device_name(const struct statx& attributes) {
+  const std::string link =
+      fmt::format("/sys/dev/block/{}:{}", attributes.stx_dev_major, attributes.stx_dev_minor);
+  std::error_code error;
+  return std::filesystem::read_symlink(link, error).filename();
+}
+
+// Returns the options of the file system, which are the last field of a line of mountinfo.
+std::set<std::string> read_mount_options(std::uint64_t mount_id) {
+  std::ifstream file("/proc/self/mountinfo");
+  std::set<std::string> options;
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with(fmt::format("{} ", mount_id)))
+      boost::split(options, line.substr(line.rfind(' ') + 1), boost::is_any_of(","));
+  }
+  return options;
+}
+
+}  // namespace
 
 std::optional<FileSystemInfo> find_file_system(const std::filesystem::path& path) {
   struct stat attributes{};
@@ -34,24 +71,40 @@ std::size_t get_direct_io_alignment(int file_descriptor) {
       {kPageSize, attributes.stx_dio_offset_align, attributes.stx_dio_mem_align});
 }
 
-bool is_ext4_without_journal(dev_t device) {
-  std::error_code error;
-  const std::filesystem::path device_path = std::filesystem::read_symlink(
-      fmt::format("/sys/dev/block/{}:{}", major(device), minor(device)), error);
-  std::string journal_task;
-  std::ifstream("/sys/fs/ext4" / device_path.filename() / "journal_task") >> journal_task;
-  return journal_task == "<none>";
-}
-
 Status check_sync_durability(const std::filesystem::path& directory) {
-  struct stat attributes{};
-  if (stat(directory.c_str(), &attributes) != 0 || !is_ext4_without_journal(attributes.st_dev))
+  const auto refuse_directory = [&](std::string_view defect, std::string_view remedy) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "path={} is on {}, which can lose synced data in a power loss; {}",
+                      directory.native(), defect, remedy);
+  };
+  struct statfs file_system{};
+  struct statx attributes{};
+  // The caller's open reports these errors.
+  if (statfs(directory.c_str(), &file_system) != 0 ||
+      statx(AT_FDCWD, directory.c_str(), 0, STATX_MNT_ID, &attributes) != 0) {
     return {};
+  }
+  if (file_system.f_type == TMPFS_MAGIC || file_system.f_type == RAMFS_MAGIC) {
+    return refuse_directory(file_system.f_type == TMPFS_MAGIC ? "tmpfs" : "ramfs",
+                            "use a directory on a disk");
+  }
+  const bool is_ext4 = file_system.f_type == EXT4_SUPER_MAGIC;
+  const std::filesystem::path device_name = find_device_name(attributes);
   // The inode of a removed file can still claim the blocks of a synced one, which e2fsck destroys.
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "path={} is on ext4 without a journal, which can lose synced data in a power "
-                    "loss; unmount the device and run: tune2fs -O has_journal DEVICE",
-                    directory.native());
+  if (is_ext4 && read_words("/sys/fs/ext4" / device_name / "journal_task").contains("<none>")) {
+    return refuse_directory("ext4 without a journal",
+                            "unmount the device and run: tune2fs -O has_journal DEVICE");
+  }
+  // The mount table omits the options that the superblock of ext4 sets.
+  const std::set<std::string> options = is_ext4
+                                            ? read_words("/proc/fs/ext4" / device_name / "options")
+                                            : read_mount_options(attributes.stx_mnt_id);
+  for (const char* option : kUnsafeMountOptions) {
+    if (!options.contains(option)) continue;
+    return refuse_directory(fmt::format("a file system with the option {}", option),
+                            is_ext4 ? "mount it with barrier=1" : "mount it without that option");
+  }
+  return {};
 }
 
 }  // namespace dodeca

@@ -2,8 +2,6 @@
 
 // Properties of a mounted file system. journal/platform-assumptions.md has the evidence.
 
-#include <sys/types.h>
-
 #include <filesystem>
 #include <optional>
 
@@ -22,7 +20,6 @@ std::optional<FileSystemInfo> find_file_system(const std::filesystem::path& path
 // Returns what O_DIRECT requires of the offsets, sizes and buffers of a file: at least kPageSize.
 std::size_t get_direct_io_alignment(int file_descriptor);
 
-bool is_ext4_without_journal(dev_t device);
 // Returns kFailedPrecondition if the file system of `directory` is known to lose synced data.
 Status check_sync_durability(const std::filesystem::path& directory);
 

@@ -136,18 +136,14 @@ struct OpenFile {
       DODECA_RETURN_IF_ERROR(write_with_early_writeback(offset, data));
       return durability == Durability::kSynced ? sync_data() : Status{};
     }
-    const int sync_descriptor = direct_writer->write_pages(offset, data);
-    DODECA_RETURN_IF_ERROR(check_result(sync_descriptor, "write"));
-    DODECA_RETURN_IF_ERROR(sync_through(sync_descriptor));
-    direct_writer->record_sync(offset, get_total_size(data));
-    return {};
+    DODECA_RETURN_IF_ERROR(check_result(direct_writer->write_pages(offset, data), "write"));
+    return sync_data();
   }
 
-  Status sync_data() const { return sync_through(descriptor.get()); }
   // Never returns kNoSpace: a failed sync may have lost data, which freeing space does not repair.
-  Status sync_through(int sync_descriptor) const {
+  Status sync_data() const {
     // Only fsync is documented to make the entries of a directory durable.
-    Status status = check_result((direct_writer ? fdatasync : fsync)(sync_descriptor), "sync");
+    Status status = check_result((direct_writer ? fdatasync : fsync)(descriptor.get()), "sync");
     if (status) status = check_linked();
     if (!status) status.error().code = ErrorCode::kIoError;
     return status;
@@ -230,7 +226,6 @@ class LinuxFile final : public File {
   }
   Task<Status> truncate(std::uint64_t size) override {
     return workers_.writers.run_function([file = file_, size] {
-      file->direct_writer->forget_synced_range();
       return file->check_result(ftruncate(file->descriptor.get(), size), "truncate");
     });
   }
@@ -303,7 +298,7 @@ class LinuxDirectory final : public Directory {
             return (creates ? make_disk_error : make_read_error)("open", directory_.path / name,
                                                                  error_number);
           }
-          auto direct_writer = std::make_unique<DirectWriter>(file.get(), get_descriptor());
+          auto direct_writer = std::make_unique<DirectWriter>(file.get());
           return std::make_shared<LinuxFile>(
               workers_,
               OpenFile{std::move(file), directory_.path / name, std::move(direct_writer)});

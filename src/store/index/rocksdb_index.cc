@@ -8,6 +8,7 @@
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <rocksdb/write_batch.h>
+#include <sys/resource.h>
 
 #include "common/log.h"
 #include "runtime/linux/thread_scheduling.h"
@@ -39,7 +40,8 @@ bool is_read_error(const rocksdb::Status& status) {
   const auto contains_text = [&](std::string_view text) {
     return message.find(text) != std::string::npos;
   };
-  return std::ranges::any_of(std::array{"While pread", "for random read", "reading"},
+  return std::ranges::any_of(std::array{"While pread", "for random read", "reading",
+                                        "while stat a file", "While opendir", "While readdir"},
                              contains_text) &&
          std::ranges::any_of(std::array{EIO, ENODATA, EILSEQ, EUCLEAN, EBADMSG}, [&](int number) {
            return contains_text(std::system_category().message(number));
@@ -104,6 +106,15 @@ rocksdb::ReadOptions make_read_options(IndexAccess access) {
   return options;
 }
 
+// A file is opened at its first use. RocksDB reduces this only to the whole limit of the process,
+// which would leave no descriptor for a segment or a connection.
+int get_max_open_file_count() {
+  constexpr rlim_t kMaxFileCount = 2048;  // For 128 GiB of index.
+  rlimit limit{};
+  DODECA_CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  return static_cast<int>(std::min(kMaxFileCount, limit.rlim_cur / 4));
+}
+
 // Sized so that hundreds of node processes fit on one machine.
 rocksdb::Options make_options(std::shared_ptr<rocksdb::Cache> cache) {
   rocksdb::BlockBasedTableOptions table_options;
@@ -146,8 +157,7 @@ rocksdb::Options make_options(std::shared_ptr<rocksdb::Cache> cache) {
   options.max_file_opening_threads = 1;
   // Otherwise the destruction of a cursor can delete files on the event loop.
   options.avoid_unnecessary_blocking_io = true;
-  // For 128 GiB of index. A file is opened at its first use.
-  options.max_open_files = 2048;
+  options.max_open_files = get_max_open_file_count();
   options.table_cache_numshardbits = 0;
   options.allow_fallocate = false;
   options.max_manifest_file_size = 4 << 20;
@@ -461,7 +471,8 @@ class RocksdbIndex final : public CompactableIndex {
     std::string value;
     rocksdb::Status status = database_->Get(make_read_options(access), key, &value);
     if (status.IsNotFound()) return std::nullopt;
-    // RocksDB reports a file that is not open yet as a success with an empty value.
+    // RocksDB 7.8 reports a file that is not open yet as a success with an empty value, which its
+    // pull request 12443 corrects. A value that is really empty only costs a blocking read.
     if (status.ok() && value.empty() && access == IndexAccess::kCached) {
       status = rocksdb::Status::Incomplete();
     }

@@ -45,24 +45,15 @@ class SpaceBudget {
   }
   std::uint64_t get_free_bytes() const { return free_bytes_; }
 
-  // Release 0.1.0 had no such margin. The migration of its rows frees about as much.
-  void set_index_margin(bool has_index_margin) { has_index_margin_ = has_index_margin; }
-  // Release 0.2.0 lets blocks take the room of the index's compaction. A node that applied a lower
-  // limit before the upgrade is finished would be full, which stops the roll.
-  void set_compaction_margin(bool has_margin) { has_compaction_margin_ = has_margin; }
-
   // Returns the largest size of the log and the index that admits a record of `space_class`.
   std::uint64_t get_limit(SpaceClass space_class) const {
     const int part_count = static_cast<int>(space_class);
     const std::uint64_t margin = get_reserve() / 6 * part_count;
     if (space_class > SpaceClass::kMetadata) {
       // Deletions grow the index until its own compaction has merged them with what they remove.
-      const std::uint64_t index_margin = has_index_margin_ ? index_size_ / 2 : 0;
-      const std::uint64_t total_margin = margin + std::min(index_margin, capacity_bytes_ / 4);
-      const std::uint64_t compaction_margin =
-          has_compaction_margin_ ? get_index_compaction_size() : 0;
+      const std::uint64_t total_margin = margin + std::min(index_size_ / 2, capacity_bytes_ / 4);
       return std::min(capacity_bytes_ - total_margin,
-                      subtract_from_file_system(total_margin + compaction_margin));
+                      subtract_from_file_system(total_margin + get_index_compaction_size()));
     }
     if (reserve_file_bytes_ == 0) return capacity_bytes_ - margin;
     // If another program has taken the reserve, records without blocks use that of the file.
@@ -78,9 +69,7 @@ class SpaceBudget {
   }
   // The limit that leaves the file system room to compact a segment and the index.
   std::uint64_t get_compaction_limit() const {
-    const std::uint64_t limit =
-        subtract_from_file_system(get_reserve() / 3 + get_index_compaction_size());
-    return has_compaction_margin_ ? limit : std::max(limit, get_limit(SpaceClass::kRepairBlocks));
+    return subtract_from_file_system(get_reserve() / 3 + get_index_compaction_size());
   }
   std::uint64_t get_index_compaction_size() const {
     return std::min(index_size_, kMaxIndexCompactionSize);
@@ -152,8 +141,6 @@ class SpaceBudget {
   std::uint64_t free_bytes_ = 0;
   // The get_peak_size at get_compaction_limit, or its minimum since it has been above that.
   std::uint64_t base_peak_size_ = UINT64_MAX;
-  bool has_index_margin_ = true;
-  bool has_compaction_margin_ = true;
 };
 
 }  // namespace dodeca::store

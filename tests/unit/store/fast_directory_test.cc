@@ -137,12 +137,6 @@ TEST_F(FastDirectoryTest, NodeGainsTheDirectoryAfterACrashAtAnyPoint) {
   ASSERT_TRUE(open_store());
   put_objects(300);
   add_fast_directory(kFastCapacity);
-  EXPECT_THAT(open_store().error().message, HasSubstr("feature version 2"));
-  Directory* fast_directory = std::exchange(options.fast_directory, nullptr);
-  ASSERT_TRUE(open_store());
-  ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion2)));
-  put_objects(10);
-  options.fast_directory = fast_directory;
   const Snapshot snapshot = disk.take_snapshot();
   for (Duration delay = 0ms; delay < 40ms; delay += 300us) {
     crash_process(CrashMode::kKill);

@@ -52,12 +52,12 @@ class CheckedEnvironment final : public rocksdb::EnvWrapper {
     return status;
   }
   // Each flush starts late, as on a loaded machine.
-  void Schedule(void (*function)(void*), void* argument, Priority write_options, void* tag,
+  void Schedule(void (*function)(void*), void* argument, Priority priority, void* tag,
                 void (*unschedule)(void*)) override {
-    if (write_options == HIGH)
+    if (priority == HIGH)
       target()->Schedule([](void* /*argument*/) { std::this_thread::sleep_for(20ms); }, nullptr,
                          HIGH);
-    target()->Schedule(function, argument, write_options, tag, unschedule);
+    target()->Schedule(function, argument, priority, tag, unschedule);
   }
 
  private:

@@ -2,10 +2,12 @@
 
 #include <gmock/gmock.h>
 #include <rocksdb/env.h>
+#include <rocksdb/file_system.h>
 #include <sys/resource.h>
 
 #include <csignal>
 
+#include "store/unreadable_index.h"
 #include "support/linux_disk_fixture.h"
 #include "support/random.h"
 
@@ -179,6 +181,53 @@ TEST_F(RocksdbIndexTest, IndexFlushDoesNotWaitForCompactions) {
   }
   EXPECT_EQ(index->get("key", IndexAccess::kBlocking).value(), "69");
   rocksdb::Env::Default()->SetBackgroundThreads(1, rocksdb::Env::LOW);
+}
+
+TEST_F(RocksdbIndexTest, IndexLeavesMostDescriptorsToTheProcess) {
+  constexpr int kDescriptorLimit = 128;
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit low_limit{kDescriptorLimit, limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &low_limit), 0);
+  const auto index = open_index();
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  const auto count_descriptors = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+  };
+  const auto initial_count = count_descriptors();
+  rocksdb::Env::Default()->SetBackgroundThreads(0, rocksdb::Env::LOW);
+  for (int number = 0; number < kDescriptorLimit; ++number) {
+    EXPECT_TRUE(index->apply({{std::to_string(number), "value"}}));
+    EXPECT_TRUE(run_task(index->flush()));
+    EXPECT_EQ(index->get(std::to_string(number), IndexAccess::kBlocking).value(), "value");
+  }
+  EXPECT_LE(count_descriptors() - initial_count, kDescriptorLimit / 4);
+  rocksdb::Env::Default()->SetBackgroundThreads(1, rocksdb::Env::LOW);
+}
+
+// Fails each listing of a directory with the message of RocksDB's fs_posix.cc.
+struct UnlistableFileSystem final : rocksdb::FileSystemWrapper {
+  UnlistableFileSystem() : FileSystemWrapper(FileSystem::Default()) {}
+
+  const char* Name() const override { return "UnlistableFileSystem"; }
+  rocksdb::IOStatus GetChildren(const std::string& path, const rocksdb::IOOptions& /*options*/,
+                                std::vector<std::string>* /*names*/,
+                                rocksdb::IODebugContext* /*context*/) override {
+    return rocksdb::IOStatus::IOError("While readdir: " + path,
+                                      std::system_category().message(EIO));
+  }
+};
+
+TEST_F(RocksdbIndexTest, IndexWhoseDirectoryCannotBeListedIsUnreadable) {
+  open_index();
+  const IndexOpener opener = [](const std::string& path, CallbackQueue& completions) {
+    static const auto kEnvironment =
+        rocksdb::NewCompositeEnv(std::make_shared<UnlistableFileSystem>());
+    return open_rocksdb_index_in(*kEnvironment, path, completions);
+  };
+  const auto index = run_task(directory_->open_index("index", opener));
+  ASSERT_FALSE(index);
+  EXPECT_TRUE(is_index_unreadable(index.error())) << index.error().message;
 }
 
 TEST_F(RocksdbIndexTest, CorruptIndexIsReportedAndRemovable) {

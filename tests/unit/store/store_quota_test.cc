@@ -133,40 +133,6 @@ TEST_F(StoreQuotaTest, StoreIsFullWheneverItRefusesTheLargestBatchOfAGateway) {
   }
 }
 
-TEST_F(StoreQuotaTest, OnlyANearlyFullStoreOfThePreviousReleaseKeepsItsLimit) {
-  ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion2)));
-  const auto restart_after_previous_release = [&] {
-    crash_process(CrashMode::kKill);
-    auto index = run_task(directory->open_index("index", nullptr)).value();
-    const std::string key(1, static_cast<char>(store::KeyPrefix::kHeader));
-    auto header =
-        deserialize<store::IndexHeader>(index->get(key, IndexAccess::kBlocking).value().value())
-            .value();
-    header.flush_count = 0;
-    EXPECT_TRUE(index->apply({{key, serialize(header)}}));
-    EXPECT_TRUE(run_task(index->flush()));
-    index.reset();
-    return open_store();
-  };
-  ASSERT_TRUE(restart_after_previous_release());
-  const auto put_small_object = [&] {
-    ++write_count_;
-    return put_write(make_write(write_count_, fmt::format("{:0600}", write_count_), kSaved), 250);
-  };
-  while (store->get_usage().used_bytes < options.capacity_bytes / 100 * 60)
-    ASSERT_TRUE(put_small_object());
-  disk.get_options().capacity_bytes = options.capacity_bytes / 95 * 100;
-  ASSERT_TRUE(store->check_disk());
-  simulator.run_for(1s);
-  EXPECT_TRUE(store->get_usage().is_full);
-  ASSERT_TRUE(restart_store());
-  EXPECT_TRUE(store->get_usage().is_full);
-  ASSERT_TRUE(restart_after_previous_release());
-  simulator.run_for(1s);
-  EXPECT_FALSE(store->get_usage().is_full);
-  EXPECT_TRUE(put_small_object());
-}
-
 // The parameter is whether another program takes some of the free space during the deletions.
 class StagedDeletionTest : public StoreQuotaTest, public testing::WithParamInterface<bool> {
  protected:

@@ -170,10 +170,20 @@ class QuarantineDowngradeTest : public StoreReadErrorTest {
   }
 };
 
-TEST_F(QuarantineDowngradeTest, CleanStopLeavesTheRowsWhereThePreviousReleaseReadsThem) {
-  for (int stop_count = 0; stop_count < 2; ++stop_count) {
-    ASSERT_TRUE(run_task(store->close()));
-    EXPECT_EQ(find_first_missing_row(read_entry(*open_index_of_stopped_store()).blob.extents), 2);
+TEST_F(QuarantineDowngradeTest, StartResumesTheQuarantinesThatTheHeaderLists) {
+  ASSERT_EQ(read_blob(records_[0].id).value().size(), 2);
+  ASSERT_EQ(get_incomplete_count(), 0);
+  ASSERT_TRUE(run_task(store->close()));
+  {
+    const std::unique_ptr<Index> index = open_index_of_stopped_store();
+    const std::string key(1, static_cast<char>(store::KeyPrefix::kHeader));
+    auto header = read_value<store::IndexHeader>(*index, key);
+    header.suspended_quarantines.push_back(
+        {kShard.group, records_[0].id, read_entry(*index).blob.extents.front()});
+    ASSERT_TRUE(index->apply({{key, serialize(header)}}));
+    ASSERT_TRUE(run_task(index->flush()));
+  }
+  for (int start_count = 0; start_count < 2; ++start_count) {
     ASSERT_TRUE(restart_store());
     EXPECT_EQ(get_incomplete_count(), 1);
   }
