@@ -23,7 +23,7 @@ function(add_test_directory name directory)
   endif()
 endfunction()
 
-foreach(module common runtime rpc codec record map raft store cluster object node monitor s3 cli)
+foreach(module common runtime rpc codec record map bucket raft store cluster object node monitor s3 cli)
   add_test_directory(${module}_test unit/${module} dodeca_${module})
 endforeach()
 add_test_directory(compatibility_test unit/compatibility dodeca_monitor dodeca_node dodeca_object)

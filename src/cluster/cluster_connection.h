@@ -50,9 +50,9 @@ class ClusterConnection {
   // Whether the last probe found a leader that does not continue the map, or that the nodes reject.
   bool has_history_conflict() const { return !leader_client_.check_history_conflict(); }
   // Requires: this process has not served under its map.
-  void replace_history(ClusterMap map) {
+  void replace_history(ClusterMap map, const BucketConfigurations& configurations) {
     majority_probe_.clear_highest_epoch();
-    map_history_.replace_history(std::move(map));
+    map_history_.replace_history(std::move(map), configurations);
   }
 
   // Succeeds when a quorum of the monitors has answered a probe that was sent after the call.

@@ -25,7 +25,7 @@ Task<std::map<NodeId, MapIdentity>> survey_node_maps(RpcClient& client, const Cl
   co_return maps;
 }
 
-Task<Result<ClusterMap>> fetch_leader_map(RpcClient& client, Address monitor) {
+Task<Result<MapSnapshot>> fetch_leader_map(RpcClient& client, Address monitor) {
   constexpr Duration kFetchTimeout = 30s;
   const Result<EpochResponse> epoch =
       co_await client.call(monitor, GetEpochRequest{}, kAttemptTimeout);
@@ -35,31 +35,35 @@ Task<Result<ClusterMap>> fetch_leader_map(RpcClient& client, Address monitor) {
   Result<ClusterMap> map = deserialize<ClusterMap>(update->snapshot);
   DODECA_CO_RETURN_IF_ERROR(map);
   DODECA_CO_RETURN_IF_ERROR(validate_map(*map));
-  co_return map;
+  co_return MapSnapshot{std::move(*map), update->configurations};
 }
 
 }  // namespace
 
-Task<std::optional<ClusterMap>> find_majority_history(ClusterConnection& connection) {
+Task<std::optional<MapSnapshot>> find_majority_history(ClusterConnection& connection) {
   if (!connection.has_history_conflict()) co_return std::nullopt;
   RpcClient& client = connection.get_rpc_client();
   const MapPointer own_map = connection.get_map();
   for (const MonitorInfo& monitor : own_map->header.monitors) {
-    Result<ClusterMap> map = co_await fetch_leader_map(client, monitor.address);
-    if (!map) continue;
-    const std::map<NodeId, MapIdentity> node_maps = co_await survey_node_maps(client, *map);
+    Result<MapSnapshot> snapshot = co_await fetch_leader_map(client, monitor.address);
+    if (!snapshot) continue;
+    const std::map<NodeId, MapIdentity> node_maps =
+        co_await survey_node_maps(client, snapshot->map);
     // The nodes may have received later maps meanwhile.
-    map = co_await fetch_leader_map(client, monitor.address);
-    if (!map || map->header.placement_id != own_map->header.placement_id ||
-        map->epoch < connection.get_map_history().get_seal_epoch() ||
-        check_ancestor(*map, get_map_identity(*connection.get_map()))) {
+    snapshot = co_await fetch_leader_map(client, monitor.address);
+    if (!snapshot) continue;
+    const ClusterMap& map = snapshot->map;
+    if (map.header.placement_id != own_map->header.placement_id ||
+        map.epoch < connection.get_map_history().get_seal_epoch() ||
+        check_ancestor(map, get_map_identity(*connection.get_map()))) {
       continue;
     }
     NodeSet followers;
     for (const auto& [id, node_map] : node_maps) {
-      if (contains_node(*map, id) && check_ancestor(*map, node_map)) followers.insert(id);
+      if (contains_node(map, id) && check_ancestor(map, node_map)) followers.insert(id);
     }
-    if (count_owners_per_group(*map, followers).minimum >= kReadQuorum) co_return std::move(*map);
+    if (count_owners_per_group(map, followers).minimum >= kReadQuorum)
+      co_return std::move(*snapshot);
   }
   co_return std::nullopt;
 }
@@ -95,8 +99,8 @@ Task<> MapConfirmation::confirm_map() {
       confirmed_.notify_all();
       continue;
     }
-    std::optional<ClusterMap> map = co_await find_majority_history(connection_);
-    if (map) connection_.replace_history(std::move(*map));
+    std::optional<MapSnapshot> snapshot = co_await find_majority_history(connection_);
+    if (snapshot) connection_.replace_history(std::move(snapshot->map), snapshot->configurations);
     co_await runtime.sleep_until(deadline);
   }
 }

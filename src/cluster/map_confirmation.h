@@ -4,9 +4,14 @@
 
 namespace dodeca {
 
+struct MapSnapshot {
+  ClusterMap map;
+  BucketConfigurations configurations;
+};
+
 // A process may have its map from monitors that were restored from copies. Returns the map of a
 // leader that does not continue it, if kReadQuorum owners of every group follow that leader.
-Task<std::optional<ClusterMap>> find_majority_history(ClusterConnection& connection);
+Task<std::optional<MapSnapshot>> find_majority_history(ClusterConnection& connection);
 
 // Brings the first map of a process up to date. A monitor that has restarted or is cut off serves
 // a map of any age, whose access keys may have been revoked since.

@@ -27,11 +27,14 @@ bool affects_all_groups(const ClusterMap& map, const MapDelta& delta) {
 
 }  // namespace
 
-void MapHistory::publish_map(ClusterMap map) {
+void MapHistory::publish_map(ClusterMap map, const BucketConfigurations& configurations) {
   if (map.epoch <= map_->epoch) return;
   if (map.epoch == map_->epoch + 1) {
-    append_delta(Buffer(serialize(compute_map_delta(*map_, map))));
+    const MapDelta delta = compute_map_delta(*map_, map);
+    if (!delta.buckets.empty()) merge_configurations(configurations, map, configurations_);
+    append_delta(Buffer(serialize(delta)));
   } else {
+    merge_configurations(configurations, map, configurations_);
     deltas_.clear();
     delta_bytes_ = 0;
   }
@@ -40,20 +43,23 @@ void MapHistory::publish_map(ClusterMap map) {
   notify_change({.is_snapshot = true});
 }
 
-void MapHistory::replace_history(ClusterMap map) {
+void MapHistory::replace_history(ClusterMap map, const BucketConfigurations& configurations) {
+  configurations_.clear();
   map_ = std::make_shared<ClusterMap>();
   lacks_access_keys_ = false;
-  publish_map(std::move(map));
+  publish_map(std::move(map), configurations);
 }
 
-void MapHistory::apply_snapshot(ClusterMap map, bool lacks_access_keys) {
+void MapHistory::apply_snapshot(ClusterMap map, const BucketConfigurations& configurations,
+                                bool lacks_access_keys) {
   if (map.epoch < map_->epoch) return;
-  if (!lacks_access_keys_ && !lacks_access_keys) return publish_map(std::move(map));
+  if (!lacks_access_keys_ && !lacks_access_keys) return publish_map(std::move(map), configurations);
   if (map.epoch == map_->epoch && lacks_access_keys) return;
   // A delta between a complete map and an incomplete one would be wrong for its receiver.
   deltas_.clear();
   delta_bytes_ = 0;
   lacks_access_keys_ = lacks_access_keys;
+  merge_configurations(configurations, map, configurations_);
   ++key_change_count_;
   map_ = std::make_shared<ClusterMap>(std::move(map));
   notify_change({.is_snapshot = true});
@@ -82,16 +88,18 @@ Status MapHistory::apply_update(const MapUpdate& update) {
     if (map->epoch >= map_->epoch && placement_id != kNoPlacement) {
       DODECA_RETURN_IF_ERROR(check_ancestor(*map, get_map_identity(*map_)));
     }
-    apply_snapshot(std::move(*map), update.lacks_access_keys);
+    apply_snapshot(std::move(*map), update.configurations, update.lacks_access_keys);
   }
   const Epoch initial_epoch = map_->epoch;
   Status status;
   MapChange change;
+  bool has_bucket_changes = false;
   for (const Buffer& bytes : update.deltas) {
     status = deserialize<MapDelta>(bytes).and_then([&](MapDelta delta) -> Status {
       if (delta.epoch <= map_->epoch) return {};
       DODECA_RETURN_IF_ERROR(check_seal(delta.epoch));
       DODECA_RETURN_IF_ERROR(check_segments(update.history_segments, get_map_identity(*map_)));
+      has_bucket_changes |= !delta.buckets.empty();
       key_change_count_ += !delta.access_keys.empty();
       change.affects_all_groups |= affects_all_groups(*map_, delta);
       for (const auto& [group, group_delta] : delta.groups) change.changed_groups.push_back(group);
@@ -103,6 +111,7 @@ Status MapHistory::apply_update(const MapUpdate& update) {
     });
     if (!status) break;
   }
+  if (has_bucket_changes) merge_configurations(update.configurations, *map_, configurations_);
   if (map_->epoch != initial_epoch) notify_change(change);
   return status;
 }
@@ -132,9 +141,11 @@ MapUpdate MapHistory::make_update(Epoch known_epoch) {
     update.deltas.assign(deltas_.end() - missing_count, deltas_.end());
     const auto segments = select_segments_from(map_->header.history_segments, known_epoch);
     update.history_segments.assign(segments.begin(), segments.end());
+    update.configurations = select_configurations_after(configurations_, known_epoch);
   } else {
     if (snapshot_.empty()) snapshot_ = Buffer(serialize(*map_));
     update.snapshot = snapshot_;
+    update.configurations = configurations_;
     update.lacks_access_keys = lacks_access_keys_;
   }
   return update;

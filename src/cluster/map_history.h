@@ -24,11 +24,13 @@ class MapHistory {
   // Never null. A map does not change while a pointer to it is held, which costs a copy at the next
   // update; a node therefore should not hold one across a suspension.
   MapPointer get_map() const { return map_; }
+  // Those to which the map refers. They change together with it.
+  const BucketConfigurations& get_configurations() const { return configurations_; }
 
   // Replaces the map, if `map` is newer. Monitors use it for each epoch and for snapshots.
-  void publish_map(ClusterMap map);
+  void publish_map(ClusterMap map, const BucketConfigurations& configurations = {});
   // Replaces the map by one of another history, whose epoch may be lower.
-  void replace_history(ClusterMap map);
+  void replace_history(ClusterMap map, const BucketConfigurations& configurations);
   // Applies the part of `update` that is newer than the map. Returns kFailedPrecondition if it is
   // of another placement, or leads to an epoch below the seal.
   Status apply_update(const MapUpdate& update);
@@ -62,12 +64,14 @@ class MapHistory {
 
  private:
   Status check_seal(Epoch epoch) const;
-  void apply_snapshot(ClusterMap map, bool lacks_access_keys);
+  void apply_snapshot(ClusterMap map, const BucketConfigurations& configurations,
+                      bool lacks_access_keys);
   void append_delta(Buffer delta);
   void notify_change(const MapChange& change);
 
   Runtime& runtime_;
   std::shared_ptr<ClusterMap> map_ = std::make_shared<ClusterMap>();
+  BucketConfigurations configurations_;
   std::deque<Buffer> deltas_;  // The last one leads to map_.
   std::size_t delta_bytes_ = 0;
   Buffer snapshot_;  // map_, serialized on demand.

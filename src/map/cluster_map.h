@@ -218,7 +218,9 @@ inline constexpr std::size_t kMaxBucketCount = 10'000;
 struct Bucket {
   BucketId id{};
   WallTime creation_time;
-  std::vector<CorsRule> cors_rules;
+  std::vector<CorsRule> cors_rules;  // Empty from kFeatureVersion4. See bucket/cors_section.h.
+  // The epoch of the last change of its BucketConfiguration, or 0 if that is empty.
+  Epoch configuration_revision = 0;
 
   bool operator==(const Bucket&) const = default;
 };

@@ -13,9 +13,9 @@ constexpr Duration kCallTimeout = 1s;
 std::uint32_t compute_state_hash(const MonitorState& state) {
   std::vector<NodeRecord> records = state.node_records;
   for (NodeRecord& record : records) record.usage = {};
-  const std::string other_fields = serialize(records) + serialize(state.rebalance) +
-                                   serialize(state.throttle_bytes_per_second) +
-                                   serialize(state.used_monitor_ids);
+  const std::string other_fields =
+      serialize(records) + serialize(state.rebalance) + serialize(state.throttle_bytes_per_second) +
+      serialize(state.used_monitor_ids) + serialize(state.bucket_configurations);
   return compute_crc32c(serialize(state.map), compute_crc32c(other_fields));
 }
 

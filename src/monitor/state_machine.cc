@@ -63,7 +63,7 @@ void MonitorStateMachine::publish_state() {
   timers_.observe_state(state_, runtime_.get_time());
   if (state_.map.epoch == map_history_.get_map()->epoch) return;
   role_index_ = build_role_index(state_.map);
-  map_history_.publish_map(state_.map);
+  map_history_.publish_map(state_.map, state_.bucket_configurations);
 }
 
 }  // namespace dodeca

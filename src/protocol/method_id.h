@@ -90,6 +90,9 @@ enum class MethodId : std::uint16_t {
 
   // Lost groups, from kFeatureVersion3.
   kAcceptLoss = 200,
+
+  // Bucket settings, from kFeatureVersion4.
+  kSetBucketConfiguration = 205,
 };
 
 // Lets fmt print the number.

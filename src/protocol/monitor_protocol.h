@@ -3,6 +3,7 @@
 // The requests that nodes and gateways send to monitors. A request for the leader gets kNotLeader
 // from any other monitor.
 
+#include "bucket/configuration.h"
 #include "map/map_identity.h"
 #include "protocol/attempt_protocol.h"
 #include "protocol/cluster_event.h"
@@ -18,6 +19,8 @@ struct MapUpdate {
   bool lacks_access_keys = false;           // Of `snapshot`. See MapHistory::lacks_access_keys.
   // Of the sender's map, from the one that contains the requested epoch.
   std::vector<HistorySegment> history_segments;
+  // All of the sender's with a snapshot, otherwise those with a revision above the requested epoch.
+  BucketConfigurations configurations;
 };
 
 // Served by every monitor and every node. Waits up to `max_wait` for an epoch above `known_epoch`.
@@ -235,8 +238,7 @@ struct HeartbeatRequest {
   std::set<GroupId> groups_with_void_proofs;
 };
 
-// For the leader. Replaces the rules of a bucket. Returns kNotFound unless `name` has `bucket_id`,
-// and kInvalidArgument if the rules are too large.
+// The SetBucketConfigurationRequest of kFeatureVersion3.
 struct SetBucketCorsRequest {
   static constexpr MethodId kMethod = MethodId::kSetBucketCors;
   using Response = EpochResponse;

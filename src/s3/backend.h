@@ -1,5 +1,6 @@
 #pragma once
 
+#include "bucket/section_cache.h"
 #include "cluster/attempt_query.h"
 #include "object/list/listing.h"
 
@@ -23,11 +24,25 @@ class Backend {
   virtual Task<Status> delete_bucket(BucketId bucket, ChangeOrigin origin,
                                      CancellationCheck is_cancelled) = 0;
   virtual Task<Result<ListPage>> list_objects(ListQuery query) = 0;
-  virtual Task<Status> set_bucket_cors(SetBucketCorsRequest request) = 0;
+  // Those of the local map.
+  virtual const BucketConfigurations& get_bucket_configurations() = 0;
+  // Returns the errors of apply_section_change, and kFailedPrecondition if the feature version
+  // lacks the section.
+  virtual Task<Status> set_bucket_configuration(SectionChange change, ChangeOrigin origin) = 0;
   // See MajorityProbe::submit_query.
   virtual void submit_attempt_query(AttemptQuery& query) = 0;
   virtual Task<Status> wait_for_attempt_query(const AttemptQuery& query) = 0;
   virtual ObjectClient& get_object_client() = 0;
+
+  // Returns a setting of a bucket as of the local map, or null if it has none.
+  template <ConfigurationSection Section>
+  Result<SectionCache::Pointer<Section>> find_section(const std::string& bucket_name) {
+    return section_cache_.find_section<Section>(get_map(), get_bucket_configurations(),
+                                                bucket_name);
+  }
+
+ private:
+  SectionCache section_cache_;
 };
 
 // Returns the entry `name` of the buckets or the access keys, which keeps its map alive. It returns

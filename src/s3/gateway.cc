@@ -4,6 +4,7 @@
 #include "http/http_server.h"
 #include "object/bucket_deletion.h"
 #include "object/multipart/upload_expiry.h"
+#include "protocol/bucket_protocol.h"
 #include "s3/s3_service.h"
 
 namespace dodeca {
@@ -68,7 +69,21 @@ class ClusterBackend final : public s3::Backend {
     co_return co_await dodeca::list_objects(connection_, *client_, std::move(query));
   }
 
-  Task<Status> set_bucket_cors(SetBucketCorsRequest request) override {
+  const BucketConfigurations& get_bucket_configurations() override {
+    return connection_.get_map_history().get_configurations();
+  }
+
+  Task<Status> set_bucket_configuration(SectionChange change, ChangeOrigin origin) override {
+    if (get_map()->header.feature_version >= kFeatureVersion4) {
+      SetBucketConfigurationRequest request{std::move(change), std::move(origin)};
+      DODECA_CO_RETURN_IF_ERROR(
+          co_await connection_.call_leader(std::move(request), get_deadline()));
+      co_return {};
+    }
+    Result<std::vector<CorsRule>> rules = convert_to_version3_rules(change);
+    DODECA_CO_RETURN_IF_ERROR(rules);
+    SetBucketCorsRequest request{change.bucket_name, change.bucket_id, std::move(*rules),
+                                 std::move(origin)};
     DODECA_CO_RETURN_IF_ERROR(co_await connection_.call_leader(std::move(request), get_deadline()));
     co_return {};
   }

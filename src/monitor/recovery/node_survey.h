@@ -13,7 +13,9 @@ class NodeSurvey {
       : runtime_(runtime), rpc_client_(rpc_client) {}
 
   // Without a committed map, the first node that has a placement decides which one is recovered.
-  void add_committed_map(ClusterMap map) { history_->publish_map(std::move(map)); }
+  void add_committed_map(ClusterMap map, const BucketConfigurations& configurations) {
+    history_->publish_map(std::move(map), configurations);
+  }
   void add_node_address(Address address) { addresses_.insert(address); }
   // Adopts the map of the monitor or node at `address`, if it is newer and of the same placement.
   Task<Status> fetch_map(Address address);
@@ -25,6 +27,7 @@ class NodeSurvey {
   Status check_witnesses(bool trusts_disks) const;
 
   MapPointer get_map() const { return history_->get_map(); }
+  const BucketConfigurations& get_configurations() const { return history_->get_configurations(); }
   bool lacks_access_keys() const { return history_->lacks_access_keys(); }
   // Returns the highest epoch or seal that the last survey has seen.
   Epoch get_highest_epoch() const;

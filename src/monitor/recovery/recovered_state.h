@@ -13,7 +13,8 @@ inline constexpr Epoch kEpochsPerRecovery = Epoch{1} << 40;
 // reconcile, pending leases are withdrawn and a rebalance is paused.
 //
 // `base` is an older or uncommitted state of the same placement, or empty. It supplies what the map
-// lacks: counters, the throttle and the used monitor ids.
+// lacks: counters, the throttle and the used monitor ids. Its bucket configurations are those of
+// `map`.
 Result<MonitorState> make_recovered_state(MonitorState base, const ClusterMap& map, Epoch epoch,
                                           MonitorInfo monitor);
 

@@ -46,7 +46,7 @@ class Recovery {
     DODECA_CO_RETURN_IF_ERROR(state);
     DODECA_CO_RETURN_IF_ERROR(co_await restore_monitor_directory(
         runtime_, directory_, options_.credentials.cluster_id, *state));
-    const std::size_t informed_node_count = co_await install_map(state->map);
+    const std::size_t informed_node_count = co_await install_map(*state);
     if (informed_node_count == 0) {
       co_return make_error(ErrorCode::kUnavailable, "no node accepted the map of epoch={}", epoch);
     }
@@ -64,7 +64,7 @@ class Recovery {
   // The map of a survivor may be uncommitted, so only its addresses are used.
   Task<Status> find_newest_map() {
     if (options_.backup && options_.backup->map.header.placement_id != kNoPlacement) {
-      survey_.add_committed_map(options_.backup->map);
+      survey_.add_committed_map(options_.backup->map, options_.backup->bucket_configurations);
     }
     for (const auto* source : {&options_.backup, &options_.survivor}) {
       if (!*source) continue;
@@ -204,13 +204,15 @@ class Recovery {
         base = **source;
       }
     }
+    base.bucket_configurations = survey_.get_configurations();
     return make_recovered_state(std::move(base), *map, epoch, options_.monitor);
   }
 
   // The other nodes and the gateways fetch the map from these nodes.
-  Task<std::size_t> install_map(const ClusterMap& map) {
-    const InstallMapRequest request{
-        {.snapshot = Buffer(serialize(map)), .placement_id = map.header.placement_id}};
+  Task<std::size_t> install_map(const MonitorState& state) {
+    const InstallMapRequest request{{.snapshot = Buffer(serialize(state.map)),
+                                     .placement_id = state.map.header.placement_id,
+                                     .configurations = state.bucket_configurations}};
     std::vector<Future<Result<EmptyResponse>>> calls;
     for (const Address address : survey_.list_witness_addresses()) {
       calls.push_back(rpc_client_.call(address, request, kInstallTimeout));

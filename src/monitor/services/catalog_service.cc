@@ -80,6 +80,18 @@ Task<Result<EpochResponse>> CatalogService::handle_request(SetBucketCorsRequest 
   co_return epoch.map([](Epoch value) { return EpochResponse{value}; });
 }
 
+Task<Result<EpochResponse>> CatalogService::handle_request(SetBucketConfigurationRequest request) {
+  if (const FeatureVersion version = context_.map.header.feature_version;
+      version < kFeatureVersion4) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the cluster has feature_version={}, expected {}", version,
+                         kFeatureVersion4);
+  }
+  const Result<Epoch> epoch = co_await commit_bucket_command(
+      command::SetBucketConfiguration{std::move(request.change)}, request.origin);
+  co_return epoch.map([](Epoch value) { return EpochResponse{value}; });
+}
+
 Task<Result<CreateKeyRequest::Response>> CatalogService::handle_request(CreateKeyRequest request) {
   DODECA_CO_RETURN_IF_ERROR(validate_key_scope(context_.map, request.scope));
   DODECA_CO_RETURN_IF_ERROR(co_await verifier_.wait_for_confirmation());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "monitor/leader/history_verifier.h"
+#include "protocol/bucket_protocol.h"
 
 namespace dodeca {
 
@@ -14,6 +15,7 @@ class CatalogService {
   Task<Result<EpochResponse>> handle_request(CreateBucketRequest request);
   Task<Result<DeleteBucketResponse>> handle_request(DeleteBucketRequest request);
   Task<Result<EpochResponse>> handle_request(SetBucketCorsRequest request);
+  Task<Result<EpochResponse>> handle_request(SetBucketConfigurationRequest request);
   Task<Result<CreateKeyRequest::Response>> handle_request(CreateKeyRequest request);
   Task<Result<ChangeResponse>> handle_request(ImportKeyRequest request);
   Task<Result<ListKeysRequest::Response>> handle_request(ListKeysRequest request);

@@ -1,3 +1,4 @@
+#include "bucket/cors_section.h"
 #include "common/serialization.h"
 #include "monitor/state/command_handlers.h"
 #include "monitor/state/version1_settings.h"
@@ -9,8 +10,7 @@ namespace {
 constexpr std::size_t kMaxKeyCount = 10'000;
 constexpr std::size_t kMaxTextSize = 255;
 constexpr std::size_t kMaxBucketsPerKey = 100;
-constexpr std::size_t kMaxCorsSize = 16 << 10;
-constexpr std::size_t kMaxTotalCorsSize = 2 << 20;
+constexpr std::size_t kMaxTotalCorsSize = 2 << 20;  // At kFeatureVersion3.
 // A disk that misses more deletions keeps the open uploads of the oldest ones, which nothing reads.
 constexpr std::size_t kMaxDeletedBucketCount = 4096;
 
@@ -70,13 +70,23 @@ Status execute_command(CommandContext context, const command::DeleteBucket& comm
   }
   marks.erase(mark);
   if (step == BucketDeletionStep::kDelete) {
+    context.state.bucket_configurations.erase(get_configuration_id(bucket->second));
     map.buckets.erase(bucket);
     record_deleted_bucket(map, id);
   }
   return {};
 }
 
+Status execute_command(CommandContext context, const command::SetBucketConfiguration& command) {
+  return apply_section_change(command.change, context.map, context.state.bucket_configurations);
+}
+
 Status execute_command(CommandContext context, const command::SetBucketCors& command) {
+  // The upgrade has overtaken the request.
+  if (context.map.header.feature_version >= kFeatureVersion4) {
+    return execute_command(context, command::SetBucketConfiguration{
+                                        make_cors_change(command.name, command.id, command.rules)});
+  }
   const auto entry = context.map.buckets.find(command.name);
   if (entry == context.map.buckets.end() || entry->second.id != command.id) {
     return make_error(ErrorCode::kNotFound, "bucket={} does not exist", command.name);
@@ -86,11 +96,11 @@ Status execute_command(CommandContext context, const command::SetBucketCors& com
   for (const auto& [name, bucket] : context.map.buckets) {
     if (name != command.name) total_size += get_cors_size(bucket.cors_rules);
   }
-  if (size > kMaxCorsSize || total_size > kMaxTotalCorsSize) {
+  if (size > CorsSection::kMaxSize || total_size > kMaxTotalCorsSize) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the CORS rules have size={}, which must be at most {}, and those of all "
                       "buckets size={}, which must be at most {}",
-                      size, kMaxCorsSize, total_size, kMaxTotalCorsSize);
+                      size, CorsSection::kMaxSize, total_size, kMaxTotalCorsSize);
   }
   entry->second.cors_rules = command.rules;
   return {};

@@ -1,5 +1,6 @@
 #include "monitor/state/commands.h"
 
+#include "bucket/cors_section.h"
 #include "map/map_changes.h"
 #include "monitor/state/archived_records.h"
 #include "monitor/state/command_handlers.h"
@@ -20,6 +21,8 @@ Status execute_command(CommandContext context, const command::RaiseFeatureVersio
   MapHeader& header = context.map.header;
   if (command.version <= header.feature_version) return {};
   header.feature_version = command.version;
+  if (command.version >= kFeatureVersion4)
+    migrate_cors_rules(context.map, context.state.bucket_configurations);
   // An owner then serves a sender of this map only after it has fetched the map itself.
   advance_witness_epoch(context.map);
   return {};

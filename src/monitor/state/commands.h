@@ -135,6 +135,7 @@ struct CreateKey {
   std::string description;
   KeyScope scope;
 };
+// The SetBucketConfiguration of kFeatureVersion3.
 struct SetBucketCors {
   std::string name;
   BucketId id{};
@@ -193,6 +194,11 @@ struct SetReservedMonitor {
   std::optional<ReservedMonitor> monitor;
 };
 
+// From kFeatureVersion4.
+struct SetBucketConfiguration {
+  SectionChange change;
+};
+
 }  // namespace command
 
 using Command =
@@ -206,7 +212,8 @@ using Command =
                  command::AdvanceWriteHorizon, command::CommitCheckpoint, command::DeleteBucket,
                  command::SetBucketCors, command::AdvanceEpochAges, command::AnnounceMonitorChange,
                  command::RaiseFeatureVersion, command::RenameRack, command::AcceptLoss,
-                 command::AdvanceEarlyHorizon, command::SetReservedMonitor>;
+                 command::AdvanceEarlyHorizon, command::SetReservedMonitor,
+                 command::SetBucketConfiguration>;
 
 // One log entry. Its commands succeed or fail independently, and produce at most one epoch.
 struct CommandBatch {

@@ -1,7 +1,9 @@
 #include "monitor/state/event_history.h"
 
+#include <boost/algorithm/string/case_conv.hpp>
 #include <ranges>
 
+#include "bucket/cors_section.h"
 #include "common/units.h"
 #include "map/id_ranges.h"
 #include "map/settings.h"
@@ -201,14 +203,24 @@ class EventRecorder {
         map_.header.feature_version >= kFeatureVersion2 && !batch_.origin.actor.empty();
     compare_entries(&ClusterMap::buckets, "BUCKET_CREATED", "BUCKET_DELETED",
                     has_origin ? batch_.origin : ChangeOrigin{"gateway"});
-    if (!has_origin || !has_command<command::SetBucketCors>()) return;
-    for (const auto& [name, bucket] : map_.buckets) {
-      const auto previous = previous_map_.buckets.find(name);
-      if (previous != previous_map_.buckets.end() &&
-          previous->second.cors_rules != bucket.cors_rules) {
-        add_event("BUCKET_CORS_CHANGED", name, "", batch_.origin);
+    if (!has_origin) return;
+    for (const Command& command : batch_.commands) {
+      if (const auto* value = std::get_if<command::SetBucketConfiguration>(&command)) {
+        compare_bucket_section(value->change.bucket_name, value->change.section_name);
+      } else if (const auto* cors = std::get_if<command::SetBucketCors>(&command)) {
+        compare_bucket_section(cors->name, CorsSection::kName);
       }
     }
+  }
+
+  void compare_bucket_section(const std::string& bucket_name, std::string_view section_name) {
+    const auto previous = previous_map_.buckets.find(bucket_name);
+    const auto present = map_.buckets.find(bucket_name);
+    if (previous == previous_map_.buckets.end() || present == map_.buckets.end() ||
+        *previous == *present)
+      return;
+    add_event(fmt::format("BUCKET_{}_CHANGED", boost::to_upper_copy(std::string(section_name))),
+              bucket_name, "", batch_.origin);
   }
 
   void compare_header() {

@@ -82,6 +82,7 @@ struct MonitorState {
   MonitorChange monitor_change;
   std::map<MonitorId, std::string> renamed_monitor_racks;  // Override the Raft membership's.
   std::optional<ReservedMonitor> reserved_monitor;         // From kFeatureVersion3.
+  BucketConfigurations bucket_configurations;              // From kFeatureVersion4.
 
   const NodeRecord& get_record(NodeId id) const { return node_records.at(to_integer(id)); }
   NodeRecord& get_record(NodeId id) { return node_records.at(to_integer(id)); }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "s3/request/tag_set.h"
 #include "s3/transfer/aws_chunked.h"
 
 namespace dodeca::s3 {
@@ -10,12 +11,6 @@ namespace {
 constexpr std::size_t kMaxUserMetadataSize = 2048;
 constexpr std::size_t kMaxMetadataSize = 8192;
 constexpr std::size_t kMaxTagCount = 10;
-constexpr std::size_t kMaxTagKeyLength = 128;
-constexpr std::size_t kMaxTagValueLength = 256;
-
-bool is_valid_tag_text(std::string_view text, std::size_t max_length) {
-  return is_valid_header_value(text) && count_code_points(text).value_or(SIZE_MAX) <= max_length;
-}
 
 }  // namespace
 
@@ -58,42 +53,21 @@ S3Status add_tags(const S3Request& request, Metadata& metadata) {
 }
 
 S3Status set_tags(std::string_view text, Metadata& metadata) {
-  std::optional<std::vector<QueryParameter>> tags = parse_query(text);
-  if (!tags || tags->size() > kMaxTagCount) {
-    return make_s3_error(kInvalidTag, "the tags must be a valid list of at most {}", kMaxTagCount);
-  }
-  for (const auto& [name, value] : *tags) {
-    if (name.empty() || !is_valid_tag_text(name, kMaxTagKeyLength) ||
-        !is_valid_tag_text(value, kMaxTagValueLength) ||
-        std::ranges::count(*tags, name, &QueryParameter::name) > 1) {
-      return add_elements(
-          make_s3_error(kInvalidTag,
-                        "tag={} must have a unique key of 1 to {} characters and a value of at "
-                        "most {}, in UTF-8 without control characters",
-                        name, kMaxTagKeyLength, kMaxTagValueLength),
-          {{"TagKey", name}, {"TagValue", value}});
-    }
-  }
+  const std::optional<TagSet> tags = parse_query(text);
+  if (!tags) return make_s3_error(kInvalidTag, "the tags must be a URL-encoded query");
+  DODECA_RETURN_IF_ERROR(validate_tag_set(*tags, kMaxTagCount));
   metadata.erase(kTaggingHeader);
   if (!tags->empty()) metadata[kTaggingHeader] = text;
   return {};
 }
 
 S3Result<std::string> encode_tag_set(const XmlElement& tagging) {
-  if (tagging.children.size() != 1 || tagging.children[0].name != "TagSet") {
-    return make_s3_error(kMalformedXml, "Tagging must contain one TagSet");
-  }
+  const S3Result<TagSet> tags = parse_tag_set(tagging);
+  DODECA_RETURN_IF_ERROR(tags);
   std::string text;
-  for (const XmlElement& tag : tagging.children[0].children) {
-    std::map<std::string, std::string> fields;
-    for (const XmlElement& field : tag.children) fields[field.name] = field.text;
-    if (tag.name != "Tag" || tag.children.size() != 2 || !fields.contains("Key") ||
-        !fields.contains("Value")) {
-      return make_s3_error(kMalformedXml, "element={} must be a Tag with a Key and a Value",
-                           tag.name);
-    }
-    text += fmt::format("{}{}={}", text.empty() ? "" : "&", encode_uri_component(fields["Key"]),
-                        encode_uri_component(fields["Value"]));
+  for (const auto& [name, value] : *tags) {
+    text += fmt::format("{}{}={}", text.empty() ? "" : "&", encode_uri_component(name),
+                        encode_uri_component(value));
   }
   return text;
 }

@@ -46,7 +46,6 @@ inline constexpr S3ErrorCode kInvalidAccessKeyId{403, "InvalidAccessKeyId"};
 inline constexpr S3ErrorCode kRequestTimeTooSkewed{403, "RequestTimeTooSkewed"};
 inline constexpr S3ErrorCode kSignatureDoesNotMatch{403, "SignatureDoesNotMatch"};
 inline constexpr S3ErrorCode kNoSuchBucket{404, "NoSuchBucket"};
-inline constexpr S3ErrorCode kNoSuchCorsConfiguration{404, "NoSuchCORSConfiguration"};
 inline constexpr S3ErrorCode kNoSuchKey{404, "NoSuchKey"};
 inline constexpr S3ErrorCode kNoSuchUpload{404, "NoSuchUpload"};
 inline constexpr S3ErrorCode kMethodNotAllowed{405, "MethodNotAllowed"};

@@ -40,7 +40,12 @@ TEST_F(BucketDeletionTest, DeletesOnlyAnEmptyBucket) {
 }
 
 TEST_F(BucketDeletionTest, NoBucketChangesIfItsConnectionClosesDuringAWaitForTheMonitors) {
-  backend_.committed_map.buckets.at("bucket").cors_rules.emplace_back();
+  ASSERT_EQ(get_outcome({"PUT",
+                         "/bucket?cors=",
+                         {},
+                         "<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin>"
+                         "<AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>"}),
+            "200");
   backend_.before_monitor_request = [this] { return server_process_.sleep_for(1s); };
   const Request requests[] = {{"PUT", "/new"}, {"DELETE", "/bucket?cors="}, {"DELETE", "/bucket"}};
   for (const Request& request : requests) {
@@ -52,7 +57,7 @@ TEST_F(BucketDeletionTest, NoBucketChangesIfItsConnectionClosesDuringAWaitForThe
   }
   EXPECT_FALSE(backend_.committed_map.buckets.contains("new"));
   ASSERT_TRUE(backend_.committed_map.buckets.contains("bucket"));
-  EXPECT_EQ(backend_.committed_map.buckets.at("bucket").cors_rules.size(), 1);
+  EXPECT_EQ(get_outcome({"GET", "/bucket?cors="}), "200");
 }
 
 TEST_F(BucketDeletionTest, ReportsDeletionByAnotherGateway) {

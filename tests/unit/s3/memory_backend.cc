@@ -68,18 +68,22 @@ class MemoryBackend::Writer final : public ObjectWriter {
   std::string content_;
 };
 
-Task<Status> MemoryBackend::set_bucket_cors(SetBucketCorsRequest request) {
+Task<Status> MemoryBackend::set_bucket_configuration(SectionChange change,
+                                                     ChangeOrigin /*origin*/) {
   if (before_monitor_request) co_await before_monitor_request();
   DODECA_CO_RETURN_IF_ERROR(monitor_status);
-  committed_map.buckets.at(request.name).cors_rules = std::move(request.rules);
+  ++committed_map.epoch;
+  DODECA_CO_RETURN_IF_ERROR(apply_section_change(change, committed_map, committed_configurations));
   co_return co_await refresh_map();
 }
 
 Task<Status> MemoryBackend::refresh_map() {
   if (before_monitor_request) co_await before_monitor_request();
   ++refresh_count;
-  if (monitor_status) local_map_ = std::make_shared<ClusterMap>(committed_map);
-  co_return monitor_status;
+  DODECA_CO_RETURN_IF_ERROR(monitor_status);
+  local_map_ = std::make_shared<ClusterMap>(committed_map);
+  local_configurations_ = committed_configurations;
+  co_return {};
 }
 
 Task<Status> MemoryBackend::create_bucket(std::string name, ChangeOrigin /*origin*/) {

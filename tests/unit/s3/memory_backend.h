@@ -15,7 +15,8 @@ class MemoryBackend final : public Backend, private ObjectClient {
   Task<Status> delete_bucket(BucketId bucket, ChangeOrigin origin,
                              CancellationCheck is_cancelled) override;
   Task<Result<ListPage>> list_objects(ListQuery query) override;
-  Task<Status> set_bucket_cors(SetBucketCorsRequest request) override;
+  const BucketConfigurations& get_bucket_configurations() override { return local_configurations_; }
+  Task<Status> set_bucket_configuration(SectionChange change, ChangeOrigin origin) override;
   // Answers at once, which gives the oldest answer that the interface allows.
   void submit_attempt_query(AttemptQuery& query) override {
     ++attempt_query_count;
@@ -29,6 +30,7 @@ class MemoryBackend final : public Backend, private ObjectClient {
   ObjectClient& get_object_client() override { return *this; }
 
   ClusterMap committed_map;
+  BucketConfigurations committed_configurations;
   Status monitor_status;                            // The result of each request to the monitors.
   Status object_status;                             // The result of each operation on an object.
   std::function<Task<>()> before_object_operation;  // Runs in each read and deletion, if set.
@@ -74,6 +76,7 @@ class MemoryBackend final : public Backend, private ObjectClient {
                             const CancellationCheck& is_cancelled) const;
 
   MapPointer local_map_ = std::make_shared<ClusterMap>();
+  BucketConfigurations local_configurations_;
   std::map<ObjectKey, Object> objects_;
   std::map<BlobId, Buffer> blobs_;
   std::vector<std::pair<RequestAttempt, TimePoint>> retries_;  // With their arrival times.

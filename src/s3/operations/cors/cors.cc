@@ -66,11 +66,11 @@ void add_rule_headers(const CorsRule& rule, const CorsQuery& query, HttpResponse
 }
 
 // Adds the headers of the first rule that matches, and returns whether there is one.
-bool apply_rules(const ClusterMap& map, const std::string& bucket_name, const CorsQuery& query,
+bool apply_rules(Backend& backend, const std::string& bucket_name, const CorsQuery& query,
                  HttpResponse& response) {
-  const auto bucket = map.buckets.find(bucket_name);
-  if (bucket == map.buckets.end()) return false;
-  for (const CorsRule& rule : bucket->second.cors_rules) {
+  const auto rules = backend.find_section<CorsSection>(bucket_name).value_or(nullptr);
+  if (!rules) return false;
+  for (const CorsRule& rule : *rules) {
     if (!matches_rule(rule, query)) continue;
     add_rule_headers(rule, query, response);
     return true;
@@ -98,9 +98,9 @@ Task<S3Result<HttpResponse>> answer_preflight(Backend& backend, const S3Request&
   }
   HttpResponse response;
   response.add_header("Vary", kVary);
-  if (apply_rules(*backend.get_map(), request.bucket, query, response)) co_return response;
+  if (apply_rules(backend, request.bucket, query, response)) co_return response;
   DODECA_CO_RETURN_IF_ERROR(co_await backend.refresh_map());
-  if (apply_rules(*backend.get_map(), request.bucket, query, response)) co_return response;
+  if (apply_rules(backend, request.bucket, query, response)) co_return response;
   co_return add_elements(
       make_s3_error(kAccessForbidden,
                     "no CORS rule of bucket={} allows origin={}, method={} and headers={}",
@@ -112,7 +112,7 @@ void add_cors_headers(Backend& backend, const S3Request& request, HttpResponse& 
   const std::optional<std::string_view> origin = request.http.find_header("origin");
   if (!origin || request.http.method == "OPTIONS") return;
   response.add_header("Vary", kVary);
-  apply_rules(*backend.get_map(), request.bucket, {*origin, request.http.method}, response);
+  apply_rules(backend, request.bucket, {*origin, request.http.method}, response);
 }
 
 }  // namespace dodeca::s3

@@ -2,9 +2,12 @@
 
 #include <algorithm>
 
+#include "s3/operations/section_operations.h"
+
 namespace dodeca::s3 {
 namespace {
 
+constexpr S3ErrorCode kNoSuchCorsConfiguration{404, "NoSuchCORSConfiguration"};
 constexpr std::size_t kMaxRuleCount = 100;
 constexpr std::array<std::string_view, 5> kMethods = {"GET", "HEAD", "PUT", "POST", "DELETE"};
 
@@ -61,20 +64,6 @@ S3Result<std::vector<CorsRule>> parse_rules(const std::optional<XmlElement>& con
   return rules;
 }
 
-OperationTask store_rules(OperationContext& context, std::vector<CorsRule> rules, int http_status) {
-  DODECA_CO_RETURN_IF_ERROR(co_await context.wait_for_leader());
-  const Status status = co_await context.backend.set_bucket_cors(
-      {context.request.bucket, context.bucket_id, std::move(rules), context.get_origin()});
-  if (status) co_return HttpResponse(http_status);
-  if (has_error_code(status, ErrorCode::kNotFound)) {
-    co_return make_missing_bucket_error(context.request.bucket);
-  }
-  if (has_error_code(status, ErrorCode::kInvalidArgument)) {
-    co_return S3Failure(S3Error(kInvalidRequest, status.error().message));
-  }
-  co_return S3Failure(status.error());
-}
-
 }  // namespace
 
 OperationTask put_bucket_cors(OperationContext& context) {
@@ -82,25 +71,18 @@ OperationTask put_bucket_cors(OperationContext& context) {
   DODECA_CO_RETURN_IF_ERROR(configuration);
   S3Result<std::vector<CorsRule>> rules = parse_rules(*configuration);
   DODECA_CO_RETURN_IF_ERROR(rules);
-  co_return co_await store_rules(context, std::move(*rules), 200);
+  co_return co_await store_section<CorsSection>(context, std::move(*rules), 200);
 }
 
 OperationTask delete_bucket_cors(OperationContext& context) {
-  return store_rules(context, {}, 204);
+  return delete_section<CorsSection>(context);
 }
 
 OperationTask get_bucket_cors(OperationContext& context) {
-  DODECA_CO_RETURN_IF_ERROR(co_await context.backend.refresh_map());
-  const MapPointer map = context.backend.get_map();
-  const auto bucket = map->buckets.find(context.request.bucket);
-  if (bucket == map->buckets.end() || bucket->second.cors_rules.empty()) {
-    co_return add_elements(
-        make_s3_error(kNoSuchCorsConfiguration, "bucket={} has no CORS configuration",
-                      context.request.bucket),
-        {{"BucketName", context.request.bucket}});
-  }
+  const auto rules = co_await read_section<CorsSection>(context, kNoSuchCorsConfiguration);
+  DODECA_CO_RETURN_IF_ERROR(rules);
   XmlWriter xml("CORSConfiguration");
-  for (const CorsRule& rule : bucket->second.cors_rules) {
+  for (const CorsRule& rule : **rules) {
     xml.open_element("CORSRule");
     if (!rule.id.empty()) xml.add_element("ID", rule.id);
     for (const auto& [element_name, member] : kListFields) {

@@ -1,6 +1,7 @@
 #include "s3/operations/tagging/tagging_operations.h"
 
 #include "s3/request/object_metadata.h"
+#include "s3/request/tag_set.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -26,15 +27,7 @@ OperationTask replace_tags(OperationContext& context, std::string tags, int http
 OperationTask get_object_tagging(OperationContext& context) {
   const S3Result<WriteRecord> record = co_await read_record(context);
   DODECA_CO_RETURN_IF_ERROR(record);
-  XmlWriter xml("Tagging");
-  xml.open_element("TagSet");
-  for (const auto& [name, value] : get_tags(record->version->attributes.metadata)) {
-    xml.open_element("Tag");
-    xml.add_element("Key", name);
-    xml.add_element("Value", value);
-    xml.close_element();
-  }
-  co_return xml.finish_response();
+  co_return make_tag_set_response(get_tags(record->version->attributes.metadata));
 }
 
 OperationTask put_object_tagging(OperationContext& context) {
