@@ -2,6 +2,7 @@
 
 #include "cluster/leader_client.h"
 #include "cluster/majority_probe.h"
+#include "cluster/pause_detector.h"
 
 namespace dodeca {
 
@@ -33,6 +34,7 @@ class ClusterConnection {
   Runtime& get_runtime() { return runtime_; }
   RpcClient& get_rpc_client() { return rpc_client_; }
   MapHistory& get_map_history() { return map_history_; }
+  PauseDetector& get_pause_detector() { return pause_detector_; }
   WriteFlowControl& get_write_flow_control() { return *write_flow_control_; }
   const std::string& get_secret_fingerprint() const { return secret_fingerprint_; }
   MapPointer get_map() const { return map_history_.get_map(); }
@@ -99,6 +101,7 @@ class ClusterConnection {
   Runtime& runtime_;
   const bool needs_node_confirmation_;
   const std::string secret_fingerprint_;
+  PauseDetector pause_detector_{runtime_};
   RpcClient rpc_client_;
   MapHistory map_history_;
   MapSubscription subscription_;

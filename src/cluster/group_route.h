@@ -71,8 +71,8 @@ Status check_placement(const ClusterMap& map);
 Task<Status> wait_for_placement(ClusterConnection& connection, TimePoint deadline);
 
 // Runs `attempt`, of type Task<Result<T>>(const GroupRoute&), under the latest map, and again each
-// time that it returns kStaleEpoch. Returns kUnavailable if that still happens after both
-// `deadline` and kMaxFencedAttemptCount attempts.
+// time that it returns kStaleEpoch, or fails because this process was paused. Returns kUnavailable
+// if it is still fenced after both `deadline` and kMaxFencedAttemptCount attempts.
 template <class Attempt>
 std::invoke_result_t<Attempt, const GroupRoute&> retry_while_fenced(ClusterConnection& connection,
                                                                     const ObjectKey& key,
@@ -83,7 +83,9 @@ std::invoke_result_t<Attempt, const GroupRoute&> retry_while_fenced(ClusterConne
   }
   for (int attempt_count = 1;; ++attempt_count) {
     const GroupRoute route = make_route(connection, key);
+    const TimePoint start_time = connection.get_runtime().get_time();
     auto result = co_await attempt(route);
+    if (connection.get_pause_detector().is_caused_by_pause(result, start_time)) continue;
     if (!has_error_code(result, ErrorCode::kStaleEpoch)) co_return result;
     if (attempt_count >= kMaxFencedAttemptCount &&
         connection.get_runtime().get_time() >= deadline) {

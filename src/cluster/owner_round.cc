@@ -1,6 +1,7 @@
 #include "cluster/owner_round.h"
 
 #include "cluster/write_flow_control.h"
+#include "map/availability.h"
 
 namespace dodeca {
 namespace {
@@ -13,6 +14,8 @@ constexpr Duration kUnconditionalHedgeDelay = 200ms;
 constexpr Duration kRestartGracePeriod = 1s;
 constexpr Duration kDownGracePeriod = 100ms;
 constexpr Duration kMapRefreshTimeout = 500ms;
+// Allows for the election of a leader, which then has to detect the failure of a barrier owner.
+constexpr Duration kMaxWithdrawalDelay = 10s;
 // For an owner that was up during the round. Successive stalls of its disk can keep it marked down.
 constexpr Duration kMaxBusyStallDuration = 60s;
 // For an owner that was down throughout. A request that is sent when its disk stalls waits this
@@ -68,7 +71,7 @@ Task<Status> OwnerRound::run_until_quorum() {
     }
     record_up_holders();
     send_missing_requests();
-    if (can_reach_quorum()) {
+    if (can_reach_quorum() || may_reach_quorum_after_barrier()) {
       co_await changed_.wait_until(runtime_, get_wake_time());
     } else if (error_ && is_disk_error(error_->code) && !std::exchange(is_map_refreshed, true)) {
       // Such an error can precede every fence, and a newer map may count other owners.
@@ -194,12 +197,28 @@ bool OwnerRound::is_viable(HolderIndex holder) const {
              (state.has_failed && !state.is_busy ? kRestartGracePeriod : kRetryTimeout);
 }
 
-bool OwnerRound::can_reach_quorum() const {
+SlotSet OwnerRound::get_viable_slots() const {
   SlotSet viable_slots;
   for (HolderIndex holder = 0; holder < std::ssize(holders_); ++holder) {
     if (is_viable(holder)) viable_slots.insert(route_.get_holder_slot(holder));
   }
-  return viable_slots.size() >= get_missing_count(is_degraded_);
+  return viable_slots;
+}
+
+bool OwnerRound::can_reach_quorum() const {
+  return get_viable_slots().size() >= get_missing_count(is_degraded_);
+}
+
+// The monitors withdraw a barrier that has lost an owner. That fences the round, and the owners
+// that the barrier has left out count again.
+bool OwnerRound::may_reach_quorum_after_barrier() const {
+  const MapPointer map = connection_.get_map();
+  if (!options_.waits_for_busy_owners || get_barrier_slots(*map, route_.group).empty() ||
+      runtime_.get_time() >= options_.retry_deadline + kMaxWithdrawalDelay) {
+    return false;
+  }
+  const SlotSet omitted_slots = get_up_slots(*map, route_.group) - route_.counted_slots;
+  return (get_viable_slots() | omitted_slots).size() >= get_missing_count(true);
 }
 
 TimePoint OwnerRound::get_wake_time() const {

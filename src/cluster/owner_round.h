@@ -25,6 +25,7 @@ struct RoundOptions {
   TimePoint retry_deadline;  // Afterwards, the round only waits for its pending requests.
   // For writes: an owner that was up and completes other writes is asked again after kOverloaded or
   // kTimeout, also after `retry_deadline`. Its time for other retries begins with its response.
+  // The round also waits for the end of a lease barrier that leaves out an owner which it needs.
   bool waits_for_busy_owners = false;
   // Replaces `quorum_size`: returns how many more slots must answer. `is_degraded` is set if a
   // holder that was asked has failed or is overdue.
@@ -91,7 +92,9 @@ class OwnerRound {
   int get_rank(HolderIndex holder, Duration silence) const;
   bool may_retry(HolderIndex holder, TimePoint now) const;
   bool is_viable(HolderIndex holder) const;
+  SlotSet get_viable_slots() const;
   bool can_reach_quorum() const;
+  bool may_reach_quorum_after_barrier() const;
   TimePoint get_wake_time() const;
   int get_missing_count(bool is_degraded) const;
   bool is_needed(HolderIndex holder, Phase phase) const;

@@ -18,6 +18,7 @@ class QuorumClient final : public ObjectClient {
  public:
   QuorumClient(ClusterConnection& connection, ObjectClientOptions options)
       : context_{connection, std::move(options.cache)}, mark_policy_(options.mark_policy) {
+    connection.get_pause_detector().start_timer();
     context_.block_memory.reserver = std::move(options.block_reserver);
     if (context_.cache) {
       context_.witness.emplace(connection, context_.cache->get_feeds(), std::move(options.witness));

@@ -47,8 +47,13 @@ Task<Status> StagedWrite::begin_under_active_placement() {
   const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
   DODECA_CO_RETURN_IF_ERROR(co_await wait_for_placement(connection_, deadline));
   // The epoch of an outdated map may already be below the write horizon.
-  DODECA_CO_RETURN_IF_ERROR(
-      co_await connection_.fetch_recent_map(connection_.get_runtime().get_time() + kProbeTimeout));
+  Status status;
+  TimePoint start_time;
+  do {
+    start_time = connection_.get_runtime().get_time();
+    status = co_await connection_.fetch_recent_map(start_time + kProbeTimeout);
+  } while (connection_.get_pause_detector().is_caused_by_pause(status, start_time));
+  DODECA_CO_RETURN_IF_ERROR(status);
   record_.begin_epoch = connection_.get_map()->epoch;
   co_return Status{};
 }

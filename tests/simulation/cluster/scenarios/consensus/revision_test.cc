@@ -209,7 +209,6 @@ TEST(InterruptedRevisionTest, SucceedsOnTenOwnersAfterALongPauseAtAnyStep) {
   ASSERT_TRUE(cluster.put_object("key", 4000));
   for (Machine* node : std::span(cluster.get_nodes()).first(2))
     cluster.crash_machine(*node, CrashMode::kKill);
-  int failure_count = 0;
   bool has_finished = false;
   for (Duration delay = 100us; !has_finished; delay += 700us) {
     const Result<WriteRecord> base = cluster.simulator.run_task(
@@ -222,11 +221,8 @@ TEST(InterruptedRevisionTest, SucceedsOnTenOwnersAfterALongPauseAtAnyStep) {
     cluster.simulator.run_for(12s);
     cluster.set_paused(gateway, false);
     ASSERT_TRUE(cluster.wait_until([&] { return result.has_value(); }, 30s));
-    ASSERT_TRUE(*result || has_error_code(*result, ErrorCode::kUnavailable) ||
-                has_error_code(*result, ErrorCode::kNoMajority));
-    failure_count += !*result;
+    EXPECT_TRUE(*result) << delay.count() << ": " << result->error().message;
   }
-  EXPECT_KNOWN_BUG("G22", failure_count == 0);
 }
 
 // The outcome depends on the order in which the two owners pull, so several pairs miss a deletion.
