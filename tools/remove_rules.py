@@ -65,6 +65,24 @@ REMOVALS = {
     "completion": Removal(
         PAXOS_DRIVER, "!is_pending && !*tombstone", "!*tombstone", "ConditionalWriteTest.*"
     ),
+    "part-check": Removal(
+        "src/object/consensus/commands/completion.cc",
+        "DODECA_CO_RETURN_IF_ERROR(co_await part_check_);",
+        "",
+        "*PausedCompletionDiscards*",
+    ),
+    "part-listing": Removal(
+        "src/object/multipart/closed_upload_detection.cc",
+        "blobs == accepted_blobs_",
+        "true",
+        "*DiscardsNoListedPart",
+    ),
+    "abort": Removal(
+        "src/object/consensus/commands/abort.cc",
+        "proposer.paxos.set_aborted_upload(upload_id_);",
+        "std::ignore = proposer;",
+        "*EitherAPaused*",
+    ),
     "announcement": Removal(WRITE, "(deadline, compute_key_hash(record_.key))", "(deadline)"),
     "announcement-order": Removal(
         WRITE, "== kAnnouncementQuorum", "{} - 1", "*ValidationDuringTheStage*"

@@ -2,6 +2,7 @@
 
 #include "object/bucket_deletion.h"
 #include "object/cache/caching_writer.h"
+#include "object/consensus/commands/abort.h"
 #include "object/consensus/commands/completion.h"
 #include "object/multipart/closed_upload_detection.h"
 #include "object/multipart/decided_completion.h"
@@ -79,16 +80,21 @@ class QuorumClient final : public ObjectClient {
 
   Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
                           ObjectAttributes attributes, WriteCondition condition,
-                          CancellationCheck is_cancelled) override {
+                          CancellationCheck is_cancelled, std::vector<PartVersion> parts) override {
     std::unique_ptr<WriteCommand> command;
     if (attributes.upload_id) {
-      command = std::make_unique<CompletionCommand>(*attributes.upload_id, std::move(condition));
+      command = std::make_unique<CompletionCommand>(*attributes.upload_id, std::move(parts),
+                                                    std::move(condition));
     } else {
       command = std::make_unique<ConditionalWriteCommand>(std::move(condition));
     }
     OrderedWrite write(context_, finisher_, std::move(key), std::move(command),
                        std::move(is_cancelled));
     co_return co_await write.commit_links(std::move(blobs), std::move(attributes));
+  }
+
+  Task<Status> decide_abort(ObjectKey upload_key, CancellationCheck is_cancelled) override {
+    return run_abort(context_, std::move(upload_key), std::move(is_cancelled));
   }
 
   Task<Status> finish_completion(ObjectKey upload_key) override {

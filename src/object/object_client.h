@@ -41,6 +41,10 @@ inline Failure make_condition_error() {
   return make_error(ErrorCode::kConditionFailed, "the condition of the write does not hold");
 }
 
+inline Failure make_closed_upload_error() {
+  return make_error(ErrorCode::kNotFound, "the upload is completed or aborted");
+}
+
 // One upload. Destroying it before commit leaves the key unchanged.
 class ObjectWriter {
  public:
@@ -85,7 +89,9 @@ enum class DeletionMarkPolicy : std::uint8_t {
 // What a check of an upload does with a completion that may be proposed, but is not committed.
 enum class PendingCompletionPolicy : std::uint8_t {
   kIgnore,
-  kFinish,  // Needs a write quorum. For a part, which that completion would otherwise discard.
+  // For a listing of parts, which must not show a part that the completion then discards.
+  kFinishIfPartsDiffer,
+  kFinish,  // For a written part. Finishing needs a write quorum.
 };
 
 struct ObjectClientOptions {
@@ -130,10 +136,14 @@ class ObjectClient {
                                                             PartRange range) = 0;
   // Saves an object that consists of existing blobs of its placement group. Returns
   // kFailedPrecondition, and never takes effect, if one of them has been freed. It also closes
-  // attributes.upload_id, if set. Returns kNotFound, and never takes effect, if that is closed.
+  // attributes.upload_id, if set. It never takes effect after kNotFound, if that is closed, or
+  // after kAlreadyExists, if one of its `parts`, which ascend by number, has been replaced.
   virtual Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
                                   ObjectAttributes attributes, WriteCondition condition = {},
-                                  CancellationCheck is_cancelled = {}) = 0;
+                                  CancellationCheck is_cancelled = {},
+                                  std::vector<PartVersion> parts = {}) = 0;
+  // Closes the open upload, so that no call of link_blobs for it succeeds.
+  virtual Task<Status> decide_abort(ObjectKey upload_key, CancellationCheck is_cancelled) = 0;
   // If a call of link_blobs for the upload has been decided, saves its object and closes it.
   virtual Task<Status> finish_completion(ObjectKey upload_key) = 0;
   // For an upload whose open record was read: returns whether such a call has taken effect, and

@@ -13,6 +13,8 @@ struct Acceptance {
   std::vector<WriteId> recent_ids;
   // The key keeps a record until a tombstone that supersedes `last_write` is collected.
   bool has_stored_base = false;
+  // Set if the last command is an abort, which follows `last_write`. Release 0.3.0 drops it.
+  std::optional<UploadId> aborted_upload;
 };
 
 // Returns the position of `id` among all writes of `acceptance`, from 1, or 0 if it is not recent.

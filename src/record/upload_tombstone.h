@@ -16,4 +16,13 @@ inline WriteRecord make_upload_tombstone(const WriteRecord& open_record, WriteId
           Version{{std::max(epoch, tag.epoch), tag.counter + 1, id}, true}};
 }
 
+// The tombstone of a chosen abort has this metadata field, and that of a completion has none.
+inline constexpr const char* kAbortField = "aborted";
+inline void mark_as_abort(WriteRecord& tombstone) {
+  tombstone.version->attributes.metadata.try_emplace(kAbortField);
+}
+inline bool is_abort(const WriteRecord& tombstone) {
+  return tombstone.version->attributes.metadata.contains(kAbortField);
+}
+
 }  // namespace dodeca

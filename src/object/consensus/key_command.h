@@ -12,6 +12,8 @@ class KeyCommand {
 
   // Checks the command against the latest record, before each ballot and again within it.
   virtual Task<Status> check_precondition(Proposer& proposer) = 0;
+  // Called once a ballot is promised, for reads that can overlap those of the driver.
+  virtual void start_ballot_reads(Proposer& /*proposer*/) {}
   // Changes the value of `proposer.paxos`. It runs in a promised ballot after check_precondition,
   // and every earlier command is finished or never takes effect.
   virtual Task<Status> extend_value(Proposer& proposer) = 0;

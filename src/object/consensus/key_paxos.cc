@@ -82,6 +82,7 @@ RecoveryAction KeyPaxos::plan_recovery(Epoch write_horizon) const {
 }
 
 std::optional<UploadId> KeyPaxos::find_upload_to_close(EntryProgress progress) const {
+  if (acceptance_.aborted_upload) return acceptance_.aborted_upload;
   const bool takes_effect =
       progress == EntryProgress::kPending || progress == EntryProgress::kCovered;
   if (!acceptance_.last_write || !takes_effect) return std::nullopt;
@@ -127,6 +128,7 @@ void KeyPaxos::append_own_entry(WriteRecord write, bool has_stored_base) {
   own_entry_ = OwnEntry{write.id, write.begin_epoch, *write.version, ++acceptance_.write_count,
                         has_stored_base};
   acceptance_.has_stored_base = has_stored_base;
+  acceptance_.aborted_upload.reset();
   if (acceptance_.recent_ids.size() >= kMaxRecentIdCount)
     acceptance_.recent_ids.erase(acceptance_.recent_ids.begin());
   acceptance_.recent_ids.push_back(write.id);

@@ -79,6 +79,7 @@ class KeyPaxos {
   // Changes of the value, which the ballot then writes to the acceptance.
 
   void append_own_entry(WriteRecord write, bool has_stored_base);
+  void set_aborted_upload(UploadId upload_id) { acceptance_.aborted_upload = upload_id; }
   void replace_last_write(WriteRecord copy) { acceptance_.last_write = std::move(copy); }
   void drop_last_write() { acceptance_.last_write.reset(); }
   // Returns the tag of the write if a lost disk may return with its commit. A copy of its base must

@@ -3,6 +3,7 @@
 #include "common/rare_path.h"
 #include "object/consensus/ballot_pacer.h"
 #include "object/consensus/write_recovery.h"
+#include "record/upload_tombstone.h"
 
 namespace dodeca {
 namespace {
@@ -62,6 +63,7 @@ class PaxosDriver {
         std::move(previous_ballot), pacer_.get_priority(promise_time));
     if (is_promised != true) co_return is_promised;
     pacer_.record_sync_duration(runtime_.get_time() - promise_time);
+    if (!paxos_.get_own_entry()) command_.start_ballot_reads(proposer_);
     DODECA_CO_RETURN_IF_ERROR(co_await proposer_.read_acceptance());
     DODECA_CO_RETURN_IF_ERROR(co_await proposer_.read_latest_record());
     const EntryProgress progress = paxos_.find_progress();
@@ -74,6 +76,7 @@ class PaxosDriver {
     auto tombstone =
         co_await proposer_.prepare_upload_tombstone(paxos_.find_upload_to_close(progress));
     DODECA_CO_RETURN_IF_ERROR(tombstone);
+    if (*tombstone && paxos_.get_acceptance().aborted_upload) mark_as_abort(**tombstone);
     const bool is_pending = progress == EntryProgress::kPending;
     if (!is_pending && !*tombstone && paxos_.may_extend_value())
       co_return co_await propose_extended_value();
@@ -98,7 +101,8 @@ class PaxosDriver {
     paxos_.record_choice();
     const std::optional<WriteRecord>& write = paxos_.get_acceptance().last_write;
     // The caller commits the own write.
-    const bool is_own_write = write && write->id == proposer_.record.id;
+    const bool is_own_write =
+        write && write->id == proposer_.record.id && !paxos_.get_acceptance().aborted_upload;
     if (write && is_pending && !is_own_write) {
       const Result<bool> is_committed =
           co_await commit_last_write(proposer_, std::move(upload_tombstone));

@@ -4,6 +4,7 @@
 #include "common/rare_path.h"
 #include "object/consensus/ballot_registers.h"
 #include "object/multipart/decided_completion.h"
+#include "object/multipart/part_listing.h"
 #include "object/rounds/write_id.h"
 #include "record/upload_tombstone.h"
 
@@ -56,8 +57,7 @@ class ClosedUploadDetector {
       co_return false;
     const Result<CompletionState> state = co_await decide_completion_state();
     DODECA_CO_RETURN_IF_ERROR(state);
-    if (*state == kPending && policy_ == PendingCompletionPolicy::kFinish)
-      DODECA_CO_RETURN_IF_ERROR(co_await finish_decided_completion(context_, upload_key_));
+    if (*state == kPending) DODECA_CO_RETURN_IF_ERROR(co_await handle_pending_completion());
     // A ballot or a checkpoint closes the upload before it removes the acceptance.
     const auto upload = co_await registers_.read_record(upload_key_);
     DODECA_CO_RETURN_IF_ERROR(upload);
@@ -68,6 +68,20 @@ class ClosedUploadDetector {
     std::ignore = co_await registers_.commit_record(make_upload_tombstone(
         **upload, draw_write_id(runtime_), context_.connection.get_map()->epoch));
     co_return true;
+  }
+
+  Task<Status> handle_pending_completion() {
+    if (policy_ == PendingCompletionPolicy::kIgnore) co_return Status{};
+    if (policy_ == PendingCompletionPolicy::kFinishIfPartsDiffer) {
+      const auto parts = co_await read_part_versions(context_, upload_key_, {});
+      DODECA_CO_RETURN_IF_ERROR(parts);
+      std::vector<BlobReference> blobs;
+      for (const PartVersion& part : *parts) {
+        if (part.blob) blobs.push_back(*part.blob);
+      }
+      if (blobs == accepted_blobs_) co_return Status{};
+    }
+    co_return co_await finish_decided_completion(context_, upload_key_);
   }
 
   // Never returns kUndecided. Owners that are too full for the ballot would refuse an abort too.
@@ -106,7 +120,7 @@ class ClosedUploadDetector {
     const std::optional<WriteRecord>& write = value->first.last_write;
     acceptance_tag_ = value->second;
     const auto accepted_id = write ? write->version->attributes.upload_id : std::nullopt;
-    context_.accepted_uploads.put_value(acceptance_tag_.write_id) = accepted_id;
+    if (accepted_id == upload_id) accepted_blobs_ = write->blobs;
 
     bool is_covered = false;
     const WriteId previous_object_id = object_id_;
@@ -114,16 +128,20 @@ class ClosedUploadDetector {
       const auto latest = co_await registers_.read_record(reader_.key);
       // Otherwise the upload may be meant to replace an object that is unreadable.
       if (accepted_id == upload_id) DODECA_CO_RETURN_IF_ERROR(latest);
-      if (latest && !*latest) co_return kPending;
-      if (latest) object_id_ = (*latest)->id;
-      if (accepted_id == upload_id) {
+      const bool has_record = latest && *latest;
+      // No completion can precede a write of this key, so only the parts depend on the ballot.
+      if (latest && !has_record && policy_ == PendingCompletionPolicy::kIgnore) co_return kPending;
+      if (has_record) object_id_ = (*latest)->id;
+      if (has_record && accepted_id == upload_id) {
         if ((*latest)->version->attributes.upload_id == upload_id) co_return kEffective;
         is_covered = (*latest)->version->tag >= write->version->tag;
       }
     }
     DODECA_CO_RETURN_IF_ERROR(co_await read_ballot());
     choice_tracker_.add_reads(value->first, acceptance_tag_, ballot_, previous_object_id);
-    // Each later proposal follows the object that its ballot reads.
+    if (acceptance_tag_ >= ballot_)
+      context_.accepted_uploads.put_value(acceptance_tag_.write_id) = accepted_id;
+    // Each later completion follows the object and the parts that its ballot reads.
     if (accepted_id != upload_id && choice_tracker_.has_choice()) co_return kNone;
     if (ballot_ > acceptance_tag_) co_return kUndecided;
     co_return is_covered ? kEffective : kPending;
@@ -161,6 +179,7 @@ class ClosedUploadDetector {
   ChoiceTracker choice_tracker_;
   // From the last reads.
   WriteId object_id_;
+  std::vector<BlobReference> accepted_blobs_;  // Of a completion of this upload.
   Tag ballot_;
   Tag acceptance_tag_;
 };

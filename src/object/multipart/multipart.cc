@@ -1,9 +1,24 @@
 #include "object/multipart/multipart.h"
 
+#include <set>
+
 namespace dodeca {
 namespace {
 
-constexpr int kMaxCompletionAttemptCount = 3;
+// A completion starts again at most this often after it has found a freed or a replaced part.
+constexpr int kMaxFreedPartCount = 3;
+constexpr int kMaxReplacedPartCount = 16;
+
+// Returns the `parts` that `object` may consist of. An empty part leaves no blob in it.
+std::vector<PartVersion> select_linked_parts(std::vector<PartVersion> parts,
+                                             const AssembledObject& object) {
+  std::set<BlobId> blob_ids;
+  for (const BlobReference& blob : object.blobs) blob_ids.insert(blob.id);
+  std::erase_if(parts, [&](const PartVersion& part) {
+    return part.blob && !blob_ids.contains(part.blob->id);
+  });
+  return parts;
+}
 
 Task<Status> close_open_upload(ObjectClient& client, ObjectKey upload_key,
                                CancellationCheck is_cancelled = {}) {
@@ -36,17 +51,26 @@ Task<Result<AssembledObject>> reject_completion(ObjectClient& client, ObjectKey 
   co_return Failure(std::move(rejection));
 }
 
+Task<> read_object_record(ObjectClient& client, ObjectKey key, Result<WriteRecord>& record) {
+  record = co_await client.get_record(std::move(key));
+}
+
+// Owners drop parts only after the tombstone is saved, so a later read of the open record proves
+// that the list is complete.
+Task<Result<OpenUpload>> confirm_part_list(ObjectClient& client, ObjectKey upload_key,
+                                           Result<std::vector<PartVersion>> parts) {
+  Result<WriteRecord> upload = co_await client.get_record(std::move(upload_key));
+  DODECA_CO_RETURN_IF_ERROR(upload);
+  DODECA_CO_RETURN_IF_ERROR(parts);
+  co_return OpenUpload{std::move(upload->version->attributes), std::move(*parts)};
+}
+
 }  // namespace
 
 Task<Result<OpenUpload>> read_open_upload(ObjectClient& client, ObjectKey upload_key,
                                           PartRange range) {
-  // Owners drop parts only after the tombstone is saved, so a later read of the open record proves
-  // that the list is complete.
   Result<std::vector<PartVersion>> parts = co_await client.list_parts(upload_key, range);
-  Result<WriteRecord> upload = co_await client.get_record(upload_key);
-  DODECA_CO_RETURN_IF_ERROR(upload);
-  DODECA_CO_RETURN_IF_ERROR(parts);
-  co_return OpenUpload{std::move(upload->version->attributes), std::move(*parts)};
+  co_return co_await confirm_part_list(client, std::move(upload_key), std::move(parts));
 }
 
 Task<Status> check_upload_incomplete(ObjectClient& client, ObjectKey upload_key,
@@ -54,15 +78,15 @@ Task<Status> check_upload_incomplete(ObjectClient& client, ObjectKey upload_key,
   const Result<bool> is_closed = co_await client.is_upload_closed(upload_key, policy);
   DODECA_CO_RETURN_IF_ERROR(is_closed);
   if (!*is_closed) {
-    // A completion of release 0.2 leaves only its object. The upload may be meant to replace an
-    // object that is unreadable.
+    // An interrupted completion from format 2 has left only its object. The upload may be meant to
+    // replace an object that is unreadable.
     const Result<WriteRecord> object =
         co_await client.get_record({upload_key.bucket, upload_key.name});
     if (!object || object->version->attributes.upload_id != upload_key.upload_id)
       co_return Status{};
     DODECA_CO_RETURN_IF_ERROR(co_await repeat_completion(client, upload_key));
   }
-  co_return make_error(ErrorCode::kNotFound, "the upload is completed or aborted");
+  co_return make_closed_upload_error();
 }
 
 Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey upload_key,
@@ -70,12 +94,18 @@ Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey up
                                               WriteCondition condition,
                                               CancellationCheck is_cancelled) {
   const ObjectKey key{upload_key.bucket, upload_key.name};
-  for (int attempt = 0; attempt < kMaxCompletionAttemptCount; ++attempt) {
-    // Read first, so that a condition fails only on an object from while the upload was open.
-    const Result<WriteRecord> latest = co_await client.get_record(key);
+  int freed_count = 0;
+  int replaced_count = 0;
+  while (freed_count < kMaxFreedPartCount && replaced_count < kMaxReplacedPartCount) {
+    // Before the open record, so that a condition fails only on an object from while it was open.
+    Result<WriteRecord> latest;
+    TaskScope scope;
+    scope.spawn(read_object_record(client, key, latest));
+    Result<std::vector<PartVersion>> parts = co_await client.list_parts(upload_key, range);
+    co_await scope.join_all();
     if (!has_error_code(latest, ErrorCode::kNotFound)) DODECA_CO_RETURN_IF_ERROR(latest);
     const ObjectAttributes* attributes = latest ? &latest->version->attributes : nullptr;
-    const Result<OpenUpload> upload = co_await read_open_upload(client, upload_key, range);
+    Result<OpenUpload> upload = co_await confirm_part_list(client, upload_key, std::move(parts));
     if (has_error_code(upload, ErrorCode::kNotFound) ||
         (attributes != nullptr && attributes->upload_id == upload_key.upload_id)) {
       co_return co_await repeat_completion(client, upload_key);
@@ -86,9 +116,14 @@ Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey up
     if (!object) co_return co_await reject_completion(client, upload_key, object.error());
     object->attributes.upload_id = upload_key.upload_id;
     const Status status =
-        co_await client.link_blobs(key, object->blobs, object->attributes, condition, is_cancelled);
-    // A replacement or an abort has freed a part since the listing. The next listing shows which.
-    if (has_error_code(status, ErrorCode::kFailedPrecondition)) continue;
+        co_await client.link_blobs(key, object->blobs, object->attributes, condition, is_cancelled,
+                                   select_linked_parts(std::move(upload->parts), *object));
+    // A replacement or an abort has followed the listing. The next listing shows which.
+    const bool is_freed = has_error_code(status, ErrorCode::kFailedPrecondition);
+    if (is_freed || has_error_code(status, ErrorCode::kAlreadyExists)) {
+      ++(is_freed ? freed_count : replaced_count);
+      continue;
+    }
     if (has_error_code(status, ErrorCode::kNotFound))
       co_return co_await repeat_completion(client, upload_key);
     if (has_error_code(status, ErrorCode::kConditionFailed))
@@ -96,17 +131,17 @@ Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey up
     DODECA_CO_RETURN_IF_ERROR(status);
     co_return object;
   }
-  co_return make_error(ErrorCode::kUnavailable,
-                       "a part was undecodable in attempt_count={} attempts",
-                       kMaxCompletionAttemptCount);
+  co_return make_error(
+      ErrorCode::kUnavailable,
+      "a part was undecodable in freed_count={} and replaced in replaced_count={} attempts",
+      freed_count, replaced_count);
 }
 
 Task<Status> abort_upload(ObjectClient& client, ObjectKey upload_key,
                           CancellationCheck is_cancelled) {
-  // Otherwise the object of a failed completion could appear long after the abort. Full owners
-  // may refuse the ballot, and need the space of the parts.
-  const Status status = co_await client.finish_completion(upload_key);
-  if (!has_error_code(status, ErrorCode::kNoSpace)) DODECA_CO_RETURN_IF_ERROR(status);
+  const Status status = co_await client.decide_abort(upload_key, is_cancelled);
+  if (!has_error_code(status, ErrorCode::kNoSpace)) co_return status;
+  // Full owners refuse the ballots of completions too, and they need the space of the parts.
   co_return co_await close_open_upload(client, std::move(upload_key), std::move(is_cancelled));
 }
 

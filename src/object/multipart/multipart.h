@@ -18,11 +18,12 @@ struct OpenUpload {
 Task<Result<OpenUpload>> read_open_upload(ObjectClient& client, ObjectKey upload_key,
                                           PartRange range);
 
-// For an upload whose open record was read: returns kNotFound if a failed gateway has left that
-// record after a completion.
+// For an upload whose open record was read: returns kNotFound if a completion has taken effect.
+// After a success, no completion takes effect with an earlier version of a part that the caller has
+// written (kFinish) or listed (kFinishIfPartsDiffer) before the call.
 Task<Status> check_upload_incomplete(
     ObjectClient& client, ObjectKey upload_key,
-    PendingCompletionPolicy policy = PendingCompletionPolicy::kIgnore);
+    PendingCompletionPolicy policy = PendingCompletionPolicy::kFinishIfPartsDiffer);
 
 struct AssembledObject {
   std::vector<BlobReference> blobs;
@@ -40,7 +41,7 @@ Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey up
                                               WriteCondition condition = {},
                                               CancellationCheck is_cancelled = {});
 
-// Closes the upload, which frees the parts that no object links.
+// Closes the upload, which frees its parts. After a success, no completion of it takes effect.
 Task<Status> abort_upload(ObjectClient& client, ObjectKey upload_key,
                           CancellationCheck is_cancelled = {});
 

@@ -21,7 +21,7 @@ struct ReadContext {
   HedgePolicy first_round_policy{3ms, 15ms};
   HedgePolicy batch_policy{10ms, 100ms};
   BlobListCache blob_lists;
-  // By the id of an acceptance, which may list 10,000 blobs: the upload that its last write
+  // By the id of a chosen acceptance, which may list 10,000 blobs: the upload that its last write
   // completes.
   LruMap<WriteId, std::optional<UploadId>> accepted_uploads{4096};
   std::shared_ptr<RetainerRegistry> retainer_registry;  // Null before the first long read.

@@ -38,8 +38,8 @@ TEST_F(ContendedUploadTest, ReaderNeedsNoIntervalWithoutABallot) {
   EXPECT_LT(cluster_.elapsed_time, 100ms);
 }
 
-TEST_F(ContendedUploadTest, AbortNeedsNoIntervalWithoutABallot) {
-  EXPECT_THAT(cluster_.run_task(abort_upload(*cluster_.client, upload_key_)), Succeeds());
+TEST_F(ContendedUploadTest, SettlementNeedsNoIntervalWithoutABallot) {
+  EXPECT_THAT(cluster_.run_task(cluster_.client->finish_completion(upload_key_)), Succeeds());
   EXPECT_LT(cluster_.elapsed_time, 100ms);
 }
 

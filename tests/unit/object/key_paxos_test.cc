@@ -151,6 +151,20 @@ TEST(KeyPaxosTest, GuardRaisesASurvivingTombstoneOnlyAfterASettlement) {
   EXPECT_TRUE(make_paxos(make_tombstone(1, kHorizon - 1, kHorizon - 1)).may_extend_value());
 }
 
+TEST(KeyPaxosTest, ValueClosesTheUploadOfItsLastCommand) {
+  const UploadId completed_id{{1, 1}, 1};
+  const UploadId aborted_id{{2, 2}, 1};
+  WriteRecord completion = make_write(5);
+  completion.version->attributes.upload_id = completed_id;
+  KeyPaxos paxos = make_paxos(completion, append_write({}, completion));
+  EXPECT_EQ(paxos.find_upload_to_close(kCovered), completed_id);
+  EXPECT_EQ(paxos.find_upload_to_close(kVoid), std::nullopt);
+  paxos.set_aborted_upload(aborted_id);
+  EXPECT_EQ(paxos.find_upload_to_close(kCovered), aborted_id);
+  paxos.append_own_entry(make_write(6), true);
+  EXPECT_EQ(paxos.find_upload_to_close(kPending), std::nullopt);
+}
+
 TEST(KeyPaxosTest, AcceptanceBelowThePromiseIsNoChoice) {
   KeyPaxos paxos = make_paxos(std::nullopt);
   const Tag ballot{kHorizon, 2};

@@ -174,7 +174,7 @@ Task<Result<ObjectAttributes>> MemoryBackend::revise_version(WriteRecord base,
 Task<Result<UploadId>> MemoryBackend::create_upload(ObjectKey key, ObjectAttributes attributes) {
   const UploadId id{{++write_count_}, 1};
   DODECA_CO_RETURN_IF_ERROR(
-      co_await link_blobs(make_upload_key(key, id), {}, std::move(attributes), {}, {}));
+      co_await link_blobs(make_upload_key(key, id), {}, std::move(attributes), {}, {}, {}));
   co_return id;
 }
 
@@ -191,7 +191,8 @@ Task<Result<std::vector<PartVersion>>> MemoryBackend::list_parts(ObjectKey uploa
 
 Task<Status> MemoryBackend::link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
                                        ObjectAttributes attributes, WriteCondition condition,
-                                       CancellationCheck is_cancelled) {
+                                       CancellationCheck is_cancelled,
+                                       std::vector<PartVersion> /*parts*/) {
   if (before_append) co_await before_append();
   DODECA_CO_RETURN_IF_ERROR(object_status);
   DODECA_CO_RETURN_IF_ERROR(co_await admit_commit(key, condition, is_cancelled));
@@ -204,6 +205,11 @@ Task<Status> MemoryBackend::link_blobs(ObjectKey key, std::vector<BlobReference>
                     .version = Version{.attributes = std::move(attributes)}},
                    Buffer(std::move(content))};
   co_return {};
+}
+
+Task<Status> MemoryBackend::decide_abort(ObjectKey upload_key, CancellationCheck is_cancelled) {
+  DODECA_CO_RETURN_IF_ERROR(co_await get_record(upload_key));
+  co_return co_await delete_object(std::move(upload_key), {}, std::move(is_cancelled));
 }
 
 Task<Status> MemoryBackend::admit_commit(const ObjectKey& key, const WriteCondition& condition,

@@ -64,7 +64,8 @@ class MemoryBackend final : public Backend, private ObjectClient {
   Task<Result<std::vector<PartVersion>>> list_parts(ObjectKey upload_key, PartRange range) override;
   Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
                           ObjectAttributes attributes, WriteCondition condition,
-                          CancellationCheck is_cancelled) override;
+                          CancellationCheck is_cancelled, std::vector<PartVersion> parts) override;
+  Task<Status> decide_abort(ObjectKey upload_key, CancellationCheck is_cancelled) override;
   Task<Status> finish_completion(ObjectKey /*upload_key*/) override { co_return object_status; }
   // link_blobs closes the upload atomically.
   Task<Result<bool>> is_upload_closed(ObjectKey /*upload_key*/,

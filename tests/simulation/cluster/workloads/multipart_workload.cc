@@ -120,10 +120,15 @@ Task<Status> MultipartWorkload::upload_part(ObjectClient& client, Upload& upload
   values_.push_back({size});
   const std::uint32_t index = random_.draw_below(kPartCount);
   History& history = upload.part_histories.at(index);
+  History& client_history = upload.client_part_histories.at(index);
   const std::size_t access = begin_write(history, value);
+  const std::size_t client_access = begin_write(client_history, value);
   DODECA_CO_RETURN_IF_ERROR(
       co_await write_part(client, make_part_key(upload.key, index + 1), value, size));
   history[access].end_time = ++sequence_number_;
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await confirm_open_upload(client, upload, start_time, PendingCompletionPolicy::kFinish));
+  client_history[client_access].end_time = ++sequence_number_;
   co_return Status{};
 }
 
@@ -133,8 +138,10 @@ Task<Status> MultipartWorkload::list_parts(ObjectClient& client, Upload& upload)
   if (is_closed_error(listing)) record_read(upload.history, kAbsentValue, start_time);
   DODECA_CO_RETURN_IF_ERROR(listing);
   record_parts(upload, *listing, start_time);
-  co_return co_await confirm_open_upload(client, upload, start_time,
-                                         PendingCompletionPolicy::kIgnore);
+  DODECA_CO_RETURN_IF_ERROR(co_await confirm_open_upload(
+      client, upload, start_time, PendingCompletionPolicy::kFinishIfPartsDiffer));
+  record_part_reads(upload.client_part_histories, *listing, start_time);
+  co_return Status{};
 }
 
 Task<Status> MultipartWorkload::confirm_open_upload(ObjectClient& client, Upload& upload,
@@ -164,6 +171,7 @@ Task<Status> MultipartWorkload::run_completion(ObjectClient& client, Upload& upl
       if (random_.draw_bool(0.1)) continue;
       if (part.blob) object.blobs.push_back(*part.blob);
       value.parts.push_back(get_value(part.attributes));
+      if (!is_stale) value.own_parts[part.number] = value.parts.back();
     }
     if (access) {
       cluster_.report.count_event("multipart: completion lost a part and lists again");
@@ -198,6 +206,7 @@ Task<Status> MultipartWorkload::run_abort(ObjectClient& client, Upload& upload) 
   const std::size_t access = begin_write(upload.history, kAbsentValue);
   const Status status = co_await abort_upload(client, upload.key);
   if (status || is_closed_error(status)) {
+    upload.is_aborted |= status.has_value();
     upload.history[access].is_write = status.has_value();
     upload.history[access].end_time = ++sequence_number_;
   }
@@ -314,7 +323,8 @@ void MultipartWorkload::close_uploads_and_check() {
   for (const Upload& upload : uploads_) order_completions_after_reads(upload);
   for (int index = 0; index < kKeyCount; ++index)
     check_history(object_histories_.at(index), get_key(index).name);
-  for (const Upload& upload : uploads_) {
+  for (Upload& upload : uploads_) {
+    check_completed_parts(upload);
     check_history(upload.history, "an upload of " + upload.key.name);
     // The open record can outlast a completion, so no client's answer rests on it alone.
     History client_history = upload.client_reads;
@@ -353,9 +363,14 @@ void MultipartWorkload::record_read(History& history, std::uint64_t value,
 void MultipartWorkload::record_parts(Upload& upload, const OpenUpload& listing,
                                      std::uint64_t start_time) {
   record_read(upload.history, kOpenValue, start_time);
+  record_part_reads(upload.part_histories, listing, start_time);
+}
+
+void MultipartWorkload::record_part_reads(std::array<History, kPartCount>& histories,
+                                          const OpenUpload& listing, std::uint64_t start_time) {
   for (std::uint32_t index = 0; index < kPartCount; ++index) {
     const auto part = std::ranges::find(listing.parts, index + 1, &PartVersion::number);
-    record_read(upload.part_histories.at(index),
+    record_read(histories.at(index),
                 part == listing.parts.end() ? kAbsentValue : get_value(part->attributes),
                 start_time);
   }
@@ -369,6 +384,20 @@ void MultipartWorkload::check_single_completion(const ObjectAttributes& object) 
   if (value != first_value) {
     cluster_.report.add_violation("P2: one upload has produced value={} and value={}", first_value,
                                   value);
+  }
+}
+
+void MultipartWorkload::check_completed_parts(Upload& upload) {
+  const auto completed = completed_values_.find(upload.key.upload_id);
+  if (completed == completed_values_.end()) return;
+  if (upload.is_aborted) {
+    cluster_.report.add_violation("P2: an aborted upload of key={} has produced value={}",
+                                  upload.key.name, completed->second);
+  }
+  for (const auto& [number, value] : values_.at(completed->second).own_parts) {
+    History& history = upload.client_part_histories.at(number - 1);
+    record_read(history, value, ++sequence_number_);
+    check_history(history, "a completed part of " + upload.key.name);
   }
 }
 

@@ -33,13 +33,17 @@ class MultipartWorkload {
     ObjectKey key;
     History history;  // The value is kOpenValue until it is closed.
     std::array<History, kPartCount> part_histories;
-    History client_reads;  // What UploadPart, ListParts and ListMultipartUploads have answered.
+    // Likewise, but only with what UploadPart and ListParts have answered after their last check.
+    std::array<History, kPartCount> client_part_histories;
+    bool is_aborted = false;  // An abort has succeeded.
+    History client_reads;     // What UploadPart, ListParts and ListMultipartUploads have answered.
     std::vector<std::size_t> completion_indexes;  // In the history of the object.
   };
   // A part, or an object that consists of parts.
   struct Value {
     std::size_t size = 0;
     std::vector<std::uint64_t> parts;
+    std::map<std::uint32_t, std::uint64_t> own_parts;  // By number: those of the object's upload.
   };
 
   void schedule_next_burst();
@@ -64,6 +68,11 @@ class MultipartWorkload {
   std::size_t begin_write(History& history, std::uint64_t value);
   void record_read(History& history, std::uint64_t value, std::uint64_t start_time);
   void record_parts(Upload& upload, const OpenUpload& listing, std::uint64_t start_time);
+  void record_part_reads(std::array<History, kPartCount>& histories, const OpenUpload& listing,
+                         std::uint64_t start_time);
+  // Requires that a completion has taken the last version of each of its parts, and follows no
+  // abort.
+  void check_completed_parts(Upload& upload);
   // Reports a violation if the upload of `object` has produced another one.
   void check_single_completion(const ObjectAttributes& object);
   // Moves the start of each completion of `upload` to that of the last read that showed it as open.

@@ -35,7 +35,7 @@ class CompletionTest : public testing::Test {
     ObjectClient& client = *get_gateway(0).client;
     const ObjectKey key = cluster_.make_key(name);
     ObjectKey upload = make_upload_key(key, run_task(client.create_upload(key, {})).value());
-    for (const std::uint32_t number : {1, 2}) {
+    for (std::uint32_t number = 1; number <= part_count_; ++number) {
       EXPECT_TRUE(run_task(
           write_part(client, make_part_key(upload, number), number, number * kPartSizeStep)));
     }
@@ -83,6 +83,7 @@ class CompletionTest : public testing::Test {
 
   ScriptedCluster cluster_{{.group_count = 1}};
   std::vector<std::string> etags_;  // Or error messages.
+  std::uint32_t part_count_ = 2;    // Of a new upload.
   std::size_t padding_size_ = 0;    // Of the object's metadata.
 };
 
@@ -285,12 +286,43 @@ class InterruptedCompletionTest : public CompletionTest {
   // As UploadPart does. Returns false if the upload is closed.
   bool replace_first_part(const ObjectKey& upload) {
     ObjectClient& client = *get_gateway(0).client;
-    const Status status =
-        run_task(check_upload_incomplete(client, upload, PendingCompletionPolicy::kFinish));
-    EXPECT_TRUE(status || has_error_code(status, ErrorCode::kNotFound));
-    if (!status) return false;
+    const auto is_open = [&] {
+      const Status status =
+          run_task(check_upload_incomplete(client, upload, PendingCompletionPolicy::kFinish));
+      EXPECT_TRUE(status || has_error_code(status, ErrorCode::kNotFound));
+      return status.has_value();
+    };
+    if (!is_open()) return false;
     EXPECT_TRUE(run_task(write_part(client, make_part_key(upload, 1), 3, kOverwriteSize)));
-    return true;
+    return is_open();
+  }
+  // Calls `action` with a new upload for each step at which its completion is paused.
+  void run_during_each_pause(const std::function<void(const ObjectKey&)>& action) {
+    bool has_finished = false;
+    for (int step = 1; !has_finished && !HasFatalFailure(); ++step) {
+      const ObjectKey upload = create_upload(std::to_string(step));
+      if (step % 2 == 0) ASSERT_TRUE(cluster_.delete_object(upload.name));
+      etags_.clear();
+      get_gateway(1).process->spawn(record_completion(1, upload, 1));
+      cluster_.simulator.run_for(step * 100us);
+      has_finished = !etags_.empty();
+      cluster_.set_paused(get_gateway(1), true);
+      action(upload);
+    }
+  }
+  void resume_completion() {
+    cluster_.set_paused(get_gateway(1), false);
+    ASSERT_TRUE(cluster_.wait_until([&] { return !etags_.empty(); }, 30s));
+  }
+  Task<> run_conditional_writes(ObjectKey key, int& write_count) {
+    while (true) {
+      const auto writer =
+          get_gateway(1).client->begin_write(key, [](const ObjectAttributes*) { return true; });
+      if (co_await writer->commit({})) ++write_count;
+    }
+  }
+  Task<> record_abort(ObjectKey upload, std::optional<Status>& status) {
+    status = co_await abort_upload(*get_gateway(1).client, std::move(upload));
   }
   void check_completion_after_replacement(const ObjectKey& upload, Duration delay = {}) {
     const bool is_replaced = replace_first_part(upload);
@@ -489,17 +521,95 @@ TEST_F(InterruptedCompletionTest, MinorityProposalDiscardsNoLaterPart) {
 }
 
 TEST_F(InterruptedCompletionTest, PausedCompletionDiscardsNoLaterPart) {
-  const ObjectKey upload = create_upload("key");
-  get_gateway(1).process->spawn(record_completion(1, upload, 1));
-  wait_for_promise(upload);
-  cluster_.set_paused(get_gateway(1), true);
-  const bool is_replaced = replace_first_part(upload);
-  cluster_.set_paused(get_gateway(1), false);
-  ASSERT_TRUE(cluster_.wait_until([&] { return !etags_.empty(); }, 30s));
-  EXPECT_KNOWN_BUG("L37", !is_replaced || cluster_.read_object("key") != kPartSizeStep);
+  std::set<bool> outcomes;
+  run_during_each_pause([&](const ObjectKey& upload) {
+    const bool is_replaced = replace_first_part(upload);
+    outcomes.insert(is_replaced);
+    ASSERT_NO_FATAL_FAILURE(resume_completion());
+    EXPECT_EQ(cluster_.read_object(upload.name), is_replaced ? kOverwriteSize : kPartSizeStep)
+        << upload.name;
+  });
+  EXPECT_EQ(outcomes.size(), 2);
 }
 
-// Release 0.2 aborts an upload by its tombstone alone.
+// The gateway of the replacement has crashed before its last check.
+TEST_F(InterruptedCompletionTest, PausedCompletionDiscardsNoListedPart) {
+  ObjectClient& client = *get_gateway(0).client;
+  std::set<bool> outcomes;
+  run_during_each_pause([&](const ObjectKey& upload) {
+    ASSERT_TRUE(run_task(write_part(client, make_part_key(upload, 1), 3, kOverwriteSize)));
+    const bool is_listed = run_task(read_open_upload(client, upload, {1, 1})) &&
+                           run_task(check_upload_incomplete(client, upload));
+    outcomes.insert(is_listed);
+    ASSERT_NO_FATAL_FAILURE(resume_completion());
+    EXPECT_EQ(cluster_.read_object(upload.name), is_listed ? kOverwriteSize : kPartSizeStep)
+        << upload.name;
+  });
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
+TEST_F(InterruptedCompletionTest, EightOwnersListThePartsAfterACrashAtAnyStep) {
+  part_count_ = 1;
+  std::vector<ObjectKey> uploads = interrupt_completions();
+  std::erase_if(uploads, [&](const ObjectKey& upload) {
+    return cluster_.read_object(upload.name).has_value();
+  });
+  ASSERT_TRUE(std::ranges::any_of(uploads, [&](const ObjectKey& upload) {
+    return find_register(upload, Register::kAcceptance).has_value();
+  }));
+  for (Machine* node : cluster_.get_nodes() | std::views::take(4))
+    cluster_.crash_machine(*node, CrashMode::kKill);
+  for (const ObjectKey& upload : uploads)
+    EXPECT_TRUE(run_task(check_upload_incomplete(*get_gateway(0).client, upload))) << upload.name;
+}
+
+TEST_F(InterruptedCompletionTest, EitherAPausedCompletionOrAnAbortSucceeds) {
+  std::set<bool> outcomes;
+  run_during_each_pause([&](const ObjectKey& upload) {
+    const Status status = run_task(abort_upload(*get_gateway(0).client, upload));
+    ASSERT_TRUE(status || has_error_code(status, ErrorCode::kNotFound));
+    outcomes.insert(status.has_value());
+    ASSERT_NO_FATAL_FAILURE(resume_completion());
+    EXPECT_NE(status.has_value(), etags_[0] == "1") << upload.name;
+    EXPECT_NE(status.has_value(), cluster_.read_object(upload.name).has_value()) << upload.name;
+  });
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
+TEST_F(InterruptedCompletionTest, EitherAPausedAbortOrACompletionSucceeds) {
+  std::set<bool> outcomes;
+  bool has_finished = false;
+  for (int step = 1; !has_finished; ++step) {
+    const ObjectKey upload = create_upload(std::to_string(step));
+    std::optional<Status> status;
+    get_gateway(1).process->spawn(record_abort(upload, status));
+    cluster_.simulator.run_for(step * 200us);
+    has_finished = status.has_value();
+    cluster_.set_paused(get_gateway(1), true);
+    const bool is_completed = run_task(complete_with_part(0, upload, 1)).has_value();
+    outcomes.insert(is_completed);
+    cluster_.set_paused(get_gateway(1), false);
+    ASSERT_TRUE(cluster_.wait_until([&] { return status.has_value(); }, 30s));
+    EXPECT_TRUE(is_completed ? has_error_code(*status, ErrorCode::kNotFound) : status->has_value())
+        << step;
+    EXPECT_EQ(cluster_.read_object(upload.name).has_value(), is_completed) << step;
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
+TEST_F(InterruptedCompletionTest, AbortIsNotStarvedByConditionalWritesOfItsKey) {
+  const ObjectKey upload = create_upload("key");
+  int write_count = 0;
+  for (int index = 0; index < 24; ++index)
+    get_gateway(1).process->spawn(run_conditional_writes(cluster_.make_key("key"), write_count));
+  ASSERT_TRUE(cluster_.wait_until([&] { return write_count > 100; }, 30s));
+  const TimePoint start_time = cluster_.simulator.get_time();
+  EXPECT_TRUE(run_task(abort_upload(*get_gateway(0).client, upload)));
+  EXPECT_LT(cluster_.simulator.get_time() - start_time, 1s);
+  cluster_.crash_machine(get_gateway(1), CrashMode::kKill);
+}
+
+// On full owners, an abort writes only its tombstone.
 TEST_F(InterruptedCompletionTest, AbortKeepsEveryPieceOfTheObject) {
   std::vector<std::string> names;
   for (const ObjectKey& upload : interrupt_completions()) {

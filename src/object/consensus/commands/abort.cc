@@ -1,0 +1,76 @@
+#include "object/consensus/commands/abort.h"
+
+#include "object/consensus/paxos_driver.h"
+#include "record/upload_tombstone.h"
+
+namespace dodeca {
+namespace {
+
+constexpr Duration kProbeTimeout = 3s;
+
+// Names the open upload in the value. Every later ballot closes it before it adds a completion.
+class AbortCommand final : public KeyCommand {
+ public:
+  explicit AbortCommand(UploadId upload_id) : upload_id_(upload_id) {}
+
+  Task<Status> check_precondition(Proposer& proposer) override {
+    auto tombstone = co_await proposer.prepare_upload_tombstone(upload_id_);
+    DODECA_CO_RETURN_IF_ERROR(tombstone);
+    if (!*tombstone) co_return make_closed_upload_error();
+    tombstone_ = std::move(**tombstone);
+    mark_as_abort(tombstone_);
+    co_return Status{};
+  }
+
+  Task<Status> extend_value(Proposer& proposer) override {
+    proposer.paxos.set_aborted_upload(upload_id_);
+    has_proposed_ = true;
+    co_return Status{};
+  }
+
+  // Gets the abort chosen, and commits its tombstone on a write quorum.
+  Task<Status> run_under_horizon(Proposer& proposer) {
+    Status status = co_await run_key_command(proposer, *this);
+    if (has_error_code(status, ErrorCode::kNotFound) && has_proposed_)
+      status = co_await check_closed_by_abort(proposer);
+    DODECA_CO_RETURN_IF_ERROR(status);
+    DODECA_CO_RETURN_IF_ERROR(co_await proposer.registers.commit_record(tombstone_));
+    co_return Status{};
+  }
+
+ private:
+  // The ballot that has preempted the own one may have finished this abort.
+  Task<Status> check_closed_by_abort(Proposer& proposer) const {
+    const auto record = co_await proposer.registers.read_record(tombstone_.key);
+    DODECA_CO_RETURN_IF_ERROR(record);
+    if (!*record) co_return make_interruption_error("a checkpoint has passed the abort");
+    if (!is_abort(**record)) co_return make_closed_upload_error();
+    co_return Status{};
+  }
+
+  UploadId upload_id_;
+  WriteRecord tombstone_;
+  bool has_proposed_ = false;
+};
+
+}  // namespace
+
+Task<Status> run_abort(ReadContext& context, ObjectKey upload_key, CancellationCheck is_cancelled) {
+  ClusterConnection& connection = context.connection;
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await connection.probe_majority(connection.get_runtime().get_time() + kProbeTimeout));
+  // The epoch of an outdated map may already be below the write horizon.
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await connection.fetch_recent_map(connection.get_runtime().get_time() + kProbeTimeout));
+  Proposer proposer(context);
+  proposer.is_cancelled = std::move(is_cancelled);
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await proposer.begin_without_write({upload_key.bucket, upload_key.name}));
+  AbortCommand command(upload_key.upload_id);
+  while (true) {
+    Status status = co_await command.run_under_horizon(proposer);
+    if (status || !proposer.refresh_horizon()) co_return status;
+  }
+}
+
+}  // namespace dodeca
