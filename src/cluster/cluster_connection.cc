@@ -1,6 +1,7 @@
 #include "cluster/cluster_connection.h"
 
 #include "cluster/write_flow_control.h"
+#include "map/upgrade_state.h"
 #include "rpc/handshake.h"
 
 namespace dodeca {
@@ -35,6 +36,8 @@ Task<Status> ClusterConnection::refresh_map(TimePoint deadline) {
   while (!round->status && runtime_.get_time() < deadline) {
     co_await round->finished.wait_until(runtime_, deadline);
   }
+  if (round->status && *round->status) co_return check_served_version(*get_map());
+  DODECA_CO_RETURN_IF_ERROR(subscription_.get_version_status());
   if (round->status) co_return *round->status;
   DODECA_CO_RETURN_IF_ERROR(leader_client_.check_history_conflict());
   co_return make_error(ErrorCode::kNoMajority, "no monitor leader confirmed known_epoch={}",

@@ -2,6 +2,7 @@
 
 #include "cluster/backoff.h"
 #include "common/log.h"
+#include "map/upgrade_state.h"
 
 namespace dodeca {
 namespace {
@@ -26,6 +27,34 @@ constexpr Duration kAddedMonitorTimeout = 500ms;
 constexpr Duration kReloadInterval = 1s;
 
 Backoff make_poll_backoff() { return {5ms, 400ms}; }
+
+// The first fields of a ClusterMap or a MapDelta.
+template <class Header>
+struct MapPrefix {
+  Epoch epoch = 0;
+  Header header;
+};
+
+// Checks the map to which `update` leads from `map`. MapHistory reports a malformed update.
+Status check_updated_version(const ClusterMap& map, const MapUpdate& update) {
+  Epoch epoch = map.epoch;
+  FeatureVersion version = map.header.feature_version;
+  if (version >= kMinServedFeatureVersion && update.snapshot.empty()) return {};
+  if (!update.snapshot.empty()) {
+    const auto snapshot = deserialize<MapPrefix<MapHeader>>(update.snapshot);
+    if (snapshot) {
+epoch = snapshot->epoch;
+version = snapshot->header.feature_version;
+}
+  }
+  for (const Buffer& bytes : update.deltas) {
+    const auto delta = deserialize<MapPrefix<std::optional<MapHeader>>>(bytes);
+    if (!delta) break;
+    epoch = delta->epoch;
+    if (delta->header) version = delta->header->feature_version;
+  }
+  return check_served_version(epoch, version);
+}
 
 }  // namespace
 
@@ -189,7 +218,9 @@ Status MapSubscription::apply_reply(Address source, const Result<MapUpdate>& rep
     return make_error(ErrorCode::kUnavailable, "the map of source={} lacks the access keys",
                       format_address(source));
   }
-  Status status = reply ? history_.apply_update(*reply) : Failure(reply.error());
+  if (reply) version_status_ = check_updated_version(*history_.get_map(), *reply);
+  Status status = reply ? version_status_ : Failure(reply.error());
+  if (status) status = history_.apply_update(*reply);
   if (!status && runtime_.get_time() >= next_warning_time_) {
     next_warning_time_ = runtime_.get_time() + kWarningInterval;
     log_warning("no map update from source={}: {}", format_address(source), status.error().message);

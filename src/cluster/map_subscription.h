@@ -25,6 +25,8 @@ class MapSubscription {
   void request_epoch(Epoch epoch, TimePoint deadline, std::optional<Address> peer);
   // Asks a node, and the configured monitors that the map lacks, in the background.
   void search_newer_map();
+  // Returns the error of check_served_version if it has rejected the last update.
+  const Status& get_version_status() const { return version_status_; }
 
  private:
   Task<> fetch_map_from_added_monitors(std::vector<Address> addresses);
@@ -44,6 +46,7 @@ class MapSubscription {
   TimePoint next_reload_time_ = TimePoint::min();
   std::size_t monitor_index_;  // Modulo the monitor count.
   TimePoint next_warning_time_ = TimePoint::min();
+  Status version_status_;
 
   Epoch requested_epoch_ = 0;  // 0 while no fetch is running.
   TimePoint fetch_deadline_;

@@ -137,7 +137,7 @@ Commands make_cluster_commands() {
                          run_activate),
       make_admin_command("cluster upgrade",
                          "Enable this release's features, which ends the option to go back",
-                         "--reason 'release 0.2.0'", {make_reason_parameter()}, run_upgrade),
+                         "--reason 'release 0.4.0'", {make_reason_parameter()}, run_upgrade),
   };
 }
 

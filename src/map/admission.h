@@ -84,7 +84,7 @@ bool is_holder(const PlacementGroup& group, NodeId node);
 bool is_retained_for_lost_objects(const PlacementGroup& group, NodeId node);
 // Returns whether `node` is a holder or a destination in `group`.
 bool has_role(const PlacementGroup& group, NodeId node);
-// Returns whether `node` has yet to fill a new disk. Always false before kFeatureVersion3.
+// Returns whether `node` has yet to fill a new disk.
 bool is_node_refilling(const ClusterMap& map, NodeId node);
 
 // The following functions require that `shard` exists.

@@ -27,7 +27,7 @@ MonitorDecision evaluate_request(const ClusterMap& map, const std::set<MonitorId
 
 // Of the leased machines and of `hosts`.
 NodeSet find_unleased_running_nodes(const ClusterMap& map, HostSet hosts) {
-  if (map.header.feature_version >= kFeatureVersion2) hosts.merge(get_leased_scope(map).hosts);
+  hosts.merge(get_leased_scope(map).hosts);
   NodeSet nodes = find_nodes_on_hosts(map, hosts);
   std::erase_if(nodes,
                 [&](NodeId id) { return !map.get_node(id).is_up || map.get_node(id).lease; });
@@ -112,16 +112,6 @@ MonitorDecision evaluate_monitor_maintenance(const ClusterMap& map,
                                              const std::set<MonitorId>& down_monitors,
                                              const MaintenanceScope& requested_scope) {
   return evaluate_request(map, down_monitors, get_leased_scope(map), requested_scope);
-}
-
-bool keeps_monitor_majority(const ClusterMap& map, const std::set<MonitorId>& down_monitors,
-                            MaintenanceScope requested_scope) {
-  MaintenanceScope leased_scope = get_leased_scope(map);
-  if (map.header.feature_version < kFeatureVersion2) {
-    leased_scope.hosts.clear();
-    requested_scope.hosts.clear();
-  }
-  return evaluate_request(map, down_monitors, leased_scope, requested_scope).is_safe;
 }
 
 }  // namespace dodeca

@@ -59,9 +59,5 @@ MonitorDecision evaluate_monitor_majority(const std::vector<MonitorInfo>& monito
 MonitorDecision evaluate_monitor_maintenance(const ClusterMap& map,
                                              const std::set<MonitorId>& down_monitors,
                                              const MaintenanceScope& requested_scope);
-// Like evaluate_monitor_maintenance, for a decision that only the map's leases inform. Before
-// kFeatureVersion2 they do not record whether they are process-only, so only racks count.
-bool keeps_monitor_majority(const ClusterMap& map, const std::set<MonitorId>& down_monitors,
-                            MaintenanceScope requested_scope);
 
 }  // namespace dodeca

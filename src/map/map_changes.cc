@@ -31,12 +31,10 @@ void switch_slot(ClusterMap& map, ShardId shard, NodeId owner, NodeId previous_h
                  bool is_rebuild) {
   SlotAssignment& slot = map.get_slot(shard);
   std::erase(map.get_node(slot.owner).incomplete_groups, shard.group);
-  if (map.header.feature_version >= kFeatureVersion3) {
     std::vector<NodeId> nodes = list_former_owners(map.get_group(shard.group), shard.slot);
     nodes.push_back(slot.owner);
     std::erase_if(nodes, [&](NodeId node) { return node == owner || node == previous_holder; });
     set_retained_holders(map, shard, nodes);
-  }
   slot = {.owner = owner,
           .previous_holder = previous_holder,
           .destination = slot.destination == owner ? kNoNode : slot.destination,
@@ -85,7 +83,6 @@ void repeat_barrier(ClusterMap& map, Barrier barrier) {
 }
 
 void advance_witness_epoch(ClusterMap& map) {
-  if (map.header.feature_version < kFeatureVersion2) return;
   map.header.witness_epoch = map.header.fence_epoch = map.epoch;
 }
 

@@ -7,8 +7,8 @@
 
 namespace dodeca {
 
-// Gives `shard` a new ownership under `owner`. A destination equal to `owner` is cleared. From
-// kFeatureVersion3, every other former owner of the slot becomes a retained holder.
+// Gives `shard` a new ownership under `owner`. A destination equal to `owner` is cleared. Every
+// other former owner of the slot becomes a retained holder.
 void switch_slot(ClusterMap& map, ShardId shard, NodeId owner, NodeId previous_holder,
                  bool is_rebuild);
 // Ends the switch of `shard`. Of its former owners, only `needed_holders` are retained.
@@ -25,8 +25,7 @@ void set_barrier(ClusterMap& map, std::optional<Barrier> barrier);
 // change. The other groups keep their progress.
 void repeat_barrier(ClusterMap& map, Barrier barrier);
 
-// Makes every cached version dirty, and fences the stages that were sent under earlier maps. Has no
-// effect below kFeatureVersion2.
+// Makes every cached version dirty, and fences the stages that were sent under earlier maps.
 void advance_witness_epoch(ClusterMap& map);
 
 }  // namespace dodeca

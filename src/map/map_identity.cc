@@ -42,10 +42,7 @@ Status check_ancestor(const ClusterMap& map, const MapIdentity& ancestor) {
 
 void record_segment(ClusterMap& map, std::uint64_t id) {
   std::vector<HistorySegment>& segments = map.header.history_segments;
-  if (map.header.feature_version < kFeatureVersion3 || id == 0 ||
-      id == get_map_identity(map).segment_id) {
-    return;
-  }
+  if (id == 0 || id == get_map_identity(map).segment_id) return;
   if (segments.size() == kMaxSegmentCount) segments.erase(segments.begin());
   segments.push_back({map.epoch, id});
 }

@@ -4,6 +4,7 @@
 
 #include "cluster/leader_call.h"
 #include "common/version.h"
+#include "map/upgrade_state.h"
 #include "monitor/feature_upgrade.h"
 #include "monitor/leader/leader.h"
 #include "monitor/monitor_identity.h"
@@ -39,7 +40,7 @@ Task<Status> wait_for_history_evidence(HistoryVerifier& verifier, const Request&
     // They create no map, and the answers for an operator say whether they are confirmed.
     co_return {};
   } else if constexpr (kIsOneOf<Request, RegisterNodeRequest>) {
-    // A node of release 0.2 does not ask for admission, and another leader may have admitted it.
+    // Another leader may have admitted the node.
     co_return co_await verifier.wait_for_admission(request.name);
   } else if constexpr (kIsOneOf<Request, CheckMaintenanceRequest, RequestMaintenanceRequest,
                                 GetNodeProgressRequest, RevokeKeyRequest>) {
@@ -155,6 +156,9 @@ class MonitorServer {
   Task<Result<typename Request::Response>> serve_as_leader(Service& service, Request request) {
     DODECA_CO_RETURN_IF_ERROR(co_await leader_.confirm_leadership());
     DODECA_CO_RETURN_IF_ERROR(co_await wait_for_history_evidence(verifier_, request));
+    // Any commit raises the version. Before the acceptance, it would begin a second history.
+    if (!check_served_version(context_.map) && verifier_.is_history_accepted())
+      DODECA_CO_RETURN_IF_ERROR(co_await context_.commit_commands({}));
     co_return co_await service.handle_request(std::move(request));
   }
 
@@ -308,7 +312,7 @@ class MonitorProcess final : public Monitor {
     const MapHeader& header = state_machine_.get_state().map.header;
     const auto self = std::ranges::find(header.monitors, options_.id, &MonitorInfo::id);
     const std::optional<Address> leader = server_->find_leader();
-    if (!leader || self == header.monitors.end() || header.feature_version < kFeatureVersion2) {
+    if (!leader || self == header.monitors.end()) {
       co_return make_error(ErrorCode::kUnavailable, "no leader accepts a health report");
     }
     request.process = "monitor " + self->name;

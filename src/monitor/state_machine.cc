@@ -2,7 +2,9 @@
 
 #include "map/map_changes.h"
 #include "map/map_delta.h"
+#include "map/upgrade_state.h"
 #include "monitor/state/event_history.h"
+#include "monitor/state/replay/retired_versions.h"
 
 namespace dodeca {
 
@@ -14,8 +16,11 @@ Result<Buffer> MonitorStateMachine::apply_command(const Buffer& command) {
                       "written it, so upgrade this monitor",
                       state_.map.epoch);
   }
+  const bool has_version = state_.map.epoch > kFoundingEpoch;
+  const FeatureVersion previous_version = state_.map.header.feature_version;
   const BatchResult result = apply_batch(state_, *batch, command_observer_);
   DODECA_RETURN_IF_ERROR(check_feature_version(state_.map.header));
+  has_unsaved_upgrade_ |= has_version && state_.map.header.feature_version > previous_version;
   publish_state();
   return Buffer(serialize(result));
 }
@@ -33,12 +38,12 @@ void MonitorStateMachine::apply_membership(const std::vector<RaftMember>& member
   }
   if (monitors == state_.map.header.monitors) return;
   ++state_.map.epoch;
-  advance_witness_epoch(state_.map);
+  if (has_witness_epoch(state_.map)) advance_witness_epoch(state_.map);
   record_monitor_events(std::exchange(state_.map.header.monitors, std::move(monitors)), state_);
   publish_state();
 }
 
-Buffer MonitorStateMachine::save_snapshot() { return Buffer(serialize(state_)); }
+Buffer MonitorStateMachine::save_snapshot() { has_unsaved_upgrade_ = false; return Buffer(serialize(state_)); }
 
 Result<MonitorState> decode_monitor_state(const Buffer& snapshot) {
   Result<MonitorState> state = deserialize<MonitorState>(snapshot);

@@ -20,6 +20,8 @@ class MonitorStateMachine final : public RaftStateMachine {
   // `command` is a serialized CommandBatch. Returns a serialized BatchResult.
   Result<Buffer> apply_command(const Buffer& command) override;
   void apply_membership(const std::vector<RaftMember>& members) override;
+  // True after an upgrade, so that no restart replays the entries of an earlier feature version.
+  bool needs_snapshot() const override { return has_unsaved_upgrade_; }
   Buffer save_snapshot() override;
   Status load_snapshot(const Buffer& snapshot) override;
 
@@ -38,6 +40,7 @@ class MonitorStateMachine final : public RaftStateMachine {
   MapTimers timers_;
   RoleIndex role_index_;
   MapHistory map_history_;
+  bool has_unsaved_upgrade_ = false;
 };
 
 }  // namespace dodeca

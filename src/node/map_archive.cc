@@ -182,10 +182,10 @@ Task<Status> MapArchive::sync_loaded_file(Epoch epoch) {
   co_return {};
 }
 
-MapArchive::Record MapArchive::make_record(bool may_use_deltas, std::uint32_t version) {
+MapArchive::Record MapArchive::make_record(bool may_use_deltas) {
   Record record{history_.make_update(may_use_deltas ? durable_epoch_ : 0),
                 history_.get_seal_epoch()};
-  if (version == kFeatureVersion1 || record.update.snapshot.empty()) return record;
+  if (record.update.snapshot.empty()) return record;
   ClusterMap map = *history_.get_map();
   const AccessKeys keys = std::exchange(map.access_keys, {});
   record.update.snapshot = Buffer(serialize(map));
@@ -197,14 +197,11 @@ MapArchive::Record MapArchive::make_record(bool may_use_deltas, std::uint32_t ve
 }
 
 Task<Status> MapArchive::write_present_map() {
-  const std::uint32_t version =
-      std::clamp(history_.get_map()->header.feature_version, kFeatureVersion1, kFormat.version);
   const std::uint64_t key_change_count = history_.get_key_change_count();
   const bool can_append =
       file_ && !is_damaged_ && file_size_ < 2 * snapshot_size_ + kMinDeltaBytes &&
-      version == file_version_ &&
-      (version == kFeatureVersion1 || key_change_count == file_key_change_count_);
-  const Record record = make_record(can_append, version);
+      file_version_ == kFormat.version && key_change_count == file_key_change_count_;
+  const Record record = make_record(can_append);
   const Epoch epoch = history_.get_map()->epoch;
   std::set<BucketId> buckets;
   // A map from before the activation is no basis for the recovery of an object.
@@ -219,7 +216,7 @@ Task<Status> MapArchive::write_present_map() {
     file_ = file;
     file_size_ += bytes.size();
   } else {
-    DODECA_CO_RETURN_IF_ERROR(co_await replace_archive(bytes, version));
+    DODECA_CO_RETURN_IF_ERROR(co_await replace_archive(bytes));
     file_key_change_count_ = key_change_count;
   }
   durable_epoch_ = epoch;
@@ -246,20 +243,20 @@ Task<Status> MapArchive::erase_plaintext_leftovers() {
   co_return {};
 }
 
-Task<Status> MapArchive::replace_archive(Buffer record, std::uint32_t version) {
+Task<Status> MapArchive::replace_archive(Buffer record) {
   file_.reset();
   std::shared_ptr<File> plaintext_file;
-  if (version > kFeatureVersion1 && file_version_ <= kFeatureVersion1) {
+  if (file_version_ <= kFeatureVersion1) {
     if (const Status status = co_await erase_plaintext_leftovers(); !status) {
       log_warning("cannot remove an old copy of file={}: {}", kFileName, status.error().message);
     }
     plaintext_file =
         (co_await directory_.open_file(kFileName, OpenMode::kExisting)).value_or(nullptr);
   }
-  BufferChain content{Buffer(encode_format_header({kFormat.magic, version})), std::move(record)};
+  BufferChain content{Buffer(encode_format_header(kFormat)), std::move(record)};
   file_size_ = snapshot_size_ = get_total_size(content);
   DODECA_CO_RETURN_IF_ERROR(co_await replace_file(directory_, kFileName, std::move(content)));
-  file_version_ = version;
+  file_version_ = kFormat.version;
   is_damaged_ = false;
   if (plaintext_file) std::ignore = co_await erase_file_content(*plaintext_file);
   const auto file = co_await directory_.open_file(kFileName, OpenMode::kExisting);

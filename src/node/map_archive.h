@@ -10,8 +10,8 @@ namespace dodeca {
 
 // The copy of the cluster map on a node's disk: a snapshot followed by deltas. The epoch fence does
 // not need it. It lets the monitors be recovered from the nodes, so a node makes a map durable
-// before it acts on it irreversibly, and otherwise only now and then. From feature version 2 on,
-// the access keys are only in the snapshot, and encrypted.
+// before it acts on it irreversibly, and otherwise only now and then. The access keys are only in
+// the snapshot, and encrypted. A file of format 1 has them in clear text, and is erased when replaced.
 class MapArchive {
  public:
   static constexpr const char* kFileName = "map.journal";
@@ -53,14 +53,14 @@ class MapArchive {
   };
 
   Status load_record(Record record);
-  Record make_record(bool may_use_deltas, std::uint32_t version);
+  Record make_record(bool may_use_deltas);
   Task<Status> erase_plaintext_leftovers();
   bool is_write_due(Epoch epoch) const;
   Task<> run_requested_writes();
   Task<> run_lazy_writes();
   Task<Status> sync_loaded_file(Epoch epoch);
   Task<Status> write_present_map();
-  Task<Status> replace_archive(Buffer record, std::uint32_t version);
+  Task<Status> replace_archive(Buffer record);
 
   ClusterConnection& connection_;
   MapHistory& history_;

@@ -44,7 +44,7 @@ class StorageNodeImplementation : public StorageNode {
         server_(std::move(server)),
         connection_(runtime, make_connection_options(options)),
         map_archive_(connection_, *directories.back(), options.credentials, archive_content),
-        feature_upgrade_(*server_, connection_, *store_, map_archive_),
+        feature_upgrade_(*server_, connection_, *store_, map_archive_, *directories.back(), options.reserve_file_bytes),
         table_(connection_, *store_, map_archive_),
         recovery_service_(*server_, runtime, connection_.get_map_history(), map_archive_, table_,
                           options.name, store_->get_identity().disk_id),

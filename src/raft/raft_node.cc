@@ -203,7 +203,7 @@ class Driver final : public RaftNode {
 
   void compact_log_if_due() {
     const LogIndex entry_count = core_.get_applied_index() - core_.get_log().get_snapshot_index();
-    const bool is_due = entry_count >= entries_per_snapshot_ ||
+    const bool is_due = entry_count >= entries_per_snapshot_ || state_machine_.needs_snapshot() ||
                         command_bytes_since_snapshot_ >= kCommandBytesPerSnapshot;
     if (entry_count == 0 || !is_due) return;
     command_bytes_since_snapshot_ = 0;

@@ -21,6 +21,8 @@ class RaftStateMachine {
   virtual Result<Buffer> apply_command(const Buffer& command) = 0;
   // Applies a committed membership. The first log entry holds the initial membership.
   virtual void apply_membership(const std::vector<RaftMember>& members) = 0;
+  // Whether a snapshot must replace the applied entries although they are few.
+  virtual bool needs_snapshot() const { return false; }
   virtual Buffer save_snapshot() = 0;
   virtual Status load_snapshot(const Buffer& snapshot) = 0;
 };

@@ -19,6 +19,13 @@ HandshakeMessage::Bytes compute_hmac(const std::string& secret, std::string_view
   return digest;
 }
 
+const char* describe_required_upgrade(std::uint32_t local_min, std::uint32_t remote_max) {
+  if (remote_max >= local_min) return "this process";
+  if (remote_max >= kMinServedFeatureVersion) return "the peer";
+  return "the peer: a running cluster must first finish its upgrade to release 0.3, or else stop "
+         "all of its processes and start them with this release";
+}
+
 // One end of a handshake.
 class Handshake {
  public:
@@ -55,7 +62,7 @@ class Handshake {
                         "no common wire version: the peer supports [{}, {}] and this process "
                         "[{}, {}]; upgrade {}",
                         remote_min, remote_max, local_min, local_max,
-                        remote_max < local_min ? "the peer" : "this process");
+                        describe_required_upgrade(local_min, remote_max));
     }
     if (remote.cluster_id != local_.cluster_id) {
       return make_error(ErrorCode::kPermissionDenied,

@@ -49,7 +49,7 @@ std::optional<BarrierOutcome> decide_outcome(const LeaderContext& context,
   DODECA_CHECK(!pending_nodes.empty());
   const NodeSet failed_owners = find_failed_barrier_owners(map);
   if (failed_owners.empty() && find_incomplete_barrier_owners(map, detector).empty() &&
-      keeps_monitor_majority(
+      evaluate_monitor_maintenance(
           map,
           add_reserved_monitor(context.get_down_monitors(conditions.min_reply_round),
                                conditions.reserved_monitor),

@@ -4,6 +4,7 @@
 
 #include "map/availability.h"
 #include "map/id_ranges.h"
+#include "map/upgrade_state.h"
 
 namespace dodeca {
 namespace {
@@ -88,7 +89,8 @@ void CollectionScheduler::finish_attempts(std::vector<Command>& commands) {
 
 void CollectionScheduler::start_attempts() {
   const ClusterMap& map = context_.map;
-  std::set<GroupId> groups;
+  const std::vector<GroupId> unguarded_groups = list_unguarded_groups(map);
+  std::set<GroupId> groups(unguarded_groups.begin(), unguarded_groups.end());
   for (const NodeId node : get_node_ids(map)) {
     if (const HeartbeatRequest* heartbeat = detector_.find_recent_heartbeat(node)) {
       groups.insert(heartbeat->garbage.checkpoint_groups.begin(),

@@ -4,6 +4,7 @@
 
 #include "map/admission.h"
 #include "map/id_ranges.h"
+#include "map/upgrade_state.h"
 
 namespace dodeca {
 namespace {
@@ -17,7 +18,6 @@ void EarlyHorizonScheduler::append_commands(std::vector<Command>& commands,
                                             std::size_t max_group_count) {
   const ClusterMap& map = context_.map;
   const Epoch horizon = update_aged_epoch();
-  if (map.header.feature_version < kFeatureVersion3) return;
   std::set<std::pair<Epoch, GroupId>> groups;  // The lowest horizon first, so that none starves.
   for (const NodeId node : get_node_ids(map)) {
     if (!is_out_of_space(node)) continue;
@@ -29,6 +29,13 @@ void EarlyHorizonScheduler::append_commands(std::vector<Command>& commands,
     if (present_horizon >= horizon || max_group_count == 0) break;
     if (!needs_early_horizon(group)) continue;
     commands.emplace_back(command::AdvanceEarlyHorizon{group, horizon});
+    --max_group_count;
+  }
+  const Epoch guard_epoch = map.header.version_3_epoch;
+  for (const GroupId group : list_unguarded_groups(map)) {
+    if (horizon < guard_epoch || max_group_count == 0) break;
+    if (get_write_horizon(map, group) >= guard_epoch) continue;
+    commands.emplace_back(command::AdvanceEarlyHorizon{group, guard_epoch});
     --max_group_count;
   }
 }

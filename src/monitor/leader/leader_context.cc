@@ -1,6 +1,7 @@
 #include "monitor/leader/leader_context.h"
 
 #include "map/id_ranges.h"
+#include "map/upgrade_state.h"
 
 namespace dodeca {
 
@@ -50,6 +51,10 @@ bool LeaderContext::awaits_admission(NodeId node) const {
 
 Task<Result<Epoch>> LeaderContext::commit_commands(std::vector<Command> commands,
                                                    ChangeOrigin origin) {
+  // No new entry is applied by the rules of a retired version. Every process that shares a wire
+  // version with this one supports the raised version.
+  if (!check_served_version(map))
+    commands.emplace(commands.begin(), command::RaiseFeatureVersion{kMinServedFeatureVersion});
   const CommandBatch batch{runtime.get_wall_time(), std::move(commands), std::move(origin),
                            initial_feature_version, segment_id};
   const Result<Buffer> reply = co_await raft.propose_command(Buffer(serialize(batch)));

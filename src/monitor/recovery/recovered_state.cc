@@ -89,7 +89,12 @@ Result<MonitorState> make_recovered_state(MonitorState base, const ClusterMap& m
   // A node that missed the recovery may have collected garbage under a later horizon.
   state.map.header.write_horizon = state.map.header.next_write_horizon = epoch;
   state.node_records.resize(map.nodes.size());
-  restore_node_records(state);
+  if (map.header.feature_version >= kMinServedFeatureVersion) {
+    restore_node_records(state);
+  } else {
+    state.map.header.feature_version = kMinServedFeatureVersion;
+    state.map.header.version_3_epoch = epoch;
+  }
   DODECA_RETURN_IF_ERROR(replace_monitors(state, std::move(monitor)));
   advance_witness_epoch(state.map);
   for (const NodeId id : get_node_ids(map)) fence_node(state, id);

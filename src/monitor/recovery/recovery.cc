@@ -128,24 +128,6 @@ class Recovery {
     co_return !replies.empty() && is_monitor_quorum(voter_count, recovered_count, replies.size());
   }
 
-  // Returns kUnsafe if a monitor with the nodes' history names a leader that does not answer.
-  Task<Status> check_no_unreachable_leader() {
-    const std::map<Address, ProbeResponse> replies = co_await probe_voters();
-    for (const auto& [address, reply] : replies) {
-      if (!reply.leader || replies.contains(*reply.leader) ||
-          reply.placement_id != survey_.get_map()->header.placement_id ||
-          reply.epoch < survey_.get_highest_epoch()) {
-        continue;
-      }
-      co_return make_error(
-          ErrorCode::kUnsafe,
-          "the monitors have a majority: monitor={} follows leader={}, which this machine cannot "
-          "reach; check the network, or stop the old monitors first",
-          format_address(address), format_address(*reply.leader));
-    }
-    co_return {};
-  }
-
   // Only the link from this machine to the leader may have failed.
   Future<Result<EpochResponse>> request_epoch_through(Address forwarder) {
     const ForwardToLeaderRequest request{get_map_identity(*survey_.get_map()), MethodId::kGetEpoch,
@@ -171,7 +153,6 @@ class Recovery {
     for (const MonitorInfo& monitor : survey_.get_map()->header.monitors) {
       calls.emplace(monitor.address,
                     rpc_client_.call(monitor.address, GetEpochRequest{}, kMonitorTimeout));
-      if (survey_.get_map()->header.feature_version < kFeatureVersion3) continue;
       calls.emplace(monitor.address, request_epoch_through(monitor.address));
     }
     for (const auto& [address, call] : calls) {
@@ -183,10 +164,7 @@ class Recovery {
           "monitor with `dodeca monitor add` and `dodeca monitor remove`",
           format_address(address), response->epoch);
     }
-    // Followers forward no request at feature version 2. They forget a dead leader in this time.
-    if (co_await check_no_unreachable_leader()) co_return {};
-    co_await runtime_.sleep_for(kMonitorTimeout);
-    co_return co_await check_no_unreachable_leader();
+    co_return {};
   }
 
   Result<MonitorState> make_state(Epoch epoch) const {

@@ -229,10 +229,6 @@ Task<Result<ChangeResponse>> TopologyService::handle_request(ChangeNodeRequest r
 }
 
 Task<Result<ChangeResponse>> TopologyService::handle_request(RenameRackRequest request) {
-  if (context_.map.header.feature_version < kFeatureVersion2) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "a rename needs feature_version=2; run: dodeca cluster upgrade");
-  }
   co_return co_await commit_change(
       {command::RenameRack{request.name, request.new_name}}, std::move(request.origin),
       fmt::format("Rack {} is now {}. Change the name in its nodes' config files when convenient.",
@@ -241,10 +237,6 @@ Task<Result<ChangeResponse>> TopologyService::handle_request(RenameRackRequest r
 
 Task<Result<ChangeResponse>> TopologyService::handle_request(AcceptLossRequest request) {
   const ClusterMap& map = context_.map;
-  if (map.header.feature_version < kFeatureVersion3) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "reopening a group needs feature_version=3; run: dodeca cluster upgrade");
-  }
   const ReopeningPlan plan = plan_reopening(map);
   if (plan.groups.empty()) {
     co_return ChangeResponse{

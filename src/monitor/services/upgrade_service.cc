@@ -4,18 +4,21 @@
 #include "common/log.h"
 #include "common/name_list.h"
 #include "common/version.h"
+#include "map/upgrade_state.h"
 
 namespace dodeca {
 
 Task<std::optional<Refusal>> UpgradeService::survey_processes(GetFeatureSupportRequest request) {
   const auto replies = co_await survey_feature_support(rpc_client_, context_.map, request);
   std::vector<std::string> unconfirmed_names;
+  std::vector<std::string> full_names;
   std::set<std::string> client_hosts;
   for (const auto& [name, support] : replies) {
     if (!support || support->max_version < kLatestFeatureVersion) {
       unconfirmed_names.push_back(name);
       continue;
     }
+    if (support->lacks_free_space) full_names.push_back(name);
     for (const std::uint32_t host : support->outdated_client_hosts) {
       client_hosts.insert(format_host({host}));
     }
@@ -32,6 +35,11 @@ Task<std::optional<Refusal>> UpgradeService::survey_processes(GetFeatureSupportR
         "gateways or commands of an older release run on these hosts: {}; restart them with "
         "release {}",
         format_names({client_hosts.begin(), client_hosts.end()}), get_release_version());
+  } else if (!full_names.empty()) {
+    refusal = {"NO_FREE_SPACE",
+               fmt::format("the file systems of these nodes have no room for a deletion or for the "
+                           "new formats: {}; remove other files from them, or grow them",
+                           format_names(full_names))};
   } else {
     co_return std::nullopt;
   }
@@ -47,6 +55,15 @@ Task<Result<ChangeResponse>> UpgradeService::handle_request(RaiseFeatureVersionR
   const std::vector<MonitorInfo> monitors = context_.map.header.monitors;
   if (std::optional<Refusal> refusal = co_await survey_processes({})) {
     co_return ChangeResponse{context_.map.epoch, std::move(refusal)};
+  }
+  if (const std::size_t count = list_unguarded_groups(context_.map).size(); count > 0) {
+    co_return ChangeResponse{
+        context_.map.epoch,
+        Refusal{"OLD_CHECKPOINTS",
+                fmt::format("group_count={} placement groups have a checkpoint from before feature "
+                            "version 3, which the monitors are replacing; that needs all 12 owners "
+                            "of each group. Repeat the command in a few minutes",
+                            count)}};
   }
   // After this survey, no monitor can return to a release that would skip the command.
   if (const std::optional<Refusal> refusal = co_await survey_processes({kLatestFeatureVersion})) {

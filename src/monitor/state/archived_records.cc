@@ -5,7 +5,6 @@
 namespace dodeca {
 
 void archive_node_records(MonitorState& state) {
-  if (state.map.header.feature_version < kFeatureVersion3) return;
   state.map.header.archived_records.clear();
   for (const NodeId id : get_node_ids(state.map)) {
     const NodeRecord& record = state.get_record(id);
@@ -17,7 +16,6 @@ void archive_node_records(MonitorState& state) {
 }
 
 void restore_node_records(MonitorState& state) {
-  if (state.map.header.feature_version < kFeatureVersion3) return;
   std::map<NodeId, ArchivedNodeRecord> archived_records = state.map.header.archived_records;
   for (const NodeId id : get_node_ids(state.map)) {
     const ArchivedNodeRecord& archived = archived_records[id];

@@ -1,7 +1,6 @@
 #pragma once
 
-// A recovery gets a recent map from the nodes, but the other state from a backup of any age. Both
-// functions do nothing below kFeatureVersion3.
+// A recovery gets a recent map from the nodes, but the other state from a backup of any age.
 
 #include "monitor/state/monitor_state.h"
 

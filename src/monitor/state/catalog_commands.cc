@@ -1,7 +1,7 @@
 #include "bucket/cors_section.h"
 #include "common/serialization.h"
 #include "monitor/state/command_handlers.h"
-#include "monitor/state/version1_settings.h"
+#include "monitor/state/replay/version1_settings.h"
 
 namespace dodeca {
 namespace {

@@ -12,6 +12,11 @@ struct CommandContext {
   WallTime time;
 };
 
+// commands.cc
+Status execute_command(CommandContext context, const command::AnnounceMonitorChange& command);
+Status execute_command(CommandContext context, const command::RaiseFeatureVersion& command);
+Status execute_command(CommandContext context, const command::SetReservedMonitor& command);
+
 // node_commands.cc
 Status execute_command(CommandContext context, const command::RegisterNode& command);
 Status execute_command(CommandContext context, const command::SetLiveness& command);
@@ -57,6 +62,7 @@ void cancel_moves_to_node(ClusterMap& map, NodeId node);
 // Activates the placement and ends the rebalance and the reopening of groups, if their conditions
 // hold.
 void advance_placement(MonitorState& state);
+bool has_every_owner_reported(const ClusterMap& map);
 bool is_present_ownership(const ClusterMap& map, const ShardOwnership& ownership);
 bool can_release_slot(const ClusterMap& map, const command::ReleaseSlot& command);
 

@@ -61,7 +61,7 @@ struct BeginLease {
   Duration duration{};
   std::string reason;
   std::set<MonitorId> down_monitors;
-  // From kFeatureVersion2. See Lease.
+  // See Lease.
   bool is_process_only = false;
   std::string holder;
 };
@@ -118,9 +118,8 @@ struct ReleaseSlot {
   NodeProcess owner;
   Epoch map_epoch = 0;  // Of the report.
   ShardOwnership ownership;
-  NodeSet needed_holders;  // From kFeatureVersion3. See HeartbeatRequest.
+  NodeSet needed_holders;  // See HeartbeatRequest.
 };
-// From kFeatureVersion3.
 struct AcceptLoss {
   std::vector<GroupId> groups;
 };
@@ -147,7 +146,7 @@ struct RevokeKey {
 struct SetSetting {
   std::string name;
   std::string value;
-  // From feature version 2 on, the leader validates the value and sets this.
+  // The leader validates the value and sets this. See check_version1_setting for older entries.
   std::optional<bool> is_default;
 };
 
@@ -155,7 +154,7 @@ struct SetSetting {
 struct AdvanceWriteHorizon {
   Epoch horizon = 0;
 };
-// From kFeatureVersion3. `group` has had no room for a write since the map reached `horizon`.
+// `group` has had no room for a write since the map reached `horizon`.
 struct AdvanceEarlyHorizon {
   GroupId group{};
   Epoch horizon = 0;
@@ -183,13 +182,11 @@ struct RaiseFeatureVersion {
   FeatureVersion version = 0;
 };
 
-// From kFeatureVersion2.
 struct RenameRack {
   std::string name;
   std::string new_name;
 };
 
-// From kFeatureVersion3.
 struct SetReservedMonitor {
   std::optional<ReservedMonitor> monitor;
 };

@@ -47,7 +47,7 @@ void begin_barrier(CommandContext context, MaintenanceDecision decision) {
   }
   ClusterMap& map = context.map;
   Barrier barrier{map.epoch, std::move(decision.slots_by_group)};
-  if (map.barrier && map.header.feature_version >= kFeatureVersion3) {
+  if (map.barrier) {
     repeat_barrier(map, std::move(barrier));
     return;
   }
@@ -111,10 +111,9 @@ Status execute_command(CommandContext context, const command::BeginLease& comman
       evaluate_maintenance(map, select_unleased_nodes(map, command.nodes));
   DODECA_RETURN_IF_ERROR(check_decision(decision));
   const HostSet hosts = command.is_process_only ? HostSet() : get_hosts(map, command.nodes);
-  if (!keeps_monitor_majority(map, command.down_monitors, {command.racks, hosts})) {
+  if (!evaluate_monitor_maintenance(map, command.down_monitors, {command.racks, hosts}).is_safe) {
     return make_error(ErrorCode::kUnsafe, "the monitors would lose their majority");
   }
-  const bool has_version_2 = map.header.feature_version >= kFeatureVersion2;
   for (const NodeId id : command.nodes) {
     const NodeInfo& node = map.get_node(id);
     const bool covers_rack = command.racks.contains(node.rack);
@@ -124,8 +123,8 @@ Status execute_command(CommandContext context, const command::BeginLease& comman
                       .duration = command.duration,
                       .reason = command.reason,
                       .covers_rack = covers_rack,
-                      .is_process_only = has_version_2 && command.is_process_only,
-                      .holder = has_version_2 ? command.holder : ""});
+                      .is_process_only = command.is_process_only,
+                      .holder = command.holder});
       context.state.get_record(id).lease_time = context.time;
       context.state.get_record(id).has_returned_under_lease = false;
     } else if (decision.affected_group_count == 0) {

@@ -32,7 +32,7 @@ struct NodeRecord {
   bool may_share_rack = false;  // See plan_rebuild.
   // The names that its rack had before a rename, until it registers with the present one.
   std::set<std::string> former_racks;
-  // From kFeatureVersion3. Under its last lease, it has returned from being declared lost or has
+  // Under its last lease, it has returned from being declared lost or has
   // changed its disk, so no barrier has covered its pieces.
   bool has_returned_under_lease = false;
 
@@ -81,8 +81,8 @@ struct MonitorState {
   std::vector<ClusterEvent> events;  // Oldest first.
   MonitorChange monitor_change;
   std::map<MonitorId, std::string> renamed_monitor_racks;  // Override the Raft membership's.
-  std::optional<ReservedMonitor> reserved_monitor;         // From kFeatureVersion3.
-  BucketConfigurations bucket_configurations;              // From kFeatureVersion4.
+  std::optional<ReservedMonitor> reserved_monitor;
+  BucketConfigurations bucket_configurations;  // From kFeatureVersion4.
 
   const NodeRecord& get_record(NodeId id) const { return node_records.at(to_integer(id)); }
   NodeRecord& get_record(NodeId id) { return node_records.at(to_integer(id)); }

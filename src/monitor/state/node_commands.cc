@@ -27,7 +27,7 @@ void mark_up(CommandContext context, NodeId id) {
   node.catch_up_epoch = context.map.epoch;
   node.has_reported = false;
   record.has_returned_under_lease |=
-      context.map.header.feature_version >= kFeatureVersion3 && node.is_declared_lost && node.lease;
+      node.is_declared_lost && node.lease;
   node.is_declared_lost = false;
   node.incomplete_groups.clear();
   record.lease_end_epoch = 0;
@@ -82,10 +82,7 @@ void convert_switches_to_rebuilds(ClusterMap& map, NodeId node) {
 // A node that is known by its disk may start at the address of another one.
 std::optional<NodeId> find_displaced_node(const ClusterMap& map, const RegisterNodeRequest& request,
                                           std::optional<NodeId> id) {
-  if (map.header.feature_version < kFeatureVersion2 || !id ||
-      map.get_node(*id).disk_id != request.disk_id) {
-    return std::nullopt;
-  }
+  if (!id || map.get_node(*id).disk_id != request.disk_id) return std::nullopt;
   for (const NodeId other : get_node_ids(map)) {
     if (other != id && contains_node(map, other) &&
         map.get_node(other).address == request.address) {
@@ -233,9 +230,9 @@ Status execute_command(CommandContext context, const command::RegisterNode& comm
   if (node.disk_id != request.disk_id) {
     record.is_refilling = true;
     // The disk may be an earlier one of this node, with its pieces.
-    record.has_returned_under_lease |= map.header.feature_version >= kFeatureVersion3 && node.lease;
+    record.has_returned_under_lease |= node.lease.has_value();
     cancel_reopening(map, *id);
-    if (map.header.feature_version >= kFeatureVersion3) convert_switches_to_rebuilds(map, *id);
+    convert_switches_to_rebuilds(map, *id);
   }
   node.rack = request.rack;
   node.address = request.address;
@@ -347,7 +344,7 @@ Status execute_command(CommandContext context, const command::ChangeNode& comman
       context.state.get_record(command.node).may_share_rack = command.may_share_rack;
       cancel_reopening(context.map, command.node);
       context.map.get_node(command.node).is_declared_lost =
-          context.map.header.feature_version >= kFeatureVersion2;
+          true;
       return {};
   }
   return make_error(ErrorCode::kInvalidArgument, "unknown action={}", to_integer(command.action));

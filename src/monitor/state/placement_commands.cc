@@ -55,22 +55,20 @@ void cancel_moves_into_rack(ClusterMap& map, GroupId group, const std::string& r
 
 // The previous holder of a slot that was switched back is the destination of its move.
 bool can_repeat_move(const ClusterMap& map, ShardId shard, NodeId destination) {
-  if (map.header.feature_version < kFeatureVersion3) {
-    return can_become_destination(map, shard, destination);
-  }
   return map.header.rebalance_state != RebalanceState::kIdle &&
          map.get_node(destination).membership == NodeMembership::kIn &&
          map.get_slot(shard).destination == kNoNode && keeps_rack_spread(map, shard, destination);
 }
 
-// From kFeatureVersion3, an owner that is down is treated as if it had failed after the activation.
+// An owner that is down is treated as if it had failed after the activation.
 bool can_activate_without_down_owners(const ClusterMap& map) {
-  return map.header.feature_version >= kFeatureVersion3 &&
-         std::ranges::all_of(get_group_ids(map), [&](GroupId group) {
+  return std::ranges::all_of(get_group_ids(map), [&](GroupId group) {
            const SlotSet synced_slots = get_synced_slots(map, group);
            return synced_slots == get_up_slots(map, group) && synced_slots.size() >= kReadQuorum;
          });
 }
+
+}  // namespace
 
 bool has_every_owner_reported(const ClusterMap& map) {
   const RoleIndex index = build_role_index(map);
@@ -83,8 +81,6 @@ bool has_every_owner_reported(const ClusterMap& map) {
   }
   return true;
 }
-
-}  // namespace
 
 void cancel_moves_to_node(ClusterMap& map, NodeId node) {
   for (const ShardId shard : get_shard_ids(map)) {
@@ -226,10 +222,9 @@ Status execute_command(CommandContext context, const command::SwitchBack& comman
       map.header.rebalance_state != RebalanceState::kIdle) {
     interrupted_shards.insert(shard);
   }
-  const bool has_version3 = map.header.feature_version >= kFeatureVersion3;
-  switch_slot(map, shard, *holder, slot.owner, has_version3 && slot.is_rebuild);
+  switch_slot(map, shard, *holder, slot.owner, slot.is_rebuild);
   const std::string& rack = map.get_node(*holder).rack;
-  if (has_version3 && rack != map.get_node(slot.owner).rack) {
+  if (rack != map.get_node(slot.owner).rack) {
     cancel_moves_into_rack(map, shard.group, rack);
   }
   return {};
@@ -265,8 +260,7 @@ Status execute_command(CommandContext context, const command::ReleaseSlot& comma
   const ShardId shard = command.ownership.shard;
   if (!can_release_slot(map, command)) return make_shard_error("release", shard);
   const NodeId previous_holder = map.get_slot(shard).previous_holder;
-  const bool has_version3 = map.header.feature_version >= kFeatureVersion3;
-  drop_previous_holder(map, shard, has_version3 ? command.needed_holders : NodeSet());
+  drop_previous_holder(map, shard, command.needed_holders);
   if (context.state.rebalance.interrupted_shards.erase(shard) > 0 && previous_holder != kNoNode &&
       can_repeat_move(map, shard, previous_holder)) {
     map.get_slot(shard).destination = previous_holder;

@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "common/rare_path.h"
 #include "map/settings.h"
+#include "map/upgrade_state.h"
 #include "node/reconciliation/record_puller.h"
 #include "record/register_key.h"
 
@@ -21,12 +22,6 @@ bool may_follow_late_creation(const WriteRecord& record) {
   const bool is_withdrawn = record.version->is_tombstone && !record.blobs.empty();
   return !is_withdrawn &&
          std::ranges::count(record.blobs, record.version->tag.write_id, &BlobReference::id) == 0;
-}
-
-// See renew_due_tombstones, which release 0.2 lacks.
-bool has_checkpoint_left_guards(const ClusterMap& map, GroupId group) {
-  const Epoch first_epoch = map.header.version_3_epoch;
-  return first_epoch > 0 && first_epoch <= map.get_group(group).checkpoint.epoch;
 }
 
 }  // namespace
@@ -162,7 +157,8 @@ Task<Result<bool>> RecordPuller::is_key_collected(ShardId shard, const Source& s
     }
     co_return true;
   }
-  if (has_checkpoint_left_guards(*connection_.get_map(), shard.group)) co_return false;
+  // See renew_due_tombstones.
+  if (!has_unguarded_checkpoint(*connection_.get_map(), shard.group)) co_return false;
   // The checkpoint has given the source the acceptance of each write that preceded its pull.
   const Result<std::optional<Tag>> acceptance_tag =
       co_await fetch_highest_tag(source, make_register_key(key, Register::kAcceptance));

@@ -154,11 +154,8 @@ TEST(EvaluateMaintenanceTest, CountsTheMonitorsOnLeasedMachines) {
   const MonitorDecision decision = evaluate_monitor_maintenance(map, down_monitors, scope);
   EXPECT_FALSE(decision.is_safe);
   EXPECT_EQ(decision.colocated_monitors, std::vector{map.header.monitors[0]});
-  EXPECT_TRUE(keeps_monitor_majority(map, down_monitors, scope)) << "as in the previous release";
-  map.header.feature_version = kFeatureVersion2;
-  EXPECT_FALSE(keeps_monitor_majority(map, down_monitors, scope));
   map.nodes[1].lease->is_process_only = true;
-  EXPECT_TRUE(keeps_monitor_majority(map, down_monitors, scope));
+  EXPECT_TRUE(evaluate_monitor_maintenance(map, down_monitors, scope).is_safe);
 }
 
 TEST(SwitchAdmissionTest, SwitchRequiresTenOtherAvailableSlots) {
@@ -178,7 +175,6 @@ TEST(SwitchAdmissionTest, SwitchFromAFullDiskTakesNoAvailableSlotOfTheLastTen) {
   expect_results(
       [](const ClusterMap& initial_map, ShardId shard) {
         ClusterMap map = initial_map;
-        map.header.feature_version = kFeatureVersion3;
         for (const int node : {1, 2}) {
           mark_full(node)(map);
           mark_incomplete(node)(map);

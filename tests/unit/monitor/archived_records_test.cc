@@ -7,7 +7,6 @@ namespace {
 
 TEST(ArchivedRecordsTest, MapRestoresAReturnUnderALeaseThatIsNewerThanTheBackup) {
   MonitorState backup;
-  backup.map.header.feature_version = kFeatureVersion3;
   backup.map.nodes.resize(2);
   backup.node_records.resize(2);
   MonitorState state = backup;

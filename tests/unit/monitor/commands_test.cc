@@ -164,19 +164,17 @@ TEST_F(CommandsTest, BarrierIsRetriedAfterAnOwnerRestarts) {
   EXPECT_FALSE(map_.nodes[0].lease || map_.barrier);
 }
 
-TEST_F(CommandsTest, RetryFencesOnlyChangedGroupsFromFeatureVersion3) {
+TEST_F(CommandsTest, RetryFencesOnlyChangedGroups) {
   apply_command(make_lease_request(0));
-  const auto is_fenced_by_retry = [this](FeatureVersion version) {
-    map_.header.feature_version = version;
+  const auto is_fenced_by_retry = [this] {
     apply_command(make_outcome(BarrierOutcome::kRetry));
     return get_changed_epoch(map_, kShard.group) == map_.epoch;
   };
-  EXPECT_TRUE(is_fenced_by_retry(kFeatureVersion2));
-  EXPECT_FALSE(is_fenced_by_retry(kFeatureVersion3));
+  EXPECT_FALSE(is_fenced_by_retry());
   report_groups(1, {kShard.group});
-  EXPECT_TRUE(is_fenced_by_retry(kFeatureVersion3));
+  EXPECT_TRUE(is_fenced_by_retry());
   report_groups(1);
-  EXPECT_TRUE(is_fenced_by_retry(kFeatureVersion3));
+  EXPECT_TRUE(is_fenced_by_retry());
 }
 
 TEST_F(CommandsTest, ExtensionInvalidatesAnExpiryInFlight) {

@@ -15,7 +15,6 @@ constexpr NodeId kNeighbor{13};
 class RackSpreadTest : public testing::Test {
  protected:
   RackSpreadTest() {
-    map_.header.feature_version = kFeatureVersion3;
     EXPECT_TRUE(apply_command(command::PlanMoves{{{kFirstShard, kSource, kDestination}}}));
     EXPECT_TRUE(apply_command(
         command::SwitchSlot{get_process(map_, kDestination), get_ownership(map_, kFirstShard)}));

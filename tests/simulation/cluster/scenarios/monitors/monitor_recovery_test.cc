@@ -555,20 +555,5 @@ TEST_P(CachedRecoveryTest, OldMajorityValidatesNoCachedVersion) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CachedRecoveryTest, testing::Range(0, 4));
 
-class Version2RecoveryTest : public MonitorRecoveryTest {
- protected:
-  Version2RecoveryTest()
-      : MonitorRecoveryTest(
-            {.node_count = 24, .group_count = 8, .initial_feature_version = kFeatureVersion2}) {}
-};
-
-TEST_P(Version2RecoveryTest, IsRefusedIfOnlyItsLinkToTheLeaderHasFailed) {
-  const auto handle = cluster_.add_partition({{monitor_}, {&cluster_.get_leader()}});
-  EXPECT_TRUE(has_error_code(recover_from_backup(), ErrorCode::kUnsafe));
-  cluster_.remove_partition(handle);
-}
-
-INSTANTIATE_TEST_SUITE_P(Seeds, Version2RecoveryTest, testing::Values(0));
-
 }  // namespace
 }  // namespace dodeca

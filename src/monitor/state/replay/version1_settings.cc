@@ -1,4 +1,4 @@
-#include "monitor/state/version1_settings.h"
+#include "monitor/state/replay/version1_settings.h"
 
 #include <algorithm>
 
