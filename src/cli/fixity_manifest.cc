@@ -18,13 +18,6 @@ FixityManifest::~FixityManifest() {
 }
 
 Status FixityManifest::open_file() {
-  if (const FeatureVersion version = connection_.get_map()->header.feature_version;
-      version < kFeatureVersion2) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "a manifest needs feature version 2, and the cluster has feature_version={}; "
-                      "run `dodeca cluster upgrade` first",
-                      version);
-  }
   std::error_code error;
   if (const auto status = std::filesystem::status(path_, error);
       exists(status) && !is_regular_file(status)) {

@@ -39,7 +39,7 @@ std::vector<Parameter> make_key_parameters(std::vector<Parameter> parameters) {
   return parameters;
 }
 
-Result<KeyScope> parse_scope(AdminClient& client, const Arguments& arguments) {
+Result<KeyScope> parse_scope(const Arguments& arguments) {
   const std::vector<std::string> buckets = arguments.get_list("bucket");
   KeyScope scope{arguments.is_specified("read-only"),
                  {buckets.begin(), buckets.end()},
@@ -53,15 +53,12 @@ Result<KeyScope> parse_scope(AdminClient& client, const Arguments& arguments) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--prefix must not be empty; omit it to allow every object");
   }
-  // A leader of the previous release would create the key without the limits that it does not know.
-  const Result<MapPointer> map = client.fetch_map();
-  DODECA_RETURN_IF_ERROR(map);
-  DODECA_RETURN_IF_ERROR(validate_key_scope(**map, scope));
+  DODECA_RETURN_IF_ERROR(validate_key_scope(scope));
   return scope;
 }
 
 Result<Report> run_import(AdminClient& client, const Arguments& arguments) {
-  const Result<KeyScope> scope = parse_scope(client, arguments);
+  const Result<KeyScope> scope = parse_scope(arguments);
   DODECA_RETURN_IF_ERROR(scope);
   const Result<std::string> text = read_text_file(arguments.get_path("secret-file"));
   DODECA_RETURN_IF_ERROR(text);
@@ -72,7 +69,7 @@ Result<Report> run_import(AdminClient& client, const Arguments& arguments) {
 }
 
 Result<Report> run_create(AdminClient& client, const Arguments& arguments) {
-  const Result<KeyScope> scope = parse_scope(client, arguments);
+  const Result<KeyScope> scope = parse_scope(arguments);
   DODECA_RETURN_IF_ERROR(scope);
   const auto key = client.call_leader(
       CreateKeyRequest{generate_secure_integer(), arguments.get_text("description"), *scope});

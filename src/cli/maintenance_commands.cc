@@ -52,7 +52,7 @@ Status check_hosts_are_covered(const ClusterMap& map, const HostSet& hosts,
   return {};
 }
 
-// Resolves machines here, so that the monitors of the previous release lease them too.
+// Resolves the machines to their nodes.
 // `selected_hosts`, unless it is null, gets the machines.
 Result<NodeSelector> get_selector(AdminClient& client, const Arguments& arguments,
                                   MachinePredicate is_included, HostSet* selected_hosts = nullptr) {
@@ -337,7 +337,6 @@ Result<std::optional<Refusal>> exclude_foreign_leases(AdminClient& client,
   request.lease_owners = *owners;
   const Result<NodeSet> nodes = resolve_node_selector(**map, request.selector);
   DODECA_RETURN_IF_ERROR(nodes);
-  // The monitors of the previous release ignore lease_owners.
   request.selector = {};
   Refusal refusal{"LEASE_HELD", "The leases belong to another holder or to a running roll."};
   for (const NodeId id : *nodes) {

@@ -22,10 +22,6 @@ Status check_selection(AdminClient& client, const Arguments& arguments) {
   if (arguments.is_specified("name")) return {};
   const Result<MapPointer> map = client.fetch_map();
   DODECA_RETURN_IF_ERROR(map);
-  if ((*map)->header.feature_version < kFeatureVersion2) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "--rack needs feature_version=2; run: dodeca cluster upgrade");
-  }
   const std::string rack = arguments.get_text("rack");
   if (std::ranges::count((*map)->nodes, rack, &NodeInfo::rack) > 0) return {};
   return make_unknown_rack_error(rack);

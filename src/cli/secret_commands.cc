@@ -85,10 +85,6 @@ Result<Report> run_rotation_step(AdminClient& client, const Arguments& arguments
   }
   const Result<MapPointer> map = client.fetch_map();
   DODECA_RETURN_IF_ERROR(map);
-  if ((*map)->header.feature_version < kFeatureVersion2) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "a rotation needs feature version 2; run: dodeca cluster upgrade");
-  }
   const Result<std::vector<GatewayStatus>> gateways = list_gateways(client);
   DODECA_RETURN_IF_ERROR(gateways);
   ChangeResponse response{(*map)->epoch, check_loaded_secrets(client, **map, *gateways, *cluster)};

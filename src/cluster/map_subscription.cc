@@ -43,9 +43,9 @@ Status check_updated_version(const ClusterMap& map, const MapUpdate& update) {
   if (!update.snapshot.empty()) {
     const auto snapshot = deserialize<MapPrefix<MapHeader>>(update.snapshot);
     if (snapshot) {
-epoch = snapshot->epoch;
-version = snapshot->header.feature_version;
-}
+      epoch = snapshot->epoch;
+      version = snapshot->header.feature_version;
+    }
   }
   for (const Buffer& bytes : update.deltas) {
     const auto delta = deserialize<MapPrefix<std::optional<MapHeader>>>(bytes);

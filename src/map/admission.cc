@@ -287,8 +287,7 @@ bool can_switch_to_destination(const ClusterMap& map, ShardId shard) {
   // Only a switch may free the space for a full owner's backlog. Its slot is already unavailable,
   // so the switch does not reduce the available slots.
   const SlotSet full_slots = get_slots_on_full_disks(map, shard.group);
-  if ((full_slots - slots).contains(shard.slot))
-    slots = slots | full_slots;
+  if ((full_slots - slots).contains(shard.slot)) slots = slots | full_slots;
   return map.header.rebalance_state == RebalanceState::kRunning && is_move_runnable(map, shard) &&
          get_barrier_slots(map, shard.group).empty() &&
          std::ranges::count(map.get_group(shard.group).slots, kNoNode,
@@ -302,8 +301,7 @@ std::optional<NodeId> find_switch_back_holder(const ClusterMap& map, ShardId sha
   }
   for (const NodeId node : list_former_owners(map.get_group(shard.group), shard.slot)) {
     // Another slot may have taken the holder's rack since the switch.
-    if (is_usable(map.get_node(node)) &&
-        keeps_rack_spread(map, shard, node)) return node;
+    if (is_usable(map.get_node(node)) && keeps_rack_spread(map, shard, node)) return node;
   }
   return std::nullopt;
 }
@@ -316,7 +314,8 @@ bool has_rebuild_sources(const ClusterMap& map, ShardId shard, SlotSet stalled_s
   // Seven owners decode nothing, but they have every record, so the group can reopen.
   const bool is_declared_lost = map.get_node(map.get_slot(shard).owner).is_declared_lost;
   if (is_declared_lost && map.header.reopening_groups.contains(shard.group)) return true;
-  const SlotSet slots = get_synced_slots(map, shard.group) | (stalled_slots & get_up_slots(map, shard.group));
+  const SlotSet slots =
+      get_synced_slots(map, shard.group) | (stalled_slots & get_up_slots(map, shard.group));
   return count_other_slots(slots, shard.slot) >= (is_declared_lost ? kReadQuorum - 1 : kReadQuorum);
 }
 

@@ -5,7 +5,7 @@
 
 namespace dodeca {
 
-// Fails if a process of the cluster could ignore a limit of `scope`, or if its prefix is too long.
-Status validate_key_scope(const ClusterMap& map, const KeyScope& scope);
+// Fails if the prefix of `scope` is too long.
+Status validate_key_scope(const KeyScope& scope);
 
 }  // namespace dodeca

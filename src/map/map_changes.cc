@@ -31,10 +31,10 @@ void switch_slot(ClusterMap& map, ShardId shard, NodeId owner, NodeId previous_h
                  bool is_rebuild) {
   SlotAssignment& slot = map.get_slot(shard);
   std::erase(map.get_node(slot.owner).incomplete_groups, shard.group);
-    std::vector<NodeId> nodes = list_former_owners(map.get_group(shard.group), shard.slot);
-    nodes.push_back(slot.owner);
-    std::erase_if(nodes, [&](NodeId node) { return node == owner || node == previous_holder; });
-    set_retained_holders(map, shard, nodes);
+  std::vector<NodeId> nodes = list_former_owners(map.get_group(shard.group), shard.slot);
+  nodes.push_back(slot.owner);
+  std::erase_if(nodes, [&](NodeId node) { return node == owner || node == previous_holder; });
+  set_retained_holders(map, shard, nodes);
   slot = {.owner = owner,
           .previous_holder = previous_holder,
           .destination = slot.destination == owner ? kNoNode : slot.destination,

@@ -43,7 +43,10 @@ void MonitorStateMachine::apply_membership(const std::vector<RaftMember>& member
   publish_state();
 }
 
-Buffer MonitorStateMachine::save_snapshot() { has_unsaved_upgrade_ = false; return Buffer(serialize(state_)); }
+Buffer MonitorStateMachine::save_snapshot() {
+  has_unsaved_upgrade_ = false;
+  return Buffer(serialize(state_));
+}
 
 Result<MonitorState> decode_monitor_state(const Buffer& snapshot) {
   Result<MonitorState> state = deserialize<MonitorState>(snapshot);

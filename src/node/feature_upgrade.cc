@@ -8,7 +8,9 @@ namespace {
 
 constexpr Duration kRetryDelay = 5s;
 
-Task<Result<FeatureSupport>> report_feature_support(const RpcServer& server, Directory& log_directory, std::uint64_t min_free_bytes) {
+Task<Result<FeatureSupport>> report_feature_support(const RpcServer& server,
+                                                    Directory& log_directory,
+                                                    std::uint64_t min_free_bytes) {
   const Result<std::uint64_t> free_bytes = co_await log_directory.get_free_bytes();
   FeatureSupport support = describe_feature_support(server);
   support.lacks_free_space = free_bytes && *free_bytes < min_free_bytes;
@@ -18,7 +20,8 @@ Task<Result<FeatureSupport>> report_feature_support(const RpcServer& server, Dir
 }  // namespace
 
 NodeFeatureUpgrade::NodeFeatureUpgrade(RpcServer& server, ClusterConnection& connection,
-                                       Store& store, MapArchive& map_archive, Directory& log_directory, std::uint64_t reserve_file_bytes)
+                                       Store& store, MapArchive& map_archive,
+                                       Directory& log_directory, std::uint64_t reserve_file_bytes)
     : connection_(connection), store_(store), map_archive_(map_archive) {
   server.raise_min_wire_version(store.get_format_version());
   connection.get_map_history().set_feature_version_observer(
@@ -29,7 +32,9 @@ NodeFeatureUpgrade::NodeFeatureUpgrade(RpcServer& server, ClusterConnection& con
   // The store has then released its reserve file, and used up the share that records may take.
   const std::uint64_t min_free_bytes = reserve_file_bytes / 2;
   server.register_handler<GetFeatureSupportRequest>(
-      tasks_, [&server, &log_directory, min_free_bytes](GetFeatureSupportRequest) { return report_feature_support(server, log_directory, min_free_bytes); });
+      tasks_, [&server, &log_directory, min_free_bytes](GetFeatureSupportRequest) {
+        return report_feature_support(server, log_directory, min_free_bytes);
+      });
   tasks_.spawn(raise_disk_formats());
 }
 

@@ -9,7 +9,8 @@ namespace dodeca {
 class NodeFeatureUpgrade {
  public:
   NodeFeatureUpgrade(RpcServer& server, ClusterConnection& connection, Store& store,
-                     MapArchive& map_archive, Directory& log_directory, std::uint64_t reserve_file_bytes);
+                     MapArchive& map_archive, Directory& log_directory,
+                     std::uint64_t reserve_file_bytes);
 
  private:
   Task<> raise_disk_formats();

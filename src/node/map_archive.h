@@ -11,7 +11,8 @@ namespace dodeca {
 // The copy of the cluster map on a node's disk: a snapshot followed by deltas. The epoch fence does
 // not need it. It lets the monitors be recovered from the nodes, so a node makes a map durable
 // before it acts on it irreversibly, and otherwise only now and then. The access keys are only in
-// the snapshot, and encrypted. A file of format 1 has them in clear text, and is erased when replaced.
+// the snapshot, and encrypted. A file of format 1 has them in clear text, and is erased when
+// replaced.
 class MapArchive {
  public:
   static constexpr const char* kFileName = "map.journal";

@@ -25,7 +25,7 @@ struct GetFeatureSupportRequest {
     FeatureVersion max_version = 0;
     std::set<std::uint32_t> outdated_client_hosts;
     std::string secret_fingerprint;  // See compute_secret_fingerprint.
-    bool lacks_free_space = false;  // The file system of a node's records has no room for them.
+    bool lacks_free_space = false;   // The file system of a node's records has no room for them.
   };
 
   // A monitor first marks its directory, so that a release without this version refuses it.

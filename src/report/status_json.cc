@@ -120,8 +120,7 @@ Json convert_to_json(const ClusterStatus& status) {
 }
 
 UsableCapacity get_usable_capacity(const ClusterStatus& status) {
-  return status.usable.value_or(UsableCapacity{get_usable_bytes(status.raw_used_bytes),
-                                               get_usable_bytes(status.raw_capacity_bytes)});
+  return status.usable.value_or(UsableCapacity{});
 }
 
 std::string get_leader_name(const ClusterStatus& status) {

@@ -25,6 +25,7 @@ FALLBACK_PATTERN = r".*(corrupt|torn|truncated|ignoring|renamed file).*"
 # The maps contain loopback addresses that another cluster may use, so each test needs the network
 # namespace of `firewall`.
 pytestmark = pytest.mark.usefixtures("firewall")
+MIN_SERVED_VERSION = 3
 VERSIONS = [1, 2, 3]
 
 
@@ -153,22 +154,21 @@ def test_monitors_are_recovered_from_the_backup_and_the_map_journals(
 def test_upgraded_cluster_decodes_every_object(version: int, scratch_directory: Path) -> None:
     with extract_fixture(version, scratch_directory) as (cluster, expected):
         cluster.run_local("up")
-        assert cluster.get_status()["feature_version"] == version
+        assert cluster.get_status()["feature_version"] == max(version, MIN_SERVED_VERSION)
         cluster.upgrade_feature_version()
         cluster.run_local("down")
         cluster.run_local("up")
         verify_cluster(cluster, expected)
 
 
-def test_upgrade_of_format_1_erases_the_clear_text_keys(scratch_directory: Path) -> None:
+def test_start_of_format_1_erases_the_clear_text_keys(scratch_directory: Path) -> None:
     with extract_fixture(1, scratch_directory) as (cluster, _):
-        cluster.run_local("up")
-        secret_key = cluster.query_json("key", "create")["secret_key"]
-        wait_until(lambda: len(cluster.find_node_files(secret_key)) == 12, "each disk has the key")
+        secret_key = cluster.read_description()["secret_key"]
+        assert len(cluster.find_node_files(secret_key)) == 12
         archive_path = cluster.get_data_directory("r02n01") / "map.journal"
         shutil.copy(archive_path, archive_path.with_name("doubtful-1-map.journal"))
         linked_path = cluster.directory / "replaced-archive"
         linked_path.hardlink_to(archive_path)
-        cluster.upgrade_feature_version()
-        assert cluster.find_node_files(secret_key) == []
+        cluster.run_local("up")
+        wait_until(lambda: not cluster.find_node_files(secret_key), "no disk has the key")
         assert secret_key.encode() not in linked_path.read_bytes()

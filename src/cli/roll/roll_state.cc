@@ -109,7 +109,7 @@ Result<RollStateFile> RollStateFile::open(const std::filesystem::path& directory
 
 Status RollStateFile::save_state(const RollState& state) const {
   nlohmann::json json = state;
-  json["selected_nodes"] = state.selected_nodes;  // The previous release does not write it.
+  json["selected_nodes"] = state.selected_nodes;
   json["is_finished"] = state.is_finished;
   if (state.old_disk_id) json["old_disk_id"] = *state.old_disk_id;
   json["format_version"] = kFormatVersion;

@@ -280,7 +280,7 @@ class DashboardWriter {
     html_.add_markup("</p>");
   }
 
-  // The answer of `maintenance check`. A leader of release 0.1 sends none.
+  // The answer of `maintenance check`.
   void write_refusal(const RackSafety& rack) {
     html_.add_markup("<details id='refusal-{0}'><summary>{0}</summary>", rack.rack);
     const Refusal refusal = rack.refusal.value_or(Refusal{});

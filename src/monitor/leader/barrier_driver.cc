@@ -53,7 +53,8 @@ std::optional<BarrierOutcome> decide_outcome(const LeaderContext& context,
           map,
           add_reserved_monitor(context.get_down_monitors(conditions.min_reply_round),
                                conditions.reserved_monitor),
-          get_leased_scope(map, pending_nodes)) &&
+          get_leased_scope(map, pending_nodes))
+          .is_safe &&
       conditions.confirm_caller()) {
     // A barrier owner may have run out of space since the request.
     return evaluate_pending_leases(map, conditions) == AdmissionOutcome::kUnsafe

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "map/id_ranges.h"
+#include "map/upgrade_state.h"
 #include "monitor/state/command_handlers.h"
 #include "monitor/state/event_history.h"
 #include "monitor/status/cluster_status.h"
@@ -81,7 +82,10 @@ Task<> Leader::run_schedulers() {
     const TimePoint start_time = context_.get_time();
     resign_if_unreachable();
     if (update_leadership() && verifier_.check_history() && verifier_.is_history_accepted()) {
-      if (std::vector<Command> commands = collect_commands(); !commands.empty()) {
+      // Any commit raises a retired feature version, under which nothing may be decided.
+      const bool is_served = check_served_version(context_.map).has_value();
+      std::vector<Command> commands = is_served ? collect_commands() : std::vector<Command>();
+      if (!commands.empty() || !is_served) {
         context_.is_scheduled_batch_pending = true;
         const Result<Epoch> epoch = co_await context_.commit_commands(std::move(commands));
         context_.is_scheduled_batch_pending = false;

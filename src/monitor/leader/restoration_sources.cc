@@ -60,7 +60,8 @@ std::map<NodeId, std::uint32_t> find_restoration_sources(const LeaderContext& co
   for (const NodeId id : nodes) {
     const NodeInfo& node = map.get_node(id);
     if (!node.lease || node.lease->state != LeaseState::kGranted || node.is_declared_lost) continue;
-    const bool has_returned = context.state.get_record(id).has_returned_under_lease || may_have_unrecorded_returns(map);
+    const bool has_returned =
+        context.state.get_record(id).has_returned_under_lease || may_have_unrecorded_returns(map);
     for (const GroupId group : get_group_ids(map)) {
       if (is_holder(map.get_group(group), id) &&
           ((has_returned && (lacks_heartbeat(map, detector, group) ||

@@ -93,7 +93,7 @@ Task<Result<EpochResponse>> CatalogService::handle_request(SetBucketConfiguratio
 }
 
 Task<Result<CreateKeyRequest::Response>> CatalogService::handle_request(CreateKeyRequest request) {
-  DODECA_CO_RETURN_IF_ERROR(validate_key_scope(context_.map, request.scope));
+  DODECA_CO_RETURN_IF_ERROR(validate_key_scope(request.scope));
   DODECA_CO_RETURN_IF_ERROR(co_await verifier_.wait_for_confirmation());
   const std::string access_key = fmt::format("DKEY{:016X}", request.request_id);
   const Result<Epoch> epoch = co_await context_.commit_command(
@@ -110,7 +110,7 @@ Task<Result<CreateKeyRequest::Response>> CatalogService::handle_request(CreateKe
 }
 
 Task<Result<ChangeResponse>> CatalogService::handle_request(ImportKeyRequest request) {
-  DODECA_CO_RETURN_IF_ERROR(validate_key_scope(context_.map, request.scope));
+  DODECA_CO_RETURN_IF_ERROR(validate_key_scope(request.scope));
   DODECA_CO_RETURN_IF_ERROR(
       validate_credential("the access key id", request.access_key, 3, "/,:="));
   DODECA_CO_RETURN_IF_ERROR(validate_credential("the secret key", request.secret_key, 8, ""));
@@ -179,9 +179,7 @@ Task<Result<SettingsResponse>> CatalogService::handle_request(GetSettingsRequest
 Task<Result<SettingsResponse>> CatalogService::handle_request(SetSettingRequest request) {
   DODECA_CO_RETURN_IF_ERROR(validate_setting(request.name, request.value));
   command::SetSetting command{request.name, request.value};
-  if (context_.map.header.feature_version >= kFeatureVersion2) {
-    command.is_default = request.value == find_setting_definition(request.name)->default_value;
-  }
+  command.is_default = request.value == find_setting_definition(request.name)->default_value;
   DODECA_CO_RETURN_IF_ERROR(co_await context_.commit_command(std::move(command), request.origin));
   log_info("set {}={}", request.name, request.value);
   co_return co_await handle_request(GetSettingsRequest{request.name});

@@ -34,7 +34,8 @@ Status execute_command(CommandContext context, const command::RaiseFeatureVersio
   if (command.version <= header.feature_version) return {};
   if (command.version >= kFeatureVersion4 && may_have_unrecorded_returns(context.map)) {
     for (const NodeId id : get_node_ids(context.map))
-      context.state.get_record(id).has_returned_under_lease |= context.map.get_node(id).lease.has_value();
+      context.state.get_record(id).has_returned_under_lease |=
+          context.map.get_node(id).lease.has_value();
   }
   header.feature_version = command.version;
   if (command.version >= kFeatureVersion4)

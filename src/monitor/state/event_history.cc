@@ -164,8 +164,7 @@ class EventRecorder {
     const NodeInfo& previous = previous_map_.get_node(id);
     const NodeInfo& node = map_.get_node(id);
     if (node.membership == previous.membership) {
-      if (node.is_declared_lost &&
-          !previous.is_declared_lost) {
+      if (node.is_declared_lost && !previous.is_declared_lost) {
         add_event("NODE_DECLARED_LOST", node.name, "", batch_.origin);
       }
       return;
@@ -199,8 +198,7 @@ class EventRecorder {
   }
 
   void compare_buckets() {
-    const bool has_origin =
-        !batch_.origin.actor.empty();
+    const bool has_origin = !batch_.origin.actor.empty();
     compare_entries(&ClusterMap::buckets, "BUCKET_CREATED", "BUCKET_DELETED",
                     has_origin ? batch_.origin : ChangeOrigin{"gateway"});
     if (!has_origin) return;

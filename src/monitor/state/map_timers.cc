@@ -51,7 +51,8 @@ void MapTimers::observe_machine_leases(const ClusterMap& map, TimePoint now) {
   std::map<std::uint32_t, TimePoint> expiry_by_host;
   for (const NodeId id : get_node_ids(map)) {
     const NodeInfo& node = map.get_node(id);
-    if (!node.lease || node.lease->state != LeaseState::kGranted || node.lease->is_process_only) continue;
+    if (!node.lease || node.lease->state != LeaseState::kGranted || node.lease->is_process_only)
+      continue;
     TimePoint& expiry = expiry_by_host[node.address.host];
     expiry = std::max(expiry, get_lease_time(id) + node.lease->duration);
   }

@@ -26,8 +26,7 @@ void mark_up(CommandContext context, NodeId id) {
   node.membership = record.is_draining ? NodeMembership::kDraining : NodeMembership::kIn;
   node.catch_up_epoch = context.map.epoch;
   node.has_reported = false;
-  record.has_returned_under_lease |=
-      node.is_declared_lost && node.lease;
+  record.has_returned_under_lease |= node.is_declared_lost && node.lease;
   node.is_declared_lost = false;
   node.incomplete_groups.clear();
   record.lease_end_epoch = 0;
@@ -343,8 +342,7 @@ Status execute_command(CommandContext context, const command::ChangeNode& comman
       DODECA_RETURN_IF_ERROR(mark_out(context, command.node));
       context.state.get_record(command.node).may_share_rack = command.may_share_rack;
       cancel_reopening(context.map, command.node);
-      context.map.get_node(command.node).is_declared_lost =
-          true;
+      context.map.get_node(command.node).is_declared_lost = true;
       return {};
   }
   return make_error(ErrorCode::kInvalidArgument, "unknown action={}", to_integer(command.action));

@@ -63,9 +63,9 @@ bool can_repeat_move(const ClusterMap& map, ShardId shard, NodeId destination) {
 // An owner that is down is treated as if it had failed after the activation.
 bool can_activate_without_down_owners(const ClusterMap& map) {
   return std::ranges::all_of(get_group_ids(map), [&](GroupId group) {
-           const SlotSet synced_slots = get_synced_slots(map, group);
-           return synced_slots == get_up_slots(map, group) && synced_slots.size() >= kReadQuorum;
-         });
+    const SlotSet synced_slots = get_synced_slots(map, group);
+    return synced_slots == get_up_slots(map, group) && synced_slots.size() >= kReadQuorum;
+  });
 }
 
 }  // namespace

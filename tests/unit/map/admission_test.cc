@@ -210,7 +210,8 @@ TEST(SwitchAdmissionTest, RebuildRequiresEightSyncedOwners) {
         false},
        {"barrier", {mark_out(0), add_barrier}, false}});
   EXPECT_TRUE(can_receive_rebuild(make_map({}), kShard, kSpareNode));
-  EXPECT_FALSE(can_receive_rebuild(make_map({}), {GroupId{0}, 1}, kSpareNode));
+  EXPECT_TRUE(can_receive_rebuild(make_map({}), {GroupId{0}, 1}, kSpareNode)) << "cancels its move";
+  EXPECT_FALSE(can_receive_rebuild(make_map({}), kShard, NodeId{1}));
   EXPECT_FALSE(can_receive_rebuild(make_map({add_lease(13)}), kShard, NodeId{13}));
 }
 

@@ -9,7 +9,9 @@ namespace dodeca {
 // Returns an active map of available nodes, each in its own rack. Slot s of group g is owned by
 // node (g + s) % node_count.
 inline ClusterMap make_test_map(int node_count, int group_count) {
-  ClusterMap map{.epoch = 1, .header = {.placement_state = PlacementState::kActive, .feature_version = kLatestFeatureVersion}};
+  ClusterMap map{.epoch = 1,
+                 .header = {.placement_state = PlacementState::kActive,
+                            .feature_version = kLatestFeatureVersion}};
   for (int index = 0; index < node_count; ++index) {
     map.nodes.push_back({.name = fmt::format("n{}", index),
                          .rack = fmt::format("r{}", index),

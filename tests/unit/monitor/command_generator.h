@@ -41,7 +41,8 @@ class CommandGenerator {
   ShardId draw_shard(Predicate predicate) {
     ShardId shard;
     for (int attempt = 0; attempt < 100; ++attempt) {
-      shard = {GroupId(random_.draw_below(map_.groups.size())), SlotIndex(random_.draw_below(kSlotCount))};
+      shard = {GroupId(random_.draw_below(map_.groups.size())),
+               SlotIndex(random_.draw_below(kSlotCount))};
       if (predicate(map_.get_slot(shard))) break;
     }
     return shard;
@@ -93,7 +94,8 @@ class CommandGenerator {
       case 0:
         return command::ExtendLeases{{leased_node}, 2h};
       case 1:
-        return command::ReleaseLeases{{leased_node, NodeId(random_.draw_below(2 * map_.nodes.size()))}};
+        return command::ReleaseLeases{
+            {leased_node, NodeId(random_.draw_below(2 * map_.nodes.size()))}};
       case 2:
         return command::ExpireLease{get_version(leased_node)};
       case 3:

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "map/availability.h"
+#include "map/upgrade_state.h"
 #include "monitor/services/topology_service.h"
 #include "monitor/state/map_timers.h"
 #include "unit/monitor/test_states.h"
@@ -86,7 +87,7 @@ TEST_F(CommandsTest, RejectsInvalidRegistrations) {
       {"no capacity", [](Request& request) { request.capacity_bytes = 0; }, kInvalidArgument},
       {"no port", [](Request& request) { request.address.port = 0; }, kInvalidArgument},
       {"foreign disk", [](Request& request) { request.disk_id = DiskId{2}; }, kAlreadyExists},
-      {"used address", [](Request& request) { request.address.host = 2; }, kAlreadyExists},
+      {"used address", [](Request& request) { request.address.host = 2; }, kUnavailable},
       {"other rack", [](Request& request) { request.rack = "r99"; }, kFailedPrecondition},
       {"delayed", [](Request& request) { request.previous_start_epoch = 0; }, kUnavailable},
       {"new disk while up", [](Request& request) { request.disk_id = DiskId{99}; }, kUnavailable},
@@ -175,6 +176,18 @@ TEST_F(CommandsTest, RetryFencesOnlyChangedGroups) {
   EXPECT_TRUE(is_fenced_by_retry());
   report_groups(1);
   EXPECT_TRUE(is_fenced_by_retry());
+}
+
+TEST_F(CommandsTest, UpgradeRecordsAReturnForEachLeaseThatMayBeFromVersion2) {
+  grant_lease(0);
+  for (const Epoch version_3_epoch : {kFoundingEpoch + 1, kFoundingEpoch + 2}) {
+    map_.header.feature_version = kFeatureVersion3;
+    map_.header.version_3_epoch = version_3_epoch;
+    apply_command(command::RaiseFeatureVersion{kFeatureVersion4});
+    EXPECT_EQ(state_.node_records[0].has_returned_under_lease,
+              version_3_epoch > kFoundingEpoch + 1);
+    EXPECT_FALSE(state_.node_records[1].has_returned_under_lease);
+  }
 }
 
 TEST_F(CommandsTest, ExtensionInvalidatesAnExpiryInFlight) {

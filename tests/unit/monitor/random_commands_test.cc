@@ -56,7 +56,9 @@ void check_admission(const ClusterMap& previous, const ClusterMap& next) {
       EXPECT_FALSE(next.get_node(slot.owner).lease);
       EXPECT_TRUE(get_barrier_slots(previous, shard.group).empty());
       EXPECT_NE(slot.previous_holder, kNoNode);
-      EXPECT_GE(get_synced_slots(next, shard.group).size(), kReadQuorum);
+      // Seven owners have every record, which suffices after an operator's declaration.
+      EXPECT_GE(get_synced_slots(next, shard.group).size(),
+                kReadQuorum - (next.get_node(old_slot.owner).is_declared_lost ? 1 : 0));
       EXPECT_TRUE(!next.get_node(old_slot.owner).is_up || available_count >= kWriteQuorum);
     }
     for (const NodeId holder : {slot.owner, slot.previous_holder}) {

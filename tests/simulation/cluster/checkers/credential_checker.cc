@@ -14,10 +14,7 @@ Status import_checked_key(SimulatedCluster& cluster) {
 
 void check_disks_lack_secret(SimulatedCluster& cluster) {
   for (const Machine* machine : cluster.get_nodes()) {
-    if (machine->node == nullptr ||
-        machine->node->get_store().get_format_version() < kFeatureVersion2) {
-      continue;
-    }
+    if (machine->node == nullptr) continue;
     for (const std::string& name : machine->disk->list_file_names()) {
       if (name.find("map.") == std::string::npos ||
           machine->disk->read_file(name).get_view().find(kSecretKey) == std::string_view::npos) {

@@ -6,6 +6,7 @@
 #include "map/availability.h"
 #include "map/id_ranges.h"
 #include "map/slot_holders.h"
+#include "map/upgrade_state.h"
 
 namespace dodeca {
 namespace {
@@ -24,21 +25,17 @@ bool is_switch_back(ShardId shard, const ClusterMap& previous, const ClusterMap&
       !has_rebuild_sources(previous, shard, /*stalled_slots=*/{})) {
     return false;
   }
-  if (next.header.feature_version < kFeatureVersion3) {
-    return after.owner == before.previous_holder && !after.is_rebuild;
-  }
   const bool starts_rebuild = after.is_rebuild && !before.is_rebuild;
   return !starts_rebuild && keeps_rack_spread(previous, shard, after.owner) &&
          is_former_owner(previous.get_group(shard.group), shard.slot, after.owner);
 }
 
-// Returns the number of slots that count toward kWriteQuorum at the switch of `shard`. From feature
-// version 3, if the source is full and was unavailable, other full owners count despite their
+// Returns the number of slots that count toward kWriteQuorum at the switch of `shard`. If
+// the source is full and was unavailable, other full owners count despite their
 // backlogs.
 int count_switch_quorum_slots(ShardId shard, const ClusterMap& previous, const ClusterMap& next) {
   const SlotSet available_slots = get_available_slots(next, shard.group);
-  if (previous.header.feature_version < kFeatureVersion3 ||
-      get_available_slots(previous, shard.group).contains(shard.slot) ||
+  if (get_available_slots(previous, shard.group).contains(shard.slot) ||
       !get_slots_on_full_disks(previous, shard.group).contains(shard.slot)) {
     return available_slots.size();
   }
@@ -161,11 +158,15 @@ void MapChecker::check_early_horizon(GroupId id, const ClusterMap& previous,
                                      const ClusterMap& next) {
   const PlacementGroup& group = previous.get_group(id);
   if (group.early_write_horizon == next.get_group(id).early_write_horizon) return;
+  if (has_unguarded_checkpoint(previous, id) &&
+      next.get_group(id).early_write_horizon == previous.header.version_3_epoch) {
+    return;
+  }
   report_.count_event("map: early horizon");
   const auto full_count = std::ranges::count_if(group.slots, [&](const SlotAssignment& slot) {
     return previous.get_node(slot.owner).is_disk_full || next.get_node(slot.owner).is_disk_full;
   });
-  if (kSlotCount - full_count >= kWriteQuorum || next.header.feature_version < kFeatureVersion3) {
+  if (kSlotCount - full_count >= kWriteQuorum) {
     report_.add_violation("epoch={} advances the early horizon of group={} with full_count={}",
                           next.epoch, to_integer(id), full_count);
   }

@@ -49,7 +49,7 @@ std::vector<DamageTracker::Damage> DamageTracker::list_node_damage(const Machine
 
 bool DamageTracker::can_damage_node(const Machine& machine) const {
   return std::ranges::all_of(list_node_damage(machine, false), [&](const Damage& damage) {
-    SlotSet slots = get_damaged_slots(damage.shard.group) | get_declared_slots(damage.shard.group);
+    SlotSet slots = get_damaged_slots(damage.shard.group);
     slots.insert(damage.shard.slot);
     return slots.size() <= kMaxDamagedSlotCount;
   });
@@ -73,24 +73,8 @@ SlotSet DamageTracker::get_damaged_slots(GroupId group) const {
 }
 
 bool DamageTracker::is_shard_damaged(ShardId shard, NodeId node) const {
-  return std::ranges::any_of(damages_, [&](const Damage& damage) {
-    return damage.shard == shard && (damage.node == node || damage.node == kNoNode);
-  });
-}
-
-SlotSet DamageTracker::get_declared_slots(GroupId group) const {
-  const ClusterMap& map = cluster_.get_map();
-  if (map.header.feature_version >= kFeatureVersion3) return {};
-  const auto is_declared = [&](NodeId id) {
-    return id != kNoNode && (map.get_node(id).is_declared_lost ||
-                             pending_declarations_.contains(map.get_node(id).name));
-  };
-  SlotSet slots;
-  for (SlotIndex index = 0; index < kSlotCount; ++index) {
-    const SlotAssignment& slot = map.get_slot({group, index});
-    if (is_declared(slot.owner) || is_declared(slot.previous_holder)) slots.insert(index);
-  }
-  return slots;
+  return std::ranges::any_of(
+      damages_, [&](const Damage& damage) { return damage.shard == shard && damage.node == node; });
 }
 
 bool DamageTracker::has_latent_damage() const {
@@ -98,16 +82,6 @@ bool DamageTracker::has_latent_damage() const {
 }
 
 void DamageTracker::observe_map(const ClusterMap& previous, const ClusterMap& next) {
-  // Below kFeatureVersion3 a slot has two holders, so a rebuild during a switch abandons one.
-  for (const ShardId shard : list_map_shards(previous)) {
-    const SlotAssignment& before = previous.get_slot(shard);
-    const SlotAssignment& after = next.get_slot(shard);
-    if (previous.header.feature_version < kFeatureVersion3 && before.previous_holder != kNoNode &&
-        after.owner != before.owner && after.owner != before.previous_holder) {
-      damages_.push_back({shard, kNoNode, next.epoch});
-      cluster_.report.count_event("map: rebuild abandons a holder");
-    }
-  }
   // A report in `next` was made under `previous` or an earlier map.
   for (const NodeId id : get_node_ids(previous)) {
     if (!previous.get_node(id).is_declared_lost) continue;

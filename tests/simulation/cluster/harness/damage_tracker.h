@@ -20,10 +20,6 @@ class DamageTracker {
   // remain until an audit.
   void record_damage(const Machine& machine, bool is_latent);
   void clear_latent_damage();
-  // Below kFeatureVersion3, `node declare-lost` gives up the pieces of a disk, so can_damage_node
-  // counts such a node from the request on. It is not damaged: the checks still expect its pieces.
-  void begin_declaration(const std::string& name) { pending_declarations_.insert(name); }
-  void end_declaration(const std::string& name) { pending_declarations_.extract(name); }
 
   SlotSet get_damaged_slots(GroupId group) const;
   bool is_shard_damaged(ShardId shard, NodeId node) const;
@@ -40,13 +36,11 @@ class DamageTracker {
   };
 
   std::vector<Damage> list_node_damage(const Machine& machine, bool is_latent) const;
-  SlotSet get_declared_slots(GroupId group) const;
   bool is_repaired(const Damage& damage, const ClusterMap& map) const;
   void observe_map(const ClusterMap& previous, const ClusterMap& next);
 
   SimulatedCluster& cluster_;
   std::vector<Damage> damages_;
-  std::multiset<std::string> pending_declarations_;
 };
 
 }  // namespace dodeca

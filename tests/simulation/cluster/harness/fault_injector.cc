@@ -192,9 +192,8 @@ void FaultInjector::observe_map(const ClusterMap& previous, const ClusterMap& ne
 void FaultInjector::displace_new_owner(ShardId shard, NodeId owner) {
   const ClusterMap& map = cluster_.get_map();
   const SlotAssignment& slot = map.get_slot(shard);
-  if (!is_enabled_ || map.header.feature_version < kFeatureVersion3 || slot.owner != owner ||
-      slot.previous_holder == kNoNode || undo_actions_.size() > max_active_count_ ||
-      should_skip_fault()) {
+  if (!is_enabled_ || slot.owner != owner || slot.previous_holder == kNoNode ||
+      undo_actions_.size() > max_active_count_ || should_skip_fault()) {
     return;
   }
   Machine& node = cluster_.get_node(owner);

@@ -214,20 +214,9 @@ void RandomOperator::undrain_node() {
 void RandomOperator::declare_node_lost() {
   const auto name = draw_node_name([](const NodeInfo& node) { return !node.is_up; });
   if (!name) return;
-  const NodeId id = find_node_by_name(cluster_.get_map(), *name).value();
-  if (cluster_.get_map().header.feature_version < kFeatureVersion3 &&
-      !cluster_.damage.can_damage_node(cluster_.get_node(id))) {
-    return;
-  }
   cluster_.map_checker.allow_rebuild(*name);
-  cluster_.get_operator().process->spawn(
-      run_declaration({NodeAction::kDeclareLost, *name, random_.draw_bool(0.3)}));
-}
-
-Task<> RandomOperator::run_declaration(ChangeNodeRequest request) {
-  cluster_.damage.begin_declaration(request.name);
-  co_await call_leader("declare lost", request);
-  cluster_.damage.end_declaration(request.name);
+  send_request("declare lost",
+               ChangeNodeRequest{NodeAction::kDeclareLost, *name, random_.draw_bool(0.3)});
 }
 
 void RandomOperator::change_setting() {

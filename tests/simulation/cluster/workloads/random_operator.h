@@ -30,7 +30,6 @@ class RandomOperator {
   template <class Request>
   Task<bool> call_leader(const char* name, Request request);
   Task<> run_upgrade(Duration delay);
-  Task<> run_declaration(ChangeNodeRequest request);
   Task<> run_maintenance(RequestMaintenanceRequest request);
   void stop_leased_machines(const MachineList& machines);
   std::optional<std::string> draw_node_name(const std::function<bool(const NodeInfo&)>& predicate);

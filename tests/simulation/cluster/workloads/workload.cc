@@ -151,8 +151,7 @@ Task<Status> Workload::run_write(const Operation& operation) {
   KeyAccess access{.is_write = true, .value = value, .start_time = ++sequence_number_};
   WriteCondition condition;
   std::uint64_t found_value = kAbsentValue;
-  if (operation.is_conditional &&
-      operation.gateway->connection->get_map()->header.feature_version >= kFeatureVersion2) {
+  if (operation.is_conditional) {
     access.expected_value = last_read_values_[operation.key_index];
     condition = [&](const ObjectAttributes* attributes) {
       found_value = attributes != nullptr ? std::stoull(attributes->etag) : kAbsentValue;

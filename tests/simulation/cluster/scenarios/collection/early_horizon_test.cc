@@ -75,15 +75,6 @@ TEST_F(EarlyHorizonTest, SmallOverwritesDoNotKeepARefusedUpload) {
   EXPECT_TRUE(cluster_->put_object("new", 2 * kRowSize));
 }
 
-TEST_F(EarlyHorizonTest, FeatureVersion2HasNone) {
-  cluster_.emplace(ClusterOptions{.group_count = 1,
-                                  .node_capacity_bytes = kSmallCapacity,
-                                  .initial_feature_version = kFeatureVersion2});
-  ASSERT_NO_FATAL_FAILURE(fill_and_delete_objects());
-  cluster_->simulator.run_for(150s);
-  EXPECT_EQ(get_write_horizon(cluster_->get_map(), GroupId{0}), 0);
-}
-
 // The three full nodes share one group. The other group has at most two of them.
 TEST_F(EarlyHorizonTest, PausedUploadSurvivesInAGroupThatHasSpace) {
   cluster_.emplace(ClusterOptions{.rack_count = 13, .node_count = 13, .group_count = 2});

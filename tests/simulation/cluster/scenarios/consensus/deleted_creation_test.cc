@@ -1,9 +1,10 @@
 // A checkpoint collects a conditional creation with an overlapping DELETE, and 11 indexes are lost.
 
+#include "protocol/upgrade_protocol.h"
 #include "record/register_key.h"
 #include "simulation/cluster/checkers/garbage_checker.h"
+#include "simulation/cluster/harness/monitor_state_editor.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -36,7 +37,7 @@ class DeletedCreationTest : public testing::Test {
 
   bool is_checkpoint_finished() const {
     const ClusterMap& map = cluster_.get_map();
-    return map.groups[0].checkpoint.horizon == map.header.write_horizon;
+    return map.groups[0].checkpoint.horizon == get_write_horizon(map, GroupId{0});
   }
   void create_object() {
     const auto writer = gateway_.client->begin_write(
@@ -143,17 +144,42 @@ TEST_F(DeletedCreationTest, GroupReopensIfItsCheckpointPrecedesAllHistorySegment
   EXPECT_TRUE(cluster_.wait_for_all_pieces(30s));
 }
 
-class DeletedCreationAtVersion2Test : public DeletedCreationTest {
+// The group's checkpoint is from feature version 2. The parameter is whether release 0.3 has
+// upgraded the cluster since.
+class OldCheckpointTest : public DeletedCreationTest, public testing::WithParamInterface<bool> {
  protected:
-  DeletedCreationAtVersion2Test() : DeletedCreationTest(kFeatureVersion2) {}
+  OldCheckpointTest() : DeletedCreationTest(kFeatureVersion3) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(DeletedCreationTest::SetUp());
+    ASSERT_TRUE(cluster_.wait_until([&] { return is_checkpoint_finished(); }, 30s));
+    cluster_.simulator.run_for(3s);
+    restart_monitors_after_version_2(cluster_, GetParam());
+  }
+  std::string request_upgrade() {
+    return cluster_.call_leader(RaiseFeatureVersionRequest{})
+        .value()
+        .refusal.value_or(Refusal{})
+        .code;
+  }
 };
 
-TEST_F(DeletedCreationAtVersion2Test, GroupReopensIfTheIntactOwnerReceivedOnlyAnAcceptance) {
+TEST_P(OldCheckpointTest, GroupReopensIfTheIntactOwnerReceivedOnlyAnAcceptance) {
+  cluster_.simulator.run_for(1min);
   ASSERT_NO_FATAL_FAILURE(restart_with_only_the_acceptance());
-  const Result<std::uint64_t> size = cluster_.read_object(key_.name);
-  ASSERT_FALSE(has_error_code(size, ErrorCode::kNotFound));
-  EXPECT_KNOWN_BUG("L5", size.has_value());
+  EXPECT_EQ(cluster_.read_object(key_.name), 0);
+  EXPECT_TRUE(cluster_.wait_for_all_pieces(30s));
 }
+
+TEST_P(OldCheckpointTest, UpgradeWaitsForACheckpointWhoseHorizonHasFeatureVersion3) {
+  EXPECT_EQ(request_upgrade(), "OLD_CHECKPOINTS");
+  cluster_.simulator.run_for(1min);
+  EXPECT_GE(cluster_.get_map().groups[0].checkpoint.horizon,
+            cluster_.get_map().header.version_3_epoch);
+  EXPECT_EQ(request_upgrade(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Upgrades, OldCheckpointTest, testing::Bool());
 
 }  // namespace
 }  // namespace dodeca

@@ -1,6 +1,7 @@
 // Clients keep writing after some owners are full, or while too few owners are up.
 
 #include "protocol/list_protocol.h"
+#include "protocol/upgrade_protocol.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
 #include "support/known_bug.h"
 
@@ -247,9 +248,11 @@ TEST_F(FullClusterTest, OwnerWithoutRoomForASavedNoticeStaysAvailable) {
 }
 
 // Release 0.2.0 can leave this state: no reserve file, nothing to compact, and 240 KiB free.
-TEST(InheritedFullFileSystemTest, DeletionsFreeSpace) {
-  ScriptedCluster cluster(
-      {.group_count = 1, .node_capacity_bytes = 16 << 20, .reserve_file_bytes = 1 << 20});
+TEST(InheritedFullFileSystemTest, UpgradeNamesTheNodesUntilTheyGetSpace) {
+  ScriptedCluster cluster({.group_count = 1,
+                           .node_capacity_bytes = 16 << 20,
+                           .reserve_file_bytes = 1 << 20,
+                           .initial_feature_version = kFeatureVersion3});
   for (int number = 0; number < 500; ++number)
     ASSERT_TRUE(cluster.put_object(make_long_name(number), 2000));
   // The nodes release their reserve files after the first round.
@@ -258,7 +261,17 @@ TEST(InheritedFullFileSystemTest, DeletionsFreeSpace) {
     cluster.simulator.run_for(1min);
   }
   ASSERT_EQ(cluster.read_object(make_long_name(0)), 2000);
-  EXPECT_KNOWN_BUG("H1", cluster.delete_object(make_long_name(0)));
+  const Refusal refusal =
+      cluster.call_leader(RaiseFeatureVersionRequest{}).value().refusal.value_or(Refusal{});
+  EXPECT_EQ(refusal.code, "NO_FREE_SPACE");
+  EXPECT_THAT(refusal.message, testing::HasSubstr(cluster.get_nodes()[0]->name));
+  ASSERT_EQ(cluster.get_map().header.feature_version, kFeatureVersion3);
+
+  for (Machine* node : cluster.get_nodes()) cluster.set_free_bytes(*node, 4 << 20);
+  cluster.simulator.run_for(10s);
+  EXPECT_FALSE(cluster.call_leader(RaiseFeatureVersionRequest{}).value().refusal);
+  for (int number = 0; number < 500; ++number)
+    ASSERT_TRUE(cluster.delete_object(make_long_name(number))) << number;
 }
 
 // Each also stores two registers, which stay until a checkpoint.

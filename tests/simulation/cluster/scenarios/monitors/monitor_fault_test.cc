@@ -162,16 +162,14 @@ TEST(MonitorReservationTest, AwaitsTheRestartOfAMonitorWithAnUnknownStartTime) {
 }
 
 TEST(MonitorReservationTest, LastsForItsDurationWithoutRenewals) {
-  for (const FeatureVersion version : {kFeatureVersion2, kFeatureVersion3}) {
-    ScriptedCluster cluster({.monitor_count = 3, .initial_feature_version = version});
-    const WallTime start_time = fetch_start_time(cluster, *cluster.get_monitors()[0]);
-    ASSERT_TRUE(cluster.call_leader(RenewMaintenanceRequest{1, MonitorId{1}, 30s, start_time}));
-    const RenewMaintenanceRequest second_roll{2, MonitorId{2}};
-    cluster.simulator.run_for(25s);
-    EXPECT_TRUE(has_error_code(cluster.call_leader(second_roll), ErrorCode::kUnsafe));
-    cluster.simulator.run_for(10s);
-    EXPECT_TRUE(cluster.call_leader(second_roll));
-  }
+  ScriptedCluster cluster({.monitor_count = 3});
+  const WallTime start_time = fetch_start_time(cluster, *cluster.get_monitors()[0]);
+  ASSERT_TRUE(cluster.call_leader(RenewMaintenanceRequest{1, MonitorId{1}, 30s, start_time}));
+  const RenewMaintenanceRequest second_roll{2, MonitorId{2}};
+  cluster.simulator.run_for(25s);
+  EXPECT_TRUE(has_error_code(cluster.call_leader(second_roll), ErrorCode::kUnsafe));
+  cluster.simulator.run_for(10s);
+  EXPECT_TRUE(cluster.call_leader(second_roll));
 }
 
 TEST(MonitorReservationTest, OutlastsARepeatedRollThatRunsNoCommand) {

@@ -1,9 +1,10 @@
 #include <gmock/gmock.h>
 
-#include "monitor/recovery/backup.h"
 #include "protocol/upgrade_protocol.h"
 #include "raft/storage.h"
 #include "simulation/cluster/harness/checked_cluster.h"
+#include "simulation/cluster/harness/monitor_state_editor.h"
+#include "simulation/cluster/harness/scripted_cluster.h"
 
 namespace dodeca {
 namespace {
@@ -120,22 +121,8 @@ TEST_F(UpgradeTest, OldGatewayThatWasPausedIsRefusedOnOpenAndOnNewConnections) {
 TEST_F(UpgradeTest, MonitorWithADifferentStateExitsAndRejoinsOnAnEmptyDirectory) {
   Machine& monitor = *cluster_.get_monitors()[&cluster_.get_leader() == cluster_.get_monitors()[0]];
   cluster_.crash_machine(monitor, CrashMode::kKill);
-  {
-    SimulatedProcess editor(cluster_.simulator, "editor", make_host(201));
-    Directory& directory = editor.adopt_object(monitor.disk->open_directory(editor));
-    MonitorState state =
-        cluster_.simulator
-            .run_task(editor, load_survivor_state(editor, directory, kSimulatedClusterId))
-            .value();
-    ++state.throttle_bytes_per_second;
-    raft::Storage storage(directory, 1);
-    raft::PersistentState log = cluster_.simulator.run_task(editor, storage.load_state()).value();
-    log.snapshot = {{.term = log.entries.back().term, .index = log.entries.size()},
-                    std::get<raft::Membership>(log.entries.front().payload),
-                    Buffer(serialize(state))};
-    log.entries.clear();
-    ASSERT_TRUE(cluster_.simulator.run_task(editor, storage.store_write(log)));
-  }
+  edit_monitor_state(cluster_, monitor,
+                     [](MonitorState& state) { ++state.throttle_bytes_per_second; });
   cluster_.start_machine(monitor);
   cluster_.simulator.run_for(1min);
   EXPECT_THAT(std::exchange(cluster_.report.violation, ""),
@@ -147,6 +134,62 @@ TEST_F(UpgradeTest, MonitorWithADifferentStateExitsAndRejoinsOnAnEmptyDirectory)
   cluster_.start_machine(monitor);
   cluster_.simulator.run_for(1min);
   EXPECT_EQ(cluster_.report.violation, "");
+}
+
+TEST_F(UpgradeTest, ReplacesTheLogOfThePreviousVersionByASnapshot) {
+  ASSERT_EQ(request_upgrade(), "");
+  cluster_.simulator.run_for(1s);
+  for (Machine* monitor : cluster_.get_monitors()) {
+    cluster_.crash_machine(*monitor, CrashMode::kKill);
+    Directory& directory = old_process_.adopt_object(monitor->disk->open_directory(old_process_));
+    const auto log =
+        cluster_.simulator.run_task(old_process_, raft::read_persistent_state(directory));
+    const Result<MonitorState> state = deserialize<MonitorState>(log.value().snapshot.state);
+    ASSERT_TRUE(state) << monitor->name;
+    EXPECT_EQ(state->map.header.feature_version, kFeatureVersion4);
+  }
+}
+
+class RetiredVersionTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster_.put_object("old", 100));
+    cluster_.simulator.run_for(5s);
+    for (Machine* machine : cluster_.get_nodes()) cluster_.stop_node(*machine);
+    cluster_.simulator.run_for(10s);
+    cluster_.crash_machine(gateway_, CrashMode::kKill);
+    restart_monitors_after_version_2(cluster_, /*is_upgraded=*/false);
+    cluster_.start_machine(gateway_);
+    cluster_.simulator.run_for(10s);
+  }
+  FeatureVersion get_feature_version() { return cluster_.get_status().feature_version; }
+
+  ScriptedCluster cluster_{{.initial_feature_version = kFeatureVersion3}};
+  Machine& gateway_ = *cluster_.get_gateways()[0];
+};
+
+TEST_F(RetiredVersionTest, GatewayRejectsTheMapUntilTheNodesLetTheLeaderRaiseIt) {
+  ASSERT_EQ(get_feature_version(), kFeatureVersion2);
+  EXPECT_EQ(gateway_.connection->get_map()->epoch, 0);
+  const Status status = cluster_.simulator.run_task(
+      *gateway_.process, gateway_.connection->refresh_map(gateway_.process->get_time() + 3s));
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message, HasSubstr("start the monitors and nodes with this release"));
+
+  cluster_.add_map_observer([](const ClusterMap& /*previous*/, const ClusterMap& next) {
+    EXPECT_EQ(next.header.feature_version, kFeatureVersion3);
+  });
+  for (Machine* machine : cluster_.get_nodes()) cluster_.start_machine(*machine);
+  ASSERT_TRUE(cluster_.wait_for_all_pieces(30s));
+  EXPECT_EQ(gateway_.connection->get_map()->header.feature_version, kFeatureVersion3);
+  EXPECT_EQ(cluster_.read_object("old"), 100);
+}
+
+TEST_F(RetiredVersionTest, DeclarationOfALostNodeRaisesIt) {
+  ASSERT_TRUE(cluster_.call_leader(ChangeNodeRequest{.action = NodeAction::kDeclareLost,
+                                                     .name = cluster_.get_nodes()[0]->name,
+                                                     .trusts_monitors = true}));
+  EXPECT_EQ(get_feature_version(), kFeatureVersion3);
 }
 
 }  // namespace

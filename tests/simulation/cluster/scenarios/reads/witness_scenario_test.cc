@@ -2,7 +2,6 @@
 
 #include "common/rare_path.h"
 #include "protocol/recovery_protocol.h"
-#include "protocol/upgrade_protocol.h"
 #include "simulation/cluster/harness/checked_cluster.h"
 
 namespace dodeca {
@@ -316,37 +315,6 @@ TEST_F(WitnessConcurrencyTest, OnlyConcurrentReadsOfSlowOwnersWaitForTheMonitors
   EXPECT_GE(count_confirmed_reads(), (kBurstCount - 5) * (kReadsPerBurst - 3));
   EXPECT_LE(path_counts_["witness begins a round"], kBurstCount + 2);
   EXPECT_FALSE(read_until_confirmed());
-}
-
-class WitnessUpgradeTest : public WitnessScenarioTest {
- protected:
-  static ClusterOptions make_released_options() {
-    ClusterOptions options = make_options();
-    options.initial_feature_version = kFeatureVersion1;
-    return options;
-  }
-  WitnessUpgradeTest() : WitnessScenarioTest(make_released_options()) {}
-  void SetUp() override { ASSERT_TRUE(run_operation(kPut, writer_)); }
-};
-
-TEST_F(WitnessUpgradeTest, OwnersValidateEveryReadUntilTheyRefuseThePreviousRelease) {
-  run_for(1s);
-  EXPECT_FALSE(read_until_confirmed());
-  // These owners lack the map that raises the feature version, so they accept older gateways.
-  std::optional<SimulatedCluster::PartitionHandle> partition;
-  cluster_.add_map_observer([&](const ClusterMap& previous, const ClusterMap& next) {
-    if (previous.header.feature_version == next.header.feature_version) return;
-    MachineList peers = cluster_.list_machines();
-    std::erase(peers, &reader_);
-    partition = cluster_.add_partition({list_owners(0, 12), peers});
-  });
-  ASSERT_FALSE(cluster_.call_leader(RaiseFeatureVersionRequest{}).value().refusal);
-  run_for(100ms);
-  for (int index = 0; index < 5; ++index) run_operation(kGet, reader_);
-  EXPECT_EQ(count_confirmed_reads(), 0);
-  cluster_.remove_partition(partition.value());
-  run_for(15s);
-  EXPECT_TRUE(read_until_confirmed());
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include "map/admission.h"
+#include "simulation/cluster/harness/monitor_state_editor.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
 #include "support/known_bug.h"
 
@@ -407,18 +408,31 @@ TEST_F(ReturnedOwnerTest, StalledHolderIsRefusedIfItWasLeasedToGetItsOldDiskBack
   EXPECT_TRUE(cluster_.call_leader(request_).value().refusal);
 }
 
-class Version2ReturnedOwnerTest : public ReturnedOwnerTest {
+// The parameter is whether release 0.3 has upgraded the cluster.
+class UnrecordedReturnTest : public ReturnedOwnerTest, public testing::WithParamInterface<bool> {
  protected:
-  Version2ReturnedOwnerTest() : ReturnedOwnerTest(kFeatureVersion2) {}
+  UnrecordedReturnTest() : ReturnedOwnerTest(kFeatureVersion3) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(stall_holder_after_return());
+    restart_monitors_after_version_2(cluster_, GetParam());
+  }
+  void expect_refusal_after_restarts() {
+    kill_nodes({owners_[1], owners_[2], owners_[10], owners_[11]});
+    start_all_nodes();
+    cluster_.simulator.run_for(5s);
+    EXPECT_TRUE(cluster_.call_leader(request_).value().refusal);
+    holder_.process->resume();
+    expect_request_waits_for_restoration(holder_);
+  }
 };
 
-TEST_F(Version2ReturnedOwnerTest, RestartOfTheOtherOwnersDoesNotMakeAStalledHolderSafe) {
-  ASSERT_NO_FATAL_FAILURE(stall_holder_after_return());
-  kill_nodes({owners_[1], owners_[2], owners_[10], owners_[11]});
-  start_all_nodes();
-  cluster_.simulator.run_for(5s);
-  EXPECT_KNOWN_BUG("L33", cluster_.call_leader(request_).value().refusal);
+TEST_P(UnrecordedReturnTest, RestartOfTheOtherOwnersDoesNotMakeAStalledHolderSafe) {
+  ASSERT_TRUE(cluster_.call_leader(ExtendMaintenanceRequest{request_.selector, 2h}));
+  expect_refusal_after_restarts();
 }
+
+INSTANTIATE_TEST_SUITE_P(Upgrades, UnrecordedReturnTest, testing::Bool());
 
 TEST_F(ReturnedOwnerTest, SecondFailureBlocksNoRequestWithoutLostObjects) {
   kill_nodes({&holder_});

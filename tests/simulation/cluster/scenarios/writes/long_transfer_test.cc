@@ -188,16 +188,6 @@ TEST_F(LongTransferTest, DownloadOfAnOverwrittenObjectSpansFiveFastDrains) {
   expect_freed_pieces();
 }
 
-class LongTransferBeforeUpgradeTest : public LongTransferTest {
- protected:
-  LongTransferBeforeUpgradeTest() : LongTransferTest(kFeatureVersion2) {}
-};
-
-TEST_F(LongTransferBeforeUpgradeTest, DownloadOfAnOverwrittenObjectSpansFiveFastDrains) {
-  EXPECT_TRUE(download_across_drains(0));
-  EXPECT_KNOWN_BUG("G18", download_across_drains(kReplacedOwnerCount));
-}
-
 // The pieces are too large to be copied without a renewal.
 TEST_F(LongTransferTest, DownloadOfALargeBlobSpansFiveDrainsWhileItsGatewayIsPaused) {
   content_.resize(20 * kRowSize);
