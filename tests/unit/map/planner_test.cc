@@ -351,7 +351,8 @@ TEST(RebuildTest, SkipsUnsuitableDestinations) {
       {"full", [](ClusterMap& map) { map.nodes[12].capacity_bytes = kTebibyte; }, 0},
       {"draining", [](ClusterMap& map) { map.nodes[12].membership = NodeMembership::kDraining; },
        0},
-      {"move to cancel", [](ClusterMap& map) { map.groups[0].slots[5].destination = NodeId{12}; }, 1},
+      {"move to cancel", [](ClusterMap& map) { map.groups[0].slots[5].destination = NodeId{12}; },
+       1},
       {"holder", [](ClusterMap& map) { map.groups[0].slots[5].previous_holder = NodeId{12}; }, 0},
   };
   for (const auto& [name, change_map, expected_move_count] : cases) {
