@@ -16,7 +16,7 @@ CLI::App* add_benchmark(CLI::App& root, const std::string& name, const std::stri
   app->add_option("--capacity", options.capacity_bytes, "The store's quota, such as 4GiB")
       ->transform(CLI::AsSizeValue(false));
   app->add_option("--format-version", options.format_version, "The store's format")
-      ->check(CLI::Range(kFeatureVersion1, kLatestFeatureVersion));
+      ->check(CLI::Range(kMinServedFeatureVersion, kLatestFeatureVersion));
   return app;
 }
 

@@ -25,7 +25,7 @@ enum class BootId : std::uint64_t {};     // Random, drawn at each process start
 enum class MonitorId : std::uint32_t {};  // Positive and never reused.
 enum class BucketId : std::uint64_t {};   // Never reused.
 enum class NodeId : std::uint16_t {};     // Index in ClusterMap::nodes. Never reused.
-enum class GroupId : std::uint32_t {};    // Placement group: index in ClusterMap::groups.
+enum class GroupId : std::uint32_t {};    // Index in ClusterMap::groups; see record/group_range.h.
 // A position in the ring that the placement groups partition; see record/group_range.h.
 enum class PlacementHash : std::uint32_t {};
 // Random, drawn when the placement is created. Monitors that start afresh have another one.

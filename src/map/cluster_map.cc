@@ -1,18 +1,10 @@
 #include "map/cluster_map.h"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include <algorithm>
 
+#include "record/group_range.h"
+
 namespace dodeca {
-namespace {
-
-std::uint64_t compute_long_key_hash(const ObjectKey& key) {
-  return XXH3_64bits_withSeed(key.name.data(), key.name.size(), to_integer(key.bucket));
-}
-
-}  // namespace
 
 std::optional<NodeId> find_node_by_name(const ClusterMap& map, std::string_view name) {
   const auto node = std::ranges::find_if(map.nodes, [&](const NodeInfo& candidate) {
@@ -34,7 +26,8 @@ KeyHash compute_key_hash(const ObjectKey& key) {
 }
 
 GroupId get_group_of_key(const ClusterMap& map, const ObjectKey& key) {
-  return GroupId((compute_long_key_hash(key) >> 32) * map.groups.size() >> 32);
+  const int depth = std::bit_width(map.groups.size() / 2);  // No group has been split.
+  return get_group_id(get_group_range(compute_placement_hash(key), depth), depth);
 }
 
 Epoch get_changed_epoch(const ClusterMap& map, GroupId group) {

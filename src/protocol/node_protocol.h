@@ -3,6 +3,7 @@
 // The requests that storage nodes serve.
 
 #include "codec/stored_block.h"
+#include "common/byte_interval.h"
 #include "protocol/method_id.h"
 #include "record/summary_tree.h"
 #include "record/write_record.h"
@@ -33,6 +34,7 @@ struct PutBlocksRequest {
   std::vector<Block> blocks;
   // The blocks restore a superseded version, so the owner keeps them only while they are read.
   bool is_superseded = false;
+  std::optional<PlacementHash> placement_hash;  // Of the key, which selects the child of a split.
 };
 
 // The result of the repair that a writer has asked for, if pieces are still missing.
@@ -114,13 +116,6 @@ struct ByteRange {
   // If `offset` is empty, the range is the last `length` bytes. Both are clipped to the object.
   std::optional<std::uint64_t> offset = 0;
   std::uint64_t length = UINT64_MAX;
-};
-
-struct ByteInterval {
-  std::uint64_t begin = 0;
-  std::uint64_t end = 0;
-
-  bool operator==(const ByteInterval&) const = default;
 };
 
 // The result is empty if `range` selects no byte.

@@ -1,6 +1,7 @@
 #include "record/acceptance.h"
 
 #include "common/serialization.h"
+#include "record/tag_revision.h"
 
 namespace dodeca {
 namespace {
@@ -13,6 +14,14 @@ std::uint64_t find_write_number(const Acceptance& acceptance, const WriteId& id)
   const std::vector<WriteId>& ids = acceptance.recent_ids;
   const auto position = std::ranges::find(ids, id);
   return position == ids.end() ? 0 : acceptance.write_count - (ids.end() - position - 1);
+}
+
+void mark_last_write_cancelled(Acceptance& acceptance) {
+  acceptance.recent_ids.back() = increment_id(acceptance.recent_ids.back());
+}
+
+bool is_write_cancelled(const Acceptance& acceptance, const WriteId& id) {
+  return std::ranges::count(acceptance.recent_ids, increment_id(id)) > 0;
 }
 
 ObjectAttributes encode_acceptance(const Acceptance& acceptance) {

@@ -9,7 +9,7 @@ namespace dodeca {
 struct Acceptance {
   std::optional<WriteRecord> last_write;
   std::uint64_t write_count = 0;
-  // Of the last writes, in their order. A cancelled write appears as increment_id of its id.
+  // Of the last writes, in their order. See mark_last_write_cancelled.
   std::vector<WriteId> recent_ids;
   // The key keeps a record until a tombstone that supersedes `last_write` is collected.
   bool has_stored_base = false;
@@ -19,6 +19,10 @@ struct Acceptance {
 
 // Returns the position of `id` among all writes of `acceptance`, from 1, or 0 if it is not recent.
 std::uint64_t find_write_number(const Acceptance& acceptance, const WriteId& id);
+
+// Replaces the id of the last write by one that no write has, which is_write_cancelled recognizes.
+void mark_last_write_cancelled(Acceptance& acceptance);
+bool is_write_cancelled(const Acceptance& acceptance, const WriteId& id);
 
 // These convert to and from the attributes of the register's tombstone.
 ObjectAttributes encode_acceptance(const Acceptance& acceptance);

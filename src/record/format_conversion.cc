@@ -1,6 +1,5 @@
 #include "record/format_conversion.h"
 
-#include "record/linking_write_id.h"
 #include "record/tag_revision.h"
 
 namespace dodeca {
@@ -35,13 +34,21 @@ WriteKind infer_write_kind(const WriteRecord& record) {
   const Tag& tag = version.tag;
   if (tag.revisions.empty()) return WriteKind::kUnconditional;
   const std::uint64_t counter = tag.revisions.back().counter;
-  const bool is_revision = has_origin(record.id, tag.write_id);
+  const bool is_revision = record.id == embed_origin(record.id, tag.write_id);
   if (tag.revisions.size() < kRevisionKindCount) {
     if (counter == 0 && has_same_content(tag, {})) return WriteKind::kWithdrawal;
     return is_revision ? WriteKind::kMetadataRevision : WriteKind::kConditional;
   }
   if (version.is_tombstone && counter == record.begin_epoch) return WriteKind::kGuard;
   return is_revision ? WriteKind::kTagRevision : WriteKind::kCopy;
+}
+
+WriteId embed_origin(WriteId id, const WriteId& origin) {
+  constexpr std::uint64_t kOriginMask = 0xffff'ffff;
+  // With it, the result differs from `origin` and from the ids that directly follow that.
+  constexpr std::uint64_t kInvertedBits = 0xa5a5'a5a5;
+  id.random = (id.random & ~kOriginMask) | ((origin.random ^ kInvertedBits) & kOriginMask);
+  return id;
 }
 
 void reduce_to_format_3(WriteRecord& record) {

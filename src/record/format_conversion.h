@@ -13,6 +13,9 @@ namespace dodeca {
 // revisions of format 2 count as kConditional or kCopy, because their ids name no origin.
 WriteKind infer_write_kind(const WriteRecord& record);
 
+// Returns `id` with the low 32 bits by which format 3 names `origin`.
+WriteId embed_origin(WriteId id, const WriteId& origin);
+
 // Leaves of `record` what a process of feature version 3 stores. Requires: check_record_support
 // accepts it.
 void reduce_to_format_3(WriteRecord& record);

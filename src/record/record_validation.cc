@@ -1,6 +1,6 @@
 #include "record/record_validation.h"
 
-#include "codec/erasure_code.h"
+#include "codec/layout.h"
 #include "record/index_name.h"
 
 namespace dodeca {
@@ -9,7 +9,7 @@ namespace {
 const char* find_unsupported_field(const WriteRecord& record) {
   if (record.key.kind == KeyKind::kVersion) return "key.version_id";
   for (const BlobReference& blob : record.blobs) {
-    if (blob.layout != BlobLayout::kReedSolomon8Plus4) return "blob.layout";
+    if (!is_known_layout(blob.layout)) return "blob.layout";
     if (blob.placement_hash) return "blob.placement_hash";
   }
   if (!record.version) return nullptr;

@@ -13,6 +13,4 @@ inline ObjectKey make_register_key(const ObjectKey& key, Register name) {
           name == Register::kPromise ? KeyKind::kPromise : KeyKind::kAcceptance};
 }
 
-inline bool is_register_key(const ObjectKey& key) { return key.is_register(); }
-
 }  // namespace dodeca

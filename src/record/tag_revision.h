@@ -4,6 +4,16 @@
 
 namespace dodeca {
 
+// No write has this id, so the tags that contain it directly follow those that contain `id`.
+inline WriteId increment_id(WriteId id) {
+  if (++id.random == 0) ++id.timestamp_us;
+  return id;
+}
+
+// Makes `version` one of `kind`, with the tag that sorts it after `base`. revision.write_id is the
+// id of its record, and revision.counter orders the versions of one kind and base.
+void assign_derived_tag(Version& version, WriteKind kind, Tag base, Revision revision);
+
 // Returns whether both tags belong to one version or its revisions.
 inline bool has_same_content(const Tag& first, const Tag& second) {
   return first.epoch == second.epoch && first.counter == second.counter &&

@@ -5,9 +5,14 @@
 
 namespace dodeca {
 
-// The begin_epoch of a blob that only downloads need. It is below every horizon of a collection,
-// which returns the blob to its retention.
-inline constexpr Epoch kSupersededBlobEpoch = 0;
+// Why a holder stores blocks.
+enum class BlobPurpose : std::uint8_t {
+  kWrite,     // A write links them, or will when its upload ends.
+  kDownload,  // They are superseded. The next collection keeps them only while they are read.
+};
+
+// Where a blob of kDownload sorts among the unlinked ones: below the horizon of every collection.
+inline constexpr Epoch kDownloadBlobEpoch = 0;
 
 // The whole rows of an unfinished upload, which no record links yet.
 struct UnlinkedBlob {

@@ -16,6 +16,8 @@ struct PutBlocksOptions {
   WriteOptions write;
   Epoch begin_epoch = 0;       // Of the upload, for collecting a blob that no write links.
   bool requires_link = false;  // Ignore the blocks unless a write links the blob.
+  BlobPurpose purpose = BlobPurpose::kWrite;
+  std::optional<PlacementHash> placement_hash;  // See UnlinkedBlob.
 };
 
 class BlockStore {
@@ -59,7 +61,7 @@ class BlockStore {
   // listed or counted, and each block that may be lost is reported as absent.
   virtual Task<> wait_for_damage_scan(GroupId group) = 0;
 
-  // Returns the freed blobs that a read has renewed, and the unlinked ones of kSupersededBlobEpoch.
+  // Returns the freed blobs that a read has renewed, and those of BlobPurpose::kDownload.
   // `includes_unrenewed` adds those whose first renewal may still come.
   virtual Task<Result<std::vector<SupersededBlob>>> list_superseded_blobs(
       ShardId shard, bool includes_unrenewed) = 0;

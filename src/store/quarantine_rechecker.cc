@@ -29,8 +29,8 @@ Task<> QuarantineRechecker::recheck_blob(ShardId shard, BlobId blob, int attempt
     const Semaphore::Permit permit = co_await read_mutex_.acquire();
     tables.trim_caches();
     ExtentList extents = co_await tables.run_step([&] {
-      return clip_extents(tables.get_entry(shard.group, blob).blob.extents, kQuarantineRowOffset,
-                          UINT64_MAX);
+      return clip_extents(tables.get_entry(shard.group, blob).blob.extents, 0, UINT64_MAX,
+                          /*is_quarantined=*/true);
     });
     if (extents.empty() || !tables.check_shard(shard)) break;
     std::ignore = co_await context_.read_extents(shard, blob, std::move(extents));
@@ -43,7 +43,7 @@ Task<> resume_suspended_quarantines(StoreContext& context) {
   for (const SuspendedQuarantine& entry : entries) {
     co_await context.tables.run_step([&] { load_blob(context.tables, entry.group, entry.blob); });
     if (context.failure.has_failed()) co_return;
-    context.catalog.toggle_quarantine(entry.group, entry.blob, entry.extent);
+    context.applier.toggle_quarantine(entry.group, entry.blob, entry.extent);
   }
   entries = std::vector<SuspendedQuarantine>();
 }

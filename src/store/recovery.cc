@@ -58,7 +58,7 @@ Task<Status> quarantine_segment(SegmentFiles& files, SegmentId segment, std::str
   co_return Status();
 }
 
-Task<Status> replay_segment(SegmentFiles& files, IndexTables& tables, Catalog& catalog,
+Task<Status> replay_segment(SegmentFiles& files, IndexTables& tables, LogApplier& applier,
                             LogPosition start) {
   auto scanner =
       co_await SegmentScanner::open(files, start.segment, start.offset, kRecoveryScanOptions);
@@ -80,7 +80,7 @@ Task<Status> replay_segment(SegmentFiles& files, IndexTables& tables, Catalog& c
     DODECA_CO_RETURN_IF_ERROR(blocks);
     // A mutation that was refused when it was first applied is refused again.
     std::ignore =
-        catalog.apply_record(scanned.record, scanned.location, scanned.end_offset,
+        applier.apply_record(scanned.record, scanned.location, scanned.end_offset,
                              {blocks->intact_extents.begin(), blocks->intact_extents.end()});
     tables.limit_memory();
   }
@@ -104,7 +104,7 @@ Task<Status> handle_unknown_segment(SegmentFiles& files, SegmentId segment) {
 // The log may be older than the cold segment, newer, or lost. It decides which shards exist
 // wherever it knows the group. A block depends only on its blob, slot and row, so it suits any
 // generation.
-Task<Status> adopt_cold_entry(SegmentFiles& files, IndexTables& tables, Catalog& catalog,
+Task<Status> adopt_cold_entry(SegmentFiles& files, IndexTables& tables, LogApplier& applier,
                               ColdEntry entry) {
   LogRecord& record = entry.record;
   if (record.is_retained_copy()) co_return Status();
@@ -127,19 +127,20 @@ Task<Status> adopt_cold_entry(SegmentFiles& files, IndexTables& tables, Catalog&
         decode_extent(mutation.blob, record.shard.slot, entry.extent, bytes.value_or(Buffer()));
     // A row without another copy is kept even if this read has failed.
     ExtentList adopted_extents{entry.extent};
-    for (const Extent& other : tables.get_entry(record.shard.group, mutation.blob).blob.extents)
-      erase_rows(adopted_extents, other.rows);
+    for (const Extent& other : tables.get_entry(record.shard.group, mutation.blob).blob.extents) {
+      if (!other.is_quarantined) erase_rows(adopted_extents, other.rows);
+    }
     for (const Extent& intact : decoded.intact_extents) insert_extent(adopted_extents, intact);
     extents.assign(adopted_extents.begin(), adopted_extents.end());
   }
-  catalog.apply_cold_record(record, extents);
+  applier.apply_cold_record(record, extents);
   tables.limit_memory();
   co_return Status();
 }
 
 // In a rebuild, blocks that no write links become unlinked blobs, which wait for their records or
 // their collection.
-Task<Status> adopt_cold_segment(SegmentFiles& files, IndexTables& tables, Catalog& catalog,
+Task<Status> adopt_cold_segment(SegmentFiles& files, IndexTables& tables, LogApplier& applier,
                                 SegmentId segment) {
   count_rare_path("start adopts a cold segment");
   auto entries = co_await read_cold_entries(files, segment);
@@ -149,7 +150,7 @@ Task<Status> adopt_cold_segment(SegmentFiles& files, IndexTables& tables, Catalo
     co_return co_await quarantine_segment(files, segment, entries.error().message);
   }
   for (ColdEntry& entry : *entries)
-    DODECA_CO_RETURN_IF_ERROR(co_await adopt_cold_entry(files, tables, catalog, std::move(entry)));
+    DODECA_CO_RETURN_IF_ERROR(co_await adopt_cold_entry(files, tables, applier, std::move(entry)));
   const auto file = co_await files.open_segment(segment);
   DODECA_CO_RETURN_IF_ERROR(file);
   const Result<std::uint64_t> size = co_await (*file)->get_size();
@@ -195,7 +196,7 @@ Task<Result<std::set<SegmentId>>> mark_damaged_segments(SegmentFiles& files, Ind
   co_return segments;
 }
 
-Task<Status> replay_log(SegmentFiles& files, IndexTables& tables, Catalog& catalog,
+Task<Status> replay_log(SegmentFiles& files, IndexTables& tables, LogApplier& applier,
                         std::set<SegmentId>& damaged_segments) {
   auto segments = co_await files.list_segments();
   DODECA_CO_RETURN_IF_ERROR(segments);
@@ -212,7 +213,7 @@ Task<Status> replay_log(SegmentFiles& files, IndexTables& tables, Catalog& catal
   for (const SegmentId segment : *segments) {
     if (segment >= start.segment) {
       DODECA_CO_RETURN_IF_ERROR(co_await replay_segment(
-          files, tables, catalog, segment == start.segment ? start : LogPosition{segment, 0}));
+          files, tables, applier, segment == start.segment ? start : LogPosition{segment, 0}));
       unused_segment = get_next_segment(segment);
     } else if (!tables.segments.get_values().contains(segment)) {
       DODECA_CO_RETURN_IF_ERROR(co_await handle_unknown_segment(files, segment));
@@ -222,9 +223,9 @@ Task<Status> replay_log(SegmentFiles& files, IndexTables& tables, Catalog& catal
                                   0};
   for (const SegmentId segment : cold_segments) {
     if (tables.segments.get_value(segment).size > 0) continue;
-    DODECA_CO_RETURN_IF_ERROR(co_await adopt_cold_segment(files, tables, catalog, segment));
+    DODECA_CO_RETURN_IF_ERROR(co_await adopt_cold_segment(files, tables, applier, segment));
   }
-  if (tables.index_header.is_rebuilding) catalog.finish_rebuild();
+  if (tables.index_header.is_rebuilding) applier.finish_rebuild();
   co_return Status();
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/index/catalog.h"
+#include "store/index/log_applier.h"
 
 namespace dodeca::store {
 
@@ -15,7 +15,7 @@ Task<Result<std::set<SegmentId>>> mark_damaged_segments(SegmentFiles& files, Ind
 // then those of the cold segments that it does not know.
 // Afterwards the position is the start of a segment that does not exist yet. Adds a segment to
 // `damaged_segments` if it overwrites an unreadable page of it.
-Task<Status> replay_log(SegmentFiles& files, IndexTables& tables, Catalog& catalog,
+Task<Status> replay_log(SegmentFiles& files, IndexTables& tables, LogApplier& applier,
                         std::set<SegmentId>& damaged_segments);
 
 }  // namespace dodeca::store

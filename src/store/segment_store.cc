@@ -61,6 +61,7 @@ Task<Result<PutWriteResult>> wait_for_write(Future<Result<MutationResult>> mutat
 Task<Status> SegmentStore::start() {
   DODECA_CO_RETURN_IF_ERROR(context_.failure.get_status());
   DODECA_CO_RETURN_IF_ERROR(co_await context_.files.open_identity_files());
+  DODECA_CO_RETURN_IF_ERROR(co_await context_.files.raise_format_version(kMinWrittenFormatVersion));
   DODECA_CO_RETURN_IF_ERROR(co_await tables_.attach_flush_marker(context_.directory));
   context_.quarantine_observer = [this](ShardId shard, const BlobId& blob) {
     rechecker_.schedule_blob(shard, blob, QuarantineRechecker::kMaxAttemptCount);
@@ -72,10 +73,10 @@ Task<Status> SegmentStore::start() {
   auto damaged_segments = co_await mark_damaged_segments(context_.files, tables_);
   DODECA_CO_RETURN_IF_ERROR(damaged_segments);
   DODECA_CO_RETURN_IF_ERROR(
-      co_await replay_log(context_.files, tables_, context_.catalog, *damaged_segments));
+      co_await replay_log(context_.files, tables_, context_.applier, *damaged_segments));
   if (context_.slow_tier) DODECA_CO_RETURN_IF_ERROR(co_await prepare_slow_tier());
   co_await resume_suspended_quarantines(context_);
-  context_.catalog.take_changed_groups();
+  context_.applier.take_changed_groups();
   // kNoSpace is tolerated, so that a full node can start.
   std::ignore = co_await tables_.flush();
   DODECA_CO_RETURN_IF_ERROR(context_.failure.get_status());
@@ -91,8 +92,7 @@ Task<Status> SegmentStore::start() {
   tasks_.spawn(run_flushes());
   tasks_.spawn(run_removals());
   tasks_.spawn(run_part_removals(find_closed_upload(tables_).has_value()));
-  if (get_format_version() >= kFeatureVersion2)
-    tasks_.spawn(migrate_index_rows(context_.runtime, tables_));
+  tasks_.spawn(migrate_index_rows(context_.runtime, tables_));
   tasks_.spawn(run_reclamation(context_, *log_));
   co_return Status();
 }
@@ -101,7 +101,6 @@ Task<Status> SegmentStore::raise_format_version(FeatureVersion version) {
   if (version <= get_format_version()) co_return Status();
   DODECA_CO_RETURN_IF_ERROR(co_await context_.files.raise_format_version(version));
   tables_.raise_format_version(version);
-  if (!is_closed_) tasks_.spawn(migrate_index_rows(context_.runtime, tables_));
   co_return Status();
 }
 
@@ -201,7 +200,8 @@ Task<Result<std::uint64_t>> SegmentStore::put_blocks(ShardId shard, BlobId blob,
   if (context_.slow_tier && options.write.is_background()) co_await wait_for_demotion();
   const Result<MutationResult> result = co_await submit_record(
       {.shard = shard,
-       .mutation = BlocksMutation{blob, options.begin_epoch, options.requires_link}},
+       .mutation = BlocksMutation{blob, options.begin_epoch, options.requires_link,
+                                  options.placement_hash, options.purpose}},
       blocks, options.write);
   DODECA_CO_RETURN_IF_ERROR(result);
   co_return result->added_bytes;
@@ -227,7 +227,7 @@ Result<ExtentList> SegmentStore::begin_read(ShardId shard, BlobId blob, RowIndex
       insert_extent(extents, extent);
     }
     for (const Extent& extent : *retained_extents)
-      erase_rows(extents, extent.toggle_quarantine().rows);
+      erase_rows(extents, extent.rows, /*is_quarantined=*/true);
   }
   return extents;
 }
@@ -254,7 +254,7 @@ std::vector<StoredRun> SegmentStore::map_cached_blocks(ShardId shard, BlobId blo
   };
   if (!tables_.reader.try_step(std::ref(find_extents))) return runs;
   for (const Extent& extent : extents) {
-    if (extent.is_quarantined()) break;
+    if (extent.is_quarantined) break;
     Buffer bytes = context_.files.map_cached_extent(extent);
     if (bytes.empty()) break;
     runs.push_back({extent.rows.first_row, extent.rows.block_size, std::move(bytes)});
@@ -332,7 +332,7 @@ Result<std::vector<WriteId>> SegmentStore::list_incomplete_writes(ShardId shard,
                                                                   const WriteId& first_id,
                                                                   std::size_t max_count) {
   return run_query(shard, query_incomplete_writes, first_id, max_count,
-                   context_.catalog.get_incomplete_lower_bound(shard.group));
+                   context_.applier.get_incomplete_lower_bound(shard.group));
 }
 
 Result<std::vector<WriteSummary>> SegmentStore::list_leaf_writes(ShardId shard,
@@ -410,7 +410,7 @@ Result<MutationResult> SegmentStore::apply_record(const LogRecord& record,
       context_.saved_key_observer) {
     context_.saved_key_observer(group, mutation->write.key);
   }
-  auto result = context_.catalog.apply_record(record, location, end_offset, extents);
+  auto result = context_.applier.apply_record(record, location, end_offset, extents);
   if (record.is_relocation && !extents.empty()) {
     context_.retained_blobs.relocate_blob(group, *record.find_id(), extents);
   }
@@ -538,7 +538,7 @@ Task<> SegmentStore::run_removals() {
       co_await removal_started_.wait();
       continue;
     }
-    const auto step = [&] { return context_.catalog.advance_removal(shard->group); };
+    const auto step = [&] { return context_.applier.advance_removal(shard->group); };
     while (!co_await tables_.run_step(step)) co_await wait_for_next_removal_step();
     removal_finished_.notify_all();
     context_.request_reclamation();

@@ -42,7 +42,7 @@ struct BatchRead {
       const Buffer copy =
           Buffer::copy_from(bytes.get_view().substr(offset, item.extent.rows.get_stored_size()));
       DecodedExtent decoded = decode_extent(item.blob, shard.slot, item.extent, copy);
-      if (decoded.damaged_extents.empty() && !item.extent.is_quarantined()) {
+      if (decoded.damaged_extents.empty() && !item.extent.is_quarantined) {
         std::ranges::move(decoded.blocks, std::back_inserter(blocks[item.range_index]));
       } else {
         co_await read_extent(item);  // The failure of the run's read may belong to a gap.

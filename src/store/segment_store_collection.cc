@@ -6,26 +6,26 @@ namespace dodeca::store {
 
 Task<Status> SegmentStore::collect_records(ShardId shard, Epoch horizon) {
   return run_removal_steps(shard, [this, shard, horizon](std::string& cursor) {
-    return context_.catalog.collect_garbage(shard.group, KeyPrefix::kGarbageWrite, horizon, cursor);
+    return context_.applier.collect_garbage(shard.group, KeyPrefix::kGarbageWrite, horizon, cursor);
   });
 }
 
 Task<Status> SegmentStore::collect_unlinked_blobs(ShardId shard, Epoch horizon) {
   return run_removal_steps(shard, [this, shard, horizon](std::string& cursor) {
-    return context_.catalog.collect_garbage(shard.group, KeyPrefix::kUnlinked, horizon, cursor);
+    return context_.applier.collect_garbage(shard.group, KeyPrefix::kUnlinked, horizon, cursor);
   });
 }
 
 Task<Status> SegmentStore::discard_records(ShardId shard) {
   DODECA_CO_RETURN_IF_ERROR(co_await run_removal_steps(shard, [this, shard](std::string& cursor) {
-    return context_.catalog.discard_records(shard.group, cursor);
+    return context_.applier.discard_records(shard.group, cursor);
   }));
   co_return co_await tables_.flush();
 }
 
 Task<Status> SegmentStore::discard_record(ShardId shard, WriteId id) {
   return run_removal_steps(shard, [this, shard, id](std::string& /*cursor*/) {
-    return context_.catalog.discard_record(shard.group, id);
+    return context_.applier.discard_record(shard.group, id);
   });
 }
 
@@ -35,7 +35,7 @@ Task<Status> SegmentStore::drop_bucket(BucketId bucket) {
     // In this order, an entry that becomes hidden meanwhile is found.
     for (const bool is_hidden : {false, true}) {
       DODECA_CO_RETURN_IF_ERROR(co_await run_removal_steps(std::nullopt, [&](std::string& cursor) {
-        return context_.catalog.drop_keys(make_object_key_range(bucket, kind, ""), is_hidden,
+        return context_.applier.drop_keys(make_object_key_range(bucket, kind, ""), is_hidden,
                                           cursor);
       }));
     }
@@ -45,11 +45,11 @@ Task<Status> SegmentStore::drop_bucket(BucketId bucket) {
 
 Task<> SegmentStore::run_part_removals(bool has_work) {
   const auto step = [this](std::string& /*cursor*/) {
-    return context_.catalog.remove_closed_parts();
+    return context_.applier.remove_closed_parts();
   };
-  if (!has_work) co_await context_.catalog.wait_for_closed_upload();
+  if (!has_work) co_await context_.applier.wait_for_closed_upload();
   while (co_await run_removal_steps(std::nullopt, step)) {
-    co_await context_.catalog.wait_for_closed_upload();
+    co_await context_.applier.wait_for_closed_upload();
   }
 }
 

@@ -10,7 +10,7 @@ constexpr std::size_t kListPageSize = 256;
 
 // Appends the readable rows of `extents`, if there are any.
 void append_blob(std::vector<SupersededBlob>& blobs, const BlobId& id, const ExtentList& extents) {
-  const ExtentList readable_extents = clip_extents(extents, 0, kQuarantineRowOffset);
+  const ExtentList readable_extents = clip_extents(extents, 0, UINT64_MAX);
   if (readable_extents.empty()) return;
   const auto& rows = readable_extents.back().rows;
   const std::uint64_t size =
@@ -25,7 +25,7 @@ Task<> SegmentStore::index_retained_blobs() {
        context_.retained_blobs.list_keys(context_.keeps_unrenewed_blobs)) {
     co_await tables_.run_step([&] { load_blob(tables_, key.first, key.second); });
     if (context_.failure.has_failed()) co_return;
-    context_.catalog.insert_retained_blob(key.first, key.second);
+    context_.applier.insert_retained_blob(key.first, key.second);
   }
 }
 
@@ -34,19 +34,19 @@ Task<Result<std::vector<SupersededBlob>>> SegmentStore::list_superseded_blobs(
   DODECA_CO_RETURN_IF_ERROR(tables_.check_shard(shard));
   // The index is read first, because a concurrent collection moves its blobs to the retention.
   std::vector<SupersededBlob> indexed_blobs;
-  UnlinkedBlob cursor{kSupersededBlobEpoch};
+  UnlinkedBlob cursor{kDownloadBlobEpoch};
   for (bool has_next_page = true; has_next_page;) {
     const auto page = co_await tables_.run_step(
         [&] { return list_unlinked_blobs(shard, cursor, kListPageSize); });
     DODECA_CO_RETURN_IF_ERROR(page);
     for (const UnlinkedBlob& blob : *page) {
-      if (blob.begin_epoch != kSupersededBlobEpoch || blob.id == cursor.id) continue;
+      if (blob.begin_epoch != kDownloadBlobEpoch || blob.id == cursor.id) continue;
       const ExtentList extents = co_await tables_.run_step(
           [&] { return tables_.get_entry(shard.group, blob.id).blob.extents; });
       append_blob(indexed_blobs, blob.id, extents);
     }
     if (!page->empty()) cursor = page->back();
-    has_next_page = page->size() == kListPageSize && cursor.begin_epoch == kSupersededBlobEpoch;
+    has_next_page = page->size() == kListPageSize && cursor.begin_epoch == kDownloadBlobEpoch;
   }
   std::vector<SupersededBlob> blobs;
   RetainedBlobs& retained_blobs = context_.retained_blobs;

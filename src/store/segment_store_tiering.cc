@@ -56,7 +56,7 @@ Task<Result<std::vector<Block>>> SegmentStore::read_and_promote(ShardId shard, B
     if (SlowTier::is_large_blob(entry.extents) ||
         std::ranges::none_of(entry.extents, is_on_slow_tier))
       return;
-    mutation = {blob, entry.begin_epoch, !entry.links.empty()};
+    mutation = entry.make_mutation(blob);
   };
   if (!tables_.reader.try_step(std::ref(find_mutation)) || !mutation) co_return blocks;
   count_rare_path("a small blob returns to the fast directory");

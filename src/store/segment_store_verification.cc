@@ -40,7 +40,7 @@ Task<Result<std::vector<BlobExtent>>> find_suspect_extents(StoreContext& context
     const Buffer bytes = result.value_or(Buffer());
     for (const BlobExtent& item : run) {
       const std::uint64_t offset = std::min(item.extent.offset - first.offset, bytes.size());
-      if (item.extent.is_quarantined() ||
+      if (item.extent.is_quarantined ||
           !decode_extent(item.blob, item.shard.slot, item.extent, bytes.get_suffix(offset))
                .damaged_extents.empty())
         suspects.push_back(item);
@@ -151,8 +151,7 @@ Task<Result<std::vector<RowFlags>>> SegmentStore::verify_blobs(ShardId shard,
   std::vector<RowFlags> results;
   const auto set_row_flags = [&](const BlobExtent& item, bool is_intact) {
     RowFlags& flags = results[item.blob_index];
-    const RowRun rows =
-        (item.extent.is_quarantined() ? item.extent.toggle_quarantine() : item.extent).rows;
+    const RowRun rows = item.extent.rows;
     for (RowIndex row = rows.first_row; row < rows.get_end_row(); ++row) flags.at(row) = is_intact;
   };
   for (std::size_t index = 0; index < blobs.size(); ++index) {
@@ -165,7 +164,7 @@ Task<Result<std::vector<RowFlags>>> SegmentStore::verify_blobs(ShardId shard,
     for (const Extent& extent : *stored_extents) {
       const BlobExtent item{index, shard, blobs[index].id, extent};
       append_slices(extents, item);
-      if (!extent.is_quarantined()) set_row_flags(item, true);
+      if (!extent.is_quarantined) set_row_flags(item, true);
     }
   }
   std::ranges::sort(extents, {}, [](const BlobExtent& item) {
@@ -177,7 +176,7 @@ Task<Result<std::vector<RowFlags>>> SegmentStore::verify_blobs(ShardId shard,
     const auto blocks =
         co_await context_.read_extents(shard, item.blob, {item.extent}, ReadMode::kUncached);
     DODECA_CO_RETURN_IF_ERROR(blocks);
-    if (!item.extent.is_quarantined()) set_row_flags(item, false);
+    if (!item.extent.is_quarantined) set_row_flags(item, false);
     for (const Block& block : *blocks) results[item.blob_index].at(block.row) = true;
   }
   SegmentId segment{};

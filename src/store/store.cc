@@ -84,8 +84,9 @@ std::uint64_t get_reserve_file_size(std::uint64_t capacity_bytes) {
 }
 
 Task<Status> format_store(Directory& directory, DiskIdentity identity) {
-  return create_first_file(directory, store::kIdentityFileName,
-                           {store::encode_file_header({identity})});
+  return create_first_file(
+      directory, store::kIdentityFileName,
+      {store::encode_file_header({identity}, store::kMinWrittenFormatVersion)});
 }
 
 Task<Result<std::unique_ptr<Store>>> Store::open(Runtime& runtime, Directory& directory,

@@ -15,18 +15,16 @@ Task<Status> read_extent(StoreContext& context, ShardId shard, BlobId blob, Exte
   if (has_error_code(bytes, ErrorCode::kOverloaded)) co_return Failure(bytes.error());
   context.reads.record_completion(start_time, context.runtime.get_time());
   if (has_error_code(bytes, ErrorCode::kUnavailable)) co_return Failure(bytes.error());
-  DecodedExtent decoded =
-      decode_extent(blob, shard.slot, extent.is_quarantined() ? extent.toggle_quarantine() : extent,
-                    bytes.value_or(Buffer()));
+  DecodedExtent decoded = decode_extent(blob, shard.slot, extent, bytes.value_or(Buffer()));
   std::ranges::move(decoded.blocks, std::back_inserter(blocks));
-  if (decoded.damaged_extents.empty() != extent.is_quarantined()) co_return Status();
+  if (decoded.damaged_extents.empty() != extent.is_quarantined) co_return Status();
 
   // The files of a missing disk may be intact elsewhere.
   DODECA_CO_RETURN_IF_ERROR(context.files.verify_directory());
   const auto load_entries = [&] { load_blob(context.tables, shard.group, blob); };
-  if (extent.is_quarantined()) {
+  if (extent.is_quarantined) {
     co_await context.tables.run_step(load_entries);
-    if (!context.catalog.toggle_quarantine(shard.group, blob, extent)) co_return Status();
+    if (!context.applier.toggle_quarantine(shard.group, blob, extent)) co_return Status();
     ++context.restored_row_count;
     if (context.segments_held_by_quarantine.erase(extent.segment) > 0)
       context.request_reclamation();
@@ -47,8 +45,8 @@ Task<Status> read_extent(StoreContext& context, ShardId shard, BlobId blob, Exte
   for (const Extent& part : decoded.damaged_extents) {
     co_await context.tables.run_step(load_entries);
     if (is_absent(part)) {
-      context.catalog.discard_extent(shard.group, blob, part);
-    } else if (context.catalog.toggle_quarantine(shard.group, blob, part)) {
+      context.applier.discard_extent(shard.group, blob, part);
+    } else if (context.applier.toggle_quarantine(shard.group, blob, part)) {
       context.quarantine_observer(shard, blob);
     }
     context.notify_observer();
@@ -66,7 +64,7 @@ StoreContext::StoreContext(Runtime& store_runtime, const StoreLayout& layout,
       tables(std::move(index), layout.log_disk_id, options, failure),
       retained_blobs(runtime, options.blob_retention, [this] { request_reclamation(); }),
       keeps_unrenewed_blobs(options.keeps_unrenewed_blobs),
-      catalog(tables, retained_blobs, failure),
+      applier(tables, retained_blobs, failure),
       budget(
           layout.fast_directory != nullptr ? options.fast_capacity_bytes : options.capacity_bytes,
           options.reserve_file_bytes),
@@ -83,7 +81,7 @@ Task<Result<std::vector<Block>>> StoreContext::read_extents(ShardId shard, BlobI
   const ReadTracker::PendingRead pending_read(reads, runtime.get_time(), size);
   std::vector<Block> blocks;
   for (const Extent& extent : pin.get_extents()) {
-    if (!extent.is_quarantined()) {
+    if (!extent.is_quarantined) {
       DODECA_CO_RETURN_IF_ERROR(
           co_await read_extent(*this, shard, blob, extent, mode, deadline, blocks));
       continue;
@@ -125,7 +123,7 @@ std::vector<RowIndex> StoreContext::find_suspect_rows(GroupId group, const BlobI
   std::vector<RowIndex> rows;
   if (!is_damage_scan_pending(group)) return rows;
   for (const Extent& extent : tables.get_entry(group, blob).blob.extents) {
-    if (extent.is_quarantined() || !tables.segments.get_value(extent.segment).is_damaged) continue;
+    if (extent.is_quarantined || !tables.segments.get_value(extent.segment).is_damaged) continue;
     for (RowIndex row = extent.rows.first_row; row < extent.rows.get_end_row(); ++row)
       rows.push_back(row);
   }
@@ -164,7 +162,7 @@ Task<Status> StoreContext::measure_space() {
 }
 
 void StoreContext::notify_observer() {
-  for (const GroupId group : catalog.take_changed_groups()) {
+  for (const GroupId group : applier.take_changed_groups()) {
     if (observer && tables.find_shard(group) != nullptr) observer(group);
   }
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/index/catalog.h"
+#include "store/index/log_applier.h"
 #include "store/log/read_tracker.h"
 #include "store/space/reserve_file.h"
 #include "store/space/slow_tier.h"
@@ -70,7 +70,7 @@ struct StoreContext {
   IndexTables tables;
   RetainedBlobs retained_blobs;
   const bool keeps_unrenewed_blobs;
-  Catalog catalog;
+  LogApplier applier;
   SpaceBudget budget;
   std::optional<SlowTier> slow_tier;  // Empty without a fast directory.
   ReserveFile reserve_file;

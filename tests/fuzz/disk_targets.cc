@@ -12,11 +12,13 @@
 #include "monitor/recovery/recovered_state.h"
 #include "node/map_archive.h"
 #include "raft/storage.h"
+#include "record/record_validation.h"
 #include "store/index/row_format.h"
 #include "store/log/cold_segment.h"
 #include "store/log/compact_coder.h"
 #include "store/log/segment_files.h"
 #include "store/log/write_journal.h"
+#include "support/random_record.h"
 #include "support/simulated_disk.h"
 
 namespace dodeca::fuzz {
@@ -94,7 +96,7 @@ void run_segment_input(std::string_view input) {
 Inputs make_segment_seeds() {
   Inputs parts;
   const auto add_record = [&](store::LogRecord record, const std::vector<Block>& blocks) {
-    const store::EncodedRecord encoded = store::encode_record(record, blocks);
+    const store::EncodedRecord encoded = store::encode_record(record, blocks, kFeatureVersion4);
     parts.push_back(encode_part(record));
     parts.emplace_back(join_buffers(encoded.bytes).get_suffix(encoded.head_size).get_view());
   };
@@ -121,26 +123,40 @@ void run_row_input(std::string_view input) {
   if (store::ObjectKeyEntry entry; store::decode_row(input, input, entry)) {
     store::find_highest_summary(input, entry);
   }
-  std::ignore = store::decode_record_metadata(input);
+  const Result<store::LogRecord> log_record = store::decode_record_metadata(input);
+  const auto* mutation =
+      log_record ? std::get_if<store::WriteMutation>(&log_record->mutation) : nullptr;
+  if (mutation == nullptr) return;
+  const WriteRecord& record = mutation->write;
+  std::ignore = validate_record(record);
+  DODECA_CHECK(store::decode_write_record(store::encode_write_record(record)) == record);
+  DODECA_CHECK(deserialize<WriteRecord>(serialize(record)).value() == record);
 }
 
 Inputs make_row_seeds() {
-  const WriteRecord record = make_sample_record(1);
-  store::IdEntry entry{store::WriteEntry{}, {{{{0, 1, 8}, kSegment, 40}}, {{record.id, 1}}}};
-  entry.write->set_record(record);
-  store::ObjectKeyEntry key_entry{{{record.version->tag, record.id}}};
-  store::set_highest_version(key_entry, record);
-  IndexBatch batch;
-  for (const FeatureVersion format : {kFeatureVersion1, kFeatureVersion2}) {
-    store::add_row(batch, store::make_id_key(store::KeyPrefix::kEntry, {}, record.id), entry,
-                   format);
-    store::add_row(batch, "K", key_entry, format);
+  Inputs seeds;
+  Random random(1);
+  for (int index = 0; index < 8; ++index) {
+    const WriteRecord record =
+        index == 0 ? make_sample_record(1) : RecordGenerator(random).draw_record();
+    store::IdEntry entry{store::WriteEntry{}, {{{{0, 1, 8}, kSegment, 40}}, {{record.id, 1}}}};
+    entry.write->set_record(record);
+    IndexBatch batch;
+    store::add_row(batch, store::make_id_key(store::KeyPrefix::kEntry, {}, record.id), entry);
+    if (record.version) {
+      store::ObjectKeyEntry key_entry{{get_key_version(record)}};
+      seeds.push_back(serialize(key_entry));  // Format 1.
+      store::set_highest_version(key_entry, record);
+      store::add_row(batch, "K", key_entry);
+    }
+    for (const IndexUpdate& update : batch.get_updates()) seeds.emplace_back(*update.value);
+    entry.write->encoded_record = serialize(record);
+    seeds.push_back(serialize(entry));  // Format 1.
+    store::LogRecord log_record{.mutation = store::WriteMutation{record}};
+    const Buffer log_bytes =
+        join_buffers(store::encode_record(log_record, {}, kFeatureVersion4).bytes);
+    seeds.emplace_back(log_bytes.get_view().substr(sizeof(store::RecordHeader)));
   }
-  store::LogRecord log_record{.mutation = store::WriteMutation{record}};
-  const Buffer log_bytes =
-      join_buffers(store::encode_record(log_record, {}, kFeatureVersion2).bytes);
-  Inputs seeds = {std::string(log_bytes.get_view().substr(sizeof(store::RecordHeader)))};
-  for (const IndexUpdate& update : batch.get_updates()) seeds.emplace_back(*update.value);
   return seeds;
 }
 

@@ -2,7 +2,7 @@
 
 #include "common/rare_path.h"
 #include "record/acceptance.h"
-#include "record/register_key.h"
+#include "record/index_name.h"
 #include "record/tag_revision.h"
 #include "record/upload_tombstone.h"
 
@@ -77,8 +77,7 @@ class AcceptanceScan {
 
   std::optional<AcceptedWrite> find_accepted_write(const GarbageWrite& garbage) {
     auto record = take_record(store_.find_write(shard_, garbage.id), step_status_);
-    if (!record || record->key != make_register_key(record->key, Register::kAcceptance))
-      return std::nullopt;
+    if (!record || record->key.kind != KeyKind::kAcceptance) return std::nullopt;
     record = find_highest_record(record->key);
     if (!record || record->id != garbage.id) return std::nullopt;
     // The key's writers report a malformed acceptance, which must not block its own collection.
@@ -128,13 +127,10 @@ Task<Status> renew_due_tombstones(Runtime& runtime, Store& store, ShardId shard,
       return std::nullopt;
     count_rare_path("checkpoint renews a tombstone");
     const WriteId id = scan.draw_record_id(accepted.latest);
-    const Tag tag =
-        replace_last_revision(tombstone.tag, {get_last_revision_counter(tombstone.tag) + 1, id});
-    return WriteRecord{id,
-                       accepted.garbage_epoch,
-                       accepted.latest.key,
-                       {},
-                       Version{tag, true, tombstone.attributes}};
+    Version copy = tombstone;
+    assign_derived_tag(copy, WriteKind::kCopy, tombstone.tag,
+                       {get_last_revision_counter(tombstone.tag) + 1, id});
+    return WriteRecord{id, accepted.garbage_epoch, accepted.latest.key, {}, std::move(copy)};
   };
   co_return co_await scan.store_derived_records(horizon, derive_guard,
                                                 make_background_write(SpaceLimit::kNone));

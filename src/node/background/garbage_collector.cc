@@ -14,8 +14,7 @@ GroupCheckpoint get_checkpoint(const ClusterConnection& connection, const ShardS
 }
 
 Epoch get_blob_horizon(const ClusterConnection& connection, const ShardState& shard) {
-  return std::max(get_write_horizon(*connection.get_map(), shard.id.group),
-                  kSupersededBlobEpoch + 1);
+  return std::max(get_write_horizon(*connection.get_map(), shard.id.group), kDownloadBlobEpoch + 1);
 }
 
 Task<Status> restore_mark(Store& store, ShardTable& table, RecordPuller& puller, ShardId shard,

@@ -8,8 +8,8 @@
 #include "node/reconciliation/reply_queue.h"
 #include "node/services/date_correction.h"
 #include "node/services/request_validation.h"
+#include "record/upload_rules.h"
 #include "runtime/work_scheduler.h"
-#include "store/index/upload_parts.h"
 
 namespace dodeca {
 namespace {
@@ -381,7 +381,7 @@ Task<Status> RecordPuller::store_records(ShardId shard, const Source& source,
   TaskScope writes;
   for (WriteRecord& record : records) {
     DODECA_CO_RETURN_IF_ERROR(validate_record(*connection_.get_map(), shard.group, record));
-    if (source.deferred_ids != nullptr && store::closes_upload(record)) {
+    if (source.deferred_ids != nullptr && closes_upload(record)) {
       source.deferred_ids->push_back(record.id);
     } else {
       writes.spawn(store_write(shard, source, std::move(record), status));

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "codec/layout.h"
 #include "node/reconciliation/reply_queue.h"
 #include "node/services/piece_source.h"
 #include "node/services/request_validation.h"
@@ -48,8 +49,12 @@ Status validate_response(const BlockBatch& batch, const RangeIndexes& indexes, S
   return {};
 }
 
-int count_blocks(const RowBlocks& row) {
-  return std::ranges::count_if(row, &std::optional<Block>::has_value);
+SlotSet get_present_slots(const RowBlocks& row) {
+  SlotSet slots;
+  for (int slot = 0; slot < kSlotCount; ++slot) {
+    if (row[slot]) slots.insert(slot);
+  }
+  return slots;
 }
 
 // Asks holders in order of preference, and no more of them than could be needed.
@@ -109,7 +114,7 @@ class BlockRecovery {
   Task<Status> collect_blocks() {
     Runtime& runtime = connection_.get_runtime();
     if (holders_.empty()) co_return make_error(ErrorCode::kUnavailable, "every holder is lost");
-    ask_holders(holders_.front().rank == Rank::kSameSlot ? 1 : kDataSlotCount);
+    ask_holders(holders_.front().rank == Rank::kSameSlot ? 1 : plan_repair(0).source_count);
     // Giving up on a holder that is only busy would waste the reads of the others.
     std::vector<std::size_t> busy_indexes;
     TimePoint retry_time = kNoDeadline;
@@ -204,24 +209,35 @@ class BlockRecovery {
     int needed_count = 0;
     for (const RowBlocks& row : rows_[index]) {
       if (is_decided(row, index)) continue;
-      needed_count = std::max(needed_count, get_required_count(index) - count_blocks(row));
+      needed_count = std::max(needed_count, get_required_count(index) - count_sources(row, index));
     }
     return needed_count;
   }
 
   bool is_decided(const RowBlocks& row, std::size_t range_index) const {
-    return (is_collection_finished_ ? is_recoverable(row) : has_enough_blocks(row, range_index)) ||
+    return (is_collection_finished_ ? is_recoverable(row, range_index)
+                                    : has_enough_blocks(row, range_index)) ||
            lacks_write_quorum(row, range_index) ||
            is_proven_lost(row, batch_.ranges[range_index].is_staged);
   }
 
+  RepairPlan plan_repair(std::size_t range_index) const {
+    return get_layout(batch_.ranges[range_index].blob.layout).plan_repair(batch_.shard.slot);
+  }
+
+  int count_sources(const RowBlocks& row, std::size_t range_index) const {
+    return (get_present_slots(row) & plan_repair(range_index).source_slots).size();
+  }
+
   int get_required_count(std::size_t range_index) const {
-    return batch_.requires_write_quorum && batch_.ranges[range_index].is_staged ? kWriteQuorum
-                                                                                : kDataSlotCount;
+    return batch_.requires_write_quorum && batch_.ranges[range_index].is_staged
+               ? kWriteQuorum
+               : plan_repair(range_index).source_count;
   }
 
   bool has_enough_blocks(const RowBlocks& row, std::size_t range_index) const {
-    return row[batch_.shard.slot] || count_blocks(row) >= get_required_count(range_index);
+    return row[batch_.shard.slot] ||
+           count_sources(row, range_index) >= get_required_count(range_index);
   }
 
   bool lacks_write_quorum(const RowBlocks& row, std::size_t range_index) const {
@@ -232,8 +248,9 @@ class BlockRecovery {
     return lacking_count > kSlotCount - kWriteQuorum;
   }
 
-  bool is_recoverable(const RowBlocks& row) const {
-    return row[batch_.shard.slot] || count_blocks(row) >= kDataSlotCount;
+  bool is_recoverable(const RowBlocks& row, std::size_t range_index) const {
+    return row[batch_.shard.slot] ||
+           count_sources(row, range_index) >= plan_repair(range_index).source_count;
   }
 
   bool is_proven_lost(const RowBlocks& row, bool is_staged) const {
@@ -264,12 +281,12 @@ class BlockRecovery {
   }
 
   Result<std::vector<Block>> decode_range(std::size_t index) {
-    SlotSet own_slot;
-    own_slot.insert(batch_.shard.slot);
+    const BlobReference& blob = batch_.ranges[index].blob;
+    const SlotSet own_slot = SlotSet::make_single(batch_.shard.slot);
     std::vector<Block> blocks;
     for (RowBlocks& row : rows_[index]) {
-      if (!is_recoverable(row) || lacks_write_quorum(row, index)) continue;
-      DODECA_RETURN_IF_ERROR(reconstruct_blocks(batch_.ranges[index].blob.id, row, own_slot));
+      if (!is_recoverable(row, index) || lacks_write_quorum(row, index)) continue;
+      DODECA_RETURN_IF_ERROR(get_layout(blob.layout).reconstruct_row(blob.id, row, own_slot));
       blocks.push_back(std::move(*row[batch_.shard.slot]));
     }
     return blocks;

@@ -1,5 +1,6 @@
 #include "node/repair/block_transfer.h"
 
+#include "codec/layout.h"
 #include "protocol/reconciliation_protocol.h"
 #include "runtime/work_scheduler.h"
 
@@ -25,9 +26,14 @@ Task<> BlockTransfer::add_write(const WriteRecord& record) {
   return add_item({.write = {record.id, record.get_state()}}, record.blobs, 0);
 }
 
-Task<> BlockTransfer::add_unlinked_blob(BlobReference blob, Epoch begin_epoch, RowIndex first_row) {
-  co_await add_item({.write = {blob.id, WriteState::kStaged}, .begin_epoch = begin_epoch},
-                    {&blob, 1}, first_row);
+Task<> BlockTransfer::add_unlinked_blob(UnlinkedBlob blob) {
+  const BlobReference rows{blob.id, std::min<std::uint64_t>(blob.end_row * kRowSize, kMaxBlobSize)};
+  co_await add_item({{blob.id, WriteState::kStaged}, blob.begin_epoch, blob.placement_hash},
+                    {&rows, 1}, 0);
+}
+
+Task<> BlockTransfer::add_superseded_blob(SupersededBlob entry) {
+  co_await add_item({{entry.blob.id, WriteState::kStaged}}, {&entry.blob, 1}, entry.first_row);
 }
 
 Task<> BlockTransfer::finish_items() {
@@ -40,6 +46,11 @@ Task<> BlockTransfer::add_item(TransferItem new_item, std::span<const BlobRefere
   TransferItem& item = items_.emplace_back(std::move(new_item));
   item.start_time = context_.runtime.get_time();
   for (const BlobReference& blob : blobs) {
+    if (!is_known_layout(blob.layout)) {
+      item.status = make_error(ErrorCode::kInvalidArgument, "unknown blob layout={}",
+                               to_integer(blob.layout));
+      co_return;
+    }
     Result<std::vector<RowIndex>> rows =
         co_await store_.run_lookups([&] { return store_.find_missing_rows(shard_, blob); });
     if (!rows) {
@@ -138,11 +149,14 @@ Task<> BlockTransfer::store_range(BlockRange range, Result<std::vector<Block>> b
   });
   const bool is_linked =
       kind_ == TransferKind::kStoredWrites || kind_ == TransferKind::kAwaitedWrite;
-  const Result<std::uint64_t> written_bytes =
-      co_await store_.put_blocks(shard_, range.blob.id, std::move(*blocks),
-                                 {.write = make_background_write(),
-                                  .begin_epoch = item.begin_epoch,
-                                  .requires_link = is_linked});
+  const Result<std::uint64_t> written_bytes = co_await store_.put_blocks(
+      shard_, range.blob.id, std::move(*blocks),
+      {.write = make_background_write(),
+       .begin_epoch = item.begin_epoch,
+       .requires_link = is_linked,
+       .purpose =
+           kind_ == TransferKind::kSupersededBlobs ? BlobPurpose::kDownload : BlobPurpose::kWrite,
+       .placement_hash = item.placement_hash});
   if (!written_bytes) {
     item.status = Failure(written_bytes.error());
     is_out_of_space_ |= has_error_code(written_bytes, ErrorCode::kNoSpace);

@@ -16,8 +16,9 @@ enum class TransferKind {
 
 // The progress of the transfer of one write's blobs, or of one blob that no write links.
 struct TransferItem {
-  WriteSummary write;     // For an unlinked blob, its id and kStaged.
-  Epoch begin_epoch = 0;  // Of an unlinked blob.
+  WriteSummary write;                           // For an unlinked blob, its id and kStaged.
+  Epoch begin_epoch = 0;                        // Of an unlinked blob.
+  std::optional<PlacementHash> placement_hash;  // Likewise.
   TimePoint start_time;
   Status status;
   bool is_complete = true;
@@ -33,7 +34,8 @@ class BlockTransfer {
   void set_max_batch_bytes(std::uint64_t byte_count) { max_batch_bytes_ = byte_count; }
   // Each adds one item, and completes when all its full batches have started.
   Task<> add_write(const WriteRecord& record);
-  Task<> add_unlinked_blob(BlobReference blob, Epoch begin_epoch, RowIndex first_row = 0);
+  Task<> add_unlinked_blob(UnlinkedBlob blob);
+  Task<> add_superseded_blob(SupersededBlob entry);
   // Completes when every item has its outcome.
   Task<> finish_items();
 

@@ -51,11 +51,7 @@ Task<Status> MoveCopier::copy_unfinished_uploads(const MoveStep& step) {
     DODECA_CO_RETURN_IF_ERROR(blobs);
     BlockTransfer transfer(context_, step.shard, TransferKind::kUnfinishedUploads);
     transfer.set_max_batch_bytes(context_.budget.get_max_batch_bytes(RepairCause::kMoveCopy));
-    for (const UnlinkedBlob& blob : *blobs) {
-      co_await transfer.add_unlinked_blob(
-          {blob.id, std::min<std::uint64_t>(blob.end_row * kRowSize, kMaxBlobSize)},
-          blob.begin_epoch);
-    }
+    for (const UnlinkedBlob& blob : *blobs) co_await transfer.add_unlinked_blob(blob);
     co_await transfer.finish_items();
     if (!blobs->empty()) DODECA_CO_RETURN_IF_ERROR(check_move_step(step));
     if (blobs->size() < ListUnlinkedBlobsRequest::kPageSize) co_return {};
@@ -100,7 +96,7 @@ Task<Status> MoveCopier::copy_superseded_blobs(MoveStep step) {
       const std::uint64_t piece_size = get_piece_size(entry->blob.size);
       if (used_bytes + piece_size > max_used_bytes) continue;
       used_bytes += piece_size;
-      co_await transfer.add_unlinked_blob(entry->blob, kSupersededBlobEpoch, entry->first_row);
+      co_await transfer.add_superseded_blob(*entry);
       if (!get_first_error(transfer)) break;
     }
     co_await transfer.finish_items();

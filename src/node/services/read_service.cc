@@ -1,5 +1,6 @@
 #include "node/services/read_service.h"
 
+#include "codec/layout.h"
 #include "node/repair/block_recovery.h"
 #include "runtime/disk.h"
 
@@ -20,8 +21,10 @@ bool is_small_range_of_other_slots(const BlobReference& blob, ByteInterval inter
       interval.end > blob.size / kRowSize * kRowSize) {
     return false;
   }
-  for (auto block = interval.begin / kMaxBlockSize; block * kMaxBlockSize < interval.end; ++block) {
-    if (std::cmp_equal(block % kDataSlotCount, slot)) return false;
+  const Layout& layout = get_layout(blob.layout);
+  const ReadPlan plan = layout.plan_read(blob.size, interval, kMaxBlocksPerMessage);
+  for (RowIndex row = plan.first_row; row < plan.first_row + plan.row_count; ++row) {
+    if (layout.plan_row_read(blob.size, plan, row).direct_slots.contains(slot)) return false;
   }
   return true;
 }
@@ -32,12 +35,12 @@ std::optional<FirstRows> find_first_rows(const WriteRecord& record, const ReadRe
   if (interval.begin == interval.end || request.max_row_count == 0) return std::nullopt;
   for (const BlobReference& blob : record.blobs) {
     if (interval.begin < blob.size) {
-      const RowIndex first_row = interval.begin / kRowSize;
-      const RowIndex end_row = get_row_count(std::min(interval.end, blob.size));
-      return FirstRows{
-          {blob, first_row,
-           std::min({end_row - first_row, request.max_row_count, kMaxBlocksPerMessage})},
-          is_small_range_of_other_slots(blob, interval, request.header.shard.slot)};
+      if (!is_known_layout(blob.layout)) break;  // The reader refuses the record.
+      const ReadPlan plan = get_layout(blob.layout)
+                                .plan_read(blob.size, interval,
+                                           std::min(request.max_row_count, kMaxBlocksPerMessage));
+      return FirstRows{{blob, plan.first_row, plan.row_count},
+                       is_small_range_of_other_slots(blob, interval, request.header.shard.slot)};
     }
     interval = {interval.begin - blob.size, interval.end - blob.size};
   }

@@ -1,6 +1,6 @@
 #include "node/services/version_scan.h"
 
-#include "record/register_key.h"
+#include "record/index_name.h"
 
 namespace dodeca {
 namespace {
@@ -34,7 +34,7 @@ Result<ListResponse> scan_index(const ClusterMap& map, const std::vector<GroupId
       return false;
     }
     const bool is_register = request.kind == KeyKind::kUpload &&
-                             is_register_key(parse_index_name(request.bucket, request.kind, name));
+                             parse_index_name(request.bucket, request.kind, name).is_register();
     // An unsaved tombstone may hide a version that a later read still returns, so it is reported.
     if ((version.is_tombstone && (version.is_saved || is_register)) ||
         !std::ranges::binary_search(response.groups, group)) {

@@ -55,9 +55,12 @@ Task<Result<EmptyResponse>> WriteService::handle_request(PutBlocksRequest reques
   const bool may_continue =
       !request.blocks.empty() && request.blocks.back().data.size() == kMaxBlockSize;
   const WriteOptions options{.sync = may_continue ? SyncPolicy::kStreamed : SyncPolicy::kImmediate};
-  const Epoch begin_epoch = request.is_superseded ? kSupersededBlobEpoch : request.begin_epoch;
   DODECA_CO_RETURN_IF_ERROR(co_await node_.store.put_blocks(
-      id, request.blob, std::move(request.blocks), {options, begin_epoch}));
+      id, request.blob, std::move(request.blocks),
+      {.write = options,
+       .begin_epoch = request.begin_epoch,
+       .purpose = request.is_superseded ? BlobPurpose::kDownload : BlobPurpose::kWrite,
+       .placement_hash = request.placement_hash}));
   co_return EmptyResponse{};
 }
 

@@ -14,11 +14,6 @@ constexpr std::size_t kMaxRecentIdCount = 128;
 
 }  // namespace
 
-WriteId increment_id(WriteId id) {
-  if (++id.random == 0) ++id.timestamp_us;
-  return id;
-}
-
 Failure make_interruption_error(std::string_view cause) {
   return make_error(ErrorCode::kUnavailable,
                     "an interrupted conditional write of the key is unresolved: {}", cause);
@@ -108,7 +103,7 @@ Result<bool> KeyPaxos::resolve_own_entry() {
   const OwnEntry& entry = *own_entry_;
   if (entry.begin_epoch < horizon_)
     return make_interruption_error("the write has exceeded max_write_duration");
-  if (std::ranges::count(ids, increment_id(entry.id)) > 0)
+  if (is_write_cancelled(acceptance_, entry.id))
     return make_interruption_error("its pieces were lost");
   if (std::ranges::count(ids, entry.id) > 0) {
     const bool may_be_void = !entry.has_stored_base && entry.version.tag.epoch < horizon_ &&
@@ -137,7 +132,7 @@ void KeyPaxos::append_own_entry(WriteRecord write, bool has_stored_base) {
 
 std::optional<Tag> KeyPaxos::cancel_last_write() {
   Tag tag = std::exchange(acceptance_.last_write, {})->version->tag;
-  acceptance_.recent_ids.back() = increment_id(acceptance_.recent_ids.back());
+  mark_last_write_cancelled(acceptance_);
   const bool is_unconditional = tag.revisions.empty() || tag.revisions.front() == Revision();
   const WriteRecord* object = find_object();
   if (is_unconditional || (object != nullptr && has_same_content(object->version->tag, tag)))

@@ -1,11 +1,9 @@
 #pragma once
 
 #include "object/consensus/choice_tracker.h"
+#include "record/tag_revision.h"
 
 namespace dodeca {
-
-// No write has this id, so the tags that contain it directly follow those that contain `id`.
-WriteId increment_id(WriteId id);
 
 // The state of the last write of an acceptance.
 enum class EntryProgress : std::uint8_t {

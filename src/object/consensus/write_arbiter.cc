@@ -37,7 +37,9 @@ Task<> WriteArbiter::withdraw_write(WriteRecord record) {
                            !has_same_content(latest_tag, entry->version.tag);
   if (entry && !is_obsolete) co_return;
   count_rare_path("rejected write releases its links");
-  proposer_.record.version = Version{{.revisions = {{0, proposer_.record.id}}}, true};
+  proposer_.record.version = Version{.is_tombstone = true};
+  assign_derived_tag(*proposer_.record.version, WriteKind::kWithdrawal, {},
+                     {0, proposer_.record.id});
   std::ignore = co_await registers.commit_on_read_quorum(proposer_.record);
 }
 

@@ -11,27 +11,20 @@ BlobExtent find_first_extent(const WriteRecord& record, ByteInterval interval,
   for (; interval.begin >= blob->size; ++blob) {
     interval = {interval.begin - blob->size, interval.end - blob->size};
   }
-  const std::uint64_t rows_end = (interval.begin / kRowSize + max_row_count) * kRowSize;
-  return {*blob, {interval.begin, std::min({interval.end, blob->size, rows_end})}};
+  return {*blob, get_layout(blob->layout).plan_read(blob->size, interval, max_row_count).interval};
 }
 
 RowFetch::RowFetch(ReadContext& context, BlobExtent extent, bool requires_full_stripe)
     : context_(context),
       blob_(extent.blob.id),
       blob_size_(extent.blob.size),
+      layout_(get_layout(extent.blob.layout)),
       requires_full_stripe_(requires_full_stripe) {
-  const auto [begin, end] = extent.interval;
-  const RowIndex first_index = begin / kRowSize;
-  rows_.resize(get_row_count(end) - first_index);
-  for (RowIndex index = first_index; Row & row : rows_) {
-    const std::uint64_t offset = index * kRowSize;
+  const ReadPlan plan = layout_.plan_read(blob_size_, extent.interval, get_row_count(blob_size_));
+  rows_.resize(plan.row_count);
+  for (RowIndex index = plan.first_row; Row & row : rows_) {
+    static_cast<RowReadPlan&>(row) = layout_.plan_row_read(blob_size_, plan, index);
     row.index = index++;
-    row.block_size = get_block_size(get_row_size(extent.blob.size, row.index));
-    row.interval = {std::max(begin, offset) - offset, std::min(end - offset, kRowSize)};
-    for (auto slot = row.interval.begin / row.block_size; slot * row.block_size < row.interval.end;
-         ++slot) {
-      row.required_slots.insert(slot);
-    }
   }
 }
 
@@ -47,7 +40,8 @@ void RowFetch::add_blocks(const GroupRoute& route, HolderIndex holder, std::vect
       has_corrupt_block = true;
       continue;
     }
-    if (row.present_slots.size() >= kDataSlotCount || !try_reserve_block(row.block_size)) continue;
+    if (row.present_slots.size() >= min_piece_count_ || !try_reserve_block(row.block_size))
+      continue;
     row.present_slots.insert(slot);
     row.blocks[slot] = std::move(block);
   }
@@ -70,7 +64,7 @@ Future<Result<GetBlocksResponse>> RowFetch::request_blocks(const GroupRoute& rou
 
 std::size_t RowFetch::compute_stripe_size() const {
   std::size_t size = 0;
-  for (const Row& row : rows_) size += kDataSlotCount * row.block_size;
+  for (const Row& row : rows_) size += min_piece_count_ * row.block_size;
   return size;
 }
 
@@ -140,7 +134,7 @@ Result<BufferChain> RowFetch::decode_extent() {
   BufferChain output;
   output.reserve(rows_.size() * kDataSlotCount);
   for (Row& row : rows_) {
-    DODECA_RETURN_IF_ERROR(reconstruct_blocks(blob_, row.blocks, row.required_slots));
+    DODECA_RETURN_IF_ERROR(layout_.reconstruct_row(blob_, row.blocks, row.direct_slots));
     for (std::size_t offset = row.interval.begin; offset < row.interval.end;) {
       const std::size_t block_offset = offset % row.block_size;
       const std::size_t length = std::min(row.block_size - block_offset, row.interval.end - offset);
@@ -154,9 +148,9 @@ Result<BufferChain> RowFetch::decode_extent() {
 void RowFetch::fill_cache() {
   constexpr SlotSet kDataSlots{(1 << kDataSlotCount) - 1};
   for (Row& row : rows_) {
-    if (!context_.cache || row.present_slots.size() < kDataSlotCount ||
+    if (!context_.cache || row.present_slots.size() < min_piece_count_ ||
         !context_.cache->admit_row({blob_, blob_size_}, row.index) ||
-        !reconstruct_blocks(blob_, row.blocks, kDataSlots)) {
+        !layout_.reconstruct_row(blob_, row.blocks, kDataSlots)) {
       continue;
     }
     std::array<Buffer, kDataSlotCount> parts;
@@ -166,14 +160,14 @@ void RowFetch::fill_cache() {
 }
 
 bool RowFetch::is_row_complete(const Row& row) const {
-  return row.present_slots.size() >= kDataSlotCount ||
-         (!requires_full_stripe_ && (row.required_slots - row.present_slots).empty());
+  return row.present_slots.size() >= min_piece_count_ ||
+         (!requires_full_stripe_ && (row.direct_slots - row.present_slots).empty());
 }
 
 int RowFetch::get_missing_count(bool should_decode) const {
   int count = 0;
   for (const Row& row : rows_) {
-    if (!is_row_complete(row)) count = std::max(count, kDataSlotCount - row.present_slots.size());
+    if (!is_row_complete(row)) count = std::max(count, min_piece_count_ - row.present_slots.size());
   }
   return should_decode ? count : std::min(count, get_missing_required_slots().size());
 }
@@ -181,7 +175,7 @@ int RowFetch::get_missing_count(bool should_decode) const {
 SlotSet RowFetch::get_missing_required_slots() const {
   SlotSet slots;
   for (const Row& row : rows_) {
-    if (!is_row_complete(row)) slots = slots | (row.required_slots - row.present_slots);
+    if (!is_row_complete(row)) slots = slots | (row.direct_slots - row.present_slots);
   }
   return slots;
 }

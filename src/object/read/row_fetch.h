@@ -2,6 +2,7 @@
 
 #include "cluster/group_route.h"
 #include "cluster/hedge_policy.h"
+#include "codec/layout.h"
 #include "object/cache/blob_list_cache.h"
 #include "object/cache/object_cache.h"
 #include "object/cache/version_validator.h"
@@ -70,11 +71,8 @@ class RowFetch {
   void fill_cache();
 
  private:
-  struct Row {
+  struct Row : RowReadPlan {
     RowIndex index = 0;
-    std::size_t block_size = 0;
-    ByteInterval interval;   // Of the extent, in offsets within the row.
-    SlotSet required_slots;  // Hold the bytes of `interval`.
     SlotSet present_slots;
     RowBlocks blocks;
   };
@@ -95,6 +93,8 @@ class RowFetch {
   ReadContext& context_;
   BlobId blob_;
   std::uint64_t blob_size_;
+  const Layout& layout_;
+  int min_piece_count_ = layout_.get_min_piece_count();
   bool requires_full_stripe_;
   std::vector<Row> rows_;
   BlockReservation* reservation_ = nullptr;  // Null without a limit.

@@ -3,16 +3,16 @@
 #include "cluster/owner_round.h"
 #include "common/rare_path.h"
 #include "object/rounds/write_back_round.h"
+#include "record/record_validation.h"
 #include "record/tag_revision.h"
 
 namespace dodeca {
 namespace {
 
 bool is_valid_version(const WriteRecord& record, const ObjectKey& key) {
-  return record.version && record.key == key &&
+  return record.version && record.key == key && check_record_support(record) &&
          std::ranges::all_of(record.blobs, [](const BlobReference& blob) {
-           return blob.size > 0 && blob.size <= kMaxBlobSize &&
-                  blob.layout == BlobLayout::kReedSolomon8Plus4;
+           return blob.size > 0 && blob.size <= kMaxBlobSize;
          });
 }
 

@@ -2,13 +2,13 @@
 
 // The round that stores one record on a write quorum. Stage, commit and write-back consist of it.
 
+#include "codec/layout.h"
 #include "object/rounds/ordered_requests.h"
 #include "object/rounds/write_round.h"
 
 namespace dodeca {
 
 // Consecutive encoded rows of a blob, by slot.
-using BlocksBySlot = std::array<std::vector<Block>, kSlotCount>;
 
 // What a round does about a synced owner that lacks pieces of the record.
 enum class MissingPiecePolicy : std::uint8_t {

@@ -1,6 +1,7 @@
 #include "object/write/blob_upload.h"
 
 #include "object/write/piece_backfill.h"
+#include "record/group_range.h"
 
 namespace dodeca {
 namespace {
@@ -12,42 +13,42 @@ constexpr int kWindowBatchCount = 4;
 
 Task<Status> BlobUpload::append(Buffer data) {
   while (!data.empty()) {
-    if (batch_.front().size() == kRowsPerBatch) {
+    if (batch_.front().size() >= kRowsPerBatch) {
       DODECA_CO_RETURN_IF_ERROR(co_await flush_batch());
     }
-    const std::size_t length = std::min(data.size(), kRowSize - row_size_);
-    append_to_row(data.get_slice(0, length));
+    const std::size_t length = std::min(data.size(), stripe_size_ - filled_size_);
+    append_to_stripe(data.get_slice(0, length));
     data = data.get_suffix(length);
-    if (row_size_ == kRowSize) encode_current_row();
+    if (filled_size_ == stripe_size_) encode_current_stripe();
   }
   co_return status_;
 }
 
 BlocksBySlot BlobUpload::take_last_batch() {
-  if (row_size_ > 0) encode_current_row();
+  if (filled_size_ > 0) encode_current_stripe();
   return std::exchange(batch_, {});
 }
 
-// A row that arrives in one buffer is not copied.
-void BlobUpload::append_to_row(const Buffer& data) {
-  if (row_size_ == 0) {
-    row_ = data;
+// A stripe that arrives in one buffer is not copied.
+void BlobUpload::append_to_stripe(const Buffer& data) {
+  if (filled_size_ == 0) {
+    stripe_ = data;
   } else {
-    if (row_.size() < kRowSize) {
-      const Buffer first_part = std::exchange(row_, Buffer::allocate(kRowSize));
-      std::ranges::copy(first_part.get_view(), row_.get_mutable_data());
+    if (stripe_.size() < stripe_size_) {
+      const Buffer first_part = std::exchange(stripe_, Buffer::allocate(stripe_size_));
+      std::ranges::copy(first_part.get_view(), stripe_.get_mutable_data());
     }
-    std::ranges::copy(data.get_view(), row_.get_mutable_data() + row_size_);
+    std::ranges::copy(data.get_view(), stripe_.get_mutable_data() + filled_size_);
   }
-  row_size_ += data.size();
+  filled_size_ += data.size();
   size_ += data.size();
 }
 
-void BlobUpload::encode_current_row() {
-  auto blocks = encode_row(record_.id, row_index_++, row_.get_slice(0, row_size_));
-  for (int slot = 0; slot < kSlotCount; ++slot) batch_[slot].push_back(std::move(blocks[slot]));
-  row_ = {};
-  row_size_ = 0;
+void BlobUpload::encode_current_stripe() {
+  layout_.encode_stripe(record_.id, size_ - filled_size_, stripe_.get_slice(0, filled_size_),
+                        batch_);
+  stripe_ = {};
+  filled_size_ = 0;
 }
 
 Task<Status> BlobUpload::flush_batch() {
@@ -106,8 +107,12 @@ Task<Status> BlobUpload::run_batch_round(const GroupRoute& route, const BlocksBy
       return call->reply;
     }
     call = std::make_shared<BatchCall>(BatchCall{node, start_epoch});
-    const PutBlocksRequest request{route.make_header(slot), record_.id, record_.begin_epoch,
-                                   batch[slot]};
+    const PutBlocksRequest request{route.make_header(slot),
+                                   record_.id,
+                                   record_.begin_epoch,
+                                   batch[slot],
+                                   false,
+                                   compute_placement_hash(record_.key)};
     flow.prepare_call(route.holders[slot], request, charge,
                       flow.scale_timeout(kMinWriteRequestTimeout))
         .set_callback([slots = incomplete_slots_, slot, call](Result<EmptyResponse> reply) {

@@ -33,8 +33,8 @@ class BlobUpload {
   };
   using BatchCalls = std::array<std::shared_ptr<BatchCall>, kSlotCount>;
 
-  void append_to_row(const Buffer& data);
-  void encode_current_row();
+  void append_to_stripe(const Buffer& data);
+  void encode_current_stripe();
   Task<Status> flush_batch();
   Task<> upload_batch(BlocksBySlot batch);
   Task<Status> run_batch_round(const GroupRoute& route, const BlocksBySlot& batch,
@@ -43,10 +43,11 @@ class BlobUpload {
 
   ClusterConnection& connection_;
   const WriteRecord& record_;
+  const Layout& layout_ = get_layout(BlobReference().layout);
+  const std::size_t stripe_size_ = layout_.get_stripe_size();
   std::uint64_t size_ = 0;
-  Buffer row_;  // Its first row_size_ bytes are the current row.
-  std::size_t row_size_ = 0;
-  RowIndex row_index_ = 0;
+  Buffer stripe_;  // Its first filled_size_ bytes are the current stripe.
+  std::size_t filled_size_ = 0;
   BlocksBySlot batch_;
   // Those that have missed a batch. Shared with the callbacks, which outlive their rounds.
   std::shared_ptr<SlotSet> incomplete_slots_;

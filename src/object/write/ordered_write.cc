@@ -1,7 +1,7 @@
 #include "object/write/ordered_write.h"
 
 #include "object/rounds/commit_round.h"
-#include "record/linking_write_id.h"
+#include "record/link_origin.h"
 
 namespace dodeca {
 
@@ -20,8 +20,7 @@ Task<Status> OrderedWrite::commit_links(std::vector<BlobReference> blobs,
   record_.blobs = std::move(blobs);
   const std::optional<Tag>& base_tag = transfer_.base_tag;
   if (base_tag || attributes.upload_id) {
-    record_.id = make_linking_write_id(
-        record_.id, base_tag ? base_tag->write_id : attributes.upload_id->write_id);
+    assign_origin(record_, base_tag ? base_tag->write_id : attributes.upload_id->write_id);
   }
   const Status status = co_await commit(std::move(attributes));
   if (status) co_return status;

@@ -2,6 +2,7 @@
 
 #include "common/rare_path.h"
 #include "object/rounds/write_round.h"
+#include "record/group_range.h"
 
 namespace dodeca {
 namespace {
@@ -25,21 +26,21 @@ Task<SlotSet> find_lacking_slots(ClusterConnection& connection, const GroupRoute
   co_return slots;
 }
 
-// `extent` consists of whole rows.
-Task<Result<std::vector<std::array<Block, kSlotCount>>>> encode_rows_again(ReadContext& context,
-                                                                           const ObjectKey& key,
-                                                                           BlobExtent extent) {
+// `extent` consists of whole stripes.
+Task<Result<BlocksBySlot>> encode_rows_again(ReadContext& context, const ObjectKey& key,
+                                             BlobExtent extent) {
   RowFetch fetch(context, extent);
   DODECA_CO_RETURN_IF_ERROR(co_await fetch.fetch_missing_blocks(key, true));
   const Result<BufferChain> chain = fetch.decode_extent();
   DODECA_CO_RETURN_IF_ERROR(chain);
-  std::vector<std::array<Block, kSlotCount>> rows;
-  RowIndex row = extent.interval.begin / kRowSize;
+  const Layout& layout = get_layout(extent.blob.layout);
+  BlocksBySlot blocks;
   for (Buffer bytes = join_buffers(*chain); !bytes.empty();) {
-    rows.push_back(
-        encode_row(extent.blob.id, row++, bytes.take_prefix(std::min(bytes.size(), kRowSize))));
+    const std::uint64_t offset = extent.interval.end - bytes.size();
+    const Buffer stripe = bytes.take_prefix(std::min(bytes.size(), layout.get_stripe_size()));
+    layout.encode_stripe(extent.blob.id, offset, stripe, blocks);
   }
-  co_return rows;
+  co_return blocks;
 }
 
 }  // namespace
@@ -89,12 +90,13 @@ Task<Status> backfill_pieces(ClusterConnection& connection, const ObjectKey& key
     if (lacking_slots.empty()) continue;
     count_rare_path("transfer restores pieces that no record links");
     const ByteInterval interval{row * kRowSize, std::min(step_end_row * kRowSize, blob.size)};
-    const auto rows = co_await encode_rows_again(context, key, {blob, interval});
-    DODECA_CO_RETURN_IF_ERROR(rows);
+    auto blocks = co_await encode_rows_again(context, key, {blob, interval});
+    DODECA_CO_RETURN_IF_ERROR(blocks);
     for (int slot = 0; slot < kSlotCount; ++slot) {
       if (!lacking_slots.contains(slot)) continue;
-      PutBlocksRequest request{route.make_header(slot), blob.id, begin_epoch, {}, is_superseded};
-      for (const auto& blocks : *rows) request.blocks.push_back(blocks[slot]);
+      const PutBlocksRequest request{
+          route.make_header(slot),    blob.id,       begin_epoch,
+          std::move((*blocks)[slot]), is_superseded, compute_placement_hash(key)};
       const Result<EmptyResponse> response = co_await connection.get_rpc_client().call(
           route.holders[slot].address, request, kMinWriteRequestTimeout);
       if (response) continue;

@@ -16,7 +16,7 @@ namespace dodeca::store {
 // touches the hash table and one allocation, which holds both the key and the value. References
 // stay valid until trim_cache or mark_clean.
 //
-// From format version 2, a value whose is_hidden is true is stored in another range of the Index.
+// A value whose is_hidden is true is stored in another range of the Index.
 // Lookups find it under its usual key, but scans may omit it.
 template <class Value>
 class CachedTable {
@@ -77,20 +77,20 @@ class CachedTable {
   }
   // Appends in key order. A value that was created and emptied since the last mark_clean leaves no
   // deletion marker.
-  void collect_updates(IndexBatch& batch, FeatureVersion format) {
+  void collect_updates(IndexBatch& batch) {
     std::ranges::copy(sorted_dirty_slots_, std::back_inserter(unsorted_dirty_slots_));
     sorted_dirty_slots_.clear();
     std::sort(unsorted_dirty_slots_.begin(), unsorted_dirty_slots_.end(), KeyOrder());
     const auto add_update = [&](const Slot& slot, std::string_view key, Storage storage) {
       if (slot.next_storage == storage) {
-        add_row(batch, key, slot.value, format);
+        add_row(batch, key, slot.value);
       } else if (slot.storage == storage) {
         batch.add_update({key, std::nullopt});
       }
     };
     std::vector<const Slot*> hidden_slots;
     for (Slot* slot : unsorted_dirty_slots_) {
-      slot->next_storage = select_storage(*slot, format);
+      slot->next_storage = select_storage(*slot);
       add_update(*slot, slot->get_key(), Storage::kVisible);
       if (slot->storage == Storage::kHidden || slot->next_storage == Storage::kHidden) {
         hidden_slots.push_back(slot);
@@ -186,10 +186,9 @@ class CachedTable {
   HashedKey hash_key(std::string_view key) const {
     return {XXH3_64bits_withSeed(key.data(), key.size(), seed_), key};
   }
-  static Storage select_storage(const Slot& slot, FeatureVersion format) {
+  static Storage select_storage(const Slot& slot) {
     if constexpr (kCanHide) {
-      if (format >= kFeatureVersion2 && slot.value.is_hidden(slot.get_key()))
-        return Storage::kHidden;
+      if (slot.value.is_hidden(slot.get_key())) return Storage::kHidden;
     }
     return slot.value.is_empty() ? Storage::kAbsent : Storage::kVisible;
   }

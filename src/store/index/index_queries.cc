@@ -146,9 +146,9 @@ std::vector<UnlinkedBlob> query_unlinked_blobs(IndexTables& tables, GroupId grou
   std::vector<UnlinkedBlob> blobs;
   for (const BlobId& id : ids) {
     const BlobEntry& entry = tables.get_entry(group, id).blob;
-    UnlinkedBlob& blob = blobs.emplace_back(entry.begin_epoch, id);
+    UnlinkedBlob& blob = blobs.emplace_back(entry.begin_epoch, id, 0, entry.placement_hash);
     for (const Extent& extent : entry.extents) {
-      if (extent.is_quarantined() || extent.rows.block_size != kMaxBlockSize) break;
+      if (extent.is_quarantined || extent.rows.block_size != kMaxBlockSize) break;
       blob.end_row = extent.rows.get_end_row();
     }
   }

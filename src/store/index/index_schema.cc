@@ -1,6 +1,6 @@
 #include "store/index/index_schema.h"
 
-#include "record/register_key.h"
+#include "record/index_name.h"
 #include "store/log/compact_coder.h"
 
 namespace dodeca::store {
@@ -62,7 +62,7 @@ bool ObjectKeyEntry::is_hidden(std::string_view key) const {
   if (!is_highest_tombstone) return false;
   if (is_lowest_saved && versions.size() == 1) return true;
   return key.starts_with(to_integer(KeyPrefix::kUploadKey)) &&
-         is_register_key(parse_index_name({}, KeyKind::kUpload, parse_object_key_name(key)));
+         parse_index_name({}, KeyKind::kUpload, parse_object_key_name(key)).is_register();
 }
 
 std::size_t ObjectKeyEntry::get_heap_size() const {

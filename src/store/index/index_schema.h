@@ -5,6 +5,7 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "record/supersession.h"
 #include "store/log/log_format.h"
 
 namespace dodeca::store {
@@ -41,7 +42,7 @@ struct SuspendedQuarantine {
 };
 
 struct IndexHeader {
-  std::uint32_t format_version = kFormatVersion;  // The one in which rows are written.
+  std::uint32_t format_version = kFormatVersion;  // No row has a later one.
   DiskId disk_id{};
   LogPosition position;  // The index reflects exactly the records before it.
   bool is_rebuilding = true;
@@ -92,9 +93,14 @@ struct BlobEntry {
   Epoch begin_epoch = 0;
   bool was_released = false;  // Only in an index rebuild, which frees it unless a link follows.
   bool has_discarded_rows = false;
+  std::optional<PlacementHash> placement_hash;  // Only until a write links it; see UnlinkedBlob.
 
-  bool has_quarantined_rows() const { return !extents.empty() && extents.back().is_quarantined(); }
+  bool has_quarantined_rows() const { return !extents.empty() && extents.back().is_quarantined; }
   bool is_unlinked() const { return links.empty() && !extents.empty(); }
+  // Returns the mutation of a relocation of its blocks.
+  BlocksMutation make_mutation(const BlobId& id) const {
+    return {id, begin_epoch, !links.empty(), placement_hash};
+  }
 };
 
 // The write and the blob that have one id, so that a single-blob write needs one index entry.
@@ -104,13 +110,6 @@ struct IdEntry {
 
   bool is_empty() const { return !write && blob.links.empty() && blob.extents.empty(); }
   std::size_t get_heap_size() const;
-};
-
-struct KeyVersion {
-  Tag tag;
-  WriteId id;
-
-  auto operator<=>(const KeyVersion&) const = default;
 };
 
 struct ObjectKeyEntry {
@@ -123,6 +122,7 @@ struct ObjectKeyEntry {
   bool is_highest_tombstone = false;
   boost::container::small_vector<char, 32> highest_attributes;
 
+  KeyVersions get_versions() const { return {{versions.data(), versions.size()}, is_lowest_saved}; }
   // Such an entry is stored under the result of toggle_hidden_key, so that listings do not pass it.
   bool is_hidden(std::string_view key) const;
   bool is_empty() const { return versions.empty() && staged_write_count == 0; }

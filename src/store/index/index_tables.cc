@@ -51,7 +51,8 @@ IndexTables::IndexTables(std::unique_ptr<Index> index, DiskId disk, const StoreO
   // An entry takes about four times as much memory as disk space.
   if (failure.has_failed() || index_->get_disk_bytes() > get_cache_size(options) / 4) return;
   entries.load_table({KeyPrefix::kEntry});
-  object_keys.load_table({KeyPrefix::kObjectKey, KeyPrefix::kUploadKey, KeyPrefix::kPartKey});
+  object_keys.load_table(
+      {KeyPrefix::kObjectKey, KeyPrefix::kUploadKey, KeyPrefix::kPartKey, KeyPrefix::kVersionKey});
   summaries.load_table();
 }
 
@@ -232,9 +233,9 @@ Status IndexTables::write_back() {
   index_header.max_entry_timestamp_us = max_entry_timestamp_us_;
   IndexBatch batch;
   add_encoded_value(batch, NumericKey(KeyPrefix::kHeader), index_header);
-  entries.collect_updates(batch, index_header.format_version);
+  entries.collect_updates(batch);
   groups.collect_updates(batch);
-  object_keys.collect_updates(batch, index_header.format_version);
+  object_keys.collect_updates(batch);
   segments.collect_updates(batch);
   summaries.collect_updates(batch);
   id_sets.collect_updates(batch);

@@ -21,7 +21,7 @@ class IndexTables {
   Task<Status> attach_flush_marker(Directory& directory) {
     return flush_marker_.emplace(directory).check_header(index_header);
   }
-  // Rows are written in `format` from now on. Requires: the disk is marked with it.
+  // Rows may have the fields of `format` from now on. Requires: the disk is marked with it.
   void raise_format_version(FeatureVersion format);
 
   const IdEntry& get_entry(GroupId group, const WriteId& id);

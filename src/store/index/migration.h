@@ -6,7 +6,7 @@
 namespace dodeca::store {
 
 // Rewrites the rows of format version 1, in bounded steps that take a tenth of the time. The
-// index's header records the progress. Requires: the tables have format version 2.
+// index's header records the progress.
 Task<> migrate_index_rows(Runtime& runtime, IndexTables& tables);
 
 }  // namespace dodeca::store

@@ -64,8 +64,7 @@ void load_write(IndexTables& tables, GroupId group, const WriteRecord& record) {
   if (opens_upload(record)) load_parts(tables, group, record.key.upload_id);
   if (!closes_upload(record)) return;
   // Earlier records of the batch can remove parts, and so bring their count within one step.
-  const bool is_bounded = tables.index_header.format_version >= kFeatureVersion2;
-  load_parts(tables, group, record.key.upload_id, is_bounded ? 2 * kMaxPartsPerStep : SIZE_MAX);
+  load_parts(tables, group, record.key.upload_id, 2 * kMaxPartsPerStep);
 }
 
 void load_log_record(IndexTables& tables, const LogRecord& record) {

@@ -1,9 +1,9 @@
 #pragma once
 
-// Each function looks up everything that an operation of Catalog can read, and changes nothing. It
-// runs in a step before that operation, which then needs no disk, as long as no cache is trimmed.
-// Several operations may follow their lookups: what one of them adds to the reads of another is
-// among its own.
+// Each function looks up everything that an operation of LogApplier can read, and changes nothing.
+// It runs in a step before that operation, which then needs no disk, as long as no cache is
+// trimmed. Several operations may follow their lookups: what one of them adds to the reads of
+// another is among its own.
 
 #include "store/index/index_tables.h"
 

@@ -1,8 +1,6 @@
 #pragma once
 
-// The stages that link the blobs of a superseded version, and can never become the latest version:
-// - its revisions, which precede every version with other content;
-// - the other completions of its upload, which takes effect at most once.
+// Finds the stages for which is_obsolete_stage holds.
 
 #include "store/index/index_tables.h"
 

@@ -42,8 +42,22 @@ void code_write_entry(Coder& coder, auto& write, const WriteId& id) {
 }
 
 template <class Coder>
+void code_extent(Coder& coder, auto& extent, const RecordLocation& base) {
+  RowIndex first_row = (extent.needs_packing() ? extent.pack_fields() : extent).rows.first_row;
+  coder.code_unless(first_row, 0);
+  coder.code_unless(extent.rows.row_count, 1);
+  coder.code_value(extent.rows.block_size);
+  coder.code_unless(extent.segment, base.segment);
+  coder.code_relative(extent.offset, extent.segment == base.segment ? base.offset : 0);
+  if constexpr (Coder::kIsDecoder) {
+    extent.rows.first_row = first_row;
+    extent.unpack_fields();
+  }
+}
+
+template <class Coder>
 void code_id_entry(Coder& coder, auto& entry, const WriteId& id) {
-  static_assert(boost::pfr::tuple_size_v<BlobEntry> == 5, "append the new field to the layout");
+  static_assert(boost::pfr::tuple_size_v<BlobEntry> == 6, "append the new field to the layout");
   if (coder.code_presence(entry.write)) code_write_entry(coder, *entry.write, id);
   const RecordLocation base = entry.write ? entry.write->location : RecordLocation();
   auto& blob = entry.blob;
@@ -51,18 +65,14 @@ void code_id_entry(Coder& coder, auto& entry, const WriteId& id) {
   coder.code_bool(blob.was_released);
   coder.code_bool(blob.has_discarded_rows);
   coder.code_count(blob.extents);
-  for (auto& extent : blob.extents) {
-    coder.code_unless(extent.rows.first_row, 0);
-    coder.code_unless(extent.rows.row_count, 1);
-    coder.code_value(extent.rows.block_size);
-    coder.code_unless(extent.segment, base.segment);
-    coder.code_relative(extent.offset, extent.segment == base.segment ? base.offset : 0);
-  }
+  for (auto& extent : blob.extents) code_extent(coder, extent, base);
   coder.code_count(blob.links);
   for (auto& link : blob.links) {
     coder.code_unless(link.write, id);
     coder.code_value(link.row_count);
   }
+  if (coder.code_continuation(blob.placement_hash.has_value()))
+    coder.code_value(blob.placement_hash);
 }
 
 template <class Coder>
@@ -102,34 +112,16 @@ bool decode_plain_row(std::string_view bytes, Value& value) {
 
 }  // namespace
 
-void add_row(IndexBatch& batch, std::string_view key, const IdEntry& entry, FeatureVersion format) {
-  if (format >= kFeatureVersion2) {
-    add_compact_row(batch, key,
-                    [&](auto& coder) { code_id_entry(coder, entry, parse_trailing_id(key)); });
-    return;
-  }
-  IdEntry row = entry;
-  if (row.write) {
-    const std::optional<WriteRecord> record = decode_write_record(row.write->encoded_record);
-    DODECA_CHECK(record);
-    row.write->encoded_record = serialize(*record);
-  }
-  add_encoded_value(batch, key, row);
+void add_row(IndexBatch& batch, std::string_view key, const IdEntry& entry) {
+  add_compact_row(batch, key,
+                  [&](auto& coder) { code_id_entry(coder, entry, parse_trailing_id(key)); });
 }
 
-void add_row(IndexBatch& batch, std::string_view key, const ObjectKeyEntry& entry,
-             FeatureVersion format) {
-  if (format >= kFeatureVersion2) {
-    add_compact_row(batch, key, [&](auto& coder) { code_key_entry(coder, entry); });
-  } else {
-    add_encoded_value(
-        batch, key,
-        ObjectKeyRowV1{entry.versions, entry.is_lowest_saved, entry.staged_write_count});
-  }
+void add_row(IndexBatch& batch, std::string_view key, const ObjectKeyEntry& entry) {
+  add_compact_row(batch, key, [&](auto& coder) { code_key_entry(coder, entry); });
 }
 
-void add_row(IndexBatch& batch, std::string_view key, const SummaryEntry& entry,
-             FeatureVersion /*format*/) {
+void add_row(IndexBatch& batch, std::string_view key, const SummaryEntry& entry) {
   add_encoded_value(batch, key, entry);
 }
 

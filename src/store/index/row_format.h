@@ -1,18 +1,16 @@
 #pragma once
 
-// The stored forms of the values of the cached tables. A row of either format version can be
-// decoded at any time, because its first byte tells them apart.
+// The stored forms of the values of the cached tables. Rows are written in the compact encoding.
+// One of format version 1 can be decoded at any time, because its first byte differs.
 
 #include "runtime/index_batch.h"
 #include "store/index/index_schema.h"
 
 namespace dodeca::store {
 
-void add_row(IndexBatch& batch, std::string_view key, const IdEntry& entry, FeatureVersion format);
-void add_row(IndexBatch& batch, std::string_view key, const ObjectKeyEntry& entry,
-             FeatureVersion format);
-void add_row(IndexBatch& batch, std::string_view key, const SummaryEntry& entry,
-             FeatureVersion format);
+void add_row(IndexBatch& batch, std::string_view key, const IdEntry& entry);
+void add_row(IndexBatch& batch, std::string_view key, const ObjectKeyEntry& entry);
+void add_row(IndexBatch& batch, std::string_view key, const SummaryEntry& entry);
 
 // Each returns false if `bytes` are malformed. Requires: `entry` is empty.
 bool decode_row(std::string_view key, std::string_view bytes, IdEntry& entry);

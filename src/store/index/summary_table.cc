@@ -41,7 +41,7 @@ std::vector<RangeSummary> SummaryTable::list_children(GroupId group, SummaryRang
 
 void SummaryTable::collect_updates(IndexBatch& batch) {
   apply_deltas();
-  ranges_.collect_updates(batch, kFeatureVersion1);  // These rows have only one format.
+  ranges_.collect_updates(batch);
 }
 
 void SummaryTable::trim_cache() {

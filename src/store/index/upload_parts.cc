@@ -3,14 +3,11 @@
 #include "record/index_name.h"
 
 namespace dodeca::store {
-namespace {
 
 const ObjectKeyEntry& get_upload_entry(IndexTables& tables, GroupId group, const ObjectKey& part) {
   return tables.object_keys.get_value(
       make_object_key(make_upload_key(part, part.upload_id), group));
 }
-
-}  // namespace
 
 void set_part_write_present(IndexTables& tables, GroupId group, const WriteRecord& record,
                             bool is_present) {
@@ -41,16 +38,6 @@ std::optional<std::string> find_closed_upload(IndexTables& tables) {
   return first_key;
 }
 
-bool opens_upload(const WriteRecord& record) {
-  return record.key.kind == KeyKind::kUpload && record.version &&
-         record.id == record.key.upload_id.write_id;
-}
-
-bool closes_upload(const WriteRecord& record) {
-  return record.key.kind == KeyKind::kUpload && record.is_saved && record.version &&
-         record.version->is_tombstone;
-}
-
 bool is_part_of_closed_upload(IndexTables& tables, GroupId group, const ObjectKey& key) {
   if (key.kind != KeyKind::kPart) return false;
   const ObjectKeyEntry& upload = get_upload_entry(tables, group, key);
@@ -58,12 +45,6 @@ bool is_part_of_closed_upload(IndexTables& tables, GroupId group, const ObjectKe
   const std::optional<WriteEntry>& write =
       tables.get_entry(group, upload.versions.front().id).write;
   return write && write->is_tombstone;
-}
-
-bool is_orphaned_part(IndexTables& tables, GroupId group, const ObjectKey& key) {
-  return key.kind == KeyKind::kPart &&
-         std::ranges::count(get_upload_entry(tables, group, key).versions, key.upload_id.write_id,
-                            &KeyVersion::id) == 0;
 }
 
 }  // namespace dodeca::store

@@ -27,36 +27,35 @@ struct RowRun {
   bool operator==(const RowRun&) const = default;
 };
 
-// The index keeps a block that has failed a read under its row plus this offset, until a read
-// succeeds or a replacement is stored. The row then counts as absent, but its bytes stay live.
-inline constexpr RowIndex kQuarantineRowOffset = 1 << 30;
-
 // A run of rows that is stored contiguously.
 struct Extent {
   RowRun rows;
   SegmentId segment{};
   std::uint64_t offset = 0;
+  // Set from a failed read until a read succeeds or a replacement is stored. The rows then count as
+  // absent, but their bytes stay live.
+  bool is_quarantined = false;
 
   // Requires: [first_row, end_row) is a non-empty part of `rows`.
   Extent get_slice(std::uint64_t first_row, std::uint64_t end_row) const;
   // Includes an upper bound of the record header that a relocation adds, so that a segment of
   // relocated extents never looks sparse.
   std::uint64_t get_live_bytes() const { return rows.get_stored_size() + 96; }
-  bool is_quarantined() const { return rows.first_row >= kQuarantineRowOffset; }
-  // Converts between the true rows and the quarantined ones, in both directions.
-  Extent toggle_quarantine() const {
-    return {
-        {rows.first_row ^ kQuarantineRowOffset, rows.row_count, rows.block_size}, segment, offset};
-  }
   bool operator==(const Extent&) const = default;
+
+  // The conversions of common/serialization.h. Every format stores is_quarantined in first_row.
+  bool needs_packing() const { return is_quarantined; }
+  Extent pack_fields() const;
+  void unpack_fields();
 };
 
-// Disjoint extents by ascending row.
+// The readable extents, and then the quarantined ones. Each part is disjoint and ascends by row.
 using ExtentList = boost::container::small_vector<Extent, 1>;
 
-// Returns the parts of `extents` in the rows [first_row, end_row).
-ExtentList clip_extents(const ExtentList& extents, std::uint64_t first_row, std::uint64_t end_row);
-// Like clip_extents, followed by the quarantined parts of those rows that it omits.
+// Returns the readable, or else the quarantined, parts of `extents` in [first_row, end_row).
+ExtentList clip_extents(const ExtentList& extents, std::uint64_t first_row, std::uint64_t end_row,
+                        bool is_quarantined = false);
+// Returns the readable parts, followed by the quarantined parts of the rows that those omit.
 ExtentList clip_stored_extents(const ExtentList& extents, std::uint64_t first_row,
                                std::uint64_t end_row);
 // Returns the quarantined parts of the rows that have another copy. A repair by release 0.2.0
@@ -68,11 +67,11 @@ struct ExtentChange {
   ExtentList added;  // Includes the remainders of the removed extents that overlapped partly.
 };
 
-// Removes `rows` from `extents`.
-ExtentChange erase_rows(ExtentList& extents, const RowRun& rows);
-// Inserts `extent` and replaces the rows that it overlaps.
+// Removes `rows` from the readable, or else the quarantined, part of `extents`.
+ExtentChange erase_rows(ExtentList& extents, const RowRun& rows, bool is_quarantined = false);
+// Inserts `extent` and replaces the rows that it overlaps in its part of `extents`.
 ExtentChange insert_extent(ExtentList& extents, const Extent& extent);
-// Returns the lowest row that is absent.
+// Returns the lowest row that is not readable.
 std::uint64_t find_first_missing_row(const ExtentList& extents);
 
 }  // namespace dodeca::store

@@ -8,6 +8,8 @@ namespace {
 
 constexpr std::array<char, 8> kMagic = {'D', 'O', 'D', 'E', 'C', 'A', 'S', 'T'};
 
+constexpr Epoch kPackedRetainedCopyEpoch = std::numeric_limits<Epoch>::max();
+
 struct RawFileHeader {
   std::array<char, 8> magic = kMagic;
   std::uint32_t format_version = kFormatVersion;
@@ -60,6 +62,11 @@ void code_write_mutation(Coder& coder, auto& record) {
   code_write_record(coder, std::get<WriteMutation>(record.mutation).write);
 }
 
+void reduce_to_format_3(LogRecord& record) {
+  if (auto* write = std::get_if<WriteMutation>(&record.mutation)) reduce_to_format_3(write->write);
+  if (auto* blocks = std::get_if<BlocksMutation>(&record.mutation)) blocks->placement_hash.reset();
+}
+
 void append_row(ExtentList& extents, const Extent& row) {
   if (!extents.empty() && extents.back().rows.get_end_row() == row.rows.first_row) {
     ++extents.back().rows.row_count;
@@ -99,6 +106,18 @@ std::uint32_t get_file_header_version(std::string_view bytes) {
   return raw.format_version;
 }
 
+// With requires_link, a rebuild by a release that does not know retained copies frees them.
+BlocksMutation BlocksMutation::pack_fields() const {
+  if (is_retained_copy) return {blob, kPackedRetainedCopyEpoch, true};
+  return {blob, kDownloadBlobEpoch, requires_link, placement_hash};
+}
+
+void BlocksMutation::unpack_fields() {
+  is_retained_copy = begin_epoch == kPackedRetainedCopyEpoch;
+  const bool is_download = begin_epoch == kDownloadBlobEpoch && !requires_link;
+  purpose = is_download ? BlobPurpose::kDownload : BlobPurpose::kWrite;
+}
+
 const WriteId* LogRecord::find_id() const {
   if (const auto* write = std::get_if<WriteMutation>(&mutation)) return &write->write.id;
   if (const auto* blocks = std::get_if<BlocksMutation>(&mutation)) return &blocks->blob;
@@ -107,8 +126,7 @@ const WriteId* LogRecord::find_id() const {
 
 bool LogRecord::is_retained_copy() const {
   const auto* blocks = std::get_if<BlocksMutation>(&mutation);
-  return is_relocation && blocks != nullptr &&
-         blocks->begin_epoch == BlocksMutation::kRetainedCopyEpoch;
+  return is_relocation && blocks != nullptr && blocks->is_retained_copy;
 }
 
 bool is_valid_record(const LogRecord& record) {
@@ -137,12 +155,9 @@ Result<LogRecord> decode_record_metadata(std::string_view bytes) {
 EncodedRecord encode_record(LogRecord& record, const std::vector<Block>& blocks,
                             FeatureVersion format) {
   record.runs = find_runs(blocks);
-  if (auto* mutation = std::get_if<WriteMutation>(&record.mutation);
-      mutation != nullptr && format < kFeatureVersion4) {
-    reduce_to_format_3(mutation->write);
-  }
+  if (format < kFeatureVersion4) reduce_to_format_3(record);
   CompactEncoder encoder;
-  if (format >= kFeatureVersion2 && std::holds_alternative<WriteMutation>(record.mutation)) {
+  if (std::holds_alternative<WriteMutation>(record.mutation)) {
     encoder.code_fixed(kCompactMarker);
     code_write_mutation(encoder, record);
   } else {

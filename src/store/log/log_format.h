@@ -10,6 +10,8 @@
 namespace dodeca::store {
 
 inline constexpr std::uint32_t kFormatVersion = 1;
+// The lowest format that a store writes. Its directory is marked with it before the first write.
+inline constexpr FeatureVersion kMinWrittenFormatVersion = kFeatureVersion2;
 inline constexpr std::size_t kFileHeaderSize = 40;
 inline constexpr std::size_t kMaxMetadataSize = 16 << 20;
 inline constexpr std::uint64_t kMaxRecordSize = 24 << 20;  // With its blocks.
@@ -34,13 +36,18 @@ struct WriteMutation {
 };
 
 struct BlocksMutation {
-  // The begin_epoch of a compaction's copy of a retained blob, which the index ignores. Such a copy
-  // also has requires_link, so that a rebuild by a release without this rule frees it.
-  static constexpr Epoch kRetainedCopyEpoch = std::numeric_limits<Epoch>::max();
-
   BlobId blob;
   Epoch begin_epoch = 0;
   bool requires_link = false;
+  std::optional<PlacementHash> placement_hash;  // See UnlinkedBlob.
+  BlobPurpose purpose = BlobPurpose::kWrite;
+  // A compaction's copy of a retained blob, which the index ignores.
+  bool is_retained_copy = false;
+
+  // The conversions of common/serialization.h. Every format stores the last two in begin_epoch.
+  bool needs_packing() const { return purpose != BlobPurpose::kWrite || is_retained_copy; }
+  BlocksMutation pack_fields() const;
+  void unpack_fields();
 };
 
 struct ShardMutation {
@@ -92,9 +99,10 @@ struct EncodedRecord {
   void set_marker(std::uint64_t marker);
 };
 
-// Sets record.runs to describe `blocks`. The marker is left unset.
+// Sets record.runs to describe `blocks`, and clears the fields that `format` lacks. The marker is
+// left unset.
 EncodedRecord encode_record(LogRecord& record, const std::vector<Block>& blocks,
-                            FeatureVersion format = kFeatureVersion1);
+                            FeatureVersion format);
 // Accepts each format version. Returns kCorruption for malformed input.
 Result<LogRecord> decode_record_metadata(std::string_view bytes);
 // Returns the extents of the blocks of `record`, in stored order.

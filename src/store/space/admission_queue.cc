@@ -1,7 +1,7 @@
 #include "store/space/admission_queue.h"
 
 #include "common/rare_path.h"
-#include "record/register_key.h"
+#include "record/index_name.h"
 #include "store/index/index_queries.h"
 
 namespace dodeca::store {
@@ -35,7 +35,7 @@ bool replaces_stored_write(IndexTables& tables, const LogRecord& record) {
   };
   const ObjectKey& key = mutation->write.key;
   // A conditional DELETE first writes the two registers of the object's key.
-  return is_stored(key) || (is_register_key(key) && is_stored({key.bucket, key.name}));
+  return is_stored(key) || (key.is_register() && is_stored({key.bucket, key.name}));
 }
 
 // Whether `record`, which replaces a stored write, is sure to free space: it is a commit, or it

@@ -137,7 +137,7 @@ Task<> ColdWriter::apply_entries(std::vector<ColdEntry> entries) {
     });
     if (context_.failure.has_failed()) co_return;
     for (const auto& [record, extent] : step) {
-      context_.catalog.apply_cold_record(record, {extent});
+      context_.applier.apply_cold_record(record, {extent});
       context_.retained_blobs.relocate_blob(record.shard.group, *record.find_id(), {extent});
     }
     ++context_.slow_tier->move_count;

@@ -142,7 +142,7 @@ class Compaction {
         return extents;
       });
       if (replaced_extents.empty() || context_.failure.has_failed()) break;
-      context_.catalog.discard_extent(group, id, replaced_extents.front());
+      context_.applier.discard_extent(group, id, replaced_extents.front());
     }
     const ShardStatus* status = tables_.find_shard(group);
     if (status == nullptr || status->is_being_removed) co_return;
@@ -154,16 +154,16 @@ class Compaction {
       append_copy({shard, generation, true, WriteMutation{tables_.decode_record(*entry.write)}},
                   {});
     }
-    const BlocksMutation mutation{id, entry.blob.begin_epoch, !entry.blob.links.empty()};
+    const BlocksMutation mutation = entry.blob.make_mutation(id);
     co_await relocate_extents({shard, generation, true, mutation}, entry.blob.extents);
     if (const ExtentList* extents = context_.retained_blobs.find_blob(group, id)) {
-      const BlocksMutation retained_mutation{id, BlocksMutation::kRetainedCopyEpoch, true};
+      const BlocksMutation retained_mutation{.blob = id, .is_retained_copy = true};
       co_await relocate_extents({shard, generation, true, retained_mutation}, *extents);
     }
   }
 
   Task<> relocate_extents(LogRecord record, ExtentList extents) {
-    for (; !extents.empty() && extents.back().is_quarantined(); extents.pop_back())
+    for (; !extents.empty() && extents.back().is_quarantined; extents.pop_back())
       has_skipped_quarantined_blocks_ |= is_source(extents.back());
     if (cold_writer_ != nullptr) {
       co_await pass_to_cold_writer(std::move(record), std::move(extents));

@@ -20,9 +20,8 @@ struct SlowTier {
 
   // A piece of over 192 KiB, whose reads are worth a seek.
   static bool is_large_blob(const ExtentList& extents) {
-    return std::ranges::any_of(extents, [](const Extent& extent) {
-      return extent.rows.get_end_row() % kQuarantineRowOffset >= 4;
-    });
+    return std::ranges::any_of(extents,
+                               [](const Extent& extent) { return extent.rows.get_end_row() >= 4; });
   }
 
   // Limits the bytes of both directories together to what the data directory can hold, so that

@@ -35,13 +35,18 @@
 #include "rpc/handshake.h"
 #include "store/index/index_schema.h"
 #include "store/log/log_format.h"
+
 namespace dodeca {
+
+// The released files name these two types as those releases did.
+using BlobCodec = BlobLayout;
+namespace store {
+using KeyVersion = dodeca::KeyVersion;
+}
+
 namespace {
 
 using namespace serialization;
-
-// The names of the released files.
-using BlobCodec = BlobLayout;
 
 constexpr int kNew = -1;  // Instead of a version's member count, for a type of a later version.
 

@@ -246,7 +246,8 @@ TEST_F(ReadTest, RestartAsksTheOwnerThatHasReportedADateCorrection) {
   warm_up();
   WriteRecord correction = insert_version(kKey, {"content"}, make_slots(1, kReadQuorum));
   ++correction.id.timestamp_us;
-  correction.version->tag = replace_last_revision(correction.version->tag, {0, correction.id});
+  assign_derived_tag(*correction.version, WriteKind::kCopy, correction.version->tag,
+                     {0, correction.id});
   for (int slot = kReadQuorum; slot < kSlotCount - 1; ++slot) nodes[slot].delay = 50ms;
   nodes[kSlotCount - 1].merge_record(correction);
   // The write queue of the first owner is full, while it serves reads.

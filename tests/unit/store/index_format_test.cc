@@ -4,6 +4,7 @@
 #include "simulated_store.h"
 #include "store/index/row_format.h"
 #include "store/log/compact_coder.h"
+#include "support/random_record.h"
 
 namespace dodeca::store {
 namespace {
@@ -21,76 +22,66 @@ WriteRecord make_typical_write(std::uint64_t number, WriteState state, RowIndex 
   return record;
 }
 
-// Each field has its usual value or an arbitrary one.
-WriteRecord draw_record(Random& random) {
-  const auto draw_number = [&] { return random.draw_bits() >> random.draw_below(64); };
-  const auto draw_id = [&] { return WriteId{draw_number(), draw_number()}; };
-  const auto is_unusual = [&] { return random.draw_bool(0.3); };
-  WriteRecord record{draw_id(),
-                     draw_number(),
-                     {BucketId{draw_number()}, random.draw_bytes(random.draw_below(300))}};
-  if (is_unusual()) record.key = make_upload_key(record.key, {draw_id(), draw_number()});
-  if (is_unusual()) record.key = make_part_key(record.key, random.draw_below(kMaxPartNumber));
-  record.blobs.resize(is_unusual() ? random.draw_below(4) : 1);
-  for (BlobReference& blob : record.blobs)
-    blob = {is_unusual() ? draw_id() : record.id, draw_number()};
-  record.is_saved = is_unusual();
-  record.is_staged_deletion = is_unusual();
-  if (is_unusual()) return record;
-  Version& version = record.version.emplace();
-  version = {{draw_number(), draw_number(), is_unusual() ? draw_id() : record.id}, is_unusual()};
-  if (is_unusual()) version.tag.revisions = {{draw_number(), draw_id()}};
-  ObjectAttributes& attributes = version.attributes;
-  attributes.etag = kEtag.substr(0, is_unusual() ? random.draw_below(32) : 32);
-  if (is_unusual()) attributes.etag.insert(random.draw_below(attributes.etag.size() + 1), "-A");
-  attributes.modification_time = WallTime(Duration(random.draw_bits()));
-  if (is_unusual()) attributes.metadata = {{"content-type", random.draw_bytes(5)}};
-  if (is_unusual()) attributes.upload_id = {draw_id(), draw_number()};
-  return record;
-}
-
 std::string encode_hex(std::string_view bytes) {
   return boost::algorithm::hex_lower(std::string(bytes));
 }
 
 template <class Entry>
-std::string encode_row(std::string_view key, const Entry& entry, FeatureVersion format) {
+std::string encode_row(std::string_view key, const Entry& entry) {
   IndexBatch batch;
-  add_row(batch, key, entry, format);
+  add_row(batch, key, entry);
   return std::string(*batch.get_updates()[0].value);
 }
 
-TEST(CompactFormatTest, EveryRecordSurvivesBothFormats) {
+std::string encode_format_1_row(IdEntry entry) {
+  if (entry.write)
+    entry.write->encoded_record =
+        serialize(decode_write_record(entry.write->encoded_record).value());
+  return serialize(entry);
+}
+
+std::string encode_format_1_row(const ObjectKeyEntry& entry) {
+  return serialize(ObjectKeyEntry{entry.versions, entry.is_lowest_saved, entry.staged_write_count});
+}
+
+TEST(CompactFormatTest, EveryFieldSurvivesTheLogAndTheIndex) {
   Random random(1);
   for (int round = 0; round < 3000; ++round) {
-    const WriteRecord record = draw_record(random);
-    const FeatureVersion format = round % 3 == 0 ? kFeatureVersion1 : kFeatureVersion2;
+    const WriteRecord record = RecordGenerator(random).draw_record();
+    const bool is_format_1 = round % 3 == 0;
+    const auto encode_entry = [&](std::string_view key, const auto& entry) {
+      return is_format_1 ? encode_format_1_row(entry) : encode_row(key, entry);
+    };
     LogRecord log_record{kShard, random.draw_below(2), random.draw_bool(0.5),
                          WriteMutation{record}};
     std::vector<Block> blocks(random.draw_below(3));
     for (Block& block : blocks) block = make_block(record.id, 0, random.draw_below(3), 2);
-    const EncodedRecord encoded = encode_record(log_record, blocks, format);
+    const EncodedRecord encoded = encode_record(log_record, blocks, kFeatureVersion4);
     const Buffer bytes = join_buffers(encoded.bytes);
     const auto decoded = decode_record_metadata(
         bytes.get_view().substr(sizeof(RecordHeader), encoded.head_size - sizeof(RecordHeader)));
     ASSERT_EQ(serialize(decoded.value()), serialize(log_record));
+    ASSERT_EQ(std::get<WriteMutation>(decoded->mutation).write, record);
 
     IdEntry entry{WriteEntry{.incomplete_blob_count = std::uint32_t(random.draw_below(2)),
                              .location = {SegmentId{2}, random.draw_bits(), 100}},
                   {.begin_epoch = random.draw_bool(0.5) ? record.begin_epoch : 0,
                    .was_released = random.draw_bool(0.5),
                    .has_discarded_rows = random.draw_bool(0.5)}};
+    if (random.draw_bool(0.3)) entry.blob.placement_hash = PlacementHash(random.draw_bits());
     entry.write->set_record(record);
     if (random.draw_bool(0.5)) entry.write->garbage_epoch = random.draw_below(3);
     if (random.draw_bool(0.2)) entry.write.reset();
     for (const BlobReference& blob : record.blobs) entry.blob.links.push_back({blob.id, 7});
     for (const RowRun& run : log_record.runs) {
-      entry.blob.extents.push_back({run, SegmentId{random.draw_below(3)}, random.draw_bits()});
+      entry.blob.extents.push_back(
+          {run, SegmentId{random.draw_below(3)}, random.draw_bits(), random.draw_bool(0.3)});
     }
     const NumericKey key = make_id_key(KeyPrefix::kEntry, kShard.group, record.id);
     IdEntry decoded_entry;
-    ASSERT_TRUE(decode_row(key, encode_row(key, entry, format), decoded_entry));
+    ASSERT_TRUE(decode_row(key, encode_entry(key, entry), decoded_entry));
     ASSERT_EQ(serialize(decoded_entry), serialize(entry));
+    ASSERT_EQ(decoded_entry.blob.extents, entry.blob.extents);
 
     if (!record.version) continue;
     ObjectKeyEntry key_entry{
@@ -98,36 +89,35 @@ TEST(CompactFormatTest, EveryRecordSurvivesBothFormats) {
     set_highest_version(key_entry, record);
     const std::string object_key = make_object_key(record.key, kShard.group);
     ObjectKeyEntry decoded_key;
-    ASSERT_TRUE(decode_row(object_key, encode_row(object_key, key_entry, format), decoded_key));
+    ASSERT_TRUE(decode_row(object_key, encode_entry(object_key, key_entry), decoded_key));
     ASSERT_EQ(decoded_key.versions, key_entry.versions);
     ASSERT_EQ(decoded_key.staged_write_count, key_entry.staged_write_count);
     ASSERT_EQ(find_highest_summary(object_key, decoded_key),
-              format == kFeatureVersion2 ? std::optional(summarize_version(record)) : std::nullopt);
+              is_format_1 ? std::nullopt : std::optional(summarize_version(record)));
   }
 }
 
-TEST(CompactFormatTest, StoredBytesAreFixed) {
+TEST(CompactFormatTest, PlainRecordHasTheBytesOfFormat2) {
   const WriteRecord record = make_typical_write(1, WriteState::kCommitted);
   LogRecord log_record{kShard, 0, false, WriteMutation{record}};
-  const Buffer log_bytes = join_buffers(encode_record(log_record, {}, kFeatureVersion2).bytes);
+  const Buffer log_bytes = join_buffers(encode_record(log_record, {}, kFeatureVersion4).bytes);
   EXPECT_EQ(encode_hex(log_bytes.get_view().substr(sizeof(RecordHeader))),
             "00030204000000100000000000e5050b101d169256010100000000000000076b"
             "6579303030312380802001010123456789abcdef0123456789abcdefd00f00");
   IdEntry entry{WriteEntry{.location = {SegmentId{2}, 1000, 100}},
                 {{{{0, 1, 50}, SegmentId{2}, 800}}, {{record.id, 1}}, record.begin_epoch}};
   entry.write->set_record(record);
-  EXPECT_EQ(encode_hex(encode_row(make_id_key(KeyPrefix::kEntry, kShard.group, record.id), entry,
-                                  kFeatureVersion2)),
+  EXPECT_EQ(encode_hex(encode_row(make_id_key(KeyPrefix::kEntry, kShard.group, record.id), entry)),
             "00012a60010100000000000000076b6579303030318080200101040123456789"
             "abcdef0123456789abcdefd00f0102e8076400328f0301");
   ObjectKeyEntry key_entry{{{record.version->tag, record.id}}};
   set_highest_version(key_entry, record);
-  EXPECT_EQ(encode_hex(encode_row("K", key_entry, kFeatureVersion2)),
+  EXPECT_EQ(encode_hex(encode_row("K", key_entry)),
             "00000000100000000000e5050b101d169256010116808020010123456789abcd"
             "ef0123456789abcdefd00f");
 }
 
-// This is how a record gains a version id or a retention date without a migration.
+// This is how a record gains a field without a migration.
 TEST(CompactFormatTest, LayoutWithAppendedFieldsReadsEarlierRecords) {
   const WriteRecord record = make_typical_write(1, WriteState::kSaved);
   const std::string bytes = encode_write_record(record);
@@ -142,10 +132,35 @@ TEST(CompactFormatTest, LayoutWithAppendedFieldsReadsEarlierRecords) {
   EXPECT_TRUE(decoder.is_complete());
   EXPECT_EQ(decoded, record);
 
+  WriteRecord extended = record;
+  extended.version->attributes.superseded_date = WallTime(1s);
   CompactEncoder encoder;
-  code_write_record(encoder, record);
+  code_write_record(encoder, extended);
   encoder.code_bool(true);
   EXPECT_FALSE(decode_write_record(encoder.get_bytes()));
+}
+
+TEST_F(StoreTest, FieldsOfFormat4AreStoredOnlyFromThatFormat) {
+  for (const FeatureVersion format : {kFeatureVersion3, kFeatureVersion4}) {
+    ASSERT_TRUE(run_task(store->raise_format_version(format)));
+    const WriteRecord plain = make_typical_write(format, WriteState::kCommitted);
+    WriteRecord record = plain;
+    record.origin = WriteId{1, 2};
+    record.version->kind = WriteKind::kCopy;
+    record.version->attributes.superseded_date = WallTime(1s);
+    ASSERT_TRUE(put_write(record));
+    const BlobId blob{100, format};
+    const PlacementHash hash{0xabcd'ef01};
+    ASSERT_TRUE(run_task(store->put_blocks(kShard, blob, {make_block(blob, kShard.slot, 0, 10)},
+                                           {.begin_epoch = format, .placement_hash = hash})));
+    ASSERT_TRUE(run_task(store->flush_index()));
+    for (const bool rebuilds_index : {false, true}) {
+      ASSERT_TRUE(rebuilds_index ? restart_without_index() : restart_store());
+      EXPECT_TRUE(has_write(format == kFeatureVersion4 ? record : plain));
+      EXPECT_EQ(store->list_unlinked_blobs(kShard, {format}, 1).value().at(0).placement_hash,
+                format == kFeatureVersion4 ? std::optional(hash) : std::nullopt);
+    }
+  }
 }
 
 class IndexMigrationTest : public StoreTest {
@@ -165,11 +180,40 @@ class IndexMigrationTest : public StoreTest {
       }
     }
     EXPECT_TRUE(run_task(store->close()));
+    convert_index_to_format_1();
     options.index_cache_bytes = 4 << 10;
     disk.get_options().index_miss_probability = 0.5;
     EXPECT_TRUE(restart_store());
   }
 
+  void convert_index_to_format_1() {
+    crash_process(CrashMode::kKill);
+    const auto index = run_task(directory->open_index("index", nullptr)).value();
+    IndexBatch batch;
+    const auto convert_row = [&](std::string_view key, std::string_view bytes, auto entry) {
+      EXPECT_TRUE(decode_row(key, bytes, entry));
+      batch.add_update({key, encode_format_1_row(entry)});
+    };
+    const SimulatedDisk::Snapshot snapshot = disk.take_snapshot();
+    const auto cursor =
+        snapshot.indexes.at("index").create_cursor("~", [](auto /*key*/) { return Status(); });
+    for (cursor->seek(""); cursor->is_valid(); cursor->advance()) {
+      const std::string_view key = cursor->get_key();
+      if (key[0] == 'E') convert_row(key, cursor->get_value(), IdEntry());
+      if (key[0] == 'K') convert_row(key, cursor->get_value(), ObjectKeyEntry());
+      if (key[0] == 'k') {
+        convert_row(toggle_hidden_key(key), cursor->get_value(), ObjectKeyEntry());
+        batch.add_update({key, std::nullopt});
+      }
+      if (key[0] != 'C') continue;
+      auto header = deserialize<IndexHeader>(cursor->get_value()).value();
+      header.format_version = kFeatureVersion1;
+      header.is_migrated = false;
+      batch.add_update({key, serialize(header)});
+    }
+    EXPECT_TRUE(index->apply(std::move(batch)));
+    EXPECT_TRUE(run_task(index->flush()));
+  }
   // Checks the listing, and returns the number of keys that it has passed.
   std::size_t check_listing() {
     std::vector<VersionSummary> expected;
@@ -203,15 +247,7 @@ class IndexMigrationTest : public StoreTest {
   std::vector<WriteRecord> live_records_;
 };
 
-TEST_F(IndexMigrationTest, NothingIsCompactBeforeTheFormatIsRaised) {
-  simulator.run_for(10s);
-  ASSERT_TRUE(run_task(store->flush_index()));
-  EXPECT_EQ(count_rows(/*is_compact=*/true), 0);
-  EXPECT_EQ(check_listing(), kKeyCount);
-}
-
 TEST_F(IndexMigrationTest, RewritesEveryRowAcrossCrashes) {
-  ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion2)));
   int crash_count = 0;
   for (; count_rows(/*is_compact=*/false) > 0; ++crash_count) {
     ASSERT_LT(crash_count, 100);
@@ -228,11 +264,10 @@ TEST_F(IndexMigrationTest, RewritesEveryRowAcrossCrashes) {
   check_listing();
 }
 
-TEST_F(IndexMigrationTest, Version3RewritesNoRowOfVersion2) {
-  ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion2)));
+TEST_F(IndexMigrationTest, LaterVersionsRewriteNoRow) {
   simulator.run_for(1min);
   const std::uint64_t page_count = disk.get_counters().index_page_count;
-  ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion3)));
+  ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion4)));
   simulator.run_for(1min);
   EXPECT_EQ(disk.get_counters().index_page_count, page_count);
   ASSERT_TRUE(restart_store());
@@ -240,7 +275,6 @@ TEST_F(IndexMigrationTest, Version3RewritesNoRowOfVersion2) {
 }
 
 TEST_F(IndexMigrationTest, ListingThenPassesNoDeletedKeyAndLooksNothingUp) {
-  ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion2)));
   simulator.run_for(1min);
   const std::uint64_t get_count = disk.get_counters().index_get_count;
   EXPECT_EQ(check_listing(), live_records_.size());

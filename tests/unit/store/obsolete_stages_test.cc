@@ -1,4 +1,5 @@
-#include "record/linking_write_id.h"
+#include "record/format_conversion.h"
+#include "record/link_origin.h"
 #include "record/tag_revision.h"
 #include "simulated_store.h"
 
@@ -8,10 +9,11 @@ namespace {
 using enum WriteState;
 
 // `stage_` is a revision of `base_`, which `successor_` replaces.
-class ObsoleteStagesTest : public StoreTest {
+class ObsoleteStagesTest : public StoreTest, public testing::WithParamInterface<FeatureVersion> {
  protected:
   ObsoleteStagesTest() {
-    stage_.id = make_linking_write_id(stage_.id, base_.id);
+    EXPECT_TRUE(run_task(store->raise_format_version(GetParam())));
+    assign_origin(stage_, base_.id);
     stage_.blobs = base_.blobs;
   }
 
@@ -23,7 +25,7 @@ class ObsoleteStagesTest : public StoreTest {
   // Makes `base_` and `stage_` completions of one upload.
   void set_upload_id(WriteId id) {
     base_.version->attributes.upload_id = {id, 1};
-    stage_.id = make_linking_write_id(stage_.id, id);
+    assign_origin(stage_, id);
   }
   void expect_stage_presence(bool is_present) {
     EXPECT_EQ(store->find_write(kShard, stage_.id).value().has_value(), is_present);
@@ -36,7 +38,7 @@ class ObsoleteStagesTest : public StoreTest {
   WriteRecord successor_ = make_write(3, "a", kSaved, 0);
 };
 
-TEST_F(ObsoleteStagesTest, SavedSuccessorRemovesTheStageAlsoInAReplayAndARebuild) {
+TEST_P(ObsoleteStagesTest, SavedSuccessorRemovesTheStageAlsoInAReplayAndARebuild) {
   put_writes();
   expect_stage_presence(false);
   ASSERT_TRUE(restart_store());
@@ -45,51 +47,55 @@ TEST_F(ObsoleteStagesTest, SavedSuccessorRemovesTheStageAlsoInAReplayAndARebuild
   expect_stage_presence(false);
 }
 
-TEST_F(ObsoleteStagesTest, ConditionalSuccessorRemovesTheStage) {
+TEST_P(ObsoleteStagesTest, ConditionalSuccessorRemovesTheStage) {
   successor_.version->tag = replace_last_revision(base_.version->tag, {1, successor_.id});
   ++successor_.version->tag.write_id.random;
   put_writes();
   expect_stage_presence(false);
 }
 
-TEST_F(ObsoleteStagesTest, UnsavedSuccessorKeepsTheStage) {
+TEST_P(ObsoleteStagesTest, UnsavedSuccessorKeepsTheStage) {
   successor_.is_saved = false;
   put_writes();
   expect_stage_presence(true);
 }
 
-TEST_F(ObsoleteStagesTest, SavedRevisionKeepsTheStage) {
+TEST_P(ObsoleteStagesTest, SavedRevisionKeepsTheStage) {
   successor_.version = Version{replace_last_revision(base_.version->tag, {1, successor_.id})};
   successor_.blobs = base_.blobs;
   put_writes();
   expect_stage_presence(true);
 }
 
-TEST_F(ObsoleteStagesTest, SecondCompletionIsRemovedWithTheFirst) {
-  set_upload_id(make_linking_write_id({}, base_.id));
-  ASSERT_TRUE(has_origin(base_.id, base_.version->attributes.upload_id->write_id));
+TEST_P(ObsoleteStagesTest, SecondCompletionIsRemovedWithTheFirst) {
+  set_upload_id(embed_origin({}, base_.id));
+  ASSERT_TRUE(has_origin(base_, base_.version->attributes.upload_id->write_id));
   put_writes();
   expect_stage_presence(false);
 }
 
-TEST_F(ObsoleteStagesTest, SecondCompletionWithAFurtherBlobStays) {
-  set_upload_id(make_linking_write_id({}, base_.id));
+TEST_P(ObsoleteStagesTest, SecondCompletionWithAFurtherBlobStays) {
+  set_upload_id(embed_origin({}, base_.id));
   stage_.blobs.push_back(make_write(5, "a", kStaged).blobs.front());
   put_writes();
   expect_stage_presence(true);
 }
 
-TEST_F(ObsoleteStagesTest, SecondCompletionOutlastsOneWithoutAnOrigin) {
+TEST_P(ObsoleteStagesTest, SecondCompletionOutlastsOneWithoutAnOrigin) {
   set_upload_id({1, 1});
   put_writes();
   expect_stage_presence(true);
 }
 
-TEST_F(ObsoleteStagesTest, StagedCompletionWithTheSameBlobsStays) {
+TEST_P(ObsoleteStagesTest, StagedCompletionWithTheSameBlobsStays) {
   stage_.id = make_write(2, "a", kStaged).id;
+  stage_.origin = {};
   put_writes();
   expect_stage_presence(true);
 }
+
+INSTANTIATE_TEST_SUITE_P(Formats, ObsoleteStagesTest,
+                         testing::Values(kFeatureVersion3, kFeatureVersion4));
 
 }  // namespace
 }  // namespace dodeca

@@ -8,7 +8,6 @@ using RegisterScanTest = StoreTest;
 
 TEST_F(RegisterScanTest, ScanOfUploadsVisitsNoRegister) {
   constexpr std::uint64_t kRegisterCount = 2000;
-  ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion2)));
   std::vector<WriteRecord> records;
   for (std::uint64_t number = 1; number <= kRegisterCount + 1; ++number) {
     WriteRecord& record =

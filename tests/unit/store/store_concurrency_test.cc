@@ -136,7 +136,7 @@ class StoreConcurrencyTest : public testing::TestWithParam<int>, public Simulate
 TEST_P(StoreConcurrencyTest, KeepsAcknowledgedWritesBesideAllBackgroundWork) {
   for (int round = 0; round < kRoundCount && !HasFailure(); ++round) {
     SCOPED_TRACE(round);
-    if (round == 2) ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion2)));
+    if (round == 2) ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion4)));
     if (round == 3 && (GetParam() & 1) != 0) {
       add_fast_directory(kMinFastCapacity);
       if ((GetParam() & 2) != 0) disk.find_slow_disk()->get_options().device = kHardDiskModel;

@@ -338,10 +338,10 @@ class StorePropertyTest : public testing::TestWithParam<int>, public SimulatedSt
       EXPECT_EQ(summaries[index],
                 std::pair(actual[index].first, summarize_version(actual[index].second)));
     }
-    // From format version 2, a scan omits the saved tombstones that have been written back.
+    // A scan omits the saved tombstones that have been written back.
     std::erase_if(expected, [&](const auto& version) {
-      return store->get_format_version() >= kFeatureVersion2 && version.second.is_saved &&
-             version.second.version->is_tombstone && std::ranges::count(actual, version) == 0;
+      return version.second.is_saved && version.second.version->is_tombstone &&
+             std::ranges::count(actual, version) == 0;
     });
     EXPECT_EQ(actual, expected);
   }
@@ -384,7 +384,7 @@ TEST_P(StorePropertyTest, MatchesModelAcrossCrashes) {
     SCOPED_TRACE(round);
     // From the first round on, in the middle, or never.
     if (round == GetParam() / 10 * kRoundCount / 2) {
-      ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion2)));
+      ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion4)));
     }
     run_round();
     if (round % 25 == 24) check_store();

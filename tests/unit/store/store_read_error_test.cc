@@ -156,7 +156,7 @@ class QuarantineDowngradeTest : public StoreReadErrorTest {
         group.shard.value().piece_bytes += extent.rows.get_data_size();
       }
       IndexBatch batch;
-      add_row(batch, make_entry_key(), entry, kFeatureVersion2);
+      add_row(batch, make_entry_key(), entry);
       batch.add_update({group_key, serialize(group)});
       batch.add_update({segment_key, serialize(segment)});
       ASSERT_TRUE(index->apply(std::move(batch)));
@@ -284,14 +284,6 @@ TEST_F(StoreTest, DeletionsLeaveRoomForCompactionIfTheFileSystemIsBelowTheQuota)
   }
   simulator.run_for(1min);
   for (const auto& outcome : results) ASSERT_TRUE(outcome.value()) << outcome->error().message;
-}
-
-TEST_F(StoreTest, IndexOfFormatVersion1LeavesTheWritableCapacityOfItsRelease) {
-  const std::uint64_t expected_bytes = options.capacity_bytes - 6 * (64 << 10);
-  for (std::uint64_t number = 1; number <= 1000; ++number)
-    ASSERT_TRUE(put_write(make_write(number, std::to_string(number), kSaved)));
-  ASSERT_TRUE(restart_store());
-  EXPECT_EQ(store->get_usage().writable_capacity_bytes, expected_bytes);
 }
 
 }  // namespace

@@ -62,7 +62,6 @@ TEST_F(UploadPartsTest, LargeUploadLosesItsPartsInBoundedStepsAlsoAcrossARestart
   options.index_cache_bytes = 16 << 10;
   disk.get_options().index_miss_probability = 1;
   ASSERT_TRUE(restart_store());
-  ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion2)));
   WriteRecord open_record = make_write(1, "a", kCommitted);
   open_record.id = open_record.version->tag.write_id = upload_.upload_id.write_id;
   open_record.key = upload_;

@@ -68,7 +68,8 @@ class RebuildInputScenarioTest : public testing::Test {
   }
   static std::string encode_block(const Block& block) {
     store::LogRecord record;
-    const store::EncodedRecord encoded = store::encode_record(record, {block});
+    const store::EncodedRecord encoded =
+        store::encode_record(record, {block}, kLatestFeatureVersion);
     std::string bytes;
     for (const Buffer& buffer : encoded.bytes) bytes += buffer.get_view();
     return bytes.substr(encoded.head_size);

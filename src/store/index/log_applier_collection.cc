@@ -1,6 +1,6 @@
-// The part of Catalog that tracks and removes garbage.
+// The part of LogApplier that tracks and removes garbage.
 
-#include "store/index/catalog.h"
+#include "store/index/log_applier.h"
 #include "store/index/mutation_reads.h"
 #include "store/index/upload_parts.h"
 
@@ -31,18 +31,10 @@ std::optional<std::vector<std::string>> take_keys(IndexReader& reader, Table& ta
   return keys;
 }
 
-std::optional<Epoch> find_version_garbage_epoch(const ObjectKeyEntry& key, const WriteId& id,
-                                                const WriteEntry& write) {
-  if (key.versions.empty() || key.versions.front().id != id) return write.begin_epoch;
-  // A write that has not seen the tombstone gets a higher tag only from its epoch.
-  if (write.is_tombstone) return std::max(write.begin_epoch, key.versions.front().tag.epoch);
-  return std::nullopt;
-}
-
 }  // namespace
 
-void Catalog::set_garbage(ShardStatus& shard, KeyPrefix table, Epoch epoch, const WriteId& id,
-                          bool is_member) {
+void LogApplier::set_garbage(ShardStatus& shard, KeyPrefix table, Epoch epoch, const WriteId& id,
+                             bool is_member) {
   tables_.id_sets.set_membership(make_garbage_key(table, shard.id.group, epoch, id), is_member);
   GarbageSummary& summary = get_summary(shard, table);
   if (!is_member) {
@@ -56,17 +48,17 @@ void Catalog::set_garbage(ShardStatus& shard, KeyPrefix table, Epoch epoch, cons
 }
 
 // Returns the epoch that a horizon must exceed for collect_write to have an effect, if any does.
-std::optional<Epoch> Catalog::find_garbage_epoch(GroupId group, const ObjectKey& key,
-                                                 const ObjectKeyEntry& key_entry, const WriteId& id,
-                                                 const WriteEntry& write) {
-  const std::optional<Epoch> epoch = find_version_garbage_epoch(key_entry, id, write);
-  if (!is_orphaned_part(tables_, group, key)) return epoch;
-  // A checkpoint gives each owner the open records begun before its horizon.
-  return std::min(epoch.value_or(UINT64_MAX), key.upload_id.begin_epoch);
+std::optional<Epoch> LogApplier::find_garbage_epoch(GroupId group, const ObjectKey& key,
+                                                    const ObjectKeyEntry& key_entry,
+                                                    const WriteId& id, const WriteEntry& write) {
+  const std::optional<Epoch> epoch = dodeca::find_garbage_epoch(
+      key_entry.get_versions(), id, write.begin_epoch, write.is_tombstone);
+  if (key.kind != KeyKind::kPart) return epoch;
+  return find_part_garbage_epoch(key, get_upload_entry(tables_, group, key).get_versions(), epoch);
 }
 
-void Catalog::update_garbage_epoch(ShardStatus& shard, const ObjectKey& key,
-                                   const ObjectKeyEntry& key_entry, WriteId id) {
+void LogApplier::update_garbage_epoch(ShardStatus& shard, const ObjectKey& key,
+                                      const ObjectKeyEntry& key_entry, WriteId id) {
   const std::optional<WriteEntry>& write = tables_.get_entry(shard.id.group, id).write;
   if (!write) return;
   const std::optional<Epoch> epoch = find_garbage_epoch(shard.id.group, key, key_entry, id, *write);
@@ -78,15 +70,15 @@ void Catalog::update_garbage_epoch(ShardStatus& shard, const ObjectKey& key,
 }
 
 // One insertion or removal changes whether a version is the lowest only for the lowest two.
-void Catalog::update_lowest_versions(ShardStatus& shard, const ObjectKey& key,
-                                     const ObjectKeyEntry& key_entry) {
+void LogApplier::update_lowest_versions(ShardStatus& shard, const ObjectKey& key,
+                                        const ObjectKeyEntry& key_entry) {
   for (std::size_t index = 0; index < std::min<std::size_t>(key_entry.versions.size(), 2);
        ++index) {
     update_garbage_epoch(shard, key, key_entry, key_entry.versions[index].id);
   }
 }
 
-void Catalog::update_part_garbage_epochs(ShardStatus& shard, const WriteRecord& record) {
+void LogApplier::update_part_garbage_epochs(ShardStatus& shard, const WriteRecord& record) {
   if (!opens_upload(record)) return;
   for (const WriteId& id : query_part_writes(tables_, shard.id.group, record.key.upload_id)) {
     const std::optional<WriteEntry>& write = tables_.get_entry(shard.id.group, id).write;
@@ -96,7 +88,7 @@ void Catalog::update_part_garbage_epochs(ShardStatus& shard, const WriteRecord& 
   }
 }
 
-void Catalog::collect_write(ShardStatus& shard, const WriteId& id, Epoch horizon) {
+void LogApplier::collect_write(ShardStatus& shard, const WriteId& id, Epoch horizon) {
   const GroupId group = shard.id.group;
   const std::optional<WriteEntry>& write = tables_.get_entry(group, id).write;
   if (!write) return;
@@ -117,7 +109,8 @@ void Catalog::collect_write(ShardStatus& shard, const WriteId& id, Epoch horizon
   update_lowest_versions(shard, key, key_entry);
 }
 
-bool Catalog::collect_garbage(GroupId group, KeyPrefix table, Epoch horizon, std::string& cursor) {
+bool LogApplier::collect_garbage(GroupId group, KeyPrefix table, Epoch horizon,
+                                 std::string& cursor) {
   ShardStatus& shard = modify_shard(group);
   GarbageSummary& summary = get_summary(shard, table);
   if (!summary.has_items_before(horizon)) return true;
@@ -142,7 +135,7 @@ bool Catalog::collect_garbage(GroupId group, KeyPrefix table, Epoch horizon, std
   return is_finished;
 }
 
-void Catalog::discard_write(GroupId group, const WriteId& id) {
+void LogApplier::discard_write(GroupId group, const WriteId& id) {
   const std::optional<WriteEntry>& write = tables_.get_entry(group, id).write;
   if (!write) return;
   const ObjectKey object_key = tables_.decode_record(*write).key;
@@ -150,7 +143,7 @@ void Catalog::discard_write(GroupId group, const WriteId& id) {
   update_lowest_versions(modify_shard(group), object_key, get_key_entry(group, object_key));
 }
 
-bool Catalog::discard_record(GroupId group, const WriteId& id) {
+bool LogApplier::discard_record(GroupId group, const WriteId& id) {
   load_removal(tables_, group, id);
   if (!tables_.reader.finish_reads()) return false;
   discard_write(group, id);
@@ -158,7 +151,7 @@ bool Catalog::discard_record(GroupId group, const WriteId& id) {
   return true;
 }
 
-bool Catalog::remove_closed_parts() {
+bool LogApplier::remove_closed_parts() {
   const std::optional<std::string> key = find_closed_upload(tables_);
   if (!key) return true;
   const GroupId group = parse_leading_group(*key);
@@ -174,7 +167,7 @@ bool Catalog::remove_closed_parts() {
   return false;
 }
 
-bool Catalog::discard_records(GroupId group, std::string& cursor) {
+bool LogApplier::discard_records(GroupId group, std::string& cursor) {
   const auto keys = take_keys(
       tables_.reader, tables_.entries, make_id_range(KeyPrefix::kEntry, group, {}), cursor,
       [&](std::string_view key) { load_removal(tables_, group, parse_trailing_id(key)); });
@@ -184,7 +177,7 @@ bool Catalog::discard_records(GroupId group, std::string& cursor) {
   return cursor.empty();
 }
 
-bool Catalog::drop_keys(KeyRange range, bool is_hidden, std::string& cursor) {
+bool LogApplier::drop_keys(KeyRange range, bool is_hidden, std::string& cursor) {
   if (is_hidden) range = {toggle_hidden_key(range.first), toggle_hidden_key(range.end)};
   const auto get_entry = [&](std::string_view key) -> const ObjectKeyEntry& {
     return tables_.object_keys.get_value(is_hidden ? toggle_hidden_key(key) : std::string(key));

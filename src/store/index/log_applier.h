@@ -12,9 +12,9 @@ namespace dodeca::store {
 //
 // In an index rebuild, relocated records stand in for deleted originals and arrive out of their
 // original order. They then apply like originals, and blobs are freed only at the end.
-class Catalog {
+class LogApplier {
  public:
-  Catalog(IndexTables& tables, RetainedBlobs& retained_blobs, FailureLatch& failure)
+  LogApplier(IndexTables& tables, RetainedBlobs& retained_blobs, FailureLatch& failure)
       : tables_(tables), retained_blobs_(retained_blobs), failure_(failure) {}
 
   // Applies the record that ends at `end_offset`. `extents` are its intact blocks. It trims no
@@ -29,9 +29,9 @@ class Catalog {
   // They are not logged: after a crash, the next read has the same effect, and a
   // repair replaces the rows in either case.
   void discard_extent(GroupId group, const BlobId& blob, const Extent& extent);
-  // See Extent::toggle_quarantine. Returns whether there are such rows.
+  // Inverts their is_quarantined. Returns whether there are such rows.
   bool toggle_quarantine(GroupId group, const BlobId& blob, const Extent& extent);
-  // Enters a retained blob into the index with kSupersededBlobEpoch, unless a write links it.
+  // Enters a retained blob into the index as BlobPurpose::kDownload, unless a write links it.
   void insert_retained_blob(GroupId group, const BlobId& blob);
   // Removes a bounded part of a shard that is being removed. Returns whether it is gone.
   bool advance_removal(GroupId group);
@@ -96,7 +96,7 @@ class Catalog {
   void release_blob_if_unlinked(ShardStatus& shard, const BlobId& id);
   ExtentList take_extents(ShardStatus& shard, const BlobId& id);
 
-  // catalog_collection.cc
+  // log_applier_collection.cc
   void set_garbage(ShardStatus& shard, KeyPrefix table, Epoch epoch, const WriteId& id,
                    bool is_member);
   // `key_entry` is the entry of `key`, which is the key of the write `id`.

@@ -1,4 +1,4 @@
-#include "store/index/catalog.h"
+#include "store/index/log_applier.h"
 
 #include <boost/range/algorithm_ext/erase.hpp>
 
@@ -12,8 +12,6 @@ namespace {
 
 constexpr std::size_t kEntriesPerStep = 128;
 constexpr std::size_t kMaxChangedGroupCount = 1 << 18;
-
-KeyVersion get_key_version(const WriteRecord& record) { return {record.version->tag, record.id}; }
 
 Status check_same_write(const WriteRecord& stored, const WriteRecord& record) {
   const bool has_other_tag =
@@ -32,7 +30,7 @@ bool is_removal(const LogRecord& record) {
 }  // namespace
 
 template <class Change>
-void Catalog::update_blob(ShardStatus& shard, const BlobId& id, const Change& change) {
+void LogApplier::update_blob(ShardStatus& shard, const BlobId& id, const Change& change) {
   const GroupId group = shard.id.group;
   BlobEntry& blob = tables_.modify_entry(group, id).blob;
   const bool was_unlinked = blob.is_unlinked();
@@ -57,10 +55,10 @@ void Catalog::update_blob(ShardStatus& shard, const BlobId& id, const Change& ch
   }
 }
 
-Result<MutationResult> Catalog::apply_record(const LogRecord& record,
-                                             const RecordLocation& location,
-                                             std::uint64_t end_offset,
-                                             const std::vector<Extent>& extents) {
+Result<MutationResult> LogApplier::apply_record(const LogRecord& record,
+                                                const RecordLocation& location,
+                                                std::uint64_t end_offset,
+                                                const std::vector<Extent>& extents) {
   DODECA_RETURN_IF_ERROR(failure_.get_status());
   Result<MutationResult> result = apply_mutation(record, location, extents);
   tables_.advance_position(location, end_offset);
@@ -68,9 +66,9 @@ Result<MutationResult> Catalog::apply_record(const LogRecord& record,
   return result;
 }
 
-Result<MutationResult> Catalog::apply_mutation(const LogRecord& record,
-                                               const RecordLocation& location,
-                                               const std::vector<Extent>& extents) {
+Result<MutationResult> LogApplier::apply_mutation(const LogRecord& record,
+                                                  const RecordLocation& location,
+                                                  const std::vector<Extent>& extents) {
   MutationResult result;
   if (record.is_retained_copy()) return result;
   if (record.is_relocation && !is_rebuilding()) {
@@ -105,7 +103,7 @@ Result<MutationResult> Catalog::apply_mutation(const LogRecord& record,
   return result;
 }
 
-Status Catalog::advance_generation(const LogRecord& record) {
+Status LogApplier::advance_generation(const LogRecord& record) {
   const GroupId id = record.shard.group;
   const std::uint64_t generation = tables_.groups.get_value(id).generation;
   if (record.generation == generation) return {};
@@ -126,8 +124,8 @@ Status Catalog::advance_generation(const LogRecord& record) {
   return {};
 }
 
-void Catalog::apply_relocation(const LogRecord& record, const RecordLocation& location,
-                               const std::vector<Extent>& extents) {
+void LogApplier::apply_relocation(const LogRecord& record, const RecordLocation& location,
+                                  const std::vector<Extent>& extents) {
   const GroupId group = record.shard.group;
   if (record.generation != tables_.groups.get_value(group).generation) return;
   if (const auto* mutation = std::get_if<ShardMutation>(&record.mutation)) {
@@ -150,18 +148,17 @@ void Catalog::apply_relocation(const LogRecord& record, const RecordLocation& lo
   // The blob may have been freed since the copy was read, and then stored again with other rows.
   std::vector<Extent> present_extents;
   for (const Extent& copy : extents) {
-    for (Extent present :
+    for (const Extent& present :
          clip_stored_extents(entry.blob.extents, copy.rows.first_row, copy.rows.get_end_row())) {
-      if (present.is_quarantined()) present = present.toggle_quarantine();
       present_extents.push_back(copy.get_slice(present.rows.first_row, present.rows.get_end_row()));
     }
   }
   add_extents(modify_shard(group), id, entry.blob.begin_epoch, present_extents);
 }
 
-Result<PutWriteResult> Catalog::apply_write(ShardStatus& shard, const WriteRecord& record,
-                                            const RecordLocation& location,
-                                            const std::vector<Extent>& extents) {
+Result<PutWriteResult> LogApplier::apply_write(ShardStatus& shard, const WriteRecord& record,
+                                               const RecordLocation& location,
+                                               const std::vector<Extent>& extents) {
   const GroupId group = shard.id.group;
   const WriteId id = record.id;
   IdEntry& entry = tables_.modify_entry(group, id);
@@ -169,9 +166,8 @@ Result<PutWriteResult> Catalog::apply_write(ShardStatus& shard, const WriteRecor
     DODECA_RETURN_IF_ERROR(check_same_write(tables_.decode_record(*entry.write), record));
   }
   ObjectKeyEntry& key = tables_.object_keys.modify_value(make_object_key(record.key, group));
-  PutWriteResult result{.is_superseded = record.version && key.is_lowest_saved &&
-                                         get_key_version(record) < key.versions.front()};
-  result.is_superseded |= is_part_of_closed_upload(tables_, group, record.key);
+  PutWriteResult result{.is_superseded = is_part_of_closed_upload(tables_, group, record.key) ||
+                                         is_superseded(record, key.get_versions())};
   if (!entry.write && !result.is_superseded) {
     insert_write(shard, key, record, location, extents);
   } else {
@@ -192,25 +188,31 @@ Result<PutWriteResult> Catalog::apply_write(ShardStatus& shard, const WriteRecor
   return result;
 }
 
-std::uint64_t Catalog::apply_blocks(ShardStatus& shard, const BlocksMutation& mutation,
-                                    const std::vector<Extent>& extents) {
+std::uint64_t LogApplier::apply_blocks(ShardStatus& shard, const BlocksMutation& mutation,
+                                       const std::vector<Extent>& extents) {
   const bool lacks_link =
       mutation.requires_link && tables_.get_entry(shard.id.group, mutation.blob).blob.links.empty();
   if (lacks_link && !is_rebuilding()) return 0;
-  const std::uint64_t added_bytes =
-      add_extents(shard, mutation.blob, mutation.begin_epoch, extents);
+  const Epoch epoch =
+      mutation.purpose == BlobPurpose::kDownload ? kDownloadBlobEpoch : mutation.begin_epoch;
+  const std::uint64_t added_bytes = add_extents(shard, mutation.blob, epoch, extents);
+  if (mutation.placement_hash &&
+      tables_.get_entry(shard.id.group, mutation.blob).blob.is_unlinked())
+    tables_.modify_entry(shard.id.group, mutation.blob).blob.placement_hash =
+        mutation.placement_hash;
   if (lacks_link) release_blob_if_unlinked(shard, mutation.blob);
   return added_bytes;
 }
 
-void Catalog::insert_write(ShardStatus& shard, ObjectKeyEntry& key, const WriteRecord& record,
-                           const RecordLocation& location, const std::vector<Extent>& extents) {
+void LogApplier::insert_write(ShardStatus& shard, ObjectKeyEntry& key, const WriteRecord& record,
+                              const RecordLocation& location, const std::vector<Extent>& extents) {
   const GroupId group = shard.id.group;
   // In this order, a write that brings its blocks enters neither the unlinked nor the incomplete
   // set, and a blob that it shares with a superseded version is not freed.
   for (const BlobReference& reference : record.blobs) {
     update_blob(shard, reference.id, [&](BlobEntry& blob) {
       blob.links.push_back({record.id, get_row_count(reference.size)});
+      blob.placement_hash.reset();
     });
   }
   add_extents(shard, record.id, record.begin_epoch, extents);
@@ -232,8 +234,8 @@ void Catalog::insert_write(ShardStatus& shard, ObjectKeyEntry& key, const WriteR
   write.set_record(record);
 }
 
-void Catalog::advance_write(ShardStatus& shard, ObjectKeyEntry& key, WriteEntry& write,
-                            const WriteRecord& record, const RecordLocation& location) {
+void LogApplier::advance_write(ShardStatus& shard, ObjectKeyEntry& key, WriteEntry& write,
+                               const WriteRecord& record, const RecordLocation& location) {
   if (record.get_state() < write.state) return;
   tables_.move_record(write.location, location);
   if (record.get_state() == write.state) return;
@@ -246,7 +248,7 @@ void Catalog::advance_write(ShardStatus& shard, ObjectKeyEntry& key, WriteEntry&
   write.set_record(record);
 }
 
-void Catalog::remove_write(ShardStatus& shard, WriteId id, RemovalOptions options) {
+void LogApplier::remove_write(ShardStatus& shard, WriteId id, RemovalOptions options) {
   const GroupId group = shard.id.group;
   std::optional<WriteEntry> write = std::exchange(tables_.modify_entry(group, id).write, {});
   if (!write) return;
@@ -277,17 +279,19 @@ void Catalog::remove_write(ShardStatus& shard, WriteId id, RemovalOptions option
   }
 }
 
-void Catalog::register_version(ShardStatus& shard, ObjectKeyEntry& key, const WriteRecord& record) {
+void LogApplier::register_version(ShardStatus& shard, ObjectKeyEntry& key,
+                                  const WriteRecord& record) {
   const KeyVersion version = get_key_version(record);
-  auto position = std::ranges::lower_bound(key.versions, version);
+  const auto position = std::ranges::lower_bound(key.versions, version);
   if (position == key.versions.end() || *position != version) {
-    position = key.versions.insert(position, version);
+    key.versions.insert(position, version);
     update_part_garbage_epochs(shard, record);
   }
   if (key.versions.back() == version) set_highest_version(key, record);
   if (!record.is_saved) return;
   if (closes_upload(record)) close_upload(shard, record.key.upload_id);
-  for (const KeyVersion& lower : std::vector(key.versions.begin(), position)) {
+  const auto superseded = find_superseded_versions(record, key.get_versions());
+  for (const KeyVersion& lower : std::vector(superseded.begin(), superseded.end())) {
     for (const WriteId& id :
          query_obsolete_stages(tables_, shard.id.group, key, lower, version.tag)) {
       if (id == record.id) continue;  // Its entry still has the previous state.
@@ -299,12 +303,10 @@ void Catalog::register_version(ShardStatus& shard, ObjectKeyEntry& key, const Wr
   key.is_lowest_saved = true;
 }
 
-void Catalog::close_upload(ShardStatus& shard, const UploadId& upload) {
+void LogApplier::close_upload(ShardStatus& shard, const UploadId& upload) {
   const GroupId group = shard.id.group;
-  const bool is_bounded = tables_.index_header.format_version >= kFeatureVersion2;
-  const std::vector<WriteId> ids =
-      query_part_writes(tables_, group, upload, is_bounded ? kMaxPartsPerStep + 1 : SIZE_MAX);
-  if (is_bounded && ids.size() > kMaxPartsPerStep) {
+  const std::vector<WriteId> ids = query_part_writes(tables_, group, upload, kMaxPartsPerStep + 1);
+  if (ids.size() > kMaxPartsPerStep) {
     tables_.id_sets.set_membership(make_closed_upload_key(group, upload), true);
     upload_closed_.notify_all();
     return;
@@ -312,7 +314,7 @@ void Catalog::close_upload(ShardStatus& shard, const UploadId& upload) {
   for (const WriteId& id : ids) remove_write(shard, id);
 }
 
-void Catalog::update_summaries(ShardStatus& shard, const WriteSummary& write, int count_delta) {
+void LogApplier::update_summaries(ShardStatus& shard, const WriteSummary& write, int count_delta) {
   const std::uint64_t hash_delta = hash_write_summary(write) * count_delta;
   shard.root_hash += hash_delta;
   if (count_delta > 0) {
@@ -324,7 +326,7 @@ void Catalog::update_summaries(ShardStatus& shard, const WriteSummary& write, in
   mark_changed(shard);
 }
 
-void Catalog::set_incomplete(ShardStatus& shard, const WriteId& id, bool is_incomplete) {
+void LogApplier::set_incomplete(ShardStatus& shard, const WriteId& id, bool is_incomplete) {
   const GroupId group = shard.id.group;
   tables_.id_sets.set_membership(make_id_key(KeyPrefix::kIncomplete, group, id), is_incomplete);
   if (!is_incomplete) {
@@ -337,7 +339,7 @@ void Catalog::set_incomplete(ShardStatus& shard, const WriteId& id, bool is_inco
   mark_changed(shard);
 }
 
-void Catalog::mark_changed(const ShardStatus& shard) {
+void LogApplier::mark_changed(const ShardStatus& shard) {
   if (shard.is_being_removed) return;
   // A replay takes the groups only at its end.
   if (changed_groups_.size() >= kMaxChangedGroupCount) changed_groups_ = take_changed_groups();
@@ -346,13 +348,13 @@ void Catalog::mark_changed(const ShardStatus& shard) {
   }
 }
 
-std::vector<GroupId> Catalog::take_changed_groups() {
+std::vector<GroupId> LogApplier::take_changed_groups() {
   std::ranges::sort(changed_groups_);
   changed_groups_.erase(std::ranges::unique(changed_groups_).begin(), changed_groups_.end());
   return std::exchange(changed_groups_, {});
 }
 
-void Catalog::account_extents(ShardStatus& shard, const ExtentChange& change) {
+void LogApplier::account_extents(ShardStatus& shard, const ExtentChange& change) {
   for (const Extent& extent : change.added) {
     tables_.add_live_bytes(extent.segment, extent.get_live_bytes());
     shard.piece_bytes += extent.rows.get_data_size();
@@ -363,15 +365,15 @@ void Catalog::account_extents(ShardStatus& shard, const ExtentChange& change) {
   }
 }
 
-std::uint64_t Catalog::add_extents(ShardStatus& shard, const BlobId& id, Epoch begin_epoch,
-                                   const std::vector<Extent>& extents) {
+std::uint64_t LogApplier::add_extents(ShardStatus& shard, const BlobId& id, Epoch begin_epoch,
+                                      const std::vector<Extent>& extents) {
   if (extents.empty()) return 0;
   std::uint64_t old_bytes = 0;
   update_blob(shard, id, [&](BlobEntry& blob) {
     if (blob.extents.empty()) blob.begin_epoch = begin_epoch;
     for (const Extent& extent : extents) {
       if (!blob.has_quarantined_rows()) break;
-      account_extents(shard, erase_rows(blob.extents, extent.toggle_quarantine().rows));
+      account_extents(shard, erase_rows(blob.extents, extent.rows, /*is_quarantined=*/true));
     }
     old_bytes = shard.piece_bytes;
     // The later copy of a row wins, since the earlier one may be corrupt or being compacted.
@@ -381,7 +383,7 @@ std::uint64_t Catalog::add_extents(ShardStatus& shard, const BlobId& id, Epoch b
   return std::max(shard.piece_bytes, old_bytes) - old_bytes;
 }
 
-void Catalog::release_blob_if_unlinked(ShardStatus& shard, const BlobId& id) {
+void LogApplier::release_blob_if_unlinked(ShardStatus& shard, const BlobId& id) {
   if (!tables_.get_entry(shard.id.group, id).blob.is_unlinked()) return;
   if (shard.is_being_removed) {
     take_extents(shard, id);
@@ -389,21 +391,21 @@ void Catalog::release_blob_if_unlinked(ShardStatus& shard, const BlobId& id) {
     tables_.modify_entry(shard.id.group, id).blob.was_released = true;
   } else {
     retained_blobs_.retain_blob(shard.id.group, id,
-                                clip_extents(take_extents(shard, id), 0, kQuarantineRowOffset));
+                                clip_extents(take_extents(shard, id), 0, UINT64_MAX));
   }
 }
 
-void Catalog::insert_retained_blob(GroupId group, const BlobId& blob) {
+void LogApplier::insert_retained_blob(GroupId group, const BlobId& blob) {
   const ExtentList* extents = retained_blobs_.find_blob(group, blob);
   const ShardStatus* shard = tables_.find_shard(group);
   if (extents == nullptr || shard == nullptr || shard->is_being_removed ||
       !tables_.get_entry(group, blob).blob.links.empty()) {
     return;
   }
-  add_extents(modify_shard(group), blob, kSupersededBlobEpoch, {extents->begin(), extents->end()});
+  add_extents(modify_shard(group), blob, kDownloadBlobEpoch, {extents->begin(), extents->end()});
 }
 
-ExtentList Catalog::take_extents(ShardStatus& shard, const BlobId& id) {
+ExtentList LogApplier::take_extents(ShardStatus& shard, const BlobId& id) {
   ExtentChange change;
   update_blob(shard, id, [&](BlobEntry& blob) {
     change.removed.swap(blob.extents);
@@ -413,35 +415,37 @@ ExtentList Catalog::take_extents(ShardStatus& shard, const BlobId& id) {
   return std::move(change.removed);
 }
 
-ExtentList Catalog::find_stored_parts(GroupId group, const BlobId& blob, const Extent& extent) {
-  ExtentList parts = clip_extents(tables_.get_entry(group, blob).blob.extents,
-                                  extent.rows.first_row, extent.rows.get_end_row());
+ExtentList LogApplier::find_stored_parts(GroupId group, const BlobId& blob, const Extent& extent) {
+  ExtentList parts =
+      clip_extents(tables_.get_entry(group, blob).blob.extents, extent.rows.first_row,
+                   extent.rows.get_end_row(), extent.is_quarantined);
   boost::remove_erase_if(parts, [&](const Extent& part) {
     return part != extent.get_slice(part.rows.first_row, part.rows.get_end_row());
   });
   return parts;
 }
 
-void Catalog::discard_extent(GroupId group, const BlobId& blob, const Extent& extent) {
+void LogApplier::discard_extent(GroupId group, const BlobId& blob, const Extent& extent) {
   const ExtentList parts = find_stored_parts(group, blob, extent);
   for (const Extent& part : parts) {
     ShardStatus& shard = modify_shard(group);
     update_blob(shard, blob, [&](BlobEntry& entry) {
-      account_extents(shard, erase_rows(entry.extents, part.rows));
+      account_extents(shard, erase_rows(entry.extents, part.rows, part.is_quarantined));
       entry.has_discarded_rows = true;
     });
   }
   tables_.limit_memory();
 }
 
-bool Catalog::toggle_quarantine(GroupId group, const BlobId& blob, const Extent& extent) {
+bool LogApplier::toggle_quarantine(GroupId group, const BlobId& blob, const Extent& extent) {
   const ExtentList parts = find_stored_parts(group, blob, extent);
   for (const Extent& part : parts) {
-    if (!part.is_quarantined()) count_rare_path("store discards a corrupt block");
+    if (!part.is_quarantined) count_rare_path("store discards a corrupt block");
     ShardStatus& shard = modify_shard(group);
     update_blob(shard, blob, [&](BlobEntry& entry) {
-      account_extents(shard, erase_rows(entry.extents, part.rows));
-      account_extents(shard, insert_extent(entry.extents, part.toggle_quarantine()));
+      account_extents(shard, erase_rows(entry.extents, part.rows, part.is_quarantined));
+      account_extents(shard, insert_extent(entry.extents, {part.rows, part.segment, part.offset,
+                                                           !part.is_quarantined}));
       entry.has_discarded_rows = true;
     });
     mark_changed(shard);
@@ -450,7 +454,7 @@ bool Catalog::toggle_quarantine(GroupId group, const BlobId& blob, const Extent&
   return !parts.empty();
 }
 
-bool Catalog::advance_removal(GroupId group) {
+bool LogApplier::advance_removal(GroupId group) {
   WriteId& cursor = removal_cursors_[group];
   std::vector<WriteId> ids;
   tables_.entries.scan_range(make_id_range(KeyPrefix::kEntry, group, cursor),
@@ -474,7 +478,7 @@ bool Catalog::advance_removal(GroupId group) {
   return is_finished;
 }
 
-void Catalog::finish_rebuild() {
+void LogApplier::finish_rebuild() {
   KeyRange range = make_table_range(KeyPrefix::kUnlinked);
   std::vector<std::string> keys;
   do {
