@@ -1,6 +1,7 @@
 #include "s3/routing/route_table.h"
 
 #include "s3/operations/bucket/bucket_operations.h"
+#include "s3/operations/bucket_tagging/bucket_tagging_operations.h"
 #include "s3/operations/copy/copy_operations.h"
 #include "s3/operations/cors/cors_operations.h"
 #include "s3/operations/list/list_operations.h"
@@ -13,8 +14,8 @@ namespace {
 
 // One entry per directory of s3/operations/.
 constexpr std::array kRouteFactories = {
-    make_tagging_routes, make_multipart_routes, make_copy_routes, make_object_routes,
-    make_cors_routes,    make_bucket_routes,    make_list_routes,
+    make_tagging_routes, make_multipart_routes, make_copy_routes,           make_object_routes,
+    make_cors_routes,    make_bucket_routes,    make_bucket_tagging_routes, make_list_routes,
 };
 
 // A route precedes those with fewer selectors. The frequent ones, for objects, come first.

@@ -68,6 +68,7 @@ TEST_F(AccessTest, KeyWithAPrefixReachesNoOtherObject) {
       {"GET", "/bucket?uploads="},
       {"DELETE", "/bucket"},
       {"DELETE", "/bucket?cors="},
+      {"PUT", "/bucket?tagging="},
       {"PUT", "/new"}};
   for (const Request& request : denied_requests)
     EXPECT_EQ(get_outcome(request), "403 AccessDenied") << request.target;
@@ -86,8 +87,9 @@ TEST_F(AccessTest, KeyWithAPrefixReachesNoOtherObject) {
 TEST_F(AccessTest, ReadOnlyKeyChangesNothing) {
   set_scope({.is_read_only = true});
   for (const char* method : {"PUT", "POST", "DELETE"}) {
-    for (const char* target : {"/bucket/key", "/bucket/key?tagging=", "/bucket/key?uploads=",
-                               "/bucket", "/bucket?cors=", "/bucket?delete=", "/new"}) {
+    for (const char* target :
+         {"/bucket/key", "/bucket/key?tagging=", "/bucket/key?uploads=", "/bucket",
+          "/bucket?cors=", "/bucket?tagging=", "/bucket?delete=", "/new"}) {
       EXPECT_EQ(get_outcome({method, target}), "403 AccessDenied") << method << " " << target;
     }
   }

@@ -121,7 +121,7 @@ TEST_F(CompatibilityTest, RejectsInputThatMaySelectAMissingFeature) {
       {"DELETE", "/bucket?futureSubresource="},
       {"PUT", "/bucket/a?futureSubresource="},
       {"PUT", "/bucket/a?acl=1"},
-      {"DELETE", "/bucket?tagging="},
+      {"DELETE", "/bucket?website="},
       {"DELETE", "/bucket/a", {{"x-amz-if-match-size", "1"}}},
       {"DELETE", "/bucket/a", {{"if-unmodified-since", "Fri, 24 May 2002 00:00:00 GMT"}}},
       {"GET", "/bucket/a", {{"x-amz-server-side-encryption-customer-algorithm", "AES256"}}},
