@@ -63,7 +63,9 @@ constexpr int kBlockSize = kLaneCount * sizeof(__m128i);
 std::uint64_t compute_crc64_nvme(std::string_view bytes, std::uint64_t seed) {
   std::uint64_t state = ~seed;
 #ifdef __x86_64__
-  if (bytes.size() >= kBlockSize) state = update_blockwise(state, bytes);
+  if (bytes.size() >= kBlockSize && __builtin_cpu_supports("pclmul")) {
+    state = update_blockwise(state, bytes);
+  }
 #endif
   return ~update_bytewise(state, bytes);
 }

@@ -11,7 +11,10 @@ namespace dodeca::s3 {
 namespace {
 
 const EVP_MD* get_implementation(DigestAlgorithm algorithm) {
-  static const std::array kImplementations = {EVP_MD_fetch(nullptr, "MD5", nullptr),
+  // An ETag is an MD5, which the system's configuration may exclude. A new context does not read
+  // it.
+  static OSSL_LIB_CTX* const kMd5Context = OSSL_LIB_CTX_new();
+  static const std::array kImplementations = {EVP_MD_fetch(kMd5Context, "MD5", nullptr),
                                               EVP_MD_fetch(nullptr, "SHA1", nullptr),
                                               EVP_MD_fetch(nullptr, "SHA256", nullptr)};
   return kImplementations.at(static_cast<std::size_t>(algorithm));
