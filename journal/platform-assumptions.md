@@ -92,4 +92,4 @@ between `MemTable::Add` and a reader of the memtable. Only that function is supp
 - That buffered fallback drops a write error, which the top directory's `fdatasync` does not report. It needs a failed
   page invalidation and a failed write together.
 - Nodes keep the S3 secrets, because a monitor recovery takes the keys from them.
-- TLS handshakes have no rate limit, and no `close_notify` is sent.
+- TLS handshakes have no rate limit. No `close_notify` was sent [until later](gateway-defaults-and-dependencies.md).

@@ -217,6 +217,7 @@ Task<std::optional<HttpResult<HttpRequest>>> HttpConnection::read_request() {
   last_input_time_ = runtime_.get_time();
   max_input_gap_ = {};
   if (!parser_.has_input() && !co_await receive_input(runtime_.get_time() + kIdleTimeout)) {
+    co_await send_close_message();
     co_return std::nullopt;
   }
   const TimePoint deadline = runtime_.get_time() + kHeaderTimeout;
@@ -234,6 +235,7 @@ Task<bool> HttpConnection::serve_request(const HttpResult<HttpRequest>& request)
   if (!request) {
     is_keep_alive_ = false;
     if (co_await send_response(handler_.handle_error(request.error(), *this), true)) {
+      co_await send_close_message();
       co_await close_gracefully();
     }
     co_return false;
@@ -266,6 +268,7 @@ Task<bool> HttpConnection::serve_request(const HttpResult<HttpRequest>& request)
   if (!co_await sending) co_return false;
   is_processing_request_ = false;
   if (is_keep_alive_) co_return parser_.is_body_complete() || co_await discard_body();
+  co_await send_close_message();
   if (!parser_.is_body_complete() || parser_.has_input()) co_await close_gracefully();
   co_return false;
 }
@@ -394,6 +397,12 @@ Task<> HttpConnection::wait_until_sent() {
   if (runtime_.get_time() < send_deadline_ && stream_->has_unsent_bytes()) {
     co_await close_gracefully(send_deadline_);
   }
+}
+
+// Follows only a complete response, so that a TLS client can detect a truncated one.
+Task<> HttpConnection::send_close_message() {
+  std::ignore = co_await stream_->write_close_message(
+      std::max(send_deadline_, runtime_.get_time() + kLingerTimeout));
 }
 
 // Closing a socket with unread input resets it, which can destroy the response at the client.

@@ -53,6 +53,7 @@ class HttpConnection : private HttpExchange {
   Task<bool> send_response(HttpResponse response, bool has_body);
   Buffer format_header(const HttpResponse& response);
   Task<bool> discard_body();
+  Task<> send_close_message();
   Task<> close_gracefully(TimePoint min_deadline = {});
 
   Runtime& runtime_;

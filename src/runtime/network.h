@@ -35,6 +35,9 @@ class Stream {
   virtual Task<Status> write_control_message(TimePoint /*deadline*/) { co_return Status{}; }
   // Signals the end of the stream to the peer. Reads continue to work.
   virtual void close_output() = 0;
+  // The last write. It tells a TLS peer that the output is complete, so it must not follow a
+  // truncated message.
+  virtual Task<Status> write_close_message(TimePoint /*deadline*/) { co_return Status{}; }
   // Makes the destruction fail the peer's read, instead of ending its input. Unsent bytes are lost.
   virtual void reset_on_close(bool /*is_enabled*/) {}
   virtual Address get_remote_address() const = 0;

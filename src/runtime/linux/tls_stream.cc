@@ -157,6 +157,12 @@ class TlsStream final : public Stream {
   }
 
   void close_output() override { transport_->close_output(); }
+  Task<Status> write_close_message(TimePoint deadline) override {
+    ERR_clear_error();
+    // OpenSSL is in its initial state before the handshake has ended, and after a fatal error.
+    if (SSL_in_init(ssl_.get()) == 0) SSL_shutdown(ssl_.get());
+    return flush_output(deadline);
+  }
   void reset_on_close(bool is_enabled) override { transport_->reset_on_close(is_enabled); }
   Address get_remote_address() const override { return transport_->get_remote_address(); }
   int count_retransmission_timeouts() const override {

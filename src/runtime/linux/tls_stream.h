@@ -15,7 +15,8 @@ enum class TlsRole { kClient, kServer };
 
 // Wraps `transport` in TLS 1.3 with an external pre-shared key and an ephemeral key exchange. The
 // handshake runs within the first read or write, and returns kPermissionDenied for a wrong key.
-// No close_notify alert is sent, so the application's framing must detect a truncation.
+// A read ends at a FIN even without close_notify, so the application's framing must detect a
+// truncation.
 std::unique_ptr<Stream> create_tls_stream(Runtime& runtime, ReceiveBuffer& receive_buffer,
                                           std::unique_ptr<Stream> transport, TlsRole role,
                                           std::string_view preshared_key);
