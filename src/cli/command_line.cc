@@ -110,6 +110,7 @@ Result<Arguments> collect_arguments(const CLI::App& app, const Command& command)
     return make_error(ErrorCode::kInvalidArgument, "{} is required{}\n{}", get_flag_name(parameter),
                       command.has_config_file ? alternative : "", format_example(command));
   }
+  if (command.validate != nullptr) DODECA_RETURN_IF_ERROR(command.validate(arguments));
   return arguments;
 }
 

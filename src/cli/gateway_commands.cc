@@ -33,6 +33,17 @@ Status validate_drain_delay(const std::string& text) {
   return make_error(ErrorCode::kInvalidArgument, "duration \"{}\" must be at most 1h", text);
 }
 
+Status validate_encryption(const Arguments& arguments) {
+  if (arguments.is_specified("tls-key") || arguments.is_specified("allow-plain-http") ||
+      arguments.get_address("listen").is_loopback()) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "listen={} would send objects and presigned URLs over the network unencrypted; "
+                    "set tls_certificate and tls_key, or allow_plain_http = true",
+                    arguments.get_text("listen"));
+}
+
 // The result is null if the cache is off.
 std::shared_ptr<ObjectCache> create_cache(const Arguments& arguments) {
   const std::uint64_t capacity_bytes =
@@ -50,13 +61,7 @@ std::shared_ptr<ObjectCache> create_cache(const Arguments& arguments) {
 
 // The result is null for plain HTTP.
 Result<std::shared_ptr<ServerCertificate>> load_certificate(const Arguments& arguments) {
-  if (!arguments.is_specified("tls-key")) {
-    if (!arguments.get_address("listen").is_loopback()) {
-      log_warning("listen={} serves unencrypted HTTP; set tls_certificate and tls_key",
-                  arguments.get_text("listen"));
-    }
-    return nullptr;
-  }
+  if (!arguments.is_specified("tls-key")) return nullptr;
   return ServerCertificate::load(arguments.get_path("tls-certificate"),
                                  arguments.get_path("tls-key"));
 }
@@ -108,42 +113,44 @@ Result<Report> run_gateway(const Arguments& arguments) {
 }  // namespace
 
 Commands make_gateway_commands() {
-  return {
-      make_daemon_command(
-          "gateway run", "Run an S3 gateway in the foreground",
-          "--cluster-file /etc/dodeca/cluster.toml --listen 10.0.0.5:9000",
-          {{"listen", ValueType::kAddress, "The address of the S3 endpoint", Occurrence::kRequired},
-           {"threads", ValueType::kCount,
-            "Event loops (default: 2/3 of --cpus, else 3/8 of the cores and at most 12)",
-            Occurrence::kOptional, "", 256},
-           {.name = "tls-certificate",
-            .type = ValueType::kPath,
-            .description = "Serve HTTPS with this PEM chain; reloaded when it changes",
-            .required_parameters = {"tls-key"}},
-           {.name = "tls-key",
-            .type = ValueType::kPath,
-            .description = "The PEM private key of the certificate",
-            .required_parameters = {"tls-certificate"}},
-           {.name = "domain",
-            .description = "A host name of the endpoint; BUCKET.DOMAIN addresses a bucket",
-            .occurrence = Occurrence::kRepeated,
-            .validate = validate_domain},
-           {"access-log", ValueType::kPath, "Append a JSON line for each S3 request to this file"},
-           {"buffer-memory", ValueType::kSize, "Bound on the request buffers of all threads",
-            Occurrence::kOptional, "2GiB"},
-           {.name = "cache-size",
-            .description = "Bound on the object cache; 0 turns it off (default: 1/8 of the memory, "
-                           "at most 8GiB)",
-            .validate = validate_cache_size},
-           {.name = "drain-delay",
-            .description = "After SIGTERM, fail /health/ready but serve for this time",
-            .default_value = "5s",
-            .validate = validate_drain_delay},
-           {"drain-timeout", ValueType::kDuration, "Then wait this long for the running requests",
-            Occurrence::kOptional, "20s"},
-           {"region", ValueType::kName, "The S3 region", Occurrence::kOptional, "us-east-1"}},
-          run_gateway),
-  };
+  Command command = make_daemon_command(
+      "gateway run", "Run an S3 gateway in the foreground",
+      "--cluster-file /etc/dodeca/cluster.toml --listen 10.0.0.5:9000 --tls-certificate "
+      "/etc/dodeca/s3.crt --tls-key /etc/dodeca/s3.key",
+      {{"listen", ValueType::kAddress, "The address of the S3 endpoint", Occurrence::kRequired},
+       {"threads", ValueType::kCount,
+        "Event loops (default: 2/3 of --cpus, else 3/8 of the cores and at most 12)",
+        Occurrence::kOptional, "", 256},
+       {.name = "tls-certificate",
+        .type = ValueType::kPath,
+        .description = "Serve HTTPS with this PEM chain; reloaded when it changes",
+        .required_parameters = {"tls-key"}},
+       {.name = "tls-key",
+        .type = ValueType::kPath,
+        .description = "The PEM private key of the certificate",
+        .required_parameters = {"tls-certificate"}},
+       {"allow-plain-http", ValueType::kFlag, "Without a certificate, serve HTTP beyond loopback"},
+       {.name = "domain",
+        .description = "A host name of the endpoint; BUCKET.DOMAIN addresses a bucket",
+        .occurrence = Occurrence::kRepeated,
+        .validate = validate_domain},
+       {"access-log", ValueType::kPath, "Append a JSON line for each S3 request to this file"},
+       {"buffer-memory", ValueType::kSize, "Bound on the request buffers of all threads",
+        Occurrence::kOptional, "2GiB"},
+       {.name = "cache-size",
+        .description = "Bound on the object cache; 0 turns it off (default: 1/8 of the memory, "
+                       "at most 8GiB)",
+        .validate = validate_cache_size},
+       {.name = "drain-delay",
+        .description = "After SIGTERM, fail /health/ready but serve for this time",
+        .default_value = "5s",
+        .validate = validate_drain_delay},
+       {"drain-timeout", ValueType::kDuration, "Then wait this long for the running requests",
+        Occurrence::kOptional, "20s"},
+       {"region", ValueType::kName, "The S3 region", Occurrence::kOptional, "us-east-1"}},
+      run_gateway);
+  command.validate = validate_encryption;
+  return {command};
 }
 
 }  // namespace dodeca

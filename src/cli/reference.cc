@@ -11,7 +11,8 @@ namespace {
 constexpr std::string_view kConventions =
     "Every command takes --help and --json. Durations, sizes and rates carry units: 90s, 1h30m, "
     "1GiB, 16TB, 200MiB/s. In the config file of a daemon, each flag is a key with '_' for '-'; a "
-    "count is an integer, a repeatable flag is an array, and any other value is a string.";
+    "count is an integer, a flag without a value is true or false, a repeatable flag is an array, "
+    "and any other value is a string.";
 constexpr std::string_view kSettingsIntroduction =
     "The monitors hold these settings for the whole cluster. `dodeca config set` changes one "
     "without a restart.";

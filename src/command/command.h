@@ -15,6 +15,8 @@ struct Command {
   std::function<Result<Report>(const Arguments&)> run;
   // --config names a TOML file whose keys are `parameters`. Flags override it.
   bool has_config_file = false;
+  // Checks a combination of values, also for --check-config.
+  Status (*validate)(const Arguments& arguments) = nullptr;
 };
 
 using Commands = std::vector<Command>;

@@ -30,6 +30,13 @@ Result<std::string> convert_value(const toml::node& node, const Parameter& param
 
 Result<std::vector<std::string>> convert_values(const toml::node& node, const Parameter& parameter,
                                                 const std::filesystem::path& directory) {
+  if (parameter.type == ValueType::kFlag) {
+    if (!node.is_boolean()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the value must be true or false, without quotes");
+    }
+    return std::vector<std::string>(**node.as_boolean() ? 1 : 0, "true");
+  }
   std::vector<const toml::node*> elements;
   if (parameter.occurrence != Occurrence::kRepeated) {
     elements.push_back(&node);

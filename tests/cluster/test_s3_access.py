@@ -7,11 +7,13 @@ import subprocess
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import pytest
 from botocore.auth import S3SigV4QueryAuth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
 
 from harness.cluster import run_dodeca, wait_until
+from support.daemon import run_daemon
 from support.objects import KIB, capture_error
 from support.observed_cluster import EXIT_USAGE, ClusterFactory, ObservedCluster
 from support.s3_client import (
@@ -67,6 +69,42 @@ def test_certificate_is_reloaded_once_both_files_are_valid(
     with socket.create_connection(address, REQUEST_TIMEOUT_S) as plain_socket:
         plain_socket.sendall(b"GET / HTTP/1.1\r\n\r\n")
         assert not plain_socket.recv(KIB).startswith(b"HTTP")
+
+
+def test_complete_response_ends_with_close_notify(start_cluster: ClusterFactory) -> None:
+    """A client of OpenSSL 3 that reads until the end of the stream otherwise gets an error."""
+    description = start_cluster("--https").read_description()
+    url = urlsplit(description["endpoints"][0])
+    context = ssl.create_default_context(cafile=description["certificate"])
+    context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+    requests = (
+        b"GET / HTTP/1.0\r\n\r\n",
+        b"malformed\r\n\r\n",
+        b"PUT /a/b HTTP/1.1\r\nHost: a\r\nContent-Length: 9000000\r\n\r\n" + bytes(4000 * KIB),
+    )
+    for version in (ssl.TLSVersion.TLSv1_3, ssl.TLSVersion.TLSv1_2):
+        context.maximum_version = version
+        for request in requests:
+            with context.wrap_socket(
+                socket.create_connection((url.hostname, int(url.port or 0)), REQUEST_TIMEOUT_S),
+                server_hostname=url.hostname, suppress_ragged_eofs=False,
+            ) as connection:
+                connection.sendall(request)
+                assert b"".join(iter(lambda: connection.recv(KIB), b"")).endswith(b"</Error>")
+
+
+@pytest.mark.usefixtures("firewall")  # In its network namespace, 0.0.0.0 is private.
+def test_plain_http_beyond_loopback_needs_a_setting(scratch_directory: Path) -> None:
+    run_dodeca("cluster", "init", f"--dir={scratch_directory}", "--monitor=m,r,127.0.0.2:7000")
+    config_path, log_path = scratch_directory / "gateway.toml", scratch_directory / "gateway.log"
+    config_path.write_text('cluster_file = "cluster.toml"\nlisten = "0.0.0.0:9000"\n')
+    arguments = ("gateway", "run", f"--config={config_path}")
+    with run_daemon(log_path, *arguments) as daemon:
+        assert daemon.poll() == EXIT_USAGE and "allow_plain_http" in log_path.read_text()
+    config_path.write_text(config_path.read_text() + "allow_plain_http = true\n")
+    with run_daemon(log_path, *arguments):
+        description = {"endpoints": ["http://127.0.0.1:9000"]}
+        assert send_unsigned_request(description, "GET", "/").status == 403
 
 
 def test_gateway_refuses_unusable_tls_files(

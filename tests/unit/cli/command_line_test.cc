@@ -166,6 +166,32 @@ TEST_F(CommandLineTest, ErrorCodeDeterminesExitStatus) {
   }
 }
 
+TEST_F(CommandLineTest, PlainHttpBeyondLoopbackNeedsAFlag) {
+  const auto check_config = [&](std::string_view flags) {
+    return run_line(fmt::format("gateway run --cluster-file=a --check-config {}", flags));
+  };
+  for (const char* flags : {"--listen=10.0.0.5:9000", "--listen=0.0.0.0:9000",
+                            "--listen=0.0.0.0:9000 --allow-plain-http=false"}) {
+    EXPECT_EQ(check_config(flags), ExitStatus::kUsageError) << flags;
+  }
+  for (const char* flags : {"--listen=127.0.0.5:9000", "--listen=0.0.0.0:9000 --allow-plain-http",
+                            "--listen=0.0.0.0:9000 --tls-certificate=a --tls-key=b"}) {
+    EXPECT_EQ(check_config(flags), ExitStatus::kSuccess) << flags;
+  }
+}
+
+TEST_F(CommandLineTest, FlagInAConfigFileIsABoolean) {
+  const auto run_gateway = [&](const std::string& value) {
+    const std::string text = "cluster_file = 'a'\nlisten = '10.0.0.5:1'\nallow_plain_http = ";
+    return run_line("gateway run --config " + write_file("gateway.toml", text + value).string());
+  };
+  EXPECT_EQ(run_gateway("true"), ExitStatus::kSuccess);
+  EXPECT_EQ(run_gateway("false"), ExitStatus::kUsageError);
+  EXPECT_THAT(error_output_.str(), HasSubstr("unencrypted"));
+  EXPECT_EQ(run_gateway("'false'"), ExitStatus::kUsageError);
+  EXPECT_THAT(error_output_.str(), HasSubstr("true or false"));
+}
+
 TEST_F(CommandLineTest, CheckOfAConfigRefusesHalfOfAPair) {
   for (const char* flag : {"tls-certificate", "tls-key", "monitoring-certificate"}) {
     EXPECT_EQ(

@@ -9,7 +9,7 @@ dodeca_luks_key_file: ""
 # Both or neither. Without them, the daemons serve only health checks.
 dodeca_monitoring_certificate: ""
 dodeca_monitoring_key: ""
-# Further keys of gateway.toml.
+# Further keys of gateway.toml. A gateway needs tls_certificate and tls_key, or allow_plain_http: true.
 dodeca_gateway_settings: {}
 
 # Of each machine.
