@@ -7,14 +7,6 @@
 namespace dodeca::s3 {
 namespace {
 
-// Version 2 signs only the parameters that select an operation or change its response headers.
-bool is_signed_parameter(std::string_view name) {
-  constexpr auto kNames = std::to_array<std::string_view>(
-      {"acl", "cors", "delete", "lifecycle", "location", "partNumber", "policy", "restore",
-       "tagging", "uploadId", "uploads", "versionId", "versioning", "versions"});
-  return name.starts_with("response-") || std::ranges::find(kNames, name) != kNames.end();
-}
-
 std::string format_string_to_sign(const S3Request& request, std::string_view path) {
   std::string text = fmt::format("{}\n{}\n{}\n{}\n", request.http.method,
                                  request.http.find_header("content-md5").value_or(""),
@@ -30,7 +22,7 @@ std::string format_string_to_sign(const S3Request& request, std::string_view pat
   std::ranges::sort(parameters);
   char separator = '?';
   for (const auto& [name, value] : parameters) {
-    if (!is_signed_parameter(name)) continue;
+    if (!is_signed_by_version2(name)) continue;
     text += fmt::format("{}{}{}{}", std::exchange(separator, '&'), name, value.empty() ? "" : "=",
                         value);
   }
@@ -46,6 +38,13 @@ std::string compute_signature(std::string_view secret, std::string_view text) {
 }
 
 }  // namespace
+
+bool is_signed_by_version2(std::string_view name) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"acl", "cors", "delete", "lifecycle", "location", "partNumber", "policy", "restore",
+       "tagging", "uploadId", "uploads", "versionId", "versioning", "versions"});
+  return name.starts_with("response-") || std::ranges::find(kNames, name) != kNames.end();
+}
 
 S3Result<Authorization> parse_authorization_v2(const S3Request& request, WallSeconds now) {
   const QuerySignatureV2& fields = *request.query_signature_v2;

@@ -6,6 +6,9 @@
 
 namespace dodeca::s3 {
 
+// Version 2 signs only some query parameters: older subresources and response overrides.
+bool is_signed_by_version2(std::string_view name);
+
 S3Status verify_text_v2(std::string_view text, std::string_view access_key_id,
                         std::string_view signature, std::string_view secret);
 

@@ -1,10 +1,23 @@
 #include "s3/authorization/access_control.h"
 
+#include "s3/authentication/signature_v2.h"
+
 namespace dodeca::s3 {
 namespace {
 
 bool is_write(AccessLevel level) {
   return level == AccessLevel::kAppend || level == AccessLevel::kModify;
+}
+
+// Returns a parameter with which the holder of a URL of version 2 could select `route`.
+std::optional<std::string_view> find_unsigned_selector(const Route& route) {
+  // A URL without a prefix may have had one, so every listing counts.
+  if (route.resource == ResourceKind::kKeyPrefix) return "prefix";
+  for (std::string_view names = route.selector; !names.empty();) {
+    const std::string_view name = take_token(names, '&');
+    if (!name.starts_with(kAmzPrefix) && !is_signed_by_version2(name)) return name;
+  }
+  return std::nullopt;
 }
 
 // A checksum does not count: the holder can construct another body with the same CRC.
@@ -82,13 +95,12 @@ S3Status authorize_request(const S3Request& request, const Route* route, const K
 
 S3Status authorize_presigned_request(const S3Request& request, const Route& route) {
   if (!request.is_presigned()) return {};
-  // A URL without a prefix may have had one, so every listing is refused.
-  if (request.query_signature_v2 && route.resource == ResourceKind::kKeyPrefix) {
+  if (const auto name = find_unsigned_selector(route); name && request.query_signature_v2) {
     return make_s3_error(
         kAccessDenied,
-        "Signature Version 2 does not sign the prefix of operation={}; presign it with "
+        "Signature Version 2 does not sign the {} of operation={}; presign it with "
         "Signature Version 4, in boto3 with Config(signature_version='s3v4')",
-        route.name);
+        *name, route.name);
   }
   if (route.resource == ResourceKind::kKeysInBody && !is_body_signed(request)) {
     return make_s3_error(

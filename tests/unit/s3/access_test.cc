@@ -1,6 +1,7 @@
 // Key scopes, addressing by host name, and CORS.
 
 #include "gateway_fixture.h"
+#include "s3/authorization/access_control.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -82,6 +83,18 @@ TEST_F(AccessTest, KeyWithAPrefixReachesNoOtherObject) {
   EXPECT_THAT(response.select_texts("//Error/Code"), ElementsAre("AccessDenied"));
   set_scope({});
   EXPECT_EQ(get_content("key"), "content");
+}
+
+TEST_F(AccessTest, UrlOfSignatureVersion2CannotSelectAnUnsignedSubresource) {
+  const HttpRequest http;
+  S3Request request{{}, http};
+  request.query_signature_v2.emplace();
+  const auto is_allowed = [&](std::string_view selector) {
+    return authorize_presigned_request(request, {.selector = selector}).has_value();
+  };
+  EXPECT_TRUE(is_allowed("tagging"));
+  EXPECT_TRUE(is_allowed("uploadId&x-amz-copy-source"));
+  EXPECT_FALSE(is_allowed("publicAccessBlock"));
 }
 
 TEST_F(AccessTest, ReadOnlyKeyChangesNothing) {
