@@ -9,21 +9,7 @@ WriteConditions::WriteConditions(OperationContext& context)
       if_match_(context.request.http.find_header("if-match")),
       if_none_match_(context.request.http.find_header("if-none-match")) {}
 
-Task<S3Status> WriteConditions::check_feature_version() {
-  Backend& backend = context_.backend;
-  const auto is_enabled = [&] {
-    return backend.get_map()->header.feature_version >= kFeatureVersion2;
-  };
-  if (!is_enabled()) DODECA_CO_RETURN_IF_ERROR(co_await backend.refresh_map());
-  if (!is_enabled()) {
-    co_return make_s3_error(
-        kNotImplemented, "conditional writes need feature version 2; run `dodeca cluster upgrade`");
-  }
-  co_return {};
-}
-
 Task<S3Status> WriteConditions::check_early() {
-  DODECA_CO_RETURN_IF_ERROR(co_await check_feature_version());
   const Result<WriteRecord> record =
       co_await context_.get_object_client().get_record(context_.get_object_key());
   if (!has_error_code(record, ErrorCode::kNotFound)) DODECA_CO_RETURN_IF_ERROR(record);

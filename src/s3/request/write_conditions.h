@@ -12,8 +12,6 @@ class WriteConditions {
   explicit WriteConditions(OperationContext& context);
 
   bool empty() const { return !if_match_ && !if_none_match_ && !context_.key_scope.is_append_only; }
-  // Fails if the cluster has no conditional writes yet.
-  Task<S3Status> check_feature_version();
   // Fails if they do not hold now, which saves the transfer. Requires: they are not empty.
   Task<S3Status> check_early();
   // Returns the condition for the object client, which refers to this object.

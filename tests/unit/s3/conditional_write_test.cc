@@ -9,10 +9,7 @@ constexpr const char* kEtagOfA = "\"0cc175b9c0f1b6a831c399e269772661\"";
 class ConditionalWriteTest : public GatewayFixture,
                              public testing::WithParamInterface<std::string> {
  protected:
-  ConditionalWriteTest() {
-    backend_.committed_map.header.feature_version = kFeatureVersion2;
-    put_object("source", "new");
-  }
+  ConditionalWriteTest() { put_object("source", "new"); }
 
   Request make_write(Headers headers) {
     if (GetParam() == "put") return {"PUT", "/bucket/key", headers, "new"};
@@ -75,11 +72,6 @@ TEST_P(ConditionalWriteTest, ConditionAlsoHoldsAtTheCommit) {
   EXPECT_EQ(get_content("key"), "");
 }
 
-TEST_P(ConditionalWriteTest, NeedsFeatureVersion2) {
-  backend_.committed_map.header.feature_version = kFeatureVersion1;
-  EXPECT_EQ(get_outcome(make_write({{"if-none-match", "*"}})), "501 NotImplemented");
-}
-
 TEST_P(ConditionalWriteTest, AppendOnlyKeyDestroysNothing) {
   make_key_append_only();
   EXPECT_EQ(get_outcome(make_write({})), "200");
@@ -96,6 +88,7 @@ TEST_P(ConditionalWriteTest, AppendOnlyKeyDestroysNothing) {
       {"DELETE", "/bucket/key?uploadId=1"},
       {"GET", "/bucket?uploads="},
       {"PUT", "/bucket?cors="},
+      {"DELETE", "/bucket?tagging="},
       {"DELETE", "/bucket"}};
   for (const Request& request : requests)
     EXPECT_EQ(get_outcome(request), "403 AccessDenied") << format_header(request);

@@ -239,7 +239,8 @@ TEST_F(MultipartTest, RejectsInvalidCompletionsAndKeepsTheUploadOpen) {
   }
   EXPECT_EQ(complete_upload(parts, {{"x-amz-mp-object-size", "5"}}).get_outcome(),
             "400 InvalidRequest");
-  EXPECT_EQ(complete_upload(parts, {{"if-none-match", "*"}}).get_outcome(), "501 NotImplemented");
+  EXPECT_EQ(complete_upload(parts, {{"if-none-match", "\"etag\""}}).get_outcome(),
+            "501 NotImplemented");
   EXPECT_EQ(get_content("a"), "404 NoSuchKey");
   EXPECT_EQ(complete_upload(parts, {{"x-amz-mp-object-size", "5242884"}}).get_outcome(), "200");
 }

@@ -286,7 +286,6 @@ TEST_F(ObjectTest, NeverIgnoresAnUnimplementedFeature) {
       {"DELETE", "/bucket?policy="},
       {"POST", "/bucket"},
       {"POST", "/bucket/a?restore="},
-      {"DELETE", "/bucket/a", {{"if-match", "other"}}},
       {"PUT", "/bucket/a?partNumber=1"},
       {"PUT", "/bucket?versioning="},
       {"GET", "/bucket?policy="},
@@ -298,8 +297,7 @@ TEST_F(ObjectTest, NeverIgnoresAnUnimplementedFeature) {
     }
   }
   for (const auto& header : Headers{{"content-range", "bytes 0-0/9"},
-                                    {"if-match", kEtag},
-                                    {"if-none-match", "*"},
+                                    {"if-none-match", kEtag},
                                     {"x-amz-acl", "public-read"},
                                     {"x-amz-checksum-xxhash64", "AAAAAAAAAAA="},
                                     {"x-amz-copy-source-range", "bytes=0-0"},

@@ -66,7 +66,6 @@ OperationTask run_completion(OperationContext& context, const ObjectKey& upload_
       co_await context.reserve_memory((range.last - range.first + 1) * kReservedSizePerPart));
 
   WriteConditions conditions(context);
-  if (!conditions.empty()) DODECA_CO_RETURN_IF_ERROR(co_await conditions.check_feature_version());
   std::optional<S3Error> rejection;
   const auto assembler = [&](const OpenUpload& upload) {
     return assemble_object(completion, upload, context.runtime.get_wall_time())
