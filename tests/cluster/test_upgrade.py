@@ -17,9 +17,12 @@ from support.background_command import (
     read_names,
     start_command,
 )
+from support.bucket_settings import TAGS, allow_origin, verify_allowed_origin
+from support.objects import capture_error
 from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, ClusterFactory, ObservedCluster
 from support.recorded_load import record_load
-from support.restarts import RACKS, restart_gateway, restart_racks
+from support.restarts import RACKS, restart_gateway, restart_processes, restart_racks
+from support.s3_client import BUCKET, create_boto_client
 
 PREVIOUS_PATH = REPOSITORY_ROOT / "build" / "previous-release" / "dodeca"
 
@@ -95,6 +98,34 @@ def test_upgrade_under_load_with_one_downgrade(old_cluster: ObservedCluster) -> 
         assert result.returncode == EXIT_FAILURE and "upgrade this process" in result.stderr
         load.wait_for_writes()
     cluster.verify_full_redundancy()
+
+
+def test_cors_rules_work_beside_the_previous_release_and_migrate(
+    old_cluster: ObservedCluster,
+) -> None:
+    cluster = old_cluster
+    cluster.create_objects()
+    description = cluster.read_description()
+    client = create_boto_client(description, 1)
+
+    def put_tags() -> None:
+        client.put_bucket_tagging(Bucket=BUCKET, Tagging={"TagSet": TAGS})
+
+    select_binary(DODECA_PATH)
+    restart_processes(cluster, "gw2")
+    for stage, racks in enumerate((RACKS[:0], RACKS[:3], RACKS[3:])):
+        restart_racks(cluster, racks)
+        for gateway_index in (0, 1):
+            origin = f"https://{stage}.{gateway_index}.example"
+            allow_origin(description, origin, gateway_index)
+            verify_allowed_origin(description, origin)
+        assert capture_error(put_tags) == (501, "NotImplemented")
+
+    restart_processes(cluster, "gw1")
+    cluster.upgrade_feature_version()
+    put_tags()
+    verify_allowed_origin(description, origin)
+    assert client.get_bucket_tagging(Bucket=BUCKET)["TagSet"] == TAGS
 
 
 def test_previous_release_does_not_resume_the_roll_of_this_one(
