@@ -2,6 +2,7 @@
 #include "fuzz/fuzz_target.h"
 #include "fuzz/sample_data.h"
 #include "monitor/recovery/backup.h"
+#include "protocol/bucket_protocol.h"
 #include "protocol/list_protocol.h"
 #include "protocol/reconciliation_protocol.h"
 #include "protocol/recovery_protocol.h"
@@ -273,6 +274,7 @@ Inputs make_monitor_seeds() {
                        .copied_shards = {{}},
                        .verified_shards = {{}}},
       CreateBucketRequest{"name", 5}, DeleteBucketRequest{BucketId{1}}, SetBucketCorsRequest{},
+      SetBucketConfigurationRequest{{"name", BucketId{5}, "section", Buffer("document")}},
       GetStatusRequest{}, InitializePlacementRequest{1}, CheckMaintenanceRequest{selector, 1h},
       RequestMaintenanceRequest{selector, 1h, "reason"}, ExtendMaintenanceRequest{selector, 2h},
       ListMaintenanceRequest{}, GetNodeProgressRequest{{NodeId{}}},
