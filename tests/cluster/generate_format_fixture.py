@@ -14,6 +14,7 @@ import subprocess
 import tarfile
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Optional
 
@@ -167,12 +168,18 @@ def simulate_power_loss(cluster: ObservedCluster, synced_segments: set[Path]) ->
             os.truncate(path, 0)
 
 
-def populate_cluster(cluster: ObservedCluster, backup_path: Path) -> JsonObject:
-    """Returns the content of expected.json."""
+def start_fixture_cluster(cluster: ObservedCluster) -> dict[str, str]:
+    """Returns the settings that differ from their defaults."""
     settings = {"abandoned_upload_timeout": f"{UPLOAD_TIMEOUT_DAYS}d"}
     setting_flags = (f"--set={name}={value}" for name, value in settings.items())
     cluster.run_local("up", *UP_ARGUMENTS, *setting_flags)
     assert cluster.read_description()["secret_key"] == S3_SECRET
+    return settings
+
+
+def populate_cluster(cluster: ObservedCluster, backup_path: Path) -> JsonObject:
+    """Returns the content of expected.json."""
+    settings = start_fixture_cluster(cluster)
     cluster.run_command("key", "create", "--description=test only", "--bucket=late", "--read-only")
     client = create_boto_client(cluster.read_description())
     archive = BucketWriter(client, "archive")
@@ -217,10 +224,8 @@ def filter_member(member: tarfile.TarInfo) -> Optional[tarfile.TarInfo]:
     return member
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("version", type=int)
-    output_path = REPOSITORY_ROOT / f"tests/fixtures/format-{parser.parse_args().version}.tar.xz"
+def write_fixture(name: str, populate: Callable[[ObservedCluster, Path], JsonObject]) -> None:
+    output_path = REPOSITORY_ROOT / f"tests/fixtures/format-{name}.tar.xz"
     with tempfile.TemporaryDirectory() as temporary_directory:
         root = Path(temporary_directory)
         library_path = root / "zero_secret.so"
@@ -230,16 +235,18 @@ def main() -> None:
         os.environ["LD_PRELOAD"] = str(library_path)
         cluster = ObservedCluster(root / "cluster")
         try:
-            expected = populate_cluster(cluster, root / "backup")
+            expected = populate(cluster, root / "backup")
         finally:
             run_dodeca("local", "down", f"--dir={cluster.directory}", check=False)
         assert (cluster.directory / "cluster.secret").read_text() == CLUSTER_SECRET
         (root / "expected.json").write_text(json.dumps(expected, indent=1))
         with tarfile.open(output_path, "w:xz") as archive:
-            for name in ("expected.json", "backup", "cluster"):
-                archive.add(root / name, name, filter=filter_member)
+            for path in sorted(set(root.iterdir()) - {library_path}):
+                archive.add(path, path.name, filter=filter_member)
     print(f"wrote {output_path}: size={output_path.stat().st_size}")
 
 
 if __name__ == "__main__":
-    main()
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("version", type=int)
+    write_fixture(str(parser.parse_args().version), populate_cluster)

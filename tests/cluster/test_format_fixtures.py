@@ -30,9 +30,11 @@ VERSIONS = [1, 2, 3]
 
 
 @contextlib.contextmanager
-def extract_fixture(version: int, directory: Path) -> Iterator[tuple[ObservedCluster, JsonObject]]:
+def extract_fixture(
+    version: int, directory: Path, suffix: str = ""
+) -> Iterator[tuple[ObservedCluster, JsonObject]]:
     """Yields the stopped cluster and its expected content."""
-    with tarfile.open(FIXTURE_DIRECTORY / f"format-{version}.tar.xz") as archive:
+    with tarfile.open(FIXTURE_DIRECTORY / f"format-{version}{suffix}.tar.xz") as archive:
         archive.extractall(directory)
     cluster = ObservedCluster(directory / "cluster")
     try:
@@ -92,6 +94,7 @@ def verify_cluster(cluster: ObservedCluster, expected: JsonObject) -> None:
     # Afterwards the cluster aborts the upload as abandoned.
     if time.time() < expected["upload"]["min_expiry_time"]:
         complete_and_verify_upload(cluster, expected)
+        expected["upload"]["min_expiry_time"] = 0
 
 
 def list_rebuilt_nodes(cluster: ObservedCluster) -> list[str]:
@@ -155,6 +158,23 @@ def test_upgraded_cluster_decodes_every_object(version: int, scratch_directory: 
     with extract_fixture(version, scratch_directory) as (cluster, expected):
         cluster.run_local("up")
         assert cluster.get_status()["feature_version"] == max(version, MIN_SERVED_VERSION)
+        cluster.upgrade_feature_version()
+        cluster.run_local("down")
+        cluster.run_local("up")
+        verify_cluster(cluster, expected)
+
+
+@pytest.mark.parametrize("keeps_indexes", [True, False])
+def test_unfinished_work_of_format_3_has_no_effect(
+    keeps_indexes: bool, scratch_directory: Path
+) -> None:
+    with extract_fixture(3, scratch_directory, "-interrupted") as (cluster, expected):
+        if not keeps_indexes:
+            for path in cluster.directory.glob("*/index"):
+                shutil.rmtree(path)
+        cluster.run_local("up", "--set=accept_unverified_indexes=true")
+        verify_cluster(cluster, expected)
+        assert len(list_rebuilt_nodes(cluster)) == (0 if keeps_indexes else 13)
         cluster.upgrade_feature_version()
         cluster.run_local("down")
         cluster.run_local("up")
