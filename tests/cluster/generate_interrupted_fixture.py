@@ -59,7 +59,8 @@ def withdraw_revision(cluster: ObservedCluster, bucket: BucketWriter) -> None:
     cluster.control_processes("stop", *MONITORS)
     client = HttpClient(cluster.read_description())
     with contextlib.closing(client.connection):
-        assert client.send_request("PUT", f"/{bucket.name}/withdrawn?tagging", TAGGING).status == 503
+        response = client.send_request("PUT", f"/{bucket.name}/withdrawn?tagging", TAGGING)
+        assert response.status == 503
     cluster.control_processes("start", *MONITORS)
 
 
