@@ -41,8 +41,8 @@ class QuorumClient final : public ObjectClient {
     co_return co_await write->commit_tombstone();
   }
 
-  Task<Result<WriteRecord>> get_record(ObjectKey key) override {
-    Result<ReadResult> result = co_await read_latest_version(context_, key, kEmptyRange);
+  Task<Result<WriteRecord>> get_record(ObjectKey key, CachePolicy policy) override {
+    Result<ReadResult> result = co_await read_latest_version(context_, key, kEmptyRange, policy);
     DODECA_CO_RETURN_IF_ERROR(result);
     if (must_wait_for_deletion(key)) {
       DODECA_CO_RETURN_IF_ERROR(
@@ -51,8 +51,9 @@ class QuorumClient final : public ObjectClient {
     co_return std::move(result->record);
   }
 
-  Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectKey key, ByteRange range) override {
-    Result<ReadResult> result = co_await read_latest_version(context_, key, range);
+  Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectKey key, ByteRange range,
+                                                          CachePolicy policy) override {
+    Result<ReadResult> result = co_await read_latest_version(context_, key, range, policy);
     DODECA_CO_RETURN_IF_ERROR(result);
     if (must_wait_for_deletion(key)) {
       DODECA_CO_RETURN_IF_ERROR(

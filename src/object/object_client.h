@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "cluster/cluster_connection.h"
+#include "object/cache/cache_policy.h"
 #include "object/cache/object_cache.h"
 #include "object/cache/witness_validator.h"
 #include "object/read/block_reservation.h"
@@ -54,7 +55,7 @@ class ObjectWriter {
   virtual Task<Status> append(Buffer data) = 0;
   // Saves the object. After an error, the write may still take effect, whole.
   virtual Task<Status> commit(ObjectAttributes attributes) = 0;
-  // After a commit, the date of the version, which is not before that of its predecessor.
+  // After a commit, the date of the version.
   virtual WallTime get_modification_time() const = 0;
 };
 
@@ -115,11 +116,12 @@ class ObjectClient {
                                      CancellationCheck is_cancelled = {}) = 0;
 
   // Returns the latest version, or kNotFound if the key is absent or deleted.
-  virtual Task<Result<WriteRecord>> get_record(ObjectKey key) = 0;
+  virtual Task<Result<WriteRecord>> get_record(ObjectKey key,
+                                               CachePolicy policy = CachePolicy::kValidate) = 0;
   // Like get_record. On success the first bytes of the range are already decoded and verified, so a
   // small object cannot fail after its response header was sent.
-  virtual Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectKey key,
-                                                                  ByteRange range) = 0;
+  virtual Task<Result<std::unique_ptr<ObjectReader>>> open_object(
+      ObjectKey key, ByteRange range, CachePolicy policy = CachePolicy::kValidate) = 0;
   // Atomically updates the attributes of `base`, which a read has returned since the operation
   // began, and returns them. If a write has replaced its content, it succeeds without an effect.
   virtual Task<Result<ObjectAttributes>> revise_version(WriteRecord base, RevisionKind kind,

@@ -44,20 +44,16 @@ enum class RepairOutcome : std::uint8_t {
   kBlobLost,  // A linked blob has fewer than 8 pieces.
 };
 
-// The epoch and the date that a staged write intends to put into its tag.
+// The epoch and the counter that a staged write intends to put into its tag.
 struct TagProposal {
   void merge_proposal(const TagProposal& other) {
     epoch = std::max(epoch, other.epoch);
     time_ms = std::max(time_ms, other.time_ms);
-    if (other.min_unconditional_time_ms) {
-      min_unconditional_time_ms = std::min(min_unconditional_time_ms.value_or(UINT64_MAX),
-                                           *other.min_unconditional_time_ms);
-    }
   }
 
   Epoch epoch = 0;
   std::uint64_t time_ms = 0;
-  // The lowest time_ms of the merged writes, other than those whose tag follows that of a base.
+  // Retired. Only processes of release 0.3 set it.
   std::optional<std::uint64_t> min_unconditional_time_ms;
 };
 

@@ -1,6 +1,7 @@
 #include "record/format_conversion.h"
 
 #include "record/tag_revision.h"
+#include "record/version_date.h"
 
 namespace dodeca {
 namespace {
@@ -55,7 +56,7 @@ void reduce_to_format_3(WriteRecord& record) {
   record.origin = {};
   if (!record.version) return;
   record.version->kind = infer_write_kind(record);
-  record.version->attributes.superseded_date = {};
+  pack_superseded_date(record.version->attributes);
 }
 
 }  // namespace dodeca

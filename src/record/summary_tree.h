@@ -32,9 +32,20 @@ struct RangeSummary {
 struct WriteSummary {
   WriteId id;
   WriteState state = WriteState::kStaged;
+  WallTime superseded_date;  // Like the state, it only rises.
 
   bool operator==(const WriteSummary&) const = default;
 };
+
+inline WriteSummary summarize_write(const WriteRecord& record) {
+  return {record.id, record.get_state(),
+          record.version ? record.version->attributes.superseded_date : WallTime()};
+}
+
+// Returns whether `local` lacks something of `remote`, which is a summary of the same write.
+constexpr bool is_write_outdated(const WriteSummary& local, const WriteSummary& remote) {
+  return local.state < remote.state || local.superseded_date < remote.superseded_date;
+}
 
 // Requires: `level` is in [0, kLeafLevel].
 constexpr SummaryRange get_summary_range(const WriteId& id, int level) {
@@ -44,7 +55,7 @@ constexpr SummaryRange get_summary_range(const WriteId& id, int level) {
 
 constexpr std::uint64_t hash_write_summary(const WriteSummary& write) {
   return mix_bits(mix_bits(mix_bits(write.id.timestamp_us) ^ write.id.random) +
-                  to_integer(write.state) + 1);
+                  to_integer(write.state) + 1 + write.superseded_date.time_since_epoch().count());
 }
 
 }  // namespace dodeca

@@ -27,17 +27,6 @@ inline Tag replace_last_revision(Tag tag, Revision revision) {
   return tag;
 }
 
-// Returns whether `tag` is that of an unconditional write's copy, which precedes all its revisions.
-inline bool is_unrevised_copy(const Tag& tag) {
-  return tag.revisions.size() == kRevisionKindCount && tag.revisions.front() == Revision() &&
-         tag.revisions.back().counter == 0;
-}
-
-// Returns whether `tag` is that of an unconditional write or of its copy, and so has no base.
-inline bool is_unconditional_tag(const Tag& tag) {
-  return tag.revisions.empty() || is_unrevised_copy(tag);
-}
-
 inline std::uint64_t get_last_revision_counter(const Tag& tag) {
   return tag.revisions.size() == kRevisionKindCount ? tag.revisions.back().counter : 0;
 }

@@ -27,7 +27,7 @@ struct ObjectAttributes {
   WallTime modification_time;
   std::map<std::string, std::string> metadata;
   std::optional<UploadId> upload_id;  // Set by the completion of a multipart upload.
-  // The latest date of a version that this one replaces, or zero. Clients never see it.
+  // The latest date of a version that this one replaces; see version_date.h. Clients never see it.
   WallTime superseded_date;
 
   bool operator==(const ObjectAttributes&) const = default;

@@ -71,8 +71,7 @@ VersionSummary summarize_version(const WriteRecord& record) {
           version.is_tombstone,
           record.get_object_size(),
           version.attributes.etag,
-          version.attributes.modification_time,
-          version.attributes.superseded_date};
+          version.attributes.modification_time};
 }
 
 std::uint64_t get_reserve_file_size(std::uint64_t capacity_bytes) {

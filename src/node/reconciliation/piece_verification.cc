@@ -59,7 +59,7 @@ Task<Result<AuditResponse>> verify_shard_page(Runtime& runtime, Store& store, Sh
   std::vector<BlobReference> blobs;
   std::uint64_t page_bytes = 0;
   for (std::size_t index = 0; index < writes->size(); ++index) {
-    const auto [id, state] = (*writes)[index];
+    const WriteId id = (*writes)[index].id;
     if (index == kPageRecordCount || page_bytes >= kPageBytes) {
       response.next_cursor = id;
       break;
@@ -67,7 +67,7 @@ Task<Result<AuditResponse>> verify_shard_page(Runtime& runtime, Store& store, Sh
     if (index % kRecordsPerTurn == 0) {
       co_await runtime.get_scheduler().wait_for_turn(WorkClass::kMaintenance, kRecordsPerTurn / 2);
     }
-    if (state == WriteState::kStaged) continue;
+    if ((*writes)[index].state == WriteState::kStaged) continue;
     const auto write = co_await wait_for_pieces(runtime, store, shard, id, arrival_deadline);
     DODECA_CO_RETURN_IF_ERROR(write);
     if (!*write) continue;

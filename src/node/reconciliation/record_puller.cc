@@ -6,7 +6,6 @@
 #include "common/rare_path.h"
 #include "map/reopening.h"
 #include "node/reconciliation/reply_queue.h"
-#include "node/services/date_correction.h"
 #include "node/services/request_validation.h"
 #include "record/upload_rules.h"
 #include "runtime/work_scheduler.h"
@@ -24,7 +23,8 @@ std::vector<WriteId> find_newer_writes(Store& store, ShardId shard,
   std::vector<WriteId> ids;
   for (const WriteSummary& remote : remote_writes) {
     const auto local = store.find_write(shard, remote.id);
-    if (!local || !*local || (*local)->record.get_state() < remote.state) ids.push_back(remote.id);
+    if (!local || !*local || is_write_outdated(summarize_write((*local)->record), remote))
+      ids.push_back(remote.id);
   }
   return ids;
 }
@@ -361,7 +361,8 @@ Task<Status> RecordPuller::pull_successors(ShardId shard, const Source& source,
       std::vector<WriteRecord> records = response->records;
       std::erase_if(records, [&](const WriteRecord& record) {
         const auto write = store_.find_write(shard, record.id);
-        return write && *write && (*write)->record.is_saved;
+        return write && *write &&
+               !is_write_outdated(summarize_write((*write)->record), summarize_write(record));
       });
       return records;
     });
@@ -393,12 +394,6 @@ Task<Status> RecordPuller::store_records(ShardId shard, const Source& source,
 
 Task<> RecordPuller::store_write(ShardId shard, const Source& source, WriteRecord record,
                                  Status& status) {
-  std::optional<WriteRecord> date_correction = co_await store_.run_lookups(
-      [&] { return derive_date_correction(*connection_.get_map(), store_, shard, record); });
-  if (date_correction) {
-    co_await store_write(shard, source, std::move(*date_correction), status);
-    if (!status) co_return;
-  }
   const Epoch changed_epoch = source.header.changed_epoch;
   // A record from before a fence may be one that a checkpoint has collected or has not seen.
   if (get_changed_epoch(*connection_.get_map(), shard.group) != changed_epoch) {

@@ -1,7 +1,6 @@
 #include "node/services/write_service.h"
 
 #include "common/rare_path.h"
-#include "node/services/date_correction.h"
 #include "node/services/multipart_service.h"
 #include "node/services/request_validation.h"
 
@@ -71,16 +70,10 @@ Task<Result<PutWriteResponse>> WriteService::handle_request(PutWriteRequest&& re
     DODECA_CO_RETURN_IF_ERROR(co_await map_archive.cover_write(request.record));
   }
   const ShardId id = request.header.shard;
-  const auto derive_correction = [&] {
-    return derive_date_correction(*node_.connection.get_map(), node_.store, id, request.record,
-                                  proposals_.find_last_revision(request));
-  };
-  std::optional<WriteRecord> date_correction;
   std::optional<KeyState> confirmed_state;
   // Sampled first: a sync that completes meanwhile may not be reflected in highest_tag.
   const Result<bool> is_synced =
       co_await node_.run_fenced_lookup(request.header, [&](ShardState& shard) -> Result<bool> {
-        date_correction = derive_correction();
         node_.store.look_up_write_effects(id, request.record);
         if (request.is_repeated) confirmed_state = confirm_write(node_.store, id, request.record);
         return shard.is_synced();
@@ -88,15 +81,7 @@ Task<Result<PutWriteResponse>> WriteService::handle_request(PutWriteRequest&& re
   DODECA_CO_RETURN_IF_ERROR(is_synced);
   DODECA_CO_RETURN_IF_ERROR(validate_write_request(*node_.connection.get_map(), request));
   DODECA_CO_RETURN_IF_ERROR(check_write_allowed(*node_.connection.get_map(), request));
-  if (date_correction) {
-    count_rare_path("owner corrects a date");
-    DODECA_CO_RETURN_IF_ERROR(
-        co_await node_.store.put_write(id, std::move(*date_correction), {}, WriteOptions{}));
-    co_return co_await handle_request(std::move(request));
-  }
-  const ProposalTable::Update proposal_update =
-      proposals_.begin_update(request, node_.connection.get_runtime().get_time(),
-                              node_.connection.get_map()->header.feature_version);
+  const ProposalTable::Update proposal_update = proposals_.begin_update(request);
   if (confirmed_state) {
     count_rare_path("owner confirms a repeated write without a sync");
     const bool has_other_versions = true;  // At worst, this costs a needless "saved" notice.
@@ -112,23 +97,16 @@ Task<Result<PutWriteResponse>> WriteService::handle_request(PutWriteRequest&& re
   WriteOptions options{.sync = is_notice ? SyncPolicy::kDeferred : SyncPolicy::kImmediate};
   if (request.is_key_stored && request.blocks.empty())
     options = {.space_limit = SpaceLimit::kReplacement};
-  const bool is_revision = request.record.version && !request.record.version->tag.revisions.empty();
   // In the expression that suspends, the arguments would be part of the frame.
-  Task<Result<PutWriteResult>> write = node_.store.put_write(
-      id, request.should_repair || is_revision ? request.record : std::move(request.record),
-      std::move(request.blocks), options);
+  Task<Result<PutWriteResult>> write =
+      node_.store.put_write(id, request.should_repair ? request.record : std::move(request.record),
+                            std::move(request.blocks), options);
   Result<PutWriteResult> result = co_await write;
   DODECA_CO_RETURN_IF_ERROR(result);
   PutWriteResponse response{*is_synced, result->has_pieces || result->is_superseded,
                             std::move(result->highest_tag), result->has_other_versions};
   response.concurrent_proposal = proposal_update.concurrent_proposal;
   proposals_.finish_update(proposal_update);
-  // A delayed commit may have been queued directly before this one.
-  if (is_revision && response.highest_tag > request.record.version->tag &&
-      co_await node_.store.run_lookups(derive_correction)) {
-    request.blocks.clear();
-    co_return co_await handle_request(std::move(request));
-  }
   if (!response.has_pieces && request.should_repair) {
     co_await repair_for_writer(id, std::move(request.record), response);
   }

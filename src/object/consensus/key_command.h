@@ -30,9 +30,6 @@ class WriteCommand : public KeyCommand {
   virtual bool keeps_content() const { return false; }
   // Returns the record that must be committed once the write is saved.
   virtual std::optional<WriteRecord> get_upload_tombstone() const { return std::nullopt; }
-
-  // A write that follows its base is dated no later than this, unless its base is.
-  WallTime max_time = WallTime::max();
 };
 
 // Returns whether a command that has failed with `error` never takes effect:

@@ -1,15 +1,16 @@
 #include "object/consensus/version_derivation.h"
 
-#include "object/consensus/version_dates.h"
 #include "record/tag_revision.h"
+#include "record/version_date.h"
 
 namespace dodeca {
 namespace {
 
-Version derive_successor(const KeyPaxos& paxos, const WriteRecord& write, WriteKind kind,
-                         WallTime max_time) {
+Version derive_successor(const KeyPaxos& paxos, const WriteRecord& write, WriteKind kind) {
   Version version = *write.version;
-  const std::uint64_t counter = assign_successor_date(paxos, max_time, version);
+  const std::optional<WriteRecord>& latest = paxos.get_latest_record();
+  const std::uint64_t counter =
+      assign_date_after_base(latest ? *latest->version : Version(), version);
   const WriteRecord* object = paxos.find_object();
   assign_derived_tag(version, kind,
                      object != nullptr ? object->version->tag : get_absent_base(paxos),
@@ -19,19 +20,16 @@ Version derive_successor(const KeyPaxos& paxos, const WriteRecord& write, WriteK
 
 }  // namespace
 
-Version derive_replacing_version(const KeyPaxos& paxos, const WriteRecord& write,
-                                 WallTime max_time) {
-  return derive_successor(paxos, write, WriteKind::kConditional, max_time);
+Version derive_replacing_version(const KeyPaxos& paxos, const WriteRecord& write) {
+  return derive_successor(paxos, write, WriteKind::kConditional);
 }
 
-Version derive_metadata_revision(const KeyPaxos& paxos, const WriteRecord& write,
-                                 WallTime max_time) {
-  return derive_successor(paxos, write, WriteKind::kMetadataRevision, max_time);
+Version derive_metadata_revision(const KeyPaxos& paxos, const WriteRecord& write) {
+  return derive_successor(paxos, write, WriteKind::kMetadataRevision);
 }
 
 Version derive_tag_revision(const KeyPaxos& paxos, const WriteRecord& write) {
   Version version = *write.version;
-  assign_tag_revision_date(paxos, version);
   const Tag& base = paxos.get_latest_record()->version->tag;
   assign_derived_tag(version, WriteKind::kTagRevision, base,
                      {get_last_revision_counter(base) + 1, write.id});
@@ -48,13 +46,20 @@ Tag get_absent_base(const KeyPaxos& paxos) {
 WriteRecord make_guard(const KeyPaxos& paxos, const WriteRecord& writer, WriteId id, Tag base) {
   WriteRecord guard{id, writer.begin_epoch, writer.key, {}, Version{.is_tombstone = true}};
   assign_derived_tag(*guard.version, WriteKind::kGuard, std::move(base), {writer.begin_epoch, id});
-  assign_guard_date(paxos, guard);
+  const std::optional<WriteRecord>& latest = paxos.get_latest_record();
+  if (latest)
+    guard.version->attributes.modification_time = latest->version->attributes.modification_time;
+  // A successor learns the date of the deleted object from the tag, and a horizon holds no time.
+  if (Tag& guard_tag = guard.version->tag; guard_tag.write_id == WriteId()) {
+    const std::uint64_t time_ms = latest ? get_time_bound_ms(latest->version->tag) : 0;
+    guard_tag.revisions.front() = {guard.begin_epoch, {.timestamp_us = time_ms * 1000}};
+  }
   return guard;
 }
 
-WriteRecord make_write_copy(WriteRecord write, WriteId random_id, Epoch begin_epoch, Tag tag,
+WriteRecord make_write_copy(WriteRecord write, WriteId id, Epoch begin_epoch, Tag tag,
                             std::uint64_t counter) {
-  write.id = derive_copy_id(write, tag, random_id);
+  write.id = id;
   write.begin_epoch = begin_epoch;
   write.is_saved = false;
   write.origin = {};

@@ -30,7 +30,6 @@ class WriteArbiter {
   void abandon_write();
   // See WriteCommand.
   bool follows_base() const { return command_->follows_base(); }
-  void set_max_time(WallTime time) { command_->max_time = time; }
 
  private:
   Proposer proposer_;

@@ -20,7 +20,7 @@ class ReadAttempt {
 
   // Asks `initial_slots` first.
   Task<Result<ReadResult>> run(SlotSet initial_slots);
-  // Set if the attempt failed because the chosen version could not be decoded, or has a wrong date.
+  // Set if the attempt failed because the chosen version could not be decoded.
   std::optional<Tag> get_undecodable_tag() const { return undecodable_tag_; }
   SlotSet get_superseding_slots() const { return resolver_.get_superseding_slots(); }
 
@@ -52,10 +52,6 @@ Task<Result<ReadResult>> ReadAttempt::run(SlotSet initial_slots) {
       if (has_bytes) result.first_bytes = std::move(*bytes);
     }
     if (resolver_.needs_write_back()) DODECA_CO_RETURN_IF_ERROR(co_await resolver_.write_back());
-    if (resolver_.has_date_correction()) {
-      undecodable_tag_ = record->version->tag;
-      co_return make_error(ErrorCode::kUnavailable, "the owners are correcting its date");
-    }
   }
   if (record == nullptr || (record->version->is_tombstone && !parameters_.returns_tombstone)) {
     co_return make_error(ErrorCode::kNotFound, "the key has no live version in bucket_id={}",
@@ -105,10 +101,11 @@ Task<Result<std::optional<WriteRecord>>> read_highest_record(ReadContext& contex
 }
 
 Task<Result<ReadResult>> read_latest_version(ReadContext& context, const ObjectKey& key,
-                                             ByteRange range) {
+                                             ByteRange range, CachePolicy policy) {
   const TimePoint deadline = context.connection.get_runtime().get_time() + kRetryTimeout;
   // Parts disappear without a tombstone of their own, and uploads are short-lived.
-  const bool uses_cache = context.cache && key.kind == KeyKind::kObject;
+  const bool uses_cache =
+      context.cache && key.kind == KeyKind::kObject && policy == CachePolicy::kValidate;
   const ReadParameters parameters{key, range, deadline, uses_cache};
   if (uses_cache) return read_through_cache(context, parameters);
   return retry_while_fenced(context.connection, key, deadline,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "object/cache/cache_policy.h"
 #include "object/read/row_fetch.h"
 
 namespace dodeca {
@@ -22,7 +23,8 @@ struct ReadParameters {
 // Finds the latest version of `key`, makes sure that no later read returns an older one, and
 // decodes the first bytes of `range`. Returns kNotFound if the key is absent or deleted.
 Task<Result<ReadResult>> read_latest_version(ReadContext& context, const ObjectKey& key,
-                                             ByteRange range);
+                                             ByteRange range,
+                                             CachePolicy policy = CachePolicy::kValidate);
 
 // The same under one changed_epoch and without bytes. The result may be a tombstone.
 Task<Result<std::optional<WriteRecord>>> read_highest_record(ReadContext& context,

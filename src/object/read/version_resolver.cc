@@ -4,7 +4,7 @@
 #include "common/rare_path.h"
 #include "object/rounds/write_back_round.h"
 #include "record/record_validation.h"
-#include "record/tag_revision.h"
+#include "record/version_date.h"
 
 namespace dodeca {
 namespace {
@@ -61,6 +61,11 @@ WriteRecord* VersionResolver::choose_record() {
   }
   for (int slot = 0; slot < kSlotCount && record_ != nullptr; ++slot) {
     ReadResponse& response = responses_[slot];
+    // Every lower version that a client has seen is on 8 owners, of which some have responded.
+    if (response.is_synced && response.record && key_.kind == KeyKind::kObject) {
+      record_->version->attributes.superseded_date =
+          compute_superseded_date(*record_->version, *response.record->version);
+    }
     if (!response.record || response.record->version->tag != record_->version->tag) {
       blob_reader_.discard_blocks(slot);
       continue;
@@ -110,19 +115,12 @@ Task<Status> VersionResolver::write_back() {
       (record_->blobs.size() <= 1 && record_->get_object_size() <= kRowSize);
   const SlotSet accepted_slots =
       has_confirmed_pieces ? record_slots_ : record_slots_ & piece_slots_;
-  const auto observe_response = [this](SlotIndex slot, const PutWriteResponse& response) {
-    const Tag& tag = record_->version->tag;
-    if (response.highest_tag > tag) superseding_slots_.insert(slot);
-    has_date_correction_ |= response.is_synced && response.highest_tag > tag &&
-                            is_unrevised_copy(*response.highest_tag) &&
-                            has_same_content(*response.highest_tag, tag);
-  };
   return write_back_record(
       connection, route_, {.record = *record_},
       {.accepted_slots = accepted_slots,
        .initial_slots = get_responsive_slots(connection, route_, kStalledDuration) - accepted_slots,
        .retry_deadline = deadline_},
-      has_confirmed_pieces, observe_response);
+      has_confirmed_pieces);
 }
 
 }  // namespace dodeca

@@ -14,7 +14,8 @@ class VersionResolver {
 
   // Gets the highest records of 8 synced owners. It asks `initial_slots` first.
   Task<Status> collect_records(SlotSet initial_slots);
-  // Returns the highest of them, or null. It stays valid as long as this object.
+  // Returns the highest of them with the superseded_date of all, or null. It stays valid as long as
+  // this object.
   WriteRecord* choose_record();
 
   // The following require a chosen record.
@@ -27,8 +28,6 @@ class VersionResolver {
     return needs_write_back() && !record_->blobs.empty() && piece_slots_.size() < kDataSlotCount;
   }
   Task<Status> write_back();
-  // An owner has reported a date correction of the record in the write-back.
-  bool has_date_correction() const { return has_date_correction_; }
 
   // Returns the owners that have reported a higher version than the chosen one.
   SlotSet get_superseding_slots() const { return superseding_slots_; }
@@ -47,7 +46,6 @@ class VersionResolver {
   SlotSet superseding_slots_;
   bool is_saved_ = false;
   bool lacks_blob_list_ = false;
-  bool has_date_correction_ = false;
 };
 
 }  // namespace dodeca

@@ -19,7 +19,7 @@ Task<Status> write_back_record(ClusterConnection& connection, const GroupRoute& 
                                                     kReadRequestTimeout);
   };
   const auto handle = [&](HolderIndex slot, const PutWriteResponse& response) {
-    observe_response(slot, response);
+    if (observe_response) observe_response(slot, response);
     const bool has_pieces = has_confirmed_pieces || response.has_pieces;
     if (!has_pieces) incomplete_slots.insert(slot);
     return response.is_synced && has_pieces ? ReplyOutcome::kAccepted : ReplyOutcome::kRetry;

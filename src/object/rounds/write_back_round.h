@@ -11,7 +11,7 @@ namespace dodeca {
 // repairs them. It bypasses the flow control of writes, for which a read must not wait.
 Task<Status> write_back_record(ClusterConnection& connection, const GroupRoute& route,
                                PutWriteRequest request, RoundOptions options,
-                               bool has_confirmed_pieces, ResponseObserver observe_response);
+                               bool has_confirmed_pieces, ResponseObserver observe_response = {});
 
 // Writes `record` back to a write quorum, and sends the notice.
 Task<Status> save_read_record(ClusterConnection& connection, const GroupRoute& route,

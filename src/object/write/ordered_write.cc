@@ -40,10 +40,8 @@ Task<Status> OrderedWrite::commit_revision(const WriteRecord& base) {
 }
 
 Task<Status> OrderedWrite::run_attempt(const GroupRoute& route) {
-  const bool had_tag = has_tag();
   const Result<Duration> stage_duration = co_await run_stage(route);
   DODECA_CO_RETURN_IF_ERROR(stage_duration);
-  if (!had_tag && arbiter_.follows_base()) arbiter_.set_max_time(dating_.compute_max_time());
   auto decision =
       co_await arbiter_.choose_version(get_committed_record(), *stage_duration, is_cancelled_);
   DODECA_CO_RETURN_IF_ERROR(decision);

@@ -1,7 +1,6 @@
 #include "object/write/revision.h"
 
 #include "object/consensus/commands/revision.h"
-#include "object/consensus/version_dates.h"
 #include "object/read/quorum_read.h"
 #include "object/write/ordered_write.h"
 #include "record/tag_revision.h"
@@ -27,14 +26,10 @@ Task<Result<ObjectAttributes>> write_revision(ReadContext& context, PendingWrite
                            status.error().message);
     }
     base = std::move(latest->record);
-    // The stage proposes this date, which `update` must not take for that of `base`.
-    WriteRecord staged = base;
-    assign_staged_revision_date(kind, context.connection.get_runtime().get_wall_time(),
-                                staged.version->attributes);
     OrderedWrite write(context, finisher, base.key,
                        std::make_unique<RevisionCommand>(base.version->tag, kind, update),
                        is_cancelled);
-    status = co_await write.commit_revision(staged);
+    status = co_await write.commit_revision(base);
     if (status) co_return write.get_committed_record().version->attributes;
     // The revision directly precedes the one that has replaced all tags.
     if (has_error_code(status, ErrorCode::kAlreadyExists)) break;

@@ -3,12 +3,12 @@
 #include "map/availability.h"
 #include "object/rounds/stage_round.h"
 #include "object/rounds/write_id.h"
+#include "record/version_date.h"
 
 namespace dodeca {
 namespace {
 
 constexpr Duration kProbeTimeout = 3s;
-constexpr int kMaxProposalChangeCount = 2;
 
 }  // namespace
 
@@ -40,6 +40,8 @@ WriteRecord StagedWrite::get_committed_record() const {
   WriteRecord record = record_;
   record.version = version_;
   record.is_staged_deletion = false;
+  if (connection_.get_map()->header.feature_version < kFeatureVersion4)
+    pack_superseded_date(record.version->attributes);
   return record;
 }
 
@@ -110,25 +112,16 @@ Task<Result<Duration>> StagedWrite::run_stage(const GroupRoute& route) {
   const auto observe_response = [this, &route](SlotIndex slot, const PutWriteResponse& response) {
     observe_stage_response(route, slot, response);
   };
-  update_proposal(route);
-  for (int change_count = 0;; ++change_count) {
-    PutWriteRequest request{.record = record_};
-    dating_.add_proposal(request);
-    DODECA_CO_RETURN_IF_ERROR(co_await run_stage_round(connection_, route, transfer_,
-                                                       std::move(request), observe_response));
-    if (!update_proposal(route) || change_count == kMaxProposalChangeCount) break;
-    transfer_.is_repeated = true;
-  }
+  PutWriteRequest request{.record = record_};
+  dating_.add_proposal(route, version_, request);
+  DODECA_CO_RETURN_IF_ERROR(co_await run_stage_round(connection_, route, transfer_,
+                                                     std::move(request), observe_response));
   const Duration duration = connection_.get_runtime().get_time() - start_time;
   if (has_tag()) co_return duration;
   DODECA_CO_RETURN_IF_ERROR(co_await probe_result_);
-  dating_.assign_tag(record_.id, transfer_.highest_tag, version_);
+  dating_.assign_tag(route, record_, transfer_.highest_tag, version_);
   phase_ = Phase::kTagged;
   co_return duration;
-}
-
-bool StagedWrite::update_proposal(const GroupRoute& route) {
-  return !has_tag() && dating_.update_proposal(route, record_.key, transfer_.highest_tag, version_);
 }
 
 // An earlier announcement could pass a gateway's cursor before the owners show the staged write.

@@ -48,7 +48,6 @@ class StagedWrite : public ObjectWriter {
  private:
   bool should_renew_begin_epoch() const;
   Task<Status> save_version(Version version);
-  bool update_proposal(const GroupRoute& route);
   void observe_stage_response(const GroupRoute& route, SlotIndex slot,
                               const PutWriteResponse& response);
   Task<> run_probe(Future<Status> result);

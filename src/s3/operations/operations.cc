@@ -91,9 +91,9 @@ S3Failure convert_read_error(const Error& error, std::string_view key) {
   return add_elements(make_s3_error(kNoSuchKey, "key={} does not exist", key), {{"Key", key}});
 }
 
-Task<S3Result<WriteRecord>> read_record(OperationContext& context) {
+Task<S3Result<WriteRecord>> read_record(OperationContext& context, CachePolicy policy) {
   Result<WriteRecord> record =
-      co_await context.get_object_client().get_record(context.get_object_key());
+      co_await context.get_object_client().get_record(context.get_object_key(), policy);
   if (!record) co_return convert_read_error(record.error(), context.request.key);
   co_return std::move(*record);
 }

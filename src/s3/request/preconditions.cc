@@ -1,7 +1,7 @@
 #include "s3/request/preconditions.h"
 
 #include "http/dates.h"
-#include "record/version_time.h"
+#include "record/version_date.h"
 #include "s3/request/object_metadata.h"
 
 namespace dodeca::s3 {
@@ -18,7 +18,23 @@ bool contains_etag(std::string_view tags, std::string_view etag, Comparison comp
   return false;
 }
 
+std::optional<std::string_view> find_prefixed_header(const S3Request& request,
+                                                     std::string_view prefix,
+                                                     std::string_view name) {
+  if (prefix.empty()) return request.find_header(name);
+  return request.find_header(std::string(prefix).append(name));
+}
+
 }  // namespace
+
+CachePolicy select_cache_policy(const S3Request& request, std::string_view header_prefix) {
+  const auto has_header = [&](std::string_view name) {
+    return find_prefixed_header(request, header_prefix, name).has_value();
+  };
+  const bool compares_date = (has_header("if-unmodified-since") && !has_header("if-match")) ||
+                             (has_header("if-modified-since") && !has_header("if-none-match"));
+  return compares_date ? CachePolicy::kBypass : CachePolicy::kValidate;
+}
 
 bool matches_etag(std::string_view tags, std::string_view etag) {
   return contains_etag(tags, etag, Comparison::kStrong);
@@ -26,22 +42,20 @@ bool matches_etag(std::string_view tags, std::string_view etag) {
 
 PreconditionResult evaluate_preconditions(const S3Request& request, std::string_view header_prefix,
                                           const ObjectAttributes& attributes) {
-  std::string full_name;
   const auto find_header = [&](std::string_view name) {
-    return request.find_header(
-        header_prefix.empty() ? name : full_name.assign(header_prefix).append(name));
+    return find_prefixed_header(request, header_prefix, name);
   };
   const auto find_date = [&](std::string_view name) {
     const std::optional<std::string_view> text = find_header(name);
     return text ? parse_http_date(*text) : std::nullopt;
   };
-  const WallSeconds time = truncate_to_seconds(attributes.modification_time);
 
   if (const auto tags = find_header("if-match")) {
     if (!matches_etag(*tags, attributes.etag)) {
       return {PreconditionOutcome::kFailed, "If-Match"};
     }
-  } else if (const auto date = find_date("if-unmodified-since"); date && time > *date) {
+  } else if (const auto date = find_date("if-unmodified-since");
+             date && !is_unmodified_since(attributes, *date)) {
     return {PreconditionOutcome::kFailed, "If-Unmodified-Since"};
   }
   if (const auto tags = find_header("if-none-match")) {
@@ -49,7 +63,7 @@ PreconditionResult evaluate_preconditions(const S3Request& request, std::string_
       return {PreconditionOutcome::kNotModified, "If-None-Match"};
     }
   } else if (const auto date = find_date("if-modified-since");
-             date && !is_modified_since(attributes.modification_time, *date)) {
+             date && !is_modified_since(attributes, *date)) {
     return {PreconditionOutcome::kNotModified, "If-Modified-Since"};
   }
   return {};

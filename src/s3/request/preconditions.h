@@ -2,6 +2,7 @@
 
 // The conditional requests of RFC 9110.
 
+#include "object/cache/cache_policy.h"
 #include "record/write_record.h"
 #include "s3/request/s3_request.h"
 
@@ -14,6 +15,8 @@ struct PreconditionResult {
   std::string_view condition;  // The header that does not hold, without the prefix.
 };
 
+// Returns how to read the attributes for evaluate_preconditions.
+CachePolicy select_cache_policy(const S3Request& request, std::string_view header_prefix);
 // Evaluates If-Match, If-Unmodified-Since, If-None-Match and If-Modified-Since, each with
 // `header_prefix` before its name. As HTTP requires, a date that does not parse is no condition.
 PreconditionResult evaluate_preconditions(const S3Request& request, std::string_view header_prefix,

@@ -96,7 +96,7 @@ std::vector<WriteSummary> query_writes(IndexTables& tables, GroupId group, const
     tables.entries.scan_range(range, [&](std::string_view key, const IdEntry& entry) {
       const WriteId id = parse_trailing_id(key);
       if (entry.write) {
-        writes.push_back({id, entry.write->state});
+        writes.push_back(summarize_write(tables.decode_record(*entry.write)));
       } else if (++gap_count >= kMaxGapCount && get_summary_range(id, kLeafLevel) != leaf) {
         next_id = id;
       }

@@ -156,16 +156,21 @@ void LogApplier::apply_relocation(const LogRecord& record, const RecordLocation&
   add_extents(modify_shard(group), id, entry.blob.begin_epoch, present_extents);
 }
 
-Result<PutWriteResult> LogApplier::apply_write(ShardStatus& shard, const WriteRecord& record,
+Result<PutWriteResult> LogApplier::apply_write(ShardStatus& shard, const WriteRecord& logged_record,
                                                const RecordLocation& location,
                                                const std::vector<Extent>& extents) {
   const GroupId group = shard.id.group;
-  const WriteId id = record.id;
+  const WriteId id = logged_record.id;
   IdEntry& entry = tables_.modify_entry(group, id);
+  std::optional<WriteRecord> stored_record;
   if (entry.write) {
-    DODECA_RETURN_IF_ERROR(check_same_write(tables_.decode_record(*entry.write), record));
+    stored_record = tables_.decode_record(*entry.write);
+    DODECA_RETURN_IF_ERROR(check_same_write(*stored_record, logged_record));
   }
-  ObjectKeyEntry& key = tables_.object_keys.modify_value(make_object_key(record.key, group));
+  ObjectKeyEntry& key = tables_.object_keys.modify_value(make_object_key(logged_record.key, group));
+  const std::optional<WriteRecord> raised_record =
+      merge_superseded_dates(shard, key, logged_record, stored_record);
+  const WriteRecord& record = raised_record ? *raised_record : logged_record;
   PutWriteResult result{.is_superseded = is_part_of_closed_upload(tables_, group, record.key) ||
                                          is_superseded(record, key.get_versions())};
   if (!entry.write && !result.is_superseded) {
@@ -176,7 +181,7 @@ Result<PutWriteResult> LogApplier::apply_write(ShardStatus& shard, const WriteRe
       remove_write(shard, id);
       for (const BlobReference& blob : record.blobs) release_blob_if_unlinked(shard, blob.id);
     } else {
-      advance_write(shard, key, *entry.write, record, location);
+      advance_write(shard, key, *entry.write, summarize_write(*stored_record), record, location);
     }
   }
   update_garbage_epoch(shard, record.key, key, id);
@@ -229,18 +234,19 @@ void LogApplier::insert_write(ShardStatus& shard, ObjectKeyEntry& key, const Wri
            get_row_count(blob.size);
   });
   if (write.incomplete_blob_count > 0) set_incomplete(shard, record.id, true);
-  update_summaries(shard, {record.id, record.get_state()}, 1);
+  update_summaries(shard, summarize_write(record), 1);
   tables_.move_record(write.location, location);
   write.set_record(record);
 }
 
 void LogApplier::advance_write(ShardStatus& shard, ObjectKeyEntry& key, WriteEntry& write,
-                               const WriteRecord& record, const RecordLocation& location) {
+                               const WriteSummary& summary, const WriteRecord& record,
+                               const RecordLocation& location) {
   if (record.get_state() < write.state) return;
   tables_.move_record(write.location, location);
   if (record.get_state() == write.state) return;
-  update_summaries(shard, {record.id, write.state}, -1);
-  update_summaries(shard, {record.id, record.get_state()}, 1);
+  update_summaries(shard, summary, -1);
+  update_summaries(shard, summarize_write(record), 1);
   if (write.state == WriteState::kStaged) {
     tables_.decrease_counter(key.staged_write_count, 1, "staged_write_count");
   }
@@ -257,7 +263,7 @@ void LogApplier::remove_write(ShardStatus& shard, WriteId id, RemovalOptions opt
   if (write->incomplete_blob_count > 0) set_incomplete(shard, id, false);
   if (write->garbage_epoch)
     set_garbage(shard, KeyPrefix::kGarbageWrite, *write->garbage_epoch, id, false);
-  update_summaries(shard, {id, record.get_state()}, -1);
+  update_summaries(shard, summarize_write(record), -1);
   set_part_write_present(tables_, group, record, false);
   ObjectKeyEntry& key = tables_.object_keys.modify_value(make_object_key(record.key, group));
   if (record.version) {

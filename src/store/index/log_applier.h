@@ -67,7 +67,7 @@ class LogApplier {
   Status advance_generation(const LogRecord& record);
   void apply_relocation(const LogRecord& record, const RecordLocation& location,
                         const std::vector<Extent>& extents);
-  Result<PutWriteResult> apply_write(ShardStatus& shard, const WriteRecord& record,
+  Result<PutWriteResult> apply_write(ShardStatus& shard, const WriteRecord& logged_record,
                                      const RecordLocation& location,
                                      const std::vector<Extent>& extents);
   std::uint64_t apply_blocks(ShardStatus& shard, const BlocksMutation& mutation,
@@ -75,8 +75,10 @@ class LogApplier {
 
   void insert_write(ShardStatus& shard, ObjectKeyEntry& key, const WriteRecord& record,
                     const RecordLocation& location, const std::vector<Extent>& extents);
+  // `summary` is that of `write`.
   void advance_write(ShardStatus& shard, ObjectKeyEntry& key, WriteEntry& write,
-                     const WriteRecord& record, const RecordLocation& location);
+                     const WriteSummary& summary, const WriteRecord& record,
+                     const RecordLocation& location);
   void remove_write(ShardStatus& shard, WriteId id, RemovalOptions options);
   void remove_write(ShardStatus& shard, WriteId id) { remove_write(shard, id, {}); }
   void close_upload(ShardStatus& shard, const UploadId& upload);
@@ -95,6 +97,18 @@ class LogApplier {
                             const std::vector<Extent>& extents);
   void release_blob_if_unlinked(ShardStatus& shard, const BlobId& id);
   ExtentList take_extents(ShardStatus& shard, const BlobId& id);
+
+  // log_applier_dates.cc
+  // Raises the superseded_date of the key's highest version and of `stored_record`, which is the
+  // present state of `record`. Returns a copy of `record` if its own must rise.
+  std::optional<WriteRecord> merge_superseded_dates(ShardStatus& shard, ObjectKeyEntry& key,
+                                                    const WriteRecord& record,
+                                                    std::optional<WriteRecord>& stored_record);
+  void raise_stored_date(ShardStatus& shard, ObjectKeyEntry& key, WriteRecord& stored_record,
+                         const Version& other);
+  // Returns a copy of `record` if `other` raises its superseded_date.
+  std::optional<WriteRecord> derive_raised_record(const WriteRecord& record,
+                                                  const Version& other) const;
 
   // log_applier_collection.cc
   void set_garbage(ShardStatus& shard, KeyPrefix table, Epoch epoch, const WriteId& id,

@@ -31,6 +31,11 @@ void load_record(IndexTables& tables, GroupId group, const WriteRecord& record,
       tables.get_entry(group, key.versions[index].id);
     }
   }
+  if (!record.version || key.versions.empty()) return;
+  // For LogApplier::merge_superseded_dates.
+  const KeyVersion& highest = key.versions.back();
+  tables.get_entry(group, highest.id);
+  if (record.version->tag < highest.tag) tables.summaries.load_ranges(group, highest.id);
 }
 
 void load_parts(IndexTables& tables, GroupId group, const UploadId& upload,

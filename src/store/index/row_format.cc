@@ -156,7 +156,6 @@ void set_highest_version(ObjectKeyEntry& entry, const WriteRecord& record) {
   CompactEncoder encoder;
   encoder.code_value(record.get_object_size());
   code_listed_attributes(encoder, record.version->attributes, record.id);
-  code_superseded_date(encoder, record.version->attributes);
   entry.highest_attributes.assign(encoder.get_bytes().begin(), encoder.get_bytes().end());
   entry.is_highest_tombstone = record.version->is_tombstone;
 }
@@ -171,7 +170,6 @@ std::optional<VersionSummary> find_highest_summary(std::string_view key,
   CompactDecoder decoder({entry.highest_attributes.data(), entry.highest_attributes.size()});
   decoder.code_value(summary.size);
   code_listed_attributes(decoder, summary, entry.versions.back().id);
-  code_superseded_date(decoder, summary);
   if (!decoder.is_complete()) return std::nullopt;
   return summary;
 }

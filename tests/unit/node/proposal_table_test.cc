@@ -15,12 +15,12 @@ TEST(ProposalTableTest, OnlyACommitOfTheObjectEndsItsProposal) {
     const auto stage_write = [&](WriteId id) {
       const PutWriteRequest request{.record = {.id = id, .key = object},
                                     .proposal = TagProposal{.epoch = 1, .time_ms = 1000}};
-      return table.begin_update(request, {}, kLatestFeatureVersion).concurrent_proposal;
+      return table.begin_update(request).concurrent_proposal;
     };
     stage_write({2, 0});
-    const Version version{.tag = {.epoch = 1}, .attributes = {.modification_time = WallTime(2s)}};
-    table.finish_update(table.begin_update(
-        {.record = {.id = {3, 0}, .key = key, .version = version}}, {}, kLatestFeatureVersion));
+    const Version version{.tag = {.epoch = 1, .counter = 2000}};
+    table.finish_update(
+        table.begin_update({.record = {.id = {3, 0}, .key = key, .version = version}}));
     EXPECT_EQ(stage_write({4, 0}).has_value(), key != object);
   }
 }

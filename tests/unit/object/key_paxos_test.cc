@@ -131,7 +131,7 @@ TEST(KeyPaxosTest, OutcomeIsUnknownAfterACheckpointHasPassedTheWrite) {
 TEST(KeyPaxosTest, CancelledConditionalWriteNeedsACopyOfItsBaseAndFails) {
   KeyPaxos writer = make_paxos(make_write(4));
   WriteRecord write = make_write(5);
-  write.version = derive_replacing_version(writer, write, WallTime::max());
+  write.version = derive_replacing_version(writer, write);
   writer.append_own_entry(write, true);
   KeyPaxos other = make_paxos(make_write(4), writer.get_acceptance());
   EXPECT_EQ(other.cancel_last_write(), write.version->tag);
@@ -190,8 +190,8 @@ TEST(VersionDerivationTest, SuccessorsPrecedeEveryWriteThatSupersedesTheirBase) 
   const KeyPaxos paxos = make_paxos(make_write(4));
   const WriteRecord write = make_write(9);
   const std::vector<Tag> tags{make_write(4).version->tag, derive_tag_revision(paxos, write).tag,
-                              derive_metadata_revision(paxos, write, WallTime::max()).tag,
-                              derive_replacing_version(paxos, write, WallTime::max()).tag,
+                              derive_metadata_revision(paxos, write).tag,
+                              derive_replacing_version(paxos, write).tag,
                               make_write(5).version->tag};
   EXPECT_EQ(std::ranges::adjacent_find(tags, std::greater_equal()), tags.end());
 }
@@ -201,7 +201,7 @@ TEST(VersionDerivationTest, CreationFollowsItsGuardAndEveryCollectedTombstone) {
   const WriteRecord write = make_write(9);
   const WriteRecord guard = make_guard(paxos, write, {9, 1}, get_absent_base(paxos));
   EXPECT_GT(guard.version->tag, make_tombstone(1000, kHorizon - 1, 0).version->tag);
-  EXPECT_GT(derive_replacing_version(paxos, write, WallTime::max()).tag, guard.version->tag);
+  EXPECT_GT(derive_replacing_version(paxos, write).tag, guard.version->tag);
 }
 
 TEST(BallotPacerTest, PreemptsABallotOnlyAfterATimeoutWithoutAStep) {

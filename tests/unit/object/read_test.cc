@@ -1,5 +1,4 @@
 #include "fake_cluster.h"
-#include "record/tag_revision.h"
 
 namespace dodeca {
 namespace {
@@ -240,19 +239,6 @@ TEST_F(ReadTest, RestartsIfTheChosenVersionIsFreedDuringASlowAttempt) {
     };
   }
   EXPECT_EQ(run_read(), "new");
-}
-
-TEST_F(ReadTest, RestartAsksTheOwnerThatHasReportedADateCorrection) {
-  warm_up();
-  WriteRecord correction = insert_version(kKey, {"content"}, make_slots(1, kReadQuorum));
-  ++correction.id.timestamp_us;
-  assign_derived_tag(*correction.version, WriteKind::kCopy, correction.version->tag,
-                     {0, correction.id});
-  for (int slot = kReadQuorum; slot < kSlotCount - 1; ++slot) nodes[slot].delay = 50ms;
-  nodes[kSlotCount - 1].merge_record(correction);
-  // The write queue of the first owner is full, while it serves reads.
-  nodes[0].write_error = Error{ErrorCode::kOverloaded, "the write queue is full"};
-  EXPECT_EQ(run_task(client->get_record(kKey)), correction);
 }
 
 TEST_F(ReadTest, FetchesOnlyTheBlocksOfARangeAfterTheFirstRows) {

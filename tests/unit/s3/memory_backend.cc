@@ -145,14 +145,17 @@ Task<Status> MemoryBackend::delete_object(ObjectKey key, WriteCondition conditio
   co_return object_status;
 }
 
-Task<Result<WriteRecord>> MemoryBackend::get_record(ObjectKey key) {
-  const Result<std::unique_ptr<ObjectReader>> reader = co_await open_object(std::move(key), {});
+Task<Result<WriteRecord>> MemoryBackend::get_record(ObjectKey key, CachePolicy policy) {
+  const Result<std::unique_ptr<ObjectReader>> reader =
+      co_await open_object(std::move(key), {}, policy);
   DODECA_CO_RETURN_IF_ERROR(reader);
   co_return (*reader)->get_record();
 }
 
 Task<Result<std::unique_ptr<ObjectReader>>> MemoryBackend::open_object(ObjectKey key,
-                                                                       ByteRange range) {
+                                                                       ByteRange range,
+                                                                       CachePolicy policy) {
+  last_cache_policy = policy;
   if (before_object_operation) co_await before_object_operation();
   DODECA_CO_RETURN_IF_ERROR(object_status);
   const auto entry = objects_.find(key);
@@ -208,7 +211,7 @@ Task<Status> MemoryBackend::link_blobs(ObjectKey key, std::vector<BlobReference>
 }
 
 Task<Status> MemoryBackend::decide_abort(ObjectKey upload_key, CancellationCheck is_cancelled) {
-  DODECA_CO_RETURN_IF_ERROR(co_await get_record(upload_key));
+  DODECA_CO_RETURN_IF_ERROR(co_await get_record(upload_key, CachePolicy::kValidate));
   co_return co_await delete_object(std::move(upload_key), {}, std::move(is_cancelled));
 }
 

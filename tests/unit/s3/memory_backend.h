@@ -42,6 +42,7 @@ class MemoryBackend final : public Backend, private ObjectClient {
   int attempt_query_count = 0;
   int refresh_count = 0;
   std::uint64_t read_size = 0;  // Returned by all readers.
+  std::optional<CachePolicy> last_cache_policy;
 
  private:
   class Reader;
@@ -55,8 +56,9 @@ class MemoryBackend final : public Backend, private ObjectClient {
                                             CancellationCheck is_cancelled) override;
   Task<Status> delete_object(ObjectKey key, WriteCondition condition,
                              CancellationCheck is_cancelled) override;
-  Task<Result<WriteRecord>> get_record(ObjectKey key) override;
-  Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectKey key, ByteRange range) override;
+  Task<Result<WriteRecord>> get_record(ObjectKey key, CachePolicy policy) override;
+  Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectKey key, ByteRange range,
+                                                          CachePolicy policy) override;
   Task<Result<ObjectAttributes>> revise_version(WriteRecord base, RevisionKind kind,
                                                 AttributeUpdate update,
                                                 CancellationCheck is_cancelled) override;

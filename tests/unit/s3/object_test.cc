@@ -99,6 +99,31 @@ TEST_F(ObjectTest, ServesRanges) {
   }
 }
 
+TEST_F(ObjectTest, OnlyAnEvaluatedDateConditionBypassesTheCache) {
+  put_object("a", kContent);
+  const std::pair<Headers, CachePolicy> cases[] = {
+      {{}, CachePolicy::kValidate},
+      {{{"if-modified-since", kPastDate}}, CachePolicy::kBypass},
+      {{{"if-modified-since", kPastDate}, {"if-none-match", "other"}}, CachePolicy::kValidate},
+      {{{"if-modified-since", kPastDate}, {"if-match", kEtag}}, CachePolicy::kBypass},
+      {{{"if-unmodified-since", kPastDate}, {"if-match", kEtag}}, CachePolicy::kValidate},
+      {{{"if-unmodified-since", kPastDate}}, CachePolicy::kBypass},
+  };
+  for (const auto& [headers, expected_policy] : cases) {
+    Headers copy_headers = {{"x-amz-copy-source", "bucket/a"}};
+    for (const auto& [name, value] : headers)
+      copy_headers.emplace("x-amz-copy-source-" + name, value);
+    for (const Request& request :
+         {Request{"GET", "/bucket/a", headers}, Request{"HEAD", "/bucket/a", headers},
+          Request{"PUT", "/bucket/b", copy_headers}}) {
+      backend_.last_cache_policy.reset();
+      send_request(request);
+      EXPECT_EQ(backend_.last_cache_policy, expected_policy)
+          << request.method << testing::PrintToString(headers);
+    }
+  }
+}
+
 TEST_F(ObjectTest, EvaluatesConditions) {
   put_object("a", kContent);
   const std::pair<Headers, int> cases[] = {

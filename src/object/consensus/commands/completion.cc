@@ -1,7 +1,6 @@
 #include "object/consensus/commands/completion.h"
 
 #include "common/rare_path.h"
-#include "object/consensus/version_dates.h"
 #include "object/multipart/part_listing.h"
 #include "record/index_name.h"
 
@@ -33,7 +32,6 @@ Task<Status> CompletionCommand::extend_value(Proposer& proposer) {
   if (!follows_base_ && latest && latest->version->tag > proposer.record.version->tag) {
     count_rare_path("completion follows a concurrent write");
     follows_base_ = true;
-    max_time = get_max_time_after_concurrent_write(*latest->version);
   }
   if (follows_base_) co_return co_await ConditionalWriteCommand::extend_value(proposer);
   proposer.append_own_entry(*proposer.record.version, /*has_stored_base=*/false);

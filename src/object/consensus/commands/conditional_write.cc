@@ -12,7 +12,7 @@ Task<Status> ConditionalWriteCommand::check_precondition(Proposer& proposer) {
 }
 
 Task<Status> ConditionalWriteCommand::extend_value(Proposer& proposer) {
-  Version version = derive_replacing_version(proposer.paxos, proposer.record, max_time);
+  Version version = derive_replacing_version(proposer.paxos, proposer.record);
   if (proposer.paxos.find_object() == nullptr)
     DODECA_CO_RETURN_IF_ERROR(co_await proposer.write_guard(get_absent_base(proposer.paxos)));
   proposer.append_own_entry(std::move(version), /*has_stored_base=*/true);

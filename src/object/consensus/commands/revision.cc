@@ -30,11 +30,10 @@ Task<Status> RevisionCommand::check_precondition(Proposer& proposer) {
 }
 
 Task<Status> RevisionCommand::extend_value(Proposer& proposer) {
-  proposer.append_own_entry(
-      kind_ == RevisionKind::kTags
-          ? derive_tag_revision(proposer.paxos, proposer.record)
-          : derive_metadata_revision(proposer.paxos, proposer.record, max_time),
-      /*has_stored_base=*/true);
+  proposer.append_own_entry(kind_ == RevisionKind::kTags
+                                ? derive_tag_revision(proposer.paxos, proposer.record)
+                                : derive_metadata_revision(proposer.paxos, proposer.record),
+                            /*has_stored_base=*/true);
   co_return Status{};
 }
 

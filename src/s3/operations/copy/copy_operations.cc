@@ -100,7 +100,8 @@ Task<S3Result<std::unique_ptr<ObjectReader>>> open_copy_source(OperationContext&
   DODECA_CO_RETURN_IF_ERROR(source_bucket);
   DODECA_CO_RETURN_IF_ERROR(co_await context.reserve_memory(kInitialReservationSize));
   Result<std::unique_ptr<ObjectReader>> reader = co_await context.get_object_client().open_object(
-      {*source_bucket, source.key}, range->value_or(ByteRange()));
+      {*source_bucket, source.key}, range->value_or(ByteRange()),
+      select_cache_policy(request, "x-amz-copy-source-"));
   if (!reader) {
     DODECA_CO_RETURN_IF_ERROR(
         co_await confirm_bucket(context.backend, source.bucket, *source_bucket));

@@ -136,8 +136,8 @@ OperationTask get_object(OperationContext& context) {
     auto reservation = co_await context.memory_budget.reserve_for_read(kInitialReservationSize);
     DODECA_CO_RETURN_IF_ERROR(reservation);
     context.reservation = std::move(*reservation);
-    Result<std::unique_ptr<ObjectReader>> reader =
-        co_await context.get_object_client().open_object(context.get_object_key(), range);
+    Result<std::unique_ptr<ObjectReader>> reader = co_await context.get_object_client().open_object(
+        context.get_object_key(), range, select_cache_policy(context.request, ""));
     if (!reader) co_return convert_read_error(reader.error(), context.request.key);
     S3Result<HttpResponse> response =
         describe_object(context.request, (*reader)->get_record(), *selection);
@@ -179,7 +179,8 @@ OperationTask get_object(OperationContext& context) {
 OperationTask head_object(OperationContext& context) {
   const S3Result<Selection> selection = parse_selection(context.request);
   DODECA_CO_RETURN_IF_ERROR(selection);
-  const S3Result<WriteRecord> record = co_await read_record(context);
+  const S3Result<WriteRecord> record =
+      co_await read_record(context, select_cache_policy(context.request, ""));
   DODECA_CO_RETURN_IF_ERROR(record);
   co_return describe_object(context.request, *record, *selection);
 }

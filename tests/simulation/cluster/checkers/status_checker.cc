@@ -30,7 +30,7 @@ std::map<WriteId, WriteRecord> collect_versions(const std::array<Store*, kSlotCo
   for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
     if (stores[slot] == nullptr) continue;
     const auto writes = stores[slot]->list_writes({group, slot}, {}, SIZE_MAX);
-    for (const auto& [id, state] : writes.value()) {
+    for (const auto& [id, state, superseded_date] : writes.value()) {
       if (state == WriteState::kStaged) continue;
       versions[id] = stores[slot]->find_write({group, slot}, id).value().value().record;
     }

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <charconv>
 
-#include "simulation/cluster/checkers/date_checker.h"
-
 namespace dodeca {
 namespace {
 
@@ -46,7 +44,8 @@ Workload::Workload(SimulatedCluster& cluster, WorkloadOptions options, Observer 
       random_(cluster.simulator.get_random()),
       options_(options),
       observer_(std::move(observer)),
-      histories_(options.key_count) {
+      histories_(options.key_count),
+      date_checkers_(options.key_count) {
   for (int index = 0; index < options.key_count; ++index) {
     key_names_.push_back(fmt::format("d{:03}/k{:04}", index / kKeysPerDirectory, index));
   }
@@ -79,8 +78,11 @@ Operation Workload::draw_operation(int key_index) {
                                             kRangeGet, kHead, kHead, kHead, kHead,     kList};
   return {random_.draw_bool(options_.write_probability) ? random_.draw_element(kWriteKinds)
                                                         : random_.draw_element(kReadKinds),
-          random_.draw_element(cluster_.get_gateways()), key_index, draw_object_size(),
-          options_.condition_probability > 0 && random_.draw_bool(options_.condition_probability)};
+          random_.draw_element(cluster_.get_gateways()),
+          key_index,
+          draw_object_size(),
+          options_.condition_probability > 0 && random_.draw_bool(options_.condition_probability),
+          random_.draw_bool(0.5)};
 }
 
 std::size_t Workload::draw_object_size() {
@@ -206,20 +208,25 @@ Task<Status> Workload::upload_object(const Operation& operation, std::uint64_t v
     DODECA_CO_RETURN_IF_ERROR(co_await writer->append(content.get_slice(0, size)));
     content = content.get_suffix(size);
   }
-  co_return co_await writer->commit(
-      {std::to_string(value), operation.gateway->process->get_wall_time()});
+  const WallTime time = operation.gateway->process->get_wall_time();
+  date_checkers_[operation.key_index].add_write(value, time);
+  co_return co_await writer->commit({std::to_string(value), time});
 }
 
 Task<Status> Workload::run_head(const Operation& operation) {
   const std::uint64_t start_time = ++sequence_number_;
-  const Result<WriteRecord> record = co_await operation.gateway->client->get_record(operation.key);
+  const CachePolicy policy =
+      operation.has_date_condition ? CachePolicy::kBypass : CachePolicy::kValidate;
+  const Result<WriteRecord> record =
+      co_await operation.gateway->client->get_record(operation.key, policy);
   std::optional<ObservedVersion> version;
   if (!has_error_code(record, ErrorCode::kNotFound)) {
     DODECA_CO_RETURN_IF_ERROR(record);
     version = {record->version->attributes.etag, record->get_object_size()};
   }
   const std::uint64_t value = record_read(operation.key_index, version, start_time);
-  if (record) record_date(value, *record->version);
+  if (record)
+    record_date(operation, {value, *record->version, start_time, sequence_number_, policy});
   if (record && options_.revision_probability > 0 &&
       random_.draw_bool(options_.revision_probability)) {
     operation.gateway->process->spawn(run_revision(*operation.gateway, *record));
@@ -231,8 +238,13 @@ Task<Status> Workload::run_head(const Operation& operation) {
 Task<> Workload::run_revision(Machine& gateway, WriteRecord base) {
   const PendingGuard guard(pending_count_);
   const RevisionKind kind = draw_choice(random_, {RevisionKind::kMetadata, RevisionKind::kTags});
+  const auto update = [&](ObjectAttributes& attributes) {
+    if (kind == RevisionKind::kMetadata)
+      attributes.modification_time = gateway.process->get_wall_time();
+    return true;
+  };
   const Result<ObjectAttributes> status =
-      co_await gateway.client->revise_version(base, kind, [](ObjectAttributes&) { return true; });
+      co_await gateway.client->revise_version(base, kind, update);
   cluster_.report.count_event(status ? "operation: revision" : "operation: revision, failed");
 }
 
@@ -254,7 +266,7 @@ Task<Status> Workload::run_get(const Operation& operation) {
   const std::uint64_t value =
       record_read(operation.key_index,
                   {{record.version->attributes.etag, record.get_object_size()}}, start_time);
-  record_date(value, *record.version);
+  record_date(operation, {value, *record.version, start_time, sequence_number_});
 
   const Buffer content = get_object_content(value, object_sizes_[value]);
   std::string_view expected = content.get_view();
@@ -332,13 +344,15 @@ std::uint64_t Workload::record_read(int key_index, std::optional<ObservedVersion
   return value;
 }
 
-void Workload::record_date(std::uint64_t value, const Version& version) {
-  if (version.tag.revisions.empty()) dates_.emplace(value, version.attributes.modification_time);
+void Workload::record_date(const Operation& operation, DatedRead read) {
+  const ClusterMap& map = cluster_.get_map();
+  read.horizon = map.get_group(get_group_of_key(map, operation.key)).checkpoint.horizon;
+  date_checkers_[operation.key_index].add_read(std::move(read));
 }
 
 void Workload::check_history() {
   for (int index = 0; index < options_.key_count; ++index) {
-    check_version_dates(histories_[index], dates_, cluster_.report);
+    date_checkers_[index].check_dates(histories_[index], cluster_.report);
     if (const auto access_index = find_nonlinearizable_access(histories_[index])) {
       cluster_.report.add_violation("P2: key={} is not linearizable at: {}", key_names_[index],
                                     format_access(histories_[index][*access_index]));

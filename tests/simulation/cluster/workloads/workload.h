@@ -5,6 +5,7 @@
 #include <set>
 
 #include "object/list/listing.h"
+#include "simulation/cluster/checkers/date_checker.h"
 #include "simulation/cluster/checkers/linearizability_checker.h"
 #include "simulation/cluster/harness/simulated_cluster.h"
 
@@ -33,6 +34,7 @@ struct Operation {
   int key_index = 0;     // Where a LIST starts.
   std::size_t size = 0;  // Of a PUT.
   bool is_conditional = false;
+  bool has_date_condition = false;  // Of a HEAD.
   // Set when the operation starts.
   ObjectKey key;
   TimePoint start_time;
@@ -91,7 +93,8 @@ class Workload {
   // Returns the value that `version` identifies.
   std::uint64_t record_read(int key_index, std::optional<ObservedVersion> version,
                             std::uint64_t start_time);
-  void record_date(std::uint64_t value, const Version& version);
+  // Sets the horizon of `read`.
+  void record_date(const Operation& operation, DatedRead read);
 
   SimulatedCluster& cluster_;
   Random& random_;
@@ -102,7 +105,7 @@ class Workload {
   std::vector<std::string> key_names_;             // Ascending.
   std::vector<std::vector<KeyAccess>> histories_;  // By key index.
   std::vector<std::size_t> object_sizes_ = {0};    // By value.
-  std::map<std::uint64_t, WallTime> dates_;        // By value, without revisions.
+  std::vector<DateChecker> date_checkers_;         // By key index.
   std::map<int, std::uint64_t> last_read_values_;  // By key index.
   std::set<std::int64_t> write_timestamps_;  // Unique, so that each identifies its write on disk.
   std::uint64_t sequence_number_ = 0;

@@ -3,7 +3,7 @@
 #include "common/rare_path.h"
 #include "common/serialization.h"
 #include "map/availability.h"
-#include "record/version_time.h"
+#include "record/version_date.h"
 #include "simulation/cluster/checkers/garbage_checker.h"
 #include "simulation/cluster/harness/checked_cluster.h"
 
@@ -411,15 +411,13 @@ TEST_F(ConditionalWriteTest, VersionsAndDatesAdvanceAcrossCollections) {
     wait_for_collection();
     EXPECT_EQ(run_on_gateway(read_number(get_gateway(0))), number);
   }
-  const auto read_time = [&] {
-    return run_on_gateway(get_gateway(0).client->get_record(get_key()))
-        .value()
-        .version->attributes.modification_time;
+  const auto read_attributes = [&] {
+    return run_on_gateway(get_gateway(0).client->get_record(get_key())).value().version->attributes;
   };
-  const auto date = std::chrono::floor<std::chrono::seconds>(read_time());
+  const auto date = std::chrono::floor<std::chrono::seconds>(read_attributes().modification_time);
   get_gateway(0).process->shift_wall_clock(-10min);
   ASSERT_TRUE(run_on_gateway(replace_number(get_gateway(0), number, 5)));
-  EXPECT_TRUE(is_modified_since(read_time(), date));
+  EXPECT_TRUE(is_modified_since(read_attributes(), date));
 }
 
 }  // namespace

@@ -6,7 +6,7 @@
 #include "object/list/listing.h"
 #include "record/acceptance.h"
 #include "record/register_key.h"
-#include "record/version_time.h"
+#include "record/version_date.h"
 #include "simulation/cluster/checkers/garbage_checker.h"
 #include "simulation/cluster/harness/disk_inspector.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
@@ -660,8 +660,8 @@ TEST_F(InterruptedCompletionTest, RenewedCompletionIsModifiedSinceTheRevisionTha
   ASSERT_TRUE(run_task(complete_with_part(0, upload, 1)));
   const ObjectAttributes object = run_task(client.get_record(key)).value().version->attributes;
   ASSERT_EQ(object.etag, "completed");
-  EXPECT_TRUE(is_modified_since(object.modification_time, std::chrono::floor<std::chrono::seconds>(
-                                                              revision.modification_time)));
+  EXPECT_TRUE(is_modified_since(
+      object, std::chrono::floor<std::chrono::seconds>(revision.modification_time)));
 }
 
 INSTANTIATE_TEST_SUITE_P(Checkpoint, RepeatedCompletionTest, testing::Bool());

@@ -1,17 +1,27 @@
+#include "record/version_date.h"
+
 #include <gtest/gtest.h>
 
 #include "object/rounds/notice_round.h"
-#include "record/version_time.h"
 #include "simulation/cluster/harness/checked_cluster.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
 
-// The parameter is the offset of the first gateway's clock.
-class VersionDateTest : public testing::TestWithParam<Duration> {
+std::chrono::sys_seconds get_date(const ObjectAttributes& attributes) {
+  return std::chrono::floor<std::chrono::seconds>(attributes.modification_time);
+}
+
+auto combine_with_versions(auto... offsets) {
+  return testing::Combine(testing::Values(Duration(offsets)...),
+                          testing::Values(kFeatureVersion3, kFeatureVersion4));
+}
+
+// The parameters are the offset of the first gateway's clock and the feature version.
+class VersionDateTest : public testing::TestWithParam<std::tuple<Duration, FeatureVersion>> {
  protected:
-  void SetUp() override { get_gateway(0).process->shift_wall_clock(GetParam()); }
+  static Duration get_offset() { return std::get<Duration>(GetParam()); }
+  void SetUp() override { get_gateway(0).process->shift_wall_clock(get_offset()); }
   void TearDown() override {
     cluster_.check_final_state();
     EXPECT_EQ(cluster_.report.violation, "");
@@ -32,7 +42,9 @@ class VersionDateTest : public testing::TestWithParam<Duration> {
   }
   WriteRecord read_record(const ObjectKey& key) {
     Machine& gateway = get_gateway(0);
-    return cluster_.simulator.run_task(*gateway.process, gateway.client->get_record(key)).value();
+    return cluster_.simulator
+        .run_task(*gateway.process, gateway.client->get_record(key, CachePolicy::kBypass))
+        .value();
   }
   WriteRecord read_record() { return read_record(cluster_.workload.get_key(0)); }
   ObjectAttributes revise_key(Machine& gateway, const ObjectKey& key) {
@@ -50,12 +62,14 @@ class VersionDateTest : public testing::TestWithParam<Duration> {
     revise_key(get_gateway(gateway_index), cluster_.workload.get_key(0));
   }
   void expect_modification() {
-    const WallTime time = read_record().version->attributes.modification_time;
-    EXPECT_TRUE(is_modified_since(time, date_));
-    date_ = std::chrono::floor<std::chrono::seconds>(time);
+    const ObjectAttributes attributes = read_record().version->attributes;
+    EXPECT_TRUE(is_modified_since(attributes, date_));
+    EXPECT_GE(get_date(attributes), date_);
+    date_ = get_date(attributes);
   }
 
-  CheckedCluster cluster_{1, {}};
+  CheckedCluster cluster_{
+      1, {.cache_bytes = 1 << 20, .initial_feature_version = std::get<FeatureVersion>(GetParam())}};
   std::chrono::sys_seconds date_;
 };
 
@@ -86,7 +100,13 @@ TEST_P(VersionDateTest, VersionWithADateOfItsOwnIsNotModifiedSinceIt) {
   for (int index = 0; index < 2; ++index) {
     run_operation(OperationKind::kPut, 0);
     expect_modification();
-    EXPECT_FALSE(is_modified_since(read_record().version->attributes.modification_time, date_));
+    EXPECT_FALSE(is_modified_since(read_record().version->attributes, date_));
+    const auto update = [](ObjectAttributes&) { return true; };
+    Machine& gateway = get_gateway(0);
+    ASSERT_TRUE(cluster_.simulator.run_task(
+        *gateway.process,
+        gateway.client->revise_version(read_record(), RevisionKind::kTags, update)));
+    EXPECT_FALSE(is_modified_since(read_record().version->attributes, date_));
     cluster_.simulator.run_for(1s);
   }
 }
@@ -118,10 +138,8 @@ TEST_P(VersionDateTest, OverlappingWriteIsModifiedSinceTheVersionThatItReplaces)
       cluster_.simulator.run_for(700ms);
       versions.push_back(*read_record(make_variant_key(variant)).version);
     }
-    EXPECT_TRUE(versions[0] == versions[1] ||
-                is_modified_since(versions[1].attributes.modification_time,
-                                  std::chrono::floor<std::chrono::seconds>(
-                                      versions[0].attributes.modification_time)));
+    EXPECT_TRUE(versions[0].tag == versions[1].tag ||
+                is_modified_since(versions[1].attributes, get_date(versions[0].attributes)));
     Machine& gateway = get_gateway(0);
     ASSERT_TRUE(cluster_.simulator.run_task(
         *gateway.process, gateway.client->delete_object(make_variant_key(variant))));
@@ -131,8 +149,8 @@ TEST_P(VersionDateTest, OverlappingWriteIsModifiedSinceTheVersionThatItReplaces)
 // The tag of a revision directly follows its base, so the earlier write replaces it.
 TEST_P(VersionDateTest, DelayedWriteIsModifiedSinceTheRevisionThatItReplaces) {
   const ObjectKey key = make_variant_key(0);
-  Machine& writer = get_gateway(GetParam() < 0s ? 0 : 1);
-  Machine& reviser = get_gateway(GetParam() < 0s ? 1 : 0);
+  Machine& writer = get_gateway(get_offset() < 0s ? 0 : 1);
+  Machine& reviser = get_gateway(get_offset() < 0s ? 1 : 0);
   writer.process->spawn(write_empty_object(writer, key));
   cluster_.simulator.run_for(200ms);
   const auto partition = cluster_.add_partition({{&writer}, cluster_.get_monitors()});
@@ -144,15 +162,15 @@ TEST_P(VersionDateTest, DelayedWriteIsModifiedSinceTheRevisionThatItReplaces) {
   const Version version = *read_record(key).version;
   ASSERT_TRUE(version.tag.revisions.empty());
   ASSERT_TRUE(cluster_.simulator.run_task(*writer.process, writer.client->delete_object(key)));
-  EXPECT_TRUE(is_modified_since(version.attributes.modification_time,
+  EXPECT_TRUE(is_modified_since(version.attributes,
                                 std::chrono::floor<std::chrono::seconds>(revision_time)));
 }
 
 class AbandonedWriteDateTest : public VersionDateTest {
  protected:
   // A revision starts `delay` after the stage of a PUT whose gateway has crashed. Returns whether
-  // it is modified since the second before its start.
-  bool is_revision_modified_since_previous_second(Duration delay) {
+  // it is dated in or after the second of its start.
+  bool has_revision_present_date(Duration delay) {
     const ObjectKey key = make_variant_key(0);
     Machine& reviser = get_gateway(0);
     Machine& writer = get_gateway(1);
@@ -168,22 +186,18 @@ class AbandonedWriteDateTest : public VersionDateTest {
     cluster_.simulator.run_for(delay - 100ms);
 
     const auto date = std::chrono::floor<std::chrono::seconds>(reviser.process->get_wall_time());
-    const WallTime time = revise_key(reviser, key).modification_time;
+    const ObjectAttributes attributes = revise_key(reviser, key);
     EXPECT_TRUE(cluster_.simulator.run_task(*reviser.process, reviser.client->delete_object(key)));
-    return is_modified_since(time, date - 1s);
+    return get_date(attributes) >= date;
   }
 };
 
-TEST_P(AbandonedWriteDateTest, LaterRevisionHasThePresentDate) {
-  for (const Duration delay : {3s, 15s})
-    EXPECT_TRUE(is_revision_modified_since_previous_second(delay)) << delay.count();
+TEST_P(AbandonedWriteDateTest, RevisionHasThePresentDate) {
+  for (const Duration delay : {1s, 3s, 15s})
+    EXPECT_TRUE(has_revision_present_date(delay)) << delay.count();
 }
 
-TEST_P(AbandonedWriteDateTest, ImmediateRevisionHasThePresentDate) {
-  EXPECT_KNOWN_BUG("L36", is_revision_modified_since_previous_second(1s));
-}
-
-INSTANTIATE_TEST_SUITE_P(Offsets, AbandonedWriteDateTest, testing::Values(0s));
+INSTANTIATE_TEST_SUITE_P(Offsets, AbandonedWriteDateTest, combine_with_versions(0s));
 
 class ResurfacedWriteDateTest : public VersionDateTest {
  protected:
@@ -232,7 +246,7 @@ class ResurfacedWriteDateTest : public VersionDateTest {
         co_await gateway.client->revise_version(base_, RevisionKind::kMetadata, update);
     date_ = std::chrono::floor<std::chrono::seconds>(attributes.value().modification_time);
   }
-  // Gives the hidden commit to the second owner, which derives no correction from it.
+  // Gives the hidden commit to the second owner, directly into its store.
   void reveal_commit() {
     const GroupId group = get_group_of_key(cluster_.get_map(), key_);
     const MachineList owners = cluster_.list_owners(key_);
@@ -260,7 +274,9 @@ class ResurfacedWriteDateTest : public VersionDateTest {
   }
   void expect_modified_write(const ObjectAttributes& attributes) {
     EXPECT_EQ(attributes.etag, kResurfacedEtag);
-    EXPECT_TRUE(is_modified_since(attributes.modification_time, date_));
+    EXPECT_TRUE(is_modified_since(attributes, date_));
+    EXPECT_FALSE(is_unmodified_since(attributes, date_));
+    EXPECT_EQ(get_date(attributes), get_date(hidden_.version->attributes));
   }
   void heal_and_check_write() {
     cluster_.remove_partition(partition_);
@@ -283,7 +299,7 @@ TEST_P(ResurfacedWriteDateTest, ResurfacedWriteIsModifiedSinceTheRevisionThatItR
   heal_and_check_write();
 }
 
-TEST_P(ResurfacedWriteDateTest, FirstReadOfTheWriteHasTheCorrectedDate) {
+TEST_P(ResurfacedWriteDateTest, FirstReadOfTheWriteHasTheSupersededDate) {
   hide_commit();
   cluster_.simulator.run_task(*get_gateway(0).process, revise_base(get_gateway(0)));
   reveal_commit();
@@ -338,27 +354,27 @@ class StalledOwnerDateTest : public ResurfacedWriteDateTest {
   }
 };
 
-TEST_P(StalledOwnerDateTest, StageThatPausedOwnersReadLateHasBoundedBackdating) {
-  EXPECT_LE(measure_backdating_ms(3), 3000);
+TEST_P(StalledOwnerDateTest, StageThatPausedOwnersReadLateBackdatesNothing) {
+  EXPECT_LE(measure_backdating_ms(3), 0);
 }
 
-TEST_P(StalledOwnerDateTest, StageThatAllOwnersReadLateHasBoundedBackdating) {
-  EXPECT_KNOWN_BUG("L36", measure_backdating_ms(kSlotCount) <= 3000);
+TEST_P(StalledOwnerDateTest, StageThatAllOwnersReadLateBackdatesNothing) {
+  EXPECT_LE(measure_backdating_ms(kSlotCount), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Offsets, StalledOwnerDateTest, testing::Values(0s));
+INSTANTIATE_TEST_SUITE_P(Offsets, StalledOwnerDateTest, combine_with_versions(0s));
 
 // Only the revision comes from the gateway whose clock is ahead.
-class CorrectedDateTest : public ResurfacedWriteDateTest {
+class SupersededDateTest : public ResurfacedWriteDateTest {
  protected:
-  void correct_date(bool is_deletion) {
+  void supersede_later_date(bool is_deletion) {
     hide_commit(is_deletion);
     cluster_.simulator.run_task(*get_gateway(0).process, revise_base(get_gateway(0)));
     cluster_.remove_partition(partition_);
     cluster_.simulator.run_for(20s);
   }
   void expect_modified_successor() {
-    // The owners could otherwise still report the revisions' proposals.
+    // The date must also outlast the owners' memory.
     for (Machine* node : cluster_.get_nodes()) {
       cluster_.crash_machine(*node, CrashMode::kKill);
       cluster_.start_machine(*node);
@@ -366,17 +382,17 @@ class CorrectedDateTest : public ResurfacedWriteDateTest {
     cluster_.simulator.run_for(20s);
     Machine& gateway = get_gateway(1);
     cluster_.simulator.run_task(*gateway.process, write_empty_object(gateway, key_));
-    EXPECT_TRUE(is_modified_since(read_record(key_).version->attributes.modification_time, date_));
+    EXPECT_TRUE(is_modified_since(read_record(key_).version->attributes, date_));
     ASSERT_TRUE(cluster_.simulator.run_task(*gateway.process, gateway.client->delete_object(key_)));
   }
 };
 
-TEST_P(CorrectedDateTest, OutlastsRevisions) {
+TEST_P(SupersededDateTest, OutlastsRevisions) {
   using enum RevisionKind;
   const std::vector<RevisionKind> cases[] = {{}, {kTags}, {kTags, kMetadata}};
   for (const std::vector<RevisionKind>& kinds : cases) {
     SCOPED_TRACE(kinds.size());
-    correct_date(/*is_deletion=*/false);
+    supersede_later_date(/*is_deletion=*/false);
     Machine& gateway = get_gateway(1);
     for (const RevisionKind kind : kinds) {
       const auto update = [](ObjectAttributes&) { return true; };
@@ -387,10 +403,89 @@ TEST_P(CorrectedDateTest, OutlastsRevisions) {
   }
 }
 
-TEST_P(CorrectedDateTest, OutlastsAResurfacedDeletion) {
-  correct_date(/*is_deletion=*/true);
+TEST_P(SupersededDateTest, OutlastsAResurfacedDeletion) {
+  supersede_later_date(/*is_deletion=*/true);
   expect_modified_successor();
 }
+
+// The owners get the records directly, so each test decides which of them know a lower version.
+class PartialKnowledgeDateTest : public VersionDateTest {
+ protected:
+  static constexpr std::chrono::sys_seconds kDate{1'000'000'000s};
+
+  WriteRecord make_record(std::uint64_t counter, WallTime time) const {
+    const WriteId id{counter, counter};
+    const Epoch epoch = cluster_.get_map().epoch;
+    return {id, epoch, key_, {}, Version{{epoch, counter, id}, false, {"etag", time}}};
+  }
+  Store& get_store(SlotIndex slot) { return cluster_.list_owners(key_)[slot]->node->get_store(); }
+  ShardId get_shard(SlotIndex slot) const {
+    return {get_group_of_key(cluster_.get_map(), key_), slot};
+  }
+  void store_record(const WriteRecord& record, SlotIndex first_slot, SlotIndex end_slot) {
+    for (SlotIndex slot = first_slot; slot < end_slot; ++slot) {
+      ASSERT_TRUE(cluster_.simulator.run_task(
+          *cluster_.list_owners(key_)[slot]->process,
+          get_store(slot).put_write(get_shard(slot), record, {}, WriteOptions{})));
+    }
+  }
+  void TearDown() override { EXPECT_EQ(cluster_.report.violation, ""); }
+
+  const ObjectKey key_ = make_variant_key(0);
+  const WriteRecord lower_ = make_record(1, kDate + 10s);
+  WriteRecord higher_ = make_record(2, kDate);
+};
+
+TEST_P(PartialKnowledgeDateTest, ReadMergesTheDateOfOwnersThatLackTheHighestVersion) {
+  store_record(lower_, 0, 8);
+  store_record(higher_, 8, kSlotCount);
+  const MachineList owners = cluster_.list_owners(key_);
+  cluster_.add_partition({{&get_gateway(0)}, {owners.begin(), owners.begin() + 4}});
+  const Version version = *read_record(key_).version;
+  ASSERT_EQ(version.tag, higher_.version->tag);
+  EXPECT_TRUE(is_modified_since(version.attributes, kDate + 10s));
+  EXPECT_FALSE(is_modified_since(version.attributes, kDate + 11s));
+}
+
+TEST_P(PartialKnowledgeDateTest, OwnerCoversALowerVersionInEitherOrderAndThroughARestart) {
+  store_record(lower_, 0, 1);
+  store_record(higher_, 0, 2);
+  higher_.is_saved = true;
+  store_record(higher_, 2, 3);
+  store_record(lower_, 1, 3);
+  store_record(higher_, 0, 3);
+  for (SlotIndex slot = 0; slot < 3; ++slot) {
+    Machine& owner = *cluster_.list_owners(key_)[slot];
+    cluster_.crash_machine(owner, CrashMode::kKill);
+    cluster_.start_machine(owner);
+    ASSERT_TRUE(cluster_.simulator.run_until([&] { return owner.node != nullptr; }, 10s));
+    const WriteRecord record =
+        get_store(slot).find_highest_version(get_shard(slot), key_).value().value().record;
+    EXPECT_TRUE(is_modified_since(record.version->attributes, kDate + 10s)) << +slot;
+    EXPECT_EQ(get_date(record.version->attributes), kDate);
+    cluster_.crash_machine(owner, CrashMode::kKill);
+  }
+}
+
+// A summary of feature version 3 has no superseded_date.
+class DateReconciliationTest : public PartialKnowledgeDateTest {};
+
+TEST_P(DateReconciliationTest, OwnersThatMissedALowerVersionPullItsDate) {
+  higher_.is_saved = true;
+  store_record(higher_, 0, kSlotCount);
+  cluster_.simulator.run_for(20s);
+  store_record(lower_, 0, 8);
+  const auto knows_date = [&](SlotIndex slot) {
+    const auto write = get_store(slot).find_highest_version(get_shard(slot), key_);
+    return is_modified_since(write.value().value().record.version->attributes, kDate + 10s);
+  };
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot)
+    EXPECT_TRUE(cluster_.wait_until([&] { return knows_date(slot); }, 30s)) << +slot;
+}
+
+INSTANTIATE_TEST_SUITE_P(Offsets, PartialKnowledgeDateTest, combine_with_versions(0s));
+INSTANTIATE_TEST_SUITE_P(Offsets, DateReconciliationTest,
+                         testing::Values(std::tuple(Duration(), kFeatureVersion4)));
 
 // A delayed PUT supersedes a conditional write of the first gateway, which is committed after it.
 class LateConditionalWriteDateTest : public VersionDateTest {
@@ -429,6 +524,8 @@ class LateConditionalWriteDateTest : public VersionDateTest {
                        : gateway.client->begin_write(key_, {}, is_cancelled);
     const ObjectAttributes attributes{std::move(etag), gateway.process->get_wall_time()};
     EXPECT_TRUE(co_await writer->commit(attributes));
+    if (attributes.etag == "late")
+      late_date_ = std::chrono::floor<std::chrono::seconds>(writer->get_modification_time());
     has_finished_ = true;
   }
   Task<> change_tags(Machine& gateway) {
@@ -466,9 +563,10 @@ class LateConditionalWriteDateTest : public VersionDateTest {
   ObjectKey key_;
   int check_count_ = 0;
   bool has_finished_ = false;
+  std::chrono::sys_seconds late_date_;
 };
 
-TEST_P(LateConditionalWriteDateTest, ConditionalSuccessorIsModifiedSinceTheCorrectedDate) {
+TEST_P(LateConditionalWriteDateTest, ConditionalSuccessorIsModifiedSinceItsBase) {
   Machine& gateway = get_gateway(1);
   int comparison_count = 0;
   check_each_step([&] {
@@ -479,13 +577,13 @@ TEST_P(LateConditionalWriteDateTest, ConditionalSuccessorIsModifiedSinceTheCorre
     const std::chrono::sys_seconds date = read_date();
     finish_write(gateway);
     ASSERT_EQ(read_attributes().etag, "successor");
-    EXPECT_TRUE(is_replaced || is_modified_since(read_attributes().modification_time, date));
+    EXPECT_TRUE(is_replaced || is_modified_since(read_attributes(), date));
     comparison_count += !is_replaced;
   });
   EXPECT_GT(comparison_count, 1);
 }
 
-TEST_P(LateConditionalWriteDateTest, TagChangeKeepsTheCorrectedDate) {
+TEST_P(LateConditionalWriteDateTest, TagChangeKeepsTheDate) {
   Machine& gateway = get_gateway(1);
   check_each_step([&] {
     start_and_pause(gateway, change_tags(gateway), kProposalCheckCount);
@@ -497,20 +595,35 @@ TEST_P(LateConditionalWriteDateTest, TagChangeKeepsTheCorrectedDate) {
 }
 
 TEST_P(LateConditionalWriteDateTest, ObjectKeepsTheDateThatWasRead) {
-  int change_count = 0;
   check_each_step([&] {
     const std::chrono::sys_seconds date = read_date();
     finish_write(get_gateway(0));
     ASSERT_EQ(read_attributes().etag, "delayed");
-    change_count += read_date() != date;
+    EXPECT_EQ(read_date(), date);
+    EXPECT_TRUE(is_unmodified_since(read_attributes(), date));
   });
-  EXPECT_KNOWN_BUG("L34", change_count == 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Offsets, LateConditionalWriteDateTest, testing::Values(20s));
-INSTANTIATE_TEST_SUITE_P(Offsets, CorrectedDateTest, testing::Values(10min));
-INSTANTIATE_TEST_SUITE_P(Offsets, ResurfacedWriteDateTest, testing::Values(0s));
-INSTANTIATE_TEST_SUITE_P(Offsets, VersionDateTest, testing::Values(0s, 10min, -10min, 365 * 24h));
+// A copy returns that date to its client.
+TEST_P(LateConditionalWriteDateTest, CachedObjectIsModifiedSinceTheDateOfTheLateWrite) {
+  check_each_step([&] {
+    Machine& reader = get_gateway(1);
+    const auto read_with_policy = [&](CachePolicy policy) {
+      return cluster_.simulator.run_task(*reader.process, reader.client->get_record(key_, policy))
+          .value()
+          .version->attributes;
+    };
+    ASSERT_EQ(read_with_policy(CachePolicy::kValidate).etag, "delayed");
+    finish_write(get_gateway(0));
+    EXPECT_TRUE(is_modified_since(read_with_policy(CachePolicy::kBypass), late_date_));
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Offsets, LateConditionalWriteDateTest, combine_with_versions(20s));
+INSTANTIATE_TEST_SUITE_P(Offsets, SupersededDateTest, combine_with_versions(10min));
+INSTANTIATE_TEST_SUITE_P(Offsets, ResurfacedWriteDateTest, combine_with_versions(0s));
+INSTANTIATE_TEST_SUITE_P(Offsets, VersionDateTest,
+                         combine_with_versions(0s, 10min, -10min, 365 * 24h));
 
 }  // namespace
 }  // namespace dodeca
