@@ -12,6 +12,6 @@
 
 A change of owners was also suspected. By reading, the fence rejects the next attempt, and the read then starts anew under the new map, at least 32 times.
 
-**Tests.** `RestartsIfTheChosenVersionIsFreedDuringASlowAttempt` and `RestartAsksTheOwnerThatHasReportedADateCorrection`.
+**Tests.** `RestartsIfTheChosenVersionIsFreedDuringASlowAttempt`. The second case and its test ended with the [date corrections](date-rule.md).
 
 **Cost.** On slow owners, the 503 for a lost object comes after two attempts instead of one.

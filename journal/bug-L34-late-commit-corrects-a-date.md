@@ -20,9 +20,9 @@ and for none before this fix and that of L36. We keep both, because the tag chan
 
 **Limit.** By reading, the acceptance no longer has the second write if a completion follows it that was itself delayed.
 
-## Still open: the date advances after a read
+## The date advanced after a read
 
-A client that reads the PUT before the late commit gets 412 for `If-Unmodified-Since` with that date afterwards. `ObjectKeepsTheDateThatWasRead` is expected to fail.
+A client that reads the PUT before the late commit got 412 for `If-Unmodified-Since` with that date afterwards. [The date rule](date-rule.md) removed the corrections, and with them this bug and the fix above. `ObjectKeepsTheDateThatWasRead` was the expected failure. These options had kept the corrections:
 
 | Option | Outcome, by reading |
 |---|---|

@@ -19,7 +19,7 @@ The counts are from simulated random writes of 4 gateways to one key, with slow 
 
 **Cost.** A PUT that is delayed for 2 to 30 s beside a conditional write now needs a date correction.
 
-**Still open.** Within the 2 s, a write is dated up to 3 s early, or 4 s in the whole seconds of `Last-Modified`. `ImmediateRevisionHasThePresentDate` is expected to fail. Before `cluster upgrade`, the limit remains 30 s, because owners correct no date.
+**What remained.** Within the 2 s, a write is dated up to 3 s early, or 4 s in the whole seconds of `Last-Modified`. `ImmediateRevisionHasThePresentDate` was expected to fail. Before `cluster upgrade`, the limit remains 30 s, because owners correct no date.
 
 ## After a node stall
 
@@ -37,5 +37,10 @@ The counts are from simulated random writes of 4 gateways to one key, with slow 
 
 **Cost.** By reading, a PUT whose gateway's clock is over 2 s behind needs a date correction if a conditional write meets its stage on only some owners. That can give the false 412 of L34.
 
-**Still open.** For 2 s after a stall, writes are still dated up to 4 s early. The whole stall counts before `cluster upgrade`, and if every responding owner was frozen, although the key cannot be read during such a stall.
-The finder saw no false 304 with 3, 8 or 10 frozen nodes, and 60 of 60 with all 12. `StageThatAllOwnersReadLateHasBoundedBackdating` is expected to fail.
+**What remained.** For 2 s after a stall, writes are still dated up to 4 s early. The whole stall counts before `cluster upgrade`, and if every responding owner was frozen, although the key cannot be read during such a stall.
+The finder saw no false 304 with 3, 8 or 10 frozen nodes, and 60 of 60 with all 12. `StageThatAllOwnersReadLateHasBoundedBackdating` was expected to fail.
+
+## The fix of the cause
+
+[The date rule](date-rule.md) backdates nothing. The expected failures became `RevisionHasThePresentDate` and
+`StageThatAllOwnersReadLateBackdatesNothing`, whose limit fell from 3 s to 0.

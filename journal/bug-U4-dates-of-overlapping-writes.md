@@ -68,3 +68,5 @@ because the overlapping writes of older gateways would cause many copies. A vers
 Nothing remembers the date of a key whose tombstone is collected.
 
 That `If-Unmodified-Since` passes for an equal date is what HTTP defines. Failing it would make a client's own `Last-Modified` fail for good.
+
+[The date rule](date-rule.md) has replaced this fix. The tests remain.

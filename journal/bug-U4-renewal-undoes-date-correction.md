@@ -13,3 +13,5 @@ sorted after every correction, and the owners derived none.
 **Test.** `RenewedCompletionIsModifiedSinceTheRevisionThatItReplaces`.
 
 **Cost.** None.
+
+[The date rule](date-rule.md) has replaced this fix. The tests remain.

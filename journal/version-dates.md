@@ -1,5 +1,7 @@
 # Dating versions under clock skew
 
+[The date rule](date-rule.md) has since replaced the end-of-second marker.
+
 ## Problem
 
 A PUT through a gateway whose clock was 10 minutes ahead, then an overwrite through another: a GET with the first

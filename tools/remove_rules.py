@@ -31,6 +31,8 @@ READ = "src/object/read/quorum_read.cc"
 CACHED_READ = "src/object/cache/cached_read.cc"
 WRITE = "src/object/write/staged_write.cc"
 PAXOS_DRIVER = "src/object/consensus/paxos_driver.cc"
+OWNER_DATES = "src/store/index/log_applier_dates.cc"
+DATES = "src/record/version_date.cc"
 WITNESS_SERVICE = "src/monitor/services/witness_service.cc"
 
 REMOVALS = {
@@ -96,6 +98,38 @@ REMOVALS = {
         "(*record, (void(mark), "
         "cache.get_feeds().make_clean_mark(*context.connection.get_map())))",
         "*WriteDuringAValidation*",
+    ),
+    "date-of-predecessor": Removal(
+        DATES,
+        "std::max(attributes.modification_time, min_date)",
+        "(void(min_date), attributes.modification_time)",
+    ),
+    "date-of-lower-version": Removal(
+        OWNER_DATES, "derive_raised_record(record, *highest_record.version)", "std::nullopt"
+    ),
+    "date-of-late-version": Removal(
+        OWNER_DATES, "raise_stored_date(shard, key, highest_record, *record.version);", ""
+    ),
+    "date-after-notice": Removal(
+        OWNER_DATES, "derive_raised_record(record, *stored_record->version)", "std::nullopt"
+    ),
+    "date-merge": Removal(
+        "src/object/read/version_resolver.cc",
+        "key_.kind == KeyKind::kObject",
+        "false",
+        "*ReadMergesTheDate*",
+    ),
+    "date-cache": Removal(
+        READ, "policy == CachePolicy::kValidate", "({} || true)", "*CachedObjectIsModified*"
+    ),
+    "date-pull": Removal(
+        "src/node/reconciliation/record_puller.cc",
+        "is_write_outdated(summarize_write((*local)->record), remote)",
+        "(*local)->record.get_state() < remote.state",
+        "*DateReconciliationTest*",
+    ),
+    "date-format-3": Removal(
+        DATES, "attributes.modification_time - date != kPackedFraction", "true"
     ),
     "dirty": Removal(FEEDS, "get_announcement_time(read.key_hash) >= read.mark.time", "false"),
     "feed-start": Removal(
