@@ -4,7 +4,7 @@ import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from email.utils import parsedate_to_datetime
+from datetime import datetime
 
 from support.observed_cluster import ClusterFactory, ObservedCluster
 from support.s3_client import BUCKET, HttpClient
@@ -12,6 +12,10 @@ from support.s3_client import BUCKET, HttpClient
 KEY_COUNT = 8
 PAUSE_COUNT = 3
 PAUSE_DURATION_S = 2.5
+
+
+def parse_date(text: str) -> float:
+    return datetime.strptime(text.replace("GMT", "+0000"), "%a, %d %b %Y %H:%M:%S %z").timestamp()
 
 
 def overwrite_until_stopped(client: HttpClient, path: str, stopped: threading.Event) -> None:
@@ -38,7 +42,7 @@ def check_dates_until_stopped(client: HttpClient, path: str, stopped: threading.
         response = client.send_request("PUT", path, uuid.uuid4().bytes, {"If-Match": etag})
         headers = client.send_request("HEAD", path).headers
         if response.status == 200 and headers["ETag"] == response.headers["ETag"]:
-            assert parsedate_to_datetime(headers["Last-Modified"]).timestamp() >= start_time
+            assert parse_date(headers["Last-Modified"]) >= start_time
     return len(dates)
 
 

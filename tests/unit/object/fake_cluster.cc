@@ -5,6 +5,7 @@
 namespace dodeca {
 
 FakeCluster::FakeCluster(FakeClusterOptions options) : simulator(options.seed) {
+  map.header.feature_version = kLatestFeatureVersion;
   map.header.placement_state = PlacementState::kActive;
   for (std::uint32_t id = 1; id <= 5; ++id) {
     monitors.emplace_back(

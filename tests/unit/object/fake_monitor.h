@@ -24,6 +24,12 @@ class FakeMonitor {
     server.register_handler<ProbeRequest>(scope, [this](ProbeRequest) { return answer_probe(); });
     server.register_handler<GetEpochRequest>(
         scope, [this](GetEpochRequest) { return answer_as_leader(); });
+    server.register_handler<ForwardToLeaderRequest>(scope, reject_forwarding);
+  }
+
+  // In these tests, a leader that the caller cannot reach is also unreachable for the monitors.
+  static Task<Result<ForwardToLeaderRequest::Response>> reject_forwarding(ForwardToLeaderRequest) {
+    co_return make_error(ErrorCode::kNotLeader, "the forwarder cannot reach the leader");
   }
 
   // Takes effect when the process runs.
