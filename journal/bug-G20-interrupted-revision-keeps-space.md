@@ -23,7 +23,7 @@ The case above now leaves 512 KiB live. With a killed node and deletions it leav
 **Limits.** With 2 owners that were down during the overwrite and returned at once, 241 MiB stayed live. By reading, they pull the stage from each other, and the
 others decode its blobs from the blocks that they retain for 30 s. The staged copy of a renewal, and a stage that arrives after the overwrite, also still wait for a checkpoint if their gateway dies.
 
-In the simulator, 7 of 11 pairs of owners that missed a deletion left its pieces live. `DeletionThatTwoOwnersMissFreesThePieces` is expected to fail. We built no fix: once the base is gone, an owner
+In the simulator, 7 of 11 pairs of owners that missed a deletion left its pieces live. We first built no fix: once the base is gone, an owner
 cannot tell this stage from that of a completion, or of a revision whose base it has not pulled yet, and dropping one of those can lose pieces of a saved object.
 
 ## Regression of the first fix
@@ -37,3 +37,33 @@ until 8 owners have it, which left none in one run, and costs a rejected revisio
 
 That test also saw 503 for tag changes whose gateway was paused while 2 owners were down. It is no regression: with a pause of over 6 s, 27 of 192 got it before this fix, and 28 of 192
 after it without any overwrite. By reading, the pause counts toward the 5 s for which a round waits for a silent owner. That is [G22](bug-G22-timeouts-include-a-gateway-pause.md).
+
+## A ballot ends every old linking stage
+
+This closes the limits above, and those of [G21](bug-G21-failed-completion-keeps-space.md).
+
+| Option | Outcome, by reading |
+|---|---|
+| An owner drops a stage whose origin is gone | A stage does not name its upload's key, and an absent key has no version that supersedes a withdrawal. A tombstone written outside a ballot could make a doubtful write pending |
+| The failed writer withdraws its stage later | It does not cover a dead gateway, or a stage that a pull spreads again |
+| Gateways ask the nodes for old stages | It needs a new request, and polling in an idle cluster |
+| Owners scan their garbage writes | One lookup for every tombstone of the last 6 to 12 hours |
+| The value holds the highest void id | It voids live writes of gateways with slower clocks |
+| Owners remember the linking stages that they store, and run a ballot that lists one as void | Chosen. The node now depends on `object/` |
+
+A withdrawal has the id of its write, so a paused writer must never commit that id afterwards: the list in the value stops it. The delay is 2 minutes, so that
+most completions that wait for a repair finish first. A slower one stages again, and keeps the repair's progress.
+
+A rejected conditional write is withdrawn too, by its gateway and after its response. That costs one read and one durable round per write that loses after its stage.
+
+**Tests.** The former expected failures `DeletionThatTwoOwnersMissFreesThePieces` and `AbortFreesThePiecesAfterAFailedCompletion`, which now wait up to 4 minutes,
+`TenOwnersFreeThePartsOfAFailedCompletionAfterAnotherOne`, `CompletionThatOutlastsItsStageKeepsItsObject` and `RejectedWriteTest`.
+
+The fourth of these also showed that a proposer which was paused within a read backed off for up to the length of that pause. `BallotPacer` now bounds it.
+
+The random runs seldom last 2 minutes, so we ran 200 seeds once with a delay of 40 ms. Owners ran 17,256 such ballots, and 1,015 void writes were refused. No check of
+safety failed. 33 seeds ended before their history checks, because a final completion was too slow for that delay or for `max_write_duration`.
+Without the void list, the scripted test fails only on its count of refusals: the owners had removed the withdrawal, so the late commit linked the parts again.
+That an owner which still stores the withdrawal would acknowledge that commit is argued, not shown.
+
+**Limits.** The owners' lists are in memory, so a restart of all owners leaves the stage to a checkpoint. So do more than 128 void writes of one key.

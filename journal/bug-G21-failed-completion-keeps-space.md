@@ -21,4 +21,4 @@ It first checked only the stages of one owner. After a model-made review it chec
 **Cost.** That of G20.
 
 **Limits.** Those of G20. By reading, the stage also waits for a checkpoint if it has other parts than the object, or if the upload is aborted: a concurrent completion may succeed after an abort.
-The simulator confirms the abort: `AbortFreesThePiecesAfterAFailedCompletion` is expected to fail.
+The simulator confirmed the abort. The [ballot of an owner](bug-G20-interrupted-revision-keeps-space.md#a-ballot-ends-every-old-linking-stage) now ends both cases.

@@ -64,5 +64,5 @@ Both could succeed: the abort settled the key and then wrote its tombstone, whil
 Owners that are too full for the ballot get only the tombstone. The race then remains if they accept the ballot of a completion but not that of the abort.
 
 **Tests.** In `InterruptedCompletionTest`: `PausedCompletionDiscardsNoLaterPart`, `PausedCompletionDiscardsNoListedPart` and `EitherAPaused*`. The random workload
-requires that a completion has the last acknowledged or listed version of each part, and follows no successful abort. `test_multipart_races.py` races real gateways.
+requires that a completion has the last acknowledged or listed version of each part, and follows no successful abort. Without the second listing, it reports 13 violations in 40 seeds. `test_multipart_races.py` races real gateways.
 In 150 races each, both requests succeeded on release 0.3.0 in 76 with UploadPart, 75 with UploadPartCopy and 20 with an abort, and in none with the fix (measured, one run).

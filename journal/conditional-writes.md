@@ -87,3 +87,14 @@ It now also has guards, renewals, pieces, replaced and returning disks, and the 
 - A writer that pauses while 128 other conditional writes of its key succeed gets 503 with an unknown outcome.
 - A proposal without a stored base can need all 12 owners after a checkpoint. That is a creation from feature version 2, or an unconditional
   completion that was interrupted, renewed and interrupted again.
+
+## The structure of the code
+
+One class of 504 lines mixed Paxos with uploads, revisions, dates and checkpoints, and told its four operations apart by optional members.
+
+| Option | Outcome |
+|---|---|
+| A state machine that takes replies and emits requests, as the Raft core does | Not built. A ballot is a sequence of about ten quorum rounds, which a coroutine states more plainly |
+| `KeyPaxos` holds the state and every decision, a coroutine does the rounds, and each operation is a `KeyCommand` | Chosen. The abort and the voiding of a stage were then added as commands, each with one field in the value |
+
+`UnguardedCreationTest` ran at feature version 1, and was the only scenario that reached a doubtful write. `KeyPaxosTest` now checks that classification.

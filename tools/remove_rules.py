@@ -79,6 +79,12 @@ REMOVALS = {
         "true",
         "*DiscardsNoListedPart",
     ),
+    "void-write": Removal(
+        PAXOS_DRIVER,
+        "paxos_.check_write_not_void(proposer_.record.id)",
+        "Status()",
+        "*OutlastsItsStage*",
+    ),
     "abort": Removal(
         "src/object/consensus/commands/abort.cc",
         "proposer.paxos.set_aborted_upload(upload_id_);",

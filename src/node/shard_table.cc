@@ -74,6 +74,7 @@ ShardTable::ShardTable(ClusterConnection& connection, Store& store, MapArchive& 
     state->incomplete_link_count += change.is_incomplete_link;
     state->skipped_writes.forget_staged_states(change.timestamp_us);
     if (state->role != ShardRole::kOwner) return;
+    if (change.link && link_observer_) link_observer_(state->id, *change.link);
     state->record_hash_change(change, connection_.get_runtime().get_time());
   });
   tasks_.spawn(remove_released_shards());

@@ -39,6 +39,10 @@ class ShardTable {
   // Requires: update_roles was called.
   NodeId get_node_id() const { return self_; }
 
+  // `observer` runs inside each put_write that changes a linking record of an owned shard.
+  void set_link_observer(std::function<void(ShardId, const LinkChange&)> observer) {
+    link_observer_ = std::move(observer);
+  }
   MapArchive& get_map_archive() { return map_archive_; }
 
   // Returns whether fetch_sender_epoch would succeed without waiting.
@@ -98,6 +102,7 @@ class ShardTable {
   std::vector<std::unique_ptr<ShardState>> retired_states_;
   std::optional<GroupId> group_being_removed_;
   bool is_removal_due_ = false;
+  std::function<void(ShardId, const LinkChange&)> link_observer_;
   Notifier removal_due_;
   Notifier comparison_requested_;
   Timer retirement_timer_;

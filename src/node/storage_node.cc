@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "node/background/scrubber.h"
+#include "node/background/stage_collector.h"
 #include "node/disk_ownership.h"
 #include "node/feature_upgrade.h"
 #include "node/history_admission.h"
@@ -53,6 +54,7 @@ class StorageNodeImplementation : public StorageNode {
         repairer_(connection_, *store_, table_),
         reconciler_(connection_, *store_, table_, puller_, repairer_),
         collector_(connection_, *store_, table_, puller_),
+        stage_collector_(connection_, *store_, table_),
         service_context_{*server_, connection_, *store_, table_},
         write_service_(service_context_, puller_, repairer_),
         read_service_(service_context_),
@@ -90,6 +92,7 @@ class StorageNodeImplementation : public StorageNode {
 
   Task<Status> stop() override {
     write_prober_.stop_probes();
+    stage_collector_.stop_collection();
     co_await session_.announce_stop();
     table_.close_table();
     table_.cancel_tasks();
@@ -150,6 +153,7 @@ class StorageNodeImplementation : public StorageNode {
   PieceRepairer repairer_;
   Reconciler reconciler_;
   GarbageCollector collector_;
+  StageCollector stage_collector_;
   ServiceContext service_context_;
   WriteService write_service_;
   ReadService read_service_;

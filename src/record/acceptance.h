@@ -5,6 +5,12 @@
 
 namespace dodeca {
 
+// A staged write that gets no entry from now on.
+struct VoidWrite {
+  WriteId id;
+  Epoch begin_epoch = 0;
+};
+
 // The value of the acceptance register.
 struct Acceptance {
   std::optional<WriteRecord> last_write;
@@ -15,6 +21,7 @@ struct Acceptance {
   bool has_stored_base = false;
   // Set if the last command is an abort, which follows `last_write`. Release 0.3.0 drops it.
   std::optional<UploadId> aborted_upload;
+  std::vector<VoidWrite> void_writes;  // From feature version 4.
 };
 
 // Returns the position of `id` among all writes of `acceptance`, from 1, or 0 if it is not recent.

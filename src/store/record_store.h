@@ -55,6 +55,12 @@ struct ShardStatus {
   GarbageSummary unlinked_blobs;
 };
 
+// A put_write of a record with linked blobs.
+struct LinkChange {
+  WriteId id;
+  bool is_staged = false;
+};
+
 // The effect of one put_write on the root hash of a shard.
 struct HashChange {
   std::uint64_t timestamp_us = 0;  // Of the id of that write.
@@ -62,6 +68,7 @@ struct HashChange {
   std::uint64_t new_hash = 0;
   bool is_incomplete_link = false;  // The write has linked blobs, and lacks one of their blocks.
   Epoch begin_epoch = 0;            // Of that write.
+  std::optional<LinkChange> link;
 };
 
 // Returns whether `record` refers to the blobs of other writes, as a completion or a revision does.

@@ -424,6 +424,8 @@ Result<MutationResult> SegmentStore::apply_record(const LogRecord& record,
   if (mutation != nullptr) change.begin_epoch = mutation->write.begin_epoch;
   change.is_incomplete_link = result && mutation != nullptr && !result->write.has_pieces &&
                               has_linked_blobs(mutation->write);
+  if (mutation != nullptr && has_linked_blobs(mutation->write))
+    change.link = {mutation->write.id, !mutation->write.version};
   if (change.new_hash != change.old_hash && context_.hash_observer) {
     context_.hash_observer(group, change);
   }

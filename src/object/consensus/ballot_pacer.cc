@@ -5,7 +5,8 @@ namespace {
 
 // A ballot is preempted only after this time, plus 8 durable rounds, without a step.
 constexpr Duration kMinBallotTimeout = 100ms;
-constexpr Duration kMaxSyncDuration = 1s;
+// A measured duration may include a pause of this process.
+constexpr Duration kMaxRoundDuration = 1s;
 constexpr Duration kMaxPollInterval = 1s;
 
 }  // namespace
@@ -17,7 +18,8 @@ std::optional<Duration> BallotPacer::compute_max_delay(const Tag& register_tag,
     register_tag_ = register_tag;
     register_change_time_ = now;
   }
-  const Duration round_duration = std::min(sync_duration_, kMaxSyncDuration) + read_duration + 1us;
+  const Duration round_duration = std::min(sync_duration_, kMaxRoundDuration) +
+                                  std::min(read_duration, 4 * kMaxRoundDuration) + 1us;
   if (now - register_change_time_ >= kMinBallotTimeout + 8 * round_duration) return std::nullopt;
   // A proposer with an entry must read again before its id leaves Acceptance::recent_ids.
   if (has_own_entry) return round_duration;

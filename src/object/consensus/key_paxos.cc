@@ -11,6 +11,7 @@ namespace {
 constexpr int kMaxBallotCount = 64;
 // A proposer learns its outcome unless more writes than these have followed its entry.
 constexpr std::size_t kMaxRecentIdCount = 128;
+constexpr std::size_t kMaxVoidWriteCount = 128;
 
 }  // namespace
 
@@ -91,6 +92,13 @@ bool KeyPaxos::may_extend_value() const {
          latest_->version->tag.epoch >= horizon_;
 }
 
+Status KeyPaxos::check_write_not_void(const WriteId& id) const {
+  if (std::ranges::count(acceptance_.void_writes, id, &VoidWrite::id) == 0) return {};
+  count_rare_path("void write is refused");
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the owners have released the links of the write, which was staged too long");
+}
+
 bool KeyPaxos::is_own_position_decided() const {
   // The numbers start again once a checkpoint has collected the acceptance.
   return own_entry_ && latest_ && latest_->begin_epoch >= horizon_ &&
@@ -128,6 +136,19 @@ void KeyPaxos::append_own_entry(WriteRecord write, bool has_stored_base) {
     acceptance_.recent_ids.erase(acceptance_.recent_ids.begin());
   acceptance_.recent_ids.push_back(write.id);
   acceptance_.last_write = std::move(write);
+}
+
+Status KeyPaxos::add_void_write(VoidWrite write) {
+  // The owners refuse the ballots of a write from before the horizon.
+  std::erase_if(acceptance_.void_writes, [&](const VoidWrite& other) {
+    return other.id == write.id || other.begin_epoch < horizon_;
+  });
+  if (acceptance_.void_writes.size() >= kMaxVoidWriteCount) {
+    return make_error(ErrorCode::kOverloaded, "the key has void_write_count={} void writes",
+                      kMaxVoidWriteCount);
+  }
+  acceptance_.void_writes.push_back(write);
+  return {};
 }
 
 std::optional<Tag> KeyPaxos::cancel_last_write() {

@@ -68,6 +68,8 @@ class KeyPaxos {
   // Returns whether a ballot may change the value instead of getting the present one chosen.
   // Requires: the last write is not pending.
   bool may_extend_value() const;
+  // Returns kFailedPrecondition if the write `id` must get no entry.
+  Status check_write_not_void(const WriteId& id) const;
   // Returns whether the latest record proves that the position of the own entry is decided.
   bool is_own_position_decided() const;
   // Returns whether the own entry is chosen, and otherwise forgets it. After kUnavailable its
@@ -78,6 +80,8 @@ class KeyPaxos {
 
   void append_own_entry(WriteRecord write, bool has_stored_base);
   void set_aborted_upload(UploadId upload_id) { acceptance_.aborted_upload = upload_id; }
+  // Returns kOverloaded if too many void writes await a checkpoint.
+  Status add_void_write(VoidWrite write);
   void replace_last_write(WriteRecord copy) { acceptance_.last_write = std::move(copy); }
   void drop_last_write() { acceptance_.last_write.reset(); }
   // Returns the tag of the write if a lost disk may return with its commit. A copy of its base must

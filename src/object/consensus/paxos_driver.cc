@@ -84,11 +84,13 @@ class PaxosDriver {
   }
 
   Task<Result<bool>> propose_extended_value() {
-    Status status = co_await check_command();
+    Status status = paxos_.check_write_not_void(proposer_.record.id);
+    const bool is_void = !status;
+    if (status) status = co_await check_command();
     if (status) status = co_await command_.extend_value(proposer_);
     if (status) co_return co_await registers_.write_acceptance(paxos_.get_acceptance());
     // This ends the ballot, for which other proposers may be waiting.
-    if (is_rejection(status.error()))
+    if (is_void || is_rejection(status.error()))
       std::ignore = co_await registers_.write_acceptance(paxos_.get_acceptance());
     co_return Failure(status.error());
   }

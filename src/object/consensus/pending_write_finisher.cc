@@ -2,11 +2,13 @@
 
 #include "cluster/backoff.h"
 #include "object/consensus/commands/settlement.h"
+#include "object/consensus/commands/withdrawal.h"
 
 namespace dodeca {
 namespace {
 
 constexpr std::size_t kMaxKeyCount = 1024;
+constexpr std::size_t kMaxWithdrawalCount = 1024;
 // Each failed attempt leaves a record on the reachable owners.
 constexpr int kMaxAttemptCount = 16;
 
@@ -14,6 +16,16 @@ constexpr int kMaxAttemptCount = 16;
 
 void PendingWriteFinisher::add_key(const ObjectKey& key) {
   if (keys_.size() < kMaxKeyCount && keys_.insert(key).second) tasks_.spawn(finish_write(key));
+}
+
+void PendingWriteFinisher::add_rejected_write(const WriteRecord& stage) {
+  if (withdrawal_count_ < kMaxWithdrawalCount) tasks_.spawn(withdraw_write(stage));
+}
+
+Task<> PendingWriteFinisher::withdraw_write(WriteRecord stage) {
+  ++withdrawal_count_;
+  std::ignore = co_await withdraw_rejected_write(context_, std::move(stage));
+  --withdrawal_count_;
 }
 
 Task<> PendingWriteFinisher::finish_write(ObjectKey key) {

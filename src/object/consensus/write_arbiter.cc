@@ -1,6 +1,7 @@
 #include "object/consensus/write_arbiter.h"
 
 #include "common/rare_path.h"
+#include "object/consensus/commands/withdrawal.h"
 #include "object/consensus/paxos_driver.h"
 #include "record/tag_revision.h"
 
@@ -12,8 +13,12 @@ Task<Result<WriteArbiter::Decision>> WriteArbiter::choose_version(WriteRecord re
   proposer_.record = std::move(record);
   proposer_.is_cancelled = std::move(is_cancelled);
   if (proposer_.refresh_horizon()) is_chosen_ = false;
-  if (!is_chosen_)
-    DODECA_CO_RETURN_IF_ERROR(co_await run_key_command(proposer_, *command_, stage_duration));
+  Status status;
+  if (!is_chosen_) status = co_await run_key_command(proposer_, *command_, stage_duration);
+  const WriteRecord& write = proposer_.record;
+  const bool has_own_blob = !write.blobs.empty() && write.blobs.front().id == write.id;
+  if (!status && is_rejection(status.error()) && has_own_blob) finisher_.add_rejected_write(write);
+  DODECA_CO_RETURN_IF_ERROR(status);
   is_chosen_ = true;
   const KeyPaxos& paxos = proposer_.paxos;
   const Version& version = paxos.get_own_entry()->version;
@@ -22,7 +27,6 @@ Task<Result<WriteArbiter::Decision>> WriteArbiter::choose_version(WriteRecord re
   co_return Decision{version, is_collected, command_->get_upload_tombstone()};
 }
 
-// No tag is lower than that of a withdrawal, so an owner that has a saved version removes it.
 Task<> WriteArbiter::withdraw_write(WriteRecord record) {
   const std::optional<KeyPaxos::OwnEntry>& entry = proposer_.paxos.get_own_entry();
   if (entry && !command_->keeps_content()) co_return;
@@ -37,10 +41,7 @@ Task<> WriteArbiter::withdraw_write(WriteRecord record) {
                            !has_same_content(latest_tag, entry->version.tag);
   if (entry && !is_obsolete) co_return;
   count_rare_path("rejected write releases its links");
-  proposer_.record.version = Version{.is_tombstone = true};
-  assign_derived_tag(*proposer_.record.version, WriteKind::kWithdrawal, {},
-                     {0, proposer_.record.id});
-  std::ignore = co_await registers.commit_on_read_quorum(proposer_.record);
+  std::ignore = co_await commit_withdrawal(proposer_, proposer_.record);
 }
 
 void WriteArbiter::abandon_write() {

@@ -165,6 +165,19 @@ TEST(KeyPaxosTest, ValueClosesTheUploadOfItsLastCommand) {
   EXPECT_EQ(paxos.find_upload_to_close(kPending), std::nullopt);
 }
 
+TEST(KeyPaxosTest, VoidWriteStaysListedUntilACheckpointHasPassedIt) {
+  KeyPaxos paxos = make_paxos(make_write(4));
+  for (std::uint64_t number = 0; number < 128; ++number)
+    ASSERT_TRUE(paxos.add_void_write({{number}, kHorizon}));
+  paxos.append_own_entry(make_write(500), true);
+  EXPECT_FALSE(paxos.add_void_write({{128}, kHorizon + 1}));
+  EXPECT_FALSE(paxos.check_write_not_void({0}));
+  EXPECT_TRUE(paxos.check_write_not_void({128}));
+  paxos.set_horizon(kHorizon + 1);
+  EXPECT_TRUE(paxos.add_void_write({{128}, kHorizon + 1}));
+  EXPECT_FALSE(paxos.check_write_not_void({128}));
+}
+
 TEST(KeyPaxosTest, AcceptanceBelowThePromiseIsNoChoice) {
   KeyPaxos paxos = make_paxos(std::nullopt);
   const Tag ballot{kHorizon, 2};

@@ -3,7 +3,6 @@
 #include "simulation/cluster/checkers/garbage_checker.h"
 #include "simulation/cluster/harness/checked_cluster.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -253,10 +252,26 @@ TEST(InterruptedRevisionTest, DeletionThatTwoOwnersMissFreesThePieces) {
     for (Machine* node : owners) cluster.start_machine(*node);
     cluster.simulator.run_for(10s);
   }
-  cluster.simulator.run_for(2 * kBlobRetention);
-  EXPECT_KNOWN_BUG("G20", std::ranges::all_of(owners, [](const Machine* node) {
-                     return node->node->get_store().find_shard(GroupId{0})->piece_bytes == 0;
-                   }));
+  const auto is_empty = [](const Machine* node) {
+    return node->node->get_store().find_shard(GroupId{0})->piece_bytes == 0;
+  };
+  EXPECT_TRUE(cluster.wait_until([&] { return std::ranges::all_of(owners, is_empty); }, 4min));
+}
+
+TEST(RejectedWriteTest, FreesItsBytes) {
+  ScriptedCluster cluster({.group_count = 1});
+  ASSERT_TRUE(cluster.put_object("key", 4000));
+  Machine& gateway = *cluster.get_gateways()[0];
+  const auto writer = gateway.client->begin_write(
+      cluster.make_key("key"), [](const ObjectAttributes* object) { return object == nullptr; });
+  Simulator& simulator = cluster.simulator;
+  ASSERT_TRUE(simulator.run_task(*gateway.process, writer->append(Buffer(std::string(8000, 'a')))));
+  ASSERT_TRUE(has_error_code(simulator.run_task(*gateway.process, writer->commit({})),
+                             ErrorCode::kConditionFailed));
+  simulator.run_for(10s);
+  for (const Machine* node : cluster.get_nodes())
+    EXPECT_EQ(node->node->get_store().find_shard(GroupId{0})->piece_bytes, get_piece_size(4000));
+  EXPECT_EQ(cluster.read_object("key"), 4000);
 }
 
 TEST(RefusedRevisionTest, DeletionFreesThePieces) {

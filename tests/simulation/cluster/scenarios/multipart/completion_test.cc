@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "common/rare_path.h"
 #include "object/consensus/ballot_registers.h"
 #include "object/list/listing.h"
 #include "record/acceptance.h"
@@ -11,7 +12,6 @@
 #include "simulation/cluster/harness/disk_inspector.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
 #include "simulation/cluster/workloads/multipart_workload.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -75,6 +75,14 @@ class CompletionTest : public testing::Test {
     for (Machine* node : cluster_.get_nodes()) cluster_.start_machine(*node);
     cluster_.simulator.run_for(10s);
   }
+  bool wait_for_piece_bytes(std::uint64_t piece_bytes) {
+    const auto has_piece_bytes = [&](const Machine* node) {
+      return node->node == nullptr ||
+             node->node->get_store().find_shard(GroupId{0})->piece_bytes == piece_bytes;
+    };
+    return cluster_.wait_until(
+        [&] { return std::ranges::all_of(cluster_.get_nodes(), has_piece_bytes); }, 4min);
+  }
   void wait_for_collection() {
     ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"max_write_duration", "3s"}));
     ASSERT_TRUE(cluster_.wait_until([&] { return check_no_garbage(cluster_).has_value(); }, 90s));
@@ -118,10 +126,17 @@ TEST_F(CompletionTest, AbortFreesThePiecesAfterAFailedCompletion) {
   const ObjectKey upload = create_upload("key");
   ASSERT_NO_FATAL_FAILURE(fail_completion(upload));
   ASSERT_TRUE(run_task(abort_upload(*get_gateway(0).client, upload)));
-  cluster_.simulator.run_for(2 * kBlobRetention);
-  EXPECT_KNOWN_BUG("G21", std::ranges::all_of(cluster_.get_nodes(), [](const Machine* node) {
-                     return node->node->get_store().find_shard(GroupId{0})->piece_bytes == 0;
-                   }));
+  EXPECT_TRUE(wait_for_piece_bytes(0));
+}
+
+TEST_F(CompletionTest, TenOwnersFreeThePartsOfAFailedCompletionAfterAnotherOne) {
+  const ObjectKey upload = create_upload("key");
+  ASSERT_NO_FATAL_FAILURE(fail_completion(upload));
+  for (Machine* node : cluster_.list_owners(upload) | std::views::take(2))
+    cluster_.crash_machine(*node, CrashMode::kKill);
+  ASSERT_TRUE(run_task(complete_with_part(0, upload, 2)));
+  EXPECT_TRUE(wait_for_piece_bytes(get_piece_size(2 * kPartSizeStep)));
+  EXPECT_EQ(cluster_.read_object("key"), 2 * kPartSizeStep);
 }
 
 TEST_F(CompletionTest, DeletionLeavesNoStageAfterACrashAtAnyStepAndARepetition) {
@@ -607,6 +622,29 @@ TEST_F(InterruptedCompletionTest, AbortIsNotStarvedByConditionalWritesOfItsKey) 
   EXPECT_TRUE(run_task(abort_upload(*get_gateway(0).client, upload)));
   EXPECT_LT(cluster_.simulator.get_time() - start_time, 1s);
   cluster_.crash_machine(get_gateway(1), CrashMode::kKill);
+}
+
+TEST_F(InterruptedCompletionTest, CompletionThatOutlastsItsStageKeepsItsObject) {
+  RarePathCounts path_counts;
+  rare_path_counts = &path_counts;
+  bool has_finished = false;
+  for (int step = 1; !has_finished; ++step) {
+    const ObjectKey upload = create_upload(std::to_string(step));
+    etags_.clear();
+    get_gateway(1).process->spawn(record_completion(1, upload, 1));
+    cluster_.simulator.run_for(step * 700us);
+    has_finished = !etags_.empty();
+    cluster_.set_paused(get_gateway(1), true);
+    cluster_.simulator.run_for(130s);
+    resume_completion();
+    if (HasFatalFailure()) break;
+    EXPECT_EQ(etags_[0], "1") << step;
+    EXPECT_EQ(cluster_.read_object(upload.name), kPartSizeStep) << step;
+  }
+  rare_path_counts = nullptr;
+  EXPECT_GT(path_counts["owner ends an old stage"], 2);
+  EXPECT_GT(path_counts["void write is refused"], 0);
+  EXPECT_EQ(cluster_.run_audit().damaged_piece_count, 0);
 }
 
 // On full owners, an abort writes only its tombstone.

@@ -1,0 +1,77 @@
+#include "object/consensus/commands/withdrawal.h"
+
+#include "common/rare_path.h"
+#include "object/consensus/paxos_driver.h"
+#include "object/consensus/version_derivation.h"
+#include "object/rounds/notice_round.h"
+#include "object/rounds/write_back_round.h"
+
+namespace dodeca {
+namespace {
+
+// Lists a staged write in the value, so that its writer appends no entry for it.
+class VoidCommand final : public KeyCommand {
+ public:
+  explicit VoidCommand(VoidWrite write) : write_(write) {}
+
+  Task<Status> check_precondition(Proposer& /*proposer*/) override { co_return Status{}; }
+
+  Task<Status> extend_value(Proposer& proposer) override {
+    // The withdrawal needs a version above it.
+    if (proposer.paxos.is_latest_record_collected())
+      DODECA_CO_RETURN_IF_ERROR(co_await proposer.write_guard(get_absent_base(proposer.paxos)));
+    co_return proposer.paxos.add_void_write(write_);
+  }
+
+ private:
+  VoidWrite write_;
+};
+
+Task<Status> save_and_notify(ClusterConnection& connection, const GroupRoute& route,
+                             const WriteRecord& record) {
+  DODECA_CO_RETURN_IF_ERROR(co_await save_read_record(connection, route, record));
+  // Also if it is the only version.
+  send_saved_notice(connection, route, record);
+  co_return Status{};
+}
+
+Task<Status> withdraw_below_latest_record(Proposer& proposer, WriteRecord stage) {
+  const std::optional<WriteRecord>& latest = proposer.paxos.get_latest_record();
+  if (proposer.paxos.is_latest_record_collected() || latest->id == stage.id) co_return Status{};
+  if (!latest->is_saved) {
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await proposer.registers.run_round([&](const GroupRoute& route, bool) {
+          return save_and_notify(proposer.connection, route, *latest);
+        }));
+  }
+  co_return co_await commit_withdrawal(proposer, std::move(stage));
+}
+
+}  // namespace
+
+Task<Status> commit_withdrawal(Proposer& proposer, WriteRecord stage) {
+  stage.version = Version{.is_tombstone = true};
+  assign_derived_tag(*stage.version, WriteKind::kWithdrawal, {}, {0, stage.id});
+  DODECA_CO_RETURN_IF_ERROR(co_await proposer.registers.commit_on_read_quorum(std::move(stage)));
+  co_return Status{};
+}
+
+Task<Status> withdraw_rejected_write(ReadContext& context, WriteRecord stage) {
+  count_rare_path("rejected write releases its bytes");
+  Proposer proposer(context);
+  DODECA_CO_RETURN_IF_ERROR(co_await proposer.begin_without_write(stage.key));
+  proposer.refresh_horizon();
+  DODECA_CO_RETURN_IF_ERROR(co_await proposer.read_latest_record());
+  co_return co_await withdraw_below_latest_record(proposer, std::move(stage));
+}
+
+Task<Status> finish_or_withdraw_write(ReadContext& context, WriteRecord stage) {
+  count_rare_path("owner ends an old stage");
+  Proposer proposer(context);
+  DODECA_CO_RETURN_IF_ERROR(co_await proposer.begin_without_write(stage.key));
+  VoidCommand command({stage.id, stage.begin_epoch});
+  DODECA_CO_RETURN_IF_ERROR(co_await run_key_command(proposer, command));
+  co_return co_await withdraw_below_latest_record(proposer, std::move(stage));
+}
+
+}  // namespace dodeca
