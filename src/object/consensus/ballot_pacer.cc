@@ -12,7 +12,7 @@ constexpr Duration kMaxPollInterval = 1s;
 }  // namespace
 
 std::optional<Duration> BallotPacer::compute_max_delay(const Tag& register_tag,
-                                                       Duration read_duration, bool has_own_entry,
+                                                       Duration read_duration, bool is_urgent,
                                                        TimePoint now) {
   if (register_tag != register_tag_) {
     register_tag_ = register_tag;
@@ -21,8 +21,7 @@ std::optional<Duration> BallotPacer::compute_max_delay(const Tag& register_tag,
   const Duration round_duration = std::min(sync_duration_, kMaxRoundDuration) +
                                   std::min(read_duration, 4 * kMaxRoundDuration) + 1us;
   if (now - register_change_time_ >= kMinBallotTimeout + 8 * round_duration) return std::nullopt;
-  // A proposer with an entry must read again before its id leaves Acceptance::recent_ids.
-  if (has_own_entry) return round_duration;
+  if (is_urgent) return round_duration;
   return round_duration + std::min((now - start_time_) / 2, kMaxPollInterval);
 }
 

@@ -17,9 +17,10 @@ class BallotPacer {
   // The oldest command wins among simultaneous ballots.
   std::uint64_t get_priority(TimePoint now) const { return (now - start_time_) / 1ms; }
   // Returns the bound of a random delay before the next read, or nothing if the running ballot has
-  // stalled. `register_tag` is the highest tag of both registers.
+  // stalled. `register_tag` is the highest tag of both registers. The bound grows with the age of
+  // the command, unless it `is_urgent`.
   std::optional<Duration> compute_max_delay(const Tag& register_tag, Duration read_duration,
-                                            bool has_own_entry, TimePoint now);
+                                            bool is_urgent, TimePoint now);
 
  private:
   TimePoint start_time_;

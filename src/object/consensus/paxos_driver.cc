@@ -48,8 +48,11 @@ class PaxosDriver {
     if (paxos_.has_ballot_ended(ballot) || ballot == registers_.get_own_ballot())
       return std::nullopt;
     const TimePoint now = runtime_.get_time();
+    // A proposer with an entry must read again before its id leaves Acceptance::recent_ids. A
+    // command without a write is rare, and should not queue behind the writers of a contended key.
+    const bool is_urgent = paxos_.get_own_entry() || !proposer_.record.version;
     return pacer_.compute_max_delay(std::max(ballot, paxos_.get_acceptance_tag()), now - read_time,
-                                    paxos_.get_own_entry().has_value(), now);
+                                    is_urgent, now);
   }
 
   Task<Status> check_command() {
