@@ -24,7 +24,7 @@ groups:
         expr: >-
           max by (job, code)
           (dodeca_cluster_health_check{severity="warning",
-          code!~"GROUPS_DEGRADED|MONITOR_DOWN|CERTIFICATE_EXPIRING|CLOCK_SKEW|DISK_ERRORS|MONITOR_DISK_LOW|NODE_FLAPPING"}) > 0
+          code!~"GROUPS_DEGRADED|MONITOR_DOWN|CERTIFICATE_EXPIRING|CLOCK_SKEW|DISK_ERRORS|MONITOR_DISK_LOW|NODE_FLAPPING|NODE_UNREACHABLE|GATEWAY_ISOLATED"}) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -89,6 +89,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Gateway {{ $labels.instance }} is down or not ready."
+
+      - alert: DodecaGatewayLinkFailed
+        expr: >-
+          max by (job, code)
+          (dodeca_cluster_health_check{code=~"NODE_UNREACHABLE|GATEWAY_ISOLATED"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateways cannot reach running nodes; dodeca status reports {{ $labels.code }}."
 
       - alert: DodecaRebalanceStalled
         expr: >-

@@ -62,6 +62,19 @@ tests:
           - exp_labels: {job: dodeca, severity: warning}
             exp_annotations: {summary: Placement groups have lacked a piece for a day.}
 
+  - name: a failed link between gateways and nodes raises one alert
+    interval: 1m
+    input_series:
+      - {series: 'dodeca_cluster_health_check{job="dodeca", code="NODE_UNREACHABLE", severity="warning"}', values: 1x20}
+      - {series: 'dodeca_cluster_health_check{job="dodeca", code="GATEWAY_ISOLATED", severity="warning"}', values: 0x5 1x15}
+    alert_rule_test:
+      - alertname: DodecaGatewayLinkFailed
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: dodeca, code: NODE_UNREACHABLE, severity: warning}
+            exp_annotations: {summary: Gateways cannot reach running nodes; dodeca status reports NODE_UNREACHABLE.}
+      - {alertname: DodecaHealthWarning, eval_time: 20m}
+
   - name: the state of the cluster
     interval: 1m
     input_series:

@@ -27,9 +27,6 @@ Task<> send_health_reports(Runtime& runtime, std::string process,
 
 Task<Result<ReportHealthRequest::Response>> send_health_report(ClusterConnection& connection,
                                                                ReportHealthRequest request) {
-  if (connection.get_map()->header.feature_version < kFeatureVersion2) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "the map has no feature_version=2");
-  }
   co_return co_await connection.call_leader(
       std::move(request), connection.get_runtime().get_time() + kHealthReportInterval);
 }

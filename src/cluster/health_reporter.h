@@ -17,7 +17,6 @@ using HealthSender =
 Task<> send_health_reports(Runtime& runtime, std::string process,
                            CertificateSource get_certificates, HealthSender send_report);
 
-// Fails without a call before kFeatureVersion2.
 Task<Result<ReportHealthRequest::Response>> send_health_report(ClusterConnection& connection,
                                                                ReportHealthRequest request);
 

@@ -95,8 +95,7 @@ std::optional<LeaderClient::Route> LeaderClient::find_route() const {
     if (!state.reported_leader || !*state.reported_leader) continue;
     const auto leader = monitors_.find(**state.reported_leader);
     if (leader != monitors_.end() && leader->second.failure_time &&
-        state.probe_time >= *leader->second.failure_time + kForwardingDelay &&
-        history_.get_map()->header.feature_version >= kFeatureVersion3) {
+        state.probe_time >= *leader->second.failure_time + kForwardingDelay) {
       return Route{leader->first, address};
     }
   }

@@ -6,6 +6,7 @@
 
 #include "cluster/common_metrics.h"
 #include "cluster/map_confirmation.h"
+#include "cluster/node_watcher.h"
 #include "common/log.h"
 #include "common/units.h"
 #include "report/report.h"
@@ -40,8 +41,10 @@ class GatewayThread {
     return future;
   }
 
-  void disable_keep_alive() {
-    post_callback([this] { gateway_->disable_keep_alive(); });
+  void set_keep_alive(bool is_enabled) {
+    post_callback([this, is_enabled] {
+      is_enabled ? gateway_->enable_keep_alive() : gateway_->disable_keep_alive();
+    });
   }
   // Must be called once. The result is set when the running requests have ended.
   Future<Status> request_stop() {
@@ -145,15 +148,20 @@ class GatewayProcess {
       threads_.emplace_back(runtime_, socket, options_, connections_, cpus[threads_.size()],
                             threads_.empty());
     }
+    const std::unique_ptr<CallRelay> relay = connections_.create_relay(runtime_);
+    ConnectionOptions connection_options = options_.gateway.connection;
+    connection_options.relay = relay.get();
+    ClusterConnection connection(runtime_, std::move(connection_options));
+    MapConfirmation confirmation(connection);
+    NodeWatcher watcher(connection, options_.gateway.name,
+                        std::bind_front(&GatewayProcess::handle_isolation_change, this));
     if (*monitoring) {
       (*monitoring)
           ->set_sources(
-              {.check_readiness = [this] { return check_readiness(); },
-               .check_writes = [this] { return check_writes(); },
+              {.check_readiness = [&] { return check_readiness(watcher); },
+               .check_writes = [&] { return check_writes(watcher); },
                .write_metrics = [this](MetricsWriter& writer) { return write_metrics(writer); }});
     }
-    ClusterConnection connection(runtime_, options_.gateway.connection);
-    MapConfirmation confirmation(connection);
     TaskScope reports;
     reports.spawn(send_health_reports(
         runtime_, "gateway " + options_.monitoring.name,
@@ -167,12 +175,18 @@ class GatewayProcess {
   }
 
  private:
+  // A load balancer moves no open connection away from a gateway that is not ready.
+  void handle_isolation_change(bool is_isolated) {
+    if (is_draining_) return;
+    for (GatewayThread& thread : threads_) thread.set_keep_alive(!is_isolated);
+  }
+
   Task<> drain_connections() {
     is_draining_ = true;
     log_info("draining with drain_delay={} drain_timeout={}", format_duration(options_.drain_delay),
              format_duration(options_.drain_timeout));
     // Closing an idle connection races with its next request; "Connection: close" does not.
-    for (GatewayThread& thread : threads_) thread.disable_keep_alive();
+    for (GatewayThread& thread : threads_) thread.set_keep_alive(false);
     co_await runtime_.sleep_for(options_.drain_delay);
     is_stopping_ = true;
     std::vector<Future<Status>> stops;
@@ -181,15 +195,18 @@ class GatewayProcess {
   }
 
   // A blocked thread makes the check time out at its caller.
-  Task<Status> check_readiness() {
+  Task<Status> check_readiness(const NodeWatcher& watcher) {
     for (GatewayThread& thread : threads_) {
       if (is_draining_) co_return make_error(ErrorCode::kUnavailable, "draining");
       DODECA_CO_RETURN_IF_ERROR(co_await thread.call_gateway(check_thread_readiness));
     }
-    co_return Status{};
+    co_return watcher.check_readiness();
   }
 
-  Task<Status> check_writes() { co_return co_await threads_.front().call_gateway(check_majority); }
+  Task<Status> check_writes(const NodeWatcher& watcher) {
+    DODECA_CO_RETURN_IF_ERROR(watcher.check_write_quorum());
+    co_return co_await threads_.front().call_gateway(check_majority);
+  }
 
   Task<Status> write_metrics(MetricsWriter& writer) {
     GatewayMetrics total{.map_epoch = UINT64_MAX};

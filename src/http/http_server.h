@@ -17,6 +17,8 @@ class HttpServer {
   std::size_t get_connection_count() const { return connection_count_; }
   // Makes the next response of each open or later connection its last.
   void disable_keep_alive();
+  // For new connections.
+  void enable_keep_alive() { is_keep_alive_enabled_ = true; }
   // Closes the listener and the idle connections, and the others after their response or after
   // `timeout`.
   Task<> stop(Duration timeout);

@@ -40,8 +40,12 @@ bool can_replace_failed_owner(const ClusterMap& map, ShardId shard, SlotSet stal
 
 class MaintenanceEvaluator {
  public:
-  MaintenanceEvaluator(const ClusterMap& map, const NodeSet& requested_nodes, int min_piece_count)
-      : map_(map), min_piece_count_(min_piece_count), is_requested_(map.nodes.size()) {
+  MaintenanceEvaluator(const ClusterMap& map, const NodeSet& requested_nodes, int min_piece_count,
+                       const Reachability& reachability)
+      : map_(map),
+        reachability_(reachability),
+        min_piece_count_(min_piece_count),
+        is_requested_(map.nodes.size()) {
     for (const NodeId node : requested_nodes) is_requested_.at(to_integer(node)) = true;
     decision_.slots_by_group.resize(map.groups.size());
   }
@@ -96,7 +100,11 @@ class MaintenanceEvaluator {
       const NodeInfo& owner = map_.get_node(slot.owner);
       const bool is_switching = is_switch_running(slot, owner);
       decision_.has_running_switch |= is_switching;
-      if (is_requested(slot.owner) && expected.contains(index)) required_count = min_piece_count_;
+      // The lease of an unreachable node may be for its repair, like that of a node that is down.
+      if (is_requested(slot.owner) && expected.contains(index) &&
+          !reachability_.is_unreachable(slot.owner)) {
+        required_count = min_piece_count_;
+      }
       if (is_requested(slot.owner) || !is_usable(owner)) {
         available.erase(index);
       } else if (!owner.has_reported) {
@@ -105,12 +113,16 @@ class MaintenanceEvaluator {
         switching.insert(index);
       }
     }
+    const auto select_reachable = [&](SlotSet slots) {
+      return reachability_.select_reachable_slots(map_.get_group(group), slots);
+    };
+    const SlotSet reachable = select_reachable(available);
     ++decision_.affected_group_count;
-    decision_.min_available_count = std::min(decision_.min_available_count, available.size());
-    decision_.slots_by_group[to_integer(group)] = available;
+    decision_.min_available_count = std::min(decision_.min_available_count, reachable.size());
+    decision_.slots_by_group[to_integer(group)] = reachable;
     const SlotSet full = get_full_slots(map_, group);
     const auto is_sufficient = [&](SlotSet slots) {
-      return (slots - full).size() >= required_count;
+      return select_reachable(slots - full).size() >= required_count;
     };
     if (is_sufficient(available)) return;
 
@@ -122,21 +134,22 @@ class MaintenanceEvaluator {
     }
     decision_.outcome = std::max(decision_.outcome, outcome);
     decision_.required_count = std::max(decision_.required_count, required_count);
-    decision_.full_group_count += available.size() >= required_count;
-    record_unsafe_group(group, available - full);
+    decision_.full_group_count += reachable.size() >= required_count;
+    record_unsafe_group(group, available - full, select_reachable(available - full));
   }
 
-  void record_unsafe_group(GroupId group, SlotSet available) {
+  void record_unsafe_group(GroupId group, SlotSet available, SlotSet reachable) {
     decision_.unsafe_groups.push_back(group);
     for (int index = 0; index < kSlotCount; ++index) {
       const SlotAssignment& slot = map_.get_group(group).slots[index];
-      if (!is_requested(slot.owner) && !available.contains(index)) {
-        ++decision_.group_count_by_blocking_node[slot.owner];
-      }
+      if (is_requested(slot.owner) || reachable.contains(index)) continue;
+      ++decision_.group_count_by_blocking_node[slot.owner];
+      if (available.contains(index)) decision_.unreachable_nodes.insert(slot.owner);
     }
   }
 
   const ClusterMap& map_;
+  const Reachability& reachability_;
   const int min_piece_count_;
   std::vector<bool> is_requested_;
   MaintenanceDecision decision_;
@@ -152,7 +165,8 @@ std::optional<SlotSet> find_slots_after_leases(const ClusterMap& map, GroupId gr
     const NodeId owner = map.get_group(group).slots[index].owner;
     if (request.nodes.contains(owner)) {
       is_affected = true;
-    } else if (serves_after_lease(map.get_node(owner))) {
+    } else if (serves_after_lease(map.get_node(owner)) &&
+               (map.get_node(owner).lease || !request.unreachable_nodes.contains(owner))) {
       slots.insert(index);
     }
   }
@@ -183,8 +197,9 @@ Status check_granted_lease(const NodeInfo& node) {
 }
 
 MaintenanceDecision evaluate_maintenance(const ClusterMap& map, const NodeSet& requested_nodes,
-                                         int min_piece_count) {
-  return MaintenanceEvaluator(map, requested_nodes, min_piece_count).evaluate_groups();
+                                         int min_piece_count, const Reachability& reachability) {
+  return MaintenanceEvaluator(map, requested_nodes, min_piece_count, reachability)
+      .evaluate_groups();
 }
 
 SlotSet get_full_slots(const ClusterMap& map, GroupId group) {

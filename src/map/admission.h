@@ -7,7 +7,7 @@
 #include <set>
 
 #include "common/result.h"
-#include "map/cluster_map.h"
+#include "map/reachability.h"
 
 namespace dodeca {
 
@@ -43,13 +43,16 @@ struct MaintenanceDecision {
   int required_count = kWriteQuorum;  // The highest minimum that an unsafe group misses.
   // The unsafe groups that reach their minimum only with the slots of get_full_slots.
   std::uint32_t full_group_count = 0;
+  NodeSet unreachable_nodes;  // The blocking nodes that would count if the gateways reached them.
 };
 
 // Decides whether every group in which one of `requested_nodes` is an owner or a previous holder
 // keeps kWriteQuorum available slots without them, and `min_piece_count` if it loses one through
-// them. The slots of get_full_slots do not count. Requires: the nodes exist.
+// them. The slots of get_full_slots do not count, and the minimum applies to the slots that each
+// gateway reaches. Requires: the nodes exist.
 MaintenanceDecision evaluate_maintenance(const ClusterMap& map, const NodeSet& requested_nodes,
-                                         int min_piece_count = kWriteQuorum);
+                                         int min_piece_count = kWriteQuorum,
+                                         const Reachability& reachability = {});
 
 // Returns the slots of `group` whose owners have a full disk, and so cannot keep it writable during
 // a lease. Returns the empty set if the group would accept no writes even without any lease.
@@ -63,6 +66,7 @@ struct QueuedRequest {
   NodeSet nodes;
   int min_piece_count = kWriteQuorum;
   NodeSet earlier_leased_nodes;  // Their present leases began before the request arrived.
+  NodeSet unreachable_nodes;     // They count as failed unless they have a lease.
 };
 
 // Returns whether `request` will be safe once all leases have ended and their nodes have caught up.

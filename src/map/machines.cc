@@ -76,15 +76,16 @@ ClusterMap assume_machine_leases(ClusterMap map, const NodeSet& requested_nodes,
 }
 
 MaintenanceDecision evaluate_as_new_request(const ClusterMap& map, const NodeSet& requested_nodes,
-                                            int min_piece_count, const HostSet& reserved_hosts) {
+                                            int min_piece_count, const HostSet& reserved_hosts,
+                                            const Reachability& reachability) {
   const auto has_lease = [&](NodeId id) { return map.get_node(id).lease.has_value(); };
   if (std::ranges::none_of(requested_nodes, has_lease) &&
       find_unleased_running_nodes(map, reserved_hosts).empty()) {
-    return evaluate_maintenance(map, requested_nodes, min_piece_count);
+    return evaluate_maintenance(map, requested_nodes, min_piece_count, reachability);
   }
   ClusterMap assumed_map = assume_machine_leases(map, requested_nodes, reserved_hosts);
   for (const NodeId id : requested_nodes) assumed_map.get_node(id).lease.reset();
-  return evaluate_maintenance(assumed_map, requested_nodes, min_piece_count);
+  return evaluate_maintenance(assumed_map, requested_nodes, min_piece_count, reachability);
 }
 
 MonitorDecision evaluate_monitor_majority(const std::vector<MonitorInfo>& monitors,

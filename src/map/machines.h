@@ -36,8 +36,8 @@ ClusterMap assume_machine_leases(ClusterMap map, const NodeSet& requested_nodes,
                                  const HostSet& reserved_hosts);
 // Like evaluate_maintenance after assume_machine_leases, as if `requested_nodes` had no leases.
 MaintenanceDecision evaluate_as_new_request(const ClusterMap& map, const NodeSet& requested_nodes,
-                                            int min_piece_count,
-                                            const HostSet& reserved_hosts = {});
+                                            int min_piece_count, const HostSet& reserved_hosts = {},
+                                            const Reachability& reachability = {});
 
 struct MonitorDecision {
   bool is_safe = true;

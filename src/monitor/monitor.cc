@@ -126,6 +126,8 @@ class MonitorServer {
     server_.register_handler<ReportHealthRequest>(scope_, [this](ReportHealthRequest request) {
       return leader_.handle_health_report(std::move(request));
     });
+    server_.register_handler<ReportReachabilityRequest>(
+        scope_, std::bind_front(&Leader::handle_reachability_report, &leader_));
     register_leader_handlers<GetEpochRequest, GetStatusRequest, ListEventsRequest>(leader_);
     register_leader_handlers<RegisterNodeRequest>(leader_.get_registration_service());
     register_leader_handlers<CheckMaintenanceRequest, RequestMaintenanceRequest,

@@ -16,7 +16,7 @@ struct CertificateValidity {
   bool serves_clients = false;  // Otherwise it serves the monitoring endpoint.
 };
 
-// For the leader, from kFeatureVersion2.
+// For the leader.
 struct ReportHealthRequest {
   static constexpr MethodId kMethod = MethodId::kReportHealth;
   struct Response {

@@ -93,6 +93,9 @@ enum class MethodId : std::uint16_t {
 
   // Bucket settings, from kFeatureVersion4.
   kSetBucketConfiguration = 205,
+
+  // Reachability of the nodes, from kFeatureVersion4.
+  kReportReachability = 210,
 };
 
 // Lets fmt print the number.

@@ -156,6 +156,8 @@ Task<Status> Gateway::check_majority() {
 
 void Gateway::disable_keep_alive() { components_->server.disable_keep_alive(); }
 
+void Gateway::enable_keep_alive() { components_->server.enable_keep_alive(); }
+
 Task<> Gateway::stop(Duration timeout) { return components_->server.stop(timeout); }
 
 }  // namespace dodeca

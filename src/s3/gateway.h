@@ -47,6 +47,7 @@ class Gateway {
 
   // Makes the next response of each open connection its last.
   void disable_keep_alive();
+  void enable_keep_alive();
   // Closes the listener and the idle connections, and waits up to `timeout` for the running
   // requests.
   Task<> stop(Duration timeout);

@@ -17,11 +17,29 @@ using command::BarrierOutcome;
 constexpr Duration kBacklogTimeout = 1s;
 
 // Evaluates the pending leases as a new request, to which alone `min_piece_count` applies.
-AdmissionOutcome evaluate_pending_leases(const ClusterMap& map, const GrantConditions& conditions) {
+MaintenanceDecision evaluate_pending_leases(const ClusterMap& map,
+                                            const GrantConditions& conditions,
+                                            const Reachability& reachability) {
   NodeSet nodes = conditions.leased_nodes;
   nodes.merge(get_pending_nodes(map));
-  return evaluate_as_new_request(map, nodes, conditions.min_piece_count, conditions.reserved_hosts)
-      .outcome;
+  return evaluate_as_new_request(map, nodes, conditions.min_piece_count, conditions.reserved_hosts,
+                                 reachability);
+}
+
+bool is_blocked_by_unreachable_nodes(const ClusterMap& map, const GrantConditions& conditions,
+                                     const Reachability& reachability) {
+  if (!reachability.has_unreachable_nodes()) return false;
+  const MaintenanceDecision decision = evaluate_pending_leases(map, conditions, reachability);
+  return decision.outcome == AdmissionOutcome::kUnsafe && !decision.unreachable_nodes.empty();
+}
+
+// The probe has preceded the barrier, and the gateways' later reports must not contradict it.
+bool do_gateways_confirm(const LeaderContext& context, const ReachabilityTracker& gateways,
+                         const GrantConditions& conditions) {
+  const TimePoint now = context.get_time();
+  return !gateways.is_discovering(now) &&
+         !is_blocked_by_unreachable_nodes(context.map, conditions,
+                                          gateways.get_pessimistic_reachability(now));
 }
 
 std::optional<BarrierOutcome> decide_after_failure(const LeaderContext& context,
@@ -34,7 +52,7 @@ std::optional<BarrierOutcome> decide_after_failure(const LeaderContext& context,
   if (!has_lost_owner && context.get_time() < context.timers.get_barrier_time() + kBacklogTimeout) {
     return std::nullopt;
   }
-  if (evaluate_pending_leases(map, conditions) == AdmissionOutcome::kSafe)
+  if (evaluate_pending_leases(map, conditions, {}).outcome == AdmissionOutcome::kSafe)
     return BarrierOutcome::kRetry;
   // Only barrier owners count toward writes, so a barrier that has lost one must not be kept.
   if (has_lost_owner) return BarrierOutcome::kWithdraw;
@@ -47,6 +65,9 @@ std::optional<BarrierOutcome> decide_outcome(const LeaderContext& context,
   const ClusterMap& map = context.map;
   const NodeSet pending_nodes = get_pending_nodes(map);
   DODECA_CHECK(!pending_nodes.empty());
+  if (is_blocked_by_unreachable_nodes(map, conditions, detector.get_reachability())) {
+    return BarrierOutcome::kWithdraw;
+  }
   const NodeSet failed_owners = find_failed_barrier_owners(map);
   if (failed_owners.empty() && find_incomplete_barrier_owners(map, detector).empty() &&
       evaluate_monitor_maintenance(
@@ -55,9 +76,10 @@ std::optional<BarrierOutcome> decide_outcome(const LeaderContext& context,
                                conditions.reserved_monitor),
           get_leased_scope(map, pending_nodes))
           .is_safe &&
+      do_gateways_confirm(context, detector.get_gateways(), conditions) &&
       conditions.confirm_caller()) {
     // A barrier owner may have run out of space since the request.
-    return evaluate_pending_leases(map, conditions) == AdmissionOutcome::kUnsafe
+    return evaluate_pending_leases(map, conditions, {}).outcome == AdmissionOutcome::kUnsafe
                ? BarrierOutcome::kWithdraw
                : BarrierOutcome::kGrant;
   }

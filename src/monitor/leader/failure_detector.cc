@@ -40,6 +40,9 @@ bool FailureDetector::record_heartbeat(HeartbeatRequest heartbeat) {
                                           context_.get_settings().heartbeat_timeout;
   if (has_resumed) observation.reconnection_deadline = context_.get_time() + kReconnectionTimeout;
   if (previous == nullptr) observation.first_time = context_.get_time();
+  if (previous == nullptr || context_.get_time() - observation.time >= kNodeSilenceTimeout) {
+    observation.resumption_time = context_.get_time();
+  }
   observation.heartbeat = std::move(heartbeat);
   observation.time = context_.get_time();
   if (observation.heartbeat.is_disk_full) {
@@ -150,6 +153,23 @@ bool FailureDetector::is_slow(NodeId node) const {
   const auto report = slow_report_times_.find(node);
   return report != slow_report_times_.end() &&
          context_.get_time() < report->second + kClientLoadWindow;
+}
+
+// A gateway cannot tell a cut link from a node that has failed, or that has just returned.
+bool FailureDetector::has_run_steadily(NodeId node) const {
+  const Observation* observation = find_observation(node);
+  const TimePoint now = context_.get_time();
+  return observation != nullptr && observation->heartbeat.is_serving &&
+         now < observation->time + kNodeSilenceTimeout - kHeartbeatInterval &&
+         now >= observation->resumption_time + ReachabilityTracker::kMinSilence &&
+         now >= observation->reconnection_deadline;
+}
+
+ReportReachabilityRequest::Response FailureDetector::record_gateway_report(
+    const ReportReachabilityRequest& report) {
+  return gateways_.record_report(context_.map, report,
+                                 std::bind_front(&FailureDetector::has_run_steadily, this),
+                                 context_.get_time());
 }
 
 void FailureDetector::update_isolation() {

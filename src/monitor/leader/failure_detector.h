@@ -2,6 +2,7 @@
 
 #include "monitor/leader/isolation_detector.h"
 #include "monitor/leader/leader_context.h"
+#include "monitor/leader/reachability_tracker.h"
 
 namespace dodeca {
 
@@ -11,10 +12,14 @@ class FailureDetector {
   explicit FailureDetector(const LeaderContext& context) : context_(context) {}
 
   // Gives every node a whole heartbeat_timeout, because heartbeats could not arrive before now.
-  void restart_grace_period() { grace_start_time_ = context_.get_time(); }
+  void restart_grace_period() {
+    grace_start_time_ = context_.get_time();
+    gateways_.restart_discovery(grace_start_time_);
+  }
   void clear_heartbeats() {
     observations_.clear();
     isolation_ = {};
+    gateways_ = {};
   }
   // Returns whether every running node has had the time to be marked up by this leader.
   bool is_grace_period_over() const;
@@ -48,6 +53,15 @@ class FailureDetector {
   void record_slow_nodes(const std::vector<NodeId>& nodes);
   bool is_slow(NodeId node) const;
 
+  // A node that only gateways cannot reach stays up, because a rebuild would repair nothing.
+  ReportReachabilityRequest::Response record_gateway_report(
+      const ReportReachabilityRequest& report);
+  ReachabilityTracker& get_gateways() { return gateways_; }
+  const ReachabilityTracker& get_gateways() const { return gateways_; }
+  Reachability get_reachability() const {
+    return gateways_.get_known_reachability(context_.get_time());
+  }
+
   // Call before append_liveness_commands.
   void update_isolation();
   bool is_isolated(NodeId node) const { return isolation_.is_isolated(node); }
@@ -63,13 +77,15 @@ class FailureDetector {
   struct Observation {
     HeartbeatRequest heartbeat;
     TimePoint time;
-    TimePoint first_time;                             // Of the first heartbeat of this process.
+    TimePoint first_time;       // Of the first heartbeat of this process.
+    TimePoint resumption_time;  // Of the first heartbeat after a gap of kNodeSilenceTimeout.
     TimePoint full_disk_deadline = TimePoint::min();  // The disk counts as full until then.
     // Its heartbeats have resumed, and its connections to peers may be broken until then.
     TimePoint reconnection_deadline = TimePoint::min();
   };
 
   const Observation* find_observation(NodeId node) const;
+  bool has_run_steadily(NodeId node) const;
   bool is_restarting_repeatedly(NodeId node) const;
   bool is_alive(NodeId node) const;
   const char* get_down_reason(NodeId node) const;
@@ -79,6 +95,7 @@ class FailureDetector {
   std::map<NodeId, Observation> observations_;
   std::map<NodeId, TimePoint> slow_report_times_;
   IsolationDetector isolation_;
+  ReachabilityTracker gateways_;
   TimePoint next_progress_time_;
   TimePoint grace_start_time_;
 };

@@ -150,6 +150,12 @@ Task<Result<ReportHealthRequest::Response>> Leader::handle_health_report(
   co_return ReportHealthRequest::Response{context_.runtime.get_wall_time()};
 }
 
+Task<Result<ReportReachabilityRequest::Response>> Leader::handle_reachability_report(
+    ReportReachabilityRequest request) {
+  if (!update_leadership()) co_return Failure(context_.check_leadership().error());
+  co_return detector_.record_gateway_report(request);
+}
+
 Task<Result<EpochResponse>> Leader::handle_request(GetEpochRequest request) {
   if (request.needs_node_confirmation) {
     DODECA_CO_RETURN_IF_ERROR(co_await verifier_.wait_for_confirmation());

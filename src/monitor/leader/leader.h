@@ -29,6 +29,8 @@ class Leader {
   Task<Result<HeartbeatResponse>> handle_heartbeat(HeartbeatRequest request);
   Task<Result<EmptyResponse>> handle_traffic_report(ReportTrafficRequest request);
   Task<Result<ReportHealthRequest::Response>> handle_health_report(ReportHealthRequest request);
+  Task<Result<ReportReachabilityRequest::Response>> handle_reachability_report(
+      ReportReachabilityRequest request);
   // The caller has confirmed the leadership.
   Task<Result<EpochResponse>> handle_request(GetEpochRequest request);
   Task<Result<ClusterStatus>> handle_request(GetStatusRequest request);

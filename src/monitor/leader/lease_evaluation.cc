@@ -13,6 +13,9 @@
 namespace dodeca {
 namespace {
 
+// A request can wait long for its turn, so a heartbeat after its arrival is not evidence enough.
+constexpr Duration kMaxHeartbeatAge = kHeartbeatInterval + 250ms;
+
 // Returns selected nodes that could get a lease by name now, whole machines unless process-only.
 NodeSet find_safe_nodes(const ClusterMap& map, const LeaseSelection& selection,
                         const LeaseEvaluation& evaluation) {
@@ -22,9 +25,11 @@ NodeSet find_safe_nodes(const ClusterMap& map, const LeaseSelection& selection,
   };
   NodeSet candidates = selection.nodes;
   std::erase_if(candidates, is_refused);
-  NodeSet nodes =
-      find_largest_safe_subset(assume_machine_leases(map, candidates, selection.reserved_hosts),
-                               candidates, selection.min_piece_count);
+  ClusterMap assumed_map = assume_machine_leases(map, candidates, selection.reserved_hosts);
+  for (const NodeId id : evaluation.reachability.list_unreachable_nodes()) {
+    assumed_map.get_node(id).has_reported = false;  // Its slots are then unavailable.
+  }
+  NodeSet nodes = find_largest_safe_subset(assumed_map, candidates, selection.min_piece_count);
   if (selection.is_process_only) return nodes;
   HostSet unsafe_hosts;
   for (const NodeId id : add_colocated_nodes(map, nodes)) {
@@ -88,8 +93,10 @@ LeaseEvaluation evaluate_leases(const LeaderContext& context, const FailureDetec
   evaluation.evaluated_nodes = selection.has_admitted_leases
                                    ? evaluation.new_nodes
                                    : select_nodes_to_admit(map, selection.nodes);
-  evaluation.pieces = evaluate_as_new_request(map, evaluation.evaluated_nodes,
-                                              selection.min_piece_count, selection.reserved_hosts);
+  evaluation.reachability = detector.get_reachability();
+  evaluation.pieces =
+      evaluate_as_new_request(map, evaluation.evaluated_nodes, selection.min_piece_count,
+                              selection.reserved_hosts, evaluation.reachability);
   for (const auto& source : find_restoration_sources(context, detector, selection.nodes)) {
     evaluation.pieces.group_count_by_needed_holder.insert(source);
     evaluation.pieces.outcome = AdmissionOutcome::kUnsafe;
@@ -100,14 +107,50 @@ LeaseEvaluation evaluate_leases(const LeaderContext& context, const FailureDetec
   return evaluation;
 }
 
+bool is_safe_after_switches(const LeaseEvaluation& evaluation) {
+  return evaluation.pieces.outcome <= AdmissionOutcome::kAwaitsSwitches &&
+         evaluation.monitors.is_safe && evaluation.foreign_nodes.empty();
+}
+
+bool awaits_gateways(const LeaderContext& context, const FailureDetector& detector,
+                     const LeaseEvaluation& evaluation, TimePoint min_time) {
+  return evaluation.pieces.affected_group_count > 0 &&
+         detector.get_gateways().awaits_probe(min_time, context.get_time());
+}
+
+// A pending lease already stops its nodes from counting toward writes. Beside a failure that is not
+// yet detected, it would make writes fail until it is withdrawn.
+NodeSet find_unconfirmed_nodes(const LeaderContext& context, const FailureDetector& detector,
+                               const LeaseSelection& selection, const LeaseEvaluation& evaluation,
+                               std::optional<TimePoint> min_probe_time) {
+  if (evaluation.pieces.outcome != AdmissionOutcome::kSafe || evaluation.evaluated_nodes.empty()) {
+    return {};
+  }
+  const TimePoint now = context.get_time();
+  NodeSet nodes;
+  if (min_probe_time) {
+    nodes = select_unleased_nodes(
+        context.map, detector.find_unconfirmed_nodes(*min_probe_time, now - kMaxHeartbeatAge));
+    std::erase_if(nodes, [&](NodeId id) { return evaluation.new_nodes.contains(id); });
+  }
+  const Reachability reachability = detector.get_gateways().get_pessimistic_reachability(now);
+  if (nodes.empty() && !reachability.has_unreachable_nodes()) return {};
+  NodeSet absent_nodes = evaluation.evaluated_nodes;
+  absent_nodes.insert(nodes.begin(), nodes.end());
+  MaintenanceDecision decision = evaluate_as_new_request(
+      context.map, absent_nodes, selection.min_piece_count, selection.reserved_hosts, reachability);
+  if (decision.outcome == AdmissionOutcome::kSafe) return {};
+  nodes.merge(decision.unreachable_nodes);
+  return nodes;
+}
+
 MaintenanceResponse check_leases(const LeaderContext& context, const FailureDetector& detector,
                                  const LeaseSelection& selection) {
   const LeaseEvaluation evaluation = evaluate_leases(context, detector, selection);
-  if (evaluation.pieces.outcome > AdmissionOutcome::kAwaitsSwitches ||
-      !evaluation.monitors.is_safe || !evaluation.foreign_nodes.empty()) {
+  if (!is_safe_after_switches(evaluation)) {
     return make_lease_refusal(context, detector, selection, evaluation, {});
   }
-  MaintenanceResponse response = make_lease_response(context, selection);
+  MaintenanceResponse response = make_lease_response(context, detector, selection);
   response.was_already_granted = evaluation.is_granted;
   if (evaluation.pieces.outcome == AdmissionOutcome::kAwaitsSwitches) {
     response.min_available_pieces = evaluation.pieces.required_count;
@@ -117,8 +160,10 @@ MaintenanceResponse check_leases(const LeaderContext& context, const FailureDete
 }
 
 MaintenanceResponse make_lease_response(const LeaderContext& context,
+                                        const FailureDetector& detector,
                                         const LeaseSelection& selection) {
-  const MaintenanceDecision decision = evaluate_maintenance(context.map, selection.nodes);
+  const MaintenanceDecision decision =
+      evaluate_maintenance(context.map, selection.nodes, kWriteQuorum, detector.get_reachability());
   MaintenanceResponse response{
       .epoch = context.map.epoch,
       .nodes = get_node_names(context.map, selection.nodes),
@@ -166,7 +211,7 @@ MaintenanceResponse make_lease_refusal(const LeaderContext& context,
     refusal.safe_nodes = get_node_names(context.map, safe_nodes);
     refusal.unsafe_nodes = get_node_names(context.map, unsafe_nodes);
   }
-  MaintenanceResponse response = make_lease_response(context, selection);
+  MaintenanceResponse response = make_lease_response(context, detector, selection);
   response.warnings.clear();
   response.refusal = std::move(refusal);
   return response;

@@ -23,6 +23,7 @@ struct LeaseEvaluation {
   NodeSet new_nodes;        // The selected nodes that have no lease.
   NodeSet foreign_nodes;    // The selected nodes that another owner has leased.
   NodeSet evaluated_nodes;  // See select_nodes_to_admit.
+  Reachability reachability;
   MaintenanceDecision pieces;
   MonitorDecision monitors;
   bool is_pending = false;  // A selected node has a pending lease.
@@ -36,11 +37,22 @@ Result<LeaseSelection> resolve_lease_selection(const ClusterMap& map, const Node
 NodeSet select_nodes_to_admit(const ClusterMap& map, NodeSet nodes);
 LeaseEvaluation evaluate_leases(const LeaderContext& context, const FailureDetector& detector,
                                 const LeaseSelection& selection);
+bool is_safe_after_switches(const LeaseEvaluation& evaluation);
+// Returns whether a gateway has yet to ping the nodes after `min_time`.
+bool awaits_gateways(const LeaderContext& context, const FailureDetector& detector,
+                     const LeaseEvaluation& evaluation, TimePoint min_time);
+// Returns the nodes that have not answered a gateway and, if `min_probe_time` is set, those without
+// a recent heartbeat that proves a later write. Returns none unless the evaluation is safe, and
+// would be unsafe if these nodes had failed.
+NodeSet find_unconfirmed_nodes(const LeaderContext& context, const FailureDetector& detector,
+                               const LeaseSelection& selection, const LeaseEvaluation& evaluation,
+                               std::optional<TimePoint> min_probe_time);
 // The answer of `maintenance check`, which the dashboard shows too.
 MaintenanceResponse check_leases(const LeaderContext& context, const FailureDetector& detector,
                                  const LeaseSelection& selection);
 
 MaintenanceResponse make_lease_response(const LeaderContext& context,
+                                        const FailureDetector& detector,
                                         const LeaseSelection& selection);
 // `default_refusal` is used if the evaluation shows no cause.
 MaintenanceResponse make_lease_refusal(const LeaderContext& context,

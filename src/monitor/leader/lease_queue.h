@@ -6,12 +6,12 @@
 
 namespace dodeca {
 
-// The lease requests in progress on the leader: their order, their barriers, and whether their
-// callers are still running.
+// The lease requests in progress on the leader. It gathers their evidence, and performs the actions
+// of advance_lease_request.
 class LeaseQueue {
  public:
   // `request_scheduling` must cause a call of decide_pending_leases soon.
-  LeaseQueue(LeaderContext& context, const FailureDetector& detector,
+  LeaseQueue(LeaderContext& context, FailureDetector& detector,
              std::function<void()> request_scheduling)
       : context_(context),
         detector_(detector),
@@ -43,49 +43,42 @@ class LeaseQueue {
 
     RequestMaintenanceRequest request;
     TimePoint start_time;
-    TimePoint deadline;
     LeaseRequestState state;
-    LeaseSelection selection;
     Epoch arrival_epoch = 0;
-    Epoch evaluated_epoch = 0;
     std::map<NodeId, WallTime> earlier_lease_times;  // Of the leases that existed at its arrival.
+    // Of its last evaluation.
+    Epoch evaluated_epoch = 0;
+    LeaseSelection selection;
+    LeaseEvaluation evaluation;
+    NodeSet unconfirmed_nodes;
     // Set while only leases delay the request. Later queued requests must not delay it further.
     std::optional<QueuedRequest> reservation;
-    // Set while only switches delay a waiting request. New ones would starve it.
-    bool awaits_switches = false;
+    Refusal barrier_refusal;  // Why its last barrier has failed.
   };
 
-  // Why a request has ended or lost its pending leases.
-  struct Withdrawal {
-    bool is_timeout = false;  // Otherwise an operator released them, or a node failed.
-    Refusal refusal;
-  };
-
-  bool is_ready(const QueueEntry& entry, const LeaseEvaluation& evaluation) const;
-  std::optional<QueuedRequest> make_reservation(const QueueEntry& entry) const;
-  // Returns an earlier request that new leases on `nodes` would delay, or null.
-  const QueueEntry* find_delayed_request(const QueueEntry& entry, const NodeSet& nodes) const;
-  void update_queue_entry(QueueEntry& entry, const LeaseEvaluation& evaluation) const;
-  Refusal make_timeout_refusal(const QueueEntry& entry, const LeaseEvaluation& evaluation) const;
-  // Returns the nodes without a recent heartbeat that proves a write after the ready time, or none
-  // if the request is safe even if they have all failed.
-  NodeSet find_unconfirmed_nodes(const QueueEntry& entry, const LeaseEvaluation& evaluation) const;
+  // Evidence.
+  Status evaluate_request(QueueEntry& entry) const;
+  LeaseEvidence gather_evidence(const QueueEntry& entry) const;
+  MonitorSafety get_monitor_safety(const QueueEntry& entry) const;
   bool awaits_monitor_replies(const QueueEntry& entry) const;
-  Withdrawal make_barrier_timeout(const NodeSet& blocking_nodes, Duration duration) const;
+  // Returns an earlier request that the new leases of `entry` would delay, or null.
+  const QueueEntry* find_delayed_request(const QueueEntry& entry) const;
+  std::optional<QueuedRequest> make_reservation(const QueueEntry& entry) const;
   bool confirm_caller();
-  bool can_begin_lease(const QueueEntry& entry, const LeaseEvaluation& evaluation) const;
 
-  Task<Result<MaintenanceResponse>> acquire_leases(QueueEntry& entry);
+  // Actions.
+  Task<Result<MaintenanceResponse>> drive_request(QueueEntry& entry);
   // Lets one request per iteration of the event loop continue.
   Task<> wait_for_evaluation_turn();
-  // Succeeds with false if the state machine finds the leases unsafe.
-  Task<Result<bool>> begin_leases(const QueueEntry& entry);
-  // Returns the reason if the pending lease ends without a grant.
-  Task<Result<std::optional<Withdrawal>>> wait_for_barrier(const QueueEntry& entry);
-  Task<Result<MaintenanceResponse>> complete_request(const QueueEntry& entry, bool has_new_lease);
+  Task<Status> probe_monitors(QueueEntry& entry);
+  Task<Status> begin_leases(QueueEntry& entry);
+  Task<Status> wait_for_barrier(QueueEntry& entry);
+  Task<Result<MaintenanceResponse>> complete_request(const QueueEntry& entry);
+  MaintenanceResponse refuse_request(const QueueEntry& entry, Refusal default_refusal) const;
+  Refusal make_timeout_refusal(const QueueEntry& entry) const;
 
   LeaderContext& context_;
-  const FailureDetector& detector_;
+  FailureDetector& detector_;
   std::function<void()> request_scheduling_;
   UnlinkingList<QueueEntry> queue_;  // In order of arrival.
   MonitorReservation monitor_reservation_{context_};

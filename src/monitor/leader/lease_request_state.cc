@@ -5,53 +5,138 @@
 #include "common/check.h"
 
 namespace dodeca {
+namespace {
 
-LeaseRequestState::LeaseRequestState(TimePoint now, bool needs_renewal)
-    : needs_renewal_(needs_renewal),
-      renewal_deadline_(needs_renewal ? now + kRenewalTimeout : kNoDeadline) {}
+using Phase = LeaseRequestState::Phase;
 
-void LeaseRequestState::update_turn(bool has_turn, TimePoint now, std::uint64_t next_round,
-                                    bool has_barrier) {
-  DODECA_CHECK(!is_in_barrier());
-  if (phase_ == Phase::kQueued || has_barrier) min_reply_round_ = next_round;
-  ready_time_ = has_turn ? ready_time_.value_or(now) : std::optional<TimePoint>();
-  phase_ = has_turn ? Phase::kReady : Phase::kQueued;
+// A barrier that begins during a switch has one owner less, and so less slack for writes. A safe
+// request therefore lets running switches finish, but not for longer than this.
+constexpr Duration kSwitchDrainTimeout = 500ms;
+// How long a request waits for switches or first reports without which it is unsafe.
+constexpr Duration kTransientTimeout = 10s;
+// The evidence changes with every heartbeat, which is too often for a pass over the placement.
+constexpr Duration kReadyRecheckInterval = 50ms;
+constexpr Duration kQueuedRecheckInterval = 1s;
+
+// A request that does not wait is granted whenever it is safe, whatever is queued.
+bool has_turn(const LeaseRequestState& state, const LeaseEvidence& evidence) {
+  if (evidence.has_foreign_lease || evidence.monitors == MonitorSafety::kUnsafe ||
+      evidence.pieces == AdmissionOutcome::kUnsafe ||
+      (state.should_wait && evidence.would_delay_earlier_request)) {
+    return false;
+  }
+  return evidence.pieces == AdmissionOutcome::kSafe ||
+         evidence.now < state.ready_time.value_or(evidence.now) + kTransientTimeout;
 }
 
-std::optional<TimePoint> LeaseRequestState::update_evidence(bool is_evidence_missing,
-                                                            TimePoint now) {
-  missing_evidence_time_ =
-      is_evidence_missing ? missing_evidence_time_.value_or(now) : std::optional<TimePoint>();
-  return missing_evidence_time_;
+void update_turn(LeaseRequestState& state, const LeaseEvidence& evidence) {
+  const bool is_ready = has_turn(state, evidence);
+  state.awaits_switches = state.should_wait &&
+                          evidence.pieces == AdmissionOutcome::kAwaitsSwitches &&
+                          evidence.monitors == MonitorSafety::kSafe &&
+                          !evidence.has_foreign_lease && (is_ready || state.awaits_switches);
+  if (state.phase == Phase::kQueued || evidence.has_barrier) {
+    state.min_reply_round = evidence.next_round;
+  }
+  state.ready_time =
+      is_ready ? state.ready_time.value_or(evidence.now) : std::optional<TimePoint>();
+  state.phase = is_ready ? Phase::kReady : Phase::kQueued;
 }
+
+std::optional<LeaseAction> find_refusal(LeaseRequestState& state, const LeaseEvidence& evidence) {
+  const bool is_ready = state.phase == Phase::kReady;
+  state.missing_evidence_time = is_ready && evidence.needs_unconfirmed_node
+                                    ? state.missing_evidence_time.value_or(evidence.now)
+                                    : std::optional<TimePoint>();
+  const bool is_overdue = evidence.now >= state.deadline;
+  const bool ends_on_failure = is_overdue || !state.should_wait;
+  if (const std::optional<BarrierResult> result = std::exchange(state.failed_barrier, {})) {
+    // If the leases were withdrawn although they are safe, an operator has released them. That also
+    // ends a request that waits.
+    const bool is_released = result == BarrierResult::kWithdrawn && is_ready;
+    if (ends_on_failure || is_released) return LeaseAction::kRefuseAfterBarrier;
+  }
+  if (!ends_on_failure) return std::nullopt;
+  if (state.missing_evidence_time &&
+      (is_overdue || evidence.now >= *state.missing_evidence_time + evidence.barrier_timeout)) {
+    return LeaseAction::kRefuseForUnconfirmedNodes;
+  }
+  if (is_overdue || !is_ready) return LeaseAction::kRefuseForTimeout;
+  return std::nullopt;
+}
+
+bool can_begin_leases(const LeaseRequestState& state, const LeaseEvidence& evidence) {
+  return state.phase == Phase::kReady && evidence.pieces == AdmissionOutcome::kSafe &&
+         evidence.monitors == MonitorSafety::kSafe && !evidence.has_barrier &&
+         !evidence.has_monitor_change && !evidence.follows_earlier_request &&
+         (!evidence.has_running_switch || evidence.now >= *state.ready_time + kSwitchDrainTimeout);
+}
+
+LeaseAction choose_action(LeaseRequestState& state, const LeaseEvidence& evidence) {
+  const bool owns_leases = !evidence.has_unleased_node && !evidence.has_foreign_lease;
+  if (owns_leases && evidence.is_granted && state.has_admitted_leases)
+    return LeaseAction::kComplete;
+  if (evidence.now >= state.renewal_deadline) return LeaseAction::kAbandon;
+
+  const bool was_ready = state.phase == Phase::kReady;
+  update_turn(state, evidence);
+  const bool is_ready = state.phase == Phase::kReady;
+  if (owns_leases && evidence.has_pending_lease) {
+    state.has_new_lease = true;
+    state.phase = Phase::kInBarrier;
+    return LeaseAction::kAwaitBarrier;
+  }
+  // The evidence must be later than the new ready time.
+  if (is_ready && !was_ready) return LeaseAction::kEvaluate;
+  state.has_admitted_leases &= is_ready;
+  state.has_probed_monitors &= is_ready;
+  if (const std::optional<LeaseAction> refusal = find_refusal(state, evidence)) return *refusal;
+
+  // A monitor with a stalled disk replies until it has an entry to write, and no barrier follows.
+  if (is_ready && !evidence.has_unleased_node && evidence.includes_monitor &&
+      !std::exchange(state.has_probed_monitors, true)) {
+    return LeaseAction::kProbeMonitors;
+  }
+  if (is_ready && (evidence.needs_unconfirmed_node || evidence.awaits_gateways ||
+                   evidence.awaits_monitor_replies)) {
+    return LeaseAction::kWait;
+  }
+  const bool is_caller_confirmed =
+      std::exchange(state.is_caller_confirmed, state.renewal_deadline == kNoDeadline);
+  if (!is_caller_confirmed || !can_begin_leases(state, evidence)) return LeaseAction::kWait;
+  return evidence.is_granted ? LeaseAction::kComplete : LeaseAction::kBeginLeases;
+}
+
+}  // namespace
 
 void LeaseRequestState::renew_request(TimePoint now) {
-  if (!needs_renewal_) return;
-  renewal_deadline_ = now + kRenewalTimeout;
-  is_caller_confirmed_ |= phase_ != Phase::kQueued;
-}
-
-bool LeaseRequestState::take_confirmation() {
-  return std::exchange(is_caller_confirmed_, !needs_renewal_);
-}
-
-void LeaseRequestState::enter_barrier() {
-  DODECA_CHECK(!is_in_barrier());
-  phase_ = Phase::kInBarrier;
+  if (renewal_deadline == kNoDeadline) return;
+  renewal_deadline = now + kRenewalTimeout;
+  is_caller_confirmed |= phase != Phase::kQueued;
 }
 
 bool LeaseRequestState::complete_barrier(Epoch barrier_epoch) {
   DODECA_CHECK(is_in_barrier());
-  phase_ = Phase::kBarrierComplete;
-  if (std::exchange(completed_barrier_epoch_, barrier_epoch) != barrier_epoch) {
-    is_caller_confirmed_ = !needs_renewal_;
+  phase = Phase::kBarrierComplete;
+  if (std::exchange(completed_barrier_epoch, barrier_epoch) != barrier_epoch) {
+    is_caller_confirmed = renewal_deadline == kNoDeadline;
   }
-  return is_caller_confirmed_;
+  return is_caller_confirmed;
 }
 
-void LeaseRequestState::leave_barrier() {
+void LeaseRequestState::leave_barrier(BarrierResult result) {
   DODECA_CHECK(is_in_barrier());
-  phase_ = ready_time_ ? Phase::kReady : Phase::kQueued;
+  phase = ready_time ? Phase::kReady : Phase::kQueued;
+  failed_barrier = result == BarrierResult::kGranted ? std::nullopt : std::optional(result);
+  has_admitted_leases &= !failed_barrier;
+}
+
+LeaseStep advance_lease_request(LeaseRequestState state, const LeaseEvidence& evidence) {
+  DODECA_CHECK(!state.is_in_barrier());
+  const LeaseAction action = choose_action(state, evidence);
+  const Duration interval =
+      state.phase == Phase::kReady ? kReadyRecheckInterval : kQueuedRecheckInterval;
+  return {state, action, std::min(state.deadline, evidence.now + interval)};
 }
 
 }  // namespace dodeca

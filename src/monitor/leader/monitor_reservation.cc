@@ -9,11 +9,6 @@ constexpr Duration kMaxReportedDuration = std::chrono::years(100);
 
 }  // namespace
 
-std::optional<ReservedMonitor> MonitorReservation::get_reservation() const {
-  if (unreplicated_ && renewal_time_ >= context_.election_time) return unreplicated_;
-  return context_.state.reserved_monitor;
-}
-
 std::optional<MonitorId> MonitorReservation::get_monitor() const {
   const std::optional<ReservedMonitor> reservation = get_reservation();
   return reservation ? std::optional(reservation->id) : std::nullopt;
@@ -50,15 +45,10 @@ Duration MonitorReservation::get_time_since_renewal() const {
 }
 
 Task<Status> MonitorReservation::store_reservation(std::optional<ReservedMonitor> reservation) {
-  if (context_.map.header.feature_version < kFeatureVersion3) {
-    unreplicated_ = reservation;
-    co_return {};
-  }
   if (reservation != context_.state.reserved_monitor) {
     DODECA_CO_RETURN_IF_ERROR(
         co_await context_.commit_command(command::SetReservedMonitor{reservation}));
   }
-  unreplicated_.reset();
   co_return {};
 }
 

@@ -8,14 +8,11 @@ namespace dodeca {
 
 // The one monitor that a roll is restarting. A monitor without nodes on its machine can have no
 // lease, so the roll reserves it instead, and leases count the monitor as down. The reservation
-// outlasts a killed roll, whose command may have scheduled a reboot. It is replicated from
-// kFeatureVersion3.
+// outlasts a killed roll, whose command may have scheduled a reboot.
 class MonitorReservation {
  public:
   // After this silence, the roll counts as ended.
   static constexpr Duration kRenewalTimeout = 5s;
-  // A new leader receives a renewal within this time.
-  static constexpr Duration kDiscoveryTimeout = 2s;
 
   explicit MonitorReservation(LeaderContext& context) : context_(context) {}
 
@@ -31,7 +28,7 @@ class MonitorReservation {
   std::optional<MonitorReservationStatus> get_status() const;
 
  private:
-  std::optional<ReservedMonitor> get_reservation() const;
+  std::optional<ReservedMonitor> get_reservation() const { return context_.state.reserved_monitor; }
   const MonitorInfo* find_monitor(MonitorId id) const;
   Duration get_time_since_renewal() const;
   // Requires: a permit of update_mutex_.
@@ -39,8 +36,6 @@ class MonitorReservation {
   Task<bool> is_restart_pending(RpcClient& client, ReservedMonitor reservation) const;
 
   LeaderContext& context_;
-  // Before kFeatureVersion3. It is void in a later term, since another leader may have ended it.
-  std::optional<ReservedMonitor> unreplicated_;
   TimePoint renewal_time_;
   TimePoint change_time_;  // Of the last request that was no mere renewal.
   Semaphore update_mutex_{1};

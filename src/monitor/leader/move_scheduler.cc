@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "map/availability.h"
 #include "map/id_ranges.h"
 #include "monitor/state/command_handlers.h"
 
@@ -131,9 +132,15 @@ MovePlan MoveScheduler::summarize_plan(const ClusterMap& map,
 }
 
 // The map counts a stalled owner as available until heartbeat_timeout. A switch meanwhile could
-// leave its group without a write quorum.
-bool MoveScheduler::is_switch_held(ShardId shard, const NodeSet& held_nodes) const {
+// leave its group without a write quorum, as could one beside an unreachable owner.
+bool MoveScheduler::is_switch_held(ShardId shard, const SwitchLimits& limits) const {
   const ClusterMap& map = context_.map;
+  const NodeSet& held_nodes = limits.held_nodes;
+  SlotSet other_slots = get_available_slots(map, shard.group);
+  other_slots.erase(shard.slot);
+  const SlotSet reachable_slots =
+      limits.reachability.select_reachable_slots(map.get_group(shard.group), other_slots);
+  if (reachable_slots != other_slots && reachable_slots.size() < kWriteQuorum) return true;
   return held_nodes.contains(map.get_slot(shard).destination) ||
          std::ranges::any_of(map.get_group(shard.group).slots, [&](const SlotAssignment& slot) {
            const NodeInfo& owner = map.get_node(slot.owner);
@@ -142,7 +149,7 @@ bool MoveScheduler::is_switch_held(ShardId shard, const NodeSet& held_nodes) con
          });
 }
 
-void MoveScheduler::add_node_commands(const HeartbeatRequest& heartbeat, const NodeSet& held_nodes,
+void MoveScheduler::add_node_commands(const HeartbeatRequest& heartbeat, const SwitchLimits& limits,
                                       CommandBatch& batch) const {
   const ClusterMap& map = context_.map;
   const NodeProcess process{heartbeat.node, heartbeat.boot_id};
@@ -163,7 +170,7 @@ void MoveScheduler::add_node_commands(const HeartbeatRequest& heartbeat, const N
     if (is_present_ownership(map, ownership) &&
         map.get_slot(ownership.shard).destination == process.node &&
         can_switch_to_destination(map, ownership.shard) &&
-        !is_switch_held(ownership.shard, held_nodes)) {
+        !is_switch_held(ownership.shard, limits)) {
       batch.switches.emplace_back(command::SwitchSlot{process, ownership});
       batch.has_urgent_switch |= heartbeat.runnable_copy_count == 0 ||
                                  heartbeat.copied_shards.size() >= kUrgentSwitchCount;
@@ -179,10 +186,11 @@ void MoveScheduler::append_commands(const NodeSet& held_nodes, std::vector<Comma
       commands.emplace_back(command::SwitchBack{{shard, map.get_slot(shard).ownership_epoch}});
     }
   }
+  const SwitchLimits limits{held_nodes, detector_.get_reachability()};
   CommandBatch batch;
   for (const NodeId id : get_node_ids(map)) {
     if (const HeartbeatRequest* heartbeat = detector_.find_recent_heartbeat(id)) {
-      add_node_commands(*heartbeat, held_nodes, batch);
+      add_node_commands(*heartbeat, limits, batch);
     }
   }
   const TimePoint now = context_.get_time();

@@ -51,10 +51,15 @@ class MoveScheduler {
     bool has_urgent_switch = false;  // Its destination has no other copy to run, or many that wait.
   };
 
+  struct SwitchLimits {
+    const NodeSet& held_nodes;
+    Reachability reachability;
+  };
+
   MovePlan summarize_plan(const ClusterMap& map, std::vector<PlannedMove> moves) const;
-  void add_node_commands(const HeartbeatRequest& heartbeat, const NodeSet& held_nodes,
+  void add_node_commands(const HeartbeatRequest& heartbeat, const SwitchLimits& limits,
                          CommandBatch& batch) const;
-  bool is_switch_held(ShardId shard, const NodeSet& held_nodes) const;
+  bool is_switch_held(ShardId shard, const SwitchLimits& limits) const;
   std::uint64_t get_runnable_copy_count(NodeId node) const;
   std::uint64_t get_moved_bytes() const;
 

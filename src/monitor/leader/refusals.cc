@@ -1,5 +1,6 @@
 #include "monitor/leader/refusals.h"
 
+#include "common/units.h"
 #include "map/id_ranges.h"
 #include "map/lease_owner.h"
 #include "monitor/status/node_status.h"
@@ -62,6 +63,19 @@ Blocker make_node_blocker(const LeaderContext& context, const FailureDetector& d
   return blocker;
 }
 
+Blocker make_unreachable_blocker(const ClusterMap& map, const Reachability& reachability, NodeId id,
+                                 std::uint32_t group_count) {
+  return {map.get_node(id).name, "unreachable", group_count,
+          fmt::format("repair the network between it and the gateways {}, or stop those gateways",
+                      format_names(reachability.list_affected_gateways(id)))};
+}
+
+void add_unreachable_cause(const ClusterMap& map, const NodeSet& nodes, Refusal& refusal) {
+  if (nodes.empty()) return;
+  add_cause(refusal, "TOO_FEW_PIECES",
+            fmt::format("Gateways cannot reach {}.", format_names(get_node_names(map, nodes))));
+}
+
 }  // namespace
 
 void add_piece_refusal(const LeaderContext& context, const FailureDetector& detector,
@@ -82,6 +96,7 @@ void add_piece_refusal(const LeaderContext& context, const FailureDetector& dete
                           "space for writes.",
                           decision.full_group_count, decision.required_count));
   }
+  add_unreachable_cause(context.map, decision.unreachable_nodes, refusal);
   for (const auto& [id, group_count] : decision.group_count_by_needed_holder) {
     const std::string& name = context.map.get_node(id).name;
     if (context.map.get_node(id).is_up) {
@@ -99,9 +114,12 @@ void add_piece_refusal(const LeaderContext& context, const FailureDetector& dete
   refusal.unsafe_group_count = groups.size();
   refusal.unsafe_groups.assign(groups.begin(),
                                groups.begin() + std::min(groups.size(), kMaxListedGroups));
+  const Reachability reachability = detector.get_reachability();
   for (const auto& [node, group_count] : decision.group_count_by_blocking_node) {
     refusal.blockers.push_back(
-        make_node_blocker(context, detector, node, group_count, reserved_hosts));
+        decision.unreachable_nodes.contains(node)
+            ? make_unreachable_blocker(context.map, reachability, node, group_count)
+            : make_node_blocker(context, detector, node, group_count, reserved_hosts));
   }
   std::ranges::sort(refusal.blockers, [](const Blocker& left, const Blocker& right) {
     return std::tie(right.group_count, left.name) < std::tie(left.group_count, right.name);
@@ -151,6 +169,32 @@ void add_monitor_refusal(const LeaderContext& context, const MonitorDecision& de
            get_node_action(context.map.get_node(*node), NodeState::kMaintenance)});
     }
   }
+}
+
+Refusal make_barrier_timeout(const LeaderContext& context, const FailureDetector& detector,
+                             const NodeSet& nodes, Duration duration) {
+  Refusal refusal{
+      "BARRIER_TIMEOUT",
+      fmt::format("{} nodes did not confirm within {} that they hold every piece and can write.",
+                  nodes.size(),
+                  format_duration(std::chrono::round<std::chrono::seconds>(duration)))};
+  const Reachability reachability =
+      detector.get_gateways().get_pessimistic_reachability(context.get_time());
+  NodeSet unreachable_nodes;
+  for (const NodeId id : nodes) {
+    const std::uint32_t slot_count = context.role_index.get_roles(id).slot_count;
+    if (reachability.is_unreachable(id) && detector.find_recent_heartbeat(id) != nullptr) {
+      unreachable_nodes.insert(id);
+      refusal.blockers.push_back(
+          make_unreachable_blocker(context.map, reachability, id, slot_count));
+    } else {
+      refusal.blockers.push_back(
+          {context.map.get_node(id).name, std::string(get_node_state_name(NodeState::kCatchingUp)),
+           slot_count, "check the node's log and disk, then repeat the request"});
+    }
+  }
+  add_unreachable_cause(context.map, unreachable_nodes, refusal);
+  return refusal;
 }
 
 }  // namespace dodeca

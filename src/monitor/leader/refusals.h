@@ -15,4 +15,8 @@ void add_monitor_refusal(const LeaderContext& context, const MonitorDecision& de
                          Refusal& refusal,
                          std::optional<MonitorId> reserved_monitor = std::nullopt);
 
+// For `nodes`, which have not completed a barrier or a probe within `duration`.
+Refusal make_barrier_timeout(const LeaderContext& context, const FailureDetector& detector,
+                             const NodeSet& nodes, Duration duration);
+
 }  // namespace dodeca

@@ -3,20 +3,45 @@
 #include "common/log.h"
 #include "map/id_ranges.h"
 #include "map/lease_owner.h"
+#include "monitor/leader/refusals.h"
 #include "monitor/status/node_status.h"
 
 namespace dodeca {
+namespace {
+
+// Within this time, a node that does not answer the gateways is down or known to be unreachable.
+constexpr Duration kCheckTimeout = 8s;
+constexpr Duration kCheckInterval = 100ms;
+
+}  // namespace
 
 Task<Result<MaintenanceResponse>> MaintenanceService::handle_request(
     CheckMaintenanceRequest request) {
   DODECA_CO_RETURN_IF_ERROR(validate_lease_duration(context_.map, request.duration));
-  Result<LeaseSelection> selection =
-      resolve_lease_selection(context_.map, request.selector, request.min_piece_count);
-  DODECA_CO_RETURN_IF_ERROR(selection);
-  selection->lease_owner = request.lease_owner;
-  selection->reserved_monitor = queue_.get_reserved_monitor();
-  selection->reserved_hosts = queue_.get_reserved_hosts();
-  co_return check_leases(context_, detector_, *selection);
+  const TimePoint start_time = context_.get_time();
+  detector_.get_gateways().request_probe(start_time);
+  while (true) {
+    Result<LeaseSelection> selection =
+        resolve_lease_selection(context_.map, request.selector, request.min_piece_count);
+    DODECA_CO_RETURN_IF_ERROR(selection);
+    selection->lease_owner = request.lease_owner;
+    selection->reserved_monitor = queue_.get_reserved_monitor();
+    selection->reserved_hosts = queue_.get_reserved_hosts();
+    const LeaseEvaluation evaluation = evaluate_leases(context_, detector_, *selection);
+    if (!is_safe_after_switches(evaluation))
+      co_return check_leases(context_, detector_, *selection);
+    if (!awaits_gateways(context_, detector_, evaluation, start_time)) {
+      const NodeSet nodes =
+          find_unconfirmed_nodes(context_, detector_, *selection, evaluation, std::nullopt);
+      if (nodes.empty()) co_return check_leases(context_, detector_, *selection);
+      if (const Duration duration = context_.get_time() - start_time; duration >= kCheckTimeout) {
+        co_return make_lease_refusal(context_, detector_, *selection, evaluation,
+                                     make_barrier_timeout(context_, detector_, nodes, duration));
+      }
+    }
+    co_await context_.runtime.sleep_for(kCheckInterval);
+    DODECA_CO_RETURN_IF_ERROR(context_.check_leadership());
+  }
 }
 
 Task<Result<MaintenanceResponse>> MaintenanceService::handle_request(

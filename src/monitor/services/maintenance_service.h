@@ -8,7 +8,7 @@ namespace dodeca {
 // The leader's handlers of the maintenance requests. The caller has confirmed the leadership.
 class MaintenanceService {
  public:
-  MaintenanceService(LeaderContext& context, const FailureDetector& detector, LeaseQueue& queue,
+  MaintenanceService(LeaderContext& context, FailureDetector& detector, LeaseQueue& queue,
                      HistoryVerifier& verifier)
       : context_(context), detector_(detector), queue_(queue), verifier_(verifier) {}
 
@@ -22,7 +22,7 @@ class MaintenanceService {
 
  private:
   LeaderContext& context_;
-  const FailureDetector& detector_;
+  FailureDetector& detector_;
   LeaseQueue& queue_;
   HistoryVerifier& verifier_;
 };

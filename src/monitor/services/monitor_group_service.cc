@@ -71,8 +71,6 @@ Task<Result<ChangeResponse>> MonitorGroupService::handle_request(AddMonitorReque
 
 Task<Result<MonitorDecision>> MonitorGroupService::evaluate_membership(
     std::vector<MonitorInfo> monitors) {
-  co_await context_.runtime.sleep_until(context_.election_time +
-                                        MonitorReservation::kDiscoveryTimeout);
   // A stalled disk delays a reply only while the monitor has something to write.
   DODECA_CO_RETURN_IF_ERROR(co_await context_.commit_commands({}));
   const std::uint64_t min_round = context_.raft.get_status().next_round;

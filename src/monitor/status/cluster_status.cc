@@ -34,6 +34,7 @@ class StatusBuilder {
     add_nodes();
     add_groups();
     check_nodes();
+    check_unreachable_nodes();
     check_confirmation(verifier);
     check_early_warnings(context_, checks_);
     add_gateways(gateways);
@@ -103,7 +104,8 @@ class StatusBuilder {
       return "these monitors reach too few nodes to serve, and this status may be outdated";
     }
     if (checks_.contains_check(HealthCode::kGatewaysDown)) {
-      return "reads and writes are not available, because no gateway is running";
+      return fmt::format("reads and writes are not available, because no gateway {}",
+                         status_.gateways.empty() ? "is running" : "reaches enough nodes");
     }
     if (checks_.contains_check(HealthCode::kReadsAtRisk)) {
       return "reads and writes of some objects may fail";
@@ -121,14 +123,28 @@ class StatusBuilder {
 
   void add_gateways(const GatewayRegistry& gateways) {
     const TimePoint now = context_.get_time();
-    // A gateway of release 0.1 reports only while it serves requests.
-    const bool do_idle_gateways_report = map_.header.feature_version >= kFeatureVersion2;
-    status_.gateways = gateways.list_gateways(
-        now, do_idle_gateways_report ? kGatewayTimeout : GatewayRegistry::kRetention);
-    if (status_.gateways.empty() && do_idle_gateways_report && detector_.is_grace_period_over() &&
+    status_.gateways = gateways.list_gateways(now, kGatewayTimeout);
+    if (status_.gateways.empty() && detector_.is_grace_period_over() &&
         now >= context_.election_time + kGatewayTimeout) {
-      checks_.add_check(HealthCode::kGatewaysDown, "");
+      checks_.add_check(HealthCode::kGatewaysDown, "none reports to the leader");
     }
+    const std::vector<std::string> names = detector_.get_gateways().list_isolated_gateways(now);
+    checks_.add_list_check(HealthCode::kGatewayIsolated, names);
+    if (!names.empty() && !detector_.get_gateways().has_serving_gateway(now)) {
+      checks_.add_check(HealthCode::kGatewaysDown, "none reaches enough nodes");
+    }
+  }
+
+  void check_unreachable_nodes() {
+    std::vector<std::string> descriptions;
+    for (const NodeId id : reachability_.list_unreachable_nodes()) {
+      const NodeInfo& node = map_.get_node(id);
+      if (!node.is_up || node.lease) continue;
+      descriptions.push_back(fmt::format("{} (from {})", node.name,
+                                         format_names(reachability_.list_affected_gateways(id))));
+    }
+    std::ranges::sort(descriptions);
+    checks_.add_list_check(HealthCode::kNodeUnreachable, descriptions);
   }
 
   // Returns whether the group would have a write quorum if its full owners had space.
@@ -168,7 +184,8 @@ class StatusBuilder {
     NodeSet unavailable_owners;
     NodeSet urgent_owners;  // Unavailable in a group that has no write quorum.
     for (const GroupId group : get_group_ids(map_)) {
-      const SlotSet available_slots = get_available_slots(map_, group);
+      const SlotSet available_slots = reachability_.select_reachable_slots(
+          map_.get_group(group), get_available_slots(map_, group));
       const int available_count = available_slots.size();
       for (int slot = 0; available_count < kSlotCount && slot < kSlotCount; ++slot) {
         if (available_slots.contains(slot)) continue;
@@ -268,6 +285,7 @@ class StatusBuilder {
   const LeaderContext& context_;
   const ClusterMap& map_;
   const FailureDetector& detector_;
+  const Reachability reachability_ = detector_.get_reachability();
   const NodeSet full_nodes_ = select_nodes([this](NodeId id, const NodeInfo&) {
     const HeartbeatRequest* heartbeat = detector_.find_heartbeat(id);
     return heartbeat != nullptr && heartbeat->is_disk_full;

@@ -24,6 +24,8 @@ enum class HealthCode : std::uint8_t {
   kRackDown,
   kNodeDown,
   kNodeIsolated,
+  kNodeUnreachable,
+  kGatewayIsolated,
   kNodeFlapping,
   kDiskErrors,
   kDiskFailed,

@@ -28,6 +28,7 @@ void check_node_reports(const LeaderContext& context, const FailureDetector& det
   NodeSet slow_nodes;
   NodeSet full_disks;
   NodeSet isolated_nodes;
+  const Reachability reachability = detector.get_reachability();
   for (const NodeId id : get_node_ids(map)) {
     const HeartbeatRequest* heartbeat = detector.find_heartbeat(id);
     if (heartbeat == nullptr) continue;
@@ -41,7 +42,7 @@ void check_node_reports(const LeaderContext& context, const FailureDetector& det
     if (!node.is_up) continue;
     const bool is_slow = detector.is_slow(id) || has_backlog_in_available_slots(
                                                      *heartbeat, context.role_index.get_roles(id));
-    if (is_slow && !node.lease) slow_nodes.insert(id);
+    if (is_slow && !node.lease && !reachability.is_unreachable(id)) slow_nodes.insert(id);
     if (heartbeat->is_disk_full) full_disks.insert(id);
   }
 

@@ -1,4 +1,5 @@
 #include "map/admission.h"
+#include "monitor/leader/reachability_tracker.h"
 #include "unit/monitor/monitor_fixture.h"
 
 namespace dodeca {
@@ -6,7 +7,10 @@ namespace {
 
 class MaintenanceTest : public MonitorTest {
  protected:
-  void SetUp() override { create_cluster(2); }
+  void SetUp() override {
+    create_cluster(2);
+    simulator_.run_for(ReachabilityTracker::kReportTimeout);  // The leader is no longer new.
+  }
 
   static RequestMaintenanceRequest make_request(int rack, Duration duration = 1h) {
     return {{.racks = {fmt::format("r{}", rack)}}, duration, "patching"};

@@ -10,7 +10,8 @@ namespace dodeca {
 // Requests and operator commands without the workload, for scenarios beyond the guarantees.
 class ScriptedCluster : public SimulatedCluster {
  public:
-  explicit ScriptedCluster(ClusterOptions options) : SimulatedCluster(1, std::move(options)) {
+  explicit ScriptedCluster(ClusterOptions options, std::uint64_t seed = 1)
+      : SimulatedCluster(seed, std::move(options)) {
     EXPECT_TRUE(bootstrap_cluster());
   }
   ~ScriptedCluster() { EXPECT_EQ(report.violation, ""); }

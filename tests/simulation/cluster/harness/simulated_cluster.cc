@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/client_traffic.h"
+#include "cluster/node_watcher.h"
 
 namespace dodeca {
 namespace {
@@ -136,6 +137,7 @@ void SimulatedCluster::start_machine(Machine& machine) {
     if (&machine != operator_) {
       process.spawn(
           process.create_object<TrafficMeter>().send_reports(*machine.connection, machine.name));
+      machine.node_watcher = &process.create_object<NodeWatcher>(*machine.connection, machine.name);
     }
   }
 }
@@ -226,6 +228,7 @@ void SimulatedCluster::crash_machine(Machine& machine, CrashMode mode) {
   machine.node = nullptr;
   machine.connection = nullptr;
   machine.client = nullptr;
+  machine.node_watcher = nullptr;
   if (mode == CrashMode::kPowerLoss) machine.disk->lose_power();
 }
 

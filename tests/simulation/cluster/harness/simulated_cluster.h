@@ -15,6 +15,8 @@
 
 namespace dodeca {
 
+class NodeWatcher;
+
 inline constexpr ClusterId kSimulatedClusterId{1};
 
 // Makes every read of a clean version use the monitors.
@@ -76,6 +78,7 @@ struct Machine {
   StorageNode* node = nullptr;
   ClusterConnection* connection = nullptr;
   ObjectClient* client = nullptr;
+  NodeWatcher* node_watcher = nullptr;
 
   Epoch start_epoch = 0;         // The latest one when the process started.
   std::uint64_t stop_count = 0;  // Ends of a process, and changes of the disk while it is down.

@@ -26,6 +26,8 @@ class CatchUpPacingTest : public testing::Test {
     MachineList peers = cluster_.get_nodes();
     std::erase(peers, node_);
     peers.push_back(&gateway);
+    // An open connection would deliver the first writes after the partition.
+    cluster_.reset_connections(gateway);
     partition_ = cluster_.add_partition({{node_}, peers});
     const Buffer content(std::string(kObjectSize, 'x'));
     for (int index = 0; index < kObjectCount; ++index) {
