@@ -1,6 +1,9 @@
 """`node replace-disk` of a disk that still reads."""
 
 import time
+from pathlib import Path
+
+import pytest
 
 from support.background_command import make_swap_flag, start_command
 from support.observed_cluster import EXIT_FAILURE, ClusterFactory, find_node
@@ -51,6 +54,32 @@ def test_repeated_swap_follows_the_copy_and_keeps_the_new_disk(
 
     cluster.run_command("node", "replace-disk", "r07n01", "--no-copy", make_swap_flag(cluster))
     assert cluster.get_status()["traffic"]["rebuilt_bytes"] > 0
+    objects.verify_objects()
+
+
+@pytest.mark.parametrize("flags", [(), ("--no-copy",)])
+def test_finished_swap_is_repeated_only_with_restart(
+    start_cluster: ClusterFactory, scratch_directory: Path, flags: tuple[str, ...]
+) -> None:
+    cluster = start_cluster("--racks=13", "--groups=16")
+    objects = cluster.create_objects()
+    objects.put_objects("object", [200_000] * 10)
+    arguments = ("node", "replace-disk", "r06n01", make_swap_flag(cluster), *flags)
+    cluster.run_command(*arguments)
+    identity_path = cluster.get_data_directory("r06n01") / "identity"
+    identity = identity_path.read_bytes()
+    for other_flags in ((), (f"--state-directory={scratch_directory}",)):
+        result = cluster.run_command(*arguments, *other_flags)
+        assert identity_path.read_bytes() == identity
+        assert "already replaced" in result.stdout
+
+    cluster.control_processes("stop", "r06n01")
+    cluster.wait_until_down("r06n01")
+    result = cluster.run_command(*arguments, check=False)
+    assert result.returncode == EXIT_FAILURE and "pass --restart" in result.stderr
+    assert identity_path.read_bytes() == identity
+    cluster.run_command(*arguments, "--restart")
+    assert identity_path.read_bytes() != identity
     objects.verify_objects()
 
 

@@ -1,6 +1,7 @@
 #include "cli/lease_request.h"
 #include "cli/machine_selection.h"
 #include "cli/roll/disk_copy.h"
+#include "cli/roll/disk_history.h"
 #include "cli/roll/monitor_roll.h"
 #include "cli/roll/node_roll.h"
 #include "cli/roll/roll_presence.h"
@@ -440,6 +441,30 @@ Result<bool> should_continue_copy_back(const Roll& roll, NodeId id, const Argume
       node.name, format_duration(kMaxResumeAge));
 }
 
+// Returns the time of a recent swap that this command repeats, if no saved progress remains of it.
+// Only --restart or `node declare-lost` shows that the new disk must be replaced too.
+Result<std::optional<WallTime>> find_repeated_swap(LongOperation& operation, const Roll& roll,
+                                                   const Arguments& arguments) {
+  const NodeInfo& node = roll.map->get_node(*roll.nodes.begin());
+  const Result<std::optional<RollState>> saved = load_roll_state(roll.state_directory);
+  DODECA_RETURN_IF_ERROR(saved);
+  if (arguments.is_specified("restart") || node.is_declared_lost ||
+      (*saved && (*saved)->old_disk_id == node.disk_id)) {
+    return std::nullopt;
+  }
+  const Result<std::optional<WallTime>> time = fetch_recent_replacement_time(operation, node.name);
+  if (!time || !*time) return time;
+  if (!node.is_up) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "node={} has had a new disk since {}, and is down; start it and repeat the "
+                      "command, or pass --restart to replace that disk too",
+                      node.name, format_timestamp(**time));
+  }
+  // execute_roll completes these swaps without its command.
+  if (*saved || is_node_refilling(*roll.map, *roll.nodes.begin())) return std::nullopt;
+  return time;
+}
+
 Result<Report> run_replace_disk(AdminClient& client, const Arguments& arguments) {
   const std::string name = arguments.get_text("name");
   DODECA_RETURN_IF_ERROR(client.fetch_map());
@@ -455,7 +480,16 @@ Result<Report> run_replace_disk(AdminClient& client, const Arguments& arguments)
   Result<bool> is_copy_back_due = should_continue_copy_back(*roll, id, arguments, marker_path);
   DODECA_RETURN_IF_ERROR(is_copy_back_due);
   Result<Report> report = Report{.json = {{"state", "finished"}}};
-  if (!*is_copy_back_due) {
+  Result<std::optional<WallTime>> swap_time = std::nullopt;
+  if (!*is_copy_back_due) swap_time = find_repeated_swap(operation, *roll, arguments);
+  DODECA_RETURN_IF_ERROR(swap_time);
+  if (*swap_time) {
+    report->json["earlier_swap_time"] = format_timestamp(**swap_time);
+    report->add_line(
+        "The disk of {} was already replaced at {}. To replace it again, pass --restart.", name,
+        format_timestamp(**swap_time));
+    is_copy_back_due = awaits_copy_to_node(*roll->map, id);
+  } else if (!*is_copy_back_due) {
     report = execute_roll(operation, arguments, options);
     if (!report || report->exit_status != ExitStatus::kSuccess) return report;
     is_copy_back_due = get_node().membership == NodeMembership::kDraining;
@@ -489,7 +523,7 @@ std::vector<Parameter> add_shared_parameters(std::vector<Parameter> parameters,
         Occurrence::kOptional, "15m"},
        {.name = "reason", .description = "Shown to other operators", .validate = validate_reason},
        {"resume", ValueType::kFlag, "Keep saved progress that is old or has another command"},
-       {"restart", ValueType::kFlag, "Discard the saved progress"},
+       {"restart", ValueType::kFlag, "Discard the saved progress, and begin again"},
        {"state-directory", ValueType::kPath,
         "Where progress is saved (default: beside the admin.toml)"}});
   return parameters;
