@@ -12,6 +12,8 @@ namespace dodeca {
 namespace {
 
 constexpr Duration kMapFetchTimeout = 2s;
+constexpr Duration kFormatTimeout = 2s;
+constexpr Duration kFormatPollInterval = 2ms;
 constexpr Duration kRemovalRetryInterval = 5s;
 // With 240 nodes, the delay is up to 240 ms.
 constexpr int kMapSyncDelayFactor = 2;
@@ -202,6 +204,31 @@ Status ShardTable::check_holder(const ShardHeader& header, bool is_fenced) {
 Task<Result<ShardState*>> ShardTable::admit_request(const ShardHeader& header) {
   DODECA_CO_RETURN_IF_ERROR(co_await fetch_sender_epoch(header.changed_epoch));
   co_return check_fence(header);
+}
+
+bool ShardTable::has_present_format() const {
+  return store_.get_format_version() >= connection_.get_map()->header.feature_version;
+}
+
+bool ShardTable::is_write_prepared(const ShardHeader& header, const WriteRecord& record) const {
+  return has_sender_epoch(header.changed_epoch) && has_present_format() &&
+         map_archive_.covers_write(record);
+}
+
+Task<Status> ShardTable::prepare_write(const ShardHeader& header, const WriteRecord& record) {
+  DODECA_CO_RETURN_IF_ERROR(co_await admit_request(header));
+  if (!map_archive_.covers_write(record))
+    DODECA_CO_RETURN_IF_ERROR(co_await map_archive_.cover_write(record));
+  Runtime& runtime = connection_.get_runtime();
+  const TimePoint deadline = runtime.get_time() + kFormatTimeout;
+  while (!has_present_format()) {
+    if (runtime.get_time() >= deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "the disk still has format_version={}",
+                           store_.get_format_version());
+    }
+    co_await runtime.sleep_for(kFormatPollInterval);
+  }
+  co_return {};
 }
 
 Task<Status> ShardTable::persist_ownership_epochs(GroupId group) {

@@ -55,6 +55,10 @@ class ShardTable {
   // header.changed_epoch. Requires: the node has a map of at least that epoch.
   Status check_holder(const ShardHeader& header, bool is_fenced);
   Task<Result<ShardState*>> admit_request(const ShardHeader& header);
+  // Returns whether the node has the sender's map, a durable map that covers `record`, and the disk
+  // format of the map's feature version. An older format would drop fields of the record.
+  bool is_write_prepared(const ShardHeader& header, const WriteRecord& record) const;
+  Task<Status> prepare_write(const ShardHeader& header, const WriteRecord& record);
 
   // Makes durable the map that gave the slots of `group` to their owners. Requires: it exists.
   Task<Status> persist_ownership_epochs(GroupId group);
@@ -80,6 +84,7 @@ class ShardTable {
   WaitListAwaiter wait_for_comparison_request() { return comparison_requested_.wait(); }
 
  private:
+  bool has_present_format() const;
   // Returns the state that it has created, if any.
   ShardState* update_role(const ClusterMap& map, GroupId group);
   void retire_state(GroupId group);

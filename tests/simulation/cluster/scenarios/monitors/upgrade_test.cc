@@ -2,6 +2,7 @@
 
 #include "protocol/upgrade_protocol.h"
 #include "raft/storage.h"
+#include "simulation/cluster/checkers/garbage_checker.h"
 #include "simulation/cluster/harness/checked_cluster.h"
 #include "simulation/cluster/harness/monitor_state_editor.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
@@ -148,6 +149,36 @@ TEST_F(UpgradeTest, ReplacesTheLogOfThePreviousVersionByASnapshot) {
     ASSERT_TRUE(state) << monitor->name;
     EXPECT_EQ(state->map.header.feature_version, kFeatureVersion4);
   }
+}
+
+TEST(DiskFormatTest, NodeStoresNoWriteOfTheNewVersionInTheOldFormat) {
+  CheckedCluster cluster(
+      1, {.disk_latency = {20ms, 20ms}, .initial_feature_version = kFeatureVersion3});
+  cluster.workload.set_enabled(true);
+  cluster.simulator.run_for(3s);
+  Epoch upgrade_epoch = 0;
+  cluster.add_map_observer([&](const ClusterMap& previous, const ClusterMap& next) {
+    if (previous.header.feature_version < next.header.feature_version) upgrade_epoch = next.epoch;
+  });
+  ASSERT_FALSE(cluster.call_leader(RaiseFeatureVersionRequest{}).value().refusal);
+  int early_write_count = 0;
+  const auto are_disks_raised = [&] {
+    bool are_raised = true;
+    for (const Machine* machine : cluster.get_nodes()) {
+      Store& store = machine->node->get_store();
+      if (store.get_format_version() == kFeatureVersion4) continue;
+      are_raised = false;
+      for (const ShardId shard : store.list_shards()) {
+        for (const WriteRecord& record : list_records(store, shard))
+          early_write_count += record.begin_epoch >= upgrade_epoch;
+      }
+    }
+    return are_raised;
+  };
+  ASSERT_TRUE(cluster.wait_until(are_disks_raised, 10s));
+  EXPECT_EQ(early_write_count, 0);
+  cluster.simulator.run_for(3s);
+  EXPECT_EQ(cluster.workload.get_failure_count(), 0) << cluster.workload.get_last_error();
 }
 
 class RetiredVersionTest : public testing::Test {
