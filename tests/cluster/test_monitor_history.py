@@ -11,7 +11,6 @@ from botocore.exceptions import ClientError
 
 from harness.cluster import JsonObject, wait_until
 from support.firewall import CLIENT_HOST, Firewall
-from support.known_bugs import check_known_bug, expect_known_bug
 from support.monitor_operator import FOUNDERS, MonitorOperator
 from support.objects import KIB
 from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, ClusterFactory, ObservedCluster
@@ -276,14 +275,7 @@ def test_monitors_from_old_copies_deny_no_saved_object(
     wait_until(lambda: read_with_key(cluster, {}) == 200, "the object is readable")
 
 
-@pytest.mark.parametrize(
-    "remedy",
-    [
-        "recovery",
-        "original_disks",
-        pytest.param("original_disks_only", marks=expect_known_bug("L8")),
-    ],
-)
+@pytest.mark.parametrize("remedy", ["recovery", "original_disks"])
 def test_node_and_gateway_that_followed_restored_monitors_rejoin(
     cluster: ObservedCluster, operator: MonitorOperator, remedy: str
 ) -> None:
@@ -299,11 +291,7 @@ def test_node_and_gateway_that_followed_restored_monitors_rejoin(
         copy_directories(cluster, list(FOUNDERS), ".original", "")
         cluster.control_processes("start", *FOUNDERS)
     wait_until(lambda: read_with_key(cluster, {}) == 200, "the object is readable")
-    if remedy == "original_disks_only":
-        with contextlib.suppress(TimeoutError):
-            wait_until(have_nodes_joined, "every node has caught up", timeout_s=10)
-        check_known_bug(have_nodes_joined(), "the node rejoins without an operator")
-    elif remedy == "original_disks":
+    if remedy == "original_disks":
         wait_until(
             lambda: "delete its map.journal" in cluster.read_log("r01n01"), "it names the remedy"
         )
@@ -311,6 +299,39 @@ def test_node_and_gateway_that_followed_restored_monitors_rejoin(
         (cluster.get_data_directory("r01n01") / "map.journal").unlink()
         cluster.control_processes("start", "r01n01")
     wait_until(have_nodes_joined, "every node has caught up")
+
+
+def test_equally_old_monitors_and_nodes_continue_the_old_history_until_the_remedy(
+    cluster: ObservedCluster,
+) -> None:
+    monitors, nodes = list(FOUNDERS), list_node_names(cluster)
+    outdated_nodes = nodes[:8]
+    cluster.control_processes("stop")
+    copy_directories(cluster, [*monitors, *outdated_nodes], "", ".old")
+    wait_until(start_watched_processes(cluster, [*monitors, *nodes]), "every node has caught up")
+    access_key = cluster.query_json("key", "create")["access_key"]
+    cluster.control_processes("stop")
+    copy_directories(cluster, monitors, "", ".original")
+    copy_directories(cluster, [*monitors, *outdated_nodes], ".old", "")
+
+    offsets = {name: len(cluster.read_log(name)) for name in outdated_nodes}
+    cluster.control_processes("start", *monitors, *outdated_nodes)
+    wait_until(
+        lambda: all("registered as" in cluster.read_log(name)[offsets[name]:] for name in offsets),
+        "the nodes follow the restored monitors",
+    )
+    assert access_key not in cluster.run_command("key", "list").stdout
+
+    cluster.control_processes("stop")
+    copy_directories(cluster, monitors, ".original", "")
+    have_nodes_joined = start_watched_processes(cluster, [*monitors, *nodes])
+    wait_until_commands_fail_with(cluster, f"{outdated_nodes[-1]}: stop each such node")
+    cluster.control_processes("kill", *outdated_nodes)
+    for name in outdated_nodes:
+        (cluster.get_data_directory(name) / "map.journal").unlink()
+    cluster.control_processes("start", *outdated_nodes)
+    wait_until(have_nodes_joined, "every node has caught up")
+    assert access_key in cluster.run_command("key", "list").stdout
 
 
 def test_five_owners_with_another_history_are_named_with_a_remedy_that_works(
