@@ -9,28 +9,47 @@ namespace dodeca {
 namespace {
 
 Result<Report> run_backup(AdminClient& client, const Arguments& arguments) {
-  const auto backup = client.call_leader(GetBackupRequest{});
+  const Result<ClusterFile> cluster = load_admin_file(get_admin_file_path(arguments));
+  DODECA_RETURN_IF_ERROR(cluster);
+  const ClusterCredentials& credentials = cluster->connection.credentials;
+  const auto response = client.call_leader(GetBackupRequest{});
+  DODECA_RETURN_IF_ERROR(response);
+  Result<Backup> backup = decode_backup(credentials, response->content.get_view());
   DODECA_RETURN_IF_ERROR(backup);
   const std::filesystem::path path = arguments.get_path("file");
-  DODECA_RETURN_IF_ERROR(create_text_file(path, backup->content.get_view(), kPrivateFileMode));
+  DODECA_RETURN_IF_ERROR(create_text_file(
+      path, encrypt_backup(client.get_runtime(), credentials, std::move(backup->state)),
+      kPrivateFileMode));
   DODECA_RETURN_IF_ERROR(sync_directory(path.parent_path()));
-  Report report{.json = {{"epoch", backup->epoch}, {"file", path.native()}}};
-  report.add_line("Wrote map version {} to {}. It contains the S3 secret keys.", backup->epoch,
-                  path.native());
+  Report report{.json = {{"epoch", response->epoch}, {"file", path.native()}}};
+  report.add_line("Wrote map version {} to {}.", response->epoch, path.native());
   return report;
 }
 
-Result<MonitorState> load_source(LinuxRuntime& runtime, const std::string& parameter,
-                                 const std::filesystem::path& path, ClusterId cluster_id) {
-  Result<MonitorState> state =
-      parameter == "backup"
-          ? read_text_file(path).and_then(std::bind_front(decode_backup, cluster_id))
-          : runtime.open_directory(path).and_then([&](const auto& directory) {
-              return runtime.run_task(load_survivor_state(runtime, *directory, cluster_id));
-            });
-  if (state) return state;
+Failure make_source_error(std::string_view parameter, const std::filesystem::path& path,
+                          const Error& error) {
   return make_error(ErrorCode::kFailedPrecondition, "cannot use --{} {}: {}", parameter,
-                    path.native(), state.error().message);
+                    path.native(), error.message);
+}
+
+Status load_backup(const std::filesystem::path& path, RecoveryOptions& options) {
+  Result<Backup> backup =
+      read_text_file(path).and_then(std::bind_front(decode_backup, options.credentials));
+  if (!backup) return make_source_error("backup", path, backup.error());
+  options.backup = std::move(backup->state);
+  options.backup_lacks_access_keys = backup->lacks_access_keys;
+  return {};
+}
+
+Status load_survivor(LinuxRuntime& runtime, const std::filesystem::path& path,
+                     RecoveryOptions& options) {
+  Result<MonitorState> state = runtime.open_directory(path).and_then([&](const auto& directory) {
+    return runtime.run_task(
+        load_survivor_state(runtime, *directory, options.credentials.cluster_id));
+  });
+  if (!state) return make_source_error("survivor", path, state.error());
+  options.survivor = std::move(*state);
+  return {};
 }
 
 Result<RecoveryOptions> make_recovery_options(LinuxRuntime& runtime, const Arguments& arguments) {
@@ -46,14 +65,10 @@ Result<RecoveryOptions> make_recovery_options(LinuxRuntime& runtime, const Argum
   for (const std::string& address : arguments.get_list("node-address")) {
     options.node_addresses.push_back(*parse_address(address));
   }
-  for (const auto& [parameter, source] :
-       {std::pair("backup", &options.backup), std::pair("survivor", &options.survivor)}) {
-    if (!arguments.is_specified(parameter)) continue;
-    Result<MonitorState> state = load_source(runtime, parameter, arguments.get_path(parameter),
-                                             options.credentials.cluster_id);
-    DODECA_RETURN_IF_ERROR(state);
-    *source = std::move(*state);
-  }
+  if (arguments.is_specified("backup"))
+    DODECA_RETURN_IF_ERROR(load_backup(arguments.get_path("backup"), options));
+  if (arguments.is_specified("survivor"))
+    DODECA_RETURN_IF_ERROR(load_survivor(runtime, arguments.get_path("survivor"), options));
   return options;
 }
 

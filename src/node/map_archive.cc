@@ -1,7 +1,7 @@
 #include "node/map_archive.h"
 
+#include "cluster/encrypted_keys.h"
 #include "common/log.h"
-#include "node/archived_keys.h"
 #include "store/log/quarantine.h"
 
 namespace dodeca {
@@ -11,6 +11,14 @@ constexpr Duration kMinLazyDelay = 15s;
 constexpr Duration kMapFetchTimeout = 2s;
 // The deltas may reach the size of the snapshot plus this before the file is replaced.
 constexpr std::uint64_t kMinDeltaBytes = 16 << 10;
+
+// Durably overwrites the content with zeros.
+Task<Status> erase_file_content(File& file) {
+  const Result<std::uint64_t> size = co_await file.get_size();
+  DODECA_CO_RETURN_IF_ERROR(size);
+  if (*size == 0) co_return {};
+  co_return co_await file.write(0, {Buffer(std::string(*size, '\0'))}, Durability::kSynced);
+}
 
 bool is_intact(std::string_view content) {
   if (!take_format_header(MapArchive::kFormat, content)) return false;

@@ -6,6 +6,8 @@ import secrets
 from collections.abc import Iterator
 from pathlib import Path
 
+import pytest
+
 from harness.cluster import JsonObject, run_dodeca
 from support.daemon import run_daemon
 from support.objects import KIB, ObjectSet, capture_error
@@ -96,6 +98,31 @@ def test_replaced_secret_loses_no_key_with_monitors_and_no_object_without(
     with recover_monitors(cluster, "--discard-access-keys"):
         assert cluster.query_json("key", "list")["keys"] == []
         assert read_with_key(cluster, cluster.query_json("key", "create")) == expected_body
+
+
+@pytest.mark.parametrize("replaces_secret", [False, True])
+def test_backup_holds_no_secret_and_a_recovery_restores_every_key(
+    cluster: ObservedCluster, scratch_directory: Path, replaces_secret: bool
+) -> None:
+    cluster.create_objects().put_object("key", KIB)
+    key = cluster.query_json("key", "create")
+    expected_body = read_with_key(cluster, key)
+    backup_path = scratch_directory / "backup"
+    cluster.run_command("monitor", "backup", str(backup_path))
+    secret_path = cluster.directory / "cluster.secret"
+    cluster_secret = secret_path.read_text().strip()
+    for secret in (key["secret_key"], cluster.read_description()["secret_key"], cluster_secret):
+        for path in (backup_path, *cluster.directory.glob("logs/*.log")):
+            assert secret.encode() not in path.read_bytes(), path.name
+
+    cluster.control_processes("stop")
+    if replaces_secret:
+        secret_path.write_text(secrets.token_hex(32))
+        cluster.run_local("up")
+        cluster.control_processes("stop")
+    cluster.control_processes("start", *list_node_names(cluster))
+    with recover_monitors(cluster, f"--backup={backup_path}"):
+        assert read_with_key(cluster, key) == expected_body
 
 
 def test_secret_is_rotated_under_load(start_cluster: ClusterFactory) -> None:

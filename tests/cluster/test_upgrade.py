@@ -1,5 +1,6 @@
 """A cluster of the previous release is upgraded online. `./dev previous-release` builds it."""
 
+import contextlib
 import hashlib
 import os
 import signal
@@ -18,7 +19,8 @@ from support.background_command import (
     start_command,
 )
 from support.bucket_settings import TAGS, allow_origin, verify_allowed_origin
-from support.objects import capture_error
+from support.monitor_operator import FOUNDERS, MonitorOperator
+from support.objects import KIB, capture_error
 from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, ClusterFactory, ObservedCluster
 from support.recorded_load import record_load
 from support.restarts import RACKS, restart_gateway, restart_processes, restart_racks
@@ -126,6 +128,23 @@ def test_cors_rules_work_beside_the_previous_release_and_migrate(
     put_tags()
     verify_allowed_origin(description, origin)
     assert client.get_bucket_tagging(Bucket=BUCKET)["TagSet"] == TAGS
+
+
+def test_previous_release_recovers_the_keys_from_a_backup_of_this_one(
+    old_cluster: ObservedCluster, scratch_directory: Path
+) -> None:
+    objects = old_cluster.create_objects()
+    objects.put_object("saved", KIB)
+    backup_path = scratch_directory / "backup"
+    select_binary(DODECA_PATH)
+    old_cluster.run_command("monitor", "backup", str(backup_path))
+    assert old_cluster.read_description()["secret_key"].encode() not in backup_path.read_bytes()
+    select_binary(PREVIOUS_PATH)
+    with contextlib.ExitStack() as stack:
+        operator = MonitorOperator(old_cluster, stack)
+        operator.destroy_monitors(*FOUNDERS)
+        operator.recover_monitors(f"--backup={backup_path}")
+        objects.verify_objects()
 
 
 def test_previous_release_does_not_resume_the_roll_of_this_one(

@@ -271,8 +271,9 @@ Inputs make_raft_seeds() {
 void run_backup_input(std::string_view input) {
   const Result<MonitorState> written = decode_part<MonitorState>(input);
   const Result<MonitorState> state =
-      decode_backup(kIdentity.cluster_id,
-                    written ? encode_backup(kIdentity.cluster_id, *written) : std::string(input));
+      decode_backup({kIdentity.cluster_id, "secret"},
+                    written ? encode_backup(kIdentity.cluster_id, *written) : std::string(input))
+          .map(&Backup::state);
   if (!state) return;
   DODECA_CHECK(!written || *state == *written);
   std::ignore = make_recovered_state(*state, state->map, kEpochsPerRecovery,

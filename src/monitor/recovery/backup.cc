@@ -1,6 +1,7 @@
 #include "monitor/recovery/backup.h"
 
 #include "cluster/checksummed_record.h"
+#include "cluster/encrypted_keys.h"
 #include "monitor/monitor_identity.h"
 #include "monitor/state_machine.h"
 #include "raft/storage.h"
@@ -13,6 +14,10 @@ constexpr FileFormat kFormat{"DODEBKUP", kLatestFeatureVersion};
 struct BackupRecord {
   ClusterId cluster_id{};
   Buffer state;
+  std::string encrypted_keys;  // Empty if `state` has the access keys.
+  // With encrypted_keys, `state` lacks this too. Release 0.3 then takes only the nodes' addresses
+  // from the backup, instead of recovering a map without access keys.
+  PlacementId placement_id = kNoPlacement;
 };
 
 Status check_cluster_id(ClusterId stored_id, ClusterId expected_id) {
@@ -28,11 +33,29 @@ std::string encode_backup(ClusterId cluster_id, const MonitorState& state) {
                             BackupRecord{cluster_id, Buffer(serialize(state))});
 }
 
-Result<MonitorState> decode_backup(ClusterId cluster_id, std::string_view content) {
+std::string encrypt_backup(Runtime& runtime, const ClusterCredentials& credentials,
+                           MonitorState state) {
+  const AccessKeys keys = std::exchange(state.map.access_keys, {});
+  const PlacementId placement_id = std::exchange(state.map.header.placement_id, kNoPlacement);
+  return encode_record_file(
+      {kFormat.magic, state.map.header.feature_version},
+      BackupRecord{credentials.cluster_id, Buffer(serialize(state)),
+                   encrypt_access_keys(runtime, credentials.secret, keys), placement_id});
+}
+
+Result<Backup> decode_backup(const ClusterCredentials& credentials, std::string_view content) {
   const Result<BackupRecord> record = decode_record_file<BackupRecord>(kFormat, content);
   DODECA_RETURN_IF_ERROR(record);
-  DODECA_RETURN_IF_ERROR(check_cluster_id(record->cluster_id, cluster_id));
-  return decode_monitor_state(record->state);
+  DODECA_RETURN_IF_ERROR(check_cluster_id(record->cluster_id, credentials.cluster_id));
+  Result<MonitorState> state = decode_monitor_state(record->state);
+  DODECA_RETURN_IF_ERROR(state);
+  if (record->encrypted_keys.empty()) return Backup{std::move(*state)};
+  state->map.header.placement_id = record->placement_id;
+  std::optional<AccessKeys> keys = decrypt_access_keys(credentials.secret, record->encrypted_keys);
+  if (!keys && !credentials.alternate_secret.empty())
+    keys = decrypt_access_keys(credentials.alternate_secret, record->encrypted_keys);
+  state->map.access_keys = keys.value_or(AccessKeys());
+  return Backup{std::move(*state), !keys};
 }
 
 Task<Result<MonitorState>> load_survivor_state(Runtime& runtime, Directory& directory,

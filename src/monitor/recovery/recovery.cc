@@ -63,14 +63,12 @@ class Recovery {
  private:
   // The map of a survivor may be uncommitted, so only its addresses are used.
   Task<Status> find_newest_map() {
-    if (options_.backup && options_.backup->map.header.placement_id != kNoPlacement) {
-      survey_.add_committed_map(options_.backup->map, options_.backup->bucket_configurations);
-    }
     for (const auto* source : {&options_.backup, &options_.survivor}) {
       if (!*source) continue;
       for (const NodeInfo& node : (*source)->map.nodes) survey_.add_node_address(node.address);
     }
     for (const Address address : options_.node_addresses) survey_.add_node_address(address);
+    if (options_.backup) DODECA_CO_RETURN_IF_ERROR(co_await add_backup_map(*options_.backup));
     DODECA_CO_RETURN_IF_ERROR(co_await survey_.survey_nodes(std::nullopt));
 
     // After the nodes, so that monitors which have started afresh do not decide the placement.
@@ -83,6 +81,19 @@ class Recovery {
     for (const Future<Status>& result : results) std::ignore = co_await result;
     if (survey_.get_map()->epoch == surveyed_epoch) co_return {};
     co_return co_await survey_.survey_nodes(std::nullopt);
+  }
+
+  // Without its own access keys, the map gets those that a recovery without the backup would have.
+  Task<Status> add_backup_map(const MonitorState& backup) {
+    ClusterMap map = backup.map;
+    if (map.header.placement_id == kNoPlacement) co_return {};
+    if (options_.backup_lacks_access_keys) {
+      DODECA_CO_RETURN_IF_ERROR(co_await survey_.survey_nodes(std::nullopt));
+      if (survey_.get_map()->header.placement_id != map.header.placement_id) co_return {};
+      map.access_keys = survey_.get_map()->access_keys;
+    }
+    survey_.add_committed_map(std::move(map), backup.bucket_configurations);
+    co_return {};
   }
 
   Task<> fetch_monitor_map(Address address, Future<Status> result) {

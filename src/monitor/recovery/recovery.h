@@ -22,6 +22,7 @@ struct RecoveryOptions {
   // No running node is on an old copy of its disk or was declared lost, so 8 owners of each group
   // suffice instead of 10.
   bool trusts_disks = false;
+  bool backup_lacks_access_keys = false;  // See Backup.
 };
 
 struct RecoveryOutcome {

@@ -60,7 +60,7 @@ class MonitorRecoveryTest : public testing::TestWithParam<int> {
 
   MonitorState fetch_backup() {
     const Buffer content = cluster_.call_leader(GetBackupRequest{}).value().content;
-    return decode_backup(kSimulatedClusterId, content.get_view()).value();
+    return decode_backup(make_credentials(), content.get_view()).value().state;
   }
   void run_for(Duration duration) { cluster_.simulator.run_for(duration); }
   void cut_power(const MachineList& machines) {

@@ -17,7 +17,7 @@ class RolledBackWitnessTest : public testing::Test {
     ASSERT_TRUE(cluster_.put_object("key", kOldSize));
     cluster_.simulator.run_for(1s);
     const Buffer content = cluster_.call_leader(GetBackupRequest{}).value().content;
-    backup_ = decode_backup(kSimulatedClusterId, content.get_view()).value();
+    backup_ = decode_backup(make_credentials(), content.get_view()).value().state;
     owners_ = cluster_.list_owners(cluster_.make_key("key"));
     for (Machine* node : owners_) old_disks_.push_back(node->disk->take_snapshot());
     for (Machine* node : std::span(owners_).first(5))
@@ -53,6 +53,7 @@ class RolledBackWitnessTest : public testing::Test {
     SimulatedProcess process(cluster_.simulator, "recovery", monitor_.address.host);
     Directory& directory = process.adopt_object(monitor_.disk->open_directory(process));
     RecoveryOptions options{.backup = backup_, .trusts_disks = trusts_disks};
+    options.backup_lacks_access_keys = backup_lacks_access_keys_;
     options.credentials = make_credentials();
     options.monitor = {.name = monitor_.name, .rack = monitor_.rack, .address = monitor_.address};
     return cluster_.simulator.run_task(process, recover_monitors(process, directory, options));
@@ -70,6 +71,7 @@ class RolledBackWitnessTest : public testing::Test {
   ScriptedCluster cluster_{{.group_count = 1}};
   Machine& monitor_ = cluster_.add_monitor(MonitorId{6});
   MonitorState backup_;
+  bool backup_lacks_access_keys_ = false;
   MachineList owners_;  // By slot, before the switch.
   std::vector<SimulatedDisk::Snapshot> old_disks_;
 };
@@ -98,6 +100,23 @@ TEST_F(RolledBackWitnessTest, ThreeOldDisksHideASwitchUnderWhichNoWriteIsSaved) 
   EXPECT_LE(outcome.found_epoch, backup_.map.epoch);
   start_recovered_cluster(outcome);
   EXPECT_EQ(cluster_.read_object("key").value_or(0), kOldSize);
+}
+
+TEST_F(RolledBackWitnessTest, NewerBackupOfAnotherSecretKeepsItsMapAndTheKeysOfTheNodes) {
+  ASSERT_TRUE(cluster_.call_leader(ImportKeyRequest{"STORED", "secret-of-the-key"}));
+  cluster_.simulator.run_for(1min);
+  ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"scrub_period", "9d"}));
+  backup_.map = cluster_.get_map();
+  const auto expected_keys = std::exchange(backup_.map.access_keys, {});
+  backup_lacks_access_keys_ = true;
+  lose_monitors_and_roll_back(0);
+  for (Machine* node : cluster_.get_nodes()) cluster_.start_machine(*node);
+  cluster_.simulator.run_for(1s);
+  const RecoveryOutcome outcome = recover_from_backup().value();
+  EXPECT_EQ(outcome.found_epoch, backup_.map.epoch);
+  start_recovered_cluster(outcome);
+  EXPECT_EQ(cluster_.get_map().header.settings.at("scrub_period"), "9d");
+  EXPECT_EQ(cluster_.get_map().access_keys, expected_keys);
 }
 
 // The parameter is the number of rolled-back disks.

@@ -1,4 +1,4 @@
-#include "node/archived_keys.h"
+#include "cluster/encrypted_keys.h"
 
 #include <openssl/evp.h>
 
@@ -55,13 +55,6 @@ std::optional<AccessKeys> decrypt_access_keys(const std::string& secret, std::st
   }
   Result<AccessKeys> keys = deserialize<AccessKeys>(text);
   return keys ? std::optional(std::move(*keys)) : std::nullopt;
-}
-
-Task<Status> erase_file_content(File& file) {
-  const Result<std::uint64_t> size = co_await file.get_size();
-  DODECA_CO_RETURN_IF_ERROR(size);
-  if (*size == 0) co_return {};
-  co_return co_await file.write(0, {Buffer(std::string(*size, '\0'))}, Durability::kSynced);
 }
 
 }  // namespace dodeca

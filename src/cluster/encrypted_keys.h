@@ -1,9 +1,8 @@
 #pragma once
 
-// Keeps the access keys on a node's disk unreadable without the cluster secret.
+// Keeps the access keys on a node's disk and in a backup unreadable without the cluster secret.
 
 #include "map/cluster_map.h"
-#include "runtime/disk.h"
 #include "runtime/runtime.h"
 
 namespace dodeca {
@@ -15,8 +14,5 @@ std::string encrypt_access_keys(Runtime& runtime, const std::string& secret,
                                 const AccessKeys& keys);
 // Returns nothing for another secret or damaged input.
 std::optional<AccessKeys> decrypt_access_keys(const std::string& secret, std::string_view input);
-
-// Durably overwrites the content with zeros.
-Task<Status> erase_file_content(File& file);
 
 }  // namespace dodeca
