@@ -1,7 +1,6 @@
 #include "cluster/cluster_connection.h"
 
 #include "cluster/write_flow_control.h"
-#include "map/upgrade_state.h"
 #include "rpc/handshake.h"
 
 namespace dodeca {
@@ -13,7 +12,7 @@ ClusterConnection::ClusterConnection(Runtime& runtime, ConnectionOptions options
       rpc_client_(runtime, std::move(options.credentials), options.source_host, options.relay),
       map_history_(runtime),
       subscription_(runtime, rpc_client_, map_history_, std::move(options.monitor_addresses),
-                    std::move(options.read_added_monitors)),
+                    std::move(options.read_added_monitors), options.accepts_retired_versions),
       majority_probe_(runtime, rpc_client_, map_history_, subscription_),
       leader_client_(runtime, rpc_client_, map_history_, subscription_),
       write_flow_control_(std::make_shared<WriteFlowControl>(runtime, rpc_client_)) {
@@ -36,7 +35,7 @@ Task<Status> ClusterConnection::refresh_map(TimePoint deadline) {
   while (!round->status && runtime_.get_time() < deadline) {
     co_await round->finished.wait_until(runtime_, deadline);
   }
-  if (round->status && *round->status) co_return check_served_version(*get_map());
+  if (round->status && *round->status) co_return subscription_.check_version({});
   DODECA_CO_RETURN_IF_ERROR(subscription_.get_version_status());
   if (round->status) co_return *round->status;
   DODECA_CO_RETURN_IF_ERROR(leader_client_.check_history_conflict());

@@ -18,6 +18,8 @@ struct ConnectionOptions {
   // Makes refresh_map fail unless the nodes confirm the monitors. See GetEpochRequest.
   bool needs_node_confirmation = false;
   bool defers_subscription = false;  // Until start_subscription.
+  // For a process that only inspects the map. Otherwise check_served_version applies to it.
+  bool accepts_retired_versions = false;
 };
 
 // One thread's access to a cluster: RPC, the subscription to the map, and the monitor leader.

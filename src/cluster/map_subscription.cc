@@ -35,37 +35,18 @@ struct MapPrefix {
   Header header;
 };
 
-// Checks the map to which `update` leads from `map`. MapHistory reports a malformed update.
-Status check_updated_version(const ClusterMap& map, const MapUpdate& update) {
-  Epoch epoch = map.epoch;
-  FeatureVersion version = map.header.feature_version;
-  if (version >= kMinServedFeatureVersion && update.snapshot.empty()) return {};
-  if (!update.snapshot.empty()) {
-    const auto snapshot = deserialize<MapPrefix<MapHeader>>(update.snapshot);
-    if (snapshot) {
-      epoch = snapshot->epoch;
-      version = snapshot->header.feature_version;
-    }
-  }
-  for (const Buffer& bytes : update.deltas) {
-    const auto delta = deserialize<MapPrefix<std::optional<MapHeader>>>(bytes);
-    if (!delta) break;
-    epoch = delta->epoch;
-    if (delta->header) version = delta->header->feature_version;
-  }
-  return check_served_version(epoch, version);
-}
-
 }  // namespace
 
 MapSubscription::MapSubscription(Runtime& runtime, RpcClient& rpc_client, MapHistory& history,
                                  std::vector<Address> initial_monitors,
-                                 AddedMonitorSource read_added_monitors)
+                                 AddedMonitorSource read_added_monitors,
+                                 bool accepts_retired_versions)
     : runtime_(runtime),
       rpc_client_(rpc_client),
       history_(history),
       initial_monitors_(std::move(initial_monitors)),
       read_added_monitors_(std::move(read_added_monitors)),
+      accepts_retired_versions_(accepts_retired_versions),
       monitor_index_(runtime.generate_random() >> 32) {}
 
 void MapSubscription::start_polling() {
@@ -211,6 +192,28 @@ bool MapSubscription::is_map_arriving() const {
   });
 }
 
+// MapHistory reports a malformed update.
+Status MapSubscription::check_version(const MapUpdate& update) const {
+  if (accepts_retired_versions_) return {};
+  Epoch epoch = history_.get_map()->epoch;
+  FeatureVersion version = history_.get_map()->header.feature_version;
+  if (version >= kMinServedFeatureVersion && update.snapshot.empty()) return {};
+  if (!update.snapshot.empty()) {
+    const auto snapshot = deserialize<MapPrefix<MapHeader>>(update.snapshot);
+    if (snapshot) {
+      epoch = snapshot->epoch;
+      version = snapshot->header.feature_version;
+    }
+  }
+  for (const Buffer& bytes : update.deltas) {
+    const auto delta = deserialize<MapPrefix<std::optional<MapHeader>>>(bytes);
+    if (!delta) break;
+    epoch = delta->epoch;
+    if (delta->header) version = delta->header->feature_version;
+  }
+  return check_served_version(epoch, version);
+}
+
 Status MapSubscription::apply_reply(Address source, const Result<MapUpdate>& reply) {
   // A wrong secret or wire version needs an operator, unlike a monitor that is down.
   if (!reply && reply.error().code != ErrorCode::kPermissionDenied) return Failure(reply.error());
@@ -218,7 +221,7 @@ Status MapSubscription::apply_reply(Address source, const Result<MapUpdate>& rep
     return make_error(ErrorCode::kUnavailable, "the map of source={} lacks the access keys",
                       format_address(source));
   }
-  if (reply) version_status_ = check_updated_version(*history_.get_map(), *reply);
+  if (reply) version_status_ = check_version(*reply);
   Status status = reply ? version_status_ : Failure(reply.error());
   if (status) status = history_.apply_update(*reply);
   if (!status && runtime_.get_time() >= next_warning_time_) {

@@ -12,7 +12,8 @@ class MapSubscription {
  public:
   // `rpc_client` must be destroyed together with the subscription.
   MapSubscription(Runtime& runtime, RpcClient& rpc_client, MapHistory& history,
-                  std::vector<Address> initial_monitors, AddedMonitorSource read_added_monitors);
+                  std::vector<Address> initial_monitors, AddedMonitorSource read_added_monitors,
+                  bool accepts_retired_versions);
 
   // Before this call, only request_epoch fetches a map.
   void start_polling();
@@ -25,7 +26,9 @@ class MapSubscription {
   void request_epoch(Epoch epoch, TimePoint deadline, std::optional<Address> peer);
   // Asks a node, and the configured monitors that the map lacks, in the background.
   void search_newer_map();
-  // Returns the error of check_served_version if it has rejected the last update.
+  // Applies check_served_version to the map that would result from `update`.
+  Status check_version(const MapUpdate& update) const;
+  // Returns the error of check_version if it has rejected the last update.
   const Status& get_version_status() const { return version_status_; }
 
  private:
@@ -41,6 +44,7 @@ class MapSubscription {
   MapHistory& history_;
   std::vector<Address> initial_monitors_;
   AddedMonitorSource read_added_monitors_;  // May be empty.
+  const bool accepts_retired_versions_;
   bool is_polling_ = false;
   bool is_asking_added_monitors_ = false;
   TimePoint next_reload_time_ = TimePoint::min();

@@ -170,6 +170,8 @@ class Startup {
   Status connect_to_leader() {
     Result<ClusterFile> cluster = load_cluster_file(directory_ / kClusterFileName);
     DODECA_RETURN_IF_ERROR(cluster);
+    // The leader of an old cluster raises its version only once the nodes have started.
+    cluster->connection.accepts_retired_versions = true;
     client_.emplace(std::move(cluster->connection), timeout_);
     DODECA_RETURN_IF_ERROR(wait_until_listening(directory_, started_, client_->get_deadline()));
     while (true) {

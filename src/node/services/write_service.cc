@@ -64,11 +64,8 @@ Task<Result<EmptyResponse>> WriteService::handle_request(PutBlocksRequest reques
 }
 
 Task<Result<PutWriteResponse>> WriteService::handle_request(PutWriteRequest&& request) {
-  if (MapArchive& map_archive = node_.table.get_map_archive();
-      !map_archive.covers_write(request.record)) {
-    DODECA_CO_RETURN_IF_ERROR(co_await node_.table.admit_request(request.header));
-    DODECA_CO_RETURN_IF_ERROR(co_await map_archive.cover_write(request.record));
-  }
+  if (!node_.table.is_write_prepared(request.header, request.record))
+    DODECA_CO_RETURN_IF_ERROR(co_await node_.table.prepare_write(request.header, request.record));
   const ShardId id = request.header.shard;
   std::optional<KeyState> confirmed_state;
   // Sampled first: a sync that completes meanwhile may not be reflected in highest_tag.
