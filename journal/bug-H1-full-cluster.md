@@ -170,7 +170,7 @@ completed no write and sent no heartbeat for 3 s. The record now waits 2 ms afte
 A model-made review suspected a window of 128 KiB in `is_full`. It has only the size of a record's head, about 1 KiB at most: `is_full` counted two blocks, and the admission the whole
 record. A node in it refused every large write and started no early horizon. `is_full` now adds 4 KiB. `StoreIsFullWheneverItRefusesTheLargestBatchOfAGateway` covers it.
 
-## Still open: deletions under 0.2.0 have filled the file system
+## Deletions under 0.2.0 have filled the file system
 
 We let 0.2.0 fill 12 file systems of 16 MiB with objects of 2 KB and keys of 600 bytes, sent it DELETEs until 3,000 were refused, and upgraded. Each node had a log and an index of about 8 MB each, and 1 to 6 nodes
 had under 100 KiB free. None of 5 such clusters recovered. In 3 of them, 1 to 3 nodes did not start, because RocksDB had no page for a new MANIFEST, so `cluster upgrade` was refused too.
@@ -185,7 +185,9 @@ Three of the 5 runs had the first two options, which commit e3ac6b8 has.
 | Compress the index's uncompressed files one at a time | Several nodes gained 1 to 2.5 MB. A rewrite needs about 100 KB beside the MANIFEST's room, which 2 or more nodes lacked in each run. A deletion needs 10 owners, and a checkpoint 12 |
 | Rebuild the index of one owner at a time, with compressed flushes | Not built. It is the only option that needs no free byte, but a rebuild that does not fit leaves the node without an index |
 
-`InheritedFullFileSystemTest` is expected to fail. It sets up a milder state in the simulator, so a fix also needs the run above.
+No option makes room on a file system without a free page, and refusing to open such a store would also stop its reads. So `cluster upgrade` names these nodes, and is refused until
+they get space; no cluster reaches feature version 4 in this state. Until then it behaves like any file system that another program has filled.
+`InheritedFullFileSystemTest` checks the reads, the refusal, and all deletions after the remedy.
 
 ## Still open: conditional deletions
 

@@ -57,5 +57,6 @@ while such a holder is down and one of its groups has a lost object, a retained 
 95 to 97 of 100 objects were lost after the same stall and restarts. Every change of a disk under a lease is now recorded as a return. `StalledHolderIsRefusedIfItWasLeasedToGetItsOldDiskBack`
 failed before. The cost above therefore also applies to a swap that is resumed after its node has started on the new disk and stopped again.
 
-**Still open before `cluster upgrade`.** The record is replicated state, which monitors of 0.2.0 would not keep, so it needs feature version 3.
-At version 2, the stall lost 100 of 100 objects in one run. `Version2ReturnedOwnerTest` has the expected failure.
+**Before feature version 3.** The record is replicated state, which monitors of 0.2.0 would not keep, so it needs feature version 3.
+At version 2, the stall lost 100 of 100 objects in one run. Release 0.4 [serves no request there](retired-versions.md), and assumes a return for every lease that may be that old
+(`UnrecordedReturnTest`).

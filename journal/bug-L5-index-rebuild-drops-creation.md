@@ -46,7 +46,16 @@ and an owner that cannot store it does not collect. Release 0.2 stores none, so 
 The first version of that fix took the evidence from the map's history segments, which 32 leader changes or a recovery of the monitors remove. The map now has the epoch of the upgrade,
 `version_3_epoch`. `DeletedCreationTest.GroupReopensIfItsCheckpointPrecedesAllHistorySegments` covers it.
 
-**Open.** `DeletedCreationAtVersion2Test` is the expected failure for a checkpoint that may have left no guard.
+## A checkpoint that may have left no guard
+
 We removed the wait there too, and simulated 0.2.0 by storing no guard. That test's group reopened, but a key whose DELETE had been collected came back after a GET had returned 404.
 In both cases the rebuilt owners have the creation, and the intact owner has the acceptance and not the key. Once compaction has removed the tombstone's bytes, nothing on a disk tells them apart.
 So every rule that reopens the group loses a saved object in one case or revives a deleted one in the other, and we kept the wait.
+
+**Fix.** The leader replaces each such checkpoint, and `cluster upgrade` is refused until it has, so the wait cannot occur at feature version 4. At version 3 it remains for the first
+30 s of a leader and until all 12 owners have run once. `OldCheckpointTest` has a cluster that this release opens at version 2, and one that 0.3.0 has upgraded.
+
+Any later checkpoint is not enough, although 0.3.0 assumed so. By reading, a checkpoint of version 3 can have a horizon before the unguarded creation, which a rebuild would then
+revive. The condition is now that the horizon has reached `version_3_epoch`. The leader uses the group's early horizon for that, because the cluster's takes up to 12 hours.
+
+**Cost.** One checkpoint per group, once. An upload that began before version 3 and still runs 30 s after that gets 503.

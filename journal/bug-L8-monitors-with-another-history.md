@@ -118,4 +118,5 @@ If it is the node's, that node has the last record of acknowledged changes, and 
 So the expected failure `original_disks_only` and `test_node_keeps_its_history_if_all_others_start_from_old_copies` demand opposite actions in this state, and we keep the one that loses nothing.
 Wall clocks cannot decide either, because a deliberate restoration of everything and a mistaken one are both the later history.
 
-This stays a known issue. It needs a restoration of the monitors, which the manual forbids.
+This is a limit, not a bug. It needs a restoration of the monitors, which the manual forbids. `test_equally_old_monitors_and_nodes_continue_the_old_history_until_the_remedy`
+replaces the expected failure: it checks the documented outcome with 8 old nodes, and the remedy.

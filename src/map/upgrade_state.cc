@@ -9,7 +9,7 @@ Status check_served_version(Epoch epoch, FeatureVersion version) {
   return make_error(ErrorCode::kUnavailable,
                     "the cluster has feature_version={}, and this release serves from {}: start "
                     "the monitors and nodes with this release, or run `dodeca cluster upgrade` "
-                    "while they have release 0.3",
+                    "while every process has release 0.3",
                     version, kMinServedFeatureVersion);
 }
 

@@ -79,6 +79,7 @@ def test_finished_swap_is_repeated_only_with_restart(
     assert result.returncode == EXIT_FAILURE and "pass --restart" in result.stderr
     assert identity_path.read_bytes() == identity
     cluster.run_command(*arguments, "--restart")
+    cluster.stopped_names.remove("r06n01")
     assert identity_path.read_bytes() != identity
     objects.verify_objects()
 

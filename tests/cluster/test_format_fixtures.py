@@ -12,10 +12,12 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import REPOSITORY_ROOT, JsonObject, run_dodeca, wait_until
+from harness.cluster import DODECA_PATH, REPOSITORY_ROOT, JsonObject, run_dodeca, wait_until
 from support.daemon import run_daemon
 from support.objects import capture_error
 from support.observed_cluster import ObservedCluster
+from support.releases import PREVIOUS_PATH, needs_previous_release, select_binary
+from support.restarts import restart_processes
 from support.s3_client import BotoClient, create_boto_client
 
 FIXTURE_DIRECTORY = REPOSITORY_ROOT / "tests" / "fixtures"
@@ -181,11 +183,38 @@ def test_unfinished_work_of_format_3_has_no_effect(
         verify_cluster(cluster, expected)
 
 
+@needs_previous_release
+def test_processes_wait_until_a_running_cluster_leaves_version_2(
+    scratch_directory: Path,
+) -> None:
+    remedy = "start the monitors and nodes with this release"
+    with extract_fixture(2, scratch_directory) as (cluster, expected):
+        select_binary(PREVIOUS_PATH)
+        try:
+            cluster.run_local("up")
+        finally:
+            select_binary(DODECA_PATH)
+        cluster.control_processes("stop", "r12n01", "gw1")
+        cluster.control_processes("start", "r12n01", "gw1")
+        for name in ("r12n01", "gw1"):
+            wait_until(lambda: remedy in cluster.read_log(name), f"{name} names the remedy")
+        assert "registered as" not in cluster.read_log("r12n01").split(remedy, 1)[1]
+        roll = ("maintenance", "roll", "--all", "--dry-run", "--timeout=2s")
+        assert remedy in cluster.run_command(*roll, check=False).stderr
+
+        restart_processes(cluster, "mon1", "mon2", "mon3")
+        cluster.wait_for_status(
+            lambda status: status["feature_version"] == MIN_SERVED_VERSION, "the version is raised"
+        )
+        cluster.verify_full_redundancy()
+        verify_cluster(cluster, expected)
+
+
 def test_start_of_format_1_erases_the_clear_text_keys(scratch_directory: Path) -> None:
     with extract_fixture(1, scratch_directory) as (cluster, _):
         secret_key = cluster.read_description()["secret_key"]
-        assert len(cluster.find_node_files(secret_key)) == 12
-        archive_path = cluster.get_data_directory("r02n01") / "map.journal"
+        archive_path = cluster.directory / "r02n01" / "map.journal"
+        assert secret_key.encode() in archive_path.read_bytes()
         shutil.copy(archive_path, archive_path.with_name("doubtful-1-map.journal"))
         linked_path = cluster.directory / "replaced-archive"
         linked_path.hardlink_to(archive_path)

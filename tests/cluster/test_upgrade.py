@@ -2,7 +2,6 @@
 
 import contextlib
 import hashlib
-import os
 import signal
 import subprocess
 from collections.abc import Iterator
@@ -10,8 +9,7 @@ from pathlib import Path
 
 import pytest
 
-import harness.cluster
-from harness.cluster import DODECA_PATH, REPOSITORY_ROOT, run_dodeca, wait_until
+from harness.cluster import DODECA_PATH, run_dodeca, wait_until
 from support.background_command import (
     make_gate_command,
     make_log_command,
@@ -23,19 +21,11 @@ from support.monitor_operator import FOUNDERS, MonitorOperator
 from support.objects import KIB, capture_error
 from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, ClusterFactory, ObservedCluster
 from support.recorded_load import record_load
+from support.releases import PREVIOUS_PATH, needs_previous_release, select_binary
 from support.restarts import RACKS, restart_gateway, restart_processes, restart_racks
 from support.s3_client import BUCKET, create_boto_client
 
-PREVIOUS_PATH = REPOSITORY_ROOT / "build" / "previous-release" / "dodeca"
-
-pytestmark = pytest.mark.skipif(
-    bool(os.environ.get("DODECA_TEST_SKIP_UPGRADE")), reason="DODECA_TEST_SKIP_UPGRADE is set"
-)
-
-
-def select_binary(path: Path) -> None:
-    """Later commands, and the daemons that they start, run the binary at `path`."""
-    harness.cluster.DODECA_PATH = path
+pytestmark = needs_previous_release
 
 
 @pytest.fixture

@@ -73,6 +73,7 @@ TEST_F(WireProtocolTest, ClientNamesWrongCluster) {
 
 TEST_F(WireProtocolTest, ClientRejectsServerWithOtherVersionOrWithoutProof) {
   for (const auto& [versions, text] : {std::pair{kFutureVersions, "no common wire version"},
+                                       {{1, 2}, "first finish its upgrade to release 0.3"},
                                        {kSupportedWireVersions, "different secret"}}) {
     const EchoFuture future = accept_call();
     send_handshake({versions, kTestCredentials.cluster_id});
