@@ -172,7 +172,16 @@ REMOVALS = {
         "src/monitor/state/commands.cc",
         "advance_witness_epoch(context.map);",
         "",
-        "*WitnessUpgrade*",
+        "UpgradeTest.FencesEveryGroup",
+    ),
+    "unrecorded-return": Removal(
+        "src/map/upgrade_state.cc",
+        "return map.header.feature_version < kFeatureVersion4",
+        "{} && false",
+        "*UnrecordedReturn*",
+    ),
+    "old-checkpoint": Removal(
+        "src/map/upgrade_state.cc", "groups.push_back(group);", "continue;", "*OldCheckpoint*"
     ),
 }
 

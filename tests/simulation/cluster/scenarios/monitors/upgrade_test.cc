@@ -137,6 +137,15 @@ TEST_F(UpgradeTest, MonitorWithADifferentStateExitsAndRejoinsOnAnEmptyDirectory)
   EXPECT_EQ(cluster_.report.violation, "");
 }
 
+// An owner then accepts a write of the new version only after it has the map.
+TEST_F(UpgradeTest, FencesEveryGroup) {
+  const Epoch epoch = cluster_.call_leader(RaiseFeatureVersionRequest{}).value().epoch;
+  ASSERT_EQ(get_feature_version(), kFeatureVersion4);
+  EXPECT_EQ(cluster_.get_map().header.witness_epoch, epoch);
+  for (const ShardId shard : list_map_shards(cluster_.get_map()))
+    EXPECT_EQ(get_changed_epoch(cluster_.get_map(), shard.group), epoch);
+}
+
 TEST_F(UpgradeTest, ReplacesTheLogOfThePreviousVersionByASnapshot) {
   ASSERT_EQ(request_upgrade(), "");
   cluster_.simulator.run_for(1s);
