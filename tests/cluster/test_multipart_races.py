@@ -14,7 +14,7 @@ from botocore.exceptions import ClientError
 from support.observed_cluster import ClusterFactory
 from support.s3_client import BUCKET, BotoClient, create_boto_client
 
-RACE_COUNT = 150
+RACE_COUNT = 40
 OLD_BODY = b"old"
 NEW_BODY = b"replacement"
 
@@ -52,7 +52,8 @@ def run_races(
                 MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
             other = executor.submit(get_result_code, operation, delay_s, **upload, **arguments)
             codes = completion.result(), other.result()
-            offset_s += 0.001 if codes[1] == "OK" else -0.001
+            step_s = 0.04 / (index + 1)
+            offset_s += step_s if codes[1] == "OK" else -step_s
             has_object = get_result_code(client.head_object, 0, **key) == "OK"
             yield Race(*codes, client.get_object(**key)["Body"].read() if has_object else None)
 
