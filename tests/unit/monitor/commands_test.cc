@@ -245,7 +245,8 @@ TEST_F(CommandsTest, BucketCreationIsIdempotentPerRequest) {
   EXPECT_EQ(map_.epoch, 2);
 }
 
-TEST_F(CommandsTest, CorsRulesAreBoundedAndNeedTheirBucket) {
+TEST_F(CommandsTest, CorsRulesOfVersion3AreBoundedAndNeedTheirBucket) {
+  state_.map.header.feature_version = kFeatureVersion3;
   apply_command(command::CreateBucket{"photos", BucketId{1}});
   const std::vector<CorsRule> rules = {{.id = "rule"}};
   apply_command(command::SetBucketCors{"photos", BucketId{1}, rules});
