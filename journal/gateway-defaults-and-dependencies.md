@@ -25,5 +25,5 @@ The query `-fips` for MD5 was the alternative. It needs the default provider to 
 | `x-amz-bypass-governance-retention` is accepted | LocalStack's recordings of S3 show `400 InvalidArgument` for a bucket without object lock. `nuke_bucket` of ceph/s3-tests sends it for every bucket | A real difference, but refusing protects nothing, and would fail the teardown of that suite. The manual states it. Object lock must authorize the header as an action of its own |
 | GetObjectAttributes is missing | It gets 501 | A missing feature, and no wrong answer |
 | A key without options can delete everything | Creating it needs the cluster's secret, and no key exists by default | It is the account's root key, which the first upload needs. A mandatory scope flag would break every script, and the flag for "all" would become the habit. Users with policies that deny by default are the remedy |
-| The access log can drop lines | S3's user guide calls its server access logs "best effort" | Blocking would let a full log disk stop all requests. A drop is counted in a metric and marked in the log |
+| The access log can drop lines | S3's user guide calls its server access logs "best effort" | Blocking would let a full log disk stop all requests. A drop is counted in a metric and marked in the log, and now raises `DodecaAccessLogIncomplete` |
 | A manifest can omit an object that is written during the audit | The audit pages by write id, so even an overwritten key can be missed. S3 Inventory is likewise "a rolling snapshot" | Each line states a verification, which such an object has not had. Detecting the omission needs all keys in memory, or a second pass with the same race. The manual now names overwrites and tag changes |

@@ -90,6 +90,12 @@ groups:
         annotations:
           summary: "Gateway {{ $labels.instance }} is down or not ready."
 
+      - alert: DodecaAccessLogIncomplete
+        expr: max by (job, instance) (increase(dodeca_gateway_access_log_dropped_lines_total[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} has dropped lines of its access log."
+
       - alert: DodecaGatewayLinkFailed
         expr: >-
           max by (job, code)

@@ -199,3 +199,15 @@ tests:
         exp_alerts:
           - exp_labels: {job: dodeca, severity: warning}
             exp_annotations: {summary: A node keeps failing and returning; dodeca status names it.}
+
+  - name: only the gateway that has just dropped lines of its access log raises an alert
+    interval: 1m
+    input_series:
+      - {series: 'dodeca_gateway_access_log_dropped_lines_total{job="dodeca", instance="g1"}', values: 7x10}
+      - {series: 'dodeca_gateway_access_log_dropped_lines_total{job="dodeca", instance="g2"}', values: 0x5 3x4}
+    alert_rule_test:
+      - alertname: DodecaAccessLogIncomplete
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: dodeca, instance: g2, severity: warning}
+            exp_annotations: {summary: Gateway g2 has dropped lines of its access log.}
