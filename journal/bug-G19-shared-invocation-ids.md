@@ -35,3 +35,9 @@ got an `OSError` in 3 of 3 runs. The expected failure is `LostCloseTest.RetryDoe
 
 We found no safe fix. The workers share their address, key and id. An open connection that acknowledges the probes proves nothing, because a proxy gives that for an abandoned attempt too.
 To accept the request would therefore trade a retryable error for L17's lost write.
+
+## The order of arrival
+
+The fix exists after all: an attempt that reached its gateway before the retry needs no refusal, because [the key's history](abandoned-writes.md) orders it.
+That test now passes. In exchange, an identical request that is signed in the second of another process's retry, and arrives after it, gets a 503.
+Release 0.3.0 let it through, and so lost a later write if it was a held attempt.

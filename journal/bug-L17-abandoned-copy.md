@@ -167,3 +167,9 @@ Refusing a delayed write whose key has changed since its `x-amz-date` was reject
 Two further limits are choices, not impossibilities. The records are in memory, so during the delay 262,144 other retried writes evict one, and so does a restart of those monitors of the answering quorum that had it.
 It is sent to all voters, so with five reachable ones that takes three restarts. And a retry that is refused before its authentication, as with `SlowDown`, is not recorded, because anyone could have sent it. Its client
 then either tries again, or gives up without an acknowledgement.
+
+## The order of arrival
+
+The sections above describe release 0.3.0. [The key's history](abandoned-writes.md) now decides for every request that a gateway has received, which ends the cases of the
+unknown client, the browser and the retry within one second. A request that is held before the gateway, without a close or a retry, is a documented limit:
+`RequestThatIsHeldBeforeTheGatewayWithoutACloseOrARetryCountsAsNew`.

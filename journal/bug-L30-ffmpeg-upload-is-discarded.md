@@ -43,3 +43,8 @@ A gateway that decides from its input is wrong in one of them. We keep B, becaus
 | The key is absent | Replace B by a DELETE. The object then returns |
 | Its date is current | A presigned request has no time of sending, and a client's clock may be ahead |
 | It is chunked, or has `Connection: close` | curl and Ruby send chunks too, and a proxy may add that header |
+
+## The signature's date
+
+That argument missed one fact: an upload is not sent before it is signed. A closed presigned upload is now [stored for every client](abandoned-writes.md#rule-2-a-closed-presigned-upload-is-stored),
+unless its key was written after the signature. Tests: `ClosedUploadTest` and `test_presigned_upload_is_stored_although_its_client_closes`.

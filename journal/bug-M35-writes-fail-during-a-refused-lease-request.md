@@ -1,11 +1,15 @@
 # M35: writes failed with two racks down while a lease request was undecided
 
-**Found by** `./dev audit --nodes 240`, in the schedule `random` with seed 1, on a machine that also ran simulations.
-**Open; no fix was tried, and it has no test.** The same command had passed on e33b288. We did not repeat the run.
+**Found by** `./dev audit --nodes 240`, in the schedule `random` with seed 1: 3 of 6,588 writes got 503 after 1.03 s, with `accepted_count=9`.
+One rack was down, a lease was requested for a second, and a third was killed 0.7 s later.
 
-**Symptom.** `write_within_budget` failed for 3 of 6,588 writes: 503 after 1.03 s, with `accepted_count=9`. No other check failed.
+**Cause.** During a lease barrier, only its 10 owners count. A round gave up 1 s after one of them refused connections, and the monitors
+withdraw the barrier only once they have detected that failure.
 
-**Sequence.** Rack r06 was down. A lease was requested for r11, and r09 was killed 0.7 s later. The three writes began during that
-kill. They failed just as the request was refused with `TOO_FEW_PIECES`.
+**Fix.** `OwnerRound` waits for the end of the barrier, for up to 15 s, if the owners that it leaves out would complete the quorum. The withdrawal fences the round,
+so every caller repeats it as after any fence. A first prototype retried in `save_version`. By reading, that misses the batches of a large upload and the rounds that finish another writer's record.
 
-**Probable cause,** not confirmed: the owner in r11 did not count for these writes while its lease was pending.
+**Test.** `PendingLeaseTest` kills the owner at each step of six kinds of writes, and failed before. Its first version let the barrier complete, so that the lease
+was granted. A failure beside a granted lease and another failure exceeds the guarantee.
+
+**Cost.** Such a write takes until the withdrawal, about 3 s, instead of failing after 1 s.

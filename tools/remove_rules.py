@@ -30,6 +30,9 @@ WITNESS = "src/object/cache/witness_validator.cc"
 READ = "src/object/read/quorum_read.cc"
 CACHED_READ = "src/object/cache/cached_read.cc"
 WRITE = "src/object/write/staged_write.cc"
+ARRIVAL = "src/object/write/arrival_order.cc"
+TWO_ROUND = "src/object/write/two_round_write.cc"
+KEY_HISTORY = "src/node/services/key_history_table.cc"
 PAXOS_DRIVER = "src/object/consensus/paxos_driver.cc"
 OWNER_DATES = "src/store/index/log_applier_dates.cc"
 DATES = "src/record/version_date.cc"
@@ -94,6 +97,27 @@ REMOVALS = {
     "announcement": Removal(WRITE, "(deadline, compute_key_hash(record_.key))", "(deadline)"),
     "announcement-order": Removal(
         WRITE, "== kAnnouncementQuorum", "{} - 1", "*ValidationDuringTheStage*"
+    ),
+    "arrival-order": Removal(ARRIVAL, "requester_ != nullptr", "false", "*AbandonedWriteTest*"),
+    "arrival-proof": Removal(
+        ARRIVAL, "kProofOwnerCount = 7", "kProofOwnerCount = 2", "*TwoOwnersReceiveLate"
+    ),
+    "arrival-margin": Removal(
+        ARRIVAL, "arrival.max_time - arrival.estimated_time", "({}) * 0", "*ArrivalIsUncertain"
+    ),
+    "arrival-pending": Removal(
+        ARRIVAL, "summary->pending_count >= kSuspicionOwnerCount", "false", "*IsOnlyStaged"
+    ),
+    "arrival-dates": Removal(
+        ARRIVAL, "summary->informed_count < kProofOwnerCount", "false", "*IsJudgedByDates*"
+    ),
+    "arrival-repeated-query": Removal(ARRIVAL, "(is_first_query &&", "{} false &&", "*Abandoned*"),
+    "request-age": Removal(
+        KEY_HISTORY, "request_age.value_or(0s)", "{} * 0", "*DelayedWriteTest*"
+    ),
+    "tag-proposal": Removal(KEY_HISTORY, "!write.proposal ||", "true ||", "*Abandoned*"),
+    "overwritten-write-back": Removal(
+        TWO_ROUND, "!(*latest)->is_saved", "false", "*SavesTheLaterVersion*"
     ),
     "staged-write": Removal(
         CACHED_READ, "if (!latest->has_staged_writes)", "", "*ValidationDuringTheStage*"

@@ -111,8 +111,9 @@ bool MajorityProbe::try_send_probe(const MonitorInfo& monitor, VoterState& voter
   ++voter.pending_count;
   rpc_client_.prepare_call(monitor.address, make_request(voter), kProbeTimeout)
       .set_callback([this, id = monitor.id, address = monitor.address,
+                     send_time = runtime_.get_time(),
                      sequence_number = last_sequence_number_](const Result<ProbeResponse>& reply) {
-        handle_reply(id, sequence_number, reply);
+        handle_reply(id, sequence_number, send_time, reply);
         send_probes();
         if (reply) {
           subscription_.request_epoch(reply->epoch, runtime_.get_time() + kProbeTimeout, address);
@@ -136,7 +137,7 @@ ProbeRequest MajorityProbe::make_request(const VoterState& voter) const {
   return request;
 }
 
-void MajorityProbe::handle_reply(MonitorId id, std::uint64_t sequence_number,
+void MajorityProbe::handle_reply(MonitorId id, std::uint64_t sequence_number, TimePoint send_time,
                                  const Result<ProbeResponse>& reply) {
   VoterState& voter = voters_[id];
   --voter.pending_count;
@@ -151,7 +152,7 @@ void MajorityProbe::handle_reply(MonitorId id, std::uint64_t sequence_number,
     return;
   }
   for (const RequestAttempt& record : reply->later_attempts) {
-    for (AttemptQuery& query : queries_) query.add_record(record, runtime_.get_time());
+    for (AttemptQuery& query : queries_) query.add_record(record, send_time);
   }
   voter.answered_sequence_number = std::max(voter.answered_sequence_number, sequence_number);
   if (sequence_number > confirmed_sequence_number_) voter.quorum_sequence_number = sequence_number;

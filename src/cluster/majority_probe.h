@@ -49,7 +49,7 @@ class MajorityProbe {
   void send_probes();
   bool try_send_probe(const MonitorInfo& monitor, VoterState& voter);
   ProbeRequest make_request(const VoterState& voter) const;
-  void handle_reply(MonitorId id, std::uint64_t sequence_number,
+  void handle_reply(MonitorId id, std::uint64_t sequence_number, TimePoint send_time,
                     const Result<ProbeResponse>& reply);
   bool has_quorum(std::uint64_t sequence_number);
 

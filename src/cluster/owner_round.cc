@@ -213,7 +213,8 @@ bool OwnerRound::can_reach_quorum() const {
 // that the barrier has left out count again.
 bool OwnerRound::may_reach_quorum_after_barrier() const {
   const MapPointer map = connection_.get_map();
-  if (!options_.waits_for_busy_owners || get_barrier_slots(*map, route_.group).empty() ||
+  if (options_.quorum_size != kWriteQuorum || options_.eligible_slots != route_.counted_slots ||
+      get_barrier_slots(*map, route_.group).empty() ||
       runtime_.get_time() >= options_.retry_deadline + kMaxWithdrawalDelay) {
     return false;
   }

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "http/dates.h"
-#include "http/text.h"
 
 namespace dodeca {
 namespace {
@@ -19,84 +18,14 @@ constexpr Duration kMinClientTimeout = 2s;
 // A proxy passes the FIN on after its own round trip to the client, which the stream cannot
 // measure.
 constexpr Duration kProxyHangUpDelay = 250ms;
-// With kMinClientTimeout, it bounds the age of a request that commits without a probe by 3 s.
-constexpr Duration kMaxUnprobedSilence = 1s;
 constexpr Duration kAcknowledgementTimeout = 20s;
 constexpr std::string_view kStatusLinePrefix = "HTTP/1.1 ";
-// Three rounds of probes. TLS libraries limit the consecutive messages without data.
-constexpr int kMaxControlMessageCount = 9;
 // What a client may have to read before its TCP window reopens. Linux requires 1/16 of the receive
 // buffer, and until then the client cannot be told from one that has stopped.
 constexpr std::size_t kMaxWindowUpdateSize = 8 << 20;
 
 Duration get_max_transfer_time(std::size_t size) {
   return size * (Duration(1s) / kMinBytesPerSecond);
-}
-
-// A browser sends both headers with each write, and an HTTP proxy replaces the second.
-bool is_browser_connection(const HttpRequest& request) {
-  return request.find_header("origin") &&
-         is_equal_ignoring_case(request.find_header("connection").value_or(""), "keep-alive");
-}
-
-// `parts` must be lowercase.
-bool has_user_agent(const HttpRequest& request, std::initializer_list<std::string_view> parts) {
-  const std::string user_agent =
-      convert_to_lowercase(request.find_header("user-agent").value_or(""));
-  return std::ranges::any_of(
-      parts, [&](std::string_view part) { return user_agent.find(part) != std::string::npos; });
-}
-
-// Others, such as browsers and Perl's LWP, may report status 200 if a close follows the fragment.
-bool rejects_partial_status_line(const HttpRequest& request) {
-  return !is_browser_connection(request) &&
-         !has_user_agent(request, {"python-urllib/2.", "python/2."}) &&
-         has_user_agent(request, {"aws-cli/", "aws-sdk-cpp/", "aws-sdk-go", "botocore/", "curl/",
-                                  "go-http-client/", "minio-go/", "minio-py/", "nodejs", "python",
-                                  "rclone/", "s3fs/"});
-}
-
-// These take a FIN for the end of the body. A reset harms others: awscli 2.9 and s3cmd no longer
-// retry, and Ruby appends the whole object to the part that it has.
-bool ignores_short_body(const HttpRequest& request) {
-  return has_user_agent(request, {"aws-sdk-nodejs/2.", "python-requests/", "python-urllib/"});
-}
-
-// Others, such as Mbed TLS, may fail the connection.
-bool accepts_key_updates(const HttpRequest& request) {
-  return is_browser_connection(request) ||
-         has_user_agent(request, {"java", "libwww-perl/", "node", "php", "ruby", "wget/"});
-}
-
-bool has_header_order(const HttpRequest& request, std::initializer_list<std::string_view> names) {
-  const char* previous_address = nullptr;
-  for (const std::string_view name : names) {
-    const std::optional<std::string_view> value = request.find_header(name);
-    if (!value || std::less()(value->data(), previous_address)) return false;
-    previous_address = value->data();
-  }
-  return true;
-}
-
-// Unlike its other marks, no ordinary option changes this order. Most clients send Host first.
-bool has_header_order_of_ffmpeg(const HttpRequest& request) {
-  if (has_header_order(request, {"transfer-encoding", "accept", "connection", "host"})) return true;
-  // HAProxy removes Connection. Ruby then has the same order, but a further header before Host.
-  if (!has_header_order(request, {"transfer-encoding", "user-agent", "accept", "host"})) {
-    return false;
-  }
-  const char* host_address = request.find_header("host").value_or("").data();
-  const auto precedes_host = [&](const HttpHeader& header) {
-    return std::less()(header.value.data(), host_address);
-  };
-  return std::ranges::count_if(request.headers, precedes_host) == 3;
-}
-
-// ffmpeg closes after the last byte of each write. The second header remains with -user_agent.
-bool is_early_close_expected(const HttpRequest& request) {
-  return request.find_header("user-agent").value_or("").starts_with("Lavf") ||
-         request.find_header("icy-metadata") ||
-         (request.is_chunked && has_header_order_of_ffmpeg(request));
 }
 
 std::string_view get_date_text(WallSeconds now) {
@@ -118,7 +47,6 @@ Task<HttpResult<void>> HttpConnection::receive_input(TimePoint deadline) {
 }
 
 Task<bool> HttpConnection::wait_for_hang_up(std::optional<Duration> arrival_age) {
-  if (is_early_close_expected_) co_return false;
   bool may_have_timed_out = max_input_gap_ >= kMinClientTimeout;
   if (arrival_age) {
     // Without an earlier write, a recent date may come from a clock that is ahead.
@@ -147,59 +75,32 @@ Task<bool> HttpConnection::wait_for_hang_up(std::optional<Duration> arrival_age)
   co_return detect_hang_up();
 }
 
-Task<bool> HttpConnection::probe_for_hang_up() {
-  if (is_early_close_expected_) co_return false;
-  const TimePoint start_time = runtime_.get_time();
-  const auto get_silence = [&] {
-    return start_time - std::max(last_input_time_, last_probe_time_);
-  };
-  if (get_silence() >= kMaxUnprobedSilence) {
-    const Semaphore::Permit permit = co_await output_lock_.acquire();
-    if (get_silence() >= kMaxUnprobedSilence)
-      co_await probe_client(std::min(get_silence() / 16, kProxyHangUpDelay));
-  }
-  co_return detect_hang_up();
-}
-
 // A closed socket answers data with a reset. A TCP proxy gets that reset within `interval` of the
 // first probe, fails to forward the second, and has closed its own socket before the third.
 Task<> HttpConnection::probe_client(Duration interval) {
-  const TimePoint start_time = runtime_.get_time();
-  has_failed_probe_ = !co_await send_probe();
+  const ProbeKind kind = handler_.find_client_traits(*request_).probe_kind;
+  has_failed_probe_ = !co_await send_probe(kind);
   for (const Duration delay : {interval, interval / 4}) {
     if (has_failed_probe_) break;
     co_await runtime_.sleep_for(delay);
-    has_failed_probe_ = !co_await send_probe();
+    has_failed_probe_ = !co_await send_probe(kind);
   }
   is_keep_alive_ &= !has_failed_probe_;
-  // On a slow link, the probes take longer than kMaxUnprobedSilence.
-  last_probe_time_ = std::max(start_time, runtime_.get_time() - kMaxUnprobedSilence / 2);
 }
 
-// Sends a byte of the response that does not depend on the outcome, if one is left.
-Task<bool> HttpConnection::send_probe() {
+Task<bool> HttpConnection::send_probe(ProbeKind kind) {
   // With an empty send buffer, the write does not suspend, so no cancellation interrupts it.
   if (!co_await wait_for_acknowledgement()) co_return false;
-  std::string_view byte = " ";
-  if (early_body_size_) {
-    if (probe_padding_size_ == kMaxProbePaddingSize) co_return true;
-    ++probe_padding_size_;
-    --remaining_early_size_;
-  } else if (!rejects_partial_status_line(*request_)) {
-    if (control_message_count_ == kMaxControlMessageCount || !accepts_key_updates(*request_)) {
-      co_return true;
-    }
-    ++control_message_count_;
-    co_return co_await stream_->write_control_message(runtime_.get_time() +
-                                                      kAcknowledgementTimeout) &&
-        co_await wait_for_acknowledgement();
-  } else {
-    if (sent_prefix_size_ == kStatusLinePrefix.size()) co_return true;
-    byte = kStatusLinePrefix.substr(sent_prefix_size_++, 1);
+  Status status;
+  if (kind == ProbeKind::kStatusLine) {
     // If the process dies, a lenient client must not take the partial status line for a response.
     stream_->reset_on_close(true);
+    status =
+        co_await send_bytes({Buffer::copy_from(kStatusLinePrefix.substr(sent_prefix_size_++, 1))});
+  } else if (kind == ProbeKind::kKeyUpdate) {
+    status = co_await stream_->write_control_message(runtime_.get_time() + kAcknowledgementTimeout);
   }
-  co_return co_await send_bytes({Buffer::copy_from(byte)}) && co_await wait_for_acknowledgement();
+  co_return status&& co_await wait_for_acknowledgement();
 }
 
 // The kernel has no event for an acknowledgement.
@@ -246,8 +147,6 @@ Task<bool> HttpConnection::serve_request(const HttpResult<HttpRequest>& request)
   arrival_time_ = runtime_.get_time();
   ++request_count_;
   request_ = &*request;
-  is_early_close_expected_ = is_early_close_expected(*request);
-  control_message_count_ = 0;
   // If a final response replaces 100 Continue, botocore misparses the next response on the
   // connection. So an empty body always gets 100 Continue, and a rejection closes the connection.
   if (is_continue_pending_ && parser_.is_body_complete() && !co_await send_continue()) {
@@ -331,7 +230,8 @@ Task<bool> HttpConnection::send_response(HttpResponse response, bool has_body) {
   std::uint64_t sent_size = get_total_size(response.body);
   BufferChain bytes = std::move(response.body);
   bytes.insert(bytes.begin(), format_header(response));
-  const bool needs_reset = sent_size < response.content_length && ignores_short_body(*request_);
+  const bool needs_reset = sent_size < response.content_length &&
+                           handler_.find_client_traits(*request_).ignores_short_body;
   // Set in advance, because the process may die within the body.
   if (needs_reset) stream_->reset_on_close(true);
   while (sent_size <= response.content_length && co_await send_bytes(std::move(bytes))) {
@@ -349,12 +249,10 @@ Task<bool> HttpConnection::send_response(HttpResponse response, bool has_body) {
 
 Task<Status> HttpConnection::send_early_response(const HttpResponse& start,
                                                  std::string_view padding) {
-  const Semaphore::Permit permit = co_await output_lock_.acquire();
   BufferChain bytes;
   if (!early_body_size_) {
     early_body_size_ = get_total_size(start.body);
     remaining_early_size_ = start.content_length - *early_body_size_;
-    probe_padding_size_ = 0;
     is_keep_alive_ &= parser_.is_body_complete();
     bytes = start.body;
     bytes.insert(bytes.begin(), format_header(start));

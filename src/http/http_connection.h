@@ -33,16 +33,12 @@ class HttpConnection : private HttpExchange {
   Task<HttpResult<Buffer>> read_next() override;
   Address get_remote_address() const override { return stream_->get_remote_address(); }
   Duration get_input_age() const override { return stream_->get_input_age(); }
-  Duration get_hang_up_age() const override {
-    return is_early_close_expected_ ? Duration() : stream_->get_hang_up_age();
-  }
-  bool detect_hang_up() override {
-    return !is_early_close_expected_ && (has_failed_probe_ || stream_->detect_hang_up());
-  }
+  Duration get_hang_up_age() const override { return stream_->get_hang_up_age(); }
+  bool detect_hang_up() override { return has_failed_probe_ || stream_->detect_hang_up(); }
+  TimePoint estimate_min_send_time() const override { return last_input_time_ - max_input_gap_; }
   Task<bool> wait_for_hang_up(std::optional<Duration> arrival_age) override;
-  Task<bool> probe_for_hang_up() override;
   Task<> probe_client(Duration interval);
-  Task<bool> send_probe();
+  Task<bool> send_probe(ProbeKind kind);
   Task<bool> wait_for_acknowledgement();
   void set_replaceable(bool is_replaceable) override { is_processing_request_ = !is_replaceable; }
   Task<Status> send_early_response(const HttpResponse& start, std::string_view padding) override;
@@ -70,17 +66,12 @@ class HttpConnection : private HttpExchange {
   std::uint64_t request_count_ = 0;
   TimePoint arrival_time_;                   // Of the current request's header.
   std::optional<Duration> min_arrival_age_;  // Of the earlier writes. It shows a clock skew.
-  TimePoint last_input_time_;  // Or the end of the previous response, if that is later.
-  Duration max_input_gap_{};   // Before and within the current request.
-  TimePoint send_deadline_;    // For the client to read all that has been written.
-  TimePoint last_probe_time_ = TimePoint::min();
+  TimePoint last_input_time_;             // Or the end of the previous response, if that is later.
+  Duration max_input_gap_{};              // Before and within the current request.
+  TimePoint send_deadline_;               // For the client to read all that has been written.
   std::size_t sent_prefix_size_ = 0;      // Of the next status line, by probes.
-  std::size_t probe_padding_size_ = 0;    // In the early response.
-  int control_message_count_ = 0;         // Of the current request, by probes.
   const HttpRequest* request_ = nullptr;  // Valid while the handler runs.
-  bool is_early_close_expected_ = false;  // If set, no close counts as a hang-up.
   bool has_failed_probe_ = false;
-  Semaphore output_lock_{1};  // Serializes the probes and the early response.
 };
 
 }  // namespace dodeca

@@ -97,20 +97,17 @@ class RequestBody {
 // The connection of a request, for its handler.
 class HttpExchange : public RequestBody {
  public:
-  // The spaces that probe_for_hang_up may add to the padding of an early response.
-  static constexpr std::size_t kMaxProbePaddingSize = 1024;
-
   virtual Address get_remote_address() const = 0;
   // See the functions of Stream.
   virtual Duration get_input_age() const = 0;
   virtual Duration get_hang_up_age() const = 0;
   virtual bool detect_hang_up() = 0;
-  // Call after the request's last byte. If the request may have been delayed, waits for a close and
-  // returns whether it came. `arrival_age` is that of the header, by the client's clock.
+  // When the last input was read, minus the longest silence before and within the request.
+  virtual TimePoint estimate_min_send_time() const = 0;
+  // Call once, after the request's last byte and before any response. If the request may have been
+  // delayed, waits or probes for a close, and returns whether it came.
+  // `arrival_age` is that of the header, by the client's clock.
   virtual Task<bool> wait_for_hang_up(std::optional<Duration> arrival_age) = 0;
-  // Like detect_hang_up, but after a silence of the client it also finds a close that was lost.
-  // Calls may overlap. Requires: the handler reads no more of the body.
-  virtual Task<bool> probe_for_hang_up() = 0;
   // While set, the server may cancel the handler or its response to admit another connection.
   virtual void set_replaceable(bool is_replaceable) = 0;
   // Sends the header and the body of `start` at the first call, and `padding` at each call. Of the
@@ -124,6 +121,18 @@ class HttpExchange : public RequestBody {
   bool client_detects_error_documents = false;
 };
 
+// Bytes that may precede the outcome of a request. A closed socket answers them with a reset.
+enum class ProbeKind : std::uint8_t {
+  kNone,
+  kStatusLine,  // Of "HTTP/1.1 ".
+  kKeyUpdate,   // Of TLS 1.3.
+};
+
+struct ClientTraits {
+  ProbeKind probe_kind = ProbeKind::kNone;
+  bool ignores_short_body = false;  // It takes a FIN for the end of the body, so it needs a reset.
+};
+
 class HttpHandler {
  public:
   virtual ~HttpHandler() = default;
@@ -132,6 +141,7 @@ class HttpHandler {
   virtual Task<HttpResponse> handle_request(const HttpRequest& request, HttpExchange& exchange) = 0;
   // Returns the response to a request whose header could not be received.
   virtual HttpResponse handle_error(HttpError error, HttpExchange& exchange) = 0;
+  virtual ClientTraits find_client_traits(const HttpRequest& /*request*/) const { return {}; }
 };
 
 }  // namespace dodeca

@@ -55,7 +55,7 @@ class StorageNodeImplementation : public StorageNode {
         reconciler_(connection_, *store_, table_, puller_, repairer_),
         collector_(connection_, *store_, table_, puller_),
         stage_collector_(connection_, *store_, table_),
-        service_context_{*server_, connection_, *store_, table_},
+        service_context_{*server_, connection_, *store_, table_, key_histories_},
         write_service_(service_context_, puller_, repairer_),
         read_service_(service_context_),
         list_service_(service_context_),
@@ -154,6 +154,7 @@ class StorageNodeImplementation : public StorageNode {
   Reconciler reconciler_;
   GarbageCollector collector_;
   StageCollector stage_collector_;
+  KeyHistoryTable key_histories_;
   ServiceContext service_context_;
   WriteService write_service_;
   ReadService read_service_;

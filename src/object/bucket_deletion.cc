@@ -47,14 +47,14 @@ Task<Status> wait_for_deletion_outcome(ClusterConnection& connection, BucketId b
 }
 
 Task<Status> delete_bucket(ClusterConnection& connection, BucketId bucket, ChangeOrigin origin,
-                           CancellationCheck is_cancelled) {
+                           Requester* requester) {
   // A bucket that is in use is refused without a mark, which would suspend its writes.
   DODECA_CO_RETURN_IF_ERROR(co_await check_empty(connection, bucket));
   const Result<Epoch> mark_epoch = co_await run_step(connection, {bucket});
   DODECA_CO_RETURN_IF_ERROR(mark_epoch);
   if (*mark_epoch == 0) co_return Status{};
   Status status = co_await check_empty(connection, bucket);
-  if (status) status = co_await check_cancellation(is_cancelled);
+  if (status) status = co_await check_cancellation(requester);
   if (!status) {
     // If this fails, the leader removes the mark after a timeout.
     std::ignore = co_await run_step(connection, {bucket, BucketDeletionStep::kUnmark, *mark_epoch});

@@ -7,7 +7,7 @@ namespace dodeca {
 // Deletes an empty bucket, together with its open uploads. Returns kFailedPrecondition if it has an
 // object. After success, the map of `connection` lacks the bucket.
 Task<Status> delete_bucket(ClusterConnection& connection, BucketId bucket, ChangeOrigin origin = {},
-                           CancellationCheck is_cancelled = {});
+                           Requester* requester = nullptr);
 
 // Waits for the end of the deletion mark that `bucket` has, if any. Returns kNotFound if the bucket
 // is deleted. A read must pass this before it returns an object: the listing of the deletion may

@@ -27,17 +27,17 @@ class QuorumClient final : public ObjectClient {
   }
 
   std::unique_ptr<ObjectWriter> begin_write(ObjectKey key, WriteCondition condition,
-                                            CancellationCheck is_cancelled) override {
+                                            Requester* requester) override {
     if (!condition && context_.cache && key.kind == KeyKind::kObject) {
       return std::make_unique<CachingWriter>(context_.connection, *context_.cache, std::move(key),
-                                             std::move(is_cancelled));
+                                             requester);
     }
-    return make_write(std::move(key), std::move(condition), std::move(is_cancelled));
+    return make_write(std::move(key), std::move(condition), requester);
   }
 
   Task<Status> delete_object(ObjectKey key, WriteCondition condition,
-                             CancellationCheck is_cancelled) override {
-    const auto write = make_write(std::move(key), std::move(condition), std::move(is_cancelled));
+                             Requester* requester) override {
+    const auto write = make_write(std::move(key), std::move(condition), requester);
     co_return co_await write->commit_tombstone();
   }
 
@@ -49,6 +49,15 @@ class QuorumClient final : public ObjectClient {
           co_await wait_for_deletion_outcome(context_.connection, key.bucket));
     }
     co_return std::move(result->record);
+  }
+
+  Task<Result<std::optional<Version>>> get_highest_version(ObjectKey key) override {
+    ClusterConnection& connection = context_.connection;
+    auto record = co_await retry_while_fenced(
+        connection, key, connection.get_runtime().get_time() + kRetryTimeout,
+        [&](const GroupRoute& route) { return read_highest_record(context_, route, key); });
+    DODECA_CO_RETURN_IF_ERROR(record);
+    co_return *record ? std::move((*record)->version) : std::nullopt;
   }
 
   Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectKey key, ByteRange range,
@@ -64,9 +73,8 @@ class QuorumClient final : public ObjectClient {
 
   Task<Result<ObjectAttributes>> revise_version(WriteRecord base, RevisionKind kind,
                                                 AttributeUpdate update,
-                                                CancellationCheck is_cancelled) override {
-    return write_revision(context_, finisher_, std::move(base), kind, std::move(update),
-                          std::move(is_cancelled));
+                                                Requester* requester) override {
+    return write_revision(context_, finisher_, std::move(base), kind, std::move(update), requester);
   }
 
   Task<Result<UploadId>> create_upload(ObjectKey key, ObjectAttributes attributes) override {
@@ -81,7 +89,7 @@ class QuorumClient final : public ObjectClient {
 
   Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
                           ObjectAttributes attributes, WriteCondition condition,
-                          CancellationCheck is_cancelled, std::vector<PartVersion> parts) override {
+                          Requester* requester, std::vector<PartVersion> parts) override {
     std::unique_ptr<WriteCommand> command;
     if (attributes.upload_id) {
       command = std::make_unique<CompletionCommand>(*attributes.upload_id, std::move(parts),
@@ -89,13 +97,12 @@ class QuorumClient final : public ObjectClient {
     } else {
       command = std::make_unique<ConditionalWriteCommand>(std::move(condition));
     }
-    OrderedWrite write(context_, finisher_, std::move(key), std::move(command),
-                       std::move(is_cancelled));
+    OrderedWrite write(context_, finisher_, std::move(key), std::move(command), requester);
     co_return co_await write.commit_links(std::move(blobs), std::move(attributes));
   }
 
-  Task<Status> decide_abort(ObjectKey upload_key, CancellationCheck is_cancelled) override {
-    return run_abort(context_, std::move(upload_key), std::move(is_cancelled));
+  Task<Status> decide_abort(ObjectKey upload_key, Requester* requester) override {
+    return run_abort(context_, std::move(upload_key), requester);
   }
 
   Task<Status> finish_completion(ObjectKey upload_key) override {
@@ -111,14 +118,13 @@ class QuorumClient final : public ObjectClient {
 
  private:
   std::unique_ptr<StagedWrite> make_write(ObjectKey key, WriteCondition condition,
-                                          CancellationCheck is_cancelled) {
+                                          Requester* requester) {
     if (!condition) {
-      return std::make_unique<TwoRoundWrite>(context_.connection, std::move(key),
-                                             std::move(is_cancelled));
+      return std::make_unique<TwoRoundWrite>(context_.connection, std::move(key), requester);
     }
     return std::make_unique<OrderedWrite>(
         context_, finisher_, std::move(key),
-        std::make_unique<ConditionalWriteCommand>(std::move(condition)), std::move(is_cancelled));
+        std::make_unique<ConditionalWriteCommand>(std::move(condition)), requester);
   }
 
   bool must_wait_for_deletion(const ObjectKey& key) const {

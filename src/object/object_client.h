@@ -3,7 +3,8 @@
 // Linearizable reads and writes of objects, directly on the owners of their placement groups.
 //
 // Besides the errors named below, every operation can return kUnavailable (no quorum of owners),
-// kNoMajority, kOverloaded or kNoSpace. Epoch rejections are retried and never returned.
+// kNoMajority, kOverloaded or kNoSpace. Epoch rejections are retried and never returned. A write
+// with a Requester can also return kSuperseded or an error of its check_cancellation.
 
 #include <memory>
 
@@ -12,6 +13,7 @@
 #include "object/cache/object_cache.h"
 #include "object/cache/witness_validator.h"
 #include "object/read/block_reservation.h"
+#include "object/requester.h"
 #include "protocol/multipart_protocol.h"
 
 namespace dodeca {
@@ -25,18 +27,6 @@ using WriteCondition = std::function<bool(const ObjectAttributes* attributes)>;
 // Changes the latest `attributes` of a version. It may be called again, and is otherwise like a
 // WriteCondition.
 using AttributeUpdate = std::function<bool(ObjectAttributes& attributes)>;
-
-// Returns whether the caller has abandoned a write, which then fails with kConnectionLost. It is
-// called after the reads that determine the write's tag, so a write that is abandoned by then
-// undoes no later one. It may wait for the caller's own client, and it may be empty.
-using CancellationCheck = std::function<Task<bool>()>;
-
-inline Task<Status> check_cancellation(const CancellationCheck& is_cancelled) {
-  if (!is_cancelled || !co_await is_cancelled()) co_return {};
-  co_return make_error(
-      ErrorCode::kConnectionLost,
-      "the client closed the connection or repeated the request before the commit");
-}
 
 inline Failure make_condition_error() {
   return make_error(ErrorCode::kConditionFailed, "the condition of the write does not hold");
@@ -111,13 +101,15 @@ class ObjectClient {
   virtual ~ObjectClient() = default;
 
   virtual std::unique_ptr<ObjectWriter> begin_write(ObjectKey key, WriteCondition condition = {},
-                                                    CancellationCheck is_cancelled = {}) = 0;
+                                                    Requester* requester = nullptr) = 0;
   virtual Task<Status> delete_object(ObjectKey key, WriteCondition condition = {},
-                                     CancellationCheck is_cancelled = {}) = 0;
+                                     Requester* requester = nullptr) = 0;
 
   // Returns the latest version, or kNotFound if the key is absent or deleted.
   virtual Task<Result<WriteRecord>> get_record(ObjectKey key,
                                                CachePolicy policy = CachePolicy::kValidate) = 0;
+  // Returns the latest version, which may be a tombstone, or nothing if the key has none.
+  virtual Task<Result<std::optional<Version>>> get_highest_version(ObjectKey key) = 0;
   // Like get_record. On success the first bytes of the range are already decoded and verified, so a
   // small object cannot fail after its response header was sent.
   virtual Task<Result<std::unique_ptr<ObjectReader>>> open_object(
@@ -126,7 +118,7 @@ class ObjectClient {
   // began, and returns them. If a write has replaced its content, it succeeds without an effect.
   virtual Task<Result<ObjectAttributes>> revise_version(WriteRecord base, RevisionKind kind,
                                                         AttributeUpdate update,
-                                                        CancellationCheck is_cancelled = {}) = 0;
+                                                        Requester* requester = nullptr) = 0;
 
   // The primitives of multipart uploads, which object/multipart/multipart.h combines.
 
@@ -142,10 +134,10 @@ class ObjectClient {
   // after kAlreadyExists, if one of its `parts`, which ascend by number, has been replaced.
   virtual Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
                                   ObjectAttributes attributes, WriteCondition condition = {},
-                                  CancellationCheck is_cancelled = {},
+                                  Requester* requester = nullptr,
                                   std::vector<PartVersion> parts = {}) = 0;
   // Closes the open upload, so that no call of link_blobs for it succeeds.
-  virtual Task<Status> decide_abort(ObjectKey upload_key, CancellationCheck is_cancelled) = 0;
+  virtual Task<Status> decide_abort(ObjectKey upload_key, Requester* requester) = 0;
   // If a call of link_blobs for the upload has been decided, saves its object and closes it.
   virtual Task<Status> finish_completion(ObjectKey upload_key) = 0;
   // For an upload whose open record was read: returns whether such a call has taken effect, and

@@ -13,8 +13,7 @@ struct RequestAttempt {
 
   std::uint64_t invocation_hash = 0;  // Equal for all attempts of one S3 request.
   std::uint64_t number = 0;           // From 1.
-  // By the client's clock. It is zero unless other requests may have the same invocation_hash.
-  WallTime signing_time;
+  WallTime signing_time;              // By the client's clock, or zero.
   Duration age{};  // Since it arrived at its gateway, when this message was sent.
 };
 

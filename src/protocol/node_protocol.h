@@ -64,7 +64,8 @@ struct PutWriteResponse {
   std::optional<Tag> highest_tag;   // Of the key, after the request.
   bool has_other_versions = false;  // The key has a version besides this write's.
   RepairOutcome repair_outcome = RepairOutcome::kNoProgress;
-  // The merged proposals of the other writes of the key that are not committed yet.
+  // The merged proposals of the other writes of the key that are not committed yet, and that did
+  // not arrive later.
   std::optional<TagProposal> concurrent_proposal;
 };
 
@@ -89,15 +90,32 @@ struct PutWriteRequest {
   std::optional<TagProposal> proposal;  // Only in a stage.
   // For a staged deletion: another owner has a version of the key, so the quota must not refuse it.
   bool is_key_stored = false;
+  // Since the client's request arrived at the gateway. A stage omits it once the write has a tag.
+  std::optional<Duration> request_age;
+};
+
+// Asks for the writes of a key that arrived after the request of the staged write `write_id`.
+struct HistoryQuery {
+  WriteId write_id;
+  Duration request_age{};
+};
+
+// By how much the latest other write of each kind arrived later. Negative if it arrived earlier,
+// and empty if the owner remembers none.
+struct KeyHistory {
+  std::optional<Duration> version_delay;  // Of those that became the highest version.
+  std::optional<Duration> unconditional_version_delay;
+  std::optional<Duration> pending_write_delay;  // Of the staged, unconditional ones.
 };
 
 struct GetTagResponse {
   bool is_synced = false;
   std::optional<Tag> highest_tag;
   bool has_staged_writes = false;  // A write of the key is staged, and not known to be committed.
+  std::optional<KeyHistory> history;  // If asked for. A node of release 0.3 omits it.
 };
 
-// Validates a cached version.
+// Validates a cached version, or orders a delayed write.
 struct GetTagRequest {
   static constexpr MethodId kMethod = MethodId::kGetTag;
   static constexpr bool kIsRelayed = true;
@@ -105,6 +123,7 @@ struct GetTagRequest {
 
   ShardHeader header;
   ObjectKey key;
+  std::optional<HistoryQuery> history_query;
 };
 
 // A byte range of an object whose size the requester may not know.

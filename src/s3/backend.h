@@ -22,7 +22,7 @@ class Backend {
   virtual Task<Status> create_bucket(std::string name, ChangeOrigin origin) = 0;
   // Returns kFailedPrecondition if the bucket has an object. Updates the local map.
   virtual Task<Status> delete_bucket(BucketId bucket, ChangeOrigin origin,
-                                     CancellationCheck is_cancelled) = 0;
+                                     Requester* requester) = 0;
   virtual Task<Result<ListPage>> list_objects(ListQuery query) = 0;
   // Those of the local map.
   virtual const BucketConfigurations& get_bucket_configurations() = 0;

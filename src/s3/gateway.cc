@@ -33,30 +33,35 @@ class ClusterBackend final : public s3::Backend {
 
   ClusterConnection& get_connection() { return connection_; }
   MapPointer get_map() override { return connection_.get_map(); }
-  Task<Status> refresh_map() override { return connection_.refresh_map(get_deadline()); }
+  Task<Status> refresh_map() override {
+    return retry_after_pause([this] { return connection_.refresh_map(get_deadline()); });
+  }
   bool is_map_confirmed() const override { return confirmation_.is_confirmed(); }
   Task<Status> wait_for_confirmed_map() override {
-    return confirmation_.wait_until_confirmed(get_deadline());
+    return retry_after_pause([this] { return confirmation_.wait_until_confirmed(get_deadline()); });
   }
   void submit_attempt_query(AttemptQuery& query) override {
     connection_.submit_attempt_query(query);
   }
   Task<Status> wait_for_attempt_query(const AttemptQuery& query) override {
-    return connection_.wait_for_attempt_query(
-        query, connection_.get_runtime().get_time() + kAttemptQueryTimeout);
+    return retry_after_pause([this, &query] {
+      return connection_.wait_for_attempt_query(
+          query, connection_.get_runtime().get_time() + kAttemptQueryTimeout);
+    });
   }
   ObjectClient& get_object_client() override { return *client_; }
 
   Task<Status> create_bucket(std::string name, ChangeOrigin origin) override {
     CreateBucketRequest request{std::move(name), connection_.get_runtime().generate_random(),
                                 std::move(origin)};
-    DODECA_CO_RETURN_IF_ERROR(co_await connection_.call_leader(std::move(request), get_deadline()));
+    DODECA_CO_RETURN_IF_ERROR(co_await retry_after_pause(
+        [&] { return connection_.call_leader(request, get_deadline()); }));
     co_return {};
   }
 
-  Task<Status> delete_bucket(BucketId bucket, ChangeOrigin origin,
-                             CancellationCheck is_cancelled) override {
-    return dodeca::delete_bucket(connection_, bucket, std::move(origin), std::move(is_cancelled));
+  Task<Status> delete_bucket(BucketId bucket, ChangeOrigin origin, Requester* requester) override {
+    co_return co_await retry_after_pause(
+        [&] { return dodeca::delete_bucket(connection_, bucket, origin, requester); });
   }
 
   Task<Result<ListPage>> list_objects(ListQuery query) override {
@@ -66,7 +71,8 @@ class ClusterBackend final : public s3::Backend {
                            "too many listings: concurrency_limit={} per thread",
                            kMaxRunningListingCount);
     }
-    co_return co_await dodeca::list_objects(connection_, *client_, std::move(query));
+    co_return co_await retry_after_pause(
+        [&] { return dodeca::list_objects(connection_, *client_, query); });
   }
 
   const BucketConfigurations& get_bucket_configurations() override {
@@ -76,15 +82,16 @@ class ClusterBackend final : public s3::Backend {
   Task<Status> set_bucket_configuration(SectionChange change, ChangeOrigin origin) override {
     if (get_map()->header.feature_version >= kFeatureVersion4) {
       SetBucketConfigurationRequest request{std::move(change), std::move(origin)};
-      DODECA_CO_RETURN_IF_ERROR(
-          co_await connection_.call_leader(std::move(request), get_deadline()));
+      DODECA_CO_RETURN_IF_ERROR(co_await retry_after_pause(
+          [&] { return connection_.call_leader(request, get_deadline()); }));
       co_return {};
     }
     Result<std::vector<CorsRule>> rules = convert_to_version3_rules(change);
     DODECA_CO_RETURN_IF_ERROR(rules);
     SetBucketCorsRequest request{change.bucket_name, change.bucket_id, std::move(*rules),
                                  std::move(origin)};
-    DODECA_CO_RETURN_IF_ERROR(co_await connection_.call_leader(std::move(request), get_deadline()));
+    DODECA_CO_RETURN_IF_ERROR(co_await retry_after_pause(
+        [&] { return connection_.call_leader(request, get_deadline()); }));
     co_return {};
   }
 
@@ -92,6 +99,10 @@ class ClusterBackend final : public s3::Backend {
   // Each listing buffers a response of every node, and makes every node scan its index.
   static constexpr std::size_t kMaxRunningListingCount = 32;
 
+  template <class Operation>
+  std::invoke_result_t<Operation> retry_after_pause(Operation operation) {
+    return connection_.get_pause_detector().retry_after_pause(std::move(operation));
+  }
   TimePoint get_deadline() { return connection_.get_runtime().get_time() + kMonitorTimeout; }
 
   ClusterConnection connection_;

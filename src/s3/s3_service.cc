@@ -3,7 +3,7 @@
 #include <fmt/compile.h>
 
 #include "common/log.h"
-#include "s3/abandonment/request_attempt.h"
+#include "s3/abandonment/client_profile.h"
 #include "s3/authorization/access_control.h"
 #include "s3/operations/cors/cors.h"
 #include "s3/operations/form/form_upload.h"
@@ -34,11 +34,13 @@ Task<HttpResponse> S3Service::handle_request(const HttpRequest& request, HttpExc
       is_form_upload(*s3_request) ? std::make_unique<FormUpload>(*s3_request, exchange) : nullptr;
   CancellationGuard guard(
       [&] { record.add_response(HttpResponse(kCancelled.status), kCancelled.name); });
-  AttemptTracker attempt_tracker(runtime_, backend_);
+  WriteRequester requester(runtime_, backend_, request, exchange, record.start_time);
   S3Result<HttpResponse> result = co_await (
       request.method == "OPTIONS" ? answer_preflight(backend_, *s3_request)
-                                  : run_operation(exchange, form.get(), record, attempt_tracker));
-  if (attempt_tracker.is_retry()) co_await attempt_tracker.delay_response();
+                                  : run_operation(exchange, form.get(), record, requester));
+  if (const AttemptTracker& attempts = requester.get_attempt_tracker(); attempts.is_retry()) {
+    co_await attempts.delay_response();
+  }
   guard.mark_finished();
   const std::string_view error_code = result ? "" : result.error().code.name;
   HttpResponse response = finish_response(std::move(result), get_path(request), record.request_id);
@@ -56,6 +58,10 @@ HttpResponse S3Service::handle_error(HttpError error, HttpExchange& exchange) {
   return reject_request(
       {access_log_.get(), runtime_, request, exchange, runtime_.get_time(), generate_request_id()},
       error);
+}
+
+ClientTraits S3Service::find_client_traits(const HttpRequest& request) const {
+  return find_client_profile(request).connection;
 }
 
 HttpResponse S3Service::reject_request(const AccessRecord& record, const S3Error& error) {
@@ -83,7 +89,7 @@ void S3Service::observe_download(const AccessRecord& record, HttpResponse& respo
 }
 
 OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
-                                       AccessRecord& record, AttemptTracker& attempt_tracker) {
+                                       AccessRecord& record, WriteRequester& requester) {
   if (form != nullptr) {
     record.operation = "PostObject";
     // The client has not shown a key yet, so it must not be able to hold a connection.
@@ -108,15 +114,17 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
   DODECA_CO_RETURN_IF_ERROR(route);
 
   const AdmissionController::Ticket ticket(admission);
-  OperationContext context{runtime_,       backend_,        memory_budget_,
-                           region_,        request,         exchange,
-                           record,         attempt_tracker, std::move(identity->signatures),
+  OperationContext context{runtime_,       backend_,  memory_budget_,
+                           region_,        request,   exchange,
+                           record,         requester, std::move(identity->signatures),
                            identity->scope};
   context.form = form;
   if (!is_read_method(request.http.method)) {
-    attempt_tracker.parse_attempt(request.http, record.access_key_id, exchange, record.start_time);
-    if (attempt_tracker.is_retry()) {
-      DODECA_CO_RETURN_IF_ERROR(co_await attempt_tracker.record_retry());
+    // The only POST to a bucket is DeleteObjects.
+    requester.begin_write(context.signatures.get_authorization(),
+                          /*writes_keys=*/(*route)->has_object() || request.http.method == "POST");
+    if (AttemptTracker& attempts = requester.get_attempt_tracker(); attempts.is_retry()) {
+      DODECA_CO_RETURN_IF_ERROR(co_await attempts.record_retry());
     }
   }
   const bool has_bucket = (*route)->requires_bucket();
@@ -127,14 +135,12 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
     DODECA_CO_RETURN_IF_ERROR(bucket_id);
     context.bucket_id = *bucket_id;
   }
-  if (context.has_body() && (*route)->reads_body()) {
+  if ((*route)->reads_body()) {
     DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
   } else if (!is_read_method(request.http.method)) {
-    DODECA_CO_RETURN_IF_ERROR(co_await context.confirm_client_waits());
+    DODECA_CO_RETURN_IF_ERROR(co_await requester.finish_request());
   }
   S3Result<HttpResponse> response = co_await (*route)->operation(context);
-  // The operation takes a failed query for a disconnect of the client.
-  if (!response) DODECA_CO_RETURN_IF_ERROR(attempt_tracker.get_status());
   if (admission != nullptr && (response || response.error().code.status < 500)) {
     const TimePoint now = runtime_.get_time();
     admission->record_completion(now - std::max(record.start_time, exchange.last_wait_end_time),

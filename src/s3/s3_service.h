@@ -26,6 +26,7 @@ class S3Service final : public HttpHandler {
 
   Task<HttpResponse> handle_request(const HttpRequest& request, HttpExchange& exchange) override;
   HttpResponse handle_error(HttpError error, HttpExchange& exchange) override;
+  ClientTraits find_client_traits(const HttpRequest& request) const override;
 
  private:
   struct Identity {
@@ -36,7 +37,7 @@ class S3Service final : public HttpHandler {
   // Both serve record.request. `form` is null unless that is a form upload, which
   // authenticate_request replaces by the equivalent PutObject.
   OperationTask run_operation(HttpExchange& exchange, FormUpload* form, AccessRecord& record,
-                              AttemptTracker& attempt_tracker);
+                              WriteRequester& requester);
   Task<S3Result<Identity>> authenticate_request(FormUpload* form, AccessRecord& record);
   AdmissionController* find_admission_controller(const S3Request& request);
   std::string generate_request_id();

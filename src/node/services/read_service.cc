@@ -62,8 +62,13 @@ Task<Result<GetTagResponse>> ReadService::handle_request(const GetTagRequest& re
   const auto find_tag = [this, &request](ShardState& shard) -> Result<GetTagResponse> {
     Result<KeyState> state = node_.store.find_key_state(shard.id, request.key);
     DODECA_RETURN_IF_ERROR(state);
-    return GetTagResponse{shard.is_synced(), std::move(state->highest_tag),
-                          state->has_staged_writes || node_.table.may_lack_stages(shard)};
+    GetTagResponse response{shard.is_synced(), std::move(state->highest_tag),
+                            state->has_staged_writes || node_.table.may_lack_stages(shard)};
+    if (request.history_query) {
+      response.history = node_.key_histories.answer_query(
+          shard.id, request.key, *request.history_query, node_.connection.get_runtime().get_time());
+    }
+    return response;
   };
   return node_.run_fenced_lookup(request.header, find_tag, compute_deadline());
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/services/key_history_table.h"
 #include "node/shard_table.h"
 #include "rpc/handler_registration.h"
 #include "runtime/work_scheduler.h"
@@ -42,6 +43,7 @@ struct ServiceContext {
   ClusterConnection& connection;
   Store& store;
   ShardTable& table;
+  KeyHistoryTable& key_histories;
 };
 
 }  // namespace dodeca

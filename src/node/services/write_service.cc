@@ -78,16 +78,21 @@ Task<Result<PutWriteResponse>> WriteService::handle_request(PutWriteRequest&& re
   DODECA_CO_RETURN_IF_ERROR(is_synced);
   DODECA_CO_RETURN_IF_ERROR(validate_write_request(*node_.connection.get_map(), request));
   DODECA_CO_RETURN_IF_ERROR(check_write_allowed(*node_.connection.get_map(), request));
-  const ProposalTable::Update proposal_update = proposals_.begin_update(request);
+  const TimePoint now = node_.connection.get_runtime().get_time();
+  const std::optional<TagProposal> concurrent_proposal =
+      node_.key_histories.add_stage(request, now);
+  const std::optional<KeyHistoryTable::Commit> commit =
+      KeyHistoryTable::prepare_commit(request, now);
   if (confirmed_state) {
     count_rare_path("owner confirms a repeated write without a sync");
+    if (commit) node_.key_histories.add_commit(*commit, confirmed_state->highest_tag);
     const bool has_other_versions = true;  // At worst, this costs a needless "saved" notice.
     co_return PutWriteResponse{*is_synced,
                                true,
                                std::move(confirmed_state->highest_tag),
                                has_other_versions,
                                RepairOutcome::kNoProgress,
-                               proposal_update.concurrent_proposal};
+                               concurrent_proposal};
   }
   puller_.observe_write(request.record);
   const bool is_notice = request.record.is_saved && !request.is_write_back;
@@ -102,8 +107,8 @@ Task<Result<PutWriteResponse>> WriteService::handle_request(PutWriteRequest&& re
   DODECA_CO_RETURN_IF_ERROR(result);
   PutWriteResponse response{*is_synced, result->has_pieces || result->is_superseded,
                             std::move(result->highest_tag), result->has_other_versions};
-  response.concurrent_proposal = proposal_update.concurrent_proposal;
-  proposals_.finish_update(proposal_update);
+  response.concurrent_proposal = concurrent_proposal;
+  if (commit) node_.key_histories.add_commit(*commit, response.highest_tag);
   if (!response.has_pieces && request.should_repair) {
     co_await repair_for_writer(id, std::move(request.record), response);
   }

@@ -2,7 +2,6 @@
 
 #include "node/reconciliation/record_puller.h"
 #include "node/repair/piece_repairer.h"
-#include "node/services/proposal_table.h"
 #include "node/services/service_context.h"
 
 namespace dodeca {
@@ -23,7 +22,6 @@ class WriteService {
   const ServiceContext node_;
   RecordPuller& puller_;
   PieceRepairer& repairer_;
-  ProposalTable proposals_;
   TaskScope tasks_;
 };
 

@@ -27,6 +27,7 @@ Task<Status> CachingWriter::commit(ObjectAttributes attributes) {
   }
   const ObjectCache::RunningWrite running_write(cache_, write_.get_key(), write_.get_id());
   DODECA_CO_RETURN_IF_ERROR(co_await write_.commit(std::move(attributes)));
+  if (!write_.is_saved()) co_return Status{};
   const WriteRecord record = write_.get_committed_record();
   if (get_total_size(content_) > 0) cache_.insert_row(record.blobs.front(), 0, content_);
   cache_.insert_version(record);

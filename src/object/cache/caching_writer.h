@@ -9,8 +9,8 @@ namespace dodeca {
 class CachingWriter final : public ObjectWriter {
  public:
   CachingWriter(ClusterConnection& connection, ObjectCache& cache, ObjectKey key,
-                CancellationCheck is_cancelled)
-      : cache_(cache), write_(connection, std::move(key), std::move(is_cancelled)) {}
+                Requester* requester)
+      : cache_(cache), write_(connection, std::move(key), requester) {}
 
   Task<Status> append(Buffer data) override;
   Task<Status> commit(ObjectAttributes attributes) override;

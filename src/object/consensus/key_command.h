@@ -35,11 +35,13 @@ class WriteCommand : public KeyCommand {
 // Returns whether a command that has failed with `error` never takes effect:
 //   kConditionFailed  its condition does not hold
 //   kConnectionLost   its client has abandoned it
+//   kSuperseded       it was delayed, and would undo a later write
 //   kNotFound         its upload is closed, or the base of its revision is superseded
 //   kAlreadyExists    a concurrent write has replaced the tags or a part that it has read
 inline bool is_rejection(const Error& error) {
   return error.code == ErrorCode::kConditionFailed || error.code == ErrorCode::kConnectionLost ||
-         error.code == ErrorCode::kNotFound || error.code == ErrorCode::kAlreadyExists;
+         error.code == ErrorCode::kSuperseded || error.code == ErrorCode::kNotFound ||
+         error.code == ErrorCode::kAlreadyExists;
 }
 
 }  // namespace dodeca

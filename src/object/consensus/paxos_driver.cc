@@ -56,8 +56,9 @@ class PaxosDriver {
   }
 
   Task<Status> check_command() {
-    DODECA_CO_RETURN_IF_ERROR(co_await check_cancellation(proposer_.is_cancelled));
-    co_return co_await command_.check_precondition(proposer_);
+    // In this order, a delayed command whose precondition fails gets that answer.
+    DODECA_CO_RETURN_IF_ERROR(co_await command_.check_precondition(proposer_));
+    co_return co_await check_cancellation(proposer_.requester);
   }
 
   Task<Result<bool>> run_ballot(Tag previous_ballot) {

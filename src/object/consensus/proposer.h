@@ -32,7 +32,7 @@ struct Proposer {
   ClusterConnection& connection = context.connection;
   // The command's staged write. Its key, timestamp and begin_epoch are also those of the ballots.
   WriteRecord record;
-  CancellationCheck is_cancelled;
+  Requester* requester = nullptr;
   BallotRegisters registers{context, record};
   KeyPaxos paxos;
 };

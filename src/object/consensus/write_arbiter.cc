@@ -9,9 +9,9 @@ namespace dodeca {
 
 Task<Result<WriteArbiter::Decision>> WriteArbiter::choose_version(WriteRecord record,
                                                                   Duration stage_duration,
-                                                                  CancellationCheck is_cancelled) {
+                                                                  Requester* requester) {
   proposer_.record = std::move(record);
-  proposer_.is_cancelled = std::move(is_cancelled);
+  proposer_.requester = requester;
   if (proposer_.refresh_horizon()) is_chosen_ = false;
   Status status;
   if (!is_chosen_) status = co_await run_key_command(proposer_, *command_, stage_duration);

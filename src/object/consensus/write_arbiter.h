@@ -23,7 +23,7 @@ class WriteArbiter {
   // after each fence rejection. See is_rejection for its errors. Requires: the write is staged,
   // which took `stage_duration`, and a majority probe has succeeded.
   Task<Result<Decision>> choose_version(WriteRecord record, Duration stage_duration,
-                                        CancellationCheck is_cancelled);
+                                        Requester* requester);
   // Releases the links of the staged `record`, unless it may still take effect. Best effort.
   Task<> withdraw_write(WriteRecord record);
   // Passes the entry of a failed write, if any, to the finisher.

@@ -21,9 +21,9 @@ std::vector<PartVersion> select_linked_parts(std::vector<PartVersion> parts,
 }
 
 Task<Status> close_open_upload(ObjectClient& client, ObjectKey upload_key,
-                               CancellationCheck is_cancelled = {}) {
+                               Requester* requester = nullptr) {
   DODECA_CO_RETURN_IF_ERROR(co_await client.get_record(upload_key));
-  co_return co_await client.delete_object(upload_key, {}, std::move(is_cancelled));
+  co_return co_await client.delete_object(upload_key, {}, requester);
 }
 
 Task<Result<AssembledObject>> repeat_completion(ObjectClient& client, ObjectKey upload_key) {
@@ -91,8 +91,7 @@ Task<Status> check_upload_incomplete(ObjectClient& client, ObjectKey upload_key,
 
 Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey upload_key,
                                               PartRange range, ObjectAssembler assembler,
-                                              WriteCondition condition,
-                                              CancellationCheck is_cancelled) {
+                                              WriteCondition condition, Requester* requester) {
   const ObjectKey key{upload_key.bucket, upload_key.name};
   int freed_count = 0;
   int replaced_count = 0;
@@ -116,7 +115,7 @@ Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey up
     if (!object) co_return co_await reject_completion(client, upload_key, object.error());
     object->attributes.upload_id = upload_key.upload_id;
     const Status status =
-        co_await client.link_blobs(key, object->blobs, object->attributes, condition, is_cancelled,
+        co_await client.link_blobs(key, object->blobs, object->attributes, condition, requester,
                                    select_linked_parts(std::move(upload->parts), *object));
     // A replacement or an abort has followed the listing. The next listing shows which.
     const bool is_freed = has_error_code(status, ErrorCode::kFailedPrecondition);
@@ -137,12 +136,11 @@ Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey up
       freed_count, replaced_count);
 }
 
-Task<Status> abort_upload(ObjectClient& client, ObjectKey upload_key,
-                          CancellationCheck is_cancelled) {
-  const Status status = co_await client.decide_abort(upload_key, is_cancelled);
+Task<Status> abort_upload(ObjectClient& client, ObjectKey upload_key, Requester* requester) {
+  const Status status = co_await client.decide_abort(upload_key, requester);
   if (!has_error_code(status, ErrorCode::kNoSpace)) co_return status;
   // Full owners refuse the ballots of completions too, and they need the space of the parts.
-  co_return co_await close_open_upload(client, std::move(upload_key), std::move(is_cancelled));
+  co_return co_await close_open_upload(client, std::move(upload_key), requester);
 }
 
 }  // namespace dodeca

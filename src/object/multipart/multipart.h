@@ -39,10 +39,10 @@ using ObjectAssembler = std::function<Result<AssembledObject>(const OpenUpload& 
 Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey upload_key,
                                               PartRange range, ObjectAssembler assembler,
                                               WriteCondition condition = {},
-                                              CancellationCheck is_cancelled = {});
+                                              Requester* requester = nullptr);
 
 // Closes the upload, which frees its parts. After a success, no completion of it takes effect.
 Task<Status> abort_upload(ObjectClient& client, ObjectKey upload_key,
-                          CancellationCheck is_cancelled = {});
+                          Requester* requester = nullptr);
 
 }  // namespace dodeca

@@ -37,7 +37,8 @@ struct RecordTransfer {
   WriteLane lane = WriteLane::kSmall;
   MissingPiecePolicy missing_piece_policy = MissingPiecePolicy::kRepair;
   std::optional<Tag> base_tag;  // Of a revision, whose blobs are not repaired once superseded.
-  bool is_repeated = false;     // See PutWriteRequest.
+  std::optional<TimePoint> arrival_time;  // Of the client's request.
+  bool is_repeated = false;               // See PutWriteRequest.
 
   // Merged from the responses.
   Tag highest_tag;

@@ -29,14 +29,12 @@ Task<Status> write_back_record(ClusterConnection& connection, const GroupRoute& 
 
 Task<Status> save_read_record(ClusterConnection& connection, const GroupRoute& route,
                               WriteRecord record) {
-  bool has_other_versions = false;
-  DODECA_CO_RETURN_IF_ERROR(co_await write_back_record(
-      connection, route, {.record = record, .is_repeated = true},
-      make_write_round_options(connection, route, WriteLane::kSmall),
-      /*has_confirmed_pieces=*/false, [&](SlotIndex /*slot*/, const PutWriteResponse& response) {
-        has_other_versions |= response.has_other_versions;
-      }));
-  if (has_other_versions) send_saved_notice(connection, route, std::move(record));
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await write_back_record(connection, route, {.record = record, .is_repeated = true},
+                                 make_write_round_options(connection, route, WriteLane::kSmall),
+                                 /*has_confirmed_pieces=*/false));
+  // Also for the only version of its key, so that a withdrawal can follow.
+  send_saved_notice(connection, route, std::move(record));
   co_return Status{};
 }
 

@@ -6,9 +6,8 @@
 namespace dodeca {
 
 OrderedWrite::OrderedWrite(ReadContext& context, PendingWriteFinisher& finisher, ObjectKey key,
-                           std::unique_ptr<WriteCommand> command, CancellationCheck is_cancelled)
-    : StagedWrite(context.connection, std::move(key), command->follows_base(),
-                  std::move(is_cancelled)),
+                           std::unique_ptr<WriteCommand> command, Requester* requester)
+    : StagedWrite(context.connection, std::move(key), command->follows_base(), requester),
       arbiter_(context, finisher, std::move(command)) {}
 
 OrderedWrite::~OrderedWrite() {
@@ -39,11 +38,22 @@ Task<Status> OrderedWrite::commit_revision(const WriteRecord& base) {
   return commit_links(base.blobs, base.version->attributes);
 }
 
+// The effect or the answer of such a write depends on its base, so it cannot count as overwritten.
+Task<Status> OrderedWrite::check_cancellation() {
+  DODECA_CO_RETURN_IF_ERROR(co_await requester_->check_cancellation());
+  if (!arrival_order_.needs_query()) co_return Status{};
+  const Result<ArrivalOrder::Position> position = co_await arrival_order_.find_position();
+  DODECA_CO_RETURN_IF_ERROR(position);
+  if (*position == ArrivalOrder::Position::kOverwritten) co_return make_superseded_error();
+  co_return Status{};
+}
+
 Task<Status> OrderedWrite::run_attempt(const GroupRoute& route) {
   const Result<Duration> stage_duration = co_await run_stage(route);
   DODECA_CO_RETURN_IF_ERROR(stage_duration);
-  auto decision =
-      co_await arbiter_.choose_version(get_committed_record(), *stage_duration, is_cancelled_);
+  auto decision = co_await arbiter_.choose_version(
+      get_committed_record(), *stage_duration,
+      requester_ != nullptr ? static_cast<Requester*>(this) : nullptr);
   DODECA_CO_RETURN_IF_ERROR(decision);
   version_ = std::move(decision->version);
   std::optional<WriteRecord>& upload_tombstone = decision->upload_tombstone;

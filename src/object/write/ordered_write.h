@@ -7,10 +7,10 @@ namespace dodeca {
 
 // A conditional write, revision or completion: between its stage and its commit, the arbiter orders
 // it among those of its key.
-class OrderedWrite final : public StagedWrite {
+class OrderedWrite final : public StagedWrite, private Requester {
  public:
   OrderedWrite(ReadContext& context, PendingWriteFinisher& finisher, ObjectKey key,
-               std::unique_ptr<WriteCommand> command, CancellationCheck is_cancelled);
+               std::unique_ptr<WriteCommand> command, Requester* requester);
   // Also after a cancellation of its task, the entry of an unsaved write goes to the finisher.
   ~OrderedWrite() override;
 
@@ -22,6 +22,9 @@ class OrderedWrite final : public StagedWrite {
 
  private:
   Task<Status> run_attempt(const GroupRoute& route) override;
+  // For the arbiter, which calls the second before each proposal. It adds the order of arrival.
+  RequestArrival get_arrival() const override { return requester_->get_arrival(); }
+  Task<Status> check_cancellation() override;
 
   WriteArbiter arbiter_;
 };

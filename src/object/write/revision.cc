@@ -9,8 +9,7 @@ namespace dodeca {
 
 Task<Result<ObjectAttributes>> write_revision(ReadContext& context, PendingWriteFinisher& finisher,
                                               WriteRecord base, RevisionKind kind,
-                                              AttributeUpdate update,
-                                              CancellationCheck is_cancelled) {
+                                              AttributeUpdate update, Requester* requester) {
   for (Status status;;) {
     // A link to the blobs of a superseded version would make the owners decode them again.
     Result<ReadResult> latest = co_await read_latest_version(context, base.key, kEmptyRange);
@@ -28,7 +27,7 @@ Task<Result<ObjectAttributes>> write_revision(ReadContext& context, PendingWrite
     base = std::move(latest->record);
     OrderedWrite write(context, finisher, base.key,
                        std::make_unique<RevisionCommand>(base.version->tag, kind, update),
-                       is_cancelled);
+                       requester);
     status = co_await write.commit_revision(base);
     if (status) co_return write.get_committed_record().version->attributes;
     // The revision directly precedes the one that has replaced all tags.

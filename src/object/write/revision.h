@@ -8,7 +8,6 @@ namespace dodeca {
 // See ObjectClient::revise_version.
 Task<Result<ObjectAttributes>> write_revision(ReadContext& context, PendingWriteFinisher& finisher,
                                               WriteRecord base, RevisionKind kind,
-                                              AttributeUpdate update,
-                                              CancellationCheck is_cancelled);
+                                              AttributeUpdate update, Requester* requester);
 
 }  // namespace dodeca

@@ -13,11 +13,11 @@ constexpr Duration kProbeTimeout = 3s;
 }  // namespace
 
 StagedWrite::StagedWrite(ClusterConnection& connection, ObjectKey key, bool follows_base,
-                         CancellationCheck is_cancelled)
+                         Requester* requester)
     : connection_(connection),
       record_{.id = draw_write_id(connection.get_runtime()), .key = std::move(key)},
       dating_(follows_base),
-      is_cancelled_(std::move(is_cancelled)) {}
+      requester_(requester) {}
 
 Task<Status> StagedWrite::append(Buffer data) {
   if (record_.begin_epoch == 0) {
@@ -73,6 +73,8 @@ bool StagedWrite::should_renew_begin_epoch() const {
 Task<Status> StagedWrite::save_version(Version version) {
   // A write is committed at most once.
   DODECA_CHECK(std::exchange(phase_, Phase::kStaging) == Phase::kUploading);
+  transfer_.arrival_time = requester_ != nullptr ? requester_->get_arrival().estimated_time
+                                                 : connection_.get_runtime().get_time();
   if (record_.begin_epoch == 0 || should_renew_begin_epoch()) {
     DODECA_CO_RETURN_IF_ERROR(co_await begin_under_active_placement());
   }
@@ -101,7 +103,7 @@ Task<Status> StagedWrite::save_version(Version version) {
             (transfer_.is_fenced && transfer_.requests.take_wait_flag() &&
              has_reachable_write_quorum(connection_, record_.key,
                                         SlotSet::make_full() - transfer_.unsynced_slots))));
-  if (status) phase_ = Phase::kSaved;
+  if (status && phase_ != Phase::kOverwritten) phase_ = Phase::kSaved;
   // A failed batch explains why the owners lack pieces.
   co_return status || upload_.get_status() ? status : upload_.get_status();
 }
@@ -113,6 +115,7 @@ Task<Result<Duration>> StagedWrite::run_stage(const GroupRoute& route) {
     observe_stage_response(route, slot, response);
   };
   PutWriteRequest request{.record = record_};
+  if (!has_tag()) request.request_age = start_time - *transfer_.arrival_time;
   dating_.add_proposal(route, version_, request);
   DODECA_CO_RETURN_IF_ERROR(co_await run_stage_round(connection_, route, transfer_,
                                                      std::move(request), observe_response));

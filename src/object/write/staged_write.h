@@ -2,6 +2,7 @@
 
 #include "object/object_client.h"
 #include "object/rounds/record_round.h"
+#include "object/write/arrival_order.h"
 #include "object/write/blob_upload.h"
 #include "object/write/version_dating.h"
 
@@ -19,14 +20,23 @@ class StagedWrite : public ObjectWriter {
 
   const ObjectKey& get_key() const { return record_.key; }
   WriteId get_id() const { return record_.id; }
+  // False after a successful commit if a later write counts as having overwritten this one.
+  bool is_saved() const { return phase_ == Phase::kSaved; }
   // Requires: the write has a tag, as it has after a successful commit.
   WriteRecord get_committed_record() const;
 
  protected:
-  enum class Phase : std::uint8_t { kUploading, kStaging, kTagged, kSaved };
+  enum class Phase : std::uint8_t {
+    kUploading,
+    kStaging,
+    kTagged,
+    kCommitting,   // Only a TwoRoundWrite, whose commit has been sent.
+    kOverwritten,  // It has succeeded without a commit; see ArrivalOrder.
+    kSaved,
+  };
 
   StagedWrite(ClusterConnection& connection, ObjectKey key, bool follows_base,
-              CancellationCheck is_cancelled);
+              Requester* requester);
 
   // Runs run_stage and then the commit, both under `route`. It is called again after a fence.
   virtual Task<Status> run_attempt(const GroupRoute& route) = 0;
@@ -43,7 +53,8 @@ class StagedWrite : public ObjectWriter {
   Phase phase_ = Phase::kUploading;
   RecordTransfer transfer_{connection_};
   VersionDating dating_;
-  CancellationCheck is_cancelled_;
+  Requester* requester_;  // May be null.
+  ArrivalOrder arrival_order_{connection_, record_, requester_};
 
  private:
   bool should_renew_begin_epoch() const;

@@ -1,8 +1,13 @@
 #include "object/write/two_round_write.h"
 
+#include "common/rare_path.h"
+#include "object/read/quorum_read.h"
 #include "object/rounds/commit_round.h"
 #include "object/rounds/notice_round.h"
+#include "object/rounds/write_back_round.h"
+#include "record/acceptance.h"
 #include "record/index_name.h"
+#include "record/withdrawal.h"
 
 namespace dodeca {
 
@@ -18,10 +23,35 @@ Task<Result<UploadId>> TwoRoundWrite::commit_new_upload(ObjectAttributes attribu
 
 Task<Status> TwoRoundWrite::run_attempt(const GroupRoute& route) {
   DODECA_CO_RETURN_IF_ERROR(co_await run_stage(route));
-  DODECA_CO_RETURN_IF_ERROR(co_await check_cancellation(is_cancelled_));
+  if (requester_ != nullptr) DODECA_CO_RETURN_IF_ERROR(co_await requester_->check_cancellation());
+  if (phase_ == Phase::kTagged && arrival_order_.needs_query()) {
+    const Result<ArrivalOrder::Position> position = co_await arrival_order_.find_position();
+    DODECA_CO_RETURN_IF_ERROR(position);
+    if (*position == ArrivalOrder::Position::kOverwritten)
+      co_return co_await finish_as_overwritten(route);
+  }
+  phase_ = Phase::kCommitting;
   DODECA_CO_RETURN_IF_ERROR(
       co_await run_commit_round(connection_, route, transfer_, get_committed_record()));
   if (transfer_.has_other_versions) send_saved_notice(connection_, route, get_committed_record());
+  co_return Status{};
+}
+
+// The response promises that the older versions never return, so the later one must be saved first.
+Task<Status> TwoRoundWrite::finish_as_overwritten(const GroupRoute& route) {
+  count_rare_path("delayed write counts as overwritten");
+  ReadContext context{connection_};
+  auto latest = co_await read_highest_record(context, route, record_.key);
+  DODECA_CO_RETURN_IF_ERROR(latest);
+  // Otherwise a checkpoint has passed the tombstone, or the upload of the part is closed.
+  const Epoch horizon = connection_.get_map()->get_group(route.group).checkpoint.horizon;
+  if (*latest && !is_due_tombstone(**latest, horizon)) {
+    if (!(*latest)->is_saved) {
+      DODECA_CO_RETURN_IF_ERROR(co_await save_read_record(connection_, route, std::move(**latest)));
+    }
+    send_record(connection_, route, make_withdrawal(record_));
+  }
+  phase_ = Phase::kOverwritten;
   co_return Status{};
 }
 

@@ -7,8 +7,8 @@ namespace dodeca {
 // A write that requires nothing of its key: the stage, the commit and the notice.
 class TwoRoundWrite final : public StagedWrite {
  public:
-  TwoRoundWrite(ClusterConnection& connection, ObjectKey key, CancellationCheck is_cancelled = {})
-      : StagedWrite(connection, std::move(key), /*follows_base=*/false, std::move(is_cancelled)) {}
+  TwoRoundWrite(ClusterConnection& connection, ObjectKey key, Requester* requester = nullptr)
+      : StagedWrite(connection, std::move(key), /*follows_base=*/false, requester) {}
 
   // Writes the open record of a new upload of the key, not the key itself. Requires: nothing was
   // appended.
@@ -16,6 +16,8 @@ class TwoRoundWrite final : public StagedWrite {
 
  private:
   Task<Status> run_attempt(const GroupRoute& route) override;
+  // Saves the version that has overwritten this write, and frees the stage.
+  Task<Status> finish_as_overwritten(const GroupRoute& route);
 };
 
 }  // namespace dodeca

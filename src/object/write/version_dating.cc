@@ -6,8 +6,7 @@ namespace dodeca {
 
 void VersionDating::add_proposal(const GroupRoute& route, const Version& version,
                                  PutWriteRequest& stage) const {
-  if (stage.record.key.kind == KeyKind::kObject && !follows_base_)
-    stage.proposal = compute_proposal(route, Tag(), version);
+  if (!follows_base_) stage.proposal = compute_proposal(route, Tag(), version);
 }
 
 void VersionDating::add_response(const PutWriteResponse& response) {

@@ -13,12 +13,9 @@ constexpr Duration kRetryResponseDelay = 50ms;
 }  // namespace
 
 void AttemptTracker::parse_attempt(const HttpRequest& request, std::string_view access_key_id,
-                                   const HttpExchange& exchange, TimePoint start_time) {
+                                   TimePoint start_time) {
   query_.attempt = parse_request_attempt(request, access_key_id).value_or(RequestAttempt());
   query_.arrival_time = start_time;
-  if (has_unique_invocation_hash()) return;
-  // The request may have waited in its socket before start_time.
-  query_.arrival_time = std::min(start_time, runtime_.get_time() - exchange.get_input_age());
 }
 
 Task<Status> AttemptTracker::record_retry() {
@@ -39,18 +36,24 @@ void AttemptTracker::submit_query() {
   backend_.submit_attempt_query(query_);
 }
 
-Task<bool> AttemptTracker::detect_later_attempt() {
-  if (!has_attempt()) co_return false;
+Task<Status> AttemptTracker::check_later_attempts(TimePoint ordered_arrival_time) {
   if (runtime_.get_time() >= answer_expiry_time_) submit_query();
-  const Status status = co_await backend_.wait_for_attempt_query(query_);
-  if (!status) status_ = status;
-  co_return !status || is_superseded();
+  DODECA_CO_RETURN_IF_ERROR(co_await backend_.wait_for_attempt_query(query_));
+  if (!is_superseded(ordered_arrival_time)) co_return {};
+  co_return make_error(ErrorCode::kSuperseded, "an attempt after attempt={} has been received",
+                       query_.attempt.number);
 }
 
-bool AttemptTracker::is_superseded() const {
-  if (has_unique_invocation_hash()) return query_.has_later_attempt;
+// Forked processes of the AWS SDK for C++ share their invocation ids, so the later attempt may
+// belong to another request. This refuses only what could otherwise undo a later write.
+bool AttemptTracker::is_superseded(TimePoint ordered_arrival_time) const {
+  if (!query_.has_later_attempt ||
+      ordered_arrival_time < query_.max_arrival_time - kMaxPromptWriteAge) {
+    return false;
+  }
   // A retry that precedes this attempt by both clocks belongs to another process.
-  return query_.attempt.signing_time < query_.max_signing_time ||
+  return query_.max_signing_time == WallTime() ||
+         query_.attempt.signing_time <= query_.max_signing_time ||
          query_.arrival_time < query_.max_arrival_time;
 }
 

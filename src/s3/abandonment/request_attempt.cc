@@ -1,6 +1,5 @@
 #include "s3/abandonment/request_attempt.h"
 
-#include <boost/algorithm/string/predicate.hpp>
 #include <cstring>
 
 #include "http/dates.h"
@@ -15,11 +14,6 @@ bool is_identifying_header(std::string_view method, std::string_view name) {
   return name == "x-amz-copy-source" ||
          (method == "POST" && (name == "content-md5" || name == "x-amz-content-sha256" ||
                                name.starts_with("x-amz-checksum-")));
-}
-
-// Forked processes inherit the state of this SDK's generator.
-bool may_share_invocation_id(const HttpRequest& request) {
-  return boost::contains(request.find_header("user-agent").value_or(""), "aws-sdk-cpp/");
 }
 
 }  // namespace
@@ -45,13 +39,11 @@ std::optional<RequestAttempt> parse_request_attempt(const HttpRequest& request,
     if (is_identifying_header(request.method, name)) digest.update(value);
   }
   std::memcpy(&attempt.invocation_hash, digest.finish().data(), sizeof(attempt.invocation_hash));
-  if (may_share_invocation_id(request)) {
-    const std::optional<WallSeconds> date =
-        parse_amz_date(request.find_header("x-amz-date").value_or(""));
-    // An unsigned header may have any date, and WallTime holds only 292 years.
-    attempt.signing_time = std::clamp(date.value_or(WallSeconds()), WallSeconds(),
-                                      truncate_to_seconds(WallTime::max()));
-  }
+  const std::optional<WallSeconds> date =
+      parse_amz_date(request.find_header("x-amz-date").value_or(""));
+  // An unsigned header may have any date, and WallTime holds only 292 years.
+  attempt.signing_time =
+      std::clamp(date.value_or(WallSeconds()), WallSeconds(), truncate_to_seconds(WallTime::max()));
   return attempt;
 }
 

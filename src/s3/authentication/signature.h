@@ -17,7 +17,7 @@ inline constexpr std::string_view kUnsignedPayload = "UNSIGNED-PAYLOAD";
 
 // What a request states about its signature. The views refer to the request.
 struct Authorization {
-  bool is_presigned = false;
+  bool is_presigned = false;  // Also for a form.
   std::string_view access_key_id;
   std::string_view scope;  // "DATE/REGION/s3/aws4_request"
   std::string timestamp;
@@ -49,6 +49,7 @@ class SignatureChain {
   SignatureChain(std::shared_ptr<HmacSha256> key, Authorization authorization)
       : key_(std::move(key)), authorization_(std::move(authorization)) {}
 
+  const Authorization& get_authorization() const { return authorization_; }
   S3Status verify_chunk(std::string_view hash, std::string_view signature);
   S3Status verify_trailer(std::string_view hash, std::string_view signature);
 

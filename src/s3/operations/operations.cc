@@ -1,28 +1,6 @@
 #include "s3/operations/operations.h"
 
-#include "http/dates.h"
-
 namespace dodeca::s3 {
-namespace {
-
-// A client may close its output within its body, and still read the error that names the defect.
-constexpr Duration kHalfCloseTimeout = 1s;
-
-// Returns nothing for a presigned request, which does not state when it was sent.
-std::optional<Duration> get_arrival_age(const OperationContext& context) {
-  const std::optional<WallSeconds> date =
-      parse_amz_date(context.request.http.find_header("x-amz-date").value_or(""));
-  if (!date) return std::nullopt;
-  const Duration elapsed_time = context.runtime.get_time() - context.record.start_time;
-  const WallSeconds arrival_time =
-      truncate_to_seconds(context.runtime.get_wall_time() - elapsed_time);
-  // An unsigned header may have any date, and Duration holds only 292 years.
-  const auto age = std::clamp<std::chrono::seconds>(arrival_time - *date, -1h, 1h);
-  // The truncation turns even the smallest negative age into -1 s.
-  return age < 0s ? age + 1s : age;
-}
-
-}  // namespace
 
 ChangeOrigin OperationContext::get_origin() const {
   const std::string address = format_address(exchange.get_remote_address());
@@ -30,31 +8,13 @@ ChangeOrigin OperationContext::get_origin() const {
 }
 
 S3Status OperationContext::check_client_waits() const {
-  if (is_read_method(request.http.method)) return {};
-  const bool has_hung_up = is_request_complete ? exchange.detect_hang_up()
-                                               : exchange.get_hang_up_age() > kHalfCloseTimeout;
-  if (!has_hung_up) return {};
-  return make_s3_error(kRequestTimeout, "the client closed the connection before the response");
-}
-
-Task<S3Status> OperationContext::confirm_client_waits() {
-  const bool has_waited = std::exchange(is_request_complete, true);
-  DODECA_CO_RETURN_IF_ERROR(check_client_waits());
-  if (has_waited) co_return {};
-  if (co_await exchange.wait_for_hang_up(get_arrival_age(*this))) co_return check_client_waits();
-  attempt_tracker.submit_query();
-  co_return {};
-}
-
-Task<bool> OperationContext::detect_abandonment() const {
-  if (co_await exchange.probe_for_hang_up()) co_return true;
-  // An HTTP proxy may hide the close.
-  co_return co_await attempt_tracker.detect_later_attempt();
+  DODECA_RETURN_IF_ERROR(requester.check_connection());
+  return {};
 }
 
 Task<Status> OperationContext::wait_for_leader() const {
   DODECA_CO_RETURN_IF_ERROR(co_await backend.refresh_map());
-  co_return co_await check_cancellation(make_cancellation_check());
+  co_return co_await requester.check_cancellation();
 }
 
 Task<S3Status> OperationContext::reserve_memory(std::uint64_t size) {
@@ -81,7 +41,7 @@ Task<S3Result<std::optional<XmlElement>>> OperationContext::read_xml_body(
     if (bytes->empty()) break;
     text += bytes->get_view();
   }
-  DODECA_CO_RETURN_IF_ERROR(co_await confirm_client_waits());
+  DODECA_CO_RETURN_IF_ERROR(co_await requester.finish_request());
   if (text.empty()) co_return std::nullopt;
   co_return parse_xml(text, root_name, options.max_element_count);
 }

@@ -3,7 +3,7 @@
 // What the S3 operations share. Each feature has a directory with its operations and their routes,
 // and an entry in routing/route_table.cc.
 
-#include "s3/abandonment/attempt_tracker.h"
+#include "s3/abandonment/write_requester.h"
 #include "s3/operations/bucket_lookup.h"
 #include "s3/reporting/access_log.h"
 #include "s3/request/xml.h"
@@ -36,20 +36,11 @@ class FormUpload;
 struct OperationContext {
   ObjectKey get_object_key() const { return {bucket_id, request.key}; }
   ObjectClient& get_object_client() const { return backend.get_object_client(); }
-  bool has_body() const { return request.http.is_chunked || request.http.content_length > 0; }
   // For the event of a change of a bucket.
   ChangeOrigin get_origin() const;
   // Fails for a write whose client has timed out: it may have repeated the write and gone on.
   S3Status check_client_waits() const;
-  // The same check after the last byte that the operation reads. The first call waits for a FIN
-  // that may be in transit.
-  Task<S3Status> confirm_client_waits();
-  // Repeats that check inside a write, which may wait long for the cluster.
-  CancellationCheck make_cancellation_check() const {
-    return [this] { return detect_abandonment(); };
-  }
-  Task<bool> detect_abandonment() const;
-  // Precedes a change of a bucket, so that a wait for the monitors ends with the same check.
+  // Precedes a change of a bucket, so that a wait for the monitors ends with a check of the client.
   Task<Status> wait_for_leader() const;
   // Replaces `reservation`. The old one is released first, so that waiters cannot deadlock.
   Task<S3Status> reserve_memory(std::uint64_t size);
@@ -64,13 +55,12 @@ struct OperationContext {
   const S3Request& request;
   HttpExchange& exchange;
   AccessRecord& record;
-  AttemptTracker& attempt_tracker;
+  WriteRequester& requester;
   SignatureChain signatures;
   const KeyScope& key_scope;  // It covers the request.
   BucketId bucket_id{};       // Set if the route requires an existing bucket.
   MemoryBudget::Reservation reservation;
-  FormUpload* form = nullptr;        // Set if `request` stands for a form upload.
-  bool is_request_complete = false;  // Set by confirm_client_waits.
+  FormUpload* form = nullptr;  // Set if `request` stands for a form upload.
 };
 
 using OperationTask = Task<S3Result<HttpResponse>>;

@@ -2,7 +2,7 @@
 
 // The S3 meaning of ObjectAttributes. Its etag is the hexadecimal MD5, without quotes. Its metadata
 // holds, by lowercase header name: the content headers, x-amz-meta-*, one x-amz-checksum-*,
-// x-amz-tagging, and kPartListField.
+// x-amz-tagging, kPartListField and kSignatureField.
 
 #include <array>
 
@@ -19,6 +19,8 @@ inline constexpr std::string_view kUserMetadataPrefix = "x-amz-meta-";
 inline constexpr const char* kTaggingHeader = "x-amz-tagging";
 // The digests of the part lists that a repetition of the object's completion may have.
 inline constexpr const char* kPartListField = "part-list";
+// Identifies the presigned URL or the form that has uploaded the object.
+inline constexpr const char* kSignatureField = "signature";
 inline constexpr std::array<std::string_view, 6> kContentHeaders = {
     "cache-control",    "content-disposition", "content-encoding",
     "content-language", "content-type",        "expires"};

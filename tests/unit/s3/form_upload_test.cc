@@ -211,10 +211,12 @@ TEST_F(FormUploadTest, FormWithoutADateWaitsForTheCloseThatAProxyPassesOn) {
   const std::string form = format_form({}, "", "older");
   TestConnection connection = open_connection();
   simulator_.run_for(3s);
+  put_object("in/a;b.txt", "newer");
   ASSERT_TRUE(connection.send_bytes(format_post_header(form.size()) + form));
   simulator_.run_for(200ms);
   connection.close_output();
   EXPECT_EQ(connection.read_response().get_outcome(), "400 RequestTimeout");
+  EXPECT_EQ(get_content("in/a;b.txt"), "newer");
 }
 
 }  // namespace

@@ -142,6 +142,19 @@ std::string GatewayFixture::format_header(const Request& request) const {
   return text + "\r\n";
 }
 
+std::string GatewayFixture::format_presigned_header(Request request) const {
+  const std::string now = format_amz_date(truncate_to_seconds(server_process_.get_wall_time()));
+  request.target += fmt::format(
+      "?X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Credential={}%2F{}%2F{}%2Fs3%2Faws4_request"
+      "&X-Amz-Date={}&X-Amz-Expires=3600&X-Amz-SignedHeaders=host",
+      request.access_key_id, now.substr(0, 8), request.region, now);
+  request.unsigned_header_name = "x-amz-content-sha256";
+  const std::string authorization = format_authorization(
+      request, {{"host", "gateway"}, {"x-amz-content-sha256", "UNSIGNED-PAYLOAD"}}, now);
+  return fmt::format("{} {}&X-Amz-Signature={} HTTP/1.1\r\nhost: gateway\r\n", request.method,
+                     request.target, authorization.substr(authorization.rfind('=') + 1));
+}
+
 Response GatewayFixture::send_raw(std::string_view bytes) {
   TestConnection connection = open_connection();
   EXPECT_TRUE(connection.send_bytes(bytes));

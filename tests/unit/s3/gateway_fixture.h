@@ -4,6 +4,8 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+
 #include "http/http_server.h"
 #include "memory_backend.h"
 #include "s3/s3_service.h"
@@ -82,6 +84,8 @@ class GatewayFixture : public testing::Test {
   std::string format_request(const Request& request) const {
     return format_header(request) + request.body;
   }
+  // Returns the request line of a presigned URL without other parameters, and the Host header.
+  std::string format_presigned_header(Request request) const;
   // Each uses a new connection.
   Response send_raw(std::string_view bytes);
   Response send_request(const Request& request);
@@ -95,10 +99,25 @@ class GatewayFixture : public testing::Test {
   SimulatedProcess server_process_{simulator_, "gateway", make_host(1)};
   SimulatedProcess client_process_{simulator_, "client", make_host(2)};
   Address address_{make_host(1), 9000};
-  MemoryBackend backend_;
+  MemoryBackend backend_{server_process_};
   S3Service service_{server_process_, backend_, "us-east-1", kMaxBufferedBytes};
   HttpServer server_{server_process_, *server_process_.get_network().listen(address_, {}), service_,
                      kMaxConnectionCount};
+};
+
+// Adds a second server, which admits more connections.
+class ManyConnectionsFixture : public GatewayFixture {
+ protected:
+  TestConnection& start_request(const Request& request) {
+    TestConnection& connection = connections_.emplace_back(simulator_, client_process_, address_2_);
+    EXPECT_TRUE(connection.send_bytes(format_request(request)));
+    return connection;
+  }
+
+  Address address_2_{make_host(1), 9001};
+  HttpServer server_2_{server_process_, *server_process_.get_network().listen(address_2_, {}),
+                       service_, 1000};
+  std::deque<TestConnection> connections_;
 };
 
 }  // namespace dodeca::s3

@@ -34,12 +34,11 @@ class MemoryBackend::Reader final : public ObjectReader {
 
 class MemoryBackend::Writer final : public ObjectWriter {
  public:
-  Writer(MemoryBackend& backend, ObjectKey key, WriteCondition condition,
-         CancellationCheck is_cancelled)
+  Writer(MemoryBackend& backend, ObjectKey key, WriteCondition condition, Requester* requester)
       : backend_(backend),
         key_(std::move(key)),
         condition_(std::move(condition)),
-        is_cancelled_(std::move(is_cancelled)) {}
+        requester_(requester) {}
 
   Task<Status> append(Buffer data) override {
     if (backend_.before_append) co_await backend_.before_append();
@@ -48,7 +47,7 @@ class MemoryBackend::Writer final : public ObjectWriter {
   }
   Task<Status> commit(ObjectAttributes attributes) override {
     DODECA_CO_RETURN_IF_ERROR(backend_.object_status);
-    DODECA_CO_RETURN_IF_ERROR(co_await backend_.admit_commit(key_, condition_, is_cancelled_));
+    DODECA_CO_RETURN_IF_ERROR(co_await backend_.admit_commit(key_, condition_, requester_));
     modification_time_ = attributes.modification_time;
     WriteRecord record{.key = key_, .version = Version{.attributes = std::move(attributes)}};
     const BlobId blob{++backend_.write_count_};
@@ -63,7 +62,7 @@ class MemoryBackend::Writer final : public ObjectWriter {
   MemoryBackend& backend_;
   ObjectKey key_;
   WriteCondition condition_;
-  CancellationCheck is_cancelled_;
+  Requester* requester_;
   WallTime modification_time_;
   std::string content_;
 };
@@ -96,13 +95,13 @@ Task<Status> MemoryBackend::create_bucket(std::string name, ChangeOrigin /*origi
 }
 
 Task<Status> MemoryBackend::delete_bucket(BucketId bucket, ChangeOrigin /*origin*/,
-                                          CancellationCheck is_cancelled) {
+                                          Requester* requester) {
   if (before_monitor_request) co_await before_monitor_request();
   DODECA_CO_RETURN_IF_ERROR(monitor_status);
   const Result<ListPage> page = co_await list_objects({bucket});
   DODECA_CO_RETURN_IF_ERROR(page);
   if (!page->entries.empty()) co_return make_error(ErrorCode::kFailedPrecondition, "not empty");
-  DODECA_CO_RETURN_IF_ERROR(co_await check_cancellation(is_cancelled));
+  DODECA_CO_RETURN_IF_ERROR(co_await check_cancellation(requester));
   std::erase_if(committed_map.buckets,
                 [&](const auto& entry) { return entry.second.id == bucket; });
   committed_map.deleted_buckets[bucket] = committed_map.epoch;
@@ -132,17 +131,24 @@ Task<Result<ListPage>> MemoryBackend::list_objects(ListQuery query) {
 }
 
 std::unique_ptr<ObjectWriter> MemoryBackend::begin_write(ObjectKey key, WriteCondition condition,
-                                                         CancellationCheck is_cancelled) {
-  return std::make_unique<Writer>(*this, std::move(key), std::move(condition),
-                                  std::move(is_cancelled));
+                                                         Requester* requester) {
+  return std::make_unique<Writer>(*this, std::move(key), std::move(condition), requester);
 }
 
 Task<Status> MemoryBackend::delete_object(ObjectKey key, WriteCondition condition,
-                                          CancellationCheck is_cancelled) {
+                                          Requester* requester) {
   if (before_object_operation) co_await before_object_operation();
-  DODECA_CO_RETURN_IF_ERROR(co_await admit_commit(key, condition, is_cancelled));
-  if (object_status) objects_.erase(key);
-  co_return object_status;
+  DODECA_CO_RETURN_IF_ERROR(co_await admit_commit(key, condition, requester));
+  DODECA_CO_RETURN_IF_ERROR(object_status);
+  objects_.erase(key);
+  tombstones_[key] = {.is_tombstone = true,
+                      .attributes = {.modification_time = runtime_.get_wall_time()}};
+  co_return {};
+}
+
+Task<Result<std::optional<Version>>> MemoryBackend::get_highest_version(ObjectKey key) {
+  if (objects_.contains(key)) co_return objects_.at(key).record.version;
+  co_return tombstones_.contains(key) ? std::optional(tombstones_.at(key)) : std::nullopt;
 }
 
 Task<Result<WriteRecord>> MemoryBackend::get_record(ObjectKey key, CachePolicy policy) {
@@ -166,9 +172,9 @@ Task<Result<std::unique_ptr<ObjectReader>>> MemoryBackend::open_object(ObjectKey
 Task<Result<ObjectAttributes>> MemoryBackend::revise_version(WriteRecord base,
                                                              RevisionKind /*kind*/,
                                                              AttributeUpdate update,
-                                                             CancellationCheck is_cancelled) {
+                                                             Requester* requester) {
   DODECA_CO_RETURN_IF_ERROR(object_status);
-  DODECA_CO_RETURN_IF_ERROR(co_await admit_commit(base.key, {}, is_cancelled));
+  DODECA_CO_RETURN_IF_ERROR(co_await admit_commit(base.key, {}, requester));
   ObjectAttributes& attributes = objects_.at(base.key).record.version->attributes;
   if (!update(attributes)) co_return make_condition_error();
   co_return attributes;
@@ -194,11 +200,10 @@ Task<Result<std::vector<PartVersion>>> MemoryBackend::list_parts(ObjectKey uploa
 
 Task<Status> MemoryBackend::link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
                                        ObjectAttributes attributes, WriteCondition condition,
-                                       CancellationCheck is_cancelled,
-                                       std::vector<PartVersion> /*parts*/) {
+                                       Requester* requester, std::vector<PartVersion> /*parts*/) {
   if (before_append) co_await before_append();
   DODECA_CO_RETURN_IF_ERROR(object_status);
-  DODECA_CO_RETURN_IF_ERROR(co_await admit_commit(key, condition, is_cancelled));
+  DODECA_CO_RETURN_IF_ERROR(co_await admit_commit(key, condition, requester));
   if (attributes.upload_id && closes_completed_uploads)
     objects_.erase(make_upload_key(key, *attributes.upload_id));
   std::string content;
@@ -210,15 +215,16 @@ Task<Status> MemoryBackend::link_blobs(ObjectKey key, std::vector<BlobReference>
   co_return {};
 }
 
-Task<Status> MemoryBackend::decide_abort(ObjectKey upload_key, CancellationCheck is_cancelled) {
+Task<Status> MemoryBackend::decide_abort(ObjectKey upload_key, Requester* requester) {
   DODECA_CO_RETURN_IF_ERROR(co_await get_record(upload_key, CachePolicy::kValidate));
-  co_return co_await delete_object(std::move(upload_key), {}, std::move(is_cancelled));
+  co_return co_await delete_object(std::move(upload_key), {}, requester);
 }
 
 Task<Status> MemoryBackend::admit_commit(const ObjectKey& key, const WriteCondition& condition,
-                                         const CancellationCheck& is_cancelled) const {
+                                         Requester* requester) {
+  if (requester != nullptr) last_arrival = requester->get_arrival();
   if (before_commit) co_await before_commit();
-  DODECA_CO_RETURN_IF_ERROR(co_await check_cancellation(is_cancelled));
+  DODECA_CO_RETURN_IF_ERROR(co_await check_cancellation(requester));
   const auto entry = objects_.find(key);
   if (!condition ||
       condition(entry == objects_.end() ? nullptr : &entry->second.record.version->attributes))

@@ -55,7 +55,7 @@ class AbortCommand final : public KeyCommand {
 
 }  // namespace
 
-Task<Status> run_abort(ReadContext& context, ObjectKey upload_key, CancellationCheck is_cancelled) {
+Task<Status> run_abort(ReadContext& context, ObjectKey upload_key, Requester* requester) {
   ClusterConnection& connection = context.connection;
   DODECA_CO_RETURN_IF_ERROR(
       co_await connection.probe_majority(connection.get_runtime().get_time() + kProbeTimeout));
@@ -63,7 +63,7 @@ Task<Status> run_abort(ReadContext& context, ObjectKey upload_key, CancellationC
   DODECA_CO_RETURN_IF_ERROR(
       co_await connection.fetch_recent_map(connection.get_runtime().get_time() + kProbeTimeout));
   Proposer proposer(context);
-  proposer.is_cancelled = std::move(is_cancelled);
+  proposer.requester = requester;
   DODECA_CO_RETURN_IF_ERROR(
       co_await proposer.begin_without_write({upload_key.bucket, upload_key.name}));
   AbortCommand command(upload_key.upload_id);

@@ -6,6 +6,6 @@
 namespace dodeca {
 
 // Implements ObjectClient::decide_abort.
-Task<Status> run_abort(ReadContext& context, ObjectKey upload_key, CancellationCheck is_cancelled);
+Task<Status> run_abort(ReadContext& context, ObjectKey upload_key, Requester* requester);
 
 }  // namespace dodeca

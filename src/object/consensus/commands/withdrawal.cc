@@ -3,8 +3,8 @@
 #include "common/rare_path.h"
 #include "object/consensus/paxos_driver.h"
 #include "object/consensus/version_derivation.h"
-#include "object/rounds/notice_round.h"
 #include "object/rounds/write_back_round.h"
+#include "record/withdrawal.h"
 
 namespace dodeca {
 namespace {
@@ -27,21 +27,13 @@ class VoidCommand final : public KeyCommand {
   VoidWrite write_;
 };
 
-Task<Status> save_and_notify(ClusterConnection& connection, const GroupRoute& route,
-                             const WriteRecord& record) {
-  DODECA_CO_RETURN_IF_ERROR(co_await save_read_record(connection, route, record));
-  // Also if it is the only version.
-  send_saved_notice(connection, route, record);
-  co_return Status{};
-}
-
 Task<Status> withdraw_below_latest_record(Proposer& proposer, WriteRecord stage) {
   const std::optional<WriteRecord>& latest = proposer.paxos.get_latest_record();
   if (proposer.paxos.is_latest_record_collected() || latest->id == stage.id) co_return Status{};
   if (!latest->is_saved) {
     DODECA_CO_RETURN_IF_ERROR(
         co_await proposer.registers.run_round([&](const GroupRoute& route, bool) {
-          return save_and_notify(proposer.connection, route, *latest);
+          return save_read_record(proposer.connection, route, *latest);
         }));
   }
   co_return co_await commit_withdrawal(proposer, std::move(stage));
@@ -50,9 +42,8 @@ Task<Status> withdraw_below_latest_record(Proposer& proposer, WriteRecord stage)
 }  // namespace
 
 Task<Status> commit_withdrawal(Proposer& proposer, WriteRecord stage) {
-  stage.version = Version{.is_tombstone = true};
-  assign_derived_tag(*stage.version, WriteKind::kWithdrawal, {}, {0, stage.id});
-  DODECA_CO_RETURN_IF_ERROR(co_await proposer.registers.commit_on_read_quorum(std::move(stage)));
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await proposer.registers.commit_on_read_quorum(make_withdrawal(std::move(stage))));
   co_return Status{};
 }
 

@@ -128,7 +128,7 @@ OperationTask delete_bucket(OperationContext& context) {
   DODECA_CO_RETURN_IF_ERROR(bucket);
   context.bucket_id = *bucket;
   const Status status = co_await context.backend.delete_bucket(
-      context.bucket_id, context.get_origin(), context.make_cancellation_check());
+      context.bucket_id, context.get_origin(), &context.requester);
   if (has_error_code(status, ErrorCode::kFailedPrecondition)) {
     co_return add_elements(
         make_s3_error(kBucketNotEmpty, "bucket={} has objects", context.request.bucket),

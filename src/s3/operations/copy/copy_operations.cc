@@ -170,7 +170,7 @@ OperationTask revise_metadata(OperationContext& context, ObjectReader& reader,
     return update_status.has_value();
   };
   const Result<ObjectAttributes> attributes = co_await context.get_object_client().revise_version(
-      reader.get_record(), RevisionKind::kMetadata, update, context.make_cancellation_check());
+      reader.get_record(), RevisionKind::kMetadata, update, &context.requester);
   DODECA_CO_RETURN_IF_ERROR(update_status);
   DODECA_CO_RETURN_IF_ERROR(attributes);
   co_return make_copy_response(*attributes, /*is_part=*/false);
@@ -183,8 +183,7 @@ OperationTask store_copy(OperationContext& context, ObjectReader& reader, Object
   const bool is_part = key.kind == KeyKind::kPart;
   WriteConditions conditions(context);
   const std::unique_ptr<ObjectWriter> writer = context.get_object_client().begin_write(
-      std::move(key), is_part ? nullptr : conditions.make_condition(),
-      context.make_cancellation_check());
+      std::move(key), is_part ? nullptr : conditions.make_condition(), &context.requester);
   ObjectHasher hasher(algorithm);
   DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(context.runtime, reader, writer.get(), hasher));
   DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());

@@ -77,7 +77,8 @@ S3Result<Authorization> FormUpload::parse_authorization(std::string_view region)
     if (get_field(name).empty())
       return make_argument_error(name, "", "is required, and must precede the file in the form");
   }
-  Authorization authorization{.access_key_id = get_field("awsaccesskeyid"),
+  Authorization authorization{.is_presigned = true,
+                              .access_key_id = get_field("awsaccesskeyid"),
                               .signature = get_field(signature_name)};
   if (is_version_2) return authorization;
   if (const std::string_view algorithm = get_field("x-amz-algorithm");

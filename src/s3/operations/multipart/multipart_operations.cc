@@ -76,7 +76,7 @@ OperationTask run_completion(OperationContext& context, const ObjectKey& upload_
   };
   const Result<AssembledObject> object =
       co_await complete_upload(context.get_object_client(), upload_key, range, assembler,
-                               conditions.make_condition(), context.make_cancellation_check());
+                               conditions.make_condition(), &context.requester);
   if (has_error_code(object, ErrorCode::kConditionFailed))
     co_return conditions.convert_error(object.error());
   if (rejection && has_error_code(object, ErrorCode::kInvalidArgument))
@@ -132,8 +132,8 @@ OperationTask complete_multipart_upload(OperationContext& context) {
 OperationTask abort_multipart_upload(OperationContext& context) {
   const S3Result<ObjectKey> upload_key = parse_upload_key(context);
   DODECA_CO_RETURN_IF_ERROR(upload_key);
-  const Status status = co_await abort_upload(context.get_object_client(), *upload_key,
-                                              context.make_cancellation_check());
+  const Status status =
+      co_await abort_upload(context.get_object_client(), *upload_key, &context.requester);
   if (!status) co_return convert_upload_error(status.error(), context.request);
   co_return HttpResponse(204);
 }

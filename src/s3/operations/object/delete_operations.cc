@@ -85,8 +85,8 @@ Task<> run_deletions(OperationContext& context, DeletionBatch& batch) {
     if (status) {
       CancellationGuard guard(
           [&] { context.record.add_deletion(deletion.key, make_s3_error(kCancelled, "")); });
-      status = co_await context.get_object_client().delete_object(
-          {context.bucket_id, deletion.key}, {}, context.make_cancellation_check());
+      status = co_await context.get_object_client().delete_object({context.bucket_id, deletion.key},
+                                                                  {}, &context.requester);
       guard.mark_finished();
     }
     if (!status) deletion.status = S3Failure(status.error());
@@ -139,7 +139,7 @@ OperationTask delete_object(OperationContext& context) {
     DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
   }
   const Status status = co_await context.get_object_client().delete_object(
-      context.get_object_key(), conditions.make_condition(), context.make_cancellation_check());
+      context.get_object_key(), conditions.make_condition(), &context.requester);
   if (!status) co_return conditions.convert_error(status.error());
   co_return HttpResponse(204);
 }

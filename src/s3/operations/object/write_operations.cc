@@ -22,6 +22,7 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
   S3Result<Payload> payload = Payload::create(request, body, context.signatures,
                                               std::min(sizes.max_size, kMaxObjectSize), options);
   DODECA_CO_RETURN_IF_ERROR(payload);
+  context.requester.begin_upload(key, metadata);
   WriteConditions conditions(context);
   const bool is_conditional = key.kind == KeyKind::kObject && !conditions.empty();
   if (is_conditional) DODECA_CO_RETURN_IF_ERROR(co_await conditions.check_early());
@@ -29,8 +30,7 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
       co_await context.reserve_memory(get_upload_window_size(payload->get_max_size())));
 
   const std::unique_ptr<ObjectWriter> writer = context.get_object_client().begin_write(
-      std::move(key), is_conditional ? conditions.make_condition() : nullptr,
-      context.make_cancellation_check());
+      std::move(key), is_conditional ? conditions.make_condition() : nullptr, &context.requester);
   while (true) {
     S3Result<Buffer> bytes = co_await payload->read_next();
     DODECA_CO_RETURN_IF_ERROR(bytes);
@@ -39,7 +39,7 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
   }
   if (context.form != nullptr)
     DODECA_CO_RETURN_IF_ERROR(co_await context.form->read_trailing_parts());
-  DODECA_CO_RETURN_IF_ERROR(co_await context.confirm_client_waits());
+  DODECA_CO_RETURN_IF_ERROR(co_await context.requester.finish_request());
   const ObjectHasher::Hashes& hashes = payload->get_hashes();
   ObjectAttributes attributes =
       make_attributes(hashes, std::move(metadata), context.runtime.get_wall_time());

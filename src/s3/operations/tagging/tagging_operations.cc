@@ -18,7 +18,7 @@ OperationTask replace_tags(OperationContext& context, std::string tags, int http
     return true;
   };
   DODECA_CO_RETURN_IF_ERROR(co_await context.get_object_client().revise_version(
-      std::move(*record), RevisionKind::kTags, update, context.make_cancellation_check()));
+      std::move(*record), RevisionKind::kTags, update, &context.requester));
   co_return HttpResponse(http_status);
 }
 

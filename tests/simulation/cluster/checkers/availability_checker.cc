@@ -49,6 +49,11 @@ void AvailabilityChecker::check_operation(const Operation& operation, const Stat
   }
   cluster_.report.count_event("check: operation that must succeed");
   if (status) return;
+  if (has_error_code(status, ErrorCode::kSuperseded) &&
+      cluster_.simulator.get_time() - operation.start_time > kMaxPromptWriteAge) {
+    cluster_.report.count_event("check: delayed write refused");
+    return;
+  }
   // A write begins under a map that may be one second old.
   const Duration write_age = cluster_.simulator.get_time() - operation.start_time + 1s;
   if (operation.is_write() && write_age >= parse_settings(map.header).max_write_duration &&

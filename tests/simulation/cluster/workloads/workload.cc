@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "simulation/cluster/harness/test_requester.h"
+
 namespace dodeca {
 namespace {
 
@@ -166,9 +168,10 @@ Task<Status> Workload::run_write(const Operation& operation) {
   const bool started_in_minority = 2 * cluster_.count_reachable_monitors(*operation.gateway) <=
                                    cluster_.get_options().monitor_count;
 
-  const Status status =
-      co_await (is_put ? upload_object(operation, value, condition)
-                       : operation.gateway->client->delete_object(operation.key, condition));
+  TestRequester requester(operation.gateway->process->get_time());
+  const Status status = co_await (
+      is_put ? upload_object(operation, value, condition, requester)
+             : operation.gateway->client->delete_object(operation.key, condition, &requester));
 
   const bool ran_in_minority =
       started_in_minority && reconnection_count == cluster_.get_reconnection_count();
@@ -192,16 +195,17 @@ Task<Status> Workload::run_write(const Operation& operation) {
   if (status) {
     entry->end_time = ++sequence_number_;
     log_debug("key={} {}", operation.key.name, format_access(*entry));
-  } else if (ran_in_minority || status.error().code == ErrorCode::kNoMajority) {
+  } else if (ran_in_minority || status.error().code == ErrorCode::kNoMajority ||
+             status.error().code == ErrorCode::kSuperseded) {
     history.erase(entry);  // A refused write must never become visible.
   }
   co_return status;
 }
 
 Task<Status> Workload::upload_object(const Operation& operation, std::uint64_t value,
-                                     WriteCondition condition) {
+                                     WriteCondition condition, Requester& requester) {
   const std::unique_ptr<ObjectWriter> writer =
-      operation.gateway->client->begin_write(operation.key, std::move(condition));
+      operation.gateway->client->begin_write(operation.key, std::move(condition), &requester);
   for (Buffer content = get_object_content(value, operation.size); !content.empty();) {
     const std::size_t size =
         random_.draw_bool(0.7) ? content.size() : random_.draw_between(1, content.size());

@@ -84,7 +84,7 @@ class Workload {
   Task<> run_operation(Operation operation);
   Task<Status> run_write(const Operation& operation);
   Task<Status> upload_object(const Operation& operation, std::uint64_t value,
-                             WriteCondition condition);
+                             WriteCondition condition, Requester& requester);
   Task<Status> run_head(const Operation& operation);
   Task<> run_revision(Machine& gateway, WriteRecord base);
   Task<Status> run_get(const Operation& operation);

@@ -488,7 +488,7 @@ INSTANTIATE_TEST_SUITE_P(Offsets, DateReconciliationTest,
                          testing::Values(std::tuple(Duration(), kFeatureVersion4)));
 
 // A delayed PUT supersedes a conditional write of the first gateway, which is committed after it.
-class LateConditionalWriteDateTest : public VersionDateTest {
+class LateConditionalWriteDateTest : public VersionDateTest, private Requester {
  protected:
   // Runs `check` with the first gateway paused at each step between its proposal and its commit.
   void check_each_step(const std::function<void()>& check) {
@@ -511,17 +511,21 @@ class LateConditionalWriteDateTest : public VersionDateTest {
     }
   }
 
-  Task<bool> count_cancellation_check() {
+  // The write's request always counts as new, like one that a proxy has held.
+  RequestArrival get_arrival() const override {
+    const TimePoint now = cluster_.get_gateways()[1]->process->get_time();
+    return {now, now};
+  }
+  Task<Status> check_cancellation() override {
     ++check_count_;
     co_await get_gateway(1).process->sleep_for(1ms);
-    co_return false;
+    co_return Status{};
   }
   Task<> write_object(Machine& gateway, std::string etag, bool is_conditional) {
     const WriteCondition condition = [this](const ObjectAttributes*) { return ++check_count_ > 0; };
-    const CancellationCheck is_cancelled = [this] { return count_cancellation_check(); };
-    const std::unique_ptr<ObjectWriter> writer =
-        is_conditional ? gateway.client->begin_write(key_, condition)
-                       : gateway.client->begin_write(key_, {}, is_cancelled);
+    const std::unique_ptr<ObjectWriter> writer = is_conditional
+                                                     ? gateway.client->begin_write(key_, condition)
+                                                     : gateway.client->begin_write(key_, {}, this);
     const ObjectAttributes attributes{std::move(etag), gateway.process->get_wall_time()};
     EXPECT_TRUE(co_await writer->commit(attributes));
     if (attributes.etag == "late")

@@ -3,111 +3,316 @@
 #include "object/bucket_deletion.h"
 #include "object/multipart/multipart.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
+#include "simulation/cluster/harness/test_requester.h"
 
 namespace dodeca {
 namespace {
 
-Task<bool> make_ready_task(bool value) { co_return value; }
+enum class Kind { kPut, kDeletion, kPart, kConditionalPut, kRevision, kCompletion };
 
-enum class WriteKind { kPut, kDeletion, kConditionalPut, kRevision, kCompletion };
+bool is_ordered(Kind kind) { return kind >= Kind::kConditionalPut; }
 
-// Gateway 1 runs the abandoned write, and the operator's client all other requests.
-class AbandonedWriteTest : public testing::TestWithParam<WriteKind> {
- protected:
-  ~AbandonedWriteTest() override { cluster_.crash_machine(get_gateway(), CrashMode::kKill); }
+// The content of a write is its label. The target has the object and an open upload.
+struct Target {
+  ObjectKey key;
+  ObjectKey upload_key;
+};
 
-  Machine& get_gateway() { return *cluster_.get_gateways()[1]; }
-  ObjectClient& get_client() { return *cluster_.get_operator().client; }
-  template <class T>
-  T run_task(Task<T> task) {
-    return cluster_.simulator.run_task(*cluster_.get_operator().process, std::move(task));
-  }
-  static Task<Status> revise_tags(ObjectClient& client, WriteRecord base, std::string tags,
-                                  CancellationCheck is_cancelled = {}) {
-    const auto update = [&](ObjectAttributes& attributes) {
-      attributes.metadata["x-amz-tagging"] = tags;
-      return true;
-    };
-    DODECA_CO_RETURN_IF_ERROR(co_await client.revise_version(std::move(base), RevisionKind::kTags,
-                                                             update, std::move(is_cancelled)));
+Task<Status> revise_label(ObjectClient& client, ObjectKey key, std::string label,
+                          Requester* requester) {
+  const Result<WriteRecord> base = co_await client.get_record(std::move(key));
+  DODECA_CO_RETURN_IF_ERROR(base);
+  const auto update = [&](ObjectAttributes& attributes) {
+    attributes.metadata["label"] = label;
+    return true;
+  };
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await client.revise_version(*base, RevisionKind::kTags, update, requester));
+  co_return Status{};
+}
+
+Task<Status> run_write(Machine& gateway, Target target, Kind kind, std::string label,
+                       Requester* requester) {
+  ObjectClient& client = *gateway.client;
+  const ObjectAttributes attributes{.modification_time = gateway.process->get_wall_time(),
+                                    .metadata = {{"label", label}}};
+  if (kind == Kind::kDeletion) co_return co_await client.delete_object(target.key, {}, requester);
+  if (kind == Kind::kRevision)
+    co_return co_await revise_label(client, target.key, label, requester);
+  if (kind == Kind::kCompletion) {
+    const auto assemble = [&](const OpenUpload&) { return AssembledObject{{}, attributes}; };
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await complete_upload(client, target.upload_key, {1, 1}, assemble, {}, requester));
     co_return Status{};
   }
-  Task<Status> run_write(ObjectClient& client, WriteRecord base, ObjectKey upload) {
-    const auto is_cancelled = [this] { return make_ready_task(is_abandoned_); };
-    if (GetParam() == WriteKind::kDeletion)
-      co_return co_await client.delete_object(key_, {}, is_cancelled);
-    if (GetParam() == WriteKind::kRevision)
-      co_return co_await revise_tags(client, base, "older", is_cancelled);
-    if (GetParam() == WriteKind::kCompletion) {
-      const auto assemble = [](const OpenUpload&) { return AssembledObject(); };
-      DODECA_CO_RETURN_IF_ERROR(
-          co_await complete_upload(client, upload, {1, 1}, assemble, {}, is_cancelled));
-      co_return Status{};
-    }
-    WriteCondition condition;
-    if (GetParam() == WriteKind::kConditionalPut)
-      condition = [](const ObjectAttributes* attributes) { return attributes != nullptr; };
-    const auto writer = client.begin_write(key_, condition, is_cancelled);
-    co_return co_await writer->commit({});
+  WriteCondition condition;
+  if (kind == Kind::kConditionalPut) condition = [](const ObjectAttributes*) { return true; };
+  const auto writer = client.begin_write(
+      kind == Kind::kPart ? make_part_key(target.upload_key, 1) : target.key, condition, requester);
+  DODECA_CO_RETURN_IF_ERROR(co_await writer->append(Buffer(std::string(800, 'a'))));
+  co_return co_await writer->commit(attributes);
+}
+
+// Gateway 1 runs the delayed write. Its clock is ahead, so dates make no write look later.
+class DelayedWriteTest : public testing::Test {
+ protected:
+  DelayedWriteTest() {
+    gateway_.process->shift_wall_clock(1min);
+    create_target();
   }
-  Task<> record_write(WriteRecord base, ObjectKey upload) {
-    status_ = co_await run_write(*get_gateway().client, std::move(base), std::move(upload));
+  ~DelayedWriteTest() override {
+    for (Machine* gateway : cluster_.get_gateways()) {
+      if (gateway->is_running()) cluster_.crash_machine(*gateway, CrashMode::kKill);
+    }
+  }
+
+  template <class T>
+  T run_task(Task<T> task) {
+    return cluster_.simulator.run_task(*operator_.process, std::move(task));
+  }
+  void create_target() {
+    target_.key = cluster_.make_key(std::to_string(++target_count_));
+    ASSERT_TRUE(write_promptly(Kind::kPut, "first"));
+    target_.upload_key = make_upload_key(
+        target_.key, run_task(operator_.client->create_upload(target_.key, {})).value());
+  }
+  Status write_promptly(Kind kind, std::string label) {
+    return run_task(run_write(operator_, target_, kind, std::move(label), nullptr));
+  }
+  void receive_request() { requester_ = TestRequester(gateway_.process->get_time()); }
+  void start_delayed_write(Kind kind) {
+    status_.reset();
+    gateway_.process->spawn(
+        record_status(run_write(gateway_, target_, kind, "delayed", &requester_), status_));
+  }
+  Status finish_delayed_write() {
+    EXPECT_TRUE(cluster_.wait_until([&] { return status_.has_value(); }, 30s));
+    return status_.value();
+  }
+  Status run_delayed_write(Kind kind) {
+    start_delayed_write(kind);
+    return finish_delayed_write();
+  }
+  std::string read_label(bool is_part = false) {
+    const Result<WriteRecord> record = run_task(
+        operator_.client->get_record(is_part ? make_part_key(target_.upload_key, 1) : target_.key));
+    if (has_error_code(record, ErrorCode::kNotFound)) return "deleted";
+    return record.value().version->attributes.metadata.at("label");
+  }
+  // Starts a PUT on gateway 0, whose commit cannot reach `unreachable_count` owners.
+  void start_cut_off_put(int unreachable_count) {
+    Machine& gateway = *cluster_.get_gateways()[0];
+    other_requester_ = TestRequester(gateway.process->get_time());
+    other_requester_.is_abandoned = [&, unreachable_count] {
+      const MachineList& nodes = cluster_.get_nodes();
+      partition_ =
+          cluster_.add_partition({{&gateway}, {nodes.begin(), nodes.begin() + unreachable_count}});
+      return false;
+    };
+    gateway.process->spawn(record_status(
+        run_write(gateway, target_, Kind::kPut, "later", &other_requester_), other_status_));
+    cluster_.simulator.run_for(100ms);
+  }
+  static Task<> record_status(Task<Status> write, std::optional<Status>& status) {
+    status = co_await write;
   }
 
   ScriptedCluster cluster_{{.group_count = 1, .cache_bytes = 1 << 20}};
-  ObjectKey key_;
-  bool is_abandoned_ = false;
+  Machine& gateway_ = *cluster_.get_gateways()[1];
+  Machine& operator_ = cluster_.get_operator();
+  Target target_;
+  int target_count_ = 0;
+  TestRequester requester_;
+  TestRequester other_requester_;
   std::optional<Status> status_;
+  std::optional<Status> other_status_;
+  decltype(cluster_.add_partition({})) partition_{};
 };
 
-TEST_P(AbandonedWriteTest, PartitionAtAnyStepDoesNotMakeItUndoALaterWrite) {
-  int cancellation_count = 0;
-  for (Duration delay = 0s;; delay += 500us) {
-    SCOPED_TRACE(delay.count());
-    key_ = cluster_.make_key(std::to_string(delay.count()));
-    ASSERT_TRUE(cluster_.put_object(key_.name, 1));
-    const WriteRecord base = run_task(get_client().get_record(key_)).value();
-    const UploadId upload_id = run_task(get_client().create_upload(key_, {})).value();
-    is_abandoned_ = false;
-    status_.reset();
-    get_gateway().process->spawn(record_write(base, make_upload_key(key_, upload_id)));
-    cluster_.simulator.run_for(delay);
-    if (status_) break;
-    const auto partition = cluster_.add_partition({{&get_gateway()}, cluster_.get_nodes()});
-    cluster_.simulator.run_for(100ms);
-    is_abandoned_ = true;
+enum class Fault { kPartition, kPartitionAndClose, kPause };
 
-    ASSERT_TRUE(GetParam() == WriteKind::kRevision
-                    ? run_task(revise_tags(get_client(), base, "newer"))
-                    : cluster_.put_object(key_.name, 2));
-    const WriteRecord later_write = run_task(get_client().get_record(key_)).value();
-    cluster_.remove_partition(partition);
-    ASSERT_TRUE(cluster_.wait_until([&] { return status_.has_value(); }, 30s));
-    cancellation_count += has_error_code(*status_, ErrorCode::kConnectionLost) ? 1 : 0;
-    const Result<WriteRecord> record = run_task(get_client().get_record(key_));
-    EXPECT_TRUE(record && record->id == later_write.id);
+class AbandonedWriteTest : public DelayedWriteTest,
+                           public testing::WithParamInterface<std::tuple<Kind, Fault>> {
+ protected:
+  // Returns false if the write has finished before the fault.
+  bool check_fault_after(Duration delay, Kind later_kind) {
+    const auto [kind, fault] = GetParam();
+    create_target();
+    receive_request();
+    if (fault != Fault::kPause || delay > 0s) start_delayed_write(kind);
+    cluster_.simulator.run_for(delay);
+    if (delay > 0s && status_) return false;
+    if (fault == Fault::kPause) {
+      cluster_.set_paused(gateway_, true);
+    } else {
+      partition_ = cluster_.add_partition({{&gateway_}, cluster_.get_nodes()});
+    }
+    // A close is visible at once, and the order of arrival only beyond kMaxPromptWriteAge.
+    cluster_.simulator.run_for(fault == Fault::kPartitionAndClose ? 100ms : 300ms);
+    if (fault == Fault::kPartitionAndClose) requester_.is_abandoned = [] { return true; };
+    const bool has_sent_commit = !is_ordered(kind) && requester_.check_count > 0;
+    EXPECT_TRUE(write_promptly(later_kind, "later") ||
+                (kind == Kind::kDeletion && has_sent_commit));
+    const std::string expected_label = read_label(kind == Kind::kPart);
+
+    if (fault == Fault::kPause) {
+      cluster_.set_paused(gateway_, false);
+      if (delay == 0s) start_delayed_write(kind);
+    } else {
+      cluster_.remove_partition(partition_);
+    }
+    const Status status = finish_delayed_write();
+    refusal_count_ += status ? 0 : 1;
+    if (fault != Fault::kPartitionAndClose && !is_ordered(kind) && !is_ordered(later_kind)) {
+      EXPECT_TRUE(status) << status.error().message;
+    }
+    // A commit that is in transit supersedes the conditional successors of the older version.
+    if (!has_sent_commit || !is_ordered(later_kind)) {
+      EXPECT_EQ(read_label(kind == Kind::kPart), expected_label);
+    }
+    return true;
   }
-  EXPECT_TRUE(*status_);
-  EXPECT_GT(cancellation_count, 0);
+
+  int refusal_count_ = 0;
+};
+
+TEST_P(AbandonedWriteTest, FaultAtAnyStepDoesNotMakeItUndoALaterWrite) {
+  const auto [kind, fault] = GetParam();
+  std::vector later_kinds = {Kind::kPut, Kind::kDeletion, Kind::kConditionalPut, Kind::kRevision};
+  if (kind == Kind::kPart) later_kinds = {Kind::kPart};
+  for (const Kind later_kind : later_kinds) {
+    bool has_fault = true;
+    for (Duration delay = 0s; has_fault && !HasFailure(); delay += 500us) {
+      SCOPED_TRACE(fmt::format("later_kind={} delay_us={}", to_integer(later_kind), delay / 1us));
+      has_fault = check_fault_after(delay, later_kind);
+    }
+    ASSERT_TRUE(*status_);
+  }
+  if (kind != Kind::kPart || fault == Fault::kPartitionAndClose) EXPECT_GT(refusal_count_, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Kinds, AbandonedWriteTest,
+    testing::Combine(testing::Values(Kind::kPut, Kind::kDeletion, Kind::kPart,
+                                     Kind::kConditionalPut, Kind::kRevision, Kind::kCompletion),
+                     testing::Values(Fault::kPartition, Fault::kPartitionAndClose, Fault::kPause)));
+
+TEST_F(DelayedWriteTest, TakesEffectIfNoWriteArrivedLater) {
+  for (const Kind kind : {Kind::kPut, Kind::kPart, Kind::kConditionalPut, Kind::kRevision,
+                          Kind::kCompletion, Kind::kDeletion}) {
+    ASSERT_TRUE(write_promptly(kind == Kind::kPart ? kind : Kind::kPut, "earlier"));
+    receive_request();
+    cluster_.simulator.run_for(10s);
+    EXPECT_TRUE(run_delayed_write(kind));
+    EXPECT_EQ(read_label(kind == Kind::kPart), kind == Kind::kDeletion ? "deleted" : "delayed");
+  }
+}
+
+TEST_F(DelayedWriteTest, OverwrittenWriteLeavesNoPieceAndNoCachedVersion) {
+  receive_request();
+  cluster_.simulator.run_for(1s);
+  ASSERT_TRUE(write_promptly(Kind::kDeletion, ""));
+  ASSERT_TRUE(run_delayed_write(Kind::kPut));
+  EXPECT_TRUE(has_error_code(
+      cluster_.simulator.run_task(*gateway_.process, gateway_.client->get_record(target_.key)),
+      ErrorCode::kNotFound));
+  cluster_.simulator.run_for(1s);
+  for (const Machine* node : cluster_.get_nodes()) {
+    EXPECT_EQ(node->node->get_store().find_shard(GroupId{0})->piece_bytes, 0);
+  }
+}
+
+// Otherwise an abandoned write would undo a long copy that began after it.
+TEST_F(DelayedWriteTest, SupersedesAnEarlierRequestThatWasCommittedAfterItsArrival) {
+  other_requester_ = TestRequester(operator_.process->get_time());
+  cluster_.simulator.run_for(1s);
+  receive_request();
+  cluster_.simulator.run_for(1s);
+  ASSERT_TRUE(run_task(run_write(operator_, target_, Kind::kPut, "earlier", &other_requester_)));
+  ASSERT_TRUE(run_delayed_write(Kind::kPut));
+  EXPECT_EQ(read_label(), "delayed");
+}
+
+TEST_F(DelayedWriteTest, SupersedesAnEarlierVersionThatTwoOwnersReceiveLate) {
+  const MachineList& nodes = cluster_.get_nodes();
+  partition_ = cluster_.add_partition({{&operator_}, {nodes[0], nodes[1]}});
+  ASSERT_TRUE(write_promptly(Kind::kPut, "earlier"));
+  receive_request();
+  cluster_.simulator.run_for(300ms);
+  cluster_.remove_partition(partition_);
+  // The two owners are then among those that answer.
+  for (Machine* node : {nodes[2], nodes[3]}) cluster_.crash_machine(*node, CrashMode::kKill);
+  cluster_.simulator.run_for(2s);
+  ASSERT_TRUE(run_delayed_write(Kind::kPut));
+  EXPECT_EQ(read_label(), "delayed");
+}
+
+TEST_F(DelayedWriteTest, IsNotAcknowledgedWithoutEffectIfItsArrivalIsUncertain) {
+  receive_request();
+  cluster_.simulator.run_for(100ms);
+  ASSERT_TRUE(write_promptly(Kind::kPut, "other"));
+  requester_.arrival.max_time = gateway_.process->get_time();
+  cluster_.simulator.run_for(2s);
+  EXPECT_TRUE(has_error_code(run_delayed_write(Kind::kPut), ErrorCode::kSuperseded));
+  EXPECT_EQ(read_label(), "other");
+}
+
+TEST_F(DelayedWriteTest, SavesTheLaterVersionBeforeItCountsAsOverwritten) {
+  receive_request();
+  cluster_.simulator.run_for(300ms);
+  start_cut_off_put(3);
+  ASSERT_TRUE(run_delayed_write(Kind::kPut));
+  int holder_count = 0;
+  const MachineList owners = cluster_.list_owners(target_.key);
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+    const auto write =
+        owners[slot]->node->get_store().find_highest_version({GroupId{0}, slot}, target_.key);
+    holder_count += write.value()->record.version->attributes.metadata.at("label") == "later";
+  }
+  EXPECT_GE(holder_count, kWriteQuorum);
+}
+
+TEST_F(DelayedWriteTest, WaitsForALaterWriteThatIsOnlyStaged) {
+  receive_request();
+  cluster_.simulator.run_for(300ms);
+  start_cut_off_put(kSlotCount);
+  start_delayed_write(Kind::kPut);
+  cluster_.simulator.run_for(500ms);
+  cluster_.remove_partition(partition_);
+  EXPECT_TRUE(finish_delayed_write());
+  ASSERT_TRUE(cluster_.wait_until([&] { return other_status_.has_value(); }, 30s));
+  ASSERT_TRUE(*other_status_);
+  EXPECT_EQ(read_label(), "later");
+}
+
+TEST_F(DelayedWriteTest, IsJudgedByDatesIfTheOwnersHaveRestarted) {
+  gateway_.process->shift_wall_clock(-1min);
+  for (const bool has_later_write : {false, true}) {
+    receive_request();
+    cluster_.simulator.run_for(1s);
+    if (has_later_write) ASSERT_TRUE(write_promptly(Kind::kPut, "later"));
+    for (Machine* node : cluster_.get_nodes()) {
+      cluster_.crash_machine(*node, CrashMode::kKill);
+      cluster_.start_machine(*node);
+    }
+    cluster_.simulator.run_for(10s);
+    EXPECT_EQ(run_delayed_write(Kind::kPut).has_value(), !has_later_write);
+    EXPECT_EQ(read_label(), has_later_write ? "later" : "delayed");
+  }
 }
 
 TEST(AbandonedBucketDeletionTest, LeavesTheBucketWritable) {
   ScriptedCluster cluster({.group_count = 1});
   Machine& gateway = *cluster.get_gateways()[0];
   // The client leaves after the first listing.
-  const auto is_marked = [&] { return !cluster.get_map().header.deleting_buckets.empty(); };
+  TestRequester requester;
+  requester.is_abandoned = [&] { return !cluster.get_map().header.deleting_buckets.empty(); };
   const Status status = cluster.simulator.run_task(
-      *gateway.process, delete_bucket(*gateway.connection, cluster.get_bucket(), {},
-                                      [&] { return make_ready_task(is_marked()); }));
+      *gateway.process, delete_bucket(*gateway.connection, cluster.get_bucket(), {}, &requester));
   EXPECT_TRUE(has_error_code(status, ErrorCode::kConnectionLost));
-  EXPECT_FALSE(is_marked());
+  EXPECT_FALSE(requester.is_abandoned());
   EXPECT_TRUE(cluster.put_object("key", 1));
 }
-
-INSTANTIATE_TEST_SUITE_P(Kinds, AbandonedWriteTest,
-                         testing::Values(WriteKind::kPut, WriteKind::kDeletion,
-                                         WriteKind::kConditionalPut, WriteKind::kRevision,
-                                         WriteKind::kCompletion));
 
 }  // namespace
 }  // namespace dodeca

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "common/result.h"
+#include "common/time.h"
+#include "runtime/task.h"
+
+namespace dodeca {
+
+// A write whose request is no older than this when it commits is ordered only by its stage. Two
+// requests that arrive within this time of each other count as concurrent.
+inline constexpr Duration kMaxPromptWriteAge = 250ms;
+
+// When the last byte of a request reached the gateway's host.
+struct RequestArrival {
+  TimePoint estimated_time;
+  TimePoint max_time;  // Certainly after the client began the request.
+};
+
+// The client on whose behalf a write runs. It must outlive the write. A write without one is never
+// cancelled, and supersedes whatever its stage finds.
+class Requester {
+ public:
+  // Requires: the whole request has been read.
+  virtual RequestArrival get_arrival() const = 0;
+  // Fails if the client has abandoned the write. It is called after the reads that determine the
+  // write's tag, and before anything can make the write visible. Calls may overlap.
+  virtual Task<Status> check_cancellation() = 0;
+
+ protected:
+  ~Requester() = default;
+};
+
+// `requester` may be null.
+inline Task<Status> check_cancellation(Requester* requester) {
+  if (requester != nullptr) return requester->check_cancellation();
+  return []() -> Task<Status> { co_return Status{}; }();
+}
+
+}  // namespace dodeca

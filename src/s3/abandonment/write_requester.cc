@@ -1,0 +1,109 @@
+#include "s3/abandonment/write_requester.h"
+
+#include "s3/abandonment/client_profile.h"
+
+namespace dodeca::s3 {
+namespace {
+
+// A client may close its output within its body, and still read the error that names the defect.
+constexpr Duration kHalfCloseTimeout = 1s;
+// The kernel measures the age of the input in ticks of up to 10 ms. It also counts the ticks that a
+// descheduled virtual CPU has processed late.
+constexpr Duration kInputAgeResolution = 10ms;
+constexpr Duration kMaxInputAgeError = 250ms;
+// This prefix tells signatures apart, and authorizes nothing.
+constexpr std::size_t kSignatureIdSize = 12;
+
+Failure make_close_error() {
+  return make_error(ErrorCode::kConnectionLost,
+                    "the client closed the connection before the response");
+}
+
+}  // namespace
+
+void WriteRequester::begin_write(const Authorization& authorization, bool writes_keys) {
+  writes_keys_ = writes_keys;
+  attempt_tracker_.parse_attempt(request_, authorization.access_key_id, start_time_);
+  if (!authorization.is_presigned) return;
+  signature_id_ = authorization.signature.substr(0, kSignatureIdSize);
+  signing_time_ = parse_amz_date(authorization.timestamp);
+}
+
+void WriteRequester::begin_upload(const ObjectKey& key, Metadata& metadata) {
+  if (signature_id_.empty()) return;
+  upload_key_ = std::make_unique<ObjectKey>(key);
+  metadata[kSignatureField] = signature_id_;
+}
+
+// The result before the end of the body only saves work.
+bool WriteRequester::detect_close() const {
+  const bool is_closed =
+      arrival_ ? exchange_.detect_hang_up()
+               : signature_id_.empty() && exchange_.get_hang_up_age() > kHalfCloseTimeout;
+  return is_closed && !find_client_profile(request_).closes_after_request;
+}
+
+Status WriteRequester::check_connection() const {
+  if (is_read_method(request_.method) || upload_key_ || !detect_close()) return {};
+  return make_close_error();
+}
+
+// Returns nothing for a presigned request, which does not state when it was sent.
+std::optional<Duration> WriteRequester::get_header_age() const {
+  const std::optional<WallSeconds> date =
+      parse_amz_date(request_.find_header("x-amz-date").value_or(""));
+  if (!date) return std::nullopt;
+  const WallSeconds arrival_time =
+      truncate_to_seconds(runtime_.get_wall_time() - (runtime_.get_time() - start_time_));
+  // An unsigned header may have any date, and Duration holds only 292 years.
+  const auto age = std::clamp<std::chrono::seconds>(arrival_time - *date, -1h, 1h);
+  // The truncation turns even the smallest negative age into -1 s.
+  return age < 0s ? age + 1s : age;
+}
+
+Task<Status> WriteRequester::finish_request() {
+  if (arrival_) co_return check_connection();
+  const Duration age = exchange_.get_input_age();
+  const TimePoint now = runtime_.get_time();
+  arrival_ = {now - std::max(age - kInputAgeResolution, Duration()),
+              now - std::max(age - kMaxInputAgeError, Duration())};
+  DODECA_CO_RETURN_IF_ERROR(check_connection());
+  if (co_await exchange_.wait_for_hang_up(get_header_age())) {
+    DODECA_CO_RETURN_IF_ERROR(check_connection());
+  }
+  attempt_tracker_.submit_query();
+  co_return {};
+}
+
+Task<Status> WriteRequester::check_cancellation() {
+  if (detect_close()) {
+    if (!upload_key_) co_return make_close_error();
+    DODECA_CO_RETURN_IF_ERROR(co_await check_closed_upload());
+  }
+  if (!attempt_tracker_.has_attempt()) co_return {};
+  co_return co_await attempt_tracker_.check_later_attempts(
+      writes_keys_ ? get_arrival().estimated_time : kNoDeadline);
+}
+
+// A partition delivers an abandoned upload together with its close, just as a client does that
+// reads no response. The upload was not sent before it was signed, so it undoes nothing older.
+Task<Status> WriteRequester::check_closed_upload() {
+  const Result<std::optional<Version>> version =
+      co_await backend_.get_object_client().get_highest_version(*upload_key_);
+  DODECA_CO_RETURN_IF_ERROR(version);
+  if (!*version) co_return {};
+  const ObjectAttributes& attributes = (*version)->attributes;
+  const auto signature_id = attributes.metadata.find(kSignatureField);
+  if (signature_id != attributes.metadata.end() && signature_id->second == signature_id_) {
+    co_return {};
+  }
+  // Without a signing time, only a silence of the connection shows a delay.
+  const Duration max_age = runtime_.get_time() - exchange_.estimate_min_send_time();
+  const bool is_later = signing_time_
+                            ? truncate_to_seconds(attributes.modification_time) > *signing_time_
+                            : attributes.modification_time > runtime_.get_wall_time() - max_age;
+  if (!is_later) co_return {};
+  co_return make_close_error();
+}
+
+}  // namespace dodeca::s3

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "s3/abandonment/attempt_tracker.h"
+#include "s3/authentication/signature.h"
+#include "s3/request/object_metadata.h"
+
+namespace dodeca::s3 {
+
+// Decides whether the client of one request has abandoned its write: by a close of the connection,
+// or by a later attempt. docs/abandoned-writes.md has the rules.
+class WriteRequester final : public Requester {
+ public:
+  // `start_time` is when the handler began. The references must outlive this.
+  WriteRequester(Runtime& runtime, Backend& backend, const HttpRequest& request,
+                 HttpExchange& exchange, TimePoint start_time)
+      : runtime_(runtime),
+        backend_(backend),
+        request_(request),
+        exchange_(exchange),
+        start_time_(start_time) {}
+
+  // Call for a write, after its authentication. `writes_keys` is false for a change of a bucket.
+  void begin_write(const Authorization& authorization, bool writes_keys);
+  AttemptTracker& get_attempt_tracker() { return attempt_tracker_; }
+  // Declares that the body is the content of `key`, which gets `metadata`. If the request is
+  // presigned, a close after the body then cancels it only if the key was written meanwhile.
+  void begin_upload(const ObjectKey& key, Metadata& metadata);
+
+  // Fails for a write whose client has closed the connection.
+  Status check_connection() const;
+  // The same check after the last byte that the operation reads. The first call waits for a close
+  // that may be in transit.
+  Task<Status> finish_request();
+
+  RequestArrival get_arrival() const override { return arrival_.value(); }
+  Task<Status> check_cancellation() override;
+
+ private:
+  bool detect_close() const;
+  std::optional<Duration> get_header_age() const;
+  // Fails if the upload's key has a version of another signature, from after this signature.
+  Task<Status> check_closed_upload();
+
+  Runtime& runtime_;
+  Backend& backend_;
+  const HttpRequest& request_;
+  HttpExchange& exchange_;
+  TimePoint start_time_;
+  AttemptTracker attempt_tracker_{runtime_, backend_};
+  bool writes_keys_ = false;
+  std::optional<RequestArrival> arrival_;  // Set by finish_request.
+  // The next three are set only for a presigned request or a form.
+  std::string_view signature_id_;
+  std::optional<WallSeconds> signing_time_;  // Signature Version 2 has none.
+  std::unique_ptr<ObjectKey> upload_key_;
+};
+
+}  // namespace dodeca::s3
