@@ -39,7 +39,7 @@ class RecordGenerator {
 
   ObjectKey draw_key() {
     ObjectKey key{BucketId{draw_number()}, random_.draw_bytes(random_.draw_below(300))};
-    const ObjectKey upload_key = make_upload_key(key, {draw_id(), draw_number() | 1});
+    ObjectKey upload_key = make_upload_key(key, {draw_id(), draw_number() | 1});
     if (is_unusual()) return upload_key;
     if (is_unusual()) return make_part_key(upload_key, 1 + random_.draw_below(kMaxPartNumber));
     if (is_unusual()) return make_register_key(key, Register(random_.draw_below(2)));
