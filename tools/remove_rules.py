@@ -135,10 +135,16 @@ REMOVALS = {
         "(void(min_date), attributes.modification_time)",
     ),
     "date-of-lower-version": Removal(
-        OWNER_DATES, "derive_raised_record(record, *highest_record.version)", "std::nullopt"
+        OWNER_DATES,
+        "derive_raised_record(record, *highest_record.version)",
+        "std::nullopt",
+        "*ResurfacedWriteDateTest*:*PartialKnowledgeDateTest*",
     ),
     "date-of-late-version": Removal(
-        OWNER_DATES, "raise_stored_date(shard, key, highest_record, *record.version);", ""
+        OWNER_DATES,
+        "raise_stored_date(shard, key, highest_record, *record.version);",
+        "",
+        "*ResurfacedWriteDateTest*:*PartialKnowledgeDateTest*",
     ),
     "date-after-notice": Removal(
         OWNER_DATES, "derive_raised_record(record, *stored_record->version)", "std::nullopt"

@@ -90,6 +90,12 @@ std::uint64_t assign_date_after_base(const Version& base, Version& version) {
                          version.attributes.modification_time);
 }
 
+WallTime limit_overwritten_date(WallTime time, const ObjectAttributes& successor) {
+  return is_uncovered_date(successor, get_second(time))
+             ? get_second(successor.modification_time) - 1s
+             : time;
+}
+
 WallTime compute_superseded_date(const Version& version, const Version& other) {
   const WallTime date = is_same_modification(version, other) ? get_superseded_date(other.attributes)
                                                              : get_latest_date(other.attributes);

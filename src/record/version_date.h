@@ -20,6 +20,10 @@ void assign_date_after_tag(const Tag& previous, Version& version);
 // Returns the counter of the revision that directly follows `base`.
 std::uint64_t assign_date_after_base(const Version& base, Version& version);
 
+// For a write that stores no version, so that no owner covers its date. Returns `time`, or an
+// earlier time since which `successor` is modified.
+WallTime limit_overwritten_date(WallTime time, const ObjectAttributes& successor);
+
 // Returns the superseded_date of `version`, raised by what `other` shows. That is a lower version
 // of the key, or another owner's record of `version`.
 WallTime compute_superseded_date(const Version& version, const Version& other);

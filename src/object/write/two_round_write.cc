@@ -7,6 +7,7 @@
 #include "object/rounds/write_back_round.h"
 #include "record/acceptance.h"
 #include "record/index_name.h"
+#include "record/version_date.h"
 #include "record/withdrawal.h"
 
 namespace dodeca {
@@ -43,6 +44,8 @@ Task<Status> TwoRoundWrite::finish_as_overwritten(const GroupRoute& route) {
   ReadContext context{connection_};
   auto latest = co_await read_highest_record(context, route, record_.key);
   DODECA_CO_RETURN_IF_ERROR(latest);
+  if (WallTime& time = version_.attributes.modification_time; *latest)
+    time = limit_overwritten_date(time, (*latest)->version->attributes);
   // Otherwise a checkpoint has passed the tombstone, or the upload of the part is closed.
   const Epoch horizon = connection_.get_map()->get_group(route.group).checkpoint.horizon;
   if (*latest && !is_due_tombstone(**latest, horizon)) {

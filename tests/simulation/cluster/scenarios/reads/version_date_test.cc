@@ -4,6 +4,7 @@
 
 #include "object/rounds/notice_round.h"
 #include "simulation/cluster/harness/checked_cluster.h"
+#include "simulation/cluster/harness/test_requester.h"
 
 namespace dodeca {
 namespace {
@@ -164,6 +165,23 @@ TEST_P(VersionDateTest, DelayedWriteIsModifiedSinceTheRevisionThatItReplaces) {
   ASSERT_TRUE(cluster_.simulator.run_task(*writer.process, writer.client->delete_object(key)));
   EXPECT_TRUE(is_modified_since(version.attributes,
                                 std::chrono::floor<std::chrono::seconds>(revision_time)));
+}
+
+// The response to a copy has the date of such a write.
+TEST_P(VersionDateTest, ObjectIsModifiedSinceTheDateOfAnOverwrittenWrite) {
+  const ObjectKey key = make_variant_key(0);
+  Machine& gateway = get_gateway(0);
+  TestRequester requester(gateway.process->get_time());
+  const ObjectAttributes attributes{"delayed", gateway.process->get_wall_time()};
+  cluster_.simulator.run_for(2s);
+  cluster_.simulator.run_task(*get_gateway(1).process, write_empty_object(get_gateway(1), key));
+  const std::unique_ptr<ObjectWriter> writer = gateway.client->begin_write(key, {}, &requester);
+  ASSERT_TRUE(cluster_.simulator.run_task(*gateway.process, writer->commit(attributes)));
+  const ObjectAttributes object = read_record(key).version->attributes;
+  ASSERT_TRUE(cluster_.simulator.run_task(*gateway.process, gateway.client->delete_object(key)));
+  ASSERT_NE(object.etag, "delayed");
+  EXPECT_TRUE(is_modified_since(
+      object, std::chrono::floor<std::chrono::seconds>(writer->get_modification_time())));
 }
 
 class AbandonedWriteDateTest : public VersionDateTest {
