@@ -1,6 +1,7 @@
 #include <boost/algorithm/hex.hpp>
 
 #include "record/index_name.h"
+#include "record/version_date.h"
 #include "simulated_store.h"
 #include "store/index/row_format.h"
 #include "store/log/compact_coder.h"
@@ -143,11 +144,13 @@ TEST(CompactFormatTest, LayoutWithAppendedFieldsReadsEarlierRecords) {
 TEST_F(StoreTest, FieldsOfFormat4AreStoredOnlyFromThatFormat) {
   for (const FeatureVersion format : {kFeatureVersion3, kFeatureVersion4}) {
     ASSERT_TRUE(run_task(store->raise_format_version(format)));
-    const WriteRecord plain = make_typical_write(format, WriteState::kCommitted);
-    WriteRecord record = plain;
+    WriteRecord expected = make_typical_write(format, WriteState::kCommitted);
+    expected.version->attributes.superseded_date = WallTime(1s);
+    WriteRecord record = expected;
     record.origin = WriteId{1, 2};
     record.version->kind = WriteKind::kCopy;
-    record.version->attributes.superseded_date = WallTime(1s);
+    pack_superseded_date(expected.version->attributes);
+    if (format == kFeatureVersion4) expected = record;
     ASSERT_TRUE(put_write(record));
     const BlobId blob{100, format};
     const PlacementHash hash{0xabcd'ef01};
@@ -156,7 +159,7 @@ TEST_F(StoreTest, FieldsOfFormat4AreStoredOnlyFromThatFormat) {
     ASSERT_TRUE(run_task(store->flush_index()));
     for (const bool rebuilds_index : {false, true}) {
       ASSERT_TRUE(rebuilds_index ? restart_without_index() : restart_store());
-      EXPECT_TRUE(has_write(format == kFeatureVersion4 ? record : plain));
+      EXPECT_TRUE(has_write(expected));
       EXPECT_EQ(store->list_unlinked_blobs(kShard, {format}, 1).value().at(0).placement_hash,
                 format == kFeatureVersion4 ? std::optional(hash) : std::nullopt);
     }
