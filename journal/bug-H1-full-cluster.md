@@ -202,3 +202,21 @@ In our run, with objects of 1,000 bytes and keys of 400, a client that repeated 
 | Let the early horizon lag by seconds | Rejected by reading: it would fail the deletions in flight, and still need all 12 owners |
 
 `FullClusterTest.ConditionalDeletionsSucceedOnFullFileSystems` is expected to fail.
+
+## Retained pieces of tiny objects
+
+The store's unit tests ran at format 1. When its writer was deleted, `DeletionsLeaveRoomForCompactionIfTheFileSystemIsBelowTheQuota` failed, as it does on 4c48f4f at format 3:
+5,493 of the 34,050 records that delete 11,350 objects with pieces of 16 bytes got `kNoSpace`. At that time 1.3 MB were reclaimable, and a minute later they were free.
+
+A compact record is so small that the 30 s retention of its piece pins nearly all of it, so no segment was worth compacting. Deletions meanwhile used up their margin.
+
+| Option | Outcome |
+|---|---|
+| Answer `kOverloaded` until the retention ends | Rejected by reading: clients give up within 30 s |
+| End every unrenewed retention | Rejected by reading: it ends the downloads of large objects, whose deletion needs no help |
+| End it for unrenewed pieces of up to 512 bytes, when a deletion would be refused | Chosen. The test passes unchanged |
+
+A read of so small an object has sent no byte yet, and restarts. **Cost, by reading:** the piece can be the last part of a large object. Its download then fails if the object was deleted
+less than 7.5 s before, and 5 owners do this.
+
+The limit that a process inherited from release 0.2.0, and its test, went with the service at feature version 2.

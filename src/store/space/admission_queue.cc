@@ -70,7 +70,8 @@ Future<Result<MutationResult>> AdmissionQueue::submit_record(LogRecord&& record,
     status = check_space(record, encoded.total_size, options, /*is_overdue=*/false);
   };
   const bool is_decided = context_.tables.reader.try_step(std::ref(check));
-  if (is_decided && has_error_code(status, ErrorCode::kNoSpace))
+  if (is_decided && has_error_code(status, ErrorCode::kNoSpace) &&
+      !make_room_for_deletion(record, options))
     return make_completed_mutation(Failure(status.error()));
   if (is_decided && status && queue_.empty()) {
     auto mutation = log_.append_record(std::move(record), std::move(encoded), options);
@@ -181,6 +182,17 @@ bool AdmissionQueue::may_take_index_room(const LogRecord& record, std::uint64_t 
          budget.get_garbage_limit(is_preferred);
 }
 
+bool AdmissionQueue::make_room_for_deletion(const LogRecord& record, WriteOptions options) {
+  if (classify_record(record, options) != SpaceClass::kDeletion ||
+      !context_.retained_blobs.release_tiny_blobs()) {
+    return false;
+  }
+  count_rare_path("a deletion ends the retention of tiny blobs");
+  context_.is_reclaiming = true;
+  context_.request_reclamation();
+  return true;
+}
+
 AdmissionQueue::WaitingRecord AdmissionQueue::take_first_record() {
   WaitingRecord waiting = std::move(queue_.front());
   queue_.pop_front();
@@ -199,6 +211,9 @@ Task<> AdmissionQueue::run_admissions() {
     const Status status = co_await context_.tables.run_step([&] {
       return check_space(first.record, first.encoded.total_size, first.options, is_overdue);
     });
+    if (has_error_code(status, ErrorCode::kNoSpace) &&
+        make_room_for_deletion(first.record, first.options))
+      continue;
     if (has_error_code(status, ErrorCode::kOverloaded) && !is_overdue) {
       co_await context_.reclamation_advanced.wait_until(context_.runtime, first.deadline);
       // The next check can request another pass, which has nothing to do until the queued records

@@ -40,6 +40,9 @@ class AdmissionQueue {
   // compaction.
   bool may_take_index_room(const LogRecord& record, std::uint64_t size, WriteOptions options,
                            std::uint64_t peak_size);
+  // The deletion of a tiny object frees nothing while its piece is retained. So before `record` is
+  // refused as a deletion, such pieces are released. Returns whether reclamation has new work.
+  bool make_room_for_deletion(const LogRecord& record, WriteOptions options);
   WaitingRecord take_first_record();
   Task<> run_admissions();
 

@@ -5,6 +5,12 @@ namespace {
 
 // Expiry is late by up to this duration, so that one timer event releases many blobs.
 constexpr Duration kExpiryDelay = 500ms;
+constexpr std::uint64_t kMaxTinyPieceSize = 512;
+
+bool is_tiny_blob(const ExtentList& extents) {
+  return extents.size() == 1 && extents.front().rows.first_row == 0 &&
+         extents.front().rows.get_data_size() <= kMaxTinyPieceSize;
+}
 
 }  // namespace
 
@@ -27,6 +33,7 @@ void RetainedBlobs::retain_blob(GroupId group, const BlobId& blob, ExtentList ex
   if (retained.pin) {
     for (const Extent& extent : retained.pin->get_extents()) insert_extent(extents, extent);
   }
+  may_have_tiny_blobs_ |= is_tiny_blob(extents);
   retained.deadline = runtime_.get_time() + retention_;
   retained.pin.emplace(pinned_bytes_, std::move(extents));
   schedule_expiry();
@@ -56,6 +63,18 @@ void RetainedBlobs::relocate_blob(GroupId group, const BlobId& blob,
 
 void RetainedBlobs::release_group(GroupId group) {
   blobs_.erase_keys_if([group](const Key& key) { return key.first == group; });
+}
+
+bool RetainedBlobs::release_tiny_blobs() {
+  if (!std::exchange(may_have_tiny_blobs_, false)) return false;
+  bool has_released = false;
+  blobs_.erase_keys_if([&](const Key& key) {
+    const RetainedBlob& retained = *blobs_.find_value(key);
+    const bool is_released = !retained.was_renewed && is_tiny_blob(retained.pin->get_extents());
+    has_released |= is_released;
+    return is_released;
+  });
+  return has_released;
 }
 
 std::vector<RetainedBlobs::Key> RetainedBlobs::list_keys(bool includes_unrenewed) {

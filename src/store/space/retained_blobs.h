@@ -47,6 +47,9 @@ class RetainedBlobs {
   // Reads the rows of `copies` from there, if the blob is retained. Its deadline stays.
   void relocate_blob(GroupId group, const BlobId& blob, const std::vector<Extent>& copies);
   void release_group(GroupId group);
+  // Ends the retention of the unrenewed blobs that are about as small as the records of a deletion.
+  // Returns whether there was one.
+  bool release_tiny_blobs();
   std::vector<Key> list_keys(bool includes_unrenewed);
   // Returns the renewed blobs of `group`. With `includes_unrenewed`, they are followed by those
   // whose first renewal may still come.
@@ -73,6 +76,7 @@ class RetainedBlobs {
   std::function<void()> on_expiry_;
   std::shared_ptr<PinnedBytes> pinned_bytes_ = std::make_shared<PinnedBytes>();
   LruMap<Key, RetainedBlob> blobs_{kMaxBlobCount};  // The oldest has the earliest deadline.
+  bool may_have_tiny_blobs_ = false;
   Timer timer_;
 };
 

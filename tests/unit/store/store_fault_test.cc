@@ -160,13 +160,14 @@ TEST_F(StoreFaultTest, RefusesAnUnknownFormatVersion) {
   for (const char* name : {"identity", "log.journal", kFirstSegment.c_str()}) {
     disk.restore_snapshot(snapshot);
     std::string header(disk.read_file(name).get_view().substr(0, 40));
-    header.replace(8, 8, std::string("\4\0\0\0\0\0\0\0", 8));
+    header.replace(8, 8, std::string("\77\0\0\0\0\0\0\0", 8));
     const std::uint32_t checksum = compute_crc32c(header);
     std::memcpy(header.data() + 12, &checksum, sizeof(checksum));
     ASSERT_TRUE(run_task(replace_file(*directory, name, {Buffer(header)})));
     const Status status = restart_store();
     ASSERT_TRUE(has_error_code(status, ErrorCode::kFailedPrecondition)) << name;
-    EXPECT_TRUE(status.error().message.starts_with(fmt::format("file={}: format_version=4", name)));
+    EXPECT_TRUE(
+        status.error().message.starts_with(fmt::format("file={}: format_version=63", name)));
     EXPECT_EQ(disk.read_file(name).get_view(), header);
   }
 }
