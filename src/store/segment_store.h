@@ -54,6 +54,7 @@ class SegmentStore final : public Store, private LogListener {
   Task<Status> discard_records(ShardId shard) override;
   Task<Status> discard_record(ShardId shard, WriteId id) override;
   Task<Status> drop_bucket(BucketId bucket) override;
+  Task<Result<std::set<BucketId>>> list_buckets() override;
 
   Task<Result<PutWriteResult>> put_write(ShardId shard, WriteRecord record,
                                          std::vector<Block> blocks, WriteOptions options) override;

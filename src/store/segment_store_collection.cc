@@ -3,6 +3,27 @@
 #include "store/segment_store.h"
 
 namespace dodeca::store {
+namespace {
+
+// One kind for each table of keys.
+constexpr std::array kKeyKinds{KeyKind::kPart, KeyKind::kUpload, KeyKind::kVersion,
+                               KeyKind::kObject};
+
+// Returns the lowest bucket from `first_bucket` on that has a key in the table of `kind`.
+std::optional<BucketId> find_next_bucket(IndexTables& tables, KeyKind kind, bool is_hidden,
+                                         BucketId first_bucket) {
+  KeyRange range(make_object_key_range(first_bucket, kind, "").first,
+                 make_object_key_range(BucketId{UINT64_MAX}, kind, "").end);
+  if (is_hidden) range = {toggle_hidden_key(range.first), toggle_hidden_key(range.end)};
+  std::optional<BucketId> bucket;
+  tables.object_keys.scan_range(range, [&](std::string_view key, const ObjectKeyEntry& /*entry*/) {
+    bucket = BucketId{parse_trailing_number(key.substr(0, 1 + sizeof(BucketId)))};
+    return false;
+  });
+  return bucket;
+}
+
+}  // namespace
 
 Task<Status> SegmentStore::collect_records(ShardId shard, Epoch horizon) {
   return run_removal_steps(shard, [this, shard, horizon](std::string& cursor) {
@@ -30,8 +51,7 @@ Task<Status> SegmentStore::discard_record(ShardId shard, WriteId id) {
 }
 
 Task<Status> SegmentStore::drop_bucket(BucketId bucket) {
-  for (const KeyKind kind :
-       {KeyKind::kPart, KeyKind::kUpload, KeyKind::kVersion, KeyKind::kObject}) {
+  for (const KeyKind kind : kKeyKinds) {
     // In this order, an entry that becomes hidden meanwhile is found.
     for (const bool is_hidden : {false, true}) {
       DODECA_CO_RETURN_IF_ERROR(co_await run_removal_steps(std::nullopt, [&](std::string& cursor) {
@@ -41,6 +61,23 @@ Task<Status> SegmentStore::drop_bucket(BucketId bucket) {
     }
   }
   co_return Status();
+}
+
+Task<Result<std::set<BucketId>>> SegmentStore::list_buckets() {
+  std::set<BucketId> buckets;
+  for (const KeyKind kind : kKeyKinds) {
+    for (const bool is_hidden : {false, true}) {
+      for (BucketId first_bucket{0};;) {
+        const std::optional<BucketId> bucket = co_await tables_.run_step(
+            [&] { return find_next_bucket(tables_, kind, is_hidden, first_bucket); });
+        if (bucket) buckets.insert(*bucket);
+        if (!bucket || to_integer(*bucket) == UINT64_MAX) break;
+        first_bucket = BucketId{to_integer(*bucket) + 1};
+      }
+    }
+  }
+  DODECA_CO_RETURN_IF_ERROR(context_.failure.get_status());
+  co_return buckets;
 }
 
 Task<> SegmentStore::run_part_removals(bool has_work) {

@@ -3,6 +3,8 @@
 // The health, format and space of a store, and the removal of its garbage. store/store.h has the
 // rules that all operations share.
 
+#include <set>
+
 #include "common/feature_version.h"
 #include "common/latency_histogram.h"
 #include "record/write_record.h"
@@ -94,6 +96,9 @@ class StoreMaintenance {
   virtual Task<Status> discard_record(ShardId shard, WriteId id) = 0;
   // Removes every version of `bucket` from all shards.
   virtual Task<Status> drop_bucket(BucketId bucket) = 0;
+
+  // Returns the buckets that have a record, at the cost of a few lookups for each.
+  virtual Task<Result<std::set<BucketId>>> list_buckets() = 0;
 };
 
 }  // namespace dodeca

@@ -1,5 +1,6 @@
 #include "bucket/cors_section.h"
 #include "common/serialization.h"
+#include "map/deleted_buckets.h"
 #include "monitor/state/command_handlers.h"
 #include "monitor/state/replay/version1_settings.h"
 
@@ -11,8 +12,6 @@ constexpr std::size_t kMaxKeyCount = 10'000;
 constexpr std::size_t kMaxTextSize = 255;
 constexpr std::size_t kMaxBucketsPerKey = 100;
 constexpr std::size_t kMaxTotalCorsSize = 2 << 20;  // At kFeatureVersion3.
-// A disk that misses more deletions keeps the open uploads of the oldest ones, which nothing reads.
-constexpr std::size_t kMaxDeletedBucketCount = 4096;
 
 Status check_size(std::string_view parameter, std::size_t size, std::size_t min_size) {
   if (size >= min_size && size <= kMaxTextSize) return {};

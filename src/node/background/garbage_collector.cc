@@ -1,6 +1,7 @@
 #include "node/background/garbage_collector.h"
 
 #include "common/log.h"
+#include "map/deleted_buckets.h"
 #include "node/background/acceptance_scan.h"
 
 namespace dodeca {
@@ -8,6 +9,7 @@ namespace {
 
 constexpr Duration kCollectionWaitTimeout = 1s;
 constexpr Duration kRetryDelay = 1s;
+constexpr Duration kMapRefreshTimeout = 5s;
 
 GroupCheckpoint get_checkpoint(const ClusterConnection& connection, const ShardState& shard) {
   return connection.get_map()->get_group(shard.id.group).checkpoint;
@@ -26,6 +28,22 @@ Task<Status> restore_mark(Store& store, ShardTable& table, RecordPuller& puller,
   marks.checkpoint_epoch = checkpoint.epoch;
   marks.unverified_checkpoint_epoch = 0;
   co_return co_await store.set_marks(shard, marks);
+}
+
+// Returns the stored buckets that the map names neither as existing nor as deleted.
+Task<Result<std::set<BucketId>>> find_forgotten_buckets(ClusterConnection& connection,
+                                                        StoreMaintenance& store) {
+  Result<std::set<BucketId>> buckets = co_await store.list_buckets();
+  DODECA_CO_RETURN_IF_ERROR(buckets);
+  // A pull can have stored a record of a bucket that is newer than this node's map.
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await connection.refresh_map(connection.get_runtime().get_time() + kMapRefreshTimeout));
+  const MapPointer map = connection.get_map();
+  const std::set<BucketId> existing_buckets = list_existing_buckets(*map);
+  std::erase_if(*buckets, [&](BucketId bucket) {
+    return existing_buckets.contains(bucket) || map->deleted_buckets.contains(bucket);
+  });
+  co_return buckets;
 }
 
 }  // namespace
@@ -136,6 +154,11 @@ Task<> GarbageCollector::drop_deleted_buckets() {
   std::vector<BucketId> buckets;
   for (const auto& [bucket, deletion_epoch] : connection_.get_map()->deleted_buckets) {
     if (deletion_epoch > dropped_bucket_epoch_) buckets.push_back(bucket);
+  }
+  if (dropped_bucket_epoch_ < get_forgotten_deletion_epoch(*connection_.get_map())) {
+    const auto forgotten_buckets = co_await find_forgotten_buckets(connection_, store_);
+    if (!forgotten_buckets) co_return;
+    buckets.insert(buckets.begin(), forgotten_buckets->begin(), forgotten_buckets->end());
   }
   if (!buckets.empty()) {
     log_info("removing any records of bucket_count={} buckets: deleted at or before epoch={}",

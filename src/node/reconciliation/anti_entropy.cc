@@ -167,8 +167,7 @@ Task<> AntiEntropy::run_shard(ShardState& shard) {
 // has a backlog until it has pulled from a sync quorum.
 Task<> AntiEntropy::pull_missing_records(ShardState& shard) {
   const bool needs_quorum = runtime_.get_time() >= shard.backlog.get_pull_time();
-  const bool has_backlog = shard.backlog.get_pull_time() != kNoDeadline;
-  if (has_backlog && !needs_quorum) shard.comparison.take_offers();
+  if (shard.backlog.has_missing_records() && !needs_quorum) shard.comparison.take_offers();
   if (!needs_quorum && !shard.comparison.has_offers()) co_return;
   co_await runtime_.sleep_for(kSettleDelay);
   // The other owners repeat their offers until the hashes are equal.
@@ -176,13 +175,16 @@ Task<> AntiEntropy::pull_missing_records(ShardState& shard) {
   const SlotSet offering_slots =
       shard.comparison.take_offers() & get_up_slots(*connection_.get_map(), shard.id.group);
   if (!needs_quorum && offering_slots.empty()) co_return;
+  if (needs_quorum) shard.backlog.start_quorum_pull(runtime_.get_time());
   const PullOptions options{.ignores_refused_stages = true, .skips_recent_commits = true};
   const Status status =
       co_await (needs_quorum ? puller_.pull_from_quorum(shard.id, options)
                              : puller_.pull_from_all(shard.id, offering_slots, options));
   if (status && needs_quorum)
     shard.backlog.record_quorum_pull(table_.count_backlog_pieces(shard) > 0);
-  if (status || has_error_code(status, ErrorCode::kStaleEpoch)) co_return;
+  const bool is_fenced = has_error_code(status, ErrorCode::kStaleEpoch);
+  if (is_fenced && needs_quorum) shard.backlog.request_pull(runtime_.get_time());
+  if (status || is_fenced) co_return;
   count_rare_path("anti-entropy cannot pull");
   shard.backlog.record_failed_pull(runtime_.get_time());
 }
@@ -228,10 +230,11 @@ Task<> AntiEntropy::repair_backlog(ShardState& shard) {
   if (has_backlog) shard.backlog.start_repair(runtime_.get_time());
   if (has_backlog || runtime_.get_time() >= shard.skipped_writes.get_scan_time()) {
     co_await runtime_.sleep_for(kSettleDelay);
-    if (!co_await repairer_.repair_shard(
-            shard, shard.skipped_writes.get_recheck_times(runtime_.get_time())) &&
-        table_.count_backlog_pieces(shard) > 0) {
+    const Status status = co_await repairer_.repair_shard(
+        shard, shard.skipped_writes.get_recheck_times(runtime_.get_time()));
+    if (!status && table_.count_backlog_pieces(shard) > 0) {
       shard.backlog.start_repair(runtime_.get_time());
+      if (has_error_code(status, ErrorCode::kNoSpace)) shard.backlog.record_refused_piece();
       co_return;
     }
   }

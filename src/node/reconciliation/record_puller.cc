@@ -249,6 +249,13 @@ void RecordPuller::observe_write(const WriteRecord& record) {
   if (record.version) recent_commits_.add_write(record.id, connection_.get_runtime().get_time());
 }
 
+void RecordPuller::observe_refused_commit(ShardId shard) {
+  if (!table_.is_owner(shard)) return;
+  ShardState& state = *table_.find_state(shard.group);
+  state.backlog.request_pull(connection_.get_runtime().get_time());
+  state.contents_changed.notify_all();
+}
+
 Task<Status> RecordPuller::pull_differences(ShardId shard, Source source) {
   const Result<ShardStatus> status = table_.get_stored_status(shard);
   DODECA_CO_RETURN_IF_ERROR(status);
@@ -401,7 +408,8 @@ Task<> RecordPuller::store_write(ShardId shard, const Source& source, WriteRecor
                         changed_epoch, to_integer(shard.group));
     co_return;
   }
-  if (connection_.get_map()->deleted_buckets.contains(record.key.bucket)) co_return;
+  if (deleted_buckets_.is_deleted(*connection_.get_map(), record.key.bucket, record.begin_epoch))
+    co_return;
   if (source.options.skips_recent_commits && !record.version &&
       recent_commits_.contains_write(record.id, connection_.get_runtime().get_time())) {
     co_return;
@@ -412,6 +420,7 @@ Task<> RecordPuller::store_write(ShardId shard, const Source& source, WriteRecor
   observe_write(record);
   const bool is_optional = source.options.ignores_refused_stages && !record.version;
   const WriteId id = record.id;
+  const bool has_version = record.version.has_value();
   const bool may_skip_notice = source.options.ignores_refused_stages && record.is_saved;
   const auto result = co_await store_.put_write(
       shard, std::move(record), {},
@@ -423,7 +432,17 @@ Task<> RecordPuller::store_write(ShardId shard, const Source& source, WriteRecor
     const auto write = co_await store_.fetch_write(shard, id);
     if (write && *write && (*write)->record.version) co_return;
   }
+  if (has_version && has_error_code(result, ErrorCode::kNoSpace))
+    co_await record_refused_version(shard, id);
   status = Failure(result.error());
+}
+
+Task<> RecordPuller::record_refused_version(ShardId shard, WriteId id) {
+  const auto write = co_await store_.fetch_write(shard, id);
+  if (!table_.is_owner(shard) || (write && *write && (*write)->record.version)) co_return;
+  ShardState& state = *table_.find_state(shard.group);
+  state.backlog.record_refused_version(connection_.get_runtime().get_time());
+  state.contents_changed.notify_all();
 }
 
 void RecordPuller::record_omitted_stage(ShardId shard, Epoch begin_epoch) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/group_route.h"
+#include "map/deleted_buckets.h"
 #include "node/reconciliation/recent_commits.h"
 #include "node/shard_table.h"
 #include "protocol/reconciliation_protocol.h"
@@ -75,6 +76,9 @@ class RecordPuller {
   Task<Result<bool>> offer_summary(ShardId shard, SlotIndex slot);
   // Call this before `record` is passed to the store.
   void observe_write(const WriteRecord& record);
+  // Call this when a client's commit has failed with kNoSpace. A pull then finds out whether other
+  // owners have stored it.
+  void observe_refused_commit(ShardId shard);
 
   // Makes the records of a rebuilt index fit for the mark of the checkpoint with `horizon`:
   // discards the collected ones that the log has restored, and pulls the missing ones. One
@@ -115,6 +119,8 @@ class RecordPuller {
   Task<Status> pull_successors(ShardId shard, const Source& source, std::uint64_t log_position);
   Task<Status> store_records(ShardId shard, const Source& source, std::vector<WriteRecord> records);
   Task<> store_write(ShardId shard, const Source& source, WriteRecord record, Status& status);
+  // Makes the slot unavailable, unless the store has that version already.
+  Task<> record_refused_version(ShardId shard, WriteId id);
   void record_omitted_stage(ShardId shard, Epoch begin_epoch);
   // Returns the records that `source` has of some leading `ids`, and erases those ids.
   Task<Result<std::vector<WriteRecord>>> fetch_next_records(const Source& source,
@@ -132,6 +138,7 @@ class RecordPuller {
   Store& store_;
   ShardTable& table_;
   RecentCommits recent_commits_;
+  DeletedBucketFilter deleted_buckets_;
   Semaphore concurrent_pulls_{16};
   bool has_logged_missing_source_ = false;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "protocol/monitor_protocol.h"
@@ -13,16 +14,23 @@ class ShardBacklog {
   static constexpr Duration kOverdueDuration = 5s;
   static constexpr Duration kRetryInterval = 3s;
 
-  // A pull must have failed again after that duration: one that is merely slow proves nothing.
+  // A pull must have failed again after that duration: one that is merely slow proves nothing. A
+  // refusal for lack of space is proof at once.
   bool is_overdue(TimePoint now) const;
 
   // Another owner has records that this one could not fetch or store.
   void record_failed_pull(TimePoint now);
-  // A pull from a sync quorum has succeeded. One source is not enough: it may lack them too.
+  // Another owner has a version that this one has no space for.
+  void record_refused_version(TimePoint now);
+  // Other owners may have a version that this one lacks. Only a pull can tell.
+  void request_pull(TimePoint now) { requested_pull_time_ = std::min(requested_pull_time_, now); }
+  void start_quorum_pull(TimePoint now);
+  // That pull from a sync quorum has succeeded. One source is not enough: it may lack them too.
   // An overdue backlog stays so if the shard `lacks_pieces`, as for the records just pulled.
   void record_quorum_pull(bool lacks_pieces);
-  // Returns when to pull from a sync quorum, or kNoDeadline if no record is known to be missing.
+  // Returns when to pull from a sync quorum, or kNoDeadline if no record may be missing.
   TimePoint get_pull_time() const;
+  bool has_missing_records() const { return missing_records_.has_value(); }
   void set_source_write_count(std::uint64_t count) { source_write_count_ = count; }
   // Returns a lower bound, since the writes of a source may have replaced some of `write_count`.
   std::uint64_t count_missing_records(std::uint64_t write_count) const;
@@ -30,6 +38,8 @@ class ShardBacklog {
   void start_repair(TimePoint now);
   // The writers can deliver the missing pieces long before a slow repair of them ends.
   void update_repair(bool lacks_pieces, TimePoint now);
+  // The repair has fetched a piece that the disk has no space for.
+  void record_refused_piece() { piece_deadline_ = TimePoint::min(); }
   void finish_repair();
   bool is_repairing() const { return is_repairing_; }
 
@@ -44,6 +54,7 @@ class ShardBacklog {
   struct MissingRecords {
     TimePoint first_failure_time;
     TimePoint last_failure_time;
+    bool is_overdue = false;
   };
   struct Stall {
     TimePoint first_failure_time;
@@ -52,9 +63,12 @@ class ShardBacklog {
   };
 
   std::optional<MissingRecords> missing_records_;
+  TimePoint requested_pull_time_ = kNoDeadline;
+  TimePoint pull_start_time_;
+  TimePoint last_refusal_time_ = TimePoint::min();
   std::uint64_t source_write_count_ = 0;
   bool is_repairing_ = false;
-  std::optional<TimePoint> missing_piece_time_;  // Since when the repair has always lacked one.
+  TimePoint piece_deadline_ = kNoDeadline;  // From then on, the missing pieces are overdue.
   std::optional<Stall> stall_;
 };
 

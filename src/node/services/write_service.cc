@@ -99,11 +99,13 @@ Task<Result<PutWriteResponse>> WriteService::handle_request(PutWriteRequest&& re
   WriteOptions options{.sync = is_notice ? SyncPolicy::kDeferred : SyncPolicy::kImmediate};
   if (request.is_key_stored && request.blocks.empty())
     options = {.space_limit = SpaceLimit::kReplacement};
+  const bool is_commit = request.record.version && !is_notice;
   // In the expression that suspends, the arguments would be part of the frame.
   Task<Result<PutWriteResult>> write =
       node_.store.put_write(id, request.should_repair ? request.record : std::move(request.record),
                             std::move(request.blocks), options);
   Result<PutWriteResult> result = co_await write;
+  if (is_commit && has_error_code(result, ErrorCode::kNoSpace)) puller_.observe_refused_commit(id);
   DODECA_CO_RETURN_IF_ERROR(result);
   PutWriteResponse response{*is_synced, result->has_pieces || result->is_superseded,
                             std::move(result->highest_tag), result->has_other_versions};

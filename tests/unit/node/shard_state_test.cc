@@ -116,6 +116,19 @@ TEST(ShardBacklogTest, StaysOverdueUntilThePiecesOfPulledRecordsArrive) {
   EXPECT_FALSE(backlog.is_overdue(now));
 }
 
+TEST(ShardBacklogTest, RefusedVersionIsOverdueUntilAPullThatStartsAfterIt) {
+  ShardBacklog backlog;
+  backlog.start_quorum_pull(kStartTime);
+  backlog.record_refused_version(kStartTime + 1s);
+  backlog.record_refused_version(kStartTime + 2s);
+  EXPECT_EQ(backlog.get_pull_time(), kStartTime + 1s + ShardBacklog::kRetryInterval);
+  backlog.record_quorum_pull(/*lacks_pieces=*/false);
+  EXPECT_TRUE(backlog.is_overdue(kStartTime + 2s));
+  backlog.start_quorum_pull(kStartTime + 4s);
+  backlog.record_quorum_pull(/*lacks_pieces=*/false);
+  EXPECT_FALSE(backlog.is_overdue(kStartTime + 1min));
+}
+
 TEST(ShardStateTest, RepairIsOverdueFromItsFirstStartUntilItFinishes) {
   ShardBacklog backlog;
   backlog.start_repair(kStartTime);
