@@ -1,5 +1,6 @@
 #include <boost/algorithm/hex.hpp>
 
+#include "format_1_index.h"
 #include "record/index_name.h"
 #include "record/version_date.h"
 #include "simulated_store.h"
@@ -32,17 +33,6 @@ std::string encode_row(std::string_view key, const Entry& entry) {
   IndexBatch batch;
   add_row(batch, key, entry);
   return std::string(*batch.get_updates()[0].value);
-}
-
-std::string encode_format_1_row(IdEntry entry) {
-  if (entry.write)
-    entry.write->encoded_record =
-        serialize(decode_write_record(entry.write->encoded_record).value());
-  return serialize(entry);
-}
-
-std::string encode_format_1_row(const ObjectKeyEntry& entry) {
-  return serialize(ObjectKeyEntry{entry.versions, entry.is_lowest_saved, entry.staged_write_count});
 }
 
 TEST(CompactFormatTest, EveryFieldSurvivesTheLogAndTheIndex) {
@@ -183,40 +173,12 @@ class IndexMigrationTest : public StoreTest {
       }
     }
     EXPECT_TRUE(run_task(store->close()));
-    convert_index_to_format_1();
+    convert_index_to_format_1(*this);
     options.index_cache_bytes = 4 << 10;
     disk.get_options().index_miss_probability = 0.5;
     EXPECT_TRUE(restart_store());
   }
 
-  void convert_index_to_format_1() {
-    crash_process(CrashMode::kKill);
-    const auto index = run_task(directory->open_index("index", nullptr)).value();
-    IndexBatch batch;
-    const auto convert_row = [&](std::string_view key, std::string_view bytes, auto entry) {
-      EXPECT_TRUE(decode_row(key, bytes, entry));
-      batch.add_update({key, encode_format_1_row(entry)});
-    };
-    const SimulatedDisk::Snapshot snapshot = disk.take_snapshot();
-    const auto cursor =
-        snapshot.indexes.at("index").create_cursor("~", [](auto /*key*/) { return Status(); });
-    for (cursor->seek(""); cursor->is_valid(); cursor->advance()) {
-      const std::string_view key = cursor->get_key();
-      if (key[0] == 'E') convert_row(key, cursor->get_value(), IdEntry());
-      if (key[0] == 'K') convert_row(key, cursor->get_value(), ObjectKeyEntry());
-      if (key[0] == 'k') {
-        convert_row(toggle_hidden_key(key), cursor->get_value(), ObjectKeyEntry());
-        batch.add_update({key, std::nullopt});
-      }
-      if (key[0] != 'C') continue;
-      auto header = deserialize<IndexHeader>(cursor->get_value()).value();
-      header.format_version = kFeatureVersion1;
-      header.is_migrated = false;
-      batch.add_update({key, serialize(header)});
-    }
-    EXPECT_TRUE(index->apply(std::move(batch)));
-    EXPECT_TRUE(run_task(index->flush()));
-  }
   // Checks the listing, and returns the number of keys that it has passed.
   std::size_t check_listing() {
     std::vector<VersionSummary> expected;

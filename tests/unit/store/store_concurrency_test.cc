@@ -1,3 +1,4 @@
+#include "format_1_index.h"
 #include "simulated_store.h"
 
 namespace dodeca {
@@ -136,7 +137,11 @@ class StoreConcurrencyTest : public testing::TestWithParam<int>, public Simulate
 TEST_P(StoreConcurrencyTest, KeepsAcknowledgedWritesBesideAllBackgroundWork) {
   for (int round = 0; round < kRoundCount && !HasFailure(); ++round) {
     SCOPED_TRACE(round);
-    if (round == 2) ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion4)));
+    if (round == 2) {
+      store::convert_index_to_format_1(*this);
+      ASSERT_TRUE(open_store());
+      ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion4)));
+    }
     if (round == 3 && (GetParam() & 1) != 0) {
       add_fast_directory(kMinFastCapacity);
       if ((GetParam() & 2) != 0) disk.find_slow_disk()->get_options().device = kHardDiskModel;

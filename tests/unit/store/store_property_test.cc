@@ -1,4 +1,5 @@
 #include "common/serialization.h"
+#include "format_1_index.h"
 #include "simulated_store.h"
 #include "store_model.h"
 
@@ -385,6 +386,10 @@ TEST_P(StorePropertyTest, MatchesModelAcrossCrashes) {
     // From the first round on, in the middle, or never.
     if (round == GetParam() / 10 * kRoundCount / 2) {
       ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion4)));
+    }
+    if (round % 40 == 20 && store->get_format_version() < kFeatureVersion4) {
+      store::convert_index_to_format_1(*this);
+      ASSERT_NO_FATAL_FAILURE(crash_and_restart());
     }
     run_round();
     if (round % 25 == 24) check_store();
