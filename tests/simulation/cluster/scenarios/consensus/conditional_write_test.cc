@@ -3,6 +3,9 @@
 #include "common/rare_path.h"
 #include "common/serialization.h"
 #include "map/availability.h"
+#include "record/acceptance.h"
+#include "record/register_key.h"
+#include "record/tag_revision.h"
 #include "record/version_date.h"
 #include "simulation/cluster/checkers/garbage_checker.h"
 #include "simulation/cluster/harness/checked_cluster.h"
@@ -16,7 +19,9 @@ constexpr int kAnyNumber = -1;
 // The ETag of the object is a number, and an absent object counts as 0.
 class ConditionalWriteTest : public testing::Test {
  protected:
-  ConditionalWriteTest() : cluster_(1, {.settings = {{"max_write_duration", "60s"}}}) {}
+  explicit ConditionalWriteTest(FeatureVersion version = kLatestFeatureVersion)
+      : cluster_(
+            1, {.settings = {{"max_write_duration", "60s"}}, .initial_feature_version = version}) {}
   ~ConditionalWriteTest() override { rare_path_counts = nullptr; }
   void SetUp() override {
     rare_path_counts = &path_counts_;
@@ -388,6 +393,71 @@ TEST_F(ConditionalWriteTest, CommitOnlyOnAReturningDiskAllowsNoSecondCreation) {
   EXPECT_TRUE(has_error_code(run_on_gateway(replace_number(get_gateway(0), 0, 3)),
                              ErrorCode::kConditionFailed));
   EXPECT_TRUE(run_on_gateway(replace_number(get_gateway(0), 1, 3)));
+}
+
+// A cluster with data of format 2 serves at feature version 3 until it is upgraded.
+class OldCreationTest : public ConditionalWriteTest {
+ protected:
+  OldCreationTest() : ConditionalWriteTest(kFeatureVersion3) {}
+
+  // Stores what a gateway of release 0.2 leaves if it crashes after its proposal: a creation
+  // without a guard, whose base the checkpoint then collects. Returns the commit that it would
+  // send.
+  WriteRecord leave_unguarded_proposal(int acceptance_count) {
+    start_checkpoint();
+    const Epoch epoch = cluster_.get_map().epoch;
+    const WallTime time = get_gateway(0).process->get_wall_time();
+    const std::uint64_t time_us = time.time_since_epoch() / 1us;
+    const WriteRecord stage{{time_us, 1}, epoch, get_key()};
+    const auto tombstone = get_store(0).find_highest_version({get_group(), 0}, get_key());
+    WriteRecord write = stage;
+    assign_derived_tag(write.version.emplace(Version{.attributes = {"1", time}}),
+                       WriteKind::kConditional, tombstone.value().value().record.version->tag,
+                       {time_us / 1000, write.id});
+    const auto make_register = [&](Register kind, WriteId id, ObjectAttributes attributes) {
+      const Version version{{epoch, 1, id}, true, std::move(attributes)};
+      return WriteRecord{id, epoch, make_register_key(get_key(), kind), {}, version};
+    };
+    for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+      store_record(slot, stage);
+      store_record(slot, make_register(Register::kPromise, {time_us, 2}, {}));
+      if (slot >= acceptance_count) continue;
+      store_record(slot, make_register(Register::kAcceptance, {time_us, 3},
+                                       encode_acceptance({write, 1, {write.id}})));
+    }
+    finish_checkpoint();
+    cluster_.simulator.run_for(200ms);
+    return write;
+  }
+};
+
+TEST_F(OldCreationTest, UnguardedProposalAndThenACheckpointLeaveTheKeyWritable) {
+  for (const int acceptance_count : {1, 8, 12}) {
+    key_name_ = std::to_string(acceptance_count);
+    leave_unguarded_proposal(acceptance_count);
+    expect_one_creation();
+  }
+  EXPECT_GT(path_counts_["conditional write is void after a checkpoint"], 1);
+}
+
+TEST_F(OldCreationTest, UnguardedCommitOnOneStoppedOwnerAllowsNoSecondCreation) {
+  store_record(11, leave_unguarded_proposal(kSlotCount));
+  cluster_.crash_machine(get_owner(11), CrashMode::kKill);
+  EXPECT_TRUE(has_error_code(run_on_gateway(replace_number(get_gateway(0), 0, 2)),
+                             ErrorCode::kUnavailable));
+  cluster_.start_machine(get_owner(11));
+  ASSERT_TRUE(wait_for_all_owners());
+  EXPECT_TRUE(has_error_code(run_on_gateway(replace_number(get_gateway(0), 0, 2)),
+                             ErrorCode::kConditionFailed));
+  EXPECT_TRUE(run_on_gateway(replace_number(get_gateway(0), 1, 3)));
+}
+
+TEST_F(OldCreationTest, CrashAtAnyStepAndThenACheckpointLeaveTheKeyWritable) {
+  interrupt_creations_before_checkpoints();
+}
+
+TEST_F(OldCreationTest, CheckpointAtAnyStepDoesNotFailTheWrite) {
+  pause_creations_for_checkpoints();
 }
 
 TEST_F(ConditionalWriteTest, CreationDuringACheckpointSurvivesTheLossOfNineIndexes) {

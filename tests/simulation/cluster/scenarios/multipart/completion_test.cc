@@ -613,14 +613,19 @@ TEST_F(InterruptedCompletionTest, EitherAPausedAbortOrACompletionSucceeds) {
 }
 
 TEST_F(InterruptedCompletionTest, AbortIsNotStarvedByConditionalWritesOfItsKey) {
-  const ObjectKey upload = create_upload("key");
+  std::vector<ObjectKey> uploads(20);
+  for (ObjectKey& upload : uploads) upload = create_upload("key");
   int write_count = 0;
   for (int index = 0; index < 24; ++index)
     get_gateway(1).process->spawn(run_conditional_writes(cluster_.make_key("key"), write_count));
   ASSERT_TRUE(cluster_.wait_until([&] { return write_count > 100; }, 30s));
-  const TimePoint start_time = cluster_.simulator.get_time();
-  EXPECT_TRUE(run_task(abort_upload(*get_gateway(0).client, upload)));
-  EXPECT_LT(cluster_.simulator.get_time() - start_time, 1s);
+  const TimePoint first_start_time = cluster_.simulator.get_time();
+  for (const ObjectKey& upload : uploads) {
+    const TimePoint start_time = cluster_.simulator.get_time();
+    EXPECT_TRUE(run_task(abort_upload(*get_gateway(0).client, upload)));
+    EXPECT_LT((cluster_.simulator.get_time() - start_time) / 1ms, 500);
+  }
+  EXPECT_LT((cluster_.simulator.get_time() - first_start_time) / 1ms / uploads.size(), 150);
   cluster_.crash_machine(get_gateway(1), CrashMode::kKill);
 }
 
