@@ -16,3 +16,6 @@ conditions when the command runs. The checker read them from the previous map, w
 Only the last is exact, and it is stricter than the old check. It needs an observer in `apply_batch`, which the daemons leave empty.
 
 **Test.** `SwitchBackCheckTest` has these orders. On the schedule of 4c48f4f, the seed passes with the new check, and so do 256 new ones.
+
+**Model-made review, by reading.** At least as strict. The conditions are the same, and only their map differs. A slot without a recorded map
+falls to the checks of a rebuild or an ordinary switch, so a gap in the observer can only add a violation.

@@ -13,3 +13,6 @@ samples. Keeping that exemption would have passed both seeds too, but it is not 
 values, for every serving node.
 
 **Test.** `StatusBytesCheckTest`. On the schedule of 4c48f4f, both seeds pass with the new check, and so do 256 new ones.
+
+**Model-made review, by reading.** Stricter. A store whose bytes are constant has one sample, which is the old equality, and the other stores were not
+checked before. The only new outcome that passes is a value that the store had while the status was in transit.

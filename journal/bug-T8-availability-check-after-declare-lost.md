@@ -16,3 +16,8 @@ available again, so the check required the read to succeed. The holders returned
 
 **Test.** `AvailabilityCheckerTest` scripts the case, and plants failures that must still be reported. On the schedule of 4c48f4f, the seed
 passes with 5 exempt reads. In 256 new seeds, no read was exempt.
+
+**Model-made review.** The chosen option was weaker than the old check, and is tightened. It needed no declaration. So if an available owner
+lacked its piece, and two other holders were merely down, 7 reachable and 2 unreachable pieces excused the read: the kind of bug that this checker exists for.
+Now the version must still have 10 stored or damaged slots, and the pieces of nodes that were declared lost must bring the reachable ones to 8.
+`PiecesThatNoDiskHoldsExcuseNoRead` now removes one disk at a time.

@@ -4,6 +4,7 @@
 
 #include "common/monitor_quorum.h"
 #include "map/availability.h"
+#include "map/id_ranges.h"
 #include "map/settings.h"
 #include "map/slot_holders.h"
 #include "simulation/cluster/harness/disk_inspector.h"
@@ -19,6 +20,9 @@ constexpr Duration kRecoveryTime = 2s;
 AvailabilityChecker::AvailabilityChecker(SimulatedCluster& cluster, const DamageTracker& damage)
     : cluster_(cluster), damage_(damage) {
   cluster.add_map_observer([this](const ClusterMap& /*previous*/, const ClusterMap& next) {
+    for (const NodeId id : get_node_ids(next)) {
+      if (next.get_node(id).is_declared_lost) declared_nodes_.insert(id);
+    }
     for (const ShardId shard : list_map_shards(next)) {
       // During a barrier, an owner that became available later is not counted.
       if ((get_available_slots(next, shard.group) & get_counted_slots(next, shard.group))
@@ -49,7 +53,7 @@ void AvailabilityChecker::check_operation(const Operation& operation, const Stat
   }
   cluster_.report.count_event("check: operation that must succeed");
   if (status) return;
-  if (has_error_code(status, ErrorCode::kSuperseded) &&
+  if (has_error_code(status, ErrorCode::kSuperseded) && operation.may_be_superseded &&
       cluster_.simulator.get_time() - operation.start_time > kMaxPromptWriteAge) {
     cluster_.report.count_event("check: delayed write refused");
     return;
@@ -96,19 +100,22 @@ bool AvailabilityChecker::needs_unreachable_pieces(const Operation& read) {
   }
   if (!highest) return false;
   SlotSet reachable_slots;
-  SlotSet unreachable_slots;
+  SlotSet declared_slots;
+  SlotSet stored_slots;
   for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
     std::vector<NodeId> holders = list_former_owners(map.get_group(group), slot);
     holders.push_back(map.get_slot({group, slot}).owner);
     for (const NodeId id : holders) {
-      if (inspector.inspect_write(cluster_.get_node(id), {group, slot}, *highest).has_pieces) {
-        (is_reachable(id) ? reachable_slots : unreachable_slots).insert(slot);
-      }
+      if (!inspector.inspect_write(cluster_.get_node(id), {group, slot}, *highest).has_pieces)
+        continue;
+      stored_slots.insert(slot);
+      if (is_reachable(id)) reachable_slots.insert(slot);
+      if (declared_nodes_.contains(id)) declared_slots.insert(slot);
     }
   }
   return reachable_slots.size() < kDataSlotCount &&
-         (reachable_slots | unreachable_slots | damage_.get_damaged_slots(group)).size() >=
-             kDataSlotCount;
+         (reachable_slots | declared_slots).size() >= kDataSlotCount &&
+         (stored_slots | damage_.get_damaged_slots(group)).size() >= kWriteQuorum;
 }
 
 bool AvailabilityChecker::is_group_healthy(GroupId group, TimePoint start_time) {

@@ -7,7 +7,7 @@ namespace dodeca {
 
 // Checks the converses of P1, P2 and P4 while faults are active: an operation must succeed if its
 // gateway, a quorum of the monitors and 10 available owners were unaffected throughout. A read
-// may fail only if its version has fewer than 8 pieces without the holders that were affected.
+// may fail only if its version has kept 10 pieces, and needs one on a node that was declared lost.
 class AvailabilityChecker {
  public:
   AvailabilityChecker(SimulatedCluster& cluster, const DamageTracker& damage);
@@ -21,6 +21,7 @@ class AvailabilityChecker {
 
   SimulatedCluster& cluster_;
   const DamageTracker& damage_;
+  std::set<NodeId> declared_nodes_;  // Also those that have returned since.
   // Since when each slot has been available. An unavailable slot has no entry.
   std::map<ShardId, TimePoint> available_times_;
 };

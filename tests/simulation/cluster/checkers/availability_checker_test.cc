@@ -37,7 +37,10 @@ class AvailabilityCheckerTest : public testing::Test {
                               .gateway = cluster_.get_gateways()[0],
                               .key = cluster_.make_key(name),
                               .start_time = cluster_.simulator.get_time()};
-    checker_.check_operation(operation, make_error(ErrorCode::kUnavailable, "injected failure"));
+    return check_error(operation, ErrorCode::kUnavailable);
+  }
+  std::string check_error(const Operation& operation, ErrorCode code) {
+    checker_.check_operation(operation, make_error(code, "injected failure"));
     cluster_.simulator.run_for(1ms);
     return std::exchange(cluster_.report.violation, "");
   }
@@ -69,8 +72,24 @@ TEST_F(AvailabilityCheckerTest, ReadMustSucceedOnceAnEighthHolderHasReturned) {
 }
 
 TEST_F(AvailabilityCheckerTest, PiecesThatNoDiskHoldsExcuseNoRead) {
-  for (Machine* node : lost_owners_) cluster_.replace_disk(*node, {});
-  EXPECT_THAT(check_failure(OperationKind::kGet, "lost"), StartsWith("availability:"));
+  for (Machine* node : lost_owners_) {
+    cluster_.replace_disk(*node, {});
+    EXPECT_THAT(check_failure(OperationKind::kGet, "lost"), StartsWith("availability:"));
+  }
+}
+
+TEST_F(AvailabilityCheckerTest, OnlyADelayedWriteOfAContendedKeyMayBeSuperseded) {
+  const auto check_refusal = [&](Duration age, bool may_be_superseded) {
+    const Operation operation{.kind = OperationKind::kPut,
+                              .gateway = cluster_.get_gateways()[0],
+                              .key = cluster_.make_key("intact"),
+                              .start_time = cluster_.simulator.get_time() - age,
+                              .may_be_superseded = may_be_superseded};
+    return check_error(operation, ErrorCode::kSuperseded);
+  };
+  EXPECT_EQ(check_refusal(1s, true), "");
+  EXPECT_THAT(check_refusal(1s, false), StartsWith("availability:"));
+  EXPECT_THAT(check_refusal(100ms, true), StartsWith("availability:"));
 }
 
 }  // namespace

@@ -84,7 +84,7 @@ Operation Workload::draw_operation(int key_index) {
           key_index,
           draw_object_size(),
           options_.condition_probability > 0 && random_.draw_bool(options_.condition_probability),
-          random_.draw_bool(0.5)};
+          random_.draw_bool(0.25)};
 }
 
 std::size_t Workload::draw_object_size() {
@@ -127,7 +127,7 @@ Task<> Workload::run_operation(Operation operation) {
   const PendingGuard guard(pending_count_);
   Status status;
   if (operation.is_write()) {
-    status = co_await run_write(operation);
+    status = co_await run_tracked_write(operation);
   } else if (operation.kind == OperationKind::kHead) {
     status = co_await run_head(operation);
   } else if (operation.kind == OperationKind::kList) {
@@ -145,6 +145,19 @@ Task<> Workload::run_operation(Operation operation) {
     log_debug("{}", last_error_);
   }
   observer_(operation, status);
+}
+
+Task<Status> Workload::run_tracked_write(Operation& operation) {
+  WriteActivity& activity = write_activities_[operation.key_index];
+  const std::uint64_t earlier_success_count = activity.success_count;
+  ++activity.start_count;
+  const Status status = co_await run_write(operation);
+  const WallTime time = operation.gateway->process->get_wall_time();
+  const Duration age = cluster_.simulator.get_time() - operation.start_time;
+  operation.may_be_superseded =
+      activity.start_count > earlier_success_count + 1 || activity.max_time > time - age;
+  activity.record_end(status, std::max(time, operation.start_wall_time));
+  co_return status;
 }
 
 Task<Status> Workload::run_write(const Operation& operation) {
@@ -219,27 +232,25 @@ Task<Status> Workload::upload_object(const Operation& operation, std::uint64_t v
 
 Task<Status> Workload::run_head(const Operation& operation) {
   const std::uint64_t start_time = ++sequence_number_;
-  const CachePolicy policy =
-      operation.has_date_condition ? CachePolicy::kBypass : CachePolicy::kValidate;
   const Result<WriteRecord> record =
-      co_await operation.gateway->client->get_record(operation.key, policy);
+      co_await operation.gateway->client->get_record(operation.key, operation.get_cache_policy());
   std::optional<ObservedVersion> version;
   if (!has_error_code(record, ErrorCode::kNotFound)) {
     DODECA_CO_RETURN_IF_ERROR(record);
     version = {record->version->attributes.etag, record->get_object_size()};
   }
   const std::uint64_t value = record_read(operation.key_index, version, start_time);
-  if (record)
-    record_date(operation, {value, *record->version, start_time, sequence_number_, policy});
+  if (record) record_date(operation, {value, *record->version, start_time, sequence_number_});
   if (record && options_.revision_probability > 0 &&
       random_.draw_bool(options_.revision_probability)) {
-    operation.gateway->process->spawn(run_revision(*operation.gateway, *record));
+    operation.gateway->process->spawn(
+        run_revision(*operation.gateway, operation.key_index, *record));
   }
   co_return Status{};
 }
 
 // It is absent from the history, because it must not change which content any read returns.
-Task<> Workload::run_revision(Machine& gateway, WriteRecord base) {
+Task<> Workload::run_revision(Machine& gateway, int key_index, WriteRecord base) {
   const PendingGuard guard(pending_count_);
   const RevisionKind kind = draw_choice(random_, {RevisionKind::kMetadata, RevisionKind::kTags});
   const auto update = [&](ObjectAttributes& attributes) {
@@ -247,8 +258,12 @@ Task<> Workload::run_revision(Machine& gateway, WriteRecord base) {
       attributes.modification_time = gateway.process->get_wall_time();
     return true;
   };
-  const Result<ObjectAttributes> status =
-      co_await gateway.client->revise_version(base, kind, update);
+  WriteActivity& activity = write_activities_[key_index];
+  ++activity.start_count;
+  const WallTime start_time = gateway.process->get_wall_time();
+  const Status status =
+      (co_await gateway.client->revise_version(base, kind, update)).map([](const auto&) {});
+  activity.record_end(status, std::max(start_time, gateway.process->get_wall_time()));
   cluster_.report.count_event(status ? "operation: revision" : "operation: revision, failed");
 }
 
@@ -260,7 +275,8 @@ Task<Status> Workload::run_get(const Operation& operation) {
     if (random_.draw_bool(0.2)) range.offset.reset();
   }
   const std::uint64_t start_time = ++sequence_number_;
-  const auto reader = co_await operation.gateway->client->open_object(operation.key, range);
+  const auto reader = co_await operation.gateway->client->open_object(operation.key, range,
+                                                                      operation.get_cache_policy());
   if (has_error_code(reader, ErrorCode::kNotFound)) {
     record_read(operation.key_index, std::nullopt, start_time);
     co_return Status{};
@@ -350,6 +366,7 @@ std::uint64_t Workload::record_read(int key_index, std::optional<ObservedVersion
 
 void Workload::record_date(const Operation& operation, DatedRead read) {
   const ClusterMap& map = cluster_.get_map();
+  read.policy = operation.get_cache_policy();
   read.horizon = map.get_group(get_group_of_key(map, operation.key)).checkpoint.horizon;
   date_checkers_[operation.key_index].add_read(std::move(read));
 }

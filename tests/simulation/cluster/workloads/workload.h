@@ -28,17 +28,22 @@ enum class OperationKind { kPut, kDelete, kGet, kRangeGet, kHead, kList };
 
 struct Operation {
   bool is_write() const { return kind == OperationKind::kPut || kind == OperationKind::kDelete; }
+  CachePolicy get_cache_policy() const {
+    return has_date_condition ? CachePolicy::kBypass : CachePolicy::kValidate;
+  }
 
   OperationKind kind = OperationKind::kGet;
   Machine* gateway = nullptr;
   int key_index = 0;     // Where a LIST starts.
   std::size_t size = 0;  // Of a PUT.
   bool is_conditional = false;
-  bool has_date_condition = false;  // Of a HEAD.
+  bool has_date_condition = false;  // Of a HEAD or GET.
   // Set when the operation starts.
   ObjectKey key;
   TimePoint start_time;
   WallTime start_wall_time;  // On the gateway, so it is the timestamp of the write id.
+  // Set when a write ends: another write of its key was concurrent, or has a later date.
+  bool may_be_superseded = false;
 };
 
 class Workload {
@@ -78,22 +83,36 @@ class Workload {
     std::uint64_t size = 0;
   };
 
+  // The writes and revisions of one key. One that has failed may take effect at any later time.
+  struct WriteActivity {
+    void record_end(const Status& status, WallTime time) {
+      if (status) ++success_count;
+      max_time = std::max(max_time, time);
+    }
+
+    std::uint64_t start_count = 0;
+    std::uint64_t success_count = 0;
+    WallTime max_time;  // On the clocks of their gateways.
+  };
+
   void schedule_operation(Duration delay, const Operation& operation);
   void schedule_next_burst();
   std::size_t draw_object_size();
   Task<> run_operation(Operation operation);
+  // Sets operation.may_be_superseded.
+  Task<Status> run_tracked_write(Operation& operation);
   Task<Status> run_write(const Operation& operation);
   Task<Status> upload_object(const Operation& operation, std::uint64_t value,
                              WriteCondition condition, Requester& requester);
   Task<Status> run_head(const Operation& operation);
-  Task<> run_revision(Machine& gateway, WriteRecord base);
+  Task<> run_revision(Machine& gateway, int key_index, WriteRecord base);
   Task<Status> run_get(const Operation& operation);
   Task<Status> run_list(const Operation& operation);
   void record_page(const ListQuery& query, const ListPage& page, std::uint64_t start_time);
   // Returns the value that `version` identifies.
   std::uint64_t record_read(int key_index, std::optional<ObservedVersion> version,
                             std::uint64_t start_time);
-  // Sets the horizon of `read`.
+  // Sets the policy and the horizon of `read`.
   void record_date(const Operation& operation, DatedRead read);
 
   SimulatedCluster& cluster_;
@@ -106,6 +125,7 @@ class Workload {
   std::vector<std::vector<KeyAccess>> histories_;  // By key index.
   std::vector<std::size_t> object_sizes_ = {0};    // By value.
   std::vector<DateChecker> date_checkers_;         // By key index.
+  std::map<int, WriteActivity> write_activities_;  // By key index.
   std::map<int, std::uint64_t> last_read_values_;  // By key index.
   std::set<std::int64_t> write_timestamps_;  // Unique, so that each identifies its write on disk.
   std::uint64_t sequence_number_ = 0;
