@@ -62,9 +62,9 @@ add_module(bucket dodeca_map)
 add_module(protocol dodeca_bucket)
 add_module(rpc dodeca_runtime dodeca_protocol)
 add_module(http dodeca_runtime)
-# Beast 1.81 asserts on a valid empty chunked body that arrives in several segments.
+# A failed assertion of Beast rejects its request. Input must not be able to end the process.
 set_source_files_properties(src/http/http_parser.cc PROPERTIES
-                            COMPILE_DEFINITIONS BOOST_DISABLE_ASSERTS)
+                            COMPILE_DEFINITIONS BOOST_ENABLE_ASSERT_HANDLER)
 add_module(raft dodeca_rpc)
 add_module(store dodeca_runtime dodeca_record rocksdb)
 add_module(cluster dodeca_rpc)

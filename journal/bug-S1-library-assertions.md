@@ -10,6 +10,9 @@ the first. toml++ asserts on a character that it would report as an error a few 
 rejected, because toml++ then turns these assertions into compiler assumptions. A special case for `0\r\n\r` would have left
 the next wrong assertion.
 
+That also hid every true assertion of Beast. The parser now withholds a chunked body until it has 5 bytes, and any other failed assertion
+throws, which rejects only its request.
+
 **Tests.** Each of these aborted before: `HttpTest.StoresAnEmptyChunkedBodyThatArrivesByteByByte`;
 `HttpParserTest.SegmentationChangesNoShortChunkedBody`, which compares 98,304 bodies whole and byte by byte; and
 `ConfigFileTest.EveryTypoIsAcceptedOrNamesItsLine`. They also run under ASan and UBSan, which would show an assertion that had

@@ -4,8 +4,25 @@
 #include <array>
 #include <boost/beast/http/basic_parser.hpp>
 #include <boost/beast/http/status.hpp>
+#include <stdexcept>
 
+#include "common/log.h"
 #include "http/text.h"
+
+// CMakeLists.txt selects these handlers for this file.
+namespace boost {
+
+void assertion_failed(const char* expression, const char* /*function*/, const char* file,
+                      long line) {
+  throw std::logic_error(fmt::format("{}:{}: assertion failed: {}", file, line, expression));
+}
+
+void assertion_failed_msg(const char* expression, const char* /*message*/, const char* function,
+                          const char* file, long line) {
+  assertion_failed(expression, function, file, line);
+}
+
+}  // namespace boost
 
 namespace dodeca {
 namespace {
@@ -13,6 +30,8 @@ namespace {
 namespace http = boost::beast::http;
 using boost::beast::error_code;
 using BeastView = boost::beast::string_view;
+
+constexpr std::size_t kEmptyChunkedBodySize = 5;
 
 // The authority of a target in absolute form replaces the Host header (RFC 9112, section 3.2.2).
 void convert_to_origin_form(HttpRequest& request) {
@@ -61,7 +80,7 @@ class HttpParser::BeastParser final : public http::basic_parser<true> {
     request_.bytes = std::move(bytes);
     request_.headers.reserve(16);
     error_code error;
-    put(boost::asio::const_buffer(request_.bytes.data(), request_.bytes.size()), error);
+    parse_bytes(request_.bytes, error);
     if (error) return tl::unexpected(HttpError::kMalformed);
     if (!request_.target.starts_with('/')) convert_to_origin_form(request_);
     sort_and_join_headers(request_);
@@ -79,6 +98,22 @@ class HttpParser::BeastParser final : public http::basic_parser<true> {
     return std::move(request_);
   }
 
+  // Returns the size that it has consumed.
+  std::size_t parse_bytes(const Buffer& bytes, error_code& error) {
+    // Beast 1.81 asserts if a last chunk that is also the first one arrives in two parts.
+    if (is_header_done() && chunked() && !has_begun_body_ && bytes.size() < kEmptyChunkedBodySize) {
+      error = http::error::need_more;
+      return 0;
+    }
+    has_begun_body_ = is_header_done();
+    try {
+      return put(boost::asio::const_buffer(bytes.data(), bytes.size()), error);
+    } catch (const std::logic_error& failure) {
+      log_warning("the HTTP parser rejects a request: {}", failure.what());
+      error = http::error::bad_value;
+      return 0;
+    }
+  }
   std::string_view take_body_bytes() { return std::exchange(body_bytes_, {}); }
 
  private:
@@ -121,6 +156,7 @@ class HttpParser::BeastParser final : public http::basic_parser<true> {
 
   HttpRequest request_;
   std::string_view body_bytes_;
+  bool has_begun_body_ = false;
 };
 
 HttpParser::HttpParser() = default;
@@ -172,8 +208,7 @@ HttpResult<Buffer> HttpParser::parse_body() {
   Buffer body;
   while (body.empty() && !input_.empty() && !parser_->is_done()) {
     error_code error;
-    const std::size_t size =
-        parser_->put(boost::asio::const_buffer(input_.data(), input_.size()), error);
+    const std::size_t size = parser_->parse_bytes(input_, error);
     is_body_malformed_ = error && error != http::error::need_more;
     if (is_body_malformed_) return tl::unexpected(HttpError::kMalformed);
     if (const std::string_view bytes = parser_->take_body_bytes(); !bytes.empty()) {
