@@ -34,7 +34,7 @@ signing time. Its earliest possible one, 7 days before the expiry, would discard
 which is the evidence that the reproduced loss of presigned PUTs behind HAProxy had.
 
 The rule discards the second of two closed uploads whose URLs were both signed before the first. Release 0.3.0 stores that for ffmpeg, so its `User-Agent`
-stays one row of the client table. The recognition by `Icy-MetaData` and by the order of headers is gone.
+and `Icy-MetaData` stay in the client table. The recognition by the order of headers is gone: the uploads that needed it are now stored by this rule.
 
 ## Rule 3: a retry cancels its earlier attempts
 

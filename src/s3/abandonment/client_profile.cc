@@ -77,6 +77,8 @@ ClientProfile find_client_profile(const HttpRequest& request) {
     if (user_agent.find(text) != std::string::npos) behaviors |= row_behaviors;
   }
   if (is_browser_connection(request)) behaviors |= kAcceptsPartialStatusLine | kAcceptsKeyUpdates;
+  // ffmpeg sends this header also with -user_agent.
+  if (request.find_header("icy-metadata")) behaviors |= kClosesAfterRequest;
   if (is_recent_object_store(user_agent)) behaviors |= kDetectsTruncation;
   return {.connection = {select_probe_kind(behaviors), (behaviors & kIgnoresShortBody) != 0},
           .detects_truncation =

@@ -284,16 +284,19 @@ TEST_F(LostCloseTest, OnlyAKnownClientGetsKeyUpdates) {
 }
 
 TEST_F(LostCloseTest, WriteOfFfmpegCommitsAlthoughItClosesAfterItsLastByte) {
-  const Headers headers = {{"user-agent", "Lavf/59.27.100"}};
-  put_object("b", "segment");
-  start_request({"DELETE", "/bucket/b", headers});
-  connections_.clear();
-  simulator_.run_for(1s);
-  EXPECT_EQ(get_content("b"), "404 NoSuchKey");
-  start_held_request({"PUT", "/bucket/a", headers, "video"});
-  connections_.clear();
-  simulator_.run_for(6s);
-  EXPECT_EQ(get_content("a"), "video");
+  // With -user_agent, only the second header remains.
+  for (const Headers& headers :
+       {Headers{{"user-agent", "Lavf/59.27.100"}}, Headers{{"icy-metadata", "1"}}}) {
+    put_object("b", "segment");
+    start_request({"DELETE", "/bucket/b", headers});
+    connections_.clear();
+    simulator_.run_for(1s);
+    EXPECT_EQ(get_content("b"), "404 NoSuchKey");
+    start_held_request({"PUT", "/bucket/a", headers, "video"});
+    connections_.clear();
+    simulator_.run_for(6s);
+    EXPECT_EQ(get_content("a"), "video");
+  }
 }
 
 // The parameter selects whether a request waits in the socket of a paused gateway, or for the
@@ -410,6 +413,17 @@ TEST_F(ClosedUploadTest, WithSignatureVersion2DoesNotUndoAWriteFromDuringItsSile
   simulator_.run_for(3s);
   put_object("a", "newer");
   EXPECT_EQ(upload_and_close(header, "older", std::move(connection)), "newer");
+}
+
+TEST_F(ClosedUploadTest, WithAChunkedBodyIsStoredOnlyAfterItsLastChunk) {
+  const std::string request = presign_upload() + "transfer-encoding: chunked\r\n\r\n5\r\nvideo\r\n";
+  for (const auto& [end, expected_content] :
+       {std::pair("", "404 NoSuchKey"), {"0\r\n\r\n", "video"}}) {
+    backend_.before_commit = [this] { return server_process_.sleep_for(100ms); };
+    ASSERT_TRUE(open_connection().send_bytes(request + end));
+    simulator_.run_for(1s);
+    EXPECT_EQ(get_content("a"), expected_content);
+  }
 }
 
 TEST_F(ClosedUploadTest, IsNotStoredIfItsBodyIsIncomplete) {

@@ -285,6 +285,22 @@ TEST_F(DelayedWriteTest, WaitsForALaterWriteThatIsOnlyStaged) {
   EXPECT_EQ(read_label(), "later");
 }
 
+TEST_F(DelayedWriteTest, RepeatsAQueryThatAPartitionHasHeld) {
+  receive_request();
+  cluster_.simulator.run_for(300ms);
+  requester_.is_abandoned = [this] {
+    partition_ = cluster_.add_partition({{&gateway_}, cluster_.get_nodes()});
+    return false;
+  };
+  start_delayed_write(Kind::kPut);
+  cluster_.simulator.run_for(100ms);
+  ASSERT_TRUE(write_promptly(Kind::kConditionalPut, "later"));
+  cluster_.simulator.run_for(1s);
+  cluster_.remove_partition(partition_);
+  EXPECT_TRUE(has_error_code(finish_delayed_write(), ErrorCode::kSuperseded));
+  EXPECT_EQ(read_label(), "later");
+}
+
 TEST_F(DelayedWriteTest, IsJudgedByDatesIfTheOwnersHaveRestarted) {
   gateway_.process->shift_wall_clock(-1min);
   for (const bool has_later_write : {false, true}) {
